@@ -290,3 +290,11 @@ func (l *Log) GetFreeBytes() int64 {
 
 // GetUsedBytes returns the size of the live keys and values, including queued writes.
 func (l *Log) GetUsedBytes() int64 { return l.usedBytes }
+
+// GetFileBytes returns the size of the segment files, including garbage and spare segments.
+func (l *Log) GetFileBytes() (fileBytes int64) {
+	for _, current := range slices.Concat(l.active, l.spares) {
+		fileBytes += current.sizeBytes
+	}
+	return fileBytes
+}

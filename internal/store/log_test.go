@@ -135,6 +135,7 @@ func TestDiskUseShrinksAfterDeletion(t *testing.T) {
 	}
 	f.Advance(time.Second)
 	require.Less(t, f.disk.GetSizeBytes(), int64(30*segmentBytes))
+	require.Equal(t, f.disk.GetSizeBytes(), f.GetFileBytes())
 }
 
 func TestPrefixesAreIsolated(t *testing.T) {
