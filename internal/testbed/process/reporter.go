@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"io"
 	"maps"
-	"os"
-	"syscall"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/testbed/history"
@@ -74,7 +72,8 @@ func (p *process) sendStatus(isFinal bool) {
 	status := Status{State: p.role.getState(), APIURL: p.apiURL, TAKAddresses: p.takAddresses}
 	if p.periodicCount++; p.loadStart != nil && (isFinal || p.periodicCount%statusesPerSample == 0) {
 		status.Sample = &report.Sample{
-			Node: p.Self.First, StartedAt: history.ToMicros(p.startedAt - *p.loadStart), Time: history.ToMicros(p.getLoadTime()), CopyCount: status.CopyCount,
+			Node: p.Self.First, StartedAt: history.ToMicros(p.startedAt - *p.loadStart), Time: history.ToMicros(p.getLoadTime()),
+			CopyCount: status.CopyCount, DiskBytes: p.store.GetFileBytes(), StoredBytes: p.store.GetUsedBytes(),
 		}
 		p.stopOnError(measureUsage(status.Sample))
 		if isFinal || p.periodicCount%statusesPerTotals == 0 {
@@ -92,13 +91,4 @@ func (p *process) enqueueStatus(status Status) {
 		p.reported, p.progress = status.State, Progress{}
 	default:
 	}
-}
-
-func measureUsage(sample *report.Sample) error {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		return os.NewSyscallError("getrusage", err)
-	}
-	sample.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
-	return measureMemory(sample, int64(usage.Maxrss))
 }

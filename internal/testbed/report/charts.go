@@ -29,7 +29,8 @@ type Series struct {
 type interval struct {
 	jobs, messages                   distribution
 	onTime, refused, failed, dropped int
-	droneCores, droneRSS, copies     mean
+	droneCores, copies               mean
+	drones, handheldProcesses        resourceUsage
 }
 
 func (b *builder) collectIntervals(widthS int) []interval {
@@ -62,8 +63,10 @@ func (b *builder) collectIntervals(widthS int) []interval {
 	b.visitUsage(func(sample Sample, cores float64) {
 		if current := getInterval(sample.Time); sample.Node.IsDrone() {
 			current.droneCores.add(cores)
-			current.droneRSS.add(float64(sample.RSSBytes) / 1e6)
 			current.copies.add(float64(sample.CopyCount))
+			current.drones.addSample(sample)
+		} else {
+			current.handheldProcesses.addSample(sample)
 		}
 	})
 	return intervals
@@ -89,8 +92,13 @@ func (b *builder) buildCharts() []Chart {
 	getPercentiles := func(d distribution) []Figure {
 		return []Figure{d.getPercentileMS(0.5), d.getPercentileMS(0.9), d.getPercentileMS(0.99)}
 	}
-	getUsage := func(m mean) []Figure { return []Figure{m.get(), Figure(m.maximum)} }
-	return []Chart{
+	getUsage := func(m mean) []Figure {
+		if m.count == 0 {
+			return []Figure{m.get(), m.get()} // both undefined
+		}
+		return []Figure{m.get(), Figure(m.maximum)}
+	}
+	charts := []Chart{
 		newChart("Job latency (ms)", percentileNames, func(i *interval) []Figure { return getPercentiles(i.jobs) }),
 		newChart("Jobs per second", []string{"on time", "refused", "failed, late or missing"}, func(i *interval) []Figure {
 			return []Figure{getFraction(i.onTime, widthS), getFraction(i.refused, widthS), getFraction(i.failed, widthS)}
@@ -100,7 +108,12 @@ func (b *builder) buildCharts() []Chart {
 			return []Figure{getFraction(len(i.messages)-i.dropped, widthS), getFraction(i.dropped, widthS)}
 		}),
 		newChart("CPU per drone (cores)", usageNames, func(i *interval) []Figure { return getUsage(i.droneCores) }),
-		newChart("Resident memory per drone (MB)", usageNames, func(i *interval) []Figure { return getUsage(i.droneRSS) }),
 		newChart("Copies in custody per drone", usageNames, func(i *interval) []Figure { return getUsage(i.copies) }),
 	}
+	for index, kind := range resourceKinds {
+		charts = append(charts,
+			newChart(kind.title+" per drone (MB)", usageNames, func(i *interval) []Figure { return getUsage(i.drones[index]) }),
+			newChart(kind.title+" per handheld process (MB)", usageNames, func(i *interval) []Figure { return getUsage(i.handheldProcesses[index]) }))
+	}
+	return charts
 }

@@ -3,7 +3,6 @@ package report
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/checker"
@@ -14,51 +13,9 @@ import (
 // maxEmulatorLagMS is the lag above which the host was too slow for the run's latencies to be valid.
 const maxEmulatorLagMS = 20
 
-// Sample is the state of one process at one time. Its totals count from the start of the process.
-type Sample struct {
-	// Node is the process's drone, or its first handheld.
-	Node mesh.NodeID `json:"node"`
-	// StartedAt tells the incarnations of a process apart.
-	StartedAt    history.Micros `json:"started_us"`
-	Time         history.Micros `json:"time_us"`
-	CPUSeconds   float64        `json:"cpu_s"`
-	RSSBytes     int64          `json:"rss_bytes"`
-	PeakRSSBytes int64          `json:"peak_rss_bytes"`
-	CopyCount    int            `json:"copies,omitempty"`
-	// Counters and Emulator are in some samples only, and always in the last one of an orderly exit.
-	Counters mesh.Counters        `json:"counters,omitempty"`
-	Emulator *emulator.Statistics `json:"emulator,omitempty"`
-}
-
 type incarnation struct {
 	node      mesh.NodeID
 	startedAt history.Micros
-}
-
-// HostRecord describes one launcher's part of a run.
-type HostRecord struct {
-	Index       int           `json:"index"`
-	HostCount   int           `json:"host_count"`
-	Address     string        `json:"address,omitempty"` // several launchers may share a machine
-	Cores       int           `json:"cores"`
-	ComputeMode string        `json:"compute_mode"`
-	StartTime   time.Time     `json:"start_time"`    // time zero of the trace
-	LoadStart   time.Duration `json:"load_start_ns"` // since StartTime
-	// CPUSeconds is the user and system time of the launcher's child processes, warm-up and drain included.
-	CPUSeconds float64 `json:"cpu_seconds"`
-	IsComplete bool    `json:"complete"` // the load and the drain ran to their end
-	// Errors lists what makes the run's evidence unsound, such as a process that crashed by itself.
-	Errors []string `json:"errors,omitempty"`
-	// Warnings lists deviations from the scenario, such as an event that found no target.
-	Warnings []string `json:"warnings,omitempty"`
-	// ClockOffset is the first host's clock minus this host's. The host corrected its times by it, and
-	// ClockError bounds what remains: half the round trip of the measurement, plus the drift during the load.
-	ClockOffset history.Micros `json:"clock_offset_us"`
-	ClockError  history.Micros `json:"clock_error_us"`
-	// ReplacedAt is when the host joined a run in progress without any earlier output. The audit logs
-	// that its Drones kept before are lost.
-	ReplacedAt history.Micros `json:"replaced_us,omitempty"`
-	Drones     []mesh.NodeID  `json:"drones"`
 }
 
 // Host holds the figures of the machines.
@@ -122,7 +79,7 @@ func (b *builder) summarizeUsage(host *Host) {
 		case sample.Time < 0 || sample.Time.Duration() > b.scenario.DurationS.Duration():
 		case sample.Node.IsDrone():
 			droneCores.add(cores)
-			droneRSS.add(float64(sample.RSSBytes) / 1e6)
+			droneRSS.add(toMB(sample.RSSBytes))
 		default:
 			handheldCores.add(cores)
 			handheldProcesses[sample.Node] = true
@@ -139,7 +96,7 @@ func (b *builder) summarizeTotals(report *Report) {
 			latest[incarnation{sample.Node, sample.StartedAt}] = sample
 		}
 		if sample.Node.IsDrone() {
-			report.Host.MaxDroneRSSMB = max(report.Host.MaxDroneRSSMB, Figure(sample.PeakRSSBytes)/1e6)
+			report.Host.MaxDroneRSSMB = max(report.Host.MaxDroneRSSMB, Figure(toMB(sample.PeakRSSBytes)))
 		}
 	}
 	report.Counters = mesh.Counters{}
@@ -157,15 +114,3 @@ func (b *builder) summarizeTotals(report *Report) {
 	report.Links.ControlBytesPerDroneS = Figure(droneControlBytes / droneSeconds)
 	report.Host.EmulatorLagP99MS, report.Host.SocketDrops = toMS(history.ToMicros(total.Lag.GetPercentile(0.99))), total.SocketDrops
 }
-
-// mean accumulates values.
-type mean struct {
-	sum, maximum float64
-	count        int
-}
-
-func (m *mean) add(value float64) {
-	m.sum, m.maximum, m.count = m.sum+value, max(m.maximum, value), m.count+1
-}
-
-func (m *mean) get() Figure { return Figure(m.sum / float64(m.count)) }

@@ -4,10 +4,8 @@ package report
 
 import (
 	"encoding/json"
-	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
@@ -30,25 +28,6 @@ type Input struct {
 	Checker checker.Config
 }
 
-// Figure is a measurement. An infinite or undefined one is null in JSON.
-type Figure float64
-
-// MarshalJSON implements json.Marshaler.
-func (f Figure) MarshalJSON() ([]byte, error) {
-	if !f.isFinite() {
-		return []byte("null"), nil
-	}
-	return json.Marshal(float64(f))
-}
-
-// UnmarshalJSON implements json.Unmarshaler. It reads null as +Inf.
-func (f *Figure) UnmarshalJSON(data []byte) error {
-	*f = Figure(math.Inf(1))
-	return json.Unmarshal(data, (*float64)(f))
-}
-
-func (f Figure) isFinite() bool { return !math.IsNaN(float64(f)) && !math.IsInf(float64(f), 0) }
-
 // Report is the content of report.json.
 type Report struct {
 	Violations []checker.Violation `json:"violations"`
@@ -58,6 +37,7 @@ type Report struct {
 	Messages   Messages            `json:"messages"`
 	Links      Links               `json:"links"`
 	Host       Host                `json:"host"`
+	Resources  Resources           `json:"resources"`
 	Faults     map[string]int      `json:"faults"`   // occurrences by kind
 	Counters   mesh.Counters       `json:"counters"` // summed over all processes
 	Charts     []Chart             `json:"charts"`
@@ -95,7 +75,8 @@ func Build(input Input) *Report {
 	report := &Report{
 		Violations: checker.Check(input.Index, config), Warnings: []string{}, Faults: map[string]int{},
 		Run:  Run{b.scenario.Seed, b.scenario.DurationS, config.DroneCount, b.scenario.GetHandheldCount()},
-		Jobs: b.summarizeJobs(), Messages: b.summarizeMessages(), Links: b.summarizeLinks(), Charts: b.buildCharts(),
+		Jobs: b.summarizeJobs(), Messages: b.summarizeMessages(), Links: b.summarizeLinks(),
+		Resources: b.summarizeResources(), Charts: b.buildCharts(),
 	}
 	for _, fault := range input.Index.Faults {
 		report.Faults[fault.FaultKind]++
@@ -115,28 +96,6 @@ func (r *Report) WriteFiles(directory string) error {
 	}
 	return r.writeHTML(filepath.Join(directory, "report.html"))
 }
-
-// distribution is a set of latencies, in which history.Never is infinitely late.
-type distribution []history.Micros
-
-// getPercentileMS returns the nearest-rank percentile of share (0 to 1). It sorts d.
-func (d distribution) getPercentileMS(share float64) Figure {
-	if len(d) == 0 {
-		return Figure(math.NaN())
-	}
-	slices.Sort(d)
-	return toMS(d[max(0, int(math.Ceil(share*float64(len(d))-1e-9))-1)])
-}
-
-func toMS(latency history.Micros) Figure {
-	if latency == history.Never {
-		return Figure(math.Inf(1))
-	}
-	return Figure(latency) / 1000
-}
-
-// getFraction returns part / total, which is undefined if total is zero.
-func getFraction(part, total int) Figure { return Figure(part) / Figure(total) }
 
 func getReason(event *history.Event) string {
 	if event.Reason == nil || *event.Reason == "" {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -125,4 +126,19 @@ func TestRejectedAndUndeliveredMessagesAreInfinitelyLate(t *testing.T) {
 	assert.Equal(t, []int{3, 1, 1}, []int{messages.Offered, messages.Rejected, messages.Delivered})
 	assert.Equal(t, "infinite", messages.P50MS.String())
 	assert.EqualValues(t, 7, messages.UrgentP99MS)
+}
+
+func TestResourcesShowGrowthOfDronesAndHandheldsSeparately(t *testing.T) {
+	input := newInput(t)
+	for second := range int64(110) { // the last 10 s are in the drain
+		at := history.Micros(second) * history.Second
+		input.Samples = append(input.Samples,
+			report.Sample{Node: holder, Time: at, RSSBytes: min(second, 20) * 1e6, DiskBytes: 8e6},
+			report.Sample{Node: requester, Time: at, RSSBytes: 50e6, DiskBytes: second * 1e6})
+	}
+	result := report.Build(input)
+	assert.Equal(t, report.Trend{QuarterMeansMB: [4]report.Figure{11.6, 20, 20, 20}, MaxMB: 20}, result.Resources.Drones["rss"])
+	assert.Equal(t, report.Trend{QuarterMeansMB: [4]report.Figure{12, 37, 62, 87}, MaxMB: 99, GrowthMBPerMinute: 60}, result.Resources.HandheldProcesses["disk"])
+	index := slices.IndexFunc(result.Charts, func(chart report.Chart) bool { return chart.Title == "Store files per handheld process (MB)" })
+	assert.EqualValues(t, 42, result.Charts[index].Series[0].Values[42])
 }

@@ -4,35 +4,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 )
 
 // maxPrintedViolations bounds the violations in the text summary; report.json lists more.
 const maxPrintedViolations = 8
-
-// String formats f with about three significant digits.
-func (f Figure) String() string {
-	switch value := float64(f); {
-	case math.IsNaN(value):
-		return "n/a"
-	case math.IsInf(value, 0):
-		return "infinite"
-	case math.Abs(value) >= 100:
-		return fmt.Sprintf("%.0f", value)
-	default:
-		return fmt.Sprintf("%.3g", value)
-	}
-}
-
-// FormatPercent formats a fraction as a percentage.
-func (f Figure) FormatPercent() string {
-	if !f.isFinite() {
-		return f.String()
-	}
-	return fmt.Sprintf("%.2f%%", 100*float64(f))
-}
 
 func (s JobSet) format() string {
 	return fmt.Sprintf("%d offered, %s on time; p50 %v, p99 %v, p99.9 %v ms", s.Offered, s.OnTimeFraction.FormatPercent(), s.P50MS, s.P99MS, s.P999MS)

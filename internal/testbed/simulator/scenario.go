@@ -79,7 +79,7 @@ func (s *Swarm) runScenario(ctx context.Context, reportProgress func()) (*report
 	var samples []report.Sample
 	for duration := s.Scenario.DurationS.Duration(); s.Now() < duration; reportProgress() {
 		s.Run(min(time.Second, duration-s.Now()))
-		if samples = s.appendCopySamples(samples); ctx.Err() != nil {
+		if samples = s.appendSamples(samples); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -87,7 +87,7 @@ func (s *Swarm) runScenario(ctx context.Context, reportProgress func()) (*report
 		s.Apply(scenario.Event{Kind: scenario.EventHeal})
 	}
 	for end := s.Now() + scenario.DrainLimit; s.Now() < end && !s.Settle(time.Second); reportProgress() {
-		if samples = s.appendCopySamples(samples); ctx.Err() != nil {
+		if samples = s.appendSamples(samples); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -105,13 +105,19 @@ func (s *Swarm) newSample(id mesh.NodeID) report.Sample {
 	return report.Sample{Node: id, StartedAt: history.ToMicros(-s.loadStart), Time: history.ToMicros(s.Now())}
 }
 
-func (s *Swarm) appendCopySamples(samples []report.Sample) []report.Sample {
-	for _, current := range s.drones {
-		if !current.machine.process.IsDead() {
-			sample := s.newSample(current.id)
-			sample.CopyCount = current.drone.GetSnapshot().CopyCount
-			samples = append(samples, sample)
+// appendSamples adds the disk use of each live machine, and the copies of each live drone.
+func (s *Swarm) appendSamples(samples []report.Sample) []report.Sample {
+	for _, current := range s.machines {
+		if current.process.IsDead() {
+			continue
 		}
+		first := current.nodes[0]
+		sample := s.newSample(first.id)
+		sample.DiskBytes, sample.StoredBytes = current.disk.GetSizeBytes(), current.log.GetUsedBytes()
+		if first.drone != nil {
+			sample.CopyCount = first.drone.GetSnapshot().CopyCount
+		}
+		samples = append(samples, sample)
 	}
 	return samples
 }
