@@ -38,11 +38,16 @@ func (job *record) recordToken(seen token, now time.Duration) {
 // two repairs or hand-overs neither custodian is its partner, so no lapsing lease would tell them.
 func (job *record) isHolderLost() bool { return job.missedHolderQueries > maxMissedQueries }
 
+// isCurrentCustodian reports whether drone is one of the accepted pair or, before that, the ingress.
+func (job *record) isCurrentCustodian(drone mesh.NodeID) bool {
+	return slices.Contains(job.Drones[:], drone) || job.State == Pending && drone == job.Placement.Ingress
+}
+
 func (r *Requester) handleReport(job *record, drone mesh.NodeID, received *report) {
 	now := r.getNow()
 	job.addDrone(drone)
 	job.recordToken(received.token, now)
-	if drone == job.token.drone {
+	if drone == job.token.drone && received.canFinish {
 		job.holderHeardAt, job.missedHolderQueries = now, 0
 	}
 	if received.canFinish {
@@ -60,9 +65,11 @@ func (r *Requester) handleReport(job *record, drone mesh.NodeID, received *repor
 	switch {
 	case received.result != nil:
 		r.handleResult(job, drone, received, now)
+	case job.State == Pending && received.token == job.token && job.token.attempt < job.attempt:
+		// A lease for this abandoned attempt would outrank the one that is being placed.
 	case received.requestsLease && received.token == job.token && (drone == job.token.drone || now-job.holderHeardAt > requesterLeaseDuration):
 		r.grantLease(job, drone, received.sentAt, now)
-	case received.token != job.token || drone != job.token.drone && (job.isHolderLost() || !slices.Contains(job.Drones[:], drone)):
+	case received.token != job.token || drone != job.token.drone && (job.isHolderLost() || !job.isCurrentCustodian(drone)):
 		r.sendGrant(job, drone, false, 0)
 	}
 }

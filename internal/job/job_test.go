@@ -178,6 +178,47 @@ func TestJobIsPlacedAgainWhenBothDronesDie(t *testing.T) {
 	require.Equal(t, 2, s.requireSuccess(id).Attempts)
 }
 
+func TestJobIsPlacedAgainWhenItsIngressLosesTheMesh(t *testing.T) {
+	s := newTestSwarm(t, 3)
+	id := s.submitJob(newRequest())
+	var ingress mesh.NodeID
+	s.Filter = func(d harness.Datagram) bool {
+		if ingress == 0 && d.Protocol == mesh.ProtocolJob && d.Payload[0] == typePlacement {
+			ingress = d.Origin.ID
+			s.Isolate(ingress)
+			s.Connect(ingress, mesh.HandheldID(0))
+		}
+		return true
+	}
+	status := s.requireSuccess(id)
+	require.Equal(t, 2, status.Attempts)
+	require.NotContains(t, status.Drones[:], ingress)
+	s.requireEmptyStores()
+}
+
+func TestIngressTakesOverFromHolderThatLosesTheMeshBeforeItHasTheInput(t *testing.T) {
+	ingress, holder := mesh.DroneID(0), mesh.DroneID(1)
+	for delay := 20 * time.Millisecond; delay <= 200*time.Millisecond; delay += 20 * time.Millisecond {
+		s, request := newTestSwarm(t, 3), newRequest()
+		s.SetSurvival(mesh.HandheldID(0), holder, 0.5)
+		s.Disconnect(mesh.HandheldID(0), mesh.DroneID(2))
+		s.SetSurvival(ingress, mesh.DroneID(2), 0.9)
+		s.drones[ingress].worker.loads.utilization = 1
+		s.drones[holder].worker.config.Tuning.DisableHandOver = true
+		isCutOff := false
+		s.Filter = func(d harness.Datagram) bool {
+			isHolderMeshLink := d.Origin.ID == holder && d.Destination.IsDrone() || d.Destination == holder && d.Origin.ID.IsDrone()
+			return !isHolderMeshLink || !isCutOff && d.Protocol != mesh.ProtocolTransfer
+		}
+		request.Deadline = 1400 * time.Millisecond // ends before the holder's reservation expires
+		id := s.submitJob(request)
+		s.Run(delay)
+		require.Equal(t, holder, s.drones[holder].worker.tasks.Get(id).token.drone)
+		isCutOff = true
+		require.Equal(t, ingress, s.requireSuccess(id).Placement.Holder)
+	}
+}
+
 func TestStaleTokenIsFenced(t *testing.T) {
 	s := newTestSwarm(t, 3)
 	id := s.submitJob(newRequest())

@@ -181,7 +181,7 @@ func readResult(reader *wire.Reader) *result {
 // report is a drone's state of a job.
 type report struct {
 	token         token
-	canFinish     bool // the drone has a result, or has the whole input and offers its kind
+	canFinish     bool // see Worker.canFinish
 	requestsLease bool
 	sentAt        time.Duration  // the drone's clock, echoed in a grant
 	storedOn      [2]mesh.NodeID // both storage confirmations, or zeros

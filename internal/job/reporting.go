@@ -24,11 +24,17 @@ const (
 
 func (t *task) scheduleReport(now, delay time.Duration) { t.reportAt, t.reportDelay = now+delay, delay }
 
+// canFinish reports whether the requester should keep waiting for this drone. A result counts only once
+// the input is on two drones, which an isolated drone cannot achieve.
+func (w *Worker) canFinish(t *task) bool {
+	return (t.result != nil || t.copy.IsComplete() && w.offersKind(t.kind)) && (t.isStored() || !w.isIsolated())
+}
+
 func (w *Worker) sendReport(t *task) {
 	now := w.getNow()
 	t.scheduleReport(now, min(t.reportDelay*3/2, maxReportDelay))
 	r := report{
-		token: t.token, canFinish: t.result != nil || t.copy.IsComplete() && w.offersKind(t.kind),
+		token: t.token, canFinish: w.canFinish(t),
 		requestsLease: w.needsRequesterLease(t, now), sentAt: now, storedOn: t.storedOn,
 	}
 	if t.isStored() {
