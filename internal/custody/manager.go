@@ -132,7 +132,7 @@ func (m *Manager) AddUpload(upload Upload) (*Copy, error) {
 	if !c.IsConfirmed() || upload.ReplacesPartner {
 		m.setPartner(c, upload.Partner, max(c.pairing, getBasePairing(upload.Attempt)).getSuccessor(c.self))
 		if upload.IsDirect && !c.IsComplete() {
-			m.writeOffer(c, bodyFromOrigin, upload.Stream)
+			m.sendOfferDatagram(c, bodyFromOrigin, upload.Stream)
 		} else {
 			m.sendOffer(c)
 		}

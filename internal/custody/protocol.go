@@ -71,14 +71,14 @@ func (m *Manager) sendDatagram(destination mesh.NodeID, class mesh.Class, messag
 func (m *Manager) sendOffer(c *Copy) {
 	c.outgoing.Close()
 	if c.IsComplete() && (len(c.Body) == 0 || len(c.Header)+len(c.Body) <= maxInlineBytes) {
-		m.writeOffer(c, bodyInline, 0)
+		m.sendOfferDatagram(c, bodyInline, 0)
 		return
 	}
 	c.outgoing = m.config.Transfers.Send(c.partner.ID, c.getBlob(), c.dueAt)
-	m.writeOffer(c, bodyFromSender, c.outgoing.ID)
+	m.sendOfferDatagram(c, bodyFromSender, c.outgoing.ID)
 }
 
-func (m *Manager) writeOffer(c *Copy, source bodySource, stream transfer.StreamID) {
+func (m *Manager) sendOfferDatagram(c *Copy, source bodySource, stream transfer.StreamID) {
 	message := c.appendEnvelope(m.scratch[:0].Byte(typeOffer)).Uint(uint64(c.pairing)).Bool(c.wasConfirmed).Bool(c.isSynced).Byte(byte(source))
 	if source == bodyInline {
 		message = append(message, c.Body...)
@@ -111,14 +111,14 @@ func (m *Manager) sendState(destination mesh.NodeID, c *Copy, flags stateFlags) 
 	if destination != c.partner.ID && c.IsConfirmed() && c.partner.missedPings <= 1 {
 		flags |= flagElsewhere
 	}
-	m.writeState(destination, state{c.ID, c.Class, flags, c.pairing, c.Revision})
+	m.sendStateDatagram(destination, state{c.ID, c.Class, flags, c.pairing, c.Revision})
 }
 
 func (m *Manager) sendRefusal(destination mesh.NodeID, item *Item, refused pairing) {
-	m.writeState(destination, state{id: item.ID, class: item.Class, flags: flagAbsent | flagRefused, pairing: refused})
+	m.sendStateDatagram(destination, state{id: item.ID, class: item.Class, flags: flagAbsent | flagRefused, pairing: refused})
 }
 
-func (m *Manager) writeState(destination mesh.NodeID, s state) {
+func (m *Manager) sendStateDatagram(destination mesh.NodeID, s state) {
 	m.sendDatagram(destination, s.class, m.scratch[:0].Byte(typeState).Text(s.id).Byte(byte(s.class)).Byte(byte(s.flags)).Uint(uint64(s.pairing)).Uint(s.revision))
 }
 

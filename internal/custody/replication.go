@@ -118,7 +118,7 @@ func (m *Manager) handleState(origin mesh.NodeID, received state) {
 		case m.receipts.Has(received.id):
 			m.sendRelease(origin, received.class, received.id, m.receipts.Get(received.id))
 		default:
-			m.writeState(origin, state{id: received.id, class: received.class, flags: flagAbsent, pairing: received.pairing})
+			m.sendStateDatagram(origin, state{id: received.id, class: received.class, flags: flagAbsent, pairing: received.pairing})
 		}
 	}
 	if c != nil && origin == c.partner.ID {

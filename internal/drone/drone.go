@@ -46,7 +46,7 @@ func New(config stack.Config, runner job.Runner) (*Node, error) {
 	})
 	n.worker = job.NewWorker(job.WorkerConfig{
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Custody: n.custody, Store: config.Store,
-		Runner: runner, Limits: config.Limits, Tuning: config.Tuning.Job,
+		Runner: runner, Limits: config.Limits, Tuning: config.Tuning.Job, IsRevoked: config.Keyring.IsRevoked,
 	})
 	n.custodian = message.NewCustodian(message.CustodianConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Custody: n.custody, Store: config.Store, Tuning: config.Tuning.Message,

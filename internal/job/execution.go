@@ -8,8 +8,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/audit"
 )
 
-// maxDetailBytes bounds the error text of a failed execution.
-const maxDetailBytes = 1024
+// maxDetailRunes bounds the error text of a failed execution.
+const maxDetailRunes = 1024
 
 // precedes orders the run queue: urgent jobs first, then by deadline.
 func (t *task) precedes(other *task) bool {
@@ -53,7 +53,7 @@ func (w *Worker) finishExecution(t *task, startToken token, output []byte, err e
 		err = fmt.Errorf("the result has %d bytes; the limit is %d", len(output), MaxOutputBytes)
 	}
 	if err != nil {
-		detail := strings.ToValidUTF8(fmt.Sprintf("%.*s", maxDetailBytes, err.Error()), "")
+		detail := strings.ToValidUTF8(fmt.Sprintf("%.*s", maxDetailRunes, err.Error()), "")
 		t.result.outcome = outcome{state: Failed, reason: ReasonExecutionFailed, detail: detail}
 	}
 	if t.isStored() {

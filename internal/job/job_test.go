@@ -219,6 +219,18 @@ func TestIngressTakesOverFromHolderThatLosesTheMeshBeforeItHasTheInput(t *testin
 	}
 }
 
+func TestJobOfRevokedRequesterIsReleased(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	s.waitUntilAccepted(s.submitJob(newRequest()))
+	s.handheld.Crash()
+	s.Run(time.Minute)
+	for _, drone := range s.drones {
+		require.Equal(t, 1, drone.custody.GetCopyCount())
+	}
+	s.revoked = mesh.HandheldID(0)
+	s.requireEmptyStores()
+}
+
 func TestStaleTokenIsFenced(t *testing.T) {
 	s := newTestSwarm(t, 3)
 	id := s.submitJob(newRequest())

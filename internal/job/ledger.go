@@ -99,6 +99,21 @@ func (r *Requester) writeRecord(job *record, then func()) {
 	}, operations...)
 }
 
+// repairValue writes the damaged record or input under key again from memory.
+func (r *Requester) repairValue(key string) {
+	for _, job := range r.records.All() {
+		isOpen := job.progress != nil
+		switch {
+		case key == job.getKey(recordPrefix) && isOpen:
+			r.writeRecord(job, nil)
+		case key == job.getKey(recordPrefix):
+			r.config.Store.Write(nil, store.Operation{Key: key, Value: job.encode()})
+		case isOpen && key == job.getKey(inputPrefix) && job.input != nil && !job.State.IsFinal():
+			r.config.Store.Write(nil, store.Operation{Key: key, Value: job.input})
+		}
+	}
+}
+
 // publishStatus shows a durable state to clients. Observers see every state of the job's path once,
 // even if one write covered several.
 func (r *Requester) publishStatus(job *record, written Status) {

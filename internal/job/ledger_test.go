@@ -110,3 +110,37 @@ func TestJobIsPlacedAfreshWhenItsRemainingDronesLackItsKind(t *testing.T) {
 		s.requireEmptyStores()
 	}
 }
+
+// damagingStore loses values and reports them as the background check does.
+type damagingStore struct {
+	store.Store
+	observer func(key string)
+}
+
+func (s *damagingStore) ObserveCorruption(observer func(key string)) { s.observer = observer }
+
+func (s *damagingStore) damageValue(key string) {
+	s.Write(func(error) { s.observer(key) }, store.Operation{Key: key, Delete: true})
+}
+
+func TestDamagedLedgerIsRepairedFromMemory(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.AllowLate, request.IdempotencyKey = true, "scan-1"
+	finishedID := s.submitJob(request)
+	s.requireSuccess(finishedID)
+	s.Isolate(mesh.HandheldID(0))
+	disk := &damagingStore{Store: s.handheld.Store}
+	s.handheld.Store = disk
+	s.startHandheld(s.handheld)
+	request.IdempotencyKey = "scan-2"
+	openID := s.submitJob(request)
+	s.Run(time.Second)
+	disk.damageValue(s.requester.records.Get(finishedID).getKey(recordPrefix))
+	disk.damageValue(s.requester.records.Get(openID).getKey(recordPrefix))
+	disk.damageValue(s.requester.records.Get(openID).getKey(inputPrefix))
+	s.Run(time.Second)
+	s.startHandheld(s.handheld.Restart())
+	s.ConnectAll()
+	s.requireSuccess(finishedID)
+	s.requireSuccess(openID)
+}

@@ -110,7 +110,7 @@ type radioMeter struct {
 	utilization float64
 }
 
-func (m *radioMeter) update(totalBytes int64, mbit, decay float64) {
+func (m *radioMeter) addSample(totalBytes int64, mbit, decay float64) {
 	m.utilization = min(1, m.utilization*decay+float64(totalBytes-m.totalBytes)/getPayloadRate(mbit)/utilizationWindow.Seconds())
 	m.totalBytes = totalBytes
 }
@@ -140,8 +140,8 @@ func (w *Worker) publishLoad(now time.Duration) {
 	}
 	decay := max(0, 1-float64(now-w.loads.sampledAt)/float64(utilizationWindow))
 	w.loads.utilization = w.loads.utilization*decay + busy*(1-decay)
-	w.loads.mesh.update(w.config.Transfers.DroneBytes, w.config.Limits.MeshTotalMbit, decay)
-	w.loads.access.update(w.config.Transfers.HandheldBytes, w.config.Limits.AccessTotalMbit, decay)
+	w.loads.mesh.addSample(w.config.Transfers.DroneBytes, w.config.Limits.MeshTotalMbit, decay)
+	w.loads.access.addSample(w.config.Transfers.HandheldBytes, w.config.Limits.AccessTotalMbit, decay)
 	w.loads.excessDelay *= 1 - (1-decay)/4 // without uploads, an old estimate would refuse them forever
 	w.loads.publishAt, w.loads.sampledAt = now+loadInterval, now
 	own := w.measureLoad(now, nil)

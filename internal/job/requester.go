@@ -72,6 +72,7 @@ type record struct {
 func NewRequester(config RequesterConfig) *Requester {
 	r := &Requester{port: port{network: config.Network}, config: config, byText: map[string]*record{}, byKey: map[string]*record{}}
 	config.Network.Handle(mesh.ProtocolJob, r.handleDatagram)
+	config.Store.ObserveCorruption(r.repairValue)
 	r.recoverLedger()
 	return r
 }

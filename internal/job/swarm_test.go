@@ -62,6 +62,7 @@ type testSwarm struct {
 	handheld  *harness.Node
 	requester *Requester
 	observed  []Status
+	revoked   mesh.NodeID
 }
 
 func newTestSwarm(t testing.TB, droneCount int) *testSwarm {
@@ -81,6 +82,7 @@ func (s *testSwarm) startDrone(node *harness.Node) {
 	worker := NewWorker(WorkerConfig{
 		Environment: node.Environment, Network: node.Network, Transfers: transfers, Custody: copies,
 		Store: node.Store, Runner: digestRunner{node}, Limits: testLimits,
+		IsRevoked: func(id mesh.NodeID) bool { return id == s.revoked },
 	})
 	node.OnTick = func() { copies.Tick(); worker.Tick(); transfers.Tick() }
 	s.drones[node.Environment.Self.ID] = &testDrone{node, copies, worker}

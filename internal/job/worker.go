@@ -25,6 +25,8 @@ type WorkerConfig struct {
 	Runner      Runner
 	Limits      radio.Limits
 	Tuning      Tuning
+	// IsRevoked reports whether a requester is locked out, so that it can never send a receipt.
+	IsRevoked func(mesh.NodeID) bool
 }
 
 // Worker admits, holds, backs up and runs jobs on a drone.
@@ -86,7 +88,12 @@ func (w *Worker) Tick() {
 	if w.tasks.Len() > 0 {
 		for _, t := range w.tasks.All() {
 			w.maintainLease(t, now, tickGap)
-			if now >= t.reportAt && t.copy.IsComplete() {
+			switch {
+			case now < t.reportAt || !t.copy.IsComplete():
+			case w.config.IsRevoked(t.id.Requester.ID):
+				w.countEvent("job_released_for_revocation")
+				w.releaseTask(t, nil)
+			default:
 				w.sendReport(t)
 			}
 		}
@@ -141,8 +148,8 @@ func (h *header) encode() []byte {
 	return h.token.appendTo(h.specification.appendTo(h.id.appendTo(nil))).Duration(h.ready)
 }
 
-// findTask returns the task of c and creates it if necessary. It returns nil for a malformed header.
-func (w *Worker) findTask(c *custody.Copy) *task {
+// getOrCreateTask returns the task of c, or nil for a malformed header.
+func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	reader := wire.NewReader(c.Header)
 	h := header{readID(reader), readSpecification(reader), readToken(reader), reader.Duration()}
 	if reader.Err() != nil {
@@ -165,11 +172,11 @@ func (w *Worker) findTask(c *custody.Copy) *task {
 }
 
 // HandleReserved implements custody.StreamOwner.
-func (w *Worker) HandleReserved(c *custody.Copy) { w.findTask(c) }
+func (w *Worker) HandleReserved(c *custody.Copy) { w.getOrCreateTask(c) }
 
 // HandleCopy implements custody.Owner.
 func (w *Worker) HandleCopy(c *custody.Copy) {
-	t := w.findTask(c)
+	t := w.getOrCreateTask(c)
 	switch {
 	case t == nil || t.result != nil:
 	case c.Revision == 0:
@@ -187,7 +194,7 @@ func (w *Worker) HandleCopy(c *custody.Copy) {
 
 // HandleConfirmed implements custody.Owner.
 func (w *Worker) HandleConfirmed(c *custody.Copy) {
-	t := w.findTask(c)
+	t := w.getOrCreateTask(c)
 	if t == nil || t.isStored() {
 		return
 	}
@@ -205,9 +212,14 @@ func (w *Worker) HandleConfirmed(c *custody.Copy) {
 
 // HandleRemoved implements custody.Owner.
 func (w *Worker) HandleRemoved(c *custody.Copy, receipt []byte) {
-	if t := w.findTask(c); t != nil {
+	if t := w.getOrCreateTask(c); t != nil {
 		w.removeTask(t, receipt)
 	}
+}
+
+func (w *Worker) releaseTask(t *task, receipt []byte) {
+	w.config.Custody.Release(t.copy.ID, receipt)
+	w.removeTask(t, receipt)
 }
 
 func (w *Worker) removeTask(t *task, receipt []byte) {
@@ -256,8 +268,7 @@ func (w *Worker) handleRequesterMessage(messageType byte, id ID, reader *wire.Re
 		}
 	case typeReceipt:
 		if t, receipt := w.tasks.Get(id), reader.Rest(); t != nil {
-			w.config.Custody.Release(t.copy.ID, receipt)
-			w.removeTask(t, receipt)
+			w.releaseTask(t, receipt)
 		}
 	}
 }
