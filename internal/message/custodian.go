@@ -102,8 +102,11 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	return c
 }
 
-// Tick runs due transmissions and retries.
-func (c *Custodian) Tick() { c.runDue() }
+// Tick runs due transmissions and retries, and writes the marks that were raised.
+func (c *Custodian) Tick() {
+	c.runDue()
+	c.marks.writeDirtyPages()
+}
 
 // GetHeldCount returns the number of messages that this drone holds a copy of.
 func (c *Custodian) GetHeldCount() int { return len(c.holdings) }
@@ -277,6 +280,7 @@ func (c *Custodian) HandleRemoved(held *custody.Copy, receipt []byte) {
 }
 
 func (c *Custodian) dropHolding(h *holding) {
+	c.marks.writeDirtyPages()
 	for _, t := range h.tasks {
 		t.cancel()
 	}
