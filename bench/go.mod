@@ -17,6 +17,7 @@ require (
 	github.com/bep/imagemeta v1.2.1 // indirect
 	github.com/bluenviron/gomavlib/v3 v3.3.5 // indirect
 	github.com/google/go-tpm v0.9.8 // indirect
+	github.com/google/renameio/v2 v2.0.2 // indirect
 	github.com/inconshreveable/mousetrap v1.1.0 // indirect
 	github.com/klauspost/compress v1.21.1 // indirect
 	github.com/minio/highwayhash v1.0.4 // indirect

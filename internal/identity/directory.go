@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/secretfile"
 )
 
 // The entries of a mission directory. A device needs the roster, the bulletins and its own key file.
@@ -26,7 +27,7 @@ const (
 	deviceBlockType    = "SWARMNET DEVICE KEY 1"
 	bulletinBlockType  = "SWARMNET BULLETIN 1"
 
-	secretMode = 0o600
+	secretMode = secretfile.Mode
 	publicMode = 0o644
 )
 
@@ -140,14 +141,11 @@ func loadCredential(directory string, id mesh.NodeID) (Credential, error) {
 
 // readSecretFile is readBlockFile for a key of length bytes that only its owner may access.
 func readSecretFile(path, blockType string, length int) ([]byte, error) {
-	info, err := os.Stat(path)
+	content, err := secretfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("%s has mode %04o, which lets other users access the key: expected %04o", path, mode, secretMode)
-	}
-	data, err := readBlockFile(path, blockType)
+	data, err := decodeBlock(path, content, blockType)
 	if err == nil && len(data) != length {
 		return nil, fmt.Errorf("%s holds %d bytes of key data, expected %d", path, len(data), length)
 	}
@@ -159,7 +157,11 @@ func readBlockFile(path, blockType string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(data)
+	return decodeBlock(path, data, blockType)
+}
+
+func decodeBlock(path string, content []byte, blockType string) ([]byte, error) {
+	block, _ := pem.Decode(content)
 	if block == nil || block.Type != blockType {
 		return nil, fmt.Errorf("%s: expected a PEM block of type %q", path, blockType)
 	}

@@ -179,6 +179,12 @@ func (e *event) getPosition() *client.Position {
 	return &position
 }
 
+// encodeEvent returns an XML document with nothing after </event>, where TAK's stream framing starts the next one.
+func encodeEvent(outgoing *event) ([]byte, error) {
+	encoded, err := xml.Marshal(outgoing)
+	return append([]byte(xml.Header), encoded...), err
+}
+
 // eventReader splits a TCP stream into events, each with an optional XML declaration.
 type eventReader struct {
 	limited *io.LimitedReader
@@ -218,7 +224,7 @@ func (r *eventReader) decodeEvent() (*event, error) {
 		case xml.CharData:
 			// This also ends an HTTP request, by which a web page could otherwise inject events.
 			if len(bytes.Trim(token, " \t\r\n\ufeff")) > 0 {
-				return nil, errors.New("stream has text outside an event; expected Cursor-on-Target XML over plain TCP")
+				return nil, errors.New("stream has text outside an event; expected Cursor-on-Target XML")
 			}
 		case xml.Directive:
 			return nil, errors.New("stream has a document type declaration, which is not accepted")

@@ -25,13 +25,17 @@ import (
 // testDevice is a TAK client of one gateway.
 type testDevice struct {
 	t          *testing.T
-	connection *net.TCPConn
+	connection net.Conn
 	reader     *eventReader
 	skipped    []*event
 }
 
 func startGateway(t *testing.T, swarm *inprocess.Swarm, callsign string) string {
-	gateway, err := Listen(Config{Handheld: swarm.GetHandheld(callsign), Logger: inprocess.Logger})
+	return serveGateway(t, Config{Handheld: swarm.GetHandheld(callsign), Protocol: ProtocolTCP, Logger: inprocess.Logger})
+}
+
+func serveGateway(t *testing.T, config Config) string {
+	gateway, err := Listen(config)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)
@@ -43,9 +47,13 @@ func startGateway(t *testing.T, swarm *inprocess.Swarm, callsign string) string 
 func dialGateway(t *testing.T, address string) *testDevice {
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
+	return newTestDevice(t, connection)
+}
+
+func newTestDevice(t *testing.T, connection net.Conn) *testDevice {
 	t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(t, connection.SetDeadline(time.Now().Add(inprocess.Timeout)))
-	return &testDevice{t: t, connection: connection.(*net.TCPConn), reader: newEventReader(connection)}
+	return &testDevice{t: t, connection: connection, reader: newEventReader(connection)}
 }
 
 func connectDevice(t *testing.T, address, uid string) *testDevice {
@@ -171,7 +179,7 @@ func TestReconnectionGetsMapStateAndOnlyMissedChat(t *testing.T) {
 		}
 		d.sendEvent("ping", typePing, "")
 		d.expect(typePong)
-		require.NoError(t, d.connection.CloseWrite())
+		require.NoError(t, d.connection.(*net.TCPConn).CloseWrite())
 		_, err := io.Copy(io.Discard, d.connection)
 		require.NoError(t, err)
 	}

@@ -3,8 +3,6 @@ package tak
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/xml"
 	"fmt"
 	"math"
 	"regexp"
@@ -108,7 +106,7 @@ func (s *session) convertDelivery(delivery message.Delivery, isNew bool) *event 
 	case *client.SurvivorReport:
 		marker := convertReport(sender, payload, delivery.ID)
 		if marker.Position == nil && isNew {
-			return s.newChat(sender, delivery.ID.String(), "", marker.Remarks, delivery.ReceivedAt)
+			return newChat(sender, s.getRoom(""), delivery.ID.String(), marker.Remarks, delivery.ReceivedAt)
 		}
 		converted = newMarker(sender, marker, delivery.ReceivedAt)
 	default:
@@ -119,7 +117,7 @@ func (s *session) convertDelivery(delivery message.Delivery, isNew bool) *event 
 		if delivery.Urgent {
 			text = "URGENT: " + text
 		}
-		converted = s.newChat(sender, delivery.ID.String(), delivery.Channel, text, delivery.ReceivedAt)
+		converted = newChat(sender, s.getRoom(delivery.Channel), delivery.ID.String(), text, delivery.ReceivedAt)
 	}
 	return converted
 }
@@ -186,41 +184,4 @@ func convertReport(sender service.Contact, report *client.SurvivorReport, id mes
 		Position: report.Position, Remarks: strings.Join(append([]string{summary}, report.Warnings...), " "),
 		Color: redARGB, Icon: "COT_MAPPING_SPOTMAP/" + typeSpotMarker + "/" + redARGB,
 	}
-}
-
-// newChatHeader addresses the room of channel, or the device itself if channel is empty.
-func (s *session) newChatHeader(sender service.Contact, messageID, channel string) *chat {
-	self, current := s.handheld.GetContact(), s.device.Load()
-	member := cmp.Or(current.uid, getUID(self))
-	header := &chat{ID: member, Room: self.Callsign, Parent: "RootContactGroup", IsGroupOwner: "false", MessageID: messageID, SenderCallsign: sender.Callsign}
-	if channel == message.AllHands {
-		header.ID, header.Room, member = allChatRooms, allChatRooms, allChatRooms
-	} else if channel != "" {
-		header.ID, header.Room, header.Parent = current.teamColor, current.teamColor, "TeamGroups"
-	}
-	for _, pair := range [][2]string{{"uid0", getUID(sender)}, {"uid1", member}, {"id", header.ID}} {
-		header.Group.Attributes = append(header.Group.Attributes, xml.Attr{Name: xml.Name{Local: pair[0]}, Value: pair[1]})
-	}
-	return header
-}
-
-func (s *session) newChat(sender service.Contact, messageID, channel, text string, at time.Time) *event {
-	header := s.newChatHeader(sender, messageID, channel)
-	outgoing := newEvent("GeoChat."+getUID(sender)+"."+header.ID+"."+messageID, typeChat, nil, at, max(0, time.Since(at))+eventLifetime)
-	outgoing.Detail.Chat = header
-	outgoing.Detail.Link.value = newLink(sender)
-	outgoing.Detail.Remarks.value = remarks{Source: "BAO.F.ATAK." + getUID(sender), SourceID: getUID(sender), To: header.ID, Time: formatTime(at), Text: text}
-	return outgoing
-}
-
-func (s *session) newReceipt(recipient service.Contact, messageID string) *event {
-	outgoing := newEvent(messageID, typeChatDelivered, nil, time.Now(), eventLifetime)
-	outgoing.Detail.ChatReceipt = s.newChatHeader(recipient, messageID, "")
-	outgoing.Detail.Link.value = newLink(recipient)
-	return outgoing
-}
-
-// writeNotice shows text on this device alone, in the room that every device has.
-func (s *session) writeNotice(text string) error {
-	return s.writeEvent(s.newChat(service.Contact{Callsign: "swarmnet (only you see this)"}, rand.Text(), message.AllHands, text, time.Now()))
 }

@@ -2,7 +2,7 @@ package tak
 
 import (
 	"context"
-	"encoding/xml"
+	"crypto/rand"
 	"errors"
 	"io"
 	"log/slog"
@@ -112,7 +112,7 @@ func (s *session) readEvents(ctx context.Context) error {
 
 func (s *session) reportFailure(cause error) error {
 	s.logger.Warn("TAK event was not relayed", "error", cause)
-	return s.writeNotice("Not sent: " + cause.Error())
+	return s.writeEvent(newNotice(rand.Text(), "Not sent: "+cause.Error()))
 }
 
 // saveCursor runs when the device shows that it is still connected. A successful write shows nothing:
@@ -125,7 +125,7 @@ func (s *session) saveCursor() {
 }
 
 func (s *session) writeEvent(outgoing *event) error {
-	encoded, err := xml.Marshal(outgoing)
+	encoded, err := encodeEvent(outgoing)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,6 @@ func (s *session) writeEvent(outgoing *event) error {
 	if err := s.connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	// The declaration of the next event follows </event> directly, as TAK's streaming framing requires.
-	_, err = s.connection.Write(append([]byte(xml.Header), encoded...))
+	_, err = s.connection.Write(encoded)
 	return err
 }

@@ -41,7 +41,7 @@ func (h *handheldRole) serveTAK() error {
 		if !p.Interactive.HasTAK || p.Self.First.Index()+index >= 2 {
 			break
 		}
-		gateway, err := tak.Listen(tak.Config{Handheld: handheld, Address: "127.0.0.1:0", Logger: p.logger})
+		gateway, err := tak.Listen(tak.Config{Handheld: handheld, Address: "127.0.0.1:0", Protocol: tak.ProtocolTCP, Logger: p.logger})
 		if err != nil {
 			return err
 		}
