@@ -23,6 +23,9 @@ import (
 // ErrUnreachable is wrapped by the error of a call that got no response from the handheld.
 var ErrUnreachable = errors.New("handheld API is unreachable")
 
+// MaxPageLimit is the largest number of items that one listing returns.
+const MaxPageLimit = 1000
+
 const (
 	// longPollDuration is the wait parameter of one request within a blocking call.
 	longPollDuration = 30 * time.Second

@@ -53,6 +53,31 @@ func (h *Handheld) ReadInbox(ctx context.Context, query InboxQuery) (InboxPage, 
 	return requestJSON[InboxPage](ctx, h.client, call{path: h.path + "/inbox", query: values})
 }
 
+// HistoryQuery selects the newest deliveries that precede a cursor.
+type HistoryQuery struct {
+	Before      uint64 // 0 starts at the newest delivery
+	ContentType string // a content type or its beginning, such as "text/"; empty selects all
+	Limit       int    // 0 selects the handheld's default
+}
+
+// DeliveryList is the body of a listing of the inbox's history.
+type DeliveryList struct {
+	Deliveries []Delivery `json:"deliveries"`
+}
+
+// ListDeliveries reads the inbox backwards, newest first. The last Cursor is the Before of the next page.
+func (h *Handheld) ListDeliveries(ctx context.Context, query HistoryQuery) ([]Delivery, error) {
+	values := url.Values{"content_type": {query.ContentType}}
+	if query.Before != 0 {
+		values.Set("before", strconv.FormatUint(query.Before, 10))
+	}
+	if query.Limit != 0 {
+		values.Set("limit", strconv.Itoa(query.Limit))
+	}
+	list, err := requestJSON[DeliveryList](ctx, h.client, call{path: h.path + "/inbox/history", query: values})
+	return list.Deliveries, err
+}
+
 // FollowInbox yields every delivery after the cursor, in order and once, and then each new one. It
 // waits out restarts of the handheld. It ends after yielding an error other than ErrInboxGap, such
 // as that of ctx.

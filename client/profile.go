@@ -2,10 +2,12 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 
@@ -77,4 +79,29 @@ func LoadProfile() (Profile, error) {
 		return profile, fmt.Errorf("parse profile %s: %w", path, err)
 	}
 	return profile, nil
+}
+
+// FindHandheld returns the handheld that has name as its callsign or ID, from whichever endpoint
+// hosts it, or the first handheld of the profile if name is empty.
+func (p Profile) FindHandheld(ctx context.Context, name string) (*Handheld, error) {
+	var failure error
+	for _, endpoint := range p.Endpoints {
+		probe := New(endpoint)
+		probe.RetryTimeout = 0
+		_, err := probe.GetHandheld(name).GetStatus(ctx)
+		probe.httpClient.CloseIdleConnections()
+		if err == nil {
+			return New(endpoint).GetHandheld(name), nil
+		}
+		if name == "" { // another process's first handheld would be a different rescuer
+			return nil, err
+		}
+		if problem, ok := errors.AsType[*Problem](err); failure == nil && (!ok || problem.Status != http.StatusNotFound) {
+			failure = err
+		}
+	}
+	if failure == nil {
+		failure = &Problem{Status: http.StatusNotFound, Code: "not_found", Detail: fmt.Sprintf("no endpoint hosts a handheld with the callsign or ID %q", name)}
+	}
+	return nil, failure
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +19,9 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/api"
 	"github.com/vuhara/swarmnet/internal/job"
+	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/synthetic"
 	"github.com/vuhara/swarmnet/internal/tuning"
@@ -67,7 +70,7 @@ func TestRefusalAndLateJob(t *testing.T) {
 	require.Contains(t, refused.Explanation, "Refused: no drone is in radio range")
 	require.NotEmpty(t, received.header.Get("Retry-After"))
 
-	late := decode[client.Job](t, f.send("POST", own+"/jobs?kind=hotspot&allow_late=true&wait=50ms", image), http.StatusAccepted)
+	late := decode[client.Job](t, f.send("POST", own+"/jobs?kind=Hotspot&allow_late=true&wait=50ms", image), http.StatusAccepted)
 	require.Equal(t, client.JobPending, late.State)
 	f.SetCoverage(inprocess.Alpha1, true)
 	require.Equal(t, client.JobSucceeded, decode[client.Job](t, f.send("GET", own+"/jobs/"+late.ID+"?wait=25s", ""), http.StatusOK).State)
@@ -144,6 +147,43 @@ func TestEventStreamResumesAndReportsGaps(t *testing.T) {
 	require.True(t, decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h1/inbox?after=9007199254740991", ""), http.StatusOK).HasGap)
 }
 
+func TestHistoryPagesBackwardsAndFilters(t *testing.T) {
+	const sentCount, retainedCount, maydayIndex = 700, 600, 150
+	f := newFixture(t, inprocess.Options{Tuning: tuning.Tuning{Message: message.Tuning{InboxRetentionMessages: retainedCount}}})
+	ctx, recipient := inprocess.NewContext(t), f.Connect(inprocess.Alpha2)
+	require.Empty(t, decode[client.DeliveryList](t, f.send("GET", "/v1/handhelds/h1/inbox/history", ""), http.StatusOK).Deliveries)
+	var last <-chan service.SendResult
+	for index := range sentCount {
+		content := message.Content{Body: fmt.Append(nil, index)}
+		if index == maydayIndex {
+			content = message.Content{ContentType: client.ContentTypeMayday, Body: []byte("{}")}
+		}
+		last = f.GetHandheld(inprocess.Alpha1).PostMessage(message.Request{Content: content, Recipients: []mesh.NodeID{mesh.HandheldID(1)}})
+	}
+	_, err := f.Connect(inprocess.Alpha1).AwaitMessage(ctx, (<-last).Status.ID.String(), client.MessageDelivered)
+	require.NoError(t, err)
+	expected := decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h1/inbox?limit=1000", ""), http.StatusOK).Deliveries
+	require.Len(t, expected, retainedCount)
+	slices.Reverse(expected)
+
+	var listed []client.Delivery
+	for query := (client.HistoryQuery{Limit: 270}); ; query.Before = listed[len(listed)-1].Cursor {
+		page, err := recipient.ListDeliveries(ctx, query)
+		require.NoError(t, err)
+		if listed = append(listed, page...); len(page) == 0 {
+			break
+		}
+	}
+	require.Equal(t, expected, listed)
+	for query, selected := range map[string][]client.Delivery{
+		"content_type=Application/vnd.swarmnet.mayday": {expected[sentCount-1-maydayIndex]},
+		"content_type=text/&limit=2":                   expected[:2],
+		"before=1":                                     {},
+	} {
+		require.Equal(t, selected, decode[client.DeliveryList](t, f.send("GET", "/v1/handhelds/h1/inbox/history?"+query, ""), http.StatusOK).Deliveries, query)
+	}
+}
+
 func TestInvalidRequestsGetProblems(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	const mayday = `{"to": ["all"], "content_type": "application/vnd.swarmnet.mayday+json", "data": `
@@ -161,7 +201,14 @@ func TestInvalidRequestsGetProblems(t *testing.T) {
 		{"GET", own + "/inbox?after=1&tail=1", "", 400, "tail"},
 		{"GET", own + "/inbox?wait=1h", "", 400, "at most 5m"},
 		{"GET", own + "/inbox/events?after=x", "", 400, "after"},
+		{"GET", own + "?limit=1", "", 400, "unknown query parameter"},
+		{"GET", "/v1/roster?team=a", "", 400, "unknown query parameter"},
 		{"POST", own + "/jobs", "", 400, "empty"},
+		{"POST", own + "/jobs?allow_late", "x", 400, "true or false"},
+		{"POST", own + "/messages", `{"to": ["h1"], "data": null}`, 400, "exactly one"},
+		{"POST", own + "/messages", `{"to": "h1", "text": "a"}`, 400, `field "to" is a JSON string, expected an array`},
+		{"POST", own + "/messages", `{"to": ["all", "Zulu"], "text": "a"}`, 422, "Zulu"},
+		{"POST", own + "/messages", mayday + `{"position": {"latitude": 5}}}`, 400, "both latitude and longitude"},
 		{"POST", own + "/jobs?allowlate=true", "x", 400, "allowlate"},
 		{"POST", own + "/jobs?deadline=-1", "x", 400, "deadline"},
 		{"POST", own + "/jobs?urgent=maybe", "x", 400, "true or false"},

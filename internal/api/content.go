@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -11,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/httpserver"
 	"github.com/vuhara/swarmnet/internal/message"
 )
 
@@ -19,6 +19,9 @@ func isJSON(data []byte) bool { return utf8.Valid(data) && json.Valid(data) }
 // parseContent converts the payload of a request into the body of a message.
 func parseContent(content client.Content) (message.Content, error) {
 	parsed := message.Content{Urgent: content.Urgent}
+	if string(content.Data) == "null" {
+		content.Data = nil
+	}
 	fieldCount := 0
 	for _, field := range []struct {
 		body        []byte
@@ -52,50 +55,43 @@ func parseContent(content client.Content) (message.Content, error) {
 
 // validateBody refuses a body of a built-in type that its recipients could not show.
 func validateBody(mediaType string, body []byte) error {
-	var position *client.Position
-	var err error
-	switch mediaType {
-	case client.ContentTypeChat:
-		if !utf8.Valid(body) {
-			err = errors.New("body is not UTF-8")
-		}
-	case client.ContentTypeMayday:
-		var mayday client.Mayday
-		err = decodeStrictJSON(body, &mayday)
-		position = mayday.Position
-	case client.ContentTypeSurvivor:
-		var report client.SurvivorReport
-		err = decodeStrictJSON(body, &report)
-		position = report.Position
-	case client.ContentTypeMarker:
-		var marker client.Marker
-		err = decodeStrictJSON(body, &marker)
-		if position = marker.Position; err == nil && (marker.UID == "" || position == nil && !marker.Deleted) {
-			err = errors.New("a marker needs a uid, and a position unless it is deleted")
-		}
+	if mediaType == client.ContentTypeChat && !utf8.Valid(body) {
+		return errors.New("body is not UTF-8")
 	}
-	if err == nil && position != nil {
-		return position.Validate()
+	payload := client.Content{ContentType: mediaType, Data: []byte("{}")}.Decode() // the zero value of a built-in type
+	if payload == nil {
+		return nil
 	}
-	return err
-}
-
-// decodeStrictJSON is json.Unmarshal that refuses unknown fields.
-func decodeStrictJSON(data []byte, value any) error {
-	if !utf8.Valid(data) {
-		return errors.New("JSON is not UTF-8")
-	}
-	if err := json.Unmarshal(data, &json.RawMessage{}); err != nil {
+	if err := httpserver.DecodeJSON(body, payload); err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(value)
+	if marker, ok := payload.(*client.Marker); ok && (marker.UID == "" || marker.Position == nil && !marker.Deleted) {
+		return errors.New("a marker needs a uid, and a position unless it is deleted")
+	}
+	return validatePosition(body)
+}
+
+// validatePosition checks the position field of body. A missing coordinate would otherwise be read as 0.
+func validatePosition(body []byte) error {
+	var payload struct {
+		Position *struct{ Latitude, Longitude *float64 }
+	}
+	if err := json.Unmarshal(body, &payload); err != nil || payload.Position == nil {
+		return err
+	}
+	if payload.Position.Latitude == nil || payload.Position.Longitude == nil {
+		return errors.New("position needs both latitude and longitude")
+	}
+	return client.Position{Latitude: *payload.Position.Latitude, Longitude: *payload.Position.Longitude}.Validate()
+}
+
+func getContentType(content message.Content) string {
+	return cmp.Or(content.ContentType, client.ContentTypeChat)
 }
 
 // convertContent presents a body as text or JSON where its type and bytes allow, and as base64 otherwise.
 func convertContent(content message.Content) client.Content {
-	converted := client.Content{ContentType: cmp.Or(content.ContentType, client.ContentTypeChat), Urgent: content.Urgent}
+	converted := client.Content{ContentType: getContentType(content), Urgent: content.Urgent}
 	mediaType, _, _ := mime.ParseMediaType(converted.ContentType) // an invalid type is neither text nor JSON
 	switch {
 	case strings.HasPrefix(mediaType, "text/") && utf8.Valid(content.Body):

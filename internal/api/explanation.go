@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/executor"
 	"github.com/vuhara/swarmnet/internal/job"
 	"github.com/vuhara/swarmnet/internal/message"
 )
@@ -16,6 +17,9 @@ func explainJob(current client.Job) string {
 	cause := cmp.Or(current.Detail, current.Reason)
 	if current.Reason == string(job.ReasonExecutionFailed) {
 		cause = "the drone could not process the input: " + cause
+	}
+	if current.Reason == string(job.ReasonUnknownKind) {
+		cause += fmt.Sprintf(" (%q; the built-in kinds are %s)", current.Kind, strings.Join(executor.GetBuiltInKinds(), " and "))
 	}
 	drones := strings.Join(current.Drones, " and ")
 	var text string

@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -20,7 +21,7 @@ func (e *exchange) parseInboxStart() (uint64, error) {
 	if e.unparsed.Has("after") && e.unparsed.Has("tail") {
 		e.reject("tail", e.unparsed.Get("tail"), "no value together with after")
 	}
-	after, tail := e.parseInteger("after", 0, 0, math.MaxUint64), e.parseInteger("tail", 0, 1, maxPageLimit)
+	after, tail := e.parseInteger("after", 0, 0, math.MaxUint64), e.parseInteger("tail", 0, 1, client.MaxPageLimit)
 	if err := e.checkParameters(); err != nil || tail == 0 {
 		return after, err
 	}
@@ -37,7 +38,22 @@ func readInbox(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(http.StatusOK, client.InboxPage{Deliveries: e.convertDeliveries(page), NextCursor: page.NextCursor, HasGap: page.HasGap})
+	return e.writeJSON(http.StatusOK, client.InboxPage{Deliveries: e.convertDeliveries(page.Deliveries), NextCursor: page.NextCursor, HasGap: page.HasGap})
+}
+
+func listDeliveries(e *exchange) error {
+	before, limit := e.parseInteger("before", math.MaxUint64, 1, math.MaxUint64), e.parseLimit()
+	prefix := strings.ToLower(e.parseString("content_type"))
+	if err := e.checkParameters(); err != nil {
+		return err
+	}
+	deliveries, err := e.handheld.ListDeliveries(e.request.Context(), before, limit, func(delivery message.Delivery) bool {
+		return strings.HasPrefix(strings.ToLower(getContentType(delivery.Content)), prefix)
+	})
+	if err != nil {
+		return err
+	}
+	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries)})
 }
 
 // streamInbox sends the inbox as server-sent events whose IDs are cursors.
@@ -71,7 +87,7 @@ func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.In
 	} else if len(page.Deliveries) == 0 {
 		return stream.SendKeepAlive()
 	}
-	for _, delivery := range e.convertDeliveries(page) {
+	for _, delivery := range e.convertDeliveries(page.Deliveries) {
 		if err := stream.Send(strconv.FormatUint(delivery.Cursor, 10), "message", delivery); err != nil {
 			return err
 		}
@@ -79,9 +95,9 @@ func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.In
 	return nil
 }
 
-func (e *exchange) convertDeliveries(page service.InboxPage) []client.Delivery {
+func (e *exchange) convertDeliveries(deliveries []message.Delivery) []client.Delivery {
 	roster := e.handheld.GetRoster()
-	return convertAll(page.Deliveries, func(delivery message.Delivery) client.Delivery {
+	return convertAll(deliveries, func(delivery message.Delivery) client.Delivery {
 		return client.Delivery{
 			Cursor: delivery.Cursor, ID: delivery.ID.String(), From: convertContact(roster.GetContact(delivery.ID.Sender.ID)),
 			Channel: delivery.Channel, Content: convertContent(delivery.Content),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/executor"
+	"github.com/vuhara/swarmnet/internal/httpserver"
 	"github.com/vuhara/swarmnet/internal/job"
 	"github.com/vuhara/swarmnet/internal/service"
 )
@@ -24,7 +25,7 @@ const (
 func (s *Server) submitJob(e *exchange) error {
 	request := service.JobRequest{
 		Request: job.Request{
-			Kind:           cmp.Or(e.parseString("kind"), executor.DefaultKind),
+			Kind:           cmp.Or(strings.ToLower(e.parseString("kind")), executor.DefaultKind),
 			Deadline:       e.parseDuration("deadline", 0, job.MaxDeadline),
 			AllowLate:      e.parseBool("allow_late", false),
 			Urgent:         e.parseBool("urgent", false),
@@ -105,8 +106,7 @@ func getPreview(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	e.writer.Header().Set("Content-Type", "image/jpeg")
-	_, _ = e.writer.Write(preview) // fails only if the client has disconnected
+	httpserver.WriteBody(e.writer, http.StatusOK, "image/jpeg", preview)
 	return nil
 }
 

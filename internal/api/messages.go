@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/httpserver"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/message"
 	"github.com/vuhara/swarmnet/internal/service"
@@ -31,7 +32,7 @@ func sendMessage(e *exchange) error {
 		return err
 	}
 	var decoded client.MessageRequest
-	if err := decodeStrictJSON(body, &decoded); err != nil {
+	if err := httpserver.DecodeJSON(body, &decoded); err != nil {
 		return fmt.Errorf("%w: body: %w", errBadRequest, err)
 	}
 	if request.Content, err = parseContent(decoded.Content); err != nil {

@@ -9,6 +9,8 @@ servers:
   - url: /
 security:
   - token: []
+tags:
+  - {name: console, description: Only a command post serves these operations. They ignore unknown query parameters.}
 paths:
   /healthz:
     get:
@@ -170,6 +172,21 @@ paths:
           description: The page.
           content: {application/json: {schema: {$ref: "#/components/schemas/InboxPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/inbox/history:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: listDeliveries
+      summary: Read the inbox backwards, newest first
+      description: A page with fewer than limit entries is the last one.
+      parameters:
+        - {name: before, in: query, schema: {type: integer, format: int64, minimum: 1}, description: Start before this cursor. The default is the end of the inbox.}
+        - {name: content_type, in: query, schema: {type: string}, description: "Only entries whose content type starts with this, such as text/."}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: The entries.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeliveryList"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/inbox/events:
     parameters: [{$ref: "#/components/parameters/handheld"}]
     get:
@@ -184,6 +201,64 @@ paths:
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Resume after this cursor. It overrides after and tail.}
       responses:
         "200": {description: The stream., content: {text/event-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/incidents:
+    get:
+      operationId: listIncidents
+      tags: [console]
+      summary: List maydays, survivor reports and markers, most recently changed first
+      responses:
+        "200":
+          description: At most 20,000 incidents.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsoleIncidentList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/incidents.geojson:
+    get:
+      operationId: exportIncidentsAsGeoJSON
+      tags: [console]
+      summary: Export the incidents as an RFC 7946 FeatureCollection
+      responses:
+        "200": {description: One feature per incident. The geometry is null for an incident without a position., content: {application/geo+json: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/incidents.csv:
+    get:
+      operationId: exportIncidentsAsCSV
+      tags: [console]
+      summary: Export the incidents as CSV
+      responses:
+        "200": {description: UTF-8 with a byte order mark. Text that a spreadsheet would evaluate gets a leading apostrophe., content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/thumbnail:
+    get:
+      operationId: getIncidentThumbnail
+      tags: [console]
+      summary: Get the thumbnail of a survivor report
+      parameters: [{name: incident, in: query, required: true, schema: {type: string}, description: The ID of an incident with has_thumbnail.}]
+      responses:
+        "200": {description: The thumbnail., content: {image/jpeg: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/map:
+    get:
+      operationId: getMap
+      tags: [console]
+      summary: Get what the console's map and charts show
+      description: Starts or extends the subscription to the drones' reports, which costs airtime.
+      responses:
+        "200":
+          description: Drones, links, handhelds, alerts, advice and chart samples. The fields serve the page and may change.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/testbed:
+    post:
+      operationId: injectFault
+      tags: [console]
+      summary: Inject a fault into the emulated swarm
+      description: Only `swarmnet up` serves it. The fields serve the page and may change.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConsoleControlRequest"}}}
+      responses:
+        "204": {description: The fault was injected.}
         default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
@@ -407,6 +482,11 @@ components:
             channel: {type: string}
             sent_at: {type: string, format: date-time}
             received_at: {type: string, format: date-time}
+    DeliveryList:
+      type: object
+      required: [deliveries]
+      properties:
+        deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
     InboxPage:
       type: object
       required: [deliveries, next_cursor, gap]
@@ -448,3 +528,45 @@ components:
         cot_type: {type: string}
         color: {type: string}
         icon: {type: string}
+    ConsolePoint:
+      type: object
+      description: Metres east and north of the mission's origin.
+      required: [x, y]
+      properties:
+        x: {type: number}
+        y: {type: number}
+    ConsoleIncident:
+      type: object
+      required: [id, kind, state, sender, callsign, sent_at, received_at, cursor]
+      properties:
+        id: {type: string}
+        kind: {type: string, enum: [mayday, survivor, marker]}
+        state: {type: string, enum: [active, cancelled, replaced], description: A deleted marker is cancelled. A mayday is replaced by its sender's next one.}
+        sender: {type: string, description: The handheld's ID.}
+        callsign: {type: string}
+        team: {type: string}
+        position: {$ref: "#/components/schemas/Position"}
+        at: {$ref: "#/components/schemas/ConsolePoint"}
+        position_source: {type: string}
+        name: {type: string}
+        text: {type: string}
+        job_id: {type: string}
+        detection_count: {type: integer}
+        confidence: {type: number}
+        warnings: {type: array, items: {type: string}}
+        has_thumbnail: {type: boolean}
+        sent_at: {type: string, format: date-time}
+        received_at: {type: string, format: date-time}
+        cursor: {type: integer, format: int64, description: Of the inbox entry that last changed the incident.}
+    ConsoleIncidentList:
+      type: object
+      required: [incidents]
+      properties:
+        incidents: {type: array, items: {$ref: "#/components/schemas/ConsoleIncident"}}
+    ConsoleControlRequest:
+      type: object
+      required: [action]
+      properties:
+        action: {type: string, enum: [kill, restart, isolate, storm, crowd]}
+        drone: {type: string, description: "The target of kill, restart and isolate, such as d3."}
+        at: {$ref: "#/components/schemas/ConsolePoint"}

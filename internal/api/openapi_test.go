@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"io"
 	"maps"
@@ -11,60 +10,34 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/getkin/kin-openapi/openapi3"
-	"github.com/getkin/kin-openapi/openapi3filter"
-	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/api"
+	"github.com/vuhara/swarmnet/internal/api/apitest"
 	"github.com/vuhara/swarmnet/internal/testbed/inprocess"
 )
 
-func loadDocument(t *testing.T) *openapi3.T {
-	document, err := openapi3.NewLoader().LoadFromFile("openapi.yaml")
-	require.NoError(t, err)
-	require.NoError(t, document.Validate(t.Context()))
-	return document
-}
-
 func TestOpenAPIMatchesRoutes(t *testing.T) {
-	document := loadDocument(t)
-	var documented []string
-	for path, item := range document.Paths.Map() {
-		for method := range item.Operations() {
-			documented = append(documented, method+" "+path)
-		}
-	}
-	require.ElementsMatch(t, api.ListPatterns(), documented)
+	contract := apitest.LoadContract(t, "openapi.yaml")
+	require.ElementsMatch(t, api.ListPatterns(), contract.ListPatterns())
 	for _, code := range api.ListProblemCodes() {
-		require.Contains(t, document.Components.Schemas["Problem"].Value.Properties["code"].Value.Enum, code)
+		require.Contains(t, contract.Components.Schemas["Problem"].Value.Properties["code"].Value.Enum, code)
 	}
 }
 
 func TestOpenAPIMatchesClientTypes(t *testing.T) {
-	schemas := loadDocument(t).Components.Schemas
+	contract := apitest.LoadContract(t, "openapi.yaml")
 	values := []any{
 		client.Problem{}, client.Position{}, client.Contact{}, client.Roster{}, client.Status{}, client.StatusList{}, client.PositionReport{},
 		client.PositionList{}, client.Job{}, client.JobList{}, client.Placement{}, client.Timing{}, client.Scan{}, client.Detection{},
 		client.Content{}, client.MessageRequest{}, client.Message{}, client.MessageList{}, client.Delivery{}, client.InboxPage{},
-		client.Mayday{}, client.SurvivorReport{}, client.Marker{},
+		client.DeliveryList{}, client.Mayday{}, client.SurvivorReport{}, client.Marker{},
 	}
-	require.Len(t, schemas, len(values))
+	isConsoleSchema := func(name string) bool { return strings.HasPrefix(name, "Console") } // package console tests them
+	require.Len(t, slices.DeleteFunc(slices.Collect(maps.Keys(contract.Components.Schemas)), isConsoleSchema), len(values))
 	for _, value := range values {
-		valueType := reflect.TypeOf(value)
-		var fields []string
-		for _, field := range reflect.VisibleFields(valueType) {
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" && name != "-" {
-				fields = append(fields, name)
-			}
-		}
-		schema := schemas[valueType.Name()].Value
-		properties := slices.Collect(maps.Keys(schema.Properties))
-		for _, part := range schema.AllOf {
-			properties = slices.AppendSeq(properties, maps.Keys(part.Value.Properties))
-		}
-		require.ElementsMatch(t, fields, properties, valueType.Name())
+		contract.CheckSchema(reflect.TypeOf(value).Name(), value)
 	}
 }
 
@@ -72,7 +45,7 @@ func TestOpenAPIMatchesClientTypes(t *testing.T) {
 type fixture struct {
 	*inprocess.Swarm
 	t        *testing.T
-	document *openapi3.T
+	contract *apitest.Contract
 }
 
 type response struct {
@@ -83,9 +56,7 @@ type response struct {
 
 func newFixture(t *testing.T, options inprocess.Options) *fixture {
 	t.Parallel()
-	document := loadDocument(t)
-	document.Servers = nil
-	return &fixture{inprocess.Start(t, options), t, document}
+	return &fixture{inprocess.Start(t, options), t, apitest.LoadContract(t, "openapi.yaml")}
 }
 
 // newRequest takes header names and values in turn. An empty value deletes the header.
@@ -114,15 +85,7 @@ func (f *fixture) do(request *http.Request) response {
 	body, err := io.ReadAll(received.Body)
 	require.NoError(f.t, err)
 	require.NoError(f.t, received.Body.Close())
-	router, err := legacy.NewRouter(f.document)
-	require.NoError(f.t, err)
-	if route, parameters, err := router.FindRoute(request); err == nil {
-		require.NoError(f.t, openapi3filter.ValidateResponse(request.Context(), &openapi3filter.ResponseValidationInput{
-			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route},
-			Status:                 received.StatusCode, Header: received.Header, Body: io.NopCloser(bytes.NewReader(body)),
-			Options: &openapi3filter.Options{IncludeResponseStatus: true},
-		}))
-	}
+	f.contract.CheckResponse(request, received.StatusCode, received.Header, body)
 	return response{received.StatusCode, received.Header, body}
 }
 

@@ -80,18 +80,19 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET /healthz", handler: monitoring, isPublic: true},
 		{pattern: "GET /openapi.yaml", handler: http.HandlerFunc(serveOpenAPI), isPublic: true},
 		{pattern: "GET /metrics", handler: monitoring},
-		{pattern: "GET /v1/roster", handler: s.adapt(s.getRoster)},
-		{pattern: "GET /v1/handhelds", handler: s.adapt(s.listHandhelds)},
-		{pattern: "GET " + handheld, handler: s.adapt(getHandheld)},
-		{pattern: "GET " + handheld + "/positions", handler: s.adapt(listPositions)},
+		{pattern: "GET /v1/roster", handler: s.adapt(rejectParameters(s.getRoster))},
+		{pattern: "GET /v1/handhelds", handler: s.adapt(rejectParameters(s.listHandhelds))},
+		{pattern: "GET " + handheld, handler: s.adapt(rejectParameters(getHandheld))},
+		{pattern: "GET " + handheld + "/positions", handler: s.adapt(rejectParameters(listPositions))},
 		{pattern: "POST " + handheld + "/jobs", handler: s.adapt(s.submitJob)},
 		{pattern: "GET " + handheld + "/jobs", handler: s.adapt(listJobs)},
 		{pattern: "GET " + handheld + "/jobs/{id}", handler: s.adapt(getJob)},
-		{pattern: "GET " + handheld + "/jobs/{id}/preview", handler: s.adapt(getPreview)},
+		{pattern: "GET " + handheld + "/jobs/{id}/preview", handler: s.adapt(rejectParameters(getPreview))},
 		{pattern: "POST " + handheld + "/messages", handler: s.adapt(sendMessage)},
 		{pattern: "GET " + handheld + "/messages", handler: s.adapt(listMessages)},
 		{pattern: "GET " + handheld + "/messages/{id}", handler: s.adapt(getMessage)},
 		{pattern: "GET " + handheld + "/inbox", handler: s.adapt(readInbox)},
+		{pattern: "GET " + handheld + "/inbox/history", handler: s.adapt(listDeliveries)},
 		{pattern: "GET " + handheld + "/inbox/events", handler: s.adapt(streamInbox)},
 	}
 }
@@ -145,6 +146,5 @@ func (s *Server) dispatch(writer http.ResponseWriter, request *http.Request) {
 }
 
 func serveOpenAPI(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Content-Type", "application/yaml")
-	_, _ = writer.Write(openAPIDocument) // fails only if the client has disconnected
+	httpserver.WriteBody(writer, http.StatusOK, "application/yaml", openAPIDocument)
 }

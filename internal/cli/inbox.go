@@ -11,9 +11,6 @@ import (
 	"github.com/vuhara/swarmnet/client"
 )
 
-// inboxPageLimit is the largest page that the API serves.
-const inboxPageLimit = 1000
-
 type inboxOptions struct {
 	commonOptions
 	query        client.InboxQuery
@@ -21,7 +18,7 @@ type inboxOptions struct {
 }
 
 func newInboxCommand() *cobra.Command {
-	options := &inboxOptions{query: client.InboxQuery{Limit: inboxPageLimit}}
+	options := &inboxOptions{query: client.InboxQuery{Limit: client.MaxPageLimit}}
 	command := &cobra.Command{
 		Use:   "inbox",
 		Short: "Print received messages, oldest first",

@@ -130,6 +130,5 @@ func (c *Console) serveThumbnail(writer http.ResponseWriter, request *http.Reque
 		httpserver.WriteProblem(writer, http.StatusNotFound, "not_found", fmt.Sprintf("thumbnail of incident %q: %v", id, err))
 		return
 	}
-	writer.Header().Set("Content-Type", "image/jpeg")
-	_, _ = writer.Write(thumbnail) // fails only if the client has disconnected
+	httpserver.WriteBody(writer, http.StatusOK, "image/jpeg", thumbnail)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/api/apitest"
 	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/message"
@@ -34,10 +35,12 @@ type commandPost struct {
 	observer   func(message.Delivery)
 	watchCount int
 	calls      []string
+	patterns   []string
+	contract   *apitest.Contract
 }
 
 func newCommandPost(t *testing.T, hasControls bool) *commandPost {
-	p := &commandPost{t: t, world: harness.NewWorld(1)}
+	p := &commandPost{t: t, world: harness.NewWorld(1), contract: apitest.LoadContract(t, "../api/openapi.yaml")}
 	p.node = p.world.AddNode(mesh.HandheldID(0))
 	p.start(hasControls)
 	return p
@@ -54,16 +57,20 @@ func (p *commandPost) start(hasControls bool) {
 	New(config).Register(p)
 }
 
-func (p *commandPost) Call(_ context.Context, function func()) error  { function(); return nil }
-func (p *commandPost) Watch()                                         { p.watchCount++ }
-func (p *commandPost) GetPicture() telemetry.Picture                  { return telemetry.Picture{} }
-func (p *commandPost) ObserveInbox(observer func(message.Delivery))   { p.observer = observer }
-func (p *commandPost) HandlePage(string, fs.FS)                       {}
-func (p *commandPost) HandleAPI(pattern string, handler http.Handler) { p.Handle(pattern, handler) }
-func (p *commandPost) KillDrone(id mesh.NodeID) error                 { return p.recordCall("kill", id) }
-func (p *commandPost) RestartDrone(id mesh.NodeID) error              { return p.recordCall("restart", id) }
-func (p *commandPost) StartStorm() error                              { return p.recordCall("storm", "") }
-func (p *commandPost) GatherCrowd(at geo.Point) error                 { return p.recordCall("crowd", at) }
+func (p *commandPost) Call(_ context.Context, function func()) error { function(); return nil }
+func (p *commandPost) Watch()                                        { p.watchCount++ }
+func (p *commandPost) GetPicture() telemetry.Picture                 { return telemetry.Picture{} }
+func (p *commandPost) ObserveInbox(observer func(message.Delivery))  { p.observer = observer }
+func (p *commandPost) HandlePage(string, fs.FS)                      {}
+func (p *commandPost) KillDrone(id mesh.NodeID) error                { return p.recordCall("kill", id) }
+func (p *commandPost) RestartDrone(id mesh.NodeID) error             { return p.recordCall("restart", id) }
+func (p *commandPost) StartStorm() error                             { return p.recordCall("storm", "") }
+func (p *commandPost) GatherCrowd(at geo.Point) error                { return p.recordCall("crowd", at) }
+
+func (p *commandPost) HandleAPI(pattern string, handler http.Handler) {
+	p.patterns = append(p.patterns, pattern)
+	p.Handle(pattern, handler)
+}
 
 func (p *commandPost) IsolateDrone(id mesh.NodeID, _ time.Duration) error {
 	return p.recordCall("isolate", id)
@@ -88,8 +95,11 @@ func (p *commandPost) receive(senderIndex int, contentType string, body any) {
 }
 
 func (p *commandPost) call(method, path, body string) *httptest.ResponseRecorder {
-	response := httptest.NewRecorder()
-	p.ServeHTTP(response, httptest.NewRequest(method, "/v1/console/"+path, strings.NewReader(body)))
+	request, response := httptest.NewRequest(method, "/v1/console/"+path, strings.NewReader(body)), httptest.NewRecorder()
+	p.ServeHTTP(response, request)
+	if request.Pattern != "" {
+		p.contract.CheckResponse(request, response.Code, response.Header(), response.Body.Bytes())
+	}
 	return response
 }
 
@@ -104,6 +114,14 @@ func (p *commandPost) summarizeIncidents() (summaries []string) {
 		summaries = append(summaries, strings.Join(strings.Fields(record.Kind+" "+record.Callsign+" "+record.State+" "+record.Text), " "))
 	}
 	return summaries
+}
+
+func TestOpenAPIMatchesRoutesAndTypes(t *testing.T) {
+	p := newCommandPost(t, true)
+	require.ElementsMatch(t, p.patterns, p.contract.ListPatterns("console"))
+	p.contract.CheckSchema("ConsoleIncident", incident{})
+	p.contract.CheckSchema("ConsolePoint", point{})
+	p.contract.CheckSchema("ConsoleControlRequest", controlRequest{})
 }
 
 func TestIncidentsFollowTheInboxAndOutliveRestartsAndRetention(t *testing.T) {

@@ -1,8 +1,8 @@
 package console
 
 import (
-	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -33,9 +33,10 @@ type controlRequest struct {
 
 func (c *Console) serveControl(writer http.ResponseWriter, request *http.Request) {
 	var control controlRequest
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxControlBytes))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&control)
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxControlBytes))
+	if err == nil {
+		err = httpserver.DecodeJSON(body, &control)
+	}
 	if err == nil {
 		err = control.apply(c.config.Controls)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/geo"
@@ -13,9 +12,8 @@ import (
 )
 
 const (
-	maxClustersPerKind = 8
-	maxSilentFindings  = 20
-	maxAdvice          = 3
+	maxSilentFindings = 20
+	maxAdvice         = 3
 	// The benefit of another drone for one rescuer is 1 if it restores contact, the refused fraction of
 	// jobs (at least minOverloadBenefit) at an overloaded site, and redundancyBenefit as a second drone.
 	minOverloadBenefit = 0.2
@@ -35,13 +33,6 @@ type finding struct {
 	benefit       float64
 }
 
-// member is a weighted position in a cluster.
-type member struct {
-	position geo.Point
-	weight   float64
-	age      time.Duration
-}
-
 // listFindings returns the problems, most serious kind first, and the best positions for another drone.
 func (a *analysis) listFindings() (findings, advice []finding) {
 	findings, advice = []finding{}, []finding{}
@@ -56,9 +47,9 @@ func (a *analysis) listFindings() (findings, advice []finding) {
 		name, findingFormat, adviceFormat string
 		getWeight                         func(handheldIndex int) float64
 	}{
-		{"gap", "%s out of contact", "Restore contact with %s", a.weighCoverage(coverageNone, 1)},
-		{"overload", "Overloaded site with %s", "Add capacity for %s at an overloaded site", a.weighOverload},
-		{"redundancy", "", "Give %s a second drone in reach", a.weighCoverage(coverageSingle, redundancyBenefit)},
+		{"gap", "%s out of contact", "Restore contact with %s", a.newCoverageWeight(coverageNone, 1)},
+		{"overload", "Overloaded site with %s", "Add capacity for %s at an overloaded site", a.getOverloadWeight},
+		{"redundancy", "", "Give %s a second drone in reach", a.newCoverageWeight(coverageSingle, redundancyBenefit)},
 	} {
 		for _, cluster := range a.clusterHandhelds(kind.getWeight) {
 			described := a.describeCluster(kind.name, cluster)
@@ -81,7 +72,7 @@ func formatRescuers(count int) string {
 	return fmt.Sprintf("%d rescuers", count)
 }
 
-func (a *analysis) weighCoverage(selected coverage, weight float64) func(int) float64 {
+func (a *analysis) newCoverageWeight(selected coverage, weight float64) func(int) float64 {
 	return func(index int) float64 {
 		if a.coverages[index] != selected {
 			return 0
@@ -90,7 +81,7 @@ func (a *analysis) weighCoverage(selected coverage, weight float64) func(int) fl
 	}
 }
 
-func (a *analysis) weighOverload(index int) float64 {
+func (a *analysis) getOverloadWeight(index int) float64 {
 	serving, _ := a.findDrone(a.Handhelds[index].Drone)
 	if a.states[serving] != droneOverloaded || a.coverages[index] == coverageNone {
 		return 0
@@ -99,71 +90,8 @@ func (a *analysis) weighOverload(index int) float64 {
 	return max(minOverloadBenefit, drone.OverloadedPerSecond/max(drone.JobsPerSecond, minOverloadedPerSecond))
 }
 
-// clusterHandhelds returns the heaviest groups of handhelds that one drone can cover, heaviest first.
-func (a *analysis) clusterHandhelds(getWeight func(handheldIndex int) float64) (clusters [][]member) {
-	// A block of 2 x 2 cells fits in the coverage circle.
-	cellSizeM := a.reachM / math.Sqrt2
-	type cell struct{ column, row int }
-	block := []cell{{0, 0}, {1, 0}, {0, 1}, {1, 1}}
-	members, weights := map[cell][]member{}, map[cell]float64{}
-	var occupied []cell
-	for index, handheld := range a.Handhelds {
-		if weight := getWeight(index); weight > 0 {
-			key := cell{int(math.Floor(handheld.Position.X / cellSizeM)), int(math.Floor(handheld.Position.Y / cellSizeM))}
-			if weights[key] == 0 {
-				occupied = append(occupied, key)
-			}
-			members[key] = append(members[key], member{handheld.Position, weight, handheld.Age})
-			weights[key] += weight
-		}
-	}
-	for len(clusters) < maxClustersPerKind && len(members) > 0 {
-		var best cell
-		var bestWeight float64
-		for _, key := range occupied {
-			for _, offset := range block {
-				corner, weight := cell{key.column - offset.column, key.row - offset.row}, 0.0
-				for _, part := range block {
-					weight += weights[cell{corner.column + part.column, corner.row + part.row}]
-				}
-				if weight > bestWeight {
-					best, bestWeight = corner, weight
-				}
-			}
-		}
-		var cluster []member
-		for _, part := range block {
-			key := cell{best.column + part.column, best.row + part.row}
-			cluster = append(cluster, members[key]...)
-			delete(members, key)
-			delete(weights, key)
-		}
-		clusters = a.mergeCluster(clusters, cluster)
-	}
-	return clusters
-}
-
-// mergeCluster adds cluster to an earlier one within reach, which a cell border split it from, or appends it.
-func (a *analysis) mergeCluster(clusters [][]member, cluster []member) [][]member {
-	center, _ := findCentroid(cluster)
-	for index, earlier := range clusters {
-		if earlierCenter, _ := findCentroid(earlier); earlierCenter.Distance(center) < a.reachM {
-			clusters[index] = append(earlier, cluster...)
-			return clusters
-		}
-	}
-	return append(clusters, cluster)
-}
-
-func findCentroid(cluster []member) (center geo.Point, totalWeight float64) {
-	for _, m := range cluster {
-		center, totalWeight = center.Add(m.position.Scale(m.weight)), totalWeight+m.weight
-	}
-	return center.Scale(1 / totalWeight), totalWeight
-}
-
 // describeCluster places a finding at the weighted centroid of cluster, which must not be empty.
-func (a *analysis) describeCluster(kind string, cluster []member) finding {
+func (a *analysis) describeCluster(kind string, cluster []weightedPoint) finding {
 	center, totalWeight := findCentroid(cluster)
 	described := finding{Kind: kind, AgeS: math.Inf(1), benefit: totalWeight}
 	for _, m := range cluster {
@@ -175,20 +103,20 @@ func (a *analysis) describeCluster(kind string, cluster []member) finding {
 	return described
 }
 
-func newDroneMember(drone telemetry.DroneState) member {
-	return member{drone.Fix.Position, 1, drone.Age}
+func newDronePoint(drone telemetry.DroneState) weightedPoint {
+	return weightedPoint{drone.Fix.Position, 1, drone.Age}
 }
 
 // describePartition also returns the advice to bridge the narrowest gap to a reporting drone.
 func (a *analysis) describePartition(group []int) (partition, bridge finding) {
-	var drones, narrowest []member
+	var drones, narrowest []weightedPoint
 	handheldCount, narrowestM := 0, math.Inf(1)
 	for _, index := range group {
 		drone := a.Drones[index]
-		drones, handheldCount = append(drones, newDroneMember(drone)), handheldCount+len(drone.Handhelds)
+		drones, handheldCount = append(drones, newDronePoint(drone)), handheldCount+len(drone.Handhelds)
 		for otherIndex, other := range a.Drones {
 			if distance := drone.Fix.Position.Distance(other.Fix.Position); distance < narrowestM && a.isFresh(otherIndex) && other.Fix.Valid {
-				narrowest, narrowestM = []member{newDroneMember(drone), newDroneMember(other)}, distance
+				narrowest, narrowestM = []weightedPoint{newDronePoint(drone), newDronePoint(other)}, distance
 			}
 		}
 	}
@@ -206,7 +134,7 @@ func (a *analysis) describePartition(group []int) (partition, bridge finding) {
 func (a *analysis) listSilentDrones() (findings []finding) {
 	for index, drone := range a.Drones {
 		if a.states[index] == droneSilent && drone.Fix.Valid {
-			silent := a.describeCluster("silent", []member{newDroneMember(drone)})
+			silent := a.describeCluster("silent", []weightedPoint{newDronePoint(drone)})
 			silent.Text = fmt.Sprintf("Drone %s is silent", drone.ID)
 			findings = append(findings, silent)
 		}

@@ -80,9 +80,11 @@ func (r *Roster) Resolve(sender mesh.NodeID, addresses []string) (channel string
 	if len(addresses) == 0 {
 		return "", nil, fmt.Errorf("%w: the message has no recipient", message.ErrInvalidRequest)
 	}
+	isAllHands := false
 	for _, address := range addresses {
 		if normalizeName(address) == client.AddressAllHands {
-			return message.AllHands, nil, nil
+			isAllHands = true
+			continue
 		}
 		team, members, err := r.resolveAddress(sender, address)
 		if err != nil {
@@ -92,6 +94,9 @@ func (r *Roster) Resolve(sender mesh.NodeID, addresses []string) (channel string
 			channel = team
 		}
 		recipients = append(recipients, members...)
+	}
+	if isAllHands {
+		return message.AllHands, nil, nil
 	}
 	slices.Sort(recipients)
 	return channel, slices.Compact(recipients), nil
