@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"path/filepath"
 
 	"software.sslmate.com/src/go-pkcs12"
 
+	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/secretfile"
 )
 
@@ -56,6 +58,15 @@ type manifestParameter struct {
 type manifestContent struct {
 	IsIgnored bool   `xml:"ignore,attr"`
 	EntryName string `xml:"zipEntry,attr"`
+}
+
+func getPathPrefix(directory string, handheld mesh.NodeID) string {
+	return filepath.Join(directory, "tak-"+handheld.String())
+}
+
+// GetDataPackagePattern returns the paths of the data packages of a handheld's gateway as a shell pattern.
+func GetDataPackagePattern(directory string, handheld mesh.NodeID) string {
+	return getPathPrefix(directory, handheld) + "-{atak,wintak,itak}.zip"
 }
 
 // writeDataPackages issues a client certificate and writes one data package for each TAK application,

@@ -65,9 +65,6 @@ func Listen(config Config) (*Gateway, error) {
 // GetAddress returns the bound HOST:PORT.
 func (g *Gateway) GetAddress() string { return g.listener.Addr().String() }
 
-// GetDataPackages returns the paths of the data packages as a shell pattern, or "" with ProtocolTCP.
-func (g *Gateway) GetDataPackages() string { return g.dataPackages }
-
 // Serve handles clients until ctx ends.
 func (g *Gateway) Serve(ctx context.Context) error {
 	g.config.Logger.Info("serving TAK clients", "address", g.GetAddress(), "handheld", g.config.Handheld.GetContact().ID, "data_packages", g.dataPackages)

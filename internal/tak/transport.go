@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"strings"
 	"time"
 )
@@ -57,7 +56,7 @@ func (g *Gateway) configureTLS() error {
 	}
 	host := g.selectHost(address.Addr().Unmap(), interfaceAddresses)
 	self := g.config.Handheld.GetContact()
-	pathPrefix := filepath.Join(g.config.CredentialDirectory, "tak-"+self.ID.String())
+	pathPrefix := getPathPrefix(g.config.CredentialDirectory, self.ID)
 	issuer, err := loadOrCreateAuthority(pathPrefix+"-authority.pem", getUID(self))
 	if err != nil {
 		return err
@@ -65,7 +64,7 @@ func (g *Gateway) configureTLS() error {
 	if g.tlsConfig, err = issuer.newServerConfig(host); err != nil {
 		return err
 	}
-	g.dataPackages = pathPrefix + "-{atak,wintak,itak}.zip"
+	g.dataPackages = GetDataPackagePattern(g.config.CredentialDirectory, self.ID)
 	return writeDataPackages(pathPrefix, getUID(self), issuer, netip.AddrPortFrom(host, address.Port()))
 }
 
