@@ -34,18 +34,6 @@ func (a floodAudience) includes(id mesh.NodeID) bool {
 	return id.IsDrone() && a&audienceDrones != 0 || id.IsHandheld() && a&audienceHandhelds != 0
 }
 
-// rateLimiter is a generic cell rate limiter: dueTime is when the past events would end if evenly spaced.
-type rateLimiter struct{ dueTime time.Duration }
-
-func (l *rateLimiter) admit(now, interval time.Duration, burst int) bool {
-	dueTime := max(l.dueTime, now) + interval
-	if dueTime-now > time.Duration(burst)*interval {
-		return false
-	}
-	l.dueTime = dueTime
-	return true
-}
-
 type floodKey struct {
 	origin   mesh.Peer
 	sequence uint64
@@ -56,6 +44,10 @@ type floodState struct {
 	seen          ordered.Map[floodKey, struct{}]
 	originLimiter rateLimiter
 	relayLimiters [mesh.ClassCount]rateLimiter // by class, so that routine floods cannot crowd out urgent ones
+}
+
+func newFloodState() floodState {
+	return floodState{originLimiter: newRateLimiter(originInterval, originBurst), relayLimiters: newClassLimiters(relayInterval, relayBurst)}
 }
 
 // enqueueAll sends headerBuffer and payload to the neighbors in audience other than excluded.
@@ -81,8 +73,7 @@ func (r *Router) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload [
 }
 
 func (r *Router) startFlood(audience floodAudience, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-	if len(payload) > MaxFloodBytes || len(r.link.GetNeighbors()) == 0 ||
-		!r.floods.originLimiter.admit(r.getTime(), originInterval, originBurst) {
+	if len(payload) > MaxFloodBytes || len(r.link.GetNeighbors()) == 0 || !r.floods.originLimiter.takeToken(r.getTime()) {
 		r.countEvent("route_floods_refused")
 		return false
 	}
@@ -104,7 +95,7 @@ func (r *Router) handleFlood(from *neighbor, class mesh.Class, data []byte) {
 	if key.origin.ID == r.self || seen.Has(key) || !r.keyring.IsMember(key.origin.ID) {
 		return
 	}
-	if !r.floods.relayLimiters[class].admit(r.getTime(), relayInterval, relayBurst) {
+	if !r.floods.relayLimiters[class].takeToken(r.getTime()) {
 		r.countEvent("route_dropped_flood_rate")
 		return
 	}

@@ -187,7 +187,7 @@ func (r *Router) reroute(lost mesh.NodeID, class mesh.Class, data []byte, age ti
 	if isRelayed {
 		e, _ = readEnvelope(data[1:], r.traceBuffer, now) // this node encoded it
 	}
-	if age > maxRerouteAge || e.rerouteCount >= maxRerouteCount || !r.rerouteLimiters[class].admit(now, rerouteInterval, rerouteBurst) {
+	if age > maxRerouteAge || e.rerouteCount >= maxRerouteCount || !r.rerouteLimiters[class].takeToken(now) {
 		r.countEvent("route_dropped_reroute_limit")
 		return
 	}

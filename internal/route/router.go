@@ -115,6 +115,8 @@ func New(config Config) (*Router, error) {
 		motion:          predict.Motion{Time: now - motionInterval},
 		meshPredictor:   meshPredictor,
 		accessPredictor: accessPredictor,
+		rerouteLimiters: newClassLimiters(rerouteInterval, rerouteBurst),
+		floods:          newFloodState(),
 		hopLength:       initialRange,
 		accessRange:     initialRange,
 		nextMaintenance: now,
