@@ -4,7 +4,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"io"
-	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/identity"
@@ -62,7 +61,7 @@ func (l *Layer) sendBeacons() {
 	if isEnrollmentDue {
 		l.nextEnrollmentTime = l.now + enrollmentInterval
 	}
-	l.nextBeaconTime = math.MaxInt64
+	l.nextBeaconTime = mesh.Never
 	for audience, m := range l.media {
 		if m == nil {
 			continue

@@ -30,18 +30,18 @@ type roundTripEstimator struct {
 }
 
 func newRoundTripEstimator(now time.Duration) roundTripEstimator {
-	return roundTripEstimator{smoothed: initialRoundTripTime, deviation: initialRoundTripTime / 4, minimum: never, previousMinimum: never, windowTime: now}
+	return roundTripEstimator{smoothed: initialRoundTripTime, deviation: initialRoundTripTime / 4, minimum: mesh.Never, previousMinimum: mesh.Never, windowTime: now}
 }
 
 func (e *roundTripEstimator) addSample(now, sample time.Duration) {
-	if e.minimum == never {
+	if e.minimum == mesh.Never {
 		e.smoothed = min(sample, maxRoundTripSample)
 	}
 	sample = min(sample, maxRoundTripSample, e.smoothed+radioQueueDelay)
 	e.deviation += ((sample - e.smoothed).Abs() - e.deviation) / 4
 	e.smoothed += (sample - e.smoothed) / 8
 	if now-e.windowTime > baseDelayWindow {
-		e.previousMinimum, e.minimum, e.windowTime = e.minimum, never, now
+		e.previousMinimum, e.minimum, e.windowTime = e.minimum, mesh.Never, now
 	}
 	e.minimum = min(e.minimum, sample)
 }
@@ -78,7 +78,7 @@ type congestion struct {
 func (n *Neighbor) updateCongestion(now, stall time.Duration) (isLowered bool) {
 	c := &n.congestion
 	elapsed, base := now-c.startTime, n.roundTrip.getBase()
-	if elapsed < max(congestionInterval, 2*base) || c.minimumDelay == never {
+	if elapsed < max(congestionInterval, 2*base) || c.minimumDelay == mesh.Never {
 		return false
 	}
 	queueDelay := c.minimumDelay - base - stall
@@ -94,6 +94,6 @@ func (n *Neighbor) updateCongestion(now, stall time.Duration) (isLowered bool) {
 		c.rate = min(n.medium.linkRate, c.rate*1.15*math.Exp2(min(elapsed.Seconds(), 10)))
 	}
 	n.pace.setRate(now, c.rate)
-	*c = congestion{rate: c.rate, startTime: now, minimumDelay: never, wasDelayed: isDelayed}
+	*c = congestion{rate: c.rate, startTime: now, minimumDelay: mesh.Never, wasDelayed: isDelayed}
 	return isLowered
 }

@@ -94,7 +94,7 @@ func (n *Neighbor) initializeRates(now time.Duration) {
 		incoming:     flow{neighbor: n},
 		outgoing:     flow{neighbor: n},
 		remoteGrant:  rate,
-		congestion:   congestion{rate: rate, startTime: now, minimumDelay: never},
+		congestion:   congestion{rate: rate, startTime: now, minimumDelay: mesh.Never},
 	}
 }
 

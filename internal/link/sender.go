@@ -2,14 +2,11 @@ package link
 
 import (
 	"encoding/binary"
-	"math"
 	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
 )
-
-const never = time.Duration(math.MaxInt64)
 
 // frame is a whole datagram or one fragment.
 type frame struct {
@@ -81,7 +78,7 @@ func (s *sender) canAddSegment(class mesh.Class) bool {
 
 func (s *sender) addSegment(class mesh.Class) *segment {
 	added := segmentPool.Get().(*segment)
-	*added = segment{frames: added.frames[:0], sequence: s.nextSequence, class: class, isLost: true, ackDelay: never}
+	*added = segment{frames: added.frames[:0], sequence: s.nextSequence, class: class, isLost: true, ackDelay: mesh.Never}
 	s.window = append(s.window, added)
 	s.nextSequence++
 	s.lostCount++
@@ -131,7 +128,7 @@ func (l *Layer) sendSegment(n *Neighbor, content *segment, flags byte) {
 		content.ackDelay = 0
 	}
 	if s.getInFlightCount() == 0 {
-		s.timeoutTime = never
+		s.timeoutTime = mesh.Never
 	}
 	if content.isLost {
 		s.lostCount--

@@ -3,6 +3,7 @@ package mesh
 import (
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -55,3 +56,6 @@ type Node interface {
 
 // TickInterval is the nominal period of Node.Tick.
 const TickInterval = 2 * time.Millisecond
+
+// Never is a time or a duration that exceeds every other.
+const Never = time.Duration(math.MaxInt64)

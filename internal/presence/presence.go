@@ -37,7 +37,7 @@ const (
 	maxReports = 1 << 15
 	// maxCoordinate is more than half of the Earth's circumference, in metres.
 	maxCoordinate = 2.1e7
-	never         = time.Duration(math.MaxInt64)
+	positionUnit  = 0.1 // metres
 )
 
 // ErrInvalidReport is wrapped by the error for a report outside the limits.
@@ -80,7 +80,7 @@ type entry struct {
 
 // NewTable registers a Table with config.Network. It transmits nothing before Publish.
 func NewTable(config Config) *Table {
-	table := &Table{config: config, sendAt: never}
+	table := &Table{config: config, sendAt: mesh.Never}
 	config.Network.Handle(mesh.ProtocolPresence, table.handleDatagram)
 	return table
 }
@@ -135,7 +135,7 @@ func (t *Table) List() []Report {
 
 // Tick transmits this handheld's report when it is due.
 func (t *Table) Tick() {
-	if t.sendAt == never {
+	if t.sendAt == mesh.Never {
 		return
 	}
 	now := t.config.Environment.Clock.Now()
@@ -144,12 +144,11 @@ func (t *Table) Tick() {
 	}
 	age, report := now-t.own.publishedAt, t.own.report
 	if age > maxRefreshAge {
-		t.sendAt = never
+		t.sendAt = mesh.Never
 		return
 	}
 	datagram := wire.Buffer{formatVersion}.Uint(t.own.sequence).Duration(age).Bool(report.HasPosition).
-		Int(int64(math.Round(report.Position.X * 10))).Int(int64(math.Round(report.Position.Y * 10))).
-		Text(report.Callsign).Text(report.Team).Bytes(report.Detail)
+		Point(report.Position, positionUnit).Text(report.Callsign).Text(report.Team).Bytes(report.Detail)
 	t.earliestSendAt, t.sendAt = now+minInterval, now+refreshInterval
 	for _, recipient := range t.audience {
 		if !t.config.Network.Send(recipient, mesh.ProtocolPresence, mesh.ClassMessage, datagram) {
@@ -163,7 +162,7 @@ func (t *Table) handleDatagram(origin mesh.Peer, payload []byte) {
 	version, sequence := reader.Byte(), reader.Uint()
 	report := Report{
 		Node: origin.ID, Age: reader.Duration(), HasPosition: reader.Bool(),
-		Position: geo.Point{X: float64(reader.Int()) / 10, Y: float64(reader.Int()) / 10},
+		Position: reader.Point(positionUnit),
 		Callsign: reader.Text(), Team: reader.Text(), Detail: bytes.Clone(reader.Bytes()),
 	}
 	if reader.Err() != nil || version != formatVersion || report.Age < 0 || report.validate() != nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/link"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/predict"
@@ -37,22 +36,14 @@ const (
 	turnTimeUnit = 100 * time.Millisecond
 )
 
-func appendPoint(buffer wire.Buffer, p geo.Point, unit float64) wire.Buffer {
-	return buffer.Int(int64(int32(math.Round(p.X / unit)))).Int(int64(int32(math.Round(p.Y / unit))))
-}
-
-func readPoint(reader *wire.Reader, unit float64) geo.Point {
-	return geo.Point{X: float64(int32(reader.Int())) * unit, Y: float64(int32(reader.Int())) * unit}
-}
-
 func appendMotion(buffer wire.Buffer, motion *predict.Motion) wire.Buffer {
 	if buffer = buffer.Bool(motion.Valid); !motion.Valid {
 		return buffer
 	}
 	turnIn := int((motion.TurnIn + turnTimeUnit - 1) / turnTimeUnit)
-	buffer = appendPoint(appendPoint(buffer, motion.Position, 1), motion.Velocity, velocityUnit).Size(turnIn)
+	buffer = buffer.Point(motion.Position, 1).Point(motion.Velocity, velocityUnit).Size(turnIn)
 	if turnIn > 0 {
-		buffer = appendPoint(buffer, motion.NextVelocity, velocityUnit)
+		buffer = buffer.Point(motion.NextVelocity, velocityUnit)
 	}
 	return buffer
 }
@@ -62,9 +53,9 @@ func readMotion(reader *wire.Reader, now time.Duration) predict.Motion {
 	if motion.Valid = reader.Bool(); !motion.Valid {
 		return motion
 	}
-	motion.Position, motion.Velocity = readPoint(reader, 1), readPoint(reader, velocityUnit)
+	motion.Position, motion.Velocity = reader.Point(1), reader.Point(velocityUnit)
 	if motion.TurnIn = time.Duration(reader.Size()) * turnTimeUnit; motion.TurnIn > 0 {
-		motion.NextVelocity = readPoint(reader, velocityUnit)
+		motion.NextVelocity = reader.Point(velocityUnit)
 	}
 	return motion
 }
@@ -208,11 +199,8 @@ func (r *Router) locateNeighbor(n *neighbor, now time.Duration) {
 
 func (r *Router) readDroneBeacon(reader *wire.Reader, n *neighbor, now time.Duration) {
 	var storage [maxDroneEdges]edge
-	estimate, status, edges := readEstimate(reader), reader.Bytes(), readEdges(reader, storage[:0], 0, mesh.MaxDroneID, maxDroneEdges)
-	viewSize := reader.Size()
-	if len(status) > mesh.MaxStatusBytes {
-		reader.Fail()
-	}
+	estimate, status := readEstimate(reader), reader.Raw(reader.Count(mesh.MaxStatusBytes))
+	edges, viewSize := readEdges(reader, storage[:0], 0, mesh.MaxDroneID, maxDroneEdges), reader.Size()
 	if reader.Err() != nil {
 		return
 	}

@@ -83,11 +83,7 @@ func (e *envelope) appendHeader(buffer wire.Buffer, now time.Duration) wire.Buff
 func readEnvelope(data []byte, trace []mesh.NodeID, now time.Duration) (envelope, error) {
 	reader := wire.NewReader(data)
 	e := envelope{hopCount: int(reader.Byte()), trace: trace[:0], closest: math.Inf(1)}
-	traceLength := reader.Size()
-	if traceLength > maxTraceLength {
-		return e, wire.ErrMalformed
-	}
-	for range traceLength {
+	for range reader.Count(maxTraceLength) {
 		id := reader.Node()
 		if !id.IsDrone() {
 			return e, wire.ErrMalformed
@@ -99,7 +95,7 @@ func readEnvelope(data []byte, trace []mesh.NodeID, now time.Duration) (envelope
 	}
 	e.stalledCount, e.rerouteCount = min(reader.Size(), maxHopCount), reader.Size()
 	e.originLocation, e.destinationLocation = readOptionalLocation(reader, now), readOptionalLocation(reader, now)
-	e.body = reader.Rest()
+	e.body = reader.Rest() // empty after an error, so that the address fails too
 	reader = wire.NewReader(e.body)
 	e.address = readAddress(reader)
 	return e, reader.Err()

@@ -42,12 +42,7 @@ func appendEdges(buffer wire.Buffer, edges []edge, previous mesh.NodeID) wire.Bu
 
 // readEdges appends to edges at most maxCount edges whose IDs ascend within (previous, last].
 func readEdges(reader *wire.Reader, edges []edge, previous, last mesh.NodeID, maxCount int) []edge {
-	count := reader.Size()
-	if count > maxCount {
-		reader.Fail()
-		return edges
-	}
-	for range count {
+	for range reader.Count(maxCount) {
 		gap := reader.Node()
 		if gap == 0 || gap > last-previous {
 			reader.Fail()

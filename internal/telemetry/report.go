@@ -127,32 +127,14 @@ func (t *JobTotals) append(buffer wire.Buffer) wire.Buffer {
 
 func readJobTotals(reader *wire.Reader) JobTotals {
 	totals := JobTotals{FailedCount: reader.Uint(), RefusedCount: reader.Uint(), OverloadedCount: reader.Uint()}
-	for number := readCount(reader, LatencyBucketCount); number > 0; number = readCount(reader, LatencyBucketCount) {
+	for number := reader.Count(LatencyBucketCount); number > 0; number = reader.Count(LatencyBucketCount) {
 		totals.Latencies[number-1] = reader.Uint()
 	}
 	return totals
 }
 
-// readCount reads a number from 0 to limit.
-func readCount(reader *wire.Reader, limit int) int {
-	count := reader.Size()
-	if count > limit {
-		reader.Fail()
-		return 0
-	}
-	return count
-}
-
-func appendPoint(buffer wire.Buffer, point geo.Point, resolutionM float64) wire.Buffer {
-	return buffer.Int(int64(math.Round(point.X / resolutionM))).Int(int64(math.Round(point.Y / resolutionM)))
-}
-
-func readPoint(reader *wire.Reader, resolutionM float64) geo.Point {
-	return geo.Point{X: float64(reader.Int()), Y: float64(reader.Int())}.Scale(resolutionM)
-}
-
 func (r *Report) append(buffer wire.Buffer) wire.Buffer {
-	buffer = appendPoint(appendPoint(buffer.Bool(r.Fix.Valid), r.Fix.Position, 1), r.Fix.Velocity, 1).Size(int(r.ReachM))
+	buffer = buffer.Bool(r.Fix.Valid).Point(r.Fix.Position, 1).Point(r.Fix.Velocity, 1).Size(int(r.ReachM))
 	buffer = buffer.Size(int(math.Round(r.Load.Utilization * 100))).Size(r.Load.HeldJobCount).Size(r.Load.HeldMessageCount).
 		Uint(r.Load.AcknowledgedCount).Bool(r.Load.IsDraining)
 	buffer = r.Jobs.append(buffer).Size(len(r.Links))
@@ -162,23 +144,23 @@ func (r *Report) append(buffer wire.Buffer) wire.Buffer {
 	buffer = buffer.Size(len(r.Handhelds))
 	previous := mesh.HandheldID(0)
 	for _, handheld := range r.Handhelds {
-		buffer = appendPoint(buffer.Node(handheld.ID-previous), handheld.Position.Sub(r.Fix.Position), handheldResolutionM)
+		buffer = buffer.Node(handheld.ID-previous).Point(handheld.Position.Sub(r.Fix.Position), handheldResolutionM)
 		previous = handheld.ID
 	}
 	return buffer
 }
 
 func readReport(reader *wire.Reader) *Report {
-	r := &Report{Fix: geo.Fix{Valid: reader.Bool(), Position: readPoint(reader, 1), Velocity: readPoint(reader, 1)}, ReachM: float64(reader.Size())}
-	r.Load = Load{float64(readCount(reader, 100)) / 100, reader.Size(), reader.Size(), reader.Uint(), reader.Bool()}
+	r := &Report{Fix: geo.Fix{Valid: reader.Bool(), Position: reader.Point(1), Velocity: reader.Point(1)}, ReachM: float64(reader.Size())}
+	r.Load = Load{float64(reader.Count(100)) / 100, reader.Size(), reader.Size(), reader.Uint(), reader.Bool()}
 	r.Jobs = readJobTotals(reader)
-	for range readCount(reader, maxReportedLinks) {
+	for range reader.Count(maxReportedLinks) {
 		r.Links = append(r.Links, Link{reader.Node(), time.Duration(reader.Size()) * time.Second})
 	}
 	id := mesh.HandheldID(0)
-	for range readCount(reader, maxReportedHandhelds) {
+	for range reader.Count(maxReportedHandhelds) {
 		id += reader.Node()
-		r.Handhelds = append(r.Handhelds, Handheld{id, r.Fix.Position.Add(readPoint(reader, handheldResolutionM))})
+		r.Handhelds = append(r.Handhelds, Handheld{id, r.Fix.Position.Add(reader.Point(handheldResolutionM))})
 	}
 	return r
 }

@@ -1,7 +1,6 @@
 package telemetry
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -20,7 +19,6 @@ const (
 	// subscriptionLease is how long a drone reports after the last subscription that it heard.
 	subscriptionLease = 35 * time.Second
 	maxSubscribers    = 4
-	never             = time.Duration(math.MaxInt64)
 )
 
 // Network is the part of the routing layer that this package uses.
@@ -52,7 +50,7 @@ type subscriber struct{ interval, sendAt, expiresAt time.Duration }
 
 // NewReporter registers a Reporter with config.Network.
 func NewReporter(config ReporterConfig) *Reporter {
-	r := &Reporter{config: config, wakeAt: never}
+	r := &Reporter{config: config, wakeAt: mesh.Never}
 	config.Network.Handle(mesh.ProtocolTelemetry, r.handleDatagram)
 	return r
 }
@@ -96,14 +94,14 @@ func (r *Reporter) subscribe(id mesh.NodeID, interval time.Duration) {
 
 // Tick sends the reports that are due.
 func (r *Reporter) Tick() {
-	if r.wakeAt == never {
+	if r.wakeAt == mesh.Never {
 		return
 	}
 	now := r.config.Environment.Clock.Now()
 	if now < r.wakeAt {
 		return
 	}
-	r.wakeAt = never
+	r.wakeAt = mesh.Never
 	for id, s := range r.subscribers.All() {
 		if now >= s.expiresAt {
 			r.subscribers.Delete(id)

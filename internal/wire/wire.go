@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/mesh"
 )
 
@@ -53,6 +54,11 @@ func (b Buffer) Node(id mesh.NodeID) Buffer { return b.Uint(uint64(id)) }
 
 // Peer appends a node ID and an incarnation.
 func (b Buffer) Peer(peer mesh.Peer) Buffer { return b.Node(peer.ID).Fixed64(uint64(peer.Incarnation)) }
+
+// Point appends both coordinates as signed multiples of unit. Each must be within ±2^31 units.
+func (b Buffer) Point(point geo.Point, unit float64) Buffer {
+	return b.Int(int64(int32(math.Round(point.X / unit)))).Int(int64(int32(math.Round(point.Y / unit))))
+}
 
 // Reader decodes the fields that Buffer encodes. After the first error every field is zero, so a
 // caller reads all fields and checks Err once. Returned slices alias the input.
@@ -121,9 +127,12 @@ func (r *Reader) skipVarint(length int) {
 }
 
 // Size reads an unsigned varint of at most math.MaxInt32.
-func (r *Reader) Size() int {
+func (r *Reader) Size() int { return r.Count(math.MaxInt32) }
+
+// Count reads an unsigned varint of at most limit.
+func (r *Reader) Count(limit int) int {
 	value := r.Uint()
-	if value > math.MaxInt32 {
+	if value > uint64(limit) {
 		r.Fail()
 		return 0
 	}
@@ -153,4 +162,14 @@ func (r *Reader) Node() mesh.NodeID { return mesh.NodeID(r.Size()) }
 // Peer reads a node ID and an incarnation.
 func (r *Reader) Peer() mesh.Peer {
 	return mesh.Peer{ID: r.Node(), Incarnation: mesh.Incarnation(r.Fixed64())}
+}
+
+// Point reads two coordinates that are multiples of unit.
+func (r *Reader) Point(unit float64) geo.Point {
+	x, y := r.Int(), r.Int()
+	if min(x, y) < math.MinInt32 || max(x, y) > math.MaxInt32 || r.err != nil {
+		r.Fail()
+		return geo.Point{}
+	}
+	return geo.Point{X: float64(x), Y: float64(y)}.Scale(unit)
 }
