@@ -258,8 +258,4 @@ func (l *Layer) serveActiveNeighbors() {
 	l.active = slices.DeleteFunc(l.active, func(n *Neighbor) bool { return !n.isActive })
 }
 
-func (l *Layer) countEvent(name string) {
-	if l.environment.Counters != nil {
-		l.environment.Counters[name]++
-	}
-}
+func (l *Layer) countEvent(name string) { l.environment.Counters[name]++ }

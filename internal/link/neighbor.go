@@ -47,12 +47,6 @@ type Neighbor struct {
 	rates
 }
 
-// IsUp reports whether the link works.
-func (n *Neighbor) IsUp() bool { return n.isUp }
-
-// GetUpTime returns the local time of the latest link-up.
-func (n *Neighbor) GetUpTime() time.Duration { return n.upTime }
-
 // GetHeardTime returns the local time of the latest authenticated packet.
 func (n *Neighbor) GetHeardTime() time.Duration { return n.heardTime }
 

@@ -49,7 +49,6 @@ type Handler func(origin Peer, payload []byte)
 type Link struct {
 	Peer     Peer
 	Position geo.Point
-	Age      time.Duration // time since the link came up
 	Silence  time.Duration // time since the neighbor was last heard
 	Loss     float64       // estimated packet loss, 0 to 1
 	// BytesPerSecond is the payload rate that one bulk transfer would get on the otherwise idle link.

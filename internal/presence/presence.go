@@ -5,7 +5,6 @@
 package presence
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -21,7 +20,6 @@ import (
 
 // Limits of a report and of its audience.
 const (
-	MaxDetailBytes  = 1024
 	MaxNameBytes    = 64
 	MaxAudienceSize = 64
 )
@@ -43,14 +41,13 @@ const (
 // ErrInvalidReport is wrapped by the error for a report outside the limits.
 var ErrInvalidReport = errors.New("invalid position report")
 
-// Report is the latest position and description of one handheld.
+// Report is the latest position and callsign of one handheld.
 type Report struct {
-	Node           mesh.NodeID // set on read
-	Position       geo.Point
-	HasPosition    bool
-	Callsign, Team string
-	Detail         []byte        // opaque, such as a Cursor-on-Target event; must not be modified
-	Age            time.Duration // time since publication, without the transit time; set on read
+	Node        mesh.NodeID // set on read
+	Position    geo.Point
+	HasPosition bool
+	Callsign    string
+	Age         time.Duration // time since publication, without the transit time; set on read
 }
 
 // Config holds the dependencies of a Table.
@@ -62,11 +59,10 @@ type Config struct {
 
 // Table publishes this handheld's report and holds the reports that it has received.
 type Table struct {
-	config    Config
-	audience  []mesh.NodeID
-	own       entry
-	entries   ordered.Map[mesh.NodeID, entry]
-	observers []func(Report)
+	config   Config
+	audience []mesh.NodeID
+	own      entry
+	entries  ordered.Map[mesh.NodeID, entry]
 	// The next transmission is at sendAt, which a publication advances to no earlier than earliestSendAt.
 	sendAt, earliestSendAt time.Duration
 }
@@ -109,18 +105,13 @@ func (t *Table) Publish(report Report) error {
 
 func (r Report) validate() error {
 	switch {
-	case len(r.Detail) > MaxDetailBytes:
-		return fmt.Errorf("%w: detail has %d bytes, expected at most %d", ErrInvalidReport, len(r.Detail), MaxDetailBytes)
-	case max(len(r.Callsign), len(r.Team)) > MaxNameBytes:
-		return fmt.Errorf("%w: callsign and team may each have at most %d bytes", ErrInvalidReport, MaxNameBytes)
+	case len(r.Callsign) > MaxNameBytes:
+		return fmt.Errorf("%w: callsign has %d bytes, expected at most %d", ErrInvalidReport, len(r.Callsign), MaxNameBytes)
 	case !(max(math.Abs(r.Position.X), math.Abs(r.Position.Y)) <= maxCoordinate): // also true for NaN
 		return fmt.Errorf("%w: position %v is not on Earth", ErrInvalidReport, r.Position)
 	}
 	return nil
 }
-
-// Observe adds an observer of each received report that is newer than its sender's previous one.
-func (t *Table) Observe(observer func(Report)) { t.observers = append(t.observers, observer) }
 
 // List returns the latest received report of each handheld, in ascending ID order.
 func (t *Table) List() []Report {
@@ -148,7 +139,7 @@ func (t *Table) Tick() {
 		return
 	}
 	datagram := wire.Buffer{formatVersion}.Uint(t.own.sequence).Duration(age).Bool(report.HasPosition).
-		Point(report.Position, positionUnit).Text(report.Callsign).Text(report.Team).Bytes(report.Detail)
+		Point(report.Position, positionUnit).Text(report.Callsign).Size(0).Size(0) // version 1 ends in two unused byte strings
 	t.earliestSendAt, t.sendAt = now+minInterval, now+refreshInterval
 	for _, recipient := range t.audience {
 		if !t.config.Network.Send(recipient, mesh.ProtocolPresence, mesh.ClassMessage, datagram) {
@@ -162,8 +153,7 @@ func (t *Table) handleDatagram(origin mesh.Peer, payload []byte) {
 	version, sequence := reader.Byte(), reader.Uint()
 	report := Report{
 		Node: origin.ID, Age: reader.Duration(), HasPosition: reader.Bool(),
-		Position: reader.Point(positionUnit),
-		Callsign: reader.Text(), Team: reader.Text(), Detail: bytes.Clone(reader.Bytes()),
+		Position: reader.Point(positionUnit), Callsign: reader.Text(),
 	}
 	if reader.Err() != nil || version != formatVersion || report.Age < 0 || report.validate() != nil {
 		t.config.Environment.Counters["presence_malformed"]++
@@ -176,7 +166,4 @@ func (t *Table) handleDatagram(origin mesh.Peer, payload []byte) {
 	t.entries.Delete(origin.ID)
 	t.entries.Set(origin.ID, entry{report, origin.Incarnation, sequence, t.config.Environment.Clock.Now() - report.Age})
 	t.entries.Trim(maxReports, nil)
-	for _, observer := range t.observers {
-		observer(report)
-	}
 }

@@ -2,6 +2,7 @@ package presence
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,17 +58,18 @@ func TestOnlyTheLatestReportIsSentAndKept(t *testing.T) {
 
 func TestRefreshReachesAReturningSubscriberWithTheTrueAgeAndThenEnds(t *testing.T) {
 	world, _, publisher, subscriber := startPair()
-	var observed []Report
-	subscriber.Observe(func(report Report) { observed = append(observed, report) })
 	world.Isolate(mesh.HandheldID(1))
-	require.NoError(t, publisher.Publish(Report{Callsign: "Alpha", Detail: []byte("<event/>")}))
+	require.NoError(t, publisher.Publish(Report{Callsign: "Alpha"}))
 	world.Run(40 * time.Second)
 	world.ConnectAll()
+	require.Empty(t, subscriber.List())
+	world.Run(21 * time.Second)
+	reports := subscriber.List()
+	require.Len(t, reports, 1)
+	require.InDelta(t, 61, reports[0].Age.Seconds(), 0.05)
+	reports[0].Age = 0
+	require.Equal(t, Report{Node: mesh.HandheldID(0), Position: geo.Point{X: 7, Y: -8.5}, HasPosition: true, Callsign: "Alpha"}, reports[0])
 	world.Run(maxRefreshAge)
-	require.Len(t, observed, 1)
-	require.InDelta(t, 60, observed[0].Age.Seconds(), 0.05)
-	observed[0].Age = 0
-	require.Equal(t, Report{Node: mesh.HandheldID(0), Position: geo.Point{X: 7, Y: -8.5}, HasPosition: true, Callsign: "Alpha", Detail: []byte("<event/>")}, observed[0])
 	world.Filter = func(harness.Datagram) bool {
 		t.Error("an expired report was refreshed")
 		return false
@@ -88,8 +90,22 @@ func TestRestartedPublisherReplacesItsReport(t *testing.T) {
 
 func TestInvalidReportsAreRejected(t *testing.T) {
 	_, node, publisher, subscriber := startPair()
-	require.ErrorIs(t, publisher.Publish(Report{Detail: make([]byte, MaxDetailBytes+1)}), ErrInvalidReport)
+	require.ErrorIs(t, publisher.Publish(Report{Callsign: strings.Repeat("x", MaxNameBytes+1)}), ErrInvalidReport)
 	require.ErrorIs(t, publisher.Publish(Report{Position: geo.Point{X: math.NaN()}, HasPosition: true}), ErrInvalidReport)
 	subscriber.handleDatagram(node.Environment.Self, []byte{formatVersion, 1})
 	require.Empty(t, subscriber.List())
+}
+
+func TestDatagramKeepsTheLayoutOfVersion1(t *testing.T) {
+	world, _, publisher, _ := startPair()
+	var payloads [][]byte
+	world.Filter = func(datagram harness.Datagram) bool {
+		payloads = append(payloads, datagram.Payload)
+		return true
+	}
+	require.NoError(t, publisher.Publish(Report{Callsign: "A", Position: geo.Point{X: 0.3, Y: -0.1}, HasPosition: true}))
+	publisher.Tick()
+	world.Run(time.Second)
+	// Version, sequence, age, has position, x and y in zigzag decimetres, callsign, two empty strings.
+	require.Equal(t, [][]byte{{1, 1, 0, 1, 6, 1, 1, 'A', 0, 0}}, payloads)
 }

@@ -62,7 +62,7 @@ func TestSmallMovesAreAnnouncedOnlyNearby(t *testing.T) {
 
 func TestQualityPreservesSurvival(t *testing.T) {
 	for survival := 0.0; survival <= 1; survival += 1.0 / 64 {
-		require.InDelta(t, survival, newQuality(0.1, survival).getSurvival(qualityHorizon), 0.06)
+		require.InDelta(t, survival, newQuality(0.1, survival).getSurvival(), 0.06)
 	}
 }
 

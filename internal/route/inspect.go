@@ -3,7 +3,6 @@ package route
 import (
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/link"
 	"github.com/vuhara/swarmnet/internal/mesh"
 )
@@ -31,7 +30,6 @@ func (n *neighbor) describeLink(now time.Duration) mesh.Link {
 	return mesh.Link{
 		Peer:           n.link.Peer,
 		Position:       n.motion.Position,
-		Age:            now - n.link.GetUpTime(),
 		Silence:        now - n.link.GetHeardTime(),
 		Loss:           n.link.GetLoss(),
 		BytesPerSecond: n.link.GetBytesPerSecond(),
@@ -67,45 +65,6 @@ func (r *Router) PredictSurvival(id mesh.NodeID, horizon time.Duration) float64 
 	now := r.getTime()
 	r.refreshQuality(n, now)
 	return r.getPredictor(n).PredictSurvival(&n.filter, now, horizon, r.getObservation(n, now))
-}
-
-// PredictPathSurvival is PredictSurvival for the best known path of at most two links to destination.
-// It treats the links of a path as independent.
-func (r *Router) PredictPathSurvival(destination mesh.NodeID, horizon time.Duration) float64 {
-	if destination == r.self {
-		return 1
-	}
-	best := r.PredictSurvival(destination, horizon)
-	for _, n := range r.droneNeighbors {
-		if advertised, found := n.findEdge(destination); found {
-			if survival := advertised.getSurvival(horizon); survival > best {
-				best = max(best, survival*r.PredictSurvival(n.id, horizon))
-			}
-		}
-	}
-	return best
-}
-
-// Location is a node's last known position.
-type Location struct {
-	Position geo.Point
-	Age      time.Duration // time since the observation
-	// IsReachable is a hint. It turns false a few seconds after the node lost its last link, and does not
-	// reflect partitions.
-	IsReachable bool
-}
-
-// Locate returns the location of id. A drone knows every node, within about 250 m or a quarter of its
-// distance; a handheld knows only its neighbors.
-func (r *Router) Locate(id mesh.NodeID) (Location, bool) {
-	now := r.getTime()
-	if n := r.getNeighbor(id); n != nil && n.motion.Valid {
-		return Location{n.motion.Position, now - n.motion.Time, true}, true
-	}
-	if known, found := r.directory.get(id); found {
-		return Location{known.cell.getPoint(), known.getAge(now), !known.isAbsent}, true
-	}
-	return Location{}, false
 }
 
 // ObserveReachable registers a function that a drone's Tick calls when an absent node is reachable again.

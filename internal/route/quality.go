@@ -38,7 +38,7 @@ var lossLevels = [...]float64{0.01, 0.04, 0.08, 0.14, 0.22, 0.35, 0.55, 0.8}
 var qualityCosts = func() (costs [math.MaxUint8 + 1]float64) {
 	for index := range costs {
 		q := quality(index)
-		costs[q] = hopCost + hazardLevelCost*float64(q&hazardMask) + lossCost*q.getLoss()/(1-q.getLoss()) + breakCost*(1-q.getSurvival(qualityHorizon))
+		costs[q] = hopCost + hazardLevelCost*float64(q&hazardMask) + lossCost*q.getLoss()/(1-q.getLoss()) + breakCost*(1-q.getSurvival())
 	}
 	costs[stalledQuality] = stalledCost
 	return costs
@@ -57,10 +57,7 @@ func (q quality) getCost() float64 { return qualityCosts[q] }
 
 func (q quality) getLoss() float64 { return lossLevels[q>>hazardBits] }
 
-// getSurvival extrapolates the advertised survival probability to another horizon.
-func (q quality) getSurvival(horizon time.Duration) float64 {
-	// A weak link is about as likely to break in any second, whereas a strong one must first fade.
-	level := float64(q & hazardMask)
-	shape := 2 - 1.3*level/hazardMask
-	return math.Exp(-minHazard * math.Pow(hazardStep, level) * math.Pow(max(horizon, 0).Seconds()/qualityHorizon.Seconds(), shape))
+// getSurvival returns the advertised probability that the link lasts for qualityHorizon.
+func (q quality) getSurvival() float64 {
+	return math.Exp(-minHazard * math.Pow(hazardStep, float64(q&hazardMask)))
 }

@@ -70,7 +70,7 @@ func TestDatagramsInFlightAreReroutedAroundABreak(t *testing.T) {
 			require.Len(t, w.received[ends[1]], count)
 			require.Positive(t, w.Counters["route_rerouted"])
 			require.Zero(t, w.getRouter(ends[0]).PredictSurvival(ends[1], time.Second))
-			require.Greater(t, w.getRouter(ends[0]).PredictPathSurvival(ends[1], time.Second), 0.9)
+			require.Greater(t, w.getRouter(ends[0]).GetAdvertisedSurvival(ends[1]), 0.9*0.9*0.9, "0.9 for each second of the advertised horizon")
 		})
 	}
 }
@@ -110,7 +110,7 @@ func TestAbsentHandheldIsReportedAndItsDatagramsAreDroppedNearby(t *testing.T) {
 	var returned []mesh.NodeID
 	source := w.getRouter(drone(0))
 	source.ObserveReachable(func(id mesh.NodeID) { returned = append(returned, id) })
-	isReachable := func() bool { location, _ := source.Locate(handheld(0)); return location.IsReachable }
+	isReachable := func() bool { _, result := source.GetDirectoryEntry(handheld(0)); return result }
 	require.True(t, isReachable())
 
 	w.Kill(handheld(0))
@@ -118,8 +118,8 @@ func TestAbsentHandheldIsReportedAndItsDatagramsAreDroppedNearby(t *testing.T) {
 	w.send(drone(0), handheld(0), "lost")
 	w.Run(time.Second)
 	require.LessOrEqual(t, w.Counters["route_forwarded"], uint64(6))
-	location, _ := source.Locate(handheld(0))
-	require.Less(t, location.Position.Distance(w.GetPosition(handheld(0))), 50.0)
+	position, _ := source.GetDirectoryEntry(handheld(0))
+	require.Less(t, position.Distance(w.GetPosition(handheld(0))), 50.0)
 	require.Empty(t, returned)
 
 	require.NoError(t, w.Start(handheld(0)))
@@ -220,7 +220,7 @@ func TestCrowdLargerThanOneBeaconIsAdvertised(t *testing.T) {
 	}
 	w := newTestSwarm(t, newLine(2), crowd).boot()
 	for index := range crowd {
-		require.Positive(t, w.getRouter(drone(1)).PredictPathSurvival(handheld(index), time.Second), "handheld %d", index)
+		require.Positive(t, w.getRouter(drone(1)).GetAdvertisedSurvival(handheld(index)), "handheld %d", index)
 	}
 }
 

@@ -120,7 +120,7 @@ func (n *network) GetLink(neighbor mesh.NodeID) (mesh.Link, bool) {
 		return mesh.Link{}, false
 	}
 	return mesh.Link{
-		Peer: peer.Environment.Self, Position: peer.Position, Age: world.Now() - found.since,
+		Peer: peer.Environment.Self, Position: peer.Position,
 		BytesPerSecond: linkBytesPerSecond, Status: peer.network.status,
 	}, true
 }

@@ -33,7 +33,6 @@ type World struct {
 }
 
 type link struct {
-	since    time.Duration
 	survival float64
 }
 
@@ -110,7 +109,7 @@ func getLinkKey(a, b mesh.NodeID) [2]mesh.NodeID { return [2]mesh.NodeID{min(a, 
 // Connect adds the link between a and b, unless it exists.
 func (w *World) Connect(a, b mesh.NodeID) {
 	if key := getLinkKey(a, b); w.links[key] == nil && a != b {
-		w.links[key] = &link{since: w.Now(), survival: 1}
+		w.links[key] = &link{survival: 1}
 	}
 }
 
