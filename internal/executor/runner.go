@@ -49,8 +49,8 @@ type Runner struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	executions sync.WaitGroup
-	// slot serializes the executions, so that a stopped one releases its memory before the next begins.
-	slot sync.Mutex
+	// executionMutex serializes the executions, so that a stopped one releases its memory before the next begins.
+	executionMutex sync.Mutex
 	// executeBuiltIn is Execute, except in tests.
 	executeBuiltIn func(ctx context.Context, kind string, input []byte) ([]byte, error)
 }
@@ -133,8 +133,8 @@ func (r *Runner) Close() {
 }
 
 func (r *Runner) execute(ctx context.Context, kind string, input []byte) (output []byte, err error) {
-	r.slot.Lock()
-	defer r.slot.Unlock()
+	r.executionMutex.Lock()
+	defer r.executionMutex.Unlock()
 	defer func() {
 		if cause := recover(); cause != nil {
 			output, err = nil, fmt.Errorf("job kind %q panicked: %v", kind, cause)
@@ -156,7 +156,7 @@ func (r *Runner) occupyUntil(ctx context.Context, endTime time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, endTime)
 	defer cancel()
 	for r.config.Mode == ModeBusy && ctx.Err() == nil {
-		runtime.Gosched() // with GOMAXPROCS=1, the event loop shares this thread
+		runtime.Gosched() // an event loop may be waiting for this processor
 	}
 	<-ctx.Done()
 }

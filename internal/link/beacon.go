@@ -159,6 +159,6 @@ func (l *Layer) queueLatestBeacon(n *Neighbor) {
 		d := newDatagram(mesh.ClassControl, nil, latest)
 		d.isBeacon = true
 		n.queues[mesh.ClassControl].push(d)
-		l.activate(n)
+		l.activateNeighbor(n)
 	}
 }

@@ -120,7 +120,7 @@ func (l *Layer) requestHandshake(id mesh.NodeID, address radio.Address) {
 		return
 	}
 	n.initiation.address, n.initiation.remainingCount = address, handshakeAttemptCount
-	l.activate(n)
+	l.activateNeighbor(n)
 }
 
 func (l *Layer) prepareInitiation(n *Neighbor) bool {

@@ -9,7 +9,6 @@
 package link
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -131,7 +130,7 @@ func New(config Config) (*Layer, error) {
 		l.media[AudienceAccess] = newMedium(now, limits.DeviceMbit, min(limits.DeviceMbit, limits.AccessTotalMbit), tuning.HandheldBeaconMS, tuning.AccessBeaconMS)
 	}
 	if err := l.rotateBeaconKeys(); err != nil {
-		return nil, errors.Join(errors.New("link: cannot generate beacon keys"), err)
+		return nil, fmt.Errorf("link: generate beacon keys: %w", err)
 	}
 	return l, nil
 }
@@ -190,7 +189,7 @@ func (l *Layer) Send(to *Neighbor, class mesh.Class, header, payload []byte) boo
 	d := newDatagram(class, header, payload)
 	d.queueTime = l.now
 	to.queues[class].push(d)
-	l.activate(to)
+	l.activateNeighbor(to)
 	return true
 }
 
@@ -234,7 +233,7 @@ func (l *Layer) getAudience(id mesh.NodeID) (Audience, bool) {
 	return AudienceAccess, id != 0 && l.self.IsDrone() != id.IsDrone()
 }
 
-func (l *Layer) activate(n *Neighbor) {
+func (l *Layer) activateNeighbor(n *Neighbor) {
 	if !n.isActive {
 		n.isActive = true
 		l.active = append(l.active, n)

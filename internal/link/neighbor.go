@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// maxNeighborCount bounds the neighbor table. A full table ignores new nodes.
-	maxNeighborCount = 4096
-
 	initialLoss = 0.03
 	// The weights of one observation in the loss estimate. Beacons are rare, so each counts for more.
 	packetLossWeight = 1.0 / 128
@@ -79,22 +76,6 @@ func (n *Neighbor) GetBacklog(class mesh.Class) int { return n.queues[class].bac
 
 // IsStalled reports that several consecutive probes are unanswered, so that a break is likely.
 func (n *Neighbor) IsStalled() bool { return n.silentProbeCount >= stallProbeCount }
-
-// getOrAddNeighbor returns nil if id may not be a neighbor or the table is full.
-func (l *Layer) getOrAddNeighbor(id mesh.NodeID) *Neighbor {
-	if n := l.neighbors[id]; n != nil {
-		return n
-	}
-	audience, isAllowed := l.getAudience(id)
-	if !isAllowed || len(l.known) >= maxNeighborCount || !l.keyring.IsMember(id) {
-		return nil
-	}
-	n := &Neighbor{Peer: mesh.Peer{ID: id}, audience: audience, medium: l.media[audience], heardTime: l.now, loss: initialLoss}
-	n.roundTrip = newRoundTripEstimator(l.now)
-	n.initializeRates(l.now)
-	l.neighbors[id], l.known = n, append(l.known, n)
-	return n
-}
 
 // recordPacket accounts for an authenticated packet that is not a replay.
 func (l *Layer) recordPacket(n *Neighbor, packet *radio.Packet) {

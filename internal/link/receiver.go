@@ -96,7 +96,7 @@ func (r *receiver) appendAck(packet []byte, now time.Duration, grant uint8) []by
 
 func (l *Layer) receiveSegment(n *Neighbor, sequence uint16, frames []byte) bool {
 	r := &n.session.receiver
-	l.activate(n)
+	l.activateNeighbor(n)
 	if int16(sequence-r.end) > 0 {
 		r.scheduleAck(l.now) // report a new gap at once
 	}

@@ -161,7 +161,7 @@ func (l *Layer) processBody(n *Neighbor, content *body, airBytes int) bool {
 	}
 	if content.flags&flagAckNow != 0 {
 		receiver.scheduleAck(l.now)
-		l.activate(n)
+		l.activateNeighbor(n)
 	}
 	// A peer sends acknowledgements and segments only if it has heard this node. A bare probe proves one direction only.
 	if content.flags&(flagAck|flagSegment) != 0 {
@@ -199,7 +199,7 @@ func (l *Layer) installSession(n *Neighbor, s *session) {
 	l.removeSession(n.session)
 	s.startTime, s.initiation, s.response = l.now, nil, nil
 	n.session, n.Peer.Incarnation, n.liveness = s, s.incarnation, liveness{}
-	l.activate(n)
+	l.activateNeighbor(n)
 	l.countEvent("link_handshakes")
 }
 

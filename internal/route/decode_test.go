@@ -68,7 +68,7 @@ func TestQualityPreservesSurvival(t *testing.T) {
 
 func TestRelayCannotReadOrAlterABody(t *testing.T) {
 	origin, relay, destination := newOfflineRouter(t, mesh.DroneID(0)), newOfflineRouter(t, mesh.DroneID(1)), newOfflineRouter(t, mesh.HandheldID(0))
-	sealed, err := origin.seal(destination.self, mesh.ProtocolJob, []byte("confidential"))
+	sealed, err := origin.sealEnvelope(destination.self, mesh.ProtocolJob, []byte("confidential"))
 	require.NoError(t, err)
 	require.NotContains(t, string(sealed.body), "confidential")
 	openCopy := func(r *Router, flippedIndex int) ([]byte, error) {
@@ -80,7 +80,7 @@ func TestRelayCannotReadOrAlterABody(t *testing.T) {
 		if err != nil {
 			return nil, err
 		}
-		return r.open(&e)
+		return r.openEnvelope(&e)
 	}
 	payload, err := openCopy(destination, -1)
 	require.NoError(t, err)
@@ -102,7 +102,7 @@ func FuzzDecoders(f *testing.F) {
 	sender.topology.update(mesh.DroneID(2), []edge{{mesh.DroneID(0), 1}, {mesh.DroneID(5), 2}}, 0, 1, 0)
 	f.Add([]byte(sender.appendBeacon(nil, 0)), true)
 	for _, destination := range []mesh.NodeID{mesh.DroneID(1), mesh.HandheldID(0)} {
-		sealed, err := sender.seal(destination, mesh.ProtocolJob, []byte("payload"))
+		sealed, err := sender.sealEnvelope(destination, mesh.ProtocolJob, []byte("payload"))
 		require.NoError(f, err)
 		f.Add([]byte(append(sealed.appendHeader(nil, 0), sealed.body...)), true)
 	}

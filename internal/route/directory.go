@@ -78,12 +78,12 @@ func readLocation(reader *wire.Reader, reference cell, now time.Duration) locati
 	return location{cell: c, time: toLocationTime(now) - int32(min(ageAndFlag>>1, maxLocationAge)) - 1, isAbsent: ageAndFlag&1 != 0}
 }
 
-type presence uint8
+type recordState uint8
 
 const (
-	presenceUnknown presence = iota
-	presenceReachable
-	presenceAbsent
+	stateUnknown recordState = iota
+	stateReachable
+	stateAbsent
 )
 
 // record is the directory entry of one node. It repeats the fields of location to pack into 16 bytes.
@@ -91,18 +91,18 @@ type record struct {
 	cell, announcedCell cell
 	time                int32
 	uninformed          neighborSet // the neighbors that may lack the last announced change
-	presence            presence
+	state               recordState
 	isQueued            bool
 }
 
 func (r *record) getLocation() location {
-	return location{r.cell, r.time, r.presence == presenceAbsent}
+	return location{r.cell, r.time, r.state == stateAbsent}
 }
 
 func (r *record) setLocation(l location) {
-	r.cell, r.time, r.presence = l.cell, l.time, presenceReachable
+	r.cell, r.time, r.state = l.cell, l.time, stateReachable
 	if l.isAbsent {
-		r.presence = presenceAbsent
+		r.state = stateAbsent
 	}
 }
 
@@ -155,7 +155,7 @@ func (d *directory) getTable(id mesh.NodeID) *table {
 // getRecord returns the record of id, or nil if id is unknown.
 func (d *directory) getRecord(id mesh.NodeID) *record {
 	records := d.getTable(id).records
-	if index := id.Index(); index >= 0 && index < len(records) && records[index].presence != presenceUnknown {
+	if index := id.Index(); index >= 0 && index < len(records) && records[index].state != stateUnknown {
 		return &records[index]
 	}
 	return nil
@@ -186,7 +186,7 @@ func (d *directory) observe(id mesh.NodeID, observed location, informed neighbor
 		return
 	}
 	isNewer := observed.time > known.time
-	isFlipped := observed.isAbsent != (known.presence == presenceAbsent)
+	isFlipped := observed.isAbsent != (known.state == stateAbsent)
 	if isNewer {
 		if isFlipped && !observed.isAbsent && len(d.returned) < maxReturnedCount {
 			d.returned = append(d.returned, id)

@@ -117,8 +117,8 @@ func (r *Router) getNonce(a *address) []byte {
 	return r.nonce[:]
 }
 
-// seal returns an envelope whose body is valid until the next call.
-func (r *Router) seal(destination mesh.NodeID, protocol mesh.Protocol, payload []byte) (envelope, error) {
+// sealEnvelope returns an envelope whose body is valid until the next call.
+func (r *Router) sealEnvelope(destination mesh.NodeID, protocol mesh.Protocol, payload []byte) (envelope, error) {
 	sealer, err := r.keyring.GetSealer(destination, identity.PurposeRoute)
 	if err != nil {
 		return envelope{}, err
@@ -131,8 +131,8 @@ func (r *Router) seal(destination mesh.NodeID, protocol mesh.Protocol, payload [
 	return e, nil
 }
 
-// open decrypts the body in place and returns the payload.
-func (r *Router) open(e *envelope) ([]byte, error) {
+// openEnvelope decrypts the body in place and returns the payload.
+func (r *Router) openEnvelope(e *envelope) ([]byte, error) {
 	opener, err := r.keyring.GetOpener(e.origin.ID, identity.PurposeRoute)
 	if err != nil {
 		return nil, err

@@ -50,10 +50,10 @@ func newFloodState() floodState {
 	return floodState{originLimiter: newRateLimiter(originInterval, originBurst), relayLimiters: newClassLimiters(relayInterval, relayBurst)}
 }
 
-// enqueueAll sends headerBuffer and payload to the neighbors in audience other than excluded.
-func (r *Router) enqueueAll(audience floodAudience, excluded *link.Neighbor, class mesh.Class, payload []byte) (count int) {
+// enqueueToAudience sends headerBuffer and payload to the neighbors in audience other than excluded.
+func (r *Router) enqueueToAudience(audience floodAudience, excluded *link.Neighbor, class mesh.Class, payload []byte) (count int) {
 	for _, up := range r.link.GetNeighbors() {
-		if n, ok := up.Context.(*neighbor); ok && up != excluded && audience.includes(n.id) && r.enqueue(n, class, payload) {
+		if n, ok := up.Context.(*neighbor); ok && up != excluded && audience.includes(n.id) && r.enqueueDatagram(n, class, payload) {
 			count++
 		}
 	}
@@ -80,7 +80,7 @@ func (r *Router) startFlood(audience floodAudience, protocol mesh.Protocol, clas
 	r.floods.sequence++
 	r.headerBuffer = r.headerBuffer[:0].Byte(kindFlood).Byte(maxHopCount).
 		Byte(byte(audience)).Peer(r.environment.Self).Uint(r.floods.sequence).Byte(byte(protocol))
-	return r.enqueueAll(audience, nil, class, payload) > 0
+	return r.enqueueToAudience(audience, nil, class, payload) > 0
 }
 
 func (r *Router) handleFlood(from *neighbor, class mesh.Class, data []byte) {
@@ -103,7 +103,7 @@ func (r *Router) handleFlood(from *neighbor, class mesh.Class, data []byte) {
 	seen.Trim(maxSeenFloods, nil)
 	if r.self.IsDrone() && hopLimit > 0 {
 		r.headerBuffer = r.headerBuffer[:0].Byte(kindFlood).Byte(hopLimit - 1)
-		r.enqueueAll(audience, from.link, class, data[len(r.headerBuffer):])
+		r.enqueueToAudience(audience, from.link, class, data[len(r.headerBuffer):])
 	}
-	r.deliver(key.origin, protocol, payload)
+	r.deliverPayload(key.origin, protocol, payload)
 }

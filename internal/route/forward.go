@@ -35,10 +35,10 @@ func (r *Router) Send(destination mesh.NodeID, protocol mesh.Protocol, class mes
 		r.loopback = append(r.loopback, loopbackDatagram{protocol, slices.Clone(payload)})
 		return true
 	}
-	return r.originate(destination, protocol, class, payload, 0)
+	return r.originateDatagram(destination, protocol, class, payload, 0)
 }
 
-func (r *Router) originate(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte, rerouteCount int) bool {
+func (r *Router) originateDatagram(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte, rerouteCount int) bool {
 	now := r.getTime()
 	next := r.selectNextHop(query{destination: destination, class: class, closest: math.Inf(1)}, now)
 	if next == nil {
@@ -48,7 +48,7 @@ func (r *Router) originate(destination mesh.NodeID, protocol mesh.Protocol, clas
 	if next.id == destination {
 		return r.sendDirect(next, protocol, class, payload)
 	}
-	e, err := r.seal(destination, protocol, payload)
+	e, err := r.sealEnvelope(destination, protocol, payload)
 	if err != nil {
 		r.countEvent("route_dropped_unknown_device")
 		return false
@@ -75,16 +75,16 @@ func (r *Router) GetBacklog(destination mesh.NodeID, class mesh.Class) int {
 
 func (r *Router) sendDirect(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
 	r.headerBuffer = r.headerBuffer[:0].Byte(byte(protocol))
-	return r.enqueue(next, class, payload)
+	return r.enqueueDatagram(next, class, payload)
 }
 
 func (r *Router) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, now time.Duration) bool {
 	r.headerBuffer = e.appendHeader(r.headerBuffer[:0], now)
-	return r.enqueue(next, class, e.body)
+	return r.enqueueDatagram(next, class, e.body)
 }
 
-// enqueue passes headerBuffer and payload to the link layer.
-func (r *Router) enqueue(next *neighbor, class mesh.Class, payload []byte) bool {
+// enqueueDatagram passes headerBuffer and payload to the link layer.
+func (r *Router) enqueueDatagram(next *neighbor, class mesh.Class, payload []byte) bool {
 	isQueued := r.link.Send(next.link, class, r.headerBuffer, payload)
 	if !isQueued {
 		r.countEvent("route_dropped_queue_full")
@@ -101,7 +101,7 @@ func (r *Router) handleDatagram(from *neighbor, class mesh.Class, data []byte) {
 	case data[0] == kindFlood:
 		r.handleFlood(from, class, data)
 	default:
-		r.deliver(from.link.Peer, mesh.Protocol(data[0]), data[1:])
+		r.deliverPayload(from.link.Peer, mesh.Protocol(data[0]), data[1:])
 	}
 }
 
@@ -116,10 +116,10 @@ func (r *Router) handleEnvelope(class mesh.Class, data []byte) {
 		r.exchangeLocations(&e)
 	}
 	if e.destination == r.self {
-		if payload, err := r.open(&e); err != nil {
+		if payload, err := r.openEnvelope(&e); err != nil {
 			r.countEvent("route_dropped_unauthenticated")
 		} else {
-			r.deliver(e.origin, e.protocol, payload)
+			r.deliverPayload(e.origin, e.protocol, payload)
 		}
 		return
 	}
@@ -129,7 +129,7 @@ func (r *Router) handleEnvelope(class mesh.Class, data []byte) {
 	}
 	r.recordHop(&e)
 	r.countEvent("route_forwarded")
-	r.forward(&e, class, now)
+	r.forwardEnvelope(&e, class, now)
 }
 
 // exchangeLocations leaves the newer location of each end in both the envelope and the directory.
@@ -163,7 +163,7 @@ func (r *Router) recordHop(e *envelope) {
 	}
 }
 
-func (r *Router) forward(e *envelope, class mesh.Class, now time.Duration) {
+func (r *Router) forwardEnvelope(e *envelope, class mesh.Class, now time.Duration) {
 	next := r.selectNextHop(query{destination: e.destination, class: class, trace: e.trace, closest: e.closest, isDetouring: e.stalledCount > 0}, now)
 	switch {
 	case next == nil:
@@ -177,8 +177,8 @@ func (r *Router) forward(e *envelope, class mesh.Class, now time.Duration) {
 	}
 }
 
-// reroute sends a datagram that a broken link to lost did not deliver over another link.
-func (r *Router) reroute(lost mesh.NodeID, class mesh.Class, data []byte, age time.Duration) {
+// rerouteDatagram sends a datagram that a broken link to lost did not deliver over another link.
+func (r *Router) rerouteDatagram(lost mesh.NodeID, class mesh.Class, data []byte, age time.Duration) {
 	if len(data) == 0 || data[0] == kindFlood {
 		return
 	}
@@ -193,8 +193,8 @@ func (r *Router) reroute(lost mesh.NodeID, class mesh.Class, data []byte, age ti
 	}
 	r.countEvent("route_rerouted")
 	if e.rerouteCount++; isRelayed {
-		r.forward(&e, class, now)
+		r.forwardEnvelope(&e, class, now)
 	} else {
-		r.originate(lost, mesh.Protocol(data[0]), class, data[1:], e.rerouteCount)
+		r.originateDatagram(lost, mesh.Protocol(data[0]), class, data[1:], e.rerouteCount)
 	}
 }

@@ -70,7 +70,7 @@ func (t *table) writeRefresh(writer *recordWriter, index tableIndex, count int, 
 	firstID := [tableCount]mesh.NodeID{mesh.DroneID(0), mesh.HandheldID(0)}[index]
 	for remaining := len(t.records); remaining > 0 && count > 0 && !writer.isFull(); remaining-- {
 		t.refreshCursor++
-		if offset := t.refreshCursor % len(t.records); t.records[offset].presence != presenceUnknown {
+		if offset := t.refreshCursor % len(t.records); t.records[offset].state != stateUnknown {
 			writer.write(firstID+mesh.NodeID(offset), &t.records[offset], now)
 			count--
 		}

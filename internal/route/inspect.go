@@ -67,11 +67,6 @@ func (r *Router) PredictSurvival(id mesh.NodeID, horizon time.Duration) float64 
 	return r.getPredictor(n).PredictSurvival(&n.filter, now, horizon, r.getObservation(n, now))
 }
 
-// ObserveReachable registers a function that a drone's Tick calls when an absent node is reachable again.
-func (r *Router) ObserveReachable(observer func(mesh.NodeID)) {
-	r.reachableObservers = append(r.reachableObservers, observer)
-}
-
 // GetDirectorySize returns how many drones and handhelds a drone has located.
 func (r *Router) GetDirectorySize() (droneCount, handheldCount int) {
 	return r.directory.tables[droneTable].count, r.directory.tables[handheldTable].count

@@ -7,20 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/link"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/predict"
 )
 
-const (
-	// qualityInterval is the age at which a link's quality is computed again.
-	qualityInterval = 90 * time.Millisecond
-	// initialRange stands in for the link lengths, in metres, until links are measured.
-	initialRange = 1000.0
-	// absenceTimeout is the time after a break at which a neighbor that nobody hears is declared absent.
-	absenceTimeout = 2500 * time.Millisecond
-)
+// qualityInterval is the age at which a link's quality is computed again.
+const qualityInterval = 90 * time.Millisecond
 
 // neighborSet is a bit set of neighboring drones. Beyond 16 neighbors, several share a bit.
 type neighborSet uint16
@@ -50,12 +43,6 @@ type neighbor struct {
 	recordCounts  [tableCount]int
 	isHome        bool // this node is the handheld's home
 	isRegistered  bool // at its rendezvous drone
-}
-
-// lostNeighbor is a former neighbor that this drone must declare absent if nobody else hears it.
-type lostNeighbor struct {
-	id       mesh.NodeID
-	deadline time.Duration
 }
 
 func (r *Router) getNeighbor(id mesh.NodeID) *neighbor {
@@ -114,8 +101,7 @@ func (r *Router) removeNeighbor(n *neighbor) {
 		r.topology.getVertex(n.id).neighbor = nil
 	}
 	if n.id.IsDrone() || n.isHome {
-		r.lostNeighbors = slices.DeleteFunc(r.lostNeighbors, func(lost lostNeighbor) bool { return lost.id == n.id })
-		r.lostNeighbors = append(r.lostNeighbors, lostNeighbor{n.id, r.getTime() + absenceTimeout})
+		r.scheduleAbsenceCheck(n.id)
 	}
 }
 
@@ -182,73 +168,6 @@ func (r *Router) getLinkCost(n *neighbor, q *query, now time.Duration) float64 {
 		cost += linearBacklogCost * math.Log1p(delayCost/linearBacklogCost)
 	}
 	return cost
-}
-
-// selectHome returns the drone that reports this handheld's absence and registers it: one with a strong
-// link, which changes rarely.
-func (r *Router) selectHome(now time.Duration) mesh.NodeID {
-	current, best := r.getNeighbor(r.home), r.getCheapestDrone(nil, now)
-	if best != nil && (current == nil || r.getQuality(current, now).getCost() > r.getQuality(best, now).getCost()+hopCost) {
-		r.home = best.id
-	}
-	return r.home
-}
-
-// getNeighborCentroid returns the mean position of the neighboring drones that have a fix, or this
-// node's last position if there are none.
-func (r *Router) getNeighborCentroid() geo.Point {
-	var sum geo.Point
-	count := 0.0
-	for _, n := range r.droneNeighbors {
-		if n.motion.Valid {
-			sum, count = sum.Add(n.motion.Position), count+1
-		}
-	}
-	if count == 0 {
-		return r.motion.Position
-	}
-	return sum.Scale(1 / count)
-}
-
-// estimateRanges tracks the radios' ranges from the lengths of the current links.
-func (r *Router) estimateRanges(now time.Duration) {
-	const gain, minRange = 0.1, 50.0
-	position := r.getMotion(now).Position
-	var meshSum, meshCount, longestAccess float64
-	for _, up := range r.link.GetNeighbors() {
-		n := up.Context.(*neighbor)
-		if !n.motion.Valid {
-			continue
-		}
-		if length := position.Distance(n.motion.Position); n.id.IsDrone() {
-			meshSum, meshCount = meshSum+length, meshCount+1
-		} else {
-			longestAccess = max(longestAccess, length)
-		}
-	}
-	if meshCount > 0 {
-		r.hopLength += gain * (max(meshSum/meshCount, minRange) - r.hopLength)
-	}
-	// A drone with only nearby handhelds, or none, learns nothing about its range from them.
-	r.accessRange += gain * (max(longestAccess, r.hopLength) - r.accessRange)
-}
-
-// detectAbsence marks as unreachable the lost neighbors that no drone nearby has heard since.
-func (r *Router) detectAbsence(now time.Duration) {
-	for len(r.lostNeighbors) > 0 && r.lostNeighbors[0].deadline <= now {
-		id := r.lostNeighbors[0].id
-		r.lostNeighbors = r.lostNeighbors[1:]
-		last, isKnown := r.directory.get(id)
-		isListed := func(n *neighbor) bool { _, found := n.findEdge(id); return found }
-		// A drone that has lost all its mesh links cannot tell who is absent.
-		if !isKnown || len(r.droneNeighbors) == 0 || last.getAge(now) < absenceTimeout ||
-			r.getNeighbor(id) != nil || slices.ContainsFunc(r.droneNeighbors, isListed) {
-			continue
-		}
-		last.time, last.isAbsent = toLocationTime(now-absenceTimeout/2), true
-		r.directory.observe(id, last, 0)
-		r.countEvent("route_absences_declared")
-	}
 }
 
 // findEdge returns the advertised quality of the link from n to id.

@@ -28,7 +28,7 @@ func (d *directory) getRendezvous(handheld mesh.NodeID) mesh.NodeID {
 	drones := d.tables[droneTable].records
 	start := int(uint64(handheld) * goldenRatio >> 40)
 	for offset := range drones {
-		if index := (start + offset) % len(drones); drones[index].presence == presenceReachable {
+		if index := (start + offset) % len(drones); drones[index].state == stateReachable {
 			return mesh.DroneID(index)
 		}
 	}

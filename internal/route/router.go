@@ -8,7 +8,6 @@
 package route
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -23,8 +22,6 @@ import (
 const (
 	// maintenanceInterval is the period of a drone's expiry and absence checks.
 	maintenanceInterval = 250 * time.Millisecond
-	// motionInterval is the age at which a node reads its own fix and plan again.
-	motionInterval = 100 * time.Millisecond
 	// isolationTimeout is the time after which a node without any link is ready.
 	isolationTimeout = 5 * time.Second
 	// settlingTime is how long a directory table must not have grown to be complete.
@@ -94,9 +91,12 @@ type loopbackDatagram struct {
 
 // New returns a Router and registers it as the handler of config.Link.
 func New(config Config) (*Router, error) {
-	tuning, tuningErr := config.Tuning.resolve()
-	meshPredictor, meshErr := predict.New(tuning.Predict)
-	if err := errors.Join(tuningErr, meshErr); err != nil {
+	tuning, err := config.Tuning.applyDefaults()
+	if err != nil {
+		return nil, err
+	}
+	meshPredictor, err := predict.New(tuning.Predict)
+	if err != nil {
 		return nil, err
 	}
 	accessPredictor, err := predict.New(tuning.Predict)
@@ -139,7 +139,7 @@ func (r *Router) Tick() {
 		datagrams := r.loopback
 		r.loopback = nil
 		for _, datagram := range datagrams {
-			r.deliver(r.environment.Self, datagram.protocol, datagram.payload)
+			r.deliverPayload(r.environment.Self, datagram.protocol, datagram.payload)
 		}
 	}
 	if !r.self.IsDrone() {
@@ -147,11 +147,11 @@ func (r *Router) Tick() {
 	}
 	if now := r.getTime(); now >= r.nextMaintenance {
 		r.nextMaintenance = now + maintenanceInterval
-		r.maintain(now)
+		r.runMaintenance(now)
 	}
 }
 
-func (r *Router) maintain(now time.Duration) {
+func (r *Router) runMaintenance(now time.Duration) {
 	r.topology.expire(now)
 	r.directory.center = r.getMotion(now).Position
 	if r.motion.Valid {
@@ -168,21 +168,6 @@ func (r *Router) maintain(now time.Duration) {
 	}
 }
 
-// getMotion returns this node's trajectory. Without a GPS fix it is invalid, and its position is the
-// centroid of the neighboring drones or else the last known one.
-func (r *Router) getMotion(now time.Duration) *predict.Motion {
-	if now-r.motion.Time < motionInterval {
-		return &r.motion
-	}
-	fix := r.navigator.GetFix()
-	if !fix.Valid {
-		fix = geo.Fix{Position: r.getNeighborCentroid()}
-	}
-	r.plan = r.navigator.AppendPlan(r.plan[:0], predict.PlanHorizon)
-	r.motion = predict.NewMotion(now, fix, r.plan)
-	return &r.motion
-}
-
 // Handle implements mesh.Network.
 func (r *Router) Handle(protocol mesh.Protocol, handler mesh.Handler) { r.handlers[protocol] = handler }
 
@@ -197,7 +182,7 @@ func (r *Router) SetStatus(status []byte) {
 	r.status = append(r.status[:0], status...)
 }
 
-func (r *Router) deliver(origin mesh.Peer, protocol mesh.Protocol, payload []byte) {
+func (r *Router) deliverPayload(origin mesh.Peer, protocol mesh.Protocol, payload []byte) {
 	if protocol >= mesh.ProtocolCount || r.handlers[protocol] == nil {
 		r.countEvent("route_dropped_no_handler")
 		return
@@ -248,5 +233,5 @@ func (h *linkHandler) HandleLinkDown(down *link.Neighbor) {
 }
 
 func (h *linkHandler) HandleUndelivered(down *link.Neighbor, class mesh.Class, data []byte, age time.Duration) {
-	(*Router)(h).reroute(down.Peer.ID, class, data, age)
+	(*Router)(h).rerouteDatagram(down.Peer.ID, class, data, age)
 }

@@ -196,7 +196,7 @@ func (r *Router) findPath(q *query, bestCost float64, now time.Duration) (best *
 		}
 		if v.advert != nil {
 			for _, e := range v.advert.edges {
-				r.relax(q, e.id, float64(current.cost)+e.quality.getCost(), current.firstHop)
+				r.relaxEdge(q, e.id, float64(current.cost)+e.quality.getCost(), current.firstHop)
 			}
 		}
 	}
@@ -227,12 +227,12 @@ func (r *Router) startSearch(q *query, mayLeaveView bool, now time.Duration) {
 		s.getLabel(q.destination).isExpanded = true
 	}
 	for index, n := range r.droneNeighbors {
-		r.relax(q, n.id, r.getLinkCost(n, q, now), uint16(index))
+		r.relaxEdge(q, n.id, r.getLinkCost(n, q, now), uint16(index))
 	}
 }
 
-// relax records a path to the drone id if it is the cheapest so far.
-func (r *Router) relax(q *query, id mesh.NodeID, cost float64, firstHop uint16) {
+// relaxEdge records a path to the drone id if it is the cheapest so far.
+func (r *Router) relaxEdge(q *query, id mesh.NodeID, cost float64, firstHop uint16) {
 	l := r.search.getLabel(id)
 	cost += revisitCost * float64(l.visitCount)
 	if l.isExpanded || l.visitCount > 1 || float32(cost) >= l.cost {

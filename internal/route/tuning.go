@@ -25,8 +25,8 @@ type Tuning struct {
 	Predict predict.Tuning `yaml:"predict"`
 }
 
-// resolve returns the tuning with its defaults filled in.
-func (t Tuning) resolve() (Tuning, error) {
+// applyDefaults returns the tuning with its defaults filled in.
+func (t Tuning) applyDefaults() (Tuning, error) {
 	if t.ScopeHops < 0 || t.ScopeHops > maxScopeHops {
 		return t, fmt.Errorf("route tuning: scope_hops is %d, expected 1 to %d", t.ScopeHops, maxScopeHops)
 	}

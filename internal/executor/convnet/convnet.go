@@ -102,6 +102,6 @@ func (l *Layer) Accumulate(output, input *Tensor) {
 				accumulateBlock(&layout, output.data[output.getOffset(x, y)+channel:], input.data[input.getOffset(x*l.Stride-padding, y*l.Stride-padding):], packed)
 			}
 		}
-		runtime.Gosched() // with GOMAXPROCS=1, a drone's event loop shares this thread
+		runtime.Gosched() // an event loop may be waiting for this processor
 	}
 }

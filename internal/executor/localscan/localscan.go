@@ -22,7 +22,7 @@ import (
 type Options struct {
 	Detector executor.Detector
 	JSON     bool
-	// Annotate writes each picture with its boxes to OutputDirectory.
+	// Annotate writes each image with its boxes to OutputDirectory.
 	Annotate        bool
 	OutputDirectory string
 }
@@ -75,16 +75,16 @@ func scanFile(ctx context.Context, report *fileReport, options Options) error {
 	if !options.Annotate {
 		return nil
 	}
-	picture, err := thermal.EncodeAnnotated(content, result.Detections)
+	encodedImage, err := thermal.EncodeAnnotated(content, result.Detections)
 	if err != nil {
 		return err
 	}
-	report.AnnotatedFile, err = writeAnnotatedFile(options.OutputDirectory, report.File, picture)
+	report.AnnotatedFile, err = writeAnnotatedFile(options.OutputDirectory, report.File, encodedImage)
 	return err
 }
 
 // writeAnnotatedFile numbers the name if it exists, because cameras reuse file names across directories.
-func writeAnnotatedFile(outputDirectory, inputPath string, picture []byte) (string, error) {
+func writeAnnotatedFile(outputDirectory, inputPath string, encodedImage []byte) (string, error) {
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return "", err
 	}
@@ -99,7 +99,7 @@ func writeAnnotatedFile(outputDirectory, inputPath string, picture []byte) (stri
 		if err != nil {
 			return "", err
 		}
-		_, err = file.Write(picture)
+		_, err = file.Write(encodedImage)
 		return path, errors.Join(err, file.Close())
 	}
 }
