@@ -62,14 +62,13 @@ func (h *Handheld) SubmitJob(ctx context.Context, request JobRequest) (Job, erro
 		if isNew {
 			h.attachPreview(status, preview)
 		}
-		// Writes complete in order, so an empty deletion is a barrier behind the job's own record.
-		h.member.Store.Write(func(error) {
+		h.syncRecord(status, func(err error) {
 			if current, ok := h.member.Jobs.Get(status.ID.String()); ok {
 				status = current
 			}
-			isDurable = h.member.Jobs.IsDurable(status.ID)
+			isDurable = err == nil && h.member.Jobs.IsDurable(status.ID)
 			synced <- h.describeJob(status)
-		}, store.Operation{Key: barrierKey, Delete: true})
+		})
 	})
 	select {
 	case submitted := <-synced:

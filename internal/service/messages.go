@@ -18,25 +18,28 @@ type SendResult struct {
 // Messages keep the order of the calls, and those in flight together share a disk sync.
 func (h *Handheld) PostMessage(request message.Request) <-chan SendResult {
 	result := make(chan SendResult, 1)
-	h.service.config.Loop.Post(func() {
-		status, err := h.StartMessage(request)
-		if err != nil || status.State != message.Pending {
-			result <- SendResult{status, err}
-			return
-		}
-		id := status.ID.String()
-		h.outboxWaiters[make(chan struct{})] = func() bool {
-			if status, err = h.getMessage(id); status.State == message.Pending {
-				return false
-			}
-			if err != nil || status.State == message.Rejected {
-				err = fmt.Errorf("%w: the handheld's disk refused the message", message.ErrOutboxFull)
-			}
-			result <- SendResult{status, err}
-			return true
-		}
-	})
+	h.service.config.Loop.Post(func() { h.sendDurably(request, func(sent SendResult) { result <- sent }) })
 	return result
+}
+
+// sendDurably calls done on the loop once the message is on the handheld's disk, or is refused.
+func (h *Handheld) sendDurably(request message.Request, done func(SendResult)) {
+	status, err := h.StartMessage(request)
+	if err != nil || status.State != message.Pending {
+		done(SendResult{status, err})
+		return
+	}
+	id := status.ID.String()
+	h.outboxWaiters[make(chan struct{})] = func() bool {
+		if status, err = h.getMessage(id); status.State == message.Pending {
+			return false
+		}
+		if err != nil || status.State == message.Rejected {
+			err = fmt.Errorf("%w: the handheld's disk refused the message", message.ErrOutboxFull)
+		}
+		done(SendResult{status, err})
+		return true
+	}
 }
 
 // SendMessage sends a message and returns once it is on the handheld's disk.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/job"
@@ -25,6 +26,8 @@ const (
 	// recordReserveBytes is the free space that a submission needs beyond its input, so that the
 	// store cannot refuse the job's record.
 	recordReserveBytes = 1 << 20
+	// recordRetryInterval is the delay before a record that the disk refused is written again.
+	recordRetryInterval = time.Second
 )
 
 // jobRecord is what the service stores beside a job of SubmitJob. It is written before the job's
@@ -64,7 +67,7 @@ func (h *Handheld) submitWithRecord(request JobRequest) (status job.Status, isNe
 		h.writeRecord(record)
 	}
 	status, err = h.member.Jobs.Submit(request.Request)
-	if err != nil || status.State != job.Pending || h.records.find(status) != nil {
+	if err != nil || status.State.IsFinal() || h.records.find(status) != nil {
 		if previous == nil {
 			h.deleteRecord(record)
 		}
@@ -116,9 +119,28 @@ func (h *Handheld) retireRecord(record *jobRecord) {
 	}
 }
 
+func (r *jobRecord) newWriteOperation() store.Operation {
+	value, _ := json.Marshal(r) // a valid fix has finite coordinates, so encoding cannot fail
+	return store.Operation{Key: recordPrefix + r.key, Value: value}
+}
+
 func (h *Handheld) writeRecord(record *jobRecord) {
-	value, _ := json.Marshal(record) // a valid fix has finite coordinates, so encoding cannot fail
-	h.member.Store.Write(nil, store.Operation{Key: recordPrefix + record.key, Value: value})
+	h.member.Store.Write(nil, record.newWriteOperation())
+}
+
+// syncRecord calls done once the job's record, if it has one, and all earlier writes are synced. If
+// the disk refuses the record, done gets the error and the write is repeated, because the job still runs.
+func (h *Handheld) syncRecord(status job.Status, done func(error)) {
+	operation := store.Operation{Key: barrierKey, Delete: true}
+	if record := h.records.find(status); record != nil {
+		operation = record.newWriteOperation()
+	}
+	h.member.Store.Write(func(err error) {
+		if err != nil && !operation.Delete {
+			h.service.config.Loop.After(recordRetryInterval, func() { h.syncRecord(status, func(error) {}) })
+		}
+		done(err)
+	}, operation)
 }
 
 func (h *Handheld) deleteRecord(record *jobRecord) {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// reportSyncInterval is the delay between checks that a report has reached the handheld's disk.
-	reportSyncInterval = 20 * time.Millisecond
 	// reportRetryInterval is the delay before a report is offered again to a full outbox.
 	reportRetryInterval = 5 * time.Second
 	// maxReportWarningBytes keeps a report within message.MaxBodyBytes whatever an external job kind returns.
@@ -44,29 +42,30 @@ func (h *Handheld) startReport(record *jobRecord, status job.Status, scan client
 	}, func() {
 		h.sendReport(record, message.Request{
 			Content:        message.Content{ContentType: client.ContentTypeSurvivor, Body: body},
-			Recipients:     h.GetRoster().GetAudience(h.member.ID),
 			IdempotencyKey: "survivor-report/" + report.JobID,
 		})
 	})
 }
 
-// sendReport repeats the idempotent request until the outbox has it on disk, and only then clears
-// IsReportDue. A crash in between repeats the request, which the outbox recognizes by its key.
+// sendReport repeats the idempotent request, for the current audience, until the outbox has it on disk.
+// A crash before clearReportDue repeats the request, which the outbox recognizes by its key.
 func (h *Handheld) sendReport(record *jobRecord, request message.Request) {
-	retry := func() { h.sendReport(record, request) }
-	status, err := h.StartMessage(request)
-	switch {
-	case errors.Is(err, message.ErrKeyConflict): // sent before a restart, under an earlier roster
-	case err != nil || status.State == message.Rejected:
-		h.service.config.Logger.Warn("survivor report is delayed", "job", record.jobID.String(), "error", err, "detail", status.Detail)
-		h.service.config.Loop.After(reportRetryInterval, retry)
-		return
-	case status.State == message.Pending:
-		h.service.config.Loop.After(reportSyncInterval, retry)
-		return
-	default:
-		record.ReportMessageID = status.ID.String()
-	}
+	request.Recipients = h.GetRoster().GetAudience(h.member.ID)
+	h.sendDurably(request, func(result SendResult) {
+		switch {
+		case result.Err == nil:
+			record.ReportMessageID = result.Status.ID.String()
+			h.clearReportDue(record)
+		case errors.Is(result.Err, message.ErrKeyConflict): // sent before a restart, under an earlier roster
+			h.clearReportDue(record)
+		default:
+			h.service.config.Logger.Warn("survivor report is delayed", "job", record.jobID.String(), "error", result.Err)
+			h.service.config.Loop.After(reportRetryInterval, func() { h.sendReport(record, request) })
+		}
+	})
+}
+
+func (h *Handheld) clearReportDue(record *jobRecord) {
 	record.IsReportDue = false
 	if h.records.byKey[record.key] == record {
 		h.writeRecord(record)

@@ -75,6 +75,8 @@ type Swarm struct {
 	loop      *host.Loop
 	radios    map[mesh.NodeID]*switchedRadio
 	stop      func()
+	authority *identity.Authority
+	keyrings  []*identity.Keyring
 }
 
 // switchedRadio is a radio that drops all packets while it is off.
@@ -139,6 +141,7 @@ func (s *Swarm) addNodes() (closers []func()) {
 	require.NoError(s.t, err)
 	mission, err := identity.GenerateMission(1, devices)
 	require.NoError(s.t, err)
+	s.authority, s.keyrings = mission.Authority, nil
 	log, err := s.loop.OpenStore(filepath.Join(s.directory, "store"), 0)
 	require.NoError(s.t, err)
 	closers = append(closers, func() { require.NoError(s.t, log.Close()) })
@@ -147,6 +150,7 @@ func (s *Swarm) addNodes() (closers []func()) {
 	for _, device := range devices {
 		keyring, err := mission.NewKeyring(device.ID)
 		require.NoError(s.t, err)
+		s.keyrings = append(s.keyrings, keyring)
 		s.radios[device.ID] = &switchedRadio{Radio: medium.Attach(device.ID)}
 		nodeConfig := stack.Config{
 			Environment: s.loop.NewEnvironment(device.ID, Logger), Keyring: keyring, Radio: s.radios[device.ID], Limits: medium.Model.Scenario.GetLimits(),
@@ -207,6 +211,19 @@ func (s *Swarm) SetCoverage(callsign string, hasCoverage bool) {
 	} else {
 		s.waitForDroneCount(member, 0)
 	}
+}
+
+// Revoke makes every node revoke the handheld with callsign.
+func (s *Swarm) Revoke(callsign string) {
+	bulletin := s.authority.Revoke(s.GetHandheld(callsign).GetContact().ID)
+	var err error
+	s.CallOnLoop(func() {
+		for _, keyring := range s.keyrings {
+			_, applyErr := keyring.ApplyBulletin(bulletin)
+			err = errors.Join(err, applyErr)
+		}
+	})
+	require.NoError(s.t, err)
 }
 
 func (s *Swarm) waitForDroneCount(member *service.Handheld, expected int) {
