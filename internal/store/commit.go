@@ -88,9 +88,12 @@ func (l *Log) planJob() *diskJob {
 	}
 	l.dequeue(countWhile(l.queue, func(queued write) bool { return len(queued.operations) == 0 }))
 	// Routine compaction is appended to commits. It gets jobs of its own only to free a full disk.
-	needsCompaction := !l.isClosed && (l.isStepDue() || l.isDiskFull) && l.needsCompaction()
-	if l.isStepDue() || needsCompaction {
-		if job := l.planCommit(needsCompaction); job != nil {
+	var relocationLimitBytes int64
+	if !l.isClosed && (l.isStepDue() || l.isDiskFull) {
+		relocationLimitBytes = l.getRelocationLimit()
+	}
+	if l.isStepDue() || relocationLimitBytes > 0 {
+		if job := l.planCommit(relocationLimitBytes); job != nil {
 			return job
 		}
 	}
@@ -121,7 +124,7 @@ func countWhile(writes []write, predicate func(write) bool) (count int) {
 
 // planCommit returns a job that commits the front of the queue, or that makes space for it. It returns
 // nil if the disk is full and nothing fits.
-func (l *Log) planCommit(needsCompaction bool) *diskJob {
+func (l *Log) planCommit(relocationLimitBytes int64) *diskJob {
 	var writeBytes, relocationBytes int64
 	writeCount := countWhile(l.queue, func(queued write) bool {
 		fits := writeBytes == 0 || writeBytes+queued.sizeBytes <= l.config.SegmentBytes/2
@@ -131,10 +134,11 @@ func (l *Log) planCommit(needsCompaction bool) *diskJob {
 		return fits
 	})
 	var relocations []record
-	if needsCompaction {
-		relocations, relocationBytes = l.selectRelocations(l.config.SegmentBytes / 4)
+	if relocationLimitBytes > 0 {
+		relocations, relocationBytes = l.selectRelocations(relocationLimitBytes)
 	}
 	if target := l.findSegment(writeBytes + relocationBytes); target != nil {
+		l.relocationDebtBytes = max(0, max(l.relocationDebtBytes, relocationBytes)-l.getBackgroundRateBytes())
 		return l.planFrame(target, relocations, writeCount)
 	}
 	if !l.isDiskFull {

@@ -77,7 +77,11 @@ const (
 	// Each pass of compaction moves every long-lived record, so a log with many of them is allowed more
 	// garbage, which makes passes rarer.
 	recordsPerSlackSegment = 512
-	maxSlackSegmentCount   = 16
+	maxSlackSegmentCount   = 4
+	// Background compaction starts when the garbage exceeds the slack plus 1/backgroundGarbageDivisor of the
+	// live data. It moves 1/backgroundRateDivisor of a segment per commit, so commits stay small.
+	backgroundGarbageDivisor = 4
+	backgroundRateDivisor    = 64
 	// lazySyncDelay bounds how long a write without a callback stays in memory.
 	lazySyncDelay = 500 * time.Millisecond
 	// retryDelay is the time between attempts after an I/O error or on a full disk.

@@ -30,6 +30,9 @@ type Log struct {
 	// sweepSequence is the head's sequence at the latest committed write. On a full disk, compaction
 	// stops after that segment, because a second pass would free nothing.
 	sweepSequence uint64
+	// relocationDebtBytes is how far the latest relocation exceeded the background rate, as a large record
+	// does. Each commit repays the rate, and background compaction waits until it is zero.
+	relocationDebtBytes int64
 
 	job        *diskJob
 	jobMutex   sync.Mutex // held while job runs, so that Close can wait for it

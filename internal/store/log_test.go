@@ -125,6 +125,33 @@ func TestSteadyLoadRecyclesSegments(t *testing.T) {
 	require.Equal(t, "kept", scanAll(f)["permanent"])
 }
 
+// Small commits pad their frames, as a handheld's do, so most of what they write is garbage.
+func TestFilesStayCloseToLiveDataUnderSmallCommits(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.config.SegmentBytes = f.config.BlockBytes * store.DefaultSegmentBytes / store.DefaultBlockBytes
+	f.cutPowerAndReopen()
+	for index := range 20_000 {
+		require.NoError(t, f.commit(newPut(fmt.Sprint("inbox/", index), strings.Repeat("v", 30)), newPut("cursor", strings.Repeat("c", 20))))
+		require.LessOrEqual(t, f.GetFileBytes(), f.GetUsedBytes()*5/4+10*f.config.SegmentBytes, "after commit %d", index)
+	}
+	f.cutPowerAndReopen()
+	require.Len(t, scanAll(f), 20_001)
+}
+
+func TestBackgroundCompactionOfLargeRecordsKeepsItsRate(t *testing.T) {
+	const commitCount, valueBytes = 1500, segmentBytes / 4
+	f := newFixture(t, 1, 0)
+	for index := range 100 {
+		require.NoError(t, f.commit(newPut(fmt.Sprint(index), strings.Repeat("v", valueBytes))))
+	}
+	for range commitCount {
+		require.NoError(t, f.commit(newPut("cursor", "c")))
+	}
+	relocatedBytes := f.config.Counters["store_relocated_records"] * valueBytes
+	require.NotZero(t, relocatedBytes)
+	require.LessOrEqual(t, relocatedBytes, uint64(commitCount*segmentBytes/64))
+}
+
 func TestDiskUseShrinksAfterDeletion(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	for index := range 40 {

@@ -134,24 +134,30 @@ func (l *Log) addSpare(spare *segment) {
 	}
 }
 
-// needsCompaction reports whether the live records of the oldest segment should move to the head.
-func (l *Log) needsCompaction() bool {
-	oldest := l.getOldestNeeded()
-	if oldest == l.getHead() {
-		return false
-	}
-	if l.isDiskFull {
-		return oldest.sequence <= l.sweepSequence
-	}
-	var writtenBytes int64
-	for _, candidate := range l.active {
-		if candidate.sequence >= oldest.sequence {
-			writtenBytes += candidate.tail
-		}
+// getRelocationLimit returns how many bytes of the oldest segment's live records should move to the head
+// with the next commit.
+func (l *Log) getRelocationLimit() int64 {
+	oldest, fullRateBytes := l.getOldestNeeded(), l.config.SegmentBytes/4
+	if oldest == l.getHead() || l.isDiskFull && oldest.sequence > l.sweepSequence {
+		return 0
 	}
 	slackSegmentCount := min(2+int64(len(l.index))/recordsPerSlackSegment, maxSlackSegmentCount)
-	return writtenBytes > 2*l.liveBytes+slackSegmentCount*l.config.SegmentBytes
+	excessGarbageBytes := -l.liveBytes - slackSegmentCount*l.config.SegmentBytes
+	for _, candidate := range l.active {
+		if candidate.sequence >= oldest.sequence {
+			excessGarbageBytes += candidate.tail
+		}
+	}
+	switch {
+	case l.isDiskFull || excessGarbageBytes > l.liveBytes:
+		return fullRateBytes
+	case excessGarbageBytes > l.liveBytes/backgroundGarbageDivisor && l.relocationDebtBytes == 0:
+		return l.getBackgroundRateBytes()
+	}
+	return 0
 }
+
+func (l *Log) getBackgroundRateBytes() int64 { return l.config.SegmentBytes / backgroundRateDivisor }
 
 // selectRelocations returns live records of the oldest segment, about limitBytes of them.
 func (l *Log) selectRelocations(limitBytes int64) (records []record, recordBytes int64) {
