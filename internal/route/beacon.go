@@ -207,6 +207,7 @@ func (r *Router) readDroneBeacon(reader *wire.Reader, n *neighbor, now time.Dura
 	r.accessPredictor.AddEstimate(estimate)
 	n.viewSize = viewSize
 	n.status, n.droneEdges = append(n.status[:0], status...), append(n.droneEdges[:0], edges...)
+	r.droneLinks.isValid = false // a cached Status would show the new bytes with the old length
 	if !r.self.IsDrone() {
 		return
 	}

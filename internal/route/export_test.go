@@ -2,6 +2,7 @@ package route
 
 import (
 	"github.com/vuhara/swarmnet/internal/geo"
+	"github.com/vuhara/swarmnet/internal/link"
 	"github.com/vuhara/swarmnet/internal/mesh"
 )
 
@@ -20,4 +21,9 @@ func (r *Router) GetAdvertisedSurvival(destination mesh.NodeID) (survival float6
 func (r *Router) GetDirectoryEntry(id mesh.NodeID) (position geo.Point, isReachable bool) {
 	known, found := r.directory.get(id)
 	return known.cell.getPoint(), found && !known.isAbsent
+}
+
+// ReceiveBeacon passes a beacon of the neighboring drone sender to r without advancing the time.
+func (r *Router) ReceiveBeacon(sender *Router) {
+	r.handleBeacon(r.getNeighbor(sender.self), sender.appendBeacon(nil, link.AudienceMesh))
 }

@@ -213,6 +213,17 @@ func TestNeighborsSeeStatusAndLinks(t *testing.T) {
 	require.Equal(t, handheld(0), router.GetHandheldLinks()[0].Peer.ID)
 }
 
+func TestDroneLinksShowAStatusThatArrivedEarlierInTheSameTick(t *testing.T) {
+	w := newTestSwarm(t, newLine(2), []geo.Point{{X: -0.5}}).boot()
+	sender, receiver := w.getRouter(drone(0)), w.getRouter(drone(1))
+	sender.SetStatus([]byte("idle"))
+	w.Run(time.Second)
+	require.Equal(t, "idle", string(receiver.GetDroneLinks()[0].Status))
+	sender.SetStatus([]byte("queued"))
+	receiver.ReceiveBeacon(sender)
+	require.Equal(t, "queued", string(receiver.GetDroneLinks()[0].Status))
+}
+
 func TestCrowdLargerThanOneBeaconIsAdvertised(t *testing.T) {
 	crowd := make([]geo.Point, 300)
 	for index := range crowd {
