@@ -48,7 +48,7 @@ type Handler func(origin Peer, payload []byte)
 // Link describes a working link from this node to a neighbor.
 type Link struct {
 	Peer     Peer
-	Position geo.Point
+	Position geo.Point     // zero if the neighbor has no fix
 	Silence  time.Duration // time since the neighbor was last heard
 	Loss     float64       // estimated packet loss, 0 to 1
 	// BytesPerSecond is the payload rate that one bulk transfer would get on the otherwise idle link.
@@ -56,6 +56,9 @@ type Link struct {
 	// Status is the latest value that the neighbor passed to SetStatus. It must not be modified.
 	Status []byte
 }
+
+// HasPosition reports whether the neighbor has a GPS fix.
+func (l *Link) HasPosition() bool { return l.Position != geo.Point{} }
 
 // Network delivers datagrams between any two nodes of a mission.
 //

@@ -133,12 +133,14 @@ func (r *Reporter) buildReport() *Report {
 		report.Links = append(report.Links, link)
 	}
 	for _, heard := range network.GetHandheldLinks() {
-		if !report.Fix.Valid || heard.Position == (geo.Point{}) { // the zero point stands for no fix
+		if !report.Fix.Valid || !heard.HasPosition() {
 			continue
 		}
 		distance := heard.Position.Distance(report.Fix.Position)
 		report.ReachM = max(report.ReachM, distance)
-		isNearer := func(neighbor mesh.Link) bool { return heard.Position.Distance(neighbor.Position) < distance }
+		isNearer := func(neighbor mesh.Link) bool {
+			return neighbor.HasPosition() && heard.Position.Distance(neighbor.Position) < distance
+		}
 		if len(report.Handhelds) < maxReportedHandhelds && !slices.ContainsFunc(neighbors, isNearer) {
 			report.Handhelds = append(report.Handhelds, Handheld{heard.Peer.ID, heard.Position})
 		}

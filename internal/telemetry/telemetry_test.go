@@ -24,7 +24,9 @@ type testNode struct {
 	droneCount int
 }
 
-func (n testNode) GetFix() geo.Fix { return geo.Fix{Valid: true, Position: n.node.Position} }
+func (n testNode) GetFix() geo.Fix {
+	return geo.Fix{Valid: n.node.Position != geo.Point{}, Position: n.node.Position}
+}
 
 func (n testNode) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
 	for index := range n.droneCount {
@@ -127,6 +129,14 @@ func TestPictureHoldsWhatWasReportedAndItsAge(t *testing.T) {
 	require.Less(t, picture.Drones[0].Age, picture.SilenceLimit)
 	require.GreaterOrEqual(t, picture.Drones[1].Age, 20*time.Second)
 	require.Equal(t, 2, picture.Samples[len(picture.Samples)-1].HeldMessageCount)
+}
+
+func TestNeighborWithoutAFixHidesNoHandheldNearTheOrigin(t *testing.T) {
+	f := newFixture(t, 2, Tuning{AlwaysOn: true})
+	f.drones[0].Position = geo.Point{}
+	f.rescuer.node.Position = geo.Point{X: 200, Y: 40}
+	f.Run(5 * time.Second)
+	require.Equal(t, []Handheld{{rescuerID, geo.Point{X: 200, Y: 40}}}, f.collector.GetPicture().Drones[1].Handhelds)
 }
 
 func TestNothingIsSentWithoutAViewer(t *testing.T) {
