@@ -68,7 +68,8 @@ func NewRunner(config RunnerConfig) (*Runner, error) {
 	if !(config.ComputeFactor > 0) {
 		return nil, fmt.Errorf("compute_factor must be positive, got %g", config.ComputeFactor)
 	}
-	runner := &Runner{config: config, kinds: GetBuiltInKinds(), estimator: durationEstimator{}, executeBuiltIn: Execute}
+	otherKinds := slices.DeleteFunc(GetBuiltInKinds(), func(kind string) bool { return kind == DefaultKind })
+	runner := &Runner{config: config, kinds: append([]string{DefaultKind}, otherKinds...), estimator: durationEstimator{}, executeBuiltIn: Execute}
 	for _, command := range config.Commands {
 		if err := command.Validate(); err != nil {
 			return nil, err
@@ -82,7 +83,8 @@ func NewRunner(config RunnerConfig) (*Runner, error) {
 	return runner, nil
 }
 
-// GetKinds returns the built-in kinds followed by the configured commands.
+// GetKinds returns DefaultKind, by which drones compare their speeds, then the other built-in kinds and
+// the configured commands.
 func (r *Runner) GetKinds() []string { return r.kinds }
 
 // EstimateDuration returns the nominal duration in the testbed's modes, and otherwise an estimate from

@@ -107,7 +107,7 @@ func TestRunnerOffersCommandsAndSurvivesTheirCrash(t *testing.T) {
 		{Kind: "crash", Command: []string{"sh", "-c", "kill -SEGV $$"}},
 		{Kind: "uppercase", Command: []string{"tr", "a-z", "A-Z"}},
 	}})
-	require.Equal(t, []string{KindHotspot, KindPerson, "crash", "uppercase"}, runner.GetKinds())
+	require.Equal(t, []string{KindPerson, KindHotspot, "crash", "uppercase"}, runner.GetKinds())
 	_, _, err := runner.runJob("crash", nil)
 	require.ErrorContains(t, err, "segmentation fault")
 	output, _, err := runner.runJob("uppercase", []byte("image"))
@@ -125,4 +125,12 @@ func TestNewRunnerRejectsInvalidConfig(t *testing.T) {
 		_, err := NewRunner(config)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+// A drone advertises the estimate for its first kind as its speed.
+func TestFirstKindMeasuresTheDefaultDetectorAndNotTheHotspotScan(t *testing.T) {
+	runner := newTestRunner(t, RunnerConfig{})
+	runner.estimator.recordSample(KindHotspot, durationSample{400_000, 5 * time.Millisecond, time.Now()})
+	runner.estimator.recordSample(DefaultKind, durationSample{400_000, 800 * time.Millisecond, time.Now()})
+	require.Equal(t, 800*time.Millisecond, runner.EstimateDuration(runner.GetKinds()[0], 400_000))
 }
