@@ -33,11 +33,19 @@ type Tuning struct {
 }
 
 func (t Tuning) applyDefaults() (Tuning, error) {
-	if min(t.MeshBeaconMS, t.AccessBeaconMS, t.HandheldBeaconMS, t.BreakProbeCount) < 0 {
-		return t, fmt.Errorf("link: tuning values must not be negative, got %+v", t)
+	for _, field := range []struct {
+		key   string
+		value int
+	}{
+		{"mesh_beacon_ms", t.MeshBeaconMS}, {"access_beacon_ms", t.AccessBeaconMS},
+		{"handheld_beacon_ms", t.HandheldBeaconMS}, {"break_probe_count", t.BreakProbeCount},
+	} {
+		if field.value < 0 {
+			return t, fmt.Errorf("tuning.link.%s is %d: expected a positive number", field.key, field.value)
+		}
 	}
 	if t.EqualSharePercent < 0 || t.EqualSharePercent > 100 {
-		return t, fmt.Errorf("link: equal_share_percent is %d, expected 0 to 100", t.EqualSharePercent)
+		return t, fmt.Errorf("tuning.link.equal_share_percent is %d: expected 0 to 100", t.EqualSharePercent)
 	}
 	t.MeshBeaconMS = cmp.Or(t.MeshBeaconMS, 100)
 	t.AccessBeaconMS = cmp.Or(t.AccessBeaconMS, 250)

@@ -34,5 +34,5 @@ func (t Tuning) resolveMode() (Mode, error) {
 	case ModeFused, ModeNone, ModeAge, ModeGeometry, ModeTrend:
 		return t.Mode, nil
 	}
-	return "", fmt.Errorf("predict tuning: mode is %q, expected fused, none, age, geometry or trend", t.Mode)
+	return "", fmt.Errorf("tuning.route.predict.mode is %q: expected fused, none, age, geometry or trend", t.Mode)
 }

@@ -28,7 +28,7 @@ type Tuning struct {
 // applyDefaults returns the tuning with its defaults filled in.
 func (t Tuning) applyDefaults() (Tuning, error) {
 	if t.ScopeHops < 0 || t.ScopeHops > maxScopeHops {
-		return t, fmt.Errorf("route tuning: scope_hops is %d, expected 1 to %d", t.ScopeHops, maxScopeHops)
+		return t, fmt.Errorf("tuning.route.scope_hops is %d: expected 1 to %d", t.ScopeHops, maxScopeHops)
 	}
 	t.ScopeHops = cmp.Or(t.ScopeHops, defaultScopeHops)
 	return t, nil

@@ -36,7 +36,7 @@ type Stack struct {
 
 // New builds the layers.
 func New(config Config) (*Stack, error) {
-	if err := config.Tuning.Job.Validate(); err != nil {
+	if err := config.Tuning.Validate(); err != nil {
 		return nil, err
 	}
 	links, err := link.New(link.Config{

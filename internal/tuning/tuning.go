@@ -2,6 +2,8 @@
 package tuning
 
 import (
+	"fmt"
+
 	"github.com/vuhara/swarmnet/internal/custody"
 	"github.com/vuhara/swarmnet/internal/job"
 	"github.com/vuhara/swarmnet/internal/link"
@@ -18,4 +20,13 @@ type Tuning struct {
 	Custody   custody.Tuning   `yaml:"custody"`
 	Message   message.Tuning   `yaml:"message"`
 	Telemetry telemetry.Tuning `yaml:"telemetry"`
+}
+
+// Validate reports an out-of-range value of a layer whose constructor cannot fail. The other layers
+// check their own.
+func (t Tuning) Validate() error {
+	if t.Custody.CapacityBytes < 0 {
+		return fmt.Errorf("tuning.custody.capacity_bytes is %d: expected a positive number", t.Custody.CapacityBytes)
+	}
+	return t.Job.Validate()
 }
