@@ -14,21 +14,26 @@ type Tuning struct {
 	// BreakProbeCount is the minimum number of consecutive unanswered probes that is a break. Most
 	// are 2 ms apart. The default is 20; raise it for radios that stall for more than 70 ms.
 	BreakProbeCount int `yaml:"break_probe_count"`
-	// DisableStallTolerance declares breaks regardless of CPU starvation. It exists for comparison only;
-	// see journal/link-transport.md.
+	// DisableStallTolerance declares breaks regardless of CPU starvation, which detects a true break sooner
+	// for about 10 s after a stall. It is off because each stall then breaks the links (20 breaks against 1).
+	// Turn it on only for comparison; see journal/link-transport.md.
 	DisableStallTolerance bool `yaml:"disable_stall_tolerance"`
-	// DisableParity leaves losses at the end of a transfer to retransmission. It exists for comparison
-	// only; see journal/link-transport.md.
+	// DisableParity leaves losses at the end of a transfer to retransmission, which saves up to 3% of the
+	// airtime. It is off because an upload's p99 rises by 20 to 90 ms. Turn it on only for comparison; see
+	// journal/link-transport.md.
 	DisableParity bool `yaml:"disable_parity"`
 	// EqualSharePercent is the part of a radio that its bulk flows share equally; the rest goes to the
 	// oldest first. On one saturated radio, 50 lowers the job p99 by about 9% and raises the median by
 	// 5%. It is 0 by default because it gains nothing at the reference rates. Set it where all links of
 	// a drone share one link's rate; see journal/link-transport.md.
 	EqualSharePercent int `yaml:"equal_share_percent"`
-	// DisableGrants makes receivers advertise the full link rate to every bulk sender. It exists for
-	// comparison only; see journal/link-transport.md.
+	// DisableGrants makes receivers advertise the full link rate to every bulk sender. It gains nothing, and
+	// is off because on one shared radio 75% of jobs are then on time instead of 99%. Turn it on only for
+	// comparison; see journal/link-transport.md.
 	DisableGrants bool `yaml:"disable_grants"`
-	// DisableBackOff ignores queueing delay. It exists for comparison only; see journal/link-transport.md.
+	// DisableBackOff ignores queueing delay. It gains nothing where the radio limits are right, and is off
+	// because a link slower than its limit then overflows. Turn it on only for comparison; see
+	// journal/link-transport.md.
 	DisableBackOff bool `yaml:"disable_back_off"`
 }
 
