@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/geo"
+	"github.com/vuhara/swarmnet/internal/link"
 	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/virtual"
 	"github.com/vuhara/swarmnet/internal/wire"
 )
 
@@ -119,10 +121,45 @@ func FuzzDecoders(f *testing.F) {
 		handler.HandleDatagram(from, mesh.ClassMessage, append([]byte(nil), data...))
 		receiver.Tick()
 		receiver.Send(mesh.HandheldID(0), mesh.ProtocolJob, mesh.ClassMessage, nil)
-
-		next, back := newOfflineRouter(t, mesh.DroneID(2)), newOfflineLink(receiver.self)
-		next.addNeighbor(back)
-		(*linkHandler)(next).HandleBeacon(back, receiver.appendBeacon(nil, 0))
-		require.Zero(t, next.environment.Counters["route_malformed"])
+		requireValidBeacon(t, receiver)
 	})
+}
+
+// FuzzBeaconSequence covers the state that one beacon leaves for the next. Between two beacons time passes,
+// and the link may break. Then the receiver must route, and produce a valid beacon of the allowed length.
+func FuzzBeaconSequence(f *testing.F) {
+	sender := newOfflineRouter(f, mesh.DroneID(0))
+	sender.addNeighbor(newOfflineLink(mesh.DroneID(2)))
+	first := sender.appendBeacon(nil, link.AudienceMesh)
+	sender.directory.observe(mesh.HandheldID(0), newLocation(geo.Point{X: 900}, 0), 0)
+	sender.topology.update(mesh.DroneID(2), []edge{{mesh.DroneID(0), 1}, {mesh.DroneID(5), 2}}, 0, 1, 0)
+	f.Add([]byte(first), []byte(sender.appendBeacon(nil, link.AudienceMesh)), uint16(100), false)
+	f.Fuzz(func(t *testing.T, first, second []byte, gapMS uint16, isBroken bool) {
+		scheduler := &virtual.Scheduler{}
+		receiver, from := newScheduledRouter(t, mesh.DroneID(1), scheduler), newOfflineLink(mesh.DroneID(0))
+		handler := (*linkHandler)(receiver)
+		handler.HandleLinkUp(from)
+		for _, beacon := range [][]byte{first, second} {
+			handler.HandleBeacon(from, beacon)
+			if isBroken {
+				handler.HandleLinkDown(from)
+				handler.HandleLinkUp(from)
+			}
+			scheduler.Advance(time.Duration(gapMS) * time.Millisecond)
+			receiver.Tick()
+			for _, destination := range []mesh.NodeID{mesh.DroneID(2), mesh.HandheldID(0)} {
+				receiver.Send(destination, mesh.ProtocolJob, mesh.ClassMessage, nil)
+			}
+			requireValidBeacon(t, receiver)
+		}
+	})
+}
+
+func requireValidBeacon(t *testing.T, sender *Router) {
+	beacon := sender.appendBeacon(nil, link.AudienceMesh)
+	require.LessOrEqual(t, len(beacon), link.MaxBeaconBytes)
+	receiver, from := newOfflineRouter(t, mesh.DroneID(2)), newOfflineLink(sender.self)
+	receiver.addNeighbor(from)
+	(*linkHandler)(receiver).HandleBeacon(from, beacon)
+	require.Zero(t, receiver.environment.Counters["route_malformed"])
 }

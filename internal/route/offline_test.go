@@ -29,12 +29,17 @@ func (stationaryNavigator) AppendPlan(plan []geo.Waypoint, _ time.Duration) []ge
 
 // newOfflineRouter returns a router whose link layer has no radio and is never ticked.
 func newOfflineRouter(t testing.TB, id mesh.NodeID) *Router {
+	return newScheduledRouter(t, id, &virtual.Scheduler{})
+}
+
+// newScheduledRouter is newOfflineRouter with the clock of scheduler.
+func newScheduledRouter(t testing.TB, id mesh.NodeID, scheduler *virtual.Scheduler) *Router {
 	t.Helper()
 	mission, err := getTestMission()
 	require.NoError(t, err)
 	keyring, err := mission.NewKeyring(id)
 	require.NoError(t, err)
-	environment := virtual.NewProcess(&virtual.Scheduler{}, nil, uint64(id)).NewEnvironment(id, mesh.Counters{})
+	environment := virtual.NewProcess(scheduler, nil, uint64(id)).NewEnvironment(id, mesh.Counters{})
 	layer, err := link.New(link.Config{
 		Environment: environment, Keyring: keyring,
 		Limits: radio.Limits{MeshLinkMbit: 20, MeshTotalMbit: 20, AccessTotalMbit: 20, DeviceMbit: 20},
