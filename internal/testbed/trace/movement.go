@@ -22,6 +22,7 @@ const (
 	minDeviationM      = 200
 	maxDeviationM      = 600
 	deviationSpeedMPS  = 8
+	walkLegM           = 1000
 	// maxPreRollS bounds the random time for which a node has already moved when the trace begins.
 	maxPreRollS = 400
 )
@@ -159,24 +160,49 @@ func (t *Trace) generateFlights(group *scenario.DroneGroup, area scenario.Region
 	}
 }
 
+// walkUniformly returns a walk in random directions that is reflected at the border of area. Its position
+// is uniform at every time, whereas random waypoints would concentrate it in the centre.
+func (s sampler) walkUniformly(area scenario.Region, speedMPS, lengthS float64) func(offsetS float64) geo.Point {
+	var waypoint *geo.Point
+	legs := s.followWaypoints(func() geo.Point {
+		if waypoint == nil {
+			waypoint = new(s.drawInRegion(area))
+		} else {
+			*waypoint = waypoint.Add(s.drawDirection().Scale(walkLegM))
+		}
+		return *waypoint
+	}, [2]float64{speedMPS, speedMPS}, lengthS)
+	return func(offsetS float64) geo.Point {
+		position := interpolateKeyframes(legs, offsetS)
+		return geo.Point{X: reflectIntoRange(position.X, area[2]), Y: reflectIntoRange(position.Y, area[3])}
+	}
+}
+
+// reflectIntoRange maps value to [0, limit] by reflection at both ends.
+func reflectIntoRange(value, limit float64) float64 { return math.Abs(math.Remainder(value, 2*limit)) }
+
+// walkInDisc returns a walk to random waypoints in the intersection of a disc and area.
+func (s sampler) walkInDisc(centre geo.Point, radiusM float64, area scenario.Region, speedMPS, lengthS float64) func(offsetS float64) geo.Point {
+	legs := s.followWaypoints(func() geo.Point { return s.drawInDisc(centre, radiusM, area) }, [2]float64{speedMPS, speedMPS}, lengthS)
+	return func(offsetS float64) geo.Point { return interpolateKeyframes(legs, offsetS) }
+}
+
 // generateWalks appends the handhelds of group. Consecutive handhelds share a cluster.
 func (t *Trace) generateWalks(group *scenario.HandheldGroup, area scenario.Region) {
 	lengthS, placement, firstID := t.GetLength().Seconds(), group.Placement, t.getNodeID(len(t.nodes))
 	for index := range group.Count {
 		s := newSampler(t.Seed, noise.StreamWalk, firstID+mesh.NodeID(index))
-		centre := placement.At.Point()
-		if placement.Kind == scenario.PlacementClustered {
+		var getPosition func(offsetS float64) geo.Point
+		switch placement.Kind {
+		case scenario.PlacementUniform:
+			getPosition = s.walkUniformly(area, group.WalkMPS, lengthS)
+		case scenario.PlacementClustered:
 			cluster := index * min(placement.Clusters, group.Count) / group.Count
-			centre = newSampler(t.Seed, noise.StreamCluster, firstID+mesh.NodeID(cluster)).drawInRegion(area)
+			centre := newSampler(t.Seed, noise.StreamCluster, firstID+mesh.NodeID(cluster)).drawInRegion(area)
+			getPosition = s.walkInDisc(centre, placement.RadiusM, area, group.WalkMPS, lengthS)
+		case scenario.PlacementPoint:
+			getPosition = s.walkInDisc(placement.At.Point(), placement.RadiusM, area, group.WalkMPS, lengthS)
 		}
-		walk := s.followWaypoints(func() geo.Point {
-			if placement.Kind == scenario.PlacementUniform {
-				return s.drawInRegion(area)
-			}
-			return s.drawInDisc(centre, placement.RadiusM, area)
-		}, [2]float64{group.WalkMPS, group.WalkMPS}, lengthS)
-		t.nodes = append(t.nodes, &node{track: newTrack(handheldSamplePeriodS, lengthS, func(offsetS float64) geo.Point {
-			return interpolateKeyframes(walk, offsetS)
-		})})
+		t.nodes = append(t.nodes, &node{track: newTrack(handheldSamplePeriodS, lengthS, getPosition)})
 	}
 }

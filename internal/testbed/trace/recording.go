@@ -2,7 +2,6 @@ package trace
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/vuhara/swarmnet/internal/flight"
 	"github.com/vuhara/swarmnet/internal/geo"
@@ -65,6 +64,6 @@ func (s sampler) shiftInTime(keyframes []keyframe) func(offsetS float64) geo.Poi
 	durationS := max(keyframes[len(keyframes)-1].OffsetS-startS, 1)
 	shiftS := s.drawUniform(0, durationS)
 	return func(offsetS float64) geo.Point {
-		return interpolateKeyframes(keyframes, startS+math.Abs(math.Remainder(offsetS+shiftS, 2*durationS)))
+		return interpolateKeyframes(keyframes, startS+reflectIntoRange(offsetS+shiftS, durationS))
 	}
 }

@@ -208,3 +208,25 @@ func TestScatterShiftsFlightsToStationsAndKeepsThemMoving(t *testing.T) {
 		require.InDelta(t, 975, distanceM, 26, "10 m/s, less the corners that sampling cuts")
 	}
 }
+
+func TestUniformHandheldsStayUniformWhileTheyWalk(t *testing.T) {
+	const count, sideM, borderM = 4000, 4000, 500
+	trace := generateFromText(t, `
+area: {width_m: 4000, height_m: 4000}
+drones: [{name: a, count: 1}]
+handhelds: [{name: b, count: 4000, walk_mps: 5}]`)
+	for _, at := range []time.Duration{0, 3 * time.Minute} {
+		borderCount, walkedM := 0.0, 0.0
+		for index := range count {
+			position := trace.GetPosition(mesh.HandheldID(index), at)
+			distanceM := min(position.X, position.Y, sideM-position.X, sideM-position.Y)
+			require.GreaterOrEqual(t, distanceM, 0.0)
+			if distanceM < borderM {
+				borderCount++
+			}
+			walkedM += position.Distance(trace.GetPosition(mesh.HandheldID(index), at+time.Second))
+		}
+		require.InDelta(t, 1-0.75*0.75, borderCount/count, 0.025)
+		require.InEpsilon(t, 5, walkedM/count, 0.03)
+	}
+}
