@@ -198,6 +198,22 @@ func TestControlFractionSumsBothDirections(t *testing.T) {
 	require.InDelta(t, 0.02, f.GetStatistics().MaxControlFraction, 1e-9)
 }
 
+func TestControlFractionFindsABurstAcrossASecondBoundary(t *testing.T) {
+	f := newFixture(t, clusterScenario)
+	f.now = 1500 * time.Millisecond
+	f.runTicks(time.Second, 10*time.Millisecond, func() { f.radios[d(0)].Send(radio.Address(d(1)), make([]byte, 190), 190) }, func(mesh.NodeID, radio.Packet) {})
+	require.InDelta(t, 0.01, f.GetStatistics().MaxControlFraction, 1e-9)
+}
+
+func TestControlMeterAcceptsBytesOutOfOrder(t *testing.T) {
+	var meter controlMeter
+	for _, step := range []struct{ atMS, bytes, expected int }{
+		{0, 100, 100}, {1050, 1, 1}, {950, 10, 110}, {1900, 2, 3}, {60_000, 5, 5}, {1900, 7, 7}, {60_000, 5, 10},
+	} {
+		require.Equal(t, step.expected, meter.addBytes(time.Duration(step.atMS)*time.Millisecond, step.bytes), "at %d ms", step.atMS)
+	}
+}
+
 func TestDetachDiscardsQueuedPackets(t *testing.T) {
 	f := newFixture(t, clusterScenario)
 	f.sendTimestamp(d(0), radio.Address(d(1)), 100)

@@ -19,8 +19,8 @@ type Statistics struct {
 	SendQueueDrops    uint64 `json:"send_queue_drops"`
 	ReceiveQueueDrops uint64 `json:"receive_queue_drops"`
 	OversizeDrops     uint64 `json:"oversize_drops"` // packets longer than radio.MTU
-	// MaxControlFraction is the largest share of one link's rate that control traffic took in one
-	// second of run time, both directions together.
+	// MaxControlFraction is the largest share of one link's rate that control traffic took in any
+	// one second, both directions together.
 	MaxControlFraction float64 `json:"max_control_fraction"`
 }
 
@@ -47,19 +47,35 @@ func getControlCost(controlBytes, length int) int {
 	return min(controlBytes, length) * (length + radio.PacketOverheadBytes) / length
 }
 
-// controlMeter sums the control bytes of one link per second. It keeps two seconds, because sent
-// and received packets are not recorded in time order.
-type controlMeter [2]struct{ second, bytes int32 }
+const (
+	controlSlotDuration = 100 * time.Millisecond
+	controlWindowSlots  = int(time.Second / controlSlotDuration)
+)
 
-// addBytes returns the new total of the second that contains at.
-func (m *controlMeter) addBytes(at time.Duration, bytes int) int {
-	second := int32(at / time.Second)
-	slot := &m[second&1]
-	if second < slot.second {
+// controlMeter sums the control bytes of one link over a sliding second. It keeps two seconds, because
+// sent and received packets are not recorded in time order.
+type controlMeter struct {
+	latestSlot int
+	bytes      [2 * controlWindowSlots]int32 // by slot, modulo the length
+}
+
+// addBytes returns the largest total of the windows so far that contain at.
+func (m *controlMeter) addBytes(at time.Duration, bytes int) (maxTotal int) {
+	const length = len(m.bytes)
+	slot := int(max(at, 0)/controlSlotDuration) + length // no window has a negative slot
+	if slot <= m.latestSlot-controlWindowSlots {
 		return bytes
-	} else if second > slot.second {
-		slot.second, slot.bytes = second, 0
 	}
-	slot.bytes += int32(bytes)
-	return int(slot.bytes)
+	for m.latestSlot = max(m.latestSlot, slot-length); m.latestSlot < slot; m.latestSlot++ {
+		m.bytes[(m.latestSlot+1)%length] = 0
+	}
+	m.bytes[slot%length] += int32(bytes)
+	for last := slot; last <= m.latestSlot; last++ {
+		total := 0
+		for index := range controlWindowSlots {
+			total += int(m.bytes[(last-index)%length])
+		}
+		maxTotal = max(maxTotal, total)
+	}
+	return maxTotal
 }
