@@ -118,6 +118,17 @@ func (m *Model) IsLinkUp(a, b mesh.NodeID, at time.Duration) bool {
 	return link != nil && m.getCondition(a, link, at, m.Trace.GetStep(at)).isUp
 }
 
+// IsLinkUpThroughout reports whether the link between a and b is up, including faults, at from, at to
+// and twice per step between them.
+func (m *Model) IsLinkUpThroughout(a, b mesh.NodeID, from, to time.Duration) bool {
+	for at := to; at > from; at -= trace.StepDuration / 2 {
+		if !m.IsLinkUp(a, b, at) {
+			return false
+		}
+	}
+	return m.IsLinkUp(a, b, from)
+}
+
 // getCondition evaluates a link of id. step must be the trace step of at.
 func (m *Model) getCondition(id mesh.NodeID, link *trace.Link, at time.Duration, step trace.Step) linkCondition {
 	condition := linkCondition{isUp: link.IsUp(step)}

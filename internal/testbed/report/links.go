@@ -9,11 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/history"
 )
 
-const (
-	stableLinkAge = 10 * history.Second
-	// faultSampleInterval is the resolution at which a link is tested for breaks by events.
-	faultSampleInterval = history.Second / 8
-)
+const stableLinkAge = 10 * history.Second
 
 // Links holds the figures of the radio network.
 type Links struct {
@@ -23,7 +19,10 @@ type Links struct {
 	UncoveredFraction      Figure `json:"uncovered_fraction"`
 	MaxControlFraction     Figure `json:"max_control_fraction"`
 	StalePlacementFraction Figure `json:"stale_placement_fraction"`
-	Placements             int    `json:"placements"`
+	// BrokenPlacementFraction is StalePlacementFraction with the effects of events: a link that a storm
+	// broke is down, and one that it raised is up.
+	BrokenPlacementFraction Figure `json:"broken_placement_fraction"`
+	Placements              int    `json:"placements"`
 	// MidJobPathBreaks counts the placements whose links were all up when the job was placed, and of
 	// which one broke, by fading or by an event, before the job finished.
 	MidJobPathBreaks      int                `json:"mid_job_path_breaks"`
@@ -33,17 +32,9 @@ type Links struct {
 
 func (b *builder) getTraceTime(at history.Micros) time.Duration { return b.LoadStart + at.Duration() }
 
-// isLinkUpThroughout reports whether neither the trace nor an event broke the link from start to end.
+// isLinkUpThroughout reports whether the link, with the effects of events, was up from start to end.
 func (b *builder) isLinkUpThroughout(link [2]mesh.NodeID, start, end history.Micros) bool {
-	if !b.Model.Trace.IsLinkUpThroughout(link[0], link[1], b.getTraceTime(start), b.getTraceTime(end)) {
-		return false
-	}
-	for at := end; at >= start && len(b.Index.Faults) > 0 && at >= b.Index.Faults[0].Time; at -= faultSampleInterval {
-		if !b.Model.IsLinkUp(link[0], link[1], b.getTraceTime(at)) {
-			return false
-		}
-	}
-	return true
+	return b.Model.IsLinkUpThroughout(link[0], link[1], b.getTraceTime(start), b.getTraceTime(end))
 }
 
 // hasStableLinks reports whether handheld had a link at least 10 s old to a drone with a mesh link at
@@ -66,7 +57,7 @@ func (b *builder) getPlacementLinks(requester mesh.NodeID, details *history.Deta
 	links := [][2]mesh.NodeID{{requester, details.Ingress}, {details.Holder, details.Standby}}
 	if details.Ingress != details.Holder && details.Ingress != details.Standby {
 		next := details.Standby
-		if !b.Model.Trace.IsLinkUp(details.Ingress, next, b.getTraceTime(placedAt)) {
+		if !b.Model.IsLinkUp(details.Ingress, next, b.getTraceTime(placedAt)) {
 			next = details.Holder
 		}
 		links = append(links, [2]mesh.NodeID{details.Ingress, next})
@@ -75,12 +66,12 @@ func (b *builder) getPlacementLinks(requester mesh.NodeID, details *history.Deta
 }
 
 func (b *builder) summarizeLinks() Links {
-	statistics := b.Model.Trace.GetStatistics()
+	statistics := b.Model.Trace.Statistics
 	links := Links{
 		MeanLifetimeS: Figure(statistics.MeanLifetimeS), MedianLifetimeS: Figure(statistics.MedianLifetimeS),
 		MeanDegree: Figure(statistics.MeanDegree), UncoveredFraction: Figure(statistics.UncoveredFraction),
 	}
-	staleCount := 0
+	staleCount, brokenCount := 0, 0
 	for _, record := range b.jobs {
 		outcome := record.GetOutcome()
 		if outcome == nil || outcome.Details == nil || outcome.Details.Ingress == 0 || outcome.Details.Holder == 0 || outcome.Details.Standby == 0 {
@@ -97,10 +88,13 @@ func (b *builder) summarizeLinks() Links {
 		if isStale {
 			staleCount++
 		}
+		if isBroken {
+			brokenCount++
+		}
 		if wasUp && isBroken {
 			links.MidJobPathBreaks++
 		}
 	}
-	links.StalePlacementFraction = getFraction(staleCount, links.Placements)
+	links.StalePlacementFraction, links.BrokenPlacementFraction = getFraction(staleCount, links.Placements), getFraction(brokenCount, links.Placements)
 	return links
 }

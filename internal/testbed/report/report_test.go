@@ -29,12 +29,14 @@ var holder, standby, requester = mesh.DroneID(0), mesh.DroneID(1), mesh.Handheld
 
 // newInput returns 100 jobs, one a second, over links that never fade. Job i takes i + 1 ms, and the
 // last two are refused.
-func newInput(t *testing.T) report.Input {
-	s, err := scenario.Parse(`
+func newInput(t *testing.T, overrides ...string) report.Input {
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(`
 duration_s: 100
 area: {width_m: 100, height_m: 100}
 drones: [{name: fleet, count: 2, speed_mps: [0, 0]}]
-handhelds: [{name: "<script>", count: 1}]`)
+handhelds: [{name: "<script>", count: 1}]`), 0o644))
+	s, err := scenario.LoadWithOverrides(path, overrides)
 	require.NoError(t, err)
 	flightTrace, err := trace.Generate(s)
 	require.NoError(t, err)
@@ -107,6 +109,7 @@ func TestFaultsDetermineAffectedJobsAndStableLinks(t *testing.T) {
 	assert.EqualValues(t, 91, jobs.AffectedJobs.P99MS)
 	assert.EqualValues(t, 1, jobs.StableOnTimeFraction, "the refusals came within 10 s of the only mesh link's break")
 	assert.Equal(t, 1, result.Links.MidJobPathBreaks)
+	assert.EqualValues(t, 2.0/98, result.Links.BrokenPlacementFraction, "j91 was placed before the isolation ended")
 	assert.Zero(t, result.Links.StalePlacementFraction, "the trace itself had no break")
 	assert.Empty(t, result.Violations)
 }
@@ -141,4 +144,12 @@ func TestResourcesShowGrowthOfDronesAndHandheldsSeparately(t *testing.T) {
 	assert.Equal(t, report.Trend{QuarterMeansMB: [4]report.Figure{12, 37, 62, 87}, MaxMB: 99, GrowthMBPerMinute: 60}, result.Resources.HandheldProcesses["disk"])
 	index := slices.IndexFunc(result.Charts, func(chart report.Chart) bool { return chart.Title == "Store files per handheld process (MB)" })
 	assert.EqualValues(t, 42, result.Charts[index].Series[0].Values[42])
+}
+
+func TestPlacementOverALinkThatAStormRaisedIsNotBroken(t *testing.T) {
+	input := newInput(t, "area.width_m=2000", "radio.drone.range_m=900", "radio.drone.shadowing_sigma_db=0", "radio.handheld.range_m=90000")
+	input.Model.Inject(channel.Fault{Event: scenario.Event{Kind: scenario.EventLinkStorm, Fraction: 1, ForS: 49}})
+	links := report.Build(input).Links
+	assert.EqualValues(t, 1, links.StalePlacementFraction, "the drones are 1,000 m apart")
+	assert.EqualValues(t, 0.5, links.BrokenPlacementFraction)
 }

@@ -21,8 +21,6 @@ const (
 	StepDuration = 250 * time.Millisecond
 	// History is the length of the trace before time 0.
 	History = 10 * time.Second
-	// StableLinkAge is the age from which a link counts as stable.
-	StableLinkAge = 10 * time.Second
 	// NearbyRangeFactor is the multiple of the mesh range within which a link storm can raise a link.
 	NearbyRangeFactor = 1.2
 )
@@ -156,29 +154,15 @@ func (t *Trace) IsLinkUp(a, b mesh.NodeID, at time.Duration) bool {
 // IsLinkUpThroughout reports whether the link between a and b is up during all of [from, to].
 func (t *Trace) IsLinkUpThroughout(a, b mesh.NodeID, from, to time.Duration) bool {
 	link := t.FindLink(a, b)
-	return link != nil && t.isUpThroughout(link, from, to)
-}
-
-func (t *Trace) isUpThroughout(link *Link, from, to time.Duration) bool {
+	if link == nil {
+		return false
+	}
 	for at := from; at < to; at += StepDuration {
 		if !link.IsUp(t.GetStep(at)) {
 			return false
 		}
 	}
 	return link.IsUp(t.GetStep(to))
-}
-
-// GetLinkAge returns the time since the link between a and b came up, or since the trace began.
-func (t *Trace) GetLinkAge(a, b mesh.NodeID, at time.Duration) (age time.Duration, isUp bool) {
-	link := t.FindLink(a, b)
-	if link == nil || !link.IsUp(t.GetStep(at)) {
-		return 0, false
-	}
-	age = (at + History) % StepDuration
-	for at-age > -History && link.IsUp(t.GetStep(at-age-StepDuration)) {
-		age += StepDuration
-	}
-	return age, true
 }
 
 // AppendNeighbors appends the nodes that have a link to id, in ascending order.
@@ -191,16 +175,3 @@ func (t *Trace) AppendNeighbors(ids []mesh.NodeID, id mesh.NodeID, at time.Durat
 	}
 	return ids
 }
-
-// HasStableLinks reports whether handheld has a stable link to a drone that has a stable mesh link.
-func (t *Trace) HasStableLinks(handheld mesh.NodeID, at time.Duration) bool {
-	isStableLinkToDrone := func(link Link) bool {
-		return link.Peer.IsDrone() && t.isUpThroughout(&link, at-StableLinkAge, at)
-	}
-	return slices.ContainsFunc(t.GetLinks(handheld), func(access Link) bool {
-		return isStableLinkToDrone(access) && slices.ContainsFunc(t.GetLinks(access.Peer), isStableLinkToDrone)
-	})
-}
-
-// GetStatistics returns the link statistics of the whole trace.
-func (t *Trace) GetStatistics() Statistics { return t.Statistics }

@@ -81,9 +81,7 @@ func TestShadowingIsAGaussMarkovProcess(t *testing.T) {
 func TestUnreachableLifetimeIsAWarning(t *testing.T) {
 	trace := generateFromText(t, "area: {width_m: 100, height_m: 100}\ndrones: [{name: a, count: 3}]")
 	require.Contains(t, trace.Warning, "no mesh link breaks")
-	age, isUp := trace.GetLinkAge(mesh.DroneID(0), mesh.DroneID(2), 3100*time.Millisecond)
-	require.True(t, isUp)
-	require.Equal(t, History+3100*time.Millisecond, age)
+	require.True(t, trace.IsLinkUpThroughout(mesh.DroneID(0), mesh.DroneID(2), -History, time.Minute))
 }
 
 func TestDemoIsConnectedAndCoversEveryHandheld(t *testing.T) {
@@ -97,7 +95,6 @@ func TestDemoIsConnectedAndCoversEveryHandheld(t *testing.T) {
 			}
 		}
 		require.Len(t, reached, trace.DroneCount)
-		require.True(t, trace.HasStableLinks(mesh.HandheldID(0), at))
 	}
 }
 
