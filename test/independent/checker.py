@@ -11,16 +11,17 @@ from custody_rules import check_custody
 from evidence import Evidence
 from job_rules import check_jobs
 from message_rules import check_messages
-from transcript import TRANSCRIPT_NAME, load_transcript
+from transcript import TRANSCRIPT_DIRECTORY_NAME, load_transcript
 
 MAX_LISTED_VIOLATIONS = 5
+EXIT_STATUSES = {"PASS": 0, "FAIL": 1, "INVALID": 3}
 
 
 def check_directories(directories):
     """Returns the evidence, with its violations, and the recomputed figures."""
     evidence = Evidence()
-    if (directories[0] / TRANSCRIPT_NAME).exists():
-        load_transcript(evidence, directories[0] / TRANSCRIPT_NAME)
+    if (directories[0] / TRANSCRIPT_DIRECTORY_NAME).exists():
+        load_transcript(evidence, directories[0] / TRANSCRIPT_DIRECTORY_NAME)
     else:
         load_bench_output(evidence, directories)
     evidence.require("evidence", evidence.jobs or evidence.messages, "the record has no job and no message")
@@ -33,8 +34,15 @@ def check_directories(directories):
     return evidence, figures
 
 
+def get_verdict(evidence: Evidence) -> str:
+    """A lagging recorder can both cause and hide violations, so its record neither passes nor fails."""
+    if "recorder-lag" in evidence.violations:
+        return "INVALID"
+    return "FAIL" if evidence.violations else "PASS"
+
+
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Exit status: 0 if all rules hold, 1 after a violation, 2 for unreadable input.")
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Exit status: 0 if all rules hold, 1 after a violation, 2 for unreadable input, 3 if the recorder lagged.")
     parser.add_argument("directories", metavar="DIR", nargs="+", type=pathlib.Path, help="output of `swarmnet bench` (one per host) or of `record`")
     gc.disable()  # The index has millions of objects and no cycles.
     try:
@@ -49,5 +57,7 @@ def main():
             print(f"    {violation}")
     for section, values in figures.items():
         print(section, json.dumps(values))
-    print("FAIL" if evidence.violations else "PASS")
-    sys.exit(1 if evidence.violations else 0)
+    if evidence.max_recorder_lag:
+        print("recorder", json.dumps({"max_lag_ms": evidence.max_recorder_lag / 1000}))
+    print(get_verdict(evidence))
+    sys.exit(EXIT_STATUSES[get_verdict(evidence)])

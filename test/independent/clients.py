@@ -1,34 +1,61 @@
 """HTTP clients of one handheld. They write each request and response to the transcript and judge nothing."""
 
+import ctypes
+import dataclasses
 import hashlib
 import http.client
 import itertools
 import json
+import multiprocessing.synchronize
+import pathlib
 import queue
 import random
-import threading
 import time
 import urllib.parse
 
 from images import generate_image
+from recording import TranscriptWriter, open_connection, start_thread
 from transcript import FINAL_JOB_STATES, MARKER
 
-HTTP_TIMEOUT_S = 30
+HTTP_TIMEOUT_S, DRAIN_TIMEOUT_S = 30, 60
 RETRY_DELAY_S = 0.05
+QUIET_PERIOD_S = 17  # above the longest interval between probes of an absent recipient
+STREAM_DELAY_S = 1  # lets the stream catch up with the last inbox page
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 JOBS_PER_S, MESSAGES_PER_S = 0.2, 1.2
 
 
-def start_thread(function, *arguments):
-    thread = threading.Thread(target=function, args=arguments, daemon=True)
-    thread.start()
-    return thread
+@dataclasses.dataclass
+class Handheld:
+    address: str
+    token: str
+    team: str
+    is_running: ctypes.c_bool  # in shared memory
 
 
-def list_handhelds(endpoint):
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(endpoint["url"]).netloc, timeout=HTTP_TIMEOUT_S)
-    connection.request("GET", "/v1/handhelds", headers={"Authorization": f"Bearer {endpoint['token']}"})
-    return json.load(connection.getresponse())["handhelds"]
+@dataclasses.dataclass
+class Session:
+    """What the client processes share. Times are values of time.monotonic()."""
+
+    seed: int
+    output_directory: pathlib.Path
+    origin_s: float
+    load_end_s: float
+    handhelds: dict[str, Handheld]
+    last_delivery_s: ctypes.c_double  # in shared memory
+    final_read_slots: multiprocessing.synchronize.Semaphore
+
+
+def run_client(session: Session, handheld_id: str) -> None:
+    client = HandheldClient(session, handheld_id)
+    for function in (client.follow_inbox, client.await_acknowledgements, client.offer_jobs, client.offer_messages):
+        start_thread(function)
+    client.wait_until_drained()
+    if client.is_running():
+        with session.final_read_slots:
+            client.read_final_state()
+        time.sleep(STREAM_DELAY_S)
+    client.writer.close()
 
 
 def summarize_content(content):
@@ -43,34 +70,36 @@ def summarize_content(content):
 
 
 class HandheldClient:
-    def __init__(self, recorder, endpoint, handheld):
-        self.recorder, self.handheld, self.token = recorder, handheld, endpoint["token"]
-        self.address = urllib.parse.urlsplit(endpoint["url"]).netloc
-        self.is_running = threading.Event()
-        self.is_running.set()
+    def __init__(self, session: Session, handheld_id: str) -> None:
+        self.session, self.handheld, self.endpoint = session, handheld_id, session.handhelds[handheld_id]
+        self.writer = TranscriptWriter(session.output_directory, handheld_id, session.origin_s)
         self.key_numbers, self.unacknowledged = itertools.count(), queue.SimpleQueue()
         self.job_threads, self.known_paths = [], []
 
     def create_generator(self, purpose):
-        return random.Random(f"{self.recorder.seed}/{self.handheld}/{purpose}")
+        return random.Random(f"{self.session.seed}/{self.handheld}/{purpose}")
 
     def create_key(self):
         return f"{MARKER}{self.handheld}-{next(self.key_numbers)}"
 
     def write_entry(self, kind, **fields):
-        self.recorder.write_entry(kind, handheld=self.handheld, **fields)
+        self.writer.write_entry(kind, handheld=self.handheld, **fields)
+
+    def is_running(self) -> bool:
+        return self.endpoint.is_running.value
 
     def open_request(self, method, path, body=None, headers=()):
         """Sends a request once the process runs. The port of a dead process may belong to another program."""
-        self.is_running.wait()
-        connection = http.client.HTTPConnection(self.address, timeout=HTTP_TIMEOUT_S)
-        connection.request(method, f"/v1/handhelds/{self.handheld}/{path}", body, {"Authorization": f"Bearer {self.token}", **dict(headers)})
+        while not self.is_running():
+            time.sleep(RETRY_DELAY_S)
+        connection = open_connection(self.endpoint.address, HTTP_TIMEOUT_S, self.writer)
+        connection.request(method, f"/v1/handhelds/{self.handheld}/{path}", body, {"Authorization": f"Bearer {self.endpoint.token}", **dict(headers)})
         return connection
 
     def call_api(self, kind, key, path, body=None):
         """Repeats a request until it has a response, which it records and returns. A body selects POST."""
         while True:
-            started_at = self.recorder.get_time()
+            started_at = self.writer.get_time()
             try:
                 connection = self.open_request("POST", path, body, {"Idempotency-Key": key}) if body else self.open_request("GET", path)
                 response = connection.getresponse()
@@ -102,12 +131,13 @@ class HandheldClient:
 
     def wait_for_arrival(self, generator, rate_per_s):
         """Waits for the next Poisson arrival, and tells whether the load continues."""
-        return not self.recorder.is_load_over.wait(generator.expovariate(rate_per_s))
+        time.sleep(generator.expovariate(rate_per_s))
+        return time.monotonic() < self.session.load_end_s
 
     def offer_jobs(self):
         generator = self.create_generator("jobs")
         while self.wait_for_arrival(generator, JOBS_PER_S):
-            if self.is_running.is_set():
+            if self.is_running():
                 self.job_threads.append(start_thread(self.run_job, self.create_key()))
 
     def run_job(self, key):
@@ -138,7 +168,7 @@ class HandheldClient:
                 self.send_message(generator)
 
     def send_message(self, generator):
-        teams = self.recorder.teams
+        teams = {handheld_id: handheld.team for handheld_id, handheld in self.session.handhelds.items()}
         others = [handheld for handheld in teams if handheld != self.handheld]
         direct, listed = [generator.choice(others[:6] if generator.random() < 0.5 else others)], generator.sample(others, 3)
         team = [handheld for handheld in others if teams[handheld] == teams[self.handheld]]
@@ -176,13 +206,25 @@ class HandheldClient:
                     if event.get("event") == "gap":
                         self.write_entry("stream_gap")
                     elif event.get("event") == "message":
-                        self.write_entry("stream_delivery", body=summarize_content(json.loads(event["data"])))
+                        delivery = summarize_content(json.loads(event["data"]))
+                        self.write_entry("stream_delivery", body=delivery)
+                        if "key" in delivery:
+                            self.session.last_delivery_s.value = time.monotonic()
                         if generator.random() < 0.03:
                             break
                 connection.close()
             except NETWORK_ERRORS as error:
                 self.write_entry("network_error", key=None, error=repr(error))
                 time.sleep(RETRY_DELAY_S)
+
+    def wait_until_drained(self) -> None:
+        """Waits until no client has received a recorded message for QUIET_PERIOD_S, and this client's jobs are final."""
+        deadline_s = self.session.load_end_s + DRAIN_TIMEOUT_S
+        while time.monotonic() < min(deadline_s, max(self.session.load_end_s, self.session.last_delivery_s.value + QUIET_PERIOD_S)):
+            time.sleep(0.5)
+        if self.is_running():
+            for thread in self.job_threads:
+                thread.join(max(0, deadline_s - time.monotonic()))
 
     def read_final_state(self):
         """Reads every job and message again, repeats some submissions, and pages through the inbox."""

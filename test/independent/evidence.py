@@ -65,6 +65,7 @@ class Evidence:
         self.has_audit, self.has_leases = False, True
         self.audit_lost_until = {}  # by drone whose machine was replaced
         self.clock_error = 0  # between two processes
+        self.max_recorder_lag = 0
         self.standard_job_budget = 0  # the most standard jobs for which P5 applies
         self.violations = collections.defaultdict(list)
         self.subject_counts = collections.Counter()

@@ -1,8 +1,10 @@
-"""Starts `swarmnet up SCENARIO --load`, drives every handheld over HTTP, and records what the clients see."""
+"""Starts `swarmnet up SCENARIO --load`, drives each handheld over HTTP from its own process, and records what the clients see."""
 
 import argparse
-import concurrent.futures
+import collections.abc
+import ctypes
 import json
+import multiprocessing
 import os
 import pathlib
 import re
@@ -10,75 +12,71 @@ import signal
 import subprocess
 import threading
 import time
+import urllib.request
 
-from clients import HandheldClient, list_handhelds, start_thread
-from transcript import TRANSCRIPT_NAME
+from clients import DRAIN_TIMEOUT_S, HTTP_TIMEOUT_S, Handheld, Session, run_client
+from recording import TranscriptWriter, start_thread
+from transcript import TRANSCRIPT_DIRECTORY_NAME
 
 FAULT_LINE = re.compile(r"fault: (\w+) \[(.*)\](?: disk=(\w*))?")
-START_TIMEOUT_S, DRAIN_TIMEOUT_S = 60, 60
-QUIET_PERIOD_S = 17  # above the longest interval between probes of an absent recipient
+START_TIMEOUT_S, FINAL_READ_TIMEOUT_S = 60, 120
 READER_COUNT = 4
-STREAM_DELAY_S = 1  # lets the streams catch up with the last inbox pages
+PROCESSES = multiprocessing.get_context("forkserver")  # a plain fork is unsafe beside threads
 
 
 class Recorder:
-    def __init__(self, seed, file):
-        self.seed, self.file, self.lock, self.origin = seed, file, threading.Lock(), time.monotonic()
-        self.is_ready, self.is_load_over = threading.Event(), threading.Event()
-        self.clients, self.teams, self.last_delivery_at = {}, {}, 0
+    """Records the launcher's faults, and runs the client processes."""
 
-    def get_time(self):
-        return round((time.monotonic() - self.origin) * 1e6)
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options, self.is_ready = options, threading.Event()
+        self.writer = TranscriptWriter(options.output_directory, "launcher", time.monotonic())
+        self.handhelds: dict[str, Handheld] = {}
+        self.processes: list[multiprocessing.process.BaseProcess] = []
 
-    def write_entry(self, kind, **fields):
-        with self.lock:
-            if kind == "stream_delivery" and "key" in fields["body"]:
-                self.last_delivery_at = time.monotonic()
-            if not self.file.closed:
-                print(json.dumps({"entry": kind, "time_us": self.get_time(), **fields}), file=self.file)
-
-    def read_launcher_output(self, output):
+    def read_launcher_output(self, output: collections.abc.Iterable[str]) -> None:
         for line in output:
             if line.startswith("The swarm is up"):
                 self.is_ready.set()
             elif line.startswith(("error:", "warning:")):
-                self.write_entry("launcher_problem", text=line.strip())
+                self.writer.write_entry("launcher_problem", text=line.strip())
             elif match := FAULT_LINE.match(line):
                 kind, nodes = match[1], match[2].split()
-                self.write_entry("fault", fault_kind=kind, nodes=nodes, disk=match[3])
-                for client in filter(None, map(self.clients.get, nodes)):
-                    if kind == "kill_handhelds":
-                        client.is_running.clear()
-                    elif kind == "restart_handhelds":
-                        client.is_running.set()
+                self.writer.write_entry("fault", fault_kind=kind, nodes=nodes, disk=match[3])
+                if kind in ("kill_handhelds", "restart_handhelds"):
+                    for handheld in filter(None, map(self.handhelds.get, nodes)):
+                        handheld.is_running.value = kind == "restart_handhelds"
 
-    def create_clients(self, profile_path):
+    def find_handhelds(self, profile_path: pathlib.Path) -> None:
+        opener, contacts = urllib.request.build_opener(urllib.request.ProxyHandler({})), []
         for endpoint in json.loads(profile_path.read_text())["endpoints"]:
-            for status in list_handhelds(endpoint):
-                self.teams[status["id"]] = status["team"]
-                self.clients[status["id"]] = HandheldClient(self, endpoint, status["id"])
+            request = urllib.request.Request(endpoint["url"] + "/v1/handhelds", headers={"Authorization": f"Bearer {endpoint['token']}"})
+            with opener.open(request, timeout=HTTP_TIMEOUT_S) as response:
+                for status in json.load(response)["handhelds"]:
+                    contacts.append({name: status.get(name) for name in ("id", "team", "command_post")})
+                    is_running = PROCESSES.RawValue(ctypes.c_bool, True)
+                    self.handhelds[status["id"]] = Handheld(request.host, endpoint["token"], status["team"], is_running)
+        self.writer.write_entry("roster", contacts=contacts)
 
-    def offer_load(self, duration_s):
-        for client in self.clients.values():
-            for function in (client.follow_inbox, client.await_acknowledgements, client.offer_jobs, client.offer_messages):
-                start_thread(function)
-        time.sleep(duration_s)
-        self.is_load_over.set()
+    def run_clients(self) -> None:
+        session = Session(
+            self.options.seed, self.options.output_directory, self.writer.origin_s, time.monotonic() + self.options.duration,
+            self.handhelds, PROCESSES.RawValue(ctypes.c_double), PROCESSES.Semaphore(READER_COUNT),
+        )
+        PROCESSES.set_forkserver_preload(["__main__", "clients"])
+        for handheld_id in self.handhelds:
+            self.processes.append(PROCESSES.Process(target=run_client, args=(session, handheld_id), daemon=True))
+            self.processes[-1].start()
+        for process in self.processes:
+            process.join(max(0, session.load_end_s + DRAIN_TIMEOUT_S + FINAL_READ_TIMEOUT_S - time.monotonic()))
 
-    def drain_load(self):
-        deadline = time.monotonic() + DRAIN_TIMEOUT_S
-        while time.monotonic() < min(deadline, self.last_delivery_at + QUIET_PERIOD_S):
-            time.sleep(0.5)
-        running = [client for client in self.clients.values() if client.is_running.is_set()]
-        for thread in [thread for client in running for thread in client.job_threads]:
-            thread.join(max(0, deadline - time.monotonic()))
-        with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as pool:
-            list(pool.map(HandheldClient.read_final_state, running))
-        time.sleep(STREAM_DELAY_S)
-        self.write_entry("end")
+    def stop_clients(self) -> None:
+        """Ends the clients that have not finished. Their transcripts lack the `end` entry, which the checker reports."""
+        for process in filter(multiprocessing.Process.is_alive, self.processes):
+            process.kill()
+        self.writer.close()
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executable", help="the swarmnet binary")
     parser.add_argument("output_directory", type=pathlib.Path, help="must not exist")
@@ -88,23 +86,19 @@ def main():
     options = parser.parse_args()
     if options.output_directory.exists():
         parser.error(f"{options.output_directory} exists")
-    options.output_directory.mkdir(parents=True)
+    (options.output_directory / TRANSCRIPT_DIRECTORY_NAME).mkdir(parents=True)
     profile_path = options.output_directory / "profile.json"
     command = [options.executable, "up", options.scenario, "--load", f"--seed={options.seed}", f"--duration={options.duration}s"]
     environment = {**os.environ, "SWARMNET_PROFILE": str(profile_path)}
-    recorder = Recorder(options.seed, open(options.output_directory / TRANSCRIPT_NAME, "w", encoding="utf-8"))
+    recorder = Recorder(options)
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as launcher:
         reader = start_thread(recorder.read_launcher_output, launcher.stdout)
         try:
             if not recorder.is_ready.wait(START_TIMEOUT_S):
                 parser.exit(2, f"the swarm was not up after {START_TIMEOUT_S} s; run {' '.join(map(str, command))}\n")
-            recorder.create_clients(profile_path)
-            recorder.offer_load(options.duration)
-            recorder.drain_load()
+            recorder.find_handhelds(profile_path)
+            recorder.run_clients()
         finally:
-            for client in recorder.clients.values():
-                client.is_running.clear()
-            with recorder.lock:
-                recorder.file.close()
+            recorder.stop_clients()
             launcher.send_signal(signal.SIGTERM)
             reader.join()

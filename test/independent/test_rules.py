@@ -3,12 +3,14 @@
 import json
 import pathlib
 import re
+import subprocess
+import sys
 import tempfile
 import unittest
 
 from checker import check_directories
 from evidence import SECOND
-from transcript import SURVIVOR_REPORT_TYPE, TRANSCRIPT_NAME
+from transcript import SURVIVOR_REPORT_TYPE, TRANSCRIPT_DIRECTORY_NAME
 
 MILLISECOND = SECOND // 1000
 JOB_COUNT = 200
@@ -121,7 +123,10 @@ class TranscriptRecord(Record):
             self.page.append({"cursor": number, "id": message_id, "from": {"id": "h0"}, "key": key, "digest": key})
             self.add_line(entry="stream_delivery", handheld="h1", time_us=10 + number, name=key, body=dict(self.page[-1]))
         self.add_line(entry="inbox_page", handheld="h1", time_us=20, started_us=20, body={"deliveries": self.page})
-        self.add_line(entry="end")
+        self.add_line(entry="roster", contacts=[{"id": "h0", "team": "a"}, {"id": "h1", "team": "b"}])
+        for process in ("launcher", "h0", "h1"):
+            self.add_line(entry="lag", process=process, time_us=30, lag_us=100 * MILLISECOND)
+            self.add_line(entry="end", process=process)
 
     def add_response(self, kind, key, path, time, body, status=200):
         self.add_line(entry=kind, handheld="h0", time_us=time, started_us=time, key=key, path=path, status=status, body=json.loads(json.dumps(body)))
@@ -130,7 +135,7 @@ class TranscriptRecord(Record):
         self.find_line(*values)["body"].update(fields)
 
     def write_files(self, directory):
-        write_lines(directory / TRANSCRIPT_NAME, self.lines)
+        write_lines(directory / TRANSCRIPT_DIRECTORY_NAME / "all.jsonl", self.lines)
 
 
 def create_report(job_p99_ms):
@@ -196,7 +201,10 @@ PERMITTED_BENCH_EDITS = [
 ]
 
 TRANSCRIPT_VIOLATIONS = [
-    ("evidence", lambda r: r.remove_line("end")),
+    ("evidence", lambda r: r.remove_line("end", "launcher")),
+    ("evidence", lambda r: r.remove_line("end", "h1")),
+    ("evidence", lambda r: r.remove_line("lag", "h1")),
+    ("recorder-lag", lambda r: r.edit_line("lag", "h1", lag_us=100 * MILLISECOND + 1)),
     ("api-durable", lambda r: r.edit_line("repeated", status=404, body={})),
     ("api-idempotent", lambda r: r.edit_body("repeated", id="j-2")),
     ("api-key-conflict", lambda r: r.edit_line("conflict", status=200)),
@@ -236,6 +244,16 @@ class RuleTest(unittest.TestCase):
                     record = create_record()
                     edit(record)
                     self.assertIn(rule, record.find_violated_rules())
+
+    def test_exit_status_of_a_lagging_record_is_neither_pass_nor_fail(self) -> None:
+        for lag, status, expected in ((0, 422, 0), (0, 200, 1), (SECOND, 422, 3), (SECOND, 200, 3)):
+            with self.subTest(lag=lag, status=status), tempfile.TemporaryDirectory() as directory:
+                record = TranscriptRecord()
+                record.edit_line("lag", "h0", lag_us=lag)
+                record.edit_line("conflict", status=status)
+                record.write_files(pathlib.Path(directory))
+                checked = subprocess.run([sys.executable, "-B", pathlib.Path(__file__).with_name("check"), directory], capture_output=True, check=False)
+                self.assertEqual(checked.returncode, expected)
 
     def test_every_rule_has_a_doctored_record(self):
         source = "".join(path.read_text() for path in pathlib.Path(__file__).parent.glob("*.py"))

@@ -3,27 +3,27 @@
 import collections
 
 from bench_output import read_lines
-from evidence import NEVER, SECOND
+from evidence import NEVER, SECOND, Evidence
 from images import is_correct_scan
 
-TRANSCRIPT_NAME = "transcript.jsonl"
+TRANSCRIPT_DIRECTORY_NAME = "transcript"  # one file per process of the recorder
 MARKER = "recorder-"  # begins the recorder's idempotency keys and texts; the scenario's own load lacks it
 FINAL_JOB_STATES = ("succeeded", "failed", "refused")
 JOB_STATE_RANKS = {"pending": 0, "accepted": 1, **dict.fromkeys(FINAL_JOB_STATES, 2)}
 FAULT_LINE_DELAY = 300_000  # the most by which the recorder reads a fault line late
+MAX_RECORDER_LAG = 100_000  # once in a request and once in its response, it takes half of what P4 leaves after 1.6 s
 SURVIVOR_REPORT_TYPE = "application/vnd.swarmnet.survivor+json"
 
 
-def load_transcript(evidence, path):
+def load_transcript(evidence, directory):
     entries, responses, inboxes = collections.defaultdict(list), collections.defaultdict(list), collections.defaultdict(list)
-    for entry in read_lines([path]):
+    for entry in read_lines(directory.glob("*.jsonl")):
         entries[entry["entry"]].append(entry)
         if entry["entry"] in ("job_response", "message_response"):
             responses[entry["key"]].append(entry)
         elif entry["entry"] in ("stream_delivery", "stream_gap"):
             inboxes[entry["handheld"]].append(entry)
-    errors = [entry["text"] for entry in entries["launcher_problem"] if entry["text"].startswith("error")]
-    evidence.require("evidence", entries["end"] and not errors, "the recording did not finish cleanly: %s", errors)
+    check_recorder(evidence, entries)
     for entry in entries["fault"]:
         evidence.add_event({
             "event": "fault", "kind": entry["fault_kind"], "time_us": entry["time_us"] - FAULT_LINE_DELAY, "disk": entry["disk"],
@@ -43,6 +43,18 @@ def load_transcript(evidence, path):
     for entry in entries["conflict_response"]:
         if not evidence.count_disk_losses(entry["handheld"]):
             evidence.require("api-key-conflict", entry["status"] == 422, "another input under the key %s got status %d", entry["key"], entry["status"])
+
+
+def check_recorder(evidence: Evidence, entries: dict[str, list[dict]]) -> None:
+    """Requires that each process of the recorder finished, measured its lag, and kept up."""
+    errors = [entry["text"] for entry in entries["launcher_problem"] if entry["text"].startswith("error")]
+    evidence.require("evidence", entries["roster"] and not errors, "the swarm did not start, or the launcher reported the errors %s", errors)
+    for process in ["launcher"] + [contact["id"] for roster in entries["roster"] for contact in roster["contacts"]]:
+        is_complete = all(any(entry["process"] == process for entry in entries[kind]) for kind in ("lag", "end"))
+        evidence.require("evidence", is_complete, "the transcript of the process %s lacks a lag or an end entry", process)
+    for entry in sorted(entries["lag"], key=lambda entry: -entry["lag_us"]):
+        evidence.max_recorder_lag = max(evidence.max_recorder_lag, entry["lag_us"])
+        evidence.require("recorder-lag", entry["lag_us"] <= MAX_RECORDER_LAG, "the process %s lagged by %d us before %d us", entry["process"], entry["lag_us"], entry["time_us"])
 
 
 def group_responses(evidence, request, responses):
