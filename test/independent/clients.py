@@ -1,5 +1,6 @@
 """HTTP clients of one handheld. They write each request and response to the transcript and judge nothing."""
 
+import contextlib
 import ctypes
 import dataclasses
 import hashlib
@@ -18,7 +19,7 @@ from recording import TranscriptWriter, open_connection, start_thread
 from transcript import FINAL_JOB_STATES, MARKER
 
 HTTP_TIMEOUT_S, DRAIN_TIMEOUT_S = 30, 60
-RETRY_DELAY_S = 0.05
+RETRY_DELAY_S, STATUS_INTERVAL_S = 0.05, 0.1
 QUIET_PERIOD_S = 17  # above the longest interval between probes of an absent recipient
 STREAM_DELAY_S = 1  # lets the stream catch up with the last inbox page
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
@@ -48,7 +49,7 @@ class Session:
 
 def run_client(session: Session, handheld_id: str) -> None:
     client = HandheldClient(session, handheld_id)
-    for function in (client.follow_inbox, client.await_acknowledgements, client.offer_jobs, client.offer_messages):
+    for function in (client.follow_inbox, client.watch_coverage, client.await_acknowledgements, client.offer_jobs, client.offer_messages):
         start_thread(function)
     client.wait_until_drained()
     if client.is_running():
@@ -93,7 +94,7 @@ class HandheldClient:
         while not self.is_running():
             time.sleep(RETRY_DELAY_S)
         connection = open_connection(self.endpoint.address, HTTP_TIMEOUT_S, self.writer)
-        connection.request(method, f"/v1/handhelds/{self.handheld}/{path}", body, {"Authorization": f"Bearer {self.endpoint.token}", **dict(headers)})
+        connection.request(method, f"/v1/handhelds/{self.handheld}/{path}".rstrip("/"), body, {"Authorization": f"Bearer {self.endpoint.token}", **dict(headers)})
         return connection
 
     def call_api(self, kind, key, path, body=None):
@@ -189,6 +190,20 @@ class HandheldClient:
             key, path = self.unacknowledged.get()
             if self.call_api("message_response", key, path + "?until=stored&wait=200ms").get("state") == "queued":
                 self.unacknowledged.put((key, path))
+
+    def watch_coverage(self) -> None:
+        """Records each interval from a status without drones to the next status."""
+        uncovered_at = None
+        while True:
+            try:
+                with contextlib.closing(self.open_request("GET", "")) as connection:
+                    is_covered = json.load(connection.getresponse())["drones"]
+                if uncovered_at is not None:
+                    self.write_entry("coverage_gap", started_us=uncovered_at)
+                uncovered_at = None if is_covered else self.writer.get_time()
+            except NETWORK_ERRORS:
+                uncovered_at = None
+            time.sleep(STATUS_INTERVAL_S)
 
     def follow_inbox(self):
         """Reads the event stream. It disconnects at random, and resumes from the last event ID."""

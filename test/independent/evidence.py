@@ -5,6 +5,7 @@ import math
 
 SECOND = 1_000_000
 NEVER = math.inf
+DISCOVERY_LIMIT = SECOND // 2  # from a restart, or the return of a radio, to the first link
 
 Delivery = collections.namedtuple("Delivery", "time recipient message_id sender digest")
 CopyChange = collections.namedtuple("CopyChange", "time drone is_synced")
@@ -22,12 +23,13 @@ class Item:
 
 
 class Job(Item):
-    __slots__ = ("size_bytes", "deadline", "allow_late", "outcomes", "executions")
+    __slots__ = ("size_bytes", "deadline", "allow_late", "outcomes", "executions", "opened_at")
 
     def __init__(self, event):
         super().__init__(event, event["job"])
         self.size_bytes, self.deadline = event["size_bytes"], event["deadline_ms"] * 1000
         self.allow_late, self.outcomes, self.executions = event.get("allow_late", False), [], []
+        self.opened_at = event.get("opened_us", self.submitted_at)  # earlier if an unanswered POST created the job
 
     def get_finish_time(self):
         return self.outcomes[0]["time_us"] if self.outcomes else NEVER
@@ -62,6 +64,7 @@ class Evidence:
         self.rejected_count = 0
         self.outages = collections.defaultdict(list)  # by handheld or drone
         self.executions = collections.defaultdict(list)  # audit records of leases and executions, by drone
+        self.coverage_gaps = collections.defaultdict(list)  # (start, end) by handheld
         self.has_audit, self.has_leases = False, True
         self.audit_lost_until = {}  # by drone whose machine was replaced
         self.clock_error = 0  # between two processes
@@ -113,6 +116,9 @@ class Evidence:
         """Derives the outages. Call it once, after the last fault."""
         self.faults.sort(key=lambda fault: fault["time_us"])
         for fault in self.faults:
+            if fault["kind"] == "handhelds_offline":
+                for handheld in fault["handhelds"]:
+                    self.coverage_gaps[handheld].append((fault["time_us"], fault["time_us"] + fault.get("for_us", 0) + DISCOVERY_LIMIT))
             for node in fault.get("handhelds", []) + fault.get("drones", []):
                 if fault["kind"] in ("kill", "drain", "kill_handhelds") and not self.is_down_at_end(node):
                     self.outages[node].append(Outage(fault["time_us"], NEVER, "same"))

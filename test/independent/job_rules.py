@@ -1,8 +1,9 @@
 """The promises about jobs: P1 (outcome), P2, P4, P5 and the leases."""
 
-from evidence import NEVER, SECOND
+from evidence import DISCOVERY_LIMIT, NEVER, SECOND, Evidence, Job, Outage
 
 REFUSAL_LIMIT = 2 * SECOND
+RECOVERY_LIMIT = 2 * SECOND  # of coverage, in which a restarted handheld asks about its open jobs
 COMMIT_LIMIT = SECOND // 2  # from the deadline to the durable outcome
 LONG_DEADLINE = 3_200_000  # above it, an admitted upload may outlast REFUSAL_LIMIT
 STANDARD_BYTES, STANDARD_LATENCY = 400_000, 3 * SECOND
@@ -52,14 +53,38 @@ def check_outcome(evidence, job):
         evidence.require("P1-allow-late", is_allowed, "%s has allow_late and is %s: %s", job.id, outcome["status"], outcome.get("reason"))
 
 
+def get_recovery_end(evidence: Evidence, handheld: str, restarted_at: int) -> float:
+    """Returns when handheld must have decided its overdue jobs. Each recorded gap in its coverage restarts the recovery."""
+    covered_at = restarted_at + DISCOVERY_LIMIT
+    for start, end in sorted(evidence.coverage_gaps.get(handheld, ())):
+        if start <= covered_at + RECOVERY_LIMIT + COMMIT_LIMIT:
+            covered_at = max(covered_at, end)
+    return covered_at + RECOVERY_LIMIT + COMMIT_LIMIT
+
+
+def list_restarts(evidence: Evidence, job: Job) -> list[Outage]:
+    """Returns the outages of the requester that ended while job was open."""
+    return [outage for outage in evidence.outages.get(job.origin, ()) if job.opened_at < outage.end <= job.get_finish_time()]
+
+
+def get_time_limit(evidence: Evidence, job: Job, limit: int) -> float:
+    """Extends limit, which counts from the submission, to the recovery from each kill that came before job was overdue."""
+    for outage in list_restarts(evidence, job):
+        if outage.start <= job.submitted_at + limit:
+            limit = max(limit, get_recovery_end(evidence, job.origin, outage.end) - job.submitted_at)
+    return limit
+
+
 def check_outcome_time(evidence, job):
-    if evidence.was_down(job.origin, job.submitted_at, job.get_finish_time()):
-        return
     elapsed = job.get_finish_time() - job.submitted_at
+    if job.outcomes[0].get("reason") == "restarted":
+        evidence.require("P4-restart-reason", list_restarts(evidence, job), "%s has the reason restarted, and was not open at a restart", job.id)
     if job.get_status() == "refused":
-        evidence.require("P4-refusal-time", elapsed <= REFUSAL_LIMIT, "%s was refused after %d us", job.id, elapsed)
+        limit = get_time_limit(evidence, job, REFUSAL_LIMIT)
+        evidence.require("P4-refusal-time", elapsed <= limit, "%s was refused after %d us, limit %d us", job.id, elapsed, limit)
     elif not job.allow_late:
-        evidence.require("P4-deadline", elapsed <= job.deadline + COMMIT_LIMIT, "%s finished after %d us, deadline %d us", job.id, elapsed, job.deadline)
+        limit = get_time_limit(evidence, job, job.deadline + COMMIT_LIMIT)
+        evidence.require("P4-deadline", elapsed <= limit, "%s finished after %d us, limit %d us", job.id, elapsed, limit)
         if REFUSAL_LIMIT < job.deadline <= LONG_DEADLINE and job.outcomes[0].get("reason") == "deadline_exceeded":
             evidence.require("P4-decision", job.acknowledged_at != NEVER, "%s missed its deadline, neither accepted nor refused", job.id)
 

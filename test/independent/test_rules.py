@@ -1,5 +1,6 @@
 """Shows that each rule can fail: it doctors a correct record and expects the rule's violation."""
 
+import datetime
 import json
 import pathlib
 import re
@@ -10,7 +11,7 @@ import unittest
 
 from checker import check_directories
 from evidence import SECOND
-from transcript import SURVIVOR_REPORT_TYPE, TRANSCRIPT_DIRECTORY_NAME
+from transcript import FAULT_LINE_DELAY, SURVIVOR_REPORT_TYPE, TRANSCRIPT_DIRECTORY_NAME
 
 MILLISECOND = SECOND // 1000
 JOB_COUNT = 200
@@ -19,6 +20,10 @@ JOB_COUNT = 200
 def write_lines(path, values):
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_text("".join(json.dumps(value) + "\n" for value in values))
+
+
+def format_time(unix_time: int) -> str:
+    return datetime.datetime.fromtimestamp(unix_time / SECOND, datetime.UTC).isoformat()
 
 
 class Record:
@@ -88,6 +93,14 @@ class BenchRecord(Record):
             if status == "refused":
                 self.remove_line("job_accepted", f"j{index}")
 
+    def finish_after_restart(self, status: str, killed_at: int, finished_at: int) -> None:
+        """Restarts h0 1 ms after killed_at, and ends j0 without a result."""
+        self.restart_handheld("h0", killed_at, "same")
+        self.fail_jobs(1, status, "restarted" if status == "refused" else "deadline_exceeded")
+        self.edit_line("job_finished", "j0", time_us=finished_at)
+        for drone in ("d0", "d1"):
+            self.edit_line("released", "j0", drone, time_us=finished_at)
+
     def kill_custodian(self, repaired_at):
         self.add_line(event="fault", kind="kill", time_us=5 * SECOND, drones=["d1"])
         self.add_line(event="synced", drone="d2", item="m2", time_us=repaired_at)
@@ -106,7 +119,7 @@ class TranscriptRecord(Record):
 
     def __init__(self):
         super().__init__()
-        job = {"id": "j-1", "size_bytes": 1000, "deadline_ms": 3000, "drones": ["d0", "d1"]}
+        job = {"id": "j-1", "size_bytes": 1000, "deadline_ms": 3000, "drones": ["d0", "d1"], "submitted_at": format_time(0)}
         scan = {"detections": [{"x_min": 1, "y_min": 2, "x_max": 5, "y_max": 8}]}
         self.add_line(entry="job_request", handheld="h0", time_us=0, key="job", boxes=[[1, 2, 5, 8]], report=True)
         self.add_response("job_response", "job", "first", 1, {**job, "state": "accepted"})
@@ -125,11 +138,22 @@ class TranscriptRecord(Record):
         self.add_line(entry="inbox_page", handheld="h1", time_us=20, started_us=20, body={"deliveries": self.page})
         self.add_line(entry="roster", contacts=[{"id": "h0", "team": "a"}, {"id": "h1", "team": "b"}])
         for process in ("launcher", "h0", "h1"):
+            self.add_line(entry="start", process=process, time_us=0, unix_time_us=0)
             self.add_line(entry="lag", process=process, time_us=30, lag_us=100 * MILLISECOND)
             self.add_line(entry="end", process=process)
 
     def add_response(self, kind, key, path, time, body, status=200):
         self.add_line(entry=kind, handheld="h0", time_us=time, started_us=time, key=key, path=path, status=status, body=json.loads(json.dumps(body)))
+
+    def refuse_repeated_post(self, created_at: int, refused_at: int, requested_at: int = 9 * SECOND) -> None:
+        """Kills h2 at 10 s and restarts it at 11 s. Only the POST that is repeated then gets a response."""
+        self.add_line(entry="start", process="h2", time_us=0, unix_time_us=0)
+        for kind, time in (("kill_handhelds", 10 * SECOND), ("restart_handhelds", 11 * SECOND)):
+            self.add_line(entry="fault", fault_kind=kind, time_us=time + FAULT_LINE_DELAY, nodes=["h2"], disk="same")
+        self.add_line(entry="job_request", handheld="h2", time_us=requested_at, key="retried", boxes=None, report=False)
+        job = {"id": "j-2", "size_bytes": 1000, "deadline_ms": 3000, "submitted_at": format_time(created_at), "state": "refused", "reason": "restarted"}
+        self.add_response("job_response", "retried", "jobs", refused_at, job)
+        self.edit_line("job_response", "retried", handheld="h2", started_us=11 * SECOND)
 
     def edit_body(self, *values, **fields):
         self.find_line(*values)["body"].update(fields)
@@ -182,6 +206,10 @@ BENCH_VIOLATIONS = [
     ("P4-decision", lambda r: (r.remove_line("job_accepted", "j0"), r.fail_jobs(1, "failed", "deadline_exceeded"))),
     ("P4-refusal-time", lambda r: (r.fail_jobs(1, "refused", "overloaded"), r.edit_line("job_finished", "j0", time_us=2 * SECOND + 1))),
     ("P4-deadline", lambda r: r.edit_line("job_finished", "j0", time_us=3501 * MILLISECOND)),
+    ("P4-refusal-time", lambda r: r.finish_after_restart("refused", SECOND, 4001 * MILLISECOND + 1)),
+    ("P4-refusal-time", lambda r: r.finish_after_restart("refused", 2 * SECOND + 1, 2100 * MILLISECOND)),
+    ("P4-deadline", lambda r: r.finish_after_restart("failed", SECOND, 4001 * MILLISECOND + 1)),
+    ("P4-restart-reason", lambda r: r.fail_jobs(1, "refused", "restarted")),
     ("P4-admission", lambda r: r.fail_jobs(3, "failed", "deadline_exceeded")),
     ("P5-latency", lambda r: r.fail_jobs(3, "refused", "overloaded")),
     ("one-job-at-a-time", lambda r: r.remove_line("stopped", "j0")),
@@ -196,8 +224,18 @@ PERMITTED_BENCH_EDITS = [
     lambda r: setattr(r, "report", create_report(400)),
     lambda r: r.fail_jobs(2, "refused", "overloaded"),
     lambda r: r.kill_custodian(10 * SECOND),
+    lambda r: r.finish_after_restart("refused", SECOND, 4001 * MILLISECOND),
+    lambda r: r.finish_after_restart("failed", SECOND, 4001 * MILLISECOND),
     lambda r: (r.restart_handheld("h1", 30 * SECOND, "stale"), r.repeat_line("message_delivered", "m0", time_us=31 * SECOND)),
     lambda r: (r.add_line(event="synced", drone="d2", item="m2", time_us=9 * SECOND), r.edit_line("released", "m2", "d0", time_us=10 * SECOND)),
+]
+
+COVERAGE_GAP = {"entry": "coverage_gap", "handheld": "h2", "started_us": 12 * SECOND, "time_us": 12_500 * MILLISECOND}
+
+PERMITTED_TRANSCRIPT_EDITS = [
+    lambda r: None,
+    lambda r: r.refuse_repeated_post(9 * SECOND, 14 * SECOND),
+    lambda r: (r.refuse_repeated_post(9 * SECOND, 15 * SECOND), r.add_line(**COVERAGE_GAP)),
 ]
 
 TRANSCRIPT_VIOLATIONS = [
@@ -223,6 +261,11 @@ TRANSCRIPT_VIOLATIONS = [
     ("P2-correct", lambda r: r.edit_line("job_request", boxes=[[1, 2, 5, 9]])),
     ("P2-correct", lambda r: r.edit_body("final", state="failed", reason="execution_failed")),
     ("P2-one-outcome", lambda r: r.edit_body("repeated", result={"detections": []})),
+    ("P4-refusal-time", lambda r: r.refuse_repeated_post(9 * SECOND, 14 * SECOND + 1)),
+    ("P4-refusal-time", lambda r: r.refuse_repeated_post(11 * SECOND, 13 * SECOND + 1)),
+    ("P4-refusal-time", lambda r: r.refuse_repeated_post(9 * SECOND, 13 * SECOND + 1, requested_at=11 * SECOND)),
+    ("P4-refusal-time", lambda r: (r.refuse_repeated_post(9 * SECOND, 15 * SECOND + 1), r.add_line(**COVERAGE_GAP))),
+    ("P4-restart-reason", lambda r: r.refuse_repeated_post(11 * SECOND, 12 * SECOND)),
     ("P3-content", lambda r: r.edit_body("stream_delivery", "key1", digest="other")),
     ("P3-no-duplicate", lambda r: r.repeat_line("stream_delivery", "key2", body={**r.page[1], "cursor": 3})),
 ]
@@ -230,12 +273,12 @@ TRANSCRIPT_VIOLATIONS = [
 
 class RuleTest(unittest.TestCase):
     def test_correct_records_pass(self):
-        self.assertEqual(TranscriptRecord().find_violated_rules(), set())
-        for index, edit in enumerate(PERMITTED_BENCH_EDITS):
-            with self.subTest(index=index):
-                record = BenchRecord()
-                edit(record)
-                self.assertEqual(record.find_violated_rules(), set())
+        for create_record, edits in ((BenchRecord, PERMITTED_BENCH_EDITS), (TranscriptRecord, PERMITTED_TRANSCRIPT_EDITS)):
+            for index, edit in enumerate(edits):
+                with self.subTest(record=create_record.__name__, index=index):
+                    record = create_record()
+                    edit(record)
+                    self.assertEqual(record.find_violated_rules(), set())
 
     def test_doctored_records_fail(self):
         for create_record, cases in ((BenchRecord, BENCH_VIOLATIONS), (TranscriptRecord, TRANSCRIPT_VIOLATIONS)):

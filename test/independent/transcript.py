@@ -1,6 +1,7 @@
 """Turns the recorder's transcript into history events, and checks the promises that only the HTTP API shows."""
 
 import collections
+import datetime
 
 from bench_output import read_lines
 from evidence import NEVER, SECOND, Evidence
@@ -30,8 +31,11 @@ def load_transcript(evidence, directory):
             "drones": [node for node in entry["nodes"] if node[0] == "d"], "handhelds": [node for node in entry["nodes"] if node[0] == "h"],
         })
     evidence.index_faults()
+    for entry in entries["coverage_gap"]:
+        evidence.coverage_gaps[entry["handheld"]].append((entry["started_us"], entry["time_us"]))
+    origins = {entry["process"]: entry["unix_time_us"] - entry["time_us"] for entry in entries["start"]}
     for request in entries["job_request"]:
-        add_jobs(evidence, request, group_responses(evidence, request, responses[request["key"]]))
+        add_jobs(evidence, request, group_responses(evidence, request, responses[request["key"]]), origins[request["handheld"]])
     for request in entries["message_request"]:
         add_messages(evidence, request, group_responses(evidence, request, responses[request["key"]]))
     requests = {request["key"]: request for request in entries["message_request"]}
@@ -77,11 +81,23 @@ def get_submission_time(evidence, handheld, response):
     return max([response["started_us"], *restarts])
 
 
-def add_jobs(evidence, request, responses_by_id):
+def get_opening_time(request: dict, response: dict, unix_origin: int) -> int:
+    """Returns when the handheld created the job, which must lie between the client's first attempt and response.
+
+    The recorder and the handhelds share the host's wall clock.
+    """
+    created_at = round(datetime.datetime.fromisoformat(response["body"]["submitted_at"]).timestamp() * SECOND) - unix_origin
+    return min(max(created_at, request["time_us"]), response["time_us"])
+
+
+def add_jobs(evidence, request, responses_by_id, unix_origin):
     handheld = request["handheld"]
     for job_id, responses in responses_by_id.items():
         first, outcomes = responses[0], []
-        evidence.add_event({**first["body"], "event": "job_submitted", "handheld": handheld, "job": job_id, "time_us": get_submission_time(evidence, handheld, first)})
+        evidence.add_event({
+            **first["body"], "event": "job_submitted", "handheld": handheld, "job": job_id,
+            "time_us": get_submission_time(evidence, handheld, first), "opened_us": get_opening_time(request, first, unix_origin),
+        })
         for index, response in enumerate(responses):
             body, common = response["body"], {"handheld": handheld, "job": job_id, "time_us": response["time_us"]}
             earlier = [other for other in responses[:index] if other["time_us"] <= response["started_us"]]
