@@ -9,6 +9,7 @@ LONG_DEADLINE = 3_200_000  # above it, an admitted upload may outlast REFUSAL_LI
 STANDARD_BYTES, STANDARD_LATENCY = 400_000, 3 * SECOND
 STABLE_AGE = 10 * SECOND
 MAX_GRANTED_LEASE_NS, MAX_TAKEOVER_LEASE_NS = 400_000_000, 2_000_000_000
+AUDIT_DELAY_NS = 100_000_000  # from a drone's reading of its clock to the audit record's timestamp
 MIN_SAMPLE_COUNT = 100
 AREA_FAULTS = ("link_storm", "jam", "partition")
 
@@ -141,16 +142,16 @@ def check_latency(evidence):
 
 
 def check_executions(evidence, drone, records):
-    """Checks one drone's executions. A restart ends an execution and clears the fenced tokens."""
-    fenced, taken_over, running, previous_time = set(), set(), None, -NEVER
+    """Checks one drone's executions. A restart ends an execution, and clears the fenced tokens and the takeovers."""
+    fenced, takeover_times, running, previous_time = set(), {}, None, -NEVER
     for record in records:
         if any(previous_time < outage.end <= record["time_us"] for outage in evidence.outages.get(drone, ())):
-            fenced, running = set(), None
+            fenced, takeover_times, running = set(), {}, None
         previous_time, item, token = record["time_us"], record["item"], record.get("token", "")
         if record["event"] == "fenced":
             fenced.add((item, token))
         elif record["event"] == "takeover":
-            taken_over.add(item)
+            takeover_times[item] = record["time_us"]
         elif record["event"] == "stopped":
             running = None
         else:
@@ -158,7 +159,8 @@ def check_executions(evidence, drone, records):
             running = item
             if evidence.has_leases:
                 lease_ns = record.get("lease_remaining_ns", 0)
-                limit_ns = MAX_TAKEOVER_LEASE_NS if item in taken_over else MAX_GRANTED_LEASE_NS
+                takeover_age_ns = 1000 * (record["time_us"] - takeover_times.get(item, -NEVER))
+                limit_ns = max(MAX_GRANTED_LEASE_NS, MAX_TAKEOVER_LEASE_NS - max(0, takeover_age_ns - AUDIT_DELAY_NS))
                 evidence.require("lease-valid", 0 < lease_ns <= limit_ns, "%s started %s with a lease of %d ns", drone, item, lease_ns)
                 is_own = token.endswith("." + drone) and (item, token) not in fenced
                 evidence.require("lease-token", is_own, "%s started %s under the fenced or foreign token %s", drone, item, token)

@@ -101,6 +101,11 @@ class BenchRecord(Record):
         for drone in ("d0", "d1"):
             self.edit_line("released", "j0", drone, time_us=finished_at)
 
+    def take_over(self, age: int, lease: int) -> None:
+        """Makes d0 start j9, at 9.19 s, age after its takeover."""
+        self.add_line(event="takeover", drone="d0", item="j9", time_us=9190 * MILLISECOND - age)
+        self.edit_line("started", "j9", lease_remaining_ns=1000 * lease)
+
     def kill_custodian(self, repaired_at):
         self.add_line(event="fault", kind="kill", time_us=5 * SECOND, drones=["d1"])
         self.add_line(event="synced", drone="d2", item="m2", time_us=repaired_at)
@@ -215,6 +220,10 @@ BENCH_VIOLATIONS = [
     ("one-job-at-a-time", lambda r: r.remove_line("stopped", "j0")),
     ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=0)),
     ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=2_000_000_000)),
+    ("lease-valid", lambda r: r.take_over(1, 2 * SECOND + 1)),
+    ("lease-valid", lambda r: r.take_over(SECOND, 1100 * MILLISECOND + 1)),
+    ("lease-valid", lambda r: r.take_over(5 * SECOND, 400 * MILLISECOND + 1)),
+    ("lease-valid", lambda r: (r.take_over(500 * MILLISECOND, SECOND), r.add_line(event="fault", kind="restart", time_us=9 * SECOND, drones=["d0"]))),
     ("lease-token", lambda r: r.edit_line("started", "j0", token="1.0.d1")),
     ("lease-token", lambda r: r.add_line(event="fenced", drone="d0", item="j0", time_us=0, token="1.0.d0")),
     ("report-figures", lambda r: setattr(r, "report", create_report(399))),
@@ -224,6 +233,8 @@ PERMITTED_BENCH_EDITS = [
     lambda r: setattr(r, "report", create_report(400)),
     lambda r: r.fail_jobs(2, "refused", "overloaded"),
     lambda r: r.kill_custodian(10 * SECOND),
+    lambda r: r.take_over(1, 2 * SECOND),
+    lambda r: r.take_over(SECOND, 1100 * MILLISECOND),
     lambda r: r.finish_after_restart("refused", SECOND, 4001 * MILLISECOND),
     lambda r: r.finish_after_restart("failed", SECOND, 4001 * MILLISECOND),
     lambda r: (r.restart_handheld("h1", 30 * SECOND, "stale"), r.repeat_line("message_delivered", "m0", time_us=31 * SECOND)),
