@@ -90,11 +90,11 @@ def check_outcome_time(evidence, job):
             evidence.require("P4-decision", job.acknowledged_at != NEVER, "%s missed its deadline, neither accepted nor refused", job.id)
 
 
-def is_hit_by_fault(evidence, job, lookback=0):
-    """Tells whether a fault hit the requester or a drone of the job while the job was open, or lookback earlier."""
+def is_hit_by_fault(evidence, job):
+    """Tells whether a fault hit the requester or a drone of the job while the job was open."""
     nodes = {job.origin, *(job.drones or ()), *(change.drone for change in job.copy_changes)}
     return evidence.was_down(job.origin, job.submitted_at, job.get_finish_time()) or any(
-        job.submitted_at - lookback <= fault["time_us"] + fault.get("for_us", 0) and fault["time_us"] <= job.get_finish_time()
+        job.submitted_at <= fault["time_us"] + fault.get("for_us", 0) and fault["time_us"] <= job.get_finish_time()
         and fault["kind"] != "clock_skew"
         and (fault["kind"] in AREA_FAULTS or nodes.intersection(fault.get("drones", []) + fault.get("handhelds", [])))
         for fault in evidence.faults
@@ -123,8 +123,8 @@ def list_unstable_intervals(evidence):
 def check_latency(evidence):
     """Checks P5 without the link trace, so fading links count as stable.
 
-    It leaves out the jobs that had no coverage, that a link fault may have reached, or that were refused
-    after an upload to a drone with a recent fault.
+    It leaves out the jobs that had no coverage or no standby, and those that a fault of an area or of their
+    requester may have reached. A fault of a single drone excuses nothing.
     """
     if sum(job.size_bytes for job in evidence.jobs.values()) > evidence.standard_job_budget * STANDARD_BYTES:
         return
@@ -134,7 +134,6 @@ def check_latency(evidence):
         if job.size_bytes <= STANDARD_BYTES and job.deadline >= STANDARD_LATENCY
         and not (job.outcomes and job.outcomes[0].get("reason") in ("no_coverage", "no_standby"))
         and not any(start <= job.submitted_at <= end and (not handhelds or job.origin in handhelds) for start, end, handhelds in intervals)
-        and not (job.get_status() == "refused" and is_hit_by_fault(evidence, job, STABLE_AGE))
     ]
     late_count = sum(job.get_latency() > STANDARD_LATENCY for job in stable)
     if len(stable) >= MIN_SAMPLE_COUNT:

@@ -217,6 +217,7 @@ BENCH_VIOLATIONS = [
     ("P4-restart-reason", lambda r: r.fail_jobs(1, "refused", "restarted")),
     ("P4-admission", lambda r: r.fail_jobs(3, "failed", "deadline_exceeded")),
     ("P5-latency", lambda r: r.fail_jobs(3, "refused", "overloaded")),
+    ("P5-latency", lambda r: (r.fail_jobs(3, "refused", "upload_timeout"), r.add_line(event="fault", kind="isolate", time_us=0, for_us=3 * SECOND, drones=["d0"]))),
     ("one-job-at-a-time", lambda r: r.remove_line("stopped", "j0")),
     ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=0)),
     ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=2_000_000_000)),
