@@ -16,8 +16,9 @@ func init() {
 		Long: `Check reads the history and the audit logs of a run, tests P1 to P5 and the lease rules, and writes
 report.json and report.html to the first DIR. For a multi-host run, give the directory of every host.
 It exits with 1 if a promise is broken.`,
-		Args: cobra.MinimumNArgs(1),
-		RunE: checkRun,
+		Args:   cobra.MinimumNArgs(1),
+		PreRun: restoreDefaultSignals,
+		RunE:   checkRun,
 	})
 }
 

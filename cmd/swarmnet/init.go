@@ -6,17 +6,19 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/vuhara/swarmnet/internal/cli"
 	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/identity"
 )
 
 type initOptions struct {
 	directory                                   *string
-	origin                                      []float64
-	deviceListPath                              string
+	origin, deviceListPath                      string
 	droneCount, handheldCount, commandPostCount uint16
 }
 
@@ -31,12 +33,11 @@ it holds the authority's key. "swarmnet export" writes the part that one device 
 		Args: cobra.NoArgs,
 	}
 	options, flags := &initOptions{directory: addMissionFlag(command)}, command.Flags()
-	flags.Float64SliceVar(&options.origin, "origin", nil, "`LATITUDE,LONGITUDE` of any point in the mission area, in decimal degrees")
+	flags.StringVar(&options.origin, "origin", "", "`LATITUDE,LONGITUDE` of any point in the mission area, in decimal degrees")
 	flags.StringVar(&options.deviceListPath, "devices", "", "CSV `FILE` with the columns callsign, role and team")
 	flags.Uint16Var(&options.droneCount, "drones", 0, "number of drones, besides those of --devices")
 	flags.Uint16Var(&options.handheldCount, "handhelds", 0, "number of handhelds, besides those of --devices")
 	flags.Uint16Var(&options.commandPostCount, "command-posts", 0, "number of command posts, besides those of --devices")
-	flags.Lookup("origin").DefValue = ""
 	command.RunE = func(command *cobra.Command, _ []string) error { return options.run(command) }
 	rootCommand.AddCommand(command)
 }
@@ -46,11 +47,9 @@ func addMissionFlag(command *cobra.Command) *string {
 }
 
 func (o *initOptions) run(command *cobra.Command) error {
-	if len(o.origin) != 2 {
-		return errors.New("--origin needs a latitude and a longitude in decimal degrees, such as -6.16,35.75")
-	}
-	if err := geo.ValidateCoordinate(o.origin[0], o.origin[1]); err != nil {
-		return fmt.Errorf("--origin: %w", err)
+	origin, err := parseOrigin(o.origin)
+	if err != nil {
+		return cli.WrapUsageError(command, fmt.Errorf("--origin: %w", err))
 	}
 	if entries, err := os.ReadDir(*o.directory); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty: select another directory with --mission, or add a device with swarmnet enroll", *o.directory)
@@ -65,7 +64,7 @@ func (o *initOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	mission.Roster.Origin = geo.Origin{Latitude: o.origin[0], Longitude: o.origin[1]}
+	mission.Roster.Origin = origin
 	if err := mission.Save(*o.directory); err != nil {
 		return err
 	}
@@ -74,6 +73,16 @@ func (o *initOptions) run(command *cobra.Command) error {
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Created mission %s with %d devices in %s.\n", mission.Roster.GetFingerprint(), len(devices), *o.directory)
 	return err
+}
+
+func parseOrigin(text string) (geo.Origin, error) {
+	latitudeText, longitudeText, _ := strings.Cut(text, ",")
+	latitude, latitudeErr := strconv.ParseFloat(strings.TrimSpace(latitudeText), 64)
+	longitude, longitudeErr := strconv.ParseFloat(strings.TrimSpace(longitudeText), 64)
+	if latitudeErr != nil || longitudeErr != nil {
+		return geo.Origin{}, fmt.Errorf("got %q, expected a latitude and a longitude in decimal degrees, such as -6.16,35.75", text)
+	}
+	return geo.Origin{Latitude: latitude, Longitude: longitude}, geo.ValidateCoordinate(latitude, longitude)
 }
 
 func (o *initOptions) listDevices() (devices []identity.Device, err error) {

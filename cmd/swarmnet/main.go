@@ -3,37 +3,59 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/vuhara/swarmnet/internal/cli"
 )
 
 // rootCommand receives each subcommand from the init function of the subcommand's file.
 var rootCommand = &cobra.Command{
 	Use:           "swarmnet",
 	Short:         "A shared computer and message relay on a swarm of drones",
+	Example:       "  swarmnet up   # start a demonstration swarm on this computer",
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }
 
-// exitError is an error that selects the process's exit code.
-type exitError struct {
-	error
-	code int
+// commandGroups are the sections of the help text, by who runs their commands.
+var commandGroups = []struct {
+	title string
+	names []string
+}{
+	{"On a handheld:", []string{"submit", "send", "inbox", "status", "scan"}},
+	{"Operating a mission:", []string{"init", "members", "export", "enroll", "revoke", "drone", "handhelds"}},
+	{"Testbed:", []string{"up", "bench", "check", "simulate", "trace"}},
 }
 
 func main() {
+	rootCommand.AddCommand(cli.NewCommands()...)
+	groupCommands()
+	cli.ClassifyUsageErrors(rootCommand)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand.ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "swarmnet:", err)
-		exit := exitError{code: 1}
-		errors.As(err, &exit)
-		os.Exit(exit.code)
+		os.Exit(cli.GetExitCode(err))
 	}
 }
+
+func groupCommands() {
+	for _, group := range commandGroups {
+		rootCommand.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
+		for _, command := range rootCommand.Commands() {
+			if slices.Contains(group.names, command.Name()) {
+				command.GroupID = group.title
+			}
+		}
+	}
+}
+
+// restoreDefaultSignals lets Ctrl-C end a command that has nothing to clean up and does not poll its context.
+func restoreDefaultSignals(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }

@@ -35,6 +35,7 @@ func init() {
 		Use: "export [DEVICE...] --out DIRECTORY", Short: "Write the mission directory of each device, without any other secret",
 		Long: "Export writes DIRECTORY/ID for each DEVICE, given by ID or callsign. With no DEVICE it exports all members.",
 	}
+	export.PreRun = restoreDefaultSignals
 	export.Flags().StringVar(&outputDirectory, "out", "export", "parent `DIRECTORY` of the devices' directories")
 	addRegistryCommand(export, func(output io.Writer, registry *identity.Registry, names []string) error {
 		return exportDevices(output, registry, names, outputDirectory)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vuhara/swarmnet/internal/cli"
 	"github.com/vuhara/swarmnet/internal/executor"
 	"github.com/vuhara/swarmnet/internal/executor/localscan"
 )
@@ -15,12 +16,12 @@ func init() {
 	var kind string
 	var minConfidence float64
 	command := &cobra.Command{
-		Use:   "scan IMAGE...",
+		Use:   "scan IMAGE|DIRECTORY...",
 		Short: "Find people in thermal images on this computer",
 		Long: "Scan runs the same detector as the drones on TIFF, PNG, JPEG, radiometric JPEG and FLIR FFF files.\n" +
 			"It continues after an unreadable file and then exits with status 1.",
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, paths []string) (err error) {
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if options.Detector, err = executor.GetDetector(kind); err != nil {
 				return err
 			}
@@ -29,6 +30,10 @@ func init() {
 					return fmt.Errorf("--min-confidence must be between 0 and 1, got %g", minConfidence)
 				}
 				options.Detector.MinConfidence = minConfidence
+			}
+			paths, err := cli.ExpandPaths(arguments)
+			if err != nil {
+				return err
 			}
 			return localscan.ScanFiles(command.Context(), paths, options, command.OutOrStdout())
 		},

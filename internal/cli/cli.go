@@ -1,12 +1,11 @@
 // Package cli implements the commands that talk to a handheld's HTTP API: submit, send, inbox and status.
+// It also defines the exit codes and usage errors of all commands.
 package cli
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 
@@ -15,63 +14,9 @@ import (
 	"github.com/vuhara/swarmnet/client"
 )
 
-// The exit codes besides 0.
-const (
-	ExitError       = 1
-	ExitUsage       = 2 // also a request that the API finds invalid
-	ExitRefused     = 3
-	ExitFailed      = 4
-	ExitUnreachable = 5
-	ExitTimeout     = 6
-	ExitInterrupted = 130
-)
-
-var (
-	errUsage   = errors.New("invalid usage")
-	errRefused = errors.New("refused")
-	errFailed  = errors.New("failed")
-)
-
 // NewCommands returns the client commands.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{newSubmitCommand(), newSendCommand(), newInboxCommand(), newStatusCommand()}
-}
-
-// WrapUsageError marks a non-nil error of command's flags or arguments for ExitUsage.
-func WrapUsageError(command *cobra.Command, err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w; see `%s --help`", errUsage, err, command.CommandPath())
-}
-
-// GetExitCode returns the exit code for a command's non-nil error.
-func GetExitCode(err error) int {
-	if problem, ok := errors.AsType[*client.Problem](err); ok {
-		switch problem.Status {
-		case http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
-			return ExitUsage
-		case http.StatusTooManyRequests, http.StatusInsufficientStorage:
-			return ExitRefused
-		case http.StatusUnauthorized, http.StatusServiceUnavailable:
-			return ExitUnreachable
-		}
-	}
-	switch {
-	case errors.Is(err, errUsage):
-		return ExitUsage
-	case errors.Is(err, errRefused):
-		return ExitRefused
-	case errors.Is(err, errFailed):
-		return ExitFailed
-	case errors.Is(err, client.ErrUnreachable):
-		return ExitUnreachable
-	case errors.Is(err, context.DeadlineExceeded):
-		return ExitTimeout
-	case errors.Is(err, context.Canceled):
-		return ExitInterrupted
-	}
-	return ExitError
 }
 
 // commonOptions holds the flags of every client command.
@@ -97,10 +42,13 @@ func (o *commonOptions) loadProfile() (client.Profile, error) {
 		}
 		return client.LoadProfile()
 	}
+	if base, _, isPage := strings.Cut(endpoint.URL, "#"); isPage {
+		return client.Profile{}, fmt.Errorf("%w: %s#… is the address of a page; the API's address is http://HOST:PORT, and the token goes in $SWARMNET_TOKEN", errUsage, base)
+	}
 	if o.tokenFile != "" {
 		token, err := os.ReadFile(o.tokenFile)
 		if err != nil {
-			return client.Profile{}, err
+			return client.Profile{}, fmt.Errorf("%w: --token-file: %w", errUsage, err)
 		}
 		endpoint.Token = string(token)
 	}

@@ -2,14 +2,19 @@ package cli_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
@@ -18,13 +23,18 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/synthetic"
 )
 
+func newRootCommand(arguments ...string) *cobra.Command {
+	root := &cobra.Command{Use: "swarmnet", SilenceUsage: true}
+	root.AddCommand(cli.NewCommands()...)
+	root.SetArgs(arguments)
+	return root
+}
+
 // runCommand checks the exit code and returns standard output.
 func runCommand(t *testing.T, expectedCode int, arguments ...string) string {
 	t.Helper()
 	var output, errorOutput bytes.Buffer
-	root := &cobra.Command{Use: "swarmnet", SilenceUsage: true}
-	root.AddCommand(cli.NewCommands()...)
-	root.SetArgs(arguments)
+	root := newRootCommand(arguments...)
 	root.SetIn(strings.NewReader("from standard input\n"))
 	root.SetOut(&output)
 	root.SetErr(&errorOutput)
@@ -80,6 +90,7 @@ func TestCommands(t *testing.T) {
 		require.Equal(t, 1, strings.Count(runCommand(t, 0, "inbox", "--as=h1", "--tail=1", "--json"), "\n"))
 		runCommand(t, cli.ExitUsage, "send", "Zulu", "text")
 		runCommand(t, cli.ExitUsage, "send", "team")
+		runCommand(t, cli.ExitUsage, "send", "Alpha-2,", "Base", "text")
 		runCommand(t, cli.ExitUsage, "inbox", "--as=Zulu")
 	})
 	t.Run("without coverage", func(t *testing.T) {
@@ -97,5 +108,31 @@ func TestCommands(t *testing.T) {
 	t.Run("explicit endpoint", func(t *testing.T) {
 		runCommand(t, 0, "status", "--api", swarm.Endpoint.URL, "--token-file", writeFile("token", []byte(swarm.Endpoint.Token+"\r\n")))
 		runCommand(t, cli.ExitUnreachable, "status", "--api", swarm.Endpoint.URL, "--token-file", notes)
+		runCommand(t, cli.ExitUsage, "status", "--api", swarm.Endpoint.URL+"/#token=a", "--token-file", notes)
+	})
+	t.Run("interrupt while reading standard input", func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		reader, writer := io.Pipe()
+		go func() {
+			_, _ = writer.Write([]byte("unfinished")) // returns once the command is reading
+			cancel()
+		}()
+		root := newRootCommand("send", "h1", "-")
+		root.SetIn(reader)
+		timer := time.AfterFunc(inprocess.Timeout, func() { _ = writer.Close() })
+		require.ErrorIs(t, root.ExecuteContext(ctx), context.Canceled)
+		require.True(t, timer.Stop(), "the command waited for the end of its input")
+	})
+	t.Run("recipient is revoked", func(t *testing.T) {
+		var revocation sync.WaitGroup
+		defer revocation.Wait()
+		revocation.Go(func() {
+			assert.Eventually(t, func() bool {
+				status, err := swarm.Connect(inprocess.Alpha2).GetStatus(t.Context())
+				return err == nil && status.OpenMessageCount > 0
+			}, inprocess.Timeout, 10*time.Millisecond)
+			swarm.Revoke(inprocess.Bravo1)
+		})
+		require.Contains(t, runCommand(t, cli.ExitRefused, "send", "--as=h1", "--until=delivered", "--timeout=25s", "h2", "text"), "rejected")
 	})
 }

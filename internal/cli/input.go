@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -18,9 +17,9 @@ import (
 // standardInput is the argument that stands for standard input.
 const standardInput = "-"
 
-// expandPaths replaces each directory by the images below it, in lexical order. It leaves out hidden
+// ExpandPaths replaces each directory by the images below it, in lexical order. It leaves out hidden
 // entries, such as the "._" files that macOS writes to a memory card.
-func expandPaths(arguments []string) (paths []string, err error) {
+func ExpandPaths(arguments []string) (paths []string, err error) {
 	for _, argument := range arguments {
 		if info, err := os.Stat(argument); err != nil || !info.IsDir() {
 			paths = append(paths, argument) // a missing file is reported with the results
@@ -44,26 +43,33 @@ func expandPaths(arguments []string) (paths []string, err error) {
 			return nil, fmt.Errorf("list directory %s: %w", argument, err)
 		}
 		if len(paths) == previousCount {
-			return nil, fmt.Errorf("%w: directory %s has no file with one of the extensions %v", errUsage, argument, thermal.FileExtensions)
+			return nil, fmt.Errorf("%w: directory %s has no file with one of the extensions %v", errInput, argument, thermal.FileExtensions)
 		}
 	}
 	return paths, nil
 }
 
 // readInput returns the contents of a file or of standard input, reading at most one byte beyond limitBytes.
+// A read from a terminal or a pipe cannot be cancelled, so an interrupt abandons it.
 func readInput(command *cobra.Command, path string, limitBytes int64) ([]byte, error) {
-	reader := command.InOrStdin()
-	if path != standardInput {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", errUsage, err)
+	var data []byte
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		if path == standardInput {
+			data, err = input.ReadAll(command.InOrStdin(), limitBytes)
+		} else {
+			data, err = input.ReadFile(path, limitBytes)
 		}
-		defer func() { _ = file.Close() }()
-		reader = file
+		finished <- err
+	}()
+	select {
+	case <-command.Context().Done():
+		return nil, command.Context().Err()
+	case err := <-finished:
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errInput, err)
+		}
+		return data, nil
 	}
-	data, err := input.ReadAll(reader, limitBytes)
-	if errors.Is(err, input.ErrTooLarge) {
-		return nil, fmt.Errorf("%w: %w", errUsage, err)
-	}
-	return data, err
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +31,11 @@ func newSendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "send TO[,TO...] TEXT...",
 		Short: "Send a message to people, a team or all hands",
-		Long: `TO is a callsign, a handheld ID, a team name, "team" (your own), "command-post" or "all". The text "-" stands for standard input.
+		Long: `TO is a callsign, a handheld ID, a team name, "team" (your own), "command-post" or "all". The text "-" stands for standard input;
+put "--" before a text that starts with a hyphen.
 Once a message is queued, the handheld delivers it whatever happens to this command.
 
-Exit codes: 0 reached --until, 2 invalid usage or recipient, 3 outbox full, 5 no API, 6 still on its way at --timeout.`,
+Exit codes: 0 reached --until, 2 invalid usage or recipient, 3 outbox full or recipient revoked, 5 no API, 6 still on its way at --timeout.`,
 		Example: `  swarmnet send team "Meet at the school"
   swarmnet send --urgent --until delivered all "Aftershock warning"
   swarmnet send --mayday "Trapped on the second floor"`,
@@ -74,11 +76,11 @@ func (o *sendOptions) run(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	sent, waitErr := o.await(command.Context(), handheld, sent)
+	sent, waitErr := o.awaitState(command.Context(), handheld, sent)
 	if err := printResult(&o.commonOptions, command.OutOrStdout(), sent, formatMessage); err != nil {
 		return err
 	}
-	return waitErr
+	return cmp.Or(waitErr, getMessageError(sent))
 }
 
 func (o *sendOptions) checkUsage(arguments []string) error {
@@ -89,6 +91,8 @@ func (o *sendOptions) checkUsage(arguments []string) error {
 		return errors.New("--mayday and --cancel-mayday exclude each other")
 	case !o.isMayday && !o.isMaydayCancel && len(arguments) < 2:
 		return errors.New("expected a recipient and a text")
+	case !o.isMayday && !o.isMaydayCancel && slices.Contains(strings.Split(arguments[0], ","), ""):
+		return fmt.Errorf("TO is %q, expected recipients with a comma and no space between them", arguments[0])
 	}
 	return nil
 }
@@ -104,21 +108,26 @@ func (o *sendOptions) buildMayday(ctx context.Context, handheld *client.Handheld
 }
 
 func (o *sendOptions) buildMessage(command *cobra.Command, addresses, text string) (err error) {
-	o.request.To = strings.FieldsFunc(addresses, func(separator rune) bool { return separator == ',' })
+	o.request.To = strings.Split(addresses, ",")
 	body := []byte(text)
 	if text == standardInput {
-		body, err = readInput(command, standardInput, message.MaxBodyBytes)
+		if body, err = readInput(command, standardInput, message.MaxBodyBytes); err != nil {
+			return err
+		}
+	}
+	if len(body) == 0 {
+		return fmt.Errorf("%w: the text is empty", errInput)
 	}
 	if utf8.Valid(body) {
 		o.request.Text = string(body)
 	} else {
 		o.request.Bytes = body
 	}
-	return err
+	return nil
 }
 
-// await returns the latest known status even if it returns an error.
-func (o *sendOptions) await(ctx context.Context, handheld *client.Handheld, sent client.Message) (client.Message, error) {
+// awaitState returns the latest known status even if it returns an error.
+func (o *sendOptions) awaitState(ctx context.Context, handheld *client.Handheld, sent client.Message) (client.Message, error) {
 	if o.until == string(client.MessageQueued) {
 		return sent, nil
 	}
@@ -131,5 +140,16 @@ func (o *sendOptions) await(ctx context.Context, handheld *client.Handheld, sent
 	if latest, err := handheld.GetMessage(ctx, sent.ID); err == nil {
 		sent = latest
 	}
+	if errors.Is(waitErr, context.DeadlineExceeded) {
+		waitErr = fmt.Errorf("%w after %v", errTimeout, o.timeout)
+	}
 	return sent, fmt.Errorf("the message is not yet %s; it stays in the outbox and needs no resending: %w", o.until, waitErr)
+}
+
+// getMessageError returns an error for a message that will never be delivered.
+func getMessageError(sent client.Message) error {
+	if sent.State == client.MessageRejected {
+		return fmt.Errorf("the message was %w", errRefused)
+	}
+	return nil
 }

@@ -32,7 +32,7 @@ func newStatusCommand() *cobra.Command {
 		Long: `Without an ID, shows the handheld's coverage, backlog and recent jobs. For a job, explains its placement or refusal.
 For a message, lists who has not received it.
 
-Exit codes: 0, or 2 unknown ID, 3 the job was refused, 4 the job failed, 5 no API.`,
+Exit codes: 0, or 2 unknown ID, 3 the job or message was refused, 4 the job failed, 5 no API.`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: options.completeIDs,
 		RunE:              options.run,
@@ -55,7 +55,7 @@ func (o *statusOptions) run(command *cobra.Command, arguments []string) error {
 	id := strings.ToLower(strings.TrimSpace(arguments[0]))
 	fields := strings.Split(id, "-")
 	if len(fields) != 4 || fields[0] != "j" && fields[0] != "m" {
-		return fmt.Errorf("%w: %q is no job or message ID, such as j-h12-9f86d081884c7d65-3", errUsage, id)
+		return fmt.Errorf("%w: %q is no job or message ID, such as j-h12-9f86d081884c7d65-3; --as selects a handheld", errUsage, id)
 	}
 	o.handheld = fields[1]
 	handheld, err := o.connect(command.Context())
@@ -72,7 +72,7 @@ func (o *statusOptions) run(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	return printResult(&o.commonOptions, command.OutOrStdout(), sent, formatMessage)
+	return cmp.Or(printResult(&o.commonOptions, command.OutOrStdout(), sent, formatMessage), getMessageError(sent))
 }
 
 func (o *statusOptions) printJob(command *cobra.Command, handheld *client.Handheld, id string) error {

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net/netip"
-	"os"
 	"path/filepath"
 
 	"go.yaml.in/yaml/v3"
@@ -155,13 +155,10 @@ func wrapConfigError(path string, err error) error {
 
 // decodeFile overlays the file at path on target, whose shared keys are common.
 func decodeFile(path string, target any, common *Config) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return errors.Unwrap(err)
-	}
-	defer func() { _ = file.Close() }()
-	content, err := input.ReadAll(file, maxConfigFileBytes)
-	if err != nil {
+	content, err := input.ReadFile(path, maxConfigFileBytes)
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return pathErr.Err // the caller names the path
+	} else if err != nil {
 		return err
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/vuhara/swarmnet/client"
+)
+
+// batchSummary counts the results of one command.
+type batchSummary struct {
+	fileCount, succeededCount, positiveCount, openCount, refusedCount, failedCount int
+	firstErr                                                                       error
+}
+
+func (s *batchSummary) add(result submitResult) {
+	switch {
+	case result.err != nil:
+		if s.firstErr == nil {
+			s.firstErr = fmt.Errorf("%s: %w", escapeText(result.File), result.err)
+		}
+	case result.State == client.JobSucceeded:
+		s.succeededCount++
+		if scan, _ := result.GetScan(); len(scan.Detections) > 0 {
+			s.positiveCount++
+		}
+	case result.State == client.JobRefused:
+		s.refusedCount++
+	case result.State == client.JobFailed:
+		s.failedCount++
+	default:
+		s.openCount++
+	}
+}
+
+func (s *batchSummary) String() string {
+	text := fmt.Sprintf("%s: %d succeeded (%d with detections), %d refused, %d failed",
+		formatCount(s.fileCount, "file"), s.succeededCount, s.positiveCount, s.refusedCount, s.failedCount)
+	if s.openCount > 0 {
+		text += fmt.Sprintf(", %d in progress", s.openCount)
+	}
+	if remainder := s.fileCount - s.succeededCount - s.refusedCount - s.failedCount - s.openCount; remainder > 0 {
+		text += fmt.Sprintf(", %d without an outcome", remainder)
+	}
+	return text
+}
+
+func (s *batchSummary) getError() error {
+	switch {
+	case s.firstErr != nil:
+		return s.firstErr
+	case s.failedCount > 0:
+		return fmt.Errorf("%s %w", formatCount(s.failedCount, "job"), errFailed)
+	case s.refusedCount > 0:
+		return fmt.Errorf("%s %w", formatCount(s.refusedCount, "job"), errRefused)
+	}
+	return nil
+}
