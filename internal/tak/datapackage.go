@@ -56,8 +56,9 @@ type manifestParameter struct {
 }
 
 type manifestContent struct {
-	IsIgnored bool   `xml:"ignore,attr"`
-	EntryName string `xml:"zipEntry,attr"`
+	IsIgnored bool              `xml:"ignore,attr"`
+	EntryName string            `xml:"zipEntry,attr"`
+	Parameter manifestParameter // optional for ATAK, required by node-cot
 }
 
 func getPathPrefix(directory string, handheld mesh.NodeID) string {
@@ -121,7 +122,7 @@ func encodePreferences(fileName string, groups ...preferenceGroup) (archiveEntry
 func encodePackage(name string, entries ...archiveEntry) ([]byte, error) {
 	description := manifest{Version: 2, Parameters: []manifestParameter{{"uid", name}, {"name", name}, {"onReceiveImport", "true"}, {"onReceiveDelete", "true"}}}
 	for _, entry := range entries {
-		description.Contents = append(description.Contents, manifestContent{EntryName: entry.name})
+		description.Contents = append(description.Contents, manifestContent{EntryName: entry.name, Parameter: manifestParameter{"name", entry.name}})
 	}
 	content, err := xml.MarshalIndent(description, "", "  ")
 	if err != nil {
