@@ -41,7 +41,11 @@ func (h *handheldRole) serveTAK() error {
 		if !p.Interactive.HasTAK || p.Self.First.Index()+index >= 2 {
 			break
 		}
-		gateway, err := tak.Listen(tak.Config{Handheld: handheld, Address: "127.0.0.1:0", Protocol: tak.ProtocolTCP, Logger: p.logger})
+		config := tak.Config{Handheld: handheld, Address: "127.0.0.1:0", CredentialDirectory: p.Interactive.TAKDirectory, Logger: p.logger}
+		if config.CredentialDirectory == "" {
+			config.Protocol = tak.ProtocolTCP
+		}
+		gateway, err := tak.Listen(config)
 		if err != nil {
 			return err
 		}

@@ -70,6 +70,8 @@ type Interactive struct {
 	Token   string // of the HTTP API
 	HasLoad bool   // offer the scenario's load, without end
 	HasTAK  bool   // serve a TAK gateway on each of the first two handhelds
+	// TAKDirectory receives the gateways' certificate authorities and data packages. Empty selects plain TCP.
+	TAKDirectory string
 }
 
 // Command is an instruction of the launcher. One field is set.
