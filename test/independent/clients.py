@@ -16,14 +16,27 @@ import urllib.parse
 
 from images import generate_image
 from recording import TranscriptWriter, open_connection, start_thread
-from transcript import FINAL_JOB_STATES, MARKER
+from response_rules import FINAL_JOB_STATES, LIST_LIMIT, TAKEOVER_DEADLINE_MS
+from transcript import MARKER
 
 HTTP_TIMEOUT_S, DRAIN_TIMEOUT_S = 30, 60
 RETRY_DELAY_S, STATUS_INTERVAL_S = 0.05, 0.1
 QUIET_PERIOD_S = 17  # above the longest interval between probes of an absent recipient
 STREAM_DELAY_S = 1  # lets the stream catch up with the last inbox page
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
-JOBS_PER_S, MESSAGES_PER_S = 0.2, 1.2
+JOBS_PER_S, LONG_DEADLINE_JOBS_PER_S, MESSAGES_PER_S, INVALID_REQUESTS_PER_S = 0.2, 0.04, 1.2, 0.1
+JPEG_SIGNATURE = b"\xff\xd8\xff"
+# The expected status and code, then the path, the addressee and text length of a message, and headers.
+INVALID_REQUESTS = [
+    (400, "invalid_request", "messages?unknown=1", "h0", 10, {}),
+    (401, "unauthorized", "messages", "h0", 10, {"Authorization": "Bearer wrong"}),
+    (403, "cross_site_request", "messages", "h0", 10, {"Origin": "http://other.invalid"}),
+    (421, "host_not_allowed", "messages", "h0", 10, {"Host": "other.invalid"}),
+    (422, "unknown_recipient", "messages", "nobody", 10, {}),
+    (400, "invalid_request", "messages", "h0", 48 << 10, {}),
+    (400, "invalid_request", "messages", "all", 4 << 10, {}),
+    (413, "too_large", "messages", "h0", 320 << 10, {}),
+]
 
 
 @dataclasses.dataclass
@@ -49,8 +62,10 @@ class Session:
 
 def run_client(session: Session, handheld_id: str) -> None:
     client = HandheldClient(session, handheld_id)
-    for function in (client.follow_inbox, client.watch_coverage, client.await_acknowledgements, client.offer_jobs, client.offer_messages):
+    for function in (client.follow_inbox, client.watch_coverage, client.await_acknowledgements, client.offer_messages, client.offer_invalid_requests):
         start_thread(function)
+    start_thread(client.offer_jobs, "jobs", JOBS_PER_S, None)
+    start_thread(client.offer_jobs, "long-deadline-jobs", LONG_DEADLINE_JOBS_PER_S, TAKEOVER_DEADLINE_MS)
     client.wait_until_drained()
     if client.is_running():
         with session.final_read_slots:
@@ -75,7 +90,7 @@ class HandheldClient:
         self.session, self.handheld, self.endpoint = session, handheld_id, session.handhelds[handheld_id]
         self.writer = TranscriptWriter(session.output_directory, handheld_id, session.origin_s)
         self.key_numbers, self.unacknowledged = itertools.count(), queue.SimpleQueue()
-        self.job_threads, self.known_paths = [], []
+        self.job_threads, self.known_paths, self.sent_messages, self.previews = [], [], [], []
 
     def create_generator(self, purpose):
         return random.Random(f"{self.session.seed}/{self.handheld}/{purpose}")
@@ -89,32 +104,41 @@ class HandheldClient:
     def is_running(self) -> bool:
         return self.endpoint.is_running.value
 
-    def open_request(self, method, path, body=None, headers=()):
+    def open_request(self, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None, handheld_id: str | None = None) -> http.client.HTTPConnection:
         """Sends a request once the process runs. The port of a dead process may belong to another program."""
-        while not self.is_running():
+        handheld_id = handheld_id or self.handheld
+        endpoint = self.session.handhelds[handheld_id]
+        while not endpoint.is_running.value:
             time.sleep(RETRY_DELAY_S)
-        connection = open_connection(self.endpoint.address, HTTP_TIMEOUT_S, self.writer)
-        connection.request(method, f"/v1/handhelds/{self.handheld}/{path}".rstrip("/"), body, {"Authorization": f"Bearer {self.endpoint.token}", **dict(headers)})
+        connection = open_connection(endpoint.address, HTTP_TIMEOUT_S, self.writer)
+        connection.request(method, f"/v1/handhelds/{handheld_id}/{path}".rstrip("/"), body, {"Authorization": f"Bearer {endpoint.token}", **(headers or {})})
         return connection
 
-    def call_api(self, kind, key, path, body=None):
-        """Repeats a request until it has a response, which it records and returns. A body selects POST."""
+    def fetch_response(self, path: str, body: bytes | None = None, headers: dict[str, str] | None = None, handheld_id: str | None = None) -> tuple[dict, bytes]:
+        """Repeats a request until it has a response, and returns its transcript fields and content. A body selects POST."""
         while True:
             started_at = self.writer.get_time()
             try:
-                connection = self.open_request("POST", path, body, {"Idempotency-Key": key}) if body else self.open_request("GET", path)
-                response = connection.getresponse()
-                content = json.load(response)
-                connection.close()
+                with contextlib.closing(self.open_request("POST" if body else "GET", path, body, headers, handheld_id)) as connection:
+                    response = connection.getresponse()
+                    fields = {"path": path, "started_us": started_at, "status": response.status}
+                    return {**fields, "location": response.getheader("Location"), "retry_after": response.getheader("Retry-After")}, response.read()
             except NETWORK_ERRORS as error:
-                self.write_entry("network_error", key=key, error=repr(error))
+                self.write_entry("network_error", path=path, error=repr(error))
                 time.sleep(RETRY_DELAY_S)
-                continue
-            if kind == "inbox_page":
-                content["deliveries"] = [summarize_content(delivery) for delivery in content["deliveries"]]
-            content.pop("text", None)
-            self.write_entry(kind, key=key, path=path, started_us=started_at, status=response.status, body=content)
-            return content
+
+    def call_api(self, kind: str, key: str | None, path: str, body: bytes | None = None) -> dict:
+        """Records and returns the JSON response to a request."""
+        fields, data = self.fetch_response(path, body, {"Idempotency-Key": key} if body else None)
+        content = json.loads(data)
+        if kind == "inbox_page":
+            content["deliveries"] = [summarize_content(delivery) for delivery in content["deliveries"]]
+        elif "undelivered" in content:
+            content["undelivered"] = [contact["id"] for contact in content["undelivered"]]
+        for name in ("text", "recipients"):
+            content.pop(name, None)
+        self.write_entry(kind, key=key, body=content, **fields)
+        return content
 
     def post_with_retries(self, generator, kind, key, path, body):
         """Sometimes abandons a first POST before its response, or races it with the second."""
@@ -123,7 +147,7 @@ class HandheldClient:
             try:
                 self.open_request("POST", path, body, {"Idempotency-Key": key}).close()
             except NETWORK_ERRORS as error:
-                self.write_entry("network_error", key=key, error=repr(error))
+                self.write_entry("network_error", path=path, error=repr(error))
         racing = start_thread(self.call_api, kind, key, path, body) if choice > 0.9 else None
         content = self.call_api(kind, key, path, body)
         if racing:
@@ -135,27 +159,32 @@ class HandheldClient:
         time.sleep(generator.expovariate(rate_per_s))
         return time.monotonic() < self.session.load_end_s
 
-    def offer_jobs(self):
-        generator = self.create_generator("jobs")
-        while self.wait_for_arrival(generator, JOBS_PER_S):
+    def offer_jobs(self, purpose: str, rate_per_s: float, deadline_ms: int | None) -> None:
+        generator = self.create_generator(purpose)
+        while self.wait_for_arrival(generator, rate_per_s):
             if self.is_running():
-                self.job_threads.append(start_thread(self.run_job, self.create_key()))
+                self.job_threads.append(start_thread(self.run_job, self.create_key(), deadline_ms))
 
-    def run_job(self, key):
+    def run_job(self, key: str, deadline_ms: int | None) -> None:
         generator = self.create_generator(key)
         allow_late, should_report = generator.random() < 0.4, generator.random() < 0.2
         image, boxes = generate_image(generator, *generator.choices([(496, 400), (200, 160), (1000, 800)], [6, 3, 1])[0])
         if generator.random() < 0.03:
             image, boxes = generator.randbytes(5000), None
-        parameters = {"kind": "hotspot", "allow_late": allow_late, "report": should_report, "urgent": generator.random() < 0.1}
-        path = "jobs?" + urllib.parse.urlencode(parameters).lower()
-        self.write_entry("job_request", key=key, boxes=boxes, report=should_report)
+        parameters = {"kind": "hotspot", "name": key, "allow_late": allow_late and not deadline_ms, "urgent": generator.random() < 0.1}
+        path = "jobs?" + urllib.parse.urlencode({**parameters, "report": should_report}).lower()
+        if deadline_ms:
+            parameters["deadline_ms"], path = deadline_ms, f"{path}&deadline={deadline_ms}ms"
+        requested_at = self.writer.get_time()
+        self.write_entry("job_request", key=key, boxes=boxes, report=should_report, fields={**parameters, "size_bytes": len(image)})
         job = self.post_with_retries(generator, "job_response", key, path, image)
         if "id" not in job:
             return
         self.known_paths.append(("job_response", key, "jobs/" + job["id"], None))
+        if boxes:
+            self.previews.append((f"jobs/{job['id']}/preview", {"key": key, "requested_us": requested_at, "answered_us": self.writer.get_time()}))
         if generator.random() < 0.3:
-            self.known_paths.append(("job_response", key, path + "&wait=20s", image))
+            self.known_paths.append(("job_response", key, path + "&wait=20000ms", image))
         while "id" in job and job["state"] not in FINAL_JOB_STATES:
             job = self.call_api("job_response", key, f"jobs/{job['id']}?wait=300ms")
         if "id" in job and generator.random() < 0.1:
@@ -178,12 +207,33 @@ class HandheldClient:
         size_bytes = 100 if addressees == ["all"] else generator.choices([100, 2000, 40_000], [90, 9, 1])[0]
         content = {"text": f"{key} \u00fc\"<\n{generator.randbytes(size_bytes // 2).hex()}", "urgent": generator.random() < 0.08}
         body = json.dumps({"to": addressees, **content}).encode()
+        requested_at = self.writer.get_time()
         self.write_entry("message_request", recipients=recipients, **summarize_content(content))
         message = self.post_with_retries(generator, "message_response", key, "messages", body)
         if "id" in message:
             path = "messages/" + message["id"]
-            self.known_paths.append(("message_response", key, path, None))
+            self.sent_messages.append((key, path, body))
             self.unacknowledged.put((key, path))
+            if self.create_generator(key).random() < 0.03:
+                start_thread(self.look_up_delivery, key, path, recipients[0], requested_at)
+
+    def look_up_delivery(self, key: str, path: str, recipient: str, requested_at: int) -> None:
+        """Reads the inbox of recipient right after the sender has reported the message as delivered."""
+        while (message := self.call_api("message_response", key, path + "?wait=5000ms")).get("state") in ("queued", "stored"):
+            pass
+        if message.get("state") == "delivered":
+            deliveries = json.loads(self.fetch_response(f"inbox?tail={LIST_LIMIT}&limit={LIST_LIMIT}", handheld_id=recipient)[1])["deliveries"]
+            is_found = any(delivery["id"] == message["id"] for delivery in deliveries)
+            self.write_entry("delivery_lookup", key=key, recipient=recipient, requested_us=requested_at, entry_count=len(deliveries), is_found=is_found)
+
+    def offer_invalid_requests(self) -> None:
+        """Sends messages that must be rejected. One that is delivered has no request in the transcript."""
+        generator = self.create_generator("invalid-requests")
+        while self.wait_for_arrival(generator, INVALID_REQUESTS_PER_S):
+            status, code, path, addressee, text_length, headers = generator.choice(INVALID_REQUESTS)
+            body = json.dumps({"to": [addressee], "text": f"{MARKER}invalid {'x' * text_length}"}).encode()
+            fields, data = self.fetch_response(path, body, headers)
+            self.write_entry("rejection_response", expected=[status, code], body=json.loads(data), **fields)
 
     def await_acknowledgements(self):
         while True:
@@ -229,7 +279,7 @@ class HandheldClient:
                             break
                 connection.close()
             except NETWORK_ERRORS as error:
-                self.write_entry("network_error", key=None, error=repr(error))
+                self.write_entry("network_error", path="inbox/events", error=repr(error))
                 time.sleep(RETRY_DELAY_S)
 
     def wait_until_drained(self) -> None:
@@ -242,9 +292,26 @@ class HandheldClient:
                 thread.join(max(0, deadline_s - time.monotonic()))
 
     def read_final_state(self):
-        """Reads every job and message again, repeats some submissions, and pages through the inbox."""
+        """Reads every job and message again, repeats some submissions, reads previews and lists, and pages through the inbox."""
         for request in self.known_paths:
             self.call_api(*request)
+        for index, (key, path, body) in enumerate(self.sent_messages):
+            if "id" in self.call_api("message_response", key, path) and index % 10 == 0:
+                self.call_api("message_response", key, "messages", body)
+                self.call_api("conflict_response", key, "messages", json.dumps({**json.loads(body), "text": "another text"}).encode())
+        for path, request_fields in self.previews:
+            fields, data = self.fetch_response(path)
+            self.write_entry("preview_response", is_jpeg=data.startswith(JPEG_SIGNATURE), **request_fields, **fields)
+        for item_kind in ("job", "message"):
+            fields, data = self.fetch_response(f"{item_kind}s?limit={LIST_LIMIT}")
+            self.write_entry("listing", item_kind=item_kind, ids=[item["id"] for item in json.loads(data)[item_kind + "s"]], **fields)
         page = self.call_api("inbox_page", None, "inbox?limit=200")
         while len(page["deliveries"]) == 200:
             page = self.call_api("inbox_page", None, f"inbox?limit=200&after={page['next_cursor']}")
+        self.read_inbox_history(page["next_cursor"] + 1)
+
+    def read_inbox_history(self, end_cursor: int) -> None:
+        cursors = [end_cursor]
+        while deliveries := json.loads(self.fetch_response(f"inbox/history?limit=200&before={cursors[-1]}")[1])["deliveries"]:
+            cursors += [delivery["cursor"] for delivery in deliveries]
+        self.write_entry("inbox_history", cursors=cursors[1:])

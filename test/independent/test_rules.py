@@ -15,6 +15,8 @@ from transcript import FAULT_LINE_DELAY, SURVIVOR_REPORT_TYPE, TRANSCRIPT_DIRECT
 
 MILLISECOND = SECOND // 1000
 JOB_COUNT = 200
+JOB_FIELDS = {"name": "job", "size_bytes": 1000, "allow_late": False}
+JOB_BODY = {**JOB_FIELDS, "deadline_ms": 3000, "late": False}
 
 
 def write_lines(path, values):
@@ -124,23 +126,28 @@ class TranscriptRecord(Record):
 
     def __init__(self):
         super().__init__()
-        job = {"id": "j-1", "size_bytes": 1000, "deadline_ms": 3000, "drones": ["d0", "d1"], "submitted_at": format_time(0)}
+        job = {**JOB_BODY, "id": "j-1", "drones": ["d0", "d1"], "submitted_at": format_time(0)}
         scan = {"detections": [{"x_min": 1, "y_min": 2, "x_max": 5, "y_max": 8}]}
-        self.add_line(entry="job_request", handheld="h0", time_us=0, key="job", boxes=[[1, 2, 5, 8]], report=True)
+        self.add_line(entry="job_request", handheld="h0", time_us=0, key="job", boxes=[[1, 2, 5, 8]], report=True, fields=dict(JOB_FIELDS))
         self.add_response("job_response", "job", "first", 1, {**job, "state": "accepted"})
         for time, name in ((2, "final"), (3, "repeated")):
             self.add_response("job_response", "job", name, time, {**job, "state": "succeeded", "result": scan})
         self.add_response("conflict_response", "job", "conflict", 4, {}, status=422)
-        report = {"cursor": 1, "id": "m-h0-a-3", "from": {"id": "h0"}, "content_type": SURVIVOR_REPORT_TYPE, "data": {"job_id": "j-1"}}
+        report = {"cursor": 1, "id": "m-h0-a-3", "from": {"id": "h0"}, "content_type": SURVIVOR_REPORT_TYPE, "data": {"job_id": "j-1", "detection_count": 1}}
         self.add_line(entry="stream_delivery", handheld="h0", time_us=5, name="report", body=report)
         self.page = []
         for number in (1, 2):
             key, message_id = f"key{number}", f"m-h0-a-{number}"
             self.add_line(entry="message_request", handheld="h0", time_us=number, key=key, recipients=["h1"], digest=key)
-            self.add_response("message_response", key, "messages", number, {"id": message_id, "state": "queued"})
+            self.add_response("message_response", key, "messages", number, {"id": message_id, "state": "queued", "recipient_count": 1, "undelivered": ["h1"]}, status=202)
             self.page.append({"cursor": number, "id": message_id, "from": {"id": "h0"}, "key": key, "digest": key})
             self.add_line(entry="stream_delivery", handheld="h1", time_us=10 + number, name=key, body=dict(self.page[-1]))
         self.add_line(entry="inbox_page", handheld="h1", time_us=20, started_us=20, body={"deliveries": self.page})
+        self.add_line(entry="inbox_history", handheld="h1", cursors=[2, 1])
+        self.add_line(entry="listing", handheld="h0", started_us=20, item_kind="message", ids=["m-h0-a-2", "m-h0-a-1"])
+        self.add_line(entry="preview_response", handheld="h0", key="job", requested_us=0, answered_us=1, status=200, is_jpeg=True)
+        self.add_line(entry="delivery_lookup", time_us=20, key="key1", recipient="h1", requested_us=1, entry_count=2, is_found=True)
+        self.add_line(entry="rejection_response", handheld="h0", path="invalid", status=401, body={"code": "unauthorized"}, expected=[401, "unauthorized"])
         self.add_line(entry="roster", contacts=[{"id": "h0", "team": "a"}, {"id": "h1", "team": "b"}])
         for process in ("launcher", "h0", "h1"):
             self.add_line(entry="start", process=process, time_us=0, unix_time_us=0)
@@ -149,14 +156,35 @@ class TranscriptRecord(Record):
 
     def add_response(self, kind, key, path, time, body, status=200):
         self.add_line(entry=kind, handheld="h0", time_us=time, started_us=time, key=key, path=path, status=status, body=json.loads(json.dumps(body)))
+        self.lines[-1].update(location=f"/v1/handhelds/h0/{path}/{body.get('id')}", retry_after="1")
+
+    def read_message(self, key: str, time: int, query: str = "", **fields: object) -> None:
+        self.add_response("message_response", key, f"messages/id?{query}", time, {**self.find_line("message_response", key)["body"], **fields})
+
+    def edit_job(self, **fields: object) -> None:
+        for path in ("first", "final", "repeated"):
+            self.edit_body(path, **fields)
+
+    def finish_job_at(self, time: int) -> None:
+        """Shows the job as open just before time."""
+        self.repeat_line("first", started_us=time - 1, time_us=time - 1)
+        for path in ("final", "repeated"):
+            self.move_line(path, started_us=time, time_us=time)
+
+    def kill_recipient(self, time: int) -> None:
+        """Kills h1 for good, before it has received key2."""
+        self.add_line(entry="fault", fault_kind="kill_handhelds", time_us=time, nodes=["h1"], disk=None)
+        self.remove_line("inbox_history")
+        self.remove_line("stream_delivery", "key2")
+        self.page.pop()
 
     def refuse_repeated_post(self, created_at: int, refused_at: int, requested_at: int = 9 * SECOND) -> None:
         """Kills h2 at 10 s and restarts it at 11 s. Only the POST that is repeated then gets a response."""
         self.add_line(entry="start", process="h2", time_us=0, unix_time_us=0)
         for kind, time in (("kill_handhelds", 10 * SECOND), ("restart_handhelds", 11 * SECOND)):
             self.add_line(entry="fault", fault_kind=kind, time_us=time + FAULT_LINE_DELAY, nodes=["h2"], disk="same")
-        self.add_line(entry="job_request", handheld="h2", time_us=requested_at, key="retried", boxes=None, report=False)
-        job = {"id": "j-2", "size_bytes": 1000, "deadline_ms": 3000, "submitted_at": format_time(created_at), "state": "refused", "reason": "restarted"}
+        self.add_line(entry="job_request", handheld="h2", time_us=requested_at, key="retried", boxes=None, report=False, fields=JOB_FIELDS)
+        job = {**JOB_BODY, "id": "j-2", "submitted_at": format_time(created_at), "state": "refused", "reason": "restarted", "retry_after_ms": 1000}
         self.add_response("job_response", "retried", "jobs", refused_at, job)
         self.edit_line("job_response", "retried", handheld="h2", started_us=11 * SECOND)
 
@@ -246,6 +274,10 @@ COVERAGE_GAP = {"entry": "coverage_gap", "handheld": "h2", "started_us": 12 * SE
 
 PERMITTED_TRANSCRIPT_EDITS = [
     lambda r: None,
+    lambda r: r.read_message("key1", 15, "wait=200ms&until=stored", state="stored", drones=["d0", "d1"]),
+    lambda r: (r.read_message("key2", 5, state="stored", drones=["d0", "d1"]), r.read_message("key1", 15, undelivered=[])),
+    lambda r: (r.kill_recipient(SECOND), r.read_message("key2", 15, state="delivered", undelivered=[])),
+    lambda r: (r.finish_job_at(3100 * MILLISECOND), r.edit_job(late=True)),
     lambda r: r.refuse_repeated_post(9 * SECOND, 14 * SECOND),
     lambda r: (r.refuse_repeated_post(9 * SECOND, 15 * SECOND), r.add_line(**COVERAGE_GAP)),
 ]
@@ -267,6 +299,34 @@ TRANSCRIPT_VIOLATIONS = [
     ("api-inbox-order", lambda r: r.page.reverse()),
     ("api-survivor-report", lambda r: r.remove_line("stream_delivery", "report")),
     ("api-survivor-report", lambda r: r.edit_line("job_request", report=False)),
+    ("api-survivor-audience", lambda r: r.find_line("roster")["contacts"][1].update(team="a")),
+    ("api-survivor-audience", lambda r: r.find_line("roster")["contacts"][1].update(command_post=True)),
+    ("api-survivor-audience", lambda r: r.repeat_line("stream_delivery", "report", handheld="h1", body={**r.find_line("stream_delivery", "report")["body"], "cursor": 3})),
+    ("api-survivor-audience", lambda r: r.find_line("stream_delivery", "report")["body"]["data"].update(detection_count=2)),
+    ("api-status", lambda r: r.edit_line("message_response", "key1", location=None)),
+    ("api-status", lambda r: r.edit_line("first", path="jobs?kind=hotspot", location="/jobs/j-1")),
+    ("api-wait", lambda r: r.edit_line("first", path="jobs/j-1?wait=300ms")),
+    ("api-wait", lambda r: r.read_message("key1", 15, "wait=200ms", state="stored", drones=["d0", "d1"])),
+    ("api-job-fields", lambda r: r.edit_job(allow_late=True)),
+    ("api-job-fields", lambda r: r.edit_job(deadline_ms=6000)),
+    ("api-job-fields", lambda r: r.edit_body("repeated", name=None)),
+    ("api-retry-hint", lambda r: (r.refuse_repeated_post(9 * SECOND, 12 * SECOND), r.edit_body("job_response", "retried", retry_after_ms=0))),
+    ("api-retry-hint", lambda r: (r.refuse_repeated_post(9 * SECOND, 12 * SECOND), r.edit_line("job_response", "retried", retry_after=None))),
+    ("api-late", lambda r: r.edit_body("repeated", late=True)),
+    ("api-late", lambda r: r.finish_job_at(4 * SECOND)),
+    ("api-state-order", lambda r: (r.read_message("key1", 15, state="delivered", undelivered=[]), r.read_message("key1", 16))),
+    ("api-inbox-history", lambda r: r.find_line("inbox_history")["cursors"].pop()),
+    ("api-inbox-history", lambda r: r.find_line("inbox_history")["cursors"].reverse()),
+    ("api-undelivered", lambda r: r.read_message("key1", 15, state="delivered")),
+    ("api-undelivered", lambda r: r.read_message("key1", 15, recipient_count=2)),
+    ("api-undelivered", lambda r: (r.kill_recipient(-2 * SECOND), r.read_message("key2", 15, state="delivered", undelivered=[]))),
+    ("api-delivered", lambda r: r.edit_line("delivery_lookup", is_found=False)),
+    ("api-list", lambda r: r.find_line("listing")["ids"].pop()),
+    ("api-list", lambda r: r.find_line("listing")["ids"].reverse()),
+    ("api-preview", lambda r: r.edit_line("preview_response", status=404, is_jpeg=False)),
+    ("api-rejection", lambda r: r.edit_line("rejection_response", status=202)),
+    ("P1-takeover", lambda r: (r.edit_job(deadline_ms=60_000), r.edit_body("final", state="failed", reason="deadline_exceeded"))),
+    ("P3-acknowledged-prefix", lambda r: (r.read_message("key2", 5, state="stored", drones=["d0", "d1"]), r.read_message("key1", 15))),
     ("two-drones", lambda r: r.edit_body("message_response", "key1", state="stored")),
     ("no-invention", lambda r: r.edit_body("stream_delivery", "key1", id="m-h0-b-1")),
     ("P1-outcome", lambda r: (r.remove_line("final"), r.remove_line("repeated"))),

@@ -6,10 +6,10 @@ import datetime
 from bench_output import read_lines
 from evidence import NEVER, SECOND, Evidence
 from images import is_correct_scan
+from response_rules import FINAL_JOB_STATES, check_responses
 
 TRANSCRIPT_DIRECTORY_NAME = "transcript"  # one file per process of the recorder
 MARKER = "recorder-"  # begins the recorder's idempotency keys and texts; the scenario's own load lacks it
-FINAL_JOB_STATES = ("succeeded", "failed", "refused")
 JOB_STATE_RANKS = {"pending": 0, "accepted": 1, **dict.fromkeys(FINAL_JOB_STATES, 2)}
 FAULT_LINE_DELAY = 300_000  # the most by which the recorder reads a fault line late
 MAX_RECORDER_LAG = 100_000  # once in a request and once in its response, it takes half of what P4 leaves after 1.6 s
@@ -44,6 +44,8 @@ def load_transcript(evidence, directory):
     check_message_states(evidence, entries["message_response"])
     check_final_inboxes(evidence, entries["inbox_page"], streamed)
     check_survivor_reports(evidence, entries["job_request"], responses, streamed)
+    check_survivor_audiences(evidence, entries, responses, streamed)
+    check_responses(evidence, entries, responses)
     for entry in entries["conflict_response"]:
         if not evidence.count_disk_losses(entry["handheld"]):
             evidence.require("api-key-conflict", entry["status"] == 422, "another input under the key %s got status %d", entry["key"], entry["status"])
@@ -195,3 +197,21 @@ def check_survivor_reports(evidence, requests, responses, streamed):
             job = responses[request["key"]][-1]["body"]
             expected = int(request["report"] and job.get("state") == "succeeded")
             evidence.require("api-survivor-report", counts[job.get("id")] == expected, "%s has %d survivor reports, expected %d", job.get("id"), counts[job.get("id")], expected)
+
+
+def check_survivor_audiences(evidence: Evidence, entries: dict[str, list[dict]], responses: dict[str, list[dict]], streamed: dict[str, dict]) -> None:
+    """Requires one report with the right count at the team and the command post, and none anywhere else."""
+    contacts = {contact["id"]: contact for roster in entries["roster"] for contact in roster["contacts"]}
+    intact = [handheld for handheld in contacts if not evidence.count_disk_losses(handheld) and not evidence.is_down_at_end(handheld)]
+    detection_counts = collections.defaultdict(list)
+    for handheld, by_cursor in streamed.items():
+        for body in (event["body"] for event in by_cursor.values() if event["body"].get("content_type") == SURVIVOR_REPORT_TYPE):
+            detection_counts[body["data"]["job_id"], handheld].append(body["data"]["detection_count"])
+    for request in entries["job_request"]:
+        if request["handheld"] in intact and responses[request["key"]]:
+            job = responses[request["key"]][-1]["body"]
+            for handheld in intact:
+                is_addressed = contacts[handheld].get("command_post") or contacts[handheld]["team"] == contacts[request["handheld"]]["team"]
+                expected = [len(request["boxes"] or ())] if is_addressed and request["report"] and job.get("state") == "succeeded" else []
+                actual = detection_counts.get((job.get("id"), handheld), [])
+                evidence.require("api-survivor-audience", actual == expected, "%s got reports of %s with the counts %s, expected %s", handheld, job.get("id"), actual, expected)
