@@ -23,12 +23,13 @@ class Item:
 
 
 class Job(Item):
-    __slots__ = ("size_bytes", "deadline", "allow_late", "outcomes", "executions", "opened_at")
+    __slots__ = ("size_bytes", "deadline", "allow_late", "outcomes", "executions", "opened_at", "is_durable")
 
     def __init__(self, event):
         super().__init__(event, event["job"])
         self.size_bytes, self.deadline = event["size_bytes"], event["deadline_ms"] * 1000
         self.allow_late, self.outcomes, self.executions = event.get("allow_late", False), [], []
+        self.is_durable = event.get("is_durable", False)
         self.opened_at = event.get("opened_us", self.submitted_at)  # earlier if an unanswered POST created the job
 
     def get_finish_time(self):

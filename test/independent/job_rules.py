@@ -31,7 +31,7 @@ def check_outcome_exists(evidence, job):
         return
     if job.acknowledged_at != NEVER:
         evidence.require("P1-outcome", job.outcomes, "%s was accepted and has no outcome", job.id)
-    elif not evidence.was_down(job.origin, job.submitted_at, job.submitted_at + SECOND):  # else possibly never durable
+    elif job.is_durable or not evidence.was_down(job.origin, job.submitted_at, job.submitted_at + SECOND):  # else possibly never durable
         evidence.require("P4-decision", job.outcomes, "%s was neither accepted nor refused", job.id)
 
 

@@ -337,6 +337,7 @@ TRANSCRIPT_VIOLATIONS = [
     ("P4-refusal-time", lambda r: r.refuse_repeated_post(11 * SECOND, 13 * SECOND + 1)),
     ("P4-refusal-time", lambda r: r.refuse_repeated_post(9 * SECOND, 13 * SECOND + 1, requested_at=11 * SECOND)),
     ("P4-refusal-time", lambda r: (r.refuse_repeated_post(9 * SECOND, 15 * SECOND + 1), r.add_line(**COVERAGE_GAP))),
+    ("P4-decision", lambda r: (r.refuse_repeated_post(9 * SECOND, 12 * SECOND), r.edit_body("job_response", "retried", state="pending"))),
     ("P4-restart-reason", lambda r: r.refuse_repeated_post(11 * SECOND, 12 * SECOND)),
     ("P3-content", lambda r: r.edit_body("stream_delivery", "key1", digest="other")),
     ("P3-no-duplicate", lambda r: r.repeat_line("stream_delivery", "key2", body={**r.page[1], "cursor": 3})),

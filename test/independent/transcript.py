@@ -97,7 +97,7 @@ def add_jobs(evidence, request, responses_by_id, unix_origin):
     for job_id, responses in responses_by_id.items():
         first, outcomes = responses[0], []
         evidence.add_event({
-            **first["body"], "event": "job_submitted", "handheld": handheld, "job": job_id,
+            **first["body"], "event": "job_submitted", "handheld": handheld, "job": job_id, "is_durable": True,
             "time_us": get_submission_time(evidence, handheld, first), "opened_us": get_opening_time(request, first, unix_origin),
         })
         for index, response in enumerate(responses):
