@@ -1,4 +1,5 @@
-// Package rescuer embeds the rescuer's web page, which uses only the public HTTP API.
+// Package rescuer embeds the rescuer's web page, which uses only the public HTTP API. The
+// console's page imports api.js, dom.js and format.js from its assets.
 package rescuer
 
 import (

@@ -121,6 +121,46 @@ test("sends a message once when its response is lost and the page is reloaded", 
   assert.equal((await swarm.request("/v1/handhelds/h5/messages")).messages.length, 1);
 });
 
+test("shows a mayday from before the latest 1,000 messages, and loads earlier chat", async () => {
+  const send = (sender, content, query = "") => swarm.request(`/v1/handhelds/${sender}/messages${query}`, { to: ["h10"], ...content });
+  await send("h11", { content_type: "application/vnd.swarmnet.mayday+json", data: { text: "Under the stairs" } }, "?wait=50s");
+  await send("h11", { text: "oldest" }, "?wait=50s");
+  for (let batch = 0; batch < 22; batch++) await Promise.all(Array.from({ length: 50 }, () => send("h13", { text: "filler" })));
+  await send("h13", { text: "newest" }, "?wait=50s");
+
+  const page = await openPage("h10");
+  await expectText(page, "MAYDAY h11");
+  await clickButton(page, /^Chat/);
+  await clickButton(page, /^h13/);
+  await expectText(page, "newest");
+  const fillers = page.getByText("filler", { exact: true });
+  assert.equal(await fillers.count(), 299);
+  const firstShown = await fillers.first().elementHandle();
+  await clickButton(page, "Show earlier messages");
+  await fillers.nth(598).waitFor();
+  const { y } = await firstShown.boundingBox();
+  assert.ok(y > 0 && y < PHONE.viewport.height, `the message that was first is at y ${y}, expected within the viewport`);
+  await checkLayout(page, "earlier");
+
+  await clickButton(page, "Back");
+  await clickButton(page, /^h11/);
+  await clickButton(page, "Show earlier messages");
+  await expectText(page, "oldest");
+  await page.getByRole("button", { name: "Show earlier messages" }).waitFor({ state: "hidden" });
+  await send("h11", { text: "live" });
+  await expectText(page, "live");
+  assert.deepEqual(await page.locator(".message .text").allTextContents(), ["oldest", "live"]);
+});
+
+test("loads earlier survivor reports", async () => {
+  const content = { to: ["h19"], content_type: "application/vnd.swarmnet.survivor+json", data: { job_id: "j", kind: "person", detection_count: 1, confidence: 0.5 } };
+  await Promise.all(Array.from({ length: 120 }, () => swarm.request("/v1/handhelds/h18/messages?wait=50s", content)));
+  const page = await openPage("h19", DESKTOP);
+  await clickButton(page, "Show earlier reports");
+  await page.getByRole("button", { name: "Show earlier reports" }).waitFor({ state: "detached" });
+  assert.equal(await page.locator("#alert-list .found").count(), 120);
+});
+
 test("without coverage, refuses a scan, runs it late, and shows who lacks a mayday", async () => {
   const [page, other] = [await openPage("h6"), await openPage("h15")];
   await swarm.controlAllDrones("kill");

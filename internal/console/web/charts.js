@@ -1,6 +1,9 @@
 // Time series of jobs, latency, refusals and backlog.
 
-import { MUTED_COLOR, beginDrawing, createElement, formatCount, getRoundStep } from "./style.js";
+import { createElement, getElement } from "/assets/dom.js";
+import { beginDrawing, getRoundStep } from "./canvas.js";
+import { formatNumber } from "./format.js";
+import { MUTED_COLOR } from "./style.js";
 
 const MIN_SPAN_MS = 60_000;
 const MAX_SPAN_MS = 600_000;
@@ -17,14 +20,14 @@ const CHARTS = [
 ];
 
 for (const chart of CHARTS) {
-  chart.canvas = createElement("canvas", { role: "img", ariaLabel: chart.title });
+  chart.canvas = createElement("canvas", { role: "img", "aria-label": chart.title });
   chart.values = chart.series.map(([, , color]) => {
     const value = createElement("span");
     value.style.color = color;
     return value;
   });
   const figure = createElement("figure", {}, createElement("figcaption", {}, chart.title), createElement("p", {}, ...chart.values), chart.canvas);
-  document.getElementById("charts").append(figure);
+  getElement("charts").append(figure);
 }
 
 export function renderCharts(view) {
@@ -33,7 +36,7 @@ export function renderCharts(view) {
   for (const chart of CHARTS) {
     chart.series.forEach(([field, label], index) => {
       const latest = samples.at(-1)?.[field];
-      chart.values[index].textContent = `${label} ${latest == null ? "–" : formatCount(latest)}`;
+      chart.values[index].textContent = `${label} ${latest == null ? "–" : formatNumber(latest)}`;
     });
     drawChart(chart, samples, endMS, MAX_SAMPLE_GAP * view.interval_s * 1000);
   }

@@ -1,6 +1,7 @@
 // Draws the layers of the map. Each function takes a context, the viewport and the latest view.
 
-import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, INCIDENT_KINDS, LINK_CLASSES, MUTED_COLOR, getRoundStep } from "./style.js";
+import { getRoundStep } from "./canvas.js";
+import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, INCIDENT_KINDS, LINK_CLASSES, MUTED_COLOR } from "./style.js";
 
 const GAP_COLOR = "#06090d";
 const COVERAGE_COLOR = "#111c28";

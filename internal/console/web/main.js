@@ -1,10 +1,12 @@
 // Polls the command post and renders what it knows. Polling also keeps the drones' reports subscribed.
 
 import { Problem, request, requestJSON, sleep } from "/assets/api.js";
+import { createElement, getElement } from "/assets/dom.js";
 import { renderCharts } from "./charts.js";
+import { formatNumber } from "./format.js";
 import { isActiveMayday, renderLists } from "./lists.js";
 import { SwarmMap } from "./map.js";
-import { COVERAGE_CLASSES, DRONE_STATES, createElement, formatCount } from "./style.js";
+import { COVERAGE_CLASSES, DRONE_STATES } from "./style.js";
 import { connectTestbed, renderTestbed } from "./testbed.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -14,21 +16,21 @@ const map = new SwarmMap();
 const state = { incidents: [], incidentRevision: null, contacts: new Map(), handheldCount: null, updatedAt: null };
 
 function showBanner(text) {
-  Object.assign(document.getElementById("banner"), { textContent: text, hidden: !text });
+  Object.assign(getElement("banner"), { textContent: text, hidden: !text });
 }
 
 function renderSummary(view) {
-  const setText = (id, text) => (document.getElementById(id).textContent = text);
-  const countWhere = (items, predicate) => formatCount(items.filter(predicate).length);
+  const setText = (id, text) => (getElement(id).textContent = text);
+  const countWhere = (items, predicate) => formatNumber(items.filter(predicate).length);
   const maydayCount = state.incidents.filter(isActiveMayday).length;
   const { messages_per_s = 0, bytes_per_s = 0 } = view.samples.at(-1) ?? {};
-  setText("drone-summary", `${countWhere(view.drones, (drone) => DRONE_STATES[drone.state].isFresh)} of ${formatCount(view.drone_count)}`);
-  setText("handheld-summary", `${countWhere(view.handhelds, (handheld) => COVERAGE_CLASSES[handheld[4]].isInContact)} of ${formatCount(view.handheld_count)}`);
-  setText("mayday-summary", formatCount(maydayCount));
+  setText("drone-summary", `${countWhere(view.drones, (drone) => DRONE_STATES[drone.state].isFresh)} of ${formatNumber(view.drone_count)}`);
+  setText("handheld-summary", `${countWhere(view.handhelds, (handheld) => COVERAGE_CLASSES[handheld[4]].isInContact)} of ${formatNumber(view.handheld_count)}`);
+  setText("mayday-summary", formatNumber(maydayCount));
   setText("survivor-summary", countWhere(state.incidents, ({ kind }) => kind === "survivor"));
-  setText("message-summary", `${formatCount(messages_per_s)}/s`);
-  setText("telemetry-summary", `${formatCount(bytes_per_s / 1000)} of ${formatCount(view.budget_bytes_per_s / 1000)} KB/s, every ${view.interval_s} s`);
-  document.getElementById("mayday-summary").classList.toggle("alarm", maydayCount > 0);
+  setText("message-summary", `${formatNumber(messages_per_s)}/s`);
+  setText("telemetry-summary", `${formatNumber(bytes_per_s / 1000)} of ${formatNumber(view.budget_bytes_per_s / 1000)} KB/s, every ${view.interval_s} s`);
+  getElement("mayday-summary").classList.toggle("alarm", maydayCount > 0);
   document.title = `${maydayCount > 0 ? `MAYDAY (${maydayCount}) · ` : ""}swarmnet command post`;
   if (view.heard_drone_count === 0) showBanner("The command post hears no drone. Everything shown is the last known state.");
   else showBanner(view.is_collecting ? "Collecting reports from the drones…" : "");

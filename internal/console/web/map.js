@@ -1,8 +1,11 @@
 // The interactive map: layers, legend, tooltips and selection.
 
+import { createElement, getElement } from "/assets/dom.js";
+import { formatPercent } from "/assets/format.js";
+import { beginDrawing } from "./canvas.js";
 import * as draw from "./draw.js";
-import { describeIncident } from "./lists.js";
-import { COVERAGE_CLASSES, DRONE_STATES, INCIDENT_KINDS, LINK_CLASSES, beginDrawing, createElement, formatAge } from "./style.js";
+import { describeIncident, formatAge } from "./format.js";
+import { COVERAGE_CLASSES, DRONE_STATES, INCIDENT_KINDS, LINK_CLASSES } from "./style.js";
 import { Viewport } from "./viewport.js";
 
 const HIT_RADIUS_PIXELS = 12;
@@ -12,9 +15,9 @@ export class SwarmMap {
   // onClick receives the clicked position, and the ID of the drone there if there is one.
   onClick = () => {};
   selectedDroneID = null;
-  #canvas = document.getElementById("map");
-  #tooltip = document.getElementById("tooltip");
-  #legend = document.getElementById("legend");
+  #canvas = getElement("map");
+  #tooltip = getElement("tooltip");
+  #legend = getElement("legend");
   #layers = {};
   #view = null;
   #incidents = [];
@@ -35,9 +38,9 @@ export class SwarmMap {
         this.requestDraw();
       },
     });
-    document.getElementById("zoom-in").onclick = () => this.viewport.zoom(1.5);
-    document.getElementById("zoom-out").onclick = () => this.viewport.zoom(1 / 1.5);
-    document.getElementById("zoom-fit").onclick = () => {
+    getElement("zoom-in").onclick = () => this.viewport.zoom(1.5);
+    getElement("zoom-out").onclick = () => this.viewport.zoom(1 / 1.5);
+    getElement("zoom-fit").onclick = () => {
       this.viewport.isFollowing = true;
       this.#bounds = null;
       this.requestDraw();
@@ -127,7 +130,7 @@ export class SwarmMap {
     const drone = this.#layers.drones && this.#findNearest(this.#view.drones, pointer);
     if (drone) {
       return `Drone ${drone.id}: ${DRONE_STATES[drone.state].label}
-        ${Math.round(drone.utilization * 100)}% busy, nearest to ${drone.handheld_count} rescuers
+        ${formatPercent(drone.utilization)} busy, nearest to ${drone.handheld_count} rescuers
         Holds ${drone.held_job_count} jobs and ${drone.held_message_count} messages
         Reported ${formatAge(drone.age_s)}`;
     }
@@ -154,6 +157,6 @@ function fillLegend(id, entries, defaultSymbol) {
   for (const { color, label, symbol = defaultSymbol } of entries) {
     const swatch = createElement("span", {}, symbol);
     swatch.style.color = color;
-    document.getElementById(id).append(createElement("li", {}, swatch, label));
+    getElement(id).append(createElement("li", {}, swatch, label));
   }
 }

@@ -1,10 +1,11 @@
 // Fault injection for an emulated swarm. Its effects reach the map only through telemetry.
 
 import { request } from "/assets/api.js";
+import { getElement } from "/assets/dom.js";
 
-const droneSelect = document.getElementById("testbed-drone");
-const crowdButton = document.getElementById("testbed-crowd");
-const result = document.getElementById("testbed-result");
+const droneSelect = getElement("testbed-drone");
+const crowdButton = getElement("testbed-crowd");
+const result = getElement("testbed-result");
 
 async function sendControl(control) {
   const confirmation = {
@@ -24,13 +25,13 @@ async function sendControl(control) {
 
 function setPicking(isPicking) {
   crowdButton.ariaPressed = String(isPicking);
-  document.getElementById("map").classList.toggle("picking", isPicking);
+  getElement("map").classList.toggle("picking", isPicking);
   result.textContent = isPicking ? "Click the map where the crowd should gather." : "";
 }
 
 export function connectTestbed(map) {
   for (const button of document.querySelectorAll("[data-action]")) {
-    button.onclick = () => sendControl({ action: button.dataset.action, drone: droneSelect.value });
+    button.onclick = () => sendControl({ action: button.dataset.action, drone: droneSelect.value || undefined });
   }
   crowdButton.onclick = () => setPicking(crowdButton.ariaPressed !== "true");
   droneSelect.onchange = () => {
@@ -48,7 +49,7 @@ export function connectTestbed(map) {
 }
 
 export function renderTestbed(view) {
-  document.getElementById("testbed").hidden = !view.has_testbed;
+  getElement("testbed").hidden = !view.has_testbed;
   if (droneSelect.length === view.drones.length) return;
   const selected = droneSelect.value;
   droneSelect.replaceChildren(...view.drones.map(({ id }) => new Option(id, id, false, id === selected)));

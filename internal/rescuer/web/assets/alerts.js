@@ -1,16 +1,18 @@
 // The alerts view: other rescuers' maydays, survivor reports, markers and team positions.
 
-import { createElement, getElement, renderCount, renderList } from "./dom.js";
-import { MARKER, MAYDAY, SURVIVOR, formatCount, formatDirection, formatPercent, formatPosition, formatTime } from "./format.js";
-import { loadValue, onChange, saveValue, state } from "./handheld.js";
+import { createElement, createLoadButton, getElement, renderCount, renderList } from "./dom.js";
+import { formatCount, formatDirection, formatPercent, formatPosition, formatTime } from "./format.js";
+import { inbox } from "./inbox.js";
+import { onChange, state } from "./state.js";
+import { loadValue, saveValue } from "./storage.js";
 
-const SHOWN_ALERT_LIMIT = 100;
+const SHOWN_POSITION_LIMIT = 100;
 
-// listLatest returns the newest delivery of contentType for each key, newest first.
-function listLatest(contentType, getKey) {
+// listLatest returns the newest delivery of list for each key, newest first.
+function listLatest(list, getKey) {
   const latest = new Map();
-  for (const delivery of state.inbox) {
-    if (delivery.content_type === contentType && delivery.data) {
+  for (const delivery of list.deliveries) {
+    if (delivery.data) {
       latest.delete(getKey(delivery));
       latest.set(getKey(delivery), delivery);
     }
@@ -18,7 +20,7 @@ function listLatest(contentType, getKey) {
   return [...latest.values()].reverse();
 }
 
-const listMaydays = () => listLatest(MAYDAY, (delivery) => delivery.from.id);
+const listMaydays = () => listLatest(inbox.maydays, (delivery) => delivery.from.id);
 export const listActiveMaydays = () => listMaydays().filter((delivery) => !delivery.data.cancel);
 export const getDirection = (position) => formatDirection(state.status?.position, position);
 
@@ -73,18 +75,19 @@ function createPositionsCard(rows) {
 
 function renderAlerts() {
   if (!state.status) return;
-  const toEntries = (deliveries, create) => deliveries.slice(0, SHOWN_ALERT_LIMIT).map((delivery) => {
+  const toEntries = (deliveries, create) => deliveries.map((delivery) => {
     const direction = getDirection(delivery.data.position);
     return [[delivery.id, direction], () => create(delivery, direction)];
   });
   const maydays = listActiveMaydays();
-  const reports = listLatest(SURVIVOR, (delivery) => delivery.id);
-  const positions = state.positions.filter((report) => report.id !== state.status.id).slice(0, SHOWN_ALERT_LIMIT).map((report) => (
+  const reports = listLatest(inbox.reports, (delivery) => delivery.id);
+  const positions = state.positions.filter((report) => report.id !== state.status.id).slice(0, SHOWN_POSITION_LIMIT).map((report) => (
     { callsign: report.callsign, direction: getDirection(report.position) || formatPosition(report.position), age: formatAge(report.age_ms) }));
   renderList(getElement("alert-list"), [
     ...toEntries(maydays, createMaydayCard),
     ...toEntries(reports, createSurvivorCard),
-    ...toEntries(listLatest(MARKER, (delivery) => delivery.data.uid).filter((delivery) => !delivery.data.deleted), createMarkerCard),
+    ...(inbox.reports.hasEarlier ? [["Show earlier reports", (label) => createLoadButton(label, () => inbox.reports.loadEarlier())]] : []),
+    ...toEntries(listLatest(inbox.markers, (delivery) => delivery.data.uid).filter((delivery) => !delivery.data.deleted), createMarkerCard),
     ...toEntries(listMaydays().filter((delivery) => delivery.data.cancel), createMaydayCard),
     ...(positions.length ? [[positions, createPositionsCard]] : []),
   ]);

@@ -1,53 +1,19 @@
-// The chat view. A conversation is identified by its address: "all", "team:NAME" or a handheld ID.
+// The chat view: the list of conversations, and the open one.
 
-import { createElement, getElement, renderCount, renderList } from "./dom.js";
-import { CHAT, describeMissing, describeProgress, formatTime } from "./format.js";
-import { loadValue, onChange, refreshRoster, saveValue, scheduleRender, state } from "./handheld.js";
-import { discardUnsent, getUnsent, sendMessage } from "./outgoing.js";
+import { getDeliveryAddress, getTitle, getUnread, groupMessages, markRead } from "./conversations.js";
+import { createElement, createLoadButton, getElement, renderCount, renderList } from "./dom.js";
+import { describeMissing, describeProgress, formatTime } from "./format.js";
+import { hasEarlierOutbox, loadEarlierOutbox, refreshRoster } from "./handheld.js";
+import { inbox } from "./inbox.js";
+import { discardUnsent, sendMessage } from "./outgoing.js";
+import { onChange, scheduleRender, state } from "./state.js";
+import { loadValue, saveValue } from "./storage.js";
 
 const SEARCH_RESULT_LIMIT = 50;
-const SHOWN_MESSAGE_LIMIT = 300;
+const MESSAGE_PAGE_LENGTH = 300;
 
 let openAddress = "";
-
-const isChat = (message) => (message.content_type ?? CHAT).startsWith("text/") && message.text;
-const getChannelAddress = (channel) => (channel === "all" ? channel : `team:${channel}`);
-export const getDeliveryAddress = (delivery) => (delivery.channel ? getChannelAddress(delivery.channel) : delivery.from.id);
-
-export function getTitle(address) {
-  if (address === "all") return "All hands";
-  if (address.startsWith("team:")) return address.replace(/^team:(team[-_ ])?/i, "Team ");
-  const contact = state.contacts.find((candidate) => candidate.id === address);
-  return (contact?.callsign ?? address) + (contact?.command_post && !/command/i.test(contact.callsign) ? " (command post)" : "");
-}
-
-// groupMessages returns each conversation's messages in the order in which this handheld saw them.
-function groupMessages() {
-  const conversations = new Map();
-  const add = (address, time, message) => {
-    if (!conversations.has(address)) conversations.set(address, []);
-    conversations.get(address).push({ time, message });
-  };
-  // The running maximum keeps inbox order, and so per-sender order, even if the clock was set back.
-  let time = 0;
-  for (const delivery of state.inbox.filter((delivery) => isChat(delivery) && delivery.from.id !== state.status.id)) {
-    time = Math.max(time, Date.parse(delivery.received_at));
-    add(getDeliveryAddress(delivery), time, delivery);
-  }
-  time = 0;
-  for (const sent of state.outbox.filter(isChat).reverse()) {
-    time = Math.max(time, Date.parse(sent.sent_at));
-    (sent.channel ? [getChannelAddress(sent.channel)] : sent.recipients.map((contact) => contact.id)).forEach((address) => add(address, time, sent));
-  }
-  getUnsent().filter(isChat).forEach((unsent) => add(unsent.request.to[0], Number.MAX_SAFE_INTEGER, unsent));
-  conversations.forEach((entries) => entries.sort((a, b) => a.time - b.time));
-  return conversations;
-}
-
-export function getUnread() {
-  const readCursors = loadValue("read", {});
-  return state.inbox.filter((delivery) => isChat(delivery) && delivery.from.id !== state.status.id && delivery.cursor > (readCursors[getDeliveryAddress(delivery)] ?? 0));
-}
+let shownMessageLimit = MESSAGE_PAGE_LENGTH;
 
 export function openConversation(address) {
   if (address !== openAddress) {
@@ -56,6 +22,7 @@ export function openConversation(address) {
     getElement("composer-urgent").checked = false;
   }
   openAddress = address;
+  shownMessageLimit = MESSAGE_PAGE_LENGTH;
   getElement("conversation").hidden = !address;
   getElement("conversation-index").hidden = Boolean(address);
   getElement("contact-search").value = "";
@@ -97,15 +64,34 @@ function createMessageCard(message) {
     message.request && message.state === "rejected" && createElement("button", { click: () => discardUnsent(message.id) }, "Discard"));
 }
 
+// showEarlier loads history until the open conversation has more messages than it shows, or none is left.
+async function showEarlier() {
+  const address = openAddress;
+  const countMessages = () => groupMessages().get(address)?.length ?? 0;
+  const shownCount = Math.min(shownMessageLimit, countMessages());
+  await loadEarlierOutbox();
+  while (address === openAddress && inbox.chat.hasEarlier && countMessages() <= shownCount) await inbox.chat.loadEarlier();
+  if (address !== openAddress) return;
+  const list = getElement("message-list");
+  const distanceToEnd = list.scrollHeight - list.scrollTop;
+  shownMessageLimit = shownCount + MESSAGE_PAGE_LENGTH;
+  renderChat();
+  list.scrollTop = list.scrollHeight - distanceToEnd;
+}
+
 function renderConversation(entries, unread) {
   const list = getElement("message-list");
   const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 60;
   getElement("conversation-title").textContent = getTitle(openAddress);
-  renderList(list, entries.slice(-SHOWN_MESSAGE_LIMIT).map(({ message }) => [message, createMessageCard]));
+  const hasEarlier = entries.length > shownMessageLimit || inbox.chat.hasEarlier || hasEarlierOutbox();
+  renderList(list, [
+    ...(hasEarlier ? [["Show earlier messages", (label) => createLoadButton(label, showEarlier)]] : []),
+    ...entries.slice(-shownMessageLimit).map(({ message }) => [message, createMessageCard]),
+  ]);
   if (!isAtEnd || !list.offsetParent) return;
   list.scrollTop = list.scrollHeight;
   const newest = unread.findLast((delivery) => getDeliveryAddress(delivery) === openAddress);
-  if (newest) saveValue("read", { ...loadValue("read", {}), [openAddress]: newest.cursor });
+  if (newest) markRead(newest);
 }
 
 function renderChat() {

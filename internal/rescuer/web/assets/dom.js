@@ -49,3 +49,15 @@ export function renderList(container, entries) {
 export function renderCount(id, count) {
   Object.assign(getElement(id), { textContent: count, hidden: count === 0 });
 }
+
+// createLoadButton returns a button that is disabled while load runs, and shows its failure.
+export function createLoadButton(label, load) {
+  const button = createElement("button", {
+    click: async () => {
+      Object.assign(button, { disabled: true, textContent: "Loading…" });
+      const textContent = await load().then(() => label, (error) => `${label} (failed: ${error.message})`);
+      Object.assign(button, { disabled: false, textContent });
+    },
+  }, label);
+  return button;
+}

@@ -1,6 +1,6 @@
-// Wording that several views share.
+// Content types, and wording that several views and the console share.
 
-export const CHAT = "text/plain";
+export const TEXT_PREFIX = "text/";
 export const MAYDAY = "application/vnd.swarmnet.mayday+json";
 export const SURVIVOR = "application/vnd.swarmnet.survivor+json";
 export const MARKER = "application/vnd.swarmnet.marker+json";

@@ -1,51 +1,17 @@
-// The page's copy of one handheld's state, and the loops that keep it current.
+// Requests to the handheld, and the pollers that keep its status, jobs, outbox and positions current.
 
-import { Problem, request, requestJSON, sleep, streamEvents } from "./api.js";
+import { Problem, requestJSON, sleep } from "./api.js";
+import { basePath, scheduleRender, state } from "./state.js";
 
-const HISTORY_LIMIT = 1000;
 const JOB_LIMIT = 50;
-const OUTBOX_LIMIT = 200;
+const [INITIAL_OUTBOX_LIMIT, MAX_OUTBOX_LIMIT] = [200, 1000];
 const ACTIVE_POLL_MS = 400;
 const IDLE_POLL_MS = 2000;
+const RETRY_DELAY_MS = 1000;
 
-export const basePath = `/v1/handhelds/${encodeURIComponent(new URLSearchParams(location.search).get("as") || "default")}`;
+let outboxLimit = INITIAL_OUTBOX_LIMIT;
 
-export const state = {
-  status: null,
-  error: null, // why the handheld did not answer the latest status request
-  contacts: [],
-  jobs: [],
-  outbox: [], // newest first
-  inbox: [], // oldest first
-  positions: [],
-  hasInboxGap: false,
-};
-
-const renderers = [];
-let isRenderScheduled = false;
-
-export function onChange(render) {
-  renderers.push(render);
-}
-
-export function scheduleRender() {
-  if (isRenderScheduled) return;
-  isRenderScheduled = true;
-  requestAnimationFrame(() => {
-    isRenderScheduled = false;
-    renderers.forEach((render) => render());
-  });
-}
-
-// loadValue and saveValue keep small per-handheld values across page loads.
-export function loadValue(name, fallback) {
-  return JSON.parse(localStorage.getItem(`swarmnet.${state.status?.id}.${name}`)) ?? fallback;
-}
-
-export function saveValue(name, value) {
-  localStorage.setItem(`swarmnet.${state.status?.id}.${name}`, JSON.stringify(value));
-  scheduleRender();
-}
+export const isJobOpen = (job) => job.state === "pending" || job.state === "accepted";
 
 // createKey avoids crypto.randomUUID, which is missing on a plain-HTTP origin other than loopback.
 export function createKey() {
@@ -56,26 +22,26 @@ export function createKey() {
 export async function postUntilAnswered(path, key, body) {
   for (;;) {
     try {
-      return await (await request(basePath + path, { method: "POST", headers: { "Idempotency-Key": key }, body })).json();
+      return await requestJSON(basePath + path, { method: "POST", headers: { "Idempotency-Key": key }, body });
     } catch (error) {
       if (error instanceof Problem && error.status !== 503 && error.code !== "too_many_uploads") throw error;
     }
-    await sleep(1000);
+    await sleep(RETRY_DELAY_MS);
   }
 }
 
 // createPoller returns an object whose start calls update repeatedly, sooner while update returns
 // true, and whose refresh ends the current pause.
 function createPoller(update) {
-  let wake = () => {};
+  let endPause = () => {};
   return {
-    refresh: () => wake(),
+    refresh: () => endPause(),
     async start() {
       for (;;) {
-        const woken = new Promise((resolve) => (wake = resolve));
+        const refreshed = new Promise((resolve) => (endPause = resolve));
         const isActive = await update().catch(() => false); // the status poller reports a lost connection
         scheduleRender();
-        await Promise.race([woken, sleep(isActive ? ACTIVE_POLL_MS : IDLE_POLL_MS)]);
+        await Promise.race([refreshed, sleep(isActive ? ACTIVE_POLL_MS : IDLE_POLL_MS)]);
       }
     },
   };
@@ -89,9 +55,11 @@ async function pollList(name, path, field) {
   return state[name];
 }
 
+const pollOutbox = () => pollList("outbox", `/messages?limit=${outboxLimit}`, "messages");
+
 const pollers = {
-  jobs: createPoller(async () => (await pollList("jobs", `/jobs?limit=${JOB_LIMIT}`, "jobs")).some((job) => job.state === "pending" || job.state === "accepted")),
-  outbox: createPoller(async () => (await pollList("outbox", `/messages?limit=${OUTBOX_LIMIT}`, "messages")).some((message) => message.undelivered_count > 0)),
+  jobs: createPoller(async () => (await pollList("jobs", `/jobs?limit=${JOB_LIMIT}`, "jobs")).some(isJobOpen)),
+  outbox: createPoller(async () => (await pollOutbox()).some((message) => message.undelivered_count > 0)),
   positions: createPoller(async () => void (await pollList("positions", "/positions", "positions"))),
 };
 
@@ -103,18 +71,16 @@ export function addToList(name, item) {
   scheduleRender();
 }
 
-export async function refreshRoster() {
-  state.contacts = (await requestJSON("/v1/roster")).contacts;
-  scheduleRender();
+export const hasEarlierOutbox = () => outboxLimit < MAX_OUTBOX_LIMIT && state.outbox.length >= outboxLimit;
+
+// loadEarlierOutbox extends the outbox listing to all sent messages that the handheld retains.
+export async function loadEarlierOutbox() {
+  outboxLimit = MAX_OUTBOX_LIMIT;
+  await pollOutbox();
 }
 
-function receiveInboxEvent(name, delivery) {
-  if (name === "gap") state.hasInboxGap = true;
-  if (name === "message" && !state.inbox.some((other) => other.id === delivery.id)) state.inbox.push(delivery);
-  if (state.inbox.length > 2 * HISTORY_LIMIT) {
-    // Chat ages out; maydays, reports and markers stay.
-    state.inbox = state.inbox.filter((other, index) => index >= HISTORY_LIMIT || other.data);
-  }
+export async function refreshRoster() {
+  state.contacts = (await requestJSON("/v1/roster")).contacts;
   scheduleRender();
 }
 
@@ -131,7 +97,6 @@ export function connect(onConnected) {
     }
     if (isFirst) {
       Object.values(pollers).forEach((poller) => poller.start());
-      streamEvents(`${basePath}/inbox/events?tail=${HISTORY_LIMIT}`, receiveInboxEvent);
       onConnected();
     }
     if (state.contacts.length === 0) await refreshRoster();

@@ -2,13 +2,16 @@
 
 import { listActiveMaydays, getDirection } from "./alerts.js";
 import { requestJSON, setToken } from "./api.js";
-import { getDeliveryAddress, getUnread, openConversation } from "./chat.js";
+import { openConversation } from "./chat.js";
+import { getDeliveryAddress, getUnread } from "./conversations.js";
 import { createElement, getElement, renderList } from "./dom.js";
 import { formatCount } from "./format.js";
-import { connect, onChange, scheduleRender, state } from "./handheld.js";
+import { connect } from "./handheld.js";
+import { followInbox } from "./inbox.js";
 import { getOwnMaydayEntries } from "./mayday.js";
 import { flushUnsent } from "./outgoing.js";
 import "./scans.js";
+import { onChange, scheduleRender, state } from "./state.js";
 
 const VIBRATION_PATTERN_MS = [300, 100, 300, 100, 300];
 const tabButtons = document.querySelectorAll("nav button");
@@ -69,8 +72,8 @@ function renderBanners() {
   ]);
 }
 
-// offerHandhelds shows a selector if the process hosts several handhelds, as in the testbed.
-async function offerHandhelds() {
+// loadHandheldSelector shows a selector if the process hosts several handhelds, as in the testbed.
+async function loadHandheldSelector() {
   const { handhelds } = await requestJSON("/v1/handhelds");
   const select = getElement("handheld-select");
   select.replaceChildren(new Option("⇄\u2003Act as", ""), ...handhelds.filter(({ id }) => id !== state.status.id).map(({ id, callsign }) => new Option(callsign, id)));
@@ -88,6 +91,7 @@ onChange(renderHeader);
 onChange(renderBanners);
 selectTab("scan");
 connect(() => {
+  followInbox(state.status.inbox_cursor);
   flushUnsent();
-  offerHandhelds();
+  loadHandheldSelector();
 });

@@ -2,8 +2,9 @@
 
 import { createElement, getElement } from "./dom.js";
 import { MAYDAY, describeMissing, describeProgress, formatPosition } from "./format.js";
-import { loadValue, saveValue, state } from "./handheld.js";
 import { discardUnsent, getUnsent, sendMessage } from "./outgoing.js";
+import { state } from "./state.js";
+import { loadValue, saveValue } from "./storage.js";
 
 const isMayday = (message) => message.content_type === MAYDAY;
 

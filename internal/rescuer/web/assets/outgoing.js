@@ -1,7 +1,8 @@
 // Messages that the handheld has not yet accepted. They wait in localStorage, so neither a reload
 // nor a break between the browser and the handheld loses, repeats or reorders one.
 
-import { addToList, createKey, loadValue, postUntilAnswered, saveValue } from "./handheld.js";
+import { addToList, createKey, postUntilAnswered } from "./handheld.js";
+import { loadValue, saveValue } from "./storage.js";
 
 let isFlushing = false;
 

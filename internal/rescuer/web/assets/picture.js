@@ -4,7 +4,8 @@
 import { request } from "./api.js";
 import { createElement, createSVGElement, getElement } from "./dom.js";
 import { formatPercent } from "./format.js";
-import { basePath, scheduleRender } from "./handheld.js";
+import { isJobOpen } from "./handheld.js";
+import { basePath, scheduleRender } from "./state.js";
 
 const CROP_LIMIT = 12;
 const RETRY_DELAY_MS = 2000;
@@ -24,7 +25,7 @@ async function loadPreview(job) {
     previewURLs.set(job.id, URL.createObjectURL(await (await request(`${basePath}/jobs/${job.id}/preview`)).blob()));
     scheduleRender();
   } catch (error) {
-    const mayAppear = error.status !== 404 || job.state === "pending" || job.state === "accepted";
+    const mayAppear = error.status !== 404 || isJobOpen(job);
     if (mayAppear) setTimeout(() => previewURLs.delete(job.id), RETRY_DELAY_MS);
   }
 }

@@ -1,63 +1,21 @@
-// The scan view: submitting images and showing each job's state and result.
+// The scan view: choosing images and showing each job's state and result.
 
-import { requestJSON } from "./api.js";
 import { createElement, getElement, renderList } from "./dom.js";
 import { describeProgress, formatCount, formatTime } from "./format.js";
-import { addToList, basePath, createKey, onChange, postUntilAnswered, scheduleRender, state } from "./handheld.js";
+import { isJobOpen } from "./handheld.js";
 import { createCrops, createPicture, createUnscannedPicture, getPreviewURL, releasePreviews } from "./picture.js";
+import { onChange, state } from "./state.js";
+import { enqueueFiles, inputs, removeUpload, uploads } from "./uploads.js";
 
-const MAX_INPUT_BYTES = 16 << 20;
-// More parallel uploads than this would only share the handheld's radio and miss their deadlines.
-const PARALLEL_JOB_COUNT = 3;
 const KIND_KEY = "swarmnet.kind";
 const PERMANENT_REASONS = ["execution_failed", "unknown_kind"];
 
-let uploads = []; // files that the handheld has not yet accepted, oldest first
-const inputs = new Map(); // job ID -> File, for "Run it late"
 const resubmittedIDs = new Set();
 let jobAwaitingFile = null;
 
-const isOpen = (job) => job.state === "pending" || job.state === "accepted";
-
-function enqueueFiles(files, options) {
-  for (const file of files) {
-    const error = file.size > MAX_INPUT_BYTES ? `The file has ${(file.size / 2 ** 20).toFixed(1)} MiB, and the limit is 16 MiB.` : "";
-    uploads.push({ key: createKey(), name: file.name, error, file, options });
-  }
+function addFiles(files, options) {
+  enqueueFiles(files, options);
   getElement("scan-list").scrollTop = 0;
-  startUploads();
-  scheduleRender();
-}
-
-function startUploads() {
-  const activeCount = uploads.filter((upload) => upload.isStarted && !upload.error).length
-    + state.jobs.filter((job) => isOpen(job) && !job.allow_late).length;
-  uploads.filter((upload) => !upload.isStarted && !upload.error).slice(0, Math.max(0, PARALLEL_JOB_COUNT - activeCount)).forEach(submitUpload);
-}
-
-async function submitUpload(upload) {
-  upload.isStarted = true;
-  try {
-    const query = new URLSearchParams({ name: upload.name.slice(0, 80), ...upload.options });
-    const job = await postUntilAnswered(`/jobs?${query}`, upload.key, await upload.file.arrayBuffer());
-    inputs.set(job.id, upload.file);
-    removeUpload(upload.key);
-    addToList("jobs", job);
-    if (!job.allow_late) awaitOutcome(job);
-  } catch (error) {
-    upload.error = error.message;
-    scheduleRender();
-  }
-}
-
-// awaitOutcome shows the outcome without the delay of the next poll, which covers a failed wait too.
-function awaitOutcome({ id }) {
-  requestJSON(`${basePath}/jobs/${id}?wait=10s`).then((job) => addToList("jobs", job), () => {});
-}
-
-function removeUpload(key) {
-  uploads = uploads.filter((upload) => upload.key !== key);
-  scheduleRender();
 }
 
 function runLate(job, file = inputs.get(job.id)) {
@@ -67,7 +25,7 @@ function runLate(job, file = inputs.get(job.id)) {
     return;
   }
   resubmittedIDs.add(job.id);
-  enqueueFiles([file], { kind: job.kind, urgent: job.urgent, allow_late: true });
+  addFiles([file], { kind: job.kind, urgent: job.urgent, allow_late: true });
 }
 
 function describeJob(job, scan) {
@@ -101,7 +59,7 @@ function createJobCard(model) {
     previewURL && (scan ? createPicture(previewURL, scan) : createUnscannedPicture(previewURL, hasNoResult ? "NOT SCANNED" : "NO RESULT YET")),
     previewURL && scan?.detections.length && createCrops(previewURL, scan),
     report && createElement(`p.state.${report.style}`, {}, `Report to team and command post: ${report.text[0].toLowerCase()}${report.text.slice(1)}`),
-    hasNoResult || isOpen(job) && (job.late || job.reason)
+    hasNoResult || isJobOpen(job) && (job.late || job.reason)
       ? createElement("p", {}, job.explanation)
       : createElement("details.muted", {}, createElement("summary", {}, "Details"), job.explanation),
     hasNoResult && createLateAction(model));
@@ -117,10 +75,8 @@ function createUploadCard({ key, name, error }) {
 }
 
 function renderScans() {
-  startUploads();
   releasePreviews(state.jobs);
   const jobEntries = state.jobs.map((job) => {
-    if (job.state === "succeeded") inputs.delete(job.id);
     const report = state.outbox.find((message) => message.id === job.report_message_id);
     const model = { job, previewURL: getPreviewURL(job), report: report && describeProgress(report), hasInput: inputs.has(job.id), isResubmitted: resubmittedIDs.has(job.id) };
     return [model, createJobCard];
@@ -136,7 +92,7 @@ function onFilesChosen(id, handle) {
   });
 }
 
-const submitFiles = (files) => enqueueFiles(files, { kind: getElement("scan-kind").value, urgent: getElement("scan-urgent").checked });
+const submitFiles = (files) => addFiles(files, { kind: getElement("scan-kind").value, urgent: getElement("scan-urgent").checked });
 
 onFilesChosen("scan-files", submitFiles);
 onFilesChosen("scan-camera", submitFiles);
@@ -150,5 +106,4 @@ getElement("scan").addEventListener("drop", (event) => {
   event.preventDefault();
   submitFiles([...event.dataTransfer.files]);
 });
-addEventListener("beforeunload", (event) => uploads.some((upload) => !upload.error) && event.preventDefault());
 onChange(renderScans);
