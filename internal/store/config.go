@@ -82,6 +82,8 @@ const (
 	// live data. It moves 1/backgroundRateDivisor of a segment per commit, so commits stay small.
 	backgroundGarbageDivisor = 4
 	backgroundRateDivisor    = 64
+	// maxQueuedBytes bounds the memory of the writes that wait for a stalled disk.
+	maxQueuedBytes = 64 << 20
 	// lazySyncDelay bounds how long a write without a callback stays in memory.
 	lazySyncDelay = 500 * time.Millisecond
 	// retryDelay is the time between attempts after an I/O error or on a full disk.

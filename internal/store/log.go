@@ -86,7 +86,7 @@ func (l *Log) Write(done func(error), operations ...Operation) {
 	}
 }
 
-// enqueue admits or refuses next. A refused write stays queued to keep the order of callbacks.
+// enqueue admits or refuses next. A refused write with a callback stays queued to keep the order of callbacks.
 func (l *Log) enqueue(next write) {
 	next.sizeBytes, next.growth = 0, 0
 	var valueBytes int64
@@ -102,10 +102,12 @@ func (l *Log) enqueue(next write) {
 		}
 	}
 	exceedsCapacity := next.growth > 0 && l.usedBytes+next.growth > l.config.CapacityBytes
-	exceedsDisk := (l.isDiskFull || l.isFailing) && (next.growth > 0 || valueBytes > l.config.SegmentBytes/8)
+	exceedsDisk := l.isRefusingData() && (next.growth > 0 || valueBytes > l.config.SegmentBytes/8)
 	if exceedsCapacity || exceedsDisk {
 		l.config.Counters["store_refused_writes"]++
-		next = write{done: next.done, err: ErrFull}
+		if next = (write{done: next.done, err: ErrFull}); next.done == nil {
+			return
+		}
 	}
 	for _, operation := range next.operations {
 		l.pending[operation.Key] = operation
@@ -117,6 +119,11 @@ func (l *Log) enqueue(next write) {
 	l.usedBytes += next.growth
 	l.queuedBytes += next.sizeBytes
 	l.queue = append(l.queue, next)
+}
+
+// isRefusingData reports whether the disk is full, failing, or maxQueuedBytes behind.
+func (l *Log) isRefusingData() bool {
+	return l.isDiskFull || l.isFailing || l.queuedBytes >= maxQueuedBytes
 }
 
 // isOverwritten reports whether one of the next few operations has the key of operations[index].
@@ -283,9 +290,9 @@ func appendKeys[V any](keys []string, table map[string]V, prefix string) []strin
 	return keys
 }
 
-// GetFreeBytes implements Store. It returns 0 while the disk is full or failing.
+// GetFreeBytes implements Store. It returns 0 while the disk is full, failing or stalled.
 func (l *Log) GetFreeBytes() int64 {
-	if l.isDiskFull || l.isFailing {
+	if l.isRefusingData() {
 		return 0
 	}
 	return max(0, l.config.CapacityBytes-l.usedBytes)

@@ -113,6 +113,19 @@ func TestIOErrorIsRetried(t *testing.T) {
 	require.Equal(t, map[string]string{"a": "1"}, scanAll(f))
 }
 
+func TestStalledDiskBoundsTheQueue(t *testing.T) {
+	f, value := newFixture(t, 1, 0), make([]byte, 1<<20)
+	results := map[error]int{}
+	for range 100 { // No time passes, so no commit starts.
+		f.Write(func(err error) { results[err]++ }, store.Operation{Key: "image", Value: value})
+		f.Write(nil, newDelete("image"))
+	}
+	require.Zero(t, f.GetFreeBytes())
+	f.Advance(time.Minute)
+	require.Equal(t, map[error]int{nil: 64, store.ErrFull: 36}, results)
+	require.NoError(t, f.commit(store.Operation{Key: "image", Value: value}))
+}
+
 func TestSteadyLoadRecyclesSegments(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	require.NoError(t, f.commit(newPut("permanent", "kept")))
