@@ -2,7 +2,6 @@ package message
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/custody"
@@ -33,6 +32,9 @@ const (
 	maxMarkQueries     = 256
 	// markQueryAttempt is the delivery attempt from which a blocked message prompts a mark query.
 	markQueryAttempt = 2
+	// maxCustodyDeliveries bounds the undelivered (message, recipient) pairs up to which a drone accepts a
+	// message with several recipients. Each takes about 250 bytes that the custody quota does not count.
+	maxCustodyDeliveries = 1 << 18
 )
 
 // The receipts that release a partner's copy.
@@ -63,15 +65,16 @@ type Custodian struct {
 	queryTimer     timer.Timer
 
 	acknowledgedCount uint64
+	deliveryCount     int // sum of undeliveredCount over holdings
 }
 
 // holding is the delivery state of one copy. After a restart it is rebuilt from the copy and the marks.
 type holding struct {
 	copy              *custody.Copy
 	envelope          *envelope
-	recipients        []mesh.NodeID
-	tasks             []*task     // by recipient index; nil once delivered
-	delivered         wire.Bitmap // by recipient index
+	recipients        idRanges
+	tasks             sparseSlice[task] // by recipient index; nil once delivered
+	delivered         wire.Bitmap       // by recipient index
 	undeliveredCount  int
 	isSenderWaiting   bool // the sender submitted the message here and has not been acknowledged
 	isReleaseDeferred bool // confirmationTimeout has started
@@ -141,6 +144,12 @@ func (c *Custodian) handleDatagram(origin mesh.Peer, payload []byte) {
 				c.sendMark(recipient, id)
 			}
 		}
+	case kindPartnerMarks:
+		for reader.More() {
+			if recipient, id := reader.Node(), readID(reader); reader.Err() == nil && origin.ID.IsDrone() {
+				c.marks.raise(id, recipient)
+			}
+		}
 	case kindProbe:
 		c.send(origin.ID, false, c.beginDatagram(kindProbeReply))
 	case kindProbeReply, kindFlood:
@@ -163,6 +172,10 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, data []byte) bool {
 		item.Destination = e.slots[0].recipient
 	}
 	if c.holdings[e.id] == nil {
+		if item.Destination == 0 && c.deliveryCount+e.getRecipients().countIDs() > maxCustodyDeliveries {
+			c.sendRefusal(e, "the drone is at its limit of open deliveries")
+			return true
+		}
 		if _, err := c.custody.Add(item); err != nil { // calls HandleCopy
 			c.sendRefusal(e, err.Error())
 			return true
@@ -196,11 +209,10 @@ func (c *Custodian) HandleCopy(held *custody.Copy) {
 		h.copy = held
 		return
 	}
-	recipients := e.listRecipients()
-	h := &holding{
-		copy: held, envelope: e, recipients: recipients,
-		tasks: make([]*task, len(recipients)), delivered: wire.NewBitmap(len(recipients)), undeliveredCount: len(recipients),
-	}
+	recipients := e.getRecipients()
+	recipientCount := recipients.countIDs()
+	h := &holding{copy: held, envelope: e, recipients: recipients, delivered: wire.NewBitmap(recipientCount), undeliveredCount: recipientCount}
+	c.deliveryCount += recipientCount
 	h.reportTimer.Fire = func() { c.reportProgress(h) }
 	c.holdings[e.id] = h
 	c.assignTasks(h)
@@ -212,36 +224,40 @@ func (c *Custodian) assignTasks(h *holding) {
 	if h.copy.IsPrimary() {
 		assigned, delay = c.active, 0
 	}
-	for index, recipient := range h.recipients {
-		if h.delivered.Has(index) || h.tasks[index].isOwnedBy(assigned) {
+	for index, recipient := range h.recipients.iterateIDs() {
+		if h.delivered.Has(index) || h.tasks.getValue(index).isOwnedBy(assigned) {
 			continue
 		}
 		if c.marks.isDelivered(h.envelope.id, recipient) {
-			c.recordDelivery(h, index)
+			c.recordDelivery(h, index, recipient)
 			continue
 		}
 		taskDelay := delay
 		if h.envelope.isAllHands() {
-			taskDelay = allHandsDelay + 5*delay + c.drawDelay(time.Duration(len(h.recipients))*spreadPerRecipient)
+			taskDelay = allHandsDelay + 5*delay + c.drawDelay(time.Duration(h.recipients.countIDs())*spreadPerRecipient)
 		}
-		h.tasks[index].cancel()
-		h.tasks[index] = assigned.add(recipient, h.envelope.urgent, taskDelay, func(*task) { c.transmit(h, index) })
+		h.cancelTask(index)
+		h.tasks.setValue(index, assigned.add(recipient, h.envelope.urgent, taskDelay, func(*task) { c.transmit(h, index, recipient) }))
 	}
 }
 
-func (c *Custodian) transmit(h *holding, index int) {
-	if c.marks.isDelivered(h.envelope.id, h.recipients[index]) {
-		c.recordDelivery(h, index)
+func (h *holding) cancelTask(index int) {
+	h.tasks.getValue(index).cancel()
+	h.tasks.setValue(index, nil)
+}
+
+func (c *Custodian) transmit(h *holding, index int, recipient mesh.NodeID) {
+	if c.marks.isDelivered(h.envelope.id, recipient) {
+		c.recordDelivery(h, index, recipient)
 		return
 	}
-	if c.keyring.IsRevoked(h.recipients[index]) {
-		h.tasks[index].cancel()
-		h.tasks[index] = nil
+	if c.keyring.IsRevoked(recipient) {
+		h.cancelTask(index)
 		c.scheduleOnce(&h.reportTimer, progressInterval)
 		return
 	}
 	c.Counters["message_transmissions"]++
-	c.send(h.recipients[index], h.envelope.urgent, h.envelope.appendForRecipient(c.beginDatagram(kindDeliver), index))
+	c.send(recipient, h.envelope.urgent, h.envelope.appendForRecipient(c.beginDatagram(kindDeliver), index))
 }
 
 func (c *Custodian) findHolding(held *custody.Copy) *holding {
@@ -256,7 +272,27 @@ func (c *Custodian) HandleConfirmed(held *custody.Copy) {
 		c.assignTasks(h)
 		if h.isSenderWaiting {
 			c.schedule(&h.reportTimer, 0)
+		} else if h.undeliveredCount > 0 {
+			c.sendReceiptsToPartner(h)
 		}
+	}
+}
+
+// sendReceiptsToPartner tells a new or restarted partner which recipients have the message, and which
+// of the others had its predecessor. The marks that a copy depends on thus outlast its first two drones.
+func (c *Custodian) sendReceiptsToPartner(h *holding) {
+	if h.undeliveredCount < h.recipients.countIDs() {
+		c.sendProgress(h.copy.GetPartner(), false, h.envelope.id, 0, h.delivered)
+	}
+	datagram, markCount := c.beginDatagram(kindPartnerMarks), 0
+	for index, recipient := range h.recipients.iterateIDs() {
+		own, _ := h.envelope.findSlot(recipient)
+		if markCount < MaxRecipients && !h.delivered.Has(index) && own.predecessor != (ID{}) && c.marks.isDelivered(own.predecessor, recipient) {
+			datagram, markCount = appendID(datagram.Node(recipient), own.predecessor), markCount+1
+		}
+	}
+	if markCount > 0 {
+		c.send(h.copy.GetPartner(), false, datagram)
 	}
 }
 
@@ -267,8 +303,8 @@ func (c *Custodian) HandleRemoved(held *custody.Copy, receipt []byte) {
 		return
 	}
 	if bytes.Equal(receipt, []byte{receiptDelivered}) {
-		for index := range h.recipients {
-			c.recordDelivery(h, index)
+		for index, recipient := range h.recipients.iterateIDs() {
+			c.recordDelivery(h, index, recipient)
 		}
 		if h.isSenderWaiting {
 			c.sendProgress(h.envelope.id.Sender.ID, h.envelope.urgent, h.envelope.id, 0, h.delivered)
@@ -281,46 +317,47 @@ func (c *Custodian) HandleRemoved(held *custody.Copy, receipt []byte) {
 
 func (c *Custodian) dropHolding(h *holding) {
 	c.marks.writeDirtyPages()
-	for _, t := range h.tasks {
+	for t := range h.tasks.iterateValues() {
 		t.cancel()
 	}
 	c.timers.Cancel(&h.reportTimer)
 	delete(c.holdings, h.envelope.id)
+	c.deliveryCount -= h.undeliveredCount
 }
 
 func (c *Custodian) findRecipient(id ID, recipient mesh.NodeID) (h *holding, index int, found bool) {
 	if h = c.holdings[id]; h != nil {
-		index, found = slices.BinarySearch(h.recipients, recipient)
+		index, found = h.recipients.findIndex(recipient)
 	}
 	return h, index, found && !h.delivered.Has(index)
 }
 
 func (c *Custodian) handleReceipt(recipient mesh.NodeID, id ID) {
 	if h, index, found := c.findRecipient(id, recipient); found {
-		h.tasks[index].recordSuccess()
-		c.recordDelivery(h, index)
+		h.tasks.getValue(index).recordSuccess()
+		c.recordDelivery(h, index, recipient)
 	}
 }
 
 func (c *Custodian) handleProgress(origin mesh.NodeID, id ID, delivered wire.Bitmap) {
 	if h := c.holdings[id]; h != nil && (origin.IsDrone() || origin == id.Sender.ID) {
-		for index := range h.recipients {
+		for index, recipient := range h.recipients.iterateIDs() {
 			if delivered.Has(index) {
-				c.recordDelivery(h, index)
+				c.recordDelivery(h, index, recipient)
 			}
 		}
 	}
 }
 
-func (c *Custodian) recordDelivery(h *holding, index int) {
+func (c *Custodian) recordDelivery(h *holding, index int, recipient mesh.NodeID) {
 	if h.delivered.Has(index) {
 		return
 	}
-	c.marks.raise(h.envelope.id, h.recipients[index])
+	c.marks.raise(h.envelope.id, recipient)
 	h.delivered.Add(index)
-	h.tasks[index].cancel()
-	h.tasks[index] = nil
+	h.cancelTask(index)
 	h.undeliveredCount--
+	c.deliveryCount--
 	if h.undeliveredCount > 0 {
 		c.scheduleOnce(&h.reportTimer, progressInterval)
 	} else {
@@ -348,10 +385,10 @@ func (c *Custodian) reportProgress(h *holding) {
 		c.release(h, receiptDelivered)
 		return
 	}
-	if partner != 0 && h.undeliveredCount < len(h.recipients) && h.copy.IsPrimary() {
+	if partner != 0 && h.undeliveredCount < h.recipients.countIDs() && h.copy.IsPrimary() {
 		c.sendProgress(partner, false, e.id, 0, h.delivered)
 	}
-	for index, recipient := range h.recipients {
+	for index, recipient := range h.recipients.iterateIDs() {
 		if !h.delivered.Has(index) && !c.keyring.IsRevoked(recipient) {
 			return
 		}
@@ -369,13 +406,14 @@ func (c *Custodian) release(h *holding, receipt byte) {
 // its way from another drone. If a mark shows that it was delivered, the recipient has lost its disk.
 func (c *Custodian) handleBlocked(recipient mesh.NodeID, id, predecessor ID, hasRestarted bool) {
 	h, index, found := c.findRecipient(id, recipient)
-	if !found {
+	if !found || h.tasks.getValue(index) == nil { // a revoked recipient has no task
 		return
 	}
-	h.tasks[index].postpone(postponeInterval)
+	blocked := h.tasks.getValue(index)
+	blocked.postpone(postponeInterval)
 	if c.marks.isDelivered(predecessor, recipient) {
 		c.sendMark(recipient, predecessor)
-	} else if h.tasks[index].attemptCount >= markQueryAttempt && c.holdings[predecessor] == nil {
+	} else if blocked.attemptCount >= markQueryAttempt && c.holdings[predecessor] == nil {
 		c.queries.Set(markQuery{recipient, predecessor}, struct{}{})
 		c.queries.Trim(maxMarkQueries, nil)
 		c.scheduleOnce(&c.queryTimer, slowMarkQueryDelay/2+c.drawDelay(slowMarkQueryDelay))

@@ -14,17 +14,18 @@ const formatVersion = 1
 
 // The first byte of a datagram selects its kind.
 const (
-	kindSubmit     byte = iota + 1 // sender to drone: an envelope to take into custody
-	kindRefusal                    // drone to sender: ID, cause
-	kindProgress                   // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients
-	kindDeliver                    // sender or drone to recipient: an envelope
-	kindFlood                      // sender to every handheld: an all-hands envelope
-	kindReceipt                    // recipient's reply: ID; it and all earlier messages of its stream are on disk
-	kindBlocked                    // recipient's reply: ID, the predecessor that it lacks, whether it restarted since
-	kindMarkQuery                  // drone to every drone: pairs of recipient and missing predecessor
-	kindMark                       // to a recipient: ID that one of its incarnations has given a receipt for
-	kindProbe                      // asks for kindProbeReply
-	kindProbeReply                 // no fields
+	kindSubmit       byte = iota + 1 // sender to drone: an envelope to take into custody
+	kindRefusal                      // drone to sender: ID, cause
+	kindProgress                     // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients
+	kindDeliver                      // sender or drone to recipient: an envelope
+	kindFlood                        // sender to every handheld: an all-hands envelope
+	kindReceipt                      // recipient's reply: ID; it and all earlier messages of its stream are on disk
+	kindBlocked                      // recipient's reply: ID, the predecessor that it lacks, whether it restarted since
+	kindMarkQuery                    // drone to every drone: pairs of recipient and missing predecessor
+	kindMark                         // to a recipient: ID that one of its incarnations has given a receipt for
+	kindProbe                        // asks for kindProbeReply
+	kindProbeReply                   // no fields
+	kindPartnerMarks                 // drone to its partner: pairs of recipient and a predecessor that it gave a receipt for
 )
 
 // Network is the part of the routing layer that this package uses.

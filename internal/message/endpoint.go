@@ -1,8 +1,6 @@
 package message
 
 import (
-	"fmt"
-
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -32,10 +30,10 @@ type Endpoint struct {
 
 // NewEndpoint recovers the outbox and the inbox from config.Store and registers with config.Network.
 func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
-	tuning := config.Tuning.applyDefaults()
-	if min(tuning.MaxOutboxMessages, tuning.MaxOutboxBytes, tuning.SentRetentionMessages, tuning.InboxRetentionMessages, tuning.InboxRetentionBytes) < 0 {
-		return nil, fmt.Errorf("message tuning %+v has a negative limit", config.Tuning)
+	if err := config.Tuning.Validate(); err != nil {
+		return nil, err
 	}
+	tuning := config.Tuning.applyDefaults()
 	p := newPort(config.Environment, config.Network, config.Keyring)
 	sealer := &sealer{keyring: config.Keyring, entropy: config.Environment.Entropy}
 	e := &Endpoint{port: p, outbox: loadOutbox(p, config.Store, tuning), inbox: loadInbox(p, config.Store, tuning)}
@@ -53,7 +51,7 @@ func (e *Endpoint) Tick() { e.port.runDue() }
 // Send returns at once with a Pending message, or with the existing message of request.IdempotencyKey.
 // It fails with ErrInvalidRequest, ErrKeyConflict or ErrOutboxFull.
 func (e *Endpoint) Send(request Request) (Status, error) {
-	request, err := normalizeRequest(request, e.port.keyring)
+	request, err := normalizeRequest(request)
 	if err != nil {
 		return Status{}, err
 	}

@@ -83,6 +83,21 @@ func TestIdempotencyKeySurvivesRestartAndDelivery(t *testing.T) {
 	require.Equal(t, []string{"once"}, s.readBodies(1))
 }
 
+func TestRepeatedRequestIsFoundAfterARecipientIsRevoked(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	direct, team := buildRequest("direct", 1), buildRequest("team", 1, 2)
+	direct.IdempotencyKey, team.IdempotencyKey, team.Channel = "direct", "team", "Alpha"
+	directID, teamID := s.sendRequest(0, direct), s.sendRequest(0, team)
+	s.waitUntilIdle()
+	_, err := s.handhelds[0].port.keyring.ApplyBulletin(s.mission.Authority.Revoke(mesh.HandheldID(1)))
+	require.NoError(t, err)
+	team.Recipients = team.Recipients[1:]
+	require.Equal(t, []ID{directID, teamID}, []ID{s.sendRequest(0, direct), s.sendRequest(0, team)})
+	direct.Recipients = team.Recipients
+	_, err = s.handhelds[0].Send(direct)
+	require.ErrorIs(t, err, ErrKeyConflict)
+}
+
 func TestAbsentRecipientCannotFillTheOutbox(t *testing.T) {
 	s := newSwarm(t, 1, 2, 3, func(s *swarm) { s.tuning.MaxOutboxMessages = 20 })
 	s.Isolate(mesh.HandheldID(1))

@@ -32,16 +32,15 @@ type slot struct {
 
 func (e *envelope) isAllHands() bool { return len(e.audience) > 0 }
 
-// listRecipients returns the recipients in ascending order.
-func (e *envelope) listRecipients() []mesh.NodeID {
+func (e *envelope) getRecipients() idRanges {
 	if e.isAllHands() {
-		return e.audience.expand()
+		return e.audience
 	}
 	recipients := make([]mesh.NodeID, len(e.slots))
 	for index := range e.slots {
 		recipients[index] = e.slots[index].recipient
 	}
-	return recipients
+	return compressIDs(recipients)
 }
 
 // findSlot returns the slot that applies to recipient, or false if it is not addressed.
@@ -50,7 +49,8 @@ func (e *envelope) findSlot(recipient mesh.NodeID) (slot, bool) {
 	if found {
 		return e.slots[index], true
 	}
-	return slot{recipient: recipient, predecessor: e.predecessor}, e.audience.contains(recipient)
+	_, found = e.audience.findIndex(recipient)
+	return slot{recipient: recipient, predecessor: e.predecessor}, found
 }
 
 // appendForRecipient appends the envelope with only what the recipient at index needs.

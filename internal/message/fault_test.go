@@ -3,6 +3,7 @@ package message
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -235,6 +236,31 @@ func TestRecipientBackWithLostDiskNeitherWaitsNorSkips(t *testing.T) {
 	})
 }
 
+func TestMarkMovesWithTheCopyThatDependsOnIt(t *testing.T) {
+	for _, recipientIndices := range [][]int{{1}, {1, 2}} {
+		s := newSwarm(t, 1, 2, 3)
+		s.Isolate(mesh.HandheldID(1))
+		released, successor := s.sendText(0, "released", recipientIndices...), s.sendText(0, "successor", recipientIndices...)
+		s.waitForState(successor, Stored)
+		s.handhelds[0].Crash()
+		s.Filter = func(datagram harness.Datagram) bool {
+			return getEnvelopeID(datagram) != successor || datagram.Destination != mesh.HandheldID(1)
+		}
+		s.ConnectAll()
+		s.waitUntil("the first message is released", func() bool { return len(s.listHolders(released)) == 0 })
+		for index := range s.drones {
+			s.Run(10 * time.Second)
+			s.restartDrone(index, virtual.NewDisk())
+		}
+		s.Run(10 * time.Second)
+		s.restartHandheld(1, virtual.NewDisk())
+		s.restartHandheld(2, virtual.NewDisk())
+		s.Filter = nil
+		s.waitUntilIdle()
+		require.Equal(t, []string{"successor"}, s.readBodies(1))
+	}
+}
+
 func TestSenderRedeliversWhenBothCustodiansAreLost(t *testing.T) {
 	s := newSwarm(t, 1, 3, 2)
 	s.Isolate(mesh.HandheldID(1))
@@ -349,7 +375,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	for _, id := range sent {
 		status, sender := s.getStatus(id), id.Sender.ID.Index() // no status if a crash preceded its sync
 		for recipient := range handheldCount {
-			if status.Channel == AllHands && recipient != sender || compressIDs(status.Recipients).contains(mesh.HandheldID(recipient)) {
+			if status.Channel == AllHands && recipient != sender || slices.Contains(status.Recipients, mesh.HandheldID(recipient)) {
 				expected[[2]int{sender, recipient}] = append(expected[[2]int{sender, recipient}], id)
 			}
 		}

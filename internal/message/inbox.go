@@ -72,6 +72,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) *inbox {
 	})
 	// Starting from the wall clock keeps a client's saved cursor valid after an empty or stale disk.
 	b.nextCursor = max(b.getLastCursor()+1, uint64(max(p.Clock.WallTime().UnixMicro(), 0))%(1<<52))
+	b.evictOldest() // a lowered retention must free a full store, which accepts no new message
 	return b
 }
 

@@ -78,12 +78,6 @@ func TestMostRecentMarksAreKeptAcrossRestarts(t *testing.T) {
 }
 
 func TestFullMarkTableTakesLessThan48BytesPerMark(t *testing.T) {
-	measureHeapBytes := func() int {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&statistics)
-		return int(statistics.HeapAlloc)
-	}
 	f := newMarkFixture()
 	initialBytes := measureHeapBytes()
 	for streamNumber := range maxMarks + 1000 {

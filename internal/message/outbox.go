@@ -21,6 +21,7 @@ const (
 	maxOpenDeliveries = 1 << 20
 	maxRejected       = 256
 	recipientShare    = 4 // one recipient may take this fraction of the outbox
+	channelShare      = 2 // and the messages with several recipients this fraction together
 )
 
 // outgoing is a message of this handheld.
@@ -76,8 +77,9 @@ type outbox struct {
 	keys         map[string]uint64
 
 	total         usage
-	byRecipient   map[mesh.NodeID]usage
-	deliveryCount int
+	byRecipient   map[mesh.NodeID]usage // by getQuotaKey
+	deliveryCount int                   // undelivered recipients of the open messages
+	audience      []mesh.NodeID         // recipients of the latest all-hands message, shared with those that have the same
 }
 
 type usage struct{ messageCount, sizeBytes int }
@@ -164,16 +166,40 @@ func (b *outbox) checkQuota(request Request, recipients []mesh.NodeID) error {
 		return used.messageCount > 0 &&
 			(used.messageCount >= b.tuning.MaxOutboxMessages/share || used.sizeBytes+len(request.Body) > b.tuning.MaxOutboxBytes/share)
 	}
-	if exceeds(b.total, 1) || b.deliveryCount+len(recipients) > maxOpenDeliveries {
+	if exceeds(b.total, 1) {
 		return fmt.Errorf("%w: %d messages of %d bytes await delivery", ErrOutboxFull, b.total.messageCount, b.total.sizeBytes)
 	}
-	if used := b.byRecipient[recipients[0]]; len(recipients) == 1 && exceeds(used, recipientShare) {
+	switch used := b.byRecipient[getQuotaKey(recipients)]; {
+	case len(recipients) == 1 && exceeds(used, recipientShare):
 		return fmt.Errorf("%w: %d messages of %d bytes await delivery to %s", ErrOutboxFull, used.messageCount, used.sizeBytes, recipients[0])
+	case len(recipients) > 1 && exceeds(used, channelShare):
+		return fmt.Errorf("%w: %d messages of %d bytes await delivery to several recipients", ErrOutboxFull, used.messageCount, used.sizeBytes)
+	case len(recipients) > 1 && b.deliveryCount+len(recipients) > maxOpenDeliveries:
+		return fmt.Errorf("%w: %d messages await %d deliveries, and the limit is %d", ErrOutboxFull, b.total.messageCount, b.deliveryCount, maxOpenDeliveries)
 	}
 	return nil
 }
 
+// getQuotaKey returns the only recipient, or 0 if there are several.
+func getQuotaKey(recipients []mesh.NodeID) mesh.NodeID {
+	if len(recipients) == 1 {
+		return recipients[0]
+	}
+	return 0
+}
+
+// shareAudience returns a slice that equals recipients and that earlier all-hands messages may use too.
+func (b *outbox) shareAudience(recipients []mesh.NodeID) []mesh.NodeID {
+	if !slices.Equal(b.audience, recipients) {
+		b.audience = recipients
+	}
+	return b.audience
+}
+
 func (b *outbox) register(m *outgoing) {
+	if m.isAllHands() {
+		m.recipients = b.shareAudience(m.recipients)
+	}
 	b.open.Set(m.id.Sequence, m)
 	if m.IdempotencyKey != "" {
 		b.keys[m.IdempotencyKey] = m.id.Sequence
@@ -185,12 +211,21 @@ func (b *outbox) register(m *outgoing) {
 func (b *outbox) chargeQuota(m *outgoing, sign int) {
 	charge := func(used usage) usage { return usage{used.messageCount + sign, used.sizeBytes + sign*len(m.Body)} }
 	b.total = charge(b.total)
-	b.deliveryCount += sign * len(m.recipients)
-	if recipient := m.recipients[0]; len(m.recipients) == 1 {
-		if b.byRecipient[recipient] = charge(b.byRecipient[recipient]); b.byRecipient[recipient].messageCount == 0 {
-			delete(b.byRecipient, recipient)
+	for index := range m.recipients {
+		if !m.delivered.Has(index) {
+			b.deliveryCount += sign
 		}
 	}
+	key := getQuotaKey(m.recipients)
+	if b.byRecipient[key] = charge(b.byRecipient[key]); b.byRecipient[key].messageCount == 0 {
+		delete(b.byRecipient, key)
+	}
+}
+
+// recordDelivery adds the undelivered recipient at index to m.delivered.
+func (b *outbox) recordDelivery(m *outgoing, index int) {
+	m.delivered.Add(index)
+	b.deliveryCount--
 }
 
 func (b *outbox) reject(m *outgoing, cause error) {

@@ -1,8 +1,8 @@
 package message
 
 import (
+	"iter"
 	"math"
-	"slices"
 
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mesh"
@@ -28,18 +28,43 @@ func compressIDs(ids []mesh.NodeID) idRanges {
 	return ranges
 }
 
+// iterateIDs yields each ID with its index in the set.
+func (r idRanges) iterateIDs() iter.Seq2[int, mesh.NodeID] {
+	return func(yield func(int, mesh.NodeID) bool) {
+		index := 0
+		for _, run := range r {
+			for id := run.start; id < run.end; id, index = id+1, index+1 {
+				if !yield(index, id) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (r idRanges) expand() []mesh.NodeID {
 	var ids []mesh.NodeID
-	for _, run := range r {
-		for id := run.start; id < run.end; id++ {
-			ids = append(ids, id)
-		}
+	for _, id := range r.iterateIDs() {
+		ids = append(ids, id)
 	}
 	return ids
 }
 
-func (r idRanges) contains(id mesh.NodeID) bool {
-	return slices.ContainsFunc(r, func(run idRange) bool { return run.start <= id && id < run.end })
+func (r idRanges) countIDs() (idCount int) {
+	for _, run := range r {
+		idCount += int(run.end - run.start)
+	}
+	return idCount
+}
+
+// findIndex returns the index that iterateIDs yields with id.
+func (r idRanges) findIndex(id mesh.NodeID) (index int, found bool) {
+	for position, run := range r {
+		if run.start <= id && id < run.end {
+			return r[:position].countIDs() + int(id-run.start), true
+		}
+	}
+	return 0, false
 }
 
 func (r idRanges) append(buffer wire.Buffer) wire.Buffer {

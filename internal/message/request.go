@@ -9,8 +9,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/mesh"
 )
 
-// normalizeRequest validates request and returns it with sorted, distinct recipients.
-func normalizeRequest(request Request, keyring *identity.Keyring) (Request, error) {
+// normalizeRequest checks the limits of request and returns it with sorted, distinct recipients.
+func normalizeRequest(request Request) (Request, error) {
 	request.Recipients = slices.Compact(slices.Sorted(slices.Values(request.Recipients)))
 	maxBodyBytes := MaxBodyBytes
 	if request.Channel == AllHands {
@@ -35,16 +35,16 @@ func normalizeRequest(request Request, keyring *identity.Keyring) (Request, erro
 	case request.Channel != AllHands && (count == 0 || count > MaxRecipients):
 		return request, fmt.Errorf("%w: %d recipients, expected 1 to %d", ErrInvalidRequest, count, MaxRecipients)
 	}
-	for _, recipient := range request.Recipients {
-		if !recipient.IsHandheld() || !keyring.IsMember(recipient) {
-			return request, fmt.Errorf("%w: recipient %q is not a handheld of this mission", ErrInvalidRequest, recipient)
-		}
-	}
 	return request, nil
 }
 
-// resolveRecipients returns the ascending recipients of a normalized request.
+// resolveRecipients returns the ascending recipients of a normalized request, which must be members.
 func resolveRecipients(request Request, keyring *identity.Keyring) ([]mesh.NodeID, error) {
+	for _, recipient := range request.Recipients {
+		if !recipient.IsHandheld() || !keyring.IsMember(recipient) {
+			return nil, fmt.Errorf("%w: recipient %q is not a handheld of this mission", ErrInvalidRequest, recipient)
+		}
+	}
 	if request.Channel != AllHands {
 		return request.Recipients, nil
 	}
@@ -61,7 +61,8 @@ func resolveRecipients(request Request, keyring *identity.Keyring) ([]mesh.NodeI
 	return recipients, nil
 }
 
+// isSameRequest ignores the recipients of a channel, whose members may have changed since the first request.
 func isSameRequest(a, b Request) bool {
 	return a.Channel == b.Channel && a.ContentType == b.ContentType && a.Urgent == b.Urgent &&
-		bytes.Equal(a.Body, b.Body) && slices.Equal(a.Recipients, b.Recipients)
+		bytes.Equal(a.Body, b.Body) && (a.Channel != "" || slices.Equal(a.Recipients, b.Recipients))
 }

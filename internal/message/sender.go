@@ -20,8 +20,7 @@ const (
 
 // transmission is the sender's volatile state of an open message.
 type transmission struct {
-	links            []link // by recipient index
-	undeliveredCount int
+	links sparseSlice[link] // by recipient index; nil once delivered
 	// blockedCount is the number of links whose predecessor is neither stored nor delivered.
 	blockedCount int
 	isUrgent     bool // urgent itself, or lifted by a later urgent message
@@ -46,8 +45,9 @@ type link struct {
 
 func (l *link) getRecipient() mesh.NodeID { return l.message.recipients[l.index] }
 
+// getPredecessor returns the zero ID for a nil link.
 func (l *link) getPredecessor() ID {
-	if l.previous == nil {
+	if l == nil || l.previous == nil {
 		return ID{}
 	}
 	return l.previous.message.id
@@ -98,16 +98,15 @@ func (s *sender) handleWritten(m *outgoing) {
 
 // start appends a durable message to its recipients' streams and begins to transmit it.
 func (s *sender) start(m *outgoing) {
-	m.links, m.isUrgent, m.queuedAt = make([]link, len(m.recipients)), m.Urgent, s.Clock.Now()
+	m.isUrgent, m.queuedAt = m.Urgent, s.Clock.Now()
 	m.progressTimer.Fire = func() { s.reportProgress(m) }
 	for index, recipient := range m.recipients {
 		if m.delivered.Has(index) {
 			continue
 		}
-		l := &m.links[index]
-		*l = link{message: m, index: index, previous: s.tails[recipient]}
+		l := &link{message: m, index: index, previous: s.tails[recipient]}
+		m.links.setValue(index, l)
 		s.tails[recipient] = l
-		m.undeliveredCount++
 		if l.previous != nil {
 			l.previous.next = l
 			if l.previous.message.state == Queued {
@@ -128,7 +127,7 @@ func (s *sender) start(m *outgoing) {
 	}
 	s.assignTasks(m, m.state == Queued && m.blockedCount > 0)
 	s.submitIfEligible(m)
-	if m.undeliveredCount == 0 {
+	if len(m.links) == 0 {
 		s.schedule(&m.progressTimer, 0)
 	}
 }
@@ -160,9 +159,8 @@ func (s *sender) assignTasks(m *outgoing, isResponsible bool) {
 	if isResponsible || m.isUrgent {
 		assigned, delay = s.active, 0
 	}
-	for index := range m.links {
-		l := &m.links[index]
-		if m.delivered.Has(index) || l.task != nil && (l.task.urgent || l.task.isOwnedBy(assigned) || m.isAllHands()) {
+	for l := range m.links.iterateValues() {
+		if l.task != nil && (l.task.urgent || l.task.isOwnedBy(assigned) || m.isAllHands()) {
 			continue
 		}
 		if m.isAllHands() {
@@ -200,15 +198,15 @@ func (s *sender) getEnvelope(m *outgoing) *envelope {
 	if m.isAllHands() {
 		e.audience = compressIDs(m.recipients)
 	}
-	if previous != nil && previous.undeliveredCount > 0 {
+	if previous != nil && len(previous.links) > 0 {
 		e.predecessor = previous.id
 	}
 	for index, recipient := range m.recipients {
-		l := &m.links[index]
-		if m.isAllHands() && (l.getPredecessor() == e.predecessor || l.previous == nil && previous.isAddressedTo(recipient)) {
+		predecessor := m.links.getValue(index).getPredecessor()
+		if m.isAllHands() && (predecessor == e.predecessor || predecessor == (ID{}) && previous.isAddressedTo(recipient)) {
 			continue
 		}
-		e.slots = append(e.slots, slot{recipient: recipient, predecessor: l.getPredecessor()})
+		e.slots = append(e.slots, slot{recipient: recipient, predecessor: predecessor})
 	}
 	s.sealer.seal(e, appendContent(make([]byte, 0, len(m.Body)+32), m.Content, m.sentAt))
 	m.envelope = e
@@ -222,7 +220,7 @@ func (m *outgoing) isAddressedTo(recipient mesh.NodeID) bool {
 
 // flood broadcasts an all-hands message: twice if it is urgent, and again while no receipt has come.
 func (s *sender) flood(m *outgoing) {
-	if m.undeliveredCount < len(m.recipients) && (!m.Urgent || m.floodCount >= 2) {
+	if len(m.links) < len(m.recipients) && (!m.Urgent || m.floodCount >= 2) {
 		return
 	}
 	if s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), s.getEnvelope(m).append(s.beginDatagram(kindFlood))) {
@@ -236,9 +234,9 @@ func (s *sender) flood(m *outgoing) {
 
 // repairFlood sends a unicast to each recipient of an all-hands message that has given no receipt.
 func (s *sender) repairFlood(m *outgoing) {
-	for index := range m.links {
-		if l := &m.links[index]; l.task.isOwnedBy(s.backup) {
-			s.replaceTask(l, s.active, false, s.drawDelay(time.Duration(m.undeliveredCount)*spreadPerRecipient))
+	for l := range m.links.iterateValues() {
+		if l.task.isOwnedBy(s.backup) {
+			s.replaceTask(l, s.active, false, s.drawDelay(time.Duration(len(m.links))*spreadPerRecipient))
 		}
 	}
 }
@@ -254,8 +252,8 @@ func (s *sender) findOpen(id ID) *outgoing {
 // findLink returns the link of message id to recipient, or nil if it is not undelivered.
 func (s *sender) findLink(id ID, recipient mesh.NodeID) *link {
 	if m := s.findOpen(id); m != nil {
-		if index, found := slices.BinarySearch(m.recipients, recipient); found && !m.delivered.Has(index) {
-			return &m.links[index]
+		if index, found := slices.BinarySearch(m.recipients, recipient); found {
+			return m.links.getValue(index)
 		}
 	}
 	return nil
@@ -287,9 +285,9 @@ func (s *sender) handleProgress(drone mesh.NodeID, id ID, partner mesh.NodeID, d
 	if partner.IsDrone() && partner != drone && m.state == Queued {
 		s.acknowledge(m, [2]mesh.NodeID{drone, partner})
 	}
-	for index := range m.links {
+	for index := range m.recipients {
 		if delivered.Has(index) && !m.delivered.Has(index) {
-			s.recordDeliveryThrough(&m.links[index])
+			s.recordDeliveryThrough(m.links.getValue(index))
 		}
 	}
 }
@@ -299,13 +297,13 @@ func (s *sender) acknowledge(m *outgoing, drones [2]mesh.NodeID) {
 	m.state, m.drones, m.detail = Stored, drones, ""
 	m.submitTask.recordSuccess()
 	m.cancelSubmission()
-	for index := range m.links {
-		s.unblock(m.links[index].next)
+	for l := range m.links.iterateValues() {
+		s.unblock(l.next)
 	}
 	s.assignTasks(m, false)
 	s.outbox.saveProgress(m)
 	s.notifyObservers(m)
-	if m.undeliveredCount == 0 {
+	if len(m.links) == 0 {
 		s.schedule(&m.progressTimer, 0)
 	}
 }
@@ -322,7 +320,7 @@ func (s *sender) unblock(l *link) {
 func (s *sender) abandonStream(recipient mesh.NodeID) {
 	for l := s.tails[recipient]; l != nil; l = l.previous {
 		l.message.revokedCount++
-		l.message.isCustodyUnavailable = l.message.isCustodyUnavailable || l.message.undeliveredCount == 1
+		l.message.isCustodyUnavailable = l.message.isCustodyUnavailable || len(l.message.links) == 1
 	}
 	s.recordDeliveryThrough(s.tails[recipient])
 }
@@ -344,7 +342,8 @@ func (s *sender) recordDeliveryThrough(last *link) {
 // recordDelivery removes the first link of a stream.
 func (s *sender) recordDelivery(head *link) {
 	m, next := head.message, head.next
-	m.delivered.Add(head.index)
+	s.outbox.recordDelivery(m, head.index)
+	m.links.setValue(head.index, nil)
 	head.task.cancel()
 	head.task, head.next = nil, nil
 	if next == nil {
@@ -355,7 +354,7 @@ func (s *sender) recordDelivery(head *link) {
 			s.unblock(next)
 		}
 	}
-	if m.undeliveredCount--; m.undeliveredCount > 0 {
+	if len(m.links) > 0 {
 		s.scheduleOnce(&m.progressTimer, progressInterval)
 	} else {
 		s.schedule(&m.progressTimer, 0)
@@ -372,7 +371,7 @@ func (s *sender) reportProgress(m *outgoing) {
 		}
 	}
 	switch {
-	case m.undeliveredCount > 0:
+	case len(m.links) > 0:
 		s.outbox.saveProgress(m)
 	case m.state == Stored || m.isCustodyUnavailable || s.Clock.Now()-m.queuedAt > backlogAge:
 		// Custody for a backlog that is already delivered would only prolong the congestion.

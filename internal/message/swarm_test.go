@@ -186,6 +186,12 @@ func (s *swarm) waitUntilIdle() {
 			return d.Process.IsRunning() && d.copies.GetCopyCount()+d.GetHeldCount() > 0
 		}) && !slices.ContainsFunc(s.handhelds, func(h *testHandheld) bool { return h.Process.IsRunning() && h.GetOpenCount() > 0 })
 	})
+	for _, drone := range s.drones {
+		require.False(s.t, drone.Process.IsRunning() && drone.deliveryCount != 0, "a drone without copies has a deliveryCount")
+	}
+	for _, handheld := range s.handhelds {
+		require.False(s.t, handheld.Process.IsRunning() && handheld.outbox.deliveryCount != 0, "an empty outbox has a deliveryCount")
+	}
 }
 
 func (s *swarm) readBodies(index int) (bodies []string) {

@@ -1,11 +1,14 @@
 package message
 
-import "cmp"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Tuning holds the adjustable limits. A zero field selects its default.
 type Tuning struct {
 	// MaxOutboxMessages limits the undelivered messages of one handheld (default 16,384). One recipient
-	// may take a quarter of them.
+	// may take a quarter of them, and the messages with several recipients half.
 	MaxOutboxMessages int `yaml:"max_outbox_messages"`
 	// MaxOutboxBytes limits the bodies of those messages (default 32 MiB), with the same share per recipient.
 	MaxOutboxBytes int `yaml:"max_outbox_bytes"`
@@ -16,6 +19,14 @@ type Tuning struct {
 	// inbox. Beyond either, the oldest entries are deleted.
 	InboxRetentionMessages int `yaml:"inbox_retention_messages"`
 	InboxRetentionBytes    int `yaml:"inbox_retention_bytes"`
+}
+
+// Validate returns an error if a limit is negative.
+func (t Tuning) Validate() error {
+	if min(t.MaxOutboxMessages, t.MaxOutboxBytes, t.SentRetentionMessages, t.InboxRetentionMessages, t.InboxRetentionBytes) < 0 {
+		return fmt.Errorf("message tuning %+v has a negative limit", t)
+	}
+	return nil
 }
 
 func (t Tuning) applyDefaults() Tuning {

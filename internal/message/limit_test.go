@@ -1,0 +1,90 @@
+package message
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/wire"
+)
+
+func measureHeapBytes() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+// newLargeMissionSwarm runs two drones and handheld 0 of a mission with enrolledCount handhelds.
+func newLargeMissionSwarm(t *testing.T, enrolledCount int) *swarm {
+	return newSwarm(t, 1, 2, 1, func(s *swarm) {
+		mission, err := identity.GenerateMission(1, identity.ListDevices(2, enrolledCount))
+		require.NoError(t, err)
+		s.mission = mission
+	})
+}
+
+func TestAllHandsMessagesThatOneHandheldLacksTakeLittleQuotaAndMemory(t *testing.T) {
+	const enrolledCount, messageCount = 2500, 90
+	s := newLargeMissionSwarm(t, enrolledCount)
+	delivered := wire.NewBitmap(enrolledCount - 1)
+	for index := 1; index < enrolledCount-1; index++ {
+		delivered.Add(index)
+	}
+	var initialBytes int
+	for index := range messageCount {
+		id := s.sendText(0, "all hands")
+		s.waitForState(id, Stored)
+		s.handhelds[0].sender.handleProgress(mesh.DroneID(0), id, 0, delivered)
+		for _, drone := range s.drones {
+			drone.handleProgress(id.Sender.ID, id, delivered)
+		}
+		if index == messageCount/3 {
+			initialBytes = measureHeapBytes()
+		}
+	}
+	// The sum of the sender, both custodians and their virtual disks.
+	require.Less(t, (measureHeapBytes()-initialBytes)/(messageCount*2/3), 20_000, "heap bytes per message")
+	require.Equal(t, messageCount, s.handhelds[0].GetOpenCount())
+	require.Equal(t, messageCount, s.handhelds[0].outbox.deliveryCount)
+}
+
+func TestCustodianRefusesChannelMessagesBeyondItsOpenDeliveries(t *testing.T) {
+	const enrolledCount = 2500
+	s := newLargeMissionSwarm(t, enrolledCount)
+	for range maxCustodyDeliveries / (enrolledCount - 1) {
+		s.waitForState(s.sendText(0, "all hands"), Stored)
+	}
+	refused := s.sendText(0, "all hands")
+	s.Run(time.Second)
+	require.Equal(t, Queued, s.getStatus(refused).State)
+	require.Contains(t, s.getStatus(refused).Detail, "open deliveries")
+	s.waitForState(s.sendText(0, "direct", 0), Delivered)
+}
+
+func TestTeamWithAnAbsentMemberCannotFillTheOutbox(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3, func(s *swarm) { s.tuning.MaxOutboxMessages = 20 })
+	s.Isolate(mesh.HandheldID(1))
+	for range 10 {
+		s.sendText(0, "team", 1, 2)
+	}
+	_, err := s.handhelds[0].Send(buildRequest("one too many", 1, 2))
+	require.ErrorIs(t, err, ErrOutboxFull)
+	s.waitForState(s.sendText(0, "direct", 2), Delivered)
+	s.ConnectAll()
+	s.waitUntilIdle()
+	s.waitForState(s.sendText(0, "accepted again", 1, 2), Delivered)
+}
+
+func TestLowerInboxRetentionAppliesAtStart(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	bodies, _ := s.sendNumbered(0, 1, 10)
+	s.waitUntilIdle()
+	s.tuning.InboxRetentionMessages = 4
+	s.restartHandheld(1, nil)
+	require.Equal(t, bodies[6:], s.readBodies(1))
+}
