@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/executor"
+	"github.com/vuhara/swarmnet/internal/tak"
 	"github.com/vuhara/swarmnet/internal/testbed/launcher"
 	"github.com/vuhara/swarmnet/internal/testbed/process"
 	"github.com/vuhara/swarmnet/internal/testbed/synthetic"
@@ -29,6 +31,10 @@ fits a 2-core laptop. The swarm's keys and disks are temporary and are deleted w
 	var options process.Interactive
 	command.Flags().BoolVar(&options.HasLoad, "load", false, "also offer the scenario's jobs and messages, without end")
 	command.Flags().BoolVar(&options.HasTAK, "tak", false, "serve a TAK gateway on loopback for each of the first two handhelds")
+	takProtocol := tak.ProtocolTLS
+	command.Flags().Func("tak-protocol", "`protocol` of the TAK gateways: tls (the default), or tcp without authentication", func(name string) error {
+		return takProtocol.UnmarshalText([]byte(name))
+	})
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		config, err := flags.getConfig(append(arguments, "demo")[0])
 		if err != nil {
@@ -37,8 +43,11 @@ fits a 2-core laptop. The swarm's keys and disks are temporary and are deleted w
 		if config.OutputDirectory, err = os.MkdirTemp("", "swarmnet-up-"); err != nil {
 			return err
 		}
+		if takProtocol == tak.ProtocolTLS {
+			options.TAKDirectory = config.OutputDirectory
+		}
 		err = launcher.Up(command.Context(), config, options, func(ctx context.Context, endpoints []launcher.Endpoint) error {
-			return serveUser(ctx, command, endpoints, config.OutputDirectory)
+			return serveUser(ctx, command, endpoints, config.OutputDirectory, takProtocol)
 		})
 		if err != nil && command.Context().Err() == nil {
 			return fmt.Errorf("%w; the logs are in %s", err, config.OutputDirectory)
@@ -49,7 +58,7 @@ fits a 2-core laptop. The swarm's keys and disks are temporary and are deleted w
 }
 
 // serveUser publishes the endpoints to the client commands until ctx ends.
-func serveUser(ctx context.Context, command *cobra.Command, endpoints []launcher.Endpoint, directory string) error {
+func serveUser(ctx context.Context, command *cobra.Command, endpoints []launcher.Endpoint, directory string, takProtocol tak.Protocol) error {
 	printf := func(format string, arguments ...any) { _, _ = fmt.Fprintf(command.OutOrStdout(), format, arguments...) }
 	if len(endpoints) == 0 {
 		printf("The drones of this host are up. Press Ctrl-C to stop them.\n")
@@ -87,7 +96,10 @@ func serveUser(ctx context.Context, command *cobra.Command, endpoints []launcher
 	}
 	for _, endpoint := range endpoints {
 		for index, address := range endpoint.TAKAddresses {
-			printf("TAK gateway   %s (TCP, as %s)\n", address, endpoint.Handhelds[index])
+			printf("TAK gateway   %s (%s, as %s)\n", address, strings.ToUpper(string(takProtocol)), endpoint.Handhelds[index])
+			if takProtocol == tak.ProtocolTLS {
+				printf("  import      %s\n", tak.GetDataPackagePattern(directory, endpoint.Handhelds[index]))
+			}
 		}
 	}
 	recipient := last.Handhelds[len(last.Handhelds)-1]

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"github.com/vuhara/swarmnet/internal/secretfile"
 )
 
 const minTokenBytes = 16
@@ -16,18 +15,11 @@ const minTokenBytes = 16
 // LoadOrCreateToken returns the token in the file at path. If there is no file, it creates one with
 // mode 0600 and 130 random bits. It refuses a file that other users can access.
 func LoadOrCreateToken(path string) (string, error) {
-	info, err := os.Stat(path)
+	data, err := secretfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		token := rand.Text()
-		return token, renameio.WriteFile(path, []byte(token+"\n"), 0o600)
+		return token, secretfile.Write(path, []byte(token+"\n"))
 	}
-	if err != nil {
-		return "", err
-	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return "", fmt.Errorf("token file %s has mode %04o, expected 0600", path, info.Mode().Perm())
-	}
-	data, err := os.ReadFile(path)
 	if err != nil {
 		return "", err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/input"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/radio"
+	"github.com/vuhara/swarmnet/internal/tak"
 	"github.com/vuhara/swarmnet/internal/tuning"
 )
 
@@ -92,6 +93,7 @@ type APIConfig struct {
 // TAKConfig describes a handheld's TAK gateway, which is off without an address.
 type TAKConfig struct {
 	Address        string         `yaml:"address"`
+	Protocol       tak.Protocol   `yaml:"protocol"` // default: tls
 	AllowedClients []netip.Prefix `yaml:"allowed_clients"`
 }
 

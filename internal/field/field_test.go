@@ -121,7 +121,7 @@ func TestSwarmOnLoopbackScansHandsOverAndLogsNoSecret(t *testing.T) {
 		startNode(func() error { return RunDrone(ctx, config, logger) })
 	}
 	config, err := LoadHandheldConfig(writeFile(t, filepath.Join(directory, "handheld.yaml"),
-		fmt.Sprintf("id: h0\napi: {address: '127.0.0.1:0'}\nradio: {listen: %s, access_peers: [%s]}", addresses[3], droneAddresses)))
+		fmt.Sprintf("id: h0\napi: {address: '127.0.0.1:0'}\ntak: {address: '127.0.0.1:0'}\nradio: {listen: %s, access_peers: [%s]}", addresses[3], droneAddresses)))
 	require.NoError(t, err)
 	startNode(func() error { return RunHandheld(ctx, config, logger) })
 	mode := startAutopilot(t, addresses[4])
@@ -129,6 +129,7 @@ func TestSwarmOnLoopbackScansHandsOverAndLogsNoSecret(t *testing.T) {
 	logs.waitForText(t, `"msg":"node started","node":"h0"`)
 	profile, err := client.LoadProfile()
 	require.NoError(t, err)
+	require.FileExists(t, filepath.Join(directory, "data", "tak-h0-atak.zip"), "the TAK gateway uses TLS by default")
 	runJob := func(seed uint64) {
 		request := client.JobRequest{Input: synthetic.Generate(seed, 50_000), Kind: executor.KindHotspot, AllowLate: true}
 		ctx, cancel := context.WithTimeout(ctx, testTimeout)

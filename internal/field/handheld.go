@@ -38,7 +38,10 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 		}},
 	})
 	if config.TAK.Address != "" {
-		gateway, err := tak.Listen(tak.Config{Handheld: handhelds.GetHandhelds()[0], Address: config.TAK.Address, Protocol: tak.ProtocolTCP, AllowedClients: config.TAK.AllowedClients, Logger: p.logger})
+		gateway, err := tak.Listen(tak.Config{
+			Handheld: handhelds.GetHandhelds()[0], Address: config.TAK.Address, Protocol: config.TAK.Protocol,
+			CredentialDirectory: config.DataDirectory, AllowedClients: config.TAK.AllowedClients, Logger: p.logger,
+		})
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,11 @@
 // Third-party clients against a running swarm: node-cot for the TAK gateway, eventsource for the inbox stream.
 
 import assert from "node:assert/strict";
-import { connect } from "node:net";
+import { readFileSync } from "node:fs";
+import { basename, join } from "node:path";
 import { after, test } from "node:test";
-import CoT, { DirectChat } from "@tak-ps/node-cot";
+import { connect } from "node:tls";
+import CoT, { DataPackage, DirectChat } from "@tak-ps/node-cot";
 import { EventSource } from "eventsource";
 import { startSwarm, waitUntil } from "./swarm.js";
 
@@ -12,9 +14,21 @@ after(() => swarm.stop());
 
 const createPoint = (id, properties) => CoT.from_geojson({ id, type: "Feature", properties, geometry: { type: "Point", coordinates: [20.25, 10.5, 0] } });
 
+// readConnectionOptions returns the TLS options that the preferences of a data package describe.
+async function readConnectionOptions(packagePath) {
+  const dataPackage = await DataPackage.parse(packagePath, { cleanup: false });
+  const readEntry = (name) => readFileSync(join(dataPackage.path, "raw", basename(name)));
+  const preferences = String(readEntry(dataPackage.contents.map((content) => content._attributes.zipEntry).find((name) => name.endsWith(".pref"))));
+  const getPreference = (key) => preferences.match(`key="${key}0"[^>]*>([^<]*)`)[1];
+  const [host, port] = getPreference("connectString").split(":");
+  const options = { host, port, pfx: readEntry(getPreference("certificateLocation")), passphrase: getPreference("clientPassword") };
+  await dataPackage.destroy();
+  return options;
+}
+
 // connectDevice parses every received event with node-cot, which validates it against its schema.
-function connectDevice(context, port, uid) {
-  const socket = connect(port, "127.0.0.1").setEncoding("utf8");
+async function connectDevice(context, packagePath, uid) {
+  const socket = connect(await readConnectionOptions(packagePath)).setEncoding("utf8");
   context.after(() => socket.destroy());
   const features = [];
   let buffer = "";
@@ -30,8 +44,8 @@ function connectDevice(context, port, uid) {
 }
 
 test("node-cot exchanges positions, chat, markers and emergencies", async (context) => {
-  const first = connectDevice(context, swarm.takPorts[0], "first");
-  const second = connectDevice(context, swarm.takPorts[1], "second");
+  const first = await connectDevice(context, swarm.takPackagePaths[0], "first");
+  const second = await connectDevice(context, swarm.takPackagePaths[1], "second");
   first.send(CoT.ping());
   await first.expect("t-x-c-t-r");
 

@@ -38,7 +38,7 @@ export async function startSwarm() {
   return {
     url, token, request,
     samplePath: output.match(/\S+sample\.tif/)[0],
-    takPorts: [...output.matchAll(/TAK gateway +127\.0\.0\.1:(\d+)/g)].map((match) => Number(match[1])),
+    takPackagePaths: [...output.matchAll(/(\S+)\{atak,\S+/g)].map((match) => `${match[1]}atak.zip`),
     async controlAllDrones(action) {
       for (let index = 0; index < DRONE_COUNT; index++) await request("/v1/console/testbed", { action, drone: `d${index}` });
     },
