@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/job"
 	"github.com/vuhara/swarmnet/internal/message"
 	"github.com/vuhara/swarmnet/internal/service"
@@ -76,4 +77,21 @@ func TestDelayedReportIsSentAfterTheRevocationOfATeamMember(t *testing.T) {
 	swarm.Revoke(inprocess.Alpha2)
 	waitForReport(t, swarm, final.ID)
 	require.Len(t, listReports(t, swarm, inprocess.CommandPost), 1)
+}
+
+func TestRepeatedTeamMessageIsFoundAfterARevocation(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	sender, ctx := swarm.Connect(inprocess.CommandPost), inprocess.NewContext(t)
+	request := client.MessageRequest{To: []string{"Alpha"}, Content: client.Content{Text: "evacuate"}, IdempotencyKey: "order-1"}
+	first, err := sender.SendMessage(ctx, request)
+	require.NoError(t, err)
+	swarm.Revoke(inprocess.Alpha2)
+	require.Eventually(t, func() bool {
+		_, isMember := swarm.Service.GetRoster().FindContact(inprocess.Alpha2)
+		return !isMember
+	}, inprocess.Timeout, 10*time.Millisecond)
+	repeated, err := sender.SendMessage(ctx, request)
+	require.NoError(t, err)
+	require.Equal(t, first.ID, repeated.ID)
 }
