@@ -17,15 +17,18 @@ const (
 
 	positionPollInterval = time.Second
 	contactLifetime      = 5 * time.Minute
+	// contactRepeatInterval keeps an absent handheld in the contact list, so that it can be written to.
+	// ATAK deletes a contact five minutes after it has gone stale.
+	contactRepeatInterval = time.Minute
 	// observationTolerance absorbs the jitter of an observation time that is computed from an age.
 	observationTolerance = 2 * time.Second
 )
 
 // announcement describes the latest position event that a connection has had for one handheld.
 type announcement struct {
-	observedAt time.Time
-	position   *client.Position
-	teamColor  string
+	observedAt, writtenAt time.Time
+	position              *client.Position
+	teamColor             string
 }
 
 func getUID(contact service.Contact) string { return uidPrefix + contact.ID.String() }
@@ -40,13 +43,13 @@ func (s *session) forwardPositions(ctx context.Context) error {
 		}
 		now := time.Now()
 		for _, report := range reports {
-			if err := s.announceContact(report.Contact, report.Position, now.Add(-report.Age)); err != nil {
+			if err := s.announceContact(report.Contact, report.Position, now.Add(-report.Age), now); err != nil {
 				return err
 			}
 		}
 		roster := s.handheld.GetRoster()
 		for _, id := range roster.GetAudience(s.handheld.GetContact().ID) {
-			if err := s.announceContact(roster.GetContact(id), nil, now); err != nil {
+			if err := s.announceContact(roster.GetContact(id), nil, now, now); err != nil {
 				return err
 			}
 		}
@@ -60,19 +63,19 @@ func (s *session) forwardPositions(ctx context.Context) error {
 
 // announceContact writes a position event for other unless the device already has that information. A
 // contact without a position exists so that it can be written to; it never replaces a known position.
-func (s *session) announceContact(other service.Contact, position *client.Position, observedAt time.Time) error {
+func (s *session) announceContact(other service.Contact, position *client.Position, observedAt, now time.Time) error {
 	self, teamColor := s.handheld.GetContact(), s.device.Load().teamColor
 	s.announcementMutex.Lock()
 	defer s.announcementMutex.Unlock()
 	previous, isKnown := s.announcements[other.ID]
-	elapsed, isSameColor := observedAt.Sub(previous.observedAt), previous.teamColor == teamColor
+	isCurrent := isKnown && previous.teamColor == teamColor && now.Sub(previous.writtenAt) < contactRepeatInterval
 	switch {
 	case other.ID == self.ID,
-		position == nil && isKnown && (previous.position != nil || isSameColor && elapsed < contactLifetime/2),
-		position != nil && previous.position != nil && *position == *previous.position && isSameColor && elapsed < observationTolerance:
+		position == nil && (previous.position != nil || isCurrent),
+		position != nil && previous.position != nil && *position == *previous.position && isCurrent && observedAt.Sub(previous.observedAt) < observationTolerance:
 		return nil
 	}
-	s.announcements[other.ID] = announcement{observedAt, position, teamColor}
+	s.announcements[other.ID] = announcement{observedAt, now, position, teamColor}
 
 	// TAK's teams are colors. The roster's team takes the device's own color, so that its team chat works.
 	membership := group{Name: teamColor, Role: "Team Member"}
@@ -84,9 +87,12 @@ func (s *session) announceContact(other service.Contact, position *client.Positi
 	if other.IsCommandPost {
 		membership.Role = "HQ"
 	}
-	outgoing := newEvent(getUID(other), typeRescuer, position, observedAt, contactLifetime)
+	// ATAK counts stale minus start from the receipt, so that difference must be the remaining lifetime.
+	stale := observedAt.Add(contactLifetime)
+	remaining := max(0, stale.Sub(now))
+	outgoing := newEvent(getUID(other), typeRescuer, position, stale.Add(-remaining), remaining)
 	// Of two events with one UID the later time wins, and a position may be older than the contact without one.
-	outgoing.How, outgoing.Time = "m-g", formatTime(time.Now())
+	outgoing.How, outgoing.Time = "m-g", formatTime(now)
 	outgoing.Detail.Contact.value = contact{Callsign: other.Callsign, Endpoint: streamingEndpoint}
 	outgoing.Detail.Group.value = membership
 	return s.writeEvent(outgoing)

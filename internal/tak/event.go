@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -20,18 +21,21 @@ const (
 	typeChatDelivered   = "b-t-f-d"
 	typeEmergency       = "b-a-o-tbl"
 	typeEmergencyCancel = "b-a-o-can"
+	typeGeofenceAlert   = "b-a-g"
 	typeDelete          = "t-x-d-d"
 	typePing            = "t-x-c-t"
 	typePong            = "t-x-c-t-r"
 )
 
 const (
-	// MaxEventBytes limits one incoming event.
+	// MaxEventBytes limits one event. It is the size of ATAK's receive buffer, which discards a larger one.
 	MaxEventBytes = 64 << 10
 	// unknownMeasure is the value of an unknown height or error radius.
 	unknownMeasure = "9999999.0"
 	timeLayout     = "2006-01-02T15:04:05.000Z"
 )
+
+var errEventTooLarge = fmt.Errorf("event is larger than the limit of %d bytes", MaxEventBytes)
 
 // event is the subset of a Cursor-on-Target event that the gateway understands.
 type event struct {
@@ -180,9 +184,20 @@ func (e *event) getPosition() *client.Position {
 }
 
 // encodeEvent returns an XML document with nothing after </event>, where TAK's stream framing starts the next one.
-func encodeEvent(outgoing *event) ([]byte, error) {
-	encoded, err := xml.Marshal(outgoing)
-	return append([]byte(xml.Header), encoded...), err
+// It shortens the remarks until the document fits MaxEventBytes, which escapes can make it exceed.
+func encodeEvent(outgoing event) ([]byte, error) {
+	text := outgoing.Detail.Remarks.value.Text
+	for {
+		encoded, err := xml.Marshal(outgoing)
+		if err != nil || len(xml.Header)+len(encoded) <= MaxEventBytes {
+			return append([]byte(xml.Header), encoded...), err
+		}
+		if text == "" {
+			return nil, errEventTooLarge
+		}
+		text = strings.ToValidUTF8(text[:len(text)*3/4], "")
+		outgoing.Detail.Remarks.value.Text = text + " [truncated; the rescuer page has the whole text]"
+	}
 }
 
 // eventReader splits a TCP stream into events, each with an optional XML declaration.
@@ -201,7 +216,7 @@ func (r *eventReader) readEvent() (*event, error) {
 	r.limited.N = MaxEventBytes
 	parsed, err := r.decodeEvent()
 	if err != nil && r.limited.N == 0 {
-		return nil, fmt.Errorf("event is larger than the limit of %d bytes", MaxEventBytes)
+		return nil, errEventTooLarge
 	}
 	return parsed, err
 }

@@ -219,6 +219,9 @@ func TestRecordedEvents(t *testing.T) {
 		parsed, err := newEventReader(iotest.OneByteReader(strings.NewReader(string(data)))).readEvent()
 		require.NoError(t, err, path)
 		name := strings.TrimSuffix(filepath.Base(path), ".xml")
+		if strings.HasPrefix(name, "position") { // one connection is one device
+			data = []byte(strings.ReplaceAll(string(data), parsed.UID, "first"))
+		}
 		first.send(strings.NewReplacer(`"RESCUE 6"`, `"Alpha-2"`, `"BASE"`, `"Alpha-2"`).Replace(string(data)))
 		if effect, ok := effects[name]; ok {
 			received := effect.device.expect(effect.eventType)

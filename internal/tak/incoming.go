@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -24,9 +25,12 @@ const (
 	maxTrackedCount = 1024
 	receiptTimeout  = 24 * time.Hour
 	allChatRooms    = "All Chat Rooms"
+	unknownUID      = "unknown"
 )
 
 var teamColors = []string{"White", "Yellow", "Orange", "Magenta", "Red", "Maroon", "Purple", "Dark Blue", "Blue", "Cyan", "Teal", "Green", "Dark Green", "Brown"}
+
+var uuidSuffix = regexp.MustCompile(`[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
 
 // relayedContent identifies what was last relayed for one UID.
 type relayedContent struct {
@@ -43,11 +47,11 @@ func (s *session) handleEvent(ctx context.Context, received *event) error {
 		return s.writeEvent(newEvent("takPong", typePong, nil, time.Now(), 20*time.Second))
 	case received.Type == typeChat:
 		return s.relayChat(ctx, received)
-	case strings.HasPrefix(received.Type, "b-a-o-"):
+	case strings.HasPrefix(received.Type, "b-a-o-"), received.Type == typeGeofenceAlert && details.Emergency.value != emergency{}:
 		return s.relayEmergency(ctx, received)
 	case strings.HasPrefix(received.UID, uidPrefix) && isAtom:
 		return nil // an echo of a contact
-	case isAtom && (details.Contact.value.Endpoint != "" || details.Version.value != version{} || details.Group.value != group{}):
+	case isAtom && s.isOwnPosition(received):
 		s.updateDevice(received)
 		return nil
 	case isAtom, strings.HasPrefix(received.Type, "b-m-p-"), received.Type == typeDelete:
@@ -61,8 +65,16 @@ func (s *session) handleEvent(ctx context.Context, received *event) error {
 	return fmt.Errorf("the swarm relays positions, chat, point markers and emergencies, but no event of type %q", received.Type)
 }
 
+// isOwnPosition reports whether an atom describes the device. As on TAK Server, the first such event
+// decides the connection's UID.
+func (s *session) isOwnPosition(received *event) bool {
+	details, uid := received.Detail, s.device.Load().uid
+	return (uid == "" || uid == cmp.Or(received.UID, unknownUID)) &&
+		(details.Contact.value.Endpoint != "" || details.Version.value != version{} || details.Group.value != group{})
+}
+
 func (s *session) updateDevice(received *event) {
-	previous := s.device.Swap(&device{uid: cmp.Or(received.UID, "unknown"), teamColor: cmp.Or(received.Detail.Group.value.Name, defaultTeamColor)})
+	previous := s.device.Swap(&device{uid: cmp.Or(received.UID, unknownUID), teamColor: cmp.Or(received.Detail.Group.value.Name, defaultTeamColor)})
 	if previous.uid == "" {
 		close(s.identified)
 	}
@@ -86,10 +98,15 @@ func (s *session) relayChat(ctx context.Context, received *event) error {
 	if channel == "" && len(recipients) == 1 {
 		chatID = cmp.Or(header.MessageID, received.UID[strings.LastIndex(received.UID, ".")+1:])
 	}
-	// TAK may send one copy per group member, or repeat a message after a reconnection, with the same UID and time.
+	// ATAK sends one copy per group member, each with its own time. The time therefore identifies only
+	// a message that has no ID.
+	discriminator := header.MessageID
+	if discriminator == "" && !uuidSuffix.MatchString(received.UID) {
+		discriminator = received.Time
+	}
 	s.postMessage(ctx, message.Request{
 		Content: message.Content{Channel: channel, Body: []byte(text)}, Recipients: recipients,
-		IdempotencyKey: fmt.Sprintf("tak/%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %v", received.UID, received.Time, text, channel, recipients))),
+		IdempotencyKey: fmt.Sprintf("tak/%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %v", received.UID, discriminator, text, channel, recipients))),
 	}, chatID)
 	return nil
 }

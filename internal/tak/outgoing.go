@@ -78,7 +78,8 @@ func (s *session) writeLatest(events []*event) error {
 			continue
 		}
 		if sender, ok := s.handheld.GetRoster().FindContact(strings.TrimPrefix(outgoing.Detail.Link.value.UID, uidPrefix)); ok && outgoing.Type == typeChat {
-			if err := s.announceContact(sender, nil, time.Now()); err != nil {
+			now := time.Now()
+			if err := s.announceContact(sender, nil, now, now); err != nil {
 				return err
 			}
 		}

@@ -62,14 +62,19 @@ type session struct {
 	notifiedTypes map[string]bool
 }
 
-// runSession serves connection and returns the cause of its end.
-func runSession(ctx context.Context, handheld *service.Handheld, connection net.Conn, logger *slog.Logger) error {
+func newSession(handheld *service.Handheld, connection net.Conn, logger *slog.Logger) *session {
 	s := &session{
 		handheld: handheld, connection: connection, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
 		announcements: map[mesh.NodeID]announcement{}, relayed: map[string]relayedContent{}, notifiedTypes: map[string]bool{},
 	}
 	s.device.Store(&device{teamColor: defaultTeamColor})
 	s.receiptWaiters.SetLimit(maxReceiptWaiters)
+	return s
+}
+
+// runSession serves connection and returns the cause of its end.
+func runSession(ctx context.Context, handheld *service.Handheld, connection net.Conn, logger *slog.Logger) error {
+	s := newSession(handheld, connection, logger)
 	tasks, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	tasks.Go(func() error { return s.readEvents(ctx) })
@@ -125,7 +130,11 @@ func (s *session) saveCursor() {
 }
 
 func (s *session) writeEvent(outgoing *event) error {
-	encoded, err := encodeEvent(outgoing)
+	encoded, err := encodeEvent(*outgoing)
+	if errors.Is(err, errEventTooLarge) {
+		s.logger.Warn("event was not sent to the TAK client", "type", outgoing.Type, "error", err.Error())
+		return nil
+	}
 	if err != nil {
 		return err
 	}

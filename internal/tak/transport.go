@@ -108,7 +108,7 @@ func (g *Gateway) authenticate(ctx context.Context, connection net.Conn) (net.Co
 // ID, so that the client's retries show it once.
 func sendTLSNotice(connection net.Conn) {
 	_ = connection.SetDeadline(time.Now().Add(noticeLinger)) // the connection is closed whatever fails here
-	encoded, _ := encodeEvent(newNotice("swarmnet-tls-required", "This gateway requires TLS. Import the handheld's TAK data package, and delete this TCP connection."))
+	encoded, _ := encodeEvent(*newNotice("swarmnet-tls-required", "This gateway requires TLS. Import the handheld's TAK data package, and delete this TCP connection."))
 	_, _ = connection.Write(encoded)
 	_, _ = io.Copy(io.Discard, connection) // a close with unread input would reset the connection and discard the notice
 }
