@@ -250,3 +250,21 @@ func BenchmarkDecodeRosterOf20000(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestEvictedCipherIsDerivedAgain(t *testing.T) {
+	mission, err := GenerateMission(1, ListDevices(1, maxCachedCiphers+1))
+	require.NoError(t, err)
+	keyring, err := mission.NewKeyring(d(0))
+	require.NoError(t, err)
+	sealFor := func(peer mesh.NodeID) []byte {
+		sealer, err := keyring.GetSealer(peer, PurposeRoute)
+		require.NoError(t, err)
+		return sealer.Seal(nil, make([]byte, sealer.NonceSize()), []byte("text"), nil)
+	}
+	expected := sealFor(h(0))
+	for index := range maxCachedCiphers {
+		require.NotEqual(t, expected, sealFor(h(index+1)))
+	}
+	require.Equal(t, maxCachedCiphers, keyring.ciphers.Len())
+	require.Equal(t, expected, sealFor(h(0)))
+}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/ordered"
 	"github.com/vuhara/swarmnet/internal/wire"
 )
 
@@ -32,9 +33,13 @@ const (
 	purposeCount
 )
 
-// maxCachedPairs bounds the cache of pairwise keys. A full cache evicts an arbitrary entry, which
-// costs one X25519 operation later and changes no result.
-const maxCachedPairs = 8192
+// Each cache evicts its oldest entry when it is full, which changes no result.
+const (
+	// maxCachedSecrets bounds the shared secrets. A miss costs one X25519 operation.
+	maxCachedSecrets = 8192
+	// maxCachedCiphers bounds the ciphers, which take about 1 KB each. A miss costs one key derivation.
+	maxCachedCiphers = 512
+)
 
 // Keyring is one device's private key and its view of the membership. It is not safe for concurrent use.
 type Keyring struct {
@@ -43,12 +48,14 @@ type Keyring struct {
 	key        *ecdh.PrivateKey
 	groupKey   [keyBytes]byte
 	signingKey ed25519.PrivateKey // derived at first use
-	pairs      map[mesh.NodeID]*pairKeys
+	secrets    ordered.Map[mesh.NodeID, []byte]
+	ciphers    ordered.Map[keyScope, cipher.AEAD]
 }
 
-type pairKeys struct {
-	secret           []byte
-	sealers, openers [purposeCount]cipher.AEAD
+// keyScope identifies one of the keys that derive from a shared secret.
+type keyScope struct {
+	sender, recipient mesh.NodeID
+	purpose           Purpose
 }
 
 // NewKeyring returns the keyring of credential. For a device that is not in roster, bulletins must
@@ -57,7 +64,7 @@ func NewKeyring(roster *Roster, credential Credential, bulletins ...[]byte) (*Ke
 	if !roster.authority.Equal(credential.authority) {
 		return nil, fmt.Errorf("the key of %s belongs to another mission than roster %s", credential.ID, roster.GetFingerprint())
 	}
-	keyring := &Keyring{Membership: Membership{roster: roster}, key: credential.key, groupKey: credential.groupKey, pairs: map[mesh.NodeID]*pairKeys{}}
+	keyring := &Keyring{Membership: Membership{roster: roster}, key: credential.key, groupKey: credential.groupKey}
 	for _, bulletin := range bulletins {
 		if _, err := keyring.ApplyBulletin(bulletin); err != nil {
 			return nil, err
@@ -79,14 +86,10 @@ func (k *Keyring) GetSelf() Certificate { return k.self }
 // GetSealer returns the AES-256-GCM cipher for data from this device to peer. The key lasts for the
 // whole mission, so the caller's nonces must not repeat across restarts.
 func (k *Keyring) GetSealer(peer mesh.NodeID, purpose Purpose) (cipher.AEAD, error) {
-	pair, err := k.getMemberPair(peer)
-	if err != nil {
-		return nil, err
+	if k.revoked[peer] {
+		return nil, ErrRevoked
 	}
-	if pair.sealers[purpose] == nil {
-		pair.sealers[purpose] = NewCipher(pair.deriveKey(k.self.ID, peer, purpose))
-	}
-	return pair.sealers[purpose], nil
+	return k.getCipher(peer, keyScope{k.self.ID, peer, purpose})
 }
 
 // GetOpener returns the cipher that matches peer's GetSealer for this device.
@@ -94,39 +97,46 @@ func (k *Keyring) GetSealer(peer mesh.NodeID, purpose Purpose) (cipher.AEAD, err
 // PurposeMessage also works for a revoked peer. The swarm takes no new message from it, but those that
 // were acknowledged before, perhaps its owner's last, must still be delivered.
 func (k *Keyring) GetOpener(peer mesh.NodeID, purpose Purpose) (cipher.AEAD, error) {
-	getPair := k.getMemberPair
-	if purpose == PurposeMessage {
-		getPair = k.getPair
+	if k.revoked[peer] && purpose != PurposeMessage {
+		return nil, ErrRevoked
 	}
-	pair, err := getPair(peer)
-	if err != nil {
-		return nil, err
-	}
-	if pair.openers[purpose] == nil {
-		pair.openers[purpose] = NewCipher(pair.deriveKey(peer, k.self.ID, purpose))
-	}
-	return pair.openers[purpose], nil
+	return k.getCipher(peer, keyScope{peer, k.self.ID, purpose})
 }
 
 // DeriveSharedKey returns a key that only this device and peer can derive, equal at both.
 func (k *Keyring) DeriveSharedKey(peer mesh.NodeID, purpose Purpose) ([keyBytes]byte, error) {
-	pair, err := k.getMemberPair(peer)
+	if k.revoked[peer] {
+		return [keyBytes]byte{}, ErrRevoked
+	}
+	return k.deriveKey(peer, keyScope{purpose: purpose})
+}
+
+func (k *Keyring) getCipher(peer mesh.NodeID, scope keyScope) (cipher.AEAD, error) {
+	if cached := k.ciphers.Get(scope); cached != nil {
+		return cached, nil
+	}
+	key, err := k.deriveKey(peer, scope)
+	if err != nil {
+		return nil, err
+	}
+	aead := NewCipher(key)
+	k.ciphers.Set(scope, aead)
+	k.ciphers.Trim(maxCachedCiphers, nil)
+	return aead, nil
+}
+
+func (k *Keyring) deriveKey(peer mesh.NodeID, scope keyScope) ([keyBytes]byte, error) {
+	secret, err := k.getSecret(peer)
 	if err != nil {
 		return [keyBytes]byte{}, err
 	}
-	return pair.deriveKey(0, 0, purpose), nil
+	info := wire.Buffer("swarmnet pair 1").Node(scope.sender).Node(scope.recipient).Byte(byte(scope.purpose))
+	return expandKey(secret, string(info)), nil
 }
 
-func (k *Keyring) getMemberPair(peer mesh.NodeID) (*pairKeys, error) {
-	if k.revoked[peer] {
-		return nil, ErrRevoked
-	}
-	return k.getPair(peer)
-}
-
-func (k *Keyring) getPair(peer mesh.NodeID) (*pairKeys, error) {
-	if pair := k.pairs[peer]; pair != nil {
-		return pair, nil
+func (k *Keyring) getSecret(peer mesh.NodeID) ([]byte, error) {
+	if cached := k.secrets.Get(peer); cached != nil {
+		return cached, nil
 	}
 	certificate, found := k.findCertificate(peer)
 	if !found {
@@ -136,19 +146,9 @@ func (k *Keyring) getPair(peer mesh.NodeID) (*pairKeys, error) {
 	if err != nil {
 		return nil, fmt.Errorf("key agreement with %s: %w", peer, err)
 	}
-	if len(k.pairs) >= maxCachedPairs {
-		for evicted := range k.pairs {
-			delete(k.pairs, evicted)
-			break
-		}
-	}
-	k.pairs[peer] = &pairKeys{secret: secret}
-	return k.pairs[peer], nil
-}
-
-func (p *pairKeys) deriveKey(sender, recipient mesh.NodeID, purpose Purpose) [keyBytes]byte {
-	info := wire.Buffer("swarmnet pair 1").Node(sender).Node(recipient).Byte(byte(purpose))
-	return expandKey(p.secret, string(info))
+	k.secrets.Set(peer, secret)
+	k.secrets.Trim(maxCachedSecrets, nil)
+	return secret, nil
 }
 
 func expandKey(secret []byte, info string) [keyBytes]byte {
