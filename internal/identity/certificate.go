@@ -6,11 +6,12 @@
 package identity
 
 import (
+	"crypto/ecdh"
+	"crypto/ed25519"
 	"fmt"
 	"math"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/wire"
@@ -117,18 +118,21 @@ func (d Device) normalize() (Device, error) {
 	if d.Role > RoleCommandPost || (d.Role == RoleDrone) != d.ID.IsDrone() {
 		return d, fmt.Errorf("device %s cannot have the role %s", d.ID, d.Role)
 	}
-	if d.Callsign == "" {
+	if err := d.validateNames(); err != nil {
+		return d, fmt.Errorf("device %s: %w", d.ID, err)
+	}
+	if d.Callsign, d.Team = normalizeName(d.Callsign), normalizeName(d.Team); d.Callsign == "" {
 		d.Callsign = d.ID.String()
 	}
 	if named, err := mesh.ParseNodeID(d.Callsign); err == nil && named != d.ID {
 		return d, fmt.Errorf("device %s: callsign %q is the ID of another device", d.ID, d.Callsign)
 	}
-	for _, name := range []string{d.Callsign, d.Team} {
-		if len(name) > MaxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-			return d, fmt.Errorf("device %s: name %q must be at most %d bytes of UTF-8 without control characters", d.ID, name, MaxNameBytes)
-		}
-	}
 	return d, nil
+}
+
+func newCertificate(device Device, key *ecdh.PrivateKey) Certificate {
+	verificationKey := deriveSigningKey(key).Public().(ed25519.PublicKey)
+	return Certificate{device, [keyBytes]byte(key.PublicKey().Bytes()), [keyBytes]byte(verificationKey)}
 }
 
 func appendCertificate(buffer wire.Buffer, c Certificate) wire.Buffer {

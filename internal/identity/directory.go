@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/pem"
@@ -11,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/secretfile"
@@ -113,14 +116,18 @@ func LoadBulletins(directory string) ([][]byte, error) {
 	return bulletins, err
 }
 
-// saveBulletin writes bulletin under a name derived from its content and returns the path.
+// saveBulletin writes bulletin under a name derived from its content and returns the path. The write is
+// atomic, because one partial file makes the whole directory unloadable.
 func saveBulletin(directory string, bulletin []byte) (string, error) {
 	digest := sha256.Sum256(bulletin)
 	path := filepath.Join(directory, bulletinDirectory, fmt.Sprintf("%x.pem", digest[:8]))
-	if err := createBlockFile(path, bulletinBlockType, bulletin, publicMode); err != nil && !errors.Is(err, fs.ErrExist) {
+	if saved, err := readBlockFile(path, bulletinBlockType); err == nil && bytes.Equal(saved, bulletin) {
+		return path, nil
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return "", err
 	}
-	return path, nil
+	return path, renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: bulletinBlockType, Bytes: bulletin}), publicMode)
 }
 
 func getCredentialPath(directory string, id mesh.NodeID) string {
@@ -202,5 +209,8 @@ func createFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path)) // a partial file would fail every retry
+	}
+	return nil
 }

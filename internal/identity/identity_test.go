@@ -94,12 +94,17 @@ func TestMissionKeysDependOnlyOnTheSeed(t *testing.T) {
 
 func TestInvalidDeviceListsAreRefused(t *testing.T) {
 	for expected, devices := range map[string][]Device{
-		"listed twice":         {{ID: d(0)}, {ID: d(0)}},
-		"same callsign":        {{ID: h(0), Callsign: "Alpha"}, {ID: h(1), Callsign: "ALPHA"}},
-		"cannot have the role": {{ID: h(0), Role: RoleDrone}},
-		"control characters":   {{ID: h(0), Team: "a\nb"}},
-		"at most 64 bytes":     {{ID: h(0), Callsign: strings.Repeat("x", 65)}},
-		"ID of another device": {{ID: h(0), Callsign: "H7"}},
+		"listed twice":                        {{ID: d(0)}, {ID: d(0)}},
+		"same callsign":                       {{ID: h(0), Callsign: "Alpha"}, {ID: h(1), Callsign: "ALPHA"}},
+		"cannot have the role":                {{ID: h(0), Role: RoleDrone}},
+		"control characters":                  {{ID: h(0), Team: "a\nb"}},
+		"at most 64 bytes":                    {{ID: h(0), Callsign: strings.Repeat("x", 65)}},
+		"ID of another device":                {{ID: h(0), Callsign: "H7"}},
+		`callsign "All" is reserved`:          {{ID: h(0), Callsign: "All "}},
+		`callsign "team:a" is reserved`:       {{ID: h(0), Callsign: "team:a"}},
+		`callsign "command-post" is reserved`: {{ID: h(0), Callsign: "command-post"}},
+		`team "ALL" is reserved`:              {{ID: h(0), Team: "ALL"}},
+		`same callsign "Médic 1"`:             {{ID: h(0), Callsign: "médic 1"}, {ID: h(1), Callsign: "Me\u0301dic  1 "}},
 	} {
 		_, err := NewMission(devices)
 		require.ErrorContains(t, err, expected)
@@ -223,7 +228,7 @@ func TestDeviceListIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 	for _, text := range []string{
 		"callsign,role,team\nMédic 1,,\"north, upper\"\nKite,drone\nBase,command-post,\n",
 		"\ufeffList of callsigns;;\r\n\r\nTeam;Phone;Call Sign;ROLE\r\nnorth, upper;123; Me\u0301dic\u00a01 ;Handheld\r\n;;---;\r\n;;Kite;DRONE\r\n;;Base;Command Post",
-		"role\tteam\tcall_sign\r\tnorth, upper\tMédic 1\rdrone\t\tKite\rcommand_post\t\tBase\r",
+		"role\tTeams\tcall_sign\r\tnorth, upper\tMédic 1\rdrone\t\tKite\rcommand_post\t\tBase\r",
 	} {
 		devices, err := ReadDeviceList(strings.NewReader(text))
 		require.NoError(t, err)
@@ -235,6 +240,9 @@ func TestDeviceListIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"title\ncallsign,role\n\nKite,pilot": `line 4: invalid role "pilot"`,
 		"callsign,team\n,north":              "line 2: callsign is empty",
 		"callsign,team\nA,north,upper":       "line 2: 3 cells",
+		"callsign,Type\nA,\nB,drone":         `line 3: the column "Type" holds the role "drone"`,
+		"callsign\nJos\xe9":                  `line 2: the text is not UTF-8`,
+		"callsign\n\nall":                    `line 3: callsign "all" is reserved`,
 	} {
 		_, err := ReadDeviceList(strings.NewReader(text))
 		require.ErrorContains(t, err, expected)

@@ -10,8 +10,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/vuhara/swarmnet/internal/input"
 	"github.com/vuhara/swarmnet/internal/mesh"
 )
@@ -64,8 +62,14 @@ func newRowReader(text string, separator rune) *csv.Reader {
 	return reader
 }
 
-func findColumn(header []string, name string) int {
-	return slices.IndexFunc(header, func(cell string) bool { return foldName(cell) == name })
+// findColumn returns the index of the first of names that header has, or -1.
+func findColumn(header []string, names ...string) int {
+	for _, name := range names {
+		if column := slices.IndexFunc(header, func(cell string) bool { return foldName(cell) == name }); column >= 0 {
+			return column
+		}
+	}
+	return -1
 }
 
 func findHeaderSeparator(line string) (separator rune, isHeader bool) {
@@ -80,9 +84,19 @@ func findHeaderSeparator(line string) (separator rune, isHeader bool) {
 	return 0, false
 }
 
+// checkIgnoredCells refuses a role outside usedColumns, which would silently become a handheld.
+func checkIgnoredCells(header, row []string, usedColumns []int) error {
+	for column, cell := range row[:min(len(row), len(header))] {
+		if role, err := ParseRole(cell); err == nil && role != RoleHandheld && !slices.Contains(usedColumns, column) {
+			return fmt.Errorf("the column %q holds the role %q: expected the column name role", header[column], cell)
+		}
+	}
+	return nil
+}
+
 func readDeviceRows(reader *csv.Reader) (devices []Device, err error) {
 	header, err := reader.Read()
-	columns := [...]int{findColumn(header, "callsign"), findColumn(header, "role"), findColumn(header, "team")}
+	columns := [...]int{findColumn(header, "callsign"), findColumn(header, "role"), findColumn(header, "team", "teams", "teamname")}
 	for err == nil {
 		var row []string
 		if row, err = reader.Read(); err != nil {
@@ -91,7 +105,7 @@ func readDeviceRows(reader *csv.Reader) (devices []Device, err error) {
 		var cells [len(columns)]string
 		for index, column := range columns {
 			if column >= 0 && column < len(row) {
-				cells[index] = strings.Join(strings.Fields(norm.NFC.String(row[column])), " ")
+				cells[index] = normalizeName(row[column])
 			}
 		}
 		device := Device{Role: RoleHandheld, Callsign: cells[0], Team: cells[2]}
@@ -100,10 +114,17 @@ func readDeviceRows(reader *csv.Reader) (devices []Device, err error) {
 			continue
 		case len(row) > len(header) && strings.TrimSpace(strings.Join(row[len(header):], "")) != "":
 			err = fmt.Errorf("%d cells, but the header has %d", len(row), len(header))
+		case !utf8.ValidString(strings.Join(cells[:], "")):
+			err = errors.New(`the text is not UTF-8; save the file as "CSV UTF-8"`)
 		case device.Callsign == "":
 			err = errors.New("callsign is empty")
+		case columns[1] < 0:
+			err = checkIgnoredCells(header, row, columns[:])
 		case cells[1] != "":
 			device.Role, err = ParseRole(cells[1])
+		}
+		if err == nil {
+			err = device.validateNames()
 		}
 		if devices = append(devices, device); err != nil {
 			line, _ := reader.FieldPos(0)

@@ -1,13 +1,80 @@
 package identity
 
 import (
+	"bytes"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/wire"
 )
+
+// Membership is a roster with the bulletins applied to it. The result does not depend on the order
+// of the bulletins. It is not safe for concurrent use.
+type Membership struct {
+	roster      *Roster
+	bulletins   [][]byte
+	applied     map[string]bool
+	enrollments map[mesh.NodeID]enrollment
+	revoked     map[mesh.NodeID]bool
+}
+
+type enrollment struct {
+	certificate Certificate
+	bulletin    []byte
+}
+
+// ApplyBulletin verifies and applies a signed enrollment or revocation. It reports whether the
+// bulletin was new.
+func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
+	if m.applied[string(signed)] {
+		return false, nil
+	}
+	body, err := verifySignature(m.roster.authority, signed)
+	if err != nil {
+		return false, err
+	}
+	reader := wire.NewReader(body)
+	var certificate Certificate
+	kind := reader.Byte()
+	switch kind {
+	case bulletinEnrollment:
+		certificate = readCertificate(reader)
+	case bulletinRevocation:
+		certificate.ID = reader.Node()
+	default:
+		return false, fmt.Errorf("unknown bulletin kind %d", kind)
+	}
+	if reader.Err() != nil {
+		return false, reader.Err()
+	}
+	if m.applied == nil {
+		m.applied, m.enrollments, m.revoked = map[string]bool{}, map[mesh.NodeID]enrollment{}, map[mesh.NodeID]bool{}
+	}
+	signed = bytes.Clone(signed)
+	m.applied[string(signed)], m.bulletins = true, append(m.bulletins, signed)
+	// Two certificates for one ID come from diverged copies of the authority. Neither is trusted.
+	if _, isTaken := m.findCertificate(certificate.ID); kind == bulletinRevocation || isTaken {
+		m.revoked[certificate.ID] = true
+	} else {
+		m.enrollments[certificate.ID] = enrollment{certificate, signed}
+	}
+	return true, nil
+}
+
+// GetBulletins returns the applied bulletins in the order of application. They must not be modified.
+func (m *Membership) GetBulletins() [][]byte { return m.bulletins }
+
+// GetEnrollment returns the bulletin that certifies id, or nil if there is none.
+func (m *Membership) GetEnrollment(id mesh.NodeID) []byte { return m.enrollments[id].bulletin }
+
+// GetRevocationCount returns the number of revoked devices. It never decreases.
+func (m *Membership) GetRevocationCount() int { return len(m.revoked) }
+
+// IsRevoked reports whether id has been revoked.
+func (m *Membership) IsRevoked(id mesh.NodeID) bool { return m.revoked[id] }
 
 // GetRoster returns the mission's initial devices.
 func (m *Membership) GetRoster() *Roster { return m.roster }
@@ -51,10 +118,11 @@ func (m *Membership) All() iter.Seq[Certificate] {
 	}
 }
 
-// FindCallsign returns the member with callsign, ignoring letter case. It takes linear time.
+// FindCallsign returns the member with callsign, ignoring letter case and spacing. It takes linear time.
 func (m *Membership) FindCallsign(callsign string) (Certificate, bool) {
+	callsign = foldCallsign(callsign)
 	for certificate := range m.All() {
-		if strings.EqualFold(certificate.Callsign, callsign) {
+		if foldCallsign(certificate.Callsign) == callsign {
 			return certificate, true
 		}
 	}

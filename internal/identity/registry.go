@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -147,6 +148,9 @@ func (r *Registry) publishBulletin(bulletin []byte) (string, error) {
 
 func (r *Registry) loadAuthority() (*Authority, error) {
 	seed, err := readSecretFile(filepath.Join(r.directory, authorityFile), authorityBlockType, ed25519.SeedSize)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w; a device's exported directory has no authority key, so use the operator's mission directory", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load the mission authority: %w", err)
 	}

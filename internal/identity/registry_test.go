@@ -2,6 +2,7 @@ package identity
 
 import (
 	"io/fs"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,19 +10,53 @@ import (
 )
 
 func TestRepeatedExportAddsBulletinsAndReplacesNoOtherDevice(t *testing.T) {
-	directory, outputDirectory := t.TempDir(), t.TempDir()
+	registry, outputDirectory := createRegistry(t), t.TempDir()
+	require.NoError(t, registry.Export(outputDirectory, mesh.DroneID(0)))
+	_, err := registry.Revoke(mesh.DroneID(2))
+	require.NoError(t, err)
+
+	require.NoError(t, registry.Export(outputDirectory, mesh.DroneID(0)))
+	keyring, err := LoadKeyring(outputDirectory, registry.GetRoster(), mesh.DroneID(0))
+	require.NoError(t, err)
+	require.True(t, keyring.IsRevoked(mesh.DroneID(2)))
+	require.ErrorIs(t, registry.Export(outputDirectory, mesh.DroneID(1)), fs.ErrExist)
+}
+
+func createRegistry(t *testing.T) *Registry {
+	directory := t.TempDir()
 	mission, err := GenerateMission(1, ListDevices(3, 0))
 	require.NoError(t, err)
 	require.NoError(t, mission.Save(directory))
 	registry, err := OpenRegistry(directory)
 	require.NoError(t, err)
-	require.NoError(t, registry.Export(outputDirectory, mesh.DroneID(0)))
+	return registry
+}
+
+func TestRepeatedRevocationReplacesATruncatedBulletin(t *testing.T) {
+	registry := createRegistry(t)
+	path, err := registry.Revoke(mesh.DroneID(2))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, 0))
 	_, err = registry.Revoke(mesh.DroneID(2))
 	require.NoError(t, err)
-
-	require.NoError(t, registry.Export(outputDirectory, mesh.DroneID(0)))
-	keyring, err := LoadKeyring(outputDirectory, mission.Roster, mesh.DroneID(0))
+	reopened, err := OpenRegistry(registry.directory)
 	require.NoError(t, err)
-	require.True(t, keyring.IsRevoked(mesh.DroneID(2)))
-	require.ErrorIs(t, registry.Export(outputDirectory, mesh.DroneID(1)), fs.ErrExist)
+	require.True(t, reopened.IsRevoked(mesh.DroneID(2)))
+}
+
+func TestEnrollmentRefusesAnotherSpellingOfACallsign(t *testing.T) {
+	registry := createRegistry(t)
+	_, _, err := registry.Enroll(RoleHandheld, "Médic 1", "")
+	require.NoError(t, err)
+	_, _, err = registry.Enroll(RoleHandheld, "me\u0301dic 1 ", "")
+	require.ErrorContains(t, err, "already belongs to h0")
+}
+
+func TestExportedDirectoryCannotEnroll(t *testing.T) {
+	outputDirectory := t.TempDir()
+	require.NoError(t, createRegistry(t).Export(outputDirectory, mesh.DroneID(0)))
+	exported, err := OpenRegistry(outputDirectory)
+	require.NoError(t, err)
+	_, _, err = exported.Enroll(RoleDrone, "", "")
+	require.ErrorContains(t, err, "use the operator's mission directory")
 }
