@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/bluenviron/gomavlib/v3"
 	"github.com/bluenviron/gomavlib/v3/pkg/dialect"
@@ -52,6 +53,7 @@ func Connect(ctx context.Context, endpoint gomavlib.EndpointConf, vehicle *Vehic
 		Endpoints: []gomavlib.EndpointConf{endpoint}, Dialect: usedMessages, OutVersion: gomavlib.V2,
 		OutSystemID: systemID, OutComponentID: byte(common.MAV_COMP_ID_ONBOARD_COMPUTER),
 		HeartbeatSystemType: int(common.MAV_TYPE_ONBOARD_CONTROLLER), HeartbeatAutopilotType: int(common.MAV_AUTOPILOT_INVALID),
+		HeartbeatPeriod:     time.Second, // gomavlib's default of 5 s is the usual timeout of a connection
 		StreamRequestEnable: true,
 	}
 	if err := node.Initialize(); err != nil {

@@ -21,6 +21,12 @@ const (
 	maxPlanSteps = 64
 )
 
+// The navigation commands of ardupilotmega.xml that lie above MAV_CMD_NAV_LAST.
+const (
+	commandScriptTime   common.MAV_CMD = 42702
+	commandAttitudeTime common.MAV_CMD = 42703
+)
+
 type missionItem struct {
 	isKnown, isFresh bool // isFresh: received during the latest download
 	command          common.MAV_CMD
@@ -62,7 +68,11 @@ func (v *Vehicle) handleMissionMessage(received message.Message) {
 		for index := range s.items {
 			s.items[index].isFresh = false
 		}
-		s.isDownloading, s.nextIndex, s.requestCount, s.requestTime = true, 0, 0, 0
+		s.nextIndex, s.requestCount, s.requestTime = 0, 0, 0
+		// PX4 warns the pilot of every request or acknowledgement that is not from the transfer's partner.
+		if s.isDownloading = m.TargetSystem == systemID || m.TargetSystem == 0; !s.isDownloading {
+			s.refreshTime = v.clock.Now() + missionRefreshInterval
+		}
 	case *common.MessageMissionItemInt:
 		v.storeItem(m.MissionType, m.Seq, m.Frame, float64(m.X)/1e7, float64(m.Y)/1e7, missionItem{command: m.Command, parameters: [2]float32{m.Param1, m.Param2}})
 	case *common.MessageMissionItem:
@@ -87,20 +97,24 @@ func (v *Vehicle) storeItem(missionType common.MAV_MISSION_TYPE, index uint16, f
 // TakeRequest returns the message of the mission protocol that is due, or nil.
 func (v *Vehicle) TakeRequest() message.Message {
 	s, now := &v.mission, v.clock.Now()
-	if !v.IsConnected() || now < s.requestTime || !s.isDownloading && now < s.refreshTime {
+	isComplete := s.items != nil && s.nextIndex == len(s.items)
+	// A mission with an ID is downloaded once, because PX4 ignores the pilot's mission commands meanwhile.
+	if !v.IsConnected() || now < s.requestTime || !s.isDownloading && (now < s.refreshTime || isComplete && s.id != 0) {
 		return nil
 	}
 	s.requestTime = now + requestTimeout
 	s.requestCount++
-	isComplete := s.isDownloading && s.nextIndex == len(s.items)
-	if isComplete || s.requestCount > maxRequestCount {
+	wasDownloading := s.isDownloading
+	if wasDownloading && isComplete || s.requestCount > maxRequestCount {
 		s.isDownloading, s.requestCount, s.refreshTime = false, 0, now+missionRefreshInterval
 	}
 	switch {
-	case isComplete:
+	case wasDownloading && isComplete:
 		return &common.MessageMissionAck{TargetSystem: v.systemID, TargetComponent: v.componentID, Type: common.MAV_MISSION_ACCEPTED}
 	case s.isDownloading:
 		return &common.MessageMissionRequestInt{TargetSystem: v.systemID, TargetComponent: v.componentID, Seq: uint16(s.nextIndex)}
+	case wasDownloading:
+		return &common.MessageMissionAck{TargetSystem: v.systemID, TargetComponent: v.componentID, Type: common.MAV_MISSION_OPERATION_CANCELLED}
 	case now < s.refreshTime:
 		return nil
 	}
@@ -141,7 +155,7 @@ func (v *Vehicle) AppendPlan(waypoints []geo.Waypoint, horizon time.Duration) []
 		index++
 		isWaypoint := item.command == common.MAV_CMD_NAV_WAYPOINT || item.command == common.MAV_CMD_NAV_SPLINE_WAYPOINT
 		switch {
-		case !item.isKnown:
+		case !item.isKnown, item.command == commandScriptTime, item.command == commandAttitudeTime:
 			return waypoints
 		case item.command == common.MAV_CMD_DO_JUMP && item.parameters[1] != 0: // the remaining repeat count is not reported
 			index = int(item.parameters[0])
@@ -149,7 +163,7 @@ func (v *Vehicle) AppendPlan(waypoints []geo.Waypoint, horizon time.Duration) []
 			index = slices.IndexFunc(items, func(target missionItem) bool {
 				return target.command == common.MAV_CMD_JUMP_TAG && target.parameters[0] == item.parameters[0]
 			})
-		case item.command > common.MAV_CMD_NAV_LAST: // does not move the vehicle
+		case item.command > common.MAV_CMD_NAV_LAST, item.command == common.MAV_CMD_NAV_ROI: // does not move the vehicle
 		case !item.hasPosition:
 			return waypoints
 		default:

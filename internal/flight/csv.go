@@ -35,6 +35,7 @@ type csvLayout struct {
 	separator                                 rune
 	timeColumn, xColumn, yColumn, droneColumn int
 	isGeographic                              bool
+	columnNames                               []string
 }
 
 // findHeader returns the layout of the first line that names the required columns, and that line's index.
@@ -47,7 +48,7 @@ func findHeader(lines []string) (csvLayout, int, error) {
 					return columnPatterns[meaning].MatchString(strings.TrimSpace(punctuationPattern.ReplaceAllString(name, " ")))
 				})
 			}
-			layout := csvLayout{separator, findColumn("time"), findColumn("x"), findColumn("y"), findColumn("drone"), false}
+			layout := csvLayout{separator, findColumn("time"), findColumn("x"), findColumn("y"), findColumn("drone"), false, names}
 			if min(layout.xColumn, layout.yColumn) < 0 {
 				layout.xColumn, layout.yColumn, layout.isGeographic = findColumn("longitude"), findColumn("latitude"), true
 			}
@@ -102,9 +103,13 @@ func (l csvLayout) appendRecord(table *flightTable, record []string) error {
 	if err != nil {
 		return err
 	}
-	numbers, err := parseNumbers(getField(l.xColumn), getField(l.yColumn))
-	if err != nil {
-		return err
+	var numbers []float64
+	for _, column := range []int{l.xColumn, l.yColumn} {
+		number, err := parseNumbers(getField(column))
+		if err != nil {
+			return fmt.Errorf("column %s: %w", strings.TrimSpace(l.columnNames[column]), err)
+		}
+		numbers = append(numbers, number...)
 	}
 	if l.isGeographic {
 		if hasPosition, err := checkCoordinate(numbers[1], numbers[0]); !hasPosition {

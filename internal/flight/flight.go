@@ -107,6 +107,9 @@ func readFile(path string) (content []byte, extension string, err error) {
 		}
 	}
 	content, err = input.ReadAll(reader, maxFileBytes)
+	if err == nil && len(content) == 0 {
+		err = errors.New("file is empty")
+	}
 	return content, filepath.Ext(name), err
 }
 

@@ -79,7 +79,8 @@ func TestReadRecordingNamesCauseOfFailure(t *testing.T) {
 		"unsupported format":                   {"a.csv", "time (ms),lat,lon\n1,2,3"},
 		"line 2: expected a time":              {"a.csv", "time,lat,lon\n01/02/2024 10:00,2,3"},
 		"line 3: latitude 149 and":             {"a.csv", "time,lat,lon\n\n1,149,3"},
-		"line 2: expected a number":            {"a.csv", "time;x;y\n1;1.234,5;3"},
+		"file is empty":                        {"a.gpx", ""},
+		`line 2: column x: expected a number`:  {"a.csv", "time;x;y\n1;1.234,5;3"},
 		"file has no positions":                {"a.tlog", strings.Repeat("\xfe", 999)},
 		"no trk element":                       {"a.gpx", "<gpx><rte/></gpx>"},
 		"track 1, point 1: expected a time":    {"a.gpx", `<gpx><trk><trkseg><trkpt lat="1" lon="2"/></trkseg></trk></gpx>`},
@@ -151,4 +152,11 @@ func TestPublicFormatsAgree(t *testing.T) {
 			require.Less(t, actual.GetLocalPosition(actualEnd, origin).Distance(expected.GetLocalPosition(expectedEnd, origin)), 3.0, "%s, flight %d", first, index)
 		}
 	}
+}
+
+func TestPlanFliesToTheEndOfAnArc(t *testing.T) {
+	recording, err := ReadRecording(writeFile(t, "a.txt", "QGC WPL 110\n0 1 0 16 0 0 0 0 1 5 0 1\n1 0 3 36 90 0 0 0 1.001 5 0 1"), 10)
+	require.NoError(t, err)
+	samples := recording.Flights[0]
+	require.InDelta(t, 11.1, samples[len(samples)-1].TimeS, 0.1)
 }

@@ -43,7 +43,7 @@ func IsGlobalFrame(frame common.MAV_FRAME) bool {
 var destinationCommands = []common.MAV_CMD{
 	common.MAV_CMD_NAV_WAYPOINT, common.MAV_CMD_NAV_SPLINE_WAYPOINT, common.MAV_CMD_NAV_LOITER_UNLIM, common.MAV_CMD_NAV_LOITER_TURNS,
 	common.MAV_CMD_NAV_LOITER_TIME, common.MAV_CMD_NAV_LOITER_TO_ALT, common.MAV_CMD_NAV_TAKEOFF, common.MAV_CMD_NAV_VTOL_TAKEOFF,
-	common.MAV_CMD_NAV_LAND, common.MAV_CMD_NAV_VTOL_LAND, common.MAV_CMD_NAV_PAYLOAD_PLACE,
+	common.MAV_CMD_NAV_LAND, common.MAV_CMD_NAV_VTOL_LAND, common.MAV_CMD_NAV_PAYLOAD_PLACE, common.MAV_CMD_NAV_ARC_WAYPOINT,
 }
 
 // newItem takes the first six of a mission item's seven parameters.
