@@ -46,6 +46,8 @@ type Config struct {
 	// DroneCount and Duration give the offered job rate per drone. P5 applies up to the peak rate.
 	DroneCount int
 	Duration   time.Duration
+	// ScheduledCounts holds the number of scheduled jobs and messages, by handheld index. It may be nil.
+	ScheduledCounts []int
 	// IsStable reports whether the requester's links were stable when it submitted. Nil skips P5.
 	IsStable func(*history.Job) bool
 	// IsAuditLost reports whether the audit log that drone kept at the given time was destroyed with its
@@ -78,6 +80,9 @@ func Check(index *history.Index, config Config) []Violation {
 		c.checkMessage(message)
 	}
 	c.checkInboxes()
+	if !c.SafetyOnly {
+		c.checkOfferedLoad()
+	}
 	for _, promise := range []string{P1, P2, P3, P4, P5, Lease, Evidence} {
 		if omitted := c.countByPromise[promise] - maxViolationsPerPromise; omitted > 0 {
 			c.violations = append(c.violations, Violation{promise, fmt.Sprintf("%d further violations are not listed", omitted)})

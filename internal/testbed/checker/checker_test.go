@@ -214,6 +214,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.repeatEvent(history.MessageDelivered, "m1", 11*history.Second)
 		}},
 		{checker.Evidence, "repeats a submitted ID", func(r *run) { r.repeatEvent(history.MessageSubmitted, "m0", 0) }},
+		{checker.Evidence, "h0 has 203 of its 204", func(r *run) { r.config.ScheduledCounts = []int{204, 0} }},
 		{checker.Evidence, "job_renamed", func(r *run) { r.repeatEvent(history.JobFinished, "j0", 0).Kind = "job_renamed" }},
 	} {
 		t.Run(test.promise+" "+test.detail, func(t *testing.T) {
@@ -252,6 +253,10 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 		"recipient stays down": func(r *run) {
 			r.removeEvents("m2", history.MessageDelivered)
 			r.crashHandheld(recipient, 2*history.Second, "")
+		},
+		"no load while down": func(r *run) {
+			r.config.ScheduledCounts = []int{203, 0, 1}
+			r.crashHandheld(thirdHandheld, history.Second, history.DiskSame)
 		},
 		"one replay after a lost disk": replayAfterLostDisk,
 		"redecision after a rollback, if allowed": func(r *run) {

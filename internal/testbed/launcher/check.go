@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/report"
 	"github.com/vuhara/swarmnet/internal/testbed/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/trace"
+	"github.com/vuhara/swarmnet/internal/testbed/workload"
 	"github.com/vuhara/swarmnet/internal/tuning"
 )
 
@@ -48,6 +49,8 @@ func Check(directories []string) (*report.Report, error) {
 	}
 	input.Checker = getCheckerConfig(hosts)
 	input.Checker.LeasesDisabled = runTuning.Job.DisableLeases
+	// The number of operations does not depend on positions.
+	input.Checker.ScheduledCounts = workload.NewPlan(input.Model.Scenario, nil).CountOperations()
 	return report.Build(input), nil
 }
 

@@ -135,9 +135,14 @@ func (h *handheldRole) recordEvent(event history.Event) {
 }
 
 func (h *handheldRole) startLoad() {
+	// A process that was running at the start of load offers all of it, however late it learns that time.
+	from := time.Duration(0)
+	if h.process.startedAt > *h.process.loadStart {
+		from = h.process.getLoadTime()
+	}
 	for index, driver := range h.drivers {
 		node := h.nodes[index]
-		driver.Start(h.service.GetHandhelds()[index], workload.Ledger{GetJob: node.Jobs.Get, GetMessage: node.Messages.Get, ReadInbox: node.Messages.ReadInbox})
+		driver.Start(h.service.GetHandhelds()[index], workload.Ledger{GetJob: node.Jobs.Get, GetMessage: node.Messages.Get, ReadInbox: node.Messages.ReadInbox}, from)
 	}
 	h.process.loop.BeforeTick(func() {
 		now := h.process.getLoadTime()

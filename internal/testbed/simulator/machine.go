@@ -172,7 +172,7 @@ func (n *node) startDriver() {
 	messages.Observe(n.driver.ObserveSent)
 	messages.ObserveInbox(n.driver.ObserveDelivery)
 	n.rewindInboxCursor()
-	n.driver.Start(client{n.handheld}, workload.Ledger{GetJob: jobs.Get, GetMessage: messages.Get, ReadInbox: messages.ReadInbox})
+	n.driver.Start(client{n.handheld}, workload.Ledger{GetJob: jobs.Get, GetMessage: messages.Get, ReadInbox: messages.ReadInbox}, owner.getLoadTime())
 	n.checkRecoveredLedger()
 }
 

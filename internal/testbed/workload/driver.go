@@ -97,9 +97,10 @@ type Ledger struct {
 }
 
 // Start connects the driver to a new incarnation of its handheld, before that one's first tick. It
-// records what the previous incarnation committed but did not report, and schedules load from now on.
-func (d *Driver) Start(client Client, ledger Ledger) {
-	d.client, d.Schedule = client, d.Plan.NewSchedule(d.Handheld, d.Now())
+// records what the previous incarnation committed but did not report, and offers the operations that are
+// scheduled at or after from, even those that are already overdue.
+func (d *Driver) Start(client Client, ledger Ledger, from time.Duration) {
+	d.client, d.Schedule = client, d.Plan.NewSchedule(d.Handheld, from)
 	if d.startCount++; d.Record == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package workload_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func (h *fakeHandheld) startDriver(t *testing.T) *workload.Driver {
 		GetJob:     func(string) (job.Status, bool) { return h.status, true },
 		GetMessage: func(string) (message.Status, bool) { return message.Status{}, false },
 		ReadInbox:  func(after uint64, _ int) []message.Delivery { return h.inbox[after:] },
-	})
+	}, 0)
 	return driver
 }
 
@@ -106,4 +107,13 @@ func TestImmediateRefusalsCountAsOffered(t *testing.T) {
 	require.Equal(t, []history.Kind{history.JobSubmitted, history.JobFinished, history.MessageRejected}, handheld.listKinds())
 	assert.Equal(t, job.Refused, handheld.events[1].Status)
 	assert.Equal(t, "too_many_jobs", *handheld.events[1].Reason)
+}
+
+func TestDriverThatStartsLateOffersTheOverdueOperations(t *testing.T) {
+	handheld := &fakeHandheld{}
+	handheld.startDriver(t).Tick(time.Second)
+	overdue := slices.DeleteFunc(listOperations(newPlan(t, ""), 0, 0), func(operation workload.Operation) bool { return operation.At > time.Second })
+	require.NotEmpty(t, overdue)
+	require.Len(t, handheld.events, len(overdue))
+	assert.Equal(t, history.ToMicros(overdue[0].At), handheld.events[0].Time)
 }

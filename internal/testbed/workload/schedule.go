@@ -85,6 +85,17 @@ func (p *Plan) NewSchedule(handheld mesh.NodeID, from time.Duration) *Schedule {
 	return schedule
 }
 
+// CountOperations returns the number of jobs and messages in the whole schedule of each handheld, by index.
+func (p *Plan) CountOperations() []int {
+	counts := make([]int, len(p.ranking))
+	for index := range counts {
+		for schedule := p.NewSchedule(mesh.HandheldID(index), 0); schedule.GetNextTime() != Never; counts[index]++ {
+			schedule.takeArrival()
+		}
+	}
+	return counts
+}
+
 // AddJobPhase adds job arrivals at this handheld, at perS, from start until end.
 func (s *Schedule) AddJobPhase(perS float64, start, end time.Duration) {
 	s.addArrivals(jobArrival, perS, start, end)
