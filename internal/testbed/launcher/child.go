@@ -47,13 +47,6 @@ type notice struct {
 
 func (c *child) isRunning() bool { return c.command != nil && !c.isExitExpected }
 
-func (c *child) getKillKind() scenario.EventKind {
-	if c.First.IsDrone() {
-		return scenario.EventKill
-	}
-	return scenario.EventKillHandhelds
-}
-
 // sendSignal and sendValue ignore errors: they mean that the process has exited, which a notice reports.
 func (c *child) sendSignal(signal syscall.Signal) {
 	if c.command != nil {
@@ -168,7 +161,7 @@ func (l *launcher) handleExit(c *child) {
 	}
 	if !c.isExitExpected {
 		l.hasKilledHandhelds = l.hasKilledHandhelds || c.First.IsHandheld()
-		l.recordFault(scenario.Event{Kind: c.getKillKind()}, c.GetNodes(), l.getLoadTime())
+		l.recordFault(scenario.Event{Kind: scenario.GetKillKind(c.First)}, c.GetNodes(), l.getLoadTime())
 	}
 }
 

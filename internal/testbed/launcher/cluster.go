@@ -110,7 +110,7 @@ func (l *launcher) recordRejoin() error {
 	}
 	for _, child := range l.children {
 		if lastSampleAt != history.Never {
-			l.recordFault(scenario.Event{Kind: child.getKillKind()}, child.GetNodes(), lastSampleAt.Duration())
+			l.recordFault(scenario.Event{Kind: scenario.GetKillKind(child.First)}, child.GetNodes(), lastSampleAt.Duration())
 		}
 		restart := scenario.Event{Kind: scenario.EventRestart, Disk: scenario.DiskSame}
 		if _, err := os.Stat(l.getDataDirectory(child)); err != nil {

@@ -63,7 +63,7 @@ func (l *launcher) applyEvent(event scenario.Event, index int, targets []mesh.No
 		return
 	}
 	if event.Kind == scenario.EventRestart {
-		l.restartChildren(children, event)
+		l.restartChildren(children, event, index)
 		return
 	}
 	l.recordFault(event, localTargets, l.getLoadTime())
@@ -73,7 +73,7 @@ func (l *launcher) applyEvent(event scenario.Event, index int, targets []mesh.No
 	if event.Kind == scenario.EventKillHandhelds {
 		if l.hasKilledHandhelds = true; event.ForS > 0 {
 			l.scheduleRecovery(event.ForS, func() {
-				l.restartChildren(children, scenario.Event{Kind: scenario.EventRestart, Disk: event.Disk, StaleByS: event.StaleByS})
+				l.restartChildren(children, scenario.Event{Kind: scenario.EventRestart, Disk: event.Disk, StaleByS: event.StaleByS}, index)
 			})
 		}
 	}
@@ -118,11 +118,11 @@ func (l *launcher) scheduleRecovery(delay scenario.Seconds, recoverNodes func())
 }
 
 // restartChildren starts each child with the disk that event names. It first kills one that still runs.
-func (l *launcher) restartChildren(children []*child, event scenario.Event) {
+func (l *launcher) restartChildren(children []*child, event scenario.Event, index int) {
 	for _, c := range children {
 		if c.isRunning() {
-			c.isExitExpected, c.stopEventIndex = true, noEvent
-			l.recordFault(scenario.Event{Kind: c.getKillKind()}, c.GetNodes(), l.getLoadTime())
+			c.isExitExpected, c.stopEventIndex = true, index
+			l.recordFault(scenario.Event{Kind: scenario.GetKillKind(c.First)}, c.GetNodes(), l.getLoadTime())
 		}
 		c.sendSignal(syscall.SIGKILL)
 		l.handleNoticesUntil(stopTimeout, func() bool { return c.command == nil })

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -18,36 +17,11 @@ import (
 // spares stand in for drones that are down, or hold no job, when the event comes.
 const spareCandidateCount = 5
 
-// listStaleAges returns the stale_by_s values of the restarts that may follow the stop event at index.
-func listStaleAges(events []scenario.Event, index int) (ages []scenario.Seconds) {
-	stop := events[index]
-	if stop.Kind == scenario.EventKillHandhelds && stop.Disk == scenario.DiskStale {
-		return []scenario.Seconds{stop.StaleByS}
-	}
-	if stop.Kind != scenario.EventKill && stop.Kind != scenario.EventDrain {
-		return nil
-	}
-	for _, later := range events[index+1:] {
-		label := later.Drone.Label
-		isSameTarget := label != "" && (label == stop.Label || label == stop.Drone.Label)
-		if later.Kind != scenario.EventRestart || label != "" && !isSameTarget {
-			continue
-		}
-		if later.Disk == scenario.DiskStale && !slices.Contains(ages, later.StaleByS) {
-			ages = append(ages, later.StaleByS)
-		}
-		if isSameTarget {
-			break
-		}
-	}
-	return ages
-}
-
 // scheduleSnapshots arranges the copies of disks that stale restarts need. A selector's targets are
 // unknown until its event, so the disks of a few candidates are copied, and the event chooses among them.
 func (l *launcher) scheduleSnapshots() {
 	for index, event := range l.events {
-		for _, age := range listStaleAges(l.events, index) {
+		for _, age := range scenario.ListStaleAges(l.events, index) {
 			var takeSnapshots func()
 			getDueTime := func() time.Duration { return l.record.LoadStart + (event.AtS - age).Duration() }
 			takeSnapshots = func() {
@@ -75,6 +49,8 @@ func (l *launcher) chooseCandidates(index int) []mesh.NodeID {
 		return l.Scenario.GetGroupMembers(event.Group)
 	case selector.Index != nil:
 		return l.Scenario.GetGroupMembers(selector.Group)[*selector.Index:][:1]
+	case selector.Fraction != nil:
+		return l.Scenario.GetGroupMembers(selector.Group)
 	case selector.NearestTo != nil:
 		nearest := sortByDistance(allDrones, l.trace, *selector.NearestTo, l.record.LoadStart+event.AtS.Duration())
 		l.candidates[index] = nearest[:min(len(nearest), 1+spareCandidateCount)]
@@ -114,7 +90,7 @@ func (l *launcher) replaceDisk(c *child, restart scenario.Event) error {
 	case scenario.DiskStale:
 		snapshot := l.getSnapshotDirectory(c, c.stopEventIndex, restart.StaleByS)
 		if _, err := os.Stat(snapshot); err != nil {
-			return errors.New("a stale disk needs an earlier kill or drain event of the same drone, named by the same label")
+			return errors.New("a stale disk of a drone that a label selects needs an earlier kill or drain event with that label")
 		}
 		return errors.Join(os.RemoveAll(directory), os.Rename(snapshot, directory))
 	}

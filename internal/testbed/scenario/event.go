@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/vuhara/swarmnet/internal/mesh"
 )
 
 // EventKind is the kind of a fault.
@@ -119,4 +121,40 @@ func (s *Scenario) ExpandEvents() []Event {
 	}
 	slices.SortStableFunc(occurrences, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
 	return occurrences
+}
+
+// ListStaleAges returns how long before the occurrence at index the disks of its targets must be copied:
+// the stale_by_s of each restart that may follow it, if it stops a node.
+func ListStaleAges(occurrences []Event, index int) (ages []Seconds) {
+	stop := occurrences[index]
+	// A restart first kills a running drone. One by label follows the event that stopped its drones.
+	if stop.Disk == DiskStale && stop.Drone.Label == "" {
+		return []Seconds{stop.StaleByS}
+	}
+	if stop.Kind != EventKill && stop.Kind != EventDrain {
+		return nil
+	}
+	for _, later := range occurrences[index+1:] {
+		label := later.Drone.Label
+		isSameTarget := label != "" && (label == stop.Label || label == stop.Drone.Label)
+		mayBeSameTarget := later.Drone.Group != "" // the other selectors choose among running drones
+		if later.Kind != EventRestart || !isSameTarget && !mayBeSameTarget {
+			continue
+		}
+		if later.Disk == DiskStale && !slices.Contains(ages, later.StaleByS) {
+			ages = append(ages, later.StaleByS)
+		}
+		if isSameTarget {
+			break
+		}
+	}
+	return ages
+}
+
+// GetKillKind returns the kind of event that kills target.
+func GetKillKind(target mesh.NodeID) EventKind {
+	if target.IsDrone() {
+		return EventKill
+	}
+	return EventKillHandhelds
 }

@@ -147,3 +147,18 @@ events:
 	}
 	require.Equal(t, []string{"d2 d4", "d2 d4", "d4", "d0 d1 d2 d4 d5", "d0", "d0 d1 d2 d3 d4 d5", "h20 h21 h22 h23"}, actual)
 }
+
+func TestListStaleAges(t *testing.T) {
+	events := mustParse(t, `
+extends: demo.yaml
+events:
+- {at_s: 1, kind: kill, drone: {random: 1}, label: first}
+- {at_s: 2, kind: drain, drone: {group: fleet, index: 0}}
+- {at_s: 3, kind: restart, drone: {group: fleet, index: 0}, disk: stale, stale_by_s: 7}
+- {at_s: 4, kind: restart, drone: first, disk: stale, stale_by_s: 8}
+- {at_s: 5, kind: restart, drone: {random: 1}, disk: stale, stale_by_s: 9}
+- {at_s: 6, kind: kill_handhelds, group: staff, for_s: 1, disk: stale, stale_by_s: 10}`).ExpandEvents()
+	for index, expected := range [][]Seconds{{7, 8}, {7}, {7}, nil, {9}, {10}} {
+		require.Equal(t, expected, ListStaleAges(events, index), "event %d", index)
+	}
+}

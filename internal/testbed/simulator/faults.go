@@ -96,19 +96,14 @@ func (s *Swarm) applyToMachine(event scenario.Event, target *machine) {
 }
 
 // Kill cuts the power of drones, or of handhelds.
-func (s *Swarm) Kill(ids ...mesh.NodeID) { s.Apply(newKillEvent(ids[0]), ids...) }
+func (s *Swarm) Kill(ids ...mesh.NodeID) {
+	s.Apply(scenario.Event{Kind: scenario.GetKillKind(ids[0])}, ids...)
+}
 
 // KillProcess ends the process of a node that has a machine of its own, but keeps its unsynced writes.
 func (s *Swarm) KillProcess(id mesh.NodeID) {
-	s.recordFault(newKillEvent(id), []mesh.NodeID{id})
+	s.recordFault(scenario.Event{Kind: scenario.GetKillKind(id)}, []mesh.NodeID{id})
 	s.getNode(id).machine.stop()
-}
-
-func newKillEvent(target mesh.NodeID) scenario.Event {
-	if target.IsHandheld() {
-		return scenario.Event{Kind: scenario.EventKillHandhelds}
-	}
-	return scenario.Event{Kind: scenario.EventKill}
 }
 
 // Restart starts new incarnations of drones, or of handhelds. It first kills those that are alive.

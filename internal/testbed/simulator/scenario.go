@@ -15,7 +15,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/history"
 	"github.com/vuhara/swarmnet/internal/testbed/report"
 	"github.com/vuhara/swarmnet/internal/testbed/scenario"
-	"github.com/vuhara/swarmnet/internal/testbed/virtual"
 )
 
 // computeMode is the report's name for the simulator's job execution.
@@ -131,50 +130,4 @@ func (s *Swarm) appendFinalSamples(samples []report.Sample) []report.Sample {
 		samples = append(samples, sample)
 	}
 	return samples
-}
-
-func (s *Swarm) scheduleEvents() {
-	selector, events := scenario.NewTargetSelector(s.Scenario), s.Scenario.ExpandEvents()
-	for index, event := range events {
-		var snapshots map[*machine]*virtual.Disk
-		if staleBy, isNeeded := findStaleness(event, events[index+1:]); isNeeded {
-			// The targets are not known yet, so every candidate is saved.
-			s.After(event.AtS.Duration()-staleBy, func() { snapshots = s.cloneDisks(event.Kind == scenario.EventKillHandhelds) })
-		}
-		s.After(event.AtS.Duration(), func() {
-			targets := selector.Select(event, s)
-			for _, target := range s.getMachines(targets) {
-				if snapshot := snapshots[target]; snapshot != nil {
-					target.staleDisk = snapshot
-				}
-			}
-			snapshots = nil
-			s.Apply(event, targets...)
-		})
-	}
-}
-
-// findStaleness returns how long before event the disks of its targets must be saved.
-func findStaleness(event scenario.Event, later []scenario.Event) (staleBy time.Duration, isNeeded bool) {
-	if event.Kind == scenario.EventKill || event.Kind == scenario.EventDrain {
-		index := slices.IndexFunc(later, func(next scenario.Event) bool {
-			return next.Kind == scenario.EventRestart && (next.Drone.Label == "" || next.Drone.Label == event.Label)
-		})
-		if index >= 0 {
-			event = later[index]
-		}
-	} else if event.Drone.Label != "" {
-		return 0, false
-	}
-	return event.StaleByS.Duration(), event.Disk == scenario.DiskStale
-}
-
-func (s *Swarm) cloneDisks(ofHandhelds bool) map[*machine]*virtual.Disk {
-	snapshots := map[*machine]*virtual.Disk{}
-	for _, current := range s.machines {
-		if current.nodes[0].id.IsHandheld() == ofHandhelds && !current.process.IsDead() {
-			snapshots[current] = current.disk.Clone()
-		}
-	}
-	return snapshots
 }

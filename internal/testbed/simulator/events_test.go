@@ -1,0 +1,34 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/scenario"
+)
+
+func TestStaleRestartFindsItsSnapshotAfterTheRestartOfAnotherDrone(t *testing.T) {
+	parsed, err := scenario.Parse(Ladder{ColumnCount: 2, SpacingM: 600, HandheldCells: []int{0}, ComputeFactor: 1}.FormatScenario() + `
+events:
+- {at_s: 1, kind: kill, drone: {group: drone0, index: 0}, label: crashed}
+- {at_s: 1.1, kind: restart, drone: {group: drone1, index: 0}}
+- {at_s: 1.2, kind: restart, drone: crashed, disk: stale, stale_by_s: 0.5}`)
+	require.NoError(t, err)
+	swarm, err := NewSwarm(Config{Scenario: parsed})
+	require.NoError(t, err)
+	swarm.StartLoad()
+	swarm.scheduleEvents()
+	// The store ignores this file, and only the disk from 0.5 s before the kill has it.
+	disk := swarm.GetDisk(mesh.DroneID(0))
+	_, err = disk.Open("marker")
+	require.NoError(t, err)
+	swarm.Run(700 * time.Millisecond)
+	require.NoError(t, disk.Remove("marker"))
+	swarm.Run(time.Second)
+	names, err := swarm.GetDisk(mesh.DroneID(0)).List()
+	require.NoError(t, err)
+	require.Contains(t, names, "marker")
+}
