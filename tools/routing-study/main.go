@@ -35,12 +35,10 @@ func main() {
 }
 
 func measureScenario(path string, seed uint64, duration time.Duration, coverage float64, tuning route.Tuning) error {
-	s, err := scenario.Load(path)
+	s, err := scenario.LoadWithOverrides(path, []string{fmt.Sprintf("seed=%d", seed), fmt.Sprintf("duration_s=%f", duration.Seconds())})
 	if err != nil {
 		return err
 	}
-	s.Seed = seed
-	s.SetDuration(duration)
 	result, err := routing.Measure(s, tuning, coverage)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

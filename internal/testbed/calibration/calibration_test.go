@@ -48,7 +48,7 @@ func TestFusedPredictorIsCalibratedAndBeatsGeometry(t *testing.T) {
 }
 
 func TestScenarioWithEventsIsRefused(t *testing.T) {
-	s, err := scenario.LoadBuiltIn("storm")
+	s, err := scenario.Parse("extends: storm")
 	require.NoError(t, err)
 	require.ErrorContains(t, new(Result).Measure(s, 0), "events")
 }

@@ -46,7 +46,7 @@ func (r *Result) Measure(s *scenario.Scenario, warmUp time.Duration) error {
 		return err
 	}
 	duration, extended := s.DurationS.Duration(), *s
-	extended.SetDuration(warmUp + duration)
+	extended.DurationS += scenario.Seconds(warmUp.Seconds())
 	swarm, err := routing.NewSwarm(&extended, settings.Route)
 	if err != nil {
 		return err

@@ -39,12 +39,6 @@ func (l locations) has(path string) bool {
 	return exists
 }
 
-func (l locations) set(path string, source location) {
-	if l != nil {
-		l[path] = source
-	}
-}
-
 func (l locations) removeChildren(listPath string) {
 	prefix := listPath + "["
 	maps.DeleteFunc(l, func(path string, _ location) bool { return strings.HasPrefix(path, prefix) })

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 
 	"go.yaml.in/yaml/v3"
 
@@ -24,17 +25,8 @@ const (
 	maxExtendsDepth = 32
 )
 
-// Load reads and validates the scenario file at path.
-func Load(path string) (*Scenario, error) {
-	return build(func(s *Scenario) error { return s.mergeFile(openFile, path, nil) })
-}
-
-// LoadBuiltIn returns an embedded scenario, such as "demo" or "peak".
-func LoadBuiltIn(name string) (*Scenario, error) {
-	return build(func(s *Scenario) error {
-		return s.mergeFile(scenarios.Files.Open, strings.TrimSuffix(name, ".yaml")+".yaml", nil)
-	})
-}
+// Load reads and validates the scenario file at path, or the embedded scenario of that name.
+func Load(path string) (*Scenario, error) { return LoadWithOverrides(path, nil) }
 
 // Parse reads a scenario from text, whose `extends` key names an embedded file.
 func Parse(text string) (*Scenario, error) {
@@ -72,31 +64,58 @@ func build(merge func(*Scenario) error) (*Scenario, error) {
 	if err := s.validateKeyPresence(); err != nil {
 		return nil, err
 	}
-	if err := s.Validate(); err != nil {
+	if err := s.validateValues(); err != nil {
 		return nil, err
 	}
 	s.normalizeShares()
 	return s, nil
 }
 
-// mergeFile overlays the file at path on s. chain lists the files that extend it.
-func (s *Scenario) mergeFile(open openFunc, path string, chain []string) error {
-	if slices.Contains(chain, path) || len(chain) > maxExtendsDepth {
-		return fmt.Errorf("%s extends itself, or the chain is longer than %d files", path, maxExtendsDepth)
+// mergeReference overlays the scenario that containingFile, or the command line, names. A bare name such
+// as "peak" selects an embedded scenario unless such a file exists.
+func (s *Scenario) mergeReference(open openFunc, containingFile, name string, chain []string) error {
+	path := resolvePath(containingFile, name)
+	content, err := readFile(open, path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
+		names := listBuiltInNames()
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("%w; the built-in scenarios are %s", err, strings.Join(names, ", "))
+		}
+		open, path = scenarios.Files.Open, name+".yaml"
+		content, err = readFile(open, path)
 	}
-	file, err := open(path)
 	if err != nil {
 		return err
-	}
-	defer func() { _ = file.Close() }()
-	content, err := input.ReadAll(file, maxFileBytes)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
 	}
 	return s.mergeDocument(open, path, content, chain)
 }
 
+func listBuiltInNames() (names []string) {
+	entries, _ := scenarios.Files.ReadDir(".") // The root of an embed.FS exists.
+	for _, entry := range entries {
+		names = append(names, strings.TrimSuffix(entry.Name(), ".yaml"))
+	}
+	return names
+}
+
+func readFile(open openFunc, path string) ([]byte, error) {
+	file, err := open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	content, err := input.ReadAll(file, maxFileBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return content, nil
+}
+
+// mergeDocument overlays content, the file at path, on s. chain lists the files that extend it.
 func (s *Scenario) mergeDocument(open openFunc, path string, content []byte, chain []string) error {
+	if slices.Contains(chain, path) || len(chain) > maxExtendsDepth {
+		return fmt.Errorf("%s extends itself, or the chain is longer than %d files", path, maxExtendsDepth)
+	}
 	root, err := parseDocument(content)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -114,7 +133,7 @@ func (s *Scenario) mergeDocument(open openFunc, path string, content []byte, cha
 		if err := d.decodeValue(extends.value, reflect.ValueOf(&base).Elem(), "extends"); err != nil {
 			return err
 		}
-		if err := s.mergeFile(open, resolvePath(path, base), append(chain, path)); err != nil {
+		if err := s.mergeReference(open, path, base, append(chain, path)); err != nil {
 			return fmt.Errorf("%s: extends: %w", location{path, extends.key.Line}, err)
 		}
 		d.locations[""] = location{path, root.Line}

@@ -2,16 +2,11 @@ package scenario
 
 import (
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"reflect"
 	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-
-	"github.com/vuhara/swarmnet/scenarios"
 )
 
 // overrideSource is the file name that errors give for an override.
@@ -21,14 +16,8 @@ const overrideSource = "--set"
 // a bare name such as "peak" and no such file exists. Each override is KEY=VALUE, with a key such as
 // drones[0].count and a value in YAML. Overrides merge like a file that extends the scenario.
 func LoadWithOverrides(path string, overrides []string) (*Scenario, error) {
-	open := openFunc(openFile)
-	if info, err := os.Stat(path); (err != nil || info.IsDir()) && filepath.Ext(path) == "" {
-		if _, err := fs.Stat(scenarios.Files, path+".yaml"); err == nil {
-			open, path = scenarios.Files.Open, path+".yaml"
-		}
-	}
 	return build(func(s *Scenario) error {
-		err := s.mergeFile(open, path, nil)
+		err := s.mergeReference(openFile, "", path, nil)
 		for index := 0; err == nil && index < len(overrides); index++ {
 			err = s.mergeOverride(overrides[index])
 		}

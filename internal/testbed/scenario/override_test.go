@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -30,4 +31,17 @@ func TestInvalidOverrideNamesItsKey(t *testing.T) {
 		_, err := LoadWithOverrides("peak", []string{override})
 		assert.ErrorContains(t, err, expected)
 	}
+}
+
+func TestBareNameInExtendsSelectsABuiltInScenario(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.Mkdir("storm", 0o755))
+	require.NoError(t, os.WriteFile("mine.yaml", []byte("extends: storm"), 0o644))
+	s, err := Load("mine.yaml")
+	require.NoError(t, err)
+	require.Equal(t, 150, s.GetDroneCount())
+
+	require.NoError(t, os.WriteFile("mine.yaml", []byte("extends: storm.yaml"), 0o644))
+	_, err = Load("mine.yaml")
+	require.ErrorContains(t, err, "open storm.yaml: no such file or directory; the built-in scenarios are capacity, crash, demo")
 }

@@ -268,9 +268,3 @@ func (s *Scenario) GetGroupMembers(name string) (members []mesh.NodeID) {
 	}
 	return members
 }
-
-// SetDuration replaces the duration of the load. Call Validate afterwards.
-func (s *Scenario) SetDuration(duration time.Duration) {
-	s.DurationS = Seconds(duration.Seconds())
-	s.locations.set("duration_s", location{file: "--duration"})
-}

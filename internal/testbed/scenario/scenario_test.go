@@ -27,7 +27,7 @@ func TestBuiltInScenariosSurviveSaveAndLoad(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, names, "demo.yaml")
 	for _, name := range names {
-		original, err := LoadBuiltIn(name)
+		original, err := Parse("extends: " + name)
 		require.NoError(t, err)
 		path := filepath.Join(t.TempDir(), name)
 		require.NoError(t, original.Save(path))
@@ -109,8 +109,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 }
 
 func TestExpandEventsRepeatsUntilTheEndOfTheLoad(t *testing.T) {
-	s := mustParse(t, "extends: storm.yaml")
-	s.SetDuration(40 * time.Second)
+	s := mustParse(t, "extends: storm.yaml\nduration_s: 40")
 	events := s.ExpandEvents()
 	require.Len(t, events, 2)
 	require.Equal(t, Event{AtS: 25, Kind: EventLinkStorm, Fraction: 0.3, WindowS: 1, ForS: 5}, events[1])

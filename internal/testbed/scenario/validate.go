@@ -82,8 +82,8 @@ func (s *Scenario) validateKeyPresence() error {
 	return v.err
 }
 
-// Validate returns an error that names the key and line of the first impossible value.
-func (s *Scenario) Validate() error {
+// validateValues returns an error that names the key and line of the first impossible value.
+func (s *Scenario) validateValues() error {
 	v := &validator{Scenario: s}
 	requireRange(v, "duration_s", s.DurationS, 0.001, maxSeconds)
 	requireRange(v, "area.width_m", s.Area.WidthM, 1, maxLengthM)
