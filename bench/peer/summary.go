@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/testbed/emulator"
+	"github.com/vuhara/swarmnet/internal/testbed/percentile"
 	"github.com/vuhara/swarmnet/internal/testbed/report"
 	"github.com/vuhara/swarmnet/internal/testbed/workload"
 )
@@ -97,9 +99,7 @@ func summarizeRecords(records []processRecord, deadline time.Duration) *Summary 
 	var statistics emulator.Statistics
 	for _, record := range records {
 		statistics.Merge(record.Emulator)
-		for seed, at := range record.Completions {
-			completions[seed] = at
-		}
+		maps.Copy(completions, record.Completions)
 		for name, count := range record.Counters {
 			summary.Counters[name] += count
 		}
@@ -126,13 +126,13 @@ func toMilliseconds(duration time.Duration) float64 { return duration.Seconds() 
 func summarizeLatencies(latenciesMS []float64, deadline time.Duration) Latencies {
 	slices.Sort(latenciesMS)
 	count := len(latenciesMS)
-	getPercentile := func(percent int) report.Figure {
+	getPercentile := func(share float64) report.Figure {
 		if count == 0 {
 			return report.Figure(math.NaN())
 		}
-		return report.Figure(latenciesMS[(count*percent+99)/100-1])
+		return report.Figure(percentile.Get(latenciesMS, share))
 	}
 	completedCount, _ := slices.BinarySearch(latenciesMS, math.Inf(1))
 	onTimeCount, _ := slices.BinarySearch(latenciesMS, toMilliseconds(deadline+1))
-	return Latencies{count, completedCount, report.Figure(onTimeCount) / report.Figure(count), getPercentile(50), getPercentile(90), getPercentile(99)}
+	return Latencies{count, completedCount, report.Figure(onTimeCount) / report.Figure(count), getPercentile(0.5), getPercentile(0.9), getPercentile(0.99)}
 }

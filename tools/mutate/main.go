@@ -49,6 +49,11 @@ var (
 )
 
 func main() {
+	for _, name := range os.Args[1:] {
+		if !slices.ContainsFunc(mutations, func(current mutation) bool { return current.name == name }) {
+			log.Fatalf("no mutation is named %q", name)
+		}
+	}
 	for _, current := range mutations {
 		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], current.name) {
 			continue

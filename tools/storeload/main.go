@@ -21,6 +21,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/host"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/percentile"
 )
 
 const droneCount, groupCount = 150, 50
@@ -68,8 +69,10 @@ func runParent() (err error) {
 	if children.Wait(); err != nil {
 		return err
 	}
-	slices.Sort(latencies)
-	fmt.Printf("%d writes, p50 %v, p99 %v, %.1f cores\n", len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100], cpuTime.Seconds()/duration.Seconds())
+	if len(latencies) == 0 {
+		return fmt.Errorf("no write finished within -duration %v", *duration)
+	}
+	fmt.Printf("%d writes, p50 %v, p99 %v, %.1f cores\n", len(latencies), percentile.Get(latencies, 0.5), percentile.Get(latencies, 0.99), cpuTime.Seconds()/duration.Seconds())
 	return nil
 }
 

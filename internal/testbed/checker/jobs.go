@@ -54,8 +54,7 @@ func (c *checker) checkJob(record *history.Job) {
 func (c *checker) checkUnfinishedJob(record *history.Job) {
 	requester, submittedAt := record.Submitted.Handheld, record.Submitted.Time
 	switch {
-	case c.SafetyOnly, c.timeline.IsDownAtEnd(requester):
-	case c.timeline.GetDiskGeneration(requester, history.Never) > c.timeline.GetDiskGeneration(requester, submittedAt):
+	case c.SafetyOnly, c.timeline.IsDownAtEnd(requester), c.timeline.IsLedgerLost(record):
 	case record.Accepted != nil:
 		c.addViolation(P1, "%s was accepted at %v, but no outcome reached its requester", record.ID, record.Accepted.Time.Duration())
 	case c.SkipTiming && c.timeline.WasDown(requester, submittedAt, history.Never): // A paused handheld syncs its record late.
@@ -106,14 +105,14 @@ func (c *checker) checkOutcomeTime(record *history.Job) {
 // checkLeases requires that each execution starts under a lease, and not under a token that the same
 // incarnation already knew to be fenced. A restarted drone, whose disk may be empty, cannot know.
 func (c *checker) checkLeases(record *history.Job) {
-	for position, entry := range record.Audit {
+	for index, entry := range record.Audit {
 		if entry.Kind != audit.Started {
 			continue
 		}
 		if entry.LeaseRemaining <= 0 {
 			c.addViolation(Lease, "%s started %s at %v with %v of lease remaining", entry.Drone, record.ID, entry.Time.Duration(), entry.LeaseRemaining)
 		}
-		if slices.ContainsFunc(record.Audit[:position], func(earlier history.AuditRecord) bool {
+		if slices.ContainsFunc(record.Audit[:index], func(earlier history.AuditRecord) bool {
 			return earlier.Kind == audit.Fenced && earlier.Drone == entry.Drone && earlier.Token == entry.Token &&
 				!c.timeline.WasDroneRestarted(entry.Drone, earlier.Time, entry.Time)
 		}) {

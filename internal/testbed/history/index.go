@@ -133,8 +133,8 @@ func (x *Index) Add(event Event) {
 
 func (x *Index) addWellFormed(event Event) bool {
 	if event.Kind == Fault {
-		position, _ := slices.BinarySearchFunc(x.Faults, event.Time+1, func(fault Event, at Micros) int { return cmp.Compare(fault.Time, at) })
-		x.Faults = slices.Insert(x.Faults, position, event)
+		index, _ := slices.BinarySearchFunc(x.Faults, event.Time+1, func(fault Event, at Micros) int { return cmp.Compare(fault.Time, at) })
+		x.Faults = slices.Insert(x.Faults, index, event)
 		return true
 	}
 	if !event.Handheld.IsHandheld() {

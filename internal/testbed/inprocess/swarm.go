@@ -58,7 +58,7 @@ var Logger = slog.New(slog.DiscardHandler)
 // Options changes a swarm. The zero value is the default.
 type Options struct {
 	Tuning tuning.Tuning
-	// Adapt may replace nodeConfig of each handheld before the service gets it.
+	// Adapt may replace the layers of each handheld before the service gets it.
 	Adapt func(*service.Member)
 	// WrapStore may replace the store that all layers of a node use.
 	WrapStore func(store.Store) store.Store

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sort"
 	"strings"
 	"syscall"
 	"time"
@@ -62,8 +61,8 @@ func (c *child) sendValue(value any) {
 
 // findChild returns the child that runs id, or nil if another host does.
 func (l *launcher) findChild(id mesh.NodeID) *child {
-	index := sort.Search(len(l.children), func(index int) bool { return l.children[index].First > id }) - 1
-	if index < 0 || int(id-l.children[index].First) >= l.children[index].Count {
+	index, exists := slices.BinarySearchFunc(l.children, id, (*child).Compare)
+	if !exists {
 		return nil
 	}
 	return l.children[index]

@@ -14,7 +14,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/executor"
 	"github.com/vuhara/swarmnet/internal/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/history"
 	"github.com/vuhara/swarmnet/internal/testbed/process"
 	"github.com/vuhara/swarmnet/internal/testbed/report"
@@ -108,14 +107,9 @@ func (l *launcher) run(ctx context.Context, operate func() error) (err error) {
 	return operate()
 }
 
-// getMinWarmUp returns the earliest start of load. It is fixed, so that a seed gives the same traces
-// under the load in every run.
+// getMinWarmUp returns the earliest start of load.
 func (l *launcher) getMinWarmUp() time.Duration {
-	const smallSwarmDroneCount = 30
-	warmUp := 10 * time.Second
-	if l.Scenario.GetDroneCount() <= smallSwarmDroneCount {
-		warmUp = 3 * time.Second
-	}
+	warmUp := l.Scenario.GetMinWarmUp()
 	if l.Cluster.isMultiHost() { // hosts cannot agree to postpone the load
 		return min(2*warmUp, scenario.WarmUpLimit)
 	}
@@ -157,38 +151,6 @@ func (l *launcher) warmUp(ctx context.Context) error {
 	return nil
 }
 
-// Bench runs this host's share of the scenario and leaves the evidence in the output directory.
-func Bench(ctx context.Context, config Config) error {
-	l := &launcher{Config: config}
-	l.spec.OutputDirectory = config.OutputDirectory
-	return l.run(ctx, func() error {
-		duration := l.Scenario.DurationS.Duration()
-		l.scheduleProgress(max(l.record.LoadStart, l.getTraceTime()))
-		if err := l.waitUntil(ctx, func() bool { return l.getLoadTime() >= duration }); err != nil {
-			return err
-		}
-		l.injectLinkFault(channel.Fault{Event: scenario.Event{Kind: scenario.EventHeal}, Start: l.record.LoadStart + duration})
-		l.measureClockDrift(ctx)
-		err := l.waitUntil(ctx, func() bool { return l.getLoadTime() >= duration+l.DrainLimit || l.isDrained() })
-		l.record.IsComplete = err == nil
-		if l.DrainLimit < scenario.DrainLimit && l.Cluster.Index == 0 && !l.isDrained() {
-			l.addWarning("the drain was limited to %v instead of %v, so a recipient that was briefly out of coverage shows as a P3 violation", l.DrainLimit, scenario.DrainLimit)
-		}
-		l.printf("drained for %.1f s", (l.getLoadTime() - duration).Seconds())
-		return err
-	})
-}
-
-// isDrained reports whether every job has its outcome and every message its receipt. A handheld that
-// was killed cannot answer for its messages, so after such a fault the drones' stores must be empty
-// too. One of several hosts cannot know either, and waits for the whole drain limit.
-func (l *launcher) isDrained() bool {
-	loadEnd := l.record.LoadStart + l.Scenario.DurationS.Duration()
-	return !l.Cluster.isMultiHost() && l.pendingRecoveryCount == 0 && l.countChildren(func(c *child) bool {
-		return c.isRunning() && (c.status.Time <= loadEnd+loadNotice || c.status.OpenCount > 0 || l.hasKilledHandhelds && c.status.CopyCount > 0)
-	}) == 0
-}
-
 func (l *launcher) getTraceTime() time.Duration { return time.Since(l.origin) }
 
 func (l *launcher) getLoadTime() time.Duration { return l.getTraceTime() - l.record.LoadStart }
@@ -207,51 +169,9 @@ func (l *launcher) waitUntil(ctx context.Context, isDone func() bool) error {
 			l.handleNotice(notice)
 		case <-ticker.C:
 			l.recordHostPause(idleSince)
-			for {
-				_, action := l.actions.PopDue(l.getTraceTime())
-				if action == nil {
-					break
-				}
-				action()
-			}
+			l.actions.RunDue(l.getTraceTime())
 			isFinished = isDone()
 		}
 	}
 	return nil
-}
-
-func (l *launcher) scheduleProgress(after time.Duration) {
-	interval := max(2*time.Second, (l.Scenario.DurationS.Duration() / 24).Round(time.Second))
-	l.actions.Add(after+interval, func() {
-		phase, p := "load", l.progress
-		if after+interval > l.record.LoadStart+l.Scenario.DurationS.Duration() {
-			phase = "drain"
-		}
-		l.printf("%-5s %4.0f s  jobs: %d offered, %d succeeded, %d refused, %d failed  messages: %d offered, %d delivered  processes: %d of %d",
-			phase, l.getLoadTime().Seconds(), p.JobsOffered, p.JobsSucceeded, p.JobsRefused, p.JobsFailed, p.MessagesOffered, p.MessagesDelivered,
-			l.countChildren((*child).isRunning), len(l.children))
-		l.scheduleProgress(after + interval)
-	})
-}
-
-func (l *launcher) printf(format string, arguments ...any) {
-	_, _ = fmt.Fprintf(l.Progress, format+"\n", arguments...)
-}
-
-func (l *launcher) addWarning(format string, arguments ...any) {
-	l.record.Warnings = append(l.record.Warnings, l.reportProblem("warning", format, arguments))
-}
-
-func (l *launcher) addError(format string, arguments ...any) {
-	l.record.Errors = append(l.record.Errors, l.reportProblem("error", format, arguments))
-}
-
-// reportProblem prints a problem and returns its text, which names the host if there are several.
-func (l *launcher) reportProblem(severity, format string, arguments []any) string {
-	text := fmt.Sprintf(format, arguments...)
-	if l.Cluster.isMultiHost() {
-		text = fmt.Sprintf("host %d: %s", l.Cluster.Index, text)
-	}
-	l.printf("%s: %s", severity, text)
-	return text
 }

@@ -2,7 +2,6 @@ package launcher
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -13,8 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/trace"
 	"github.com/vuhara/swarmnet/internal/testbed/workload"
 	"github.com/vuhara/swarmnet/internal/tuning"
@@ -92,19 +89,4 @@ func (l *launcher) writeInputs(ctx context.Context) (err error) {
 	var encoded bytes.Buffer
 	l.spec.ImagesFile = filepath.Join(inputDirectory, "images.gob")
 	return errors.Join(gob.NewEncoder(&encoded).Encode(images), os.WriteFile(l.spec.ImagesFile, encoded.Bytes(), 0o600))
-}
-
-// findNearestHandhelds returns all handhelds in ascending distance from point.
-func findNearestHandhelds(s *scenario.Scenario, positions *trace.Trace, point scenario.Position, at time.Duration) []mesh.NodeID {
-	handhelds := make([]mesh.NodeID, s.GetHandheldCount())
-	for index := range handhelds {
-		handhelds[index] = mesh.HandheldID(index)
-	}
-	return sortByDistance(handhelds, positions, point, at)
-}
-
-func sortByDistance(nodes []mesh.NodeID, positions *trace.Trace, point scenario.Position, at time.Duration) []mesh.NodeID {
-	getDistance := func(id mesh.NodeID) float64 { return positions.GetPosition(id, at).Distance(point.Point()) }
-	slices.SortStableFunc(nodes, func(a, b mesh.NodeID) int { return cmp.Compare(getDistance(a), getDistance(b)) })
-	return nodes
 }

@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/scenario"
+	"github.com/vuhara/swarmnet/internal/testbed/trace"
 )
 
 // holderTimeout is how long a holding_jobs selector waits for enough holders to exist.
@@ -99,4 +101,19 @@ func (l *launcher) selectTargets(eventIndex int, isPast bool) (targets []mesh.No
 		l.addWarning("the %s event at %v s found %d of its %d drones", event.Kind, event.AtS, len(targets), expectedCount)
 	}
 	return targets, isPrivate
+}
+
+// findNearestHandhelds returns all handhelds in ascending distance from point.
+func findNearestHandhelds(s *scenario.Scenario, positions *trace.Trace, point scenario.Position, at time.Duration) []mesh.NodeID {
+	handhelds := make([]mesh.NodeID, s.GetHandheldCount())
+	for index := range handhelds {
+		handhelds[index] = mesh.HandheldID(index)
+	}
+	return sortByDistance(handhelds, positions, point, at)
+}
+
+func sortByDistance(nodes []mesh.NodeID, positions *trace.Trace, point scenario.Position, at time.Duration) []mesh.NodeID {
+	getDistance := func(id mesh.NodeID) float64 { return positions.GetPosition(id, at).Distance(point.Point()) }
+	slices.SortStableFunc(nodes, func(a, b mesh.NodeID) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+	return nodes
 }

@@ -77,6 +77,7 @@ func (l *launcher) applyRequest(request process.Request) {
 	case request.Drone != 0:
 		l.applyEvent(*request.Event, noEvent, []mesh.NodeID{request.Drone}, l.getTraceTime())
 	default:
+		request.Event.AtS = scenario.Seconds(l.getLoadTime().Seconds()) // It seeds a storm's choice of links.
 		l.applyEvent(*request.Event, noEvent, nil, l.getTraceTime())
 	}
 }

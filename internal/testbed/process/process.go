@@ -11,7 +11,6 @@ import (
 	"os"
 	"runtime/pprof"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/host"
@@ -152,7 +151,8 @@ func (p *process) newStackConfig(id mesh.NodeID, nodeStore store.Store) (stack.C
 }
 
 func (p *process) locateNode(id mesh.NodeID) netip.AddrPort {
-	return p.Assignments[sort.Search(len(p.Assignments), func(index int) bool { return p.Assignments[index].First > id })-1].Address
+	index, _ := slices.BinarySearchFunc(p.Assignments, id, Assignment.Compare)
+	return p.Assignments[index].Address
 }
 
 // getTraceTime is the emulator's clock, which no clock fault affects.

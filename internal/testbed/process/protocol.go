@@ -5,6 +5,7 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"time"
@@ -33,6 +34,11 @@ func (a Assignment) GetNodes() (nodes []mesh.NodeID) {
 		nodes = append(nodes, a.First+offset)
 	}
 	return nodes
+}
+
+// Compare returns a negative number, zero or a positive number if the range is below id, contains it or is above it.
+func (a Assignment) Compare(id mesh.NodeID) int {
+	return cmp.Compare(min(max(id, a.First), a.First+mesh.NodeID(a.Count-1)), id)
 }
 
 // GetName returns the name of the process, such as "d7" or "h50-h99".

@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/vuhara/swarmnet/internal/testbed/history"
+	"github.com/vuhara/swarmnet/internal/testbed/percentile"
 )
 
 // Figure is a measurement. An infinite or undefined one is null in JSON.
@@ -58,8 +58,7 @@ func (d distribution) getPercentileMS(share float64) Figure {
 	if len(d) == 0 {
 		return Figure(math.NaN())
 	}
-	slices.Sort(d)
-	return toMS(d[max(0, int(math.Ceil(share*float64(len(d))-1e-9))-1)])
+	return toMS(percentile.Get(d, share))
 }
 
 func toMS(latency history.Micros) Figure {

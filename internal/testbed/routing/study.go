@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/route"
 	"github.com/vuhara/swarmnet/internal/testbed/channel"
+	"github.com/vuhara/swarmnet/internal/testbed/percentile"
 	"github.com/vuhara/swarmnet/internal/testbed/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/workload"
 )
@@ -71,7 +72,7 @@ type study struct {
 }
 
 // Measure boots the scenario's swarm and sends each of its messages as one datagram from handheld to
-// handheld, with no retry, while its events occur. It ignores jobs and clock skew. The load starts when
+// handheld, with no retry, while its events occur. It ignores jobs, all-hands messages and clock skew. The load starts when
 // the swarm is ready and the directory coverage has reached minCoverage.
 func Measure(s *scenario.Scenario, tuning route.Tuning, minCoverage float64) (Result, error) {
 	swarm, err := NewSwarm(s, tuning)
@@ -197,7 +198,7 @@ func (w *study) scheduleProbes() {
 			}
 			operation := schedule.Next()
 			w.After(start+operation.At-w.Now(), func() {
-				if !operation.IsJob {
+				if operation.Recipient != 0 {
 					w.sendProbe(sender, operation)
 				}
 				scheduleNext()
@@ -277,10 +278,7 @@ func (w *study) summarizeProbes(result *Result) {
 		w.err = errors.Join(w.err, errors.New("no datagram was delivered"))
 		return
 	}
-	slices.Sort(latencies)
-	getPercentile := func(fraction float64) float64 {
-		return 1000 * latencies[int(fraction*float64(len(latencies)-1))].Seconds()
-	}
+	getPercentile := func(share float64) float64 { return 1000 * percentile.Get(latencies, share).Seconds() }
 	result.P50MS, result.P99MS, result.P999MS = getPercentile(0.5), getPercentile(0.99), getPercentile(0.999)
 	result.LossPercent = 100 * (1 - float64(len(latencies))/float64(result.ConnectedCount))
 	result.MeanRelayCount = float64(w.Counters["route_forwarded"]) / float64(result.OfferedCount)

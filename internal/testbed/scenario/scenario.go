@@ -214,6 +214,16 @@ func (s *Scenario) GetLimits() radio.Limits {
 	}
 }
 
+// GetMinWarmUp returns the earliest start of load in real processes. It is fixed, so that a seed gives
+// the same traces under the load in every run.
+func (s *Scenario) GetMinWarmUp() time.Duration {
+	const smallSwarmDroneCount = 30
+	if s.GetDroneCount() <= smallSwarmDroneCount {
+		return 3 * time.Second
+	}
+	return 10 * time.Second
+}
+
 // GetDroneCount returns the number of drones in all groups.
 func (s *Scenario) GetDroneCount() (count int) {
 	for i := range s.Drones {

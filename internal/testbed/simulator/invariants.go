@@ -47,7 +47,7 @@ func (s *Swarm) CheckRedundancy() {
 	}
 	timeline := s.Index.NewTimeline()
 	for _, record := range s.Index.Jobs {
-		if record.Accepted != nil && record.GetOutcome() == nil && !isLedgerLost(timeline, record) {
+		if record.Accepted != nil && record.GetOutcome() == nil && !timeline.IsLedgerLost(record) {
 			checkItem(record.ID)
 		}
 	}
@@ -56,12 +56,6 @@ func (s *Swarm) CheckRedundancy() {
 			checkItem(record.ID)
 		}
 	}
-}
-
-// isLedgerLost reports whether the requester's disk was wiped or rolled back after the submission.
-func isLedgerLost(timeline *history.Timeline, record *history.Job) bool {
-	requester := record.Submitted.Handheld
-	return timeline.GetDiskGeneration(requester, history.Never) > timeline.GetDiskGeneration(requester, record.Submitted.Time)
 }
 
 // CheckSafety returns the violations so far, without the rules that need work to have finished.
@@ -80,7 +74,7 @@ func (s *Swarm) CheckCompletion() []string {
 	s.checkInboxesAreDistinct()
 	timeline := s.Index.NewTimeline()
 	for _, record := range s.Index.Jobs {
-		if outcome := record.GetOutcome(); outcome != nil && outcome.Status == job.Failed && record.Submitted.AllowLate && !isLedgerLost(timeline, record) {
+		if outcome := record.GetOutcome(); outcome != nil && outcome.Status == job.Failed && record.Submitted.AllowLate && !timeline.IsLedgerLost(record) {
 			s.addError("%s allows a late result but failed: %s", record.ID, *outcome.Reason)
 		}
 	}

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/drone"
@@ -20,6 +18,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/history"
+	"github.com/vuhara/swarmnet/internal/testbed/parallel"
 	"github.com/vuhara/swarmnet/internal/testbed/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/trace"
 	"github.com/vuhara/swarmnet/internal/testbed/virtual"
@@ -194,25 +193,10 @@ func (s *Swarm) tick() {
 	if len(s.shards) == 1 {
 		s.shards[0].tick()
 	} else {
-		s.tickInParallel()
+		parallel.Run(len(s.shards), s.WorkerCount, func(index int) { s.shards[index].tick() })
 	}
 	s.collectEvidence()
 	s.scheduler.Advance(s.getTraceTime() - s.scheduler.Now())
-}
-
-func (s *Swarm) tickInParallel() {
-	var takenCount atomic.Int32
-	tickShards := func() {
-		for index := int(takenCount.Add(1)) - 1; index < len(s.shards); index = int(takenCount.Add(1)) - 1 {
-			s.shards[index].tick()
-		}
-	}
-	var workers sync.WaitGroup
-	for range min(s.WorkerCount, len(s.shards)) - 1 {
-		workers.Go(tickShards)
-	}
-	tickShards()
-	workers.Wait()
 }
 
 func (s *Swarm) collectEvidence() {

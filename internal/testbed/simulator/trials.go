@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // maxListedViolations bounds the violations that FormatFailure shows for one trial.
@@ -14,20 +15,19 @@ const maxListedViolations = 5
 // RunTrials runs the seeds from firstSeed to firstSeed+count-1 on workerCount goroutines, until ctx
 // ends. It calls observe with each result, one at a time and in no fixed order.
 func RunTrials(ctx context.Context, firstSeed, count uint64, workerCount int, observe func(TrialResult)) {
-	var takenCount atomic.Uint64
 	var mutex sync.Mutex
-	var workers sync.WaitGroup
-	for range workerCount {
-		workers.Go(func() {
-			for index := takenCount.Add(1) - 1; index < count && ctx.Err() == nil; index = takenCount.Add(1) - 1 {
-				result := RunTrial(firstSeed+index, nil)
-				mutex.Lock()
-				observe(result)
-				mutex.Unlock()
-			}
+	var group errgroup.Group
+	group.SetLimit(workerCount)
+	for index := uint64(0); index < count && ctx.Err() == nil; index++ {
+		group.Go(func() error {
+			result := RunTrial(firstSeed+index, nil)
+			mutex.Lock()
+			defer mutex.Unlock()
+			observe(result)
+			return nil
 		})
 	}
-	workers.Wait()
+	_ = group.Wait() // A trial reports its errors as violations.
 }
 
 // FormatFailure describes a trial with violations, and gives the command that replays it.

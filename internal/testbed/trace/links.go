@@ -4,10 +4,9 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/vuhara/swarmnet/internal/geo"
+	"github.com/vuhara/swarmnet/internal/testbed/parallel"
 )
 
 // maxShadowingSigmas bounds the search: a link that needs more shadowing than this does not come up.
@@ -28,7 +27,7 @@ type linkBuilder struct {
 
 func newLinkBuilder(t *Trace) *linkBuilder {
 	builder := &linkBuilder{trace: t, discs: make([][]disc, len(t.nodes))}
-	runInParallel(len(t.nodes), func(index int) {
+	parallel.Run(len(t.nodes), runtime.GOMAXPROCS(0), func(index int) {
 		track := &t.nodes[index].track
 		for start := 0; start < t.StepCount; start += blockSteps {
 			startS, endS := float64(start)*StepDuration.Seconds(), float64(start+blockSteps)*StepDuration.Seconds()
@@ -41,19 +40,6 @@ func newLinkBuilder(t *Trace) *linkBuilder {
 		}
 	})
 	return builder
-}
-
-func runInParallel(count int, process func(index int)) {
-	var next atomic.Int64
-	var workers sync.WaitGroup
-	for range min(count, runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
-			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-				process(index)
-			}
-		})
-	}
-	workers.Wait()
 }
 
 // visitCells calls visit for each grid cell within marginM of the bounding box of a node's track.
@@ -82,7 +68,7 @@ func (b *linkBuilder) buildLinks(first, end int, f *fading) [][]Link {
 		b.visitCells(drone, cellSizeM, cutoffM, func(cell [2]int) { grid[cell] = append(grid[cell], drone) })
 	}
 	links := make([][]Link, end-first)
-	runInParallel(end-first, func(offset int) {
+	parallel.Run(end-first, runtime.GOMAXPROCS(0), func(offset int) {
 		index := first + offset
 		var candidates []int
 		b.visitCells(index, cellSizeM, 0, func(cell [2]int) { candidates = append(candidates, grid[cell]...) })

@@ -34,7 +34,7 @@ type Plan struct {
 	scenario                       *scenario.Scenario
 	getPosition                    PositionFunc
 	jobWeightSum, messageWeightSum float64
-	// ranking lists all handhelds by descending popularity. Each recipient class keeps this order.
+	// ranking lists all handhelds by descending popularity. Each recipient class but team keeps this order.
 	ranking        []mesh.NodeID
 	cumulativeZipf []float64 // element i is the total weight of the ranks 0 to i
 

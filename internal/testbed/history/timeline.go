@@ -69,6 +69,11 @@ func (t *Timeline) GetDiskGeneration(handheld mesh.NodeID, at Micros) int {
 	return generation
 }
 
+// IsLedgerLost reports whether the requester's disk was wiped or rolled back after the job's submission.
+func (t *Timeline) IsLedgerLost(job *Job) bool {
+	return t.GetDiskGeneration(job.Submitted.Handheld, Never) > t.GetDiskGeneration(job.Submitted.Handheld, job.Submitted.Time)
+}
+
 // getDroneFaults returns the faults that hit drone from start to end.
 func (t *Timeline) getDroneFaults(drone mesh.NodeID, start, end Micros) []*Event {
 	faults := t.droneFaults[drone]
@@ -130,58 +135,4 @@ func (j *Job) getReleaseTime(stored AuditRecord) Micros {
 		}
 	}
 	return Never
-}
-
-// Interval is a span of time.
-type Interval struct{ Start, End Micros }
-
-// Execution is one run of a job on a drone.
-type Execution struct {
-	Drone mesh.NodeID
-	// Running lists the intervals in which the execution ran, which exclude the pauses of its process.
-	Running   []Interval
-	Completed bool
-}
-
-// Overlaps reports whether both executions were running at some moment.
-func (e Execution) Overlaps(other Execution) bool {
-	return slices.ContainsFunc(e.Running, func(a Interval) bool {
-		return slices.ContainsFunc(other.Running, func(b Interval) bool { return max(a.Start, b.Start) < min(a.End, b.End) })
-	})
-}
-
-// GetExecutions returns the job's executions.
-func (t *Timeline) GetExecutions(job *Job) []Execution {
-	var executions []Execution
-	for position, started := range job.Audit {
-		if started.Kind != audit.Started {
-			continue
-		}
-		execution, end := Execution{Drone: started.Drone}, Never
-		for _, next := range job.Audit[position+1:] {
-			if next.Drone == started.Drone && next.Kind == audit.Started {
-				break
-			}
-			if next.Drone == started.Drone && next.Kind == audit.Stopped {
-				execution.Completed, end = next.Completed, next.Time
-				break
-			}
-		}
-		execution.Running = t.getRunningIntervals(started.Drone, started.Time, end)
-		executions = append(executions, execution)
-	}
-	return executions
-}
-
-// getRunningIntervals cuts the span from start to end at the drone's next kill and removes its pauses.
-func (t *Timeline) getRunningIntervals(drone mesh.NodeID, start, end Micros) (intervals []Interval) {
-	for _, fault := range t.getDroneFaults(drone, start, end) {
-		switch fault.FaultKind {
-		case FaultKill, FaultRestart:
-			return append(intervals, Interval{start, fault.Time})
-		case FaultPause:
-			intervals, start = append(intervals, Interval{start, fault.Time}), fault.Time+fault.For
-		}
-	}
-	return append(intervals, Interval{start, end})
 }
