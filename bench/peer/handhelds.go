@@ -48,7 +48,9 @@ func (p *process) startHandhelds() error {
 		return err
 	}
 	p.loop.Add(radios)
-	plan := workload.NewPlan(p.scenario, func(id mesh.NodeID, at time.Duration) geo.Point { return p.trace.GetPosition(id, loadTraceTime+at) })
+	plan := workload.NewPlan(p.scenario, func(id mesh.NodeID, at time.Duration) geo.Point {
+		return p.trace.GetPosition(id, p.scenario.GetMinWarmUp()+at)
+	})
 	for _, id := range p.nodes {
 		h := &handheld{process: p, id: id, radios: radios}
 		h.connections = newConnectionPool(p.MaxConnectionAge, h.dialJobServer)

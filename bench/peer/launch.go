@@ -24,8 +24,6 @@ import (
 
 const (
 	handheldsPerProcess = 50
-	// loadTraceTime is the trace time at which the load starts, as after a typical warm-up of swarmnet bench.
-	loadTraceTime = 3 * time.Second
 	// parentNamespaceDescriptor is the file descriptor of the launcher's network namespace in a node process.
 	parentNamespaceDescriptor = 3
 
@@ -65,8 +63,8 @@ func Launch(ctx context.Context, s *scenario.Scenario, settings Settings, natsSe
 		return nil, fmt.Errorf("--jobs: expected %s or %s, found %q", JobsTCP, JobsJetStream, settings.Jobs)
 	case settings.Delivery != DeliveryConsumer && settings.Delivery != DeliveryRepublish:
 		return nil, fmt.Errorf("--delivery: expected %s or %s, found %q", DeliveryConsumer, DeliveryRepublish, settings.Delivery)
-	case len(s.Events) > 0 || s.Jobs.Images != "" || s.GetDroneCount() < replicaCount:
-		return nil, fmt.Errorf("the peers need a scenario with at least %d drones and without events or jobs.images", replicaCount)
+	case len(s.Events) > 0 || s.Jobs.Images != "" || s.Jobs.AllowLate || s.Messages.AllHandsPerS > 0 || s.GetDroneCount() < replicaCount:
+		return nil, fmt.Errorf("the peers need a scenario with at least %d drones and without events, jobs.images, jobs.allow_late or messages.all_hands_per_s", replicaCount)
 	}
 	t, err := trace.Generate(s)
 	if err != nil {

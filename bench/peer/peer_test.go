@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/testbed/scenario"
+	"github.com/vuhara/swarmnet/internal/testbed/trace"
 	"github.com/vuhara/swarmnet/internal/testbed/workload"
 )
 
@@ -43,6 +45,28 @@ func TestSummaryCountsMissingOperationsAsInfinitelyLate(t *testing.T) {
 	require.Equal(t, Latencies{100, 98, 0.3, 5000, 9000, summary.Jobs.P99MS}, summary.Jobs)
 	require.True(t, math.IsInf(float64(summary.Jobs.P99MS), 1))
 	require.Equal(t, Latencies{1, 1, 1, 1000, 1000, 1000}, summary.Messages)
+}
+
+func TestLoadStartsAtTheTraceTimeOfBench(t *testing.T) {
+	for droneCount, expected := range map[int]time.Duration{25: 3 * time.Second, 50: 10 * time.Second} {
+		s, err := scenario.Parse(fmt.Sprintf("area: {width_m: 100, height_m: 100}\ndrones: [{name: fleet, count: %d}]\nradio: {drone: {correlation_time_s: 1}}", droneCount))
+		require.NoError(t, err)
+		flights, err := trace.Generate(s)
+		require.NoError(t, err)
+		p := &process{scenario: s, trace: flights, runConfig: runConfig{Settings: Settings{Setup: time.Minute}, LoadStart: time.Now()}}
+		traceTime, loadTime := p.getTraceTime(), p.getLoadTime()
+		require.Greater(t, traceTime, p.Setup, "the trace time is positive throughout the setup")
+		require.InDelta(t, expected, traceTime%(2*flights.GetLength()), float64(loadTime))
+	}
+}
+
+func TestLaunchRefusesLoadThatThePeersLack(t *testing.T) {
+	for _, override := range []string{"jobs.allow_late=true", "messages.all_hands_per_s=1", "events=[{at_s: 1, kind: heal}]"} {
+		s, err := scenario.LoadWithOverrides("demo", []string{override})
+		require.NoError(t, err)
+		_, err = Launch(t.Context(), s, Settings{Jobs: JobsTCP, Delivery: DeliveryConsumer}, "", t.TempDir())
+		require.ErrorContains(t, err, "the peers need a scenario", override)
+	}
 }
 
 // The three drones form a line, so the NATS cluster needs Babel's two-hop route.

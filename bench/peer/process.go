@@ -1,17 +1,14 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +16,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/host"
 	"github.com/vuhara/swarmnet/internal/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/emulator"
 	"github.com/vuhara/swarmnet/internal/testbed/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/trace"
@@ -103,77 +99,7 @@ func (p *process) getLoadTime() time.Duration { return time.Since(p.LoadStart) }
 // load sees the same links as under swarmnet although the setup is longer.
 func (p *process) getTraceTime() time.Duration {
 	period := 2 * p.trace.GetLength()
-	return (p.Setup/period+1)*period + loadTraceTime + p.getLoadTime()
-}
-
-func (p *process) locateStations() {
-	sampleCount := int(p.scenario.DurationS) + 1
-	p.stations = make([]geo.Point, p.trace.DroneCount)
-	for index := range p.stations {
-		for second := range sampleCount {
-			position := p.trace.GetPosition(mesh.DroneID(index), loadTraceTime+time.Duration(second)*time.Second)
-			p.stations[index] = p.stations[index].Add(position.Scale(1 / float64(sampleCount)))
-		}
-	}
-}
-
-// getNearestDrones returns count drones by ascending distance of their mean position during the load.
-func (p *process) getNearestDrones(point geo.Point, count int) (drones []mesh.NodeID) {
-	for index := range p.stations {
-		drones = append(drones, mesh.DroneID(index))
-	}
-	slices.SortStableFunc(drones, func(a, b mesh.NodeID) int {
-		return cmp.Compare(p.stations[a.Index()].Distance(point), p.stations[b.Index()].Distance(point))
-	})
-	return drones[:count]
-}
-
-// getHomeDrone returns the drone that leads the stream of a handheld's inbox.
-func (p *process) getHomeDrone(handheld mesh.NodeID) mesh.NodeID {
-	return p.getNearestDrones(p.trace.GetPosition(handheld, loadTraceTime), 1)[0]
-}
-
-// configureKernel sets parameters that belong to the process's own network namespace.
-func (p *process) configureKernel() (err error) {
-	for name, value := range map[string]any{
-		"tcp_congestion_control": p.CongestionControl, "tcp_rto_min_us": p.MinRTO.Microseconds(), "tcp_rto_max_ms": p.MaxRTO.Milliseconds(),
-		"tcp_slow_start_after_idle": 0, "tcp_no_metrics_save": 1, "tcp_thin_linear_timeouts": 1, "tcp_retries2": 100,
-		"tcp_wmem": "4096 1048576 4194304", "tcp_rmem": "4096 1048576 6291456",
-		"conf/all/rp_filter": 0, "conf/default/rp_filter": 0, "conf/all/send_redirects": 0, "conf/default/send_redirects": 0,
-	} {
-		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/"+name, fmt.Append(nil, value), 0))
-	}
-	return err
-}
-
-// startEmulator binds the emulator's socket in the launcher's namespace, which the software under test cannot reach.
-func (p *process) startEmulator() error {
-	runtime.LockOSThread()
-	ownNamespace, err := unix.Open("/proc/thread-self/ns/net", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	if err := unix.Setns(parentNamespaceDescriptor, unix.CLONE_NEWNET); err != nil {
-		return err
-	}
-	p.emulator, err = emulator.New(emulator.Config{
-		Model: channel.NewModel(p.scenario, p.trace), Nodes: p.nodes, Now: p.getTraceTime,
-		Locate: func(id mesh.NodeID) netip.AddrPort {
-			index := id.Index()
-			if id.IsHandheld() {
-				index = p.trace.DroneCount + index/handheldsPerProcess
-			}
-			return netip.AddrPortFrom(p.Backplane, uint16(firstBackplanePort+index))
-		},
-	})
-	if err := errors.Join(err, unix.Setns(ownNamespace, unix.CLONE_NEWNET), unix.Close(ownNamespace), unix.Close(parentNamespaceDescriptor)); err != nil {
-		return err
-	}
-	runtime.UnlockOSThread()
-	p.loop.BeforeTick(func() { p.failOnError(p.emulator.Receive()) })
-	p.loop.AfterTick(func() { p.failOnError(p.emulator.Transmit()) })
-	p.loop.After(-p.getLoadTime(), p.emulator.ResetLag)
-	return nil
+	return (p.Setup/period+1)*period + p.scenario.GetMinWarmUp() + p.getLoadTime()
 }
 
 func (p *process) failOnError(err error) {

@@ -22,9 +22,7 @@ import (
 // length-prefixed frame. The drone streams the same bytes to a neighbor while they arrive. The neighbor
 // answers the header with its backlog; after the image it reads one byte that says whether to run the job,
 // and replies with a frame once its copy is synced. The result is sent only after both copies are synced.
-const (
-	jobPort = 7000
-)
+const jobPort = 7000
 
 type jobHeader struct {
 	IsCopy    bool
