@@ -59,9 +59,10 @@ func TestCheckRequiresTheScheduledLoadInTheHistory(t *testing.T) {
 	require.NoError(t, err)
 	assert.Empty(t, result.Violations)
 	assert.Positive(t, result.Messages.Delivered)
-	for name := range result.Resources.Drones {
-		assert.Positive(t, result.Resources.Drones[name].MaxMB+result.Resources.HandheldProcesses[name].MaxMB, name)
+	for _, name := range []string{"rss", "disk", "stored"} { // heap is 0 until the first garbage collection
+		assert.Positive(t, result.Resources.HandheldProcesses[name].MaxMB, name)
 	}
+	assert.Positive(t, result.Resources.Drones["disk"].MaxMB)
 
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, history.HistoryDirectory)))
 	result, err = Check([]string{directory})

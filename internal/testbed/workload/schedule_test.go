@@ -111,3 +111,12 @@ func TestZipfExponentConcentratesRecipients(t *testing.T) {
 	const harmonicNumber = 4.499 // of handheldCount
 	assert.InEpsilon(t, 1/harmonicNumber, float64(slices.Max(counts))/float64(total), 0.08)
 }
+
+func TestCountOperationsMatchesTheSchedules(t *testing.T) {
+	plan := newPlan(t, "all_hands_per_s: 1")
+	counts := plan.CountOperations()
+	require.Len(t, counts, handheldCount)
+	for index, count := range counts {
+		assert.Len(t, listOperations(plan, index, 0), count)
+	}
+}
