@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/job"
 	"github.com/vuhara/swarmnet/internal/link"
 	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/message"
 	"github.com/vuhara/swarmnet/internal/predict"
 	"github.com/vuhara/swarmnet/internal/radio"
 	"github.com/vuhara/swarmnet/internal/route"
@@ -17,7 +18,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/tuning"
 )
 
-func TestTuningOutOfRangeIsRefusedWithItsKey(t *testing.T) {
+func TestTuningOutOfRangeIsRefusedAndNamed(t *testing.T) {
 	mission, err := identity.GenerateMission(1, identity.ListDevices(1, 0))
 	require.NoError(t, err)
 	keyring, err := mission.NewKeyring(mesh.DroneID(0))
@@ -36,6 +37,7 @@ func TestTuningOutOfRangeIsRefusedWithItsKey(t *testing.T) {
 		"tuning.link.mesh_beacon_ms":      {Link: link.Tuning{MeshBeaconMS: -1}},
 		"tuning.link.break_probe_count":   {Link: link.Tuning{BreakProbeCount: -1}},
 		"tuning.link.equal_share_percent": {Link: link.Tuning{EqualSharePercent: 101}},
+		"message":                         {Message: message.Tuning{MaxOutboxBytes: -1}},
 		"tuning.route.scope_hops":         {Route: route.Tuning{ScopeHops: 65}},
 		"tuning.route.predict.mode":       {Route: route.Tuning{Predict: predict.Tuning{Mode: "oracle"}}},
 	} {

@@ -2,6 +2,7 @@
 package tuning
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/vuhara/swarmnet/internal/custody"
@@ -22,11 +23,11 @@ type Tuning struct {
 	Telemetry telemetry.Tuning `yaml:"telemetry"`
 }
 
-// Validate reports an out-of-range value of a layer whose constructor cannot fail. The other layers
-// check their own.
+// Validate reports an out-of-range value above the network layer, also of a protocol that this type of
+// node does not run. The link layer and the router check their own.
 func (t Tuning) Validate() error {
 	if t.Custody.CapacityBytes < 0 {
 		return fmt.Errorf("tuning.custody.capacity_bytes is %d: expected a positive number", t.Custody.CapacityBytes)
 	}
-	return t.Job.Validate()
+	return cmp.Or(t.Job.Validate(), t.Message.Validate())
 }
