@@ -20,7 +20,7 @@ const (
 )
 
 // Socket is a UDP socket that never blocks. It is not registered with the Go network poller, whose
-// wake-up for each datagram costs more than the datagram; see journal/emulator.md.
+// wake-up for each datagram costs more than the datagram; see journal/event-loop.md.
 // It is not safe for concurrent use.
 type Socket struct {
 	descriptor       int
