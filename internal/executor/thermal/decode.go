@@ -36,7 +36,7 @@ type Frame struct {
 	Width, Height int
 	// Pixels holds the intensities in row-major order. 8-bit samples are scaled to 16 bits.
 	Pixels []uint16
-	// IsRaw reports that Pixels holds 16-bit sensor counts rather than a rendered picture.
+	// IsRaw reports that Pixels holds 16-bit sensor counts or scaled temperatures rather than a rendered picture.
 	IsRaw bool
 	// Position is where the camera was, or nil if the file does not say.
 	Position *Position
@@ -53,11 +53,10 @@ func Decode(data []byte) (*Frame, error) {
 	if bytes.HasPrefix(data, []byte(fffSignature)) {
 		return decodeFFF(data)
 	}
-	picture, format, err := decodePicture(data)
+	frame, isColor, format, err := decodeByFormat(data)
 	if err != nil {
 		return nil, err
 	}
-	frame, isColor := convertPicture(picture)
 	if isColor {
 		if raw := decodeEmbeddedRaw(data, frame.Width, frame.Height); raw != nil {
 			frame = raw
@@ -66,11 +65,27 @@ func Decode(data []byte) (*Frame, error) {
 				"so people may be missed; set the camera to white-hot or send the raw file")
 		}
 	}
-	if format == "tiff" && hasSecondTIFFPage(data) {
-		frame.Warnings = append(frame.Warnings, "multi-page TIFF: only the first page was scanned")
-	}
 	frame.Position = readPosition(data, format)
 	return frame, nil
+}
+
+func decodeByFormat(data []byte) (frame *Frame, isColor bool, format string, err error) {
+	switch {
+	case isBigTIFF(data):
+		return nil, false, "", errors.New("unreadable image: BigTIFF is unsupported; save the file as classic TIFF")
+	case isTIFF(data):
+		frame, isColor, err = decodeTIFF(data)
+		return frame, isColor, "tiff", err
+	}
+	return decodeFrame(data)
+}
+
+func decodeFrame(data []byte) (frame *Frame, isColor bool, format string, err error) {
+	picture, format, err := decodePicture(data)
+	if err == nil {
+		frame, isColor = convertPicture(picture)
+	}
+	return frame, isColor, format, err
 }
 
 func decodePicture(data []byte) (picture image.Image, format string, err error) {
@@ -144,15 +159,4 @@ func readSamples(samples []uint16, data []byte, order binary.ByteOrder) {
 	for index := range samples {
 		samples[index] = binary.LittleEndian.Uint16(data[2*index:])
 	}
-}
-
-// hasSecondTIFFPage reports whether the first directory of a decodable TIFF file links to another.
-func hasSecondTIFFPage(data []byte) bool {
-	var order binary.ByteOrder = binary.LittleEndian
-	if data[0] == 'M' {
-		order = binary.BigEndian
-	}
-	directoryOffset := int(order.Uint32(data[4:]))
-	linkOffset := directoryOffset + 2 + 12*int(order.Uint16(data[directoryOffset:]))
-	return linkOffset+4 <= len(data) && order.Uint32(data[linkOffset:]) != 0
 }

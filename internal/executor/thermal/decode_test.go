@@ -185,6 +185,9 @@ func FuzzDecode(f *testing.F) {
 		fffFile[offset] = value
 	}
 	f.Add(fffFile)
+	for _, file := range listMeasurementFiles() {
+		f.Add(file.encode())
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if frame, err := Decode(data); err == nil {
 			require.NoError(t, checkDimensions(frame.Width, frame.Height))
