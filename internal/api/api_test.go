@@ -219,6 +219,8 @@ func TestInvalidRequestsGetProblems(t *testing.T) {
 		{"POST", own + "/messages", "{\"to\": [\"h1\"], \"text\": \"\xff\"}", 400, "UTF-8"},
 		{"POST", own + "/messages", `{"text": "a"}`, 400, "no recipient"},
 		{"POST", own + "/messages", `{"to": ["h1", "Zulu"], "text": "a"}`, 422, "Zulu"},
+		{"POST", "/v1/handhelds/Base/messages", `{"to": ["team"], "text": "a"}`, 422, "Base is in no team"},
+		{"GET", "/console/", "", 404, "only a command post"},
 		{"POST", own + "/messages", `{"to": ["h99"], "text": "a"}`, 422, "h99"},
 		{"POST", own + "/messages", mayday + `{"position": {"latitude": 91, "longitude": 0}}}`, 400, "out of range"},
 		{"POST", own + "/messages", mayday + strings.Repeat("[", 100_000), 400, "depth"},

@@ -138,7 +138,11 @@ func (s *Server) dispatch(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	if len(allowed) == 0 {
-		httpserver.WriteProblem(writer, http.StatusNotFound, "not_found", fmt.Sprintf("no operation has the path %q; see /openapi.yaml", request.URL.Path))
+		detail := fmt.Sprintf("no operation has the path %q; see /openapi.yaml", request.URL.Path)
+		if strings.Contains(request.URL.Path, "/console") {
+			detail += "; only a command post serves the console"
+		}
+		httpserver.WriteProblem(writer, http.StatusNotFound, "not_found", detail)
 		return
 	}
 	writer.Header().Set("Allow", strings.Join(allowed, ", "))

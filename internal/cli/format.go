@@ -70,7 +70,7 @@ func formatJob(job client.Job) string {
 		lines = append(lines, "Camera position: "+scan.Position.String())
 	}
 	if !isScan && len(job.Result)+len(job.Output) > 0 {
-		lines = append(lines, "Output: "+string(job.Result)+string(job.Output))
+		lines = append(lines, splitLines("Output: "+string(job.Result)+string(job.Output))...)
 	}
 	lines = append(lines, job.Explanation)
 	if job.State == client.JobRefused && !job.AllowLate && job.Reason != "unknown_kind" {
@@ -101,6 +101,10 @@ func formatMessage(sent client.Message) string {
 	return formatBlock(fmt.Sprintf("to %s: %s", destination, sent.State), append(lines, "Message "+sent.ID))
 }
 
+func splitLines(text string) []string {
+	return strings.Split(strings.TrimRight(text, "\r\n"), "\n")
+}
+
 func formatBlock(heading string, lines []string) string {
 	text := escapeText(heading) + "\n"
 	for _, line := range lines {
@@ -125,7 +129,7 @@ func formatDelivery(delivery client.Delivery) string {
 	if delivery.Urgent {
 		heading += " [URGENT]"
 	}
-	lines := strings.Split(strings.TrimRight(formatContent(delivery.Content), "\r\n"), "\n")
+	lines := splitLines(formatContent(delivery.Content))
 	return formatBlock(heading+": "+lines[0], lines[1:])
 }
 

@@ -111,7 +111,11 @@ func (r *Roster) resolveAddress(sender mesh.NodeID, address string) (team string
 		return "", r.commandPosts, nil
 	}
 	if name == client.AddressOwnTeam {
-		name = client.AddressTeamPrefix + r.GetContact(sender).Team
+		contact := r.GetContact(sender)
+		if contact.Team == "" {
+			return "", nil, fmt.Errorf("%w %q: %s is in no team", ErrUnknownRecipient, address, contact.Callsign)
+		}
+		name = client.AddressTeamPrefix + contact.Team
 	} else if contact, ok := r.FindContact(name); ok {
 		return "", []mesh.NodeID{contact.ID}, nil
 	}
