@@ -236,14 +236,14 @@ func (c *Custodian) assignTasks(h *holding) {
 		if h.envelope.isAllHands() {
 			taskDelay = allHandsDelay + 5*delay + c.drawDelay(time.Duration(h.recipients.countIDs())*spreadPerRecipient)
 		}
-		h.cancelTask(index)
+		h.tasks.getValue(index).cancel()
 		h.tasks.setValue(index, assigned.add(recipient, h.envelope.urgent, taskDelay, func(*task) { c.transmit(h, index, recipient) }))
 	}
 }
 
 func (h *holding) cancelTask(index int) {
 	h.tasks.getValue(index).cancel()
-	h.tasks.setValue(index, nil)
+	h.tasks.deleteValue(index)
 }
 
 func (c *Custodian) transmit(h *holding, index int, recipient mesh.NodeID) {

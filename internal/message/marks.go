@@ -132,7 +132,9 @@ func (t *markTable) raise(id ID, recipient mesh.NodeID) {
 		t.byStream = slices.Insert(t.byStream, index, slot)
 	}
 	slot := t.byStream[index]
-	if ageIndex, isListed := slices.BinarySearchFunc(t.byAge, slot, t.compareAges); isListed {
+	if ageIndex, isListed := slices.BinarySearchFunc(t.byAge, slot, t.compareAges); isListed && ageIndex == 0 {
+		t.byAge = t.byAge[1:] // a full table's usual case, which must not shift every element
+	} else if isListed {
 		t.byAge = slices.Delete(t.byAge, ageIndex, ageIndex+1)
 	}
 	t.raiseCount++

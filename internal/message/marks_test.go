@@ -157,3 +157,14 @@ func TestDamagedMarkPageIsRewrittenFromMemory(t *testing.T) {
 	f.syncAndRestart()
 	f.requireSequence(t, 0, 7)
 }
+
+// BenchmarkRaiseInFullMarkTable raises new streams, each of which replaces the oldest mark.
+func BenchmarkRaiseInFullMarkTable(b *testing.B) {
+	f, streamNumber := newMarkFixture(), 0
+	for ; streamNumber < maxMarks; streamNumber++ {
+		f.raise(buildReceipt(streamNumber, 1))
+	}
+	for ; b.Loop(); streamNumber++ {
+		f.raise(buildReceipt(streamNumber, 1))
+	}
+}

@@ -127,7 +127,7 @@ func (s *sender) start(m *outgoing) {
 	}
 	s.assignTasks(m, m.state == Queued && m.blockedCount > 0)
 	s.submitIfEligible(m)
-	if len(m.links) == 0 {
+	if m.links.valueCount == 0 {
 		s.schedule(&m.progressTimer, 0)
 	}
 }
@@ -198,7 +198,7 @@ func (s *sender) getEnvelope(m *outgoing) *envelope {
 	if m.isAllHands() {
 		e.audience = compressIDs(m.recipients)
 	}
-	if previous != nil && len(previous.links) > 0 {
+	if previous != nil && previous.links.valueCount > 0 {
 		e.predecessor = previous.id
 	}
 	for index, recipient := range m.recipients {
@@ -220,7 +220,7 @@ func (m *outgoing) isAddressedTo(recipient mesh.NodeID) bool {
 
 // flood broadcasts an all-hands message: twice if it is urgent, and again while no receipt has come.
 func (s *sender) flood(m *outgoing) {
-	if len(m.links) < len(m.recipients) && (!m.Urgent || m.floodCount >= 2) {
+	if m.links.valueCount < len(m.recipients) && (!m.Urgent || m.floodCount >= 2) {
 		return
 	}
 	if s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), s.getEnvelope(m).append(s.beginDatagram(kindFlood))) {
@@ -236,7 +236,7 @@ func (s *sender) flood(m *outgoing) {
 func (s *sender) repairFlood(m *outgoing) {
 	for l := range m.links.iterateValues() {
 		if l.task.isOwnedBy(s.backup) {
-			s.replaceTask(l, s.active, false, s.drawDelay(time.Duration(len(m.links))*spreadPerRecipient))
+			s.replaceTask(l, s.active, false, s.drawDelay(time.Duration(m.links.valueCount)*spreadPerRecipient))
 		}
 	}
 }
@@ -303,7 +303,7 @@ func (s *sender) acknowledge(m *outgoing, drones [2]mesh.NodeID) {
 	s.assignTasks(m, false)
 	s.outbox.saveProgress(m)
 	s.notifyObservers(m)
-	if len(m.links) == 0 {
+	if m.links.valueCount == 0 {
 		s.schedule(&m.progressTimer, 0)
 	}
 }
@@ -320,7 +320,7 @@ func (s *sender) unblock(l *link) {
 func (s *sender) abandonStream(recipient mesh.NodeID) {
 	for l := s.tails[recipient]; l != nil; l = l.previous {
 		l.message.revokedCount++
-		l.message.isCustodyUnavailable = l.message.isCustodyUnavailable || len(l.message.links) == 1
+		l.message.isCustodyUnavailable = l.message.isCustodyUnavailable || l.message.links.valueCount == 1
 	}
 	s.recordDeliveryThrough(s.tails[recipient])
 }
@@ -343,7 +343,7 @@ func (s *sender) recordDeliveryThrough(last *link) {
 func (s *sender) recordDelivery(head *link) {
 	m, next := head.message, head.next
 	s.outbox.recordDelivery(m, head.index)
-	m.links.setValue(head.index, nil)
+	m.links.deleteValue(head.index)
 	head.task.cancel()
 	head.task, head.next = nil, nil
 	if next == nil {
@@ -354,7 +354,7 @@ func (s *sender) recordDelivery(head *link) {
 			s.unblock(next)
 		}
 	}
-	if len(m.links) > 0 {
+	if m.links.valueCount > 0 {
 		s.scheduleOnce(&m.progressTimer, progressInterval)
 	} else {
 		s.schedule(&m.progressTimer, 0)
@@ -371,7 +371,7 @@ func (s *sender) reportProgress(m *outgoing) {
 		}
 	}
 	switch {
-	case len(m.links) > 0:
+	case m.links.valueCount > 0:
 		s.outbox.saveProgress(m)
 	case m.state == Stored || m.isCustodyUnavailable || s.Clock.Now()-m.queuedAt > backlogAge:
 		// Custody for a backlog that is already delivered would only prolong the congestion.

@@ -6,45 +6,59 @@ import (
 	"slices"
 )
 
-// sparseSlice is a slice of pointers whose nil elements take no memory. It holds the state of a message's
-// undelivered recipients: one absent handheld keeps an all-hands message open indefinitely.
-type sparseSlice[T any] []sparseElement[T]
+// sparseSlice is a slice of pointers whose nil elements take almost no memory. It holds the state of a
+// message's undelivered recipients: one absent handheld keeps an all-hands message open indefinitely.
+type sparseSlice[T any] struct {
+	elements   []sparseElement[T] // ascending by index; fewer than three quarters are nil
+	valueCount int                // elements that are not nil
+}
 
 type sparseElement[T any] struct {
 	index int
 	value *T
 }
 
-func (s sparseSlice[T]) findPosition(index int) (position int, found bool) {
-	return slices.BinarySearchFunc(s, index, func(element sparseElement[T], target int) int { return cmp.Compare(element.index, target) })
+func (s *sparseSlice[T]) findPosition(index int) (position int, found bool) {
+	return slices.BinarySearchFunc(s.elements, index, func(element sparseElement[T], target int) int { return cmp.Compare(element.index, target) })
 }
 
-func (s sparseSlice[T]) getValue(index int) *T {
+func (s *sparseSlice[T]) getValue(index int) *T {
 	if position, found := s.findPosition(index); found {
-		return s[position].value
+		return s.elements[position].value
 	}
 	return nil
 }
 
-// setValue stores value at index. A nil value removes the element.
+// setValue stores value, which must not be nil, at index.
 func (s *sparseSlice[T]) setValue(index int, value *T) {
-	switch position, found := s.findPosition(index); {
-	case found && value != nil:
-		(*s)[position].value = value
-	case value != nil:
-		*s = slices.Insert(*s, position, sparseElement[T]{index, value})
-	case found:
-		if *s = slices.Delete(*s, position, position+1); len(*s) < cap(*s)/4 {
-			*s = append(sparseSlice[T](nil), *s...)
-		}
+	position, found := s.findPosition(index)
+	if !found {
+		s.elements = slices.Insert(s.elements, position, sparseElement[T]{index: index})
+	}
+	if s.elements[position].value == nil {
+		s.valueCount++
+	}
+	s.elements[position].value = value
+}
+
+// deleteValue makes the element at index nil, in amortized logarithmic time.
+func (s *sparseSlice[T]) deleteValue(index int) {
+	position, found := s.findPosition(index)
+	if !found || s.elements[position].value == nil {
+		return
+	}
+	s.elements[position].value = nil
+	if s.valueCount--; s.valueCount <= len(s.elements)/4 {
+		remaining := slices.DeleteFunc(s.elements, func(element sparseElement[T]) bool { return element.value == nil })
+		s.elements = append([]sparseElement[T](nil), remaining...) // releases the larger array
 	}
 }
 
-// iterateValues yields the values by ascending index. No element may be added or removed meanwhile.
-func (s sparseSlice[T]) iterateValues() iter.Seq[*T] {
+// iterateValues yields the values by ascending index. No element may be added or deleted meanwhile.
+func (s *sparseSlice[T]) iterateValues() iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		for _, element := range s {
-			if !yield(element.value) {
+		for _, element := range s.elements {
+			if element.value != nil && !yield(element.value) {
 				return
 			}
 		}

@@ -23,8 +23,16 @@ type Tuning struct {
 
 // Validate returns an error if a limit is negative.
 func (t Tuning) Validate() error {
-	if min(t.MaxOutboxMessages, t.MaxOutboxBytes, t.SentRetentionMessages, t.InboxRetentionMessages, t.InboxRetentionBytes) < 0 {
-		return fmt.Errorf("message tuning %+v has a negative limit", t)
+	for _, field := range []struct {
+		key   string
+		value int
+	}{
+		{"max_outbox_messages", t.MaxOutboxMessages}, {"max_outbox_bytes", t.MaxOutboxBytes}, {"sent_retention_messages", t.SentRetentionMessages},
+		{"inbox_retention_messages", t.InboxRetentionMessages}, {"inbox_retention_bytes", t.InboxRetentionBytes},
+	} {
+		if field.value < 0 {
+			return fmt.Errorf("tuning.message.%s is %d: expected a positive number", field.key, field.value)
+		}
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ func (s *sender) deliverWithoutCustody(m *outgoing) {
 	}
 	m.isCustodyUnavailable = true
 	s.assignTasks(m, true)
-	if len(m.links) == 0 {
+	if m.links.valueCount == 0 {
 		s.schedule(&m.progressTimer, 0)
 	}
 }
