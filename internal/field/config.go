@@ -2,16 +2,11 @@
 package field
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
 	"net/netip"
 	"path/filepath"
-
-	"go.yaml.in/yaml/v3"
 
 	"github.com/vuhara/swarmnet/internal/autopilot"
 	"github.com/vuhara/swarmnet/internal/executor/external"
@@ -21,6 +16,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/radio"
 	"github.com/vuhara/swarmnet/internal/tak"
 	"github.com/vuhara/swarmnet/internal/tuning"
+	"github.com/vuhara/swarmnet/internal/yamlfile"
 )
 
 const (
@@ -111,9 +107,11 @@ func newDefaultConfig() Config {
 func LoadDroneConfig(path string) (DroneConfig, error) {
 	c := DroneConfig{Config: newDefaultConfig(), Autopilot: AutopilotConfig{LowBatteryPercent: 25}}
 	err := decodeFile(path, &c, &c.Config)
+	if err != nil {
+		return c, err
+	}
 	resolvePaths(path, &c.Autopilot.PlanFile)
 	switch {
-	case err != nil:
 	case c.Autopilot.PlanFile != "" && c.Autopilot.Endpoint == "":
 		err = errors.New("autopilot.plan_file needs autopilot.endpoint")
 	case len(c.Radio.MeshInterfaces)+len(c.Radio.MeshPeers) == 0:
@@ -132,12 +130,14 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 func LoadHandheldConfig(path string) (HandheldConfig, error) {
 	c := HandheldConfig{Config: newDefaultConfig(), API: APIConfig{Address: "127.0.0.1:8470"}}
 	err := decodeFile(path, &c, &c.Config)
+	if err != nil {
+		return c, err
+	}
 	resolvePaths(path, &c.API.TokenFile)
 	if c.API.TokenFile == "" {
 		c.API.TokenFile = filepath.Join(c.DataDirectory, "api.token")
 	}
 	switch {
-	case err != nil:
 	case len(c.Radio.AccessInterfaces)+len(c.Radio.AccessPeers) == 0:
 		err = errors.New("a handheld needs radio.access_interfaces or radio.access_peers")
 	case len(c.Radio.MeshInterfaces)+len(c.Radio.MeshPeers) > 0:
@@ -158,32 +158,24 @@ func wrapConfigError(path string, err error) error {
 // decodeFile overlays the file at path on target, whose shared keys are common.
 func decodeFile(path string, target any, common *Config) error {
 	content, err := input.ReadFile(path, maxConfigFileBytes)
-	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
-		return pathErr.Err // the caller names the path
+	if errors.Is(err, input.ErrTooLarge) {
+		return wrapConfigError(path, err)
 	} else if err != nil {
 		return err
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	var surplus any
-	if err = decoder.Decode(target); err == nil && !errors.Is(decoder.Decode(&surplus), io.EOF) && surplus != nil {
-		err = errors.New("expected one YAML document, found a second")
-	}
-	switch {
-	case errors.Is(err, io.EOF):
-		return errors.New("file is empty")
-	case err != nil:
+	decoder := yamlfile.Decoder{Locations: yamlfile.Locations{}, File: path, SkipsNull: true}
+	if err := decoder.DecodeDocument(content, target); err != nil {
 		return err
 	}
 	resolvePaths(path, &common.MissionDirectory, &common.DataDirectory, &common.Radio.SignalFile)
-	return common.validate()
+	return wrapConfigError(path, common.validate())
 }
 
 // resolvePaths interprets each non-empty path relative to the directory of configPath.
 func resolvePaths(configPath string, paths ...*string) {
 	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(filepath.Dir(configPath), *path)
+		if *path != "" {
+			*path = yamlfile.ResolvePath(configPath, *path)
 		}
 	}
 }

@@ -34,10 +34,12 @@ func TestPackagedConfigurationsLoad(t *testing.T) {
 func TestInvalidConfigurationNamesTheCause(t *testing.T) {
 	const valid = "radio: {mesh_interfaces: [wlan0]}\n"
 	for text, expected := range map[string]string{
-		"":                      "file is empty",
-		"id: d0":                "radio.mesh_interfaces",
-		valid + "autopilto: {}": "line 2: field autopilto",
-		valid + "id: x7":        `invalid node ID "x7"`,
+		"":                                "file is empty",
+		"id: d0":                          "radio.mesh_interfaces",
+		valid + "autopilto: {}":           "line 2: autopilto: unknown key; expected one of autopilot, ",
+		"radio: {mesh_peers: [10.0.0.2]}": "line 1: radio.mesh_peers[0]: not an ip:port",
+		"radio: {mesh_interfaces: wlan0}": `line 1: radio.mesh_interfaces: expected a list, found "wlan0"`,
+		valid + "id: x7":                  `invalid node ID "x7"`,
 		valid + "position: {latitude: 95, longitude: 1}": "position: latitude 95",
 		valid + "position: {longitude: 35.7}":            "both latitude and longitude",
 		valid + "store_mb: 1":                            "store_mb is 1",
@@ -51,6 +53,13 @@ func TestInvalidConfigurationNamesTheCause(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.ErrorContains(t, err, "drone.yaml")
 	}
+}
+
+func TestKeyWithoutAValueKeepsItsDefault(t *testing.T) {
+	config, err := LoadDroneConfig(writeFile(t, filepath.Join(t.TempDir(), "drone.yaml"), "radio: {mesh_interfaces: [wlan0]}\nmonitor:\nposition:\nstore_mb:\n"))
+	require.NoError(t, err)
+	require.Nil(t, config.Position)
+	require.EqualValues(t, 1024, config.StoreMB)
 }
 
 type fakeStationClient struct {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/geo"
+	"github.com/vuhara/swarmnet/internal/yamlfile"
 )
 
 // newDefaultScenario returns the values of omitted keys. A test checks the radio against peak.yaml.
@@ -23,41 +24,42 @@ func newDefaultScenario() *Scenario {
 			Drone:    DroneRadio{Channel: meshChannel, TotalMbit: 60, MeanLinkLifetimeS: 40},
 			Handheld: HandheldRadio{Channel: accessChannel, DeviceMbit: 20},
 		},
-		locations: locations{},
+		locations: yamlfile.Locations{},
 	}
 }
 
-// defaultSetter is a list element whose omitted keys have non-zero values.
-type defaultSetter interface{ setDefaults() }
-
-func (g *DroneGroup) setDefaults() {
+// SetDefaults implements yamlfile.DefaultSetter.
+func (g *DroneGroup) SetDefaults() {
 	*g = DroneGroup{Pattern: PatternPatrol, SpeedMPS: [2]float64{12, 22}, ComputeFactor: 1}
 }
 
-func (g *HandheldGroup) setDefaults() {
+// SetDefaults implements yamlfile.DefaultSetter.
+func (g *HandheldGroup) SetDefaults() {
 	*g = HandheldGroup{JobWeight: 1, MessageWeight: 1, Placement: Placement{Kind: PlacementUniform}}
 }
 
-func (p *Phase) setDefaults() { p.ToS = Seconds(math.Inf(1)) }
+// SetDefaults implements yamlfile.DefaultSetter.
+func (p *Phase) SetDefaults() { p.ToS = Seconds(math.Inf(1)) }
 
-func (s *Share) setDefaults() { s.Share = 1 }
+// SetDefaults implements yamlfile.DefaultSetter.
+func (s *Share) SetDefaults() { s.Share = 1 }
 
 // applyDependentDefaults sets the omitted keys whose defaults depend on other keys.
 func (s *Scenario) applyDependentDefaults() {
-	if !s.locations.has("command_post.at") {
+	if !s.locations.Has("command_post.at") {
 		s.CommandPost.At = Position{s.Area.WidthM / 2, s.Area.HeightM / 2}
 	}
-	if !s.locations.has("messages.recipients") {
+	if !s.locations.Has("messages.recipients") {
 		s.Messages.Recipients = Recipients{Team: 0.45, Nearby: 0.2, Anywhere: 0.25, CommandPost: 0.1}
 	}
 	for i := range s.Drones {
-		if !s.locations.has(fmt.Sprintf("drones[%d].region", i)) {
+		if !s.locations.Has(fmt.Sprintf("drones[%d].region", i)) {
 			s.Drones[i].Region = s.Area.GetRegion()
 		}
 	}
 	for i := range s.Events {
 		event := &s.Events[i]
-		if event.Kind == EventLinkStorm && !s.locations.has(fmt.Sprintf("events[%d].for_s", i)) {
+		if event.Kind == EventLinkStorm && !s.locations.Has(fmt.Sprintf("events[%d].for_s", i)) {
 			event.ForS = 5
 		}
 		if event.Disk == "" && slices.Contains(eventKeys[event.Kind].optional, "disk") {

@@ -1,14 +1,10 @@
 package scenario
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/scenarios"
 
 	"github.com/vuhara/swarmnet/internal/input"
+	"github.com/vuhara/swarmnet/internal/yamlfile"
 )
 
 const (
@@ -48,7 +45,7 @@ func (s *Scenario) DecodeTuning(target any) error {
 	if s.Tuning.IsZero() {
 		return nil
 	}
-	return (&decoder{locations: s.locations, isReadOnly: true}).decodeValue(&s.Tuning, reflect.ValueOf(target).Elem(), "tuning")
+	return (&yamlfile.Decoder{Locations: s.locations, IsReadOnly: true}).DecodeNode(&s.Tuning, target, "tuning")
 }
 
 type openFunc func(path string) (fs.File, error)
@@ -74,7 +71,7 @@ func build(merge func(*Scenario) error) (*Scenario, error) {
 // mergeReference overlays the scenario that containingFile, or the command line, names. A bare name such
 // as "peak" selects an embedded scenario unless such a file exists.
 func (s *Scenario) mergeReference(open openFunc, containingFile, name string, chain []string) error {
-	path := resolvePath(containingFile, name)
+	path := yamlfile.ResolvePath(containingFile, name)
 	content, err := readFile(open, path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
 		names := listBuiltInNames()
@@ -116,56 +113,13 @@ func (s *Scenario) mergeDocument(open openFunc, path string, content []byte, cha
 	if slices.Contains(chain, path) || len(chain) > maxExtendsDepth {
 		return fmt.Errorf("%s extends itself, or the chain is longer than %d files", path, maxExtendsDepth)
 	}
-	root, err := parseDocument(content)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	d := &decoder{locations: s.locations, file: path}
-	d.locations[""] = location{path, root.Line}
-	entries, err := d.listEntries(root, "", 0)
-	if err != nil {
-		return err
-	}
-	if index := slices.IndexFunc(entries, func(e entry) bool { return e.key.Value == "extends" }); index >= 0 {
-		var base string
-		extends := entries[index]
-		d.locations["extends"] = location{path, extends.key.Line}
-		if err := d.decodeValue(extends.value, reflect.ValueOf(&base).Elem(), "extends"); err != nil {
-			return err
-		}
-		if err := s.mergeReference(open, path, base, append(chain, path)); err != nil {
-			return fmt.Errorf("%s: extends: %w", location{path, extends.key.Line}, err)
-		}
-		d.locations[""] = location{path, root.Line}
-		entries = slices.Delete(entries, index, index+1)
-	}
-	return d.decodeEntries(entries, reflect.ValueOf(s).Elem(), "")
+	decoder := s.newDecoder(path)
+	decoder.Extend = func(base string) error { return s.mergeReference(open, path, base, append(chain, path)) }
+	return decoder.DecodeDocument(content, s)
 }
 
-// parseDocument returns the root of the only non-empty YAML document of content.
-func parseDocument(content []byte) (root *yaml.Node, err error) {
-	for parser := yaml.NewDecoder(bytes.NewReader(content)); ; {
-		var document yaml.Node
-		switch err := parser.Decode(&document); {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, errors.New("file is empty")
-		case errors.Is(err, io.EOF):
-			return root, nil
-		case err != nil:
-			return nil, err
-		case isNull(document.Content[0]):
-		case root != nil:
-			return nil, fmt.Errorf("line %d: expected one YAML document, found a second", document.Line)
-		default:
-			root = document.Content[0]
-		}
-	}
-}
-
-// resolvePath interprets path relative to the directory of the file that contains it.
-func resolvePath(containingFile, path string) string {
-	if filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(filepath.Dir(containingFile), path)
+func (s *Scenario) newDecoder(file string) *yamlfile.Decoder {
+	return &yamlfile.Decoder{Locations: s.locations, File: file, IsFilePath: func(path string) bool {
+		return path == "jobs.images" || strings.HasPrefix(path, "drones[") && strings.HasSuffix(path, "].file")
+	}}
 }

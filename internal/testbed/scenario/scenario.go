@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/geo"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/radio"
+	"github.com/vuhara/swarmnet/internal/yamlfile"
 )
 
 const (
@@ -57,7 +58,7 @@ type Scenario struct {
 	// Tuning is not interpreted by this package; see DecodeTuning.
 	Tuning yaml.Node `yaml:"tuning,omitempty"`
 
-	locations locations
+	locations yamlfile.Locations
 }
 
 // Area is the size of the mission area.

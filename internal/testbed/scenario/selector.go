@@ -22,6 +22,9 @@ type Selector struct {
 	Fraction    *float64  `yaml:"fraction,omitempty"`
 }
 
+// GetShorthandField implements yamlfile.Shorthand.
+func (s *Selector) GetShorthandField() *string { return &s.Label }
+
 // MarshalYAML writes a label as a string and any other form as a map.
 func (s Selector) MarshalYAML() (any, error) {
 	if s.Label != "" {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/yamlfile"
 )
 
 // The limits of a scenario, as docs/scenarios.md states them.
@@ -28,7 +29,7 @@ type validator struct {
 
 func (v *validator) require(condition bool, path, format string, arguments ...any) {
 	if !condition && v.err == nil {
-		v.err = v.locations.newError(path, format, arguments...)
+		v.err = v.locations.NewError(path, format, arguments...)
 	}
 }
 
@@ -42,7 +43,7 @@ func requireOneOf[T ~string](v *validator, path string, value T, options ...T) {
 
 func (v *validator) requireKeys(path string, keys ...string) {
 	for _, key := range keys {
-		v.require(v.locations.has(joinPath(path, key)), joinPath(path, key), "required key is missing")
+		v.require(v.locations.Has(yamlfile.JoinPath(path, key)), yamlfile.JoinPath(path, key), "required key is missing")
 	}
 }
 
@@ -91,7 +92,7 @@ func (s *Scenario) validateValues() error {
 	requireRange(v, "origin.latitude", s.Origin.Latitude, -85, 85)
 	requireRange(v, "origin.longitude", s.Origin.Longitude, -180, 180)
 	// A file that shrinks the area may inherit a command post that it does not use.
-	if s.Messages.Recipients.CommandPost > 0 && s.locations["command_post.at"].file == s.locations["area.width_m"].file {
+	if s.Messages.Recipients.CommandPost > 0 && s.locations.GetFile("command_post.at") == s.locations.GetFile("area.width_m") {
 		v.requireInArea("command_post.at", s.CommandPost.At)
 	}
 	for _, coordinate := range s.CommandPost.At {
@@ -211,7 +212,7 @@ func (v *validator) validateEventKeys(path string, event Event) {
 	allowed := event.Kind.getKeys()
 	for _, kind := range slices.Sorted(maps.Keys(eventKeys)) {
 		for _, key := range slices.Concat(eventKeys[kind].required, eventKeys[kind].optional) {
-			if v.locations.has(path+"."+key) && !slices.Contains(allowed, key) {
+			if v.locations.Has(path+"."+key) && !slices.Contains(allowed, key) {
 				v.require(false, path+"."+key, "unknown key for kind %s; expected one of %s", event.Kind, strings.Join(allowed, ", "))
 			}
 		}
@@ -219,10 +220,10 @@ func (v *validator) validateEventKeys(path string, event Event) {
 	if event.Disk == DiskStale {
 		v.requireKeys(path, "stale_by_s")
 	}
-	if v.locations.has(path + ".for_s") {
+	if v.locations.Has(path + ".for_s") {
 		requireRange(v, path+".for_s", event.ForS, 0.001, maxSeconds)
 	}
-	if v.locations.has(path + ".every_s") {
+	if v.locations.Has(path + ".every_s") {
 		requireRange(v, path+".every_s", event.EveryS, 0.001, maxSeconds)
 	}
 }

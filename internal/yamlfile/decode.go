@@ -1,4 +1,5 @@
-package scenario
+// Package yamlfile decodes the YAML files that users write. Each error names the file, the line and the key.
+package yamlfile
 
 import (
 	"encoding"
@@ -19,69 +20,53 @@ const (
 	maxValueCount = 1_000_000
 )
 
-type location struct {
-	file string
-	line int
-}
-
-func (l location) String() string {
-	if l.line == 0 {
-		return l.file
-	}
-	return fmt.Sprintf("%s: line %d", l.file, l.line)
-}
-
-// locations maps a key path, such as "drones[0].count", to the file and line that set it last.
-type locations map[string]location
-
-func (l locations) has(path string) bool {
-	_, exists := l[path]
-	return exists
-}
-
-func (l locations) removeChildren(listPath string) {
-	prefix := listPath + "["
-	maps.DeleteFunc(l, func(path string, _ location) bool { return strings.HasPrefix(path, prefix) })
-}
-
-// newError returns an error that names path and its line, or the line of its nearest ancestor.
-func (l locations) newError(path, format string, arguments ...any) error {
-	ancestor := path
-	for ancestor != "" && !l.has(ancestor) {
-		ancestor = ancestor[:max(0, strings.LastIndexAny(ancestor, ".["))]
-	}
-	parts := []string{l[ancestor].String(), path, fmt.Sprintf(format, arguments...)}
-	return fmt.Errorf("%s", strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ": "))
-}
-
-// decoder overlays one YAML document on a Go value: maps merge and lists replace. Unlike
+// Decoder overlays one YAML document on a Go value: maps merge and lists replace. Unlike
 // yaml.Node.Decode it rejects unknown keys and records the line of each key for validation.
-type decoder struct {
-	locations  locations
-	file       string
-	isReadOnly bool // the locations were recorded by an earlier pass
+type Decoder struct {
+	Locations  Locations
+	File       string
+	IsReadOnly bool // the locations were recorded by an earlier pass
+	SkipsNull  bool // a key without a value keeps its default instead of being an error
+	// IsFilePath selects the keys whose value becomes an absolute path, starting at File. It may be nil.
+	IsFilePath func(path string) bool
+	// Extend overlays the file that the key `extends` names. If it is nil, that key is unknown.
+	Extend func(name string) error
+
 	valueCount int
 }
 
+// DefaultSetter is a list element whose omitted keys have non-zero values.
+type DefaultSetter interface{ SetDefaults() }
+
+// Shorthand is a struct that may also be written as one string.
+type Shorthand interface{ GetShorthandField() *string }
+
 type entry struct{ key, value *yaml.Node }
 
-func (d *decoder) recordLocation(path string, node *yaml.Node) {
-	if !d.isReadOnly {
-		d.locations[path] = location{d.file, node.Line}
+func (d *Decoder) recordLocation(path string, node *yaml.Node) {
+	if !d.IsReadOnly {
+		d.Locations[path] = location{d.File, node.Line}
 	}
 }
 
-func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value, path string) error {
+// DecodeNode overlays node, the value of the key at path, on the value that target points to.
+func (d *Decoder) DecodeNode(node *yaml.Node, target any, path string) error {
+	return d.decodeValue(node, reflect.ValueOf(target).Elem(), path)
+}
+
+func (d *Decoder) decodeValue(node *yaml.Node, target reflect.Value, path string) error {
 	if d.valueCount++; d.valueCount > maxValueCount {
-		return d.locations.newError(path, "file has more than %d values", maxValueCount)
+		return d.Locations.NewError(path, "file has more than %d values", maxValueCount)
 	}
-	node = resolveAlias(node)
+	if node = resolveAlias(node); d.SkipsNull && isNull(node) {
+		return nil
+	}
 	switch pointer := target.Addr().Interface().(type) {
 	case *yaml.Node:
 		return d.mergeRawNode(node, pointer, path, 0)
-	case *Selector:
+	case Shorthand:
 		if node.Kind == yaml.ScalarNode {
-			return d.decodeScalar(node, reflect.ValueOf(&pointer.Label).Elem(), path)
+			return d.decodeScalar(node, reflect.ValueOf(pointer.GetShorthandField()).Elem(), path)
 		}
 	case yaml.Unmarshaler, encoding.TextUnmarshaler:
 		return d.delegateDecoding(node, pointer, path)
@@ -104,20 +89,20 @@ func (d *decoder) decodeValue(node *yaml.Node, target reflect.Value, path string
 	return d.decodeScalar(node, target, path)
 }
 
-func (d *decoder) delegateDecoding(node *yaml.Node, pointer any, path string) error {
+func (d *Decoder) delegateDecoding(node *yaml.Node, pointer any, path string) error {
 	if err := node.Decode(pointer); err != nil {
-		return d.locations.newError(path, "%v", err)
+		return d.Locations.NewError(path, "%v", err)
 	}
 	return nil
 }
 
 // listEntries returns the entries of a map, with YAML merge keys (<<) expanded.
-func (d *decoder) listEntries(node *yaml.Node, path string, depth int) ([]entry, error) {
+func (d *Decoder) listEntries(node *yaml.Node, path string, depth int) ([]entry, error) {
 	if node = resolveAlias(node); node.Kind != yaml.MappingNode && !isNull(node) {
-		return nil, d.locations.newError(path, "expected a map of keys, found %s", describeNode(node))
+		return nil, d.Locations.NewError(path, "expected a map of keys, found %s", describeNode(node))
 	}
 	if d.valueCount += 1 + len(node.Content); depth > maxNestingDepth || d.valueCount > maxValueCount {
-		return nil, d.locations.newError(path, "file has more than %d levels of nesting or %d values", maxNestingDepth, maxValueCount)
+		return nil, d.Locations.NewError(path, "file has more than %d levels of nesting or %d values", maxNestingDepth, maxValueCount)
 	}
 	var entries []entry
 	var bases []*yaml.Node
@@ -130,8 +115,8 @@ func (d *decoder) listEntries(node *yaml.Node, path string, depth int) ([]entry,
 		case key.Tag == "!!merge":
 			bases = append(bases, value)
 		case lines[key.Value] != 0:
-			d.recordLocation(joinPath(path, key.Value), key)
-			return nil, d.locations.newError(joinPath(path, key.Value), "duplicate key; first set on line %d", lines[key.Value])
+			d.recordLocation(JoinPath(path, key.Value), key)
+			return nil, d.Locations.NewError(JoinPath(path, key.Value), "duplicate key; first set on line %d", lines[key.Value])
 		default:
 			entries, lines[key.Value] = append(entries, entry{key, value}), key.Line
 		}
@@ -150,24 +135,23 @@ func (d *decoder) listEntries(node *yaml.Node, path string, depth int) ([]entry,
 	return entries, nil
 }
 
-func (d *decoder) decodeEntries(entries []entry, target reflect.Value, path string) error {
+func (d *Decoder) decodeEntries(entries []entry, target reflect.Value, path string) error {
 	fields := map[string]reflect.Value{}
 	collectFields(target, fields)
 	for _, e := range entries {
-		fieldPath := joinPath(path, e.key.Value)
+		fieldPath := JoinPath(path, e.key.Value)
 		d.recordLocation(fieldPath, e.key)
 		field, exists := fields[e.key.Value]
 		if !exists {
-			return d.locations.newError(fieldPath, "unknown key; expected one of %s", strings.Join(slices.Sorted(maps.Keys(fields)), ", "))
+			return d.Locations.NewError(fieldPath, "unknown key; expected one of %s", strings.Join(slices.Sorted(maps.Keys(fields)), ", "))
 		}
 		if err := d.decodeValue(e.value, field, fieldPath); err != nil {
 			return err
 		}
-		isFilePath := fieldPath == "jobs.images" || e.key.Value == "file" && strings.HasPrefix(path, "drones[")
-		if isFilePath && field.String() != "" {
-			absolutePath, err := filepath.Abs(resolvePath(d.file, field.String()))
+		if d.IsFilePath != nil && d.IsFilePath(fieldPath) && field.String() != "" {
+			absolutePath, err := filepath.Abs(ResolvePath(d.File, field.String()))
 			if err != nil {
-				return d.locations.newError(fieldPath, "%v", err)
+				return d.Locations.NewError(fieldPath, "%v", err)
 			}
 			field.SetString(absolutePath)
 		}
@@ -191,16 +175,16 @@ func collectFields(target reflect.Value, fields map[string]reflect.Value) {
 	}
 }
 
-func (d *decoder) decodeList(node *yaml.Node, target reflect.Value, path string) error {
+func (d *Decoder) decodeList(node *yaml.Node, target reflect.Value, path string) error {
 	if target.Kind() == reflect.Array && (node.Kind != yaml.SequenceNode || len(node.Content) != target.Len()) {
-		return d.locations.newError(path, "expected a list of %d values, found %s", target.Len(), describeNode(node))
+		return d.Locations.NewError(path, "expected a list of %d values, found %s", target.Len(), describeNode(node))
 	}
 	if node.Kind != yaml.SequenceNode && !isNull(node) {
-		return d.locations.newError(path, "expected a list, found %s", describeNode(node))
+		return d.Locations.NewError(path, "expected a list, found %s", describeNode(node))
 	}
 	if target.Kind() == reflect.Slice {
-		if !d.isReadOnly {
-			d.locations.removeChildren(path)
+		if !d.IsReadOnly {
+			d.Locations.removeChildren(path)
 		}
 		target.SetZero()
 		target.Grow(len(node.Content))
@@ -209,8 +193,8 @@ func (d *decoder) decodeList(node *yaml.Node, target reflect.Value, path string)
 	for i, child := range node.Content {
 		elementPath := fmt.Sprintf("%s[%d]", path, i)
 		d.recordLocation(elementPath, child)
-		if setter, hasDefaults := target.Index(i).Addr().Interface().(defaultSetter); hasDefaults {
-			setter.setDefaults()
+		if setter, hasDefaults := target.Index(i).Addr().Interface().(DefaultSetter); hasDefaults {
+			setter.SetDefaults()
 		}
 		if err := d.decodeValue(child, target.Index(i), elementPath); err != nil {
 			return err
@@ -219,7 +203,7 @@ func (d *decoder) decodeList(node *yaml.Node, target reflect.Value, path string)
 	return nil
 }
 
-func (d *decoder) decodeScalar(node *yaml.Node, target reflect.Value, path string) error {
+func (d *Decoder) decodeScalar(node *yaml.Node, target reflect.Value, path string) error {
 	var number float64
 	isInteger := target.CanInt() || target.CanUint()
 	// yaml.Node.Decode would truncate 1.5 to 1, and read 010 as octal.
@@ -246,13 +230,13 @@ func (d *decoder) decodeScalar(node *yaml.Node, target reflect.Value, path strin
 	case target.Kind() == reflect.Bool:
 		expected = "true or false"
 	}
-	return d.locations.newError(path, "expected %s, found %s", expected, describeNode(node))
+	return d.Locations.NewError(path, "expected %s, found %s", expected, describeNode(node))
 }
 
 // mergeRawNode overlays node on target, which receives a copy without aliases.
-func (d *decoder) mergeRawNode(node, target *yaml.Node, path string, depth int) error {
+func (d *Decoder) mergeRawNode(node, target *yaml.Node, path string, depth int) error {
 	if d.valueCount++; depth > maxNestingDepth || d.valueCount > maxValueCount {
-		return d.locations.newError(path, "file has more than %d levels of nesting or %d values", maxNestingDepth, maxValueCount)
+		return d.Locations.NewError(path, "file has more than %d levels of nesting or %d values", maxNestingDepth, maxValueCount)
 	}
 	if node = resolveAlias(node); node.Kind != yaml.MappingNode && (depth > 0 || !isNull(node)) {
 		*target = yaml.Node{Kind: node.Kind, Style: node.Style, Tag: node.Tag, Value: node.Value, Line: node.Line}
@@ -281,15 +265,13 @@ func (d *decoder) mergeRawNode(node, target *yaml.Node, path string, depth int) 
 			value = &yaml.Node{}
 			target.Content = append(target.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: e.key.Value, Line: e.key.Line}, value)
 		}
-		d.recordLocation(joinPath(path, e.key.Value), e.key)
-		if err := d.mergeRawNode(e.value, value, joinPath(path, e.key.Value), depth+1); err != nil {
+		d.recordLocation(JoinPath(path, e.key.Value), e.key)
+		if err := d.mergeRawNode(e.value, value, JoinPath(path, e.key.Value), depth+1); err != nil {
 			return err
 		}
 	}
 	return nil
 }
-
-func joinPath(path, key string) string { return strings.TrimPrefix(path+"."+key, ".") }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {
 	if node.Kind == yaml.AliasNode {
