@@ -18,7 +18,9 @@ const (
 
 // Settings are the tunable parameters of the peer stack. journal/peers.md has the effect of each.
 type Settings struct {
-	Jobs                string
+	Jobs string
+	// Delivery is DeliveryConsumer by default. DeliveryRepublish gains 10 ms at the median but never
+	// redelivers, so use it only to measure the cost of consumers (journal/peers.md).
 	Delivery            string
 	ShareJobs           bool
 	JobRetryTimeout     time.Duration

@@ -112,5 +112,21 @@ func (b *builder) summarizeTotals(report *Report) {
 	}
 	report.Links.Traffic, report.Links.MaxControlFraction = total.Statistics, Figure(total.MaxControlFraction)
 	report.Links.ControlBytesPerDroneS = Figure(droneControlBytes / droneSeconds)
-	report.Host.EmulatorLagP99MS, report.Host.SocketDrops = toMS(history.ToMicros(total.Lag.GetPercentile(0.99))), total.SocketDrops
+	report.Host.SocketDrops = total.SocketDrops
+	report.Host.EmulatorLagP99MS = toMS(history.ToMicros(max(total.Lag.GetPercentile(0.99), b.mergeLoadLag().GetPercentile(0.99))))
+}
+
+// mergeLoadLag returns the lag up to each process's first totals after the load, without the packets of an idle drain.
+func (b *builder) mergeLoadLag() *emulator.LagHistogram {
+	atLoadEnd := map[incarnation]Sample{}
+	for _, sample := range b.Samples {
+		if key := (incarnation{sample.Node, sample.StartedAt}); sample.Emulator != nil && atLoadEnd[key].Time.Duration() < b.scenario.DurationS.Duration() {
+			atLoadEnd[key] = sample
+		}
+	}
+	var lag emulator.LagHistogram
+	for _, sample := range atLoadEnd {
+		lag.Merge(sample.Emulator.Lag)
+	}
+	return &lag
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/job"
 	"github.com/vuhara/swarmnet/internal/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/channel"
+	"github.com/vuhara/swarmnet/internal/testbed/emulator"
 	"github.com/vuhara/swarmnet/internal/testbed/history"
 	"github.com/vuhara/swarmnet/internal/testbed/report"
 	"github.com/vuhara/swarmnet/internal/testbed/scenario"
@@ -152,4 +153,21 @@ func TestPlacementOverALinkThatAStormRaisedIsNotBroken(t *testing.T) {
 	links := report.Build(input).Links
 	assert.EqualValues(t, 1, links.StalePlacementFraction, "the drones are 1,000 m apart")
 	assert.EqualValues(t, 0.5, links.BrokenPlacementFraction)
+}
+
+func TestIdleDrainDoesNotDiluteTheEmulatorLag(t *testing.T) {
+	input := newInput(t)
+	addSample := func(at history.Micros, promptCount int) {
+		var statistics emulator.Statistics
+		statistics.Lag.Add(50 * time.Millisecond)
+		for range promptCount {
+			statistics.Lag.Add(time.Millisecond)
+		}
+		input.Samples = append(input.Samples, report.Sample{Node: holder, Time: at, Emulator: &statistics})
+	}
+	addSample(101*history.Second, 50)
+	addSample(160*history.Second, 500)
+	result := report.Build(input)
+	assert.InEpsilon(t, 50, float64(result.Host.EmulatorLagP99MS), 0.03)
+	assert.Contains(t, strings.Join(result.Warnings, ""), "the host was too slow")
 }
