@@ -90,7 +90,7 @@ func Launch(ctx context.Context, s *scenario.Scenario, settings Settings, natsSe
 	for index, nodes := range processes {
 		group.Go(func() error {
 			command := exec.CommandContext(ctx, "/proc/self/exe", "node", directory, strconv.Itoa(index))
-			// In its own PID namespace, a process takes babeld and nats-server with it when it ends.
+			// The process is init of its PID namespace, so the kernel kills babeld and nats-server when it exits.
 			command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Pdeathsig: syscall.SIGKILL, Setsid: true}
 			command.ExtraFiles, command.Stderr = []*os.File{namespace}, os.Stderr
 			output, err := command.Output()

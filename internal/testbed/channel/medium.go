@@ -60,7 +60,7 @@ func (m *Medium) Attach(id mesh.NodeID) radio.Radio {
 
 // Detach turns the radio of id off and discards its queues.
 func (m *Medium) Detach(id mesh.NodeID) {
-	m.propagate()
+	m.propagatePackets()
 	if slot := m.getSlot(id); slot.port != nil {
 		slot.port.Close()
 		*slot = mediumSlot{earlierAttached: slot.getStatistics()}
@@ -88,13 +88,13 @@ func (m *Medium) GetStatistics() (statistics Statistics) {
 	return statistics
 }
 
-func (m *Medium) propagate() {
+func (m *Medium) propagatePackets() {
 	if now := m.shaper.now(); m.shaper.outbound.isDue(now) {
-		m.shaper.Release(now, m.deliver)
+		m.shaper.Release(now, m.deliverTransmission)
 	}
 }
 
-func (m *Medium) deliver(transmission *Transmission) {
+func (m *Medium) deliverTransmission(transmission *Transmission) {
 	for _, receiver := range transmission.Receivers {
 		if port := m.getSlot(receiver).port; port != nil {
 			port.Accept(transmission)
@@ -108,6 +108,6 @@ type mediumRadio struct {
 }
 
 func (r *mediumRadio) Poll(receive func(radio.Packet)) {
-	r.medium.propagate()
+	r.medium.propagatePackets()
 	r.Port.Poll(receive)
 }

@@ -155,7 +155,7 @@ func (x *Index) addWellFormed(event Event) bool {
 func (x *Index) addJobEvent(event Event) bool {
 	record := x.jobByID[event.Job]
 	if record == nil {
-		record = &Job{ID: event.Job, Audit: x.claim(event.Job)}
+		record = &Job{ID: event.Job, Audit: x.claimAuditRecords(event.Job)}
 		x.jobByID[event.Job] = record
 		x.Jobs = append(x.Jobs, record)
 	}
@@ -176,7 +176,7 @@ func (x *Index) addMessageEvent(event Event) bool {
 	record := x.messageByID[event.Message]
 	if record == nil {
 		record = &Message{ID: event.Message, AcknowledgedAt: Never}
-		for _, unclaimed := range x.claim(event.Message) {
+		for _, unclaimed := range x.claimAuditRecords(event.Message) {
 			record.addAudit(unclaimed)
 		}
 		x.messageByID[event.Message] = record
@@ -219,7 +219,7 @@ func (m *Message) addAudit(record AuditRecord) {
 	}
 }
 
-func (x *Index) claim(item string) []AuditRecord {
+func (x *Index) claimAuditRecords(item string) []AuditRecord {
 	records := x.unclaimed[item]
 	delete(x.unclaimed, item)
 	return records

@@ -35,6 +35,6 @@ func Bench(ctx context.Context, config Config) error {
 func (l *launcher) isDrained() bool {
 	loadEnd := l.record.LoadStart + l.Scenario.DurationS.Duration()
 	return !l.Cluster.isMultiHost() && l.pendingRecoveryCount == 0 && l.countChildren(func(c *child) bool {
-		return c.isRunning() && (c.status.Time <= loadEnd+loadNotice || c.status.OpenCount > 0 || l.hasKilledHandhelds && c.status.CopyCount > 0)
+		return c.isRunning() && (c.status.Time <= loadEnd+loadStartLead || c.status.OpenCount > 0 || l.hasKilledHandhelds && c.status.CopyCount > 0)
 	}) == 0
 }

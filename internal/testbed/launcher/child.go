@@ -38,15 +38,15 @@ type child struct {
 	stopEventIndex int
 }
 
-// notice is a status of a child, or else its exit.
-type notice struct {
+// notification is a status of a child, or else its exit.
+type notification struct {
 	child  *child
 	status *process.Status
 }
 
 func (c *child) isRunning() bool { return c.command != nil && !c.isExitExpected }
 
-// sendSignal and sendValue ignore errors: they mean that the process has exited, which a notice reports.
+// sendSignal and sendValue ignore errors: they mean that the process has exited, which a notification reports.
 func (c *child) sendSignal(signal syscall.Signal) {
 	if c.command != nil {
 		_ = c.command.Process.Signal(signal)
@@ -118,30 +118,30 @@ func (l *launcher) startChild(c *child) error {
 			if statuses.Decode(&status) != nil {
 				break
 			}
-			l.notices <- notice{c, &status}
+			l.notifications <- notification{c, &status}
 		}
 		_ = command.Wait() // command.ProcessState has the outcome
-		l.notices <- notice{child: c}
+		l.notifications <- notification{child: c}
 	}()
 	c.sendValue(spec)
 	return nil
 }
 
-func (l *launcher) broadcast(command process.Command) {
+func (l *launcher) broadcastCommand(command process.Command) {
 	l.broadcasts = append(l.broadcasts, command)
 	for _, child := range l.children {
 		child.sendValue(command)
 	}
 }
 
-func (l *launcher) handleNotice(notice notice) {
-	switch status := notice.status; {
+func (l *launcher) handleNotification(notification notification) {
+	switch status := notification.status; {
 	case status == nil:
-		l.handleExit(notice.child)
+		l.handleExit(notification.child)
 	case status.Request != nil:
 		l.actions.Add(0, func() { l.applyRequest(*status.Request) })
 	default:
-		notice.child.status = *status
+		notification.child.status = *status
 		l.progress.Add(status.Progress)
 		if status.Sample != nil && l.spec.Interactive == nil {
 			appendRecord(l.sampleLog, status.Sample)
@@ -175,12 +175,12 @@ func readFailure(path string) string {
 	return fmt.Sprintf("%.300s (see %s)", line, path)
 }
 
-// handleNoticesUntil handles notices, but runs no action, until isDone or the timeout.
-func (l *launcher) handleNoticesUntil(timeout time.Duration, isDone func() bool) {
+// handleNotificationsUntil handles notifications, but runs no action, until isDone or the timeout.
+func (l *launcher) handleNotificationsUntil(timeout time.Duration, isDone func() bool) {
 	for deadline := time.After(timeout); !isDone(); {
 		select {
-		case notice := <-l.notices:
-			l.handleNotice(notice)
+		case notification := <-l.notifications:
+			l.handleNotification(notification)
 		case <-deadline:
 			return
 		}
@@ -196,12 +196,12 @@ func (l *launcher) stopChildren() {
 			child.sendSignal(syscall.SIGCONT)
 		}
 	}
-	l.handleNoticesUntil(stopTimeout, haveAllExited)
+	l.handleNotificationsUntil(stopTimeout, haveAllExited)
 	for _, child := range l.children {
 		if child.command != nil {
 			l.addError("process %s did not exit within %v and was killed", child.GetName(), stopTimeout)
 			child.sendSignal(syscall.SIGKILL)
 		}
 	}
-	l.handleNoticesUntil(stopTimeout, haveAllExited)
+	l.handleNotificationsUntil(stopTimeout, haveAllExited)
 }

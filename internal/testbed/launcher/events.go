@@ -38,7 +38,7 @@ func (l *launcher) applyScenarioEvent(index int, at time.Duration, isPast bool) 
 	if !isPast {
 		l.applyEvent(event, index, targets, at)
 	} else if channel.IsLinkFault(event.Kind) {
-		l.broadcast(process.Command{LinkFault: &channel.Fault{Event: event, Start: at, Nodes: targets}})
+		l.broadcastCommand(process.Command{LinkFault: &channel.Fault{Event: event, Start: at, Nodes: targets}})
 	}
 }
 
@@ -125,7 +125,7 @@ func (l *launcher) restartChildren(children []*child, event scenario.Event, inde
 			l.recordFault(scenario.Event{Kind: scenario.GetKillKind(c.First)}, c.GetNodes(), l.getLoadTime())
 		}
 		c.sendSignal(syscall.SIGKILL)
-		l.handleNoticesUntil(stopTimeout, func() bool { return c.command == nil })
+		l.handleNotificationsUntil(stopTimeout, func() bool { return c.command == nil })
 		if c.command != nil {
 			l.addError("process %s survived SIGKILL for %v and was not restarted", c.GetName(), stopTimeout)
 			continue
@@ -144,7 +144,7 @@ func (l *launcher) restartChildren(children []*child, event scenario.Event, inde
 // injectLinkFault passes a fault to this host's processes. Of the hosts that know it, the one that
 // runs its first node records it for the report.
 func (l *launcher) injectLinkFault(fault channel.Fault) {
-	l.broadcast(process.Command{LinkFault: &fault})
+	l.broadcastCommand(process.Command{LinkFault: &fault})
 	if len(fault.Nodes) == 0 && l.Cluster.Index == 0 || len(fault.Nodes) > 0 && l.findChild(fault.Nodes[0]) != nil {
 		appendRecord(l.linkFaultLog, fault)
 	}

@@ -25,8 +25,8 @@ import (
 const (
 	// pollInterval is the resolution of event times.
 	pollInterval = 4 * time.Millisecond
-	// loadNotice is how long before the start of load the processes learn its time.
-	loadNotice = 200 * time.Millisecond
+	// loadStartLead is how long before the start of load the processes learn its time.
+	loadStartLead = 200 * time.Millisecond
 )
 
 // Config describes a run.
@@ -50,13 +50,13 @@ type Config struct {
 
 type launcher struct {
 	Config
-	spec     process.Spec // the part that all processes share
-	trace    *trace.Trace
-	record   report.HostRecord
-	children []*child // of this host, in ascending node order
-	notices  chan notice
-	actions  timer.Queue // by trace time
-	closers  []func() error
+	spec          process.Spec // the part that all processes share
+	trace         *trace.Trace
+	record        report.HostRecord
+	children      []*child // of this host, in ascending node order
+	notifications chan notification
+	actions       timer.Queue // by trace time
+	closers       []func() error
 
 	droneHosts    []int          // the host index of each drone
 	clockAddress  netip.AddrPort // of the first host
@@ -81,7 +81,7 @@ func (l *launcher) run(ctx context.Context, operate func() error) (err error) {
 			err = errors.Join(err, l.closers[index]())
 		}
 	}()
-	if err := l.prepare(ctx); err != nil {
+	if err := l.prepareRun(ctx); err != nil {
 		return err
 	}
 	if err := l.waitUntil(ctx, func() bool { return l.getTraceTime() >= 0 }); err != nil {
@@ -127,7 +127,7 @@ func (l *launcher) warmUp(ctx context.Context) error {
 	isUnready := func(c *child) bool { return c.isRunning() && !c.status.IsReady }
 	hasNotReported := func(c *child) bool { return c.isRunning() && c.status.Time == 0 }
 	err := l.waitUntil(ctx, func() bool {
-		earliestStart := l.getTraceTime() + loadNotice
+		earliestStart := l.getTraceTime() + loadStartLead
 		return len(l.record.Errors) > 0 || earliestStart >= limit || earliestStart >= l.record.LoadStart && l.countChildren(isUnready) == 0
 	})
 	if err != nil {
@@ -144,9 +144,9 @@ func (l *launcher) warmUp(ctx context.Context) error {
 		l.addWarning("%d of %d processes were not ready after %v", count, len(l.children), limit)
 	}
 	if !l.Cluster.isMultiHost() {
-		l.record.LoadStart = max(l.record.LoadStart, (l.getTraceTime() + loadNotice).Truncate(loadNotice/2))
+		l.record.LoadStart = max(l.record.LoadStart, (l.getTraceTime() + loadStartLead).Truncate(loadStartLead/2))
 	}
-	l.broadcast(process.Command{LoadStart: new(l.record.LoadStart)})
+	l.broadcastCommand(process.Command{LoadStart: new(l.record.LoadStart)})
 	l.scheduleEvents()
 	return nil
 }
@@ -155,7 +155,7 @@ func (l *launcher) getTraceTime() time.Duration { return time.Since(l.origin) }
 
 func (l *launcher) getLoadTime() time.Duration { return l.getTraceTime() - l.record.LoadStart }
 
-// waitUntil handles the children's notices and runs the due actions until isDone or the end of ctx.
+// waitUntil handles the children's notifications and runs the due actions until isDone or the end of ctx.
 func (l *launcher) waitUntil(ctx context.Context, isDone func() bool) error {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
@@ -164,9 +164,9 @@ func (l *launcher) waitUntil(ctx context.Context, isDone func() bool) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("interrupted: %w", context.Cause(ctx))
-		case notice := <-l.notices:
+		case notification := <-l.notifications:
 			l.recordHostPause(idleSince)
-			l.handleNotice(notice)
+			l.handleNotification(notification)
 		case <-ticker.C:
 			l.recordHostPause(idleSince)
 			l.actions.RunDue(l.getTraceTime())

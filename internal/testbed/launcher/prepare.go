@@ -17,12 +17,12 @@ import (
 	"github.com/vuhara/swarmnet/internal/tuning"
 )
 
-// prepare creates everything that the processes read, and fixes the start time.
-func (l *launcher) prepare(ctx context.Context) (err error) {
+// prepareRun creates everything that the processes read, and fixes the start time.
+func (l *launcher) prepareRun(ctx context.Context) (err error) {
 	if err := errors.Join(l.Scenario.DecodeTuning(&tuning.Tuning{}), l.Cluster.validate()); err != nil {
 		return err
 	}
-	l.notices, l.eventState = make(chan notice, 4096), newEventState(l.Scenario)
+	l.notifications, l.eventState = make(chan notification, 4096), newEventState(l.Scenario)
 	l.record.Index, l.record.HostCount, l.record.StartTime = l.Cluster.Index, max(1, len(l.Cluster.Hosts)), l.Cluster.StartTime
 	l.record.Cores, l.record.ComputeMode = runtime.NumCPU(), string(l.ComputeMode)
 	l.isRejoining = l.Cluster.isMultiHost() && time.Since(l.Cluster.StartTime) > l.getMinWarmUp()

@@ -14,7 +14,7 @@ import (
 )
 
 // spareCandidateCount is how many more drones than an event needs get their disk copied for it. The
-// spares stand in for drones that are down, or hold no job, when the event comes.
+// spares replace drones that are down, or hold no job, when the event comes.
 const spareCandidateCount = 5
 
 // scheduleSnapshots arranges the copies of disks that stale restarts need. A selector's targets are

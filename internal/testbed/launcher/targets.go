@@ -95,7 +95,9 @@ func (l *launcher) selectTargets(eventIndex int, isPast bool) (targets []mesh.No
 		// A host picks as many of its own holders as it has drones among a common random draw.
 		expectedCount = len(slices.DeleteFunc(l.drawDrones(eventIndex, event.Drone.HoldingJobs), func(id mesh.NodeID) bool { return l.findChild(id) == nil }))
 		event.Drone.HoldingJobs, view.hasOwnShare = max(1, expectedCount), expectedCount > 0
-		l.handleNoticesUntil(holderTimeout, func() bool { return len(l.notices) == 0 && len(view.listDrones(view.IsHoldingJobs)) >= expectedCount })
+		l.handleNotificationsUntil(holderTimeout, func() bool {
+			return len(l.notifications) == 0 && len(view.listDrones(view.IsHoldingJobs)) >= expectedCount
+		})
 	}
 	if targets = l.selector.Select(event, view); len(targets) < expectedCount {
 		l.addWarning("the %s event at %v s found %d of its %d drones", event.Kind, event.AtS, len(targets), expectedCount)

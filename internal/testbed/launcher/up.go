@@ -36,7 +36,7 @@ func Up(ctx context.Context, config Config, options process.Interactive, onReady
 		defer cancel(nil)
 		// A host that rejoins has not waited for its processes.
 		hasNoAddress := func(c *child) bool { return c.isRunning() && c.First.IsHandheld() && c.status.APIURL == "" }
-		l.handleNoticesUntil(scenario.WarmUpLimit, func() bool { return l.countChildren(hasNoAddress) == 0 })
+		l.handleNotificationsUntil(scenario.WarmUpLimit, func() bool { return l.countChildren(hasNoAddress) == 0 })
 		endpoints, readyErr := l.listEndpoints(), make(chan error, 1)
 		go func() {
 			err := onReady(readyContext, endpoints)

@@ -50,7 +50,7 @@ func (d *droneRole) getState() State {
 	return State{IsReady: d.node.Router.IsReady(), IsHoldingJobs: snapshot.HeldJobCount > 0, CopyCount: snapshot.CopyCount}
 }
 
-func (d *droneRole) depart() {
+func (d *droneRole) startDeparture() {
 	d.node.Drain()
 	d.process.loop.Every(20*time.Millisecond, func() {
 		if d.node.IsDrained() {

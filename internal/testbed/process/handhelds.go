@@ -173,4 +173,4 @@ func (h *handheldRole) getState() State {
 	return state
 }
 
-func (h *handheldRole) depart() { h.process.stop(nil) }
+func (h *handheldRole) startDeparture() { h.process.stop(nil) }

@@ -32,8 +32,8 @@ type role interface {
 	getState() State
 	// startLoad is called once, when the start of load becomes known.
 	startLoad()
-	// depart handles SIGTERM.
-	depart()
+	// startDeparture handles SIGTERM.
+	startDeparture()
 	addSurge(Surge)
 }
 
@@ -81,14 +81,14 @@ func Run(signalContext context.Context, input io.Reader, output io.Writer) (err 
 		}
 	}()
 	p.startReporter(output)
-	if err := p.assemble(); err != nil {
+	if err := p.assembleNodes(); err != nil {
 		return err
 	}
 	for _, command := range p.Commands {
 		p.applyCommand(command)
 	}
 	go p.readCommands(commands)
-	context.AfterFunc(signalContext, func() { p.loop.Post(p.role.depart) })
+	context.AfterFunc(signalContext, func() { p.loop.Post(p.role.startDeparture) })
 	p.loop.Run(p.ctx)
 	p.sendStatus(true)
 	if cause := context.Cause(p.ctx); !errors.Is(cause, context.Canceled) {
@@ -97,7 +97,7 @@ func Run(signalContext context.Context, input io.Reader, output io.Writer) (err 
 	return nil
 }
 
-func (p *process) assemble() (err error) {
+func (p *process) assembleNodes() (err error) {
 	nodes := p.Self.GetNodes()
 	if p.scenario, err = scenario.Load(p.ScenarioFile); err != nil {
 		return err

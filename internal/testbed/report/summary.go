@@ -11,7 +11,7 @@ import (
 // maxPrintedViolations bounds the violations in the text summary; report.json lists more.
 const maxPrintedViolations = 8
 
-func (s JobSet) format() string {
+func (s JobSet) formatFigures() string {
 	return fmt.Sprintf("%d offered, %s on time; p50 %v, p99 %v, p99.9 %v ms", s.Offered, s.OnTimeFraction.FormatPercent(), s.P50MS, s.P99MS, s.P999MS)
 }
 
@@ -36,7 +36,7 @@ func (r *Report) getSections() (sections []section) {
 	}
 	jobs, messages, links, host := r.Jobs, r.Messages, r.Links, r.Host
 	add("run", "%d drones, %d handhelds, %v s, seed %d%s", r.Run.Drones, r.Run.Handhelds, r.Run.DurationS, r.Run.Seed, formatCounts(r.Faults))
-	add("jobs", "%s; %s on time on stable links", jobs.format(), jobs.StableOnTimeFraction.FormatPercent())
+	add("jobs", "%s; %s on time on stable links", jobs.formatFigures(), jobs.StableOnTimeFraction.FormatPercent())
 	add("outcomes", "%d succeeded, %d refused%s within %v ms, %d failed%s, %d missing", jobs.Succeeded,
 		jobs.Refused, formatCounts(jobs.RefusedByReason), jobs.MaxRefusalMS, jobs.Failed, formatCounts(jobs.FailedByReason), jobs.Missing)
 	var stages []string
@@ -46,10 +46,10 @@ func (r *Report) getSections() (sections []section) {
 	add("stages", "median/slowest 1%% in ms: %s", strings.Join(stages, ", "))
 	add("custody", "%d takeovers, %d fenced results, %d executed twice, %d concurrently", jobs.Takeovers, jobs.FencedResults, jobs.ExecutedTwice, jobs.ExecutedConcurrently)
 	if jobs.Affected > 0 {
-		add("affected", "%s; %d succeeded, %d executed concurrently", jobs.AffectedJobs.format(), jobs.AffectedSucceeded, jobs.AffectedExecutedConcurrently)
+		add("affected", "%s; %d succeeded, %d executed concurrently", jobs.AffectedJobs.formatFigures(), jobs.AffectedSucceeded, jobs.AffectedExecutedConcurrently)
 	}
 	if jobs.DuringStorms.Offered > 0 {
-		add("storms", "%s", jobs.DuringStorms.format())
+		add("storms", "%s", jobs.DuringStorms.formatFigures())
 	}
 	add("messages", "%d offered, %d rejected%s, %d acknowledged, %d delivered; p50 %v, p99 %v, urgent p99 %v ms", messages.Offered,
 		messages.Rejected, formatCounts(messages.RejectedByReason), messages.Acknowledged, messages.Delivered, messages.P50MS, messages.P99MS, messages.UrgentP99MS)

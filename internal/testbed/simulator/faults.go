@@ -88,7 +88,7 @@ func (s *Swarm) applyToMachine(event scenario.Event, target *machine) {
 		process.SetPaused(true)
 		s.After(event.ForS.Duration(), func() { process.SetPaused(false) })
 	case scenario.EventDrain:
-		process.After(0, target.depart)
+		process.After(0, target.startDeparture)
 	case scenario.EventClockSkew:
 		target.wallOffset, target.driftPPM = target.wallOffset+event.OffsetS.Duration(), event.DriftPPM
 		process.SetSkew(target.wallOffset, target.driftPPM)
@@ -140,8 +140,8 @@ func (s *Swarm) restartMachine(target *machine, disk scenario.Disk) {
 	}
 }
 
-// depart hands the drone's copies over and then ends its process in an orderly way.
-func (m *machine) depart() {
+// startDeparture hands the drone's copies over and then ends its process in an orderly way.
+func (m *machine) startDeparture() {
 	process, departing, deadline := m.process, m.nodes[0].drone, m.process.Now()+drone.DrainTimeout
 	departing.Drain()
 	var poll func()

@@ -151,12 +151,12 @@ func (t *trial) runEpisodes() []string {
 }
 
 // probeService requires that the healed swarm serves a new job and a new message. A job may be refused
-// while the links of a node that has just restarted are new, so it has a few tries.
+// while the links of a node that has just restarted are new, so it has three attempts.
 func (t *trial) probeService() []string {
 	sender, recipient := t.handhelds[0].id, t.handhelds[1].id
 	sent := t.SendMessage(sender, message.Request{Recipients: []mesh.NodeID{recipient}, Content: message.Content{Body: []byte("probe")}})
 	hasSucceeded := false
-	for try := 0; try < 3 && !hasSucceeded; try++ {
+	for attempt := 0; attempt < 3 && !hasSucceeded; attempt++ {
 		submitted := t.SubmitJob(recipient, 1000, 3*time.Second, false)
 		t.RunUntil(4*time.Second, func() bool { return submitted.GetOutcome() != nil })
 		hasSucceeded = submitted.GetLatency() != history.Never

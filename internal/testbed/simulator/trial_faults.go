@@ -80,7 +80,7 @@ func (t *trial) injectFaults() {
 // drawDrone prefers a drone that holds a job.
 func (t *trial) drawDrone() mesh.NodeID {
 	candidate := drawChoice(t.random, t.drones...).id
-	for try := 0; try < 3 && (!t.IsRunning(candidate) || !t.IsHoldingJobs(candidate)); try++ {
+	for attempt := 0; attempt < 3 && (!t.IsRunning(candidate) || !t.IsHoldingJobs(candidate)); attempt++ {
 		candidate = drawChoice(t.random, t.drones...).id
 	}
 	return candidate
