@@ -38,7 +38,7 @@ channel was right and the estimator wrong: in a 210 s trace the long links are t
 estimate gives 13 to 13.5 s.
 
 **A difference from the design's estimate.** Handhelds hear 5.1 drones and are uncovered 0.01 to 0.03% of the time, against
-the estimated 4.8 and 0.1%. The likely cause, not tested, is the border: cells have equal area and waypoints stay inside the region.
+the estimated 4.8 and 0.1%. I guessed at the drones' border. The main cause of the second figure was that walkers drifted to the centre; see [testbed-review.md](testbed-review.md).
 
 **Open-ended runs.** Wrapping the trace would teleport every drone. Playing it backwards keeps positions, plans and links
 continuous, at the price of one reversal of velocity per trace length.
