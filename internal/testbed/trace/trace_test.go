@@ -186,7 +186,7 @@ func TestTracePatternReplaysFiles(t *testing.T) {
 		require.Less(t, trace.GetPosition(mesh.DroneID(1), 5*time.Second).Distance(geo.Point{X: 200, Y: 200}), 0.1, name)
 	}
 	_, err := replayFile("bad.csv", "time_s,x_m,y_m\n\n1,2,nan\n")
-	require.ErrorContains(t, err, "line 3: expected a number")
+	require.ErrorContains(t, err, "line 3: column y_m: expected a number")
 }
 
 func TestScatterShiftsFlightsToStationsAndKeepsThemMoving(t *testing.T) {
