@@ -4,7 +4,7 @@
 
 The first comparison ([review.md](review.md)) knew Cursor-on-Target and server-sent events only from quotations, and called both
 conformant. This one opened the sources and, where possible, ran the other side's own code. None of that code is in the repository.
-Each fix has a test; the exception is the MAVLink heartbeat period.
+Each fix has a test; the exceptions are the MAVLink heartbeat period and the token's directory sync.
 
 ## Cursor-on-Target and TAK
 
@@ -58,15 +58,15 @@ Not verified: the import dialogs of the three applications. WinTAK and iTAK have
 
 ## Server-sent events
 
-**Opened:** section 9.2 of the HTML standard, in a 2021-era build; the current source file could not be obtained. Compared: status and
+**Opened:** section 9.2 of the HTML standard, in an older build; the current source file could not be obtained. Compared: status and
 media type, field syntax, dispatch at a blank line, the last event ID, `retry`, comments, and the rule that any status but 200
 ends an `EventSource` for good. No mismatch: a resuming client gets its 200 before the server calls anything that can fail. The
 page's parser handles only the subset that the server writes, and says so. The Go client polls and has no parser.
 
 ## TIFF
 
-**Opened:** `golang.org/x/image/tiff` 0.49 and the descriptions of four converters of DJI's radiometric JPEG. The text of TIFF 6.0
-could not be obtained, so libtiff 4.7.2 served as the reference: `tiffcp` and ImageMagick wrote one camera image in 79 variants, and
+**Opened:** `golang.org/x/image/tiff` 0.49 and the descriptions of several converters of DJI's radiometric JPEG. The text of TIFF 6.0
+was not found, so libtiff 4.7.2 served as the reference: `tiffcp` and ImageMagick wrote one camera image in 79 variants, and
 each decoded frame had to correlate with the original above 0.9999. Before, 25 did; now 62 do, and 17 get an error with the cause.
 
 | Variant | Before | After |

@@ -43,6 +43,17 @@ func (f *fixture) receiveMessages(messages ...message.Message) {
 	}
 }
 
+// startMission reports items as the mission of a copter that flies north from the origin at 10 m/s.
+func (f *fixture) startMission(items []*common.MessageMissionItemInt) {
+	position := &common.MessageGlobalPositionInt{Vx: 1000}
+	position.Lat, position.Lon = encodePoint(geo.Point{})
+	f.receiveMessages(makeCopterHeartbeat(3), position, &common.MessageMissionCount{Count: uint16(len(items))})
+	for index, item := range items {
+		item.Seq = uint16(index)
+		f.receiveMessages(item)
+	}
+}
+
 func makeCopterHeartbeat(mode uint32) *common.MessageHeartbeat {
 	return &common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA, CustomMode: mode}
 }
@@ -143,13 +154,7 @@ func TestPlanFollowsAJumpToATag(t *testing.T) {
 		{Command: common.MAV_CMD_JUMP_TAG, Param1: 7}, makeWaypoint(geo.Point{Y: 100}), makeWaypoint(geo.Point{Y: 200}),
 		{Command: common.MAV_CMD_DO_JUMP_TAG, Param1: 7, Param2: -1}, makeWaypoint(geo.Point{Y: 900}),
 	}
-	position := &common.MessageGlobalPositionInt{Vx: 1000}
-	position.Lat, position.Lon = encodePoint(geo.Point{})
-	f.receiveMessages(makeCopterHeartbeat(3), position, &common.MessageMissionCount{Count: uint16(len(items))})
-	for index, item := range items {
-		item.Seq = uint16(index)
-		f.receiveMessages(item)
-	}
+	f.startMission(items)
 	plan := f.AppendPlan(nil, 25*time.Second)
 	require.Len(t, plan, 3)
 	require.InDelta(t, 100, plan[2].Position.Y, 1)

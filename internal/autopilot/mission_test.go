@@ -59,13 +59,7 @@ func TestPlanSkipsARegionOfInterestAndEndsAtAScriptedManeuver(t *testing.T) {
 		makeWaypoint(geo.Point{X: 900}), makeWaypoint(geo.Point{Y: 100}), {Command: commandScriptTime}, makeWaypoint(geo.Point{Y: 200}),
 	}
 	items[0].Command = common.MAV_CMD_NAV_ROI
-	position := &common.MessageGlobalPositionInt{Vx: 1000}
-	position.Lat, position.Lon = encodePoint(geo.Point{})
-	f.receiveMessages(makeCopterHeartbeat(3), position, &common.MessageMissionCount{Count: uint16(len(items))})
-	for index, item := range items {
-		item.Seq = uint16(index)
-		f.receiveMessages(item)
-	}
+	f.startMission(items)
 	plan := f.AppendPlan(nil, time.Minute)
 	require.Len(t, plan, 1)
 	require.InDelta(t, 100, plan[0].Position.Y, 1)
