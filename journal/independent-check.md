@@ -5,6 +5,7 @@ The testbed's checker was written and relaxed by those whose runs it judged, and
 recorder of real HTTP clients. The same model read `custody`, `job` and `message` for ways to lose data.
 
 **Reading found five bugs; no recorded violation was traced to a sixth.** Each needs a condition that no random workload creates.
+A [second pass](#second-pass) by another model found six more, of which a recording later showed one.
 
 ## Promises
 
@@ -20,23 +21,31 @@ B is a rule on the output of `bench`, H a rule on an HTTP recording.
 | No restart or disk state reuses an ID | architecture | `unique-id`, `no-invention` | B, H |
 | Acknowledged messages arrive, also without their sender | P3 | `P3-no-loss` | B, H |
 | In order across direct, team, all-hands and urgent messages; once; unchanged | P3, messages | `P3-order`, `P3-no-gap`, `P3-no-duplicate`, `P3-content` | B, H |
-| `stored` implies that every earlier message is stored or delivered | messages | `P3-acknowledged-prefix` | B |
+| `stored` implies that every earlier message is stored or delivered | messages | `P3-acknowledged-prefix` | B, H |
 | `queued` survives restarts; `delivered` is true | messages | `api-queued-arrives` | H |
 | Only a receipt or a new pair releases a copy, also in a drain | architecture, deployment | `release-after-receipt` | B |
 | A lost copy is replaced within 5 s | guarantees | `repair-time` | B |
 | Refusal within 2 s; an outcome at the deadline; overload is refused, not failed | P4 | `P4-refusal-time`, `P4-decision`, `P4-deadline`, `P4-admission` | B, H |
+| A job that is open at a restart is decided after 2 s of coverage | design, guarantees | `P4-refusal-time`, `P4-deadline`, `P4-restart-reason` | B, H |
+| A crash costs a takeover, not the job | design, guarantees | `P1-takeover`, on jobs with a 60 s deadline | H |
+| A refusal has a retry hint | design, api | `api-retry-hint` | H |
 | 99% within 3 s on stable links | P5 | `P5-latency`, without the link trace | B |
 | No start without a lease or under a fenced token; one job at a time | guarantees | `lease-valid`, `lease-token`, `one-job-at-a-time` | B |
 | An answered `POST` is on disk; states only advance | api, storage | `api-durable`, `api-state-order` | H |
 | An idempotency key names one job or message, also concurrently and after a restart | api | `api-idempotent`, `api-key-conflict` | H |
 | Cursors ascend, a stream resumes, and only a lost disk causes a gap | api | `api-stream`, `api-inbox`, `api-inbox-order` | H |
 | One survivor report per positive scan | api | `api-survivor-report` | H |
+| It reaches the team and the command post, and nobody else | api | `api-survivor-audience` | H |
+| `delivered` and `undelivered` are true when they are read | api | `api-delivered`, `api-undelivered` | H |
+| A job keeps its parameters, name and preview; the default deadline; `late` | api | `api-job-fields`, `api-preview`, `api-late` | H |
+| Statuses, `Location` and `wait`; complete lists and history | api | `api-status`, `api-wait`, `api-list`, `api-inbox-history` | H |
+| A wrong token, origin, host, parameter, recipient or size is rejected, and sends nothing | api, security | `api-rejection`, `no-invention` | H |
 | Reported figures cover everything offered | testbed | `report-figures` | B |
 
 No record can show the rest, so it rests on the project's own tests alone: power loss, torn writes, damage and full disks
-(SIGKILL keeps the page cache); quotas, size limits and retention; every claim of `docs/security.md`; enrollment, revocation,
+(SIGKILL keeps the page cache); quotas and retention; what `docs/security.md` claims of the radio; enrollment, revocation,
 rolling upgrades and the autopilot's hand-over. `P2-correct` on B trusts the testbed's `correct` flag, and the lease rules trust
-the drone's own report.
+the drone's own report. A client could see positions, markers, maydays, binary payloads, TAK and the console, but the recorder does not use them.
 
 ## Method
 
@@ -45,7 +54,7 @@ under their keys, drops inbox streams at random, plants its own rectangles in it
 In 60 s, `scenario.yaml` has 15 pauses, 14 isolations, 3 drains, 2 wiped disks, a rolled-back one, a destroyed drone, a power cut of
 six drones, a partition, a storm and clock skew. Handheld groups go offline for 42 s, restart three times, lose their disks or die for good.
 
-`test_rules.py` doctors correct records in 64 ways, and fails if a rule has no such case. A binary without the partner's
+`test_rules.py` doctors correct records in 110 ways for 54 rules, and fails if a rule has no such case. A binary without the partner's
 confirmation, the duplicate cursor and the job's idempotency lookup gave 326 violations of `synced-before-acknowledgement`,
 323 of `P3-no-duplicate` and 40 of `api-idempotent`.
 
@@ -81,10 +90,10 @@ and the marks are lost too.
 ## Wrong guesses
 
 - The first lease rule allowed the documented 400 ms and found 32 leases of 2 s. They were takeovers, so the document was wrong.
-  The rule now allows 2 s only after a takeover.
+  The rule then allowed 2 s after a takeover, which was [too wide](#review-of-the-rules).
 - The first P5 rule counted jobs that were uploaded to a drone whose mesh links were cut. Those links are not stable, and the rule
-  now leaves such refusals out. They show a weakness, though: the requester keeps waiting for an ingress that has the input but no
-  standby, and does not try another drone.
+  then left such refusals out, which [hid a weakness](#review-of-the-rules): the requester kept waiting for an ingress that had the
+  input but no standby, and did not try another drone.
 - The first recorder repeated a `POST` on a wiped handheld and did not await the new job, which looked like two missing outcomes.
 
 ## Runs
@@ -116,8 +125,7 @@ No rule was changed to excuse them.
 - **One refusal with the reason `restarted` took 2.8 s** (seed 4107). The job was open at its handheld's restart, which is a
   documented exception. The checker misses that when only the repeated `POST` gets a response.
 
-The recorder runs all clients in one Python process, and is the first thing to fall behind. It should use several processes and record
-its own lag, so that such a run is reported as invalid.
+The recorder ran all clients in one Python process, and was the first thing to fall behind.
 
 ### The same seeds on an idle machine
 
@@ -129,4 +137,66 @@ To separate the recorder's lag from the product, both recordings were repeated o
 | 4107: 552 jobs, 5,030 messages | **Fail** of `P4-refusal-time` for one job of 50 refused |
 
 That job was open when its handheld was killed, and was refused with the reason `restarted` 2.25 s after the repeated `POST`. It is the
-documented exception above: a restarted handheld asks the drones for 2 s before it decides. The rule was left as it is.
+documented exception above: a restarted handheld asks the drones for 2 s before it decides. The second pass replaced the rule.
+
+## Second pass
+
+A second model, which wrote neither the system nor the first checker, listed the promises again and added 14 rules.
+
+### The recorder's lag
+
+| Option | Result |
+|---|---|
+| One process with about 250 threads | Up to 5 s behind, and the record could not show it |
+| An event loop per process | Not built. One probe would see every delay, but the standard library has no asynchronous HTTP client |
+| One process per handheld (chosen) | Worst lag of a run: 18 ms at a load average of 13 on 32 cores, and 33 to 127 ms at 55 to 87 |
+
+A sleeping thread measures how late it wakes up. That misses a reader that has a backlog, so each read also takes the age of its bytes from
+the kernel's receive timestamp. A slow server raises neither. The limit of 100 ms was set before the first run: once in a request and once in
+its response, it takes half of the 0.4 s between the ledger's refusal and P4's limit. A record above it is `INVALID` whatever else it shows.
+
+### Review of the rules
+
+| Rule | Verdict | Commit |
+|---|---|---|
+| P4 for a job that is open at a restart | Wrong in both directions. The design requires the handheld to ask before it decides, so seed 4107 was a false alarm; but a job whose first `POST` was answered had no limit at all. The limit is now 2.5 s of unbroken coverage, which starts 0.5 s after the restart or at the end of a recorded gap. The job must have been created before the restart, no earlier than the client's first attempt, and not be overdue at the kill | 2082b49 |
+| A 2 s lease after a takeover | The design lets a standby take over without the requester, and nobody can renew that lease, so the amendment is justified. But it allowed a fresh 2 s at every later start, even after a restart. The lease must now end 2 s after the takeover, plus 100 ms for the audit's timestamps | e0cb3cd |
+| P5 without refusals at a drone with a recent fault | Not justified, and removed. It selected on the outcome, since a success at that drone counted; it covered every kind of fault; and the requester's other links were stable | ff9ec58 |
+| `P4-decision` within 1 s of a kill | Too wide for recordings, where an answered `POST` is on disk | f2ce01d |
+
+The restart limit trusts the handheld's own `submitted_at`, within the client's bounds, and its own list of drones. P5 still trusts the
+reasons `no_coverage` and `no_standby`.
+
+### Bugs
+
+Each was reproduced by a test that failed first.
+
+| Bug | Cause | Test |
+|---|---|---|
+| A survivor report was never sent | The disk refused the job's record, the repeated `POST` succeeded without it, and the handheld restarted | `service_test.TestReportSurvivesARefusedSubmissionAndARestart` |
+| A delayed survivor report was never sent | Its retries kept a recipient that had been revoked | `service_test.TestDelayedReportIsSentAfterTheRevocationOfATeamMember` |
+| A repeated team message got 422 | The idempotency check compared the team's current members | `service_test.TestRepeatedTeamMessageIsFoundAfterARevocation` |
+| A rolled-back job got a second outcome although its tombstones were in reach | The 2 s of asking were elapsed time, which a pause used up. Shown only with the test harness's links | `job.TestStaleLedgerAdoptsItsOutcomeAfterAPauseInTheRecovery` |
+| An on-time result became `late` after a rollback | The adoption computed the flag again | `job.TestAdoptedResultIsNotMarkedLate` |
+| An adopted refusal had no retry hint | Only the handheld's own refusals got one | `job.TestAdoptedRefusalHasARetryHint` |
+
+### Runs
+
+Every run is listed, and no seed was repeated. H is a recording; B is `bench` of `scenario.yaml` at 38 jobs/s. The machine has 32 cores.
+
+| Seed | Code | Run | Load average | Result |
+|---|---|---|---|---|
+| 5000 | 8d4021a | H, old recorder and rules: 588 jobs, 4,716 messages | 52 | Pass |
+| 5001 | 8d4021a | H, old rules: 556 jobs, 4,947 messages | 78 | Pass; lag 39 ms. It also passes the new restart limit |
+| 5002 | With the isolated ingress fixed | B: 2,081 jobs, 8,136 messages | 13 | Pass |
+| 5003 | The same | H: 695 jobs, 5,109 messages | 87 | **Invalid**: two processes lagged by 123 and 127 ms. No other rule was violated |
+| 5004 | f2ce01d with five bugs put in | H: 690 jobs, 5,047 messages | 56 | Fails as intended: a 4 s recovery (1 of `P4-refusal-time`), `stored` shown as `delivered` (70 of `api-delivered`, 547 of `api-undelivered`), no `late` (62), no retry hint (163), reports only to the requester (847) |
+| 5005 | ded5820 | H: 751 jobs, 5,190 messages | 68 | Pass; lag 33 ms |
+| 5006 | ded5820 | B, all jobs `allow_late`, 40 s of drain: 2,135 jobs, 38,273 messages | 61 | Pass |
+| 5007 | ded5820 | H: 676 jobs, 4,947 messages | 55 | **Fail** of `api-late`; lag 92 ms. A result that took 321 ms read `late` after its handheld's rollback: the bug above |
+| 5008 | 5bba5a4 with the three job fixes | H: 681 jobs, 4,913 messages | 13 | Pass; lag 18 ms |
+| 5009 | The same | B: 2,118 jobs, 38,418 messages | 13 | Pass. The testbed's P5 rule **fails** with 98.97% (1,633 of 1,650) |
+
+In seed 5009, 19 jobs took more than 3 s or had no result for another reason than `no_coverage`. The requesters of 16 were killed while the
+job was open, and the other three were refused as a group came back from 42 s without a radio. The testbed's P5 rule counts a job whose
+requester is killed later, and this scenario kills handhelds six times a minute, so that rule is at its limit here: 99.28% in seeds 5002 and 5006.
