@@ -56,6 +56,37 @@ func TestDatagramsArriveExactlyOnceUnderLossAndReordering(t *testing.T) {
 	}
 }
 
+func TestRedundantDatagramSurvivesALossWithoutRetransmissionAndArrivesOnce(t *testing.T) {
+	for droppedCount := range 2 {
+		f := newConnectedFixture(t, fixtureOptions{droneCount: 2})
+		packetCount := 0
+		f.filter = func(_ mesh.NodeID, packet radio.Packet) bool {
+			if len(packet.Data) < 1000 {
+				return true
+			}
+			packetCount++
+			return packetCount > droppedCount
+		}
+		require.True(t, f.nodes[0].SendRedundantly(f.nodes[0].GetNeighbor(d(1)), mesh.ClassUrgent, nil, makeNumberedDatagram(1, 1000)))
+		f.run(time.Second)
+		require.Len(t, f.nodes[1].received, 1)
+		require.Equal(t, 2, packetCount)
+		require.Zero(t, f.counters["link_retransmissions"]+f.counters["link_timeout_retransmissions"])
+	}
+}
+
+func TestSecondCopiesStayWithinTheirShareOfTheRadio(t *testing.T) {
+	const datagramCount, datagramBytes, interval = 1000, 1000, 2 * time.Millisecond
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 2})
+	neighbor := f.nodes[0].GetNeighbor(d(1))
+	for range datagramCount {
+		require.True(t, f.nodes[0].SendRedundantly(neighbor, mesh.ClassUrgent, nil, makeNumberedDatagram(1, datagramBytes)))
+		f.run(interval)
+	}
+	budgetBytes := neighbor.medium.totalRate * redundancyShare * (datagramCount*interval + redundancyBurst).Seconds()
+	require.InEpsilon(t, budgetBytes, float64(f.counters["link_redundant_packets"]*datagramBytes), 0.15)
+}
+
 func TestParityRestoresTheEndOfATransferWithoutAcknowledgements(t *testing.T) {
 	f := newConnectedFixture(t, fixtureOptions{droneCount: 2})
 	f.nodes[0].GetNeighbor(d(1)).loss = 0.2

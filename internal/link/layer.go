@@ -193,6 +193,16 @@ func (l *Layer) Send(to *Neighbor, class mesh.Class, header, payload []byte) boo
 	return true
 }
 
+// SendRedundantly is Send with each packet transmitted twice, within redundancyShare, so that
+// one loss costs no retransmission timeout. The datagram is still delivered once.
+func (l *Layer) SendRedundantly(to *Neighbor, class mesh.Class, header, payload []byte) bool {
+	isQueued := l.Send(to, class, header, payload)
+	if isQueued {
+		to.queues[class].tail.isRedundant = true
+	}
+	return isQueued
+}
+
 // GetControlBytesPerSecond returns the airtime that beacons and ClassControl may use on one link in
 // the outgoing direction.
 func (l *Layer) GetControlBytesPerSecond(audience Audience) float64 {

@@ -21,6 +21,7 @@ type datagram struct {
 	queueTime      time.Duration
 	class          mesh.Class
 	isBeacon       bool
+	isRedundant    bool   // from SendRedundantly
 	isCollected    bool   // by collectDatagrams
 	id             uint32 // of a fragmented datagram
 	sentBytes      int

@@ -14,6 +14,9 @@ const (
 	linkControlShare = 0.011
 	// mediumControlShare is the same limit for everything that a node sends on one radio.
 	mediumControlShare = 0.02
+	// redundancyShare is the part of a radio's rate that second copies of packets may take, after a burst
+	// of redundancyBurst. Without it, a flood of urgent messages would take twice its airtime from bulk.
+	redundancyShare, redundancyBurst = 0.01, 250 * time.Millisecond
 	// messageWeight is the part of a link that messages may take while bulk waits.
 	messageWeight = 0.5
 
@@ -39,6 +42,7 @@ const (
 type medium struct {
 	totalRate, linkRate float64 // bytes per second
 	airtime, control    shaper
+	redundancy          shaper
 	otherRate           rateMeter // all traffic except bulk
 	flows               []*flow
 	spareRate           float64 // the grant of the next new flow; valid while there are flows
@@ -78,6 +82,7 @@ func newMedium(now time.Duration, totalMbit, linkMbit float64, beaconMS, peerBea
 	const bytesPerMbit = 1e6 / 8
 	m := &medium{totalRate: totalMbit * bytesPerMbit, linkRate: min(linkMbit, totalMbit) * bytesPerMbit}
 	m.airtime, m.control = newShaper(now, m.totalRate), newShaper(now, m.totalRate*mediumControlShare)
+	m.redundancy = newShaper(now, m.totalRate*redundancyShare)
 	m.beacon = beaconWriter{interval: time.Duration(beaconMS) * time.Millisecond, dueTime: now}
 	m.peerBeaconInterval = time.Duration(peerBeaconMS) * time.Millisecond
 	m.silenceTimeout = m.peerBeaconInterval * 9 / 4

@@ -20,6 +20,7 @@ type segment struct {
 	sequence     uint16
 	class        mesh.Class // the highest priority among the frames
 	isLost       bool       // awaits retransmission
+	isRedundant  bool       // has a frame of a redundant datagram
 	length       int        // of the encoded frames
 	controlBytes int
 	ackDelay     time.Duration // that the receiver may apply to the latest transmission
@@ -95,6 +96,7 @@ func (s *sender) fillSegment(target *segment, q *queue) int {
 		}
 		target.length += q.head.getNextFrameBytes()
 		target.ackDelay = min(target.ackDelay, ackDelays[q.head.class])
+		target.isRedundant = target.isRedundant || q.head.isRedundant
 		target.frames = append(target.frames, q.takeFrame())
 	}
 	return target.length - start
@@ -136,6 +138,13 @@ func (l *Layer) sendSegment(n *Neighbor, content *segment, flags byte) {
 	content.isLost, content.sentTime = false, l.now
 	s.timeoutTime = min(s.timeoutTime, l.now+content.ackDelay+n.roundTrip.getTimeout())
 	n.chargeSegment(l.now, content.class, l.sendPacket(n, flags, content, false))
+	// A second copy of control frames would exceed the control budget.
+	if content.isRedundant && content.controlBytes == 0 && n.medium.redundancy.getDelay(l.now) < redundancyBurst && l.canSend(n, mesh.ClassMessage) {
+		l.countEvent("link_redundant_packets")
+		airBytes := l.sendPacket(n, flags, content, false)
+		n.chargeSegment(l.now, content.class, airBytes)
+		n.medium.redundancy.charge(l.now, airBytes)
+	}
 }
 
 // processAck releases the acknowledged segments and marks as lost those that were sent a reordering

@@ -53,7 +53,7 @@ func newFloodState() floodState {
 // enqueueToAudience sends headerBuffer and payload to the neighbors in audience other than excluded.
 func (r *Router) enqueueToAudience(audience floodAudience, excluded *link.Neighbor, class mesh.Class, payload []byte) (count int) {
 	for _, up := range r.link.GetNeighbors() {
-		if n, ok := up.Context.(*neighbor); ok && up != excluded && audience.includes(n.id) && r.enqueueDatagram(n, class, payload) {
+		if n, ok := up.Context.(*neighbor); ok && up != excluded && audience.includes(n.id) && r.enqueueDatagram(n, class, payload, false) {
 			count++
 		}
 	}

@@ -75,17 +75,27 @@ func (r *Router) GetBacklog(destination mesh.NodeID, class mesh.Class) int {
 
 func (r *Router) sendDirect(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
 	r.headerBuffer = r.headerBuffer[:0].Byte(byte(protocol))
-	return r.enqueueDatagram(next, class, payload)
+	return r.enqueueDatagram(next, class, payload, isUrgentMessage(protocol, class))
 }
 
 func (r *Router) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, now time.Duration) bool {
 	r.headerBuffer = e.appendHeader(r.headerBuffer[:0], now)
-	return r.enqueueDatagram(next, class, e.body)
+	return r.enqueueDatagram(next, class, e.body, isUrgentMessage(e.protocol, class))
+}
+
+// isUrgentMessage selects the datagrams that are transmitted twice on each hop. They cross up to a dozen
+// hops, and each lost packet costs about 20 ms. See journal/state-growth.md.
+func isUrgentMessage(protocol mesh.Protocol, class mesh.Class) bool {
+	return protocol == mesh.ProtocolMessage && class == mesh.ClassUrgent
 }
 
 // enqueueDatagram passes headerBuffer and payload to the link layer.
-func (r *Router) enqueueDatagram(next *neighbor, class mesh.Class, payload []byte) bool {
-	isQueued := r.link.Send(next.link, class, r.headerBuffer, payload)
+func (r *Router) enqueueDatagram(next *neighbor, class mesh.Class, payload []byte, isRedundant bool) bool {
+	send := r.link.Send
+	if isRedundant {
+		send = r.link.SendRedundantly
+	}
+	isQueued := send(next.link, class, r.headerBuffer, payload)
 	if !isQueued {
 		r.countEvent("route_dropped_queue_full")
 	}
