@@ -49,14 +49,8 @@ methods reachable; the scan for callers found ten unused functions and constants
 
 ## Specifications
 
-| Subject | Checked against | Result |
-|---|---|---|
-| Noise | The specification: the `NNpsk0` pattern, the validity rule, explicit nonces, the AES-GCM nonce layout | Conforms. The first message has no forward secrecy and carries the initiator's beacon key; `docs/security.md` now says so |
-| MAVLink | The commands of `common.xml` and the types of `minimal.xml` | The two faults above |
-| Cursor-on-Target | The base schema's attributes and patterns, as other implementations quote them | Conforms |
-| TIFF | The source of `golang.org/x/image/tiff` | Signed and floating-point samples are refused. The decoder ignores orientation, as documented. BigTIFF is refused as "not TIFF" |
-| Server-sent events | The framing, `id`, `retry` and comments, on a live stream | Conforms |
-| `fdatasync`, directory sync | Each creation and write path | The store is right: it preallocates, syncs the file and the directory, and writes a frame again after a failed sync. The mission directory was not |
+This review found the two MAVLink faults and the missing syncs above, and judged Cursor-on-Target and TIFF to conform. A
+later check, in [specifications.md](specifications.md), corrects those two verdicts.
 
 ## Tests on a small machine
 
@@ -97,6 +91,17 @@ A count, such as `-fuzztime 1000000x`, sets no deadline. Eight minutes each of `
 `link.FuzzReceive` (550,000) found nothing. The first never let time pass or a link break, so `FuzzBeaconSequence` does; five minutes
 (1.0 million inputs) found nothing either.
 
+**Two changes were reviewed as they arrived.** The new per-recipient table of a message took quadratic time to empty (47 ms at
+20,000 recipients, 1.8 s at 83,000) and is now linear. Sending urgent messages twice on each hop
+([state-growth.md](state-growth.md)) was first limited only by the radio's queue, which bulk keeps short even on a saturated radio.
+The second copies now get at most 1% of a radio. Ten seconds of `third.yaml`, seeds 21 to 23:
+
+| Second copies | Urgent p99 with 5% urgent, ms | Jobs on time with all messages urgent, on 20 Mbit/s radios (two seeds) |
+|---|---|---|
+| None | 101, 107, 107 | 99.1, 99.5% |
+| While the queue is short | 81, 96, 78 | 94.7, 93.7% |
+| Also within 1% of the radio (chosen) | 79, 86, 82 | 99.1, 98.9% |
+
 ## Written twice, or not used
 
 | Finding | Now |
@@ -121,4 +126,5 @@ and constant blocks.
 | `stack` imports the tuning types of the layers above it, through `tuning` | One configuration struct for a node; the imports have no cycle |
 | `radio/udp` makes its own batched system calls | `golang.org/x/net/ipv4` goes through the network poller, which wakes the process for each datagram ([event-loop.md](event-loop.md)) |
 | `link.Neighbor.Context` is untyped | A type parameter would spread to every type of the package, for one user |
+| `swarmnet scan` uses one core | Its time per image is then that of a drone, and its memory that of one image |
 | A forged handshake response cancels one attempt | The next beacon starts another, and whoever can forge it can also jam |
