@@ -112,8 +112,10 @@ two or three such delays. The sender's and the custodian's transmissions usually
 |---|---|---|---|
 | Nothing | 121 | 0 | 121, 132, 127 |
 | The whole urgent class, with job control | 100 | 122,000 | |
-| Urgent messages only (chosen) | 95 | 41,000 | 101, 110, 106 |
+| Urgent messages only | 95 | 41,000 | 101, 110, 106 |
+| The same, within 1% of a radio (chosen) | | | 108, 99, 105 |
 
-Seeds 12 to 14 have the final rule, which omits the second packet when the radio is busy. Job and message percentiles did not
-change beyond noise. The two syncs still take up to about 20 ms each, because 50 handhelds of the testbed share one log and its
+For seeds 12 to 14, the second packet is omitted while the radio's queue is long. I took that for a sufficient limit, but with all
+messages urgent it cost 5% of the jobs on slow radios, hence the 1% ([review.md](review.md)). At peak, job and message percentiles
+did not change beyond noise. The two syncs still take up to about 20 ms each, because 50 handhelds of the testbed share one log and its
 16 ms commit interval; I left that alone.
