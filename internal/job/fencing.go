@@ -91,7 +91,7 @@ func (r *Requester) acceptJob(job *record, storedOn [2]mesh.NodeID, now time.Dur
 func (r *Requester) handleResult(job *record, drone mesh.NodeID, received *report, now time.Duration) {
 	finished := received.result
 	switch {
-	case job.State != Accepted || job.phase == phaseRecovering && (job.recoveryUntil == 0 || now < job.recoveryUntil):
+	case job.State != Accepted || job.phase == phaseRecovering && job.recoveryRoundCount <= recoveryRounds:
 	case !finished.token.isBelow(job.token) || r.config.Tuning.AcceptStaleResults:
 		job.Timing.ResultReceived, job.Timing.Queued, job.Timing.Executed = now-job.submittedAt, finished.queued, finished.executed
 		r.commitOutcome(job, finished.outcome)

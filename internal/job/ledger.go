@@ -145,8 +145,13 @@ func (r *Requester) notifyObservers(status Status) {
 	}
 }
 
-// commitOutcome decides the job. It is the only code that sets a final state, and the first call wins.
+// commitOutcome decides the job now.
 func (r *Requester) commitOutcome(job *record, decided outcome) {
+	r.writeOutcome(job, decided, r.getNow()-job.submittedAt > job.Deadline)
+}
+
+// writeOutcome is the only code that sets a final state, and the first call wins.
+func (r *Requester) writeOutcome(job *record, decided outcome, isLate bool) {
 	if job.State.IsFinal() {
 		return
 	}
@@ -155,7 +160,10 @@ func (r *Requester) commitOutcome(job *record, decided outcome) {
 		job.Drones = decided.drones
 	}
 	job.Timing.Committed = r.getNow() - job.submittedAt
-	job.Late = job.Timing.Committed > job.Deadline
+	job.Late = isLate
+	if job.State == Refused {
+		job.RetryAfter = max(job.RetryAfter, time.Second)
+	}
 	r.lastPosition++
 	job.finishPosition = r.lastPosition
 	job.closeUploads()
@@ -166,7 +174,7 @@ func (r *Requester) commitOutcome(job *record, decided outcome) {
 func (r *Requester) sendReceipt(job *record, drones ...mesh.NodeID) {
 	committed := outcome{job.State, job.Reason, job.Detail, job.Output, job.Drones}
 	for _, drone := range drones {
-		r.sendMessage(drone, committed.appendTo(r.beginMessage(typeReceipt, job.ID)))
+		r.sendMessage(drone, committed.appendTo(r.beginMessage(typeReceipt, job.ID)).Bool(job.Late))
 	}
 }
 

@@ -31,9 +31,11 @@ const (
 	queryInterval = 100 * time.Millisecond
 	// maxMissedQueries is how many queries may go unanswered by all drones before a new attempt.
 	maxMissedQueries = 3
-	// recoveryWindow is how long a restarted handheld with coverage asks about its open jobs before it
-	// decides any of them.
-	recoveryWindow = 2 * time.Second
+	// recoveryRounds is how many rounds of queries, queryInterval apart, a restarted handheld with coverage
+	// sends about an open job before it commits a result. A pause does not advance a count, unlike a timer.
+	recoveryRounds = 20
+	// recoveryResultRounds further rounds collect a result that the job's drones already have.
+	recoveryResultRounds = 2
 )
 
 type phase uint8
@@ -64,7 +66,7 @@ type progress struct {
 	missedQueries        int
 	// missedHolderQueries counts the queries since the holder's last report.
 	missedHolderQueries int
-	recoveryUntil       time.Duration
+	recoveryRoundCount  int // since the last time without coverage
 
 	grantedToken    token // the latest token that this requester issued in a grant
 	resultGrantedAt time.Duration
@@ -155,7 +157,7 @@ var reasonDetails = map[Reason]string{
 }
 
 func (r *Requester) refuseJob(job *record, reason Reason, retryAfter time.Duration) {
-	job.RetryAfter = max(retryAfter, time.Second)
+	job.RetryAfter = retryAfter
 	r.commitOutcome(job, outcome{state: Refused, reason: reason, detail: reasonDetails[reason]})
 }
 
@@ -335,20 +337,20 @@ func (r *Requester) abandonAttempt(job *record, now time.Duration) {
 	r.sendOffers(job, now)
 }
 
-// advanceRecovery asks the job's drones and all drones in range. Until recoveryWindow has passed with
+// advanceRecovery asks the job's drones and all drones in range. Until it has sent recoveryRounds with
 // coverage, only a tombstone decides the job, because the ledger on disk may be stale.
 func (r *Requester) advanceRecovery(job *record, now time.Duration) {
 	links := r.network.GetDroneLinks()
 	switch {
 	case len(links) == 0:
-		job.recoveryUntil = 0
-	case job.recoveryUntil == 0:
-		job.recoveryUntil = now + recoveryWindow
-	case now >= job.recoveryUntil+2*queryInterval && job.State == Pending && job.input == nil:
+		job.recoveryRoundCount = 0
+	case now < job.timerAt:
+	case job.recoveryRoundCount >= recoveryRounds+recoveryResultRounds && job.State == Pending && job.input == nil:
 		r.refuseJob(job, ReasonRestarted, 0)
-	case now >= job.recoveryUntil+2*queryInterval:
+	case job.recoveryRoundCount >= recoveryRounds+recoveryResultRounds:
 		job.phase, job.missedQueries = phaseWaiting, 0
-	case now >= job.timerAt:
+	default:
+		job.recoveryRoundCount++
 		drones := slices.Clone(job.drones)
 		for _, link := range links {
 			if !slices.Contains(drones, link.Peer.ID) {

@@ -227,7 +227,7 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 		}
 	case messageType == typeTombstone:
 		if committed := readOutcome(reader); reader.Err() == nil {
-			r.commitOutcome(job, committed)
+			r.writeOutcome(job, committed, reader.More() && reader.Bool()) // a tombstone of an earlier release lacks the flag
 		}
 	}
 	if reader.Err() != nil {
