@@ -30,7 +30,7 @@ class Job(Item):
         self.size_bytes, self.deadline = event["size_bytes"], event["deadline_ms"] * 1000
         self.allow_late, self.outcomes, self.executions = event.get("allow_late", False), [], []
         self.is_durable = event.get("is_durable", False)
-        self.opened_at = event.get("opened_us", self.submitted_at)  # earlier if an unanswered POST created the job
+        self.opened_at = min(event.get("opened_us", NEVER), self.submitted_at)  # earlier if an unanswered POST created the job
 
     def get_finish_time(self):
         return self.outcomes[0]["time_us"] if self.outcomes else NEVER

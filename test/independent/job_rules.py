@@ -64,20 +64,20 @@ def get_recovery_end(evidence: Evidence, handheld: str, restarted_at: int) -> fl
 
 
 def list_restarts(evidence: Evidence, job: Job) -> list[Outage]:
-    """Returns the outages of the requester that ended while job was open."""
-    return [outage for outage in evidence.outages.get(job.origin, ()) if job.opened_at < outage.end <= job.get_finish_time()]
+    """Returns the outages of the requester that ended while job was open. An empty disk has no open job."""
+    return [outage for outage in evidence.outages.get(job.origin, ()) if outage.disk != "empty" and job.opened_at < outage.end <= job.get_finish_time()]
 
 
 def get_time_limit(evidence: Evidence, job: Job, limit: int) -> float:
-    """Extends limit, which counts from the submission, to the recovery from each kill that came before job was overdue."""
+    """Extends limit, which counts from job.opened_at, to the recovery from each kill that came before job was overdue."""
     for outage in list_restarts(evidence, job):
-        if outage.start <= job.submitted_at + limit:
-            limit = max(limit, get_recovery_end(evidence, job.origin, outage.end) - job.submitted_at)
+        if outage.start <= job.opened_at + limit:
+            limit = max(limit, get_recovery_end(evidence, job.origin, outage.end) - job.opened_at)
     return limit
 
 
 def check_outcome_time(evidence, job):
-    elapsed = job.get_finish_time() - job.submitted_at
+    elapsed = job.get_finish_time() - job.opened_at
     if job.outcomes[0].get("reason") == "restarted":
         evidence.require("P4-restart-reason", list_restarts(evidence, job), "%s has the reason restarted, and was not open at a restart", job.id)
     if job.get_status() == "refused":

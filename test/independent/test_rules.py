@@ -178,11 +178,11 @@ class TranscriptRecord(Record):
         self.remove_line("stream_delivery", "key2")
         self.page.pop()
 
-    def refuse_repeated_post(self, created_at: int, refused_at: int, requested_at: int = 9 * SECOND) -> None:
+    def refuse_repeated_post(self, created_at: int, refused_at: int, requested_at: int = 9 * SECOND, disk: str = "same") -> None:
         """Kills h2 at 10 s and restarts it at 11 s. Only the POST that is repeated then gets a response."""
         self.add_line(entry="start", process="h2", time_us=0, unix_time_us=0)
         for kind, time in (("kill_handhelds", 10 * SECOND), ("restart_handhelds", 11 * SECOND)):
-            self.add_line(entry="fault", fault_kind=kind, time_us=time + FAULT_LINE_DELAY, nodes=["h2"], disk="same")
+            self.add_line(entry="fault", fault_kind=kind, time_us=time + FAULT_LINE_DELAY, nodes=["h2"], disk=disk)
         self.add_line(entry="job_request", handheld="h2", time_us=requested_at, key="retried", boxes=None, report=False, fields=JOB_FIELDS)
         job = {**JOB_BODY, "id": "j-2", "submitted_at": format_time(created_at), "state": "refused", "reason": "restarted", "retry_after_ms": 1000}
         self.add_response("job_response", "retried", "jobs", refused_at, job)
@@ -278,6 +278,7 @@ PERMITTED_TRANSCRIPT_EDITS = [
     lambda r: (r.read_message("key2", 5, state="stored", drones=["d0", "d1"]), r.read_message("key1", 15, undelivered=[])),
     lambda r: (r.kill_recipient(SECOND), r.read_message("key2", 15, state="delivered", undelivered=[])),
     lambda r: (r.finish_job_at(3100 * MILLISECOND), r.edit_job(late=True)),
+    lambda r: r.refuse_repeated_post(8 * SECOND, 14 * SECOND, requested_at=7 * SECOND),
     lambda r: r.refuse_repeated_post(9 * SECOND, 14 * SECOND),
     lambda r: (r.refuse_repeated_post(9 * SECOND, 15 * SECOND), r.add_line(**COVERAGE_GAP)),
 ]
@@ -337,6 +338,9 @@ TRANSCRIPT_VIOLATIONS = [
     ("P4-refusal-time", lambda r: r.refuse_repeated_post(11 * SECOND, 13 * SECOND + 1)),
     ("P4-refusal-time", lambda r: r.refuse_repeated_post(9 * SECOND, 13 * SECOND + 1, requested_at=11 * SECOND)),
     ("P4-refusal-time", lambda r: (r.refuse_repeated_post(9 * SECOND, 15 * SECOND + 1), r.add_line(**COVERAGE_GAP))),
+    ("P4-refusal-time", lambda r: r.refuse_repeated_post(8 * SECOND - 1, 14 * SECOND, requested_at=7 * SECOND)),
+    ("P4-refusal-time", lambda r: r.refuse_repeated_post(9 * SECOND, 14 * SECOND, disk="empty")),
+    ("P4-refusal-time", lambda r: (r.refuse_repeated_post(12 * SECOND, 42 * SECOND), r.edit_line("job_response", "retried", started_us=42 * SECOND))),
     ("P4-decision", lambda r: (r.refuse_repeated_post(9 * SECOND, 12 * SECOND), r.edit_body("job_response", "retried", state="pending"))),
     ("P4-restart-reason", lambda r: r.refuse_repeated_post(11 * SECOND, 12 * SECOND)),
     ("P3-content", lambda r: r.edit_body("stream_delivery", "key1", digest="other")),
