@@ -149,6 +149,7 @@ def check_executions(evidence, drone, records):
         previous_time, item, token = record["time_us"], record["item"], record.get("token", "")
         if record["event"] == "fenced":
             fenced.add((item, token))
+            takeover_times.pop(item, None)
         elif record["event"] == "takeover":
             takeover_times[item] = record["time_us"]
         elif record["event"] == "stopped":

@@ -253,6 +253,7 @@ BENCH_VIOLATIONS = [
     ("lease-valid", lambda r: r.take_over(SECOND, 1100 * MILLISECOND + 1)),
     ("lease-valid", lambda r: r.take_over(5 * SECOND, 400 * MILLISECOND + 1)),
     ("lease-valid", lambda r: (r.take_over(500 * MILLISECOND, SECOND), r.add_line(event="fault", kind="restart", time_us=9 * SECOND, drones=["d0"]))),
+    ("lease-valid", lambda r: (r.take_over(500 * MILLISECOND, SECOND), r.add_line(event="fenced", drone="d0", item="j9", time_us=9 * SECOND, token="0.1.d0"))),
     ("lease-token", lambda r: r.edit_line("started", "j0", token="1.0.d1")),
     ("lease-token", lambda r: r.add_line(event="fenced", drone="d0", item="j0", time_us=0, token="1.0.d0")),
     ("report-figures", lambda r: setattr(r, "report", create_report(399))),
