@@ -65,6 +65,8 @@ def check_recorder(evidence: Evidence, entries: dict[str, list[dict]]) -> None:
 
 def group_responses(evidence, request, responses):
     """Returns the successful responses to one idempotency key, by ID. Only a lost disk explains a 404 or a second ID."""
+    if not evidence.is_down_at_end(request["handheld"]):
+        evidence.require("api-answer", responses, "%s never answered the POST of %s", request["handheld"], request["key"])
     by_id = {}
     for response in responses:
         body = response["body"]
