@@ -35,14 +35,14 @@ def check_directories(directories):
 
 
 def get_verdict(evidence: Evidence) -> str:
-    """A lagging recorder can both cause and hide violations, so its record neither passes nor fails."""
-    if "recorder-lag" in evidence.violations:
-        return "INVALID"
-    return "FAIL" if evidence.violations else "PASS"
+    """A lagging recorder can hide violations, so its record cannot pass. The lag excuses no violation."""
+    if evidence.violations.keys() - {"recorder-lag"}:
+        return "FAIL"
+    return "INVALID" if evidence.violations else "PASS"
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Exit status: 0 if all rules hold, 1 after a violation, 2 for unreadable input, 3 if the recorder lagged.")
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Exit status: 0 if all rules hold, 1 after a violation, 2 for unreadable input, 3 if they hold but the recorder lagged.")
     parser.add_argument("directories", metavar="DIR", nargs="+", type=pathlib.Path, help="output of `swarmnet bench` (one per host) or of `record`")
     gc.disable()  # The index has millions of objects and no cycles.
     try:

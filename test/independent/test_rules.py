@@ -369,8 +369,8 @@ class RuleTest(unittest.TestCase):
                     edit(record)
                     self.assertIn(rule, record.find_violated_rules())
 
-    def test_exit_status_of_a_lagging_record_is_neither_pass_nor_fail(self) -> None:
-        for lag, status, expected in ((0, 422, 0), (0, 200, 1), (SECOND, 422, 3), (SECOND, 200, 3)):
+    def test_lagging_record_never_passes_and_excuses_no_violation(self) -> None:
+        for lag, status, expected in ((0, 422, 0), (0, 200, 1), (SECOND, 422, 3), (SECOND, 200, 1)):
             with self.subTest(lag=lag, status=status), tempfile.TemporaryDirectory() as directory:
                 record = TranscriptRecord()
                 record.edit_line("lag", "h0", lag_us=lag)
