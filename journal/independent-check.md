@@ -5,7 +5,8 @@ The testbed's checker was written and relaxed by those whose runs it judged, and
 recorder of real HTTP clients. The same model read `custody`, `job` and `message` for ways to lose data.
 
 **Reading found five bugs; no recorded violation was traced to a sixth.** Each needs a condition that no random workload creates.
-A [second pass](#second-pass) by another model found six more, of which a recording later showed one.
+A [second pass](#second-pass) by another model found six more, of which a recording later showed one. A third model
+[reviewed that pass's rules](#third-pass), tightened four, and repeated the check on the final code.
 
 ## Promises
 
@@ -31,7 +32,7 @@ B is a rule on the output of `bench`, H a rule on an HTTP recording.
 | A refusal has a retry hint | design, api | `api-retry-hint` | H |
 | 99% within 3 s on stable links | P5 | `P5-latency`, without the link trace | B |
 | No start without a lease or under a fenced token; one job at a time | guarantees | `lease-valid`, `lease-token`, `one-job-at-a-time` | B |
-| An answered `POST` is on disk; states only advance | api, storage | `api-durable`, `api-state-order` | H |
+| A `POST` is answered, and is then on disk; states only advance | api, storage | `api-answer`, `api-durable`, `api-state-order` | H |
 | An idempotency key names one job or message, also concurrently and after a restart | api | `api-idempotent`, `api-key-conflict` | H |
 | Cursors ascend, a stream resumes, and only a lost disk causes a gap | api | `api-stream`, `api-inbox`, `api-inbox-order` | H |
 | One survivor report per positive scan | api | `api-survivor-report` | H |
@@ -42,10 +43,27 @@ B is a rule on the output of `bench`, H a rule on an HTTP recording.
 | A wrong token, origin, host, parameter, recipient or size is rejected, and sends nothing | api, security | `api-rejection`, `no-invention` | H |
 | Reported figures cover everything offered | testbed | `report-figures` | B |
 
-No record can show the rest, so it rests on the project's own tests alone: power loss, torn writes, damage and full disks
-(SIGKILL keeps the page cache); quotas and retention; what `docs/security.md` claims of the radio; enrollment, revocation,
-rolling upgrades and the autopilot's hand-over. `P2-correct` on B trusts the testbed's `correct` flag, and the lease rules trust
-the drone's own report. A client could see positions, markers, maydays, binary payloads, TAK and the console, but the recorder does not use them.
+`P2-correct` on B trusts the testbed's `correct` flag, and the lease rules trust the drone's own report. No rule covers the following
+promises, so they rest on the project's own tests. Tests without a package are in `internal/testbed/simulator`.
+
+| Promise | Source | Evidence |
+|---|---|---|
+| Synced writes survive power loss, torn writes and damage (SIGKILL keeps the page cache) | storage | `TestPowerCutEverywhereRightAfterAcknowledgement`, `store.TestRecoveryYieldsPrefixOfWrites`, `TestBadReplicaDoesNotSpreadLoss` |
+| A damaged ledger record or page of marks is written again | guarantees | `job.TestDamagedLedgerIsRepairedFromMemory`, `message.TestDamagedMarkPageIsRewrittenFromMemory` |
+| A full or stalled disk refuses, and nothing is evicted | design, storage | `TestFullStoreRefusesAndRecoversAutomatically`, `store.TestStalledDiskBoundsTheQueue`, `TestNothingExpiresSilently` |
+| Quotas and retention; an absent recipient blocks nobody else | design, messages | `custody.TestQuotaAndCapacityRefuseThenRecover`, `message.TestTeamWithAnAbsentMemberCannotFillTheOutbox`, `message.TestRetentionBoundsInboxAndHistory` |
+| No copy leaks after a partition or from a stale disk | design | The final state of each random trial; `custody.TestSupersededCopyIsDropped` |
+| Reservations expire | design, architecture | No named test. Without any expiry, one of the 80 trials of `go test` fails; without the 1.5 s limit on silence alone, none does |
+| The ledger rejects a stale token; a holder stops when its lease lapses | design | `TestResultUnderStaleTokenIsFenced`, `TestHolderPausedPastTakeoverDoesNotContinue`, the model |
+| A rejected send leaves no gap; an urgent message lifts its stream; backlogs are paced | design, messages | `message.TestFullSenderDiskRejectsWithoutBlockingTheStream`, `message.TestUrgentMessageLiftsItsStreamPastCongestion`, `message.TestUnansweredTrafficDoesNotGrowWithTheBacklog` |
+| Marks move with the copies that depend on them | messages | `message.TestMarkMovesWithTheCopyThatDependsOnIt` |
+| A storm does not raise control traffic; a hotspot is refused before its upload | design, link | `TestControlBudgetHoldsUnderBadInputAndLinkFlips`; the `storm` and `hotspot-overload` figures in `docs/performance.md`, where the second is partly missed |
+| A revocation frees the copies of jobs and messages | guarantees, messages | `job.TestJobOfRevokedRequesterIsReleased`, `message.TestRevocationReleasesCopiesWithoutClaimingDelivery` |
+| Radio security, enrollment and the TAK gateway's certificates | security | The table in `docs/security.md` |
+| Stored data of version 1 opens after an upgrade | deployment | `store.TestVersionOneFixtureIsReadable`, `message.TestSingleMarkRecordsAreConvertedToPages` |
+| A drone hands over before it lands | design, deployment | `autopilot.TestLowBatteryNeedsThreeSecondsAndEndsWithANewBattery`, `TestDrainedCustodiansHandOverBeforeTheyLeave` |
+| A failing job kind fails only its job | job-kinds | `executor.TestPanicFailsOnlyItsJob`, `executor.TestRunnerOffersCommandsAndSurvivesTheirCrash` |
+| Positions, markers, maydays, TAK's replay, incidents, the pages and exit codes, none of which the recorder uses | api, tak, console, rescuer, cli | `tak.TestReconnectionGetsMapStateAndOnlyMissedChat`, `console.TestIncidentsFollowTheInboxAndOutliveRestartsAndRetention`, `cli.TestCommands`, `test/interop` |
 
 ## Method
 
@@ -54,7 +72,7 @@ under their keys, drops inbox streams at random, plants its own rectangles in it
 In 60 s, `scenario.yaml` has 15 pauses, 14 isolations, 3 drains, 2 wiped disks, a rolled-back one, a destroyed drone, a power cut of
 six drones, a partition, a storm and clock skew. Handheld groups go offline for 42 s, restart three times, lose their disks or die for good.
 
-`test_rules.py` doctors correct records in 110 ways for 54 rules, and fails if a rule has no such case. A binary without the partner's
+`test_rules.py` doctors correct records in 116 ways for 55 rules, and fails if a rule has no such case. A binary without the partner's
 confirmation, the duplicate cursor and the job's idempotency lookup gave 326 violations of `synced-before-acknowledgement`,
 323 of `P3-no-duplicate` and 40 of `api-idempotent`.
 
@@ -153,7 +171,8 @@ A second model, which wrote neither the system nor the first checker, listed the
 
 A sleeping thread measures how late it wakes up. That misses a reader that has a backlog, so each read also takes the age of its bytes from
 the kernel's receive timestamp. A slow server raises neither. The limit of 100 ms was set before the first run: once in a request and once in
-its response, it takes half of the 0.4 s between the ledger's refusal and P4's limit. A record above it is `INVALID` whatever else it shows.
+its response, it takes half of the 0.4 s between the ledger's refusal and P4's limit. A record above it was `INVALID` whatever else it showed,
+until the [third pass](#third-pass).
 
 ### Review of the rules
 
@@ -200,3 +219,24 @@ Every run is listed, and no seed was repeated. H is a recording; B is `bench` of
 In seed 5009, 19 jobs took more than 3 s or had no result for another reason than `no_coverage`. The requesters of 16 were killed while the
 job was open, and the other three were refused as a group came back from 42 s without a radio. The testbed's P5 rule counts a job whose
 requester is killed later, and this scenario kills handhelds six times a minute, so that rule is at its limit here: 99.28% in seeds 5002 and 5006.
+
+## Third pass
+
+A third model, which wrote neither the system nor any earlier rule, compared each rule that the second pass changed with its
+predecessor and with the design. Each tightening has a doctored record that the previous rule accepted. No rule was loosened.
+
+| Change | As strict as before? | Justified? | Tightened |
+|---|---|---|---|
+| P4 at a restart (2082b49) | Stricter where the first `POST` was answered, which had no limit. **Looser** where only a repeated `POST` was, as in seed 4107: from 2 s to the end of the recovery | Yes. The design has a restarted handheld ask before it decides, and the old rule meant to exempt such jobs. The 2 s of asking are the product's choice, not the design's | The limits counted from the answered `POST`, so "not overdue at the kill" was always true for a repeated one, and a first `POST` that timed out cost nothing. They now count from the job's creation. An empty disk gets no exception |
+| Takeover lease (e0cb3cd) | Stricter for every record | Yes. The design has the standby take over without the requester; it names no length for that lease | A fence now ends the 2 s |
+| P5 without the exclusion (ff9ec58) | Stricter: it only adds late jobs to the sample | Yes. P5 exempts unstable links, not refusals | No |
+| A decision for every answered `POST` (f2ce01d) | Stricter | Yes. An answered `POST` is on disk | No rule examined a `POST` that was never answered. `api-answer` does |
+| `INVALID` (23a0bee) | Stricter for a record with no violation. **Looser** for any other: a second outcome or a wrong result became `INVALID`, with the advice to run again | Only the first half. Lag can hide a late refusal, and causes no wrong result | Any violation is `FAIL` again. `INVALID` replaces only `PASS` |
+
+Two things still rest on the product's word, because a recording has no link trace. A handheld that reports no drones after its restart
+has no time limit until it reports one. P5 leaves out `no_coverage` and `no_standby`; the testbed's rule, which reads the trace, does not.
+
+The list of promises lacked several of the design's and those that were added since 8d4021a; they are in the second table under
+[Promises](#promises). Every test that `docs/guarantees.md` and `docs/security.md` name exists. `docs/guarantees.md` omitted that
+a restarted handheld without coverage leaves its jobs open, the limit on tombstones, the shared quota of messages with several
+recipients, and that a revocation ends P1 and P3 for that handheld.
