@@ -4,7 +4,7 @@ import "time"
 
 // Runner executes jobs on a drone, one at a time. Its methods and callbacks run on the event loop.
 type Runner interface {
-	// GetKinds returns the job kinds that this drone offers.
+	// GetKinds returns the job kinds that this drone offers. The drone advertises its speed for the first.
 	GetKinds() []string
 	// EstimateDuration returns the expected execution time for an input of sizeBytes.
 	EstimateDuration(kind string, sizeBytes int) time.Duration
