@@ -9,9 +9,12 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The commit point, leases and fencing](commit-point-and-fencing.md)
 - [Custody: each copy looks after itself](custody.md)
 - [Placement and admission](placement.md)
+- [A drone that hears the handheld but no other drone](isolated-custodian.md)
+- [Restarts: incarnations, tombstones and the recovery of a handheld](restarts.md)
 - [The second copy: over the mesh or from the handheld](second-copy.md)
 - [Lossless compression of raw thermal files](raw-compression.md)
 - [The person detector](person-detector.md)
+- [External job kinds: limits without a sandbox](external-commands.md)
 
 ## Network
 
@@ -21,6 +24,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Finding a handheld](directory.md)
 - [A collapse that outlived its cause](congestion-collapse.md)
 - [Identities, handshakes and revocation](identity.md)
+- [Encryption: per link, per datagram and per message](encryption-layers.md)
 
 ## Messages
 
@@ -32,6 +36,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 
 - [Event loop: one wake-up per tick](event-loop.md)
 - [Store: a log of recycled segments](store.md)
+- [Growth of memory and disk under steady load](state-growth.md)
 - [Host CPU: a flat profile, and what one machine can carry](host-cpu.md)
 - [Field mode](field-mode.md)
 
@@ -49,4 +54,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Peers: tuning the stack that swarmnet is compared with](peers.md)
 - [Independent check of the promises](independent-check.md)
 - [Review of the assembled system](review.md)
+- [Review of the testbed, the tools and the peers](testbed-review.md)
+- [New-user trial and review of the interfaces](new-user-trial.md)
+- [The code against its specifications, and the TAK credential](specifications.md)
 - [Running on many machines](many-machines.md)

@@ -31,6 +31,11 @@ store finds corrupt is rewritten from memory.
 from that, with no code of their own: the link layer hands unacknowledged chunks back to the router, and a forwarding
 stream reads the arrival list of the blob that another stream fills.
 
+**Quotas are fractions of the capacity, chosen by reasoning and not tuned.** New items may fill three quarters, because a fleet that is
+full to the last byte cannot repair a crash. A dead drone's copies spread over about eight neighbors, which needs an eighth of each, so a quarter
+leaves slack. One origin or destination gets no new item once it holds an eighth (12 MiB): an absent, popular recipient then leaves room for others, and
+a single camera can still have 30 images in custody. Repairs ignore both limits, because their items are already acknowledged.
+
 ## Wrong guesses
 
 - Two custodians that drained at once never finished. Each asked the other to find a new partner, and the other's

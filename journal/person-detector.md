@@ -70,3 +70,9 @@ file embeds sensor counts. All four false-color camera samples do.
   0.642 after stage 2. Survivors lie down, so this is the most important gap. Next to try: uniform rotation and longer training.
 - The kernel test first captured the selected kernel in a package variable, before `init` had chosen it, and so compared the
   portable kernel with itself. The benchmark exposed it by reporting 2.7 GFLOP/s for both.
+
+## The hot-spot detector
+
+The other built-in job kind needs no training: it subtracts the interpolated medians of 32-pixel tiles, and reports connected regions above
+four robust standard deviations. A single threshold for the whole frame fails where sunlit and shaded ground differ by more than a person does, and a local mean is pulled up by the
+warm object itself. These alternatives were not measured. It takes a few milliseconds, which lets the benchmark check every result, and it cannot tell a person from any other warm object.

@@ -18,6 +18,10 @@ coverage, nor of a job's whole latency.
 **The subscription follows the viewer.** Reports stop when no console is open, so by default they cost nothing.
 `tuning.telemetry.always_on` keeps them flowing, which gives the charts a history when a console opens.
 
+Position reports between handhelds (`presence`) follow the same reasoning. They stay outside custody, because a report that waited
+for an absent recipient would be wrong when it arrived, and would cost two synced copies. A newer report replaces an unsent one, and a refresh every 30 s
+repairs loss.
+
 ## Cost
 
 Job p99 in the simulated peak, without and with telemetry:

@@ -219,6 +219,15 @@ func TestIngressTakesOverFromHolderThatLosesTheMeshBeforeItHasTheInput(t *testin
 	}
 }
 
+func TestReservationExpiresWhenItsRequesterFallsSilent(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	s.Filter = func(d harness.Datagram) bool { return d.Protocol != mesh.ProtocolTransfer }
+	s.submitJob(newRequest())
+	require.True(t, s.RunUntil(time.Second, func() bool { return s.drones[mesh.DroneID(1)].custody.GetCopyCount() == 1 }))
+	s.handheld.Crash()
+	s.requireEmptyStores()
+}
+
 func TestJobOfRevokedRequesterIsReleased(t *testing.T) {
 	s := newTestSwarm(t, 2)
 	s.waitUntilAccepted(s.submitJob(newRequest()))
