@@ -272,23 +272,24 @@ func (c *Custodian) HandleConfirmed(held *custody.Copy) {
 		c.assignTasks(h)
 		if h.isSenderWaiting {
 			c.schedule(&h.reportTimer, 0)
-		} else if h.undeliveredCount > 0 {
-			c.sendReceiptsToPartner(h)
+		} else if h.undeliveredCount > 0 && h.undeliveredCount < h.recipients.countIDs() {
+			c.sendProgress(h.copy.GetPartner(), false, h.envelope.id, 0, h.delivered)
 		}
+		c.sendMarksToPartner(h)
 	}
 }
 
-// sendReceiptsToPartner tells a new or restarted partner which recipients have the message, and which
-// of the others had its predecessor. The marks that a copy depends on thus outlast its first two drones.
-func (c *Custodian) sendReceiptsToPartner(h *holding) {
-	if h.undeliveredCount < h.recipients.countIDs() {
-		c.sendProgress(h.copy.GetPartner(), false, h.envelope.id, 0, h.delivered)
-	}
+// sendMarksToPartner sends, for each recipient that lacks the message, the mark of its predecessor's stream.
+// Even a mark below the predecessor is sent: an earlier message on other drones may depend on it.
+func (c *Custodian) sendMarksToPartner(h *holding) {
 	datagram, markCount := c.beginDatagram(kindPartnerMarks), 0
 	for index, recipient := range h.recipients.iterateIDs() {
 		own, _ := h.envelope.findSlot(recipient)
-		if markCount < MaxRecipients && !h.delivered.Has(index) && own.predecessor != (ID{}) && c.marks.isDelivered(own.predecessor, recipient) {
-			datagram, markCount = appendID(datagram.Node(recipient), own.predecessor), markCount+1
+		if markCount == MaxRecipients || h.delivered.Has(index) || own.predecessor == (ID{}) {
+			continue
+		}
+		if sequence := c.marks.getSequence(own.predecessor.Sender, recipient); sequence > 0 {
+			datagram, markCount = appendID(datagram.Node(recipient), ID{own.predecessor.Sender, sequence}), markCount+1
 		}
 	}
 	if markCount > 0 {

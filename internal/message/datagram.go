@@ -25,7 +25,7 @@ const (
 	kindMark                         // to a recipient: ID that one of its incarnations has given a receipt for
 	kindProbe                        // asks for kindProbeReply
 	kindProbeReply                   // no fields
-	kindPartnerMarks                 // drone to its partner: pairs of recipient and a predecessor that it gave a receipt for
+	kindPartnerMarks                 // drone to its partner: pairs of recipient and an ID that it gave a receipt for
 )
 
 // Network is the part of the routing layer that this package uses.

@@ -261,6 +261,45 @@ func TestMarkMovesWithTheCopyThatDependsOnIt(t *testing.T) {
 	}
 }
 
+// The message with the mark and its direct successor have no drone in common. Only the drones of a later
+// message can pass the mark on before both of its own drones lose their disks.
+func TestMarkMovesWithALaterCopyOfItsStream(t *testing.T) {
+	s, sender, recipient := newSwarm(t, 1, 4, 2), mesh.HandheldID(0), mesh.HandheldID(1)
+	storeOnPair := func(body string, primary, partner int) ID {
+		for _, drone := range []int{primary, partner} {
+			s.Isolate(mesh.DroneID(drone))
+		}
+		s.Isolate(sender)
+		s.Connect(sender, mesh.DroneID(primary))
+		s.Connect(mesh.DroneID(primary), mesh.DroneID(partner))
+		id := s.sendText(0, body, 1)
+		s.waitForState(id, Stored)
+		require.ElementsMatch(t, []int{primary, partner}, s.listHolders(id))
+		return id
+	}
+	s.Isolate(recipient)
+	released := storeOnPair("released", 0, 1)
+	s.Isolate(sender)
+	s.Connect(recipient, mesh.DroneID(0))
+	s.waitUntil("the first message is released", func() bool { return len(s.listHolders(released)) == 0 })
+	s.Isolate(recipient)
+	storeOnPair("successor", 2, 3)
+	storeOnPair("later", 1, 2)
+	s.handhelds[0].Crash()
+	s.Run(100 * time.Millisecond)
+
+	s.ConnectAll()
+	s.Isolate(recipient)
+	for _, index := range []int{0, 1} {
+		s.restartDrone(index, virtual.NewDisk())
+		s.Run(10 * time.Second)
+	}
+	s.restartHandheld(1, virtual.NewDisk())
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, []string{"successor", "later"}, s.readBodies(1))
+}
+
 func TestSenderRedeliversWhenBothCustodiansAreLost(t *testing.T) {
 	s := newSwarm(t, 1, 3, 2)
 	s.Isolate(mesh.HandheldID(1))

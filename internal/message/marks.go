@@ -114,9 +114,16 @@ func (t *markTable) compareAges(a, b markSlot) int {
 	return cmp.Or(cmp.Compare(t.marks[a].raiseCount, t.marks[b].raiseCount), cmp.Compare(a, b))
 }
 
+// getSequence returns the mark of the stream from sender to recipient, or 0 if there is none.
+func (t *markTable) getSequence(sender mesh.Peer, recipient mesh.NodeID) uint64 {
+	if index, found := t.findStream(newStream(sender, recipient)); found {
+		return t.marks[t.byStream[index]].sequence
+	}
+	return 0
+}
+
 func (t *markTable) isDelivered(id ID, recipient mesh.NodeID) bool {
-	index, found := t.findStream(newStream(id.Sender, recipient))
-	return id.Sequence == 0 || found && t.marks[t.byStream[index]].sequence >= id.Sequence
+	return t.getSequence(id.Sender, recipient) >= id.Sequence
 }
 
 // raise records a receipt in memory. The caller calls writeDirtyPages before it deletes the copy.
