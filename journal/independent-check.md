@@ -53,7 +53,7 @@ promises, so they rest on the project's own tests. Tests without a package are i
 | A full or stalled disk refuses, and nothing is evicted | design, storage | `TestFullStoreRefusesAndRecoversAutomatically`, `store.TestStalledDiskBoundsTheQueue`, `TestNothingExpiresSilently` |
 | Quotas and retention; an absent recipient blocks nobody else | design, messages | `custody.TestQuotaAndCapacityRefuseThenRecover`, `message.TestTeamWithAnAbsentMemberCannotFillTheOutbox`, `message.TestRetentionBoundsInboxAndHistory` |
 | No copy leaks after a partition or from a stale disk | design | The final state of each random trial; `custody.TestSupersededCopyIsDropped` |
-| Reservations expire | design, architecture | No named test. Without any expiry, one of the 80 trials of `go test` fails; without the 1.5 s limit on silence alone, none does |
+| Reservations expire | design, architecture | `job.TestReservationExpiresWhenItsRequesterFallsSilent` |
 | The ledger rejects a stale token; a holder stops when its lease lapses | design | `TestResultUnderStaleTokenIsFenced`, `TestHolderPausedPastTakeoverDoesNotContinue`, the model |
 | A rejected send leaves no gap; an urgent message lifts its stream; backlogs are paced | design, messages | `message.TestFullSenderDiskRejectsWithoutBlockingTheStream`, `message.TestUrgentMessageLiftsItsStreamPastCongestion`, `message.TestUnansweredTrafficDoesNotGrowWithTheBacklog` |
 | Marks move with the copies that depend on them | messages | `message.TestMarkMovesWithTheCopyThatDependsOnIt` |
@@ -64,6 +64,30 @@ promises, so they rest on the project's own tests. Tests without a package are i
 | A drone hands over before it lands | design, deployment | `autopilot.TestLowBatteryNeedsThreeSecondsAndEndsWithANewBattery`, `TestDrainedCustodiansHandOverBeforeTheyLeave` |
 | A failing job kind fails only its job | job-kinds | `executor.TestPanicFailsOnlyItsJob`, `executor.TestRunnerOffersCommandsAndSurvivesTheirCrash` |
 | Positions, markers, maydays, TAK's replay, incidents, the pages and exit codes, none of which the recorder uses | api, tak, console, rescuer, cli | `tak.TestReconnectionGetsMapStateAndOnlyMissedChat`, `console.TestIncidentsFollowTheInboxAndOutliveRestartsAndRetention`, `cli.TestCommands`, `test/interop` |
+| Urgent jobs go first; placement prefers links that last | design, architecture | `job.TestUrgentJobOvertakesTheQueue`, `job.TestPlacementPrefersDurableLinks` |
+| A job survives the loss of both drones, and a message does through its sender | guarantees | `job.TestJobIsPlacedAgainWhenBothDronesDie`, `message.TestSenderRedeliversWhenBothCustodiansAreLost` |
+| A restart is noticed, routes avoid a break, and no stale route stays | link, routing | `link.TestRestartIsReportedAsNewIncarnation`, `route.TestDatagramsInFlightAreReroutedAroundABreak`, `TestCentralDroneKilledLeavesNoStaleRoutes` |
+| A data directory is locked; one of an unknown version is left untouched | storage, deployment | `host.TestStoreIsLockedAndSurvivesReopen`, `store.TestUnknownVersionIsRefusedAndUntouched` |
+| Protocols do no I/O, and a simulation is repeatable | design, architecture | `stack.TestProtocolsImportNoSourceOfIOOrGlobalRandomness`, `TestTrialIsExactlyRepeatable` |
+| An external command has a timeout, a memory limit and a minimal environment | job-kinds | `external.TestTimeoutKillsProcessGroup`, `external.TestRunEnforcesMemoryLimit`, `external.TestRunHidesEnvironmentAndRemovesWorkingDirectory` |
+| An unreadable image is an error, and an unsuitable one has a warning | detector | `thermal.TestDecodeNamesCauseOfFailure`, `thermal.TestDecodeWarnsOfFalseColor` |
+| Users' text stays text in pages, exports and terminals | console, cli | `test/interop`, `console.TestExportsKeepTextAsTextAndCoordinatesAsNumbers`, `cli.TestCommands` |
+| Telemetry stays within its budget; only the latest position is sent | console, messages | `telemetry.TestReportsStayWithinTheBudget`, `presence.TestOnlyTheLatestReportIsSentAndKept` |
+
+No rule covers these promises, and a search of the tests by name and keyword found none for them.
+
+| Promise | Source | Nearest evidence |
+|---|---|---|
+| A tombstone lasts 5 minutes, and a drone keeps at most 8,192 | guarantees | The adoption tests, which roll back soon after the outcome |
+| A long upload that was admitted in time is not refused afterwards | design, guarantees | `P4-refusal-time` rejects a refusal after 2 s, but not one between the admission and 2 s |
+| Inputs of up to 16 MiB cross the swarm | api, job-kinds | The recorder's largest input has 1.6 MB; `docs/api.md` has a timing for 16 MB |
+| 429 beyond 256 open jobs or 128 MiB of uploads; at most 1,024 connections | api | None |
+| The bounds of the reorder buffer and of the incident log | messages, console | None |
+| At most 1,000 key agreements a second | security | None |
+| Packets of another version are ignored | deployment | `link.TestModifiedPacketsAreRejected` flips random bits |
+| The hand-over at a service stop takes at most 10 s | deployment | `field.TestSwarmInNetworkNamespaces` stops a drone, with no assertion on the time |
+| The drone sends no command to its autopilot | deployment | None |
+| An external command dies with its drone, and first when memory runs out | job-kinds | None |
 
 ## Method
 
@@ -240,3 +264,30 @@ The list of promises lacked several of the design's and those that were added si
 [Promises](#promises). Every test that `docs/guarantees.md` and `docs/security.md` name exists. `docs/guarantees.md` omitted that
 a restarted handheld without coverage leaves its jobs open, the limit on tombstones, the shared quota of messages with several
 recipients, and that a revocation ends P1 and P3 for that handheld.
+
+## Final runs
+
+A fourth model, which wrote none of the code, repeated the check on 6fb64af with no change to a rule, limit or workload. An earlier
+attempt at the same seeds was interrupted, and its output was lost unread. These runs were made once each, one after another, on an
+otherwise quiet machine with 32 cores. B is at 38 jobs/s and 700 messages/s. The load average is that of the run's last minute.
+
+| Seed | Commit | Run | Jobs | Messages | Fault events | Load average | Recorder lag | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 4107 | 6fb64af | H | 653 | 5,095 | 64 | 17 | 21 ms | Pass |
+| 6001 | 6fb64af | H | 710 | 5,143 | 64 | 20 | 12 ms | Pass |
+| 6002 | 6fb64af | H | 668 | 5,226 | 64 | 18 | 29 ms | Pass |
+| 6003 | 6fb64af | B | 2,066 | 38,275 | 64 | 13 | No recorder; emulator lag p99 2 ms | Pass. The testbed's P5 rule passes with 99.31% |
+
+Each run had 15 pauses, 14 isolations, 5 kills, 11 restarts and 3 drains of drones; 6 kills, 5 restarts and one radio outage of
+handheld groups; a partition and its end, a storm and a clock skew. The checker's 6 unit tests pass.
+
+- Each of the 55 rules examined at least one case in at least one run. The per-job rules with the fewest were `P4-restart-reason`
+  (6 jobs, none in seeds 6001 and 6002) and `P1-allow-late` (19). Only seed 6003 exercises the rules for B, P5 among them.
+- Six refusals took more than 2 s: 3.9 to 4.3 s, two in seed 4107 and four in 6003. All have the reason `restarted` and are within
+  the documented exception.
+- Four jobs have no outcome. Each was submitted within 0.4 s of a kill that wiped or rolled back its requester's disk, which is
+  beyond the conditions.
+- One job of seed 6003 failed at its deadline. The 53 failures in the recordings are the recorder's deliberately invalid images.
+
+The comparison with the design, the README and `docs/` added the last nine rows of the second table under [Promises](#promises),
+and the third table.
