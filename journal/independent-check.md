@@ -267,9 +267,10 @@ recipients, and that a revocation ends P1 and P3 for that handheld.
 
 ## Final runs
 
-A fourth model, which wrote none of the code, repeated the check on 6fb64af with no change to a rule, limit or workload. An earlier
-attempt at the same seeds was interrupted, and its output was lost unread. These runs were made once each, one after another, on an
-otherwise quiet machine with 32 cores. B is at 38 jobs/s and 700 messages/s. The load average is that of the run's last minute.
+A fourth model repeated the check on 6fb64af, and a fifth on 38f553b, the one fix that followed. Neither wrote any of the code or
+changed a rule, limit or workload. An earlier attempt at the seeds of 6fb64af was interrupted, and its output was lost unread.
+These runs were made once each, one after another, on an otherwise quiet machine with 32 cores. B is at 38 jobs/s and
+700 messages/s. The load average is that of the run's last minute.
 
 | Seed | Commit | Run | Jobs | Messages | Fault events | Load average | Recorder lag | Verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -277,17 +278,27 @@ otherwise quiet machine with 32 cores. B is at 38 jobs/s and 700 messages/s. The
 | 6001 | 6fb64af | H | 710 | 5,143 | 64 | 20 | 12 ms | Pass |
 | 6002 | 6fb64af | H | 668 | 5,226 | 64 | 18 | 29 ms | Pass |
 | 6003 | 6fb64af | B | 2,066 | 38,275 | 64 | 13 | No recorder; emulator lag p99 2 ms | Pass. The testbed's P5 rule passes with 99.31% |
+| 6004 | 38f553b | H | 694 | 5,168 | 64 | 16 | 11 ms | Pass |
+| 6005 | 38f553b | H | 689 | 4,954 | 64 | 17 | 11 ms | Pass |
+| 6006 | 38f553b | B | 1,992 | 38,568 | 64 | 12 | No recorder; emulator lag p99 2 ms | Pass. The testbed's P5 rule passes with 99.57% |
 
 Each run had 15 pauses, 14 isolations, 5 kills, 11 restarts and 3 drains of drones; 6 kills, 5 restarts and one radio outage of
-handheld groups; a partition and its end, a storm and a clock skew. The checker's 6 unit tests pass.
+handheld groups; a partition and its end, a storm and a clock skew. The checker is the same in both commits, and its 6 unit tests pass.
 
-- Each of the 55 rules examined at least one case in at least one run. The per-job rules with the fewest were `P4-restart-reason`
-  (6 jobs, none in seeds 6001 and 6002) and `P1-allow-late` (19). Only seed 6003 exercises the rules for B, P5 among them.
-- Six refusals took more than 2 s: 3.9 to 4.3 s, two in seed 4107 and four in 6003. All have the reason `restarted` and are within
-  the documented exception.
-- Four jobs have no outcome. Each was submitted within 0.4 s of a kill that wiped or rolled back its requester's disk, which is
-  beyond the conditions.
-- One job of seed 6003 failed at its deadline. The 53 failures in the recordings are the recorder's deliberately invalid images.
+- On each commit, each of the 55 rules examined at least one case. The per-job rules with the fewest were `P4-restart-reason`
+  (6 jobs on 6fb64af and 2 on 38f553b; none in seeds 6001, 6002 and 6005) and `P1-allow-late` (19 and 11). Only seeds 6003 and 6006
+  exercise the rules for B, P5 among them.
+- Eight refusals took more than 2 s: 3.9 to 4.3 s, two in seed 4107, four in 6003, and one each in 6004 and 6006. All have the reason
+  `restarted` and are within the documented exception.
+- Ten jobs have no outcome, four on 6fb64af and six on 38f553b. Each was submitted within 0.4 s of a kill of its requester that is
+  beyond the conditions: in eight cases the disk was wiped or rolled back, and in two (seeds 6004 and 6006) the requester never restarted.
+- One job of seed 6003 failed at its deadline. The failures in the recordings, 53 on 6fb64af and 43 on 38f553b, are the recorder's
+  deliberately invalid images.
 
-The comparison with the design, the README and `docs/` added the last nine rows of the second table under [Promises](#promises),
-and the third table.
+The fifth model also read 38f553b, and found no way for its marks to release an undelivered message or to make a recipient skip or
+reorder one. A drone sends only a mark from its own table, for the same sender incarnation and recipient, and a receipt already covers
+every earlier message of its stream. The marks go in one unacknowledged datagram, for at most 64 recipients of a copy. A mark that is
+not passed on can leave successors in custody, but releases nothing.
+
+The fourth model's comparison with the design, the README and `docs/` added the last nine rows of the second table under
+[Promises](#promises), and the third table.
