@@ -156,9 +156,18 @@ test("loads earlier survivor reports", async () => {
   const content = { to: ["h19"], content_type: "application/vnd.swarmnet.survivor+json", data: { job_id: "j", kind: "person", detection_count: 1, confidence: 0.5 } };
   await Promise.all(Array.from({ length: 120 }, () => swarm.request("/v1/handhelds/h18/messages?wait=50s", content)));
   const page = await openPage("h19", DESKTOP);
+  const reports = page.locator("#alert-list .found");
+  await reports.nth(99).waitFor();
+  assert.equal(await reports.count(), 100);
+
+  const heldRoute = new Promise((resolve) => page.route("**/inbox/history?*", resolve));
   await clickButton(page, "Show earlier reports");
-  await page.getByRole("button", { name: "Show earlier reports" }).waitFor({ state: "detached" });
-  assert.equal(await page.locator("#alert-list .found").count(), 120);
+  const loadingButton = page.getByRole("button", { name: "Loading…", disabled: true });
+  await loadingButton.waitFor();
+  await (await heldRoute).continue();
+  await reports.nth(119).waitFor();
+  assert.equal(await reports.count(), 120);
+  assert.equal(await page.locator("#alert-list button").count(), 0);
 });
 
 test("without coverage, refuses a scan, runs it late, and shows who lacks a mayday", async () => {
