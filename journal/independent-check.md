@@ -73,21 +73,25 @@ promises, so they rest on the project's own tests. Tests without a package are i
 | An unreadable image is an error, and an unsuitable one has a warning | detector | `thermal.TestDecodeNamesCauseOfFailure`, `thermal.TestDecodeWarnsOfFalseColor` |
 | Users' text stays text in pages, exports and terminals | console, cli | `test/interop`, `console.TestExportsKeepTextAsTextAndCoordinatesAsNumbers`, `cli.TestCommands` |
 | Telemetry stays within its budget; only the latest position is sent | console, messages | `telemetry.TestReportsStayWithinTheBudget`, `presence.TestOnlyTheLatestReportIsSentAndKept` |
+| A tombstone lasts 5 minutes, and a drone keeps at most 8,192 | guarantees | `job.TestTombstoneLastsFiveMinutes`, `job.TestOldestTombstoneIsDeletedBeyondTheLimit` |
+| A long upload that was admitted in time is not refused afterwards | design, guarantees | `job.TestAdmittedLongUploadIsNeverRefused`, without a restart of the handheld |
+| Inputs of up to 16 MiB cross the swarm | api, job-kinds | `job.TestLargestInputCrossesTheMesh`, on a fake network with no rate limit |
+| 429 beyond 256 open jobs or 128 MiB of uploads; at most 1,024 connections | api | `api.TestJobBeyondTheOpenLimitAsksForRetry`, `api.TestUploadBeyondTheMemoryBudgetAsksForRetry`, `httpserver.TestConnectionBeyondTheLimitWaits` |
+| The bounds of the reorder buffer and of the incident log | messages, console | `message.TestFullReorderBufferKeepsTheEarliestMessages`, `console.TestFullIncidentLogDeletesTheLeastRecentlyChanged` |
+| At most 1,000 key agreements a second | security | `link.TestKeyAgreementsAreRateLimited`, which allows a burst of 50 more |
+| Packets of another version are ignored | deployment | `link.TestPacketsOfAnotherVersionAreIgnored` |
+| The hand-over at a service stop takes at most 10 s | deployment | `field.TestStopAbandonsTheHandOverAfterTenSeconds` |
+| The drone sends no command to its autopilot | deployment | `autopilot.TestDroneSendsNoCommand` |
+| An external command dies with its drone, and first when memory runs out | job-kinds | `external.TestCommandDiesWithItsDrone`; `external.TestCommandHasTheHighestOOMScoreAdjustment`, which reads the setting and exhausts no memory |
 
-No rule covers these promises, and a search of the tests by name and keyword found none for them.
+The last ten promises had no test until the [final runs](#final-runs). Each of their 15 tests fails under at least one mutation of the
+code that it covers. Writing them showed two differences between the code and the documents at cecb8c5:
 
-| Promise | Source | Nearest evidence |
-|---|---|---|
-| A tombstone lasts 5 minutes, and a drone keeps at most 8,192 | guarantees | The adoption tests, which roll back soon after the outcome |
-| A long upload that was admitted in time is not refused afterwards | design, guarantees | `P4-refusal-time` rejects a refusal after 2 s, but not one between the admission and 2 s |
-| Inputs of up to 16 MiB cross the swarm | api, job-kinds | The recorder's largest input has 1.6 MB; `docs/api.md` has a timing for 16 MB |
-| 429 beyond 256 open jobs or 128 MiB of uploads; at most 1,024 connections | api | None |
-| The bounds of the reorder buffer and of the incident log | messages, console | None |
-| At most 1,000 key agreements a second | security | None |
-| Packets of another version are ignored | deployment | `link.TestModifiedPacketsAreRejected` flips random bits |
-| The hand-over at a service stop takes at most 10 s | deployment | `field.TestSwarmInNetworkNamespaces` stops a drone, with no assertion on the time |
-| The drone sends no command to its autopilot | deployment | None |
-| An external command dies with its drone, and first when memory runs out | job-kinds | None |
+- The handshake limiter allows a burst of 50 on top of its rate, so the first second of replayed initiations caused 1,048 key agreements.
+- If the handheld restarts during an admitted long upload without `allow_late`, the input is lost, and the job is `refused` with the
+  reason `restarted`. The documents said that such a job can only succeed or fail.
+
+The documents now state both.
 
 ## Method
 
@@ -300,5 +304,5 @@ reorder one. A drone sends only a mark from its own table, for the same sender i
 every earlier message of its stream. The marks go in one unacknowledged datagram, for at most 64 recipients of a copy. A mark that is
 not passed on can leave successors in custody, but releases nothing.
 
-The fourth model's comparison with the design, the README and `docs/` added the last nine rows of the second table under
-[Promises](#promises), and the third table.
+The comparison with the design, the README and `docs/` added the last 19 rows of the second table under [Promises](#promises).
+Ten of them had no test at the time.

@@ -154,6 +154,27 @@ func TestIncidentsFollowTheInboxAndOutliveRestartsAndRetention(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, p.call(http.MethodGet, "thumbnail?incident=marker-a", "").Code)
 }
 
+func TestFullIncidentLogDeletesTheLeastRecentlyChanged(t *testing.T) {
+	const limit = 20_000
+	p := newCommandPost(t, false)
+	p.receive(1, client.ContentTypeMarker, client.Marker{UID: "changed"})
+	p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{Thumbnail: []byte("JPEG")})
+	const survivorID = "m-h1-0000000000000000-2"
+	for index := range limit - 2 {
+		p.receive(1, client.ContentTypeMarker, client.Marker{UID: fmt.Sprint(index)})
+	}
+	p.receive(1, client.ContentTypeMarker, client.Marker{UID: "changed", Remarks: "moved"})
+	require.Equal(t, http.StatusOK, p.call(http.MethodGet, "thumbnail?incident="+survivorID, "").Code)
+	p.receive(1, client.ContentTypeMarker, client.Marker{UID: "beyond the limit"})
+	require.Equal(t, http.StatusNotFound, p.call(http.MethodGet, "thumbnail?incident="+survivorID, "").Code)
+
+	isStored := map[string]bool{}
+	p.node.Store.Scan("console/", func(key string, _ []byte) { isStored[key] = true })
+	require.Equal(t, limit, len(isStored))
+	require.True(t, isStored[incidentPrefix+"marker-changed"])
+	require.False(t, isStored[incidentPrefix+survivorID])
+}
+
 func TestExportsKeepTextAsTextAndCoordinatesAsNumbers(t *testing.T) {
 	p := newCommandPost(t, false)
 	const text = " =SUM(A1), \"é\"\nsecond line"

@@ -3,7 +3,9 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,6 +126,69 @@ func TestModifiedPacketsAreRejected(t *testing.T) {
 		numbers[readNumber(datagram.data)] = true
 	}
 	require.Len(t, numbers, 1000)
+}
+
+func TestPacketsOfAnotherVersionAreIgnored(t *testing.T) {
+	f := newFixture(t, fixtureOptions{droneCount: 2})
+	recorded := f.recordPackets()
+	f.runUntil(time.Second, f.isConnected)
+	f.run(200 * millisecond)
+	f.dropAllPackets()
+	for version := range byte(16) {
+		for _, id := range []mesh.NodeID{d(0), d(1)} {
+			n := f.restartNode(id)
+			n.injectPackets(recorded[id]...)
+			for _, packet := range n.injected {
+				packet.Data[0] = version<<4 | packet.Data[0]&0x0f
+			}
+			clear(f.counters)
+			f.runTick()
+			if version == 1 {
+				require.NotEmpty(t, n.known)
+				continue
+			}
+			require.Empty(t, n.known, "version %d", version)
+			require.EqualValues(t, len(recorded[id]), f.counters["link_rejected_packets"], "version %d", version)
+		}
+	}
+}
+
+// countingReader counts the reads of a node's entropy. A key agreement needs one, for its ephemeral key.
+type countingReader struct {
+	io.Reader
+	readCount int
+}
+
+func (r *countingReader) Read(buffer []byte) (int, error) {
+	r.readCount++
+	return r.Reader.Read(buffer)
+}
+
+func TestKeyAgreementsAreRateLimited(t *testing.T) {
+	const limitPerSecond, burstCount = 1000, 50
+	f := newFixture(t, fixtureOptions{droneCount: 2})
+	recorded := f.recordPackets()
+	for range 2 { // a repetition of the latest initiation needs no key agreement
+		f.restartNode(d(0))
+		f.restartNode(d(1))
+		f.runUntil(time.Second, f.isConnected)
+	}
+	f.dropAllPackets()
+	recorded[d(1)] = append(recorded[d(1)], radio.Packet{Source: radio.Address(d(0)), Data: appendSenderHeader(nil, packetSolicitation, d(0))})
+	for _, id := range []mesh.NodeID{d(0), d(1)} {
+		packets := slices.DeleteFunc(recorded[id], func(packet radio.Packet) bool { return packet.Data[0] < packetInitiation })
+		n := f.restartNode(id)
+		entropy := &countingReader{Reader: n.environment.Entropy}
+		n.environment.Entropy = entropy
+		for range time.Second / mesh.TickInterval {
+			n.injectPackets(slices.Repeat(packets, 4)...)
+			f.runTick()
+		}
+		require.Positive(t, entropy.readCount, id)
+		require.LessOrEqual(t, entropy.readCount, limitPerSecond+burstCount, id)
+	}
+	f.filter = nil
+	f.runUntil(5*time.Second, f.isConnected)
 }
 
 func TestRevokedDeviceLosesItsLinksAndTheBeaconKeys(t *testing.T) {

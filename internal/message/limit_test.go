@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/harness"
 	"github.com/vuhara/swarmnet/internal/wire"
 )
 
@@ -87,4 +88,32 @@ func TestLowerInboxRetentionAppliesAtStart(t *testing.T) {
 	s.tuning.InboxRetentionMessages = 4
 	s.restartHandheld(1, nil)
 	require.Equal(t, bodies[6:], s.readBodies(1))
+}
+
+func TestFullReorderBufferKeepsTheEarliestMessages(t *testing.T) {
+	for bodyBytes, expectedCount := range map[int]int{1: 2048, 32 << 10: 2 << 20 / (32 << 10)} {
+		s := newSwarm(t, 1, 2, 3)
+		r, sender := s.handhelds[1].receiver, s.handhelds[2].Node.Environment.Self
+		addArrival := func(sequence int) {
+			r.addToBuffer(&arrival{Delivery: Delivery{ID: ID{Sender: sender, Sequence: uint64(sequence)}, Content: Content{Body: make([]byte, bodyBytes)}}})
+		}
+		for index := range expectedCount + 10 {
+			addArrival(3 + index)
+		}
+		addArrival(2)
+		buffered := r.buffered[sender.ID]
+		require.Equal(t, expectedCount, len(buffered), "bodies of %d bytes", bodyBytes)
+		require.EqualValues(t, 2, buffered[0].ID.Sequence)
+		require.EqualValues(t, expectedCount+1, buffered[expectedCount-1].ID.Sequence)
+
+		// Another sender's second message overtakes its first, does not fit, and is transmitted again.
+		overflowCount := r.Counters["message_reorder_overflows"]
+		first := s.sendText(0, "first", 1)
+		s.Filter = func(d harness.Datagram) bool { return getEnvelopeID(d) != first }
+		s.sendText(0, "second", 1)
+		s.waitUntil("the second message is dropped", func() bool { return r.Counters["message_reorder_overflows"] > overflowCount })
+		s.Filter = nil
+		s.waitUntilIdle()
+		require.Equal(t, []string{"first", "second"}, s.readBodies(1))
+	}
 }

@@ -1,0 +1,76 @@
+package field
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/handheld"
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mesh"
+	"github.com/vuhara/swarmnet/internal/message"
+	"github.com/vuhara/swarmnet/internal/monitor"
+)
+
+// storeUndeliverableMessage runs a handheld until two drones have its message to the absent handheld h1.
+func storeUndeliverableMessage(config Config, logger *slog.Logger) error {
+	return runProcess(config, false, logger, func(p *process) error {
+		node, err := handheld.New(p.newStackConfig(config, p.newFixNavigator(nil)))
+		if err != nil {
+			return err
+		}
+		p.loop.Add(node)
+		p.loop.After(testTimeout, func() { p.stop(fmt.Errorf("message is not stored after %v", testTimeout)) })
+		node.Messages.Observe(func(status message.Status) {
+			if status.State == message.Stored {
+				p.stop(nil)
+			}
+		})
+		_, err = node.Messages.Send(message.Request{Recipients: []mesh.NodeID{mesh.HandheldID(1)}, Content: message.Content{Body: []byte("text")}})
+		return err
+	})
+}
+
+// With no third drone, the hand-over cannot finish. The loops poll their sockets, so they can run in virtual time.
+func TestStopAbandonsTheHandOverAfterTenSeconds(t *testing.T) {
+	directory, logs, addresses := t.TempDir(), &logBuffer{}, findFreeAddresses(t, 3)
+	mission, err := identity.NewMission(identity.ListDevices(2, 2))
+	require.NoError(t, err)
+	require.NoError(t, mission.Save(filepath.Join(directory, "mission")))
+	logger, signalPath := monitor.NewLogger(logs, slog.LevelInfo), writeFile(t, filepath.Join(directory, "signal"), "")
+	writeConfig := func(id, address, peers string) string {
+		return writeFile(t, filepath.Join(directory, id+".yaml"), fmt.Sprintf("id: %s\nradio: {listen: %s, signal_file: %q, %s}", id, address, signalPath, peers))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		stopped := make(chan error, 2)
+		for index := range 2 {
+			config, err := LoadDroneConfig(writeConfig(fmt.Sprint("d", index), addresses[index], fmt.Sprintf("mesh_peers: [%s], access_peers: [%s]", addresses[1-index], addresses[2])))
+			require.NoError(t, err)
+			go func() { stopped <- RunDrone(ctx, config, logger) }()
+		}
+		config, err := LoadHandheldConfig(writeConfig("h0", addresses[2], fmt.Sprintf("access_peers: [%s, %s]", addresses[0], addresses[1])))
+		require.NoError(t, err)
+		require.NoError(t, storeUndeliverableMessage(config.Config, logger))
+
+		stop()
+		stopTime := time.Now()
+		for range 2 {
+			select {
+			case err := <-stopped:
+				require.NoError(t, err)
+				require.InDelta(t, 10, time.Since(stopTime).Seconds(), 0.1, "%s", logs)
+			case <-time.After(testTimeout):
+				t.Fatalf("a drone is still running %v after the stop", testTimeout)
+			}
+		}
+	})
+	require.Contains(t, logs.String(), "stopping before the hand-over finished")
+}
