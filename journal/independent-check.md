@@ -56,7 +56,7 @@ promises, so they rest on the project's own tests. Tests without a package are i
 | Reservations expire | design, architecture | `job.TestReservationExpiresWhenItsRequesterFallsSilent` |
 | The ledger rejects a stale token; a holder stops when its lease lapses | design | `TestResultUnderStaleTokenIsFenced`, `TestHolderPausedPastTakeoverDoesNotContinue`, the model |
 | A rejected send leaves no gap; an urgent message lifts its stream; backlogs are paced | design, messages | `message.TestFullSenderDiskRejectsWithoutBlockingTheStream`, `message.TestUrgentMessageLiftsItsStreamPastCongestion`, `message.TestUnansweredTrafficDoesNotGrowWithTheBacklog` |
-| Marks move with the copies that depend on them | messages | `message.TestMarkMovesWithTheCopyThatDependsOnIt` |
+| Marks move with the copies that depend on them | messages | `message.TestMarkMovesWithTheCopyThatDependsOnIt`, `TestMarkMovesWithALaterCopyOfItsStream` |
 | A storm does not raise control traffic; a hotspot is refused before its upload | design, link | `TestControlBudgetHoldsUnderBadInputAndLinkFlips`; the `storm` and `hotspot-overload` figures in `docs/performance.md`, where the second is partly missed |
 | A revocation frees the copies of jobs and messages | guarantees, messages | `job.TestJobOfRevokedRequesterIsReleased`, `message.TestRevocationReleasesCopiesWithoutClaimingDelivery` |
 | Radio security, enrollment and the TAK gateway's certificates | security | The table in `docs/security.md` |

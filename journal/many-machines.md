@@ -18,7 +18,26 @@ for their processes alone. [docs/scale.md](../docs/scale.md) has the current fig
 | 9 | 78a11b7 | `large`, full drain | 250 (1,004) | Pass, 99.98% | 433, 659 | 310 | 5.8 | 45% |
 | 10 | 78a11b7 | `large`, one drone per machine, 25 s drain | 1,000 (1,184) | **18,024 P4**, 75.31% | 646, infinite | 26,378 | 319 | 74% and 86% |
 
-Runs 11 to 19 (commit 3ad3260) are the table "Above the peak load" of the documentation. One of them has a P3 violation with the same cause as run 7: a shortened drain.
+Runs 11 to 19 (commit 3ad3260) were on 48 machines of four cores, for 90 s with a drain of 12 s:
+
+| Load | Seed | Violations | Within 3 s | Job p50, p99 | Message p50, p99 | Lag p99 | Cores per drone; all handhelds | Busy: median, maximum |
+|---|---|---|---|---|---|---|---|---|
+| 600 jobs/s | 61 | none | 99.91% | 503, 830 | 50, 176 | 3.5 | 0.168; 11.6 | 35%, 87% |
+| 600 jobs/s | 62 | none | 99.96% | 514, 843 | 49, 170 | 3.4 | 0.166; 11.5 | 37%, 91% |
+| 600 jobs/s | 63 | none | 99.99% | 503, 815 | 50, 167 | 3.3 | 0.168; 11.6 | 37%, 89% |
+| 700 jobs/s | 61 | none | 99.90% | 625, 1,016 | 51, 182 | 3.4 | 0.177; 11.8 | 41%, 91% |
+| 700 jobs/s | 62 | none | 99.94% | 649, 1,054 | 51, 178 | 3.4 | 0.176; 11.8 | 37%, 91% |
+| 700 jobs/s | 63 | none | 99.96% | 632, 1,031 | 52, 179 | 3.8 | 0.186; 12.3 | 43%, 91% |
+| 20,000 messages/s | 61 | none | 99.94% | 432, 674 | 54, 171 | 4.9 | 0.181; 14.7 | 41%, 89% |
+| 20,000 messages/s | 62 | **1 of P3** | 99.94% | 431, 693 | 53, 165 | 5.2 | 0.176; 14.3 | 39%, 92% |
+| 20,000 messages/s | 63 | none | 99.97% | 431, 673 | 53, 161 | 4.7 | 0.181; 14.5 | 42%, 92% |
+
+The P3 violation with seed 62 is one message that was acknowledged in the last 0.2 s of the load. By the trace, its recipient had no drone in range from 89.75 to 108.5 s, and
+the shortened drain ended at 102 s. Both drones still held it. The run was not repeated with the full drain.
+
+Runs 20 to 22 (commit 38f553b) are in the documentation: 700 jobs/s, 20,000 messages/s and `large` on 250 machines. All three have a longer tail than the earlier runs
+of the same load. Their machines lost more time to the hypervisor (up to 44 and 51%, against 31%) and their lag was 1.6 to 3 times as high. The two commits did not alternate
+on these machines, so that does not exclude a regression; on one host they did, and [were equal](final-measurements.md). Run 22 answers the doubt about run 9: late refusals do recur.
 
 ## What the failures were
 

@@ -80,4 +80,36 @@ TCP, and 1.5 s may be too early a resubmit for it. At 10 jobs/s its median is al
   jobs-only JetStream runs had 35 s.
 - swarmnet at 100 jobs/s (99.7, 100 and 99.4%; the last with a lag of 13 ms) is left out of the table, which has 110 and 120.
 
-swarmnet was measured at commit 2d3f6e1.
+## The first comparison
+
+Seeds 11 / 12 / 13, with swarmnet at commit 2d3f6e1. "Published" above refers to these runs.
+
+| At 50 jobs/s | swarmnet | TCP jobs, JetStream messages | JetStream for both |
+|---|---|---|---|
+| Jobs within 3 s, % | 99.5 / 100 / 100 | 98.9 / 100 / 100 | 27.8 / 41.4 / 33.1 |
+| Job p50, ms | 419 / 418 / 418 | 487 / 482 / 469 | ∞ |
+| Job p99, ms | 664 / 616 / 618 | ∞ / 1,049 / 1,086 | ∞ |
+| Message p50, ms | 35 / 35 / 35 | 59 / 57 / 54 | 141 / 112 / 132 |
+| Message p99, ms | 125 / 106 / 102 | 3,884 / 2,038 / 2,222 | 4,478 / 2,646 / 3,841 |
+
+The next table gives the share of jobs within 3 s, in percent. swarmnet carries the messages too; the peers carry only
+jobs, which favors them. The fleet's compute limit is 125 jobs/s.
+
+| Jobs/s | swarmnet | TCP | JetStream work queue |
+|---|---|---|---|
+| 10 | | | 96.5 / 100 / 100 |
+| 25 | | | 85.5 / 96.9 / cluster did not form |
+| 50 | 99.5 / 100 / 100 | 99.1 / 100 / 100 | |
+| 75 | | 98.7 / 99.6 / 100 | |
+| 90 | | not run / 84.6 / 77.6 | |
+| 110 | 99.6 / 100 / 100 | | |
+| 120 | 99.4 / 99.98 / 99.98 | | |
+
+| Advantage over the best peer; the goal is 2× | Seed 11 | Seeds 12 and 13 |
+|---|---|---|
+| Job p99 | the peer completes less than 99% | 1.7× and 1.8×: **goal missed** |
+| Highest tested rate with 99% on time | 2.4× (120 against 50) | 1.6× (120 against 75): **goal missed** |
+| Message p99 | 31× | 19× and 22× |
+
+The second comparison, at 38f553b, is in [the documentation](../docs/peers.md). Its seed 86 shows that 25 drones leave holes in their coverage, which
+set the p99 of every system. It did not repeat JetStream's jobs-only runs.

@@ -99,7 +99,18 @@ My first table of undelivered recipients deleted from a sorted slice, which made
 In seed 68876 of the fault trials, the two drones with a mark were wiped one after the other while they held the successors. The
 copies were repaired and the mark was not. A drone now sends a new partner the marks that a copy depends on. A mark is a true
 statement about a receipt, so this cannot lose or reorder anything. The seed is no evidence, because any change gives it another
-schedule; `TestMarkMovesWithTheCopyThatDependsOnIt` failed before. A mark on drones that hold no successor is still not repaired.
+schedule; `TestMarkMovesWithTheCopyThatDependsOnIt` failed before.
+
+**That fix was too narrow.** At 6fb64af, 99,999 seeds passed again, and seed 66976 failed. Both handhelds and both drones with the mark had lost
+their disks. One of those drones had held a later message of the stream, but it sent a mark only if the mark covered that copy's own predecessor.
+
+| Option | Verdict |
+|---|---|
+| A drone with a blocked copy floods a query for the mark | Its cost grows with the swarm |
+| The sender tells the drones its mark | Does not help once the sender's disk is lost, which is the failing case |
+| Both drones send their mark of the stream at every confirmation of a copy that has a predecessor | Chosen (38f553b). `TestMarkMovesWithALaterCopyOfItsStream` failed before |
+
+All 100,000 seeds then passed. A mark on drones that hold no copy of the stream is still not repaired.
 
 ## Urgent messages
 
