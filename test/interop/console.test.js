@@ -15,6 +15,9 @@ async function openConsole(device = DESKTOP, fragment = `#token=${swarm.token}`)
   return page;
 }
 
+// expectSummary matches the whole text of one element, because the telemetry summary "1.6 of 64 KB/s" contains "6 of 6".
+const expectSummary = (page, name, text) => expectText(page.locator(`#${name}-summary`), new RegExp(`^${text}$`));
+
 async function downloadText(page, buttonName) {
   const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, buttonName)]);
   return readFileSync(await download.path(), "utf8");
@@ -26,13 +29,13 @@ test("names the missing token", async () => {
 
 test("shows a mayday as text, and exports it with the survivor report", async () => {
   const page = await openConsole();
-  await expectText(page, "6 of 6");
-  await expectText(page, "24 of 24");
+  await expectSummary(page, "drone", "6 of 6");
+  await expectSummary(page, "handheld", "24 of 24");
+  await expectText(page.locator("#incidents"), "possible survivors"); // must precede the mayday, because the export is in order of arrival
   const raiseMayday = (mayday) => swarm.request("/v1/handhelds/h3/messages", { to: ["command-post"], content_type: "application/vnd.swarmnet.mayday+json", data: mayday });
   const { position } = await swarm.request("/v1/handhelds/h3");
   await raiseMayday({ text: `=${MARKUP}`, position });
   await expectText(page.locator("#maydays"), MARKUP);
-  await expectText(page.locator("#incidents"), "possible survivors");
   await page.waitForFunction(() => document.querySelector("#incidents img").naturalWidth > 0);
   assert.match(await page.title(), /^MAYDAY \(1\)/);
   await checkLayout(page, "console-desktop");
@@ -53,12 +56,12 @@ test("shows a mayday as text, and exports it with the survivor report", async ()
 
 test("learns by radio what the testbed controls do", async () => {
   const page = await openConsole();
-  await expectText(page, "6 of 6");
+  await expectSummary(page, "drone", "6 of 6");
   await page.selectOption("#testbed-drone", "d5");
   await clickButton(page, "Kill");
   await expectText(page, "Drone d5 is silent");
   await clickButton(page, "Restart");
-  await expectText(page, "6 of 6");
+  await expectSummary(page, "drone", "6 of 6");
   await clickButton(page, "Gather a crowd");
   await page.click("#map");
   await expectText(page.locator("#findings"), "Overloaded site");
@@ -84,10 +87,11 @@ test("draws and pans 1,000 drones and 16,700 handhelds", async (context) => {
   const page = await openConsole();
   const body = JSON.stringify(buildLargeView(await swarm.request("/v1/console/map")));
   await page.route("**/v1/console/map", (route) => route.fulfill({ contentType: "application/json", body }));
-  await expectText(page, "16,700 of 16,700");
+  await expectSummary(page, "handheld", "16,700 of 16,700");
   await checkLayout(page, "console-large");
   const frames = await page.evaluate(async () => {
     const canvas = document.getElementById("map");
+    await new Promise(requestAnimationFrame); // the frame that fits the view, which a key press would prevent
     const results = [];
     for (let index = 0; index < 40; index++) {
       const start = performance.now();

@@ -45,9 +45,9 @@ async function connectDevice(context, packagePath, uid) {
 
 test("node-cot exchanges positions, chat, markers and emergencies", async (context) => {
   const first = await connectDevice(context, swarm.takPackagePaths[0], "first");
-  const second = await connectDevice(context, swarm.takPackagePaths[1], "second");
   first.send(CoT.ping());
-  await first.expect("t-x-c-t-r");
+  await first.expect("t-x-c-t-r"); // the gateway now has the team color in which it announces the second device
+  const second = await connectDevice(context, swarm.takPackagePaths[1], "second");
 
   const peer = await first.expect("a-f-G-U-C", ({ id, geometry }) => id === "swarmnet-h1" && Math.abs(geometry.coordinates[1] - 10.5) < 1e-4);
   assert.equal(peer.properties.group.name, "Teal");
@@ -72,7 +72,7 @@ test("node-cot exchanges positions, chat, markers and emergencies", async (conte
 });
 
 test("eventsource resumes the inbox without loss or repetition", async (context) => {
-  const send = (text) => swarm.request("/v1/handhelds/h0/messages?wait=30s", { to: ["h15"], text });
+  const send = (text) => swarm.deliverMessage("h0", { to: ["h15"], text }, 30);
   let streamBody;
   const source = new EventSource(`${swarm.url}/v1/handhelds/h15/inbox/events?tail=1`, {
     async fetch(url, options) {

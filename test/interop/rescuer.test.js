@@ -3,15 +3,18 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { DESKTOP, MARKUP, PHONE, checkLayout, clickButton, createPage, expectText } from "./browser.js";
-import { startSwarm } from "./swarm.js";
+import { startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
 
+// The pattern requires the count, so that it does not match "No drone in range".
+const expectCoverage = (page) => expectText(page.locator("#coverage"), /^[1-9]\d* drones? in range$/);
+
 async function openPage(handheld, device = PHONE, fragment = `#token=${swarm.token}`) {
   const page = await createPage(swarm.url, device);
   await page.goto(`${swarm.url}/?as=${handheld}${fragment}`);
-  if (fragment) await expectText(page, /drones? in range/);
+  if (fragment) await expectCoverage(page);
   await page.selectOption("#scan-kind", "hotspot", { force: true });
   return page;
 }
@@ -26,7 +29,7 @@ test("asks for the token when the address has none", async () => {
   const page = await openPage("h2", PHONE, "");
   await page.fill("#token-text", swarm.token);
   await clickButton(page, "Connect");
-  await expectText(page, /drones? in range/);
+  await expectCoverage(page);
   await checkLayout(page, "empty");
 });
 
@@ -36,7 +39,10 @@ test("draws the boxes of a 16-bit TIFF and reports them to the team", async () =
   await page.setInputFiles("#scan-files", swarm.samplePath);
   await expectText(page, /Report to team and command post: delivered/);
   await page.reload();
+  // The preview and the report's state arrive separately, and each replaces the card's elements.
   await page.locator(".picture rect").first().waitFor();
+  await expectText(page, /Report to team and command post: delivered/);
+  await page.locator(".picture img").evaluate((preview) => preview.decode());
   const { jobs: [{ result }] } = await swarm.request("/v1/handhelds/h2/jobs");
   const image = await page.locator(".picture img").boundingBox();
   const boxes = await page.locator(".picture rect:not(.outline)").all();
@@ -79,17 +85,19 @@ test("chats with a team, a person and all hands, and keeps text as text", async 
   await clickButton(page, /^Team/);
   await sendChat(page, MARKUP);
   await sendChat(page, "Leave the east wing", true);
-  await expectText(page, "Delivered to all 9");
+  await page.getByText("Delivered to all 9").nth(1).waitFor();
   await expectText(teammate, "Urgent from h2");
   await clickButton(teammate, "Open");
   await sendChat(teammate, "W".repeat(120));
   await expectText(teammate, "Delivered to all 9");
   assert.deepEqual(await teammate.locator(".message .text").allTextContents(), [MARKUP, "Leave the east wing", "W".repeat(120)]);
   await checkLayout(teammate, "chat");
+  await expectText(page.locator("#message-list"), "W".repeat(120));
   await checkLayout(page, "desktop");
 
   await clickButton(teammate, "Back");
   await teammate.fill("#contact-search", "H2");
+  await teammate.getByRole("button", { name: "All hands" }).waitFor({ state: "detached" }); // the unfiltered list also has h2
   await clickButton(teammate, /^h2$/);
   await sendChat(teammate, "direct");
   await clickButton(teammate, "Back");
@@ -98,6 +106,7 @@ test("chats with a team, a person and all hands, and keeps text as text", async 
   await clickButton(page, "Back");
   await expectText(page, "h3: direct");
   await expectText(page, "h3: everybody");
+  await expectText(teammate.locator("#message-list"), "everybody");
   await checkLayout(teammate, "all-hands");
 });
 
@@ -113,31 +122,36 @@ test("sends a message once when its response is lost and the page is reloaded", 
   await sendChat(page, "once");
   await isResponseLost;
   await expectText(page, "Not yet on the handheld");
-  await page.unrouteAll({ behavior: "wait" });
-  await page.reload();
+  await page.reload(); // with the route still active, so that no retry succeeds before the reload
   await clickButton(page, "All hands");
+  await expectText(page, "Not yet on the handheld");
+  await page.unrouteAll({ behavior: "wait" });
   await expectText(page, "Delivered to all");
   await page.getByText("Not yet on the handheld").waitFor({ state: "detached" });
   assert.equal((await swarm.request("/v1/handhelds/h5/messages")).messages.length, 1);
 });
 
 test("shows a mayday from before the latest 1,000 messages, and loads earlier chat", async () => {
-  const send = (sender, content, query = "") => swarm.request(`/v1/handhelds/${sender}/messages${query}`, { to: ["h10"], ...content });
-  await send("h11", { content_type: "application/vnd.swarmnet.mayday+json", data: { text: "Under the stairs" } }, "?wait=50s");
-  await send("h11", { text: "oldest" }, "?wait=50s");
-  for (let batch = 0; batch < 22; batch++) await Promise.all(Array.from({ length: 50 }, () => send("h13", { text: "filler" })));
-  await send("h13", { text: "newest" }, "?wait=50s");
+  const to = ["h10"];
+  const sendText = (sender, text) => swarm.request(`/v1/handhelds/${sender}/messages`, { to, text });
+  await swarm.deliverMessage("h11", { to, content_type: "application/vnd.swarmnet.mayday+json", data: { text: "Under the stairs" } });
+  await swarm.deliverMessage("h11", { to, text: "oldest" });
+  for (let batch = 0; batch < 22; batch++) await Promise.all(Array.from({ length: 50 }, () => sendText("h13", "filler")));
+  await swarm.deliverMessage("h13", { to, text: "newest" });
 
   const page = await openPage("h10");
   await expectText(page, "MAYDAY h11");
   await clickButton(page, /^Chat/);
+  await expectText(page, "h13: newest"); // the chat history reorders and replaces the conversation buttons
   await clickButton(page, /^h13/);
-  await expectText(page, "newest");
+  const messageList = page.locator("#message-list");
+  await expectText(messageList, "newest");
   const fillers = page.getByText("filler", { exact: true });
   assert.equal(await fillers.count(), 299);
   const firstShown = await fillers.first().elementHandle();
   await clickButton(page, "Show earlier messages");
   await fillers.nth(598).waitFor();
+  assert.equal(await fillers.count(), 599);
   const { y } = await firstShown.boundingBox();
   assert.ok(y > 0 && y < PHONE.viewport.height, `the message that was first is at y ${y}, expected within the viewport`);
   await checkLayout(page, "earlier");
@@ -145,26 +159,28 @@ test("shows a mayday from before the latest 1,000 messages, and loads earlier ch
   await clickButton(page, "Back");
   await clickButton(page, /^h11/);
   await clickButton(page, "Show earlier messages");
-  await expectText(page, "oldest");
-  await page.getByRole("button", { name: "Show earlier messages" }).waitFor({ state: "hidden" });
-  await send("h11", { text: "live" });
-  await expectText(page, "live");
+  await expectText(messageList, "oldest");
+  await messageList.getByRole("button").waitFor({ state: "detached" }); // not by name, which is "Loading…" during the request
+  await sendText("h11", "live");
+  await expectText(messageList, /^live$/);
   assert.deepEqual(await page.locator(".message .text").allTextContents(), ["oldest", "live"]);
 });
 
 test("loads earlier survivor reports", async () => {
   const content = { to: ["h19"], content_type: "application/vnd.swarmnet.survivor+json", data: { job_id: "j", kind: "person", detection_count: 1, confidence: 0.5 } };
-  await Promise.all(Array.from({ length: 120 }, () => swarm.request("/v1/handhelds/h18/messages?wait=50s", content)));
+  await Promise.all(Array.from({ length: 120 }, () => swarm.deliverMessage("h18", content)));
   const page = await openPage("h19", DESKTOP);
   const reports = page.locator("#alert-list .found");
   await reports.nth(99).waitFor();
   assert.equal(await reports.count(), 100);
 
-  const heldRoute = new Promise((resolve) => page.route("**/inbox/history?*", resolve));
+  let heldRoute;
+  await page.route(/\/inbox\/history\?.*survivor/, (route) => (heldRoute = route));
   await clickButton(page, "Show earlier reports");
   const loadingButton = page.getByRole("button", { name: "Loading…", disabled: true });
   await loadingButton.waitFor();
-  await (await heldRoute).continue();
+  await waitUntil("the page requests the earlier reports", () => heldRoute);
+  await heldRoute.continue();
   await reports.nth(119).waitFor();
   assert.equal(await reports.count(), 120);
   assert.equal(await page.locator("#alert-list button").count(), 0);

@@ -1,5 +1,6 @@
 // Builds swarmnet and runs `swarmnet up` for one test file.
 
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
@@ -39,6 +40,11 @@ export async function startSwarm() {
     url, token, request,
     samplePath: output.match(/\S+sample\.tif/)[0],
     takPackagePaths: [...output.matchAll(/(\S+)\{atak,\S+/g)].map((match) => `${match[1]}atak.zip`),
+    // deliverMessage returns once every recipient has message. The API also answers 202 when its wait expires.
+    async deliverMessage(sender, message, waitSeconds = 50) {
+      const { state, explanation } = await request(`/v1/handhelds/${sender}/messages?wait=${waitSeconds}s`, message);
+      assert.equal(state, "delivered", `message from ${sender} is ${state} after ${waitSeconds} s, expected delivered: ${explanation}`);
+    },
     async controlAllDrones(action) {
       for (let index = 0; index < DRONE_COUNT; index++) await request("/v1/console/testbed", { action, drone: `d${index}` });
     },
