@@ -110,6 +110,37 @@ test("chats with a team, a person and all hands, and keeps text as text", async 
   await checkLayout(teammate, "all-hands");
 });
 
+// hoverConversation opens a page and points at its conversation with h8.
+async function hoverConversation(handheld) {
+  await swarm.deliverMessage("h8", { to: [handheld], text: "before the press" });
+  const page = await openPage(handheld, DESKTOP);
+  await page.getByRole("button", { name: /^h1$/ }).waitFor(); // the roster moves the conversation buttons
+  await page.getByRole("button", { name: "h8: before the press" }).hover();
+  return page;
+}
+
+test("opens a conversation that receives a message while its button is pressed", async () => {
+  const page = await hoverConversation("h7");
+  await page.evaluate(() => {
+    const now = performance.now();
+    performance.now = () => now; // keeps the press shorter than MAX_PRESS_MS on a slow machine
+  });
+  await page.mouse.down();
+  await swarm.deliverMessage("h8", { to: ["h7"], text: "during the press" });
+  const inboxModule = await page.evaluateHandle(() => import("/assets/inbox.js"));
+  await waitUntil("the page receives the message", () => inboxModule.evaluate(({ inbox }) => inbox.chat.deliveries.at(-1).text === "during the press"));
+  await page.evaluate(() => new Promise(requestAnimationFrame));
+  await page.mouse.up();
+  await expectText(page.locator("#message-list"), "during the press");
+});
+
+test("resumes rendering while a button stays pressed", async () => {
+  const page = await hoverConversation("h9");
+  await page.mouse.down();
+  await swarm.deliverMessage("h8", { to: ["h9"], text: "during a long press" });
+  await expectText(page, "h8: during a long press");
+});
+
 test("sends a message once when its response is lost and the page is reloaded", async () => {
   const page = await openPage("h5", DESKTOP);
   let loseResponse;

@@ -12,8 +12,16 @@ export const state = {
   hasInboxGap: false,
 };
 
+// Rendering pauses for at most MAX_PRESS_MS while a button is pressed, because the browser fires no
+// click on a button that is replaced or moved before its release.
+const MAX_PRESS_MS = 1000;
+
 const renderers = [];
 let isRenderScheduled = false;
+let pressDeadline = 0;
+
+addEventListener("pointerdown", ({ target }) => (pressDeadline = target.closest("button") ? performance.now() + MAX_PRESS_MS : 0));
+for (const type of ["pointerup", "pointercancel"]) addEventListener(type, () => (pressDeadline = 0));
 
 export function onChange(render) {
   renderers.push(render);
@@ -24,6 +32,7 @@ export function scheduleRender() {
   isRenderScheduled = true;
   requestAnimationFrame(() => {
     isRenderScheduled = false;
-    renderers.forEach((render) => render());
+    if (performance.now() < pressDeadline) scheduleRender();
+    else renderers.forEach((render) => render());
   });
 }
