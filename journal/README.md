@@ -58,3 +58,4 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [New-user trial and review of the interfaces](new-user-trial.md)
 - [The code against its specifications, and the TAK credential](specifications.md)
 - [Running on many machines](many-machines.md)
+- [Measuring the final code: two hosts, and what failed](final-measurements.md)
