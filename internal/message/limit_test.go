@@ -93,7 +93,7 @@ func TestLowerInboxRetentionAppliesAtStart(t *testing.T) {
 func TestFullReorderBufferKeepsTheEarliestMessages(t *testing.T) {
 	for bodyBytes, expectedCount := range map[int]int{1: 2048, 32 << 10: 2 << 20 / (32 << 10)} {
 		s := newSwarm(t, 1, 2, 3)
-		r, sender := s.handhelds[1].receiver, s.handhelds[2].Node.Environment.Self
+		r, sender := s.handhelds[1].receiver, s.handhelds[2].Environment.Self
 		addArrival := func(sequence int) {
 			r.addToBuffer(&arrival{Delivery: Delivery{ID: ID{Sender: sender, Sequence: uint64(sequence)}, Content: Content{Body: make([]byte, bodyBytes)}}})
 		}
