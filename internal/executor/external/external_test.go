@@ -57,6 +57,12 @@ func TestRunEnforcesMemoryLimit(t *testing.T) {
 	require.ErrorContains(t, err, "memory_mb: 32")
 }
 
+// hasProcessExited is also true for a zombie, because an orphan's new parent may never reap it.
+func hasProcessExited(pid string) bool {
+	status, err := os.ReadFile("/proc/" + pid + "/status")
+	return err != nil || strings.Contains(string(status), "zombie")
+}
+
 func TestTimeoutKillsProcessGroup(t *testing.T) {
 	pidPath := filepath.Join(t.TempDir(), "pid")
 	config := newScriptConfig("sleep 60 & echo $! >" + pidPath + "; wait")
@@ -65,10 +71,7 @@ func TestTimeoutKillsProcessGroup(t *testing.T) {
 	require.ErrorContains(t, err, "timeout of 1s")
 	pid, err := os.ReadFile(pidPath)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		status, err := os.ReadFile("/proc/" + strings.TrimSpace(string(pid)) + "/status")
-		return err != nil || strings.Contains(string(status), "zombie")
-	}, 10*time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return hasProcessExited(strings.TrimSpace(string(pid))) }, 10*time.Second, 10*time.Millisecond)
 }
 
 func TestCancellationStopsCommand(t *testing.T) {

@@ -37,10 +37,7 @@ func TestCommandDiesWithItsDrone(t *testing.T) {
 		pid, _ = strconv.Atoi(strings.TrimSpace(string(content)))
 		return pid > 0
 	}, timeout, 10*time.Millisecond)
-	hasExited := func() bool {
-		status, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
-		return err != nil || strings.Contains(string(status), "zombie")
-	}
+	hasExited := func() bool { return hasProcessExited(strconv.Itoa(pid)) }
 	t.Cleanup(func() {
 		if !hasExited() {
 			_ = syscall.Kill(pid, syscall.SIGKILL)
