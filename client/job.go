@@ -78,6 +78,8 @@ type Job struct {
 	IsReportWithdrawn bool            `json:"report_withdrawn,omitempty"`
 	// ReportMessageID names the message that carries the job's survivor report, once it is in the outbox.
 	ReportMessageID string `json:"report_message_id,omitempty"`
+	// Report is nil unless the job's outcome warrants a survivor report.
+	Report *ReportStatus `json:"report,omitempty"`
 
 	Reason       string `json:"reason,omitempty"` // machine-readable cause of a refusal or a failure
 	Detail       string `json:"detail,omitempty"`
@@ -119,13 +121,14 @@ type Scan struct {
 
 // Detection is a box in pixels from the image's top left corner.
 type Detection struct {
-	XMin       float64   `json:"x_min"`
-	YMin       float64   `json:"y_min"`
-	XMax       float64   `json:"x_max"`
-	YMax       float64   `json:"y_max"`
-	Confidence float64   `json:"confidence"`
-	Frame      int       `json:"frame,omitempty"`
-	Position   *Position `json:"position,omitempty"` // on the ground; nil if the image has no camera pose
+	XMin        float64   `json:"x_min"`
+	YMin        float64   `json:"y_min"`
+	XMax        float64   `json:"x_max"`
+	YMax        float64   `json:"y_max"`
+	Confidence  float64   `json:"confidence"`
+	Probability float64   `json:"probability,omitempty"` // see Person.Probability
+	Frame       int       `json:"frame,omitempty"`
+	Position    *Position `json:"position,omitempty"` // on the ground; nil if the image has no camera pose
 }
 
 // GetScan returns the job's scan. It returns false for a job that has not succeeded, whose result is no

@@ -38,6 +38,9 @@ type Content struct {
 	Data        json.RawMessage `json:"data,omitempty"`
 	Bytes       []byte          `json:"bytes,omitempty"`
 	Urgent      bool            `json:"urgent"`
+	// Attachment names the full picture of a photo that exceeded a message. Bytes is then its thumbnail. The
+	// handheld sets it; see Handheld.GetAttachment.
+	Attachment string `json:"attachment,omitempty"`
 }
 
 // MessageRequest describes a message to send.

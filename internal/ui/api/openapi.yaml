@@ -556,6 +556,14 @@ components:
         finding: {type: string, enum: [people, nobody, hot_spots, no_hot_spots, not_scanned], description: Present if the result is a scan.}
         report_message_id: {type: string}
         report_withdrawn: {type: boolean}
+        report:
+          type: object
+          description: Where the survivor report is. Present if the outcome warrants one.
+          required: [state, explanation, command_post_has_summary]
+          properties:
+            state: {type: string, enum: [preparing, blocked, queued, stored, delivered, withdrawn]}
+            explanation: {type: string}
+            command_post_has_summary: {type: boolean}
         reason:
           type: string
           enum: [no_coverage, no_standby, overloaded, unstable_path, unknown_kind, store_full, upload_timeout, restarted, deadline_exceeded, execution_failed,
@@ -625,6 +633,7 @@ components:
         text: {type: string}
         data: {description: "Any JSON value, such as a Mayday, a SurvivorReport or a Marker."}
         bytes: {type: string, format: byte}
+        attachment: {type: string, description: "The reference of the full picture of a photo that exceeded a message, whose thumbnail is in bytes. The handheld sets it."}
         urgent: {type: boolean}
     MessageRequest:
       allOf:
@@ -706,7 +715,13 @@ components:
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, enum: [ground, image, handheld, phone], description: "Whose position it is: the most confident person's, the camera's, or the submitter's."}
         warnings: {type: array, items: {type: string}}
-        thumbnail: {type: string, format: byte}
+        batch: {type: string, description: "The job's batch label, which is specific to its sender."}
+        captured_at: {type: string, format: date-time}
+        probability: {type: number, description: The highest of people.}
+        thumbnail_attachment: {type: string, description: The reference of a JPEG around the most confident detection.}
+        crops_attachment: {type: string, description: "The reference of crop_count JPEGs. Part i shows people[i]."}
+        crop_count: {type: integer}
+        thumbnail: {type: string, format: byte, description: "Present in a report of an earlier version, and with attachments=inline."}
         people: {type: array, items: {$ref: "#/components/schemas/Person"}}
     Person:
       type: object
@@ -715,7 +730,8 @@ components:
         confidence: {type: number}
         frame: {type: integer}
         position: {$ref: "#/components/schemas/Position"}
-        crop: {type: string, format: byte, description: A JPEG.}
+        probability: {type: number, description: The calibrated chance that the detection is a person.}
+        crop: {type: string, format: byte, description: "A JPEG. Present in a report of an earlier version, and with attachments=inline."}
     Marker:
       type: object
       description: The data of application/vnd.swarmnet.marker+json.
