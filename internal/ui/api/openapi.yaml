@@ -625,6 +625,7 @@ components:
         frame: {type: integer}
         position: {$ref: "#/components/schemas/Position"}
         confidence: {type: number}
+        probability: {type: number, description: The calibrated chance that the detection is a person.}
     Content:
       type: object
       description: Exactly one of text, data and bytes is present.
