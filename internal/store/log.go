@@ -88,6 +88,9 @@ func (l *Log) Write(done func(error), operations ...Operation) {
 	for index, operation := range operations {
 		if operation.Archive {
 			operations[index] = encodeStaged(operation)
+			if l.getStoredBytes(operation.Key) > 0 {
+				operations = append(operations, Operation{Key: operation.Key, Delete: true})
+			}
 		}
 	}
 	l.enqueue(write{operations: operations, done: done})
@@ -115,7 +118,7 @@ func (l *Log) enqueue(next write) {
 		sizeBytes := getRecordBytes(operation.Key, int64(len(operation.Value)))
 		next.sizeBytes += sizeBytes
 		valueBytes += int64(len(operation.Value))
-		usesReserve = usesReserve || operation.UseReserve
+		usesReserve = usesReserve || operation.UseReserve || operation.IsUrgent && sizeBytes <= MaxUrgentBytes
 		if isStagedDeletion(operation) {
 			tombstoneBytes += sizeBytes
 		} else if operation.Archive {

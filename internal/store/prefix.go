@@ -46,6 +46,19 @@ func (s *prefixStore) Select(keys KeyRange) iter.Seq2[string, []byte] {
 	}
 }
 
+func (s *prefixStore) Read(keys KeyRange) iter.Seq2[Record, error] {
+	if keys.Prefix = s.prefix + keys.Prefix; keys.Start != "" {
+		keys.Start = s.prefix + keys.Start
+	}
+	records := s.base.Read(keys)
+	return func(yield func(Record, error) bool) {
+		records(func(record Record, err error) bool {
+			record.Key = strings.TrimPrefix(record.Key, s.prefix)
+			return yield(record, err)
+		})
+	}
+}
+
 func (s *prefixStore) GetSyncDelay() time.Duration { return s.base.GetSyncDelay() }
 
 func (s *prefixStore) GetFault() string { return s.base.GetFault() }

@@ -14,20 +14,37 @@ var (
 	ErrFull = errors.New("store is full")
 	// ErrNotFound reports that a key has no value.
 	ErrNotFound = errors.New("key not found")
-	// ErrCorrupt reports that a stored value failed its checksum.
+	// ErrCorrupt reports a lost record: it was stored, and its value fails its checksum. The key keeps this
+	// state until it is written or deleted.
 	ErrCorrupt = errors.New("record is corrupt")
+	// ErrUnreadable reports a read that failed with an I/O error. It says nothing about the record, and a
+	// later read may succeed.
+	ErrUnreadable = errors.New("disk read failed")
 )
+
+// MaxUrgentBytes is how much each operation with IsUrgent lets its write take from the urgent reserve.
+const MaxUrgentBytes = 4 << 10
+
+// Record is a key and its value, which the reader must not modify.
+type Record struct {
+	Key   string
+	Value []byte
+}
 
 // Operation sets or deletes one key.
 type Operation struct {
 	Key    string
 	Value  []byte // must not be modified after Write
 	Delete bool
-	// Archive keeps the key out of memory. Every operation on such a key must set it, deletions too.
+	// Archive keeps the record out of memory; without it the record is resident. It replaces a resident
+	// record of the same key. Every later operation on the key must set it, deletions too.
 	Archive bool
-	// UseReserve lets the whole write exceed the capacity by a sixteenth, and use some space of a full
-	// disk. It is meant for urgent items.
+	// UseReserve lets the whole write use the completion reserve of a full store. It is meant for the
+	// records that finish accepted work, such as an outcome or a read cursor.
 	UseReserve bool
+	// IsUrgent lets the whole write use the urgent reserve, which no other write can take, if it adds at
+	// most MaxUrgentBytes for each such operation.
+	IsUrgent bool
 	// SyncNow commits the whole write without waiting for Config.SyncInterval. It costs a sync of its own.
 	SyncNow bool
 }
@@ -38,6 +55,10 @@ type KeyRange struct {
 	// Start is a whole key. If it is not empty, the range begins there, inclusively.
 	Start        string
 	IsDescending bool
+	// IsSyncedOnly hides the writes that are not yet synced.
+	IsSyncedOnly bool
+	// IsResidentOnly skips archived records, so the read cannot fail with ErrUnreadable.
+	IsResidentOnly bool
 }
 
 // lastKeySuffix sorts after the suffix of every key.
@@ -75,8 +96,15 @@ type Store interface {
 	// are synced to disk, or with an error if they were not applied. A write with a nil done starts no
 	// sync of its own and becomes durable within about a second. Deletions succeed on a full store.
 	Write(done func(error), operations ...Operation)
-	// Get returns the value of the latest write to key, synced or not.
+	// Get returns the value of the latest write to key, synced or not, which the caller must not modify.
+	// Only ErrNotFound means that there is none; the other errors are ErrCorrupt and ErrUnreadable.
 	Get(key string) ([]byte, error)
+	// Read returns the records of keys in order, resident and archived alike, as they are now or later.
+	// It does not access the disk; the iterator does, and may run on any goroutine.
+	//
+	// A lost record is yielded at its position, with its Key and ErrCorrupt, and the iteration continues.
+	// Any other error is ErrUnreadable and ends the iteration before the end of the range.
+	Read(keys KeyRange) iter.Seq2[Record, error]
 	// Prefetch keeps the disk reads of Get off the event loop. It calls probe, which must change nothing,
 	// and in which Get fails for a value that is not in memory. It loads those values and repeats probe
 	// until none is missing. Then it calls done in the same turn of the loop, possibly before it returns.
