@@ -58,7 +58,7 @@ type Picture struct {
 	Unheard              []mesh.NodeID
 	Interval             time.Duration // between one drone's reports
 	SilenceLimit         time.Duration // the Age from which a fact is stale
-	SubscribedFor        time.Duration
+	SubscribedFor        time.Duration // since the subscription, a pause of the process or the last moment without a link
 	BudgetBytesPerSecond float64
 	Drones               []DroneState    // ascending by ID
 	Handhelds            []HandheldState // in the order of their first report
@@ -108,6 +108,8 @@ type Collector struct {
 	isSubscribed            bool
 	subscribedAt, watchedAt time.Duration
 	renewAt, sampledAt      time.Duration
+	// checkedAt is the time of the latest detectInterruption, and interruptedAt the last at which no report could arrive.
+	checkedAt, interruptedAt time.Duration
 }
 
 type droneRecord struct {
@@ -163,6 +165,7 @@ func (c *Collector) Tick() {
 		return
 	}
 	now := c.getTime()
+	c.detectInterruption(now)
 	if now >= c.renewAt {
 		if c.isSubscribed = c.config.Tuning.AlwaysOn || now-c.watchedAt < watchLease; !c.isSubscribed {
 			return
@@ -176,6 +179,14 @@ func (c *Collector) Tick() {
 	if now-c.sampledAt >= max(SamplePeriod, c.interval) {
 		c.closeSample(now)
 	}
+}
+
+// detectInterruption records a cause of silence that lies in the command post itself.
+func (c *Collector) detectInterruption(now time.Duration) {
+	if now-c.checkedAt > c.interval || len(c.config.Network.GetDroneLinks()) == 0 {
+		c.interruptedAt = now
+	}
+	c.checkedAt = now
 }
 
 // updateInterval sets the interval at which one report from every drone of the mission fits the budget.
@@ -284,7 +295,8 @@ func (c *Collector) GetPicture() Picture {
 		Drones: make([]DroneState, 0, c.drones.Len()), Handhelds: make([]HandheldState, 0, c.handhelds.Len()), Samples: slices.Clip(c.samples),
 	}
 	if c.isSubscribed {
-		picture.SubscribedFor = now - c.subscribedAt
+		c.detectInterruption(now)
+		picture.SubscribedFor = now - max(c.subscribedAt, c.interruptedAt)
 	}
 	for _, drone := range c.drones.All() {
 		drone.Age = now - drone.receivedAt

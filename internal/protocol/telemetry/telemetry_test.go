@@ -142,6 +142,18 @@ func TestNeighborWithoutAFixHidesNoHandheldNearTheOrigin(t *testing.T) {
 	require.Equal(t, []Handheld{{ID: rescuerID, Position: geo.Point{X: 200, Y: 40}}}, f.collector.GetPicture().Drones[1].Handhelds)
 }
 
+func TestPauseOfTheCommandPostRestartsTheCollection(t *testing.T) {
+	f := newFixture(t, 3, Tuning{})
+	post := f.addNode(mesh.HandheldID(2), 100, mesh.DroneID(0))
+	collector := NewCollector(CollectorConfig{post.node.Environment, post, f.getKeyring(f.rescuer.node), post, Tuning{AlwaysOn: true}})
+	post.node.OnTick = collector.Tick
+	f.Run(15 * time.Second)
+	require.Greater(t, collector.GetPicture().SubscribedFor, collector.getSilenceLimit())
+	post.node.OnTick = func() {}
+	f.Run(15 * time.Second)
+	require.Zero(t, collector.GetPicture().SubscribedFor)
+}
+
 func TestNothingIsSentWithoutAViewer(t *testing.T) {
 	f := newFixture(t, 2, Tuning{})
 	f.Connect(rescuerID, mesh.DroneID(0)) // a handheld with a single link tells its drone
