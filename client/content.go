@@ -69,6 +69,8 @@ type Marker struct {
 	Icon     string    `json:"icon,omitempty"`     // TAK's icon set path
 	// Fields holds the lines of a CASEVAC request by their Cursor-on-Target names. Remarks repeats them as text.
 	Fields map[string]string `json:"fields,omitempty"`
+	// Patients holds the fields of each injury report of a CASEVAC request.
+	Patients []map[string]string `json:"patients,omitempty"`
 }
 
 // NewContent returns the content that carries payload.

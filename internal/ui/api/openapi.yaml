@@ -748,6 +748,7 @@ components:
         color: {type: string}
         icon: {type: string}
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
+        patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
     ConsolePoint:
       type: object
       description: Metres east and north of the mission's origin.

@@ -17,12 +17,17 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
-// MaxClientCount limits the connections of one gateway. A silent one yields to a new one.
-const MaxClientCount = 16
+const (
+	// MaxClientCount limits the connections that have sent an event. A further one closes the least recently active.
+	MaxClientCount = 16
+	// spareSlotCount is the number of listener slots that such connections cannot occupy.
+	spareSlotCount = 4
+)
 
 // Config holds the settings of a Gateway.
 type Config struct {
@@ -43,6 +48,9 @@ type Gateway struct {
 	alerts                 alertSet
 	listInterfaceAddresses func() ([]net.Addr, error)
 
+	clients     ordered.Map[*httpserver.Connection, struct{}] // least recently active first
+	clientMutex sync.Mutex
+
 	// The remaining fields are zero with ProtocolTCP.
 	credentials  atomic.Pointer[credentials]
 	dataPackages string
@@ -50,7 +58,7 @@ type Gateway struct {
 
 // Listen binds the gateway's address and, with TLS, writes its data packages.
 func Listen(config Config) (*Gateway, error) {
-	listener, err := httpserver.Listen(config.Address, MaxClientCount)
+	listener, err := httpserver.Listen(config.Address, MaxClientCount+spareSlotCount)
 	if err != nil {
 		return nil, fmt.Errorf("listen for TAK clients: %w", err)
 	}
@@ -106,7 +114,20 @@ func (g *Gateway) serveConnection(ctx context.Context, connection *httpserver.Co
 		return
 	}
 	logger.Info("TAK client connected")
-	logger.Info("TAK client disconnected", "cause", newSession(g.config.Handheld, &g.alerts, stream, logger).run(ctx, connection.Reserve))
+	logger.Info("TAK client disconnected", "cause", newSession(g.config.Handheld, &g.alerts, stream, logger).run(ctx, func() { g.recordActivity(connection) }))
+	g.clientMutex.Lock()
+	defer g.clientMutex.Unlock()
+	g.clients.Delete(connection)
+}
+
+// recordActivity protects connection from silent connections, and enforces MaxClientCount.
+func (g *Gateway) recordActivity(connection *httpserver.Connection) {
+	connection.Reserve(slotReservation)
+	g.clientMutex.Lock()
+	defer g.clientMutex.Unlock()
+	g.clients.Delete(connection)
+	g.clients.Set(connection, struct{}{})
+	g.clients.Trim(MaxClientCount, func(evicted *httpserver.Connection, _ struct{}) { _ = evicted.Close() })
 }
 
 func (g *Gateway) isAllowed(address netip.Addr) bool {

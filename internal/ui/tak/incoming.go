@@ -152,6 +152,7 @@ func (s *session) getDestinations(ctx context.Context, received *event) (address
 }
 
 // relayMarker sends a marker or its deletion to its destinations, or else to the team and the command post.
+// A command post without a team sends it to all hands.
 func (s *session) relayMarker(ctx context.Context, received *event) (err error) {
 	details := received.Detail
 	marker := client.Marker{UID: details.Link.value.UID, Deleted: true, CoTType: details.Link.value.Type}
@@ -172,13 +173,17 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 	}
 	roster, self := s.handheld.GetRoster(), s.handheld.GetContact().ID
 	request := message.Request{Recipients: roster.GetAudience(self)}
+	if contact := roster.GetContact(self); contact.IsCommandPost && contact.Team == "" {
+		request = message.Request{Content: message.Content{Channel: message.AllHands}, IncludesSender: true}
+	}
 	if addresses := s.getDestinations(ctx, received); len(addresses) > 0 {
-		if request, err = roster.AddressMessage(roster.GetContact(self), addresses); err != nil {
+		request, err = roster.AddressMessage(roster.GetContact(self), addresses)
+		if err != nil {
 			return err
 		}
 	}
 	if received.Type == typeCasevac {
-		describeCasevac(&marker, details.Medevac)
+		addCasevacRequest(&marker, details.Medevac)
 		request.Urgent = true
 	}
 	marker.StaleAt, _ = time.Parse(time.RFC3339, received.Stale) // without a valid time, the marker does not go stale

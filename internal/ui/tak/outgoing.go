@@ -220,7 +220,7 @@ func newMarker(sender service.Contact, marker *client.Marker, at time.Time) *eve
 		Color: optional[color]{color{marker.Color}}, Icon: optional[icon]{icon{marker.Icon}}, Link: optional[link]{origin}, Archive: &struct{}{},
 	}
 	if markerType == typeCasevac {
-		outgoing.Detail.Medevac = newMedevac(marker.Fields)
+		setCasevacDetail(&outgoing.Detail, marker)
 	}
 	if !marker.StaleAt.IsZero() {
 		outgoing.Stale = formatTime(marker.StaleAt)

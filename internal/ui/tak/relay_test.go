@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func TestEveryCasevacRequestIsRelayedAndEveryOtherRefusalShown(t *testing.T) {
 	for _, uid := range []string{"one", "two"} {
 		first.sendEvent(uid, typeCasevac, `<_medevac_ title="MED.1" urgent="2" hoist="false"><zMistsMap><zMist i="burns"/></zMistsMap></_medevac_>`)
 		received := second.expect(typeCasevac)
-		require.Equal(t, []string{uid, "CASEVAC request. title: MED.1, urgent: 2. Patient injury: burns"}, []string{received.UID, received.Detail.Remarks.value.Text})
+		require.Equal(t, []string{uid, "burns"}, []string{received.UID, received.Detail.Medevac.Patients.Reports[0].Lines[0].Value})
 		require.Len(t, received.Detail.Medevac.Lines, 3)
 		first.sendEvent("route-"+uid, "b-m-r", "")
 		require.Contains(t, first.expect(typeChat).Detail.Remarks.value.Text, "Not sent")
@@ -31,6 +32,43 @@ func TestEveryCasevacRequestIsRelayedAndEveryOtherRefusalShown(t *testing.T) {
 	page, err := swarm.Connect(inprocess.CommandPost).ReadInbox(t.Context(), client.InboxQuery{Wait: inprocess.Timeout})
 	require.NoError(t, err)
 	require.True(t, page.Deliveries[0].Urgent)
+	require.Equal(t, "CASEVAC request. title: MED.1, urgent: 2\nPatient injury: burns", page.Deliveries[0].Decode().(*client.Marker).Remarks)
+}
+
+func TestEditedCasevacRequestHasOnlyItsNewCounts(t *testing.T) {
+	swarm, first, second := startPair(t)
+	first.sendEvent("c1", typeCasevac, `<remarks>Gate 2</remarks><_medevac_ casevac="false" freq="0.0" urgent="2" hoist="true" security="3" hlz_marking="2" zone_prot_selection="0">`+
+		`<zMistsMap><zMist title="Z1" m="Crush" i="Left leg"/><zMist title="Z2" m="Fall" s=""/></zMistsMap></_medevac_>`)
+	edited := second.expect(typeCasevac)
+	require.Equal(t, "Gate 2", edited.Detail.Remarks.value.Text)
+	fields := readAttributes(edited.Detail.Medevac.Lines)
+	fields["urgent"] = "3"
+	edited.Detail.Medevac.Lines = buildAttributes(fields)
+	encoded, err := encodeEvent(*edited)
+	require.NoError(t, err)
+	second.send(string(encoded))
+	require.Equal(t, edited.Detail.Medevac, first.expect(typeCasevac).Detail.Medevac)
+	deliveries, err := swarm.Connect(inprocess.Alpha1).ListDeliveries(t.Context(), client.HistoryQuery{})
+	require.NoError(t, err)
+	index := slices.IndexFunc(deliveries, func(delivery client.Delivery) bool { return delivery.From.Callsign == inprocess.Alpha2 })
+	require.Equal(t, "CASEVAC request. urgent: 3, hoist, security: X (enemy troops, armed escort required), site marking: C (smoke)\n"+
+		"Patient title: Z1, mechanism: Crush, injury: Left leg\nPatient title: Z2, mechanism: Fall\nGate 2", deliveries[index].Decode().(*client.Marker).Remarks)
+}
+
+func TestMarkerOfACommandPostWithoutATeamReachesAllHands(t *testing.T) {
+	swarm, first, _ := startPair(t)
+	connectDevice(t, startGateway(t, swarm, inprocess.CommandPost), "post").sendEvent("c1", typeCasevac, `<_medevac_ urgent="1"/>`)
+	require.Nil(t, first.expect(typeCasevac).Detail.Medevac.Patients)
+}
+
+func TestIdleDevicesYieldToANewOne(t *testing.T) {
+	t.Parallel()
+	address := startGateway(t, inprocess.Start(t, inprocess.Options{}), inprocess.Alpha1)
+	active := connectDevice(t, address, "active")
+	for index := range 2 * MaxClientCount {
+		connectDevice(t, address, fmt.Sprint(index)).awaitPong()
+		active.awaitPong()
+	}
 }
 
 func TestCancellationEndsOnlyTheAlertThatItNames(t *testing.T) {

@@ -80,10 +80,10 @@ func newSession(handheld *service.Handheld, alerts *alertSet, connection net.Con
 }
 
 // run serves the connection and returns the cause of its end.
-func (s *session) run(ctx context.Context, reserveSlot func(time.Duration)) error {
+func (s *session) run(ctx context.Context, recordActivity func()) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = s.connection.Close() })
-	tasks.Go(func() error { return s.readEvents(ctx, reserveSlot) })
+	tasks.Go(func() error { return s.readEvents(ctx, recordActivity) })
 	tasks.Go(func() error { return s.confirmSends(ctx) })
 	tasks.Go(func() error {
 		select {
@@ -103,7 +103,7 @@ func (s *session) run(ctx context.Context, reserveSlot func(time.Duration)) erro
 	return err
 }
 
-func (s *session) readEvents(ctx context.Context, reserveSlot func(time.Duration)) error {
+func (s *session) readEvents(ctx context.Context, recordActivity func()) error {
 	reader := newEventReader(s.connection)
 	for {
 		received, err := reader.readEvent()
@@ -113,7 +113,7 @@ func (s *session) readEvents(ctx context.Context, reserveSlot func(time.Duration
 		if err != nil {
 			return err
 		}
-		reserveSlot(slotReservation)
+		recordActivity()
 		if err := s.handleEvent(ctx, received); err != nil {
 			if err := s.reportFailure(err); err != nil {
 				return err
