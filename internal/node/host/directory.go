@@ -23,14 +23,18 @@ func (l *Loop) OpenStore(path string, capacityBytes int64, logger *slog.Logger) 
 	if err != nil {
 		return nil, err
 	}
-	log, err := store.Open(store.Config{
-		FileSystem: fileSystem, Scheduler: l, Entropy: rand.Reader, Counters: l.counters,
-		Logger: logger.With("directory", path), CapacityBytes: capacityBytes,
-	})
+	log, err := l.OpenStoreOn(fileSystem, capacityBytes, logger.With("directory", path))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return log, nil
+}
+
+// OpenStoreOn is OpenStore for an open fileSystem, of which it takes ownership.
+func (l *Loop) OpenStoreOn(fileSystem store.FileSystem, capacityBytes int64, logger *slog.Logger) (*store.Log, error) {
+	return store.Open(store.Config{
+		FileSystem: fileSystem, Scheduler: l, Entropy: rand.Reader, Counters: l.counters, Logger: logger, CapacityBytes: capacityBytes,
+	})
 }
 
 // OpenDirectory creates path if needed and holds an exclusive lock on it until Close.

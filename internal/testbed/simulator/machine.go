@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
+	"github.com/vuhara/swarmnet/internal/testbed/model/disk"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 	"github.com/vuhara/swarmnet/internal/ui/service"
@@ -36,8 +37,8 @@ type machine struct {
 	processor processor
 	// staleDisk is the snapshot that a restart with a stale disk uses.
 	staleDisk *virtual.Disk
-	// extraSyncLatency models a slow disk.
-	extraSyncLatency time.Duration
+	// extraSyncLatency models a slow disk, and stallEnd one that does nothing until then.
+	extraSyncLatency, stallEnd time.Duration
 	// The clock error outlives a restart.
 	wallOffset time.Duration
 	driftPPM   float64
@@ -72,9 +73,9 @@ func (m *machine) start() (err error) {
 	m.process = virtual.NewProcess(&m.shard.Scheduler, m.disk, m.random.Uint64())
 	m.process.SetSkew(m.wallOffset, m.driftPPM)
 	m.processor.debt, m.processor.load = 0, mesh.ProcessorLoad{}
-	m.process.GetSyncLatency = func() time.Duration {
-		m.chargeProcessor(syncCost)
-		return minSyncLatency + m.extraSyncLatency + time.Duration(m.random.ExpFloat64()*float64(meanExtraSyncLatency))
+	m.process.GetSyncLatency = m.drawSyncLatency
+	if model := m.nodes[0].newDiskModel(); model != nil && m.nodes[0].id.IsDrone() {
+		m.process.ScheduleSync = model.ScheduleSync
 	}
 	config := m.shard.swarm.Store
 	config.Counters = m.shard.counters
@@ -90,6 +91,24 @@ func (m *machine) start() (err error) {
 		m.startService()
 	}
 	return nil
+}
+
+func (m *machine) drawSyncLatency() time.Duration {
+	m.chargeProcessor(syncCost)
+	latency := m.extraSyncLatency + max(0, m.stallEnd-m.shard.Now())
+	if m.shard.swarm.Scenario.Disk == nil {
+		latency += minSyncLatency + time.Duration(m.random.ExpFloat64()*float64(meanExtraSyncLatency))
+	}
+	return latency
+}
+
+// newDiskModel returns the timing of the node's disk, or nil if the scenario has no `disk` key.
+func (n *node) newDiskModel() *disk.Model {
+	parsed := n.machine.shard.swarm.Scenario
+	if parsed.Disk == nil {
+		return nil
+	}
+	return disk.NewModel(*parsed.Disk, parsed.Seed, n.id)
 }
 
 // stop ends the process and turns its radios off.
@@ -171,6 +190,9 @@ func (n *node) start() error {
 		return err
 	}
 	config.Store = store.WithPrefix(n.machine.log, n.id.String()+"/")
+	if model := n.newDiskModel(); model != nil {
+		config.Store = disk.WrapStore(config.Store, model, disk.Timeline{GetNow: process.GetTrueTime, After: process.After})
+	}
 	n.handheld, err = assembly.NewHandheld(config)
 	if err != nil {
 		return err

@@ -29,6 +29,7 @@ var faultKinds = []faultKind{
 	{"full_disk", (*trial).fillDisk},
 	{"failing_disk", (*trial).failDisk},
 	{"slow_disk", (*trial).slowDisk},
+	{"stalled_disk", (*trial).stallDisk},
 	{"slow_processor", (*trial).slowProcessor},
 	{"link_change", (*trial).changeLinks},
 	{"overload", (*trial).offerOverload},
@@ -198,4 +199,9 @@ func (t *trial) slowDisk() {
 	target := t.getNode(t.drawNode()).machine
 	target.extraSyncLatency = t.drawDuration(10*time.Millisecond, 400*time.Millisecond)
 	t.After(t.faultsEndAt-t.Now(), func() { target.extraSyncLatency = 0 })
+}
+
+func (t *trial) stallDisk() {
+	target := t.getNode(t.drawNode()).machine
+	target.stallEnd = max(target.stallEnd, t.Now()+t.drawFaultDuration())
 }

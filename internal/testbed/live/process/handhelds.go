@@ -13,7 +13,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
@@ -32,7 +31,7 @@ func newHandheldRole(p *process) (role, error) {
 	h := &handheldRole{process: p}
 	config := service.Config{Loop: p.loop, Origin: p.scenario.Origin, Logger: p.logger}
 	for _, id := range p.Self.GetNodes() {
-		nodeConfig, err := p.newStackConfig(id, store.WithPrefix(p.store, id.String()+"/"))
+		nodeConfig, err := p.newStackConfig(id, p.newHandheldStore(id))
 		if err != nil {
 			return nil, err
 		}

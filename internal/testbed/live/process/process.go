@@ -117,7 +117,7 @@ func (p *process) assembleNodes() (err error) {
 	if err != nil {
 		return err
 	}
-	if p.store, err = p.loop.OpenStore(p.DataDirectory, 0, p.logger); err != nil {
+	if p.store, err = p.openStore(); err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.store.Close)

@@ -53,6 +53,7 @@ type Scenario struct {
 	Messages    Messages        `yaml:"messages"`
 	Radio       Radio           `yaml:"radio"`
 	Host        Host            `yaml:"host"`
+	Disk        *DiskTiming     `yaml:"disk,omitempty"` // nil selects the host's own disk
 	Events      []Event         `yaml:"events,omitempty"`
 	// Tuning is not interpreted by this package; see DecodeTuning.
 	Tuning mergedMap `yaml:"tuning,omitempty"`
@@ -68,6 +69,14 @@ type Host struct {
 	Cores float64 `yaml:"cores"`
 	// Slowdown multiplies every cost. Zero makes processor time free.
 	Slowdown float64 `yaml:"slowdown"`
+}
+
+// DiskTiming describes the serial disk of each drone and handheld.
+type DiskTiming struct {
+	SyncMS          float64    `yaml:"sync_ms"`
+	WriteMBPerS     float64    `yaml:"write_mb_per_s"`
+	StallsPerMinute float64    `yaml:"stalls_per_minute"`
+	StallMS         [2]float64 `yaml:"stall_ms"`
 }
 
 // Area is the size of the mission area.

@@ -71,6 +71,9 @@ func (s *Scenario) validateKeyPresence() error {
 			v.require(group.Placement == Placement{Kind: PlacementUniform}, path+".placement.kind", "clusters, at and radius_m need kind clustered or point")
 		}
 	}
+	if s.Disk != nil {
+		v.requireKeys("disk", "sync_ms", "write_mb_per_s")
+	}
 	for i := range s.Jobs.Phases {
 		v.requireKeys(fmt.Sprintf("jobs.phases[%d]", i), "per_s")
 	}
@@ -101,6 +104,7 @@ func (s *Scenario) validateValues() error {
 	requireRange(v, "host.machines", v.Host.Machines, 1, 100_000)
 	requireRange(v, "host.cores", v.Host.Cores, 0, 100_000)
 	requireRange(v, "host.slowdown", v.Host.Slowdown, 0, 1000)
+	v.validateDisk()
 	v.validateGroups()
 	v.validateLoad()
 	v.validateChannel("radio.drone", s.Radio.Drone.Channel)
@@ -330,4 +334,18 @@ func (v *validator) validateSelector(path string, event Event, labelTimes map[st
 			requireRange(v, path+".index", *selector.Index, 0, v.Drones[index].Count-1)
 		}
 	}
+}
+
+func (v *validator) validateDisk() {
+	if v.Disk == nil {
+		return
+	}
+	requireRange(v, "disk.sync_ms", v.Disk.SyncMS, 0, 60_000)
+	requireRange(v, "disk.write_mb_per_s", v.Disk.WriteMBPerS, 0.001, 1e6)
+	requireRange(v, "disk.stalls_per_minute", v.Disk.StallsPerMinute, 0, 60_000)
+	requireRange(v, "disk.stall_ms", v.Disk.StallMS[0], 0, 600_000)
+	requireRange(v, "disk.stall_ms", v.Disk.StallMS[1], v.Disk.StallMS[0], 600_000)
+	stalledMS := v.Disk.StallsPerMinute * (v.Disk.StallMS[0] + v.Disk.StallMS[1]) / 2
+	v.require(v.Disk.StallsPerMinute == 0 || stalledMS > 0, "disk.stalls_per_minute", "stalls need a positive stall_ms")
+	v.require(stalledMS < 60_000, "disk.stalls_per_minute", "the stalls add up to %.0f ms a minute, expected less than 60000", stalledMS)
 }

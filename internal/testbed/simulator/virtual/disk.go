@@ -28,6 +28,8 @@ type Disk struct {
 	// operationsLeft counts the mutations that still take effect while isInterrupting.
 	operationsLeft int
 	isInterrupting bool
+	// observeSync, if not nil, receives the size of each sync.
+	observeSync func(sizeBytes int64)
 }
 
 type file struct {
@@ -36,6 +38,7 @@ type file struct {
 	data                  []byte
 	sizeBytes, syncedSize int64
 	unsynced              []extent
+	unsyncedZeroBytes     int64  // of preallocation, which has no extent
 	overwritten           []byte // previous contents of the unsynced extents, concatenated
 }
 
@@ -150,6 +153,13 @@ func (d *Disk) beginMutation() error {
 	return nil
 }
 
+func (d *Disk) beginSync(sizeBytes int64) error {
+	if d.observeSync != nil {
+		d.observeSync(sizeBytes)
+	}
+	return d.beginMutation()
+}
+
 // List implements store.FileSystem.
 func (d *Disk) List() ([]string, error) { return slices.Sorted(maps.Keys(d.files)), nil }
 
@@ -175,7 +185,7 @@ func (d *Disk) Remove(name string) error {
 
 // Sync implements store.FileSystem.
 func (d *Disk) Sync() error {
-	err := d.beginMutation()
+	err := d.beginSync(0)
 	if err == nil {
 		d.syncedFiles = maps.Clone(d.files)
 	}
@@ -206,6 +216,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	f.sizeBytes = max(f.sizeBytes, end)
 	if offset >= int64(len(f.data)) && len(data) <= len(zeroPage) && string(data) == string(zeroPage[:len(data)]) {
+		f.unsyncedZeroBytes += int64(len(data))
 		return len(data), nil // Preallocation takes no memory.
 	}
 	if missing := int(end) - len(f.data); missing > 0 {
@@ -217,7 +228,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *file) Sync() error {
-	err := f.disk.beginMutation()
+	err := f.disk.beginSync(int64(len(f.overwritten)) + f.unsyncedZeroBytes)
 	if err == nil {
 		f.markSynced()
 	}
@@ -225,6 +236,7 @@ func (f *file) Sync() error {
 }
 
 func (f *file) markSynced() {
+	f.unsyncedZeroBytes = 0
 	f.unsynced, f.overwritten, f.syncedSize = f.unsynced[:0], f.overwritten[:0], f.sizeBytes
 }
 

@@ -19,6 +19,9 @@ var Epoch = time.Date(2027, time.January, 1, 12, 0, 0, 0, time.UTC)
 type Process struct {
 	// GetSyncLatency returns the duration of the next disk job.
 	GetSyncLatency func() time.Duration
+	// ScheduleSync, if not nil, returns the true time at which a sync of sizeBytes ends. A disk job then lasts
+	// until the end of its last sync.
+	ScheduleSync func(now time.Duration, sizeBytes int64) time.Duration
 	// IsBusy defers callbacks, as a pause does, until a RunDeferred after it is cleared.
 	IsBusy bool
 	// HasRunCallback is set by each callback of After and Offload, for the owner to clear.
@@ -104,10 +107,19 @@ func (p *Process) dispatch(callback func()) {
 // Offload implements store.Scheduler. work runs at the end of the latency.
 func (p *Process) Offload(work, done func()) {
 	p.diskWork = append(p.diskWork, &work)
+	end := p.scheduler.now
 	p.After(p.GetSyncLatency(), func() {
 		p.diskWork = slices.DeleteFunc(p.diskWork, func(other *func()) bool { return other == &work })
+		if p.ScheduleSync != nil {
+			p.disk.observeSync = func(sizeBytes int64) { end = p.ScheduleSync(end, sizeBytes) }
+		}
 		work()
-		p.dispatch(done)
+		p.disk.observeSync = nil
+		if end > p.scheduler.now {
+			p.After(end-p.scheduler.now, done)
+		} else {
+			p.dispatch(done)
+		}
 	})
 }
 

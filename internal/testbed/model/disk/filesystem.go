@@ -1,0 +1,54 @@
+package disk
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// WrapFileSystem returns a view of base in which each sync really runs, and then lasts until model ends it.
+// getNow returns real time on the model's clock.
+func WrapFileSystem(base store.FileSystem, model *Model, getNow func() time.Duration) store.FileSystem {
+	return &delayedFileSystem{FileSystem: base, model: model, getNow: getNow}
+}
+
+type delayedFileSystem struct {
+	store.FileSystem
+	getNow func() time.Duration
+	mutex  sync.Mutex
+	model  *Model // guarded by mutex
+}
+
+func (d *delayedFileSystem) runSync(sizeBytes int64, syncBase func() error) error {
+	d.mutex.Lock()
+	end := d.model.ScheduleSync(d.getNow(), sizeBytes)
+	d.mutex.Unlock()
+	err := syncBase()
+	time.Sleep(end - d.getNow())
+	return err
+}
+
+func (d *delayedFileSystem) Sync() error { return d.runSync(0, d.FileSystem.Sync) }
+
+func (d *delayedFileSystem) Open(name string) (store.File, error) {
+	file, err := d.FileSystem.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return &delayedFile{File: file, fileSystem: d}, nil
+}
+
+type delayedFile struct {
+	store.File
+	fileSystem    *delayedFileSystem
+	unsyncedBytes atomic.Int64
+}
+
+func (f *delayedFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.unsyncedBytes.Add(int64(len(data)))
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *delayedFile) Sync() error { return f.fileSystem.runSync(f.unsyncedBytes.Swap(0), f.File.Sync) }
