@@ -55,6 +55,8 @@ type RadioConfig struct {
 	Limits           radio.Limits     `yaml:",inline"`
 	// SignalFile replaces nl80211 as the source of signal levels.
 	SignalFile string `yaml:"signal_file"`
+	// SurveyFile replaces nl80211 as the source of the channels' busy times.
+	SurveyFile string `yaml:"survey_file"`
 }
 
 // DroneConfig is the configuration file of a drone.
@@ -177,7 +179,7 @@ func decodeFile(path string, target any, common *Config) error {
 	if err := decoder.DecodeDocument(content, target); err != nil {
 		return err
 	}
-	resolvePaths(path, &common.MissionDirectory, &common.DataDirectory, &common.Radio.SignalFile)
+	resolvePaths(path, &common.MissionDirectory, &common.DataDirectory, &common.Radio.SignalFile, &common.Radio.SurveyFile)
 	return wrapConfigError(path, cmp.Or(common.validate(), common.Tuning.ValidateForField()))
 }
 

@@ -105,7 +105,7 @@ func TestSignalFileGivesOneSamplePerMeasurement(t *testing.T) {
 	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
 	require.NoError(t, err)
 	defer func() { require.NoError(t, socket.Close()) }()
-	r := &signalRadio{udp.NewRadio(socket), levels}
+	r := &signalRadio{Radio: udp.NewRadio(socket), levels: levels}
 	r.MeshBroadcast = []netip.AddrPort{socket.GetAddress(), socket.GetAddress()}
 	r.Send(radio.BroadcastMesh, []byte("beacon"), 0)
 	require.NoError(t, r.Flush())

@@ -23,6 +23,7 @@ const (
 // one packet only, so that the predictor does not count it as many independent samples.
 type signalRadio struct {
 	*udp.Radio
+	surveyor
 	levels signalLevels
 }
 
@@ -57,11 +58,13 @@ func (p *process) openRadio(config RadioConfig) error {
 	p.startPolling("interface", interfacePollInterval, func() error {
 		mesh, meshErr := listBroadcastAddresses(config.MeshInterfaces, config.Listen.Port())
 		access, accessErr := listBroadcastAddresses(config.AccessInterfaces, config.Listen.Port())
+		subnets := listSubnets(slices.Concat(config.MeshInterfaces, config.AccessInterfaces))
 		p.loop.Post(func() {
-			r.MeshBroadcast, r.AccessBroadcast = mesh, access
+			r.MeshBroadcast, r.AccessBroadcast, r.subnets = mesh, access, subnets
 		})
 		return errors.Join(meshErr, accessErr)
 	})
+	p.startSurveys(&r.surveyor, config)
 
 	readLevels := (&signalFile{path: config.SignalFile}).readLevels
 	if config.SignalFile == "" {

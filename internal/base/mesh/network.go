@@ -85,6 +85,27 @@ func (l *Link) GetAirtime(sizeBytes int) time.Duration {
 	return time.Duration(float64(sizeBytes) / max(l.BytesPerSecond, 1) * float64(time.Second))
 }
 
+// Channel is a survey of the radio channel on which a node transmits to a neighbor. Its times are
+// cumulative, so only the differences between two surveys with one ID have a meaning.
+type Channel struct {
+	// ID is equal for the neighbors that share the channel. It is 0 if the radio gives no survey.
+	ID uint16
+	// SampledAt is the time of the survey on the radio's own clock, which is not the node's Clock.
+	SampledAt time.Duration
+	// BusyTime is how long this node has sensed a carrier, and TransmitTime the part that was its own.
+	BusyTime, TransmitTime time.Duration
+}
+
+// Liveness is the verdict of the failure detector on a neighbor.
+type Liveness uint8
+
+// The verdicts. A neighbor that is slow or saturated is alive.
+const (
+	LivenessFailed  Liveness = iota // it has no link, or has restarted
+	LivenessSuspect                 // several probes are unanswered; give it no new work
+	LivenessAlive
+)
+
 // Network delivers datagrams between any two nodes of a mission.
 //
 // Each hop retransmits and reroutes, so loss is rare, but a datagram may still be lost, duplicated,
@@ -104,6 +125,13 @@ type Network interface {
 	GetDroneLinks() []Link
 	// GetLink returns the working link to a drone or a handheld.
 	GetLink(neighbor NodeID) (Link, bool)
+	// MonitorNeighbor returns the failure detector's verdict on peer; an Incarnation of 0 matches any. If
+	// peer has been silent for maxSilence, the link layer probes it, so that a crash gives LivenessFailed
+	// about 100 ms later on a fast link. Call it at least once per maxSilence while work depends on peer.
+	MonitorNeighbor(peer Peer, maxSilence time.Duration) Liveness
+	// GetChannel returns the latest survey of the channel toward neighbor. While it is called every
+	// tick, the survey is at most about 5 ms old.
+	GetChannel(neighbor NodeID) Channel
 	// PredictSurvival returns the probability that the link to neighbor works throughout the next
 	// horizon, or 0 if there is no such link.
 	PredictSurvival(neighbor NodeID, horizon time.Duration) float64

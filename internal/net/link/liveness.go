@@ -199,3 +199,14 @@ func (n *Neighbor) isBroken() bool {
 	isSilent := now >= n.verdictTime && n.silentProbeCount >= n.getRequiredProbeCount() && now-n.seriesTime >= 2*n.getStall()
 	return isSilent || now-n.seriesTime >= oneWayTimeout+2*n.getStall() && n.probeCount >= 2*n.getRequiredProbeCount()
 }
+
+// Monitor returns the verdict on a neighbor that is up, and probes it if it has been silent for maxSilence.
+func (n *Neighbor) Monitor(maxSilence time.Duration) mesh.Liveness {
+	if !n.isProbing && n.local.now-n.heardTime >= maxSilence {
+		n.startProbing()
+	}
+	if n.IsStalled() {
+		return mesh.LivenessSuspect
+	}
+	return mesh.LivenessAlive
+}

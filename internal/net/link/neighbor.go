@@ -113,6 +113,14 @@ func (n *Neighbor) GetBytesPerSecond() float64 {
 	return min(n.radio.getReportedRate(&n.capacity), n.radio.getReportedRate(&n.radio.capacity)) * (1 - n.loss) * payloadShare
 }
 
+// GetChannel returns the latest survey of the channel toward the neighbor.
+func (n *Neighbor) GetChannel() mesh.Channel {
+	if surveyor, hasSurvey := n.local.radio.(radio.Surveyor); hasSurvey {
+		return surveyor.SurveyChannel(n.address)
+	}
+	return mesh.Channel{}
+}
+
 // GetBacklog returns the bytes of class that await their first transmission.
 func (n *Neighbor) GetBacklog(class mesh.Class) int { return n.queues[class].backlogBytes }
 

@@ -1,6 +1,8 @@
 // Package radio defines the packet interface between a node and its radio.
 package radio
 
+import "github.com/vuhara/swarmnet/internal/base/mesh"
+
 const (
 	// MTU is the largest packet in bytes.
 	MTU = 1400
@@ -35,6 +37,12 @@ type Radio interface {
 	Send(destination Address, data []byte, controlBytes int)
 	// Poll calls receive for each packet that has arrived since the previous call. It does not block.
 	Poll(receive func(Packet))
+}
+
+// Surveyor is a Radio that measures how busy its channels are.
+type Surveyor interface {
+	// SurveyChannel returns the latest survey of the channel toward destination. It does not block.
+	SurveyChannel(destination Address) mesh.Channel
 }
 
 // Limits are a radio's nominal rates in Mbit/s, both directions together. They are hints, from which

@@ -60,3 +60,20 @@ func (t *neighborTable) PredictSurvival(id mesh.NodeID, horizon time.Duration) f
 	}
 	return 0
 }
+
+// MonitorNeighbor implements mesh.Network.
+func (t *neighborTable) MonitorNeighbor(peer mesh.Peer, maxSilence time.Duration) mesh.Liveness {
+	n := t.layer.GetNeighbor(peer.ID)
+	if n == nil || peer.Incarnation != 0 && n.Peer != peer {
+		return mesh.LivenessFailed
+	}
+	return n.Monitor(maxSilence)
+}
+
+// GetChannel implements mesh.Network.
+func (t *neighborTable) GetChannel(id mesh.NodeID) mesh.Channel {
+	if n := t.layer.GetNeighbor(id); n != nil {
+		return n.GetChannel()
+	}
+	return mesh.Channel{}
+}

@@ -17,8 +17,6 @@ type Tuning struct {
 	// ScopeHops is the distance within which a handheld's change of anchor is announced ahead of others. The
 	// default is 4.
 	ScopeHops int `yaml:"scope_hops"`
-	// DisablePositionForwarding is accepted for existing configurations. Forwarding never uses positions.
-	DisablePositionForwarding bool `yaml:"disable_position_forwarding"`
 
 	Predict predict.Tuning `yaml:"predict"`
 }

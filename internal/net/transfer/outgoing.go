@@ -78,6 +78,15 @@ func (o *Outgoing) IsDelivered() bool { return o.isDelivered }
 // GetHeardAt returns when the receiver last reported on this stream, or when the stream started.
 func (o *Outgoing) GetHeardAt() time.Duration { return o.heardAt }
 
+// GetUnacknowledgedBytes returns about how many bytes of o the next hop has yet to receive: the unsent ones
+// and the bulk backlog of the link. It leaves out the one round trip of data that is in flight.
+func (m *Manager) GetUnacknowledgedBytes(o *Outgoing) int {
+	if o.isDelivered {
+		return 0
+	}
+	return min(o.getUnsentBytes()+m.network.GetBacklog(o.destination, mesh.ClassBulk), len(o.blob.data))
+}
+
 func (o *Outgoing) getUnsentBytes() int {
 	return (o.blob.getChunkCount() - o.cursor + len(o.repairs)) * chunkBytes
 }

@@ -113,6 +113,7 @@ func (s *Swarm) createShards(count int) {
 	for index := range count {
 		added := &shard{swarm: s, index: index, model: channel.NewModel(s.Scenario, s.Model.Trace), inputs: inputs{&s.Scenario.Jobs, map[uint64][]byte{}}, counters: mesh.Counters{}}
 		added.shaper = channel.NewShaper(added.model, added.Now)
+		added.shaper.Air = s.air
 		added.plan = workload.NewPlan(s.Scenario, func(id mesh.NodeID, at time.Duration) geo.Point {
 			return s.Model.Trace.GetPosition(id, s.loadStart+at)
 		})

@@ -15,6 +15,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 )
 
+// ErrSharedAir refuses a scenario that only the simulator can run.
+var ErrSharedAir = errors.New("radio.air.channels needs swarmnet simulate: real processes share no carrier state")
+
 const (
 	// releaseLead is how early a packet leaves the process. It carries its departure time, so the
 	// receiver still delivers it no earlier than the model says, and the wait for a tick is not paid twice.
@@ -79,7 +82,7 @@ func New(config Config) (*Emulator, error) {
 		return nil, errors.New("emulator: Config.Nodes is empty")
 	}
 	if config.Model.Scenario.Radio.Air.Channels > 0 {
-		return nil, errors.New("radio.air.channels needs swarmnet simulate: real processes share no carrier state")
+		return nil, ErrSharedAir
 	}
 	socket, err := udp.Listen(config.Locate(config.Nodes[0]))
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
+	"github.com/vuhara/swarmnet/internal/testbed/live/emulator"
 	"github.com/vuhara/swarmnet/internal/testbed/live/process"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
@@ -75,6 +76,9 @@ type launcher struct {
 // run prepares the output, starts the processes, calls operate once the load is about to start, and
 // stops them.
 func (l *launcher) run(ctx context.Context, operate func() error) (err error) {
+	if l.Scenario.Radio.Air.Channels > 0 {
+		return emulator.ErrSharedAir
+	}
 	defer func() {
 		l.stopChildren()
 		for index := len(l.closers) - 1; index >= 0; index-- {

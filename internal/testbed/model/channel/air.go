@@ -7,6 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/model/noise"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
 // maxBackOff only orders the senders that contend for a channel. A link's rate includes the real back-off.
@@ -23,7 +24,8 @@ type Air struct {
 	channels  [2][]int // of each drone: for access links, then for mesh links
 	senders   map[senderKey]*airSender
 	attempts  timedQueue[*airSender]
-	onAir     [][]carrier // by channel
+	onAir     [][]carrier  // by channel
+	logs      []carrierLog // by channel
 	now       time.Duration
 	randomKey uint64
 	pool      pool[Transmission]
@@ -41,9 +43,10 @@ type airSender struct {
 }
 
 type carrier struct {
-	position geo.Point
-	rangeM   float64
-	end      time.Duration
+	source     mesh.NodeID
+	position   geo.Point
+	rangeM     float64
+	start, end time.Duration
 }
 
 // NewAir returns the shared air of the model's scenario, or nil if its links do not interfere.
@@ -53,6 +56,7 @@ func NewAir(model *Model) *Air {
 		return nil
 	}
 	a := &Air{model: model, senders: map[senderKey]*airSender{}, onAir: make([][]carrier, channelCount), randomKey: noise.DeriveKey(model.Trace.Seed, noise.StreamAir, 0)}
+	a.logs = make([]carrierLog, channelCount)
 	a.assignChannels()
 	return a
 }
@@ -71,6 +75,9 @@ func (a *Air) assignChannels() {
 				}
 			}
 			channel := slices.Index(interference, slices.Min(interference))
+			if a.model.Scenario.Radio.Air.Plan == scenario.PlanPerBand {
+				channel = band
+			}
 			a.channels[band], users[channel] = append(a.channels[band], channel), append(users[channel], position)
 		}
 	}
@@ -130,7 +137,7 @@ func (a *Air) Release(until time.Duration, emit func(*Transmission)) {
 		var sender *airSender
 		a.now, sender = a.attempts.pop()
 		first, t := sender.queue[0], a.model.Trace
-		own := carrier{t.GetPosition(sender.id, a.now), t.Access.RangeM, a.now + first.Airtime}
+		own := carrier{sender.id, t.GetPosition(sender.id, a.now), t.Access.RangeM, a.now, a.now + a.getChannelTime(first)}
 		if first.Source.IsDrone() && first.Receivers[0].IsDrone() {
 			own.rangeM = t.Mesh.RangeM
 		}
@@ -140,6 +147,7 @@ func (a *Air) Release(until time.Duration, emit func(*Transmission)) {
 				a.DropCount++
 			} else {
 				a.onAir[sender.channel] = append(a.onAir[sender.channel], own)
+				a.logs[sender.channel].addCarrier(own)
 				first.Departure, freeTime = own.end, own.end
 				emit(first)
 			}
@@ -155,11 +163,16 @@ func (a *Air) Release(until time.Duration, emit func(*Transmission)) {
 // findFreeTime returns when the last of the carriers ends that own would sense, or that would sense it.
 func (a *Air) findFreeTime(channel int, own carrier) time.Duration {
 	a.onAir[channel] = slices.DeleteFunc(a.onAir[channel], func(other carrier) bool { return other.end <= a.now })
-	freeTime, factor := a.now, a.model.Scenario.Radio.Air.CarrierSenseFactor
+	freeTime := a.now
 	for _, other := range a.onAir[channel] {
-		if own.position.Distance(other.position) <= factor*max(own.rangeM, other.rangeM) {
+		if a.isSensed(own.position, own.rangeM, other) {
 			freeTime = max(freeTime, other.end)
 		}
 	}
 	return freeTime
+}
+
+// isSensed reports whether a radio of rangeM at position senses other.
+func (a *Air) isSensed(position geo.Point, rangeM float64, other carrier) bool {
+	return position.Distance(other.position) <= a.model.Scenario.Radio.Air.CarrierSenseFactor*max(rangeM, other.rangeM)
 }

@@ -25,8 +25,10 @@ type mediumSlot struct {
 
 // NewMedium returns a medium without radios. now returns the run time.
 func NewMedium(model *Model, now func() time.Duration) *Medium {
+	shaper := NewShaper(model, now)
+	shaper.Air = NewAir(model)
 	return &Medium{
-		Model: model, shaper: NewShaper(model, now), air: NewAir(model),
+		Model: model, shaper: shaper, air: shaper.Air,
 		drones: make([]mediumSlot, model.Trace.DroneCount), handhelds: make([]mediumSlot, model.Trace.HandheldCount),
 	}
 }

@@ -63,6 +63,7 @@ type Port struct {
 	meshLinkCount        int
 	meshBand, accessBand band
 	reached              []*portLink // scratch space of Send
+	surveys              []survey    // by channel
 	randomKey            uint64
 	isClosed             bool
 	statistics           Statistics
@@ -192,7 +193,7 @@ func (p *Port) Send(destination radio.Address, data []byte, controlBytes int) {
 		if queued == nil || (linkDeparture-queued.Departure).Abs() > broadcastTolerance {
 			queued = p.shaper.enqueue(p, linkDeparture, data, controlBytes)
 		}
-		queued.Receivers = append(queued.Receivers, link.history.Peer)
+		queued.Receivers, queued.isBroadcast = append(queued.Receivers, link.history.Peer), isBroadcast
 		queued.Airtime = max(queued.Airtime, link.budget.getAirtime(len(data), link.slowdown))
 	}
 }

@@ -16,7 +16,8 @@ type Transmission struct {
 	ControlBytes int
 	Data         []byte
 	// Airtime is that of the slowest link to a receiver. Only an Air needs it.
-	Airtime time.Duration
+	Airtime     time.Duration
+	isBroadcast bool
 }
 
 type queuedTransmission struct {
@@ -29,6 +30,8 @@ type queuedTransmission struct {
 type Shaper struct {
 	// ObserveDelivery, if not nil, receives the time at which each delivered packet was due.
 	ObserveDelivery func(due time.Duration)
+	// Air, if not nil, is the shared air to which the owner submits the transmissions. Ports survey it.
+	Air *Air
 
 	model            *Model
 	now              func() time.Duration
@@ -60,7 +63,7 @@ func (s *Shaper) Release(until time.Duration, emit func(*Transmission)) {
 func (s *Shaper) enqueue(sender *Port, departure time.Duration, data []byte, controlBytes int) *queuedTransmission {
 	queued := s.transmissionPool.get()
 	queued.sender = sender
-	queued.Transmission = Transmission{sender.id, queued.Receivers[:0], departure, min(max(controlBytes, 0), len(data)), append(queued.Data[:0], data...), 0}
+	queued.Transmission = Transmission{sender.id, queued.Receivers[:0], departure, min(max(controlBytes, 0), len(data)), append(queued.Data[:0], data...), 0, false}
 	s.outbound.push(departure, queued)
 	return queued
 }

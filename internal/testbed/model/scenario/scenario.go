@@ -220,7 +220,19 @@ type Air struct {
 	Channels int `yaml:"channels"`
 	// CarrierSenseFactor is the distance at which senders defer to each other, relative to range_m.
 	CarrierSenseFactor float64 `yaml:"carrier_sense_factor"`
+	// PHY selects what a frame costs besides its bytes.
+	PHY string `yaml:"phy"`
+	// Plan selects how the drones' radios get their channels.
+	Plan string `yaml:"plan"`
 }
+
+// The values of Air.PHY and Air.Plan.
+const (
+	PHYIdeal     = "ideal"     // a frame costs only its bytes
+	PHY80211a    = "802.11a"   // and its preamble, back-off and acknowledgement; broadcasts are sent at 6 Mbit/s
+	PlanPerDrone = "per_drone" // each radio transmits on the least used channel, and every node receives on all
+	PlanPerBand  = "per_band"  // one mesh and one access channel for the whole swarm, which ordinary radios can do
+)
 
 // Channel holds the parameters that mesh links and access links both have.
 type Channel struct {

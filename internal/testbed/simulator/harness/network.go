@@ -134,3 +134,13 @@ func (n *network) PredictSurvival(neighbor mesh.NodeID, _ time.Duration) float64
 }
 
 func (n *network) SetStatus(status []byte) { n.status = slices.Clone(status) }
+
+func (n *network) MonitorNeighbor(peer mesh.Peer, _ time.Duration) mesh.Liveness {
+	link, isLinked := n.GetLink(peer.ID)
+	if !isLinked || peer.Incarnation != 0 && link.Peer != peer {
+		return mesh.LivenessFailed
+	}
+	return mesh.LivenessAlive
+}
+
+func (n *network) GetChannel(mesh.NodeID) mesh.Channel { return mesh.Channel{} }
