@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -34,7 +35,7 @@ func openRecordedMission(t *testing.T, archivePath string) *recordedMission {
 	output, err := exec.Command("tar", "-xzf", archivePath, "--no-same-owner", "-C", m.directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	var addresses []string
-	for range 6 {
+	for range 7 {
 		connection, err := net.ListenPacket("udp4", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer func() { require.NoError(t, connection.Close()) }()
@@ -83,8 +84,9 @@ func fetchBody(url, token string) ([]byte, error) {
 // startDrone returns a function that reads the number of the drone's copies.
 func (m *recordedMission) startDrone(index int) (countCopies func() int) {
 	id := fmt.Sprint("d", index)
-	m.startNode("drone", id, fmt.Sprintf("monitor: 127.0.0.1:0\nradio: {listen: %s, mesh_peers: [%s], access_peers: [%s]}",
-		m.droneAddresses[index], strings.Join(m.droneAddresses, ", "), strings.Join(m.handheldAddresses, ", ")))
+	m.startNode("drone", id, fmt.Sprintf("monitor: 127.0.0.1:0\nradio: {listen: %s, mesh_peers: [%s], access_peers: [%s]}\n"+
+		"job_kinds: [{kind: echo, command: [tee, %q]}]",
+		m.droneAddresses[index], strings.Join(m.droneAddresses, ", "), strings.Join(m.handheldAddresses, ", "), m.getPath("echo.txt")))
 	address := m.waitForMatch(`metrics and health.*"address":"([^"]+)"`, func() ([]byte, error) { return os.ReadFile(m.getPath(id + ".log")) })
 	return func() int {
 		count, err := strconv.Atoi(m.waitForMatch(`\nswarmnet_copies (\d+)`, func() ([]byte, error) { return fetchBody("http://"+address+"/metrics", "") }))
@@ -116,7 +118,7 @@ func (m *recordedMission) waitForInbox(handheld *client.Handheld, expectedCount 
 		count := 0
 		texts = map[string][]string{}
 		for _, delivery := range page.Deliveries {
-			if delivery.Text != "" {
+			if delivery.Text != "" && !strings.HasSuffix(delivery.Text, "a phone") { // see checkPhone
 				texts[delivery.From.ID] = append(texts[delivery.From.ID], delivery.Text)
 				count++
 			}
@@ -126,15 +128,93 @@ func (m *recordedMission) waitForInbox(handheld *client.Handheld, expectedCount 
 	return texts
 }
 
-func TestMissionStoredInFormatOneOpensWhole(t *testing.T) {
-	m := openRecordedMission(t, "testdata/mission-format-1.tar.gz")
+// fetchOwnerBody returns the body of a GET with the token of the owner of handheldID.
+func (m *recordedMission) fetchOwnerBody(handheldID, path string) []byte {
+	endpoint := readRecord[client.Profile](m, handheldID+".profile").Endpoints[0]
+	body, err := fetchBody(endpoint.URL+path, endpoint.Token)
+	require.NoError(m, err)
+	return body
+}
+
+// waitForDelivery returns the only delivery of handheld's inbox for which isMatch holds.
+func (m *recordedMission) waitForDelivery(handheld *client.Handheld, isMatch func(client.Delivery) bool) client.Delivery {
+	var matches []client.Delivery
+	require.EventuallyWithT(m, func(c *assert.CollectT) {
+		page, err := handheld.ReadInbox(m.Context(), client.InboxQuery{})
+		require.NoError(c, err)
+		matches = slices.DeleteFunc(page.Deliveries, func(delivery client.Delivery) bool { return !isMatch(delivery) })
+		require.Len(c, matches, 1)
+	}, upgradeTimeout, 50*time.Millisecond)
+	return matches[0]
+}
+
+// checkAlerts requires that handheld has the mayday, and the survivor report with its picture.
+func (m *recordedMission) checkAlerts(handheld *client.Handheld) {
+	maydayID := readRecord[client.Message](m, "mayday.json").ID
+	require.Contains(m, string(m.waitForDelivery(handheld, func(d client.Delivery) bool { return d.ID == maydayID }).Data), "trapped")
+	var report client.SurvivorReport
+	delivery := m.waitForDelivery(handheld, func(d client.Delivery) bool { return d.ContentType == client.ContentTypeSurvivor })
+	require.NoError(m, json.Unmarshal(delivery.Data, &report))
+	require.Equal(m, readRecord[client.Job](m, "finished-job.json").ID, report.JobID)
+	require.Equal(m, "image/jpeg", http.DetectContentType(report.Thumbnail))
+	for _, person := range report.People {
+		require.Equal(m, "image/jpeg", http.DetectContentType(person.Crop))
+	}
+}
+
+// checkPhone requires that the phone's token, its inbox and the message that it sent to recipient have survived.
+func (m *recordedMission) checkPhone(recipient *client.Handheld) {
+	endpoint := readRecord[client.Profile](m, "h0.profile").Endpoints[0]
+	endpoint.Token = readRecord[client.Pairing](m, "pairing.json").Token
+	phone := client.New(endpoint).GetHandheld(client.DefaultHandheld)
+	m.waitForDelivery(phone, func(d client.Delivery) bool { return d.Text == "to a phone" })
+	delivery := m.waitForDelivery(recipient, func(d client.Delivery) bool { return d.Text == "from a phone" })
+	require.Equal(m, []string{readRecord[client.Message](m, "phone-message.json").ID, "Anna"}, []string{delivery.ID, delivery.From.Callsign})
+}
+
+// incidentLog is the part of the console's incidents that an upgrade must keep.
+type incidentLog struct {
+	Incidents []struct {
+		ID, Kind, State, Callsign, Text, Assignee string
+		Position                                  client.Position
+		Actions                                   []struct{ Status, Text string }
+	}
+}
+
+// checkIncidents requires that the command post h3 has the recorded incidents, their answers and their pictures.
+func (m *recordedMission) checkIncidents() {
+	expected := readRecord[incidentLog](m, "incidents.json").Incidents
+	require.Len(m, expected, 2)
+	require.EventuallyWithT(m, func(c *assert.CollectT) {
+		var actual incidentLog
+		require.NoError(c, json.Unmarshal(m.fetchOwnerBody("h3", "/v1/console/incidents"), &actual))
+		require.ElementsMatch(c, expected, actual.Incidents)
+	}, upgradeTimeout, 50*time.Millisecond)
+	for _, incident := range expected {
+		if incident.Kind == "survivor" {
+			require.Equal(m, "image/jpeg", http.DetectContentType(m.fetchOwnerBody("h3", "/v1/console/thumbnail?incident="+incident.ID)))
+		}
+	}
+}
+
+func TestMissionStoredByAnEarlierVersionOpensWhole(t *testing.T) {
+	for _, format := range []int{1, 2} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { checkRecordedMission(t, format) })
+	}
+}
+
+func checkRecordedMission(t *testing.T, format int) {
+	m := openRecordedMission(t, fmt.Sprintf("testdata/mission-format-%d.tar.gz", format))
 	ctx, cancel := context.WithTimeout(t.Context(), upgradeTimeout)
 	defer cancel()
 
-	// Five messages and two jobs are in custody, and their senders are still off.
+	// At least seven messages and four jobs are in custody, and their senders are still off.
 	first, second, third := m.startDrone(0), m.startDrone(1), m.startDrone(2)
-	require.Eventually(t, func() bool { return first()+second()+third() >= 2*(5+2) }, upgradeTimeout, 50*time.Millisecond)
-	received := m.waitForInbox(m.startHandheld(2), 5)
+	require.Eventually(t, func() bool { return first()+second()+third() >= 2*(7+4) }, upgradeTimeout, 50*time.Millisecond)
+	// The recorded deadline of h1's job has long passed, so its result must exist when h1 asks for it.
+	m.waitForMatch(`(echoed)`, func() ([]byte, error) { return os.ReadFile(m.getPath("echo.txt")) })
+	h2 := m.startHandheld(2)
+	received := m.waitForInbox(h2, 5)
 	require.Equal(t, []string{"in custody 1", "in custody 2", "in custody 3"}, received["h0"])
 	require.ElementsMatch(t, []string{"to all hands", "from a destroyed sender"}, received["h1"])
 
@@ -144,6 +224,13 @@ func TestMissionStoredInFormatOneOpensWhole(t *testing.T) {
 	page, err := h1.ReadInbox(ctx, client.InboxQuery{After: readRecord[client.Delivery](m, "inbox.json").Cursor})
 	require.NoError(t, err)
 	require.Empty(t, page.Deliveries, "a reader's cursor keeps its meaning")
+	for _, handheld := range []*client.Handheld{h0, h2, m.startHandheld(3)} {
+		m.checkAlerts(handheld)
+	}
+	m.checkIncidents()
+	if format > 1 {
+		m.checkPhone(h2)
+	}
 
 	for _, name := range []string{"finished-job.json", "refused-job.json"} {
 		expected := readRecord[client.Job](m, name)
@@ -155,13 +242,13 @@ func TestMissionStoredInFormatOneOpensWhole(t *testing.T) {
 			actualScan, _ := actual.GetScan()
 			require.NotEmpty(t, actualScan.Detections)
 			require.Equal(t, expectedScan.Detections, actualScan.Detections)
-			endpoint := readRecord[client.Profile](m, "h0.profile").Endpoints[0]
-			preview, err := fetchBody(endpoint.URL+"/v1/handhelds/h0/jobs/"+expected.ID+"/preview", endpoint.Token)
-			require.NoError(t, err)
+			preview := m.fetchOwnerBody("h0", "/v1/handhelds/h0/jobs/"+expected.ID+"/preview")
 			require.Equal(t, "image/jpeg", http.DetectContentType(preview), "%.200s", preview)
 		}
 	}
-	for name, handheld := range map[string]*client.Handheld{"result-in-custody.json": h0, "input-in-custody.json": h1, "only-in-ledger.json": h1} {
+	for name, handheld := range map[string]*client.Handheld{
+		"result-in-custody.json": h0, "input-in-custody.json": h1, "only-in-ledger.json": h1,
+	} {
 		actual, err := handheld.AwaitJob(ctx, readRecord[client.Job](m, name).ID)
 		require.NoError(t, err)
 		require.Equal(t, client.JobSucceeded, actual.State, "%s: %s", name, actual.Explanation)
