@@ -96,6 +96,13 @@ type ReportStatus struct {
 	CommandPostHasSummary bool `json:"command_post_has_summary"`
 }
 
+// AwaitReport returns a job once it is final and its report, if it has one, is neither preparing nor queued, or
+// after timeout, of at most 30 s.
+func (h *Handheld) AwaitReport(ctx context.Context, jobID string, timeout time.Duration) (Job, error) {
+	query := url.Values{"wait": {min(timeout, longPollDuration).String()}, "until": {"report"}}
+	return requestJSON[Job](ctx, h.client, call{path: h.path + "/jobs/" + url.PathEscape(jobID), query: query})
+}
+
 // BatchWithdrawal is the result of WithdrawBatch.
 type BatchWithdrawal struct {
 	WithdrawnCount int `json:"withdrawn_count"` // the jobs whose report is withdrawn, by this request or before

@@ -34,7 +34,7 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 	handhelds := service.New(service.Config{
 		Loop: p.loop, Keyring: p.keyring, Origin: p.keyring.GetRoster().Origin, Counters: p.environment.Counters, Logger: p.logger,
 		Members: []service.Member{{
-			ID: p.environment.Self.ID, Environment: p.environment, Jobs: node.Jobs, Messages: node.Messages, Links: node.Router,
+			ID: p.environment.Self.ID, Environment: p.environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router,
 			Navigator: navigator, Presence: node.Presence, Store: p.store,
 		}},
 	})

@@ -25,3 +25,8 @@ func (m *Membership) Verify(signer mesh.NodeID, message, signature []byte) bool 
 	certificate, found := m.findCertificate(signer)
 	return found && ed25519.Verify(certificate.VerificationKey[:], message, signature)
 }
+
+// DeriveOwnKey returns a key for purpose that only this device knows, and that is the same after a restart.
+func (k *Keyring) DeriveOwnKey(purpose string) [keyBytes]byte {
+	return expandKey(k.key.Bytes(), "swarmnet own key 1 "+purpose)
+}

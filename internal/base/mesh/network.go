@@ -30,6 +30,7 @@ const (
 	ProtocolPresence
 	ProtocolTelemetry
 	ProtocolBulletin
+	ProtocolAttachment
 	ProtocolCount
 )
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
@@ -42,6 +43,8 @@ type Result struct {
 	Detections []thermal.Detection `json:"detections"`
 	// Position is the camera's, not that of a detection.
 	Position *thermal.Position `json:"position,omitempty"`
+	// CapturedAt is when the image was taken, if that is known.
+	CapturedAt time.Time `json:"captured_at,omitzero"`
 	// Warnings names reasons why people may have been missed or misplaced. Clients must display them.
 	Warnings []string `json:"warnings,omitempty"`
 }

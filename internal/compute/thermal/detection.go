@@ -12,6 +12,8 @@ type Detection struct {
 	XMax       float64 `json:"x_max"`
 	YMax       float64 `json:"y_max"`
 	Confidence float64 `json:"confidence"`
+	// Probability is the calibrated chance that the object is a person, or 0 if the detector gives none.
+	Probability float64 `json:"probability,omitempty"`
 	// Frame is the index of the frame in a file that has several.
 	Frame int `json:"frame,omitempty"`
 	// Position is nil unless the file gives the camera's pose and optics, or a laser-ranged target.

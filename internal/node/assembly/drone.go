@@ -5,6 +5,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/version"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -17,11 +18,12 @@ const DrainTimeout = 10 * time.Second
 // Drone is a drone. All its methods run on the event loop.
 type Drone struct {
 	*Stack
-	custody    *custody.Manager
-	worker     *job.Worker
-	custodian  *message.Custodian
-	reporter   *telemetry.Reporter
-	isDraining bool
+	custody     *custody.Manager
+	worker      *job.Worker
+	custodian   *message.Custodian
+	attachments *attachment.Custodian
+	reporter    *telemetry.Reporter
+	isDraining  bool
 }
 
 // DroneSnapshot holds a drone's gauges.
@@ -56,6 +58,9 @@ func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 		Environment: environment, Network: n.Router, Topology: n.Router, Navigator: config.Navigator, Keyring: config.Keyring,
 		Custody: n.custody, Store: config.Store,
 	})
+	n.attachments = attachment.NewCustodian(attachment.CustodianConfig{
+		Environment: environment, Network: n.Router, Transfers: n.Transfers, Custody: n.custody, IsRevoked: config.Keyring.IsRevoked, Tuning: config.Tuning.Attachment,
+	})
 	n.reporter = telemetry.NewReporter(telemetry.ReporterConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Navigator: config.Navigator, GetLoad: n.getLoad,
 		GetHealth: newHealthSource(config),
@@ -88,6 +93,7 @@ func (n *Drone) Tick() {
 	n.custody.Tick()
 	n.worker.Tick()
 	n.custodian.Tick()
+	n.attachments.Tick()
 	n.reporter.Tick()
 	n.EndTick()
 }

@@ -2,6 +2,7 @@ package assembly
 
 import (
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
@@ -11,9 +12,10 @@ import (
 // Handheld is a handheld. All its methods, and those of its fields, run on the event loop.
 type Handheld struct {
 	*Stack
-	Jobs     *job.Requester
-	Messages *message.Endpoint
-	Presence *presence.Table
+	Jobs        *job.Requester
+	Messages    *message.Endpoint
+	Attachments *attachment.Endpoint
+	Presence    *presence.Table
 	// Telemetry is nil unless the handheld is a command post.
 	Telemetry *telemetry.Collector
 	sampler   *telemetry.Sampler
@@ -40,6 +42,9 @@ func NewHandheld(config Config) (*Handheld, error) {
 		})
 	}
 	n.Presence = presence.NewTable(presence.Config{Environment: environment, Network: n.Router, Navigator: config.Navigator})
+	n.Attachments = attachment.NewEndpoint(attachment.EndpointConfig{
+		Environment: environment, Network: n.Router, Transfers: n.Transfers, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Attachment,
+	})
 	n.Messages, err = message.NewEndpoint(message.EndpointConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Store: config.Store, Tuning: config.Tuning.Message,
 	})
@@ -51,6 +56,7 @@ func (n *Handheld) Tick() {
 	n.BeginTick()
 	n.Jobs.Tick()
 	n.Messages.Tick()
+	n.Attachments.Tick()
 	n.Presence.Tick()
 	n.sampler.Tick()
 	if n.Telemetry != nil {

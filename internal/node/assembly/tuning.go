@@ -9,6 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/link"
 	"github.com/vuhara/swarmnet/internal/net/predict"
 	"github.com/vuhara/swarmnet/internal/net/route"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -17,12 +18,13 @@ import (
 
 // Tuning is the `tuning` key of a scenario or a configuration file. The zero value is the default.
 type Tuning struct {
-	Link      link.Tuning      `yaml:"link"`
-	Route     route.Tuning     `yaml:"route"`
-	Job       job.Tuning       `yaml:"job"`
-	Custody   custody.Tuning   `yaml:"custody"`
-	Message   message.Tuning   `yaml:"message"`
-	Telemetry telemetry.Tuning `yaml:"telemetry"`
+	Link       link.Tuning       `yaml:"link"`
+	Route      route.Tuning      `yaml:"route"`
+	Job        job.Tuning        `yaml:"job"`
+	Custody    custody.Tuning    `yaml:"custody"`
+	Message    message.Tuning    `yaml:"message"`
+	Attachment attachment.Tuning `yaml:"attachment"`
+	Telemetry  telemetry.Tuning  `yaml:"telemetry"`
 }
 
 // Validate reports an out-of-range value above the network layer, also of a protocol that this type of
@@ -31,7 +33,7 @@ func (t Tuning) Validate() error {
 	if t.Custody.CapacityBytes < 0 {
 		return fmt.Errorf("tuning.custody.capacity_bytes is %d: expected a positive number", t.Custody.CapacityBytes)
 	}
-	return cmp.Or(t.Job.Validate(), t.Message.Validate())
+	return cmp.Or(t.Job.Validate(), t.Message.Validate(), t.Attachment.Validate())
 }
 
 // ValidateForField refuses the switches that exist only for comparison. Each makes a mission worse.
@@ -42,6 +44,7 @@ func (t Tuning) ValidateForField() error {
 		"link.disable_grants":          t.Link.DisableGrants,
 		"link.disable_back_off":        t.Link.DisableBackOff,
 		"route.predict.mode":           cmp.Or(t.Route.Predict.Mode, predict.ModeFused) != predict.ModeFused,
+		"attachment.delivery":          t.Attachment.Delivery != "",
 		"job.placement":                t.Job.Placement != "",
 		"job.always_offer":             t.Job.AlwaysOffer,
 		"job.split":                    t.Job.Split != "",

@@ -35,6 +35,7 @@ const (
 // Tuning adjusts a Manager. The zero value is the default.
 type Tuning struct {
 	// CapacityBytes bounds the copies that a drone keeps, in memory and on disk. The default is 96 MiB.
+	// Attachments may take half as much again.
 	CapacityBytes int64 `yaml:"capacity_bytes"`
 }
 
@@ -49,27 +50,30 @@ type Config struct {
 
 // Manager keeps the copies of one drone.
 type Manager struct {
-	config      Config
-	owners      [mesh.ProtocolCount]Owner
-	copies      ordered.Map[string, *Copy]
-	unsettled   ordered.Map[string, *Copy] // the copies that are unconfirmed or being handed over
-	partners    ordered.Map[mesh.NodeID, *partner]
-	receipts    ordered.Map[string, []byte]
-	usage       usage
-	scratch     wire.Buffer
-	unwritten   []*Copy // complete copies that wait until writeAt
-	writeAt     time.Duration
-	scanAt      time.Duration
-	verifyAt    time.Duration
-	parking     parking
-	preferred   partnerChoice
-	isRecovered bool
-	isDraining  bool
+	config    Config
+	owners    [mesh.ProtocolCount]Owner
+	copies    ordered.Map[string, *Copy]
+	unsettled ordered.Map[string, *Copy] // the copies that are unconfirmed or being handed over
+	partners  ordered.Map[mesh.NodeID, *partner]
+	receipts  ordered.Map[string, []byte]
+	usage     usage
+	// attachmentUsage has a capacity of its own, so that pictures never take the space of jobs and messages.
+	attachmentUsage usage
+	scratch         wire.Buffer
+	unwritten       []*Copy // complete copies that wait until writeAt
+	writeAt         time.Duration
+	scanAt          time.Duration
+	verifyAt        time.Duration
+	parking         parking
+	preferred       partnerChoice
+	isRecovered     bool
+	isDraining      bool
 }
 
 // NewManager registers a Manager for mesh.ProtocolCustody.
 func NewManager(config Config) *Manager {
-	m := &Manager{config: config, usage: newUsage(cmp.Or(config.Tuning.CapacityBytes, defaultCapacityBytes))}
+	capacityBytes := cmp.Or(config.Tuning.CapacityBytes, defaultCapacityBytes)
+	m := &Manager{config: config, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}
 	config.Network.Handle(mesh.ProtocolCustody, m.handleDatagram)
 	config.Store.ObserveCorruption(m.rewriteCopy)
 	return m
@@ -188,7 +192,7 @@ func (m *Manager) GetCopyCount() int { return m.copies.Len() }
 func (m *Manager) GetUnconfirmedCount() int { return m.unsettled.Len() }
 
 // GetStoredBytes returns the bytes that the copies count against the capacity.
-func (m *Manager) GetStoredBytes() int64 { return m.usage.totalBytes }
+func (m *Manager) GetStoredBytes() int64 { return m.usage.totalBytes + m.attachmentUsage.totalBytes }
 
 func (m *Manager) getNow() time.Duration { return m.config.Environment.Clock.Now() }
 

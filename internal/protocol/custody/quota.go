@@ -61,7 +61,22 @@ func getChargeBytes(item *Item, bodyBytes int) int64 {
 	return int64(copyOverheadBytes + len(item.Header) + bodyBytes)
 }
 
-// GetFreeBytes returns the capacity that is left for new items.
+func (m *Manager) getUsage(item *Item) *usage {
+	if item.Protocol == mesh.ProtocolAttachment {
+		return &m.attachmentUsage
+	}
+	return &m.usage
+}
+
+// getStoreFreeBytes returns the disk space that item may use. Attachments leave as much free as they hold.
+func (m *Manager) getStoreFreeBytes(item *Item) int64 {
+	if item.Protocol == mesh.ProtocolAttachment {
+		return m.config.Store.GetFreeBytes() - m.attachmentUsage.totalBytes
+	}
+	return m.config.Store.GetFreeBytes()
+}
+
+// GetFreeBytes returns the capacity that is left for new jobs and messages.
 func (m *Manager) GetFreeBytes() int64 {
 	if m.isDraining {
 		return 0
@@ -71,11 +86,12 @@ func (m *Manager) GetFreeBytes() int64 {
 
 // CheckAdmission returns the reason why Add would refuse a new item with a body of bodyBytes, or nil.
 func (m *Manager) CheckAdmission(item *Item, bodyBytes int) error {
-	freeBytes := m.GetFreeBytes()
+	charged := m.getUsage(item)
+	freeBytes := min(charged.getFreeBytes(12), m.getStoreFreeBytes(item))
 	if item.IsUrgent {
 		// The store has a reserve of its own. A write that exceeds it is refused later.
-		if freeBytes = m.usage.getFreeBytes(13); bodyBytes <= smallItemBytes {
-			freeBytes = m.usage.getFreeBytes(14)
+		if freeBytes = charged.getFreeBytes(13); bodyBytes <= smallItemBytes {
+			freeBytes = charged.getFreeBytes(14)
 		}
 	}
 	switch {
@@ -83,7 +99,7 @@ func (m *Manager) CheckAdmission(item *Item, bodyBytes int) error {
 		return ErrDraining
 	case getChargeBytes(item, bodyBytes) > freeBytes:
 		return ErrFull
-	case !item.IsUrgent && m.usage.isOverQuota(item):
+	case !item.IsUrgent && charged.isOverQuota(item):
 		return ErrQuota
 	}
 	return nil
@@ -94,6 +110,6 @@ func (m *Manager) canAcceptOffer(offered *offer) bool {
 	if !offered.isRepair {
 		return m.CheckAdmission(&offered.Item, offered.sizeBytes) == nil
 	}
-	freeBytes := min(m.usage.getFreeBytes(16), m.config.Store.GetFreeBytes())
+	freeBytes := min(m.getUsage(&offered.Item).getFreeBytes(16), m.getStoreFreeBytes(&offered.Item))
 	return !m.isDraining && getChargeBytes(&offered.Item, offered.sizeBytes) <= freeBytes
 }

@@ -98,12 +98,12 @@ func (m *Manager) requestPartner(c *Copy, isRejected bool) {
 }
 
 // getRetryClass gives the reserve of the repair budget to the first copy of each sequence, whatever its class.
-// The retries of its successors are futile until it is repaired, so they must not take its tokens.
+// The retries of its successors are futile until it is repaired, so they must not take its tokens. Nor must attachments.
 func (c *Copy) getRetryClass() mesh.Class {
 	switch {
 	case !c.needsRepair():
 		return c.Class
-	case slices.ContainsFunc(c.predecessors, (*Copy).isProvisional):
+	case c.Protocol == mesh.ProtocolAttachment, slices.ContainsFunc(c.predecessors, (*Copy).isProvisional):
 		return mesh.ClassMessage
 	}
 	return mesh.ClassUrgent

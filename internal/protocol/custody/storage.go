@@ -27,7 +27,7 @@ func (m *Manager) createCopy(item Item, bodyBytes int) *Copy {
 	for _, id := range item.Predecessors {
 		m.AddPredecessor(c, id)
 	}
-	m.usage.setCharge(c, getChargeBytes(&item, bodyBytes))
+	m.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
 	m.copies.Set(item.ID, c)
 	m.receipts.Delete(item.ID)
 	return c
@@ -37,7 +37,7 @@ func (m *Manager) createCopy(item Item, bodyBytes int) *Copy {
 func (m *Manager) replaceItem(c *Copy, item Item, bodyBytes int) {
 	c.closeIncoming()
 	c.Revision, c.Header, c.Body, c.blob, c.bodyState = item.Revision, item.Header, item.Body, nil, bodyArriving
-	m.usage.setCharge(c, getChargeBytes(&item, bodyBytes))
+	m.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
 	m.markUnconfirmed(c, m.getConfirmationDelay(c))
 }
 
@@ -188,7 +188,7 @@ func (m *Manager) removeCopy(c *Copy) {
 	c.closeIncoming()
 	c.outgoing.Close()
 	c.partner.copyCount--
-	m.usage.setCharge(c, 0)
+	m.getUsage(&c.Item).setCharge(c, 0)
 	m.copies.Delete(c.ID)
 	m.unsettled.Delete(c.ID)
 	// A deletion that a crash loses revives a copy, which asks for its receipt again.

@@ -37,7 +37,7 @@ func (s *Swarm) FindCopies(item string) (drones []mesh.NodeID) {
 	return drones
 }
 
-// CheckRedundancy requires two copies of every acknowledged job and message that is still open. It
+// CheckRedundancy requires two copies of every acknowledged job, message and attachment that is still open. It
 // applies once the drones have been free of faults for RepairLimit.
 func (s *Swarm) CheckRedundancy() {
 	checkItem := func(item string) {
@@ -56,6 +56,21 @@ func (s *Swarm) CheckRedundancy() {
 			checkItem(record.ID)
 		}
 	}
+	for _, record := range s.listUnreceivedAttachments() {
+		checkItem(record.ID)
+	}
+}
+
+// listUnreceivedAttachments returns the stored pictures that the command post lacks of other handhelds' findings.
+func (s *Swarm) listUnreceivedAttachments() (unreceived []*history.Attachment) {
+	for _, delivery := range s.Index.Deliveries {
+		for _, record := range delivery.Message.Attachments {
+			if delivery.IsFinding && delivery.Sender != delivery.Recipient && record.StoredAt != history.Never && record.ReceivedAt == history.Never {
+				unreceived = append(unreceived, record)
+			}
+		}
+	}
+	return unreceived
 }
 
 // CheckSafety returns the violations so far, without the rules that need work to have finished.
@@ -73,6 +88,9 @@ func (s *Swarm) CheckCompletion() []string {
 		s.reportOpenWork()
 	}
 	s.checkInboxesAreDistinct()
+	for _, record := range s.listUnreceivedAttachments() {
+		s.addError("%s was stored at %v and never reached the command post", record.ID, record.StoredAt.Duration())
+	}
 	timeline := s.Index.NewTimeline()
 	for _, record := range s.Index.Jobs {
 		if outcome := record.GetOutcome(); outcome != nil && outcome.Status == job.Failed && record.Submitted.AllowLate && !timeline.IsLedgerLost(record) &&

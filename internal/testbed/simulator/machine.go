@@ -199,7 +199,7 @@ func (n *node) start() error {
 	}
 	n.interceptDatagrams(n.handheld.Router)
 	n.member = service.Member{
-		ID: n.id, Environment: config.Environment, Jobs: n.handheld.Jobs, Messages: n.handheld.Messages, Links: n.handheld.Router,
+		ID: n.id, Environment: config.Environment, Jobs: n.handheld.Jobs, Messages: n.handheld.Messages, Attachments: n.handheld.Attachments, Links: n.handheld.Router,
 		Navigator: config.Navigator, Store: config.Store,
 	}
 	return nil

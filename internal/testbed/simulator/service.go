@@ -7,8 +7,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
-	"github.com/vuhara/swarmnet/internal/protocol/job"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 	"github.com/vuhara/swarmnet/internal/ui/service"
@@ -21,21 +19,20 @@ const (
 	inputCacheBytes = 1 << 20
 )
 
-// imaging stands in for the images that the simulator does not have. Every result has one to three
-// people, and a crop has the size of a real one.
+// imaging stands in for the images that the simulator does not have. Every result has people,
+// and its report has the size of a real one.
 var imaging = &service.Imaging{
 	ParseResult: func(_ string, output []byte) (executor.Result, error) {
 		if len(output) == 0 {
 			return executor.Result{}, nil
 		}
-		return executor.Result{Verdict: executor.VerdictPeopleFound, Detections: make([]thermal.Detection, 1+output[0]%3)}, nil
+		return executor.Result{Verdict: executor.VerdictPeopleFound, Detections: workload.ExpandDetections(make([]thermal.Detection, 1), output)}, nil
 	},
 	EncodePreview: func(context.Context, []byte, int, int) ([]byte, error) { return []byte("preview"), nil },
 	EncodeCrops: func(_ context.Context, _ []byte, _ executor.Result, detections []thermal.Detection, side int) ([][]byte, error) {
-		const headerBytes, pixelsPerByte = 600, 6
 		crops := make([][]byte, len(detections))
 		for index := range crops {
-			crops[index] = make([]byte, headerBytes+side*side/pixelsPerByte)
+			crops[index] = make([]byte, workload.GetCropBytes(side))
 		}
 		return crops, nil
 	},
@@ -73,18 +70,10 @@ func (m *machine) newRuntime() workload.Runtime {
 // startService gives the machine's handhelds the service layer of the HTTP API, and connects their drivers to it.
 func (m *machine) startService() {
 	first := m.nodes[0]
-	getNode := func(id mesh.NodeID) *node { return m.shard.swarm.getNode(id) }
 	config := service.Config{
 		Loop: serviceLoop{m.process}, Keyring: first.handheld.Keyring, Origin: m.shard.swarm.Scenario.Origin, Logger: first.environment.Logger,
 		Imaging: imaging, InputCacheBytes: inputCacheBytes,
-		Observer: service.Observer{
-			OnJob:      func(id mesh.NodeID, status job.Status) { getNode(id).driver.ObserveJob(status) },
-			OnSent:     func(id mesh.NodeID, status message.Status) { getNode(id).driver.ObserveSent(status) },
-			OnDelivery: func(id mesh.NodeID, delivery message.Delivery) { getNode(id).driver.ObserveDelivery(delivery) },
-			OnReport: func(id mesh.NodeID, reported job.ID, status message.Status) {
-				getNode(id).driver.ObserveReport(reported, status)
-			},
-		},
+		Observer: workload.NewObserver(func(id mesh.NodeID) *workload.Driver { return m.shard.swarm.getNode(id).driver }),
 	}
 	for _, current := range m.nodes {
 		config.Members = append(config.Members, current.member)

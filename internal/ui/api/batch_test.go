@@ -74,6 +74,8 @@ func TestJobsAndKeysOutlastManyLaterJobs(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{first.ID, first.Result, "first.jpg"}, []any{repeated.ID, repeated.Result, repeated.Name})
 	require.NotEmpty(t, repeated.ReportMessageID)
+	repeated, err = handheld.AwaitReport(ctx, repeated.ID, inprocess.Timeout)
+	require.NoError(t, err)
 	preview, err := handheld.GetPreview(ctx, first.ID, 0)
 	require.NoError(t, err)
 	require.Equal(t, "image/jpeg", http.DetectContentType(preview))

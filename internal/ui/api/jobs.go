@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
@@ -30,7 +32,7 @@ func (s *Server) submitJob(e *exchange) error {
 			Name: e.parseString("name"), Batch: e.parseString("batch"), RetryOf: e.parseString("retry_of"), ShouldReport: e.parseBool("report", true),
 		},
 	}
-	wait := e.parseDuration("wait", 0, maxWait)
+	awaitJob, wait := e.parseJobWait()
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
@@ -38,8 +40,8 @@ func (s *Server) submitJob(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if wait > 0 && !submitted.State.IsFinal() {
-		if submitted, err = e.user.AwaitJob(e.request.Context(), submitted.ID.String(), wait); err != nil {
+	if wait > 0 && !submitted.State.IsFinal() || submitted.State == job.Succeeded { // a repeated job may have a report
+		if submitted, err = awaitJob(e.request.Context(), submitted.ID.String(), wait); err != nil {
 			return err
 		}
 	}
@@ -79,12 +81,25 @@ func (s *Server) receiveJob(e *exchange, request service.JobRequest) (_ service.
 	return e.user.SubmitJob(e.request.Context(), request)
 }
 
+// parseJobWait returns the function that waits for what the parameter until names.
+func (e *exchange) parseJobWait() (awaitJob func(context.Context, string, time.Duration) (service.Job, error), wait time.Duration) {
+	switch until := e.parseString("until"); until {
+	case "", "outcome":
+		awaitJob = e.user.AwaitJob
+	case "report":
+		awaitJob = e.user.AwaitReport
+	default:
+		e.reject("until", until, "outcome or report")
+	}
+	return awaitJob, e.parseDuration("wait", 0, maxWait)
+}
+
 func getJob(e *exchange) error {
-	wait := e.parseDuration("wait", 0, maxWait)
+	awaitJob, wait := e.parseJobWait()
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
-	current, err := e.user.AwaitJob(e.request.Context(), e.request.PathValue("id"), wait)
+	current, err := awaitJob(e.request.Context(), e.request.PathValue("id"), wait)
 	if err != nil {
 		return err
 	}
@@ -101,19 +116,23 @@ func listJobs(e *exchange) error {
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
-	list := client.JobList{Jobs: []client.Job{}}
+	var listed []service.Job
+	var nextBefore string
 	err := e.user.VisitJobs(e.request.Context(), query, func(current service.Job) bool {
-		if len(list.Jobs) == limit {
-			list.NextBefore = list.Jobs[limit-1].ID
+		if len(listed) == limit {
+			nextBefore = listed[limit-1].ID.String()
 			return false
 		}
-		list.Jobs = append(list.Jobs, convertJob(current))
+		listed = append(listed, current)
 		return true
 	})
+	if err == nil {
+		err = e.user.AddReportStatuses(e.request.Context(), listed)
+	}
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(http.StatusOK, list)
+	return e.writeJSON(http.StatusOK, client.JobList{Jobs: convertAll(listed, convertJob), NextBefore: nextBefore})
 }
 
 // parseNames returns the values of a comma-separated parameter.
@@ -154,6 +173,21 @@ func withdrawReport(e *exchange) error {
 	return e.writeJob(http.StatusOK, withdrawn)
 }
 
+func withdrawBatch(e *exchange) error {
+	batch := e.parseString("batch")
+	if batch == "" {
+		e.reject("batch", batch, "the label of the jobs")
+	}
+	if err := e.checkParameters(); err != nil {
+		return err
+	}
+	withdrawnCount, err := e.user.WithdrawBatch(e.request.Context(), batch)
+	if err != nil {
+		return err
+	}
+	return e.writeJSON(http.StatusOK, client.BatchWithdrawal{WithdrawnCount: withdrawnCount})
+}
+
 func getPreview(e *exchange) error {
 	frame := e.parseInteger("frame", 0, 0, math.MaxUint16)
 	if err := e.checkParameters(); err != nil {
@@ -180,7 +214,7 @@ func convertJob(source service.Job) client.Job {
 		SubmittedAt: source.SubmittedAt.UTC(), Late: source.Late, Drones: convertDronePair(source.Drones),
 		Attempts: source.Attempts, FencedResults: source.FencedResults, ReportMessageID: source.ReportMessageID,
 		Batch: source.Batch, SubmittedBy: source.Phone, InputSHA256: hex.EncodeToString(source.InputSHA256), RetryOf: source.RetryOf, RetriedAs: source.RetriedAs,
-		Finding: source.GetFinding(), IsReportWithdrawn: source.IsReportWithdrawn, IsRecovering: source.IsRecovering,
+		Finding: source.GetFinding(), Report: source.Report, IsReportWithdrawn: source.IsReportWithdrawn, IsRecovering: source.IsRecovering,
 		Reason: string(source.Reason), Detail: source.Detail, RetryAfterMS: source.RetryAfter.Milliseconds(),
 		Timing: client.Timing{
 			PlacedMS: timing.Placed.Milliseconds(), UploadedMS: timing.Uploaded.Milliseconds(), AcceptedMS: timing.Accepted.Milliseconds(),

@@ -134,6 +134,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/idempotencyKey"}
         - {$ref: "#/components/parameters/wait"}
+        - {$ref: "#/components/parameters/jobUntil"}
         - {name: kind, in: query, schema: {type: string, maxLength: 64, default: person}, description: "person, hotspot, or a kind that the operator configured."}
         - {name: name, in: query, schema: {type: string, maxLength: 255}, description: "The image's name, for listings and its survivor report. A named job gets its preview at once."}
         - {$ref: "#/components/parameters/batch"}
@@ -180,6 +181,30 @@ paths:
           description: The counts.
           content: {application/json: {schema: {$ref: "#/components/schemas/JobSummary"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/jobs/withdraw:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    post:
+      operationId: withdrawBatch
+      summary: Withdraw the survivor reports of the caller's jobs with a batch label
+      description: Its unfinished jobs will send no report. Repeating it has no further effect.
+      parameters: [{name: batch, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The number of jobs whose report is withdrawn.
+          content: {application/json: {schema: {type: object, required: [withdrawn_count], properties: {withdrawn_count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/attachments/{reference}:
+    parameters: [{$ref: "#/components/parameters/handheld"}, {name: reference, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getAttachment
+      summary: Get a picture that a survivor report or a photo names
+      description: The handheld fetches one that it lacks ahead of all others. If that takes longer than wait, the answer is 503 attachment_unavailable.
+      parameters:
+        - {name: part, in: query, schema: {type: integer, minimum: 0, maximum: 63, default: 0}}
+        - {name: wait, in: query, schema: {type: string, default: 10s}, description: "At most 5m. With 0s, nothing is fetched."}
+      responses:
+        "200": {description: The picture., content: {image/jpeg: {}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/jobs/{id}/withdraw:
     parameters: [{$ref: "#/components/parameters/handheld"}, {$ref: "#/components/parameters/id"}]
     post:
@@ -194,7 +219,7 @@ paths:
     get:
       operationId: getJob
       summary: Get a job, or wait for its outcome
-      parameters: [{$ref: "#/components/parameters/wait"}]
+      parameters: [{$ref: "#/components/parameters/wait"}, {$ref: "#/components/parameters/jobUntil"}]
       responses:
         "200": {$ref: "#/components/responses/Job"}
         default: {$ref: "#/components/responses/Problem"}
@@ -395,6 +420,7 @@ components:
     batch: {name: batch, in: query, schema: {type: string, maxLength: 255}, description: A label that groups jobs.}
     wait: {name: wait, in: query, schema: {type: string}, description: "How long to wait for the awaited state, such as 30s; at most 5m. Then the current state is returned."}
     until: {name: until, in: query, schema: {type: string, enum: [stored, delivered], default: delivered}}
+    jobUntil: {name: until, in: query, schema: {type: string, enum: [outcome, report], default: outcome}, description: "With report, the wait also lasts while the job's survivor report is preparing or queued."}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     after: {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}, description: Start after this cursor. 0 is the oldest retained entry.}
     tail: {name: tail, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: Start at this many newest entries. Excludes after.}
@@ -437,7 +463,7 @@ components:
           type: string
           enum: [invalid_request, unauthorized, cross_site_request, not_found, method_not_allowed, too_large, unsupported_media_type, host_not_allowed,
             unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, outbox_full, internal_error, unavailable, store_full,
-            forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, incident_changed]
+            forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed]
     Position:
       type: object
       required: [latitude, longitude]

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -51,6 +52,8 @@ var problemKinds = []struct {
 	{errBusy, http.StatusTooManyRequests, "too_many_uploads", time.Second},
 	{job.ErrTooManyJobs, http.StatusTooManyRequests, "too_many_jobs", time.Second},
 	{message.ErrOutboxFull, http.StatusTooManyRequests, "outbox_full", 5 * time.Second},
+	{attachment.ErrQueueFull, http.StatusTooManyRequests, "outbox_full", 5 * time.Second},
+	{service.ErrAttachmentUnavailable, http.StatusServiceUnavailable, "attachment_unavailable", time.Second},
 	{store.ErrFull, http.StatusInsufficientStorage, "store_full", 30 * time.Second},
 }
 

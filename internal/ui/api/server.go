@@ -117,6 +117,8 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + handheld + "/jobs/{id}", handler: s.adapt(getJob)},
 		{pattern: "GET " + handheld + "/jobs/{id}/preview", handler: s.adapt(getPreview)},
 		{pattern: "POST " + handheld + "/jobs/{id}/withdraw", handler: s.adapt(rejectParameters(withdrawReport))},
+		{pattern: "POST " + handheld + "/jobs/withdraw", handler: s.adapt(withdrawBatch)},
+		{pattern: "GET " + handheld + "/attachments/{reference}", handler: s.adapt(getAttachment)},
 		{pattern: "POST " + handheld + "/messages", handler: s.adapt(rejectRevoked(s.sendMessage))},
 		{pattern: "GET " + handheld + "/messages", handler: s.adapt(listMessages)},
 		{pattern: "GET " + handheld + "/messages/{id}", handler: s.adapt(getMessage)},

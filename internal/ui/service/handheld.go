@@ -25,6 +25,8 @@ type Handheld struct {
 	generatedKeyCount                       uint64
 	undecided                               sync.Map // of undecidedJob, by job ID
 	jobWaiters, outboxWaiters, inboxWaiters waiterSet
+	reports                                 reportState
+	attachmentWaiters                       waiterSet
 	deviceReport                            PositionReport            // see SetDeviceReport
 	devicePositions                         map[string]devicePosition // by User.Phone
 	phones, revokedPhones                   atomic.Pointer[phoneTable]
@@ -71,6 +73,8 @@ func newHandheld(service *Service, member Member) *Handheld {
 		}
 		h.inboxWaiters.notify("")
 	})
+	h.observeAttachments()
+	h.observeReports()
 	h.recoverJobs()
 	if member.Presence != nil {
 		h.startPositionReports()
@@ -131,8 +135,8 @@ func (h *Handheld) StartMessage(request message.Request) (message.Status, error)
 	return h.member.Messages.Send(request)
 }
 
-// GetOpenCount returns the number of unfinished jobs, unsent reports and undelivered messages. It must
+// GetOpenCount returns the number of unfinished jobs, unsent reports, undelivered messages and open attachments. It must
 // be called on the loop.
 func (h *Handheld) GetOpenCount() int {
-	return max(h.member.Jobs.GetOpenCount(), len(h.dueKeys)) + h.member.Messages.GetOpenCount()
+	return max(h.member.Jobs.GetOpenCount(), len(h.dueKeys)) + h.member.Messages.GetOpenCount() + h.member.Attachments.GetOpenCount()
 }

@@ -81,6 +81,7 @@ func (u User) AwaitJob(ctx context.Context, id string, timeout time.Duration) (J
 func (u User) getJob(id string) (Job, error) {
 	if status, isFound := u.member.Jobs.Get(id); isFound {
 		if current := u.describeJob(u.applyRefusal(status)); u.CanSee(current.Phone) {
+			current.Report = u.getReportStatus(current)
 			return current, nil
 		}
 	}

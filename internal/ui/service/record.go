@@ -54,6 +54,7 @@ type Job struct {
 	job.Status
 	Labels
 	Note
+	Report *client.ReportStatus // nil unless the outcome warrants a survivor report; see User.AddReportStatuses
 }
 
 // getNoteKey orders the notes like their jobs, so that a listing reads them in one pass.

@@ -5,20 +5,26 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
 const (
 	thumbnailSidePixels = 128
-	// maxCropCount is about as many of the smallest crops as fit a message.
+	// maxCropCount is about as many of the smallest crops as fit an attachment.
 	maxCropCount = 40
 	// maxReportWarningBytes keeps a report within message.MaxBodyBytes whatever an external job kind returns.
 	maxReportWarningBytes = 2 << 10
+	// maxSummaryBytes leaves room for a warning that the pictures are missing.
+	maxSummaryBytes = message.MaxBodyBytes - 256
+	// likelyProbability separates the reports whose crops travel first from the doubtful ones.
+	likelyProbability = 0.5
 )
 
-// cropSidePixels lists the sizes that are tried until every person's crop fits the message.
+// cropSidePixels lists the sizes that are tried until every person's crop fits the attachment.
 var cropSidePixels = []int{96, 64, 40}
 
 // Imaging holds the functions that read results and images. The simulator replaces them with a model.
@@ -34,9 +40,11 @@ var DefaultImaging = Imaging{executor.ParseResult, executor.EncodePreview, execu
 // reportBuilder encodes the survivor report of a job outside the loop.
 type reportBuilder struct {
 	*Imaging
-	final    Job
-	result   executor.Result
-	previews *previewSource
+	final      Job
+	result     executor.Result
+	previews   *previewSource
+	sealer     attachment.Sealer
+	recipients []mesh.NodeID // of the pictures
 }
 
 func listCropped(result executor.Result) []thermal.Detection {
@@ -53,34 +61,40 @@ func listFrames(result executor.Result) (frames []int) {
 	return frames
 }
 
-// encodeReport returns a body that fits a message. A report whose image is gone is still a report.
-func (b reportBuilder) encodeReport(ctx context.Context) []byte {
-	report := b.describeResult()
-	previews := map[int][]byte{}
+// prepareReport returns a summary that fits a message, and its pictures. A report whose image is gone is still a report.
+func (b reportBuilder) prepareReport(ctx context.Context) *preparedReport {
+	report := &preparedReport{final: b.final.Status, summary: b.describeResult()}
+	summary, previews := &report.summary, map[int][]byte{}
 	for _, frame := range listFrames(b.result) {
 		previews[frame] = b.previews.load(ctx, frame)
 	}
-	report.Thumbnail = b.encodeCrops(ctx, previews, b.result.Detections[:1], thumbnailSidePixels)[0]
+	summary.ThumbnailAttachment = b.attachPictures(report, attachment.PriorityHigh, b.encodeCrops(ctx, previews, b.result.Detections[:1], thumbnailSidePixels))
+	priority := attachment.PriorityLow
+	if summary.GetProbability() >= likelyProbability {
+		priority = attachment.PriorityNormal
+	}
 	for _, side := range cropSidePixels {
-		for index, crop := range b.encodeCrops(ctx, previews, listCropped(b.result), side) {
-			report.People[index].Crop = crop
-		}
-		if body := encodeRecord(report); len(body) <= message.MaxBodyBytes {
-			return body
-		}
-	}
-	// For a crowd, positions matter more than the least confident crops.
-	for cropCount := len(listCropped(b.result)); ; {
-		if cropCount > 1 {
-			cropCount--
-			report.People[cropCount].Crop = nil
-		} else {
-			report.People = report.People[:len(report.People)*9/10]
-		}
-		if body := encodeRecord(report); len(body) <= message.MaxBodyBytes {
-			return body
+		crops := b.encodeCrops(ctx, previews, listCropped(b.result), side)
+		summary.CropsAttachment = b.attachPictures(report, priority, crops)
+		if summary.CropsAttachment != "" {
+			summary.CropCount = len(crops)
+			break
 		}
 	}
+	for len(encodeRecord(summary)) > maxSummaryBytes {
+		summary.People = summary.People[:len(summary.People)*9/10]
+	}
+	return report
+}
+
+// attachPictures adds one attachment to report and returns its reference, or "" if pictures are missing or too large.
+func (b reportBuilder) attachPictures(report *preparedReport, priority attachment.Priority, pictures [][]byte) string {
+	sealed, err := b.sealer.SealParts(report.summary.JobID, attachment.Addressing{Priority: priority, Recipients: b.recipients}, pictures...)
+	if err != nil || !slices.ContainsFunc(pictures, func(picture []byte) bool { return picture != nil }) {
+		return ""
+	}
+	report.pictures = append(report.pictures, sealed)
+	return sealed.String()
 }
 
 // encodeCrops returns one JPEG for each of detections, or nil where its frame has no preview.
@@ -103,8 +117,8 @@ func (b reportBuilder) encodeCrops(ctx context.Context, previews map[int][]byte,
 
 func (b reportBuilder) describeResult() client.SurvivorReport {
 	report := client.SurvivorReport{
-		JobID: b.final.ID.String(), Kind: b.final.Kind, ImageName: b.final.Name, SubmittedBy: b.final.Phone,
-		DetectionCount: len(b.result.Detections), Confidence: b.result.Detections[0].Confidence,
+		JobID: b.final.ID.String(), Kind: b.final.Kind, ImageName: b.final.Name, SubmittedBy: b.final.Phone, Batch: b.final.Batch,
+		DetectionCount: len(b.result.Detections), Confidence: b.result.Detections[0].Confidence, CapturedAt: b.result.CapturedAt,
 	}
 	warningBytes := 0
 	for _, warning := range b.result.Warnings {
@@ -113,7 +127,8 @@ func (b reportBuilder) describeResult() client.SurvivorReport {
 		}
 	}
 	for _, detection := range b.result.Detections {
-		person := client.Person{Confidence: detection.Confidence, Frame: detection.Frame}
+		person := client.Person{Confidence: detection.Confidence, Probability: detection.Probability, Frame: detection.Frame}
+		report.Probability = max(report.Probability, detection.Probability)
 		if position := (*client.Position)(detection.Position); position != nil && position.Validate() == nil {
 			person.Position = position
 		}

@@ -21,9 +21,18 @@ func buildReport(t *testing.T, result executor.Result) (report client.SurvivorRe
 	result.Width, result.Height = 640, 512
 	previews := &previewSource{migrated: sampledata.PersonImage, slots: map[int]iter.Seq2[string, []byte]{0: maps.All(map[string][]byte{})}}
 	final := Job{Labels: Labels{Position: &client.Position{Latitude: 1}, PositionSource: client.PositionSourceHandheld}}
-	body := reportBuilder{&DefaultImaging, final, result, previews}.encodeReport(t.Context())
+	prepared := reportBuilder{Imaging: &DefaultImaging, final: final, result: result, previews: previews}.prepareReport(t.Context())
+	body := encodeRecord(prepared.summary)
 	require.LessOrEqual(t, len(body), message.MaxBodyBytes)
 	require.NoError(t, json.Unmarshal(body, &report))
+	require.Len(t, prepared.pictures, 2)
+	require.Equal(t, report.CropsAttachment, prepared.pictures[1].String())
+	crops, err := prepared.pictures[1].OpenParts(prepared.pictures[1].Ciphertext)
+	require.NoError(t, err)
+	require.Len(t, crops, report.CropCount)
+	for index, crop := range crops {
+		report.People[index].Crop = crop
+	}
 	return report
 }
 
@@ -41,7 +50,7 @@ func TestReportGivesTheBestPositionAndSaysWhoseItIs(t *testing.T) {
 }
 
 func TestReportOfACrowdFitsAMessage(t *testing.T) {
-	for _, test := range []struct{ count, minPeopleCount, minCropCount int }{{3, 3, 3}, {25, 25, 25}, {100, 100, 20}, {executor.MaxDetectionCount, 300, 1}} {
+	for _, test := range []struct{ count, minPeopleCount, minCropCount int }{{3, 3, 3}, {25, 25, 25}, {100, 100, 40}, {executor.MaxDetectionCount, 300, 40}} {
 		var result executor.Result
 		for index := range test.count {
 			x := float64(index)

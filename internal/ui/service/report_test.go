@@ -76,9 +76,25 @@ func TestPositiveScanReachesTeamAndCommandPost(t *testing.T) {
 	require.InDelta(t, 20, report.Position.Longitude, 0.01)
 	require.Equal(t, "scene.jpg", report.ImageName)
 	require.Len(t, report.People, len(scan.Detections))
-	for _, picture := range [][]byte{report.Thumbnail, report.People[0].Crop} {
-		_, err := jpeg.Decode(bytes.NewReader(picture))
-		require.NoError(t, err)
+	for _, viewer := range []string{inprocess.Alpha1, inprocess.Alpha2, inprocess.CommandPost} {
+		requirePictures(t, swarm.Connect(viewer), report)
+	}
+	current, err := swarm.Connect(inprocess.Alpha1).GetJob(t.Context(), final.ID)
+	require.NoError(t, err)
+	require.True(t, current.Report.CommandPostHasSummary)
+}
+
+func requirePictures(t *testing.T, viewer *client.Handheld, report *client.SurvivorReport) {
+	require.Equal(t, len(report.People), report.CropCount)
+	for reference, partCount := range map[string]int{report.ThumbnailAttachment: 1, report.CropsAttachment: report.CropCount} {
+		for part := range partCount {
+			picture, err := viewer.GetAttachment(t.Context(), reference, part)
+			require.NoError(t, err)
+			_, err = jpeg.Decode(bytes.NewReader(picture))
+			require.NoError(t, err)
+		}
+		_, err := viewer.GetAttachment(t.Context(), reference, partCount)
+		require.ErrorContains(t, err, "numbered from 0")
 	}
 }
 
@@ -135,7 +151,7 @@ func TestReportIsSentOnceAcrossRestarts(t *testing.T) {
 			waitForReport(t, swarm, jobID)
 			reports := listReports(t, swarm, inprocess.CommandPost)
 			require.Len(t, reports, 1)
-			require.NotEmpty(t, reports[0].Thumbnail)
+			requirePictures(t, swarm.Connect(inprocess.CommandPost), reports[0])
 		})
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
@@ -81,6 +82,7 @@ type Member struct {
 	Environment *mesh.Environment
 	Jobs        Jobs
 	Messages    Messages
+	Attachments *attachment.Endpoint
 	Links       Links
 	Navigator   geo.Navigator
 	// Presence shares the handheld's position with its team and the command post. It is nil in a
@@ -93,11 +95,12 @@ type Member struct {
 
 // Observer receives the events of every handheld on the event loop. Nil fields are skipped.
 type Observer struct {
-	OnJob      func(handheld mesh.NodeID, status job.Status)         // see job.Requester.Observe
-	OnSent     func(handheld mesh.NodeID, status message.Status)     // see message.Endpoint.Observe
-	OnDelivery func(handheld mesh.NodeID, delivery message.Delivery) // see message.Endpoint.ObserveInbox
+	OnJob        func(handheld mesh.NodeID, status job.Status)                        // see job.Requester.Observe
+	OnSent       func(handheld mesh.NodeID, status message.Status)                    // see message.Endpoint.Observe
+	OnDelivery   func(handheld mesh.NodeID, delivery message.Delivery)                // see message.Endpoint.ObserveInbox
+	OnAttachment func(handheld mesh.NodeID, id attachment.ID, event attachment.Event) // see attachment.Endpoint.Observe
 	// OnReport is called when the outbox has taken the survivor report of a job, or has found it by its key.
-	OnReport func(handheld mesh.NodeID, id job.ID, status message.Status)
+	OnReport func(handheld mesh.NodeID, sent SentReport)
 }
 
 // Config holds the dependencies of a Service.

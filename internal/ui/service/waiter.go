@@ -35,6 +35,12 @@ func (w waiterSet) notify(id string) {
 	}
 }
 
+func (w waiterSet) notifyAll() {
+	for id := range w {
+		w.notify(id)
+	}
+}
+
 // await evaluates poll on the event loop, at once and after each notification of id, until it reports
 // done or fails. When timeout expires first, await returns the latest value and no error. The end of
 // ctx returns at once, even if the loop is stalled. poll must change nothing; see store.Store.Prefetch.

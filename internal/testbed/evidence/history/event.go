@@ -22,6 +22,9 @@ const (
 	MessageRejected     Kind = "message_rejected"
 	MessageAcknowledged Kind = "message_acknowledged"
 	MessageDelivered    Kind = "message_delivered"
+	AttachmentStored    Kind = "attachment_stored"
+	AttachmentOpened    Kind = "attachment_opened"
+	AttachmentReceived  Kind = "attachment_received"
 	Fault               Kind = "fault"
 )
 
@@ -53,7 +56,7 @@ type Event struct {
 	Reason     *string   `json:"reason,omitempty"`
 	Correct    *bool     `json:"correct,omitempty"`
 	// Report marks a submission that asks for a survivor report, and an outcome that warrants one. The
-	// message_submitted of that report names the Job.
+	// message_submitted of that report names the Job, and its message_delivered at a command post has Report too.
 	Report  bool     `json:"report,omitempty"`
 	Details *Details `json:"details,omitempty"`
 
@@ -63,6 +66,10 @@ type Event struct {
 	Digest     string        `json:"digest,omitempty"` // of a message's body, or of a job's outcome
 	Urgent     *bool         `json:"urgent,omitempty"`
 	Cursor     uint64        `json:"cursor,omitempty"` // index of a delivered message in the inbox
+
+	Attachment string `json:"attachment,omitempty"`
+	// Attachments holds the thumbnail and the crops of a submitted report. Its SizeBytes includes them.
+	Attachments []string `json:"attachments,omitempty"`
 
 	Drones    []mesh.NodeID `json:"drones,omitzero"`
 	FaultKind string        `json:"kind,omitempty"`

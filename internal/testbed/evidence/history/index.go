@@ -59,8 +59,10 @@ type Copy struct {
 // Message is everything that is recorded about one message.
 type Message struct {
 	ID             string
-	Sender         mesh.NodeID // zero if only other events name the message
-	ReportedJob    string      // set for a survivor report
+	Sender         mesh.NodeID   // zero if only other events name the message
+	ReportedJob    string        // set for a survivor report
+	Attachments    []*Attachment // of a survivor report: the thumbnail, then the crops
+	SizeBytes      int           // of a survivor report with its attachments
 	Urgent         bool
 	Recipients     []mesh.NodeID
 	Digest         string
@@ -100,6 +102,14 @@ type Delivery struct {
 	Recipient, Sender mesh.NodeID
 	Digest            string
 	Time              Micros
+	IsFinding         bool // a survivor report at a command post
+}
+
+// Attachment is everything that is recorded about one attachment. A time is Never without its event.
+type Attachment struct {
+	ID                   string
+	StoredAt             Micros
+	OpenedAt, ReceivedAt Micros // the first at a command post
 }
 
 // Index groups a run's evidence by job and by message. The events of one handheld, and the audit
@@ -114,15 +124,16 @@ type Index struct {
 	// submissions of one ID.
 	Malformed []Event
 
-	jobByID      map[string]*Job
-	messageByID  map[string]*Message
-	unclaimed    map[string][]AuditRecord // by item that no history event has named yet
-	messageCount int
+	jobByID        map[string]*Job
+	messageByID    map[string]*Message
+	attachmentByID map[string]*Attachment
+	unclaimed      map[string][]AuditRecord // by item that no history event has named yet
+	messageCount   int
 }
 
 // NewIndex returns an empty index.
 func NewIndex() *Index {
-	return &Index{jobByID: map[string]*Job{}, messageByID: map[string]*Message{}, unclaimed: map[string][]AuditRecord{}}
+	return &Index{jobByID: map[string]*Job{}, messageByID: map[string]*Message{}, attachmentByID: map[string]*Attachment{}, unclaimed: map[string][]AuditRecord{}}
 }
 
 // Add indexes a history event.
@@ -146,6 +157,9 @@ func (x *Index) addWellFormed(event Event) bool {
 		return event.Job != "" && x.addJobEvent(event)
 	case MessageSubmitted, MessageAcknowledged, MessageDelivered:
 		return event.Message != "" && x.addMessageEvent(event)
+	case AttachmentStored, AttachmentOpened, AttachmentReceived:
+		x.addAttachmentEvent(event)
+		return event.Attachment != ""
 	case MessageRejected:
 		x.Rejections = append(x.Rejections, event)
 		return true
@@ -189,7 +203,10 @@ func (x *Index) addMessageEvent(event Event) bool {
 			return false
 		}
 		x.messageCount++
-		record.ReportedJob = event.Job
+		record.ReportedJob, record.SizeBytes = event.Job, event.SizeBytes
+		for _, id := range event.Attachments {
+			record.Attachments = append(record.Attachments, x.getAttachment(id))
+		}
 		record.Sender, record.Recipients, record.Digest = event.Handheld, event.Recipients, event.Digest
 		record.Urgent, record.SubmittedAt, record.SendOrder = event.Urgent != nil && *event.Urgent, event.Time, x.messageCount
 	case MessageAcknowledged:
@@ -197,11 +214,29 @@ func (x *Index) addMessageEvent(event Event) bool {
 			record.AcknowledgedAt, record.Drones = event.Time, event.Drones
 		}
 	default:
-		delivery := &Delivery{Message: record, Recipient: event.Handheld, Sender: event.Sender, Digest: event.Digest, Time: event.Time}
+		delivery := &Delivery{Message: record, Recipient: event.Handheld, Sender: event.Sender, Digest: event.Digest, Time: event.Time, IsFinding: event.Report}
 		record.Deliveries = append(record.Deliveries, delivery)
 		x.Deliveries = append(x.Deliveries, delivery)
 	}
 	return true
+}
+
+func (x *Index) getAttachment(id string) *Attachment {
+	if x.attachmentByID[id] == nil {
+		x.attachmentByID[id] = &Attachment{ID: id, StoredAt: Never, OpenedAt: Never, ReceivedAt: Never}
+	}
+	return x.attachmentByID[id]
+}
+
+func (x *Index) addAttachmentEvent(event Event) {
+	switch record := x.getAttachment(event.Attachment); event.Kind {
+	case AttachmentStored:
+		record.StoredAt = min(record.StoredAt, event.Time)
+	case AttachmentOpened:
+		record.OpenedAt = min(record.OpenedAt, event.Time)
+	default:
+		record.ReceivedAt = min(record.ReceivedAt, event.Time)
+	}
 }
 
 // AddAudit indexes a drone's audit record.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"math"
+	"slices"
 
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
@@ -28,6 +29,7 @@ type Series struct {
 // interval collects what was scheduled or sampled in one interval of the load.
 type interval struct {
 	jobs, messages                   distribution
+	findings, thumbnails             distribution
 	onTime, refused, failed, dropped int
 	droneCores, copies               mean
 	drones, handheldProcesses        resourceUsage
@@ -60,6 +62,10 @@ func (b *builder) collectIntervals(widthS int) []interval {
 			current.dropped++
 		}
 	})
+	for _, reported := range b.listFindings() {
+		current := getInterval(reported.submittedAt)
+		current.findings, current.thumbnails = append(current.findings, reported.summary), append(current.thumbnails, reported.thumbnail)
+	}
 	b.visitUsage(func(sample Sample, cores float64) {
 		if current := getInterval(sample.Time); sample.Node.IsDrone() {
 			current.droneCores.add(cores)
@@ -109,6 +115,11 @@ func (b *builder) buildCharts() []Chart {
 		}),
 		newChart("CPU per drone (cores)", usageNames, func(i *interval) []Figure { return getUsage(i.droneCores) }),
 		newChart("Copies in custody per drone", usageNames, func(i *interval) []Figure { return getUsage(i.copies) }),
+	}
+	if slices.ContainsFunc(intervals, func(i interval) bool { return len(i.findings) > 0 }) {
+		charts = slices.Insert(charts, 2,
+			newChart("Finding latency (ms)", percentileNames, func(i *interval) []Figure { return getPercentiles(i.findings) }),
+			newChart("Thumbnail latency (ms)", percentileNames, func(i *interval) []Figure { return getPercentiles(i.thumbnails) }))
 	}
 	for index, kind := range resourceKinds {
 		charts = append(charts,

@@ -36,6 +36,7 @@ type Report struct {
 	Jobs       Jobs                `json:"jobs"`
 	Phases     []Phase             `json:"phases"`
 	Messages   Messages            `json:"messages"`
+	Findings   Findings            `json:"findings"`
 	Links      Links               `json:"links"`
 	Host       Host                `json:"host"`
 	Resources  Resources           `json:"resources"`
@@ -81,7 +82,7 @@ func Build(input Input) *Report {
 		Violations: checker.Check(input.Index, config), Warnings: []string{}, Faults: map[string]int{},
 		Run:  Run{b.scenario.Seed, b.scenario.DurationS, config.DroneCount, b.scenario.GetHandheldCount()},
 		Jobs: b.summarizeJobs(), Phases: phases, Messages: b.summarizeMessages(), Links: b.summarizeLinks(),
-		Resources: b.summarizeResources(), Charts: b.buildCharts(),
+		Findings: b.summarizeFindings(), Resources: b.summarizeResources(), Charts: b.buildCharts(),
 	}
 	for _, fault := range input.Index.Faults {
 		report.Faults[fault.FaultKind]++

@@ -60,6 +60,12 @@ func (r *Report) getSections() (sections []section) {
 	}
 	add("messages", "%d offered, %d rejected%s, %d acknowledged, %d delivered; p50 %v, p99 %v, urgent p99 %v ms", messages.Offered,
 		messages.Rejected, formatCounts(messages.RejectedByReason), messages.Acknowledged, messages.Delivered, messages.P50MS, messages.P99MS, messages.UrgentP99MS)
+	if findings := r.Findings; findings.Offered > 0 {
+		add("findings", "%d offered, %d at the command post; p50 %v, p99 %v ms; p99 of other messages %v ms",
+			findings.Offered, findings.Delivered, findings.P50MS, findings.P99MS, findings.OtherMessagesP99MS)
+		add("pictures", "%.0f bytes a report; p50/p99 in ms: thumbnails %v/%v, %d opened crops %v/%v, all crops %v/%v", findings.MeanBytes, findings.ThumbnailP50MS,
+			findings.ThumbnailP99MS, findings.Opened, findings.OpenedCropsP50MS, findings.OpenedCropsP99MS, findings.CropsP50MS, findings.CropsP99MS)
+	}
 	if len(messages.AllHandsReachMS) > 0 {
 		add("all hands", "99%% of the handhelds reached within %v ms", messages.AllHandsReachMS)
 	}

@@ -168,7 +168,7 @@ func (s *Swarm) addNodes() (closers []func()) {
 		node, err := assembly.NewHandheld(nodeConfig)
 		require.NoError(s.t, err)
 		s.loop.Add(node)
-		member := service.Member{ID: device.ID, Environment: nodeConfig.Environment, Jobs: node.Jobs, Messages: node.Messages, Links: node.Router, Presence: node.Presence, Navigator: nodeConfig.Navigator, Store: nodeConfig.Store}
+		member := service.Member{ID: device.ID, Environment: nodeConfig.Environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router, Presence: node.Presence, Navigator: nodeConfig.Navigator, Store: nodeConfig.Store}
 		if s.Options.Adapt != nil {
 			s.Options.Adapt(&member)
 		}

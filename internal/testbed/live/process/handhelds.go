@@ -12,7 +12,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
@@ -42,7 +41,7 @@ func newHandheldRole(p *process) (role, error) {
 		p.loop.AddOnDemand(node, nodeConfig.Environment, p.emulator.GetPacketCheck(id))
 		h.nodes = append(h.nodes, node)
 		config.Keyring, config.Counters = nodeConfig.Keyring, nodeConfig.Environment.Counters
-		config.Members = append(config.Members, service.Member{ID: id, Environment: nodeConfig.Environment, Jobs: node.Jobs, Messages: node.Messages, Links: node.Router, Navigator: nodeConfig.Navigator, Store: nodeConfig.Store})
+		config.Members = append(config.Members, service.Member{ID: id, Environment: nodeConfig.Environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router, Navigator: nodeConfig.Navigator, Store: nodeConfig.Store})
 	}
 	if err := h.createDrivers(); err != nil {
 		return nil, err
@@ -54,16 +53,12 @@ func newHandheldRole(p *process) (role, error) {
 		h.service = service.New(config)
 		return h, h.serveAPI(config.Members)
 	}
-	config.Observer = service.Observer{
-		OnJob:      func(id mesh.NodeID, status job.Status) { h.getDriver(id).ObserveJob(status) },
-		OnSent:     func(id mesh.NodeID, status message.Status) { h.getDriver(id).ObserveSent(status) },
-		OnDelivery: func(id mesh.NodeID, delivery message.Delivery) { h.getDriver(id).ObserveDelivery(delivery) },
-		OnReport: func(id mesh.NodeID, reported job.ID, status message.Status) {
-			h.getDriver(id).ObserveReport(reported, status)
-			p.flushEvidence() // a retry runs after the hook of startLoad
-		},
+	observer := workload.NewObserver(h.getDriver)
+	config.Observer, config.Imaging = observer, h.drivers[0].Imaging
+	config.Observer.OnReport = func(id mesh.NodeID, sent service.SentReport) {
+		observer.OnReport(id, sent)
+		p.flushEvidence() // a retry runs after the hook of startLoad
 	}
-	config.Imaging = workload.NewImaging()
 	h.service = service.New(config)
 	return h, h.resumeHistory()
 }
@@ -93,7 +88,7 @@ func (h *handheldRole) createDrivers() error {
 		plan.End = 0
 	}
 	for _, id := range p.Self.GetNodes() {
-		h.drivers = append(h.drivers, workload.NewDriver(workload.DriverConfig{Handheld: id, Plan: plan, Inputs: inputs, Imaging: workload.NewImaging(), Now: p.getLoadTime, Record: record}))
+		h.drivers = append(h.drivers, workload.NewDriver(workload.DriverConfig{Handheld: id, Plan: plan, Inputs: inputs, Imaging: workload.NewImaging(inputs), Now: p.getLoadTime, Record: record}))
 	}
 	return nil
 }

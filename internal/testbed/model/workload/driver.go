@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
@@ -20,7 +22,9 @@ import (
 
 // Client is the entry of one handheld, on its event loop. *service.Handheld implements it.
 type Client interface {
+	GetContact() service.Contact
 	GetOpenCount() int
+	StartFetch(attachment.Reference, time.Duration)
 	StartJob(service.JobRequest) (job.Status, error)
 	StartMessage(message.Request) (message.Status, error)
 }
@@ -64,6 +68,8 @@ type Driver struct {
 	jobs           ordered.Map[string, *trackedJob]
 	unacknowledged ordered.Map[string, struct{}]
 	inboxCursor    uint64
+	isCommandPost  bool
+	nextOpenAt     time.Duration
 }
 
 // NewDriver returns a driver that offers nothing until Start.
@@ -111,9 +117,10 @@ type Ledger struct {
 // records what the previous incarnation committed but did not report, and every outcome that has changed
 // since it was recorded. It offers the operations that are scheduled at or after from, even those that are
 // already overdue.
-func (d *Driver) Start(client Client, runtime Runtime, ledger Ledger, from time.Duration) {
+func (d *Driver) Start(handheld Client, runtime Runtime, ledger Ledger, from time.Duration) {
 	d.runtime, d.preparingCount = runtime, 0
-	d.client, d.Schedule = client, d.Plan.NewSchedule(d.Handheld, from)
+	d.isCommandPost = handheld.GetContact().IsCommandPost
+	d.client, d.Schedule = handheld, d.Plan.NewSchedule(d.Handheld, from)
 	if d.startCount++; d.Record == nil {
 		return
 	}
@@ -224,10 +231,14 @@ func (d *Driver) ObserveSent(status message.Status) {
 
 // ObserveDelivery records an entry of the handheld's inbox.
 func (d *Driver) ObserveDelivery(delivery message.Delivery) {
+	isFinding := d.isCommandPost && delivery.ContentType == client.ContentTypeSurvivor
 	d.recordEvent(history.Event{
 		Kind: history.MessageDelivered, Message: delivery.ID.String(), Sender: delivery.ID.Sender.ID,
-		Digest: getDigest(delivery.Body), Cursor: delivery.Cursor,
+		Digest: getDigest(delivery.Body), Cursor: delivery.Cursor, Report: isFinding,
 	}, d.Now())
+	if isFinding {
+		d.openFinding(delivery)
+	}
 }
 
 // getReason returns the machine-readable cause of an immediate refusal.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
@@ -32,6 +33,10 @@ type fakeHandheld struct {
 
 func (h *fakeHandheld) StartJob(service.JobRequest) (job.Status, error) { return h.status, h.refusal }
 
+func (*fakeHandheld) GetContact() service.Contact { return service.Contact{} }
+
+func (*fakeHandheld) StartFetch(attachment.Reference, time.Duration) {}
+
 func (*fakeHandheld) GetOpenCount() int { return 0 }
 
 func (h *fakeHandheld) StartMessage(message.Request) (message.Status, error) {
@@ -41,7 +46,7 @@ func (h *fakeHandheld) StartMessage(message.Request) (message.Status, error) {
 // startDriver returns a driver as a restarted process has it: with only the history of its predecessors.
 func (h *fakeHandheld) startDriver(t *testing.T) *workload.Driver {
 	driver := workload.NewDriver(workload.DriverConfig{
-		Handheld: mesh.HandheldID(0), Plan: newPlan(t, ""), Inputs: workload.SyntheticInputs{}, Imaging: workload.NewImaging(),
+		Handheld: mesh.HandheldID(0), Plan: newPlan(t, ""), Inputs: workload.SyntheticInputs{}, Imaging: workload.NewImaging(workload.SyntheticInputs{}),
 		Now: func() time.Duration { return time.Second + h.now }, Record: func(event history.Event) { h.events = append(h.events, event) },
 	})
 	for _, event := range h.events {

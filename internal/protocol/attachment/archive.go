@@ -1,0 +1,132 @@
+package attachment
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/timer"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+const (
+	// contentPrefix and an ID hold the ciphertext.
+	contentPrefix = "attachment/content/"
+	// orderPrefix and a sequence number hold the ID and the size of an attachment that may be deleted.
+	orderPrefix = "attachment/order/"
+	// usageKey holds the range of those sequence numbers and the sum of the sizes.
+	usageKey = "attachment/usage"
+
+	defaultRetentionBytes = 2 << 30
+	evictionBatchLength   = 16
+	evictionInterval      = time.Second
+)
+
+// archive keeps a handheld's attachments on its disk, and none in memory. Beyond the retention limit, or once
+// they take more than the store has free, it deletes the oldest, so that they never fill the store.
+type archive struct {
+	*port
+	store          store.Store
+	retentionBytes int64
+	isPinned       func(ID) bool
+
+	firstSequence, nextSequence uint64
+	totalBytes                  int64
+	isEvicting                  bool
+	evictionTimer               timer.Timer
+}
+
+func newArchive(p *port, disk store.Store, retentionBytes int64) *archive {
+	a := &archive{port: p, store: disk, retentionBytes: retentionBytes}
+	a.evictionTimer.Fire = a.evictOldest
+	for record := range disk.Read(store.KeyRange{Prefix: usageKey, IsResidentOnly: true}) { // a lost record reads as zeros
+		reader := wire.NewReader(record.Value)
+		a.firstSequence, a.nextSequence, a.totalBytes = reader.Uint(), reader.Uint(), reader.Int()
+		a.scheduleTimer(&a.evictionTimer, evictionInterval)
+	}
+	return a
+}
+
+func getContentKey(id ID) string { return contentPrefix + string(id[:]) }
+
+func getOrderKey(sequence uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(orderPrefix), sequence))
+}
+
+// loadContent reads the ciphertext of id outside the event loop.
+func (a *archive) loadContent(id ID, done func(ciphertext []byte, err error)) {
+	var ciphertext []byte
+	var err error
+	a.store.Prefetch(func() { ciphertext, err = a.store.Get(getContentKey(id)) }, func() { done(ciphertext, err) })
+}
+
+// retainContent applies operation, and in the same write makes the attachment subject to eviction.
+func (a *archive) retainContent(retained descriptor, operation store.Operation, done func(error)) {
+	order := store.Operation{Key: getOrderKey(a.nextSequence), Value: append(wire.Buffer{}, retained.id[:]...).Size(retained.sizeBytes), Archive: true}
+	a.nextSequence++
+	a.totalBytes += int64(retained.sizeBytes)
+	a.store.Write(func(err error) {
+		if err != nil {
+			a.totalBytes -= int64(retained.sizeBytes)
+		}
+		done(err)
+		a.evictOldest()
+	}, operation, order, a.encodeUsage())
+}
+
+func (a *archive) encodeUsage() store.Operation {
+	return store.Operation{Key: usageKey, Value: wire.Buffer{}.Uint(a.firstSequence).Uint(a.nextSequence).Int(a.totalBytes)}
+}
+
+// isOverLimit ignores a store with no free bytes at all, which may only be stalled or failing.
+func (a *archive) isOverLimit() bool {
+	freeBytes := a.store.GetFreeBytes()
+	return a.firstSequence < a.nextSequence && freeBytes > 0 && a.totalBytes > min(a.retentionBytes, freeBytes)
+}
+
+func (a *archive) evictOldest() {
+	a.scheduleWithin(&a.evictionTimer, evictionInterval)
+	if a.isEvicting || !a.isOverLimit() {
+		return
+	}
+	a.isEvicting = true
+	count := min(evictionBatchLength, a.nextSequence-a.firstSequence)
+	values, readErrors := make([][]byte, count), make([]error, count)
+	a.store.Prefetch(func() {
+		for index := range count {
+			values[index], readErrors[index] = a.store.Get(getOrderKey(a.firstSequence + index))
+		}
+	}, func() {
+		var deletions []store.Operation
+		for index, value := range values {
+			if !a.isOverLimit() || errors.Is(readErrors[index], store.ErrUnreadable) {
+				break
+			}
+			deletions = append(deletions, a.removeOldest(value)...)
+		}
+		a.isEvicting = false
+		if len(deletions) > 0 {
+			a.store.Write(nil, deletions...)
+			a.store.Write(nil, a.encodeUsage())
+			a.scheduleTimer(&a.evictionTimer, 0)
+		}
+	})
+}
+
+// removeOldest returns the deletions for the first order record, whose value is nil if it is lost.
+func (a *archive) removeOldest(value []byte) []store.Operation {
+	reader := wire.NewReader(value)
+	id, sizeBytes := readID(reader), reader.Size()
+	deletions := []store.Operation{{Key: getOrderKey(a.firstSequence), Delete: true, Archive: true}}
+	a.firstSequence++
+	a.totalBytes -= int64(sizeBytes)
+	if a.firstSequence == a.nextSequence {
+		a.totalBytes = 0
+	}
+	if reader.Err() != nil || a.isPinned(id) {
+		return deletions
+	}
+	a.Counters["attachment_evictions"]++
+	return append(deletions, store.Operation{Key: getContentKey(id), Delete: true, Archive: true})
+}

@@ -1,0 +1,48 @@
+package attachment
+
+import "time"
+
+const (
+	// The window stays below what a link queues of one class.
+	minWindowBytes, maxWindowBytes = 16 << 10, 448 << 10
+	// targetQueueDelay is how long the median request may wait in queues.
+	targetQueueDelay = 40 * time.Millisecond
+	// windowGain is the largest relative change of the window in one round trip.
+	windowGain = 0.25
+	// hopBytes is about the size whose store-and-forward time equals the round trip of one hop.
+	hopBytes = 16 << 10
+	// baselineDrift is how fast a baseline rises, as a share of the elapsed time, so that it follows a longer path.
+	baselineDrift = 0.002
+)
+
+// requestWindow bounds the requested bytes by their queueing delay, as LEDBAT (RFC 6817) does. The bottleneck is
+// near the recipient, so all sources share the window. Their distances differ, so each has its own baseline.
+type requestWindow struct {
+	extraBytes float64 // above minWindowBytes
+	latency    time.Duration
+}
+
+// baseline is the latency of an empty answer from one source, without queues.
+type baseline struct{ latency, measuredAt time.Duration }
+
+func (w *requestWindow) getLimitBytes() int { return minWindowBytes + int(w.extraBytes) }
+
+// addSample adapts the window to an answer of sizeBytes. It grows only while it isLimiting.
+func (w *requestWindow) addSample(source *baseline, now, latency time.Duration, sizeBytes int, isLimiting bool) {
+	sizeFactor := 1 + float64(sizeBytes)/hopBytes
+	least := time.Duration(float64(latency) / sizeFactor)
+	if source.latency > 0 {
+		least = min(least, source.latency+time.Duration(baselineDrift*float64(now-source.measuredAt)))
+		// A long path has more jitter, which is no queue of this window.
+		queueDelay, target := float64(latency)-float64(least)*sizeFactor, float64(targetQueueDelay+least/2)
+		if change := max(-1, 1-queueDelay/target); change < 0 || isLimiting {
+			w.resizeBy(windowGain * change * float64(sizeBytes))
+		}
+	}
+	*source = baseline{least, now}
+	w.latency += (latency - w.latency) / 16
+}
+
+func (w *requestWindow) resizeBy(deltaBytes float64) {
+	w.extraBytes = min(max(w.extraBytes+deltaBytes, 0), maxWindowBytes-minWindowBytes)
+}

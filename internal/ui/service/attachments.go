@@ -1,0 +1,153 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// PhotoContentTypePrefix and a reference form the content type of a photo's thumbnail.
+const PhotoContentTypePrefix = "image/jpeg; attachment="
+
+// ErrAttachmentUnavailable reports an attachment that has not reached the handheld yet.
+var ErrAttachmentUnavailable = errors.New("the picture has not reached this handheld yet")
+
+func (h *Handheld) observeAttachments() {
+	h.attachmentWaiters = waiterSet{}
+	h.member.Attachments.Observe(func(id attachment.ID, event attachment.Event) {
+		if observe := h.service.config.Observer.OnAttachment; observe != nil {
+			observe(h.member.ID, id, event)
+		}
+		if event == attachment.Received {
+			h.attachmentWaiters.notify(id.String())
+			return
+		}
+		h.outboxWaiters.notifyAll()
+		h.reports.waiters.notifyAll()
+	})
+}
+
+// GetPhotoAttachment returns the reference of the full picture whose thumbnail content holds, or "".
+func GetPhotoAttachment(content message.Content) string {
+	if reference, isPhoto := strings.CutPrefix(content.ContentType, PhotoContentTypePrefix); isPhoto {
+		return reference
+	}
+	return ""
+}
+
+// ListAttachments returns the references in a photo or a survivor report. A report's thumbnail precedes its crops.
+func ListAttachments(content message.Content) (references []attachment.Reference) {
+	texts := []string{GetPhotoAttachment(content)}
+	if report, isReport := (client.Content{ContentType: content.ContentType, Data: content.Body}).Decode().(*client.SurvivorReport); isReport {
+		texts = []string{report.ThumbnailAttachment, report.CropsAttachment}
+	}
+	for _, text := range slices.DeleteFunc(texts, func(text string) bool { return text == "" }) {
+		if reference, err := attachment.ParseReference(text); err == nil {
+			references = append(references, reference)
+		}
+	}
+	return references
+}
+
+// listPictureRecipients returns the handhelds that get the pictures of sender's reports without asking: the other
+// command posts or, if there is none, its team.
+func (r *Roster) listPictureRecipients(sender mesh.NodeID) []mesh.NodeID {
+	if slices.ContainsFunc(r.commandPosts, func(id mesh.NodeID) bool { return id != sender }) {
+		return r.commandPosts
+	}
+	return r.GetAudience(sender)
+}
+
+// applyAttachmentState keeps a message queued, for its sender's clients, until its attachments are stored too.
+func (h *Handheld) applyAttachmentState(status message.Status) message.Status {
+	if h.member.Attachments.GetQueuedCount() == 0 || status.State != message.Stored && status.State != message.Delivered {
+		return status
+	}
+	for _, reference := range ListAttachments(status.Content) {
+		if isQueued, detail := h.member.Attachments.IsQueued(reference.ID); isQueued {
+			status.State, status.Detail = message.Queued, detail
+		}
+	}
+	return status
+}
+
+// AttachPhoto sends picture to the recipients of request, whose body is its thumbnail, and returns the request that
+// names it. Of all hands, only the command posts get the picture without asking.
+func (h *Handheld) AttachPhoto(ctx context.Context, request message.Request, picture []byte) (message.Request, error) {
+	addressing := attachment.Addressing{Priority: attachment.PriorityNormal, Recipients: request.Recipients}
+	if request.Channel == message.AllHands {
+		addressing.Recipients = h.GetRoster().listPictureRecipients(h.member.ID)
+	}
+	if request.Urgent {
+		addressing.Priority = attachment.PriorityHigh
+	}
+	sealed, err := h.member.Attachments.SealParts(cmp.Or(request.IdempotencyKey, rand.Text()), addressing, picture)
+	if err != nil {
+		return request, err
+	}
+	request.ContentType = PhotoContentTypePrefix + sealed.String()
+	return request, h.runUntilDone(ctx, func(done func(error)) {
+		var isRepeated bool
+		h.member.Store.Prefetch(func() { _, isRepeated = h.member.Messages.GetByKey(request.IdempotencyKey) }, func() {
+			if isRepeated {
+				done(nil)
+			} else {
+				done(h.member.Attachments.Send(sealed))
+			}
+		})
+	})
+}
+
+// StartFetch requests an attachment ahead of all others, for up to timeout. It must be called on the loop. It returns
+// at once, and Observer.OnAttachment reports the arrival.
+func (h *Handheld) StartFetch(reference attachment.Reference, timeout time.Duration) {
+	h.member.Attachments.Fetch(reference, h.GetRoster().listPictureRecipients(reference.Sender), timeout)
+}
+
+// GetAttachmentParts returns the parts of an attachment. It fetches one that the handheld lacks, for up to timeout.
+// The reference is the authorization, because it is secret and travels only in messages.
+func (h *Handheld) GetAttachmentParts(ctx context.Context, referenceText string, timeout time.Duration) ([][]byte, error) {
+	reference, err := attachment.ParseReference(referenceText)
+	if err != nil {
+		return nil, fmt.Errorf("attachment %w: %w", ErrNotFound, err)
+	}
+	poll := func() ([]byte, bool, error) {
+		ciphertext, err := h.member.Attachments.GetCiphertext(reference.ID)
+		return ciphertext, err == nil, nil // a copy that cannot be read is fetched again
+	}
+	ciphertext, err := await(ctx, h, h.attachmentWaiters, reference.ID.String(), 0, poll)
+	if err == nil && ciphertext == nil && timeout > 0 {
+		h.service.config.Loop.Post(func() { h.StartFetch(reference, timeout) })
+		ciphertext, err = await(ctx, h, h.attachmentWaiters, reference.ID.String(), timeout, poll)
+	}
+	if err != nil || ciphertext == nil {
+		return nil, cmp.Or(err, ErrAttachmentUnavailable)
+	}
+	parts, err := reference.OpenParts(ciphertext)
+	if err != nil {
+		return nil, fmt.Errorf("attachment %w: %w", ErrNotFound, err)
+	}
+	return parts, nil
+}
+
+// GetAttachment is GetAttachmentParts for one part.
+func (h *Handheld) GetAttachment(ctx context.Context, reference string, part int, timeout time.Duration) ([]byte, error) {
+	parts, err := h.GetAttachmentParts(ctx, reference, timeout)
+	if err != nil {
+		return nil, err
+	}
+	if part < 0 || part >= len(parts) || len(parts[part]) == 0 {
+		return nil, fmt.Errorf("part %d %w: the attachment has %d parts, numbered from 0", part, ErrNotFound, len(parts))
+	}
+	return parts[part], nil
+}

@@ -1,0 +1,93 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// getReportStatus returns where the survivor report of a job is, or nil if its outcome warrants none. It reads the store.
+func (h *Handheld) getReportStatus(current Job) *client.ReportStatus {
+	if !current.IsReported {
+		if _, isReportable := h.getReportable(current); !isReportable {
+			return nil
+		}
+	}
+	switch sent, isSent := h.findReport(current.ID); {
+	case current.IsReportWithdrawn:
+		return &client.ReportStatus{State: client.ReportWithdrawn, Explanation: "The report was withdrawn."}
+	case isSent && current.IsReported:
+		return h.describeSentReport(sent)
+	case current.IsReported: // the outbox forgets only finished messages
+		return &client.ReportStatus{State: client.ReportDelivered, Explanation: "The report was delivered.", CommandPostHasSummary: true}
+	case h.reports.blocked.Has(current.ID):
+		explanation := fmt.Sprintf("The report has NOT been sent: %v. The handheld keeps trying.", h.reports.blockingError)
+		return &client.ReportStatus{State: client.ReportBlocked, Explanation: explanation}
+	}
+	return &client.ReportStatus{State: client.ReportPreparing, Explanation: "The handheld is preparing the report."}
+}
+
+func (h *Handheld) describeSentReport(summary message.Status) *client.ReportStatus {
+	roster := h.GetRoster()
+	isCommandPost := func(id mesh.NodeID) bool { return slices.Contains(roster.commandPosts, id) }
+	whole := h.applyAttachmentState(summary)
+	status := &client.ReportStatus{CommandPostHasSummary: summary.State != message.Rejected &&
+		slices.ContainsFunc(summary.Recipients, isCommandPost) && !slices.ContainsFunc(summary.Undelivered, isCommandPost)}
+	switch {
+	case whole.State == message.Rejected:
+		status.State, status.Explanation = client.ReportBlocked, "The report has NOT been sent."
+	case whole.State == message.Queued && status.CommandPostHasSummary:
+		status.State, status.Explanation = client.ReportQueued, "The command post has the count and the positions. The rest of the report still needs this handheld."
+	case whole.State == message.Queued:
+		status.State, status.Explanation = client.ReportQueued, "The report waits on this handheld. The command post does not have it yet."
+	case status.CommandPostHasSummary:
+		status.State, status.Explanation = client.ReportDelivered, "The command post has the report."
+	case whole.State == message.Delivered:
+		status.State, status.Explanation = client.ReportDelivered, "The team has the report. It was sent to no command post that is still enrolled."
+	default:
+		status.State, status.Explanation = client.ReportStored, "The report is stored on two drones. The command post has not confirmed it yet."
+	}
+	if whole.Detail != "" && (whole.State == message.Queued || whole.State == message.Rejected) {
+		status.Explanation += " Cause: " + whole.Detail + "."
+	}
+	return status
+}
+
+// AddReportStatuses sets Job.Report in jobs of VisitJobs, which leaves it out because it costs disk reads.
+func (h *Handheld) AddReportStatuses(ctx context.Context, jobs []Job) error {
+	const chunkLength = 32 // keeps each turn of the loop short
+	for chunk := range slices.Chunk(jobs, chunkLength) {
+		snapshot := slices.Clone(chunk)
+		statuses, err := readOnLoop(ctx, h, func() (statuses []*client.ReportStatus, _ error) {
+			for _, current := range snapshot {
+				statuses = append(statuses, h.getReportStatus(current))
+			}
+			return statuses, nil
+		})
+		if err != nil {
+			return err
+		}
+		for index, status := range statuses {
+			chunk[index].Report = status
+		}
+	}
+	return nil
+}
+
+// AwaitReport is AwaitJob that also waits while the job's survivor report is being prepared or is queued.
+func (u User) AwaitReport(ctx context.Context, id string, timeout time.Duration) (Job, error) {
+	deadline := time.Now().Add(timeout)
+	final, err := u.AwaitJob(ctx, id, timeout)
+	if err != nil || final.Report == nil {
+		return final, err
+	}
+	return await(ctx, u.Handheld, u.reports.waiters, final.ID.String(), time.Until(deadline), func() (Job, bool, error) {
+		current, err := u.getJob(id)
+		return current, current.Report == nil || current.Report.State != client.ReportPreparing && current.Report.State != client.ReportQueued, err
+	})
+}
