@@ -34,6 +34,7 @@ type frameInfo struct {
 	IsRaw         bool                  `json:"raw,omitempty"`
 	Normalization *person.Normalization `json:"normalization,omitempty"`
 	Camera        *thermal.Camera       `json:"camera,omitempty"`
+	thermal.CaptureTime
 	// Skipped is the verdict of a frame that is not scanned.
 	Skipped Verdict `json:"skipped,omitempty"`
 	// Doubts are warnings that people may be missed. Notes are other warnings.
@@ -73,6 +74,7 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, visit fun
 			return imageInfo{}, decodeErrors[0]
 		}
 		info.Width, info.Height, info.IsRaw, info.Camera = frame.Width, frame.Height, frame.IsRaw, frame.Camera
+		info.CaptureTime = frame.CaptureTime
 		image.Frames = append(image.Frames, info)
 		if err := visit(frame, info); err != nil {
 			return imageInfo{}, err

@@ -82,25 +82,28 @@ func (d Detector) buildResult(parts []findings) (Result, error) {
 			return Result{}, err
 		}
 		for _, detection := range detections[:min(len(detections), MaxDetectionCount+1)] {
-			result.Detections = append(result.Detections, image.placeDetection(detection, index))
+			result.Detections = append(result.Detections, image.scaleDetection(detection, index))
 		}
 	}
 	thermal.SortByConfidence(result.Detections)
 	result.Warnings = image.listWarnings()
 	result.Verdict = image.decideVerdict(d.kind, len(result.Detections))
+	result.locateDetections(func(index int) frameInfo { return image.Frames[index] })
+	result.Footprints = listFootprints(image.Frames)
 	shownFrame := image.Frames[0]
 	if len(result.Detections) > 0 {
 		shownFrame = image.Frames[result.Detections[0].Frame]
 	}
+	result.CaptureTime = shownFrame.CaptureTime
 	if shownFrame.Camera != nil {
 		result.Position = &shownFrame.Camera.Position
 	}
 	return result, result.truncate()
 }
 
-// placeDetection converts a detection of a frame to the image's coordinates and locates it. It drops
+// scaleDetection converts a detection of a frame to the image's coordinates. It drops
 // insignificant digits, which would cost airtime.
-func (i imageInfo) placeDetection(d thermal.Detection, frameIndex int) thermal.Detection {
+func (i imageInfo) scaleDetection(d thermal.Detection, frameIndex int) thermal.Detection {
 	frame := i.Frames[frameIndex]
 	width, height := float64(frame.Width), float64(frame.Height)
 	scale := func(coordinate, frameSide float64, side int) float64 {
@@ -108,9 +111,9 @@ func (i imageInfo) placeDetection(d thermal.Detection, frameIndex int) thermal.D
 	}
 	return thermal.Detection{
 		XMin: scale(d.XMin, width, i.Width), YMin: scale(d.YMin, height, i.Height), XMax: scale(d.XMax, width, i.Width), YMax: scale(d.YMax, height, i.Height),
-		Confidence: math.Round(d.Confidence*1e4) / 1e4,
-		Frame:      frameIndex,
-		Position:   frame.Camera.Locate((d.XMin+d.XMax-width)/2/width, (d.YMin+d.YMax-height)/2/width),
+		Confidence:  math.Round(d.Confidence*1e4) / 1e4,
+		Probability: math.Round(d.Probability*100) / 100,
+		Frame:       frameIndex,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"runtime"
 	"time"
 
@@ -46,7 +47,13 @@ func acquireSlot(ctx context.Context, pixelCount int) (release func(), err error
 type PrepareOptions struct {
 	// IsSentWhole uploads every byte of the file, uncompressed. The testbed sets it unless jobs.compress is true.
 	IsSentWhole bool
+	// Camera and CapturedAt supply what the file does not say about its frames, from an autopilot or a video's
+	// subtitles. Either may be zero. They travel in the input of a built-in kind, and so reach its Result.
+	Camera     *thermal.Camera
+	CapturedAt time.Time
 }
+
+func (o PrepareOptions) hasCapture() bool { return o.Camera != nil || !o.CapturedAt.IsZero() }
 
 // Prepared is a job's input as it is uploaded.
 type Prepared struct {
@@ -104,6 +111,8 @@ func Prepare(ctx context.Context, kind string, file []byte, options PrepareOptio
 	switch {
 	case ctx.Err() != nil:
 		return Prepared{}, ctx.Err()
+	case errors.Is(err, errStreamTooLarge) && options.hasCapture():
+		return encodeStream(len(file), imageInfo{Error: fmt.Sprintf("the decoded frames exceed %d bytes, the limit of a file with a separate camera pose or capture time", job.MaxInputBytes)}, nil)
 	case errors.Is(err, errStreamTooLarge):
 		return prepareWholeFile(kind, file, options), nil
 	case err != nil:
@@ -121,6 +130,9 @@ func prepareWholeFile(kind string, file []byte, options PrepareOptions) Prepared
 
 func (d Detector) prepareStream(ctx context.Context, data []byte, options PrepareOptions) (prepared Prepared, err error) {
 	defer recoverPanic(&err)
+	if err := options.Camera.Validate(); err != nil {
+		return Prepared{}, err
+	}
 	file, err := thermal.Open(data)
 	if err != nil {
 		return Prepared{}, err
@@ -132,6 +144,9 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 	defer release()
 	var sources []*rowstream.Source
 	remainingBytes := min(len(data)+file.GetPixelCount()/pixelsPerUploadedByte+maxHeaderBytes, job.MaxInputBytes)
+	if options.hasCapture() { // only a row stream has metadata
+		remainingBytes = job.MaxInputBytes
+	}
 	image, err := d.visitFrames(ctx, file, func(frame *thermal.Frame, _ frameInfo) (err error) {
 		source := frame.Source
 		switch {
@@ -150,7 +165,15 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 	if err != nil {
 		return Prepared{}, err
 	}
-	if prepared, err = encodeStream(len(data), image, sources); len(prepared.Input) > job.MaxInputBytes {
+	for index := range image.Frames {
+		frame := &image.Frames[index]
+		frame.Camera = frame.Camera.FillFrom(options.Camera)
+		if frame.CapturedAt.IsZero() && !options.CapturedAt.IsZero() {
+			frame.CaptureTime = thermal.NewCaptureTime(options.CapturedAt)
+		}
+	}
+	prepared, err = encodeStream(len(data), image, sources)
+	if len(prepared.Input) > job.MaxInputBytes {
 		return Prepared{}, errStreamTooLarge
 	}
 	return prepared, err

@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
 // MaxDetectionCount bounds Result.Detections.
 const MaxDetectionCount = 500
+
+// AlarmProbability is the suggested least Detection.Probability of a finding that sounds an alarm.
+const AlarmProbability = 0.8
 
 // Verdict is the conclusion of a scan.
 type Verdict string
@@ -43,8 +45,10 @@ type Result struct {
 	Detections []thermal.Detection `json:"detections"`
 	// Position is the camera's, not that of a detection.
 	Position *thermal.Position `json:"position,omitempty"`
-	// CapturedAt is when the image was taken, if that is known.
-	CapturedAt time.Time `json:"captured_at,omitzero"`
+	// CaptureTime and Position are those of the frame with the most confident detection, or else of the first.
+	thermal.CaptureTime
+	// Footprints has the scanned frames whose camera has a known pose, height and focal length.
+	Footprints []Footprint `json:"footprints,omitempty"`
 	// Warnings names reasons why people may have been missed or misplaced. Clients must display them.
 	Warnings []string `json:"warnings,omitempty"`
 }

@@ -88,7 +88,10 @@ func TestEnlargedImageTravelsSmallAndShowsTheSamePerson(t *testing.T) {
 func TestDetectionsAreScaledToThePictureAndLocatedOnTheGround(t *testing.T) {
 	camera := &thermal.Camera{Position: thermal.Position{Latitude: 10, Longitude: 20}, Pose: &thermal.Pose{Pitch: -90}, HeightM: 111.2, FocalLength: 1}
 	described := imageInfo{Width: 1280, Height: 1024, Frames: []frameInfo{{}, {Width: 640, Height: 512, Camera: camera}}}
-	placed := described.placeDetection(thermal.Detection{XMin: 315, XMax: 325, YMin: 182, YMax: 202, Confidence: 0.5}, 1)
+	scaled := described.scaleDetection(thermal.Detection{XMin: 315, XMax: 325, YMin: 182, YMax: 202, Confidence: 0.5}, 1)
+	result := Result{Width: 1280, Height: 1024, Detections: []thermal.Detection{scaled}}
+	result.locateDetections(func(index int) frameInfo { return described.Frames[index] })
+	placed := result.Detections[0]
 	// The center is a tenth of the focal length above the axis, which is 11.12 m or 0.0001 degrees to the north.
 	require.Equal(t, []float64{10.0001, 20}, []float64{placed.Position.Latitude, placed.Position.Longitude})
 	require.Equal(t, thermal.Detection{XMin: 630, XMax: 650, YMin: 364, YMax: 404, Confidence: 0.5, Frame: 1, Position: placed.Position}, placed)

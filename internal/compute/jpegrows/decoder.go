@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"image"
+	"slices"
 )
 
 // BandRows is the height of a band, a multiple of every supported minimum coded unit.
@@ -13,22 +14,35 @@ var errCorrupt = errors.New("entropy-coded data is truncated or invalid")
 
 // Decoder returns the bands of one file in order.
 type Decoder struct {
-	Width, Height int
-
-	components      []component
-	restartInterval int
-	reader          bitReader
-	unitCount       int // minimum coded units that were read
-	rowCount        int // rows that were read
-	band            []byte
+	*header
+	scan     scan
+	rowCount int // rows that were read
+	band     []byte
 }
 
-// NewDecoder parses the header. Only that and the bands that are read need to be final in file.
+// NewDecoder parses the header. Only that and the bands that are read need to be final in file. It returns
+// ErrUnsupported unless the file is one interleaved, Huffman-coded, 8-bit scan of gray or YCbCr.
 func NewDecoder(file []byte) (*Decoder, error) {
-	d := &Decoder{}
-	dataOffset, err := d.readHeader(file)
-	d.reader = bitReader{file: file, offset: dataOffset}
-	return d, err
+	h := newHeader()
+	for segment := range ListSegments(file) {
+		if segment.Marker == MarkerStartOfScan {
+			s, isValid := h.readScan(file, segment)
+			if isValid && len(s.components) == len(h.components) && h.hasBands() {
+				return &Decoder{header: h, scan: s}, nil
+			}
+			break
+		}
+		if !h.readSegment(segment) {
+			break
+		}
+	}
+	return nil, ErrUnsupported
+}
+
+// hasBands reports whether the first component is the luma of whole bands, at one of the common sampling ratios.
+func (h *header) hasBands() bool {
+	return !h.isProgressive && !h.isRGB && max(h.maxHorizontal, h.maxVertical)*blockSide <= BandRows &&
+		!slices.ContainsFunc(h.components[1:], func(c *component) bool { return c.horizontal*c.vertical > 1 })
 }
 
 // getStride returns the width of the luma plane, which is padded to whole minimum coded units.
@@ -59,7 +73,7 @@ func (d *Decoder) ReadPicture(ctx context.Context) (picture image.Image, bandEnd
 		if err := errors.Join(ctx.Err(), d.readBand([3][]byte{planes[0][band*bandBytes[0]:], planes[1][band*bandBytes[1]:], planes[2][band*bandBytes[2]:]})); err != nil {
 			return nil, nil, err
 		}
-		bandEnds = append(bandEnds, min(d.reader.offset+2, len(d.reader.file))) // the reader may have looked at a marker
+		bandEnds = append(bandEnds, min(d.scan.reader.offset+2, len(d.scan.reader.file))) // the reader may have looked at a marker
 	}
 	bounds := image.Rect(0, 0, d.Width, d.Height)
 	if len(d.components) == 1 {
@@ -90,22 +104,15 @@ func (d *Decoder) readBand(planes [3][]byte) error {
 
 // readUnit decodes one minimum coded unit, whose row and column count such units.
 func (d *Decoder) readUnit(planes [3][]byte, row, column, columnCount int) (isValid bool) {
-	if d.restartInterval > 0 && d.unitCount > 0 && d.unitCount%d.restartInterval == 0 {
-		if !d.reader.restart(d.unitCount/d.restartInterval - 1) {
-			return false
-		}
-		for index := range d.components {
-			d.components[index].previousDC = 0
-		}
+	if !d.scan.beginUnit() {
+		return false
 	}
-	d.unitCount++
-	for index := range d.components {
-		c := &d.components[index]
+	for index, c := range d.components {
 		stride := columnCount * c.horizontal * blockSide
 		for y := row * c.vertical; y < (row+1)*c.vertical; y++ {
 			for x := column * c.horizontal; x < (column+1)*c.horizontal; x++ {
 				var block [blockSize]int32
-				indexBits := d.reader.readBlock(c, &block)
+				indexBits := d.scan.reader.readBlock(c, &block)
 				if indexBits < 0 {
 					return false
 				}
@@ -115,5 +122,5 @@ func (d *Decoder) readUnit(planes [3][]byte, row, column, columnCount int) (isVa
 			}
 		}
 	}
-	return !d.reader.isOverrun()
+	return !d.scan.reader.isOverrun()
 }

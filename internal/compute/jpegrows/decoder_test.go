@@ -40,6 +40,10 @@ func getSamples(picture image.Image, x, y int) [3]int {
 		pixel := ycbcr.YCbCrAt(x, y)
 		return [3]int{int(pixel.Y), int(pixel.Cb), int(pixel.Cr)}
 	}
+	if rgba, isRGB := picture.(*image.RGBA); isRGB {
+		pixel := rgba.RGBAAt(x, y)
+		return [3]int{int(pixel.R), int(pixel.G), int(pixel.B)}
+	}
 	return [3]int{int(picture.(*image.Gray).GrayAt(x, y).Y)}
 }
 

@@ -84,6 +84,63 @@ func (r *bitReader) restart(number int) (isFound bool) {
 	return true
 }
 
+// readBits returns the next count bits, at most maxCodeBits.
+func (r *bitReader) readBits(count int) int32 {
+	if r.bitCount < maxCodeBits {
+		r.refill()
+	}
+	value := int32(r.bits >> 32 >> (32 - count))
+	r.bits, r.bitCount = r.bits<<count, r.bitCount-count
+	return value
+}
+
+// readValue returns a coefficient of size bits. One with a leading zero bit is negative (T.81, F.2.2.1).
+func (r *bitReader) readValue(size int) int32 {
+	value := r.readBits(size)
+	if 2*value < 1<<size {
+		return value - (1<<size - 1)
+	}
+	return value
+}
+
+// readSymbol returns the two halves of the next symbol. readBlock has it and readValue inline, for speed.
+func (r *bitReader) readSymbol(table *huffmanTable) (zeroCount, size int, isValid bool) {
+	r.refill()
+	entry := table.lookup[r.bits>>(64-lookupBits)]
+	if entry == 0 {
+		entry = table.findLongCode(r.bits)
+	}
+	r.readBits(int(entry >> 8))
+	return int(entry >> 4 & 15), int(entry & 15), entry != 0
+}
+
+// scan is the state of the entropy-coded data of one scan.
+type scan struct {
+	reader                     bitReader
+	components                 []*component
+	restartInterval, unitCount int
+
+	// A progressive scan holds the coefficients [firstIndex, lastIndex] without their lowest shift bits.
+	firstIndex, lastIndex int
+	shift                 uint8
+	isRefinement          bool
+	endOfBandCount        int // blocks that have no further new coefficient
+}
+
+// beginUnit counts a minimum coded unit, and reads the restart marker before it if one is due.
+func (s *scan) beginUnit() (isValid bool) {
+	index := s.unitCount
+	s.unitCount++
+	if s.restartInterval == 0 || index == 0 || index%s.restartInterval != 0 {
+		return true
+	}
+	for _, c := range s.components {
+		c.previousDC = 0
+	}
+	s.endOfBandCount = 0
+	return s.reader.restart(index/s.restartInterval - 1)
+}
+
 // zigzag maps the order of coefficients in the file to row-major order.
 var zigzag = func() (order [blockSize]uint8) {
 	index := 0

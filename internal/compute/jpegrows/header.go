@@ -3,9 +3,14 @@
 package jpegrows
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"image"
+	"image/jpeg"
 	"iter"
+	"slices"
+	"sync"
 )
 
 // The markers of T.81, table B.1.
@@ -27,8 +32,8 @@ const (
 	markerRestartInterval    = 0xdd
 )
 
-// ErrUnsupported reports a file that is not one interleaved, Huffman-coded, 8-bit scan of gray or YCbCr.
-var ErrUnsupported = errors.New("JPEG is not a single sequential scan of gray or YCbCr samples")
+// ErrUnsupported reports a header that is invalid, or describes a file that the decoder does not read.
+var ErrUnsupported = errors.New("JPEG header is invalid or unsupported")
 
 // Segment is a marker and its parameters. That of a scan extends over the entropy-coded data.
 type Segment struct {
@@ -43,7 +48,7 @@ type Segment struct {
 // skips fill bytes and garbage between them, as common decoders do.
 func ListSegments(file []byte) iter.Seq[Segment] {
 	return func(yield func(Segment) bool) {
-		for offset := findMarker(file, 2); offset+4 <= len(file) && file[offset+1] != MarkerEndOfImage; offset = findMarker(file, offset) {
+		for offset := findMarker(file, 2); offset+4 <= len(file) && file[offset+1] != MarkerEndOfImage && file[offset+1] != markerStartOfImage; offset = findMarker(file, offset) {
 			segment := Segment{Marker: file[offset+1], Start: offset, End: offset + 2 + int(binary.BigEndian.Uint16(file[offset+2:]))}
 			if segment.End < offset+4 || segment.End > len(file) {
 				return
@@ -59,13 +64,35 @@ func ListSegments(file []byte) iter.Seq[Segment] {
 	}
 }
 
-// findMarker returns the offset of the next marker other than a restart or a start of image, or len(file).
+// GetImageLength returns the offset that follows the first image in file, or its last complete segment.
+func GetImageLength(file []byte) int {
+	length := min(2, len(file))
+	for segment := range ListSegments(file) {
+		length = segment.End
+	}
+	if offset := findMarker(file, length); offset < len(file) && file[offset+1] == MarkerEndOfImage {
+		return offset + 2
+	}
+	return length
+}
+
+// IsImageStart reports whether the start-of-image marker that begins data is followed by a segment, and
+// that by a marker or the end of data.
+func IsImageStart(data []byte) bool {
+	if len(data) < 6 {
+		return true
+	}
+	end := 4 + int(binary.BigEndian.Uint16(data[4:]))
+	return data[3] >= MarkerBaselineFrame && (end >= len(data) || data[end] == 0xff)
+}
+
+// findMarker returns the offset of the next marker other than a restart, or len(file).
 func findMarker(file []byte, offset int) int {
 	for ; offset+1 < len(file); offset++ {
 		if file[offset] != 0xff {
 			continue
 		}
-		if code := file[offset+1]; code != 0 && code != 0xff && (code < markerRestart0 || code > markerStartOfImage) {
+		if code := file[offset+1]; code != 0 && code != 0xff && (code < markerRestart0 || code > markerRestart7) {
 			return offset
 		}
 	}
@@ -78,6 +105,8 @@ type component struct {
 	quantization         *[blockSize]int32
 	dcTable, acTable     *huffmanTable
 	previousDC           int32
+	// blocks is used by DecodeScans alone.
+	blocks []coefficients
 }
 
 // tables holds what the segments before the scan define.
@@ -86,73 +115,96 @@ type tables struct {
 	huffman      [2][4]*huffmanTable // DC, AC
 }
 
-// readHeader parses the segments up to the scan's entropy-coded data, and returns their offset.
-func (d *Decoder) readHeader(file []byte) (dataOffset int, err error) {
-	var defined tables
-	for segment := range ListSegments(file) {
-		var isValid bool
-		switch parameters := segment.Parameters; segment.Marker {
-		case MarkerBaselineFrame, MarkerExtendedFrame:
-			isValid = d.components == nil && d.readFrame(parameters, &defined)
-		case markerQuantizationTables:
-			isValid = defined.readQuantization(parameters)
-		case markerHuffmanTables:
-			isValid = defined.readHuffman(parameters)
-		case markerRestartInterval:
-			if isValid = len(parameters) == 2; isValid {
-				d.restartInterval = int(binary.BigEndian.Uint16(parameters))
-			}
-		case MarkerAPP14: // Adobe's transform 0 means RGB
-			isValid = len(parameters) < 12 || string(parameters[:5]) != "Adobe" || parameters[11] != 0
-		case MarkerStartOfScan:
-			if !d.readScan(parameters, &defined) {
-				return 0, ErrUnsupported
-			}
-			return segment.Start + 4 + len(parameters), nil
-		default:
-			isValid = segment.Marker >= MarkerAPP0
-		}
-		if !isValid {
-			break
+// getDefaultTables returns the Huffman tables of T.81, K.3, which Motion JPEG frames omit. Package image/jpeg writes them.
+var getDefaultTables = sync.OnceValue(func() (defaults tables) {
+	var encoded bytes.Buffer
+	_ = jpeg.Encode(&encoded, image.NewRGBA(image.Rect(0, 0, 1, 1)), nil) // a buffer cannot fail
+	for segment := range ListSegments(encoded.Bytes()) {
+		if segment.Marker == markerHuffmanTables {
+			defaults.readHuffman(segment.Parameters)
 		}
 	}
-	return 0, ErrUnsupported
+	return defaults
+})
+
+// header holds what the segments before a scan define.
+type header struct {
+	Width, Height int
+
+	tables
+	components                 []*component
+	maxHorizontal, maxVertical int
+	restartInterval            int
+	isProgressive, isRGB       bool
 }
 
-func (d *Decoder) readFrame(parameters []byte, defined *tables) (isValid bool) {
+func newHeader() *header { return &header{tables: getDefaultTables()} }
+
+// readSegment parses any segment but a scan.
+func (h *header) readSegment(segment Segment) (isValid bool) {
+	switch parameters := segment.Parameters; segment.Marker {
+	case MarkerBaselineFrame, MarkerExtendedFrame, MarkerProgressiveFrame:
+		h.isProgressive = segment.Marker == MarkerProgressiveFrame
+		return h.components == nil && h.readFrame(parameters)
+	case markerQuantizationTables:
+		return h.readQuantization(parameters)
+	case markerHuffmanTables:
+		return h.readHuffman(parameters)
+	case markerRestartInterval:
+		if len(parameters) != 2 {
+			return false
+		}
+		h.restartInterval = int(binary.BigEndian.Uint16(parameters))
+		return true
+	case MarkerAPP14: // Adobe's transform 0 means RGB
+		h.isRGB = h.isRGB || len(parameters) >= 12 && string(parameters[:5]) == "Adobe" && parameters[11] == 0
+	}
+	return segment.Marker >= MarkerAPP0
+}
+
+func (h *header) readFrame(parameters []byte) (isValid bool) {
+	const maxSamplingFactor = 4
 	if len(parameters) != 9 && len(parameters) != 15 || parameters[0] != 8 || len(parameters) != 6+3*int(parameters[5]) {
 		return false
 	}
-	d.Height, d.Width = int(binary.BigEndian.Uint16(parameters[1:])), int(binary.BigEndian.Uint16(parameters[3:]))
+	h.Height, h.Width = int(binary.BigEndian.Uint16(parameters[1:])), int(binary.BigEndian.Uint16(parameters[3:]))
 	for rest := parameters[6:]; len(rest) > 0; rest = rest[3:] {
-		c := component{id: rest[0], horizontal: int(rest[1] >> 4), vertical: int(rest[1] & 15), quantization: &defined.quantization[rest[2]&3]}
+		c := &component{id: rest[0], horizontal: int(rest[1] >> 4), vertical: int(rest[1] & 15), quantization: &h.quantization[rest[2]&3]}
 		if parameters[5] == 1 { // a scan of one component is not interleaved
 			c.horizontal, c.vertical = 1, 1
 		}
-		maxFactor := 2
-		if len(d.components) > 0 {
-			maxFactor = 1
-		}
-		if min(c.horizontal, c.vertical) < 1 || max(c.horizontal, c.vertical) > maxFactor || c.id == 'R' {
+		if min(c.horizontal, c.vertical) < 1 || max(c.horizontal, c.vertical) > maxSamplingFactor {
 			return false
 		}
-		d.components = append(d.components, c)
+		h.components, h.isRGB = append(h.components, c), h.isRGB || c.id == 'R'
+		h.maxHorizontal, h.maxVertical = max(h.maxHorizontal, c.horizontal), max(h.maxVertical, c.vertical)
 	}
-	return d.Width > 0 && d.Height > 0
+	return h.Width > 0 && h.Height > 0
 }
 
-func (d *Decoder) readScan(parameters []byte, defined *tables) (isValid bool) {
-	if d.components == nil || len(parameters) != 4+2*len(d.components) {
-		return false
+func (h *header) readScan(file []byte, segment Segment) (s scan, isValid bool) {
+	parameters := segment.Parameters
+	if len(parameters) < 6 || len(parameters) != 4+2*int(parameters[0]) {
+		return s, false
 	}
-	for index := range d.components {
-		c, id, selectors := &d.components[index], parameters[1+2*index], parameters[2+2*index]
-		c.dcTable, c.acTable = defined.huffman[0][selectors>>4&3], defined.huffman[1][selectors&3]
-		if c.id != id || c.dcTable == nil || c.acTable == nil {
-			return false
+	s = scan{reader: bitReader{file: file, offset: segment.Start + 4 + len(parameters)}, restartInterval: h.restartInterval, lastIndex: blockSize - 1}
+	if band := parameters[len(parameters)-3:]; h.isProgressive {
+		s.firstIndex, s.lastIndex, s.isRefinement, s.shift = int(band[0]), int(band[1]), band[2]>>4 != 0, band[2]&15
+	}
+	remaining := h.components // a scan lists its components in the frame's order
+	for selectors := range slices.Chunk(parameters[1:len(parameters)-3], 2) {
+		index := slices.IndexFunc(remaining, func(c *component) bool { return c.id == selectors[0] })
+		if index < 0 {
+			return s, false
 		}
+		c := remaining[index]
+		c.dcTable, c.acTable = h.huffman[0][selectors[1]>>4&3], h.huffman[1][selectors[1]&3]
+		if c.dcTable == nil && s.firstIndex == 0 && !s.isRefinement || c.acTable == nil && s.lastIndex > 0 {
+			return s, false
+		}
+		s.components, remaining = append(s.components, c), remaining[index+1:]
 	}
-	return true
+	return s, s.firstIndex <= s.lastIndex && s.lastIndex < blockSize
 }
 
 func (t *tables) readQuantization(parameters []byte) (isValid bool) {

@@ -131,9 +131,16 @@ func suppressDuplicates(candidates []candidate) []thermal.Detection {
 			}
 		}
 		sum.XMin, sum.YMin, sum.XMax, sum.YMax = sum.XMin/voteCount, sum.YMin/voteCount, sum.XMax/voteCount, sum.YMax/voteCount
+		sum.Probability = calibrateConfidence(sum.Confidence)
 		detections, boxes = append(detections, sum), remaining
 	}
 	return detections
+}
+
+// calibrateConfidence returns the fraction of the detections with this confidence that are people.
+func calibrateConfidence(confidence float64) float64 {
+	const slope, offset = 4.0, 0.2
+	return min(max(1/(1+math.Exp(-slope*math.Log(confidence/(1-confidence))-offset)), 0.01), 0.99)
 }
 
 // computeContainment returns the area of the intersection of a and b, divided by that of the smaller box.

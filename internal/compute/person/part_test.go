@@ -18,7 +18,9 @@ func TestMergeAveragesDuplicatesAndDropsContainedBoxesAcrossParts(t *testing.T) 
 	require.Len(t, merged, 2)
 	require.InDelta(t, 0.8808, merged[0].Confidence, 1e-4)
 	require.Equal(t, 0.5, merged[0].XMin)
-	require.Equal(t, neighbor.getDetection(), merged[1])
+	expected := neighbor.getDetection()
+	expected.Probability = calibrateConfidence(expected.Confidence)
+	require.Equal(t, expected, merged[1])
 }
 
 func TestMergeRejectsAnIncompleteOrMixedSet(t *testing.T) {

@@ -1,13 +1,10 @@
 package thermal
 
 import (
-	"bytes"
-	"encoding/xml"
+	"cmp"
+	"fmt"
 	"math"
-	"strconv"
 	"strings"
-
-	"github.com/bep/imagemeta"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 )
@@ -23,7 +20,7 @@ type Camera struct {
 	Position
 	// Pose is nil if the file has no gimbal angles.
 	Pose *Pose `json:"pose,omitempty"`
-	// HeightM is above the takeoff point, or zero if unknown.
+	// HeightM is above the takeoff point, negative below it, or zero if unknown.
 	HeightM float64 `json:"height_m,omitempty"`
 	// FocalLength is in widths of the frame, or zero if unknown.
 	FocalLength float64 `json:"focal_length,omitempty"`
@@ -47,8 +44,10 @@ type Target struct {
 }
 
 const (
-	djiNamespace = "http://www.dji.com/drone-dji/1.0/"
-	maxXMPBytes  = 1 << 16
+	// minFocalLength and maxFocalLength, in frame widths, give 157 and 0.3 degrees across.
+	minFocalLength, maxFocalLength = 0.1, 200
+	maxHeightM                     = 20_000
+
 	// fullFrameDiagonalMM is that of 36x24 mm, to which an equivalent focal length refers.
 	fullFrameDiagonalMM = 43.267
 	// flirPixelPitchMM is that of the Zenmuse XT series, which records no equivalent focal length.
@@ -61,90 +60,41 @@ const (
 	h20nTeleZoom                        = 8
 )
 
-// metadata holds a file's EXIF tags and the properties of DJI's XMP namespace, as text.
-type metadata struct {
-	values   map[string]string
-	position *Position
+// poseProperties holds the patterns of the XMP names of a camera's Yaw, Pitch and Roll: DJI's and Autel's,
+// Skydio's, Teal's and Parrot's. Camera:Pitch is not read, because vendors disagree on whether 0 is level or down.
+var poseProperties = []string{"Gimbal%sDegree", "CameraOrientationNED/%s", "Camera%s", "Camera%sDegree"}
+
+// ComputeFocalLength converts a horizontal field of view to a Camera's FocalLength.
+func ComputeFocalLength(fieldOfViewDegrees float64) float64 {
+	return 0.5 / math.Tan(fieldOfViewDegrees*math.Pi/360)
 }
 
-// readMetadata never fails: corrupt metadata must not fail a scan, and what precedes the corruption is usable.
-func readMetadata(data []byte, format imagemeta.ImageFormat) metadata {
-	m := metadata{values: map[string]string{}}
-	var gpsTags imagemeta.Tags
-	_, _ = imagemeta.Decode(imagemeta.Options{
-		R: bytes.NewReader(data), ImageFormat: format, Sources: imagemeta.EXIF,
-		ShouldHandleTag: func(tag imagemeta.TagInfo) bool {
-			return strings.HasPrefix(tag.Tag, "GPS") || strings.HasPrefix(tag.Tag, "Focal") || tag.Tag == "Make" || tag.Tag == "Model" || tag.Tag == "DigitalZoomRatio"
-		},
-		HandleTag: func(tag imagemeta.TagInfo) error {
-			gpsTags.Add(tag)
-			m.values[tag.Tag] = formatTag(tag.Value)
-			return nil
-		},
-	})
-	m.readDJIProperties(data)
-	if latitude, longitude, err := gpsTags.GetLatLong(); err == nil {
-		m.position = newPosition(latitude, longitude)
+// Validate checks a camera that does not come from a file. A nil camera is valid.
+func (c *Camera) Validate() error {
+	switch {
+	case c == nil:
+		return nil
+	case c.Pose != nil && !(max(math.Abs(c.Pose.Yaw), math.Abs(c.Pose.Pitch), math.Abs(c.Pose.Roll)) <= 360):
+		return fmt.Errorf("camera pose is %+v, expected angles from -360 to 360 degrees", *c.Pose)
+	case !(math.Abs(c.HeightM) <= maxHeightM):
+		return fmt.Errorf("camera height is %g m, expected at most %d m from the takeoff point", c.HeightM, maxHeightM)
+	case c.FocalLength != 0 && !isFocalLength(c.FocalLength):
+		return fmt.Errorf("camera focal length is %g frame widths, expected %v to %v", c.FocalLength, minFocalLength, maxFocalLength)
 	}
-	if m.position == nil {
-		m.position = newPosition(m.getNumber("GpsLatitude"), m.getNumber("GpsLongitude"))
-	}
-	// A camera without a fix writes zeros or a void status.
-	if m.values["GPSStatus"] == "V" || m.values["GpsStatus"] == "Invalid" {
-		m.position = nil
-	}
-	return m
+	return geo.ValidateCoordinate(c.Latitude, c.Longitude)
 }
 
-func formatTag(value any) string {
-	switch value := value.(type) {
-	case string:
-		return strings.TrimSpace(value)
-	case uint16:
-		return strconv.Itoa(int(value))
-	case float64:
-		return strconv.FormatFloat(value, 'g', -1, 64)
-	case interface{ Float64() float64 }:
-		return formatTag(value.Float64())
-	}
-	return ""
-}
+func isFocalLength(value float64) bool { return value >= minFocalLength && value <= maxFocalLength }
 
-// readDJIProperties reads the first XMP packet. Cameras write properties as attributes, and editors rewrite them as elements.
-func (m metadata) readDJIProperties(data []byte) {
-	start := bytes.Index(data, []byte("<rdf:RDF"))
-	if start < 0 {
-		return
+// FillFrom returns c with each unknown field taken from fallback. Either may be nil.
+func (c *Camera) FillFrom(fallback *Camera) *Camera {
+	if c == nil || fallback == nil {
+		return cmp.Or(c, fallback)
 	}
-	decoder := xml.NewDecoder(bytes.NewReader(data[start:min(start+maxXMPBytes, len(data))]))
-	var element xml.Name
-	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
-		switch token := token.(type) {
-		case xml.StartElement:
-			element = token.Name
-			for _, attribute := range token.Attr {
-				if attribute.Name.Space == djiNamespace {
-					m.values[attribute.Name.Local] = attribute.Value
-				}
-			}
-		case xml.CharData:
-			if element.Space == djiNamespace {
-				m.values[element.Local] = strings.TrimSpace(string(token))
-			}
-		case xml.EndElement:
-			if element = (xml.Name{}); token.Name.Local == "RDF" {
-				return
-			}
-		}
-	}
-}
-
-// getNumber returns NaN for a value that is absent, or too large for any angle or length.
-func (m metadata) getNumber(name string) float64 {
-	if value, err := strconv.ParseFloat(m.values[name], 64); err == nil && math.Abs(value) < 1e6 {
-		return value
-	}
-	return math.NaN()
+	filled := *c
+	filled.Pose, filled.Target = cmp.Or(c.Pose, fallback.Pose), cmp.Or(c.Target, fallback.Target)
+	filled.HeightM, filled.FocalLength = cmp.Or(max(c.HeightM, 0), fallback.HeightM, c.HeightM), cmp.Or(c.FocalLength, fallback.FocalLength)
+	return &filled
 }
 
 func newPosition(latitude, longitude float64) *Position {
@@ -154,22 +104,26 @@ func newPosition(latitude, longitude float64) *Position {
 	return &Position{latitude, longitude}
 }
 
-func (m metadata) isPictureCropped() bool {
+func (m *metadata) isPictureCropped() bool {
 	return m.getNumber("DigitalZoomRatio") > 1 || m.values["Model"] == modelH20N
 }
 
-func (m metadata) getCamera(frame *Frame) *Camera {
+func (m *metadata) getCamera(frame *Frame) *Camera {
 	if m.position == nil {
 		return nil
 	}
 	camera := &Camera{Position: *m.position, IsZoomed: m.getNumber("DigitalZoomRatio") > 1}
-	if pose := (Pose{m.getNumber("GimbalYawDegree"), m.getNumber("GimbalPitchDegree"), m.getNumber("GimbalRollDegree")}); !math.IsNaN(pose.Yaw + pose.Pitch + pose.Roll) {
-		camera.Pose = &pose
+	for _, pattern := range poseProperties {
+		getAngle := func(name string) float64 { return m.getNumber(fmt.Sprintf(pattern, name)) }
+		if pose := (Pose{getAngle("Yaw"), getAngle("Pitch"), getAngle("Roll")}); !math.IsNaN(pose.Yaw + pose.Pitch + pose.Roll) {
+			camera.Pose = &pose
+			break
+		}
 	}
-	if height := m.getNumber("RelativeAltitude"); height > 0 {
+	if height := m.getNumber("RelativeAltitude", "AboveGroundAltitude", "CameraPositionFLU/Z"); !math.IsNaN(height) {
 		camera.HeightM = height
 	}
-	if focalLength := m.getFocalLength(frame); focalLength > 0.1 {
+	if focalLength := m.getFocalLength(frame); isFocalLength(focalLength) {
 		camera.FocalLength = focalLength
 	}
 	target, distance := newPosition(m.getNumber("LRFTargetLat"), m.getNumber("LRFTargetLon")), m.getNumber("LRFTargetDistance")
@@ -180,7 +134,7 @@ func (m metadata) getCamera(frame *Frame) *Camera {
 }
 
 // getFocalLength returns the focal length in widths of frame, or NaN. Sensor counts are never zoomed.
-func (m metadata) getFocalLength(frame *Frame) float64 {
+func (m *metadata) getFocalLength(frame *Frame) float64 {
 	const sensorColumns = 640
 	model, focalLengthMM, zoom := m.values["Model"], m.getNumber("FocalLength"), m.getNumber("DigitalZoomRatio")
 	if model == modelH20N {
@@ -188,6 +142,9 @@ func (m metadata) getFocalLength(frame *Frame) float64 {
 			focalLengthMM = h20nTeleMM
 		}
 		return focalLengthMM / (h20nPitchMM * sensorColumns)
+	}
+	if fieldOfView := m.getNumber("CameraHorizontalFOV"); fieldOfView > 0 {
+		return ComputeFocalLength(fieldOfView)
 	}
 	if frame.IsRaw || !(zoom > 1) {
 		zoom = 1

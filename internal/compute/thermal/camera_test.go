@@ -22,7 +22,7 @@ const laserXMP = "http://ns.adobe.com/xap/1.0/\x00" + `<x:xmpmeta xmlns:x="adobe
 
 // encodeEXIF returns an APP1 payload with a model of four or five letters and an equivalent focal length.
 func encodeEXIF(model string, equivalentMM uint32) []byte {
-	const tagModel, tagEXIFDirectory, tagEquivalentFocalLength, fieldTypeASCII = 0x110, 0x8769, 0xa405, 2
+	const tagModel, tagEquivalentFocalLength = 0x110, 0xa405
 	inner := &tiffDirectory{file: []byte("II*\x00...." + (model + "\x00\x00")[:6]), order: binary.LittleEndian, entries: map[uint16]tiffEntry{}}
 	inner.setEntry(tagEquivalentFocalLength, fieldTypeShort, 1, [4]byte{byte(equivalentMM)})
 	outer := &tiffDirectory{file: inner.encodeFile(), order: binary.LittleEndian, entries: map[uint16]tiffEntry{}}
@@ -79,7 +79,6 @@ func TestLocateGivesNoPositionWithoutGrounds(t *testing.T) {
 		"no camera":  nil,
 		"no pose":    {HeightM: 100, FocalLength: 1},
 		"no height":  {Pose: &Pose{Pitch: -90}, FocalLength: 1},
-		"no optics":  {Pose: &Pose{Pitch: -90}, HeightM: 100},
 		"at horizon": {Pose: &Pose{Pitch: -1}, HeightM: 100, FocalLength: 1},
 		"upwards":    {Pose: &Pose{Pitch: 20}, HeightM: 100, FocalLength: 1},
 	} {
@@ -100,4 +99,41 @@ func TestOpticsOfCameraFilesMatchTheirDataSheets(t *testing.T) {
 		require.InEpsilon(t, sensorWidths, frame.Camera.FocalLength, focalLengthError, name)
 		require.NotNil(t, frame.Camera.Pose, name)
 	}
+}
+
+func TestUncertaintyCoversEveryLensAndBothHeights(t *testing.T) {
+	origin := geo.Origin{Latitude: 10, Longitude: 20}
+	for _, pitch := range []float64{-90, -60, -35} {
+		for _, point := range []geo.Point{{}, {X: 0.5, Y: -0.4}, {X: -0.3, Y: 0.4}} {
+			for _, focalLength := range []float64{wideFocalLength, 1.2, 6} {
+				camera := Camera{Position: Position(origin), Pose: &Pose{Pitch: pitch}, HeightM: 100, FocalLength: focalLength}
+				actual, withoutLens, obstructed := camera.Locate(point.X, point.Y), camera, camera
+				obstacle, _ := displacePosition(camera.Position, geo.Point{Y: 20 * math.Cos(pitch*math.Pi/180)})
+				withoutLens.FocalLength, obstructed.Target = 0, &Target{obstacle, 20}
+				for _, estimator := range []Camera{withoutLens, obstructed} {
+					estimate := estimator.Locate(point.X, point.Y)
+					errorM := origin.Project(estimate.Latitude, estimate.Longitude).Distance(origin.Project(actual.Latitude, actual.Longitude))
+					require.Greater(t, estimate.UncertaintyM, errorM, "pitch %v, point %v, focal length %v", pitch, point, focalLength)
+				}
+			}
+		}
+	}
+}
+
+func TestFootprintFollowsTheCornersAndEndsBeforeTheHorizon(t *testing.T) {
+	camera := &Camera{Position: Position{10, 20}, HeightM: 100, FocalLength: 1}
+	for pose, expected := range map[Pose][][2]float64{
+		{Pitch: -90}:          {{-50, 40}, {-50, -40}, {50, -40}, {50, 40}},
+		{Yaw: 90, Pitch: -90}: {{40, 50}, {-40, 50}, {-40, -50}, {40, -50}},
+		{}:                    {{-250, 500}, {-125, 250}, {125, 250}, {250, 500}},
+		{Pitch: 30}:           nil,
+	} {
+		camera.Pose = &pose
+		outline := camera.GetFootprint(0.8)
+		require.Len(t, outline, len(expected), "%+v", pose)
+		for index, vertex := range outline {
+			requireOffset(t, camera, &GroundPosition{Latitude: vertex.Latitude, Longitude: vertex.Longitude}, expected[index][0], expected[index][1])
+		}
+	}
+	require.Nil(t, (&Camera{Pose: &Pose{Pitch: -90}, HeightM: 100}).GetFootprint(0.8), "an assumed lens does not show what was searched")
 }

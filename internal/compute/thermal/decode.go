@@ -2,9 +2,7 @@
 package thermal
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/vuhara/swarmnet/internal/compute/modality"
@@ -22,7 +20,7 @@ const (
 )
 
 // FileExtensions lists the lower-case extensions of the files that Open reads.
-var FileExtensions = []string{".jpg", ".jpeg", ".rjpg", ".rjpeg", ".png", ".tif", ".tiff", ".fff", ".seq"}
+var FileExtensions = []string{".jpg", ".jpeg", ".rjpg", ".rjpeg", ".mjpg", ".mjpeg", ".mpo", ".png", ".apng", ".tif", ".tiff", ".fff", ".seq"}
 
 // Frame is a decoded single-channel image.
 type Frame struct {
@@ -35,13 +33,14 @@ type Frame struct {
 	Class modality.Class
 	// Camera is nil if the file does not say where the frame was taken.
 	Camera *Camera
+	CaptureTime
 	// IsOffsetFromPicture reports sensor counts that may cover another view than the file's own picture.
 	IsOffsetFromPicture bool
 	// Source is the file's own encoding of exactly Pixels, or nil if that cannot be decoded band by band.
 	Source *rowstream.Source
 }
 
-// File is an image file whose headers have been read.
+// File is an image file whose headers have been read. Its pages must not be decoded concurrently.
 type File struct {
 	// Width and Height are the size at which the file is shown. A frame may have another resolution.
 	Width, Height int
@@ -55,10 +54,10 @@ type Page struct {
 	decode        func(context.Context) (*Frame, error)
 }
 
-// Open reads the headers of a TIFF, PNG, JPEG, radiometric JPEG, FLIR FFF or FLIR SEQ file. Pixel
+// Open reads the headers of a TIFF, PNG, JPEG, radiometric JPEG, MJPEG, FLIR FFF or FLIR SEQ file. Pixel
 // coordinates are those of the stored picture; the EXIF orientation is not applied.
 func Open(data []byte) (*File, error) {
-	file, err := openByFormat(data)
+	file, err := openSequence(data)
 	if err != nil {
 		return nil, fmt.Errorf("unreadable image: %w", err)
 	}
@@ -77,25 +76,6 @@ func Open(data []byte) (*File, error) {
 		return nil, fmt.Errorf("too many frames: the limits are %d frames and %d pixels in total; split the file", MaxFrameCount, MaxTotalPixelCount)
 	}
 	return file, nil
-}
-
-func openByFormat(data []byte) (*File, error) {
-	hasSignature := func(signature string) bool { return bytes.HasPrefix(data, []byte(signature)) }
-	switch {
-	case len(data) == 0:
-		return nil, errors.New("the file is empty")
-	case hasSignature("\xff\xd8"):
-		return openJPEG(data)
-	case hasSignature("\x89PNG"):
-		return openPNG(data)
-	case hasSignature(fffSignature):
-		return openFFF(data)
-	case hasSignature("II*\x00"), hasSignature("MM\x00*"):
-		return openTIFF(data)
-	case hasSignature("II+\x00"), hasSignature("MM\x00+"):
-		return nil, errors.New("BigTIFF is unsupported; save the file as classic TIFF")
-	}
-	return nil, errors.New("the format is not TIFF, PNG, JPEG or FLIR FFF")
 }
 
 // GetPixelCount returns the sum over all pages.

@@ -12,7 +12,7 @@ type Detection struct {
 	XMax       float64 `json:"x_max"`
 	YMax       float64 `json:"y_max"`
 	Confidence float64 `json:"confidence"`
-	// Probability is the calibrated chance that the object is a person, or 0 if the detector gives none.
+	// Probability is the calibrated chance that the box shows a person. It is zero if the detector has no calibration.
 	Probability float64 `json:"probability,omitempty"`
 	// Frame is the index of the frame in a file that has several.
 	Frame int `json:"frame,omitempty"`

@@ -1,13 +1,13 @@
 package thermal
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"math"
 	"math/bits"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
@@ -20,50 +20,37 @@ const (
 	fffEntryBytes     = 32
 	fffRawHeaderBytes = 32
 	fffGPSBytes       = 32
+	fffTimeOffset     = 0x384 // in the camera record: Unix seconds, then milliseconds
 
-	fffRawRecordType = 0x01
-	fffGPSRecordType = 0x2b
+	fffRawRecordType    = 0x01
+	fffCameraRecordType = 0x20
+	fffGPSRecordType    = 0x2b
 )
 
 var errInvalidFFF = errors.New("the FLIR FFF file has no complete raw data record; compressed CSQ frames are unsupported")
 
-func openFFF(data []byte) (*File, error) {
-	file := &File{}
-	for start := 0; len(file.Pages) <= MaxFrameCount; {
-		page, end, err := readFFFFrame(data, start)
-		if err != nil && start == 0 {
-			return nil, err
-		}
-		if err != nil {
-			page = newUnreadablePage(err)
-		}
-		file.Pages = append(file.Pages, page)
-		gap := bytes.Index(data[end:], []byte(fffSignature))
-		if gap < 0 {
-			break
-		}
-		start = end + gap
-	}
-	return file, nil
+func openFFF(data []byte) (*File, int, error) {
+	page, length, err := readFFFFrame(data)
+	return &File{Pages: []Page{page}}, length, err
 }
 
-// readFFFFrame reads the directory of the frame at offset start, and returns the offset that follows its records.
-func readFFFFrame(data []byte, start int) (page Page, end int, err error) {
-	frame := data[start:]
-	if len(frame) < fffHeaderBytes {
+// readFFFFrame reads the directory of the frame at the start of data, and returns the offset that follows its records.
+func readFFFFrame(data []byte) (page Page, end int, err error) {
+	if len(data) < fffHeaderBytes {
 		return Page{}, len(data), errInvalidFFF
 	}
 	var order binary.ByteOrder = binary.BigEndian
-	if version := order.Uint32(frame[20:]); version < 100 || version >= 200 {
+	if version := order.Uint32(data[20:]); version < 100 || version >= 200 {
 		order = binary.LittleEndian
 	}
 	var camera *Camera
+	var captureTime CaptureTime
 	var rawStart, rawEnd int
-	end = start + fffHeaderBytes
-	entryStart, entryCount := start+int(order.Uint32(frame[24:])), order.Uint32(frame[28:])
+	end = fffHeaderBytes
+	entryStart, entryCount := int(order.Uint32(data[24:])), order.Uint32(data[28:])
 	for ; entryCount > 0 && entryStart+fffEntryBytes <= len(data); entryCount, entryStart = entryCount-1, entryStart+fffEntryBytes {
 		entry := data[entryStart:]
-		recordType, recordStart := order.Uint16(entry), start+int(order.Uint32(entry[12:]))
+		recordType, recordStart := order.Uint16(entry), int(order.Uint32(entry[12:]))
 		recordEnd := recordStart + int(order.Uint32(entry[16:]))
 		if end = max(end, entryStart+fffEntryBytes); recordType == 0 || recordEnd > len(data) {
 			continue
@@ -73,6 +60,8 @@ func readFFFFrame(data []byte, start int) (page Page, end int, err error) {
 			rawStart, rawEnd = recordStart, recordEnd
 		case recordType == fffGPSRecordType && recordEnd-recordStart >= fffGPSBytes:
 			camera = readFFFPosition(data[recordStart:])
+		case recordType == fffCameraRecordType && recordEnd-recordStart >= fffTimeOffset+8:
+			captureTime = readFFFTime(data[recordStart:])
 		}
 	}
 	if rawEnd == 0 {
@@ -82,7 +71,7 @@ func readFFFFrame(data []byte, start int) (page Page, end int, err error) {
 	return Page{raw.Width, raw.Height, func(ctx context.Context) (*Frame, error) {
 		decoded, err := raw.decode(ctx)
 		if err == nil {
-			decoded.Camera = camera
+			decoded.Camera, decoded.CaptureTime = camera, captureTime
 		}
 		return decoded, err
 	}}, end, err
@@ -98,18 +87,28 @@ func readFFFPosition(record []byte) *Camera {
 	return &Camera{Position: Position{latitude, longitude}}
 }
 
-func readFFFRawRecord(data []byte, start, end int) (Page, error) {
-	var order binary.ByteOrder = binary.BigEndian
-	if order.Uint16(data[start:]) != 2 { // the first field is 2 in the record's own byte order
-		order = binary.LittleEndian
+// getFFFRecordOrder returns the byte order in which the record's first field is 2.
+func getFFFRecordOrder(record []byte) binary.ByteOrder {
+	if binary.BigEndian.Uint16(record) == 2 {
+		return binary.BigEndian
 	}
+	return binary.LittleEndian
+}
+
+func readFFFTime(record []byte) CaptureTime {
+	order := getFFFRecordOrder(record)
+	return NewCaptureTime(time.UnixMilli(1000*int64(order.Uint32(record[fffTimeOffset:])) + int64(order.Uint32(record[fffTimeOffset+4:])&0xffff)))
+}
+
+func readFFFRawRecord(data []byte, start, end int) (Page, error) {
+	order := getFFFRecordOrder(data[start:])
 	width, height, samples := int(order.Uint16(data[start+2:])), int(order.Uint16(data[start+4:])), data[start+fffRawHeaderBytes:end]
 	if len(samples) == 2*width*height {
 		return Page{width, height, func(context.Context) (*Frame, error) {
 			return newRawFrame(data, start+fffRawHeaderBytes, width, height, order), nil
 		}}, checkDimensions(width, height)
 	}
-	embedded, err := openPNG(samples)
+	embedded, _, err := openPNG(samples)
 	if err != nil {
 		return Page{}, errInvalidFFF
 	}

@@ -125,7 +125,7 @@ func TestTIFFPaletteAndPackBitsAreExpanded(t *testing.T) {
 }
 
 func TestProgressiveScansAreLimited(t *testing.T) {
-	_, err := decodeFirst(t, encodeEmptyScans(64, 64, maxScanCount))
+	_, err := decodeFirst(t, encodeEmptyScans(64, 64, jpegrows.MaxScanCount))
 	require.NoError(t, err)
 	_, err = decodeFirst(t, encodeEmptyScans(4096, 3072, 3000))
 	require.ErrorContains(t, err, "3000 scans")
@@ -145,7 +145,7 @@ func (c expiringContext) Err() error {
 }
 
 func TestEveryDecoderStopsSoonAfterCancellation(t *testing.T) {
-	files := map[string][]byte{"progressive": encodeEmptyScans(512, 512, maxScanCount)}
+	files := map[string][]byte{"progressive": encodeEmptyScans(512, 512, jpegrows.MaxScanCount)}
 	for format := range encoders {
 		files[format] = encodeGradient(t, format, image.NewRGBA(image.Rect(0, 0, 512, 512)))
 	}

@@ -1,6 +1,7 @@
 package thermal
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
@@ -20,46 +21,84 @@ const (
 	minDepression = 3 * math.Pi / 180
 	// wideFocalLength, in frame widths, gives 64 degrees across: wider than drones' thermal lenses.
 	wideFocalLength = 0.8
+	// assumedFocalLength stands for an unknown lens. It puts a point midway between its positions by the widest and the longest lens.
+	assumedFocalLength = 2 * wideFocalLength
 )
 
 // Locate returns the ground position of the point that is right and down of the frame's center, both
 // in widths of the frame. It takes the ground as level, at the laser target or else at the takeoff
 // point's height. It returns nil if c, which may be nil, does not suffice.
 func (c *Camera) Locate(right, down float64) *GroundPosition {
-	switch {
-	case c == nil:
-		return nil
-	case c.Pose == nil || c.FocalLength == 0:
-		return c.locateNearTarget(right, down)
-	}
-	ray, axis := c.castRay(right, down), c.castRay(0, 0)
-	if ray.getDepression() < minDepression || c.Target != nil && axis.getDepression() < minDepression {
-		return c.locateNearTarget(right, down)
-	}
-	anchor, anchorOffset, heightM, heightErrorM := c.Position, geo.Point{}, c.HeightM, float64(takeoffHeightErrorM)
-	if c.Target != nil {
-		heightM, heightErrorM = c.Target.DistanceM*math.Sin(axis.getDepression()), laserHeightErrorM
-		anchor, anchorOffset = c.Target.Position, axis.intersectGround(heightM)
-	}
-	if heightM <= 0 {
+	if c == nil {
 		return nil
 	}
-	offset, depression := ray.intersectGround(heightM), ray.getDepression()
+	if c.Pose == nil || c.castRay(right, down).getDepression() < minDepression {
+		return c.locateNearTarget(right, down)
+	}
+	ray, plane := c.castRay(right, down), c.getGroundPlane()
+	if plane.heightM <= 0 {
+		return c.locateNearTarget(right, down)
+	}
+	offset, depression := ray.intersectGround(plane.heightM), ray.getDepression()
 	zoomError := focalLengthError
-	if c.IsZoomed {
+	switch {
+	case c.FocalLength == 0:
+		zoomError = assumedFocalLength/wideFocalLength - 1
+	case c.IsZoomed:
 		zoomError = 0.5
 	}
+	lensErrorM := 0.0
+	for _, scale := range []float64{1 - zoomError, 1 + zoomError} {
+		extreme := c.castRay(right*scale, down*scale)
+		extreme.down = max(extreme.down, extreme.horizontal.Length()*math.Tan(minDepression/2))
+		lensErrorM = max(lensErrorM, offset.Distance(extreme.intersectGround(plane.heightM)))
+	}
+	// The laser may have hit a tree or a roof, with the ground as low as the takeoff point.
+	obstacleErrorM := offset.Distance(ray.intersectGround(max(plane.heightM, c.HeightM)))
 	// An error of the ray's direction moves its end by this many meters per radian.
-	stretchM := heightM / (math.Sin(depression) * math.Sin(depression))
+	stretchM := plane.heightM / (math.Sin(depression) * math.Sin(depression))
 	sumOfSquares := 0.0
 	for _, errorM := range []float64{
 		gpsErrorM, yawError * offset.Length(), pitchError * stretchM,
-		zoomError * math.Hypot(right, down) / c.FocalLength * stretchM,
-		math.Hypot(heightErrorM, slopeError*offset.Distance(anchorOffset)) / math.Tan(depression),
+		lensErrorM, obstacleErrorM,
+		math.Hypot(plane.heightErrorM, slopeError*offset.Distance(plane.anchorOffset)) / math.Tan(depression),
 	} {
 		sumOfSquares += errorM * errorM
 	}
-	return newGroundPosition(anchor, offset.Sub(anchorOffset), math.Sqrt(sumOfSquares))
+	return newGroundPosition(plane.anchor, offset.Sub(plane.anchorOffset), math.Sqrt(sumOfSquares))
+}
+
+// ExplainMissingPosition returns why Locate returned nil.
+func (c *Camera) ExplainMissingPosition() string {
+	switch {
+	case c.Pose == nil:
+		return "the camera's direction is unknown"
+	case c.HeightM == 0:
+		return "the camera's height above the ground is unknown"
+	case c.HeightM < 0:
+		return "the camera was below its takeoff point, so its height above the ground is unknown"
+	}
+	return "the detection is near or above the horizon"
+}
+
+// groundPlane is level ground heightM below the camera. Its point anchor lies at anchorOffset from the camera.
+type groundPlane struct {
+	anchor                Position
+	anchorOffset          geo.Point
+	heightM, heightErrorM float64
+}
+
+// getGroundPlane requires a Pose. The heightM of its result is not positive if the ground is unknown.
+func (c *Camera) getGroundPlane() groundPlane {
+	if c.Target == nil {
+		return groundPlane{c.Position, geo.Point{}, c.HeightM, takeoffHeightErrorM}
+	}
+	axis := c.castRay(0, 0)
+	if axis.getDepression() < minDepression {
+		return groundPlane{}
+	}
+	heightM := c.Target.DistanceM * math.Sin(axis.getDepression())
+	return groundPlane{c.Target.Position, axis.intersectGround(heightM), heightM, laserHeightErrorM}
 }
 
 // locateNearTarget returns the laser target itself, with an uncertainty that reaches the point even in an oblique view.
@@ -69,16 +108,23 @@ func (c *Camera) locateNearTarget(right, down float64) *GroundPosition {
 		return nil
 	}
 	angle := math.Hypot(right, down) / max(c.FocalLength, wideFocalLength)
-	return newGroundPosition(c.Target.Position, geo.Point{}, gpsErrorM+c.Target.DistanceM*(yawError+obliqueFactor*angle))
+	distanceM := max(c.Target.DistanceM, c.HeightM)
+	obstacleErrorM := obliqueFactor * (distanceM - c.Target.DistanceM)
+	return newGroundPosition(c.Target.Position, geo.Point{}, gpsErrorM+obstacleErrorM+distanceM*(yawError+obliqueFactor*angle))
 }
 
-// newGroundPosition rounds to about a decimeter, since further digits would only cost airtime.
 func newGroundPosition(anchor Position, offset geo.Point, uncertaintyM float64) *GroundPosition {
-	latitude, longitude := geo.Origin(anchor).Unproject(offset)
-	if geo.ValidateCoordinate(latitude, longitude) != nil || !(uncertaintyM < math.MaxInt32) {
+	position, isValid := displacePosition(anchor, offset)
+	if !isValid || !(uncertaintyM < math.MaxInt32) {
 		return nil
 	}
-	return &GroundPosition{math.Round(latitude*1e6) / 1e6, math.Round(longitude*1e6) / 1e6, math.Ceil(uncertaintyM)}
+	return &GroundPosition{position.Latitude, position.Longitude, math.Ceil(uncertaintyM)}
+}
+
+// displacePosition rounds to about a decimeter, since further digits would only cost airtime.
+func displacePosition(anchor Position, offset geo.Point) (position Position, isValid bool) {
+	latitude, longitude := geo.Origin(anchor).Unproject(offset)
+	return Position{math.Round(latitude*1e6) / 1e6, math.Round(longitude*1e6) / 1e6}, geo.ValidateCoordinate(latitude, longitude) == nil
 }
 
 // ray is a direction, by its eastward and northward part and its downward part.
@@ -97,7 +143,7 @@ func (c *Camera) castRay(right, down float64) ray {
 		return x*cosine - y*sine, x*sine + y*cosine
 	}
 	right, down = rotate(right, down, c.Pose.Roll)
-	down, forward := rotate(down, c.FocalLength, c.Pose.Pitch)
+	down, forward := rotate(down, cmp.Or(c.FocalLength, assumedFocalLength), c.Pose.Pitch)
 	north, east := rotate(forward, right, c.Pose.Yaw)
 	return ray{geo.Point{X: east, Y: north}, down}
 }

@@ -7,12 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"image"
-	"image/color"
 	"image/jpeg"
 	"math"
 	"slices"
-
-	"github.com/bep/imagemeta"
 
 	"github.com/vuhara/swarmnet/internal/compute/jpegrows"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
@@ -21,16 +18,22 @@ import (
 // A radiometric JPEG carries the sensor counts in application segments. DJI splits bare little-endian
 // samples over APP3 segments, or APP4 in the XT S. FLIR splits an FFF file over APP1 segments.
 const (
-	markerAPP1, markerAPP3, markerAPP4 = 0xe1, 0xe3, 0xe4
+	markerAPP1, markerAPP2, markerAPP3, markerAPP4 = 0xe1, 0xe2, 0xe3, 0xe4
 
 	flirSegmentSignature   = "FLIR\x00"
 	flirSegmentHeaderBytes = 8
+	exifSegmentSignature   = "Exif\x00\x00"
+)
+
+// The Multi-Picture Format (CIPA DC-007) lists the images that follow the first one. An entry starts with attributes and a length.
+const (
+	mpfSegmentSignature = "MPF\x00"
+	tagMPFEntries       = 0xb002
+	mpfEntryBytes       = 16
+	mpfClassThumbnail   = 1
 )
 
 const (
-	// maxScanCount bounds the time, because each scan is a pass over all pixels however short it is.
-	// Encoders write about ten.
-	maxScanCount = 48
 	// maxSegmentCount is far above the 256 segments that 16 MiB of sensor counts take.
 	maxSegmentCount = 4096
 	// maxUnstrippedBytes is the metadata that is not worth a copy of the file.
@@ -47,29 +50,60 @@ type jpegFile struct {
 	pictureSegments [][]byte
 	pictureBytes    int
 	// applicationData holds the parameters of the segments that may contain sensor counts, by marker.
-	applicationData map[byte][][]byte
+	applicationData    map[byte][][]byte
+	exif, pictureIndex *tiffDirectory
 }
 
-func openJPEG(data []byte) (*File, error) {
-	file := &jpegFile{data: data, applicationData: map[byte][][]byte{}}
+func openJPEG(data []byte) (*File, int, error) {
+	length := jpegrows.GetImageLength(data)
+	file := &jpegFile{data: data[:length], applicationData: map[byte][][]byte{}}
 	segmentCount := 0
-	for segment := range jpegrows.ListSegments(data) {
-		if segmentCount++; segmentCount > maxSegmentCount {
-			return nil, fmt.Errorf("JPEG has more than %d segments", maxSegmentCount)
+	for segment := range jpegrows.ListSegments(file.data) {
+		segmentCount++
+		if segmentCount > maxSegmentCount {
+			return nil, length, fmt.Errorf("JPEG has more than %d segments", maxSegmentCount)
 		}
 		file.addSegment(segment)
 	}
-	counts, hasCounts := file.findCounts()
+	opened, err := file.listPages()
+	return opened, length + file.measureThumbnails(data[length:]), err
+}
+
+// measureThumbnails returns the length of the images at the start of rest that the file lists as its thumbnails.
+func (f *jpegFile) measureThumbnails(rest []byte) (length int) {
+	const maxPaddingBytes = 64
+	if f.pictureIndex == nil {
+		return 0
+	}
+	_, entries := f.pictureIndex.getField(tagMPFEntries)
+	for order := f.pictureIndex.order; len(entries) >= 2*mpfEntryBytes; {
+		entries = entries[mpfEntryBytes:]
+		start := length + format{signature: jpegSignature, isStart: jpegrows.IsImageStart}.findStart(rest[length:])
+		if start == len(rest) || byte(order.Uint32(entries)>>16) != mpfClassThumbnail {
+			break
+		}
+		// An editor may have removed the thumbnail and kept its entry.
+		imageBytes := jpegrows.GetImageLength(rest[start:])
+		if padding := int(order.Uint32(entries[4:])) - imageBytes; padding < 0 || padding > maxPaddingBytes {
+			break
+		}
+		length = start + imageBytes
+	}
+	return length
+}
+
+func (f *jpegFile) listPages() (*File, error) {
+	counts, hasCounts := f.findCounts()
 	if !hasCounts {
-		if file.pictureSize == (image.Point{}) {
+		if f.pictureSize == (image.Point{}) {
 			return nil, errors.New("invalid or unsupported jpeg header: it has no Huffman-coded frame")
 		}
-		return &File{Pages: []Page{{file.pictureSize.X, file.pictureSize.Y, file.decodePicture}}}, nil
+		return &File{Pages: []Page{{f.pictureSize.X, f.pictureSize.Y, f.decodePicture}}}, nil
 	}
-	opened := &File{Pages: []Page{{counts.Width, counts.Height, func(ctx context.Context) (*Frame, error) { return file.decodeCounts(ctx, counts) }}}}
+	opened := &File{Pages: []Page{{counts.Width, counts.Height, func(ctx context.Context) (*Frame, error) { return f.decodeCounts(ctx, counts) }}}}
 	// Results keep the picture's coordinates wherever the counts can be laid over it.
-	if file.hasAspectOf(counts) && checkDimensions(file.pictureSize.X, file.pictureSize.Y) == nil {
-		opened.Width, opened.Height = file.pictureSize.X, file.pictureSize.Y
+	if f.hasAspectOf(counts) && checkDimensions(f.pictureSize.X, f.pictureSize.Y) == nil {
+		opened.Width, opened.Height = f.pictureSize.X, f.pictureSize.Y
 	}
 	return opened, nil
 }
@@ -78,6 +112,10 @@ func (f *jpegFile) addSegment(segment jpegrows.Segment) {
 	switch marker, parameters := segment.Marker, segment.Parameters; {
 	case marker == markerAPP1 && len(parameters) > flirSegmentHeaderBytes && bytes.HasPrefix(parameters, []byte(flirSegmentSignature)):
 		f.applicationData[marker] = append(f.applicationData[marker], parameters[flirSegmentHeaderBytes:])
+	case marker == markerAPP1 && f.exif == nil && bytes.HasPrefix(parameters, []byte(exifSegmentSignature)):
+		f.exif, _ = readFirstDirectory(parameters[len(exifSegmentSignature):])
+	case marker == markerAPP2 && bytes.HasPrefix(parameters, []byte(mpfSegmentSignature)):
+		f.pictureIndex, _ = readFirstDirectory(parameters[len(mpfSegmentSignature):])
 	case marker == markerAPP3 || marker == markerAPP4:
 		f.applicationData[marker] = append(f.applicationData[marker], parameters)
 	case marker <= jpegrows.MarkerAPP0 || marker == jpegrows.MarkerAPP14: // these two name the color space
@@ -106,7 +144,7 @@ func (f *jpegFile) findCounts() (counts Page, isFound bool) {
 			}
 		}
 	}
-	counts, _, err := readFFFFrame(slices.Concat(f.applicationData[markerAPP1]...), 0)
+	counts, _, err := readFFFFrame(slices.Concat(f.applicationData[markerAPP1]...))
 	return counts, err == nil
 }
 
@@ -121,8 +159,9 @@ func (f *jpegFile) decodeCounts(ctx context.Context, counts Page) (*Frame, error
 	if err != nil {
 		return nil, err
 	}
-	metadata := readMetadata(f.data, imagemeta.JPEG)
-	frame.Camera, frame.Source = metadata.getCamera(frame), nil
+	metadata := readMetadata(f.exif, f.data)
+	metadata.describeFrame(frame)
+	frame.Source = nil
 	frame.IsOffsetFromPicture = !f.hasAspectOf(counts) || metadata.isPictureCropped()
 	return frame, nil
 }
@@ -138,7 +177,7 @@ func (f *jpegFile) decodePicture(ctx context.Context) (frame *Frame, err error) 
 	if frame, err = decodeJPEG(ctx, stripped); err != nil {
 		return nil, fmt.Errorf("truncated, corrupt or unsupported jpeg data: %w", err)
 	}
-	frame.Camera = readMetadata(f.data, imagemeta.JPEG).getCamera(frame)
+	readMetadata(f.exif, f.data).describeFrame(frame)
 	return frame, nil
 }
 
@@ -152,23 +191,31 @@ func decodeJPEG(ctx context.Context, data []byte) (*Frame, error) {
 		frame.Source = &rowstream.Source{Layout: rowstream.Layout{Width: frame.Width, Height: frame.Height, Encoding: rowstream.JPEG, BandEnds: bandEnds}, Data: data}
 		return frame, nil
 	}
+	picture, err := jpegrows.DecodeScans(ctx, data)
+	if errors.Is(err, jpegrows.ErrUnsupported) {
+		picture, err = decodeCMYK(ctx, data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return convertPicture(picture), nil
+}
+
+// decodeCMYK uses package image/jpeg, whose errors also name the defects of other files.
+func decodeCMYK(ctx context.Context, data []byte) (image.Image, error) {
 	// Every occurrence counts, so that no disagreement about the segments can hide a scan.
-	if scanCount := bytes.Count(data, []byte{0xff, jpegrows.MarkerStartOfScan}); scanCount > maxScanCount {
-		return nil, fmt.Errorf("it has %d scans, and the limit is %d", scanCount, maxScanCount)
+	if scanCount := bytes.Count(data, []byte{0xff, jpegrows.MarkerStartOfScan}); scanCount > jpegrows.MaxScanCount {
+		return nil, fmt.Errorf("it has %d scans, and the limit is %d", scanCount, jpegrows.MaxScanCount)
 	}
 	config, err := jpeg.DecodeConfig(bytes.NewReader(data))
 	if err != nil {
 		return nil, err
 	}
-	if config.ColorModel == color.CMYKModel && config.Width*config.Height > MaxPixelCount/2 { // up to 26 bytes a pixel
+	if config.Width*config.Height > MaxPixelCount/2 { // up to 26 bytes a pixel
 		return nil, fmt.Errorf("a CMYK picture may have at most %d pixels", MaxPixelCount/2)
 	}
 	if err := checkDimensions(config.Width, config.Height); err != nil {
 		return nil, err
 	}
-	picture, err := jpeg.Decode(cancelableReader{ctx, bytes.NewReader(data)})
-	if err != nil {
-		return nil, err
-	}
-	return convertPicture(picture), nil
+	return jpeg.Decode(cancelableReader{ctx, bytes.NewReader(data)})
 }

@@ -4,11 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"image"
-	"image/png"
-
-	"github.com/bep/imagemeta"
 
 	"github.com/vuhara/swarmnet/internal/compute/modality"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
@@ -27,22 +23,6 @@ func (r cancelableReader) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	return r.reader.Read(buffer[:min(len(buffer), maxReadBytes)])
-}
-
-func openPNG(data []byte) (*File, error) {
-	config, err := png.DecodeConfig(bytes.NewReader(data))
-	if err != nil {
-		return nil, fmt.Errorf("invalid or unsupported png header: %w", err)
-	}
-	return &File{Pages: []Page{{config.Width, config.Height, func(ctx context.Context) (*Frame, error) {
-		picture, err := png.Decode(cancelableReader{ctx, bytes.NewReader(data)})
-		if err != nil {
-			return nil, fmt.Errorf("truncated, corrupt or unsupported png data: %w", err)
-		}
-		frame := convertPicture(picture)
-		frame.Camera = readMetadata(data, imagemeta.PNG).getCamera(frame)
-		return frame, nil
-	}}}}, nil
 }
 
 // convertPicture classifies picture, whose bounds start at the origin, and extracts its luma.

@@ -7,8 +7,9 @@ import (
 	"image"
 	"image/color"
 	"math/bits"
-
-	"github.com/bep/imagemeta"
+	"regexp"
+	"slices"
+	"strconv"
 )
 
 // This package reads TIFF itself. golang.org/x/image/tiff refuses temperatures, reads only the first
@@ -27,43 +28,51 @@ const (
 	maxChannelCount   = 4
 )
 
-// openTIFF lists the directories that are no thumbnails, overviews or masks.
-func openTIFF(data []byte) (*File, error) {
-	directory, err := readFirstDirectory(data)
+// imageCountPattern matches the description of an ImageJ stack, which may have one directory for all of its images.
+var imageCountPattern = regexp.MustCompile(`(?m)^images=(\d+)$`)
+
+// openTIFF lists the directories and subdirectories that are no thumbnails, overviews or masks. The length
+// ends with the last block of pixels, since the format does not record its own.
+func openTIFF(data []byte) (file *File, length int, err error) {
+	first, err := readFirstDirectory(data)
 	if err != nil {
-		return nil, err
+		return nil, len(data), err
 	}
-	file, visitedOffsets := &File{}, map[int]bool{0: true, int(directory.order.Uint32(data[4:])): true}
+	file, length = &File{}, tiffHeaderBytes
+	offsets, declaredCount := []uint32{first.order.Uint32(data[4:])}, int(first.getValue(tagImageDepth, 1))
 	budget := blockBudget{byteCount: 2 * len(data), pixelCount: 2 * MaxTotalPixelCount}
-	for {
+	for index := 0; index < len(offsets) && len(file.Pages) <= MaxFrameCount; index++ {
+		directory, err := readDirectory(data, first.order, int(offsets[index]))
+		if err != nil {
+			file.Pages = append(file.Pages, newUnreadablePage(err))
+			continue
+		}
 		if directory.getValue(tagNewSubfileType, 0)&subfileIsDerived == 0 {
 			page, err := newTIFFPage(directory, &budget)
 			if err != nil {
-				return nil, err
+				return nil, len(data), err
 			}
-			page.hasMetadata = len(file.Pages) == 0
-			file.Pages = append(file.Pages, Page{page.width, page.height, page.decode})
+			file.Pages, length = append(file.Pages, Page{page.width, page.height, page.decode}), max(length, page.getBlocksEnd())
 		}
-		if visitedOffsets[directory.nextOffset] || len(file.Pages) > MaxFrameCount {
-			break
+		for _, offset := range append(directory.getValues(tagSubdirectories, maxDirectoryCount), uint32(directory.nextOffset)) {
+			if offset != 0 && !slices.Contains(offsets, offset) {
+				offsets = append(offsets, offset)
+			}
 		}
-		if visitedOffsets[directory.nextOffset] = true; len(visitedOffsets) > maxDirectoryCount {
-			return nil, fmt.Errorf("TIFF has more than %d directories", maxDirectoryCount)
-		}
-		if directory, err = readDirectory(data, directory.order, directory.nextOffset); err != nil {
-			file.Pages = append(file.Pages, newUnreadablePage(err))
-			break
+		if len(offsets) > maxDirectoryCount {
+			return nil, len(data), fmt.Errorf("TIFF has more than %d directories", maxDirectoryCount)
 		}
 	}
 	if len(file.Pages) == 0 {
-		return nil, errors.New("the TIFF file's pages are only thumbnails, as in a camera's raw format")
+		return nil, len(data), errors.New("the TIFF file's pages are only thumbnails, as in a camera's raw format")
 	}
-	return file, nil
-}
-
-// newUnreadablePage stands for a damaged frame among others, as in a recording that a power loss ended.
-func newUnreadablePage(err error) Page {
-	return Page{MinSide, MinSide, func(context.Context) (*Frame, error) { return nil, err }}
+	if match := imageCountPattern.FindStringSubmatch(first.getText(tagImageDescription)); match != nil {
+		declaredCount, _ = strconv.Atoi(match[1]) // an overflow gives the largest integer
+	}
+	if declaredCount > len(file.Pages) {
+		file.Pages = append(file.Pages, newUnreadablePage(fmt.Errorf("the TIFF stack has %d images but %d directories; save it with one page per image", declaredCount, len(file.Pages))))
+	}
+	return file, length, nil
 }
 
 type tiffPage struct {
@@ -72,7 +81,6 @@ type tiffPage struct {
 	format                              sampleFormat
 	photometric, compression, predictor uint32
 	blockLayout
-	hasMetadata bool
 }
 
 func newTIFFPage(directory *tiffDirectory, budget *blockBudget) (*tiffPage, error) {
@@ -130,9 +138,8 @@ func (p *tiffPage) decode(ctx context.Context) (frame *Frame, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("truncated, corrupt or unsupported tiff data: %w", err)
 	}
-	if p.hasMetadata {
-		frame.Camera = readMetadata(p.file, imagemeta.TIFF).getCamera(frame)
-	}
+	_, xmp := p.getField(tagXMP)
+	readMetadata(p.tiffDirectory, xmp[:min(len(xmp), maxXMPBytes)]).describeFrame(frame)
 	return frame, nil
 }
 

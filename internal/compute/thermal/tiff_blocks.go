@@ -200,3 +200,11 @@ func (p *tiffPage) unpackRow(samples []uint64, row []byte) {
 		}
 	}
 }
+
+// getBlocksEnd returns the offset that follows the last block in the file.
+func (l blockLayout) getBlocksEnd() (end int) {
+	for index, offset := range l.offsets {
+		end = max(end, int(offset+l.byteCounts[index]))
+	}
+	return end
+}

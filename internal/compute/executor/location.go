@@ -1,0 +1,81 @@
+package executor
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
+)
+
+const (
+	// maxFootprintCount keeps the footprints below half of job.MaxOutputBytes. A file with more frames lists evenly spaced ones.
+	maxFootprintCount = 64
+
+	unlocatedWarningPrefix = "no ground position: "
+)
+
+// Footprint is the ground that one scanned frame shows.
+type Footprint struct {
+	Frame int `json:"frame,omitempty"`
+	// Outline is a counterclockwise polygon whose first vertex is not repeated.
+	Outline []thermal.Position `json:"outline"`
+}
+
+// ApplyCapture completes a result with a camera and a time that are known from outside its file. Either
+// may be zero. Positions, footprints and a time that the file gave are kept.
+func (r *Result) ApplyCapture(camera *thermal.Camera, capturedAt time.Time) {
+	if r.CapturedAt.IsZero() && !capturedAt.IsZero() {
+		r.CaptureTime = thermal.NewCaptureTime(capturedAt)
+	}
+	if camera == nil {
+		return
+	}
+	if r.Position == nil {
+		r.Position = new(camera.Position)
+	}
+	frame := frameInfo{Width: r.Width, Height: r.Height, Camera: camera}
+	if r.Verdict == VerdictNotThermal || r.Verdict == VerdictBlank {
+		frame.Skipped = r.Verdict
+	}
+	r.Warnings = slices.DeleteFunc(slices.Clone(r.Warnings), func(warning string) bool { return strings.HasPrefix(warning, unlocatedWarningPrefix) })
+	r.locateDetections(func(int) frameInfo { return frame })
+	if len(r.Footprints) == 0 {
+		r.Footprints = listFootprints([]frameInfo{frame})
+	}
+}
+
+// locateDetections gives each detection a ground position, or the result a warning with the reason. A file
+// without any position gets no warning.
+func (r *Result) locateDetections(getFrame func(index int) frameInfo) {
+	for index, detection := range r.Detections {
+		frame := getFrame(detection.Frame)
+		if detection.Position != nil || frame.Camera == nil {
+			continue
+		}
+		right, down := (detection.XMin+detection.XMax)/2/float64(r.Width)-0.5, (detection.YMin+detection.YMax)/2/float64(r.Height)-0.5
+		r.Detections[index].Position = frame.Camera.Locate(right, down*frame.getAspectRatio())
+		if r.Detections[index].Position != nil {
+			continue
+		}
+		if warning := unlocatedWarningPrefix + frame.Camera.ExplainMissingPosition(); !slices.Contains(r.Warnings, warning) {
+			r.Warnings = append(r.Warnings, warning)
+		}
+	}
+}
+
+func listFootprints(frames []frameInfo) (footprints []Footprint) {
+	for index, frame := range frames {
+		outline := frame.Camera.GetFootprint(frame.getAspectRatio())
+		if frame.Skipped == "" && outline != nil {
+			footprints = append(footprints, Footprint{index, outline})
+		}
+	}
+	keptCount := min(len(footprints), maxFootprintCount)
+	for index := range keptCount {
+		footprints[index] = footprints[index*len(footprints)/keptCount]
+	}
+	return footprints[:keptCount]
+}
+
+func (f frameInfo) getAspectRatio() float64 { return float64(f.Height) / float64(f.Width) }

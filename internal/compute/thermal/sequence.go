@@ -1,0 +1,111 @@
+package thermal
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/compute/jpegrows"
+)
+
+const (
+	jpegSignature = "\xff\xd8\xff"
+	pngSignature  = "\x89PNG\r\n\x1a\n"
+
+	// maxMultipartHeaderBytes bounds the text before the first image of a saved HTTP MJPEG stream.
+	maxMultipartHeaderBytes = 1024
+)
+
+// format describes a kind of image that may be followed by more of its kind, as in an MJPEG or SEQ file.
+type format struct {
+	signature string
+	// isStart tells an image from other data that starts with the signature. It may be nil.
+	isStart func(data []byte) bool
+	// open reads the image at the start of data. Its length is positive also on an error.
+	open func(data []byte) (file *File, length int, err error)
+}
+
+var (
+	jpegFormat = format{jpegSignature, jpegrows.IsImageStart, openJPEG}
+	formats    = []format{
+		jpegFormat, {pngSignature, nil, openPNG}, {fffSignature, nil, openFFF}, {"II*\x00", isTIFFStart, openTIFF}, {"MM\x00*", isTIFFStart, openTIFF},
+	}
+
+	// imageDataSignatures mark a JPEG scan of one or three components, a PNG header, and an MP4 or AVI video.
+	imageDataSignatures = []string{"\xff\xda\x00\x08\x01", "\xff\xda\x00\x0c\x03", "\x00\x0dIHDR", "moov\x00", "AVI LIST"}
+
+	errUnreadData = errors.New("the file holds a further image or a video that is damaged or in another format")
+)
+
+func findFormat(data []byte) (found format, start int, err error) {
+	for _, candidate := range formats {
+		if bytes.HasPrefix(data, []byte(candidate.signature)) {
+			return candidate, 0, nil
+		}
+	}
+	header := data[:min(len(data), maxMultipartHeaderBytes)]
+	hasPrefix := func(prefix string) bool { return bytes.HasPrefix(bytes.TrimLeft(header, "\r\n"), []byte(prefix)) }
+	switch start = bytes.Index(header, []byte(jpegSignature[:2])); {
+	case len(data) == 0:
+		return format{}, 0, errors.New("the file is empty")
+	case start == 0, start > 0 && hasPrefix("--"):
+		return jpegFormat, start, nil
+	case hasPrefix("II+\x00"), hasPrefix("MM\x00+"):
+		return format{}, 0, errors.New("BigTIFF is unsupported; save the file as classic TIFF")
+	}
+	return format{}, 0, errors.New("the format is not TIFF, PNG, JPEG or FLIR FFF")
+}
+
+// openSequence lists the pages of every image in data. Image data that it cannot read becomes an
+// unreadable page, so that no scan of the other pages clears the file.
+func openSequence(data []byte) (*File, error) {
+	format, start, err := findFormat(data)
+	if err != nil {
+		return nil, err
+	}
+	file, length, err := format.open(data[start:])
+	if err != nil {
+		return nil, err
+	}
+	for rest := data[start+length:]; len(file.Pages) <= MaxFrameCount; rest = rest[start+length:] {
+		start = format.findStart(rest)
+		if slices.ContainsFunc(imageDataSignatures, func(signature string) bool { return bytes.Contains(rest[:start], []byte(signature)) }) {
+			file.Pages = append(file.Pages, newUnreadablePage(errUnreadData))
+		}
+		if start == len(rest) {
+			break
+		}
+		var next *File
+		next, length, err = format.open(rest[start:])
+		if err != nil {
+			next = &File{Pages: []Page{newUnreadablePage(err)}}
+		}
+		for _, page := range next.Pages {
+			if err := checkDimensions(page.Width, page.Height); err != nil {
+				page = newUnreadablePage(err)
+			}
+			file.Pages = append(file.Pages, page)
+		}
+	}
+	return file, nil
+}
+
+// findStart returns the offset of the first image in data, or len(data).
+func (f format) findStart(data []byte) int {
+	for offset := 0; ; offset++ {
+		gap := bytes.Index(data[offset:], []byte(f.signature))
+		if gap < 0 {
+			return len(data)
+		}
+		offset += gap
+		if f.isStart == nil || f.isStart(data[offset:]) {
+			return offset
+		}
+	}
+}
+
+// newUnreadablePage stands for a damaged frame among others, as in a recording that a power loss ended.
+func newUnreadablePage(err error) Page {
+	return Page{MinSide, MinSide, func(context.Context) (*Frame, error) { return nil, err }}
+}
