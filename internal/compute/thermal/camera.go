@@ -18,6 +18,8 @@ type Position struct {
 // Camera is what a file says about the taking of a frame.
 type Camera struct {
 	Position
+	// PositionErrorM is an error of Position beyond that of GPS, such as the speed times an error of timing.
+	PositionErrorM float64 `json:"position_error_m,omitempty"`
 	// Pose is nil if the file has no gimbal angles.
 	Pose *Pose `json:"pose,omitempty"`
 	// HeightM is above the takeoff point, negative below it, or zero if unknown.
@@ -78,6 +80,8 @@ func (c *Camera) Validate() error {
 		return fmt.Errorf("camera pose is %+v, expected angles from -360 to 360 degrees", *c.Pose)
 	case !(math.Abs(c.HeightM) <= maxHeightM):
 		return fmt.Errorf("camera height is %g m, expected at most %d m from the takeoff point", c.HeightM, maxHeightM)
+	case !(c.PositionErrorM >= 0) || math.IsInf(c.PositionErrorM, 1):
+		return fmt.Errorf("camera position error is %g m, expected a finite distance", c.PositionErrorM)
 	case c.FocalLength != 0 && !isFocalLength(c.FocalLength):
 		return fmt.Errorf("camera focal length is %g frame widths, expected %v to %v", c.FocalLength, minFocalLength, maxFocalLength)
 	}

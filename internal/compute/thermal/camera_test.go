@@ -56,6 +56,8 @@ func TestLaserTargetGivesTheGroundAndItsHeight(t *testing.T) {
 	requireOffset(t, withoutLaser, withoutLaser.Locate(0, 0), 69.3, 0)
 	require.Greater(t, withoutLaser.Locate(0, 0).UncertaintyM, 86.6-69.3, "covers ground 10 m below the takeoff point")
 	require.Less(t, camera.Locate(0, 0).UncertaintyM, 12.0)
+	camera.PositionErrorM = 30
+	require.Greater(t, camera.Locate(0, 0).UncertaintyM, 30.0)
 
 	camera.Pose = nil
 	requireOffset(t, camera, camera.Locate(0.3, 0.3), 86.6, 0)

@@ -59,7 +59,7 @@ func (c *Camera) Locate(right, down float64) *GroundPosition {
 	stretchM := plane.heightM / (math.Sin(depression) * math.Sin(depression))
 	sumOfSquares := 0.0
 	for _, errorM := range []float64{
-		gpsErrorM, yawError * offset.Length(), pitchError * stretchM,
+		gpsErrorM, c.PositionErrorM, yawError * offset.Length(), pitchError * stretchM,
 		lensErrorM, obstacleErrorM,
 		math.Hypot(plane.heightErrorM, slopeError*offset.Distance(plane.anchorOffset)) / math.Tan(depression),
 	} {
