@@ -4,7 +4,6 @@ package checker
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
@@ -42,9 +41,8 @@ type Config struct {
 	// ClockTolerance is the largest error between the times that two processes record.
 	ClockTolerance history.Micros
 	DroneCount     int
-	// PhaseEnds holds the ascending ends of the intervals of constant load. P5 applies to those whose
-	// offered work per drone is at most the peak's.
-	PhaseEnds []time.Duration
+	// Jobs is the scheduled job load. P5 applies while its work per drone is at most the peak's.
+	Jobs scenario.Jobs
 	// ScheduledCounts holds the number of scheduled jobs and messages, by handheld index. It may be nil.
 	ScheduledCounts []int
 	// IsStable reports whether the requester's links were stable when it submitted. Nil skips P5.

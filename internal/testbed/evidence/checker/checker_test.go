@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/checker"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
 const (
@@ -35,7 +36,8 @@ type run struct {
 
 // newCorrectRun returns jobs j0 to j199, one a second, and messages m0 to m2 of one stream.
 func newCorrectRun() *run {
-	r := &run{config: checker.Config{DroneCount: 3, PhaseEnds: []time.Duration{jobCount * time.Second}, IsStable: func(*history.Job) bool { return true }}}
+	r := &run{config: checker.Config{DroneCount: 3, IsStable: func(*history.Job) bool { return true }}}
+	r.config.Jobs = scenario.Jobs{SizeKB: []scenario.Share{{Value: 400, Share: 1}}, Phases: scenario.Phases{{ToS: jobCount, PerS: 1}}}
 	addCopies := func(item string, at history.Micros) []mesh.NodeID {
 		r.addRecord(holder, at, audit.Event{Kind: audit.Synced, Item: item})
 		r.addRecord(standby, at, audit.Event{Kind: audit.Synced, Item: item})
@@ -193,7 +195,22 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.addRecord(holder, 250*millisecond, audit.Event{Kind: audit.Fenced, Item: "j0", Token: "1"})
 			r.addRecord(holder, 260*millisecond, r.getRecord(audit.Started, "j0").Event)
 		}},
+		{checker.P5, "170 of 200", func(r *run) { // The arrivals exceed the promised rate, but the scheduled rate does not.
+			applyToJobs(30, func(r *run, id string) {
+				r.getEvent(history.JobSubmitted, id).Time = 0
+				r.refuseJob(id, history.Second)
+			})(r)
+			r.config.Jobs.Phases = scenario.Phases{{ToS: 1, PerS: 6}, {FromS: 1, ToS: jobCount, PerS: 1}}
+		}},
 		{checker.P2, "committed 2 outcomes", redecideAfterRollback},
+		{checker.P2, "then succeeded", func(r *run) {
+			r.crashHandheld(sender, 300*history.Second, history.DiskStale)
+			r.repeatEvent(history.JobFinished, "j0", 302*history.Second).Digest = "other"
+		}},
+		{checker.P2, "does not match its image", func(r *run) {
+			r.crashHandheld(sender, 300*history.Second, history.DiskStale)
+			r.repeatEvent(history.JobFinished, "j0", 302*history.Second).Correct = new(false)
+		}},
 		{checker.P2, "committed 2 outcomes", func(r *run) {
 			r.crashHandheld(sender, 300*history.Second, history.DiskSame)
 			r.repeatEvent(history.JobFinished, "j0", 302*history.Second)
@@ -241,14 +258,14 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 		"leases disabled": func(r *run) { r.getRecord(audit.Started, "j0").LeaseRemaining, r.config.LeasesDisabled = 0, true },
 		"refusals above the peak rate": func(r *run) {
 			applyToJobs(50, func(r *run, id string) { r.refuseJob(id, history.Second) })(r)
-			r.config.PhaseEnds = []time.Duration{10 * time.Second}
+			r.config.Jobs.Phases[0].PerS = 20
 		},
 		"refusals in a surge": func(r *run) {
 			applyToJobs(30, func(r *run, id string) {
 				r.getEvent(history.JobSubmitted, id).Time = 0
 				r.refuseJob(id, history.Second)
 			})(r)
-			r.config.PhaseEnds = []time.Duration{time.Second, jobCount * time.Second}
+			r.config.Jobs.Phases = append(r.config.Jobs.Phases, scenario.Phase{ToS: 1, PerS: 29})
 		},
 		"open work in a run in progress": func(r *run) {
 			r.removeEvents("j0", history.JobFinished)

@@ -16,7 +16,7 @@ const (
 	standardJobBytes    = 400_000
 	standardJobLimit    = 3 * history.Second
 	requiredOnTimeShare = 0.99
-	// maxPromisedJobRate is 300 jobs/s on 150 drones, per drone, plus 5% for the variance of Poisson arrivals.
+	// maxPromisedJobRate is 300 jobs/s on 150 drones, per drone, plus 5% for scenarios that round their rate.
 	maxPromisedJobRate = 2.1
 	// minSampleCount is the smallest number of jobs for which a share of 99% has a meaning.
 	minSampleCount = 100
@@ -75,24 +75,27 @@ func (c *checker) checkOutcome(record *history.Job) {
 	if outcome.Status == job.Refused && record.Accepted != nil {
 		c.addViolation(P2, "%s was both accepted and refused", record.ID)
 	}
-	if outcome.Status != job.Succeeded {
-		return
-	}
-	if record.Accepted == nil {
-		c.addViolation(P1, "%s succeeded without an acknowledgement of two copies", record.ID)
-	}
-	if outcome.Correct == nil || !*outcome.Correct {
-		c.addViolation(P2, "%s committed a result that does not match its image", record.ID)
+	for _, committed := range record.Outcomes {
+		if committed.Status != job.Succeeded {
+			continue
+		}
+		if record.Accepted == nil {
+			c.addViolation(P1, "%s succeeded without an acknowledgement of two copies", record.ID)
+		}
+		if committed.Correct == nil || !*committed.Correct {
+			c.addViolation(P2, "%s committed a result that does not match its image", record.ID)
+		}
 	}
 }
 
 // isConsistentAfterRollback reports whether the outcome at index follows a rollback of the ledger and
-// contradicts no earlier one. An unknown outcome contradicts none.
+// has the status and the bytes of every earlier one. An unknown outcome contradicts none.
 func (c *checker) isConsistentAfterRollback(record *history.Job, index int) bool {
 	later := &record.Outcomes[index]
 	return c.timeline.WasRolledBack(record.Submitted.Handheld, record.Outcomes[index-1].Time, later.Time) &&
 		!slices.ContainsFunc(record.Outcomes[:index], func(earlier history.Event) bool {
-			return earlier.Status != later.Status && earlier.Status != job.Unknown && later.Status != job.Unknown
+			isDifferent := earlier.Status != later.Status || earlier.Digest != later.Digest
+			return isDifferent && earlier.Status != job.Unknown && later.Status != job.Unknown
 		})
 }
 
@@ -153,33 +156,27 @@ func (c *checker) checkAdmission() {
 	}
 }
 
-// checkStableLatency tests P5 on the phases whose offered work per drone, in standard jobs, is at most that of the peak.
+// isWithinPromisedLoad reports whether the scheduled work per drone at the given time is at most that of the peak.
+func (c *checker) isWithinPromisedLoad(at history.Micros) bool {
+	return c.Jobs.Phases.GetRate(at.Duration())*c.Jobs.GetMeanBytes() <= maxPromisedJobRate*standardJobBytes*float64(c.DroneCount)
+}
+
+// checkStableLatency tests P5 on the jobs that were submitted within the promised load.
 func (c *checker) checkStableLatency() {
 	if c.IsStable == nil {
 		return
 	}
-	phases := make([]struct{ offeredBytes, stableCount, onTimeCount int }, len(c.PhaseEnds))
+	stableCount, onTimeCount := 0, 0
 	for _, record := range c.index.Jobs {
-		if record.Submitted == nil {
+		if record.Submitted == nil || !c.isWithinPromisedLoad(record.Submitted.Time) {
 			continue
 		}
-		index, _ := slices.BinarySearch(c.PhaseEnds, record.Submitted.Time.Duration())
-		phase := &phases[min(index, len(phases)-1)]
-		phase.offeredBytes += record.Submitted.SizeBytes
 		if record.Submitted.SizeBytes <= standardJobBytes && record.GetDeadline() >= standardJobLimit && c.IsStable(record) {
-			phase.stableCount++
+			stableCount++
 			if record.GetLatency() <= standardJobLimit {
-				phase.onTimeCount++
+				onTimeCount++
 			}
 		}
-	}
-	stableCount, onTimeCount, startS := 0, 0, 0.0
-	for index, phase := range phases {
-		endS := c.PhaseEnds[index].Seconds()
-		if float64(phase.offeredBytes) <= maxPromisedJobRate*standardJobBytes*float64(c.DroneCount)*(endS-startS) {
-			stableCount, onTimeCount = stableCount+phase.stableCount, onTimeCount+phase.onTimeCount
-		}
-		startS = endS
 	}
 	if stableCount >= minSampleCount && float64(onTimeCount) < requiredOnTimeShare*float64(stableCount) {
 		c.addViolation(P5, "%d of %d standard jobs on stable links (%.2f%%) finished within 3 s; expected 99%%",

@@ -28,7 +28,7 @@ func TestPhasesEndAtEveryChangeOfTheJobRate(t *testing.T) {
 }
 
 func TestP5AppliesToThePhasesWithinThePeakLoad(t *testing.T) {
-	// A burst of 20 large, refused jobs raises the mean load of the run above the peak.
+	// A burst of 20 large, refused jobs is exempt only if the scenario schedules a rate above the peak.
 	buildWithBurst := func(overrides ...string) *report.Report {
 		input := newInput(t, append(overrides, "duration_s=101")...)
 		for index := range 20 {
@@ -38,8 +38,10 @@ func TestP5AppliesToThePhasesWithinThePeakLoad(t *testing.T) {
 		}
 		return report.Build(input)
 	}
-	require.Empty(t, buildWithBurst().Violations)
-	violations := buildWithBurst("jobs.phases=[{from_s: 0, per_s: 1}, {from_s: 100, per_s: 20}]").Violations
+	violations := buildWithBurst().Violations
+	require.Len(t, violations, 1)
+	require.Contains(t, violations[0].Detail, "98 of 110 standard jobs")
+	violations = buildWithBurst("jobs.phases=[{from_s: 0, per_s: 1}, {from_s: 100, per_s: 20}]").Violations
 	require.Len(t, violations, 1)
 	require.Contains(t, violations[0].Detail, "98 of 100 standard jobs")
 }

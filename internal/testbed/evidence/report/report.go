@@ -24,7 +24,7 @@ type Input struct {
 	LoadStart time.Duration
 	Samples   []Sample
 	Hosts     []HostRecord
-	// Checker selects the rules. Build sets DroneCount, PhaseEnds and IsStable.
+	// Checker selects the rules. Build sets DroneCount, Jobs and IsStable.
 	Checker checker.Config
 }
 
@@ -73,15 +73,12 @@ func Build(input Input) *Report {
 	}
 	config := input.Checker
 	config.DroneCount = b.scenario.GetDroneCount()
-	phases := b.summarizePhases()
-	for _, phase := range phases {
-		config.PhaseEnds = append(config.PhaseEnds, phase.ToS.Duration())
-	}
+	config.Jobs = b.scenario.Jobs
 	config.IsStable = func(record *history.Job) bool { return b.isStable[record] }
 	report := &Report{
 		Violations: checker.Check(input.Index, config), Warnings: []string{}, Faults: map[string]int{},
 		Run:  Run{b.scenario.Seed, b.scenario.DurationS, config.DroneCount, b.scenario.GetHandheldCount()},
-		Jobs: b.summarizeJobs(), Phases: phases, Messages: b.summarizeMessages(), Links: b.summarizeLinks(),
+		Jobs: b.summarizeJobs(), Phases: b.summarizePhases(), Messages: b.summarizeMessages(), Links: b.summarizeLinks(),
 		Findings: b.summarizeFindings(), Resources: b.summarizeResources(), Charts: b.buildCharts(),
 	}
 	for _, fault := range input.Index.Faults {
