@@ -25,7 +25,7 @@ func (p *process) startAutopilot(config AutopilotConfig) (*autopilot.Vehicle, er
 	}
 	connection := &autopilot.Connection{Endpoint: endpoint, Vehicle: vehicle, Call: p.loop.Call}
 	if config.SigningKeyFile != "" {
-		if connection.SigningKey, err = autopilot.ReadSigningKey(config.SigningKeyFile); err != nil {
+		if connection.SigningKeys, err = autopilot.ReadSigningKeys(config.SigningKeyFile); err != nil {
 			return nil, fmt.Errorf("autopilot.signing_key_file: %w", err)
 		}
 	}

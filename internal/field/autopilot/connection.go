@@ -2,6 +2,7 @@ package autopilot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -50,13 +51,15 @@ func ParseEndpoint(text string) (gomavlib.EndpointConf, error) {
 // Connection feeds a Vehicle from an endpoint, and sends its messages.
 type Connection struct {
 	Endpoint gomavlib.EndpointConf
-	// SigningKey, if not nil, signs all frames, and frames without its signature are discarded.
-	SigningKey *frame.V2Key
-	Vehicle    *Vehicle
+	// SigningKeys, if not empty, makes the connection discard frames that none of them signed, and sign its own
+	// with the one that the autopilot uses.
+	SigningKeys []*frame.V2Key
+	Vehicle     *Vehicle
 	// Call runs a function on the event loop and waits for it.
 	Call func(context.Context, func()) error
 
 	node           *gomavlib.Node
+	codec          dialect.ReadWriter
 	signer         signer
 	sequenceNumber byte
 	openCount      int               // of channels
@@ -67,11 +70,10 @@ type Connection struct {
 // Run serves the endpoint until ctx ends, and reconnects by itself.
 func (c *Connection) Run(ctx context.Context) error {
 	// The system ID is known only later, so writeMessage builds each frame and OutSystemID is unused.
-	c.node = &gomavlib.Node{
-		Endpoints: []gomavlib.EndpointConf{c.Endpoint}, Dialect: usedMessages, OutVersion: gomavlib.V2, OutSystemID: 1,
-		HeartbeatDisable: true, InKey: c.SigningKey, OutKey: c.SigningKey,
-	}
-	if err := c.node.Initialize(); err != nil {
+	// The node has no dialect, because only an undecoded frame can be verified.
+	c.node = &gomavlib.Node{Endpoints: []gomavlib.EndpointConf{c.Endpoint}, OutVersion: gomavlib.V2, OutSystemID: 1, HeartbeatDisable: true}
+	c.codec.Dialect = usedMessages
+	if err := errors.Join(c.codec.Initialize(), c.node.Initialize()); err != nil {
 		return fmt.Errorf("connect to the autopilot: %w", err)
 	}
 	defer c.node.Close()
@@ -117,17 +119,39 @@ func (c *Connection) handleEvent(event gomavlib.Event) (update func()) {
 	case *gomavlib.EventParseError:
 		c.parseError = event.Error
 	case *gomavlib.EventFrame:
-		if _, isUnused := event.Message().(*message.MessageRaw); isUnused || c.SigningKey != nil && !c.signer.acceptTimestamp(event.Frame) {
-			return nil
-		}
-		c.parseError = nil
-		return func() {
-			if c.Vehicle.HandleMessage(event.SystemID(), event.ComponentID(), event.Message()) {
-				c.channel = event.Channel
-			}
-		}
+		return c.handleFrame(event)
 	}
 	return nil
+}
+
+// handleFrame verifies and decodes a frame, and returns the function that applies it to the vehicle, or nil.
+func (c *Connection) handleFrame(event *gomavlib.EventFrame) (update func()) {
+	codec := c.codec.GetMessage(event.Message().GetID())
+	if codec == nil {
+		return nil
+	}
+	if event.Frame.GenerateChecksum(codec.CRCExtra()) != event.Frame.GetChecksum() {
+		c.parseError = errors.New("wrong checksum")
+		return nil
+	}
+	signed, isV2 := event.Frame.(*frame.V2Frame)
+	var key *frame.V2Key
+	if len(c.SigningKeys) > 0 {
+		key, c.parseError = findSigningKey(event.Frame, c.SigningKeys)
+		if c.parseError != nil || !c.signer.acceptTimestamp(signed) {
+			return nil
+		}
+	}
+	var decoded message.Message
+	decoded, c.parseError = codec.Read(event.Message().(*message.MessageRaw), isV2)
+	if c.parseError != nil {
+		return nil
+	}
+	return func() {
+		if c.Vehicle.HandleMessage(event.SystemID(), event.ComponentID(), decoded) {
+			c.channel, c.signer.key = event.Channel, key
+		}
+	}
 }
 
 func (c *Connection) describeProblem() string {
@@ -147,12 +171,15 @@ func (c *Connection) describeProblem() string {
 }
 
 func (c *Connection) writeMessage(systemID, componentID byte, sent message.Message) error {
-	built := &frame.V2Frame{SequenceNumber: c.sequenceNumber, SystemID: systemID, ComponentID: componentID, Message: sent}
-	if c.sequenceNumber++; c.SigningKey != nil {
+	codec := c.codec.GetMessage(sent.GetID())
+	built := &frame.V2Frame{SequenceNumber: c.sequenceNumber, SystemID: systemID, ComponentID: componentID, Message: codec.Write(sent, true)}
+	c.sequenceNumber++
+	if c.signer.key != nil {
 		built.IncompatibilityFlag, built.SignatureTimestamp = frame.V2FlagSigned, c.signer.takeTimestamp()
 	}
-	if err := c.node.FixFrame(built); err != nil {
-		return err
+	built.Checksum = built.GenerateChecksum(codec.CRCExtra())
+	if c.signer.key != nil {
+		built.Signature = built.GenerateSignature(c.signer.key)
 	}
 	return c.node.WriteFrameTo(c.channel, built)
 }

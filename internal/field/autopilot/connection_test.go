@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -32,11 +33,14 @@ func (f *fixture) runConnection(t *testing.T, endpoint gomavlib.EndpointConf, ke
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	startTime := time.Now()
-	connection := Connection{Endpoint: endpoint, SigningKey: key, Vehicle: f.Vehicle, Call: func(_ context.Context, function func()) error {
+	connection := Connection{Endpoint: endpoint, Vehicle: f.Vehicle, Call: func(_ context.Context, function func()) error {
 		f.now = time.Since(startTime)
 		function()
 		return nil
 	}}
+	if key != nil {
+		connection.SigningKeys = []*frame.V2Key{frame.NewV2Key([]byte("unused")), key}
+	}
 	require.NoError(t, connection.Run(ctx))
 }
 
@@ -49,6 +53,9 @@ type mockAutopilot struct {
 	returnMode uint32
 	// timestamp is years ahead of the test's clock, as it is ahead of a computer that booted without one.
 	timestamp uint64
+
+	// groundStationLead, if not zero, is how far the timestamp of a ground station's one frame is ahead.
+	groundStationLead uint64
 
 	received      []*gomavlib.EventFrame
 	rejectedCount int
@@ -67,6 +74,16 @@ func (m *mockAutopilot) sendMessage(sent message.Message) {
 func (m *mockAutopilot) run() {
 	const minuteTimestamps = 6_000_000
 	startTime, batteryPercent, isStreamingBattery := time.Now(), int8(90), false
+	if m.groundStationLead > 0 {
+		heartbeat := &frame.V2Frame{
+			SystemID: 255, ComponentID: 190, IncompatibilityFlag: frame.V2FlagSigned, SignatureTimestamp: m.timestamp + m.groundStationLead,
+			Message: &common.MessageHeartbeat{Type: common.MAV_TYPE_GCS, Autopilot: common.MAV_AUTOPILOT_INVALID},
+		}
+		time.Sleep(time.Millisecond) // the channel opens meanwhile
+		if err := errors.Join(m.node.FixFrame(heartbeat), m.node.WriteFrameAll(heartbeat)); err != nil {
+			panic(err)
+		}
+	}
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ticks:
@@ -178,12 +195,12 @@ func TestSigningKeyFileHoldsAPassphraseOrAKey(t *testing.T) {
 	path, expected := filepath.Join(t.TempDir(), "key"), sha256.Sum256([]byte("secret words"))
 	for _, content := range []string{"secret words\r\n", hex.EncodeToString(expected[:]) + "\n"} {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		key, err := ReadSigningKey(path)
+		keys, err := ReadSigningKeys(path)
 		require.NoError(t, err)
-		require.EqualValues(t, expected, *key)
+		require.EqualValues(t, expected, *keys[0])
 	}
 	require.NoError(t, os.WriteFile(path, []byte("\n"), 0o600))
-	_, err := ReadSigningKey(path)
+	_, err := ReadSigningKeys(path)
 	require.ErrorContains(t, err, "is empty")
 }
 
@@ -194,4 +211,18 @@ func TestMissingSerialDeviceIsAFault(t *testing.T) {
 		f.runConnection(t, gomavlib.EndpointSerial{Device: path, Baud: 57600}, nil, 2*staleTimeout)
 		require.Contains(t, f.GetFault(), path+": no such file")
 	})
+}
+
+func TestGroundStationWithALaterClockDoesNotSilenceTheAutopilot(t *testing.T) {
+	key := frame.NewV2Key([]byte("key"))
+	autopilot := &mockAutopilot{heartbeat: *makeCopterHeartbeat(3), groundStationLead: 1 << 30}
+	require.Equal(t, "low battery", autopilot.startFixture(t, key, key).GetHandOverReason())
+}
+
+func TestPassphraseAlsoGivesTheKeyOfQGroundControl(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(path, []byte("secret words\n"), 0o600))
+	keys, err := ReadSigningKeys(path)
+	require.NoError(t, err)
+	require.Equal(t, "a691d12a1899f742fee26bcb0156b6de684b383cd5ae5f55308b5ad61471dadc", hex.EncodeToString(keys[1][:]))
 }

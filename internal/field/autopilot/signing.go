@@ -2,8 +2,11 @@ package autopilot
 
 import (
 	"bytes"
+	"crypto/pbkdf2"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/bluenviron/gomavlib/v3/pkg/frame"
@@ -11,8 +14,15 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 )
 
-// ReadSigningKey reads a key of 64 hexadecimal digits, or a passphrase, whose SHA-256 hash is the key.
-func ReadSigningKey(path string) (*frame.V2Key, error) {
+// QGroundControl derives a key from a passphrase by PBKDF2 with these parameters.
+const (
+	groundControlSalt           = "QGroundControl-MAVLink-Signing-v1"
+	groundControlIterationCount = 600_000
+)
+
+// ReadSigningKeys reads a key of 64 hexadecimal digits, or a passphrase. Ground stations disagree on the key of a
+// passphrase, so it returns both: its SHA-256 hash, as MAVProxy uses it, and the key that QGroundControl derives.
+func ReadSigningKeys(path string) ([]*frame.V2Key, error) {
 	content, err := secretfile.Read(path)
 	if err != nil {
 		return nil, err
@@ -20,26 +30,38 @@ func ReadSigningKey(path string) (*frame.V2Key, error) {
 	if content = bytes.TrimSpace(content); len(content) == 0 {
 		return nil, fmt.Errorf("%s is empty, expected a passphrase or 64 hexadecimal digits", path)
 	}
-	if key, err := hex.DecodeString(string(content)); err == nil && len(key) == len(frame.V2Key{}) {
-		return frame.NewV2Key(key), nil
+	key, err := hex.DecodeString(string(content))
+	if err == nil && len(key) == len(frame.V2Key{}) {
+		return []*frame.V2Key{frame.NewV2Key(key)}, nil
 	}
-	key := frame.V2Key(sha256.Sum256(content))
-	return &key, nil
+	derived, err := pbkdf2.Key(sha256.New, string(content), []byte(groundControlSalt), groundControlIterationCount, len(frame.V2Key{}))
+	return []*frame.V2Key{new(frame.V2Key(sha256.Sum256(content))), frame.NewV2Key(derived)}, err
 }
 
-// signer applies the rules for timestamps of https://mavlink.io/en/guide/message_signing.html. The library's own
-// signing uses the time of day, which an autopilot rejects from a computer that has booted without a clock.
+// signer applies the rules of https://mavlink.io/en/guide/message_signing.html. The library's own signing uses the time
+// of day, which an autopilot rejects from a computer that has booted without a clock, and one timestamp for all streams.
 type signer struct {
+	key      *frame.V2Key       // that the autopilot uses
 	latest   uint64             // sent or accepted
 	byStream map[[3]byte]uint64 // by system, component and link ID
 }
 
-// acceptTimestamp reports whether received, whose signature is valid, is not a replay.
-func (s *signer) acceptTimestamp(received frame.Frame) bool {
+// findSigningKey returns the element of keys that signed received, whose message must be undecoded.
+func findSigningKey(received frame.Frame, keys []*frame.V2Key) (*frame.V2Key, error) {
 	signed, isV2 := received.(*frame.V2Frame)
-	if !isV2 {
-		return false
+	if !isV2 || signed.Signature == nil {
+		return nil, errors.New("no signature")
 	}
+	for _, key := range keys {
+		if subtle.ConstantTimeCompare(signed.GenerateSignature(key)[:], signed.Signature[:]) == 1 {
+			return key, nil
+		}
+	}
+	return nil, errors.New("wrong signature")
+}
+
+// acceptTimestamp reports whether signed, whose signature is valid, is not a replay.
+func (s *signer) acceptTimestamp(signed *frame.V2Frame) bool {
 	stream := [3]byte{signed.SystemID, signed.ComponentID, signed.SignatureLinkID}
 	if signed.SignatureTimestamp <= s.byStream[stream] {
 		return false
