@@ -2,27 +2,17 @@ package api
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/service"
-)
-
-// Limits of a request's body. docs/api.md and openapi.yaml state them.
-const (
-	bodyTimeout     = time.Minute
-	bodyBudgetBytes = 8 * job.MaxInputBytes
 )
 
 // exchange is one request and its response. Its parse methods return a default and record the first
@@ -104,59 +94,4 @@ func (e *exchange) writeJSON(status int, value any) error {
 
 func (e *exchange) setLocation(collection, id string) {
 	e.writer.Header().Set("Location", "/v1/handhelds/"+e.user.GetContact().ID.String()+"/"+collection+"/"+id)
-}
-
-// reserveBody takes the body's share of the server's memory budget. A refused body is read and
-// discarded, because a client that is still sending would otherwise get a reset in place of the refusal.
-func (s *Server) reserveBody(e *exchange, limitBytes int64) (release func(), err error) {
-	reservedBytes := e.request.ContentLength
-	if reservedBytes < 0 || reservedBytes > limitBytes {
-		reservedBytes = limitBytes
-	}
-	if s.bodyBudget.TryAcquire(reservedBytes) {
-		return sync.OnceFunc(func() { s.bodyBudget.Release(reservedBytes) }), nil
-	}
-	if e.request.Header.Get("Expect") == "" && http.NewResponseController(e.writer).SetReadDeadline(time.Now().Add(bodyTimeout)) == nil {
-		_, _ = io.CopyN(io.Discard, e.request.Body, limitBytes) // the refusal stands whatever fails here
-	}
-	return nil, errBusy
-}
-
-// readJSON decodes the request's body into value, and returns the body.
-func (e *exchange) readJSON(limitBytes int64, value any) ([]byte, error) {
-	body, err := e.readBody(limitBytes)
-	if err != nil {
-		return nil, err
-	}
-	if err := httpserver.DecodeJSON(body, value); err != nil {
-		return nil, fmt.Errorf("%w: body: %w", errBadRequest, err)
-	}
-	return body, nil
-}
-
-// readBody returns the request's body. A declared length above limitBytes is refused unread.
-func (e *exchange) readBody(limitBytes int64) ([]byte, error) {
-	tooLarge := fmt.Errorf("%w: the limit is %d bytes", errTooLarge, limitBytes)
-	if e.request.ContentLength > limitBytes {
-		return nil, tooLarge
-	}
-	controller := http.NewResponseController(e.writer)
-	if err := controller.SetReadDeadline(time.Now().Add(bodyTimeout)); err != nil {
-		return nil, err
-	}
-	var body []byte
-	var err error
-	if e.request.ContentLength >= 0 {
-		body = make([]byte, e.request.ContentLength)
-		_, err = io.ReadFull(e.request.Body, body)
-	} else {
-		body, err = io.ReadAll(http.MaxBytesReader(e.writer, e.request.Body, limitBytes))
-	}
-	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return nil, tooLarge
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: read body: %w", errBadRequest, err)
-	}
-	return body, controller.SetReadDeadline(time.Time{})
 }

@@ -79,3 +79,14 @@ func TestUploadBeyondTheMemoryBudgetAsksForRetry(t *testing.T) {
 	f.requireStatus(reader, http.StatusBadRequest)
 	require.Equal(t, http.StatusAccepted, f.send("POST", lateJobPath, "x").status, "an aborted upload releases its share of the budget")
 }
+
+func TestStalledUploadsOfOnePersonLeaveRoomForAnother(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	phone := f.pairPhone(client.DefaultHandheld, "Maria")
+	f.SetCoverage(inprocess.Alpha1, false)
+	for range 8 {
+		f.startUpload(16 << 20)
+	}
+	f.requireJobThrottled("too_many_uploads")
+	require.Equal(t, http.StatusAccepted, f.send("POST", lateJobPath, "x", "Authorization", "Bearer "+phone.Token).status)
+}

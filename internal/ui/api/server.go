@@ -16,7 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
@@ -47,13 +46,12 @@ type Config struct {
 
 // Server is the HTTP server of one handheld process.
 type Server struct {
-	config    Config
-	listener  *httpserver.Listener
-	mux       *http.ServeMux
-	authority *pki.Authority // nil on loopback
-	durations *prometheus.HistogramVec
-	// bodyBudget limits the bytes of the job inputs and photos that are being received at one time.
-	bodyBudget *semaphore.Weighted
+	config     Config
+	listener   *httpserver.Listener
+	mux        *http.ServeMux
+	authority  *pki.Authority // nil on loopback
+	durations  *prometheus.HistogramVec
+	bodyBudget bodyBudget
 }
 
 // route is one operation of the API.
@@ -88,7 +86,7 @@ func Listen(config Config) (*Server, error) {
 
 func newServer(config Config, listener *httpserver.Listener) *Server {
 	return &Server{
-		config: config, listener: listener, mux: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(bodyBudgetBytes),
+		config: config, listener: listener, mux: http.NewServeMux(),
 		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "swarmnet_http_request_duration_seconds", Help: "Time to answer a request, with any wait that it asks for.", Buckets: service.LatencyBuckets,
 		}, []string{"operation", "code"}),

@@ -4,11 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"time"
 )
-
-// writeTimeout is how long a client may leave an event stream unread before it is disconnected.
-const writeTimeout = 30 * time.Second
 
 // EventStream writes server-sent events as the HTML standard defines them.
 type EventStream struct {
@@ -42,9 +38,6 @@ func (s *EventStream) Send(id, event string, value any) error {
 func (s *EventStream) SendKeepAlive() error { return s.write(": keep-alive\n\n") }
 
 func (s *EventStream) write(text string) error {
-	if err := s.controller.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return err
-	}
 	if _, err := s.writer.Write([]byte(text)); err != nil {
 		return err
 	}

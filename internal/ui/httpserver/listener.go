@@ -21,7 +21,9 @@ const (
 // slot of the one whose reservation ended first, so idle connections cannot lock a client out.
 type Listener struct {
 	net.Listener
-	limit int
+	// WriteTimeout is how long Serve waits for a client that has stopped reading.
+	WriteTimeout time.Duration
+	limit        int
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -59,7 +61,7 @@ func Listen(address string, limit int) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Listener{Listener: listener, limit: limit, connections: map[*Connection]struct{}{}}, nil
+	return &Listener{Listener: listener, WriteTimeout: defaultWriteTimeout, limit: limit, connections: map[*Connection]struct{}{}}, nil
 }
 
 // Accept returns the next *Connection that gets a slot.

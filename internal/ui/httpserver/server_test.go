@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -141,4 +142,30 @@ func TestArrivalTimeIncludesTheWaitForTheServerAndNotForTheClient(t *testing.T) 
 	resumedAt := time.Now()
 	started <- struct{}{}
 	require.WithinRange(t, <-arrivals, endedAt.Add(-pause), resumedAt.Add(-pause))
+}
+
+func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
+	listener, err := Listen("", 1)
+	require.NoError(t, err)
+	listener.WriteTimeout = 50 * time.Millisecond
+	written := make(chan error, 1)
+	go func() {
+		_ = Serve(t.Context(), listener, nil, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, err := writer.Write(make([]byte, 64<<20))
+			written <- err
+		}), slog.New(slog.DiscardHandler))
+	}()
+	_, err = fmt.Fprint(dial(t, listener.Addr().String()), "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	require.ErrorIs(t, <-written, os.ErrDeadlineExceeded)
+}
+
+func TestCertificateCoversAHostNameInAnyLetterCase(t *testing.T) {
+	hostNames := []string{"Medic4.local"}
+	authority, err := pki.LoadOrCreateAuthority(filepath.Join(t.TempDir(), "authority"), pki.NewBrowserTemplate("test", nil, hostNames))
+	require.NoError(t, err)
+	address := startServer(t, 1, authority.NewHTTPSConfig(hostNames), func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(writer, "served") })
+	roots := x509.NewCertPool()
+	roots.AddCert(authority.Leaf)
+	require.Equal(t, "served", fetchText(t, &tls.Config{RootCAs: roots, ServerName: "medic4.local"}, "https://"+address))
 }

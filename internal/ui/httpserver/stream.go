@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -14,6 +15,9 @@ const (
 	tlsHandshakeRecord = 0x16
 	// requestReservation exceeds the duration of any request.
 	requestReservation = 365 * 24 * time.Hour
+	// A client that takes less than writeChunkBytes of a response in defaultWriteTimeout is disconnected, which frees the response.
+	defaultWriteTimeout = 30 * time.Second
+	writeChunkBytes     = 64 << 10
 )
 
 // streamListener yields a *stream for each connection.
@@ -27,16 +31,17 @@ func (l streamListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &stream{Conn: accepted, tlsConfig: l.tlsConfig}, nil
+	return &stream{Conn: accepted, tlsConfig: l.tlsConfig, writeTimeout: l.WriteTimeout}, nil
 }
 
 // stream carries HTTP, within TLS if the client opens with a handshake. One port thus serves phones,
 // programs on the handheld itself, and the certificate that a phone needs before it can trust HTTPS.
 type stream struct {
-	net.Conn  // a *Connection
-	tlsConfig *tls.Config
-	plaintext *bufferedConnection // set by the first Read if tlsConfig is set
-	encrypted atomic.Pointer[tls.Conn]
+	net.Conn     // a *Connection
+	tlsConfig    *tls.Config
+	writeTimeout time.Duration
+	plaintext    *bufferedConnection // set by the first Read if tlsConfig is set
+	encrypted    atomic.Pointer[tls.Conn]
 }
 
 type bufferedConnection struct {
@@ -66,12 +71,23 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	return s.Conn.Read(buffer)
 }
 
-func (s *stream) Write(data []byte) (int, error) {
+func (s *stream) Write(data []byte) (writtenBytes int, err error) {
 	s.Conn.(*Connection).readDelay.Store(0) // what is read next answers this
+	writer := s.Conn
 	if encrypted := s.encrypted.Load(); encrypted != nil {
-		return encrypted.Write(data)
+		writer = encrypted
 	}
-	return s.Conn.Write(data)
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		if err := s.SetWriteDeadline(time.Now().Add(s.writeTimeout)); err != nil {
+			return writtenBytes, err
+		}
+		count, err := writer.Write(chunk)
+		writtenBytes += count
+		if err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
 }
 
 // CloseWrite lets net/http deliver a response to a client that is still sending.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -44,8 +45,8 @@ func (a Authority) NewHTTPSConfig(hostNames []string) *tls.Config {
 	certificates := map[string]*tls.Certificate{}
 	return &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		template := &x509.Certificate{Subject: pkix.Name{CommonName: "swarmnet handheld"}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
-		host := hello.ServerName
-		if host == "localhost" || slices.Contains(hostNames, host) {
+		host := strings.ToLower(hello.ServerName)
+		if host == "localhost" || slices.ContainsFunc(hostNames, func(name string) bool { return strings.EqualFold(name, host) }) {
 			template.DNSNames = []string{host}
 		} else {
 			template.IPAddresses = []net.IP{hello.Conn.LocalAddr().(*net.TCPAddr).IP}

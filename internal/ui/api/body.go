@@ -1,0 +1,109 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/ui/httpserver"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// Limits of a request's body. docs/api.md and openapi.yaml state them.
+const (
+	bodyTimeout     = time.Minute
+	bodyBudgetBytes = 16 * job.MaxInputBytes
+)
+
+// bodyBudget limits the bytes of the job inputs and photos that are being received at one time. A person gets no
+// more once they hold as much as is free, so each leaves about half of the rest to the others.
+type bodyBudget struct {
+	mutex         sync.Mutex
+	reservedBytes int64
+	bytesByUser   map[service.User]int64
+}
+
+// reserve reports whether user may receive sizeBytes now.
+func (b *bodyBudget) reserve(user service.User, sizeBytes int64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	freeBytes := bodyBudgetBytes - b.reservedBytes
+	if sizeBytes > freeBytes || b.bytesByUser[user] >= freeBytes {
+		return false
+	}
+	if b.bytesByUser == nil {
+		b.bytesByUser = map[service.User]int64{}
+	}
+	b.reservedBytes += sizeBytes
+	b.bytesByUser[user] += sizeBytes
+	return true
+}
+
+func (b *bodyBudget) release(user service.User, sizeBytes int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.reservedBytes -= sizeBytes
+	b.bytesByUser[user] -= sizeBytes
+	if b.bytesByUser[user] == 0 {
+		delete(b.bytesByUser, user)
+	}
+}
+
+// reserveBody takes the body's share of the server's memory budget. A refused body is read and
+// discarded, because a client that is still sending would otherwise get a reset in place of the refusal.
+func (s *Server) reserveBody(e *exchange, limitBytes int64) (release func(), err error) {
+	reservedBytes := e.request.ContentLength
+	if reservedBytes < 0 || reservedBytes > limitBytes {
+		reservedBytes = limitBytes
+	}
+	if s.bodyBudget.reserve(e.user, reservedBytes) {
+		return sync.OnceFunc(func() { s.bodyBudget.release(e.user, reservedBytes) }), nil
+	}
+	if e.request.Header.Get("Expect") == "" && http.NewResponseController(e.writer).SetReadDeadline(time.Now().Add(bodyTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, e.request.Body, limitBytes) // the refusal stands whatever fails here
+	}
+	return nil, errBusy
+}
+
+// readJSON decodes the request's body into value, and returns the body.
+func (e *exchange) readJSON(limitBytes int64, value any) ([]byte, error) {
+	body, err := e.readBody(limitBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := httpserver.DecodeJSON(body, value); err != nil {
+		return nil, fmt.Errorf("%w: body: %w", errBadRequest, err)
+	}
+	return body, nil
+}
+
+// readBody returns the request's body. A declared length above limitBytes is refused unread.
+func (e *exchange) readBody(limitBytes int64) ([]byte, error) {
+	tooLarge := fmt.Errorf("%w: the limit is %d bytes", errTooLarge, limitBytes)
+	if e.request.ContentLength > limitBytes {
+		return nil, tooLarge
+	}
+	controller := http.NewResponseController(e.writer)
+	if err := controller.SetReadDeadline(time.Now().Add(bodyTimeout)); err != nil {
+		return nil, err
+	}
+	var body []byte
+	var err error
+	if e.request.ContentLength >= 0 {
+		body = make([]byte, e.request.ContentLength)
+		_, err = io.ReadFull(e.request.Body, body)
+	} else {
+		body, err = io.ReadAll(http.MaxBytesReader(e.writer, e.request.Body, limitBytes))
+	}
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, tooLarge
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: read body: %w", errBadRequest, err)
+	}
+	return body, controller.SetReadDeadline(time.Time{})
+}
