@@ -130,7 +130,7 @@ func (o *overlay) indexEntries(node, source *yaml.Node, key string, depth int) (
 			for _, base := range value.Content {
 				err = errors.Join(err, o.appendChild(bases, base, key, depth))
 			}
-		case !o.SkipsNull || !isNull(value):
+		case !o.SkipsNull || !isNull(value) || !o.isKnownKey(key, name.Value):
 			childKey := JoinPath(key, name.Value)
 			o.recordLocation(o.getPath(childKey), name)
 			node.Content = append(node.Content, o.copyNode(name, childKey))
@@ -141,6 +141,12 @@ func (o *overlay) indexEntries(node, source *yaml.Node, key string, depth int) (
 		}
 	}
 	return nil
+}
+
+// isKnownKey reports whether the map at parentKey may have the key name.
+func (o *overlay) isKnownKey(parentKey, name string) bool {
+	field, knownKeys := findField(o.target, JoinPath(parentKey, name), true)
+	return field.IsValid() || len(knownKeys) == 0
 }
 
 // adjustScalar overrides the library where it would misread a user: it ignores a missing value, and

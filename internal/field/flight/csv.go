@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/identity"
 )
 
 // columnPatterns match a lower-case column name whose punctuation is replaced by single spaces. They
@@ -138,7 +139,7 @@ func (l *csvLayout) appendRecord(table *flightTable, record []string) error {
 	if _, err := strconv.ParseFloat(getField(l.timeColumn), 64); err != nil {
 		l.timeUnit = time.Second // a date leaves no doubt
 	}
-	table.appendSample(strings.ToLower(getField(l.droneColumn)), Sample{timeS, geo.Point{X: numbers[0], Y: numbers[1]}})
+	table.appendSample(identity.FoldCallsign(getField(l.droneColumn)), Sample{timeS, geo.Point{X: numbers[0], Y: numbers[1]}})
 	return nil
 }
 

@@ -178,3 +178,9 @@ func TestColumnThatNamesTheVehicleSeparatesFlights(t *testing.T) {
 		require.Len(t, recording.Flights, 2, name)
 	}
 }
+
+func TestDroneNameMatchesInEveryUnicodeForm(t *testing.T) {
+	recording, err := ReadRecording(writeFile(t, "a.csv", "drone,time_s,lat,lon\nRen\u00e9,0,10,20\nRen\u00e9,1,10.0001,20\nRene\u0301,2,10.0002,20\nRene\u0301,3,10.0003,20"), 0)
+	require.NoError(t, err)
+	require.Len(t, recording.Flights, 1)
+}
