@@ -33,7 +33,7 @@ type Status struct {
 	OpenJobCount     int       `json:"open_job_count"`
 	OpenMessageCount int       `json:"open_message_count"` // sent and not yet delivered
 	InboxCursor      uint64    `json:"inbox_cursor"`       // of the newest delivery
-	InboxReadCursor  uint64    `json:"inbox_read_cursor"`  // the caller has had every delivery up to it
+	InboxReadCursor  uint64    `json:"inbox_read_cursor"`  // the caller has acknowledged every delivery up to it
 	// IsRecovering is set while the handheld asks the drones for outcomes that its disk may lack.
 	IsRecovering bool `json:"recovering"`
 	// IsRevoked is set once the mission has revoked the handheld, which then reaches nobody.

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -13,12 +15,16 @@ import (
 // cursor. The iteration may be continued; it resumes at the first entry that the reader cannot have had.
 var ErrInboxGap = errors.New("the inbox no longer holds the entries after this cursor; resuming at the next entry that it has")
 
+// ErrInboxDamage is the ErrInboxGap of entries that were lost to a disk fault.
+var ErrInboxDamage = fmt.Errorf("the handheld's disk is damaged: %w", ErrInboxGap)
+
 // Delivery is a message in the recipient's inbox.
 type Delivery struct {
-	Cursor  uint64  `json:"cursor"` // ascends in inbox order and is not contiguous
-	ID      string  `json:"id"`
-	From    Contact `json:"from"`
-	Channel string  `json:"channel,omitempty"`
+	Cursor  uint64    `json:"cursor"` // ascends in inbox order and is not contiguous
+	ID      string    `json:"id"`
+	From    Contact   `json:"from"`
+	To      []Contact `json:"to,omitempty"` // the persons of this handheld whom the sender named; empty for all
+	Channel string    `json:"channel,omitempty"`
 	Content
 	SentAt     time.Time `json:"sent_at"` // by the sender's clock
 	ReceivedAt time.Time `json:"received_at"`
@@ -30,18 +36,46 @@ type InboxQuery struct {
 	Tail  int           // if positive, start at the Tail newest entries instead
 	Limit int           // 0 selects the handheld's default
 	Wait  time.Duration // how long to wait for the first entry, at most 30 s
+	// HasReadEarlier acknowledges every entry before the page, as AcknowledgeInbox does.
+	HasReadEarlier bool
 }
 
 // InboxPage is a consecutive part of the inbox.
 type InboxPage struct {
 	Deliveries []Delivery `json:"deliveries"`
 	NextCursor uint64     `json:"next_cursor"`
-	HasGap     bool       `json:"gap"` // see ErrInboxGap
+	HasGap     bool       `json:"gap"`         // see ErrInboxGap
+	HasDamage  bool       `json:"damaged"`     // see ErrInboxDamage
+	HasMore    bool       `json:"more"`        // a page ends at 1 MiB of bodies, even if it is shorter than the limit
+	ReadCursor uint64     `json:"read_cursor"` // that the caller has acknowledged
+}
+
+// GetGapError returns ErrInboxDamage or ErrInboxGap if the page does not continue the requested cursor.
+func (p InboxPage) GetGapError() error {
+	switch {
+	case p.HasDamage:
+		return ErrInboxDamage
+	case p.HasGap:
+		return ErrInboxGap
+	}
+	return nil
+}
+
+// InboxAcknowledgement is the body of the request of AcknowledgeInbox.
+type InboxAcknowledgement struct {
+	Cursor uint64 `json:"cursor"`
+}
+
+// AcknowledgeInbox declares that the caller has had every entry up to cursor. A full inbox deletes only
+// entries that all their readers have acknowledged, and takes no ordinary message until it can.
+func (h *Handheld) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
+	_, err := h.client.requestBytes(ctx, call{method: http.MethodPost, path: h.path + "/inbox/acknowledge", value: InboxAcknowledgement{cursor}})
+	return err
 }
 
 // ReadInbox returns one page of the inbox. Reading removes nothing.
 func (h *Handheld) ReadInbox(ctx context.Context, query InboxQuery) (InboxPage, error) {
-	values := url.Values{"wait": {min(query.Wait, longPollDuration).String()}}
+	values := url.Values{"wait": {min(query.Wait, longPollDuration).String()}, "read_earlier": {strconv.FormatBool(query.HasReadEarlier)}}
 	if query.Tail > 0 {
 		values.Set("tail", strconv.Itoa(query.Tail))
 	} else {
@@ -62,10 +96,12 @@ type HistoryQuery struct {
 
 // DeliveryList is the body of a listing of the inbox's history.
 type DeliveryList struct {
+	HasMore    bool       `json:"more"`
 	Deliveries []Delivery `json:"deliveries"`
 }
 
 // ListDeliveries reads the inbox backwards, newest first. The last Cursor is the Before of the next page.
+// A page ends at 1 MiB of bodies, so only an empty one is the last.
 func (h *Handheld) ListDeliveries(ctx context.Context, query HistoryQuery) ([]Delivery, error) {
 	values := url.Values{"content_type": {query.ContentType}}
 	if query.Before != 0 {
@@ -80,11 +116,11 @@ func (h *Handheld) ListDeliveries(ctx context.Context, query HistoryQuery) ([]De
 
 // FollowInbox yields every delivery after the cursor, in order and once, and then each new one. It
 // waits out restarts of the handheld. It ends after yielding an error other than ErrInboxGap, such
-// as that of ctx.
+// as that of ctx. It acknowledges what it has yielded, unless the cursor skips an unacknowledged entry.
 func (h *Handheld) FollowInbox(ctx context.Context, after uint64) iter.Seq2[Delivery, error] {
 	return func(yield func(Delivery, error) bool) {
-		for {
-			page, err := h.ReadInbox(ctx, InboxQuery{After: after, Wait: longPollDuration})
+		for hasReadEarlier := false; ; {
+			page, err := h.ReadInbox(ctx, InboxQuery{After: after, Wait: longPollDuration, HasReadEarlier: hasReadEarlier})
 			if problem, ok := errors.AsType[*Problem](err); errors.Is(err, ErrUnreachable) || ok && problem.RetryAfter > 0 {
 				if err = sleep(ctx, retryInterval); err == nil {
 					continue
@@ -94,7 +130,7 @@ func (h *Handheld) FollowInbox(ctx context.Context, after uint64) iter.Seq2[Deli
 				yield(Delivery{}, err)
 				return
 			}
-			if page.HasGap && !yield(Delivery{}, ErrInboxGap) {
+			if page.HasGap && !yield(Delivery{}, page.GetGapError()) {
 				return
 			}
 			for _, delivery := range page.Deliveries {
@@ -102,7 +138,7 @@ func (h *Handheld) FollowInbox(ctx context.Context, after uint64) iter.Seq2[Deli
 					return
 				}
 			}
-			after = page.NextCursor
+			after, hasReadEarlier = page.NextCursor, hasReadEarlier || after <= page.ReadCursor
 		}
 	}
 }

@@ -18,6 +18,10 @@ const (
 	AddressTeamPrefix = "team:"
 )
 
+// ContentTypeInternalPrefix begins the content types of the messages that handhelds exchange for their own
+// purposes. No client can send or read them.
+const ContentTypeInternalPrefix = "application/vnd.swarmnet.internal."
+
 // MessageState is a message's position in queued → stored → delivered.
 type MessageState string
 
@@ -65,11 +69,14 @@ type Message struct {
 	UndeliveredCount int       `json:"undelivered_count"`
 	// Undelivered lists the recipients whose receipt has not arrived. A listing of messages cuts it to 20.
 	Undelivered []Contact `json:"undelivered"`
+	// Revoked lists the recipients that were revoked before they got the message. See ResendMessage.
+	Revoked []Contact `json:"revoked,omitempty"`
 }
 
 // MessageList is the body of an outbox listing.
 type MessageList struct {
 	Messages []Message `json:"messages"`
+	HasMore  bool      `json:"more"`
 }
 
 // SendMessage returns as soon as the message is on the handheld's disk. From then on the handheld
@@ -79,6 +86,11 @@ func (h *Handheld) SendMessage(ctx context.Context, request MessageRequest) (Mes
 		method: http.MethodPost, path: h.path + "/messages",
 		value: request, idempotencyKey: request.IdempotencyKey,
 	})
+}
+
+// ResendMessage sends a message again, to the handhelds that now have the callsigns of its revoked recipients.
+func (h *Handheld) ResendMessage(ctx context.Context, id string) (Message, error) {
+	return requestJSON[Message](ctx, h.client, call{method: http.MethodPost, path: h.path + "/messages/" + url.PathEscape(id) + "/resend"})
 }
 
 // GetMessage returns the current state of a sent message.
@@ -98,7 +110,13 @@ func (h *Handheld) AwaitMessage(ctx context.Context, id string, until MessageSta
 }
 
 // ListMessages returns up to limit sent messages, newest first.
-func (h *Handheld) ListMessages(ctx context.Context, limit int) ([]Message, error) {
-	list, err := requestJSON[MessageList](ctx, h.client, call{path: h.path + "/messages", query: url.Values{"limit": {strconv.Itoa(limit)}}})
-	return list.Messages, err
+func (h *Handheld) ListMessages(ctx context.Context, limit int) (messages []Message, err error) {
+	for query := (url.Values{}); ; query.Set("before", messages[len(messages)-1].ID) {
+		query.Set("limit", strconv.Itoa(limit-len(messages)))
+		page, err := requestJSON[MessageList](ctx, h.client, call{path: h.path + "/messages", query: query})
+		messages = append(messages, page.Messages...)
+		if err != nil || !page.HasMore || len(messages) >= limit {
+			return messages, err
+		}
+	}
 }

@@ -183,7 +183,7 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 		return
 	}
 	item.ID, item.Class, item.IsUrgent = e.id.String(), selectClass(e.urgent), e.urgent
-	if !e.isAllHands() && len(e.slots) == 1 {
+	if !e.hasAudience() && len(e.slots) == 1 {
 		item.Destination = e.slots[0].recipient
 	}
 	c.takeCustody(e, &item)
@@ -198,7 +198,7 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 		if e.urgent {
 			limit *= 2
 		}
-		if e.isAllHands() && c.deliveryCount+e.audience.countIDs() > limit {
+		if e.hasAudience() && c.deliveryCount+e.audience.countIDs() > limit {
 			c.sendRefusal(e, "the drone is at its limit of open deliveries")
 			return
 		}

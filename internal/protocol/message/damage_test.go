@@ -17,7 +17,7 @@ func TestStoredMessageSurvivesTheLossOfItsOutboxRecord(t *testing.T) {
 		s.Isolate(mesh.HandheldID(1))
 		ids := []ID{s.sendText(0, "first", 1), s.sendText(0, "second", 1), s.sendText(0, "third", 1)}
 		s.waitForState(ids[2], Stored)
-		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(requestPrefix, ids[seed%3].Sequence), Delete: true})
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, ids[seed%3].Sequence), Delete: true})
 		s.Run(30 * time.Second)
 		s.restartHandheld(0, nil)
 		s.sendText(0, "fourth", 1)
@@ -26,4 +26,44 @@ func TestStoredMessageSurvivesTheLossOfItsOutboxRecord(t *testing.T) {
 		s.waitUntilIdle()
 		require.Equal(t, []string{"first", "second", "third", "fourth"}, s.readBodies(1))
 	}
+}
+
+func TestReaderIsToldOfLostEntriesAndGetsAllOthers(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	_, last := s.sendNumbered(0, 1, 8)
+	s.waitForState(last, Delivered)
+	entries := s.handhelds[1].ReadInbox(0, 8)
+	for index, isDeleted := range map[int]bool{0: true, 2: false, 4: true, 5: true, 7: true} {
+		s.handhelds[1].Store.Write(nil, store.Operation{Key: formatKey(deliveryPrefix, entries[index].Cursor), Value: []byte("damaged"), Delete: isDeleted, Archive: true})
+	}
+	s.Run(2 * time.Second)
+	s.restartHandheld(1, nil)
+	listEntries := func() (lines []string) {
+		for entry, err := range s.handhelds[1].SelectInbox(0, false) {
+			if err != nil {
+				require.ErrorIs(t, err, store.ErrCorrupt)
+				entry.Body = []byte("lost")
+			}
+			lines = append(lines, string(entry.Body))
+		}
+		return lines
+	}
+	expected := []string{"lost", "message 1", "lost", "message 3", "lost", "message 6", "lost"}
+	require.Equal(t, expected, listEntries())
+	s.waitForState(s.sendMayday(0, 1), Delivered)
+	require.Equal(t, append(expected, "mayday"), listEntries())
+}
+
+// unreadableStore fails every Get.
+type unreadableStore struct{ store.Store }
+
+func (unreadableStore) Get(string) ([]byte, error) { return nil, store.ErrUnreadable }
+
+func TestFailedReadOfAnIdempotencyKeySendsNoDuplicate(t *testing.T) {
+	s, request := newSwarm(t, 1, 2, 2), buildRequest("once", 1)
+	request.IdempotencyKey = "key"
+	s.waitForState(s.sendRequest(0, request), Delivered)
+	s.handhelds[0].outbox.store = unreadableStore{s.handhelds[0].Store}
+	_, err := s.handhelds[0].Send(request)
+	require.ErrorIs(t, err, store.ErrUnreadable)
 }

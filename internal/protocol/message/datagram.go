@@ -2,14 +2,10 @@ package message
 
 import (
 	"cmp"
-	"encoding/binary"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
-
-// formatVersion is the first byte of every envelope and stored record.
-const formatVersion = 1
 
 // The first byte of a datagram selects its kind. A holder is a node that has a message to deliver: its
 // sender, a custodian or a ferry.
@@ -118,20 +114,4 @@ func readPredecessor(reader *wire.Reader, id ID) ID {
 		return ID{}
 	}
 	return predecessor
-}
-
-func beginRecord() wire.Buffer { return make(wire.Buffer, 0, 64).Byte(formatVersion) }
-
-// openRecord returns a reader of the fields after the version byte.
-func openRecord(data []byte) *wire.Reader {
-	reader := wire.NewReader(data)
-	if reader.Byte() != formatVersion {
-		reader.Fail()
-	}
-	return reader
-}
-
-// formatKey returns a store key that sorts by number within prefix.
-func formatKey(prefix string, number uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
 }

@@ -34,7 +34,7 @@ const (
 // payload is a message that a dispatcher can deliver.
 type payload interface {
 	// getEnvelope returns the sealed message, or nil if this node lacks the content.
-	getEnvelope() *envelope
+	getEnvelope(p *port) *envelope
 	// describe returns the predecessor for the recipient at index, and the size of the content.
 	describe(index int, recipient mesh.NodeID) (predecessor ID, sizeBytes int)
 }

@@ -1,7 +1,11 @@
 package message
 
 import (
+	"cmp"
+	"errors"
+	"iter"
 	"math"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
@@ -28,6 +32,8 @@ type Endpoint struct {
 	inbox    *inbox
 	sender   *sender
 	receiver *receiver
+
+	reclaimedAt time.Duration
 }
 
 // NewEndpoint recovers the outbox and the inbox from config.Store and registers with config.Network.
@@ -37,13 +43,13 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	}
 	tuning := config.Tuning.applyDefaults()
 	p := newPort(config.Environment, config.Network, config.Keyring)
-	sealer := &sealer{keyring: config.Keyring, entropy: config.Environment.Entropy}
-	e := &Endpoint{port: p, outbox: loadOutbox(p, config.Store, tuning), inbox: loadInbox(p, config.Store, tuning)}
-	e.sender = newSender(p, e.outbox, sealer)
-	e.receiver = newReceiver(p, e.inbox, sealer)
+	sent, outboxErr := loadOutbox(p, config.Store, tuning)
+	received, inboxErr := loadInbox(p, config.Store, tuning)
+	if err := errors.Join(outboxErr, inboxErr); err != nil {
+		return nil, err
+	}
+	e := &Endpoint{port: p, outbox: sent, inbox: received, sender: newSender(p, sent), receiver: newReceiver(p, received), reclaimedAt: p.Clock.Now()}
 	config.Network.Handle(mesh.ProtocolMessage, e.handleDatagram)
-	config.Store.ObserveCorruption(e.outbox.repairRecord)
-	config.Store.ObserveCorruption(e.inbox.repairCursor)
 	return e, nil
 }
 
@@ -56,25 +62,32 @@ func (e *Endpoint) Tick() {
 		}
 		e.sender.dispatcher.abandonRevoked()
 	}
+	if now := e.port.Clock.Now(); now-e.reclaimedAt >= reclaimInterval {
+		e.reclaimedAt = now
+		e.outbox.deleteOldest()
+		e.inbox.evictAcknowledged(usage{})
+		e.receiver.retryBuffered()
+	}
 	e.port.runTimers()
 }
 
 func (e *Endpoint) isRevoked() bool { return e.port.keyring.IsRevoked(e.port.Self.ID) }
 
 // Send returns at once with a Pending message, or with the existing message of request.IdempotencyKey.
-// It fails with ErrInvalidRequest, ErrKeyConflict, ErrOutboxFull, ErrRevoked or ErrRecipientRevoked.
+// It fails with ErrInvalidRequest, ErrKeyConflict, ErrOutboxFull, ErrRevoked, ErrRecipientRevoked or store.ErrUnreadable.
 func (e *Endpoint) Send(request Request) (Status, error) {
 	request, err := normalizeRequest(request)
 	if err != nil {
 		return Status{}, err
 	}
-	if existing := e.outbox.findByKey(request.IdempotencyKey); existing != nil {
-		if !isSameRequest(existing.Request, request) {
-			return Status{}, ErrKeyConflict
-		}
-		return existing.getStatus(), nil
-	}
-	if e.isRevoked() {
+	switch existing, err := e.outbox.findByKey(request.IdempotencyKey); {
+	case err != nil:
+		return Status{}, err
+	case existing != nil && !isSameRequest(existing.Request, request):
+		return Status{}, ErrKeyConflict
+	case existing != nil:
+		return e.outbox.getStatus(existing), nil
+	case e.isRevoked():
 		return Status{}, ErrRevoked
 	}
 	recipients, err := resolveRecipients(request, e.port.keyring)
@@ -85,37 +98,56 @@ func (e *Endpoint) Send(request Request) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	return m.getStatus(), nil
+	return e.outbox.getStatus(m), nil
 }
 
-// Get returns the status of a message of this handheld.
-func (e *Endpoint) Get(id string) (Status, bool) {
+// ReadStatus returns the status of a message of this handheld, or an error of store.Store.Get.
+func (e *Endpoint) ReadStatus(id string) (Status, error) {
 	parsed, _ := ParseID(id) // no message has the zero ID
-	if m := e.outbox.find(parsed.Sequence); m != nil && m.id == parsed {
-		return m.getStatus(), true
+	m, err := e.outbox.find(parsed.Sequence)
+	if err != nil || m.id != parsed {
+		return Status{}, cmp.Or(err, store.ErrNotFound)
 	}
-	return Status{}, false
+	return e.outbox.getStatus(m), nil
 }
 
-// GetByKey returns the status of the message with an idempotency key.
+// Get is ReadStatus for a caller that needs no cause.
+func (e *Endpoint) Get(id string) (Status, bool) {
+	status, err := e.ReadStatus(id)
+	return status, err == nil
+}
+
+// GetByKey returns the status of the message with an idempotency key, if it is readable. Only Send tells
+// an unused key from a failed read.
 func (e *Endpoint) GetByKey(key string) (Status, bool) {
-	if m := e.outbox.findByKey(key); m != nil {
-		return m.getStatus(), true
+	if m, _ := e.outbox.findByKey(key); m != nil {
+		return e.outbox.getStatus(m), true
 	}
 	return Status{}, false
 }
 
-// List returns up to limit messages of this handheld, newest first.
-func (e *Endpoint) List(limit int) []Status { return e.SelectSent(math.MaxUint64, limit)() }
-
-// SelectSent selects up to limit messages whose ID.Sequence is below sequence, newest first. The returned
-// function reads them from the disk, and may run once, on any goroutine.
-func (e *Endpoint) SelectSent(sequence uint64, limit int) func() []Status {
-	return e.outbox.selectSent(sequence, limit)
+// SelectSent returns the messages whose ID.Sequence is below sequence, newest first. The iterator reads the
+// disk and may run on any goroutine. A status that is not final may be outdated; ReadStatus has the present one.
+func (e *Endpoint) SelectSent(sequence uint64) iter.Seq2[Status, error] {
+	return e.outbox.selectSent(sequence)
 }
 
-// GetOpenCount returns the number of messages that are not yet Delivered or Rejected.
-func (e *Endpoint) GetOpenCount() int { return e.outbox.open.Len() }
+// GetOpenCount returns the number of messages that are not yet Delivered or Rejected. A backlog counts as one.
+func (e *Endpoint) GetOpenCount() int {
+	count := e.outbox.open.Len()
+	for _, queue := range e.outbox.backlogs.All() {
+		if queue.isActive() && !e.port.keyring.IsRevoked(queue.recipient) {
+			count++
+		}
+	}
+	return count
+}
+
+// ObserveAbandoned sets the function that is called when the messages of one person to recipient, up to last,
+// are given up because recipient is revoked. It may be called again for the same person and recipient.
+func (e *Endpoint) ObserveAbandoned(observer func(last Status, recipient mesh.NodeID)) {
+	e.sender.onAbandoned = observer
+}
 
 // Observe adds an observer that is called once for each state after Pending, in order. After a restart,
 // Stored and Delivered may be reported again.
@@ -129,49 +161,52 @@ func (e *Endpoint) ObserveInbox(observer func(Delivery)) {
 	e.inbox.observers = append(e.inbox.observers, observer)
 }
 
-// ReadInbox returns up to limit entries whose Cursor is above after, in order.
-func (e *Endpoint) ReadInbox(after uint64, limit int) []Delivery {
-	return e.inbox.read(min(after, math.MaxUint64-1)+1, false, limit)
+// SelectInbox returns the synced entries from the cursor start on, inclusively. The iterator reads the disk
+// and may run once, on any goroutine. In place of lost entries it yields store.ErrCorrupt with the Cursor
+// of the last of them, and continues. Any other error ends it early.
+func (e *Endpoint) SelectInbox(start uint64, isDescending bool) iter.Seq2[Delivery, error] {
+	return e.inbox.selectEntries(start, isDescending)
 }
 
-// ReadInboxBefore returns up to limit entries whose Cursor is below before, newest first.
-func (e *Endpoint) ReadInboxBefore(before uint64, limit int) []Delivery {
-	return e.inbox.read(max(before, 1)-1, true, limit)
+// ReadInbox returns up to limit intact entries whose Cursor is above after, in order. It stops at a failed read.
+func (e *Endpoint) ReadInbox(after uint64, limit int) (deliveries []Delivery) {
+	for delivery, err := range e.SelectInbox(min(after, math.MaxUint64-1)+1, false) {
+		if len(deliveries) == limit {
+			break
+		}
+		if err == nil {
+			deliveries = append(deliveries, delivery)
+		}
+	}
+	return deliveries
 }
 
 // ResolveCursor returns the cursor after which a reader continues that has had the entries up to after.
 // hasGap reports that after does not continue this inbox: entries were deleted, or it comes from a disk
 // that the handheld no longer has.
-func (e *Endpoint) ResolveCursor(after uint64) (cursor uint64, hasGap bool) {
-	return e.inbox.resolveCursor(after)
+func (e *Endpoint) ResolveCursor(reader string, after uint64) (cursor uint64, hasGap bool) {
+	return e.inbox.resolveCursor(reader, after)
 }
 
-// MarkRead records that a reader has had every entry up to cursor. A full inbox deletes only such entries.
-func (e *Endpoint) MarkRead(cursor uint64) {
-	if e.inbox.markRead(cursor) && e.inbox.isFull {
-		e.receiver.retryBuffered()
-	}
+// SetReaders sets the function that names the readers of an entry, and is called again whenever its results
+// change. A full inbox deletes an entry once all of them have acknowledged it. The default is one reader, "".
+func (e *Endpoint) SetReaders(listReaders func(Delivery) []string) {
+	e.inbox.listReaders, e.inbox.scannedCursor = listReaders, 0
 }
 
-// GetReadCursor returns the highest cursor of MarkRead, or 0.
-func (e *Endpoint) GetReadCursor() uint64 { return e.inbox.readCursor }
+// Acknowledge records that reader has had its entries up to cursor. It ignores a cursor beyond the newest entry.
+func (e *Endpoint) Acknowledge(reader string, cursor uint64) {
+	e.inbox.acknowledge(reader, cursor)
+	e.receiver.retryBuffered()
+}
+
+// GetReadCursor returns the highest cursor that reader has acknowledged, or 0.
+func (e *Endpoint) GetReadCursor(reader string) uint64 { return e.inbox.readCursors[reader] }
 
 // GetInboxRange returns the highest cursor that retention has deleted and the newest cursor. Each is 0
 // if there is none.
 func (e *Endpoint) GetInboxRange() (evicted, last uint64) {
 	return e.inbox.evictedCursor, e.inbox.lastCursor
-}
-
-// GetInboxTailCursor returns the cursor after which ReadInbox finds the newest count entries. It reads them.
-func (e *Endpoint) GetInboxTailCursor(count int) uint64 {
-	cursor := e.inbox.evictedCursor
-	e.inbox.visit(math.MaxUint64, true, func(delivery Delivery) bool {
-		if count--; count < 0 {
-			cursor = delivery.Cursor
-		}
-		return count >= 0
-	})
-	return cursor
 }
 
 func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {

@@ -63,7 +63,7 @@ func TestInvalidRequestsAreRejected(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalidRequest)
 		require.ErrorContains(t, err, expected)
 	}
-	require.Empty(t, s.handhelds[0].List(10))
+	require.Empty(t, s.listSent(0))
 }
 
 func TestIdempotencyKeySurvivesRestartAndDelivery(t *testing.T) {
@@ -163,7 +163,7 @@ func TestHandheldThatMissedAFloodGetsAUnicastBeforeTheCustodiansStart(t *testing
 		return getKind(datagram) != kindFlood || datagram.Destination != mesh.HandheldID(2)
 	}
 	id := s.sendText(0, "all hands")
-	s.Run(floodRepairDelay + 2*minPathTimeout)
+	s.Run(floodRepairDelay + 100*time.Millisecond)
 	require.Equal(t, Delivered, s.getStatus(id).State)
 	require.Equal(t, uint64(1), s.handhelds[0].Environment.Counters["message_transmissions"])
 }

@@ -9,13 +9,28 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
+const (
+	// maxSealedSlots is the number of keys that fit into a datagram beside the largest body.
+	maxSealedSlots = 128
+	// The body and the slots of an envelope with an audience take at most maxEnvelopeBytes.
+	maxEnvelopeBytes     = mesh.MaxPayloadBytes - 4<<10
+	maxUnsealedSlotBytes = 18
+)
+
+// The flags of an encoded envelope.
+const (
+	envelopeIsUrgent = 1 << iota
+	envelopeIsUnicast
+)
+
 // envelope is a message as drones see it: addressing and order in the clear, and the content sealed.
 type envelope struct {
 	id     ID
 	urgent bool
-	// audience holds the recipients of an all-hands message, and is otherwise empty.
-	audience idRanges
-	// predecessor applies to the recipients of an all-hands message that have no slot.
+	// audience holds the recipients of a message to all hands or to more than maxSealedSlots, and is otherwise empty.
+	audience  idRanges
+	isUnicast bool // it has an audience, but its sender does not flood it
+	// predecessor applies to the recipients in audience that have no slot.
 	predecessor ID
 	slots       []slot // ascending by recipient
 	// shared is the sealed content of a message with several recipients, stored once.
@@ -26,14 +41,16 @@ type envelope struct {
 type slot struct {
 	recipient   mesh.NodeID
 	predecessor ID // zero if the recipient is known to have every earlier message
-	// sealed is the content, or the key of envelope.shared. It is empty in an all-hands envelope.
+	// sealed is the content, or the key of envelope.shared. It is empty in an envelope with an audience.
 	sealed []byte
 }
 
-func (e *envelope) isAllHands() bool { return len(e.audience) > 0 }
+func (e *envelope) hasAudience() bool { return len(e.audience) > 0 }
+
+func (e *envelope) isAllHands() bool { return e.hasAudience() && !e.isUnicast }
 
 func (e *envelope) getRecipients() idRanges {
-	if e.isAllHands() {
+	if e.hasAudience() {
 		return e.audience
 	}
 	recipients := make([]mesh.NodeID, len(e.slots))
@@ -54,7 +71,7 @@ func (e *envelope) findSlot(recipient mesh.NodeID) (slot, bool) {
 }
 
 // getEnvelope implements payload.
-func (e *envelope) getEnvelope() *envelope { return e }
+func (e *envelope) getEnvelope(*port) *envelope { return e }
 
 // describe implements payload.
 func (e *envelope) describe(_ int, recipient mesh.NodeID) (predecessor ID, sizeBytes int) {
@@ -65,7 +82,7 @@ func (e *envelope) describe(_ int, recipient mesh.NodeID) (predecessor ID, sizeB
 // appendForRecipient appends the envelope with only what the recipient at index needs.
 func (e *envelope) appendForRecipient(buffer wire.Buffer, index int) wire.Buffer {
 	reduced := *e
-	if !e.isAllHands() {
+	if !e.hasAudience() {
 		reduced.slots = e.slots[index : index+1]
 	}
 	return reduced.append(buffer)
@@ -76,8 +93,9 @@ func (e *envelope) append(buffer wire.Buffer) wire.Buffer {
 }
 
 func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
-	buffer = e.audience.append(appendID(buffer.Byte(formatVersion), e.id).Bool(e.urgent))
-	if e.isAllHands() {
+	flags := encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast)
+	buffer = e.audience.append(appendID(buffer.Byte(formatVersion), e.id).Byte(flags))
+	if e.hasAudience() {
 		buffer = appendPredecessor(buffer, e.id, e.predecessor)
 	}
 	buffer = buffer.Size(len(e.slots))
@@ -90,12 +108,13 @@ func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
 // decodeEnvelope parses data. The envelope's byte slices alias data.
 func decodeEnvelope(data []byte) (*envelope, error) {
 	reader := openRecord(data)
-	e := &envelope{id: readID(reader), urgent: reader.Bool(), audience: readRanges(reader)}
-	if e.isAllHands() {
+	id, flags := readID(reader), reader.Byte()
+	e := &envelope{id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0, audience: readRanges(reader)}
+	if e.hasAudience() {
 		e.predecessor = readPredecessor(reader, e.id)
 	}
 	slotCount := reader.Size()
-	if !e.isAllHands() && (slotCount == 0 || slotCount > MaxRecipients) {
+	if !e.hasAudience() && (slotCount == 0 || slotCount > maxSealedSlots) {
 		reader.Fail()
 	}
 	for previous := mesh.MaxDroneID; len(e.slots) < slotCount && reader.Err() == nil; {
@@ -117,13 +136,7 @@ const (
 
 // appendContent appends the plaintext of a message, which is also its form on a handheld's disk.
 func appendContent(buffer wire.Buffer, content Content, sentAt time.Time) wire.Buffer {
-	var flags byte
-	if content.Urgent {
-		flags |= contentIsUrgent
-	}
-	if content.SenderPhone != "" || len(content.RecipientPhones) > 0 {
-		flags |= contentHasPhones
-	}
+	flags := encodeFlag(content.Urgent, contentIsUrgent) | encodeFlag(content.SenderPhone != "" || len(content.RecipientPhones) > 0, contentHasPhones)
 	buffer = buffer.Int(sentAt.UnixMilli()).Byte(flags).Text(content.Channel).Text(content.ContentType).Bytes(content.Body)
 	if flags&contentHasPhones != 0 {
 		buffer = buffer.Text(content.SenderPhone).Size(len(content.RecipientPhones))
@@ -145,4 +158,11 @@ func readContent(reader *wire.Reader) (content Content, sentAt time.Time) {
 		}
 	}
 	return content, sentAt
+}
+
+func encodeFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
 }

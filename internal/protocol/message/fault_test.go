@@ -2,6 +2,7 @@ package message
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -362,16 +363,17 @@ func TestCustodyQuotaDelaysOnlyTheAbsentRecipient(t *testing.T) {
 
 func TestRandomFaultsKeepOrderWithoutLossOrDuplicates(t *testing.T) {
 	for seed := range uint64(randomSeedCount) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runRandomFaults(t, seed) })
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runRandomFaults(t, seed, 0, "") })
+		t.Run(fmt.Sprint("phones and backlogs, seed ", seed), func(t *testing.T) { runRandomFaults(t, seed, 20, "", "Anna") })
 	}
 }
 
 const randomSeedCount = 20
 
-func runRandomFaults(t *testing.T, seed uint64) {
+func runRandomFaults(t *testing.T, seed uint64, maxOutboxMessages int, phones ...string) {
 	const droneCount, handheldCount = 4, 4
 	random := rand.New(rand.NewPCG(seed, 1))
-	s := newSwarm(t, seed, droneCount, handheldCount)
+	s := newSwarm(t, seed, droneCount, handheldCount, func(s *swarm) { s.tuning.MaxOutboxMessages = maxOutboxMessages })
 	s.Loss, s.Duplication, s.Jitter = random.Float64()*0.3, 0.1, time.Duration(random.IntN(100))*time.Millisecond
 	s.Filter = func(datagram harness.Datagram) bool {
 		if random.IntN(50) == 0 {
@@ -397,7 +399,12 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		default:
 			request := buildRequest(fmt.Sprint(number), random.Perm(handheldCount)[:[]int{0, 1, 1, 1, 1, 1, 2, 3}[random.IntN(8)]]...)
 			request.Urgent = random.IntN(10) == 0
-			sent = append(sent, s.sendRequest(handheld, request))
+			request.SenderPhone = phones[number%len(phones)]
+			status, err := s.handhelds[handheld].Send(request)
+			if maxOutboxMessages == 0 || !errors.Is(err, ErrOutboxFull) {
+				require.NoError(t, err)
+				sent = append(sent, status.ID)
+			}
 		}
 		s.Run(time.Duration(random.IntN(40)) * time.Millisecond)
 	}
@@ -405,18 +412,19 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	s.ConnectAll()
 	s.waitUntilIdle()
 
-	expected, actual := map[[2]int][]ID{}, map[[2]int][]ID{}
+	expected, actual := map[string][]ID{}, map[string][]ID{}
 	for _, id := range sent {
 		status, sender := s.getStatus(id), id.Sender.ID.Index() // no status if a crash preceded its sync
 		for recipient := range handheldCount {
 			if status.Channel == AllHands && recipient != sender || slices.Contains(status.Recipients, mesh.HandheldID(recipient)) {
-				expected[[2]int{sender, recipient}] = append(expected[[2]int{sender, recipient}], id)
+				key := fmt.Sprint(sender, recipient, status.SenderPhone)
+				expected[key] = append(expected[key], id)
 			}
 		}
 	}
 	for recipient, handheld := range s.handhelds {
 		for _, delivery := range handheld.ReadInbox(0, len(sent)*2) {
-			key := [2]int{delivery.ID.Sender.ID.Index(), recipient}
+			key := fmt.Sprint(delivery.ID.Sender.ID.Index(), recipient, delivery.SenderPhone)
 			actual[key] = append(actual[key], delivery.ID)
 		}
 	}

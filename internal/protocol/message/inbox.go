@@ -2,10 +2,10 @@ package message
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"iter"
-	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -41,7 +41,8 @@ type inbox struct {
 	recoveredCursor uint64 // lastCursor at the start of this run
 	lastCursor      uint64 // of the newest synced entry
 	nextCursor      uint64
-	unarchived      []Delivery // entries of an earlier release that are still in the log, by cursor
+	appendedCursor  uint64 // of the newest entry, synced or not
+	isMigrating     bool
 
 	writing, queued *inboxBatch
 	flushTimer      timer.Timer
@@ -56,42 +57,61 @@ type inboxBatch struct {
 	isUrgent   bool
 }
 
-func loadInbox(p *port, disk store.Store, tuning Tuning) *inbox {
-	b := &inbox{port: p, store: disk, tuning: tuning, durable: map[mesh.Peer]uint64{}, accepted: map[mesh.Peer]uint64{}, lastCursor: math.MaxUint64}
+func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
+	b := &inbox{port: p, store: disk, tuning: tuning, durable: map[mesh.Peer]uint64{}, accepted: map[mesh.Peer]uint64{}}
 	b.flushTimer.Fire = b.flush
-	disk.Scan(streamPrefix, func(_ string, value []byte) {
-		reader := openRecord(value)
-		if id := readID(reader); reader.Err() == nil {
-			b.raiseDurable(id)
-		}
-	})
-	b.loadUnarchived()
+	for record := range readResident(disk, streamPrefix) {
+		b.raiseDurable(readID(openRecord(record.Value)))
+	}
 	b.loadRetention()
-	b.recoveredCursor = b.evictedCursor
-	recentCount := 0
-	b.visit(math.MaxUint64, true, func(delivery Delivery) bool {
-		b.recoveredCursor, recentCount = max(b.recoveredCursor, delivery.Cursor), recentCount+1
-		b.raiseDurable(delivery.ID)
-		return recentCount < recentDeliveryCount
-	})
+	hasTotals, entryCount := b.retained != usage{}, 0
+	recoverEntry := func(record store.Record) {
+		entry, _ := decodeDelivery(record) // a lost entry still has its cursor
+		b.lastCursor, entryCount = max(b.lastCursor, entry.Cursor), entryCount+1
+		b.raiseDurable(entry.ID)
+		if !hasTotals {
+			b.retained = b.retained.add(1, len(entry.Body))
+		}
+	}
+	for record, err := range disk.Read(store.KeyRange{Prefix: deliveryPrefix, IsDescending: true}) {
+		if errors.Is(err, store.ErrUnreadable) {
+			return nil, fmt.Errorf("read the newest inbox entries: %w", err)
+		}
+		recoverEntry(record)
+		if hasTotals && entryCount == recentDeliveryCount {
+			break
+		}
+	}
+	legacy := slices.Collect(readResident(disk, legacyDeliveryPrefix))
+	for _, record := range legacy {
+		recoverEntry(record)
+	}
+	b.migrateEntries(legacy)
+	b.lastCursor = max(b.lastCursor, b.evictedCursor)
+	b.recoveredCursor, b.appendedCursor = b.lastCursor, b.lastCursor
 	// Starting from the wall clock keeps a client's saved cursor valid after an empty disk.
-	b.lastCursor = b.recoveredCursor
 	b.nextCursor = max(b.lastCursor+cursorGap, uint64(max(p.Clock.WallTime().UnixMicro(), 0))%(1<<52))
-	b.archiveEarlierEntries()
-	return b
+	return b, nil
 }
 
-func encodeDelivery(delivery Delivery) store.Operation {
-	record := slices.Grow(beginRecord(), len(delivery.Body)+64).Uint(delivery.Cursor).Int(delivery.ReceivedAt.UnixMilli())
-	record = appendContent(appendID(record, delivery.ID), delivery.Content, delivery.SentAt)
-	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true}
+func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {
+	record := slices.Grow(beginRecord(), len(delivery.Body)+summaryBytes).Uint(delivery.Cursor).Int(delivery.ReceivedAt.UnixMilli())
+	record = appendContent(appendID(record, delivery.ID), delivery.Content, delivery.SentAt).Uint(delivery.Cursor - delivery.previousCursor)
+	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent}
 }
 
-func decodeDelivery(value []byte) (Delivery, error) {
-	reader := openRecord(value)
+// decodeDelivery returns the entry of record, or only its cursor and store.ErrCorrupt.
+func decodeDelivery(record store.Record) (Delivery, error) {
+	reader := openRecord(record.Value)
 	delivery := Delivery{Cursor: reader.Uint(), ReceivedAt: time.UnixMilli(reader.Int()), ID: readID(reader)}
 	delivery.Content, delivery.SentAt = readContent(reader)
-	return delivery, reader.Err()
+	if reader.More() {
+		delivery.previousCursor = delivery.Cursor - reader.Uint()
+	}
+	if reader.Err() != nil {
+		return Delivery{Cursor: parseKeyNumber(record.Key)}, store.ErrCorrupt
+	}
+	return delivery, nil
 }
 
 func (b *inbox) raiseDurable(id ID) { b.durable[id.Sender] = max(b.durable[id.Sender], id.Sequence) }
@@ -123,22 +143,14 @@ func (b *inbox) advance(id ID) {
 	batch.operations = append(batch.operations, store.Operation{Key: key, Value: appendID(beginRecord(), id)})
 }
 
-// repairCursor rewrites a damaged stream cursor from memory.
-func (b *inbox) repairCursor(key string) {
-	if encoded, found := strings.CutPrefix(key, streamPrefix); found {
-		if sender := wire.NewReader([]byte(encoded)).Peer(); b.durable[sender] > 0 && b.accepted[sender] == 0 {
-			b.advance(ID{sender, b.durable[sender]})
-		}
-	}
-}
-
-// append adds a message whose predecessor the inbox contains. An urgent one may use the store's reserve.
+// append adds a message whose predecessor the inbox contains. With isUrgent it may use the store's urgent reserve.
 func (b *inbox) append(delivery Delivery, isUrgent bool) {
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
+	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
 	b.nextCursor++
 	b.advance(delivery.ID)
 	b.queued.deliveries = append(b.queued.deliveries, delivery)
-	b.queued.operations = append(b.queued.operations, encodeDelivery(delivery))
+	b.queued.operations = append(b.queued.operations, encodeDelivery(delivery, isUrgent))
 	b.queued.added, b.queued.isUrgent = b.queued.added.add(1, len(delivery.Body)), b.queued.isUrgent || isUrgent
 }
 
@@ -156,8 +168,8 @@ func (b *inbox) callWhenDurable(id ID, callback func()) {
 func (b *inbox) flush() {
 	if b.writing == nil && b.queued != nil {
 		b.writing, b.queued = b.queued, nil
-		totals := b.encodeTotals(b.writing.added)
-		totals.UseReserve, totals.SyncNow = b.writing.isUrgent, b.writing.isUrgent && len(b.writing.deliveries) == 1
+		totals := encodeTotals(b.retained.add(b.writing.added.messageCount, b.writing.added.sizeBytes), b.appendedCursor)
+		totals.SyncNow = b.writing.isUrgent && len(b.writing.deliveries) == 1
 		b.store.Write(b.handleWritten, append(b.writing.operations, totals)...)
 	}
 }
@@ -168,7 +180,7 @@ func (b *inbox) handleWritten(err error) {
 	if err != nil {
 		// No receipt was sent for either batch, so their custodians will retransmit.
 		b.Counters["message_inbox_write_failures"]++
-		b.queued = nil
+		b.queued, b.appendedCursor = nil, b.lastCursor
 		clear(b.accepted)
 		return
 	}
@@ -192,68 +204,52 @@ func (b *inbox) handleWritten(err error) {
 	}
 }
 
-// visit calls visitor with the synced entries from the cursor start on, inclusively, until it returns false.
-func (b *inbox) visit(start uint64, isDescending bool, visitor func(Delivery) bool) {
-	b.selectEntries(start, isDescending, func() { b.Counters["message_corrupt_records"]++ })(visitor)
-}
-
-// SelectInbox returns the present inbox entries from the cursor start on, inclusively. The iterator reads
-// the disk and may run once, on any goroutine.
-func (e *Endpoint) SelectInbox(start uint64, isDescending bool) iter.Seq[Delivery] {
-	return e.inbox.selectEntries(start, isDescending, func() {})
-}
-
-func (b *inbox) selectEntries(start uint64, isDescending bool, onCorrupt func()) iter.Seq[Delivery] {
-	unarchived, isOpen := b.listUnarchived(start, isDescending), true
-	keys := store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, start), IsDescending: isDescending}
-	records, lastCursor := b.store.Select(keys), b.lastCursor
-	return func(visitor func(Delivery) bool) {
-		records(func(_ string, value []byte) bool {
-			delivery, err := decodeDelivery(value)
-			if err != nil {
-				onCorrupt()
-				return true
-			}
-			for ; isOpen && len(unarchived) > 0 && (unarchived[0].Cursor == delivery.Cursor || unarchived[0].Cursor > delivery.Cursor == isDescending); unarchived = unarchived[1:] {
-				isOpen = unarchived[0].Cursor == delivery.Cursor || visitor(unarchived[0])
-			}
-			isOpen = isOpen && (delivery.Cursor > lastCursor || visitor(delivery))
-			return isOpen
-		})
-		for ; isOpen && len(unarchived) > 0; unarchived = unarchived[1:] {
-			isOpen = visitor(unarchived[0])
+// selectEntries implements Endpoint.SelectInbox. Each entry names the one before it, which shows the loss
+// of entries whose keys are gone too.
+func (b *inbox) selectEntries(start uint64, isDescending bool) iter.Seq2[Delivery, error] {
+	records := b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, start), IsDescending: isDescending})
+	lastCursor, isMigrating := b.lastCursor, b.isMigrating
+	reached := max(max(start, 1)-1, b.evictedCursor)
+	return func(yield func(Delivery, error) bool) {
+		if isMigrating {
+			yield(Delivery{}, fmt.Errorf("%w: the inbox of an earlier release is being converted", store.ErrUnreadable))
+			return
 		}
+		reportLoss := func(cursor uint64) bool {
+			return isDescending || cursor <= reached || yield(Delivery{Cursor: cursor}, store.ErrCorrupt)
+		}
+		for record, err := range records {
+			if errors.Is(err, store.ErrUnreadable) {
+				yield(Delivery{}, err)
+				return
+			}
+			entry, err := decodeDelivery(record)
+			if entry.Cursor > lastCursor {
+				continue
+			}
+			if !reportLoss(entry.previousCursor) || !yield(entry, err) {
+				return
+			}
+			reached = max(reached, entry.Cursor)
+		}
+		reportLoss(lastCursor)
 	}
-}
-
-// read returns up to limit entries from the cursor start on, inclusively.
-func (b *inbox) read(start uint64, isDescending bool, limit int) (deliveries []Delivery) {
-	if limit > 0 && (isDescending || start <= b.lastCursor) {
-		b.visit(start, isDescending, func(delivery Delivery) bool {
-			deliveries = append(deliveries, delivery)
-			return len(deliveries) < limit
-		})
-	}
-	return deliveries
 }
 
 // resolveCursor implements Endpoint.ResolveCursor.
-func (b *inbox) resolveCursor(after uint64) (cursor uint64, hasGap bool) {
+func (b *inbox) resolveCursor(reader string, after uint64) (cursor uint64, hasGap bool) {
 	switch {
-	case after == 0 || after == b.lastCursor:
+	case after == 0 || after == b.lastCursor || b.isMigrating:
 		return after, false
 	case after > b.lastCursor:
 		return b.recoveredCursor, true // the reader has had whatever the recovered disk shares with the lost one
 	case after <= b.evictedCursor:
-		return b.evictedCursor, after < b.evictedCursor
+		return after, after < min(b.evictedCursor, b.readCursors[reader])
 	}
-	return after, !b.hasEntry(after) && !b.hasEntry(after+1)
+	return after, b.isAbsent(after) && b.isAbsent(after+1)
 }
 
-func (b *inbox) hasEntry(cursor uint64) bool {
-	if unarchived := b.listUnarchived(cursor, false); len(unarchived) > 0 && unarchived[0].Cursor == cursor {
-		return true
-	}
+func (b *inbox) isAbsent(cursor uint64) bool {
 	_, err := b.store.Get(formatKey(deliveryPrefix, cursor))
-	return err == nil
+	return errors.Is(err, store.ErrNotFound)
 }

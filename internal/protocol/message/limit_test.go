@@ -75,6 +75,7 @@ func TestTeamWithAnAbsentMemberCannotFillTheOutbox(t *testing.T) {
 	}
 	_, err := s.handhelds[0].Send(buildRequest("one too many", 1, 2))
 	require.ErrorIs(t, err, ErrOutboxFull)
+	s.Run(2 * progressInterval) // the present member's receipts free its share
 	s.waitForState(s.sendText(0, "direct", 2), Delivered)
 	s.ConnectAll()
 	s.waitUntilIdle()
@@ -82,7 +83,7 @@ func TestTeamWithAnAbsentMemberCannotFillTheOutbox(t *testing.T) {
 }
 
 func TestFullReorderBufferKeepsTheEarliestMessagesAndAdmitsOtherSenders(t *testing.T) {
-	buffer := reorderBuffer{bySender: map[mesh.NodeID][]*arrival{}}
+	buffer := newReorderBuffer()
 	record := func(senderIndex, sequence int) *arrival {
 		id := ID{mesh.Peer{ID: mesh.HandheldID(senderIndex), Incarnation: 1}, uint64(sequence)}
 		return buffer.record(summary{id: id}, replyTarget{}, 0)
@@ -94,7 +95,7 @@ func TestFullReorderBufferKeepsTheEarliestMessagesAndAdmitsOtherSenders(t *testi
 	}
 	require.NotNil(t, record(0, 2))
 	require.Equal(t, maxArrivals, buffer.arrivalCount)
-	require.EqualValues(t, maxArrivalsPerSender+1, buffer.bySender[mesh.HandheldID(0)][maxArrivalsPerSender-1].id.Sequence)
+	require.EqualValues(t, maxArrivalsPerSender+1, buffer.bySender[mesh.Peer{ID: mesh.HandheldID(0), Incarnation: 1}][maxArrivalsPerSender-1].id.Sequence)
 	require.NotNil(t, record(100, 1))
 }
 

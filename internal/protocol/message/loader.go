@@ -274,7 +274,7 @@ func (l *loader) handleRequest(drone, recipient mesh.NodeID, reader *wire.Reader
 			break
 		}
 		if requested := l.find(recipient, id); requested != nil {
-			datagram := requested.payload.getEnvelope().append(l.beginDatagram(kindCargo).Node(recipient))
+			datagram := requested.payload.getEnvelope(l.port).append(l.beginDatagram(kindCargo).Node(recipient))
 			c.hasRequests, sentBytes = true, sentBytes+len(datagram)
 			l.send(drone, false, datagram)
 		}

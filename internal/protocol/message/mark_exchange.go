@@ -30,7 +30,7 @@ func (c *Custodian) sendMarksToPartner(state *deliveryState) {
 	datagram, markCount := c.beginDatagram(kindPartnerMarks), 0
 	for index, recipient := range state.recipients.iterateIDs() {
 		own, _ := state.findSlot(recipient)
-		if markCount == MaxRecipients || state.delivered.Has(index) || own.predecessor == (ID{}) {
+		if markCount == maxSealedSlots || state.delivered.Has(index) || own.predecessor == (ID{}) {
 			continue
 		}
 		if sequence := c.marks.getSequence(own.predecessor.Sender, recipient); sequence > 0 {

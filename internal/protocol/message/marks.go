@@ -59,7 +59,9 @@ type markTable struct {
 
 func loadMarks(disk store.Store) *markTable {
 	t := &markTable{store: disk}
-	disk.Scan(markPagePrefix, t.decodePage)
+	for record := range readResident(disk, markPagePrefix) {
+		t.decodePage(record.Key, record.Value)
+	}
 	for index, loaded := range t.marks {
 		t.byAge, t.raiseCount = append(t.byAge, markSlot(index)), max(t.raiseCount, loaded.raiseCount)
 		if loaded.sequence > 0 {
@@ -68,11 +70,6 @@ func loadMarks(disk store.Store) *markTable {
 	}
 	slices.SortFunc(t.byAge, t.compareAges)
 	t.convertSingleMarks()
-	disk.ObserveCorruption(func(key string) {
-		if page, isValid := parsePageKey(key); isValid && page*marksPerPage < uint64(len(t.marks)) {
-			t.setPageDirty(page)
-		}
-	})
 	return t
 }
 
@@ -93,14 +90,14 @@ func (t *markTable) indexLoadedMark(slot markSlot) {
 // convertSingleMarks replaces the records under singleMarkPrefix with pages, in one atomic write.
 func (t *markTable) convertSingleMarks() {
 	var deletions []store.Operation
-	t.store.Scan(singleMarkPrefix, func(key string, value []byte) {
-		keyReader, reader := wire.NewReader([]byte(key[len(singleMarkPrefix):])), openRecord(value)
+	for record := range readResident(t.store, singleMarkPrefix) {
+		keyReader, reader := wire.NewReader([]byte(record.Key[len(singleMarkPrefix):])), openRecord(record.Value)
 		id, recipient := ID{keyReader.Peer(), reader.Uint()}, keyReader.Node()
 		if keyReader.Err() == nil && reader.Err() == nil {
 			t.raise(id, recipient)
-			deletions = append(deletions, store.Operation{Key: key, Delete: true})
+			deletions = append(deletions, store.Operation{Key: record.Key, Delete: true})
 		}
-	})
+	}
 	t.writeDirtyPages(deletions...)
 }
 

@@ -3,6 +3,7 @@ package message
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,8 +45,7 @@ func (f *markFixture) syncAndRestart() {
 }
 
 func (f *markFixture) countRecords(prefix string) (recordCount int) {
-	f.node.Store.Scan(prefix, func(string, []byte) { recordCount++ })
-	return recordCount
+	return len(slices.Collect(readResident(f.node.Store, prefix)))
 }
 
 func (f *markFixture) requireSequence(t *testing.T, streamNumber int, expected uint64) {
@@ -136,26 +136,6 @@ func TestStreamInTwoPagesKeepsItsHigherMark(t *testing.T) {
 		f.syncAndRestart()
 		f.requireSequence(t, 0, 6)
 	}
-}
-
-// corruptionReporter exposes the observer that a store would call for a damaged value.
-type corruptionReporter struct {
-	store.Store
-	observer func(key string)
-}
-
-func (r *corruptionReporter) ObserveCorruption(observer func(key string)) { r.observer = observer }
-
-func TestDamagedMarkPageIsRewrittenFromMemory(t *testing.T) {
-	f, key := newMarkFixture(), formatKey(markPagePrefix, 0)
-	reporter := &corruptionReporter{Store: f.node.Store}
-	f.markTable = loadMarks(reporter)
-	f.raise(buildReceipt(0, 7))
-	f.writeDirtyPages()
-	f.node.Store.Write(nil, store.Operation{Key: key, Delete: true})
-	reporter.observer(key)
-	f.syncAndRestart()
-	f.requireSequence(t, 0, 7)
 }
 
 // BenchmarkRaiseInFullMarkTable raises new streams, each of which replaces the oldest mark.

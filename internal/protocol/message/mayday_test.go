@@ -24,7 +24,7 @@ func TestMaydayIsStoredBehindAFullOutboxAndOutlivesItsSender(t *testing.T) {
 	teamCount, directCount := s.fillOutbox(0, buildRequest(body, 1, 2)), s.fillOutbox(0, buildRequest(body, 1))
 	s.Run(10 * time.Second)
 	require.Len(t, s.readBodies(2), teamCount, "the present team mate does not wait for the absent one")
-	require.Equal(t, Queued, s.handhelds[0].List(1)[0].State, "the backlog exceeds its custody quota")
+	require.Equal(t, Queued, s.listSent(0)[0].State, "the backlog exceeds its custody quota")
 
 	mayday := s.sendMayday(0, 1, 2)
 	require.True(t, s.RunUntil(30*time.Millisecond, func() bool { return len(s.readBodies(2)) > teamCount }))

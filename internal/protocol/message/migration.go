@@ -1,59 +1,53 @@
 package message
 
 import (
-	"slices"
-	"sort"
-	"time"
-
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
+// The resident records of earlier releases.
 const (
-	// unarchivedPrefix precedes the cursor in the inbox records of earlier releases, which are in the log.
-	unarchivedPrefix = "m/i/"
-	// migrationBatchBytes bounds one atomic move to the archive.
-	migrationBatchBytes = 1 << 20
-	// archiveRetryDelay follows a move that the store refused.
-	archiveRetryDelay = time.Second
+	legacyRequestPrefix  = "m/o/" // precedes a sequence number; the value is the request part of a record under sentPrefix
+	legacyDeliveryPrefix = "m/i/" // precedes a cursor; the value is that of a record under deliveryPrefix
 )
 
-func (b *inbox) loadUnarchived() {
-	b.store.Scan(unarchivedPrefix, func(_ string, value []byte) {
-		if delivery, err := decodeDelivery(value); err == nil {
-			b.unarchived = append(b.unarchived, delivery)
+// migrateOutbox moves the records under legacyRequestPrefix to sentPrefix, and returns their messages by
+// sequence number. A move that the store refuses is repeated at the next start.
+func migrateOutbox(disk store.Store) map[uint64]*outgoing {
+	messages := map[uint64]*outgoing{}
+	for record := range readResident(disk, legacyRequestPrefix) {
+		m := decodeRequest(record.Value)
+		if m == nil {
+			continue
 		}
-	})
+		operations := []store.Operation{{Key: record.Key, Delete: true, UseReserve: true}}
+		if _, err := disk.Get(formatKey(sentPrefix, m.id.Sequence)); err != nil { // else it has been archived since
+			messages[m.id.Sequence], operations = m, append(operations, m.encodeCreation()...)
+		}
+		disk.Write(nil, operations...)
+	}
+	return messages
 }
 
-// listUnarchived returns the unarchived entries from the cursor start on, in the order of a visit.
-func (b *inbox) listUnarchived(start uint64, isDescending bool) []Delivery {
-	if !isDescending {
-		return b.unarchived[sort.Search(len(b.unarchived), func(index int) bool { return b.unarchived[index].Cursor >= start }):]
-	}
-	listed := slices.Clone(b.unarchived[:sort.Search(len(b.unarchived), func(index int) bool { return b.unarchived[index].Cursor > start })])
-	slices.Reverse(listed)
-	return listed
-}
-
-// archiveEarlierEntries moves the unarchived entries in batches. They can be read throughout.
-func (b *inbox) archiveEarlierEntries() {
-	var operations []store.Operation
-	count := 0
-	for sizeBytes := 0; count < len(b.unarchived) && sizeBytes < migrationBatchBytes; count++ {
-		archived := encodeDelivery(b.unarchived[count])
-		archived.UseReserve, sizeBytes = true, sizeBytes+len(archived.Value)+summaryBytes
-		operations = append(operations, archived, store.Operation{Key: formatKey(unarchivedPrefix, b.unarchived[count].Cursor), Delete: true})
-	}
-	if count == 0 {
-		b.unarchived = nil
+// migrateEntries moves records under legacyDeliveryPrefix to the archive, a batch at a time, and then
+// opens the inbox for readers.
+func (b *inbox) migrateEntries(records []store.Record) {
+	b.isMigrating = len(records) > 0
+	if !b.isMigrating {
 		return
 	}
+	var operations []store.Operation
+	var budget scanBudget
+	count := 0
+	for ; count < len(records) && budget.spend(records[count]); count++ {
+		key := formatKey(deliveryPrefix, parseKeyNumber(records[count].Key))
+		operations = append(operations, store.Operation{Key: key, Value: records[count].Value, Archive: true, UseReserve: true}, store.Operation{Key: records[count].Key, Delete: true})
+	}
 	b.store.Write(func(err error) {
-		delay := archiveRetryDelay
-		if err == nil {
-			b.unarchived, delay = b.unarchived[count:], 0
+		if err != nil {
+			b.schedule(&timer.Timer{Fire: func() { b.migrateEntries(records) }}, storeRetryDelay)
+			return
 		}
-		b.schedule(&timer.Timer{Fire: b.archiveEarlierEntries}, delay)
+		b.migrateEntries(records[count:])
 	}, operations...)
 }

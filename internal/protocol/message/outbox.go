@@ -1,203 +1,150 @@
 package message
 
 import (
-	"encoding/binary"
+	"cmp"
+	"errors"
 	"fmt"
+	"hash/fnv"
+	"iter"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
-	requestPrefix  = "m/o/" // written once and synced before any transmission
-	progressPrefix = "m/p/" // written lazily; losing it only repeats work
+	// sentPrefix precedes a sequence number. The record is resident while the message is open, and then archived.
+	sentPrefix = "m/s/"
+	// progressPrefix precedes the sequence number of an open message. Losing the record only repeats work.
+	progressPrefix = "m/p/"
+	// idempotencyPrefix precedes an idempotency key. The value is the sequence number of its message.
+	idempotencyPrefix = "m/y/"
 	// maxRejected bounds the statuses of messages that the disk refused. Their senders have had an error.
 	maxRejected = 256
+	// archiveDelay is how long a finished message waits to share the sync of a new one.
+	archiveDelay = time.Second
+	// The oldest finished messages are deleted while the store has less than minFreeBytes, which is the
+	// size of the largest job input. The newest minSentCount are kept.
+	minFreeBytes = 16 << 20
+	minSentCount = 64
 )
 
-// outgoing is a message of this handheld.
-type outgoing struct {
-	id ID
-	Request
-	sentAt     time.Time
-	recipients []mesh.NodeID // ascending; unlike Request.Recipients, also set for AllHands
-	state      State
-	drones     [2]mesh.NodeID
-	// delivered also marks the revokedCount recipients that were revoked before they got the message.
-	delivered    wire.Bitmap
-	revokedCount int
-	detail       string
-	// isContentLost marks a stored message whose request record was damaged. Only its custodians can deliver
-	// it, but it stays in its streams, or a successor would move the recipient's cursor past it.
-	isContentLost   bool
-	isSenderRevoked bool
-
-	transmission
-}
-
-func (m *outgoing) isAllHands() bool { return m.Channel == AllHands }
-
-func (m *outgoing) getStatus() Status {
-	status := Status{ID: m.id, Request: m.Request, SentAt: m.sentAt, State: m.state, Drones: m.drones, RecipientCount: len(m.recipients) - m.revokedCount, Detail: m.detail}
-	if m.isSenderRevoked {
-		status.Detail = ErrRevoked.Error()
-	} else if m.revokedCount > 0 && m.detail == "" {
-		status.Detail = fmt.Sprintf("%d of %d recipients were revoked before delivery", m.revokedCount, len(m.recipients))
-	}
-	for index, recipient := range m.recipients {
-		if m.state != Delivered && !m.delivered.Has(index) {
-			status.Undelivered = append(status.Undelivered, recipient)
-		}
-	}
-	return status
-}
-
-// appendRequest appends the request record.
-func (m *outgoing) appendRequest(buffer wire.Buffer) wire.Buffer {
-	record := appendID(slices.Grow(buffer, len(m.Body)+len(m.IdempotencyKey)+64).Byte(formatVersion), m.id).Text(m.IdempotencyKey)
-	return appendContent(compressIDs(m.recipients).append(record), m.Content, m.sentAt)
-}
-
-func (m *outgoing) encodeProgress() []byte {
-	record := appendID(beginRecord(), m.id).Text(string(m.state)).Node(m.drones[0]).Node(m.drones[1])
-	return compressIDs(m.recipients).append(record).Bytes(m.delivered).Size(m.revokedCount).Bool(m.isSenderRevoked)
-}
-
-// outbox stores this handheld's messages and their states. Open messages are in memory and in the log, and
-// finished ones in the archive.
+// outbox stores this handheld's messages and their states.
 //
 // Sequence numbers continue across restarts, so within one disk they alone identify and order messages.
 type outbox struct {
 	*port
 	quota
-	store        store.Store
-	tuning       Tuning
-	lastSequence uint64
-	open         messageTable
-	finished     messageTable // until the archive has them
-	unwritten    []*outgoing  // finished, with no write in flight
-	archiveTimer timer.Timer
-	rejected     messageTable
-	keys         map[string]uint64 // of open and finished
-	audience     []mesh.NodeID     // recipients of the latest all-hands message, shared with those that have the same
+	store           store.Store
+	tuning          Tuning
+	lastSequence    uint64
+	writtenSequence uint64 // no message up to it is Pending
+	trimSequence    uint64 // where deleteOldest continues
+	open            messageTable
+	finished        messageTable // until the archive has them
+	unwritten       []*outgoing  // finished, with no write in flight
+	archiveTimer    timer.Timer
+	rejected        messageTable
+	backlogs        ordered.Map[streamKey, *backlog]
+	audience        []mesh.NodeID // recipients of the latest all-hands message, shared with those that have the same
+	// ownerLanePhones had open messages in the owner's lane at start, which their new ones must follow.
+	ownerLanePhones map[string]bool
 }
 
 // messageTable holds messages by sequence number.
 type messageTable = ordered.Map[uint64, *outgoing]
 
-func loadOutbox(p *port, disk store.Store, tuning Tuning) *outbox {
-	b := &outbox{port: p, store: disk, tuning: tuning, keys: map[string]uint64{}, quota: quota{byAccount: map[account]usage{}}}
+func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
+	b := &outbox{port: p, store: disk, tuning: tuning, quota: newQuota(), ownerLanePhones: map[string]bool{}}
 	b.archiveTimer.Fire = b.archiveFinished
-	recovered := map[uint64]*outgoing{}
-	getProgress := func(id ID) []byte {
-		record, _ := disk.Get(formatKey(progressPrefix, id.Sequence)) // a nil record fails to decode
-		return record
+	recovered := migrateOutbox(disk)
+	for record := range readResident(disk, sentPrefix) {
+		if m := decodeSent(record.Value); m != nil {
+			recovered[m.id.Sequence] = m
+		}
 	}
-	disk.Scan(requestPrefix, func(_ string, value []byte) {
-		if m := decodeOutgoing(value, getProgress); m != nil {
-			recovered[m.id.Sequence] = m
-		} else {
-			b.Counters["message_corrupt_records"]++
+	for record := range readResident(disk, progressPrefix) {
+		sequence := parseKeyNumber(record.Key)
+		if m := recovered[sequence]; m != nil {
+			m.applyProgress(record.Value)
+		} else if m := decodeLostMessage(record.Value); m != nil {
+			recovered[sequence] = m
 		}
-	})
-	disk.Scan(progressPrefix, func(_ string, value []byte) {
-		if m := decodeProgress(value); m != nil && m.state != Queued && recovered[m.id.Sequence] == nil {
-			m.isContentLost, m.Recipients, m.detail = true, m.recipients, "the handheld's disk lost the content; the drones have it"
-			recovered[m.id.Sequence] = m
-		}
-	})
+	}
 	for _, b.lastSequence = range slices.Sorted(maps.Keys(recovered)) {
 		m := recovered[b.lastSequence]
 		b.register(m)
-		if m.state == Delivered || m.state == Rejected {
+		if m.state.IsFinal() {
 			b.retire(m)
+		} else if m.lane != m.SenderPhone {
+			b.ownerLanePhones[m.SenderPhone] = true
 		}
 	}
-	b.visitHistory(store.KeyRange{IsDescending: true}, func(newest *outgoing) bool {
-		b.lastSequence = max(b.lastSequence, newest.id.Sequence)
-		return false
-	})
-	return b
+	for newest, err := range disk.Read(store.KeyRange{Prefix: sentPrefix, IsDescending: true}) {
+		if errors.Is(err, store.ErrUnreadable) {
+			return nil, fmt.Errorf("read the newest sent message: %w", err)
+		}
+		b.lastSequence = max(b.lastSequence, parseKeyNumber(newest.Key))
+		break
+	}
+	b.loadBacklogs()
+	b.writtenSequence = b.lastSequence
+	return b, nil
 }
 
-// decodeProgress returns a message without content from its progress record, or nil if that is corrupt.
-func decodeProgress(record []byte) *outgoing {
-	reader := openRecord(record)
-	m := &outgoing{id: readID(reader), state: State(reader.Text()), drones: [2]mesh.NodeID{reader.Node(), reader.Node()}, recipients: readRanges(reader).expand()}
-	m.delivered = wire.NewBitmap(len(m.recipients))
-	copy(m.delivered, reader.Bytes())
-	m.revokedCount = reader.Size()
-	if m.isSenderRevoked = reader.More() && reader.Bool(); reader.Err() != nil || len(m.recipients) == 0 {
-		return nil
+// getLaneSender returns the ID.Sender of the messages that this run sends in lane.
+func (b *outbox) getLaneSender(lane string) mesh.Peer {
+	sender := b.Self
+	if lane != "" {
+		digest := fnv.New64a()
+		digest.Write([]byte(lane))
+		sender.Incarnation ^= mesh.Incarnation(digest.Sum64())
 	}
-	return m
-}
-
-// decodeOutgoing returns the message of a request record with its latest progress, or nil if it is corrupt.
-func decodeOutgoing(record []byte, getProgress func(ID) []byte) *outgoing {
-	reader := openRecord(record)
-	m := &outgoing{id: readID(reader), state: Queued}
-	m.IdempotencyKey, m.recipients = reader.Text(), readRanges(reader).expand()
-	if m.Content, m.sentAt = readContent(reader); reader.Err() != nil {
-		return nil
-	}
-	if !m.isAllHands() {
-		m.Recipients = m.recipients
-	}
-	m.delivered = wire.NewBitmap(len(m.recipients))
-	if saved := decodeProgress(getProgress(m.id)); saved != nil && saved.id == m.id {
-		m.state, m.drones, m.delivered, m.revokedCount, m.isSenderRevoked = saved.state, saved.drones, saved.delivered, saved.revokedCount, saved.isSenderRevoked
-	}
-	return m
+	return sender
 }
 
 // add creates a Pending message. done is called when it has become Queued or Rejected.
 func (b *outbox) add(request Request, recipients []mesh.NodeID, done func(*outgoing)) (*outgoing, error) {
-	if err := b.checkQuota(request, recipients); err != nil {
+	m := &outgoing{Request: request, sentAt: time.UnixMilli(b.Clock.WallTime().UnixMilli())}
+	if !b.ownerLanePhones[request.SenderPhone] {
+		m.lane = request.SenderPhone
+	}
+	deferred, err := b.applyQuota(m, recipients)
+	if err != nil {
 		b.Counters["message_rejected"]++
 		return nil, err
 	}
 	b.lastSequence++
-	m := &outgoing{
-		id: ID{b.Self, b.lastSequence}, Request: request, sentAt: time.UnixMilli(b.Clock.WallTime().UnixMilli()),
-		recipients: recipients, state: Pending, delivered: wire.NewBitmap(len(recipients)),
-	}
+	m.id, m.state = ID{b.getLaneSender(m.lane), b.lastSequence}, Queued
+	m.setRecipients(recipients, deferred)
+	operations := append(m.encodeCreation(), b.extendBacklogs(m)...)
+	m.state = Pending
 	b.register(m)
 	b.store.Write(func(err error) {
-		if m.state = Queued; err != nil {
+		m.state, b.writtenSequence = Queued, m.id.Sequence
+		if err != nil {
 			b.reject(m, err)
 		}
 		done(m)
-	}, store.Operation{Key: formatKey(requestPrefix, m.id.Sequence), Value: m.appendRequest(nil), UseReserve: m.Urgent, SyncNow: m.Urgent})
-	if len(b.unwritten) > 0 && !m.Urgent {
+	}, operations...)
+	if !m.Urgent {
 		b.archiveFinished()
 	}
 	return m, nil
 }
 
-// shareAudience returns a slice that equals recipients and that earlier all-hands messages may use too.
-func (b *outbox) shareAudience(recipients []mesh.NodeID) []mesh.NodeID {
-	if !slices.Equal(b.audience, recipients) {
-		b.audience = recipients
-	}
-	return b.audience
-}
-
 func (b *outbox) register(m *outgoing) {
 	if m.isAllHands() {
-		m.recipients = b.shareAudience(m.recipients)
+		if !slices.Equal(b.audience, m.recipients) {
+			b.audience = m.recipients
+		}
+		m.recipients = b.audience
 	}
 	b.open.Set(m.id.Sequence, m)
-	if m.IdempotencyKey != "" {
-		b.keys[m.IdempotencyKey] = m.id.Sequence
-	}
 	b.chargeQuota(m, 1)
 }
 
@@ -211,21 +158,135 @@ func (b *outbox) reject(m *outgoing, cause error) {
 	b.Counters["message_rejected"]++
 	m.state, m.detail = Rejected, cause.Error()
 	b.open.Delete(m.id.Sequence)
-	delete(b.keys, m.IdempotencyKey)
 	b.chargeQuota(m, -1)
 	b.rejected.Set(m.id.Sequence, m)
 	b.rejected.Trim(maxRejected, nil)
 }
 
 func (b *outbox) saveProgress(m *outgoing) {
+	m.hasProgressRecord = true
 	b.store.Write(nil, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Value: m.encodeProgress()})
 }
 
-// repairRecord rewrites the damaged request of an open message, which later messages may depend on.
-func (b *outbox) repairRecord(key string) {
-	if number, found := strings.CutPrefix(key, requestPrefix); found {
-		if m := b.open.Get(binary.BigEndian.Uint64([]byte(number))); m != nil && !m.isContentLost {
-			b.store.Write(nil, store.Operation{Key: key, Value: m.appendRequest(nil)})
+// retire takes a finished message out of the quotas. It leaves memory once the archive has it.
+func (b *outbox) retire(m *outgoing) {
+	b.open.Delete(m.id.Sequence)
+	b.chargeQuota(m, -1)
+	b.finished.Set(m.id.Sequence, m)
+	b.scheduleArchiving(m)
+}
+
+func (b *outbox) scheduleArchiving(m *outgoing) {
+	b.unwritten = append(b.unwritten, m)
+	b.scheduleWithin(&b.archiveTimer, archiveDelay)
+}
+
+func (b *outbox) archiveFinished() {
+	b.timers.Cancel(&b.archiveTimer)
+	for _, m := range b.unwritten {
+		operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), Archive: true, UseReserve: true}}
+		if m.hasProgressRecord {
+			operations = append(operations, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Delete: true})
+		}
+		b.store.Write(func(err error) {
+			if err != nil {
+				b.scheduleArchiving(m)
+				return
+			}
+			b.finished.Delete(m.id.Sequence)
+		}, operations...)
+	}
+	b.unwritten = nil
+}
+
+// deleteOldest deletes finished messages if the store is nearly full or Tuning.SentRetentionMessages is
+// exceeded. In the first case their idempotency keys stay, so that a late retry sends no duplicate.
+func (b *outbox) deleteOldest() {
+	missingBytes, retainedCount := minFreeBytes-int(b.store.GetFreeBytes()), uint64(b.tuning.SentRetentionMessages)
+	if missingBytes <= 0 && retainedCount == 0 {
+		return
+	}
+	var budget scanBudget
+	for record, err := range b.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, b.trimSequence)}) {
+		if errors.Is(err, store.ErrUnreadable) || !budget.spend(record) {
+			return
+		}
+		b.trimSequence = parseKeyNumber(record.Key)
+		isExpired := retainedCount > 0 && b.trimSequence+retainedCount <= b.lastSequence
+		if !isExpired && (missingBytes <= 0 || b.trimSequence+minSentCount > b.lastSequence) {
+			break
+		}
+		m := decodeSent(record.Value) // nil for a lost record
+		if m != nil && !b.getStatus(m).State.IsFinal() || b.open.Has(b.trimSequence) {
+			continue
+		}
+		deletions := []store.Operation{{Key: record.Key, Delete: true, Archive: true}}
+		if isExpired && m != nil {
+			deletions = append(deletions, store.Operation{Key: idempotencyPrefix + m.IdempotencyKey, Delete: true, Archive: true})
+		}
+		b.store.Write(nil, deletions...)
+		missingBytes -= len(record.Value)
+	}
+	b.trimSequence = 0 // the skipped messages may finish
+}
+
+// find returns the message with the sequence number, or an error of the store.
+func (b *outbox) find(sequence uint64) (*outgoing, error) {
+	if m := cmp.Or(b.open.Get(sequence), b.finished.Get(sequence), b.rejected.Get(sequence)); m != nil {
+		return m, nil
+	}
+	record, err := b.store.Get(formatKey(sentPrefix, sequence))
+	if m := decodeSent(record); m != nil {
+		return m, nil
+	}
+	return nil, cmp.Or(err, store.ErrCorrupt)
+}
+
+// findByKey returns the message with the idempotency key, or nil if the key is unused.
+func (b *outbox) findByKey(key string) (m *outgoing, err error) {
+	if key == "" {
+		return nil, nil
+	}
+	record, err := b.store.Get(idempotencyPrefix + key)
+	if errors.Is(err, store.ErrNotFound) {
+		return nil, nil
+	}
+	if err == nil {
+		m, err = b.find(openRecord(record).Uint())
+	}
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
+		return nil, fmt.Errorf("%w: its message was sent, and the record is deleted or damaged", ErrKeyConflict)
+	}
+	return m, err
+}
+
+// selectSent implements Endpoint.SelectSent.
+func (b *outbox) selectSent(before uint64) iter.Seq2[Status, error] {
+	records := b.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, max(before, 1)-1), IsDescending: true})
+	return func(yield func(Status, error) bool) {
+		for record, err := range records {
+			if errors.Is(err, store.ErrUnreadable) {
+				yield(Status{}, err)
+				return
+			}
+			if m := decodeSent(record.Value); m != nil && !yield(m.getStatus(m.deferred, nil), nil) {
+				return
+			}
 		}
 	}
+}
+
+// getStatus returns the status of m with the progress of its backlogs.
+func (b *outbox) getStatus(m *outgoing) Status {
+	var waiting, revoked []mesh.NodeID
+	for _, recipient := range m.deferred {
+		switch queue := b.backlogs.Get(streamKey{m.lane, recipient}); {
+		case queue != nil && queue.deliveredSequence >= m.id.Sequence:
+		case b.keyring.IsRevoked(recipient):
+			revoked = append(revoked, recipient)
+		default:
+			waiting = append(waiting, recipient)
+		}
+	}
+	return m.getStatus(waiting, revoked)
 }

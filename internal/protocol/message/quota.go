@@ -6,55 +6,98 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// maxOpenDeliveries bounds the undelivered (message, recipient) pairs up to which the outbox takes an
-// ordinary all-hands message. One drone can then hold them all when an urgent message lifts them.
+// maxOpenDeliveries bounds the undelivered (message, recipient) pairs that ordinary messages keep in the
+// outbox's memory. One drone can then hold them all when an urgent message promotes them.
 const maxOpenDeliveries = maxCustodyDeliveries
 
-// quota accounts for the undelivered messages of an outbox.
+// usage counts messages and the bytes of their bodies.
+type usage struct{ messageCount, sizeBytes int }
+
+func (u usage) add(messageCount, sizeBytes int) usage {
+	return usage{u.messageCount + messageCount, u.sizeBytes + sizeBytes}
+}
+
+func (u usage) scale(numerator, denominator int) usage {
+	return usage{u.messageCount * numerator / denominator, u.sizeBytes * numerator / denominator}
+}
+
+func (u usage) subtract(other usage) usage { return u.add(-other.messageCount, -other.sizeBytes) }
+
+func (u usage) exceeds(limit usage) bool {
+	return u.messageCount > limit.messageCount || u.sizeBytes > limit.sizeBytes
+}
+
+// streamKey names the messages of one lane to one recipient, which are delivered in order.
+type streamKey struct {
+	lane      string
+	recipient mesh.NodeID
+}
+
+// quota accounts for the undelivered messages in the memory of an outbox.
 type quota struct {
 	total         usage
-	byAccount     map[account]usage
+	byLane        map[string]usage
+	byStream      map[streamKey]usage
 	deliveryCount int // undelivered recipients of the open messages
 }
 
-// account holds the messages that one recipient lacks. Those that it shares with others count separately,
-// so that direct messages to an absent handheld do not stop its team's.
-type account struct {
-	recipient mesh.NodeID
-	isShared  bool
-}
+func newQuota() quota { return quota{byLane: map[string]usage{}, byStream: map[streamKey]usage{}} }
 
-// checkQuota returns an error that wraps ErrOutboxFull if the outbox has no room for request.
-//
-// An account may hold as much as is left below seven eighths of a limit, and always a 256th of it, so
-// backlogs never fill the outbox. Urgent messages have no accounts, and room beyond the limits.
-func (b *outbox) checkQuota(request Request, recipients []mesh.NodeID) error {
-	limit, halfCount := usage{b.tuning.MaxOutboxMessages, b.tuning.MaxOutboxBytes}, 2
-	if request.Urgent && len(request.Body) <= maxPushBytes {
-		halfCount = 4
-	} else if request.Urgent {
-		halfCount = 3
+// applyQuota returns the recipients that must get m from a backlog, or an error that wraps ErrOutboxFull.
+// A backlog starts only for the sake of another recipient, so a sender that floods is refused instead.
+func (b *outbox) applyQuota(m *outgoing, recipients []mesh.NodeID) (deferred []mesh.NodeID, err error) {
+	if !b.hasCapacity(m, len(recipients)) {
+		return nil, fmt.Errorf("%w: %d messages of %d bytes await %d deliveries", ErrOutboxFull, b.total.messageCount, b.total.sizeBytes, b.deliveryCount)
 	}
-	total := b.total.add(1, len(request.Body))
-	if b.total.messageCount > 0 && (2*total.messageCount > halfCount*limit.messageCount || 2*total.sizeBytes > halfCount*limit.sizeBytes) {
-		return fmt.Errorf("%w: %d messages of %d bytes await delivery", ErrOutboxFull, b.total.messageCount, b.total.sizeBytes)
-	}
-	if request.Channel == AllHands && 2*(b.deliveryCount+len(recipients)) > halfCount*max(maxOpenDeliveries, len(recipients)) {
-		return fmt.Errorf("%w: %d messages await %d deliveries", ErrOutboxFull, b.total.messageCount, b.deliveryCount)
-	}
-	getShare := func(limit, used int) int { return max(limit*7/8-used, limit/256, 1) }
-	share := usage{getShare(limit.messageCount, b.total.messageCount), getShare(limit.sizeBytes, b.total.sizeBytes)}
+	hasOtherRecipient, startsBacklog := false, false
 	for _, recipient := range recipients {
-		if used := b.byAccount[account{recipient, len(recipients) > 1}]; !request.Urgent && (used.messageCount >= share.messageCount || used.sizeBytes >= share.sizeBytes) {
-			return fmt.Errorf("%w: %d messages of %d bytes await delivery to %s", ErrOutboxFull, used.messageCount, used.sizeBytes, recipient)
+		switch key := (streamKey{m.lane, recipient}); {
+		case b.backlogs.Get(key).isActive():
+			deferred = append(deferred, recipient)
+		case !m.Urgent && b.isOverShare(key, len(recipients)):
+			deferred, startsBacklog = append(deferred, recipient), true
+		case recipient != b.Self.ID || len(recipients) == 1:
+			hasOtherRecipient = true
 		}
 	}
-	return nil
+	if !m.Urgent && !hasOtherRecipient && (startsBacklog || b.store.GetFreeBytes() < minFreeBytes) {
+		return nil, fmt.Errorf("%w: too many messages await delivery to %s", ErrOutboxFull, deferred[0])
+	}
+	return deferred, nil
+}
+
+func (b *outbox) getLimit() usage { return usage{b.tuning.MaxOutboxMessages, b.tuning.MaxOutboxBytes} }
+
+// hasCapacity lets one person hold 15 times what is left, so that the others always find capacity. Urgent
+// messages may exceed the limits by half, and small ones may double them.
+func (b *outbox) hasCapacity(m *outgoing, recipientCount int) bool {
+	limit, total := b.getLimit(), b.total.add(1, len(m.Body))
+	switch {
+	case b.total.messageCount == 0:
+		return true
+	case !m.Urgent:
+		return !total.exceeds(limit) && !b.byLane[m.lane].exceeds(limit.subtract(b.total).scale(15, 1))
+	case len(m.Body) > maxPushBytes && total.exceeds(limit.scale(3, 2)):
+		return false
+	}
+	return !total.exceeds(limit.scale(2, 1)) && b.deliveryCount+recipientCount <= 2*maxOpenDeliveries
+}
+
+// isOverShare lets a stream hold as much as is left below seven eighths of the limits, and always a 256th
+// of them, so that absent recipients never fill the outbox. Near maxOpenDeliveries it may hold only a few.
+func (b *outbox) isOverShare(key streamKey, recipientCount int) bool {
+	const minShareCount = 4
+	limit, used := b.getLimit(), b.byStream[key]
+	if used.messageCount >= minShareCount && b.deliveryCount+recipientCount > maxOpenDeliveries {
+		return true
+	}
+	return used.exceeds(limit.scale(1, 256)) && used.add(1, 1).exceeds(limit.scale(7, 8).subtract(b.total))
 }
 
 // chargeQuota adds m to the usage with sign 1, and removes it with sign -1.
 func (q *quota) chargeQuota(m *outgoing, sign int) {
 	q.total = q.total.add(sign, sign*len(m.Body))
+	chargeAccount(q.byLane, m.lane, m, sign)
 	for index := range m.recipients {
 		if !m.delivered.Has(index) {
 			q.chargeRecipient(m, index, sign)
@@ -64,10 +107,13 @@ func (q *quota) chargeQuota(m *outgoing, sign int) {
 
 func (q *quota) chargeRecipient(m *outgoing, index, sign int) {
 	q.deliveryCount += sign
-	charged := account{m.recipients[index], len(m.recipients) > 1}
-	if used := q.byAccount[charged].add(sign, sign*len(m.Body)); used.messageCount == 0 {
-		delete(q.byAccount, charged)
+	chargeAccount(q.byStream, streamKey{m.lane, m.recipients[index]}, m, sign)
+}
+
+func chargeAccount[Key comparable](accounts map[Key]usage, key Key, m *outgoing, sign int) {
+	if used := accounts[key].add(sign, sign*len(m.Body)); used.messageCount == 0 {
+		delete(accounts, key)
 	} else {
-		q.byAccount[charged] = used
+		accounts[key] = used
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
@@ -24,7 +25,6 @@ const (
 type receiver struct {
 	*port
 	inbox       *inbox
-	sealer      *sealer
 	arrivals    reorderBuffer
 	requests    requestWindow
 	replies     []reply // to be sent in this tick
@@ -43,9 +43,10 @@ type reply struct {
 	isNews   bool // a retry told of a message that the handheld did not know
 }
 
-func newReceiver(p *port, box *inbox, sealer *sealer) *receiver {
-	r := &receiver{port: p, inbox: box, sealer: sealer, startedAt: p.Clock.Now(), arrivals: reorderBuffer{bySender: map[mesh.NodeID][]*arrival{}}}
-	r.requests.delayDivisor, r.requests.timer.Fire = requestDelayDivisor, r.requestMessages
+func newReceiver(p *port, box *inbox) *receiver {
+	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), arrivals: newReorderBuffer()}
+	r.requests.window = newWindow(p, requestDelayDivisor)
+	r.requests.timer.Fire, r.requests.expiryTimer.Fire = r.requestMessages, r.expireRequests
 	r.replyTimer.Fire, r.expiryTimer.Fire = r.sendReplies, r.expireArrivals
 	return r
 }
@@ -67,7 +68,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 		}
 		return nil
 	}
-	plaintext, err := r.sealer.open(e, own)
+	plaintext, err := r.unseal(e, own)
 	if err != nil {
 		return err
 	}
@@ -78,7 +79,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	described, known := summary{id: e.id, predecessor: own.predecessor, sizeBytes: len(plaintext), isUrgent: e.urgent}, r.arrivals.find(e.id)
 	described.isUrgent = described.isUrgent || known != nil && known.isUrgent
 	if r.canAccept(&described) {
-		r.inbox.append(delivery, described.isUrgent)
+		r.inbox.append(delivery, r.canUseReserve(&described))
 		if known == nil || !slices.Contains(known.replyTargets, origin) {
 			r.sendReceipt(origin, e.id, e.urgent)
 		}
@@ -90,7 +91,17 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 }
 
 func (r *receiver) canAccept(described *summary) bool {
-	return r.inbox.contains(described.predecessor) && (described.isUrgent || r.inbox.makeRoom(described.sizeBytes))
+	return r.inbox.contains(described.predecessor) && r.reserveSpace(described, 0)
+}
+
+// reserveSpace reports whether the inbox would take described after aheadBytes of other messages.
+func (r *receiver) reserveSpace(described *summary, aheadBytes int) bool {
+	return r.inbox.reserveSpace(aheadBytes+described.sizeBytes, described.isUrgent) || r.canUseReserve(described)
+}
+
+// canUseReserve keeps the store's urgent reserve for a small urgent message and a few small ones before it.
+func (r *receiver) canUseReserve(described *summary) bool {
+	return described.isUrgent && described.sizeBytes <= store.MaxUrgentBytes && len(r.arrivals.bySender[described.id.Sender]) <= urgentPushRank
 }
 
 func (r *receiver) bufferMessage(described summary, delivery Delivery, origin replyTarget) {
@@ -117,35 +128,44 @@ func (r *receiver) expireArrivals() {
 	}
 }
 
-// acceptBuffered moves the messages of sender that are no longer blocked to the inbox, and lets its
-// announced ones be requested.
-func (r *receiver) acceptBuffered(sender mesh.NodeID) {
-	if len(r.arrivals.bySender[sender]) == 0 {
-		return
+// acceptBuffered moves the messages of handheld that are no longer blocked to the inbox, and lets its
+// announced ones be requested. A message may wait for one that was sent before a restart, under another ID.Sender.
+func (r *receiver) acceptBuffered(handheld mesh.NodeID) {
+	for previousCount := -1; previousCount != r.arrivals.arrivalCount; {
+		previousCount = r.arrivals.arrivalCount
+		for _, sender := range r.arrivals.senders[handheld] {
+			r.acceptStream(sender)
+		}
 	}
-	var stream ID // the latest cursor that was looked up, which saves most lookups of a long list
-	r.arrivals.remove(sender, func(current *arrival) bool {
-		if current.state == arrivalReceived && !r.inbox.contains(current.id) && r.canAccept(&current.summary) {
-			r.inbox.append(current.delivery, current.isUrgent)
-			stream = current.id
-		} else if stream.Sender != current.id.Sender {
-			stream = r.inbox.getStreamCursor(current.id.Sender)
-		}
-		if current.id.Sequence > stream.Sequence {
-			return false
-		}
-		for _, target := range current.replyTargets {
-			r.sendReceipt(target, current.id, current.isUrgent)
-		}
-		return true
-	})
-	r.scheduleRequests(sender)
+	for _, sender := range r.arrivals.senders[handheld] {
+		r.scheduleRequests(sender)
+	}
 }
 
-// retryBuffered is called when a full inbox may have room again.
+// acceptStream accepts what it can of the arrivals of sender, and sends the receipts of all that the inbox contains.
+func (r *receiver) acceptStream(sender mesh.Peer) {
+	arrivals := r.arrivals.bySender[sender]
+	for _, current := range arrivals {
+		if current.state == arrivalReceived && !r.inbox.contains(current.id) && r.canAccept(&current.summary) {
+			r.inbox.append(current.delivery, r.canUseReserve(&current.summary))
+		}
+	}
+	for ; len(arrivals) > 0 && r.inbox.contains(arrivals[0].id); arrivals = arrivals[1:] {
+		for _, target := range arrivals[0].replyTargets {
+			r.sendReceipt(target, arrivals[0].id, arrivals[0].isUrgent)
+		}
+		r.arrivals.release(arrivals[0])
+		arrivals[0] = nil
+	}
+	r.arrivals.setArrivals(sender, arrivals)
+}
+
+// retryBuffered is called when a full inbox may have space again.
 func (r *receiver) retryBuffered() {
-	for _, sender := range slices.Sorted(maps.Keys(r.arrivals.bySender)) {
-		r.acceptBuffered(sender)
+	if r.inbox.isFull {
+		for _, handheld := range slices.Sorted(maps.Keys(r.arrivals.senders)) {
+			r.acceptBuffered(handheld)
+		}
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	// minArrivalsPerSender are admitted beyond maxArrivals, so that blocked senders cannot stop the others.
 	minArrivalsPerSender = 8
 	// maxBufferedBytes bounds the content. A message beyond it is kept as a summary and requested in its turn.
-	maxBufferedBytes = 2 << 20
+	maxBufferedBytes = 8 << 20
 	arrivalTimeout   = 4 * maxRetryInterval
 	maxReplyTargets  = 4
 )
@@ -39,9 +39,8 @@ type arrival struct {
 	requestCount    int         // since the latest announcement
 	replyTargets    []replyTarget
 	heardAt         time.Duration
-	requestedAt     time.Duration
-	isRequestUrgent bool // the priority of the latest request
-	isOnItsWay      bool // it and its predecessors are received or requested; valid during requestFrom
+	request         flight // the latest one
+	isRequestUrgent bool
 }
 
 // replyTarget is a holder that is owed a receipt.
@@ -50,32 +49,34 @@ type replyTarget struct {
 	isFlood bool
 }
 
-// reorderBuffer holds the arrivals of each sender, ascending by sequence number. A predecessor always has
+// reorderBuffer holds the arrivals of each ID.Sender, ascending by sequence number. A predecessor always has
 // the lower one.
 type reorderBuffer struct {
-	bySender      map[mesh.NodeID][]*arrival
+	bySender      map[mesh.Peer][]*arrival
+	senders       map[mesh.NodeID][]mesh.Peer // the keys of bySender, by handheld
 	arrivalCount  int
 	bufferedBytes int
 }
 
+func newReorderBuffer() reorderBuffer {
+	return reorderBuffer{bySender: map[mesh.Peer][]*arrival{}, senders: map[mesh.NodeID][]mesh.Peer{}}
+}
+
 func (b *reorderBuffer) findIndex(id ID) (index int, found bool) {
-	return slices.BinarySearchFunc(b.bySender[id.Sender.ID], id, func(a *arrival, id ID) int {
-		return cmp.Or(cmp.Compare(a.id.Sequence, id.Sequence), cmp.Compare(a.id.Sender.Incarnation, id.Sender.Incarnation))
-	})
+	return slices.BinarySearchFunc(b.bySender[id.Sender], id.Sequence, func(a *arrival, sequence uint64) int { return cmp.Compare(a.id.Sequence, sequence) })
 }
 
 // find returns the arrival of id, or nil.
 func (b *reorderBuffer) find(id ID) *arrival {
 	if index, found := b.findIndex(id); found {
-		return b.bySender[id.Sender.ID][index]
+		return b.bySender[id.Sender][index]
 	}
 	return nil
 }
 
-// record returns the arrival of described, which it adds if necessary, or nil if there is no room. An
-// urgent message lifts the earlier ones of its sender.
+// record returns the arrival of described, which it adds if necessary, or nil if the buffer is full.
 func (b *reorderBuffer) record(described summary, origin replyTarget, now time.Duration) *arrival {
-	sender := described.id.Sender.ID
+	sender := described.id.Sender
 	index, found := b.findIndex(described.id)
 	arrivals := b.bySender[sender]
 	if !found {
@@ -86,20 +87,34 @@ func (b *reorderBuffer) record(described summary, origin replyTarget, now time.D
 			// Keep the messages that are due first, or a buffer full of later ones stalls the stream.
 			b.release(arrivals[count-1])
 			arrivals = arrivals[:count-1]
+		} else if count == 0 {
+			b.senders[sender.ID] = append(b.senders[sender.ID], sender)
 		}
 		arrivals = slices.Insert(arrivals, index, &arrival{summary: described})
 		b.bySender[sender], b.arrivalCount = arrivals, b.arrivalCount+1
 	}
 	recorded := arrivals[index]
-	if recorded.heardAt = now; len(recorded.replyTargets) < maxReplyTargets && !slices.Contains(recorded.replyTargets, origin) {
+	recorded.heardAt = now
+	if len(recorded.replyTargets) < maxReplyTargets && !slices.Contains(recorded.replyTargets, origin) {
 		recorded.replyTargets = append(recorded.replyTargets, origin)
 	}
 	if described.isUrgent || index+1 < len(arrivals) && arrivals[index+1].isUrgent {
-		for recorded.isUrgent = true; index > 0 && !arrivals[index-1].isUrgent; index-- {
-			arrivals[index-1].isUrgent = true
-		}
+		b.escalateThrough(described.id)
 	}
 	return recorded
+}
+
+// escalateThrough makes the arrival of id and those that it waits for urgent, also across a restart of their sender.
+func (b *reorderBuffer) escalateThrough(id ID) {
+	index, found := b.findIndex(id)
+	if !found {
+		return
+	}
+	arrivals := b.bySender[id.Sender]
+	for arrivals[index].isUrgent = true; index > 0 && !arrivals[index-1].isUrgent; index-- {
+		arrivals[index-1].isUrgent = true
+	}
+	b.escalateThrough(arrivals[0].predecessor)
 }
 
 func (b *reorderBuffer) release(removed *arrival) {
@@ -107,26 +122,29 @@ func (b *reorderBuffer) release(removed *arrival) {
 	b.bufferedBytes -= len(removed.delivery.Body)
 }
 
-// remove calls shouldRemove once for each arrival of sender, in order.
-func (b *reorderBuffer) remove(sender mesh.NodeID, shouldRemove func(*arrival) bool) {
-	arrivals := b.bySender[sender]
-	kept := arrivals[:0]
-	for _, current := range arrivals {
-		if shouldRemove(current) {
-			b.release(current)
-		} else {
-			kept = append(kept, current)
-		}
+// setArrivals stores what is left of the arrivals of sender after some were released.
+func (b *reorderBuffer) setArrivals(sender mesh.Peer, arrivals []*arrival) {
+	if len(arrivals) > 0 {
+		b.bySender[sender] = arrivals
+		return
 	}
-	clear(arrivals[len(kept):])
-	if b.bySender[sender] = kept; len(kept) == 0 {
-		delete(b.bySender, sender)
+	delete(b.bySender, sender)
+	// A caller may be iterating over the previous slice.
+	b.senders[sender.ID] = slices.DeleteFunc(slices.Clone(b.senders[sender.ID]), func(listed mesh.Peer) bool { return listed == sender })
+	if len(b.senders[sender.ID]) == 0 {
+		delete(b.senders, sender.ID)
 	}
 }
 
 // expire removes the arrivals that no holder has mentioned lately. The order of senders does not matter.
 func (b *reorderBuffer) expire(now time.Duration) {
-	for sender := range b.bySender {
-		b.remove(sender, func(current *arrival) bool { return now-current.heardAt > arrivalTimeout })
+	for sender, arrivals := range b.bySender {
+		b.setArrivals(sender, slices.DeleteFunc(arrivals, func(current *arrival) bool {
+			isExpired := now-current.heardAt > arrivalTimeout
+			if isExpired {
+				b.release(current)
+			}
+			return isExpired
+		}))
 	}
 }

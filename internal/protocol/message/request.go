@@ -12,7 +12,7 @@ import (
 // normalizeRequest checks the limits of request and returns it with sorted, distinct recipients.
 func normalizeRequest(request Request) (Request, error) {
 	request.Recipients = slices.Compact(slices.Sorted(slices.Values(request.Recipients)))
-	maxBodyBytes := MaxBodyBytes
+	maxBodyBytes := min(MaxBodyBytes, maxEnvelopeBytes-len(request.Recipients)*maxUnsealedSlotBytes)
 	if request.Channel == AllHands {
 		maxBodyBytes = MaxAllHandsBodyBytes
 	}
@@ -32,8 +32,10 @@ func normalizeRequest(request Request) (Request, error) {
 	switch count := len(request.Recipients); {
 	case request.Channel == AllHands && count > 0:
 		return request, fmt.Errorf("%w: channel %q takes no recipients", ErrInvalidRequest, AllHands)
-	case request.Channel != AllHands && (count == 0 || count > MaxRecipients):
-		return request, fmt.Errorf("%w: %d recipients, expected 1 to %d", ErrInvalidRequest, count, MaxRecipients)
+	case request.Channel != AllHands && count == 0:
+		return request, fmt.Errorf("%w: 0 recipients, expected at least 1", ErrInvalidRequest)
+	case len(request.RecipientPhones) > MaxRecipientPhones:
+		return request, fmt.Errorf("%w: %d persons are addressed by name, expected at most %d", ErrInvalidRequest, len(request.RecipientPhones), MaxRecipientPhones)
 	}
 	return request, nil
 }
@@ -64,9 +66,16 @@ func resolveRecipients(request Request, keyring *identity.Keyring) ([]mesh.NodeI
 	return recipients, nil
 }
 
-// isSameRequest ignores the recipients of a channel, whose members may have changed since the first request.
+// isSameRequest ignores the recipients of a channel or an Address, which may have changed since the first request.
 func isSameRequest(a, b Request) bool {
-	return a.Channel == b.Channel && a.ContentType == b.ContentType && a.Urgent == b.Urgent &&
-		a.SenderPhone == b.SenderPhone && slices.Equal(a.RecipientPhones, b.RecipientPhones) &&
-		bytes.Equal(a.Body, b.Body) && (a.Channel != "" || slices.Equal(a.Recipients, b.Recipients))
+	if a.ContentType != b.ContentType || a.Urgent != b.Urgent || a.SenderPhone != b.SenderPhone || !bytes.Equal(a.Body, b.Body) {
+		return false
+	}
+	if a.Address != "" && a.Address == b.Address {
+		return true
+	}
+	listPhones := func(request Request) []Phone {
+		return slices.DeleteFunc(slices.Clone(request.RecipientPhones), func(phone Phone) bool { return phone.Callsign == "" })
+	}
+	return a.Channel == b.Channel && slices.Equal(listPhones(a), listPhones(b)) && (a.Channel != "" || slices.Equal(a.Recipients, b.Recipients))
 }

@@ -1,109 +1,134 @@
 package message
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
 	totalsKey  = "m/n"
 	evictedKey = "m/e"
-	readKey    = "m/r"
+	// readPrefix precedes the name of a reader. The value is the cursor that it has acknowledged.
+	readPrefix = "m/r"
 	// inboxFault is the name of the fault of a full inbox.
 	inboxFault = "inbox"
-	// maxInboxToFreeRatio keeps the inbox from taking more than three quarters of the space that the store has for it.
-	maxInboxToFreeRatio = 3
-	// maxEvictionCount bounds the deletions for one arrival.
-	maxEvictionCount = 256
+	// The inbox may hold this many times the store's free space, and so takes at most three quarters of the
+	// store, or 15/16 for the sake of an urgent message.
+	maxInboxToFreeRatio, maxUrgentToFreeRatio = 3, 15
+	// reclaimInterval is how often space is reclaimed without a new message. A deletion takes about as long to free it.
+	reclaimInterval = time.Second
 )
 
-// retention is the size of an inbox, and how much of it has been read or deleted.
+// retention is the size of an inbox, and how much of it has been acknowledged or deleted.
 type retention struct {
 	retained      usage
-	evictedCursor uint64 // the highest cursor that was deleted
-	readCursor    uint64
-	isFull        bool // the latest ordinary message found no room
-}
-
-// usage counts messages and the bytes of their bodies.
-type usage struct{ messageCount, sizeBytes int }
-
-func (u usage) add(messageCount, sizeBytes int) usage {
-	return usage{u.messageCount + messageCount, u.sizeBytes + sizeBytes}
+	evictedCursor uint64            // the highest cursor that was deleted
+	scannedCursor uint64            // no entry up to it is deletable
+	readCursors   map[string]uint64 // by reader
+	listReaders   func(Delivery) []string
+	slowestReader string // has not acknowledged the oldest entry that could not be deleted
+	isFull        bool   // the latest ordinary message did not fit
 }
 
 func (b *inbox) loadRetention() {
-	openValue := func(key string) *wire.Reader {
-		value, _ := b.store.Get(key) // a nil value decodes as zeros
-		return openRecord(value)
+	b.readCursors, b.listReaders = map[string]uint64{}, func(Delivery) []string { return []string{""} }
+	for record := range readResident(b.store, readPrefix) {
+		b.readCursors[record.Key[len(readPrefix):]] = openRecord(record.Value).Uint()
 	}
-	b.evictedCursor, b.readCursor = openValue(evictedKey).Uint(), openValue(readKey).Uint()
-	totals := openValue(totalsKey)
-	if b.retained = (usage{int(totals.Int()), int(totals.Int())}); totals.Err() != nil {
-		b.retained = usage{}
-		b.visit(0, false, func(delivery Delivery) bool {
-			b.retained = b.retained.add(1, len(delivery.Body))
-			return true
-		})
+	for record := range readResident(b.store, evictedKey) {
+		b.evictedCursor = openRecord(record.Value).Uint()
+	}
+	for record := range readResident(b.store, totalsKey) {
+		totals := openRecord(record.Value)
+		b.retained, b.lastCursor = usage{int(totals.Int()), int(totals.Int())}, totals.Uint()
 	}
 }
 
-func (b *inbox) encodeTotals(added usage) store.Operation {
-	return store.Operation{Key: totalsKey, Value: beginRecord().Int(int64(b.retained.messageCount + added.messageCount)).Int(int64(b.retained.sizeBytes + added.sizeBytes))}
+func encodeTotals(retained usage, lastCursor uint64) store.Operation {
+	return store.Operation{Key: totalsKey, Value: beginRecord().Int(int64(retained.messageCount)).Int(int64(retained.sizeBytes)).Uint(lastCursor)}
 }
 
-// markRead reports whether cursor is beyond the previous one.
-func (b *inbox) markRead(cursor uint64) bool {
-	if cursor = min(cursor, b.lastCursor); cursor <= b.readCursor {
-		return false
+// acknowledge implements Endpoint.Acknowledge.
+func (b *inbox) acknowledge(reader string, cursor uint64) {
+	if previous := b.readCursors[reader]; previous < cursor && cursor <= b.lastCursor {
+		b.readCursors[reader], b.scannedCursor = cursor, min(b.scannedCursor, previous)
+		b.store.Write(nil, store.Operation{Key: readPrefix + reader, Value: beginRecord().Uint(cursor), UseReserve: true})
 	}
-	b.readCursor = cursor
-	b.store.Write(nil, store.Operation{Key: readKey, Value: beginRecord().Uint(cursor)})
-	return true
 }
 
-// makeRoom reports whether an ordinary message of sizeBytes may be added. It deletes the oldest entries
-// that have been read if that is necessary, and never another.
-func (b *inbox) makeRoom(sizeBytes int) bool {
-	incoming, freeBytes := usage{1, sizeBytes}, int(b.store.GetFreeBytes())
-	if freeBytes < sizeBytes {
-		return false // the store reports its own fault, which may be brief, so nothing is deleted for it
-	}
+// hasSpace reports whether the inbox and incoming are within the limits. Only the store's space limits
+// an urgent message and those that it waits for.
+func (b *inbox) hasSpace(incoming usage, isUrgent bool) bool {
 	for _, batch := range []*inboxBatch{b.writing, b.queued} {
 		if batch != nil {
 			incoming = incoming.add(batch.added.messageCount, batch.added.sizeBytes)
 		}
 	}
+	freeBytes, total := int(b.store.GetFreeBytes()), b.retained.add(incoming.messageCount, incoming.sizeBytes)
 	limit := usage{b.tuning.InboxRetentionMessages, min(b.tuning.InboxRetentionBytes, maxInboxToFreeRatio*freeBytes)}
-	hasRoom := func() bool {
-		total := b.retained.add(incoming.messageCount, incoming.sizeBytes)
-		return total.messageCount <= 1 || total.messageCount <= limit.messageCount && total.sizeBytes <= limit.sizeBytes
+	if isUrgent {
+		limit = usage{math.MaxInt, maxUrgentToFreeRatio * freeBytes}
 	}
-	if !hasRoom() && b.readCursor > b.evictedCursor && len(b.unarchived) == 0 {
-		b.evictUntil(hasRoom)
-	}
-	if b.isFull = !hasRoom(); !b.isFull {
+	return incoming.sizeBytes+incoming.messageCount*summaryBytes <= freeBytes && (total.messageCount <= 1 || !total.exceeds(limit))
+}
+
+// reserveSpace reports whether a message of sizeBytes may be added, after deleting acknowledged entries if necessary.
+func (b *inbox) reserveSpace(sizeBytes int, isUrgent bool) bool {
+	incoming := usage{1, sizeBytes}
+	b.isFull = !b.evictAcknowledged(incoming)
+	if !b.isFull {
 		b.SetFault(inboxFault, "")
 		return true
 	}
 	b.Counters["message_inbox_refusals"]++
-	b.SetFault(inboxFault, fmt.Sprintf("the inbox is full with %d messages of %d bytes: ordinary messages wait on the drones until older ones are read",
-		b.retained.messageCount, b.retained.sizeBytes))
-	return false
+	reader := "the owner"
+	if b.slowestReader != "" {
+		reader = b.slowestReader
+	}
+	b.SetFault(inboxFault, fmt.Sprintf("the inbox is full with %d messages of %d bytes: ordinary messages wait on the drones until %s acknowledges older ones",
+		b.retained.messageCount, b.retained.sizeBytes, reader))
+	return isUrgent && b.hasSpace(incoming, true)
 }
 
-func (b *inbox) evictUntil(hasRoom func() bool) {
+// evictAcknowledged deletes the oldest entries that all their readers have acknowledged, until incoming fits.
+// It reports whether it does.
+func (b *inbox) evictAcknowledged(incoming usage) bool {
+	if b.hasSpace(incoming, false) {
+		return true
+	}
+	var lastRead uint64
+	for _, cursor := range b.readCursors {
+		lastRead = max(lastRead, cursor)
+	}
+	if b.scannedCursor >= lastRead || b.isMigrating {
+		return false
+	}
 	var deletions []store.Operation
-	b.visit(b.evictedCursor+1, false, func(oldest Delivery) bool {
-		if oldest.Cursor > b.readCursor {
-			return false
+	var budget scanBudget
+	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, b.scannedCursor+1)}) {
+		if errors.Is(err, store.ErrUnreadable) || !budget.spend(record) || parseKeyNumber(record.Key) > lastRead || b.hasSpace(incoming, false) {
+			break
 		}
-		b.retained, b.evictedCursor = b.retained.add(-1, -len(oldest.Body)), oldest.Cursor
-		deletions = append(deletions, store.Operation{Key: formatKey(deliveryPrefix, oldest.Cursor), Delete: true, Archive: true})
-		return !hasRoom() && len(deletions) < maxEvictionCount
-	})
-	b.Counters["message_inbox_evictions"] += uint64(len(deletions))
-	b.store.Write(nil, append(deletions, b.encodeTotals(usage{}), store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true})...)
+		entry, _ := decodeDelivery(record) // a lost entry has only its cursor, and waits for every reader
+		b.scannedCursor = entry.Cursor
+		readers := b.listReaders(entry)
+		if index := slices.IndexFunc(readers, func(reader string) bool { return b.readCursors[reader] < entry.Cursor }); index >= 0 {
+			b.slowestReader = readers[index]
+			continue
+		}
+		b.retained, b.evictedCursor = b.retained.add(-1, -len(entry.Body)), max(b.evictedCursor, entry.Cursor)
+		deletions = append(deletions, store.Operation{Key: record.Key, Delete: true, Archive: true})
+	}
+	if len(deletions) > 0 {
+		// The deletions are a write of their own, because a full store never refuses that.
+		b.Counters["message_inbox_evictions"] += uint64(len(deletions))
+		b.store.Write(nil, encodeTotals(b.retained, b.lastCursor), store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true})
+		b.store.Write(nil, deletions...)
+	}
+	return b.hasSpace(incoming, false)
 }

@@ -30,7 +30,7 @@ func TestFullInboxDeletesNothingUnreadAndTakesUrgentMessages(t *testing.T) {
 	s.Run(100 * time.Millisecond)
 	require.Len(t, s.readBodies(1), 5)
 
-	recipient.MarkRead(recipient.ReadInbox(0, 3)[2].Cursor)
+	recipient.Acknowledge("", recipient.ReadInbox(0, 3)[2].Cursor)
 	s.Run(20 * time.Second)
 	require.Equal(t, []string{bodies[2], "mayday", bodies[3], bodies[4]}, s.readBodies(1))
 
@@ -61,7 +61,7 @@ func TestReadEntriesAreDeletedOnceAndReportedAsAGap(t *testing.T) {
 		}
 		return true
 	}
-	s.handhelds[1].ObserveInbox(func(delivery Delivery) { s.handhelds[1].MarkRead(delivery.Cursor) })
+	s.handhelds[1].ObserveInbox(func(delivery Delivery) { s.handhelds[1].Acknowledge("", delivery.Cursor) })
 	bodies, _ := s.sendNumbered(0, 1, 10)
 	s.waitUntilIdle()
 	s.Run(2 * time.Second)
@@ -74,12 +74,10 @@ func TestReadEntriesAreDeletedOnceAndReportedAsAGap(t *testing.T) {
 	recipient := s.handhelds[1]
 	inbox := recipient.ReadInbox(0, 10)
 	evicted, newest := recipient.GetInboxRange()
-	require.Equal(t, []uint64{inbox[0].Cursor - 1, inbox[3].Cursor, inbox[3].Cursor}, []uint64{evicted, newest, recipient.GetReadCursor()})
-	require.Equal(t, inbox[2:3], recipient.ReadInbox(recipient.GetInboxTailCursor(2), 1))
-	require.Equal(t, []Delivery{inbox[2], inbox[1]}, recipient.ReadInboxBefore(inbox[3].Cursor, 2))
-	cursor, hasGap := recipient.ResolveCursor(evicted - 1)
-	require.Equal(t, []any{evicted, true}, []any{cursor, hasGap})
-	history := s.handhelds[0].List(10)
+	require.Equal(t, []uint64{inbox[0].Cursor - 1, inbox[3].Cursor, inbox[3].Cursor}, []uint64{evicted, newest, recipient.GetReadCursor("")})
+	cursor, hasGap := recipient.ResolveCursor("", evicted-1)
+	require.Equal(t, []any{evicted - 1, true}, []any{cursor, hasGap})
+	history := s.listSent(0)
 	require.Len(t, history, 3)
 	require.Greater(t, history[0].ID.Sequence, history[1].ID.Sequence)
 	require.Equal(t, Delivered, history[0].State)
@@ -98,8 +96,8 @@ func TestKeysAndStatusesLastAndLeaveMemory(t *testing.T) {
 	s.waitUntilIdle()
 	s.Run(10 * time.Second)
 	box := s.handhelds[0].outbox
-	require.Zero(t, box.finished.Len()+len(box.keys)+len(box.byAccount))
-	box.store.Scan("", func(key string, _ []byte) { t.Errorf("the log still has the key %q", key) })
+	require.Zero(t, box.finished.Len()+len(box.byLane)+len(box.byStream))
+	require.Empty(t, slices.Collect(readResident(box.store, "")))
 	s.restartHandheld(0, nil)
 
 	require.Equal(t, ids[0], s.sendRequest(0, requests[0]))
@@ -109,8 +107,7 @@ func TestKeysAndStatusesLastAndLeaveMemory(t *testing.T) {
 	require.ErrorIs(t, err, ErrKeyConflict)
 	newest := s.sendText(0, "new", 1)
 	require.EqualValues(t, messageCount+1, newest.Sequence)
-	page := s.handhelds[0].List(2)
-	page = append(page, s.handhelds[0].SelectSent(page[1].ID.Sequence, math.MaxInt)()...)
+	page := s.listSent(0)
 	require.Len(t, page, messageCount+1)
 	require.Equal(t, []ID{newest, ids[messageCount-1], ids[0]}, []ID{page[0].ID, page[1].ID, page[messageCount].ID})
 }
@@ -127,7 +124,7 @@ func TestCursorAheadOfARolledBackInboxRepeatsAndHidesNothing(t *testing.T) {
 		node.Process.SetSkew(clockOffset, 0)
 		s.handhelds[1] = s.startHandheld(node)
 		readNew := func() []Delivery {
-			cursor, hasGap := s.handhelds[1].ResolveCursor(saved)
+			cursor, hasGap := s.handhelds[1].ResolveCursor("", saved)
 			require.True(t, hasGap)
 			return s.handhelds[1].ReadInbox(cursor, 10)
 		}
@@ -138,7 +135,7 @@ func TestCursorAheadOfARolledBackInboxRepeatsAndHidesNothing(t *testing.T) {
 	}
 }
 
-func TestInboxOfAnEarlierReleaseIsReadWholeWhileItMovesToTheArchive(t *testing.T) {
+func TestInboxOfAnEarlierReleaseMovesToTheArchiveWholeDespiteACrash(t *testing.T) {
 	const entryCount = 100
 	for crashStep := range 8 {
 		s := newSwarm(t, uint64(crashStep), 2, 2)
@@ -146,19 +143,83 @@ func TestInboxOfAnEarlierReleaseIsReadWholeWhileItMovesToTheArchive(t *testing.T
 		for number := range uint64(entryCount) {
 			bodies = append(bodies, fmt.Sprint(number, strings.Repeat("x", 40_000)))
 			id := ID{mesh.Peer{ID: mesh.HandheldID(0), Incarnation: 7}, number + 1}
-			record := encodeDelivery(Delivery{Cursor: 500 + number, ID: id, Content: Content{Body: []byte(bodies[number])}}).Value
-			s.handhelds[1].Store.Write(nil, store.Operation{Key: formatKey(unarchivedPrefix, 500+number), Value: record})
+			record := encodeDelivery(Delivery{Cursor: 500 + number, ID: id, Content: Content{Body: []byte(bodies[number])}}, false).Value
+			record = record[:len(record)-2] // the distance to the previous cursor is new
+			s.handhelds[1].Store.Write(nil, store.Operation{Key: formatKey(legacyDeliveryPrefix, 500+number), Value: record})
 		}
 		s.Run(2 * time.Second)
 		s.restartHandheld(1, nil)
 		s.Run(time.Duration(crashStep) * 3 * mesh.TickInterval)
-		require.Equal(t, bodies, s.readBodies(1))
+		readCount := 0
+		for _, err := range s.handhelds[1].SelectInbox(math.MaxUint64, true) {
+			readCount++
+			if err != nil {
+				require.ErrorIs(t, err, store.ErrUnreadable)
+				readCount = entryCount
+			}
+		}
+		require.Equal(t, entryCount, readCount, "a read during the move returns everything or fails")
 		s.restartHandheld(1, nil)
-		require.Len(t, s.handhelds[1].ReadInboxBefore(math.MaxUint64, 2*entryCount), entryCount)
 		s.waitForState(s.sendText(0, "new", 1), Delivered)
 		s.Run(time.Second)
 		require.Equal(t, append(bodies, "new"), s.readBodies(1))
-		require.Empty(t, s.handhelds[1].inbox.unarchived)
+		require.Empty(t, slices.Collect(readResident(s.handhelds[1].Store, legacyDeliveryPrefix)))
 		require.Equal(t, entryCount+1, s.handhelds[1].inbox.retained.messageCount)
 	}
+}
+
+func TestEntryIsDeletedOnlyAfterAllItsReadersAcknowledgeIt(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2, func(s *swarm) { s.tuning.InboxRetentionMessages = 3 })
+	recipient := s.handhelds[1]
+	recipient.SetReaders(func(entry Delivery) []string { return strings.Fields(string(entry.Body)) })
+	for _, readers := range []string{"Anna Ben", "Ben", "Anna", "fourth", "fifth", "sixth"} {
+		s.sendText(0, readers, 1)
+	}
+	s.Run(time.Second)
+	_, third := recipient.GetInboxRange()
+	recipient.Acknowledge("Anna", third)
+	s.Run(time.Second)
+	require.Equal(t, []string{"Anna Ben", "Ben", "fourth"}, s.readBodies(1))
+	_, hasGap := recipient.ResolveCursor("Ben", third-2)
+	require.False(t, hasGap)
+	recipient.Acknowledge("Ben", third)
+	s.Run(time.Second)
+	require.Equal(t, []string{"fourth", "fifth", "sixth"}, s.readBodies(1))
+}
+
+func TestBacklogBeforeAMaydayLeavesSpaceForOtherMaydaysAndDrainsOnceRead(t *testing.T) {
+	const messageCount = 160
+	s := newSwarm(t, 1, 2, 3)
+	s.CapacityBytes = 4 << 20
+	s.restartHandheld(1, virtual.NewDisk())
+	for range messageCount {
+		s.sendText(0, strings.Repeat("x", 44_000), 1)
+	}
+	first := s.sendMayday(0, 1)
+	s.Run(20 * time.Second)
+	fillStore(s, s.handhelds[1].Store)
+	s.sendText(2, "before the mayday", 1)
+	others := []ID{s.sendMayday(2, 1), s.sendMayday(1, 2)}
+	s.Run(300 * time.Millisecond)
+	require.Equal(t, []State{Delivered, Delivered}, []State{s.getStatus(others[0]).State, s.getStatus(others[1]).State})
+	s.waitUntil("the first mayday is delivered", func() bool {
+		_, newest := s.handhelds[1].GetInboxRange()
+		s.handhelds[1].Acknowledge("", newest)
+		return s.getStatus(first).State == Delivered
+	})
+	require.EqualValues(t, messageCount+3, s.handhelds[1].Environment.Counters["message_delivered"])
+}
+
+func TestSentMessagesNeverFillTheStoreAndTheirKeysStayUsed(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.CapacityBytes = 24 << 20
+	s.restartHandheld(0, virtual.NewDisk())
+	request := buildRequest(strings.Repeat("x", 45_000), 1)
+	for number := range 800 {
+		request.IdempotencyKey = fmt.Sprint(number)
+		s.waitForState(s.sendRequest(0, request), Delivered)
+	}
+	request.IdempotencyKey = "0"
+	_, err := s.handhelds[0].Send(request)
+	require.ErrorIs(t, err, ErrKeyConflict)
 }

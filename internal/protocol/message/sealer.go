@@ -15,55 +15,50 @@ const (
 	contentKeyBytes = 32
 )
 
-// sealer encrypts and authenticates content from sender to recipient.
+// seal fills in the sealed fields of e with the content of m, encrypted and authenticated for its recipients.
 //
 // With one recipient, the slot holds the content under the pair's key. With several, the content is
 // encrypted once under a fresh key, and each slot holds that key bound to a digest of the ciphertext,
-// so that one recipient cannot forge content for another. An all-hands message is encrypted under
+// so that one recipient cannot forge content for another. A message with an audience is encrypted under
 // the latest key that all handhelds share, and signed.
-type sealer struct {
-	keyring *identity.Keyring
-	entropy io.Reader
-}
-
-// seal fills in the sealed fields of e.
-func (s *sealer) seal(e *envelope, plaintext []byte) {
-	if e.isAllHands() {
-		for latest := range s.keyring.IterateGroupCiphers(e.id.Sender.ID) {
-			ciphertext := s.encrypt(latest, plaintext, nil)
-			e.shared = append(ciphertext, s.keyring.Sign(buildSignedData(e, ciphertext))...)
+func (p *port) seal(e *envelope, m *outgoing) {
+	plaintext := appendContent(make([]byte, 0, len(m.Body)+32), m.Content, m.sentAt)
+	if e.hasAudience() {
+		for latest := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
+			ciphertext := p.encrypt(latest, plaintext, nil)
+			e.shared = append(ciphertext, p.keyring.Sign(buildSignedData(e, ciphertext))...)
 			break
 		}
 		return
 	}
 	if len(e.slots) > 1 {
-		key := s.drawBytes(contentKeyBytes)
-		e.shared = s.encrypt(identity.NewCipher([contentKeyBytes]byte(key)), plaintext, nil)
+		key := p.drawBytes(contentKeyBytes)
+		e.shared = p.encrypt(identity.NewCipher([contentKeyBytes]byte(key)), plaintext, nil)
 		plaintext = key
 	}
 	for index, own := range e.slots {
 		// The slot of a recipient that was revoked after Send stays empty.
-		if aead, err := s.keyring.GetSealer(own.recipient, identity.PurposeMessage); err == nil {
-			e.slots[index].sealed = s.encrypt(aead, plaintext, buildAssociatedData(e, own))
+		if aead, err := p.keyring.GetSealer(own.recipient, identity.PurposeMessage); err == nil {
+			e.slots[index].sealed = p.encrypt(aead, plaintext, buildAssociatedData(e, own))
 		}
 	}
 }
 
-// open returns the plaintext of e in a new slice.
-func (s *sealer) open(e *envelope, own slot) ([]byte, error) {
-	if e.isAllHands() {
+// unseal returns the plaintext of e in a new slice.
+func (p *port) unseal(e *envelope, own slot) ([]byte, error) {
+	if e.hasAudience() {
 		length := len(e.shared) - ed25519.SignatureSize
-		if length < 0 || !s.keyring.Verify(e.id.Sender.ID, buildSignedData(e, e.shared[:length]), e.shared[length:]) {
+		if length < 0 || !p.keyring.Verify(e.id.Sender.ID, buildSignedData(e, e.shared[:length]), e.shared[length:]) {
 			return nil, wire.ErrMalformed
 		}
-		for aead := range s.keyring.IterateGroupCiphers(e.id.Sender.ID) {
+		for aead := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
 			if plaintext, err := decrypt(aead, e.shared[:length], nil); err == nil {
 				return plaintext, nil
 			}
 		}
 		return nil, wire.ErrMalformed // its key is still on the way, and the message will be announced again
 	}
-	aead, err := s.keyring.GetOpener(e.id.Sender.ID, identity.PurposeMessage)
+	aead, err := p.keyring.GetOpener(e.id.Sender.ID, identity.PurposeMessage)
 	if err != nil {
 		return nil, err
 	}
@@ -90,17 +85,17 @@ func buildAssociatedData(e *envelope, own slot) []byte {
 	return data
 }
 
-func (s *sealer) drawBytes(count int) []byte {
+func (p *port) drawBytes(count int) []byte {
 	random := make([]byte, count)
-	if _, err := io.ReadFull(s.entropy, random); err != nil {
+	if _, err := io.ReadFull(p.Entropy, random); err != nil {
 		panic(err) // neither the system's generator nor a seeded one can fail
 	}
 	return random
 }
 
 // encrypt returns a random nonce followed by the ciphertext.
-func (s *sealer) encrypt(aead cipher.AEAD, plaintext, associatedData []byte) []byte {
-	nonce := s.drawBytes(nonceBytes)
+func (p *port) encrypt(aead cipher.AEAD, plaintext, associatedData []byte) []byte {
+	nonce := p.drawBytes(nonceBytes)
 	return aead.Seal(nonce, nonce, plaintext, associatedData)
 }
 

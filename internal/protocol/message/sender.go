@@ -27,10 +27,7 @@ type transmission struct {
 	blockedCount int
 	isUrgent     bool // urgent itself, or lifted by a later urgent message
 	queuedAt     time.Duration
-	sealer       *sealer
 	envelope     *envelope
-	// previousAllHands is the predecessor that the envelope of an all-hands message names by default.
-	previousAllHands *outgoing
 	submission
 	floodCount    int
 	floodTimer    timer.Timer
@@ -47,6 +44,8 @@ type link struct {
 
 func (l *link) getRecipient() mesh.NodeID { return l.message.recipients[l.index] }
 
+func (l *link) getStreamKey() streamKey { return streamKey{l.message.lane, l.getRecipient()} }
+
 // getPredecessor returns the zero ID for a nil link.
 func (l *link) getPredecessor() ID {
 	if l == nil || l.previous == nil {
@@ -61,29 +60,34 @@ func (l *link) getPredecessor() ID {
 // when no drone takes it, or when it has had no receipt for a while.
 type sender struct {
 	*port
-	outbox       *outbox
-	sealer       *sealer
-	dispatcher   *dispatcher
-	uplink       uplink
-	tails        map[mesh.NodeID]*link
-	lastAllHands *outgoing
-	observers    []func(Status)
+	outbox      *outbox
+	dispatcher  *dispatcher
+	uplink      uplink
+	tails       map[streamKey]*link
+	observers   []func(Status)
+	onAbandoned func(last Status, recipient mesh.NodeID)
 }
 
-func newSender(p *port, box *outbox, sealer *sealer) *sender {
-	s := &sender{port: p, outbox: box, sealer: sealer, tails: map[mesh.NodeID]*link{}}
+func newSender(p *port, box *outbox) *sender {
+	s := &sender{port: p, outbox: box, tails: map[streamKey]*link{}, onAbandoned: func(Status, mesh.NodeID) {}}
 	s.dispatcher = newDispatcher(p, s)
 	s.uplink.avoidedUntil, s.uplink.timer.Fire = map[mesh.NodeID]time.Duration{}, s.submitWaiting
-	s.uplink.ordinary.delayDivisor, s.uplink.urgent.delayDivisor = submissionDelayDivisor, submissionDelayDivisor
+	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p, submissionDelayDivisor), newWindow(p, submissionDelayDivisor)
 	for _, m := range box.open.All() {
 		s.start(m)
+	}
+	for key := range box.backlogs.All() {
+		s.resumeBacklog(key)
 	}
 	return s
 }
 
+// notifyObservers reports the new state of m, unless deferred recipients keep it Queued.
 func (s *sender) notifyObservers(m *outgoing) {
-	for _, observer := range s.observers {
-		observer(m.getStatus())
+	if status := s.outbox.getStatus(m); status.State == m.state {
+		for _, observer := range s.observers {
+			observer(status)
+		}
 	}
 }
 
@@ -92,6 +96,9 @@ func (s *sender) handleWritten(m *outgoing) {
 		s.Counters["message_queued"]++
 		s.start(m)
 	}
+	for _, recipient := range m.listAllRecipients() {
+		s.resumeBacklog(streamKey{m.lane, recipient})
+	}
 	if s.notifyObservers(m); s.keyring.IsRevoked(s.Self.ID) {
 		s.handleOwnRevocation()
 	}
@@ -99,16 +106,16 @@ func (s *sender) handleWritten(m *outgoing) {
 
 // start appends a durable message to its recipients' streams and begins to transmit it.
 func (s *sender) start(m *outgoing) {
-	m.isUrgent, m.queuedAt, m.sealer = m.Urgent, s.Clock.Now(), s.sealer
+	m.isUrgent, m.queuedAt, m.isCustodyUnavailable = m.Urgent, s.Clock.Now(), len(m.recipients) == 0
 	m.progressTimer.Fire, m.submitTimer.Fire = func() { s.reportProgress(m) }, func() { s.handleSubmitTimer(m) }
 	isBehindRefusal := false
 	for index, recipient := range m.recipients {
 		if m.delivered.Has(index) {
 			continue
 		}
-		l := &link{message: m, index: index, previous: s.tails[recipient]}
+		l := &link{message: m, index: index, previous: s.tails[streamKey{m.lane, recipient}]}
 		m.links.setValue(index, l)
-		s.tails[recipient] = l
+		s.tails[l.getStreamKey()] = l
 		// The dispatcher would lift only the messages of this incarnation.
 		for earlier := l.previous; m.Urgent && earlier != nil && !earlier.task.isUrgent; earlier = earlier.previous {
 			earlier.task.lift()
@@ -121,18 +128,21 @@ func (s *sender) start(m *outgoing) {
 			isBehindRefusal = isBehindRefusal || l.previous.message.isCustodyUnavailable
 		}
 	}
-	if m.isAllHands() {
-		m.previousAllHands, s.lastAllHands = s.lastAllHands, m
-		if m.floodTimer.Fire = func() { s.flood(m) }; m.state == Queued {
-			s.schedule(&m.floodTimer, 0)
-		}
+	if m.isAllHands() && m.state == Queued && len(m.recipients) > 0 {
+		m.floodTimer.Fire = func() { s.flood(m) }
+		s.schedule(&m.floodTimer, 0)
 	}
 	if m.Urgent && m.state == Queued {
 		s.liftSubmissions(m)
 	} else if isBehindRefusal {
 		s.deliverWithoutCustody(m)
 	}
-	s.queueSubmission(m)
+	// Only the next message of a stream waits in the queue, so the streams take turns.
+	if _, isOpen := s.listPipeline(m); isOpen {
+		s.queueSubmission(m)
+	} else {
+		s.deliverAheadOfCustody(m)
+	}
 	if m.links.valueCount == 0 {
 		s.schedule(&m.progressTimer, 0)
 	}
@@ -145,7 +155,7 @@ func (s *sender) addTask(l *link) {
 	case l.getRecipient() == s.Self.ID:
 	case m.isAllHands():
 		added.isFlooded = true
-		delay = floodRepairDelay + s.getPath().timeout + s.drawDelay(time.Duration(len(m.recipients))*spreadPerRecipient)
+		delay = floodRepairDelay + s.getPath().timeout - minPathTimeout + s.drawDelay(time.Duration(len(m.recipients))*spreadPerRecipient)
 	case !m.Urgent || m.isContentLost:
 		added.isBackup, delay = true, senderDelay+3*s.getPath().timeout
 	}
@@ -158,33 +168,30 @@ func (m *outgoing) describe(index int, _ mesh.NodeID) (predecessor ID, sizeBytes
 }
 
 // getEnvelope implements payload. It names the predecessors that are undelivered now.
-func (m *outgoing) getEnvelope() *envelope {
+func (m *outgoing) getEnvelope(p *port) *envelope {
 	if m.envelope != nil || m.isContentLost {
 		return m.envelope
 	}
 	e := &envelope{id: m.id, urgent: m.isUrgent}
-	previous := m.previousAllHands
-	if m.isAllHands() {
-		e.audience = compressIDs(m.recipients)
-	}
-	if previous != nil && previous.links.valueCount > 0 {
-		e.predecessor = previous.id
+	var common *outgoing // the predecessor of the recipients that get no slot
+	if m.hasAudience() {
+		e.audience, e.isUnicast = compressIDs(m.recipients), !m.isAllHands()
+		for l := range m.links.iterateValues() {
+			if l.getPredecessor().Sequence > e.predecessor.Sequence && l.previous.message.hasAudience() {
+				common, e.predecessor = l.previous.message, l.getPredecessor()
+			}
+		}
 	}
 	for index, recipient := range m.recipients {
 		predecessor := m.links.getValue(index).getPredecessor()
-		if m.isAllHands() && (predecessor == e.predecessor || predecessor == (ID{}) && previous.isAddressedTo(recipient)) {
+		if m.hasAudience() && (predecessor == e.predecessor || predecessor == (ID{}) && common.isAddressedTo(recipient)) {
 			continue
 		}
 		e.slots = append(e.slots, slot{recipient: recipient, predecessor: predecessor})
 	}
-	m.sealer.seal(e, appendContent(make([]byte, 0, len(m.Body)+32), m.Content, m.sentAt))
+	p.seal(e, m)
 	m.envelope = e
 	return e
-}
-
-func (m *outgoing) isAddressedTo(recipient mesh.NodeID) bool {
-	_, found := slices.BinarySearch(m.recipients, recipient)
-	return found
 }
 
 // flood broadcasts an all-hands message: twice if it is urgent, and again while no receipt has come.
@@ -192,7 +199,7 @@ func (s *sender) flood(m *outgoing) {
 	if m.links.valueCount < len(m.recipients) && (!m.Urgent || m.floodCount >= 2) {
 		return
 	}
-	if s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), m.getEnvelope().append(s.beginDatagram(kindFlood))) {
+	if s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), m.getEnvelope(s.port).append(s.beginDatagram(kindFlood))) {
 		s.Counters["message_floods"]++
 		m.floodCount++
 	}
@@ -209,29 +216,33 @@ func (s *sender) findOpen(id ID) *outgoing {
 	return nil
 }
 
-// findLink returns the link of message id to recipient, or nil if it is not undelivered.
-func (s *sender) findLink(id ID, recipient mesh.NodeID) *link {
-	if m := s.findOpen(id); m != nil {
-		if index, found := slices.BinarySearch(m.recipients, recipient); found {
-			return m.links.getValue(index)
-		}
-	}
-	return nil
-}
-
 // recordReceipt implements dispatcherOwner.
 func (s *sender) recordReceipt(t *task) {
-	s.recordDeliveryThrough(t.payload.(*outgoing).links.getValue(t.index))
+	switch carried := t.payload.(type) {
+	case *deferredMessage:
+		s.finishDeferred(t, carried, true)
+	case *outgoing:
+		s.recordDeliveryThrough(carried.links.getValue(t.index))
+	}
 }
 
-// abandonTask implements dispatcherOwner. It removes the revoked handheld from every undelivered message.
+// abandonTask implements dispatcherOwner. It removes the revoked handheld from every message of the stream of t.
 func (s *sender) abandonTask(t *task) {
-	tail := s.tails[t.destination.id]
-	for l := tail; l != nil; l = l.previous {
-		l.message.revokedCount++
-		l.message.isCustodyUnavailable = l.message.isCustodyUnavailable || l.message.links.valueCount == 1
+	recipient := t.destination.id
+	switch carried := t.payload.(type) {
+	case *deferredMessage:
+		s.finishDeferred(t, carried, false)
+		s.onAbandoned(s.outbox.getStatus(carried.message), recipient)
+	case *outgoing:
+		tail := s.tails[streamKey{carried.lane, recipient}]
+		for l := tail; l != nil; l = l.previous {
+			m := l.message
+			m.revoked, m.revokedCount = slices.Sorted(slices.Values(append(m.revoked, recipient))), m.revokedCount+1
+			m.isCustodyUnavailable = m.isCustodyUnavailable || m.links.valueCount == 1
+		}
+		s.recordDeliveryThrough(tail)
+		s.onAbandoned(s.outbox.getStatus(tail.message), recipient)
 	}
-	s.recordDeliveryThrough(tail)
 }
 
 // handleSilence implements dispatcherOwner.
@@ -240,7 +251,7 @@ func (s *sender) handleSilence() {}
 // handleProbe implements dispatcherOwner. A custodian may have a receipt whose report was lost, and that
 // a recipient which has left or is beyond a partition cannot repeat.
 func (s *sender) handleProbe(t *task) {
-	if m := t.payload.(*outgoing); m.state == Stored {
+	if m, isOpen := t.payload.(*outgoing); isOpen && m.state == Stored {
 		t.destination.announce(m.drones[s.Random.IntN(len(m.drones))], []*task{t})
 	}
 }
@@ -248,7 +259,11 @@ func (s *sender) handleProbe(t *task) {
 // handleBlocked tells a recipient that has lost its disk not to wait for predecessor, if every earlier
 // message is known to be delivered.
 func (s *sender) handleBlocked(recipient mesh.NodeID, id, predecessor ID) {
-	if l := s.findLink(id, recipient); l != nil && l.previous == nil && predecessor.Sender.ID == s.Self.ID && predecessor.Sequence < id.Sequence {
+	blocked := s.dispatcher.find(recipient, id)
+	if blocked == nil {
+		return
+	}
+	if awaited, _ := blocked.payload.describe(blocked.index, recipient); awaited == (ID{}) && predecessor.Sender.ID == s.Self.ID && predecessor.Sequence < id.Sequence {
 		s.sendMark(recipient, predecessor)
 	}
 }
@@ -260,7 +275,7 @@ func (s *sender) handleProgress(drone mesh.NodeID, id ID, partner mesh.NodeID, d
 	}
 	if partner.IsDrone() && partner != drone && m.state == Queued && m.submissionState != submissionHeld {
 		if s.RecordSuccess(m.failureCount > 0); m.submissionState == submissionInFlight && m.failureCount == 0 {
-			m.queue.adapt(s.getPath(), m.getChargeBytes(), s.Clock.Now(), m.submittedAt, m.queue.waiting.Len() > 0)
+			m.queue.recordLatency(m.flight, m.queue.waiting.Len() > 0)
 		}
 		s.setSubmissionState(m, submissionHeld)
 		if m.custodian, m.heldBy = drone, [2]mesh.NodeID{drone, partner}; m.blockedCount == 0 {
@@ -335,7 +350,8 @@ func (s *sender) recordDelivery(head *link) {
 	head.task.cancel()
 	head.task, head.next = nil, nil
 	if next == nil {
-		delete(s.tails, head.getRecipient())
+		delete(s.tails, head.getStreamKey())
+		s.resumeBacklog(head.getStreamKey())
 	} else {
 		next.previous, next.message.envelope = nil, nil
 		if m.state == Queued {
@@ -370,7 +386,7 @@ func (s *sender) finish(m *outgoing) {
 	s.timers.Cancel(&m.floodTimer)
 	s.timers.Cancel(&m.progressTimer)
 	m.state, m.detail, m.transmission = Delivered, "", transmission{}
-	otherCount := len(m.recipients)
+	otherCount := len(m.recipients) + len(m.deferred)
 	if m.isAddressedTo(s.Self.ID) {
 		otherCount--
 	}

@@ -2,6 +2,7 @@ package message
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -268,4 +269,13 @@ func getEnvelopeID(datagram harness.Datagram) ID {
 	}
 	e, _ := decodeEnvelope(datagram.Payload[1:])
 	return e.id
+}
+
+// listSent returns the present status of each message of a handheld, newest first.
+func (s *swarm) listSent(index int) (statuses []Status) {
+	for status, err := range s.handhelds[index].SelectSent(math.MaxUint64) {
+		require.NoError(s.t, err)
+		statuses = append(statuses, s.getStatus(status.ID))
+	}
+	return statuses
 }

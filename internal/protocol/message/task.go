@@ -109,7 +109,7 @@ const summaryBytes = 100
 
 func (t *task) transmit(isUrgent bool) {
 	target := t.destination
-	if e := t.payload.getEnvelope(); e != nil {
+	if e := t.payload.getEnvelope(target.port); e != nil {
 		target.Counters["message_transmissions"]++
 		target.awaitReply(target.send(target.id, isUrgent, e.appendForRecipient(target.beginDatagram(kindDeliver), t.index)))
 	}

@@ -1,4 +1,4 @@
-// Package message delivers messages between handhelds in per-sender order and without duplicates.
+// Package message delivers messages between handhelds in the order of each sending person and without duplicates.
 // Endpoint is the handheld's side and Custodian is the drone's side.
 //
 // Order rests on one rule: a message names, for each recipient, the latest earlier message of its
@@ -19,7 +19,7 @@ import (
 const (
 	MaxBodyBytes           = 48 << 10
 	MaxAllHandsBodyBytes   = 4 << 10
-	MaxRecipients          = 64
+	MaxRecipientPhones     = 64
 	MaxChannelBytes        = 64
 	MaxContentTypeBytes    = 128
 	MaxIdempotencyKeyBytes = 255
@@ -41,8 +41,8 @@ var (
 	ErrRecipientRevoked = errors.New("recipient is revoked")
 )
 
-// ID identifies a message across all handhelds and restarts. Sequence numbers start at 1 and ascend
-// in send order within one incarnation.
+// ID identifies a message across all handhelds and restarts. Each person of a handheld sends under an
+// incarnation number of their own, so a stream never mixes persons. Sequence numbers start at 1 and ascend in send order.
 type ID struct {
 	Sender   mesh.Peer
 	Sequence uint64
@@ -70,11 +70,11 @@ type Content struct {
 	Urgent      bool
 	// SenderPhone is the callsign of the sender's phone that wrote the message, or empty.
 	SenderPhone string
-	// RecipientPhones restricts the message, on each handheld that it names, to these phones.
+	// RecipientPhones restricts the message, on each handheld that it names, to these persons.
 	RecipientPhones []Phone
 }
 
-// Phone is a phone that is paired with a handheld.
+// Phone is a phone that is paired with a handheld or, with an empty Callsign, its owner.
 type Phone struct {
 	Handheld mesh.NodeID
 	Callsign string
@@ -83,10 +83,13 @@ type Phone struct {
 // Request describes a message to send.
 type Request struct {
 	Content
-	// Recipients lists 1 to MaxRecipients handhelds, and is empty for AllHands. Repeated entries count
+	// Recipients lists at least one handheld, and is empty for AllHands. Repeated entries count
 	// once. The sender may be among them.
 	Recipients     []mesh.NodeID
 	IdempotencyKey string // optional
+	// Address, if set, is the text from which the recipients were resolved. A request that is repeated with
+	// its key must have the same Address, whoever that names by then.
+	Address string
 	// IncludesSender makes the sender a recipient of an AllHands message, for its paired phones.
 	IncludesSender bool
 }
@@ -105,6 +108,9 @@ const (
 	Delivered State = "delivered" // on the disk of every recipient
 )
 
+// IsFinal reports whether a message stays in this state.
+func (s State) IsFinal() bool { return s == Delivered || s == Rejected }
+
 // Status is a snapshot of a message in the sender's outbox. Its slices must not be modified.
 type Status struct {
 	ID ID
@@ -112,9 +118,11 @@ type Status struct {
 	SentAt         time.Time
 	State          State
 	Drones         [2]mesh.NodeID // the drones that synced the message; set from Stored on
-	RecipientCount int
-	Undelivered    []mesh.NodeID // the recipients whose receipt has not arrived, ascending
-	Detail         string        // the cause of Rejected, or of the latest refusal by a drone
+	Audience       []mesh.NodeID  // every recipient, also of an AllHands message, ascending
+	RecipientCount int            // of those that were not revoked before they got the message
+	Revoked        []mesh.NodeID  // the recipients that were
+	Undelivered    []mesh.NodeID  // the recipients whose receipt has not arrived, ascending
+	Detail         string         // the cause of Rejected, or of the latest refusal by a drone
 }
 
 // Delivery is a message in the recipient's inbox.
@@ -125,4 +133,6 @@ type Delivery struct {
 	Content
 	SentAt     time.Time // by the sender's clock
 	ReceivedAt time.Time
+
+	previousCursor uint64 // of the entry before it; 0 if there is none or it is unknown
 }

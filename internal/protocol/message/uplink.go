@@ -61,16 +61,17 @@ const (
 
 // submission is one message's progress toward custody.
 type submission struct {
-	submissionState        submissionState
-	queue                  *submissionQueue // that it waits in or is charged to
-	element                *list.Element
-	custodian              mesh.NodeID // that it was last sent to
-	heldBy                 [2]mesh.NodeID
-	submittedAt, timedFrom time.Duration
-	submitTimer            timer.Timer
-	triedDrones            []mesh.NodeID
-	failureCount           int
-	isCustodyUnavailable   bool
+	submissionState      submissionState
+	queue                *submissionQueue // that it waits in or is charged to
+	element              *list.Element
+	custodian            mesh.NodeID // that it was last sent to
+	heldBy               [2]mesh.NodeID
+	flight               flight // of the latest submission
+	timedFrom            time.Duration
+	submitTimer          timer.Timer
+	triedDrones          []mesh.NodeID
+	failureCount         int
+	isCustodyUnavailable bool
 }
 
 func (m *outgoing) getChargeBytes() int { return len(m.Body) + summaryBytes*(1+len(m.Recipients)) }
@@ -81,10 +82,9 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 	case submissionWaiting:
 		m.queue.waiting.Remove(m.element)
 	case submissionInFlight:
-		if m.queue.usedBytes -= m.getChargeBytes(); m.queue.waiting.Len() > 0 {
+		m.queue.endFlight(m.flight)
+		if m.queue.waiting.Len() > 0 {
 			s.scheduleWithin(&s.uplink.timer, 0)
-		} else if m.queue.usedBytes == 0 {
-			m.queue.resetIdle()
 		}
 	}
 	s.timers.Cancel(&m.submitTimer)
@@ -93,7 +93,7 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 
 // queueSubmission lets a blocked message be considered again.
 func (s *sender) queueSubmission(m *outgoing) {
-	if m.state != Queued || m.submissionState != submissionBlocked {
+	if m.state != Queued || m.submissionState != submissionBlocked || len(m.recipients) == 0 {
 		return
 	}
 	m.submissionState, m.queue = submissionWaiting, &s.uplink.ordinary
@@ -117,7 +117,7 @@ func (s *sender) submitWaiting() {
 	for _, queue := range []*submissionQueue{&s.uplink.urgent, &s.uplink.ordinary} {
 		for queue.waiting.Len() > 0 {
 			m := queue.waiting.Front().Value.(*outgoing)
-			if excessBytes := queue.usedBytes - queue.getLimitBytes(); excessBytes >= 0 && (!m.isSmallAndUrgent() || excessBytes >= pushWindowBytes) {
+			if queue.isFull() && (!m.isSmallAndUrgent() || queue.load >= queue.maxLoad+initialLoad) {
 				break
 			}
 			if queue.usedBytes > maxUplinkQueueBytes && s.network.GetBacklog(queue.custodian, selectClass(m.isUrgent)) > maxUplinkQueueBytes {
@@ -162,15 +162,15 @@ func (s *sender) submit(m *outgoing) {
 	} else {
 		m.custodian = s.chooseDrone(m.triedDrones)
 	}
-	e := m.getEnvelope()
+	e := m.getEnvelope(s.port)
 	datagram := s.beginDatagram(kindSubmit).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
 	s.Counters["message_submissions"]++
 	s.send(m.custodian, m.isUrgent, e.append(datagram))
-	m.submissionState, m.submittedAt, m.queue.custodian = submissionInFlight, s.Clock.Now(), m.custodian
-	m.queue.usedBytes += m.getChargeBytes()
+	m.submissionState, m.queue.custodian = submissionInFlight, m.custodian
+	m.flight = m.queue.beginFlight(m.custodian, m.getChargeBytes())
 	s.startSubmitTimer(m)
 	for l := range m.links.iterateValues() {
 		if l.next != nil {
@@ -193,7 +193,7 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 	}
 	// A datagram whose link broke has been rerouted, and may still arrive.
 	timeout := s.getPath().timeout
-	if link, isLinked := s.network.GetLink(m.custodian); isLinked && link.UpTime <= m.submittedAt {
+	if link, isLinked := s.network.GetLink(m.custodian); isLinked && link.UpTime <= m.flight.startedAt {
 		if timeout = max(timeout, 2*link.Timeout); !m.isUrgent || link.IsBusy {
 			timeout *= linkedTimeoutFactor
 		}
@@ -229,7 +229,7 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	if slices.Contains(m.triedDrones, m.custodian) {
 		m.triedDrones = m.triedDrones[:0]
 	}
-	m.queue.shrink(m.queue.extraBytes / 2)
+	m.queue.shrink(m.queue.maxLoad / 2)
 	m.triedDrones, m.failureCount = append(m.triedDrones, m.custodian), m.failureCount+1
 	s.setSubmissionState(m, submissionFailed)
 	s.schedule(&m.submitTimer, delay)

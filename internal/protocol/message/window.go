@@ -1,54 +1,104 @@
 package message
 
-import "time"
+import (
+	"time"
 
-const (
-	minWindowBytes = 24 << 10
-	// maxQueuedBytes is how far a window may exceed what its path holds. It fits a link's queue.
-	maxQueuedBytes = 192 << 10
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// window limits the bytes in flight. It grows while they arrive within a target latency and shrinks when
-// they meet queues, so a backlog takes what its path has to spare.
+const (
+	// minWindowBytes may always be in flight.
+	minWindowBytes = 24 << 10
+	// maxQueueDelay is the queue that a full window keeps at a bottleneck that is as fast as the node's own link.
+	maxQueueDelay = 60 * time.Millisecond
+	// initialLoad is the limit of a window that has been idle.
+	initialLoad = 0.5
+	// baselineLifetime is how long the minimum latency of a peer is remembered after its latest sample.
+	baselineLifetime = 5 * time.Second
+)
+
+// window limits the messages that are in flight between a handheld and all its peers together.
+//
+// It counts load, not bytes: a message takes its airtime on the handheld's link once per round trip to its
+// peer. A load of 1 thus fills the link, whether the peers are near or far. The limit grows while messages
+// arrive within their peer's target latency and shrinks when they meet queues.
 type window struct {
-	usedBytes  int
-	extraBytes int           // of the limit, beyond minWindowBytes
-	minLatency time.Duration // since the window was last idle; 0 before the first sample
-	promptAt   time.Duration // of the latest sample within the target
+	*port
+	load, maxLoad float64
+	usedBytes     int
+	baselines     map[mesh.NodeID]baseline
+	timelyAt      time.Duration // of the latest sample within its target
 	// The queueing delay that the window tolerates is the path's timeout, or on a longer path its latency,
 	// divided by delayDivisor.
 	delayDivisor time.Duration
 }
 
-func (w *window) getLimitBytes() int { return minWindowBytes + w.extraBytes }
+// baseline is the minimum latency of the messages of one peer.
+type baseline struct{ latency, sampledAt time.Duration }
 
-// getTargetLatency returns how long a message of sizeBytes may take on a path with short queues.
-func (w *window) getTargetLatency(path *pathEstimate, sizeBytes int) time.Duration {
+// flight is the share of a window that one message holds.
+type flight struct {
+	peer      mesh.NodeID
+	sizeBytes int
+	load      float64
+	startedAt time.Duration
+}
+
+func newWindow(p *port, delayDivisor time.Duration) window {
+	return window{port: p, maxLoad: initialLoad, baselines: map[mesh.NodeID]baseline{}, delayDivisor: delayDivisor}
+}
+
+func (w *window) isFull() bool { return w.load >= w.maxLoad && w.usedBytes >= minWindowBytes }
+
+// getBaseline returns 0 for a peer without a recent sample, whose path may have changed.
+func (w *window) getBaseline(peer mesh.NodeID) time.Duration {
+	if known := w.baselines[peer]; w.Clock.Now()-known.sampledAt < baselineLifetime {
+		return known.latency
+	}
+	return 0
+}
+
+func (w *window) beginFlight(peer mesh.NodeID, sizeBytes int) flight {
+	path, now := w.getPath(), w.Clock.Now()
+	if w.usedBytes == 0 && now-w.timelyAt > baselineLifetime {
+		w.maxLoad, w.timelyAt = initialLoad, now
+	}
+	load := float64(path.GetAirtime(sizeBytes)) / float64(max(w.getBaseline(peer), path.RoundTrip)+maxQueueDelay)
+	w.load, w.usedBytes = w.load+load, w.usedBytes+sizeBytes
+	return flight{peer, sizeBytes, load, now}
+}
+
+func (w *window) endFlight(f flight) { w.load, w.usedBytes = w.load-f.load, w.usedBytes-f.sizeBytes }
+
+// getTargetLatency returns how long f may take on a path with short queues.
+func (w *window) getTargetLatency(f flight) time.Duration {
 	const storeAndForwardHopCount = 3
-	airtime := path.GetAirtime(sizeBytes)
-	base := max(w.minLatency, storeAndForwardHopCount*airtime)
+	path := w.getPath()
+	airtime := path.GetAirtime(f.sizeBytes)
+	base := max(w.getBaseline(f.peer), storeAndForwardHopCount*airtime)
 	return base + (max(path.timeout, base)+4*airtime)/w.delayDivisor
 }
 
-// adapt applies the latency of one message that arrived now. The window grows only if it wasLimiting.
+// recordLatency adapts the limit to a message that has arrived now. It grows only if it wasLimiting.
 //
-// A retransmission on any hop delays a few messages, but only a queue delays all of them. So the window
+// A retransmission on any hop delays a few messages, but only a queue delays all of them. So the limit
 // shrinks only once every sample has been late for some time.
-func (w *window) adapt(path *pathEstimate, sizeBytes int, now, sentAt time.Duration, wasLimiting bool) {
-	latency := now - sentAt
-	if w.minLatency == 0 || latency < w.minLatency {
-		w.minLatency, w.promptAt = latency, now
+func (w *window) recordLatency(f flight, wasLimiting bool) {
+	now := w.Clock.Now()
+	latency, minLatency := now-f.startedAt, w.getBaseline(f.peer)
+	if minLatency == 0 || latency < minLatency {
+		minLatency = latency
 	}
-	if target := w.getTargetLatency(path, sizeBytes); latency > target {
-		if now-w.promptAt > 2*target {
-			w.shrink(sizeBytes / 2)
+	w.baselines[f.peer] = baseline{minLatency, now}
+	switch target := w.getTargetLatency(f); {
+	case latency <= target:
+		w.timelyAt = now
+		if wasLimiting {
+			w.maxLoad = min(w.maxLoad+f.load, 1)
 		}
-	} else if w.promptAt = now; wasLimiting {
-		w.extraBytes = min(w.extraBytes+sizeBytes, maxQueuedBytes+int(path.BytesPerSecond*w.minLatency.Seconds()))
+	case now-w.timelyAt > 2*target:
+		w.shrink(f.load / 2)
 	}
 }
 
-func (w *window) shrink(sizeBytes int) { w.extraBytes = max(w.extraBytes-sizeBytes, 0) }
-
-// resetIdle forgets the path, which may be another one next time.
-func (w *window) resetIdle() { w.extraBytes, w.minLatency = w.extraBytes/2, 0 }
+func (w *window) shrink(load float64) { w.maxLoad = max(w.maxLoad-load, 0) }

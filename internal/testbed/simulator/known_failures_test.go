@@ -106,7 +106,7 @@ func TestVeryOldCopyIsNotDeliveredAgain(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 2, "tuning: {message: {inbox_retention_messages: 10}}")
 	inbox := f.GetHandheld(recipient).Messages
-	inbox.ObserveInbox(func(delivery message.Delivery) { inbox.MarkRead(delivery.Cursor) })
+	inbox.ObserveInbox(func(delivery message.Delivery) { inbox.Acknowledge("", delivery.Cursor) })
 	f.isOffline[recipient] = true
 	old := f.storeMessages(1)[0]
 	f.SnapshotDisk(old.Drones[0])

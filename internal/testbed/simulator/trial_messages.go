@@ -50,12 +50,12 @@ func (t *trial) readInboxes() {
 	for _, current := range t.handhelds {
 		inbox := current.handheld.Messages
 		evicted, last := inbox.GetInboxRange()
-		if evicted > max(t.readCursors[current.id], inbox.GetReadCursor()) {
-			t.addError("%s deleted its inbox up to cursor %d, but only %d was read", current.id, evicted, inbox.GetReadCursor())
+		if evicted > max(t.readCursors[current.id], inbox.GetReadCursor("")) {
+			t.addError("%s deleted its inbox up to cursor %d, but only %d was read", current.id, evicted, inbox.GetReadCursor(""))
 		}
 		if t.IsRunning(current.id) && t.Now() >= t.unreadUntil[current.id] {
 			t.readCursors[current.id] = max(t.readCursors[current.id], last)
-			inbox.MarkRead(last)
+			inbox.Acknowledge("", last)
 		}
 	}
 	t.After(readInterval, t.readInboxes)

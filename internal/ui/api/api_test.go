@@ -108,7 +108,7 @@ func TestMessageStatesAndPayloads(t *testing.T) {
 // markDeliveriesRead stands for a reader that keeps up, so that a full inbox may delete its oldest entries.
 func markDeliveriesRead(member *service.Member) {
 	inbox := member.Messages.(*message.Endpoint)
-	inbox.ObserveInbox(func(delivery message.Delivery) { inbox.MarkRead(delivery.Cursor) })
+	inbox.ObserveInbox(func(delivery message.Delivery) { inbox.Acknowledge("", delivery.Cursor) })
 }
 
 func TestEventStreamResumesAndReportsGaps(t *testing.T) {

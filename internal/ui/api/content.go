@@ -42,6 +42,9 @@ func parseContent(content client.Content, addressed message.Content) (message.Co
 	if err != nil {
 		return parsed, fmt.Errorf("%w: content_type %q: %w", errBadRequest, parsed.ContentType, err)
 	}
+	if strings.HasPrefix(mediaType, client.ContentTypeInternalPrefix) {
+		return parsed, fmt.Errorf("%w: content_type %q is reserved for the handhelds' own messages", errBadRequest, mediaType)
+	}
 	if err := validateBody(mediaType, parsed.Body); err != nil {
 		return parsed, fmt.Errorf("%w: %s: %w", errBadRequest, mediaType, err)
 	}

@@ -67,6 +67,9 @@ func explainMessage(status message.Status) string {
 	case message.Rejected:
 		return "Not sent: " + status.Detail + "."
 	case message.Delivered:
+		if status.Detail != "" {
+			return fmt.Sprintf("Delivered to %d; %s.", status.RecipientCount, status.Detail)
+		}
 		if status.RecipientCount == 1 {
 			return "Delivered."
 		}

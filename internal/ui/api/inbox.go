@@ -35,16 +35,30 @@ func readInbox(e *exchange) error {
 		return err
 	}
 	if hasReadEarlier && e.request.Method != http.MethodHead {
-		e.user.MarkEarlierRead(e.request.Context(), after)
+		if err := e.user.AcknowledgeInbox(e.request.Context(), after); err != nil {
+			return err
+		}
 	}
 	page, err := e.user.ReadInbox(e.request.Context(), after, limit, wait)
 	if err != nil {
 		return err
 	}
-	if e.request.Method != http.MethodHead {
-		defer e.user.MarkRead(e.request.Context(), after, page.NextCursor)
+	return e.writeJSON(http.StatusOK, client.InboxPage{
+		Deliveries: e.convertDeliveries(page.Deliveries), NextCursor: page.NextCursor, ReadCursor: page.ReadCursor,
+		HasMore: page.HasMore, HasGap: page.HasGap, HasDamage: page.HasDamage,
+	})
+}
+
+func acknowledgeInbox(e *exchange) error {
+	var request client.InboxAcknowledgement
+	if _, err := e.readJSON(maxSmallRequestBytes, &request); err != nil {
+		return err
 	}
-	return e.writeJSON(http.StatusOK, client.InboxPage{Deliveries: e.convertDeliveries(page.Deliveries), NextCursor: page.NextCursor, HasGap: page.HasGap})
+	if err := e.user.AcknowledgeInbox(e.request.Context(), request.Cursor); err != nil {
+		return err
+	}
+	e.writer.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 func listDeliveries(e *exchange) error {
@@ -53,13 +67,13 @@ func listDeliveries(e *exchange) error {
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
-	deliveries, err := e.user.ListDeliveries(e.request.Context(), before, limit, func(delivery message.Delivery) bool {
+	deliveries, hasMore, err := e.user.ListDeliveries(e.request.Context(), before, limit, func(delivery message.Delivery) bool {
 		return strings.HasPrefix(strings.ToLower(getContentType(delivery.Content)), prefix)
 	})
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries)})
+	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries), HasMore: hasMore})
 }
 
 // streamInbox sends the inbox as server-sent events whose IDs are cursors.
@@ -78,12 +92,9 @@ func streamInbox(e *exchange) error {
 	err = stream.Send(strconv.FormatUint(after, 10), "start", struct{}{})
 	for err == nil && e.request.Method != http.MethodHead {
 		var page service.InboxPage
-		if page, err = e.user.ReadInbox(e.request.Context(), after, defaultPageLimit, keepAliveInterval); err == nil {
-			err = e.sendInboxPage(stream, page)
-		}
+		page, err = e.user.ReadInbox(e.request.Context(), after, defaultPageLimit, keepAliveInterval)
 		if err == nil {
-			e.user.MarkRead(e.request.Context(), after, page.NextCursor)
-			after = page.NextCursor
+			after, err = page.NextCursor, e.sendInboxPage(stream, page)
 		}
 	}
 	return nil // the response has begun, and the client resumes from its last event
@@ -96,7 +107,7 @@ func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.In
 		if len(page.Deliveries) > 0 {
 			resumeCursor = page.Deliveries[0].Cursor - 1
 		}
-		if err := stream.Send(strconv.FormatUint(resumeCursor, 10), "gap", struct{}{}); err != nil {
+		if err := stream.Send(strconv.FormatUint(resumeCursor, 10), "gap", map[string]bool{"damaged": page.HasDamage}); err != nil {
 			return err
 		}
 	} else if len(page.Deliveries) == 0 {
@@ -111,11 +122,17 @@ func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.In
 }
 
 func (e *exchange) convertDeliveries(deliveries []message.Delivery) []client.Delivery {
-	roster := e.user.GetRoster()
+	roster, self := e.user.GetRoster(), e.user.GetContact().ID
 	return convertAll(deliveries, func(delivery message.Delivery) client.Delivery {
+		var addressees []client.Contact
+		for _, phone := range delivery.RecipientPhones {
+			if phone.Handheld == self {
+				addressees = append(addressees, convertContact(roster.GetPhone(self, phone.Callsign)))
+			}
+		}
 		return client.Delivery{
 			Cursor: delivery.Cursor, ID: delivery.ID.String(), From: convertContact(roster.GetSender(delivery)),
-			Channel: delivery.Channel, Content: convertContent(delivery.Content),
+			To: addressees, Channel: delivery.Channel, Content: convertContent(delivery.Content),
 			SentAt: delivery.SentAt.UTC(), ReceivedAt: delivery.ReceivedAt.UTC(),
 		}
 	})

@@ -1,44 +1,48 @@
 package api_test
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const recipientInbox = "/v1/handhelds/h1/inbox"
 
-func TestOnlyAReadWithoutAHoleMarksEntriesAsRead(t *testing.T) {
-	var inbox service.Messages
-	f := newFixture(t, inprocess.Options{Adapt: func(member *service.Member) {
-		if member.ID == mesh.HandheldID(1) {
-			inbox = member.Messages
-		}
-	}})
-	getReadCursor := func() (cursor uint64) {
-		f.CallOnLoop(func() { cursor = inbox.GetReadCursor() })
-		return cursor
-	}
+func TestOnlyAnAcknowledgementMovesTheCallersOwnReadCursor(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
 	maria := f.pairPhone("h1", "Maria")
-	f.pairPhone("h1", "Ngozi")
-	for _, to := range []string{"Ngozi", "h1"} {
-		deliverContent(t, f.Connect(inprocess.Alpha1), to, client.Content{Text: to})
+	deliverContent(t, f.Connect(inprocess.Alpha1), "team", client.Content{Text: "team"})
+	listReadCursors := func() []uint64 {
+		return []uint64{
+			decode[client.Status](t, f.send("GET", "/v1/handhelds/h1", ""), http.StatusOK).InboxReadCursor,
+			decode[client.Status](t, f.send("GET", own, "", "Authorization", "Bearer "+maria.Token), http.StatusOK).InboxReadCursor,
+		}
 	}
-	for _, received := range []response{
-		f.send("GET", recipientInbox+"?tail=1", ""), f.send("GET", recipientInbox+"/history", ""), f.send("GET", own+"/inbox", "", "Authorization", "Bearer "+maria.Token),
-	} {
-		require.Equal(t, http.StatusOK, received.status)
+	last := decode[client.InboxPage](t, f.send("GET", recipientInbox, ""), http.StatusOK).NextCursor
+	for _, suffix := range []string{"?tail=1", "/history", fmt.Sprint("?after=", last), fmt.Sprint("?read_earlier=true&after=", last+5)} {
+		require.Equal(t, http.StatusOK, f.send("GET", recipientInbox+suffix, "").status)
 	}
-	require.Zero(t, getReadCursor())
-	page := decode[client.InboxPage](t, f.send("GET", recipientInbox, ""), http.StatusOK)
-	require.Equal(t, page.Deliveries[1].Cursor, getReadCursor())
+	require.Equal(t, []uint64{0, 0}, listReadCursors())
+	require.NoError(t, f.connectPhone(maria).AcknowledgeInbox(t.Context(), last))
+	require.Equal(t, []uint64{0, last}, listReadCursors())
+	deliverContent(t, f.Connect(inprocess.Alpha1), "team", client.Content{Text: "syncs the cursor"})
+	f.Restart()
+	f.send("GET", fmt.Sprint(recipientInbox, "?read_earlier=true&after=", last), "")
+	require.Equal(t, []uint64{last, last}, listReadCursors())
 }
 
 func TestCursorAheadOfTheInboxReplaysNothingThatTheReaderHad(t *testing.T) {
@@ -57,19 +61,97 @@ func TestCursorAheadOfTheInboxReplaysNothingThatTheReaderHad(t *testing.T) {
 	}
 }
 
-func TestPhonesTogetherMarkTheInboxAsRead(t *testing.T) {
+func TestFullInboxKeepsWhatAnyPersonHasNotAcknowledged(t *testing.T) {
+	var options inprocess.Options
+	options.Tuning.Message.InboxRetentionMessages = 2
+	f, ctx := newFixture(t, options), inprocess.NewContext(t)
+	maria, ngozi, sender := f.connectPhone(f.pairPhone("h1", "Maria")), f.connectPhone(f.pairPhone("h1", "Ngozi")), f.Connect(inprocess.Alpha1)
+	deliverContent(t, sender, "team", client.Content{Text: "first"})
+	deliverContent(t, sender, "team", client.Content{Text: "second"})
+	page, err := maria.ReadInbox(ctx, client.InboxQuery{})
+	require.NoError(t, errors.Join(err, maria.AcknowledgeInbox(ctx, page.NextCursor), f.Connect(inprocess.Alpha2).AcknowledgeInbox(ctx, page.NextCursor)))
+	third, err := sender.SendMessage(ctx, client.MessageRequest{To: []string{"team"}, Content: client.Content{Text: "third"}})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		status, err := maria.GetStatus(ctx)
+		return err == nil && strings.Contains(status.Faults["inbox"], "until Ngozi acknowledges")
+	}, inprocess.Timeout, 10*time.Millisecond)
+	require.Equal(t, []string{"h0: first", "h0: second"}, listInbox(t, ngozi))
+	for delivery, err := range ngozi.FollowInbox(ctx, 0) {
+		require.NoError(t, err)
+		if delivery.ID == third.ID {
+			break
+		}
+	}
+}
+
+func TestPagesAreLimitedInBytes(t *testing.T) {
+	const messageCount = 30
 	f := newFixture(t, inprocess.Options{})
-	maria, ngozi := "Bearer "+f.pairPhone("h1", "Maria").Token, "Bearer "+f.pairPhone("h1", "Ngozi").Token
-	for _, to := range []string{"Maria", "Ngozi", "h1"} {
-		deliverContent(t, f.Connect(inprocess.Alpha1), to, client.Content{Text: to})
+	sender := f.Connect(inprocess.Alpha1)
+	for range messageCount {
+		deliverContent(t, sender, "h1", client.Content{Bytes: make([]byte, 45_000)})
 	}
-	getReadCursor := func() uint64 {
-		return decode[client.Status](t, f.send("GET", "/v1/handhelds/h1", ""), http.StatusOK).InboxReadCursor
+	for _, path := range []string{recipientInbox, recipientInbox + "/history", own + "/messages"} {
+		page := decode[map[string]any](t, f.send("GET", path+"?limit=1000", ""), http.StatusOK)
+		require.Len(t, cmp.Or(page["deliveries"], page["messages"]), 24)
+		require.Equal(t, true, page["more"])
 	}
-	page := decode[client.InboxPage](t, f.send("GET", own+"/inbox", "", "Authorization", maria), http.StatusOK)
-	require.Equal(t, page.Deliveries[0].Cursor, getReadCursor())
-	f.send("GET", fmt.Sprint(own, "/inbox?read_earlier=true&after=", page.NextCursor+5), "", "Authorization", ngozi) // as after a rollback
-	require.Equal(t, page.Deliveries[0].Cursor, getReadCursor())
-	f.send("GET", fmt.Sprint(own, "/inbox?read_earlier=true&after=", page.NextCursor), "", "Authorization", ngozi)
-	require.Equal(t, page.NextCursor, getReadCursor())
+	sent, err := sender.ListMessages(t.Context(), 1000)
+	require.NoError(t, err)
+	require.Len(t, sent, messageCount)
+}
+
+func TestRepeatedPostFindsItsMessageAfterThePhoneIsRevoked(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.pairPhone("h0", "Maria")
+	sender := f.Connect(inprocess.CommandPost)
+	first := deliverContent(t, sender, "Maria", client.Content{Text: "once"})
+	require.NoError(t, f.Connect(inprocess.Alpha1).RevokePhone(t.Context(), "Maria"))
+	require.Equal(t, first.ID, deliverContent(t, sender, "MARIA", client.Content{Text: "once"}).ID)
+	for to, text := range map[string]string{"Maria": "another text", "Mario": "once"} {
+		_, err := sender.SendMessage(t.Context(), client.MessageRequest{To: []string{to}, Content: client.Content{Text: text}, IdempotencyKey: "once"})
+		require.Error(t, err)
+	}
+}
+
+func TestReplacementOfARevokedHandheldGetsTheActiveMaydayAndResentOrders(t *testing.T) {
+	replacement, maydays := mesh.HandheldID(4), make(chan string, 10)
+	f := newFixture(t, inprocess.Options{Adapt: func(member *service.Member) {
+		member.Messages.Observe(func(sent message.Status) {
+			if sent.State == message.Queued && sent.ContentType == client.ContentTypeMayday && slices.Contains(sent.Audience, replacement) {
+				maydays <- string(sent.Body)
+			}
+		})
+	}})
+	ctx, base := inprocess.NewContext(t), f.Connect(inprocess.CommandPost)
+	for _, sent := range [][2]string{{inprocess.Alpha1, `{"text":"over"}`}, {inprocess.Alpha1, `{"cancel":true}`}, {inprocess.Alpha2, `{"text":"active"}`}} {
+		deliverContent(t, f.Connect(sent[0]), "all", client.Content{ContentType: client.ContentTypeMayday, Data: []byte(sent[1])})
+	}
+	f.SetCoverage(inprocess.Bravo1, false)
+	order, err := base.SendMessage(ctx, client.MessageRequest{To: []string{inprocess.Bravo1}, Content: client.Content{Text: "order"}})
+	require.NoError(t, err)
+	f.Revoke(inprocess.Bravo1)
+	notices, err := base.ReadInbox(ctx, client.InboxQuery{})
+	for err == nil && !slices.ContainsFunc(notices.Deliveries, func(notice client.Delivery) bool { return strings.Contains(notice.Text, order.ID) }) {
+		notices, err = base.ReadInbox(ctx, client.InboxQuery{After: notices.NextCursor, Wait: inprocess.Timeout})
+	}
+	require.NoError(t, err)
+	_, err = base.ResendMessage(ctx, order.ID)
+	require.ErrorContains(t, err, "has 1 revoked recipients")
+
+	f.Enroll(identity.Device{ID: replacement, Callsign: inprocess.Bravo1, Team: "Bravo"})
+	select {
+	case body := <-maydays:
+		require.JSONEq(t, `{"text":"active"}`, body)
+	case <-ctx.Done():
+		t.Fatal("no mayday was sent to the replacement")
+	}
+	resent, err := base.ResendMessage(ctx, order.ID)
+	require.NoError(t, err)
+	require.Equal(t, []string{"order", "h4"}, []string{resent.Text, resent.Recipients[0].Address})
+	repeated, err := base.ResendMessage(ctx, order.ID)
+	require.NoError(t, err)
+	require.Equal(t, resent.ID, repeated.ID)
+	require.Empty(t, maydays)
 }

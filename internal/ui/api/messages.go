@@ -31,11 +31,10 @@ func (s *Server) sendMessage(e *exchange) error {
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
-	request, err := s.receiveMessage(e)
+	request, err := s.receiveMessage(e, e.user.ScopeKey(key))
 	if err != nil {
 		return err
 	}
-	request.IdempotencyKey = e.user.ScopeKey(key)
 	status, err := e.user.SendMessage(e.request.Context(), request)
 	if err == nil && wait > 0 {
 		status, err = e.user.AwaitMessage(e.request.Context(), status.ID.String(), until, wait)
@@ -47,7 +46,7 @@ func (s *Server) sendMessage(e *exchange) error {
 	return e.writeJSON(http.StatusAccepted, convertMessage(e.user.GetRoster(), status, math.MaxInt))
 }
 
-func (s *Server) receiveMessage(e *exchange) (request message.Request, err error) {
+func (s *Server) receiveMessage(e *exchange, key string) (request message.Request, err error) {
 	limitBytes := int64(maxPlainRequestBytes)
 	if e.request.ContentLength > limitBytes {
 		limitBytes = maxPhotoRequestBytes
@@ -64,7 +63,8 @@ func (s *Server) receiveMessage(e *exchange) (request message.Request, err error
 	if limitBytes > maxPlainRequestBytes && !isPhoto(decoded.ContentType) {
 		return request, fmt.Errorf("%w: the limit is %d bytes, except for a photo", errTooLarge, maxPlainRequestBytes)
 	}
-	if request, err = e.user.GetRoster().AddressMessage(e.user.GetContact(), decoded.To); err != nil {
+	request, err = e.user.ResolveRequest(e.request.Context(), key, decoded.To)
+	if err != nil {
 		return request, err
 	}
 	if request.Content, err = parseContent(decoded.Content, request.Content); err != nil {
@@ -93,16 +93,25 @@ func getMessage(e *exchange) error {
 	return e.writeJSON(http.StatusOK, convertMessage(e.user.GetRoster(), status, math.MaxInt))
 }
 
+func resendMessage(e *exchange) error {
+	status, err := e.user.ResendMessage(e.request.Context(), e.request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	e.setLocation("messages", status.ID.String())
+	return e.writeJSON(http.StatusAccepted, convertMessage(e.user.GetRoster(), status, math.MaxInt))
+}
+
 func listMessages(e *exchange) error {
 	limit, before := e.parseLimit(), e.parseString("before")
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
-	statuses, err := e.user.ListMessages(e.request.Context(), before, limit)
+	statuses, hasMore, err := e.user.ListMessages(e.request.Context(), before, limit)
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(http.StatusOK, client.MessageList{Messages: convertAll(statuses, func(status message.Status) client.Message {
+	return e.writeJSON(http.StatusOK, client.MessageList{HasMore: hasMore, Messages: convertAll(statuses, func(status message.Status) client.Message {
 		return convertMessage(e.user.GetRoster(), status, listedUndeliveredLimit)
 	})})
 }
@@ -123,7 +132,7 @@ func convertMessage(roster *service.Roster, status message.Status, undeliveredLi
 		ID:   status.ID.String(), State: client.MessageState(status.State), Explanation: explainMessage(status),
 		Channel: status.Channel, Recipients: recipients, Content: convertContent(status.Content),
 		SentAt: status.SentAt.UTC(), Drones: convertDronePair(status.Drones),
-		RecipientCount: status.RecipientCount, UndeliveredCount: len(status.Undelivered),
+		Revoked: convertAll(status.Revoked, getContact), RecipientCount: status.RecipientCount, UndeliveredCount: len(status.Undelivered),
 		Undelivered: convertAll(status.Undelivered[:min(len(status.Undelivered), undeliveredLimit)], getContact),
 	}
 }

@@ -268,6 +268,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Message"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/messages/{id}/resend:
+    parameters: [{$ref: "#/components/parameters/handheld"}, {$ref: "#/components/parameters/id"}]
+    post:
+      operationId: resendMessage
+      summary: Send a message again, to the replacements of its revoked recipients
+      description: A replacement is the handheld that now has the revoked one's callsign. A repeated request returns the same new message.
+      responses:
+        "202": {$ref: "#/components/responses/Message"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/inbox/acknowledge:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    post:
+      operationId: acknowledgeInbox
+      summary: Acknowledge the caller's inbox entries up to a cursor
+      description: A full inbox deletes an entry only after every person who can see it has acknowledged it. A cursor that this inbox never had is ignored.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/InboxAcknowledgement"}}}
+      responses:
+        "204": {description: Acknowledged.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/inbox:
     parameters: [{$ref: "#/components/parameters/handheld"}]
     get:
@@ -278,7 +299,7 @@ paths:
         - {$ref: "#/components/parameters/tail"}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/wait"}
-        - {name: read_earlier, in: query, schema: {type: boolean, default: false}, description: "The caller has had every entry before this page, so a full inbox may delete them."}
+        - {name: read_earlier, in: query, schema: {type: boolean, default: false}, description: "Acknowledges every entry before this page."}
       responses:
         "200":
           description: The page.
@@ -289,7 +310,7 @@ paths:
     get:
       operationId: listDeliveries
       summary: Read the inbox backwards, newest first
-      description: A page with fewer than limit entries is the last one.
+      description: A page without `more` is the last one.
       parameters:
         - {name: before, in: query, schema: {type: integer, format: int64, minimum: 1}, description: Start before this cursor. The default is the end of the inbox.}
         - {name: content_type, in: query, schema: {type: string}, description: "Only entries whose content type starts with this, such as text/."}
@@ -499,7 +520,7 @@ components:
             open_job_count: {type: integer}
             open_message_count: {type: integer, description: Sent and not yet delivered.}
             inbox_cursor: {type: integer, format: int64}
-            inbox_read_cursor: {type: integer, format: int64, description: The caller has had every entry up to this cursor.}
+            inbox_read_cursor: {type: integer, format: int64, description: The caller has acknowledged every entry up to this cursor.}
             recovering: {type: boolean, description: The handheld asks the drones for outcomes that its disk may lack.}
             revoked: {type: boolean, description: "The mission has revoked the handheld, which reaches nobody."}
             faults: {type: object, additionalProperties: {type: string}, description: "The description of each present fault, by name."}
@@ -690,10 +711,12 @@ components:
             recipient_count: {type: integer}
             undelivered_count: {type: integer}
             undelivered: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: A listing cuts it to 20.}
+            revoked: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: The recipients that were revoked before they got the message.}
     MessageList:
       type: object
-      required: [messages]
+      required: [messages, more]
       properties:
+        more: {type: boolean, description: "The page ended at its limit or at 1 MiB of bodies, so more entries may follow."}
         messages: {type: array, items: {$ref: "#/components/schemas/Message"}}
     Delivery:
       allOf:
@@ -704,18 +727,28 @@ components:
             cursor: {type: integer, format: int64}
             id: {type: string}
             from: {$ref: "#/components/schemas/Contact"}
+            to: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: The persons of this handheld whom the sender named. Absent if the message is for all of them.}
             channel: {type: string}
             sent_at: {type: string, format: date-time}
             received_at: {type: string, format: date-time}
     DeliveryList:
       type: object
-      required: [deliveries]
+      required: [deliveries, more]
       properties:
+        more: {type: boolean, description: "The page ended at its limit or at 1 MiB of bodies, so more entries may follow."}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
+    InboxAcknowledgement:
+      type: object
+      required: [cursor]
+      properties:
+        cursor: {type: integer, format: int64}
     InboxPage:
       type: object
-      required: [deliveries, next_cursor, gap]
+      required: [deliveries, next_cursor, read_cursor, more, gap, damaged]
       properties:
+        more: {type: boolean, description: "The page ended at its limit or at 1 MiB of bodies, so more entries may follow."}
+        read_cursor: {type: integer, format: int64, description: The caller has acknowledged every entry up to this cursor.}
+        damaged: {type: boolean, description: The gap is due to a disk fault.}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
         next_cursor: {type: integer, format: int64}
         gap: {type: boolean, description: Entries after the requested cursor are gone. The page continues with the first entry that the reader cannot have had.}

@@ -32,7 +32,7 @@ func TestOpenAPIMatchesClientTypes(t *testing.T) {
 	values := []any{
 		client.Problem{}, client.Position{}, client.Contact{}, client.Roster{}, client.Status{}, client.StatusList{}, client.PositionReport{},
 		client.PositionList{}, client.Job{}, client.JobList{}, client.Placement{}, client.Timing{}, client.Scan{}, client.Detection{},
-		client.Content{}, client.MessageRequest{}, client.Message{}, client.MessageList{}, client.Delivery{}, client.InboxPage{},
+		client.Content{}, client.MessageRequest{}, client.Message{}, client.MessageList{}, client.Delivery{}, client.InboxPage{}, client.InboxAcknowledgement{},
 		client.DeliveryList{}, client.Mayday{}, client.SurvivorReport{}, client.Marker{}, client.Person{}, client.JobSummary{},
 		client.PairingRequest{}, client.Phone{}, client.PhoneList{}, client.Pairing{},
 	}

@@ -56,12 +56,13 @@ func TestPhonesSendAndReceiveUnderTheirOwnCallsigns(t *testing.T) {
 	deliverContent(t, maria, "all", client.Content{ContentType: client.ContentTypeMayday, Data: []byte("{}")})
 	require.Equal(t, "José", deliverContent(t, base, "JOSE\u0301@alpha-1", client.Content{Text: "private"}).Recipients[0].Callsign)
 	deliverContent(t, base, "maria", client.Content{Text: "answer"})
-	deliverContent(t, base, inprocess.Alpha1, client.Content{Text: "everybody"})
+	deliverContent(t, base, inprocess.Alpha1, client.Content{Text: "for the owner"})
 
-	require.Equal(t, []string{"José@h0: hello", "h3: answer", "h3: everybody"}, listInbox(t, maria))
-	require.Equal(t, []string{"Maria@h0: hello", "Maria@h0: {}", "h3: private", "h3: everybody"}, listInbox(t, jose))
+	require.Equal(t, []string{"José@h0: hello", "h3: answer"}, listInbox(t, maria))
+	require.Equal(t, []string{"Maria@h0: hello", "Maria@h0: {}", "h3: private"}, listInbox(t, jose))
 	require.Equal(t, []string{"Maria@h0: hello", "José@h0: hello", "Maria@h0: {}"}, listInbox(t, f.Connect(inprocess.Alpha2)))
-	require.Len(t, listInbox(t, f.Connect(inprocess.Alpha1)), 6)
+	require.Equal(t, []string{"Maria@h0: hello", "José@h0: hello", "Maria@h0: {}", "h3: for the owner"}, listInbox(t, f.Connect(inprocess.Alpha1)))
+	require.Empty(t, decode[client.MessageList](t, f.send("GET", own+"/messages", ""), http.StatusOK).Messages)
 	sent, err := jose.ListMessages(t.Context(), 10)
 	require.NoError(t, err)
 	require.Len(t, sent, 1)
@@ -99,7 +100,7 @@ func TestPhoneTokenIsLimitedAndRevocable(t *testing.T) {
 	scanned, err := qr.Decode(picture)
 	require.NoError(t, err)
 	require.Equal(t, f.Endpoint.URL+"/#token="+pairing.Token, scanned)
-	for _, callsign := range []string{"", "alpha-1", "Alpha", "all", "a@b", "a,b", `a\u0000`, strings.Repeat("a", 33)} {
+	for _, callsign := range []string{"", "alpha-1", "Alpha 1", "command post", "Maria.", "Alpha", "all", "a@b", "a,b", `a\u0000`, strings.Repeat("a", 33)} {
 		require.Equal(t, http.StatusBadRequest, f.send("POST", own+"/phones", `{"callsign": "`+callsign+`"}`).status, callsign)
 	}
 
@@ -132,7 +133,7 @@ func TestRevocationKeepsThePhonesMessagesPrivate(t *testing.T) {
 	require.Empty(t, listInbox(t, f.connectPhone(other)))
 	f.Restart()
 	require.Empty(t, listInbox(t, f.connectPhone(other)))
-	require.Equal(t, []string{"h3: private"}, listInbox(t, f.Connect(inprocess.Alpha1)))
+	require.Empty(t, listInbox(t, f.Connect(inprocess.Alpha1)))
 	require.Equal(t, []string{"h3: private"}, listInbox(t, f.connectPhone(f.pairPhone("h0", "maria"))), "her new phone")
 }
 

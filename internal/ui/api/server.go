@@ -120,7 +120,9 @@ func (s *Server) getRoutes() []route {
 		{pattern: "POST " + handheld + "/messages", handler: s.adapt(rejectRevoked(s.sendMessage))},
 		{pattern: "GET " + handheld + "/messages", handler: s.adapt(listMessages)},
 		{pattern: "GET " + handheld + "/messages/{id}", handler: s.adapt(getMessage)},
+		{pattern: "POST " + handheld + "/messages/{id}/resend", handler: s.adapt(rejectRevoked(rejectParameters(resendMessage)))},
 		{pattern: "GET " + handheld + "/inbox", handler: s.adapt(readInbox)},
+		{pattern: "POST " + handheld + "/inbox/acknowledge", handler: s.adapt(rejectParameters(acknowledgeInbox))},
 		{pattern: "GET " + handheld + "/inbox/history", handler: s.adapt(listDeliveries)},
 		{pattern: "GET " + handheld + "/inbox/events", handler: s.adapt(streamInbox)},
 	}

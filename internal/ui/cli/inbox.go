@@ -28,7 +28,7 @@ func newInboxCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inbox",
 		Short: "Print received messages, oldest first",
-		Long:  "Reading removes nothing. With --json each message has a cursor, which --after takes to resume.",
+		Long:  "What is printed is acknowledged, so that a full inbox may delete it, unless an unacknowledged message is skipped.\nWith --json each message has a cursor, which --after takes to resume.",
 		Example: `  swarmnet inbox --tail 20 --follow
   swarmnet inbox --as h3 --json`,
 		Args:              cobra.NoArgs,
@@ -88,7 +88,7 @@ func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Han
 			return 0, err
 		}
 		if page.HasGap {
-			command.PrintErrln("warning:", client.ErrInboxGap)
+			command.PrintErrln("warning:", page.GetGapError())
 		}
 		if query == o.query && len(page.Deliveries) == 0 && !o.isJSON && !o.shouldFollow {
 			command.PrintErrln("No messages.")
@@ -98,8 +98,11 @@ func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Han
 				return 0, err
 			}
 		}
-		cursor = page.NextCursor
-		if err := output.Flush(); err != nil || len(page.Deliveries) < query.Limit {
+		cursor, err = page.NextCursor, output.Flush()
+		if err == nil && query.Tail == 0 && query.After <= page.ReadCursor {
+			err = handheld.AcknowledgeInbox(command.Context(), cursor)
+		}
+		if err != nil || !page.HasMore {
 			return cursor, err
 		}
 	}

@@ -92,7 +92,7 @@ func (c *Console) buildResponseMessage(record *incident, posted responseRequest,
 		recipients = append(recipients, roster.GetAudience(seen.SenderID)...)
 	}
 	slices.Sort(recipients)
-	if request.Recipients = slices.Compact(recipients); record.IsAllHands || len(request.Recipients) > message.MaxRecipients {
+	if request.Recipients = slices.Compact(recipients); record.IsAllHands {
 		request.Channel, request.Recipients, request.IncludesSender = message.AllHands, nil, true
 	}
 	response := client.Response{MessageIDs: record.MessageIDs, Sequence: sequence, Status: posted.Status, Assignee: assigned.name, AssigneeAddress: assigned.address, Text: posted.Text}

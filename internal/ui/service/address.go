@@ -1,6 +1,7 @@
 package service
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,9 +19,10 @@ var ErrUnknownRecipient = errors.New("unknown recipient")
 // An address is a callsign, a handheld ID, PHONE@HANDHELD, a team name or one of the client.Address
 // constants. The channel is the team, if exactly one is addressed.
 //
+// The name of a handheld addresses its owner, and a group addresses every person of its handhelds.
 // A team or all hands includes the sender's handheld only if that has paired phones.
 func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Request, error) {
-	request := message.Request{Content: message.Content{SenderPhone: sender.Phone}}
+	request := message.Request{Content: message.Content{SenderPhone: sender.Phone}, Address: digestAddresses(addresses)}
 	if len(addresses) == 0 {
 		return request, fmt.Errorf("%w: the message has no recipient", message.ErrInvalidRequest)
 	}
@@ -39,8 +41,9 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 		if team != "" && !slices.Contains(teams, team) {
 			teams = append(teams, team)
 		}
+		isGroup := team != "" || normalizeName(address) == client.AddressCommandPost
 		for _, contact := range contacts {
-			if contact.Phone == "" {
+			if isGroup {
 				request.Recipients = append(request.Recipients, contact.ID)
 			} else if phone := (message.Phone{Handheld: contact.ID, Callsign: contact.Phone}); !slices.Contains(phones, phone) {
 				phones = append(phones, phone)
@@ -55,15 +58,23 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 		request.Channel = teams[0]
 	}
 	request.RecipientPhones = slices.DeleteFunc(phones, func(phone message.Phone) bool { return slices.Contains(request.Recipients, phone.Handheld) })
-	if count := len(request.RecipientPhones); count > message.MaxRecipients {
-		return request, fmt.Errorf("%w: %d recipient phones, expected at most %d", message.ErrInvalidRequest, count, message.MaxRecipients)
-	}
 	for _, phone := range request.RecipientPhones {
 		request.Recipients = append(request.Recipients, phone.Handheld)
 	}
 	slices.Sort(request.Recipients)
 	request.Recipients = slices.Compact(request.Recipients)
 	return request, nil
+}
+
+// digestAddresses returns a short text that does not depend on the order or the letter case of addresses.
+func digestAddresses(addresses []string) string {
+	names := make([]string, len(addresses))
+	for index, address := range addresses {
+		names[index] = normalizeName(address)
+	}
+	slices.Sort(names)
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q", names))
+	return string(digest[:12])
 }
 
 func (r *Roster) resolveAddress(sender Contact, address string) (team string, contacts []Contact, err error) {

@@ -20,8 +20,9 @@ type Handheld struct {
 
 	// dueKeys holds the idempotency keys of the jobs that have the flag of duePrefix.
 	dueKeys                                 map[string]bool
-	posted                                  []postedMessage   // see sendInOrder
-	readCursors                             map[string]uint64 // by User.Phone; see User.MarkRead
+	posted                                  []postedMessage          // see sendInOrder
+	maydays                                 map[string]*activeMayday // by User.Phone
+	hasLog                                  bool                     // see RegisterLog
 	generatedKeyCount                       uint64
 	undecided                               sync.Map // of undecidedJob, by job ID
 	jobWaiters, outboxWaiters, inboxWaiters waiterSet
@@ -40,7 +41,7 @@ type Status struct {
 	OpenJobCount     int
 	OpenMessageCount int // sent and not yet delivered
 	InboxCursor      uint64
-	InboxReadCursor  uint64 // the user has had every entry up to it
+	InboxReadCursor  uint64 // the user has acknowledged every entry up to it
 	IsRecovering     bool
 	Faults           map[string]string
 }
@@ -48,9 +49,11 @@ type Status struct {
 func newHandheld(service *Service, member Member) *Handheld {
 	h := &Handheld{
 		service: service, member: member, jobWaiters: waiterSet{}, outboxWaiters: waiterSet{}, inboxWaiters: waiterSet{},
-		devicePositions: map[string]devicePosition{}, dueKeys: map[string]bool{}, readCursors: map[string]uint64{},
+		devicePositions: map[string]devicePosition{}, dueKeys: map[string]bool{},
 	}
 	h.recoverPhones()
+	h.recoverMaydays()
+	member.Messages.ObserveAbandoned(h.notifyAbandoned)
 	observer := service.config.Observer
 	member.Jobs.Observe(func(status job.Status) {
 		if observer.OnJob != nil {
@@ -71,6 +74,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 		if observer.OnDelivery != nil {
 			observer.OnDelivery(member.ID, delivery)
 		}
+		h.endClosedMaydays(delivery)
 		h.inboxWaiters.notify("")
 	})
 	h.observeAttachments()
@@ -103,7 +107,7 @@ func (u User) getStatus() Status {
 	}
 	status.Position, _ = h.getPosition(u.Phone)
 	_, status.InboxCursor = h.member.Messages.GetInboxRange()
-	status.InboxReadCursor = u.getReadCursor()
+	status.InboxReadCursor = h.member.Messages.GetReadCursor(u.Phone)
 	for open := range h.member.Jobs.GetOpenJobs() {
 		status.IsRecovering = status.IsRecovering || open.IsRecovering
 	}
@@ -132,7 +136,11 @@ func (h *Handheld) runUntilDone(ctx context.Context, start func(done func(error)
 // StartMessage sends a message. It must be called on the loop. It returns at once, and
 // Observer.OnSent follows the message.
 func (h *Handheld) StartMessage(request message.Request) (message.Status, error) {
-	return h.member.Messages.Send(request)
+	status, err := h.member.Messages.Send(request)
+	if status.State == message.Pending {
+		h.trackMayday(status)
+	}
+	return status, err
 }
 
 // GetOpenCount returns the number of unfinished jobs, unsent reports, undelivered messages and open attachments. It must

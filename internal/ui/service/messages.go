@@ -2,14 +2,16 @@ package service
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // SendResult is the status of a message that is on the handheld's disk, or the reason why it is not.
@@ -66,7 +68,8 @@ func (h *Handheld) awaitQueued(status message.Status, err error, done func(SendR
 	}
 	id := status.ID.String()
 	h.outboxWaiters.add(id, func() bool {
-		if status, err = (User{Handheld: h}).getMessage(id); status.State == message.Pending {
+		status, err = h.member.Messages.ReadStatus(id)
+		if status.State == message.Pending {
 			return false
 		}
 		if err != nil || status.State == message.Rejected {
@@ -92,46 +95,82 @@ func (h *Handheld) SendMessage(ctx context.Context, request message.Request) (me
 func (u User) AwaitMessage(ctx context.Context, id string, until message.State, timeout time.Duration) (message.Status, error) {
 	return await(ctx, u.Handheld, u.outboxWaiters, strings.ToLower(id), timeout, func() (message.Status, bool, error) {
 		status, err := u.getMessage(id)
-		return status, status.State == until || status.State == message.Delivered || status.State == message.Rejected, err
+		return status, status.State == until || status.State.IsFinal(), err
 	})
 }
 
-// canSeeMessage includes the survivor reports, which the handheld sends for its phones to all of them.
-func (u User) canSeeMessage(status message.Status) bool {
-	return u.CanSee(status.SenderPhone) || status.ContentType == client.ContentTypeSurvivor && status.SenderPhone == "" && slices.Contains(status.Recipients, u.member.ID)
-}
-
 func (u User) getMessage(id string) (message.Status, error) {
-	status, ok := u.member.Messages.Get(id)
-	if !ok || !u.canSeeMessage(status) {
+	status, err := u.readMessageStatus(id)
+	switch {
+	case errors.Is(err, store.ErrCorrupt):
+		return status, fmt.Errorf("message %q %w: %w", id, ErrNotFound, err)
+	case errors.Is(err, store.ErrNotFound) || err == nil && !u.canSeeMessage(status):
 		return status, fmt.Errorf("message %q %w in the outbox of %s", id, ErrNotFound, u.member.ID)
 	}
-	return status, nil
+	return status, err
 }
 
-// ListMessages returns up to limit of the user's sent messages, newest first. It starts after the message
-// beforeID, unless that is empty.
-func (u User) ListMessages(ctx context.Context, beforeID string, limit int) (selected []message.Status, err error) {
-	const chunkLength = 64 // keeps each turn of the loop short
+func (h *Handheld) readMessageStatus(id string) (message.Status, error) {
+	status, err := h.member.Messages.ReadStatus(id)
+	return h.applyAttachmentState(status), err
+}
+
+// ResolveRequest returns a request of the user to addresses, with an idempotency key and no body. If the
+// key was used with the same addresses, the request is valid even after its recipients are gone.
+func (u User) ResolveRequest(ctx context.Context, key string, addresses []string) (message.Request, error) {
+	request, addressErr := u.GetRoster().AddressMessage(u.GetContact(), addresses)
+	request.IdempotencyKey = key
+	if addressErr == nil || key == "" {
+		return request, addressErr
+	}
+	return readOnLoop(ctx, u.Handheld, func() (message.Request, error) {
+		if first, isFound := u.member.Messages.GetByKey(key); isFound && first.Address == request.Address {
+			return first.Request, nil
+		}
+		return request, addressErr
+	})
+}
+
+// ListMessages returns a page of up to limit of the user's sent messages, newest first. It starts after the
+// message beforeID, unless that is empty.
+func (u User) ListMessages(ctx context.Context, beforeID string, limit int) (selected []message.Status, hasMore bool, err error) {
+	return u.listSent(ctx, beforeID, limit, u.canSeeMessage)
+}
+
+// ListAllMessages is User.ListMessages for the messages that any user of the handheld wrote.
+func (h *Handheld) ListAllMessages(ctx context.Context, beforeID string, limit int) (selected []message.Status, hasMore bool, err error) {
+	return h.listSent(ctx, beforeID, limit, func(status message.Status) bool { return !isAutomatic(status) })
+}
+
+func (h *Handheld) listSent(ctx context.Context, beforeID string, limit int, matches func(message.Status) bool) (selected []message.Status, hasMore bool, err error) {
 	before := message.ID{Sequence: math.MaxUint64}
 	if beforeID != "" {
-		if before, err = message.ParseID(beforeID); err != nil {
-			return nil, fmt.Errorf("%w: %w", message.ErrInvalidRequest, err)
-		}
+		before, err = message.ParseID(beforeID)
 	}
-	for len(selected) < limit {
-		readChunk, err := callOnLoop(ctx, u.service, func() (func() []message.Status, error) {
-			return u.member.Messages.SelectSent(before.Sequence, chunkLength), nil
-		})
+	if err != nil {
+		return nil, false, fmt.Errorf("%w: %w", message.ErrInvalidRequest, err)
+	}
+	statuses, err := callOnLoop(ctx, h.service, func() (iter.Seq2[message.Status, error], error) {
+		return h.member.Messages.SelectSent(before.Sequence), nil
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	remaining := newPageLimit(limit)
+	for status, err := range statuses {
+		if err == nil && !matches(status) {
+			continue
+		}
+		if id := status.ID.String(); err == nil && (!status.State.IsFinal() || len(ListAttachments(status.Content)) > 0) {
+			status, err = readOnLoop(ctx, h, func() (message.Status, error) { return h.readMessageStatus(id) })
+		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		chunk := readChunk()
-		if len(chunk) == 0 {
-			break
+		selected = append(selected, status)
+		if remaining.addMessage(status.Content) {
+			return selected, true, nil
 		}
-		before = chunk[len(chunk)-1].ID
-		selected = append(selected, slices.DeleteFunc(chunk, func(status message.Status) bool { return !u.canSeeMessage(status) })...)
 	}
-	return selected[:min(len(selected), limit)], nil
+	return selected, false, nil
 }

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -80,20 +82,41 @@ func (h *Handheld) PairPhone(ctx context.Context, callsign string) (phone *Phone
 }
 
 func (h *Handheld) validateCallsign(callsign string) error {
-	name, roster := normalizeName(callsign), h.GetRoster()
-	_, isHandheld := roster.FindContact(name)
-	phones := *h.phones.Load()
+	name, phones := normalizeName(callsign), *h.phones.Load()
+	similar := h.GetRoster().findSimilarName(callsign)
 	switch {
 	case name == "" || len(canonicalizeName(callsign)) > MaxPhoneCallsignBytes:
 		return fmt.Errorf("%w: callsign has %d bytes, expected 1 to %d", ErrInvalidPairing, len(canonicalizeName(callsign)), MaxPhoneCallsignBytes)
 	case !utf8.ValidString(name) || strings.ContainsAny(name, phoneSeparator+",:/") || strings.ContainsFunc(name, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control) }):
 		return fmt.Errorf("%w: callsign %q has a control character or one of @ , : /", ErrInvalidPairing, callsign)
-	case isHandheld || roster.teams[name] != nil || slices.Contains([]string{client.AddressAllHands, client.AddressOwnTeam, client.AddressCommandPost}, name):
-		return fmt.Errorf("%w: callsign %q is already the address of a handheld or a group", ErrInvalidPairing, callsign)
+	case phones[name] == nil && similar != "":
+		return fmt.Errorf("%w: callsign %q would be confused with %q; choose another", ErrInvalidPairing, callsign, similar)
 	case phones[name] == nil && len(phones) >= presence.MaxPhoneCount:
 		return fmt.Errorf("%w: the handheld has its limit of %d phones", ErrInvalidPairing, presence.MaxPhoneCount)
 	}
 	return nil
+}
+
+// findSimilarName returns the address of a group, a handheld or a known phone that differs from callsign
+// only in letter case, spaces and punctuation, or "".
+func (r *Roster) findSimilarName(callsign string) string {
+	reduceName := func(name string) string {
+		return strings.Join(strings.FieldsFunc(normalizeName(name), func(r rune) bool { return unicode.In(r, unicode.Z, unicode.P, unicode.Cf) }), "")
+	}
+	reduced := reduceName(callsign)
+	for _, phone := range r.Phones {
+		if reduceName(phone.Phone) == reduced {
+			return phone.Phone + phoneSeparator + phone.Handheld
+		}
+	}
+	names := []string{client.AddressAllHands, "all hands", client.AddressOwnTeam, client.AddressCommandPost}
+	for id, contact := range r.byID {
+		names = append(names, id.String(), contact.Callsign, contact.Team)
+	}
+	if index := slices.IndexFunc(names, func(name string) bool { return name != "" && reduceName(name) == reduced }); index >= 0 {
+		return names[index]
+	}
+	return ""
 }
 
 // RevokePhone returns once the handheld's disk no longer has the token of callsign.
@@ -127,6 +150,7 @@ func (h *Handheld) writePhone(ctx context.Context, name string, phone *Phone) er
 		h.member.Store.Write(func(err error) {
 			if err == nil {
 				h.setPhone(name, phone)
+				h.member.Messages.SetReaders(h.listReaders)
 				h.service.refreshPhones()
 				h.publishPosition()
 			}
@@ -156,12 +180,14 @@ func (h *Handheld) setPhone(name string, phone *Phone) {
 func (h *Handheld) recoverPhones() {
 	h.phones.Store(&phoneTable{})
 	h.revokedPhones.Store(&phoneTable{})
-	h.member.Store.Scan(phonePrefix, func(key string, value []byte) {
-		phone := &Phone{}
-		if err := json.Unmarshal(value, phone); err != nil {
-			h.service.config.Logger.Warn("ignoring undecodable phone record", "key", key, "error", err)
-			return
+	for record, err := range h.member.Store.Read(store.KeyRange{Prefix: phonePrefix, IsResidentOnly: true}) {
+		name, phone := strings.TrimPrefix(record.Key, phonePrefix), &Phone{}
+		if err := cmp.Or(err, json.Unmarshal(record.Value, phone)); err != nil {
+			// Its messages stay private until the callsign is paired again.
+			h.service.config.Logger.Warn("the record of a phone is lost; pair it again", "callsign", name, "error", err)
+			phone = &Phone{Callsign: name, LastCursor: math.MaxUint64}
 		}
-		h.setPhone(strings.TrimPrefix(key, phonePrefix), phone)
-	})
+		h.setPhone(name, phone)
+	}
+	h.member.Messages.SetReaders(h.listReaders)
 }

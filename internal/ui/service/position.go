@@ -83,7 +83,9 @@ func (h *Handheld) publishPosition() {
 	if position != nil {
 		report.Position, report.HasPosition = h.project(*position), true
 	}
-	h.member.Presence.SetAudience(h.GetRoster().GetAudience(h.member.ID))
+	const maxPositionRecipients = 64 // the traffic of a team grows with the square of its size
+	audience := h.GetRoster().GetAudience(h.member.ID)
+	h.member.Presence.SetAudience(audience[:min(len(audience), maxPositionRecipients)])
 	if err := h.member.Presence.Publish(report); err != nil {
 		h.service.config.Logger.Warn("position was not published", "handheld", h.member.ID, "error", err)
 	}

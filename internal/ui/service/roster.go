@@ -126,11 +126,11 @@ func (r *Roster) hasPhones(id mesh.NodeID) bool {
 }
 
 // GetAudience returns the handhelds that get the survivor reports, markers and position of id: id
-// itself, the command post and its team, in that order and cut to message.MaxRecipients.
+// itself, the command post and its team, in that order.
 func (r *Roster) GetAudience(id mesh.NodeID) []mesh.NodeID {
 	audience := []mesh.NodeID{id}
 	for _, member := range slices.Concat(r.commandPosts, r.teams[normalizeName(r.GetContact(id).Team)]) {
-		if len(audience) < message.MaxRecipients && !slices.Contains(audience, member) && !r.byID[member].IsRevoked {
+		if !slices.Contains(audience, member) && !r.byID[member].IsRevoked {
 			audience = append(audience, member)
 		}
 	}

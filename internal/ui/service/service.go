@@ -58,16 +58,18 @@ type Jobs interface {
 // Messages is the part of message.Endpoint that the service uses.
 type Messages interface {
 	Send(message.Request) (message.Status, error)
-	Get(id string) (message.Status, bool)
+	ReadStatus(id string) (message.Status, error)
 	GetByKey(key string) (message.Status, bool)
-	SelectSent(sequence uint64, limit int) func() []message.Status
+	SelectSent(sequence uint64) iter.Seq2[message.Status, error]
 	GetOpenCount() int
 	Observe(func(message.Status))
 	ObserveInbox(func(message.Delivery))
-	SelectInbox(start uint64, isDescending bool) iter.Seq[message.Delivery]
-	ResolveCursor(after uint64) (cursor uint64, hasGap bool)
-	MarkRead(cursor uint64)
-	GetReadCursor() uint64
+	SelectInbox(start uint64, isDescending bool) iter.Seq2[message.Delivery, error]
+	ObserveAbandoned(func(last message.Status, recipient mesh.NodeID))
+	ResolveCursor(reader string, after uint64) (cursor uint64, hasGap bool)
+	SetReaders(func(message.Delivery) []string)
+	Acknowledge(reader string, cursor uint64)
+	GetReadCursor(reader string) uint64
 	GetInboxRange() (evicted, last uint64)
 }
 
@@ -175,6 +177,9 @@ func (s *Service) refreshRoster() {
 		s.refreshPhones()
 	}
 	s.phoneChangeCount = phoneChangeCount
+	for _, handheld := range s.handhelds {
+		handheld.repeatMaydays()
+	}
 }
 
 func (s *Service) refreshPhones() { s.storeRoster(s.GetRoster()) }

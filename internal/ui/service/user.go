@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// User is a handheld as its owner or one of its phones sees it. The owner sees everything that the
-// phones see. A phone sees its own jobs and sent messages, and the deliveries that are meant for it.
+// User is a handheld as its owner or one of its phones sees it. Each sees its own sent messages and the
+// deliveries that are meant for it. A phone sees its own jobs, and the owner sees all.
 type User struct {
 	*Handheld
 	Phone string // the callsign of the phone; empty for the owner
@@ -24,5 +24,5 @@ func (u User) ScopeKey(key string) string {
 	return fmt.Sprintf("phone/%s/%x", u.Phone, sha256.Sum256([]byte(key)))
 }
 
-// CanSee reports whether the user may see a job or a sent message of phone, which is empty for the owner.
+// CanSee reports whether the user may see a job of phone, which is empty for the owner.
 func (u User) CanSee(phone string) bool { return u.Phone == "" || u.Phone == phone }

@@ -58,7 +58,7 @@ func (s *session) forwardInbox(ctx context.Context) error {
 		for _, delivery := range page.Deliveries {
 			backlog = append(backlog, s.convertDelivery(delivery, isLive || delivery.Cursor > chatCursor)...)
 		}
-		if isLive = isLive || len(page.Deliveries) < inboxPageLimit; !isLive {
+		if isLive = isLive || !page.HasMore; !isLive {
 			continue
 		}
 		if err := s.writeLatest(backlog); err != nil {

@@ -133,7 +133,7 @@ func (s *session) saveCursor(ctx context.Context) {
 	if cursor := s.writtenCursor.Load(); cursor != 0 && cursor != s.savedCursor {
 		s.savedCursor = cursor
 		s.handheld.SaveState(cursorName, binary.AppendUvarint(nil, cursor))
-		s.handheld.MarkRead(ctx, 0, cursor)
+		_ = s.handheld.AcknowledgeInbox(ctx, cursor) // it fails only when the session ends, and the next one repeats it
 	}
 }
 

@@ -2,7 +2,6 @@ package report
 
 import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 )
 
@@ -69,7 +68,8 @@ func (b *builder) summarizeMessages() Messages {
 		}
 	}
 	for _, sent := range b.Index.Messages {
-		if len(sent.Recipients) > message.MaxRecipients {
+		const maxTeamSize = 64 // the history does not name a message's channel
+		if len(sent.Recipients) > maxTeamSize {
 			messages.AllHandsReachMS = append(messages.AllHandsReachMS, measureReach(sent))
 		}
 	}

@@ -4,6 +4,7 @@ package inprocess
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
 	"path/filepath"
@@ -217,7 +218,17 @@ func (s *Swarm) SetCoverage(callsign string, hasCoverage bool) {
 
 // Revoke makes every node revoke the handheld with callsign.
 func (s *Swarm) Revoke(callsign string) {
-	bulletin := s.authority.Revoke(s.GetHandheld(callsign).GetContact().ID)
+	s.applyBulletin(s.authority.Revoke(s.GetHandheld(callsign).GetContact().ID))
+}
+
+// Enroll makes every node admit device, which does not run.
+func (s *Swarm) Enroll(device identity.Device) {
+	_, bulletin, err := s.authority.Enroll(device, cryptorand.Reader)
+	require.NoError(s.t, err)
+	s.applyBulletin(bulletin)
+}
+
+func (s *Swarm) applyBulletin(bulletin []byte) {
 	var err error
 	s.CallOnLoop(func() {
 		for _, keyring := range s.keyrings {

@@ -1,0 +1,183 @@
+package message
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// outgoing is a message of this handheld.
+type outgoing struct {
+	Request
+	sentAt   time.Time
+	deferred []mesh.NodeID // the recipients that get it from a backlog, ascending
+	progress
+	detail string
+	// isContentLost marks a stored message whose record was damaged. Only its custodians can deliver
+	// it, but it stays in its streams, or a successor would move the recipient's cursor past it.
+	isContentLost     bool
+	hasProgressRecord bool
+
+	transmission
+}
+
+// progress is the state of a message with the recipients that are not deferred.
+type progress struct {
+	id         ID
+	state      State
+	drones     [2]mesh.NodeID
+	recipients []mesh.NodeID // ascending; unlike Request.Recipients, also set for AllHands
+	// delivered also marks the recipients that were revoked before they got the message.
+	delivered       wire.Bitmap
+	revoked         []mesh.NodeID
+	revokedCount    int // the records of earlier releases have only the count
+	isSenderRevoked bool
+	// lane names the person in whose order the message is. It differs from SenderPhone only after an upgrade
+	// from a release in which the phones shared the owner's order.
+	lane string
+}
+
+func (m *outgoing) isAllHands() bool { return m.Channel == AllHands }
+
+// hasAudience reports whether the envelope of m is sealed once for all recipients.
+func (m *outgoing) hasAudience() bool { return m.isAllHands() || len(m.recipients) > maxSealedSlots }
+
+func (m *outgoing) isAddressedTo(recipient mesh.NodeID) bool {
+	return containsID(m.recipients, recipient)
+}
+
+func containsID(ascending []mesh.NodeID, id mesh.NodeID) bool {
+	_, found := slices.BinarySearch(ascending, id)
+	return found
+}
+
+func (m *outgoing) setRecipients(all, deferred []mesh.NodeID) {
+	m.recipients, m.deferred = all, deferred
+	if len(deferred) > 0 {
+		m.recipients = slices.DeleteFunc(slices.Clone(all), func(id mesh.NodeID) bool { return containsID(deferred, id) })
+	}
+	m.delivered = wire.NewBitmap(len(m.recipients))
+}
+
+func (m *outgoing) listAllRecipients() []mesh.NodeID {
+	if len(m.deferred) == 0 {
+		return m.recipients
+	}
+	return slices.Sorted(slices.Values(slices.Concat(m.recipients, m.deferred)))
+}
+
+// getStatus takes the deferred recipients that still wait for m, and those that were revoked without it.
+func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
+	all, revokedCount := m.listAllRecipients(), m.revokedCount+len(revoked)
+	status := Status{
+		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: m.state, Drones: m.drones, Detail: m.detail, Audience: all,
+		RecipientCount: len(all) - revokedCount, Undelivered: slices.Clone(waiting), Revoked: slices.Concat(m.revoked, revoked),
+	}
+	if m.state == Stored && len(m.deferred) > 0 || m.state == Delivered && len(waiting) > 0 {
+		status.State, status.Drones = Queued, [2]mesh.NodeID{} // no drone has it for the deferred recipients
+	}
+	if m.isSenderRevoked {
+		status.Detail = ErrRevoked.Error()
+	} else if revokedCount > 0 && m.detail == "" {
+		status.Detail = fmt.Sprintf("%d of %d recipients were revoked before delivery", revokedCount, len(all))
+	}
+	for index, recipient := range m.recipients {
+		if m.state != Delivered && !m.delivered.Has(index) {
+			status.Undelivered = append(status.Undelivered, recipient)
+		}
+	}
+	slices.Sort(status.Undelivered)
+	return status
+}
+
+// encodeCreation returns the operations that store a new message.
+func (m *outgoing) encodeCreation() []store.Operation {
+	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), IsUrgent: m.Urgent, SyncNow: m.Urgent}}
+	if m.IdempotencyKey != "" {
+		operations = append(operations, store.Operation{Key: idempotencyPrefix + m.IdempotencyKey, Value: beginRecord().Uint(m.id.Sequence), Archive: true, IsUrgent: m.Urgent})
+	}
+	return operations
+}
+
+// encode returns the record under sentPrefix: the progress, and then the request.
+func (m *outgoing) encode() []byte {
+	record := slices.Grow(beginRecord(), len(m.Body)+len(m.IdempotencyKey)+summaryBytes).Bytes(m.encodeProgress())
+	record = appendID(record.Byte(formatVersion), m.id).Text(m.IdempotencyKey)
+	record = appendContent(compressIDs(m.listAllRecipients()).append(record), m.Content, m.sentAt)
+	return compressIDs(m.deferred).append(record.Text(m.Address))
+}
+
+func (p *progress) encodeProgress() []byte {
+	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
+	record = compressIDs(p.recipients).append(record).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
+	return compressIDs(p.revoked).append(record).Text(p.lane)
+}
+
+// decodeSent returns the message of a record under sentPrefix, or nil if it is malformed.
+func decodeSent(record []byte) *outgoing {
+	reader := openRecord(record)
+	saved, isValid := decodeProgress(reader.Bytes())
+	m := decodeRequest(reader.Rest())
+	if m == nil || !isValid {
+		return nil
+	}
+	m.progress = saved
+	return m
+}
+
+// decodeRequest returns a Queued message, or nil if record is malformed.
+func decodeRequest(record []byte) *outgoing {
+	reader := openRecord(record)
+	m := &outgoing{progress: progress{id: readID(reader), state: Queued}}
+	m.IdempotencyKey = reader.Text()
+	all := readRanges(reader).expand()
+	m.Content, m.sentAt = readContent(reader)
+	if reader.More() {
+		m.Address, m.deferred = reader.Text(), readRanges(reader).expand()
+	}
+	if reader.Err() != nil {
+		return nil
+	}
+	if !m.isAllHands() {
+		m.Recipients = all
+	}
+	m.setRecipients(all, m.deferred)
+	return m
+}
+
+func decodeProgress(record []byte) (_ progress, isValid bool) {
+	reader := openRecord(record)
+	p := progress{id: readID(reader), state: State(reader.Text()), drones: [2]mesh.NodeID{reader.Node(), reader.Node()}, recipients: readRanges(reader).expand()}
+	p.delivered = wire.NewBitmap(len(p.recipients))
+	copy(p.delivered, reader.Bytes())
+	p.revokedCount = reader.Size()
+	p.isSenderRevoked = reader.More() && reader.Bool()
+	if reader.More() {
+		p.revoked, p.lane = readRanges(reader).expand(), reader.Text()
+	}
+	return p, reader.Err() == nil
+}
+
+// applyProgress takes the record under progressPrefix, which is newer than that of the message.
+func (m *outgoing) applyProgress(record []byte) {
+	m.hasProgressRecord = true
+	if saved, isValid := decodeProgress(record); isValid && saved.id == m.id {
+		m.progress = saved
+	}
+}
+
+// decodeLostMessage returns a message without content, or nil unless its progress record shows that drones have had it.
+func decodeLostMessage(record []byte) *outgoing {
+	saved, isValid := decodeProgress(record)
+	if !isValid || saved.state == Queued {
+		return nil
+	}
+	return &outgoing{
+		Request: Request{Content: Content{SenderPhone: saved.lane}, Recipients: saved.recipients}, progress: saved, isContentLost: true, hasProgressRecord: true,
+		detail: "the handheld's disk lost the content; the drones have it",
+	}
+}

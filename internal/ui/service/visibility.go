@@ -1,0 +1,80 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// logReader is the incident log's name among the readers of an inbox. No callsign has a slash.
+const logReader = "/incidents"
+
+func isInternal(content message.Content) bool {
+	return strings.HasPrefix(content.ContentType, client.ContentTypeInternalPrefix)
+}
+
+// ListAddressees returns the persons of this handheld to whom delivery is addressed, as values of
+// User.Phone, or nil if it is for everybody. The owner stands in for a callsign that is not paired, because
+// the sender was told that the message is delivered. It may be called on the loop.
+func (h *Handheld) ListAddressees(delivery message.Delivery) (phones []string) {
+	for _, addressed := range delivery.RecipientPhones {
+		if addressed.Handheld != h.member.ID {
+			continue
+		}
+		phone := ""
+		if paired := h.findAddressee(addressed.Callsign, delivery.Cursor); paired != nil {
+			phone = paired.Callsign
+		}
+		phones = append(phones, phone)
+	}
+	return phones
+}
+
+func (u User) canSeeDelivery(delivery message.Delivery) bool {
+	if isInternal(delivery.Content) {
+		return false
+	}
+	if addressees := u.ListAddressees(delivery); addressees != nil {
+		return slices.Contains(addressees, u.Phone)
+	}
+	// What a user writes to a group reaches the own handheld only for its other users.
+	isEcho := delivery.ID.Sender.ID == u.member.ID && delivery.SenderPhone == u.Phone && (delivery.Channel != "" || u.Phone != "")
+	return !isEcho || delivery.ContentType == client.ContentTypeSurvivor
+}
+
+// canSeeMessage includes the survivor reports, which the handheld sends to all its users.
+func (u User) canSeeMessage(status message.Status) bool {
+	isReport := status.ContentType == client.ContentTypeSurvivor && slices.Contains(status.Recipients, u.member.ID)
+	return isReport || status.SenderPhone == u.Phone && !isInternal(status.Content) && !isAutomatic(status)
+}
+
+// listReaders returns who must acknowledge delivery before a full inbox may delete it. It runs on the loop.
+func (h *Handheld) listReaders(delivery message.Delivery) (readers []string) {
+	if h.hasLog {
+		readers = append(readers, logReader)
+		if slices.Contains([]string{client.ContentTypeSurvivor, client.ContentTypeResponse, client.ContentTypeMarker}, delivery.ContentType) {
+			return readers // the log keeps these for every user
+		}
+	}
+	users := []User{{h, ""}}
+	for _, phone := range h.ListPhones() {
+		users = append(users, User{h, phone.Callsign})
+	}
+	for _, user := range users {
+		if user.canSeeDelivery(delivery) {
+			readers = append(readers, user.Phone)
+		}
+	}
+	return readers
+}
+
+// RegisterLog makes the incident log a reader of every inbox entry.
+func (h *Handheld) RegisterLog(ctx context.Context) error {
+	return h.service.config.Loop.Call(ctx, func() {
+		h.hasLog = true
+		h.member.Messages.SetReaders(h.listReaders)
+	})
+}
