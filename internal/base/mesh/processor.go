@@ -6,12 +6,24 @@ const (
 	lagTimeConstant = 100 * time.Millisecond
 	// maxLagSample keeps one pause from counting as a long overload.
 	maxLagSample = 500 * time.Millisecond
+	// One tick raises the sustained lag by at most a quarter of the sum of that lag and minLagStep.
+	minLagStep, minSustainedTickCount = 10 * time.Millisecond, 4
 )
 
 // ProcessorLoad is an event loop's measurement of its own queueing delay.
-type ProcessorLoad struct{ lag time.Duration }
+type ProcessorLoad struct{ lag, sustainedLag time.Duration }
 
 // RecordTick adds a tick that ended lag after it was due, and interval after the previous one ended.
 func (p *ProcessorLoad) RecordTick(lag, interval time.Duration) {
 	p.lag += (min(lag, maxLagSample) - p.lag) * min(interval, lagTimeConstant) / lagTimeConstant
+	step := min(lag-p.sustainedLag, p.sustainedLag+minLagStep)
+	p.sustainedLag += step * min(interval, lagTimeConstant/minSustainedTickCount) / lagTimeConstant
+}
+
+// GetSustainedLag is GetLag without single stalls: it rises only while many ticks in a row are late.
+func (e *Environment) GetSustainedLag() time.Duration {
+	if e.Processor == nil {
+		return 0
+	}
+	return e.Processor.sustainedLag
 }

@@ -1,172 +1,52 @@
 package job
 
-import (
-	"errors"
-	"math"
-	"slices"
-	"time"
+import "time"
 
-	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/protocol/custody"
-)
-
+// One rule admits a job: its service time, plus each queueing delay times a weight for its uncertainty,
+// must end before the deadline's margin. The requester applies it to beacons, a drone to each plan, and the
+// requester again to a slow upload. journal/job-admission.md has the measurements behind the weights.
 const (
-	// bidBudgetShare is the part of the remaining time that a plan may use; the rest absorbs its error.
-	bidBudgetShare = 0.75
-	// startBudgetShare applies when the upload has begun, so that a bid is rarely withdrawn.
-	startBudgetShare = 0.85
-	// urgentBudgetBonus lets an urgent job in when the queues are full for others.
-	urgentBudgetBonus = 0.03
-	// crowdingShare is the part of the budget that a requester loses at the highest crowding (see
-	// measureCrowding). Under overload it reserves capacity for other requesters.
-	crowdingShare = 0.55
-	crowdRadiusM  = 250.0
-	// excessDelayWeight is below 1 because a slow upload may continue beyond RefusalTimeout.
-	excessDelayWeight = 0.8
-	// maxHorizon bounds the time for which links are asked to last; longer jobs rely on rerouting.
-	maxHorizon = 3 * time.Second
+	// transferWeight applies to waits for a radio or a disk, which depend on other nodes and programs.
+	transferWeight = 2.4
+	// executionWeight applies to waits in a run queue, whose content is known.
+	executionWeight = 1.25
+	// lagWeight turns the sustained lag of an event loop into the delay by each upload that shares the processor.
+	lagWeight = 24
+	// Waiting streams cost airtime, so even a job with a long deadline waits for a radio no longer than
+	// maxRadioWait, or than maxQueuedUploads of its own size.
+	maxRadioWait, maxQueuedUploads = 1200 * time.Millisecond, 6
+	// startCaution scales the waits once the upload has begun, so that a bid is rarely withdrawn.
+	startCaution = 0.87
+	// urgentCaution lets an urgent job in when the queues are full for others.
+	urgentCaution = 0.95
 )
 
-// bidder answers offers with the best plan that this drone's links and queues allow.
-type bidder struct {
-	*loadMeter
+// delays is the predicted time until a job's result, by cause.
+type delays struct {
+	service   time.Duration // upload, execution and round trips, if nothing else ran
+	airtime   time.Duration // the upload's part of service
+	radio     time.Duration // behind other transfers
+	disk      time.Duration
+	execution time.Duration // behind other executions
+	lag       time.Duration // sustained event-loop lag times the uploads that cause it
 }
 
-// planJob finds the cheapest plan that needs at most share of the remaining time.
-func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink, share float64) *planner {
-	now, requester := b.getNow(), id.Requester.ID
-	p := &planner{
-		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, slowdown: 1 + excessDelayWeight*b.excessDelay,
-		best: bid{attempt: s.attempt, refusal: ReasonUnstablePath, finish: time.Second},
+// getExcess returns by how much d is too long for the job, or at most zero to admit it. caution scales the waits.
+func (s *specification) getExcess(d delays, caution float64) time.Duration {
+	if s.isAdmitted {
+		return d.service + d.radio + d.disk + d.execution - s.remaining
 	}
-	access, isLinked := b.network.GetLink(requester)
-	if !isLinked {
-		return p
+	if s.isDeferred() {
+		d.service = 0 // it has no deadline, so only its wait is limited
 	}
-	if p.best.refusal = b.checkStorage(requester, s); p.best.refusal != "" {
-		return p
+	if s.isUrgent {
+		caution, d.lag = caution*urgentCaution, 0
 	}
-	switch {
-	case s.isAdmitted:
-		share = 1
-	case s.isUrgent:
-		share += urgentBudgetBonus
-	default:
-		share *= 1 - crowdingShare*b.measureCrowding(&access, s.queuedBytes > 0)
-	}
-	b.access.bytesPerSecond, p.best.refusal = access.RadioBytesPerSecond, ReasonNoStandby
-	p.own, p.estimate, p.roundTrip, p.budgetShare = b.measureLoad(now), b.estimateWork(s, Part{}), access.RoundTrip, share
-	p.half = b.estimateHalf(s)
-	b.planUpload(p, id, &access)
-	links, bestRate := b.network.GetDroneLinks(), 1.0
-	for index := range links {
-		bestRate = max(bestRate, links[index].BytesPerSecond)
-	}
-	for index := range links {
-		link := links[index]
-		neighbor, isValid := b.getNeighborLoad(&link, now)
-		if !isValid || link.IsSuspect {
-			continue
-		}
-		if b.config.Tuning.Placement == PlacementLoad {
-			link.BytesPerSecond = bestRate
-		}
-		p.planWithNeighbor(&neighborPlan{
-			link: &link, load: neighbor, efficiency: link.BytesPerSecond / bestRate,
-			pendingBytes:    b.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == link.Peer.ID }),
-			predictSurvival: func(horizon time.Duration) float64 { return b.predictSurvival(link.Peer.ID, horizon) },
-		})
-	}
-	return p
+	wait := scaleDuration(d.radio+d.disk, transferWeight) + scaleDuration(d.execution, executionWeight) + scaleDuration(d.lag, lagWeight)
+	return d.service + scaleDuration(wait, caution) + getDeadlineMargin(s.remaining) - s.remaining
 }
 
-// planUpload predicts the requester's upload to this drone. The requester knows its own rate best.
-func (b *bidder) planUpload(p *planner, id ID, access *mesh.Link) {
-	link := accessLink{b.self, access.BytesPerSecond, 0}
-	index := slices.IndexFunc(p.accessLinks, func(l accessLink) bool { return l.drone == b.self })
-	if index >= 0 {
-		link = p.accessLinks[index]
-	}
-	if p.isBulky() {
-		missingBytes := b.getMissingBytes(id)
-		p.own.access.backlog, p.own.mesh.backlog = b.access.getAirtime(missingBytes), b.mesh.getAirtime(missingBytes)
-	}
-	p.upload = p.predictUpload(&p.own, &link, p.queuedBytes)
-	horizon := p.upload.finish + p.estimate.Total
-	p.upload.survival = b.predictSurvival(access.Peer.ID, horizon)
-	if index >= 0 && b.config.Tuning.Placement != PlacementLoad {
-		// The requester predicts one second, from more beacons than this drone has. Average the two break rates.
-		p.upload.survival = math.Sqrt(p.upload.survival * math.Pow(link.survival, min(horizon, maxHorizon).Seconds()))
-	}
-}
-
-// getMissingBytes returns the input of other jobs that is still to arrive, which a bulky upload waits for in full.
-func (b *bidder) getMissingBytes(id ID) (total int) {
-	for _, t := range b.queue {
-		if t.id != id {
-			total += t.copy.GetMissingBytes()
-		}
-	}
-	return total
-}
-
-func (d *taskTable) estimateWork(s *specification, part Part) Estimate {
-	estimate := d.config.Runner.Estimate(s.kind, s.work, part)
-	if !s.work.IsStreamed {
-		estimate.Total += min(d.config.Store.GetSyncDelay(), maxSyncOverrun) // see crashLog.markRunning
-	}
-	if estimate.Total = max(estimate.Total, time.Microsecond); d.config.Tuning.DisableStreaming || !s.work.IsStreamed {
-		estimate.Tail = estimate.Total
-	}
-	return estimate
-}
-
-// checkStorage returns why this drone cannot store the input, or "".
-func (b *bidder) checkStorage(requester mesh.NodeID, s *specification) Reason {
-	if b.config.Store.GetSyncDelay() > maxSyncDelay {
-		return ReasonStoreFull
-	}
-	return getCustodyRefusal(b.config.Custody.CheckAdmission(&custody.Item{Origin: requester, Destination: requester}, s.sizeBytes))
-}
-
-func getCustodyRefusal(err error) Reason {
-	switch {
-	case err == nil:
-		return ""
-	case errors.Is(err, custody.ErrDraining):
-		return ReasonNoStandby
-	}
-	return ReasonStoreFull
-}
-
-func (b *bidder) predictSurvival(neighbor mesh.NodeID, horizon time.Duration) float64 {
-	if b.config.Tuning.Placement == PlacementLoad {
-		return 1
-	}
-	return b.network.PredictSurvival(neighbor, min(horizon, maxHorizon))
-}
-
-// measureCrowding returns a value from 0 to 1 that grows with the share of this drone's unfinished jobs
-// that come from the requester's surroundings, and is higher if the requester has other jobs in progress.
-// Its own jobs do not count, so a handheld that is alone can fill the queue.
-func (b *bidder) measureCrowding(requester *mesh.Link, isUploading bool) float64 {
-	const nearbyWeight, repeatWeight = 0.6, 0.4
-	nearbyCount, otherCount, isRepeating := 0.0, 0.0, isUploading
-	for _, t := range b.queue {
-		switch {
-		case t.isDeferred():
-		case t.id.Requester.ID == requester.Peer.ID:
-			isRepeating = true
-		default:
-			otherCount++
-			if other, ok := b.network.GetLink(t.id.Requester.ID); ok && other.Position.Distance(requester.Position) < crowdRadiusM {
-				nearbyCount++
-			}
-		}
-	}
-	weight := nearbyWeight * nearbyCount
-	if isRepeating {
-		weight += repeatWeight * otherCount
-	}
-	return weight / (otherCount + 1)
+// getPlacementExcess is getExcess for a job that would join the radio's queue.
+func (s *specification) getPlacementExcess(d delays, caution float64) time.Duration {
+	return max(s.getExcess(d, caution), scaleDuration(d.radio, caution)-max(maxRadioWait, maxQueuedUploads*d.airtime))
 }

@@ -56,15 +56,3 @@ func TestLargestInputCrossesTheMesh(t *testing.T) {
 	require.Equal(t, computeDigest(input), status.Output)
 	require.ElementsMatch(t, []mesh.NodeID{mesh.DroneID(0), mesh.DroneID(1)}, status.Drones[:])
 }
-
-// Small inputs leave the radios idle while their scans saturate the processors.
-func TestLagShedsJobsOnlyIfRadiosOrProcessorsAreLoaded(t *testing.T) {
-	s := newTestSwarm(t, 2)
-	isShed := func(drone load) bool {
-		drone.lag = 2 * maxShedLag
-		return s.requester.exceedsProcessors(&openJob{}, &specification{}, []candidate{{load: drone}})
-	}
-	require.False(t, isShed(load{utilization: 0.2}))
-	require.True(t, isShed(load{utilization: 0.9}))
-	require.True(t, isShed(load{access: radioLoad{utilization: 0.2}}))
-}

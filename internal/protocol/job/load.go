@@ -32,21 +32,23 @@ const (
 
 // load is what a drone advertises in its beacons. Its times have a resolution of 5%.
 type load struct {
-	schedule                   // of the foreground jobs
-	urgentWork   time.Duration // what a new urgent job would wait for
-	timedWork    time.Duration // including background jobs with a deadline
-	allWork      time.Duration // including deferred jobs
-	slack        time.Duration // the work that may overtake every job
-	laterSlack   time.Duration // the work that may overtake the background jobs
-	speed        time.Duration // execution time of ReferenceWork
-	syncDelay    time.Duration
-	lag          time.Duration // of the event loop
-	stretch      float64       // see stretchMeter
-	shedShare    float64       // of offers that requesters should not send
-	utilization  float64
-	mesh, access radioLoad
-	freeBytes    int    // free space in custody
-	kinds        uint64 // Bloom filter
+	schedule                 // of the foreground jobs
+	urgentWork time.Duration // what a new urgent job would wait for
+	timedWork  time.Duration // including background jobs with a deadline
+	allWork    time.Duration // including deferred jobs
+	slack      time.Duration // the work that may overtake every job
+	laterSlack time.Duration // the work that may overtake the background jobs
+	speed      time.Duration // execution time of ReferenceWork
+	syncDelay  time.Duration
+	lag        time.Duration // sustained, of the event loop
+	// uploadCount is the number of inputs that are on their way to this drone. nearbyCount includes its neighbors.
+	uploadCount, nearbyCount int
+	stretch                  float64 // see stretchMeter
+	shedShare                float64 // of offers that requesters should not send
+	utilization              float64
+	mesh, access             radioLoad
+	freeBytes                int    // free space in custody
+	kinds                    uint64 // Bloom filter
 }
 
 // radioLoad is the bulk traffic of one of a drone's radios.
@@ -54,7 +56,11 @@ type radioLoad struct {
 	backlog     time.Duration // airtime of the transfers in progress
 	airtime     time.Duration // of standardInputBytes, or zero if the rate is unknown
 	utilization float64
+	channel     byte // see getChannelCode
 }
+
+// getChannelCode shortens the ID of a channel, and keeps zero for a radio that does not share one.
+func getChannelCode(id uint16) byte { return byte(min(id, 1) + id%251) }
 
 // predictTransfer returns when an input would have passed the radio, and the delay that its airtime
 // would cause to later jobs. efficiency is the share of the radio's best rate that the link achieves.
@@ -97,6 +103,7 @@ func (l *load) encode() []byte {
 	for _, share := range []float64{l.shedShare, l.utilization, l.mesh.utilization, l.access.utilization} {
 		buffer = buffer.Byte(byte(share * 100))
 	}
+	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(min(l.nearbyCount, math.MaxUint8))).Byte(l.mesh.channel).Byte(l.access.channel)
 	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size(min(l.freeBytes, MaxInputBytes+1<<20) >> 18).Fixed64(l.kinds)
 }
 
@@ -108,6 +115,7 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 	for _, share := range []*float64{&l.shedShare, &l.utilization, &l.mesh.utilization, &l.access.utilization} {
 		*share = min(1, float64(reader.Byte())/100)
 	}
+	l.uploadCount, l.nearbyCount, l.mesh.channel, l.access.channel = int(reader.Byte()), int(reader.Byte()), reader.Byte(), reader.Byte()
 	l.stretch = max(1, float64(durationCodes[reader.Byte()])/float64(time.Millisecond))
 	l.freeBytes, l.kinds = reader.Size()<<18, reader.Fixed64()
 	return l, reader.Err() == nil
@@ -115,6 +123,13 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 
 // getStall returns the time that the disk and the event loop add to a job.
 func (l *load) getStall() time.Duration { return l.syncDelay + 2*l.lag }
+
+// getLagDelay returns delays.lag for a job that also needs a node with otherLag. Lag without uploads counts
+// for nothing, because no refusal could reduce it.
+func (l *load) getLagDelay(otherLag time.Duration) time.Duration {
+	const usualLag, maxCount = 12 * time.Millisecond, 16
+	return max(0, max(l.lag, otherLag)-usualLag) * time.Duration(min(l.nearbyCount, maxCount)) / 2 // both drones of a job count it
+}
 
 // isIdle reports that a new upload would meet no queue, and is unlikely to meet one by the time it ends.
 func (l *load) isIdle() bool {
@@ -131,9 +146,11 @@ func getKindBits(kind string) uint64 {
 
 // radioMeter averages the share of a radio's rate that chunks use.
 type radioMeter struct {
-	bytesPerSecond float64 // the latest measurement of any link of the radio, or zero
-	totalBytes     int64
-	utilization    float64
+	bytesPerSecond float64     // the latest measurement of any link of the radio, or zero
+	peer           mesh.NodeID // of that link
+	channelMeter
+	totalBytes  int64
+	utilization float64
 }
 
 func (m *radioMeter) getAirtime(sizeBytes int) time.Duration {
@@ -143,13 +160,13 @@ func (m *radioMeter) getAirtime(sizeBytes int) time.Duration {
 	return getTransferTime(sizeBytes, m.bytesPerSecond*payloadShare)
 }
 
-func (m *radioMeter) addSample(totalBytes int64, decay float64) {
-	m.utilization = min(1, m.utilization*decay+float64(m.getAirtime(int(totalBytes-m.totalBytes)))/float64(utilizationWindow))
-	m.totalBytes = totalBytes
+func (m *radioMeter) addSample(totalBytes int64, survey mesh.Channel, decay float64) {
+	busyTime := max(m.getAirtime(int(totalBytes-m.totalBytes)), m.addSurvey(survey))
+	m.utilization, m.totalBytes = min(1, m.utilization*decay+float64(busyTime)/float64(utilizationWindow)), totalBytes
 }
 
 func (m *radioMeter) getLoad(pendingBytes int) radioLoad {
-	return radioLoad{scaleDuration(m.getAirtime(pendingBytes), contentionFactor), m.getAirtime(standardInputBytes), m.utilization}
+	return radioLoad{scaleDuration(m.getAirtime(pendingBytes), contentionFactor), m.getAirtime(standardInputBytes), m.utilization, getChannelCode(m.survey.ID)}
 }
 
 // stretchMeter tracks how much longer than their estimates executions take, as on a processor that other
@@ -206,6 +223,7 @@ type loadMeter struct {
 	stretch              stretchMeter
 	offers               offerMeter
 	wasBusy              bool // at sampledAt
+	neighborUploadCount  int
 	// excessDelay is a high expectile of how much longer than planned inputs took to reach two drones,
 	// as a share of the planned time.
 	excessDelay float64
@@ -234,12 +252,14 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 		doneWork = now - m.sampledAt // the processor was busy, however little it achieved
 	}
 	m.wasBusy = slices.ContainsFunc(m.queue, func(t *task) bool { return t.execution != nil && t.copy.IsComplete() })
-	if links := m.network.GetDroneLinks(); len(links) > 0 {
-		m.mesh.bytesPerSecond = links[0].RadioBytesPerSecond
+	m.neighborUploadCount = 0
+	for _, link := range m.network.GetDroneLinks() {
+		neighbor, _ := decodeLoad(link.Status)
+		m.mesh.peer, m.mesh.bytesPerSecond, m.neighborUploadCount = link.Peer.ID, link.RadioBytesPerSecond, m.neighborUploadCount+neighbor.uploadCount
 	}
 	m.utilization = min(1, m.utilization*decay+float64(doneWork)/float64(utilizationWindow))
-	m.mesh.addSample(m.config.Transfers.DroneBytes, decay)
-	m.access.addSample(m.config.Transfers.HandheldBytes, decay)
+	m.mesh.addSample(m.config.Transfers.DroneBytes, m.network.GetChannel(m.mesh.peer), decay)
+	m.access.addSample(m.config.Transfers.HandheldBytes, m.network.GetChannel(m.access.peer), decay)
 	m.offers.decay(now - m.sampledAt)
 	m.excessDelay *= 1 - (1-decay)/4 // without uploads, an old estimate would refuse them forever
 	if m.publishAt, m.sampledAt = now+loadInterval, now; len(m.queue) == 0 {
@@ -251,7 +271,7 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 
 func (m *loadMeter) measureLoad(now time.Duration) load {
 	l := load{
-		shedShare: m.offers.getShedShare(), stretch: m.stretch.peak, utilization: m.utilization, freeBytes: int(m.config.Custody.GetFreeBytes()), syncDelay: m.config.Store.GetSyncDelay(), lag: m.environment.GetLag(),
+		shedShare: m.offers.getShedShare(), stretch: m.stretch.peak, utilization: m.utilization, freeBytes: int(m.config.Custody.GetFreeBytes()), syncDelay: m.config.Store.GetSyncDelay(), lag: m.environment.GetSustainedLag(),
 		mesh:       m.mesh.getLoad(m.config.Transfers.GetPendingBytes(mesh.NodeID.IsDrone)),
 		access:     m.access.getLoad(m.config.Transfers.GetPendingBytes(mesh.NodeID.IsHandheld)),
 		slack:      m.getUrgentSlack(now, func(t *task) bool { return !t.hasUrgentRank() }),
@@ -262,6 +282,12 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 			l.speed = m.config.Runner.Estimate(kind, ReferenceWork, Part{}).Total
 		}
 	}
+	for _, t := range m.queue {
+		if !t.copy.IsComplete() {
+			l.uploadCount++
+		}
+	}
+	l.nearbyCount = l.uploadCount + m.neighborUploadCount
 	m.visitSchedule(now, func(t *task, release, work time.Duration) {
 		isFirst := t.hasUrgentRank() || t.execution != nil && t.isUninterruptible()
 		if l.allWork += work; isFirst {

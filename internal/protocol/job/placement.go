@@ -18,12 +18,8 @@ const (
 	minHeldWait = 200 * time.Millisecond
 	// maxOverloadRounds is how often an overloaded swarm is asked before the job is refused.
 	maxOverloadRounds = 3
-	// Between these event-loop lags, the share of new jobs that wait rises from none to all. They are
-	// refused at lagRefusalAge, so that a passing stall refuses none. See journal/job-admission.md.
-	minShedLag, maxShedLag = 15 * time.Millisecond, 50 * time.Millisecond
-	lagRefusalAge          = RefusalTimeout / 2
-	minRoundDelay          = 100 * time.Millisecond
-	maxRoundDelay          = 2 * time.Second
+	minRoundDelay     = 100 * time.Millisecond
+	maxRoundDelay     = 2 * time.Second
 	// streamStatusPeriod is the longest period of a receiver's status.
 	streamStatusPeriod = 120 * time.Millisecond
 	// lateDeadline is the remaining time that an overdue job which allows a late result claims.
@@ -35,7 +31,7 @@ type placement struct {
 	attempt        uint64        // of the latest upload
 	startedAt      time.Duration // of the latest upload
 	roundCount     int
-	lagLimit       time.Duration // above which this job is shed
+	channelBackoff channelBackoff
 	refusedRounds  int
 	awaitedBidders []mesh.NodeID
 	best           bid         // of the current round
@@ -44,8 +40,6 @@ type placement struct {
 
 	blob                 *transfer.Blob
 	upload, secondUpload *transfer.Outgoing
-	// isLongUpload reports that a drone has planned a long upload for a long deadline.
-	isLongUpload bool
 }
 
 func (p *placement) closeUploads() {
@@ -85,22 +79,23 @@ func (r *Requester) describeAttempt(job *openJob, now time.Duration) specificati
 type candidate struct {
 	accessLink
 	// penalty is the expected delay beyond that of an idle drone on a perfect link of the best rate.
-	penalty time.Duration
-	load    load // zero if the drone has advertised none
+	penalty  time.Duration
+	isShared bool // its channel has other users
+	load     load // zero if the drone has advertised none
 }
 
-// rankCandidates returns the most promising drones, without avoided if there is another.
-func (r *Requester) rankCandidates(s *specification, avoided mesh.NodeID) (ranked []candidate) {
+// rankCandidates returns the drones that may get an offer, best first, without job.avoided if there is another.
+func (r *Requester) rankCandidates(job *openJob, s *specification, now time.Duration) (ranked []candidate) {
 	links, bestRate := r.network.GetDroneLinks(), 0.0
 	for index := range links {
 		bestRate = max(bestRate, links[index].BytesPerSecond)
 	}
 	for index := range links {
 		link := &links[index]
-		if link.Peer.ID == avoided && len(links) > 1 {
+		if link.Peer.ID == job.avoided && len(links) > 1 {
 			continue
 		}
-		c := candidate{accessLink: accessLink{link.Peer.ID, link.BytesPerSecond, r.network.PredictSurvival(link.Peer.ID, time.Second)}}
+		c := candidate{accessLink: accessLink{drone: link.Peer.ID, bytesPerSecond: link.BytesPerSecond, survival: r.network.PredictSurvival(link.Peer.ID, time.Second)}}
 		airtime := getTransferTime(s.sizeBytes, link.BytesPerSecond)
 		c.penalty = airtime - getTransferTime(s.sizeBytes, bestRate) + scaleDuration(breakPenalty/3, 1-c.survival)
 		advertised, isValid := decodeLoad(link.Status)
@@ -111,22 +106,16 @@ func (r *Requester) rankCandidates(s *specification, avoided mesh.NodeID) (ranke
 		if c.load = advertised; link.IsSuspect || isValid && advertised.freeBytes == 0 {
 			c.penalty += RefusalTimeout
 		}
+		c.busyShare, c.isShared = r.senseChannel(c.drone)
+		c.penalty += scaleDuration(airtime+job.channelBackoff.predictWait(), 1*c.busyShare)
 		ranked = append(ranked, c)
 	}
 	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(a.penalty, b.penalty) })
-	return ranked
-}
-
-// getOfferedLinks returns the links to the drones that get an offer.
-func (r *Requester) getOfferedLinks(candidates []candidate) (links []accessLink) {
 	count := cmp.Or(r.tuning.OfferCount, defaultOfferCount)
 	if r.tuning.Placement == PlacementNearest {
 		count = 1
 	}
-	for _, c := range candidates[:min(count, len(candidates), maxAccessLinks)] {
-		links = append(links, c.accessLink)
-	}
-	return links
+	return ranked[:min(count, len(ranked), maxAccessLinks)]
 }
 
 // repeatRound is beginRound within the node's retry budget.
@@ -135,74 +124,61 @@ func (r *Requester) repeatRound(job *openJob, now time.Duration) {
 	if job.AllowLate && !job.Urgent {
 		class = mesh.ClassMessage
 	}
-	if len(r.network.GetDroneLinks()) == 0 || r.environment.TryRetry(class) {
+	if job.channelBackoff.startedAt != 0 || len(r.network.GetDroneLinks()) == 0 || r.environment.TryRetry(class) {
 		r.beginRound(job, now)
 	} else {
 		job.phase, job.timerAt = phaseBackoff, now+r.environment.GetRetryDelay(class)
 	}
 }
 
-// beginRound uploads at once to a drone that could hardly be beaten, or asks the best ones for bids.
+// beginRound uploads at once to a drone that no bid is likely to beat, or asks the best ones for bids.
 func (r *Requester) beginRound(job *openJob, now time.Duration) {
-	job.roundCount++
 	s := r.describeAttempt(job, now)
-	candidates := r.rankCandidates(&s, job.avoided)
-	links := r.getOfferedLinks(candidates)
-	job.phase, job.timerAt, job.awaitedBidders, job.avoided = phaseOffering, now, job.awaitedBidders[:0], 0
-	job.best = bid{refusal: ReasonNoCoverage, finish: time.Second}
-	switch {
-	case len(links) == 0:
-	case exceedsOwnRadio(&s, &links[0]) || r.exceedsProcessors(job, &s, candidates[:len(links)]):
-		r.countEvent("job_rounds_shed")
-		job.best.refusal, links = ReasonOverloaded, nil
-	case r.shouldSkipBids(job, &candidates[0]):
-		job.ingress, job.best.ready = links[0].drone, 0
-		r.startUpload(job, now)
+	candidates := r.rankCandidates(job, &s, now)
+	if r.waitForChannel(job, &s, candidates, now) {
 		return
 	}
-	for index, link := range links {
-		// The best drone's first offer is certain, so that a passer-by reaches the capacity that a crowd may not use.
-		if isCertain := index == 0 && job.roundCount == 1 || s.isUrgent || s.isAdmitted; !isCertain && r.environment.Random.Float64() < candidates[index].load.shedShare {
-			job.best.mergeRefusal(ReasonOverloaded, time.Second)
-		} else if r.sendMessage(link.drone, appendAccessLinks(s.appendTo(r.beginMessage(typeOffer, job.ID)), links)) {
-			job.awaitedBidders = append(job.awaitedBidders, link.drone)
-			job.timerAt = max(job.timerAt, now+r.getTimeout(link.drone))
-			// A drone that is heard but does not answer in time is too busy.
-			job.best.mergeRefusal(reasonNoAnswer, time.Second)
+	channelWait := job.channelBackoff.predictWait()
+	job.roundCount++
+	job.phase, job.timerAt, job.awaitedBidders = phaseOffering, now, job.awaitedBidders[:0]
+	job.best = bid{refusal: ReasonNoCoverage, finish: time.Second}
+	job.avoided, job.channelBackoff = 0, channelBackoff{}
+	for index := range candidates {
+		c := &candidates[index]
+		// The best drone's first offer is never shed, so that a passer-by reaches the capacity that a crowd may not use.
+		isFirst := index == 0 && job.roundCount == 1
+		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait), 1); {
+		case excess > 0, !isFirst && !s.isUrgent && !s.isAdmitted && r.environment.Random.Float64() < c.load.shedShare:
+			r.countEvent("job_offers_shed")
+			job.best.mergeRefusal(ReasonOverloaded, excess)
+		case isFirst && r.shouldSkipBids(c):
+			job.ingress, job.best.ready = c.drone, 0
+			r.startUpload(job, now)
+			return
+		case r.sendMessage(c.drone, appendCandidates(s.appendTo(r.beginMessage(typeOffer, job.ID)), candidates)):
+			job.awaitedBidders = append(job.awaitedBidders, c.drone)
+			job.timerAt = max(job.timerAt, now+r.getTimeout(c.drone))
+			job.best.mergeRefusal(reasonNoAnswer, time.Second) // a drone that is heard but does not answer is too busy
 		}
 	}
 	job.Ticket.setReason(job.best.getRefusal(), job.best.finish)
+	if len(job.awaitedBidders) == 0 && job.best.refusal == ReasonOverloaded && job.Ticket != nil && job.Timing.Placed == 0 {
+		r.refuseJob(job) // it costs no packet and only one record, and does not return with a crowd of others
+	}
 }
 
-// exceedsOwnRadio reports whether the handheld's earlier uploads leave no time for this one.
-func exceedsOwnRadio(s *specification, best *accessLink) bool {
-	return getTransferTime(s.queuedBytes, best.bytesPerSecond) > s.getMaxUploadWait(getTransferTime(s.sizeBytes, best.bytesPerSecond))
+// predictDelays returns the delays of an upload to c that the requester knows without a bid.
+func (r *Requester) predictDelays(s *specification, c *candidate, channelWait time.Duration) delays {
+	return delays{
+		airtime: getTransferTime(s.sizeBytes, c.bytesPerSecond), service: getTransferTime(s.sizeBytes, c.bytesPerSecond),
+		radio: max(channelWait, getTransferTime(s.queuedBytes, c.bytesPerSecond)), lag: c.load.getLagDelay(r.environment.GetSustainedLag()),
+	}
 }
 
-// exceedsProcessors sheds a share of new jobs that grows with the event-loop lag of this handheld or of
-// its drones. Only lag that comes with uploads or executions counts, since shedding could not cure any other.
-func (r *Requester) exceedsProcessors(job *openJob, s *specification, candidates []candidate) bool {
-	const minRadioUtilization, minProcessorUtilization = 0.05, 0.5
-	droneLag, isLoaded := time.Duration(0), false
-	for index := range candidates {
-		drone := &candidates[index].load
-		droneLag += drone.lag / time.Duration(len(candidates))
-		isLoaded = isLoaded || drone.access.utilization+drone.mesh.utilization > minRadioUtilization || drone.utilization > minProcessorUtilization
-	}
-	lag := max(droneLag, r.environment.GetLag())
-	if !isLoaded || s.isUrgent || s.isAdmitted || lag <= minShedLag {
-		return false
-	}
-	if job.lagLimit == 0 || job.AllowLate { // one draw for all rounds, or repeating them would undo the shedding
-		job.lagLimit = minShedLag + scaleDuration(maxShedLag-minShedLag, r.environment.Random.Float64())
-	}
-	return lag > job.lagLimit
-}
-
-func (r *Requester) shouldSkipBids(job *openJob, best *candidate) bool {
+func (r *Requester) shouldSkipBids(best *candidate) bool {
 	link, _ := r.network.GetLink(best.drone)
-	isUnbeatable := best.load.isIdle() && best.penalty <= maxUnbidRoundTrips*link.RoundTrip
-	return job.roundCount == 1 && !r.tuning.AlwaysOffer && (isUnbeatable || r.tuning.SkipBids)
+	isNearOptimal := best.load.isIdle() && best.penalty <= maxUnbidRoundTrips*link.RoundTrip
+	return !r.tuning.AlwaysOffer && (isNearOptimal || r.tuning.SkipBids || best.isShared)
 }
 
 func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
@@ -240,7 +216,6 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 	}
 	switch {
 	case job.State != Pending || job.Timing.Placed != 0 || job.refusedRounds < maxOverloadRounds:
-	case job.lagLimit != 0 && age < lagRefusalAge:
 	case job.Ticket != nil:
 		r.refuseJob(job)
 		return
@@ -265,7 +240,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	s := r.describeAttempt(job, now)
 	job.blob = transfer.HoldBlob(job.input)
 	// Behind a queue the bytes could not leave at once anyway, and another job may have taken the last place in it.
-	if link, _ := r.network.GetLink(job.ingress); job.best.ready < link.GetAirtime(len(job.input))+minHeldWait {
+	if link, _ := r.network.GetLink(job.ingress); job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
 		job.blob.Release()
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
@@ -274,8 +249,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	job.Attempts++
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
-	links := r.getOfferedLinks(r.rankCandidates(&s, 0))
-	r.sendMessage(job.ingress, appendAccessLinks(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID)), links))
+	r.sendMessage(job.ingress, appendCandidates(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID)), r.rankCandidates(job, &s, now)))
 }
 
 // handlePlacement takes the ingress drone's answer to the start of the current attempt.
@@ -295,7 +269,7 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 		job.blob.Release()
 		r.environment.RecordSuccess(job.roundCount > 1)
 		job.Timing.Placed = cmp.Or(job.Timing.Placed, now-job.submittedAt)
-		job.isLongUpload = plan.ready > longUploadTime && job.Deadline > 2*RefusalTimeout
+		job.best = plan
 		if plan.isDirect && job.secondUpload == nil {
 			job.secondUpload = r.transfers.SendAgain(job.upload, plan.standby)
 			r.countEvent("job_direct_copies")

@@ -18,14 +18,15 @@ const (
 	utilizationWeight = 0.15
 	// deviceAirtimeWeight does the same for the airtime of the handheld's second upload.
 	deviceAirtimeWeight = 0.4
+	// sharedMeshWeight multiplies the cost of a mesh copy on a shared channel. A drone's carrier reaches further
+	// than a handheld's, so it blocks more senders, and waits for more.
+	sharedMeshWeight = 10
 	// splitGainWeight discounts the gain of a split, which needs both drones to be as free as advertised.
 	splitGainWeight = 0.6
 	// stretchWeight allows for a processor that is about to be slower than it has been.
 	stretchWeight = 1.5
 	// repairRoundTrips is how many round trips a link takes to replace a lost packet.
 	repairRoundTrips = 2
-	// longUploadTime is the airtime from which an input need not be on two drones within RefusalTimeout.
-	longUploadTime = RefusalTimeout / 3
 )
 
 func getTransferTime(sizeBytes int, bytesPerSecond float64) time.Duration {
@@ -54,17 +55,6 @@ func (s *specification) getStreamDueTime(now time.Duration) time.Duration {
 	return now + min(s.uploadWithin, RefusalTimeout)
 }
 
-// getMaxUploadWait returns how long an upload of that airtime may wait for others.
-func (s *specification) getMaxUploadWait(airtime time.Duration) time.Duration {
-	switch {
-	case airtime <= longUploadTime:
-		return s.uploadWithin - airtime
-	case s.remaining > 2*RefusalTimeout:
-		return s.remaining
-	}
-	return max(s.uploadWithin-airtime, airtime/4)
-}
-
 // transferPlan is the predicted arrival of an input at one drone.
 type transferPlan struct {
 	finish   time.Duration
@@ -84,13 +74,14 @@ type planner struct {
 	own            load
 	estimate, half Estimate // on this drone
 	accessLinks    []accessLink
+	nearbyRadios   []radioLoad // of the neighbors, if radios share channels
+	meshBusyShare  float64
 	roundTrip      time.Duration // to the requester
 	upload         transferPlan
-	budgetShare    float64 // of the remaining time
+	caution        float64 // see getExcess
 	slowdown       float64 // of uploads, as measured against their plans
 	best           bid
-	// secondArrival is when the other drone of best would have the input.
-	secondArrival time.Duration
+	second         transferPlan // to the other drone of best
 }
 
 // neighborPlan holds what the planner needs to know of one neighbor.
@@ -112,6 +103,18 @@ func (p *planner) predictRadio(radio *radioLoad, efficiency float64) (finish, co
 	return finish, cost
 }
 
+// predictChannelWait returns how long a transfer of that airtime waits for the other users of a shared
+// channel. busyShare is what its sender senses, which also shows transfers that no beacon reports.
+func (p *planner) predictChannelWait(channel byte, busyShare float64, airtime time.Duration) time.Duration {
+	var backlog time.Duration
+	for _, radio := range p.nearbyRadios {
+		if radio.channel == channel {
+			backlog += radio.backlog
+		}
+	}
+	return scaleDuration(max(backlog/2, airtime), busyShare*busyShare)
+}
+
 // predictUpload returns the requester's upload over link to a drone with that load, after precedingBytes.
 func (p *planner) predictUpload(drone *load, link *accessLink, precedingBytes int) transferPlan {
 	bestRate := link.bytesPerSecond
@@ -120,12 +123,13 @@ func (p *planner) predictUpload(drone *load, link *accessLink, precedingBytes in
 	}
 	finish, cost := p.predictRadio(&drone.access, link.bytesPerSecond/max(bestRate, 1))
 	finish = max(finish, getTransferTime(precedingBytes+p.sizeBytes, link.bytesPerSecond))
-	return transferPlan{finish, getTransferTime(p.sizeBytes, link.bytesPerSecond), cost, link.survival, repairRoundTrips * p.roundTrip}
+	airtime := getTransferTime(p.sizeBytes, link.bytesPerSecond)
+	return transferPlan{finish + p.predictChannelWait(drone.access.channel, link.busyShare, airtime), airtime, cost, link.survival, repairRoundTrips * p.roundTrip}
 }
 
 func (p *planner) planWithNeighbor(n *neighborPlan) {
 	id := n.link.Peer.ID
-	if n.freeBytes < p.sizeBytes || n.syncDelay > maxSyncDelay {
+	if n.freeBytes < p.sizeBytes {
 		p.considerRefusal(ReasonStoreFull, time.Second)
 		return
 	}
@@ -135,6 +139,13 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 	forward := transferPlan{
 		finish:  max(p.upload.finish, ownFinish, neighborFinish, getTransferTime(n.pendingBytes+p.sizeBytes, n.link.BytesPerSecond)) + n.link.RoundTrip/2,
 		airtime: max(p.upload.airtime, getTransferTime(p.sizeBytes, n.link.BytesPerSecond)),
+	}
+	if channel := p.own.mesh.channel; channel != 0 {
+		if channel == p.own.access.channel {
+			forward.finish, forward.airtime = forward.finish+p.upload.airtime, forward.airtime+p.upload.airtime
+		}
+		forward.finish += p.predictChannelWait(channel, p.meshBusyShare, forward.airtime)
+		neighborCost = scaleDuration(ownCost, sharedMeshWeight)
 	}
 	forward.repairDelay = p.upload.repairDelay + n.link.RoundTrip
 	forward.cost, forward.survival = ownCost+neighborCost+(forward.finish-p.upload.finish)/2, n.predictSurvival(forward.finish+p.estimate.Total)
@@ -163,6 +174,7 @@ func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan, meshSurvival
 		return
 	}
 	second.cost += scaleDuration(second.airtime, deviceAirtimeWeight)
+	second.airtime += p.upload.airtime
 	second.survival *= (1 + meshSurvival) / 2 // a broken mesh link only reroutes the lease renewals
 	p.considerPlan(bid{holder: p.self, standby: link.drone, isDirect: true}, n, &second)
 }
@@ -200,38 +212,37 @@ func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) 
 	plan.finish = max(executed, plan.ready) + p.roundTrip + holder.getStall()
 	plan.cost = plan.finish + p.upload.cost + second.cost + scaleDuration(breakPenalty, 2-p.upload.survival-second.survival) +
 		scaleDuration(work, holder.utilization*utilizationWeight)
-	if p.half.Total > 0 { // a split lowers the cost, but admission does not rely on one
+	if p.half.Total > 0 && hasSpareTime(p.own.utilization, n.utilization) { // a split lowers the cost, but admission does not rely on one
 		ownHalf, _ := p.predictExecution(&p.own, &p.upload, p.half)
 		otherHalf, _ := p.predictExecution(&n.load, second, p.half)
-		gain := executed - max(ownHalf, otherHalf, plan.ready) - getSplitCost(p.estimate, p.half, p.own.utilization, n.utilization)
+		gain := executed - max(ownHalf, otherHalf, plan.ready) - (partCount*p.half.Total - p.estimate.Total) - minSplitGain
 		plan.cost -= scaleDuration(max(0, gain), splitGainWeight)
 	}
-	// An idle drone has no overrun, so that it takes the job that measures its stretch again.
-	queued := min(p.predictStart(holder, 0, work), holder.allWork)
-	overrun := scaleDuration(queued+min(queued, work), stretchWeight*(holder.stretch-1))
-	switch excess := p.measureExcess(&plan, second.airtime, work, overrun); {
+	predicted := p.predictDelays(holder, &n.load, second, executed, work)
+	plan.service = predicted.service
+	switch excess := p.getPlacementExcess(predicted, p.caution); {
 	case plan.survival < minSurvival:
 		p.considerRefusal(ReasonUnstablePath, time.Second)
 	case excess > 0:
 		p.considerRefusal(ReasonOverloaded, excess)
 	case p.best.refusal != "" || plan.cost < p.best.cost:
-		p.best, p.secondArrival = plan, second.finish
+		p.best, p.second = plan, *second
 	}
 }
 
-// measureExcess returns by how much plan is too slow. Only the wait for other transfers is scaled by the
-// measured slowdown, because a refusal does not make an idle link any faster.
-func (p *planner) measureExcess(plan *bid, airtime, work, overrun time.Duration) time.Duration {
-	extraWait := scaleDuration(max(0, plan.ready-airtime), p.slowdown-1)
-	finish, readyBudget := plan.finish+overrun, scaleDuration(p.uploadWithin, p.budgetShare)
-	if airtime > longUploadTime {
-		finish += extraWait
-		readyBudget = max(readyBudget, airtime+min(p.getMaxUploadWait(airtime), max(airtime/4, p.remaining-2*RefusalTimeout)))
+// predictDelays divides the time of a plan by cause. Its execution takes work on holder and ends at executed.
+func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, executed, work time.Duration) delays {
+	// An idle drone has no overrun, so that it takes the job that measures its stretch again.
+	queued := min(p.predictStart(holder, 0, work), holder.allWork)
+	overrun := scaleDuration(queued+min(queued, work), stretchWeight*(holder.stretch-1))
+	tail := scaleDuration(work, p.estimate.getLeadShare())
+	unqueued := max(second.airtime+tail, scaleDuration(second.airtime, p.estimate.getLeadShare())+work)
+	radioWait := max(0, second.finish-second.airtime)
+	executionWait := max(0, executed-unqueued-radioWait) + overrun
+	return delays{
+		service: unqueued + p.roundTrip, airtime: second.airtime, radio: scaleDuration(radioWait, p.slowdown),
+		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),
 	}
-	if p.isDeferred() {
-		finish -= airtime + work // it has no deadline, so only its wait is limited
-	}
-	return max(plan.ready+extraWait-readyBudget, finish-scaleDuration(p.remaining, p.budgetShare))
 }
 
 // reasonNoAnswer stands for drones that are heard but have not bid in time. Clients see ReasonOverloaded.

@@ -39,7 +39,7 @@ type specification struct {
 	sizeBytes    int // as uploaded
 	work         Work
 	remaining    time.Duration // until the deadline
-	uploadWithin time.Duration // until the input must be on two drones, unless its upload is long
+	uploadWithin time.Duration // until the job is admitted or refused; it orders the uploads
 	queuedBytes  int           // uploads of the same handheld that go first
 	isUrgent     bool
 	allowsLate   bool
@@ -77,19 +77,23 @@ func readVersion1Specification(reader *wire.Reader) specification {
 type header struct {
 	id ID
 	specification
-	token token
-	ready time.Duration // until both drones have the input
+	token   token
+	ready   time.Duration // until both drones have the input
+	airtime time.Duration // the part of ready that is no wait for other transfers
 }
 
 func (h *header) encode() []byte {
-	return h.work.AppendTo(h.token.appendTo(h.appendVersion1(h.id.appendTo(nil))).Duration(h.ready))
+	return h.work.AppendTo(h.token.appendTo(h.appendVersion1(h.id.appendTo(nil))).Duration(h.ready)).Duration(h.airtime)
 }
 
 func decodeHeader(value []byte) (header, error) {
 	reader := wire.NewReader(value)
-	h := header{readID(reader), readVersion1Specification(reader), readToken(reader), reader.Duration()}
+	h := header{readID(reader), readVersion1Specification(reader), readToken(reader), reader.Duration(), 0}
 	if reader.More() { // a stored header of version 1 ends before it
 		h.work = ReadWork(reader)
+	}
+	if reader.More() { // and one of version 2 before this
+		h.airtime = reader.Duration()
 	}
 	return h, reader.Err()
 }
@@ -99,21 +103,22 @@ type accessLink struct {
 	drone          mesh.NodeID
 	bytesPerSecond float64
 	survival       float64
+	busyShare      float64 // see channelMeter
 }
 
 // maxAccessLinks bounds the links in one offer.
 const maxAccessLinks = 16
 
-func appendAccessLinks(buffer wire.Buffer, links []accessLink) wire.Buffer {
+func appendCandidates(buffer wire.Buffer, links []candidate) wire.Buffer {
 	for _, link := range links {
-		buffer = appendProbability(buffer.Node(link.drone).Size(int(link.bytesPerSecond)), link.survival)
+		buffer = appendProbability(appendProbability(buffer.Node(link.drone).Size(int(link.bytesPerSecond)), link.survival), link.busyShare)
 	}
 	return buffer
 }
 
 func readAccessLinks(reader *wire.Reader) (links []accessLink) {
 	for reader.More() && len(links) < maxAccessLinks {
-		links = append(links, accessLink{reader.Node(), float64(reader.Size()), readProbability(reader)})
+		links = append(links, accessLink{reader.Node(), float64(reader.Size()), readProbability(reader), readProbability(reader)})
 	}
 	return links
 }
@@ -125,6 +130,7 @@ type bid struct {
 	holder, standby mesh.NodeID
 	ready           time.Duration // until both drones have the input
 	finish          time.Duration // until the result; on a refusal, until a retry may succeed
+	service         time.Duration // see delays
 	cost            time.Duration // finish plus penalties for risk and for load on other jobs
 	survival        float64
 	isDirect        bool // the requester uploads to the standby too
@@ -132,13 +138,13 @@ type bid struct {
 
 func (b *bid) appendTo(buffer wire.Buffer) wire.Buffer {
 	buffer = buffer.Uint(b.attempt).Text(string(b.refusal)).Node(b.holder).Node(b.standby)
-	return appendProbability(buffer.Duration(b.ready).Duration(b.finish).Duration(b.cost), b.survival).Bool(b.isDirect)
+	return appendProbability(buffer.Duration(b.ready).Duration(b.finish).Duration(b.service).Duration(b.cost), b.survival).Bool(b.isDirect)
 }
 
 func readBid(reader *wire.Reader) bid {
 	return bid{
 		reader.Uint(), Reason(reader.Text()), reader.Node(), reader.Node(),
-		reader.Duration(), reader.Duration(), reader.Duration(), readProbability(reader), reader.Bool(),
+		reader.Duration(), reader.Duration(), reader.Duration(), reader.Duration(), readProbability(reader), reader.Bool(),
 	}
 }
 

@@ -56,7 +56,11 @@ func (t *task) getRelease(estimate Estimate, now time.Duration) time.Duration {
 	if ready == 0 {
 		return 0
 	}
-	return getRelease(estimate, scaleDuration(ready, (estimate.getLeadShare()-arrivedShare)/(1-arrivedShare)), ready)
+	var firstRowsIn time.Duration
+	if arrivedShare < estimate.getLeadShare() { // a queued upload waits first, and then arrives at the full rate
+		firstRowsIn = ready - scaleDuration(min(ready, t.airtime), 1-estimate.getLeadShare())
+	}
+	return getRelease(estimate, firstRowsIn, ready)
 }
 
 // isUninterruptible reports whether an execution of t is one piece, as that of an external command is.

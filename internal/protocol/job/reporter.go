@@ -11,8 +11,6 @@ const (
 	// job that was decided without this drone.
 	idleReportDelay = 2 * time.Second
 	maxReportDelay  = 4 * time.Second
-	// maxSyncDelay is the sync time from which a drone counts as unable to store an input.
-	maxSyncDelay = RefusalTimeout / 2
 	// maxSyncOverrun is how much longer than expected a sync may take before the job is placed elsewhere.
 	maxSyncOverrun = 250 * time.Millisecond
 )

@@ -65,7 +65,7 @@ type Request struct {
 	InputDigest [sha256.Size]byte
 	// Annotation is stored with the job and never leaves the handheld.
 	Annotation []byte
-	// Age is the time since the client's request ended. The deadline and RefusalLimit count from then.
+	// Age is the time since the client's request ended. The deadline and RefusalTimeout count from then.
 	Age time.Duration
 	// Ticket lets the caller refuse the job without the event loop. It is optional, and unused with AllowLate.
 	Ticket *Ticket

@@ -35,6 +35,7 @@ type Requester struct {
 	ledger
 	transfers   *transfer.Manager
 	tuning      Tuning
+	channels    []channelMeter
 	isUploading bool // some job polls its upload
 }
 

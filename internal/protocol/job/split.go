@@ -11,9 +11,9 @@ import (
 const (
 	partCount  = 2
 	helperPart = 1
-	// splitCostWeight scales the delay that the extra work of a split causes to later jobs.
-	splitCostWeight = 2.0
-	// minSplitGain is the least gain for which a job is split, or a part is taken from the standby.
+	// maxSplitUtilization is the utilization from which the halos delay later jobs more than a split gains.
+	maxSplitUtilization = 0.6
+	// minSplitGain is the least gain for which a part is taken from the standby.
 	minSplitGain = 10 * time.Millisecond
 	// partSent is the time until an output that the standby has already sent. Every prediction is longer.
 	partSent = time.Microsecond
@@ -72,10 +72,9 @@ func (d *taskTable) estimateHalf(s *specification) Estimate {
 	return d.estimateWork(s, Part{helperPart, partCount})
 }
 
-// getSplitCost returns the gain from which a split is worth the queueing that its extra work causes.
-func getSplitCost(whole, half Estimate, holderUtilization, standbyUtilization float64) time.Duration {
-	utilization := min(0.95, (holderUtilization+standbyUtilization)/2)
-	return minSplitGain + scaleDuration(partCount*half.Total-whole.Total, splitCostWeight*utilization/(1-utilization))
+// hasSpareTime reports whether two drones with these utilizations can afford the extra work of a split.
+func hasSpareTime(first, second float64) bool {
+	return (first+second)/2 < maxSplitUtilization
 }
 
 // shouldSplit weighs the time that a split saves against the queueing that its extra work causes.
@@ -85,12 +84,12 @@ func (s *scheduler) shouldSplit(t *task, now time.Duration) bool {
 	}
 	link, _ := s.network.GetLink(t.copy.GetPartner())
 	standby, isKnown := decodeLoad(link.Status)
-	finish := s.predictFinish(t, t.whole, now)
-	if ready, _ := t.predictInput(now); ready > 0 && finish > ready+t.whole.Tail {
-		finish += repairRoundTrips * link.RoundTrip // an execution that only just keeps up never regains the wait for a retransmission
+	// A tie favors the split, because only a scan that outpaces the upload regains the wait for a lost chunk.
+	gain := s.predictFinish(t, t.whole, now) - max(s.predictFinish(t, t.half, now), t.partDueAt-now+link.RoundTrip/2)
+	if !t.copy.IsComplete() {
+		gain += scaleDuration(link.RoundTrip, repairRoundTrips)
 	}
-	gain := finish - max(s.predictFinish(t, t.half, now), t.partDueAt-now+link.RoundTrip/2)
-	return s.config.Tuning.Split == SplitAlways || isKnown && gain > getSplitCost(t.whole, t.half, s.utilization, standby.utilization)
+	return s.config.Tuning.Split == SplitAlways || isKnown && gain > 0 && hasSpareTime(s.utilization, standby.utilization)
 }
 
 // beginPart records that this drone starts to execute part.

@@ -15,9 +15,6 @@ const (
 	maxQueryDelay = 2 * time.Second
 	// maxMissedQueries is how many queries may go unanswered by all drones before a new attempt.
 	maxMissedQueries = 3
-	// forecastShare is the part of the deadline within which both drones must expect the result, for an
-	// upload to continue beyond RefusalTimeout.
-	forecastShare = 0.85
 )
 
 // supervision is what the requester knows of the drones' progress.
@@ -68,33 +65,42 @@ func (r *Requester) superviseDrones(job *openJob, now time.Duration) {
 	job.timerAt = now + max(r.getQueryTimeout(job), min((now-job.submittedAt)/20, maxQueryDelay))
 }
 
-// decideAdmission refuses a job that is not accepted by RefusalTimeout, unless its upload is merely slow.
-// Shortly before, it asks both drones when they expect the result at the rate that they measure.
+// decideAdmission refuses a job that is not admitted by RefusalTimeout. Shortly before, it asks the drones
+// of an unfinished upload for their forecasts, and admits the job as soon as the admission rule allows.
 func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
-	decideAt := job.submittedAt + min(RefusalTimeout, job.Deadline)
-	isPlaced := job.Timing.Placed != 0 && (job.phase == phaseUploading || job.phase == phaseWaiting)
-	if !r.isDue(decideAt, now) {
-		if isPlaced && job.forecasts == nil {
-			link, _ := r.network.GetLink(job.ingress)
-			if r.isDue(decideAt-min(minQueryTimeout+3*link.RoundTrip, RefusalTimeout/2), now) {
-				job.forecasts = map[mesh.NodeID]time.Duration{}
-				r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
-			}
-		}
+	refuseAt := job.submittedAt + min(RefusalTimeout, job.Deadline)
+	if r.isDue(refuseAt, now) {
+		r.refuseJob(job)
 		return
 	}
-	isOnTime := func(drone mesh.NodeID) bool {
-		forecast, isKnown := job.forecasts[drone]
-		return isKnown && forecast-job.submittedAt < scaleDuration(job.Deadline, forecastShare)
+	isPlaced := job.best.attempt == job.attempt && job.Timing.Placed != 0 && (job.phase == phaseUploading || job.phase == phaseWaiting)
+	if !isPlaced || !r.isDue(refuseAt-min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2), now) {
+		return
 	}
-	if job.isLongUpload || isPlaced && job.Deadline > RefusalTimeout && isOnTime(job.Placement.Holder) && isOnTime(job.Placement.Standby) {
-		r.countEvent("job_long_uploads")
-		if r.admitJob(job) {
-			r.scheduleUpdate(job.submittedAt + job.Deadline)
-		}
-	} else {
-		r.refuseJob(job)
+	if job.forecasts == nil {
+		job.forecasts = map[mesh.NodeID]time.Duration{}
+		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
 	}
+	s := specification{remaining: job.submittedAt + job.Deadline - now}
+	if s.getExcess(r.forecastDelays(job, now), 1) > 0 {
+		return
+	}
+	r.countEvent("job_long_uploads")
+	r.admitJob(job)
+	r.scheduleUpdate(job.submittedAt + job.Deadline)
+}
+
+// forecastDelays returns the delays that remain for a placed job. A drone that gives no forecast is taken to
+// need at least RefusalTimeout, which only a long deadline tolerates.
+func (r *Requester) forecastDelays(job *openJob, now time.Duration) delays {
+	var airtime time.Duration // the plan may predate the measurement of the link's rate
+	if link, isLinked := r.network.GetLink(job.ingress); isLinked {
+		airtime = link.GetAirtime(r.transfers.GetUnacknowledgedBytes(job.upload))
+	}
+	fallback := max(job.startedAt+job.best.finish, now+max(airtime, RefusalTimeout))
+	remaining := max(cmp.Or(job.forecasts[job.Placement.Holder], fallback), cmp.Or(job.forecasts[job.Placement.Standby], fallback)) - now
+	service := max(job.best.service, airtime)
+	return delays{service: min(service, remaining), radio: max(0, remaining-service)}
 }
 
 func (r *Requester) handleReport(job *openJob, drone mesh.NodeID, received *report) {

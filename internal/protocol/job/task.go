@@ -42,6 +42,7 @@ type task struct {
 	createdAt time.Duration
 	dueAt     time.Duration
 	readyAt   time.Duration // when the input arrived or is planned to
+	airtime   time.Duration // the planned upload without its waits
 	inflow    inflowMeter
 	// predictedStorage is the time from createdAt to two synced copies that this drone planned as ingress.
 	predictedStorage  time.Duration

@@ -7,11 +7,9 @@ import (
 )
 
 const (
-	// RefusalTimeout is the age at which the event loop refuses a job that is not admitted.
+	// RefusalTimeout is the age at which a job that is not admitted is refused, by the event loop or by any
+	// caller of Ticket.Refuse. The rest of the 2 s of promise P4 is left for the response.
 	RefusalTimeout = 1600 * time.Millisecond
-	// RefusalLimit is the age at which a caller that has no answer should call Ticket.Refuse. The rest of
-	// the 2 s of promise P4 is left for the response.
-	RefusalLimit = 1800 * time.Millisecond
 	// minRetryAfter is the shortest retry hint of a refusal.
 	minRetryAfter = time.Second
 )

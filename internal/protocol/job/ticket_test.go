@@ -46,7 +46,7 @@ func TestTicketRefusesWhileTheDiskAndTheLoopAreStalled(t *testing.T) {
 	s.SyncLatency = 5 * time.Second
 	id := s.submitJob(newRequest())
 	s.handheld.Paused = true
-	s.Run(RefusalLimit)
+	s.Run(RefusalTimeout)
 	pending := s.getStatus(id)
 	answer, isRefused := pending.Ticket.Refuse(pending)
 	require.True(t, isRefused)

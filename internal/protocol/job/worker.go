@@ -128,7 +128,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 		return existing
 	}
 	now := w.getNow()
-	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, readyAt: now + h.ready}
+	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, readyAt: now + h.ready, airtime: h.airtime}
 	t.whole, t.half, t.retryAt = w.estimateWork(&t.specification, Part{}), w.estimateHalf(&t.specification), now
 	t.scheduleReport(now, idleReportDelay)
 	if t.crashCount = w.scheduler.crashes.takeCount(t.id); t.crashCount > 0 {
@@ -256,7 +256,7 @@ func (w *Worker) handleRequesterMessage(messageType byte, id ID, reader *wire.Re
 	switch t := w.tasks.Get(id); {
 	case messageType == typeOffer:
 		if offered, links := readSpecification(reader), readAccessLinks(reader); reader.Err() == nil {
-			best := w.bidder.planJob(id, &offered, links, bidBudgetShare).best
+			best := w.bidder.planJob(id, &offered, links, 1).best
 			w.bidder.offers.addOffer(best.refusal != ReasonOverloaded)
 			w.sendMessage(id.Requester.ID, best.appendTo(w.beginMessage(typeBid, id)))
 		}
@@ -306,10 +306,10 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 		return
 	}
 	now, requester := w.getNow(), id.Requester.ID
-	p := w.bidder.planJob(id, s, accessLinks, startBudgetShare)
+	p := w.bidder.planJob(id, s, accessLinks, startCaution)
 	plan := p.best
 	if plan.refusal == "" {
-		h := header{id, *s, token{attempt: s.attempt, drone: plan.holder}, p.secondArrival}
+		h := header{id, *s, token{attempt: s.attempt, drone: plan.holder}, p.second.finish, p.second.airtime}
 		h.remaining -= min(w.getPathDelay(requester, plan.holder), s.remaining/2)
 		upload := custody.Upload{
 			Item:      custody.Item{ID: id.String(), Protocol: mesh.ProtocolJob, Origin: requester, Destination: requester, Class: mesh.ClassUrgent, Header: h.encode()},
@@ -320,7 +320,7 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 			plan.refusal = getCustodyRefusal(err)
 		} else if existing == nil {
 			admitted := w.tasks.Get(id)
-			admitted.readyAt, admitted.predictedStorage = now+p.upload.finish, plan.ready
+			admitted.readyAt, admitted.airtime, admitted.predictedStorage = now+p.upload.finish, p.upload.airtime, plan.ready
 		} else {
 			if c.GetPartner() != upload.Partner {
 				h.token.drone = w.self // the earlier pair is intact and keeps the job

@@ -21,18 +21,12 @@ const (
 	// prepareTimeout is the age of a request at which its file is uploaded as it is. The rest of
 	// job.RefusalTimeout is left for the placement.
 	prepareTimeout = 600 * time.Millisecond
-	// RefusalDelay is the age of a request at which it is refused without the event loop or the disk.
-	RefusalDelay = job.RefusalTimeout + 100*time.Millisecond
-	// refusalLead brings a refusal forward for each job that was open before it, by at most maxRefusalLead.
-	// The responses to a burst then need not all be written at the last moment, and a job at the end of so
-	// long a queue cannot be uploaded in time anyway.
-	refusalLead, maxRefusalLead = 5 * time.Millisecond, 900 * time.Millisecond
 	// maxPreparingCount is how many requests are hashed and prepared at one time. More would only take the
 	// processor from the timers of refusals.
 	maxPreparingCount = 4
 	// SlotTimeout is the age at which a request that still waits for its preparation is refused.
 	SlotTimeout = time.Second
-	// submitGrace is how long a request that is past RefusalDelay waits for a submission that has begun.
+	// submitGrace is how long a request that is past job.RefusalTimeout waits for a submission that has begun.
 	submitGrace = 20 * time.Millisecond
 	// syncTimeout limits the wait for the disk of a job that cannot be refused.
 	syncTimeout = 30 * time.Second
@@ -162,7 +156,7 @@ func (h *Handheld) findRepeatedJob(request JobRequest) (job.Status, error) {
 }
 
 // SubmitJob returns once the job is on the handheld's disk, or is refused. Unless the job allows a late
-// result, neither a slow disk nor a busy event loop delays a refusal beyond RefusalDelay.
+// result, neither a slow disk nor a busy event loop delays a refusal beyond job.RefusalTimeout.
 func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	for field, text := range map[string]string{"name": request.Name, "batch": request.Batch} {
 		if len(text) > MaxNameBytes {
@@ -174,7 +168,7 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	prepare, limited := prepareFile, ctx
 	if !request.AllowLate {
 		var cancel func()
-		limited, cancel = context.WithDeadlineCause(ctx, request.ReceivedAt.Add(RefusalDelay), ErrOverloaded)
+		limited, cancel = context.WithDeadlineCause(ctx, request.ReceivedAt.Add(job.RefusalTimeout), ErrOverloaded)
 		defer cancel()
 		prepare, request.Ticket = prepareUntil(request.ReceivedAt.Add(prepareTimeout)), &job.Ticket{}
 	}
@@ -288,8 +282,7 @@ func (u User) startUserJob(request JobRequest) (Job, error) {
 	}
 	submitted := u.describeJob(status)
 	if status.Ticket != nil {
-		lead := min(maxRefusalLead, refusalLead*time.Duration(u.service.previews.timedJobCount-1))
-		u.undecided.LoadOrStore(status.ID.String(), undecidedJob{submitted, request.ReceivedAt.Add(RefusalDelay - lead)})
+		u.undecided.LoadOrStore(status.ID.String(), undecidedJob{submitted, request.ReceivedAt.Add(job.RefusalTimeout)})
 	}
 	return submitted, nil
 }

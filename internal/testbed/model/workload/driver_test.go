@@ -132,7 +132,7 @@ func TestRefusalHasTheTimeAtWhichTheClientHadIt(t *testing.T) {
 		handheld.now = driver.Schedule.GetNextTime() - time.Second
 		driver.Tick(driver.Schedule.GetNextTime())
 	}
-	handheld.now += service.RefusalDelay
+	handheld.now += job.RefusalTimeout
 	handheld.timers[0]()
 	expected := history.ToMicros(time.Second + handheld.now)
 	handheld.now += time.Minute // the disk stalls

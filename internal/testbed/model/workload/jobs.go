@@ -75,7 +75,7 @@ func (d *Driver) submitScheduledJob(operation Operation) {
 func (d *Driver) startRefusalTimer(offered *offeredJob) {
 	ticket, refusedAt := &job.Ticket{}, &atomic.Pointer[time.Duration]{}
 	offered.Ticket, offered.refusedAt = ticket, refusedAt
-	d.runtime.StartTimer(max(0, offered.scheduledAt+service.RefusalDelay-d.Now()), func() {
+	d.runtime.StartTimer(max(0, offered.scheduledAt+job.RefusalTimeout-d.Now()), func() {
 		if _, isRefused := ticket.Refuse(job.Status{}); isRefused {
 			refusedAt.CompareAndSwap(nil, new(d.Now()))
 		}

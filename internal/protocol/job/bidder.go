@@ -1,0 +1,126 @@
+package job
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/custody"
+)
+
+const (
+	// excessDelayWeight is below 1 because transferWeight allows for some excess.
+	excessDelayWeight = 0.8
+	// maxHorizon bounds the time for which links are asked to last; longer jobs rely on rerouting.
+	maxHorizon = 3 * time.Second
+)
+
+// bidder answers offers with the best plan that this drone's links and queues allow.
+type bidder struct {
+	*loadMeter
+}
+
+// planJob finds the cheapest plan that the admission rule accepts with that caution.
+func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink, caution float64) *planner {
+	now, requester := b.getNow(), id.Requester.ID
+	p := &planner{
+		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, slowdown: 1 + excessDelayWeight*b.excessDelay, caution: caution,
+		best: bid{attempt: s.attempt, refusal: ReasonUnstablePath, finish: time.Second},
+	}
+	access, isLinked := b.network.GetLink(requester)
+	if !isLinked {
+		return p
+	}
+	p.best.refusal = getCustodyRefusal(b.config.Custody.CheckAdmission(&custody.Item{Origin: requester, Destination: requester}, s.sizeBytes))
+	if p.best.refusal != "" {
+		return p
+	}
+	b.access.peer, b.access.bytesPerSecond, p.best.refusal = requester, access.RadioBytesPerSecond, ReasonNoStandby
+	p.own, p.estimate, p.half, p.roundTrip = b.measureLoad(now), b.estimateWork(s, Part{}), b.estimateHalf(s), access.RoundTrip
+	links, bestRate := b.network.GetDroneLinks(), 1.0
+	for index := range links {
+		bestRate = max(bestRate, links[index].BytesPerSecond)
+		if p.own.mesh.channel|p.own.access.channel != 0 {
+			neighbor, _ := decodeLoad(links[index].Status)
+			p.nearbyRadios = append(p.nearbyRadios, neighbor.mesh, neighbor.access)
+		}
+	}
+	p.meshBusyShare = b.mesh.busyShare
+	b.planUpload(p, id, &access)
+	for index := range links {
+		link := links[index]
+		neighbor, isValid := b.getNeighborLoad(&link, now)
+		if !isValid || link.IsSuspect {
+			continue
+		}
+		if b.config.Tuning.Placement == PlacementLoad {
+			link.BytesPerSecond = bestRate
+		}
+		p.planWithNeighbor(&neighborPlan{
+			link: &link, load: neighbor, efficiency: link.BytesPerSecond / bestRate,
+			pendingBytes:    b.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == link.Peer.ID }),
+			predictSurvival: func(horizon time.Duration) float64 { return b.predictSurvival(link.Peer.ID, horizon) },
+		})
+	}
+	return p
+}
+
+// planUpload predicts the requester's upload to this drone. The requester knows its own rate best.
+func (b *bidder) planUpload(p *planner, id ID, access *mesh.Link) {
+	link := accessLink{drone: b.self, bytesPerSecond: access.BytesPerSecond}
+	index := slices.IndexFunc(p.accessLinks, func(l accessLink) bool { return l.drone == b.self })
+	if index >= 0 {
+		link = p.accessLinks[index]
+	}
+	if p.isBulky() {
+		missingBytes := b.getMissingBytes(id)
+		p.own.access.backlog, p.own.mesh.backlog = b.access.getAirtime(missingBytes), b.mesh.getAirtime(missingBytes)
+	}
+	p.upload = p.predictUpload(&p.own, &link, p.queuedBytes)
+	horizon := p.upload.finish + p.estimate.Total
+	p.upload.survival = b.predictSurvival(access.Peer.ID, horizon)
+	if index >= 0 && b.config.Tuning.Placement != PlacementLoad {
+		// The requester predicts one second, from more beacons than this drone has. Average the two break rates.
+		p.upload.survival = math.Sqrt(p.upload.survival * math.Pow(link.survival, min(horizon, maxHorizon).Seconds()))
+	}
+}
+
+// getMissingBytes returns the input of other jobs that is still to arrive, which a bulky upload waits for in full.
+func (b *bidder) getMissingBytes(id ID) (total int) {
+	for _, t := range b.queue {
+		if t.id != id {
+			total += t.copy.GetMissingBytes()
+		}
+	}
+	return total
+}
+
+func (d *taskTable) estimateWork(s *specification, part Part) Estimate {
+	estimate := d.config.Runner.Estimate(s.kind, s.work, part)
+	if !s.work.IsStreamed {
+		estimate.Total += min(d.config.Store.GetSyncDelay(), maxSyncOverrun) // see crashLog.markRunning
+	}
+	if estimate.Total = max(estimate.Total, time.Microsecond); d.config.Tuning.DisableStreaming || !s.work.IsStreamed {
+		estimate.Tail = estimate.Total
+	}
+	return estimate
+}
+
+func getCustodyRefusal(err error) Reason {
+	switch {
+	case err == nil:
+		return ""
+	case errors.Is(err, custody.ErrDraining):
+		return ReasonNoStandby
+	}
+	return ReasonStoreFull
+}
+
+func (b *bidder) predictSurvival(neighbor mesh.NodeID, horizon time.Duration) float64 {
+	if b.config.Tuning.Placement == PlacementLoad {
+		return 1
+	}
+	return b.network.PredictSurvival(neighbor, min(horizon, maxHorizon))
+}

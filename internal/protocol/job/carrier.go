@@ -1,0 +1,91 @@
+package job
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+// Where neighbors share a channel, a requester listens before it uploads. The job waits at the handheld,
+// and moves no byte, until a random backoff has passed on an idle channel. Second copies never wait, so jobs
+// that have begun finish before new ones start. See journal/shared-air.md.
+const (
+	// senseInterval is the time between two surveys, and senseWindow the time constant of their average.
+	senseInterval, senseWindow = 4 * time.Millisecond, 10 * time.Millisecond
+	// backoffUnit is the longest backoff on a channel that is half used. It grows with the utilization.
+	backoffUnit = 30 * time.Millisecond
+	// idleExponent slows the backoff on a partly busy channel, which may carry a transfer that others starve.
+	idleExponent = 8
+	// maxListenTime is the age at which a job stops waiting. Only a long deadline is admitted after that.
+	maxListenTime = 1150 * time.Millisecond
+)
+
+// channelMeter averages the surveys of one channel.
+type channelMeter struct {
+	survey    mesh.Channel
+	busyShare float64 // by other nodes, since the previous survey or in about the last senseWindow
+}
+
+// addSurvey returns the time for which the channel was busy since the previous survey.
+func (m *channelMeter) addSurvey(survey mesh.Channel) (busyTime time.Duration) {
+	if elapsed := survey.SampledAt - m.survey.SampledAt; survey.ID == m.survey.ID && elapsed > 0 {
+		busyTime = min(max(0, survey.BusyTime-m.survey.BusyTime), elapsed)
+		share := float64(max(0, busyTime-(survey.TransmitTime-m.survey.TransmitTime))) / float64(elapsed)
+		m.busyShare += (min(share, 1) - m.busyShare) * min(1, float64(elapsed)/float64(senseWindow))
+	}
+	m.survey = survey
+	return busyTime
+}
+
+// senseChannel returns the busy share of the channel toward drone, or false if the radio gives no survey.
+func (r *Requester) senseChannel(drone mesh.NodeID) (busyShare float64, isShared bool) {
+	survey := r.network.GetChannel(drone)
+	if survey.ID == 0 {
+		return 0, false
+	}
+	index := slices.IndexFunc(r.channels, func(m channelMeter) bool { return m.survey.ID == survey.ID })
+	if index < 0 {
+		index, r.channels = len(r.channels), append(r.channels, channelMeter{})
+	}
+	r.channels[index].addSurvey(survey)
+	return r.channels[index].busyShare, true
+}
+
+// channelBackoff is a job's wait for a shared channel. It is zero while the job does not wait.
+type channelBackoff struct {
+	startedAt, countedAt time.Duration
+	remaining            time.Duration
+}
+
+// waitForChannel postpones the job's round until its backoff has passed, and reports whether it did.
+func (r *Requester) waitForChannel(job *openJob, s *specification, candidates []candidate, now time.Duration) bool {
+	if len(candidates) == 0 || !candidates[0].isShared || s.isUrgent || s.isAdmitted {
+		return false
+	}
+	best, backoff := &candidates[0], &job.channelBackoff
+	if backoff.startedAt == 0 {
+		utilization := best.load.access.utilization
+		*backoff = channelBackoff{now, now, senseInterval/2 + scaleDuration(backoffUnit, r.environment.Random.Float64()*utilization/(1.05-utilization))}
+	}
+	speed := 1.0 // other traffic than uploads is not worth a wait, because it need not end
+	if slices.ContainsFunc(candidates, func(c candidate) bool { return c.load.nearbyCount > 0 }) {
+		speed = math.Pow(1-best.busyShare, idleExponent)
+	}
+	backoff.remaining -= scaleDuration(now-backoff.countedAt, speed)
+	backoff.countedAt = now
+	if backoff.remaining <= 0 || max(now-backoff.startedAt, RefusalTimeout-s.uploadWithin) >= maxListenTime {
+		return false
+	}
+	job.phase, job.timerAt = phaseBackoff, now+senseInterval
+	return true
+}
+
+// predictWait returns how much longer the channel stays busy: as long as it has been, if the backoff has not passed.
+func (b *channelBackoff) predictWait() time.Duration {
+	if b.remaining <= 0 {
+		return 0
+	}
+	return b.countedAt - b.startedAt
+}
