@@ -70,7 +70,7 @@ func (r *Requester) waitForChannel(job *openJob, s *specification, candidates []
 		*backoff = channelBackoff{now, now, senseInterval/2 + scaleDuration(backoffUnit, r.environment.Random.Float64()*utilization/(1.05-utilization))}
 	}
 	speed := 1.0 // other traffic than uploads is not worth a wait, because it need not end
-	if slices.ContainsFunc(candidates, func(c candidate) bool { return c.load.nearbyCount > 0 }) {
+	if s.storedAt == 0 && slices.ContainsFunc(candidates, func(c candidate) bool { return c.load.nearbyCount > 0 }) {
 		speed = math.Pow(1-best.busyShare, idleExponent)
 	}
 	backoff.remaining -= scaleDuration(now-backoff.countedAt, speed)

@@ -36,6 +36,7 @@ type placement struct {
 	awaitedBidders []mesh.NodeID
 	best           bid         // of the current round
 	ingress        mesh.NodeID // the sender of best, and then the destination of upload
+	storedAt       mesh.NodeID // see specification
 	avoided        mesh.NodeID // the ingress that failed last
 
 	blob                 *transfer.Blob
@@ -52,7 +53,7 @@ func (r *Requester) describeAttempt(job *openJob, now time.Duration) specificati
 	age := now - job.submittedAt
 	s := specification{
 		attempt: max(job.attempt, job.token.attempt) + 1, kind: job.Kind, sizeBytes: len(job.input), work: job.work,
-		remaining: job.Deadline - age, uploadWithin: RefusalTimeout, isUrgent: job.Urgent, allowsLate: job.AllowLate,
+		remaining: job.Deadline - age, uploadWithin: RefusalTimeout, isUrgent: job.Urgent, allowsLate: job.AllowLate, storedAt: job.storedAt,
 	}
 	if job.AllowLate && (job.refusedRounds > 0 || job.roundCount > 1 || s.remaining < RefusalTimeout) {
 		s.remaining = max(s.remaining, lateDeadline)
@@ -244,7 +245,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 		job.blob.Release()
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
-	job.attempt, job.phase, job.timerAt, job.missedQueries, job.forecasts = s.attempt, phaseUploading, now, 0, nil
+	job.attempt, job.phase, job.timerAt, job.missedQueries, job.forecasts, job.forecastAt = s.attempt, phaseUploading, now, 0, nil, 0
 	job.startedAt, job.Placement.Ingress = now, job.ingress
 	job.Attempts++
 	job.addDrone(job.ingress)
@@ -255,6 +256,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 // handlePlacement takes the ingress drone's answer to the start of the current attempt.
 func (r *Requester) handlePlacement(job *openJob, plan bid) {
 	now := r.getNow()
+	plan.isDirect = plan.isDirect && plan.standby != job.storedAt
 	if plan.isDirect && job.phase == phaseWaiting && job.State == Pending {
 		job.phase = phaseUploading // a small input overtook the placement, and the standby still awaits its copy
 	}
@@ -318,6 +320,6 @@ func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 func (r *Requester) abandonAttempt(job *openJob, now time.Duration) {
 	r.countEvent("job_attempts_abandoned")
 	job.closeUploads()
-	job.avoided = job.ingress
+	job.avoided, job.storedAt = job.ingress, 0
 	r.repeatRound(job, now)
 }

@@ -151,7 +151,14 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 	forward.cost, forward.survival = ownCost+neighborCost+(forward.finish-p.upload.finish)/2, n.predictSurvival(forward.finish+p.estimate.Total)
 	kindBits := getKindBits(p.kind)
 	canHold := p.own.kinds&kindBits == kindBits
-
+	if id == p.storedAt && canHold {
+		stored := transferPlan{finish: p.upload.finish, airtime: p.upload.airtime, survival: forward.survival}
+		p.considerPlan(bid{holder: p.self, standby: id, isDirect: true}, n, &stored)
+		return
+	}
+	if p.storedAt != 0 {
+		forward.cost += forward.airtime
+	}
 	if index := slices.IndexFunc(p.accessLinks, func(l accessLink) bool { return l.drone == id }); index >= 0 && canHold && p.tuning.SecondCopy != SecondCopyMesh {
 		p.planDirectCopy(&p.accessLinks[index], n, forward.survival)
 	}

@@ -15,6 +15,8 @@ const (
 	maxQueryDelay = 2 * time.Second
 	// maxMissedQueries is how many queries may go unanswered by all drones before a new attempt.
 	maxMissedQueries = 3
+	// overdueDelay is how long after its plan an unfinished upload is examined.
+	overdueDelay = 300 * time.Millisecond
 )
 
 // supervision is what the requester knows of the drones' progress.
@@ -26,6 +28,7 @@ type supervision struct {
 	holderHeardAt       time.Duration
 	// forecasts holds when each drone expects the result. It is nil until they are asked.
 	forecasts   map[mesh.NodeID]time.Duration
+	forecastAt  time.Duration // when they are asked again
 	crashCounts map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant
@@ -74,20 +77,32 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 		return
 	}
 	isPlaced := job.best.attempt == job.attempt && job.Timing.Placed != 0 && (job.phase == phaseUploading || job.phase == phaseWaiting)
-	if !isPlaced || !r.isDue(refuseAt-min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2), now) {
+	decideAt := refuseAt - min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2)
+	if !isPlaced || !r.isDue(min(decideAt, job.startedAt+job.best.ready+overdueDelay), now) {
 		return
 	}
 	if job.forecasts == nil {
 		job.forecasts = map[mesh.NodeID]time.Duration{}
+	}
+	if r.isDue(job.forecastAt, now) {
+		job.forecastAt = now + max(r.getQueryTimeout(job), min(overdueDelay, decideAt-now))
+		r.scheduleUpdate(job.forecastAt)
 		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
 	}
 	s := specification{remaining: job.submittedAt + job.Deadline - now}
-	if s.getExcess(r.forecastDelays(job, now), 1) > 0 {
-		return
+	isOnTime := s.getExcess(r.forecastDelays(job, now), 1) <= 0
+	switch isDeciding := r.isDue(decideAt, now); {
+	case isDeciding && isOnTime:
+		r.countEvent("job_long_uploads")
+		r.admitJob(job)
+		r.scheduleUpdate(job.submittedAt + job.Deadline)
+	case !isDeciding && !isOnTime && len(job.forecasts) > 1 && job.upload.IsDelivered() && job.storedAt == 0 && len(r.network.GetDroneLinks()) > 1:
+		// The second copy is stalled. Another drone gets it from the handheld, and pairs with the first.
+		r.countEvent("job_second_copies_replaced")
+		job.closeUploads()
+		job.avoided, job.storedAt = job.ingress, job.ingress
+		r.beginRound(job, now)
 	}
-	r.countEvent("job_long_uploads")
-	r.admitJob(job)
-	r.scheduleUpdate(job.submittedAt + job.Deadline)
 }
 
 // forecastDelays returns the delays that remain for a placed job. A drone that gives no forecast is taken to
