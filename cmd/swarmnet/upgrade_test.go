@@ -248,6 +248,7 @@ func checkRecordedMission(t *testing.T, format int) {
 	}
 	for name, handheld := range map[string]*client.Handheld{
 		"result-in-custody.json": h0, "input-in-custody.json": h1, "only-in-ledger.json": h1,
+		"timed-result-in-custody.json": h0, "timed-input-in-custody.json": h1,
 	} {
 		actual, err := handheld.AwaitJob(ctx, readRecord[client.Job](m, name).ID)
 		require.NoError(t, err)

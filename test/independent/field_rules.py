@@ -22,6 +22,7 @@ class Faults:
     revoked: set[str] = dataclasses.field(default_factory=set)
     destroyed: set[str] = dataclasses.field(default_factory=set)
     interrupted_keys: set[str] = dataclasses.field(default_factory=set)  # of jobs that were open when their handheld was killed
+    untraceable_keys: set[str] = dataclasses.field(default_factory=set)  # of jobs whose outcome was erased from the handheld and from every drone
 
 
 def group_by_key(exchanges: list[Exchange], kind: str) -> list[list[Exchange]]:
@@ -78,18 +79,16 @@ def check_field_jobs(evidence: Evidence, exchanges: list[Exchange], faults: Faul
 
 
 def check_outcomes(evidence: Evidence, named: list[Exchange], finals: list[Exchange], faults: Faults) -> None:
-    """Requires one outcome. A handheld whose disk lacks it may say `unknown` instead, or that it is recovering.
-
-    Only a rollback removes an outcome from the disk, and only a refusal is shown before it is there.
-    """
+    """Requires one outcome. Only a handheld whose disk was rolled back may say meanwhile that it is recovering."""
     first = finals[0]
-    may_be_unproven = first.node in faults.rolled_back or first.key in faults.interrupted_keys and first.body["state"] == "refused"
     for exchange in named:
         job = exchange.body
         if job["state"] in ("accepted", "succeeded"):
             evidence.require("two-drones", len(set(job.get("drones", ()))) == 2, "%s is %s with the drones %s", job["id"], job["state"], job.get("drones"))
             evidence.require("P2-refused-or-accepted", first.body["state"] != "refused", "%s was accepted and refused", job["id"])
-        if exchange.sent_s > first.answered_s and not (may_be_unproven and (job["state"] == "unknown" or job.get("recovering"))):
+        if first.key in faults.untraceable_keys and (job["state"] in ("pending", "accepted", "refused") or job.get("reason") == "deadline_exceeded"):
+            continue  # nothing tells this rollback from a crash
+        if exchange.sent_s > first.answered_s and not (first.node in faults.rolled_back and job.get("recovering")):
             is_same = all(job.get(name) == first.body.get(name) for name in ("state", "result", "reason"))
             evidence.require("P2-one-outcome", is_same, "%s was %s (%s), then %s (%s)", job["id"], first.body["state"], first.body.get("reason"), job["state"], job.get("reason"))
 

@@ -230,6 +230,7 @@ def run_rollback(trial: Trial) -> None:
         swarm.kill_node("h0")
         swarm.restore_disk("h0", disk)
         if should_wipe_drones:
+            trial.faults.untraceable_keys.update(job.key for job in jobs)
             for drone in swarm.drones:
                 swarm.kill_node(drone)
                 shutil.rmtree(swarm.get_data_directory(drone))

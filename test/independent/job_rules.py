@@ -39,13 +39,9 @@ def check_outcome_exists(evidence, job):
         evidence.require("P4-decision", job.outcomes, "%s was neither accepted nor refused", job.id)
 
 
-def is_unproven_after_rollback(evidence: Evidence, job: Job, outcome: dict) -> bool:
-    return outcome["status"] == "unknown" and evidence.count_disk_losses(job.origin, job.get_finish_time(), outcome["time_us"]) > 0
-
-
 def check_outcome(evidence, job):
     outcome, is_accepted = job.outcomes[0], job.acknowledged_at != NEVER
-    statuses = [entry["status"] for entry in job.outcomes if entry is outcome or not is_unproven_after_rollback(evidence, job, entry)]
+    statuses = [entry["status"] for entry in job.outcomes]
     evidence.require("P2-one-outcome", len(statuses) == 1, "%s has the outcomes %s", job.id, statuses)
     if outcome["status"] == "succeeded":
         evidence.require("P2-correct", outcome.get("correct") is True, "the result of %s does not match its image", job.id)
@@ -77,8 +73,7 @@ def get_time_limit(evidence: Evidence, job: Job, limit: int) -> float:
 
 def check_outcome_time(evidence, job):
     elapsed = job.get_finish_time() - job.opened_at
-    if job.get_status() == "unknown":
-        evidence.require("P4-restart-reason", list_restarts(evidence, job), "%s is unknown, and was not open at a restart", job.id)
+    evidence.require("P1-known-outcome", job.get_status() != "unknown", "%s is unknown, although its requester's disk was not damaged", job.id)
     if job.get_status() == "refused":
         limit = get_time_limit(evidence, job, REFUSAL_LIMIT)
         evidence.require("P4-refusal-time", elapsed <= limit, "%s was refused after %d us, limit %d us", job.id, elapsed, limit)

@@ -37,7 +37,8 @@ PERMITTED_EDITS = [
     lambda r: None,
     lambda r: r.finish_job("refused", 2),
     lambda r: (r.faults.destroyed.add("h0"), r.messages[0].body.update(state="stored"), r.deliveries.pop()),
-    lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="unknown")),
+    lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="pending", recovering=True)),
+    lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(state="refused")),
 ]
 
 VIOLATIONS = [
@@ -50,6 +51,9 @@ VIOLATIONS = [
     ("P2-correct", lambda r: r.jobs[1].body.update(result={"detections": [{}]})),
     ("P2-one-outcome", lambda r: (r.faults.interrupted_keys.add("job"), r.jobs[2].body.update(state="unknown"))),
     ("P2-one-outcome", lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="pending"))),
+    ("P2-one-outcome", lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="unknown"))),
+    ("P2-one-outcome", lambda r: (r.faults.interrupted_keys.add("job"), r.jobs[0].body.update(state="pending"), r.jobs[1].body.update(state="refused"), r.jobs[2].body.update(state="unknown"))),
+    ("P2-one-outcome", lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(result={}))),
     ("P2-refused-or-accepted", lambda r: r.jobs[1].body.update(state="refused")),
     ("P3-content", lambda r: r.deliveries[0].update(digest="other")),
     ("P3-no-duplicate", lambda r: r.deliveries.append(r.deliveries[1])),

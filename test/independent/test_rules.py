@@ -238,7 +238,8 @@ BENCH_VIOLATIONS = [
     ("P4-refusal-time", lambda r: r.finish_after_restart("refused", SECOND, 3501 * MILLISECOND + 1)),
     ("P4-refusal-time", lambda r: r.finish_after_restart("refused", 2 * SECOND + 1, 2100 * MILLISECOND)),
     ("P4-deadline", lambda r: r.finish_after_restart("failed", SECOND, 3501 * MILLISECOND + 1)),
-    ("P4-restart-reason", lambda r: r.fail_jobs(1, "unknown", "outcome_unknown")),
+    ("P2-one-outcome", lambda r: (r.restart_handheld("h0", 300 * SECOND, "stale"), r.repeat_line("job_finished", "j0", status="unknown", time_us=301 * SECOND))),
+    ("P1-known-outcome", lambda r: r.fail_jobs(1, "unknown", "outcome_unknown")),
     ("P4-admission", lambda r: r.fail_jobs(2, "failed", "deadline_exceeded")),
     ("P5-latency", lambda r: r.fail_jobs(3, "refused", "overloaded")),
     ("P5-latency", lambda r: (r.fail_jobs(3, "refused", "upload_timeout"), r.add_line(event="fault", kind="isolate", time_us=0, for_us=3 * SECOND, drones=["d0"]))),
@@ -259,7 +260,6 @@ PERMITTED_BENCH_EDITS = [
     lambda r: r.kill_custodian(10 * SECOND),
     lambda r: r.finish_after_restart("refused", SECOND, 3501 * MILLISECOND),
     lambda r: r.finish_after_restart("failed", SECOND, 3501 * MILLISECOND),
-    lambda r: (r.restart_handheld("h0", 300 * SECOND, "stale"), r.repeat_line("job_finished", "j0", status="unknown", time_us=301 * SECOND)),
     lambda r: (r.restart_handheld("h1", 30 * SECOND, "stale"), r.repeat_line("message_delivered", "m0", time_us=31 * SECOND)),
     lambda r: (r.add_line(event="synced", drone="d2", item="m2", time_us=9 * SECOND), r.edit_line("released", "m2", "d0", time_us=10 * SECOND)),
 ]
@@ -336,7 +336,7 @@ TRANSCRIPT_VIOLATIONS = [
     ("P4-refusal-time", lambda r: r.refuse_repeated_post(9 * SECOND, 13_500 * MILLISECOND, disk="empty")),
     ("P4-refusal-time", lambda r: (r.refuse_repeated_post(12 * SECOND, 42 * SECOND), r.edit_line("job_response", "retried", started_us=42 * SECOND))),
     ("P4-decision", lambda r: (r.refuse_repeated_post(9 * SECOND, 12 * SECOND), r.edit_body("job_response", "retried", state="pending"))),
-    ("P4-restart-reason", lambda r: (r.refuse_repeated_post(11 * SECOND, 12 * SECOND), r.edit_body("job_response", "retried", state="unknown"))),
+    ("P1-known-outcome", lambda r: (r.refuse_repeated_post(11 * SECOND, 12 * SECOND), r.edit_body("job_response", "retried", state="unknown"))),
     ("P3-content", lambda r: r.edit_body("stream_delivery", "key1", digest="other")),
     ("P3-no-duplicate", lambda r: r.repeat_line("stream_delivery", "key2", body={**r.page[1], "cursor": 3})),
 ]

@@ -1,21 +1,23 @@
 package job
 
 import (
-	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"iter"
-	"math"
-	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// Finished jobs stay in the store's archive for the mission, and take no memory.
+// A job has one record, which is resident while it is open and archived for the mission afterwards.
 const (
-	outcomePrefix = "job-outcome/" // the record, by position
-	keyPrefix     = "job-key/"     // the outcome's key, by idempotency key
-	// aliasPrefix gives the outcome's key by ID, for a migrated job whose sequence is not its position.
+	recordPrefix = "job-outcome/" // the record, by position
+	// backupPrefix holds a second copy of each finished record, because memory no longer has one.
+	backupPrefix = "job-backup/"
+	inputPrefix  = "job-input/" // by ID, only for open jobs that allow a late result
+	keyPrefix    = "job-key/"   // a finished record's key, by idempotency key
+	// aliasPrefix gives the record's key by ID, for a migrated job whose sequence is not its position.
 	aliasPrefix = "job-id/"
 )
 
@@ -29,10 +31,16 @@ func getOrderedKey(prefix string, number uint64) string {
 // parseOrderedKey is the inverse of getOrderedKey.
 func parseOrderedKey(key string) uint64 { return binary.BigEndian.Uint64([]byte(key[len(key)-8:])) }
 
-// getArchiveOperations returns the writes that archive a finished job.
-func (job *record) getArchiveOperations() []store.Operation {
-	key := getOrderedKey(outcomePrefix, job.position)
-	operations := []store.Operation{{Key: key, Value: job.encode(), Archive: true, UseReserve: true}}
+// getOperations returns the writes that store the record.
+func (job *record) getOperations(useReserve bool) []store.Operation {
+	key, value := getOrderedKey(recordPrefix, job.position), job.encode()
+	if !job.State.IsFinal() {
+		return []store.Operation{{Key: key, Value: value, UseReserve: useReserve}}
+	}
+	operations := []store.Operation{
+		{Key: key, Value: value, Archive: true, UseReserve: true, SyncNow: job.State == Succeeded},
+		{Key: getOrderedKey(backupPrefix, job.position), Value: value, Archive: true},
+	}
 	if job.IdempotencyKey != "" {
 		operations = append(operations, store.Operation{Key: keyPrefix + job.IdempotencyKey, Value: []byte(key), Archive: true})
 	}
@@ -42,135 +50,169 @@ func (job *record) getArchiveOperations() []store.Operation {
 	return operations
 }
 
-// readArchived returns the record under key, or nil if it is absent or damaged.
-func (l *ledger) readArchived(key string) *record {
-	if value, err := l.store.Get(key); err == nil {
-		if job, err := decodeRecord(value); err == nil {
-			return job
+// readFinished returns the finished record at position. Like all reads of the ledger, it returns
+// store.ErrNotFound only if there is none.
+func (l *ledger) readFinished(position uint64) (*record, error) {
+	value, err := l.store.Get(getOrderedKey(recordPrefix, position))
+	if err != nil {
+		backup, backupErr := l.store.Get(getOrderedKey(backupPrefix, position))
+		if !errors.Is(backupErr, store.ErrNotFound) {
+			value, err = backup, backupErr
 		}
 	}
-	return nil
+	if err != nil {
+		return nil, err
+	}
+	return decodeRecord(value)
 }
 
-// readIndexed returns the record whose key is the value of indexKey, or nil.
-func (l *ledger) readIndexed(indexKey string) *record {
+// readIndexed returns the finished record whose key is the value of indexKey, if isMatch holds for it. A
+// rolled-back ledger gives a position to another job.
+func (l *ledger) readIndexed(indexKey string, isMatch func(*record) bool) (*record, error) {
 	key, err := l.store.Get(indexKey)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	return l.readArchived(string(key))
+	job, err := l.readFinished(parseOrderedKey(string(key)))
+	if err == nil && !isMatch(job) {
+		return nil, store.ErrNotFound
+	}
+	return job, err
 }
 
-// findArchived returns the finished job id, or nil. The caller has ruled out that it is open, so
-// the record is synced.
-func (l *ledger) findArchived(id ID) *record {
-	// A rolled-back ledger gives a position to another job, of a new incarnation.
-	if job := l.readArchived(getOrderedKey(outcomePrefix, id.Sequence)); job != nil && job.ID == id {
-		return job
-	}
-	if job := l.readIndexed(id.getKey(aliasPrefix)); job != nil && job.ID == id {
-		return job
-	}
-	return nil
-}
-
-// findPublished returns the job id as clients see it, or nil.
-func (l *ledger) findPublished(id ID) *record {
+// findByID returns the job id as clients see it.
+func (l *ledger) findByID(id ID) (*record, error) {
 	if job := l.open.Get(id); job != nil {
-		return job.getPublishedRecord()
+		return job.getPublishedRecord(), nil
 	}
-	return l.findArchived(id)
+	job, err := l.readFinished(id.Sequence)
+	if err == nil && job.ID == id {
+		return job, nil
+	}
+	job, aliasErr := l.readIndexed(id.getKey(aliasPrefix), func(job *record) bool { return job.ID == id })
+	if err != nil && errors.Is(aliasErr, store.ErrNotFound) {
+		return nil, err
+	}
+	return job, aliasErr
 }
 
-// findByKey is findPublished for an idempotency key.
-func (l *ledger) findByKey(key string) *record {
+// findByKey is findByID for an idempotency key.
+func (l *ledger) findByKey(key string) (*record, error) {
 	if job := l.openByKey[key]; job != nil {
-		return job.getPublishedRecord()
+		return job.getPublishedRecord(), nil
 	}
-	if job := l.readIndexed(keyPrefix + key); job != nil && job.IdempotencyKey == key {
-		return job
-	}
-	return nil
+	return l.readIndexed(keyPrefix+key, func(job *record) bool { return job.IdempotencyKey == key })
 }
 
 func (job *openJob) getPublishedRecord() *record {
 	return &record{Status: job.published, position: job.position, digest: job.digest}
 }
 
-func getStatus(job *record) (Status, bool) {
-	if job == nil {
-		return Status{}, false
+func getStatus(job *record, err error) (Status, error) {
+	if err != nil {
+		return Status{}, fmt.Errorf("read the job ledger: %w", err)
 	}
-	return job.Status, true
+	return job.Status, nil
 }
 
-// Get returns the job with the text form of an ID.
-func (l *ledger) Get(id string) (Status, bool) {
+// Find returns the job with the text form of an ID. Only store.ErrNotFound means that there is none.
+func (l *ledger) Find(id string) (Status, error) {
 	parsed, isValid := ParseID(id)
 	if !isValid {
-		return Status{}, false
+		return getStatus(nil, store.ErrNotFound)
 	}
-	return getStatus(l.findPublished(parsed))
+	return getStatus(l.findByID(parsed))
 }
 
-// GetByKey returns the job with an idempotency key.
-func (l *ledger) GetByKey(key string) (Status, bool) { return getStatus(l.findByKey(key)) }
+// FindByKey is Find for an idempotency key.
+func (l *ledger) FindByKey(key string) (Status, error) { return getStatus(l.findByKey(key)) }
 
-// Select returns the jobs that were submitted before the job beforeID, or all if that is empty, newest
-// first. It reports false if beforeID is unknown. The iterator reads the disk and may run on any goroutine.
-func (l *ledger) Select(beforeID string) (iter.Seq[Status], bool) {
-	lastPosition := uint64(math.MaxUint64)
+// loadLastPosition reads the highest position in use, unless it is known. A guess could overwrite an outcome.
+func (l *ledger) loadLastPosition() error {
+	if l.isPositionLoaded {
+		return nil
+	}
+	for _, prefix := range []string{recordPrefix, backupPrefix} {
+		position, err := readFirstNumber(l.store, store.KeyRange{Prefix: prefix, IsDescending: true})
+		if err != nil {
+			return fmt.Errorf("read the job ledger: %w", err)
+		}
+		l.lastPosition = max(l.lastPosition, position)
+	}
+	l.isPositionLoaded = true
+	return nil
+}
+
+// readFirstNumber returns the number of the first ordered key of keys, or 0. A lost record counts.
+func readFirstNumber(source store.Store, keys store.KeyRange) (uint64, error) {
+	for stored, err := range source.Read(keys) {
+		if err != nil && !errors.Is(err, store.ErrCorrupt) {
+			return 0, err
+		}
+		return parseOrderedKey(stored.Key), nil
+	}
+	return 0, nil
+}
+
+// Read returns the jobs that were submitted before the job beforeID, or all if that is empty, newest
+// first. The iterator reads the disk and may run on any goroutine. It yields store.ErrCorrupt for a lost
+// job and continues; any other error ends it.
+func (l *ledger) Read(beforeID string) (iter.Seq2[Status, error], error) {
+	if err := l.loadLastPosition(); err != nil {
+		return nil, err
+	}
+	lastPosition := l.lastPosition // later jobs may have outcomes that are not yet synced when the iterator runs
 	if beforeID != "" {
 		id, _ := ParseID(beforeID)
-		before := l.findPublished(id)
-		if before == nil {
-			return func(func(Status) bool) {}, false
+		before, err := l.findByID(id)
+		if err != nil {
+			return nil, fmt.Errorf("read the job ledger: %w", err)
 		}
 		lastPosition = before.position - 1
 	}
-	var open []*record
+	published := map[uint64]Status{} // the stored record of an open job may be ahead of the disk
 	for _, job := range l.open.All() {
-		if job.position <= lastPosition {
-			open = append(open, job.getPublishedRecord())
-		}
+		published[job.position] = job.published
 	}
-	slices.SortFunc(open, func(a, b *record) int { return cmp.Compare(b.position, a.position) })
-	// Later jobs may have outcomes that are not yet synced when the iterator runs.
-	start := getOrderedKey(outcomePrefix, min(lastPosition, l.lastPosition))
-	return mergeJobs(open, l.store.Select(store.KeyRange{Prefix: outcomePrefix, Start: start, IsDescending: true})), true
+	readRange := func(prefix string) iter.Seq2[store.Record, error] {
+		return l.store.Read(store.KeyRange{Prefix: prefix, Start: getOrderedKey(prefix, lastPosition), IsDescending: true})
+	}
+	records := replaceLostRecords(readRange(recordPrefix), readRange(backupPrefix))
+	return func(yield func(Status, error) bool) {
+		for stored, err := range records {
+			var job *record
+			if err == nil {
+				job, err = decodeRecord(stored.Value)
+			}
+			if err == nil && published[job.position].ID == job.ID {
+				job.Status = published[job.position]
+			}
+			if !yield(getStatus(job, err)) {
+				return
+			}
+		}
+	}, nil
 }
 
-// mergeJobs yields both sequences in descending position. An open job hides its outcome, which may not be synced.
-func mergeJobs(open []*record, archived iter.Seq2[string, []byte]) iter.Seq[Status] {
-	return func(yield func(Status) bool) {
-		remaining := open
-		for key, value := range archived {
-			position, isOpen := parseOrderedKey(key), false
-			for ; len(remaining) > 0 && remaining[0].position >= position; remaining = remaining[1:] {
-				if isOpen = remaining[0].position == position; !yield(remaining[0].Status) {
-					return
+// replaceLostRecords yields records, with the backup in place of each lost one. Both are descending.
+func replaceLostRecords(records, backups iter.Seq2[store.Record, error]) iter.Seq2[store.Record, error] {
+	return func(yield func(store.Record, error) bool) {
+		readBackup, stop := iter.Pull2(backups)
+		defer stop()
+		backup, backupErr, hasBackup := store.Record{}, error(nil), true
+		for stored, err := range records {
+			if errors.Is(err, store.ErrCorrupt) {
+				backupKey := getOrderedKey(backupPrefix, parseOrderedKey(stored.Key))
+				for hasBackup && !errors.Is(backupErr, store.ErrUnreadable) && (backup.Key == "" || backup.Key > backupKey) {
+					backup, backupErr, hasBackup = readBackup()
+				}
+				if backup.Key == backupKey || errors.Is(backupErr, store.ErrUnreadable) {
+					stored, err = backup, backupErr
 				}
 			}
-			if job, err := decodeRecord(value); err == nil && !isOpen && !yield(job.Status) {
-				return
-			}
-		}
-		for _, job := range remaining {
-			if !yield(job.Status) {
+			if !yield(stored, err) || errors.Is(err, store.ErrUnreadable) {
 				return
 			}
 		}
 	}
-}
-
-// List returns the first limit jobs of Select.
-func (l *ledger) List(limit int, beforeID string) (statuses []Status) {
-	jobs, _ := l.Select(beforeID)
-	for status := range jobs {
-		if len(statuses) >= limit {
-			break
-		}
-		statuses = append(statuses, status)
-	}
-	return statuses
 }

@@ -11,13 +11,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-const (
-	openPrefix     = "job-open/"
-	inputPrefix    = "job-input/" // only for jobs that allow a late result
-	version1Prefix = "job/"       // open and finished jobs alike
-	// rewriteDelay is the wait after a failed ledger write. Nothing is published until one succeeds.
-	rewriteDelay = 100 * time.Millisecond
-)
+// rewriteDelay is the wait after a failed ledger write. Nothing is published until one succeeds.
+const rewriteDelay = 100 * time.Millisecond
 
 // ledger is the only component in which an outcome is decided, and it writes each job's outcome once
 // (promise P2).
@@ -28,6 +23,8 @@ type ledger struct {
 	openByKey    map[string]*openJob
 	observers    []func(Status)
 	lastPosition uint64
+	// isPositionLoaded reports that lastPosition covers the finished jobs too.
+	isPositionLoaded bool
 }
 
 // openJob is a job without a durable outcome. Its record may be ahead of the disk; clients see only
@@ -53,7 +50,8 @@ func (l *ledger) IsDurable(id ID) bool {
 	if job := l.open.Get(id); job != nil {
 		return job.isDurable
 	}
-	return l.findArchived(id) != nil
+	_, err := l.findByID(id)
+	return err == nil
 }
 
 // GetOpenCount returns the number of jobs with no durable outcome.
@@ -70,16 +68,6 @@ func (l *ledger) GetOpenJobs() iter.Seq2[Status, []byte] {
 	}
 }
 
-// IsRecovering reports whether Status.IsRecovering holds for any job.
-func (l *ledger) IsRecovering() bool {
-	for status := range l.GetOpenJobs() {
-		if status.IsRecovering {
-			return true
-		}
-	}
-	return false
-}
-
 func (l *ledger) addJob(job *openJob) {
 	job.published = job.Status
 	l.open.Set(job.ID, job)
@@ -89,18 +77,14 @@ func (l *ledger) addJob(job *openJob) {
 	l.requestUpdate()
 }
 
-func (job *openJob) getOpenOperation() store.Operation {
-	return store.Operation{Key: job.ID.getKey(openPrefix), Value: job.encode(), UseReserve: job.isDurable}
-}
-
 // writeRecord syncs the record, then publishes the state that it had at this call and runs then.
 func (l *ledger) writeRecord(job *openJob, then func()) {
-	var operations []store.Operation
-	if job.State.IsFinal() {
-		operations = append(job.getArchiveOperations(), store.Operation{Key: job.ID.getKey(openPrefix), Delete: true, SyncNow: job.State == Succeeded})
-	} else {
-		operations = append(operations, job.getOpenOperation())
+	if job.Ticket != nil {
+		job.Reason = job.Ticket.getReason()
+	} else if !job.State.IsFinal() {
+		job.Reason = ""
 	}
+	operations := job.getOperations(job.isDurable)
 	writesInput := job.AllowLate && (job.State.IsFinal() || !job.isDurable && !job.isInputWritten)
 	if writesInput {
 		operations = append(operations, store.Operation{Key: job.ID.getKey(inputPrefix), Value: job.input, Delete: job.State.IsFinal()})
@@ -129,7 +113,7 @@ func (l *ledger) writeRecord(job *openJob, then func()) {
 // writeHint stores a change that only shortens a recovery, such as a new drone, without a sync of its own.
 func (l *ledger) writeHint(job *openJob) {
 	if job.isDurable {
-		l.store.Write(nil, job.getOpenOperation())
+		l.store.Write(nil, job.getOperations(true)...)
 	}
 }
 
@@ -137,7 +121,7 @@ func (l *ledger) writeHint(job *openJob) {
 func (l *ledger) repairValue(key string) {
 	for id, job := range l.open.All() {
 		switch {
-		case key == id.getKey(openPrefix):
+		case key == getOrderedKey(recordPrefix, job.position):
 			l.writeRecord(job, nil)
 		case key == id.getKey(inputPrefix) && job.input != nil && !job.State.IsFinal():
 			l.store.Write(nil, store.Operation{Key: key, Value: job.input})
@@ -206,14 +190,9 @@ func (l *ledger) commitOutcome(job *openJob, decided outcome) {
 	}
 }
 
-// failJob ends a job without a result. After a restart that could contradict an outcome that a stale
-// disk has lost, so it claims none, unless both drones lack a receipt and the failure is the job's own.
+// failJob ends a job without a result.
 func (l *ledger) failJob(job *openJob, reason Reason) {
-	if job.isRecovered && (reason != ReasonExecutorCrashed || !job.isWitnessedByBoth()) {
-		l.commitOutcome(job, newOutcome(Unknown, ReasonOutcomeUnknown))
-	} else {
-		l.commitOutcome(job, newOutcome(Failed, reason))
-	}
+	l.commitOutcome(job, newOutcome(Failed, reason))
 }
 
 // writeOutcome is the only code that sets a final state, and the first call wins.
@@ -245,55 +224,41 @@ func (l *ledger) encodeReceipt(job *record) wire.Buffer {
 	return committed.appendTo(message).Bool(job.Late)
 }
 
+// recoverLedger opens the jobs that have no outcome on disk.
 func (l *ledger) recoverLedger() {
 	var recovered []*record
-	addRecord := func(key string, job *record, err error) bool {
-		if err != nil {
-			l.environment.Logger.Error("job record is unreadable and stays on disk", "key", key, "error", err)
-		} else if !job.State.IsFinal() {
-			recovered = append(recovered, job)
-		}
-		return err == nil
-	}
-	l.store.Scan(openPrefix, func(key string, value []byte) {
-		job, err := decodeRecord(value)
-		addRecord(key, job, err)
-	})
-	var migrations [][]store.Operation
-	l.store.Scan(version1Prefix, func(key string, value []byte) {
-		if job, err := readRecord(wire.NewReader(value), recordVersion1); addRecord(key, job, err) {
-			migrations = append(migrations, append(job.getMigration(), store.Operation{Key: key, Delete: true}))
-			l.lastPosition = max(l.lastPosition, job.position)
-		}
-	})
-	for _, operations := range migrations {
-		l.store.Write(nil, operations...) // after a crash or a failure, the next start repeats it
-	}
-	l.store.Range(store.KeyRange{Prefix: outcomePrefix, IsDescending: true}, func(key string, _ []byte) bool {
-		l.lastPosition = max(l.lastPosition, parseOrderedKey(key))
-		return false
-	})
+	l.visitResident(recordPrefix, decodeRecord, func(_ string, job *record) { recovered = append(recovered, job) })
+	recovered = append(recovered, l.migrateRecords()...)
 	slices.SortStableFunc(recovered, func(a, b *record) int { return cmp.Compare(a.position, b.position) })
 	for _, stored := range recovered {
 		l.lastPosition = max(l.lastPosition, stored.position)
-		if !l.open.Has(stored.ID) && l.findArchived(stored.ID) == nil { // a failed migration leaves an older record
+		if !stored.State.IsFinal() && !l.open.Has(stored.ID) {
 			l.addJob(l.reopenJob(stored))
 		}
 	}
+	_ = l.loadLastPosition() // Submit and Read repeat it, and return its error
 }
 
-func (job *record) getMigration() []store.Operation {
-	if job.State.IsFinal() {
-		return job.getArchiveOperations()
+// visitResident calls visit with each intact resident record under prefix.
+func (l *ledger) visitResident(prefix string, decode func([]byte) (*record, error), visit func(key string, job *record)) {
+	for stored, err := range l.store.Read(store.KeyRange{Prefix: prefix, IsResidentOnly: true}) {
+		var job *record
+		if err == nil {
+			job, err = decode(stored.Value)
+		}
+		if err != nil {
+			l.environment.Logger.Error("job record is unreadable and stays on disk", "key", stored.Key, "error", err)
+		} else {
+			visit(stored.Key, job)
+		}
 	}
-	return []store.Operation{{Key: job.ID.getKey(openPrefix), Value: job.encode(), UseReserve: true}}
 }
 
 func (l *ledger) reopenJob(stored *record) *openJob {
 	job := &openJob{record: *stored, isDurable: true, isRecovered: true, syncedToken: stored.token}
-	// The wall clock can only end a job as unknown. It never permits a new outcome; see ageReference.
+	// A wrong wall clock can only move the deadline.
 	job.submittedAt = l.getNow() - max(0, l.environment.Clock.WallTime().Sub(job.SubmittedAt))
 	job.phase, job.IsRecovering, job.timerAt = phaseRecovering, true, l.getNow()
-	job.input, _ = l.store.Get(job.ID.getKey(inputPrefix)) // without it, the job cannot be placed again
+	job.input, _ = l.store.Get(job.ID.getKey(inputPrefix)) // resident, so an error means that it is lost
 	return job
 }

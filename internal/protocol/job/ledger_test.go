@@ -1,6 +1,8 @@
 package job
 
 import (
+	"errors"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -52,7 +54,7 @@ func TestListPagesThroughOpenAndFinishedJobsNewestFirst(t *testing.T) {
 			s.startHandheld(s.handheld.Restart())
 		}
 	}
-	for page := s.requester.List(3, ""); len(page) > 0; page = s.requester.List(3, page[len(page)-1].ID.String()) {
+	for page := s.listJobs(3, ""); len(page) > 0; page = s.listJobs(3, page[len(page)-1].ID.String()) {
 		for _, status := range page {
 			require.Equal(t, s.getStatus(status.ID).State, status.State)
 			listed = append(listed, status.ID)
@@ -60,7 +62,8 @@ func TestListPagesThroughOpenAndFinishedJobsNewestFirst(t *testing.T) {
 	}
 	slices.Reverse(expected)
 	require.Equal(t, expected, listed)
-	require.Empty(t, s.requester.List(3, "j-h0-0000000000000000-5"))
+	_, err := s.requester.Read("j-h0-0000000000000000-5")
+	require.ErrorIs(t, err, store.ErrNotFound)
 }
 
 // inputRefusingStore refuses the first write of a job's input.
@@ -145,10 +148,80 @@ func TestDamagedLedgerIsRepairedFromMemory(t *testing.T) {
 	s.startHandheld(s.handheld)
 	openID := s.submitJob(request)
 	s.Run(time.Second)
-	disk.damageValue(openID.getKey(openPrefix))
+	disk.damageValue(getOrderedKey(recordPrefix, openID.Sequence))
 	disk.damageValue(openID.getKey(inputPrefix))
 	s.Run(time.Second)
 	s.startHandheld(s.handheld.Restart())
 	s.ConnectAll()
 	s.requireSuccess(openID)
+}
+
+// failingStore fails the reads of the stored keys that have prefix.
+type failingStore struct {
+	store.Store
+	prefix string
+	err    error
+}
+
+func (s *failingStore) Get(key string) ([]byte, error) {
+	value, err := s.Store.Get(key)
+	if err == nil && s.err != nil && strings.HasPrefix(key, s.prefix) {
+		return nil, s.err
+	}
+	return value, err
+}
+
+func (s *failingStore) Read(keys store.KeyRange) iter.Seq2[store.Record, error] {
+	return func(yield func(store.Record, error) bool) {
+		for stored := range s.Store.Read(keys) {
+			value, err := s.Get(stored.Key)
+			if !yield(store.Record{Key: stored.Key, Value: value}, err) || errors.Is(err, store.ErrUnreadable) {
+				return
+			}
+		}
+	}
+}
+
+// restartWithFailingReads restarts the handheld on a failingStore.
+func (s *testSwarm) restartWithFailingReads(prefix string, err error) *failingStore {
+	restarted := s.handheld.Restart()
+	disk := &failingStore{restarted.Store, prefix, err}
+	restarted.Store = disk
+	s.startHandheld(restarted)
+	return disk
+}
+
+func TestFinishedJobSurvivesTheDamageOfItsRecord(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.IdempotencyKey = "scan-1"
+	s.submitRefusedJobs(2)
+	first := s.requireSuccess(s.submitJob(request))
+	s.submitRefusedJobs(2)
+	expected := s.listJobs(10, "")
+	for _, prefix := range []string{getOrderedKey(recordPrefix, first.ID.Sequence), recordPrefix, backupPrefix} {
+		s.restartWithFailingReads(prefix, store.ErrCorrupt)
+		require.Equal(t, first, s.getStatus(first.ID))
+		require.Equal(t, first.ID, s.submitJob(request))
+		require.Equal(t, expected, s.listJobs(10, ""))
+	}
+}
+
+func TestFailedReadIsNotTakenForAnAbsentJob(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.IdempotencyKey = "scan-1"
+	first := s.requireSuccess(s.submitJob(request))
+	for _, readErr := range []error{store.ErrCorrupt, store.ErrUnreadable} {
+		s.restartWithFailingReads("job-", readErr)
+		_, err := s.requester.Submit(request)
+		require.ErrorIs(t, err, readErr)
+		_, err = s.requester.Find(first.ID.String())
+		require.ErrorIs(t, err, readErr)
+	}
+	disk := s.restartWithFailingReads("job-", store.ErrUnreadable)
+	_, err := s.requester.Submit(newRequest())
+	require.ErrorIs(t, err, store.ErrUnreadable, "the new job could take the position of the first")
+	disk.err = nil
+	s.requireSuccess(s.submitJob(newRequest()))
+	require.Equal(t, first, s.getStatus(s.submitJob(request)))
+	require.Equal(t, 2, s.countEvents(audit.Started))
 }

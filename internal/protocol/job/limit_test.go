@@ -24,9 +24,10 @@ func TestOldestTombstonesYieldBeyondTheCapacity(t *testing.T) {
 		s.drones[mesh.DroneID(0)].worker.tombstones.addTombstone(ID{requester, sequence}, receipt)
 	}
 	for sequence := range uint64(addedCount) {
-		isKept := s.drones[mesh.DroneID(0)].worker.tombstones.findReceipt(ID{requester, sequence}) != nil
+		kept, err := s.drones[mesh.DroneID(0)].worker.tombstones.findReceipt(ID{requester, sequence})
+		require.NoError(t, err)
 		if age := addedCount - sequence; age > capacityCount+1 || age <= capacityCount/2 {
-			require.Equal(t, age <= capacityCount/2, isKept, sequence)
+			require.Equal(t, age <= capacityCount/2, kept != nil, sequence)
 		}
 	}
 }

@@ -41,11 +41,13 @@ func TestVersion1LedgerAndTombstonesAreMigrated(t *testing.T) {
 		require.Equal(t, committed.output, s.getStatus(rolledBackID).Output)
 		request.IdempotencyKey = "scan-succeeded"
 		require.Equal(t, finishedID, s.submitJob(request))
-		s.handheld.Store.Scan(version1Prefix, func(key string, _ []byte) { t.Errorf("the key %q remains", key) })
+		for stored := range s.handheld.Store.Read(store.KeyRange{Prefix: version1Prefix}) {
+			t.Errorf("the key %q remains", stored.Key)
+		}
 	}
 	newID := s.submitJob(newRequest())
 	var listed []ID
-	for _, status := range s.requester.List(10, "") {
+	for _, status := range s.listJobs(10, "") {
 		listed = append(listed, status.ID)
 	}
 	require.Equal(t, []ID{newID, rolledBackID, openID, finishedID}, listed)

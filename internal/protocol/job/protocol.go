@@ -20,7 +20,6 @@ const (
 	typePlacement                 // drone: answers a start, in the form of a bid
 	typeReport                    // drone: its state of the job, with the result if it has one
 	typeTombstone                 // drone: the outcome that an earlier receipt named
-	typeUptime                    // drone: answers a restarted requester's query with that requester's incarnation and its own monotonic time
 	typeRenewal                   // holder to standby: asks for a lease on the listed jobs
 	typeLease                     // standby to holder: answers a renewal
 	typePart                      // standby to holder: the job ID and the output of the standby's part

@@ -2,10 +2,12 @@ package job
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // record is one job in the ledger.
@@ -14,9 +16,8 @@ type record struct {
 	position       uint64 // orders the ledger across restarts
 	digest         []byte // of the request, if it has an idempotency key
 	work           Work
-	token          token          // the highest recorded
-	involvedDrones []mesh.NodeID  // those that may have a copy
-	ageReferences  []ageReference // stored only while the job is open
+	token          token         // the highest recorded
+	involvedDrones []mesh.NodeID // those that may have a copy
 }
 
 func (t *Timing) getFields() []*time.Duration {
@@ -27,15 +28,11 @@ func (t *Timing) getFields() []*time.Duration {
 const (
 	recordVersion1 = 1
 	recordVersion2 = 2
-	recordVersion3 = 3 // version 2 with age references
+	recordVersion3 = 3 // version 2 with readings of drones' clocks, which are no longer written or used
 )
 
 func (job *record) encode() []byte {
-	version := byte(recordVersion2)
-	if len(job.ageReferences) > 0 && !job.State.IsFinal() {
-		version = recordVersion3
-	}
-	buffer := make(wire.Buffer, 0, 192+len(job.Annotation)+len(job.Output)).Byte(version)
+	buffer := make(wire.Buffer, 0, 192+len(job.Annotation)+len(job.Output)).Byte(recordVersion2)
 	buffer = job.work.AppendTo(job.ID.appendTo(buffer).Uint(job.position)).Bytes(job.Annotation).Text(job.IdempotencyKey).Bytes(job.digest).
 		Text(job.Kind).Size(job.SizeBytes).Duration(job.Deadline).Bool(job.AllowLate).Bool(job.Urgent).Int(job.SubmittedAt.UnixMicro()).
 		Text(string(job.State)).Size(job.Attempts).Size(job.FencedResults).Bool(job.Late).
@@ -45,12 +42,6 @@ func (job *record) encode() []byte {
 	buffer = job.token.appendTo(appendProbability(buffer, placement.PathSurvival))
 	for _, field := range job.Timing.getFields() {
 		buffer = buffer.Duration(*field)
-	}
-	if version == recordVersion3 {
-		buffer = buffer.Size(len(job.ageReferences))
-		for _, reference := range job.ageReferences {
-			buffer = buffer.Peer(reference.drone).Duration(reference.uptime).Duration(reference.age)
-		}
 	}
 	for _, drone := range job.involvedDrones {
 		buffer = buffer.Node(drone)
@@ -88,7 +79,7 @@ func readRecord(reader *wire.Reader, version int) (*record, error) {
 	}
 	if version == recordVersion3 {
 		for count := reader.Size(); count > 0 && reader.Err() == nil; count-- {
-			job.ageReferences = append(job.ageReferences, ageReference{reader.Peer(), reader.Duration(), reader.Duration()})
+			_, _, _ = reader.Peer(), reader.Duration(), reader.Duration()
 		}
 	}
 	for reader.More() {
@@ -98,7 +89,10 @@ func readRecord(reader *wire.Reader, version int) (*record, error) {
 		// Its digest covers the compressed input, which a repeated request no longer reproduces.
 		job.work, job.digest = Work{Bytes: job.SizeBytes}, nil
 	}
-	return job, reader.Err()
+	if reader.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", store.ErrCorrupt, reader.Err())
+	}
+	return job, nil
 }
 
 // readOptionalBytes returns a copy of a byte string, or nil if it is empty.

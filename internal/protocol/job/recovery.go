@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,134 +14,111 @@ import (
 const (
 	recoveryRounds   = 12
 	recoveryInterval = 100 * time.Millisecond
-	// maxRateRatio is the assumed bound on the ratio of a handheld's monotonic clock rate to a drone's.
-	// Oscillators differ by less than 1.001.
-	maxRateRatio = 1.25
+	// fencedResultTimeout lets a drone present the result of an overdue job again under a new token.
+	fencedResultTimeout = 3 * recoveryInterval
 )
 
-// ageReference records that the job's age was at most age when one incarnation of a drone read uptime from
-// its monotonic clock. A later reading therefore bounds the job's age, whatever any wall clock says.
-type ageReference struct {
-	drone       mesh.Peer
-	uptime, age time.Duration
-}
-
-// recovery is the state of a job in phaseRecovering. A handheld cannot tell its own disk from an older
-// image of it, so a job that is open on disk may have an outcome that clients have seen.
+// recovery is the state of a job in phaseRecovering. A tombstone shows that the disk was rolled back, and
+// decides the job. Without one, the restart counts as a crash, and the disk as current.
 type recovery struct {
 	recoveryRoundCount int
-	coveredRoundCount  int           // since the last round without coverage
-	witnesses          []mesh.NodeID // the drones that still have the job, and so have no receipt
-	// isDeadlineUnreached reports that an ageReference has shown the job to be within its deadline after the
-	// restart, so that no earlier incarnation can have failed it for that.
-	isDeadlineUnreached bool
+	coveredRoundCount  int // since the last round without coverage
+	// heldReports has the latest report of each drone that still has the job, and so has no tombstone.
+	heldReports []heldReport
+	resultDueAt time.Duration // the deadline does not end the job before then
 }
 
-// canResume reports whether a recovered job may still get a new outcome. One that had a ticket may have
-// been refused without a record, and one past its deadline may have failed without any drone knowing.
-func (job *openJob) canResume(now time.Duration) bool {
-	if job.AllowLate {
-		return job.State == Accepted || job.input != nil
-	}
-	return job.State == Accepted && now-job.submittedAt < job.Deadline
+type heldReport struct {
+	drone mesh.NodeID
+	*report
 }
 
-// needsAgeProof reports whether a deadline failure by an earlier incarnation is not yet ruled out.
-func (job *openJob) needsAgeProof() bool { return !job.AllowLate && !job.isDeadlineUnreached }
-
-// addAgeReference keeps the first report of each drone's latest incarnation, sent at uptime.
-func (r *Requester) addAgeReference(job *openJob, drone mesh.Peer, uptime time.Duration) {
-	if job.AllowLate || job.phase == phaseRecovering || slices.ContainsFunc(job.ageReferences, func(other ageReference) bool { return other.drone == drone }) {
-		return
-	}
-	age := r.getNow() - job.submittedAt
-	job.ageReferences = append(job.ageReferences[max(0, len(job.ageReferences)+1-maxRecordedDrones):], ageReference{drone, uptime, age})
-	if job.State == Accepted && age > RefusalTimeout { // most jobs end sooner, and need no further write
-		r.writeHint(job)
-	}
+func (job *openJob) hasReportOf(drone mesh.NodeID) bool {
+	return slices.ContainsFunc(job.heldReports, func(held heldReport) bool { return held.drone == drone })
 }
 
-// handleUptime bounds the age of a recovering job by a reading of drone's monotonic clock.
-func (r *Requester) handleUptime(job *openJob, drone mesh.Peer, uptime time.Duration) {
-	index := slices.IndexFunc(job.ageReferences, func(reference ageReference) bool { return reference.drone == drone })
-	if index < 0 {
-		return
-	}
-	now, reference := r.getNow(), job.ageReferences[index]
-	elapsed := uptime - reference.uptime
-	job.submittedAt = min(job.submittedAt, now-reference.age-elapsed)
-	if reference.age+scaleDuration(elapsed, maxRateRatio) < job.Deadline {
-		job.isDeadlineUnreached = true
-		r.resumeIfWitnessed(job, now)
+// isRefusable reports whether a client may have seen a refusal of the job that is not on disk; see Ticket.
+func (job *record) isRefusable() bool { return job.State == Pending && !job.AllowLate }
+
+// getReason returns what a refusal would say now.
+func (t *Ticket) getReason() Reason {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return cmp.Or(t.reason, ReasonOverloaded)
+}
+
+// storeRefusalReason syncs the reason of a refusal that is becoming likely, so that a restart repeats it.
+// Most jobs are accepted sooner, and need no such write.
+func (r *Requester) storeRefusalReason(job *openJob, now time.Duration) {
+	if job.Ticket != nil && r.isDue(job.submittedAt+RefusalTimeout/3, now) && job.Reason != job.Ticket.getReason() {
+		r.writeRecord(job, nil)
 	}
 }
 
-// advanceRecovery asks the job's drones and all drones in range for a tombstone.
+// advanceRecovery runs the rounds. A job that can still succeed waits for rounds with coverage.
 func (r *Requester) advanceRecovery(job *openJob, now time.Duration) {
 	links := r.network.GetDroneLinks()
+	isDecisionDue := job.isRefusable() || !job.AllowLate && now-job.submittedAt >= job.Deadline
 	switch {
 	case now < job.timerAt:
 		return
-	case !job.canResume(now) && job.recoveryRoundCount >= recoveryRounds:
-		r.failJob(job, ReasonOutcomeUnknown)
-		return
-	case job.coveredRoundCount >= recoveryRounds:
+	case job.coveredRoundCount >= recoveryRounds, isDecisionDue && job.recoveryRoundCount >= recoveryRounds:
 		r.endRecovery(job, now)
 		return
 	case len(links) == 0:
 		job.coveredRoundCount = 0
 	default:
-		if job.coveredRoundCount++; job.coveredRoundCount == 1 || r.environment.TryRetry(mesh.ClassUrgent) {
-			drones := slices.Clone(job.involvedDrones)
-			for _, link := range links {
-				if !slices.Contains(drones, link.Peer.ID) {
-					drones = append(drones, link.Peer.ID)
-				}
-			}
-			r.sendQueries(job, slices.DeleteFunc(drones, func(drone mesh.NodeID) bool {
-				return slices.Contains(job.witnesses, drone) && !job.needsAgeProof()
-			}))
+		job.coveredRoundCount++
+		if job.coveredRoundCount == 1 || r.environment.TryRetry(mesh.ClassUrgent) {
+			r.sendRecoveryQueries(job, links)
 		}
 	}
 	job.recoveryRoundCount++
 	job.timerAt = max(job.timerAt+recoveryInterval, now+recoveryInterval/2) // the lags of the rounds must not add up
 }
 
-// endRecovery acts on recoveryRounds rounds with coverage that found no tombstone.
-func (r *Requester) endRecovery(job *openJob, now time.Duration) {
-	switch {
-	case !job.needsAgeProof():
-		r.resumeJob(job, now)
-	case len(job.witnesses) > 0:
-		r.failJob(job, ReasonOutcomeUnknown)
-	default: // the job's drones may come into reach before its deadline
-		job.coveredRoundCount, job.timerAt = 0, min(now+maxQueryDelay, job.submittedAt+job.Deadline)
-	}
-}
-
-// addWitness notes that drone still has the job.
-func (r *Requester) addWitness(job *openJob, drone mesh.NodeID, now time.Duration) {
-	if !slices.Contains(job.witnesses, drone) {
-		if job.witnesses = append(job.witnesses, drone); len(job.witnesses) == 1 && job.needsAgeProof() {
-			job.coveredRoundCount, job.timerAt = 0, now // its uptime may take further rounds
+// sendRecoveryQueries asks those of the job's drones and of the drones in range that have not answered.
+func (r *Requester) sendRecoveryQueries(job *openJob, links []mesh.Link) {
+	drones := slices.Clone(job.involvedDrones)
+	for _, link := range links {
+		if !slices.Contains(drones, link.Peer.ID) {
+			drones = append(drones, link.Peer.ID)
 		}
 	}
-	r.resumeIfWitnessed(job, now)
+	r.sendQueries(job, slices.DeleteFunc(drones, job.hasReportOf))
 }
 
-func (job *openJob) isWitnessedByBoth() bool {
-	return slices.Contains(job.witnesses, job.Drones[0]) && slices.Contains(job.witnesses, job.Drones[1])
-}
-
-// resumeIfWitnessed ends the recovery early if neither of the accepted job's drones has had a receipt.
-func (r *Requester) resumeIfWitnessed(job *openJob, now time.Duration) {
-	if job.canResume(now) && !job.needsAgeProof() && job.isWitnessedByBoth() {
-		r.resumeJob(job, now)
+// holdReport keeps a report until the recovery ends. That is at once if both of an accepted job's drones
+// still have it, because a committed outcome would have released them.
+func (r *Requester) holdReport(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
+	job.recordToken(received.token, now)
+	job.heldReports = slices.DeleteFunc(job.heldReports, func(held heldReport) bool { return held.drone == drone })
+	job.heldReports = append(job.heldReports, heldReport{drone, received})
+	if job.hasReportOf(job.Drones[0]) && job.hasReportOf(job.Drones[1]) {
+		r.endRecovery(job, now)
 	}
 }
 
-func (r *Requester) resumeJob(job *openJob, now time.Duration) {
+// endRecovery continues a job for which no drone has shown a tombstone.
+func (r *Requester) endRecovery(job *openJob, now time.Duration) {
+	if job.isRefusable() {
+		r.writeOutcome(job, newOutcome(Refused, cmp.Or(job.Reason, ReasonUploadTimeout)), false)
+		return
+	}
+	if job.State == Pending && job.input == nil && len(job.heldReports) == 0 {
+		r.commitOutcome(job, newOutcome(Unknown, ReasonOutcomeUnknown))
+		return
+	}
 	job.IsRecovering, job.published.IsRecovering = false, false
 	job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
-	r.sendQueries(job, job.involvedDrones)
+	for _, held := range job.heldReports {
+		if held.result != nil {
+			job.resultDueAt = now + fencedResultTimeout
+		}
+		if !job.State.IsFinal() {
+			r.handleReport(job, held.drone, held.report)
+		}
+	}
+	job.heldReports = nil
+	r.requestUpdate()
 }

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -85,31 +86,92 @@ func TestStaleLedgerAdoptsItsOutcomeAfterALongAbsence(t *testing.T) {
 	}
 	s.rollBack(staleDisk)
 	require.True(t, s.getStatus(first.ID).IsRecovering)
-	require.True(t, s.requester.IsRecovering())
 	require.False(t, s.requireSuccess(first.ID).IsRecovering)
-	require.False(t, s.requester.IsRecovering())
 }
 
-func TestOutcomeThatNoDroneCanProveIsUnknownWithinTwoSeconds(t *testing.T) {
-	for name, loseProof := range map[string]func(*testSwarm){
+// The caller refuses at every moment, and the handheld loses power before the ledger learns of it.
+func TestRefusalThatAClientSawSurvivesACrash(t *testing.T) {
+	for name, obstruct := range map[string]func(*testSwarm){
 		"no coverage": func(s *testSwarm) { s.Isolate(mesh.HandheldID(0)) },
-		"empty disks": func(s *testSwarm) {
-			for _, drone := range []mesh.NodeID{mesh.DroneID(0), mesh.DroneID(1)} {
-				s.drones[drone].Crash()
-				s.startDrone(s.AddNode(drone))
-			}
+		"no standby":  func(s *testSwarm) { s.Isolate(mesh.DroneID(1)) },
+		"no second copy": func(s *testSwarm) {
+			s.Filter = func(d harness.Datagram) bool { return !d.Origin.ID.IsDrone() || !d.Destination.IsDrone() }
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := newTestSwarm(t, 2)
-			first, staleDisk := s.finishJobAfterSnapshot()
-			loseProof(s)
-			s.rollBack(staleDisk)
-			status := s.waitForState(first.ID, 2*time.Second, State.IsFinal)
-			require.Equal(t, Unknown, status.State)
-			require.Equal(t, ReasonOutcomeUnknown, status.Reason)
+		for delay := 700 * time.Millisecond; delay < RefusalTimeout; delay += 150 * time.Millisecond {
+			s, request := newTestSwarm(t, 2), newRequest()
+			obstruct(s)
+			request.Ticket, request.IdempotencyKey = &Ticket{}, "scan-1"
+			id := s.submitJob(request)
+			s.Run(delay)
+			answer, isRefused := request.Ticket.Refuse(s.getStatus(id))
+			require.True(t, isRefused)
+			s.startHandheld(s.handheld.Restart())
+			s.Filter = nil
+			s.ConnectAll()
+			recorded := s.waitForState(s.submitJob(request), 2*time.Second, State.IsFinal)
+			require.Equal(t, []any{id, Refused, answer.Reason}, []any{recorded.ID, recorded.State, recorded.Reason}, "%s, delay %v", name, delay)
+			s.requireEmptyStores()
+		}
+	}
+}
+
+func TestAcceptedJobSucceedsAfterRestartsWithIntactDisks(t *testing.T) {
+	for _, test := range []struct {
+		deadline, downtime, clockOffset time.Duration
+		restartedDroneCount             int
+	}{
+		{deadline: 3 * time.Second, downtime: 4 * time.Second},
+		{deadline: 10 * time.Minute, restartedDroneCount: 1},
+		{deadline: 10 * time.Minute, restartedDroneCount: 2},
+		{deadline: 10 * time.Minute, restartedDroneCount: 2, clockOffset: -time.Hour},
+		{deadline: 3 * time.Second, downtime: time.Minute, restartedDroneCount: 2, clockOffset: time.Hour},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			s, request := newTestSwarm(t, 2), newRequest()
+			request.Deadline = test.deadline
+			id := s.submitJob(request)
+			placement := s.waitUntilAccepted(id).Placement
+			s.handheld.Crash()
+			for _, drone := range []mesh.NodeID{placement.Holder, placement.Standby}[:test.restartedDroneCount] {
+				s.startDrone(s.drones[drone].Restart())
+			}
+			s.Run(test.downtime)
+			restarted := s.handheld.Restart()
+			restarted.Process.SetSkew(test.clockOffset, 0)
+			s.startHandheld(restarted)
+			require.Equal(t, test.downtime > test.deadline, s.requireSuccess(id).Late)
+			s.requireEmptyStores()
 		})
 	}
+}
+
+func TestOverdueJobTakesTheResultOfItsOnlyRemainingDrone(t *testing.T) {
+	for lostIndex := range 2 {
+		s := newTestSwarm(t, 2)
+		id := s.submitJob(newRequest())
+		s.drones[s.waitUntilAccepted(id).Drones[lostIndex]].Crash()
+		s.startDrone(s.AddNode(mesh.DroneID(2)))
+		s.ConnectAll()
+		s.handheld.Crash()
+		s.Run(4 * time.Second)
+		s.startHandheld(s.handheld.Restart())
+		require.Equal(t, Succeeded, s.waitForState(id, 2*time.Second, State.IsFinal).State)
+	}
+}
+
+func TestOverdueJobFailsWithinTwoSecondsOfARestartWithoutCoverage(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	id := s.submitJob(newRequest())
+	s.waitUntilAccepted(id)
+	s.handheld.Crash()
+	s.Run(4 * time.Second)
+	s.startHandheld(s.handheld.Restart())
+	s.Isolate(mesh.HandheldID(0))
+	require.Equal(t, ReasonDeadline, s.waitForState(id, 2*time.Second, State.IsFinal).Reason)
+	s.ConnectAll()
+	s.requireEmptyStores()
+	require.Equal(t, Failed, s.getStatus(id).State)
 }
 
 func TestEventLoopLagDoesNotLengthenTheRecovery(t *testing.T) {
@@ -123,11 +185,11 @@ func TestEventLoopLagDoesNotLengthenTheRecovery(t *testing.T) {
 		s.handheld.Paused = false
 		s.Run(4 * time.Millisecond)
 	}
-	require.Equal(t, Unknown, s.getStatus(first.ID).State)
+	require.Equal(t, Refused, s.getStatus(first.ID).State)
 }
 
-// The drones never learn of the failure, and still have a result.
-func TestRollbackDoesNotTurnAFailureIntoASuccess(t *testing.T) {
+// The drones have a result when they learn of the failure.
+func TestRollbackAdoptsAFailureWhateverTheWallClockSays(t *testing.T) {
 	for _, clockOffset := range []time.Duration{0, -time.Hour} {
 		s := newTestSwarm(t, 2)
 		id := s.submitJob(newRequest())
@@ -135,47 +197,14 @@ func TestRollbackDoesNotTurnAFailureIntoASuccess(t *testing.T) {
 		staleDisk := s.handheld.Disk.Clone()
 		s.Isolate(mesh.HandheldID(0))
 		require.Equal(t, Failed, s.waitForState(id, 4*time.Second, State.IsFinal).State)
+		s.ConnectAll()
+		s.requireEmptyStores()
 		s.handheld.Crash()
 		s.handheld.Disk = staleDisk
 		restarted := s.handheld.Restart()
 		restarted.Process.SetSkew(clockOffset, 0)
 		s.startHandheld(restarted)
-		s.ConnectAll()
-		require.Equal(t, Unknown, s.waitForState(id, 2*time.Second, State.IsFinal).State)
-		s.requireEmptyStores()
-	}
-}
-
-// The wall clock is set back, and the drones cannot tell the job's age by their own tasks.
-func TestRollbackWithWrongClocksDoesNotTurnAFailureIntoASuccess(t *testing.T) {
-	for name, disturbDrones := range map[string]func(*testSwarm){
-		"restarted drones": func(s *testSwarm) {
-			for index := range 2 {
-				s.startDrone(s.drones[mesh.DroneID(index)].Restart())
-			}
-		},
-		"slow monotonic clocks": func(*testSwarm) {},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newTestSwarm(t, 2)
-			for _, drone := range s.drones {
-				drone.Process.SetSkew(-time.Hour, -150_000)
-			}
-			id := s.submitJob(newRequest())
-			s.waitUntilAccepted(id)
-			staleDisk := s.handheld.Disk.Clone()
-			s.Isolate(mesh.HandheldID(0))
-			require.Equal(t, Failed, s.waitForState(id, 4*time.Second, State.IsFinal).State)
-			disturbDrones(s)
-			s.handheld.Crash()
-			s.handheld.Disk = staleDisk
-			restarted := s.handheld.Restart()
-			restarted.Process.SetSkew(-time.Hour, 0)
-			s.startHandheld(restarted)
-			s.ConnectAll()
-			require.Equal(t, Unknown, s.waitForState(id, 2*time.Second, State.IsFinal).State)
-			s.requireEmptyStores()
-		})
+		require.Equal(t, Failed, s.waitForState(id, time.Second, State.IsFinal).State)
 	}
 }
 
@@ -190,35 +219,9 @@ func TestRestartedHandheldCollectsItsResultWhenItsDronesReturn(t *testing.T) {
 		return !d.Destination.IsHandheld() || d.Origin.ID != drones[0] && d.Origin.ID != drones[1]
 	}
 	s.Run(20 * time.Second)
-	require.True(t, s.getStatus(id).IsRecovering)
+	require.Equal(t, Accepted, s.getStatus(id).State)
 	s.Filter = nil
 	s.requireSuccess(id)
-}
-
-// The drones with the tombstones are gone, and the job crashes those that it is placed on again.
-func TestRollbackDoesNotTurnASuccessIntoACrashFailure(t *testing.T) {
-	s := newTestSwarm(t, 2)
-	request := newRequest()
-	request.AllowLate = true
-	id := s.submitJob(request)
-	s.waitUntilAccepted(id)
-	staleDisk := s.handheld.Disk.Clone()
-	s.requireSuccess(id)
-	for index := range 2 {
-		s.drones[mesh.DroneID(index)].Crash()
-		s.startDrone(s.AddNode(mesh.DroneID(index)))
-	}
-	s.rollBack(staleDisk)
-	s.onStart = func(node *harness.Node) { node.Crash() }
-	for count := 0; count < 60 && !s.getStatus(id).State.IsFinal(); count++ {
-		s.Run(time.Second)
-		for index := range 2 {
-			if drone := s.drones[mesh.DroneID(index)]; !drone.Process.IsRunning() {
-				s.startDrone(drone.Restart())
-			}
-		}
-	}
-	require.Equal(t, Unknown, s.getStatus(id).State)
 }
 
 func TestRestartedHandheldCollectsItsResultAsSoonAsBothDronesAnswer(t *testing.T) {

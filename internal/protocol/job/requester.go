@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -77,12 +78,15 @@ func (r *Requester) Submit(request Request) (Status, error) {
 	var digest []byte
 	if request.IdempotencyKey != "" {
 		digest = request.computeDigest()
-		if existing := r.findByKey(request.IdempotencyKey); existing != nil {
-			if existing.digest != nil && !slices.Equal(existing.digest, digest) {
-				return Status{}, ErrKeyConflict
-			}
-			return existing.Status, nil
+		switch existing, err := r.findByKey(request.IdempotencyKey); {
+		case err == nil && existing.digest != nil && !slices.Equal(existing.digest, digest):
+			return Status{}, ErrKeyConflict
+		case !errors.Is(err, store.ErrNotFound): // after a failed read, a new job could be a second one
+			return getStatus(existing, err)
 		}
+	}
+	if err := r.loadLastPosition(); err != nil {
+		return Status{}, err
 	}
 	if err := r.checkCapacity(&request); err != nil {
 		return Status{}, err
@@ -158,6 +162,7 @@ func (r *Requester) advanceJob(job *openJob, now time.Duration) {
 		r.superviseDrones(job, now)
 	}
 	if !job.State.IsFinal() {
+		r.storeRefusalReason(job, now)
 		r.scheduleUpdate(job.timerAt)
 		r.isUploading = r.isUploading || job.phase == phaseUploading
 	}
@@ -171,7 +176,7 @@ func (r *Requester) enforceDeadlines(job *openJob, now time.Duration) bool {
 		job.published.Late = job.Late
 	case job.Ticket != nil:
 		r.decideAdmission(job, now)
-	case r.isDue(job.submittedAt+job.Deadline, now):
+	case r.isDue(max(job.submittedAt+job.Deadline, job.resultDueAt), now):
 		r.failJob(job, ReasonDeadline)
 	}
 	return job.State.IsFinal()
@@ -201,13 +206,7 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 		}
 	case messageType == typeReport:
 		if received := readReport(reader); reader.Err() == nil {
-			r.addAgeReference(job, origin, received.sentAt)
 			r.handleReport(job, origin.ID, &received)
-		}
-	case messageType == typeUptime:
-		// An answer to an earlier incarnation may have been delayed for any time.
-		if asker, uptime := reader.Peer(), reader.Duration(); reader.Err() == nil && asker == r.environment.Self && job.phase == phaseRecovering {
-			r.handleUptime(job, origin, uptime)
 		}
 	case messageType == typeTombstone:
 		if committed, isLate := readOutcome(reader), reader.Bool(); reader.Err() == nil && job.isRecovered {
@@ -221,8 +220,11 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 
 // releaseCopy answers a drone that still has a job that is not open.
 func (r *Requester) releaseCopy(id ID, drone mesh.NodeID) {
-	job := r.findArchived(id)
-	if job == nil {
+	job, err := r.findByID(id)
+	if errors.Is(err, store.ErrUnreadable) {
+		return // the drone asks again
+	}
+	if err != nil {
 		// The job was lost with a disk. It may have had an outcome, so it cannot be given one.
 		job = &record{Status: Status{ID: id, State: Unknown}}
 	}

@@ -6,8 +6,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// State is a job's position in pending → refused, or pending → accepted → succeeded | failed. A job that
-// was open at a restart of its handheld may also end as unknown.
+// State is a job's position in pending → refused, or pending → accepted → succeeded | failed.
 type State string
 
 // The job states.
@@ -17,7 +16,7 @@ const (
 	Succeeded State = "succeeded"
 	Failed    State = "failed"
 	Refused   State = "refused"
-	// Unknown ends a job whose outcome the handheld may have committed and then lost with its disk.
+	// Unknown ends a job whose input a damaged disk has lost, and that no drone has. An intact disk never gives it.
 	Unknown State = "unknown"
 )
 
@@ -39,7 +38,7 @@ const (
 	ReasonDeadline        Reason = "deadline_exceeded" // no result arrived before the deadline
 	ReasonExecutionFailed Reason = "execution_failed"  // the job kind reported an error
 	ReasonExecutorCrashed Reason = "executor_crashed"  // its executions crashed repeatedly
-	ReasonOutcomeUnknown  Reason = "outcome_unknown"   // the handheld restarted and no drone can prove the outcome
+	ReasonOutcomeUnknown  Reason = "outcome_unknown"   // the handheld's disk has lost the input and no drone has the job
 )
 
 var reasonDetails = map[Reason]string{
@@ -52,7 +51,7 @@ var reasonDetails = map[Reason]string{
 	ReasonUploadTimeout:   "the input did not reach two drones in time",
 	ReasonDeadline:        "no result arrived before the deadline",
 	ReasonExecutorCrashed: "the job repeatedly crashed its executor or its drone",
-	ReasonOutcomeUnknown:  "the handheld restarted while the job was open, and no drone in reach can prove its outcome",
+	ReasonOutcomeUnknown:  "the handheld's disk has lost the input, and no drone in reach has the job",
 }
 
 // Placement explains where a job was sent.

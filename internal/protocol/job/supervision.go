@@ -122,10 +122,8 @@ func (r *Requester) handleReport(job *openJob, drone mesh.NodeID, received *repo
 	now := r.getNow()
 	job.addDrone(drone)
 	if job.phase == phaseRecovering {
-		job.recordToken(received.token, now)
-		if r.addWitness(job, drone, now); job.phase == phaseRecovering {
-			return
-		}
+		r.holdReport(job, drone, received, now)
+		return
 	}
 	if job.addCrashCount(drone, received.crashCount) >= maxCrashCount && received.result == nil {
 		r.failJob(job, ReasonExecutorCrashed)

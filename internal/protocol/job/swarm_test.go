@@ -80,16 +80,27 @@ func (s *testSwarm) submitJob(request Request) ID {
 }
 
 func (s *testSwarm) getStatus(id ID) Status {
-	status, exists := s.requester.Get(id.String())
-	require.True(s.t, exists)
+	status, err := s.requester.Find(id.String())
+	require.NoError(s.t, err)
 	return status
+}
+
+// listJobs returns the first limit jobs before the job beforeID.
+func (s *testSwarm) listJobs(limit int, beforeID string) (statuses []Status) {
+	jobs, err := s.requester.Read(beforeID)
+	require.NoError(s.t, err)
+	for status, err := range jobs {
+		require.NoError(s.t, err)
+		statuses = append(statuses, status)
+	}
+	return statuses[:min(limit, len(statuses))]
 }
 
 func (s *testSwarm) waitForState(id ID, timeout time.Duration, isExpected func(State) bool) Status {
 	s.t.Helper()
 	var status Status
 	isReached := s.RunUntil(timeout, func() bool {
-		status, _ = s.requester.Get(id.String())
+		status, _ = s.requester.Find(id.String())
 		return isExpected(status.State)
 	})
 	require.True(s.t, isReached, "job is %s after %v", status.State, timeout)

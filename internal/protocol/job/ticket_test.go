@@ -19,14 +19,17 @@ func TestLedgerNeverContradictsATicket(t *testing.T) {
 			request.Ticket = &Ticket{}
 			id := s.submitJob(request)
 			s.Run(delay)
+			stateBefore := s.getStatus(id).State
 			answer, isRefused := request.Ticket.Refuse(s.getStatus(id))
 			if shouldRestart {
 				s.startHandheld(s.handheld.Restart())
 			}
 			s.requireEmptyStores()
-			recorded, exists := s.requester.Get(id.String())
+			recorded, err := s.requester.Find(id.String())
 			switch {
-			case shouldRestart && (!exists || recorded.State == Unknown):
+			case shouldRestart && err != nil: // the job was never durable
+			case shouldRestart && (isRefused || recorded.State == Refused):
+				require.Equal(t, []State{Refused, Pending}, []State{recorded.State, stateBefore}, delay)
 			case isRefused:
 				refusalCount++
 				require.Equal(t, []any{Refused, answer.Reason, answer.RetryAfter}, []any{recorded.State, recorded.Reason, recorded.RetryAfter}, delay)

@@ -2,6 +2,7 @@ package job
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -9,8 +10,7 @@ import (
 const (
 	tombstonePrefix = "job-tombstone/" // the receipt, by job ID
 	// tombstoneOrderPrefix precedes the bytes charged for all tombstones up to this one. The value is its key.
-	tombstoneOrderPrefix    = "job-tombstone-order/"
-	version1TombstonePrefix = "tombstone/"
+	tombstoneOrderPrefix = "job-tombstone-order/"
 	// maxTombstoneBytes holds about a day of a drone's jobs at the peak load.
 	maxTombstoneBytes      = 256 << 20
 	tombstoneOverheadBytes = 128
@@ -25,28 +25,25 @@ type tombstones struct {
 	capacityBytes uint64
 	// start and end are the charged bytes before the oldest tombstone and after the newest.
 	start, end uint64
+	isLoaded   bool // start and end are known
 }
 
-func (s *tombstones) recoverTombstones() {
-	s.store.Range(store.KeyRange{Prefix: tombstoneOrderPrefix}, func(key string, _ []byte) bool {
-		s.start = parseOrderedKey(key)
-		return false
-	})
-	s.store.Range(store.KeyRange{Prefix: tombstoneOrderPrefix, IsDescending: true}, func(key string, _ []byte) bool {
-		s.end = parseOrderedKey(key)
-		return false
-	})
-	var migrations [][]store.Operation
-	s.store.Scan(version1TombstonePrefix, func(key string, receipt []byte) {
-		migrations = append(migrations, append(s.allocate(tombstonePrefix+key[len(version1TombstonePrefix):], receipt), store.Operation{Key: key, Delete: true}))
-	})
-	for _, operations := range migrations {
-		s.store.Write(nil, operations...)
+// loadBounds reads start and end unless they are known, and reports whether they are.
+func (s *tombstones) loadBounds() bool {
+	if s.isLoaded {
+		return true
 	}
+	start, startErr := readFirstNumber(s.store, store.KeyRange{Prefix: tombstoneOrderPrefix})
+	end, endErr := readFirstNumber(s.store, store.KeyRange{Prefix: tombstoneOrderPrefix, IsDescending: true})
+	if startErr == nil && endErr == nil {
+		s.start, s.end, s.isLoaded = start, end, true
+		s.migrateTombstones()
+	}
+	return s.isLoaded
 }
 
-// allocate returns the writes that add the newest tombstone.
-func (s *tombstones) allocate(key string, receipt []byte) []store.Operation {
+// allocateTombstone returns the writes that add the newest tombstone.
+func (s *tombstones) allocateTombstone(key string, receipt []byte) []store.Operation {
 	s.end += uint64(tombstoneOverheadBytes + len(receipt))
 	return []store.Operation{
 		{Key: key, Value: receipt, Archive: true},
@@ -55,25 +52,36 @@ func (s *tombstones) allocate(key string, receipt []byte) []store.Operation {
 }
 
 func (s *tombstones) addTombstone(id ID, receipt []byte) {
-	s.store.Write(nil, s.allocate(id.getKey(tombstonePrefix), bytes.Clone(receipt))...)
+	if !s.loadBounds() {
+		return // the partner has one too
+	}
+	s.store.Write(nil, s.allocateTombstone(id.getKey(tombstonePrefix), bytes.Clone(receipt))...)
 	const evictionCount = 64 // a batch keeps most additions from reading the disk
 	usedBytes := s.end - s.start
 	if usedBytes <= s.capacityBytes && (usedBytes <= s.capacityBytes/256 || s.store.GetFreeBytes() >= minFreeBytes) {
 		return
 	}
 	var deletions []store.Operation
-	s.store.Range(store.KeyRange{Prefix: tombstoneOrderPrefix, Start: getOrderedKey(tombstoneOrderPrefix, s.start)}, func(key string, value []byte) bool {
-		s.start = parseOrderedKey(key)
-		deletions = append(deletions, store.Operation{Key: key, Delete: true, Archive: true}, store.Operation{Key: string(value), Delete: true, Archive: true})
-		return len(deletions) < 2*evictionCount
-	})
+	for stored, err := range s.store.Read(store.KeyRange{Prefix: tombstoneOrderPrefix, Start: getOrderedKey(tombstoneOrderPrefix, s.start)}) {
+		if errors.Is(err, store.ErrUnreadable) || len(deletions) >= 2*evictionCount {
+			break
+		}
+		s.start = parseOrderedKey(stored.Key)
+		deletions = append(deletions, store.Operation{Key: stored.Key, Delete: true, Archive: true})
+		if err == nil {
+			deletions = append(deletions, store.Operation{Key: string(stored.Value), Delete: true, Archive: true})
+		}
+	}
 	if len(deletions) > 0 {
 		s.store.Write(nil, deletions...)
 	}
 }
 
-// findReceipt returns the receipt of the job id, or nil.
-func (s *tombstones) findReceipt(id ID) []byte {
-	receipt, _ := s.store.Get(id.getKey(tombstonePrefix)) // a damaged tombstone proves nothing
-	return receipt
+// findReceipt returns the receipt of the job id, or nil if there is none or it is lost for good.
+func (s *tombstones) findReceipt(id ID) ([]byte, error) {
+	receipt, err := s.store.Get(id.getKey(tombstonePrefix))
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
+		return nil, nil
+	}
+	return receipt, err
 }

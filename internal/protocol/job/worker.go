@@ -59,7 +59,7 @@ func NewWorker(config WorkerConfig) *Worker {
 	w.leases = &leaseKeeper{w.scheduler}
 	config.Network.Handle(mesh.ProtocolJob, w.handleDatagram)
 	config.Custody.Register(mesh.ProtocolJob, w)
-	w.tombstones.recoverTombstones()
+	w.tombstones.loadBounds()
 	w.scheduler.crashes.recoverCounts()
 	return w
 }
@@ -226,9 +226,6 @@ func (w *Worker) handleDatagram(origin mesh.Peer, payload []byte) {
 	if messageType := reader.Byte(); origin.ID.IsDrone() {
 		w.handleDroneMessage(origin.ID, messageType, reader)
 	} else if id := readID(reader); id.Requester.ID == origin.ID {
-		if messageType == typeQuery && origin != id.Requester {
-			w.sendMessage(origin.ID, w.beginMessage(typeUptime, id).Peer(origin).Duration(w.getNow()))
-		}
 		w.handleRequesterMessage(messageType, id, reader)
 	}
 	if reader.Err() != nil {
@@ -282,13 +279,14 @@ func (w *Worker) handleRequesterMessage(messageType byte, id ID, reader *wire.Re
 	}
 }
 
-// sendTombstone tells the requester the outcome that it once committed, and reports whether there is one.
+// sendTombstone tells the requester the outcome that it once committed. It reports whether there may be
+// one, so that a failed read does not run a finished job again.
 func (w *Worker) sendTombstone(id ID) bool {
-	receipt := w.tombstones.findReceipt(id)
+	receipt, err := w.tombstones.findReceipt(id)
 	if receipt != nil {
 		w.sendMessage(id.Requester.ID, append(w.beginMessage(typeTombstone, id), receipt...))
 	}
-	return receipt != nil
+	return receipt != nil || err != nil
 }
 
 // getPathDelay returns the part of a deadline that the start and the result spend between requester and

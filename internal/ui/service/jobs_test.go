@@ -20,7 +20,7 @@ type fullDisk struct {
 }
 
 func (d fullDisk) Write(done func(error), operations ...store.Operation) {
-	if *d.isFull && strings.HasPrefix(operations[0].Key, "job-open/") {
+	if *d.isFull && strings.HasPrefix(operations[0].Key, "job-outcome/") {
 		d.Store.Write(func(error) { done(store.ErrFull) }, store.Operation{Key: "barrier", Delete: true})
 	} else {
 		d.Store.Write(done, operations...)

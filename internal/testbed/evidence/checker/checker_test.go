@@ -211,6 +211,15 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.crashHandheld(sender, 300*history.Second, history.DiskStale)
 			r.repeatEvent(history.JobFinished, "j0", 302*history.Second).Correct = new(false)
 		}},
+		{checker.P1, "ended as unknown", func(r *run) { r.getEvent(history.JobFinished, "j0").Status = job.Unknown }},
+		{checker.P2, "then unknown", func(r *run) {
+			redecideAfterRollback(r)
+			r.events[len(r.events)-1].Status = job.Unknown
+		}},
+		{checker.P2, "then refused", func(r *run) { // without asking for a tombstone first
+			r.crashHandheld(sender, 300*history.Second, history.DiskStale)
+			r.repeatEvent(history.JobFinished, "j0", r.events[len(r.events)-1].Time+millisecond).Status = job.Refused
+		}},
 		{checker.P2, "committed 2 outcomes", func(r *run) {
 			r.crashHandheld(sender, 300*history.Second, history.DiskSame)
 			r.repeatEvent(history.JobFinished, "j0", 302*history.Second)
@@ -281,9 +290,9 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 			r.crashHandheld(thirdHandheld, history.Second, history.DiskSame)
 		},
 		"one replay after a lost disk": replayAfterLostDisk,
-		"unknown outcome after a rollback": func(r *run) {
+		"refusal after a rollback and a recovery without a tombstone": func(r *run) {
 			redecideAfterRollback(r)
-			r.events[len(r.events)-1].Status = job.Unknown
+			r.events[len(r.events)-1].Status = job.Refused
 		},
 		"token fenced in an earlier incarnation": func(r *run) {
 			r.addRecord(holder, 250*millisecond, audit.Event{Kind: audit.Fenced, Item: "j0", Token: "1"})

@@ -72,7 +72,10 @@ func (c *checker) checkOutcome(record *history.Job) {
 		c.addViolation(P2, "%s committed %d outcomes: %s at %v, then %s at %v", record.ID, len(record.Outcomes),
 			outcome.Status, outcome.Time.Duration(), second.Status, second.Time.Duration())
 	}
-	if outcome.Status == job.Refused && record.Accepted != nil {
+	if outcome.Status == job.Unknown {
+		c.addViolation(P1, "%s ended as unknown, although its requester's disk was not damaged", record.ID)
+	}
+	if outcome.Status == job.Refused && record.Accepted != nil && !c.isRollbackTakenForCrash(record, record.Accepted, outcome) {
 		c.addViolation(P2, "%s was both accepted and refused", record.ID)
 	}
 	for _, committed := range record.Outcomes {
@@ -89,13 +92,13 @@ func (c *checker) checkOutcome(record *history.Job) {
 }
 
 // isConsistentAfterRollback reports whether the outcome at index follows a rollback of the ledger and
-// has the status and the bytes of every earlier one. An unknown outcome contradicts none.
+// has the status and the bytes of every earlier one, or differs as isRollbackTakenForCrash allows.
 func (c *checker) isConsistentAfterRollback(record *history.Job, index int) bool {
 	later := &record.Outcomes[index]
 	return c.timeline.WasRolledBack(record.Submitted.Handheld, record.Outcomes[index-1].Time, later.Time) &&
 		!slices.ContainsFunc(record.Outcomes[:index], func(earlier history.Event) bool {
 			isDifferent := earlier.Status != later.Status || earlier.Digest != later.Digest
-			return isDifferent && earlier.Status != job.Unknown && later.Status != job.Unknown
+			return isDifferent && !c.isRollbackTakenForCrash(record, &earlier, later)
 		})
 }
 
