@@ -11,7 +11,8 @@ COMMIT_LIMIT = SECOND // 2  # from the deadline to the durable outcome
 LONG_DEADLINE = 3_200_000  # above it, an admitted upload may outlast REFUSAL_LIMIT
 STANDARD_BYTES, STANDARD_LATENCY = 400_000, 3 * SECOND
 STABLE_AGE = 10 * SECOND
-MAX_LEASE, TAKEOVER_LEASE = 10 * SECOND, 2 * SECOND
+MAX_GRANTED_LEASE_NS, MAX_TAKEOVER_LEASE_NS = 400_000_000, 2_000_000_000
+AUDIT_DELAY_NS = 100_000_000  # from a drone's reading of its clock to the audit record's timestamp
 PIECE_ROUNDING = 3  # of the recorded times of a piece of work
 MIN_SAMPLE_COUNT = 100
 AREA_FAULTS = ("link_storm", "jam", "partition")
@@ -135,26 +136,26 @@ def check_latency(evidence):
         evidence.require("P5-latency", 100 * late_count <= len(stable), "%d of %d standard jobs took more than 3 s or had no result", late_count, len(stable))
 
 
-def get_lease_limit(job: Job | None) -> int:
-    """A lease that outlasts the deadline rules out a takeover."""
-    return MAX_LEASE if job is None or job.allow_late else min(max(job.deadline, TAKEOVER_LEASE), MAX_LEASE)
-
-
 def check_executions(evidence: Evidence, drone: str, records: list[dict]) -> None:
     """Checks one drone's leases. A standby may run one part under its holder's token. A restart clears all state."""
-    fenced, start_tokens, previous_time = set(), {}, -NEVER
+    fenced, start_tokens, takeover_times, previous_time = set(), {}, {}, -NEVER
     for record in records if evidence.has_leases else ():
         if any(previous_time < outage.end <= record["time_us"] for outage in evidence.outages.get(drone, ())):
-            fenced, start_tokens = set(), {}
+            fenced, start_tokens, takeover_times = set(), {}, {}
         previous_time, item, token = record["time_us"], record["item"], record.get("token", "")
         if record["event"] == "fenced":
             fenced.add((item, token))
+            takeover_times.pop(item, None)
+        elif record["event"] == "takeover":
+            takeover_times[item] = record["time_us"]
         elif record["event"] == "stopped" and item in start_tokens:
             is_permitted = start_tokens.pop(item).endswith("." + drone) or "part" in record
             evidence.require("lease-token", is_permitted, "%s ran the whole of %s under a foreign token", drone, item)
         elif record["event"] == "started":
             lease_ns = record.get("lease_remaining_ns", 0)
-            evidence.require("lease-valid", 0 < lease_ns <= 1000 * get_lease_limit(evidence.jobs.get(item)), "%s started %s with a lease of %d ns", drone, item, lease_ns)
+            takeover_age_ns = 1000 * (record["time_us"] - takeover_times.get(item, -NEVER))
+            limit_ns = max(MAX_GRANTED_LEASE_NS, MAX_TAKEOVER_LEASE_NS - max(0, takeover_age_ns - AUDIT_DELAY_NS))
+            evidence.require("lease-valid", 0 < lease_ns <= limit_ns, "%s started %s with a lease of %d ns", drone, item, lease_ns)
             evidence.require("lease-token", (item, token) not in fenced, "%s started %s under the fenced token %s", drone, item, token)
             evidence.require("one-job-at-a-time", item not in start_tokens, "%s started %s while it ran it", drone, item)
             start_tokens[item] = token

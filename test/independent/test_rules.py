@@ -247,7 +247,7 @@ BENCH_VIOLATIONS = [
     ("one-job-at-a-time", lambda r: [r.edit_line("stopped", job, work={"clock_id": 1, "clock_us": 0, "pieces": [[-9, -9, 0, 16]]}) for job in ("j0", "j1")]),
     ("P2-executed", lambda r: r.edit_line("stopped", "j0", part="1/2")),
     ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=0)),
-    ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=3_000_000_001)),
+    ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=400_000_001)),
     ("lease-token", lambda r: r.edit_line("started", "j0", token="1.0.d1")),
     ("lease-token", lambda r: r.add_line(event="fenced", drone="d0", item="j0", time_us=0, token="1.0.d0")),
     ("report-figures", lambda r: setattr(r, "report", create_report(399))),

@@ -128,6 +128,9 @@ func (r *Runner) Estimate(kind string, work job.Work, part job.Part) job.Estimat
 	return paced
 }
 
+// IsStalled implements job.StallReporter.
+func (r *Runner) IsStalled() bool { return r.process.IsStalled() }
+
 // GetScanProcessID names the child process, whose use of the computer counts as the drone's.
 func (r *Runner) GetScanProcessID() int { return r.process.GetID() }
 

@@ -99,7 +99,11 @@ func (c Config) Run(ctx context.Context, input []byte) (output []byte, err error
 	defer runtime.UnlockOSThread()
 	if err = command.Start(); err == nil {
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, sandbox.Niceness) // fails if the priority is lower already
+		// A command may sleep while a device works for it, so only a stopped one counts as stalled.
+		stopWatching := sandbox.WatchProcess(command.Process.Pid, func(activity sandbox.Activity) bool { return activity.IsStopped && activity.IsIdle },
+			func() { cancel(job.ErrExecutorStalled) })
 		err = command.Wait()
+		stopWatching()
 		_ = command.Cancel() // fails only if no background process remains
 	}
 	switch {

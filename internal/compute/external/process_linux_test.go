@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
 func TestCommandHasTheHighestOOMScoreAdjustment(t *testing.T) {
@@ -47,4 +49,12 @@ func TestCommandDiesWithItsDrone(t *testing.T) {
 	require.NoError(t, drone.Process.Kill())
 	require.ErrorContains(t, drone.Wait(), "killed")
 	require.Eventually(t, hasExited, timeout, 10*time.Millisecond, "process %d outlived its drone", pid)
+}
+
+func TestStoppedCommandStallsAndASleepingOneDoesNot(t *testing.T) {
+	_, err := Config{Kind: "stopped", Command: []string{"sh", "-c", "kill -STOP $$"}}.Run(t.Context(), nil)
+	require.ErrorIs(t, err, job.ErrExecutorStalled)
+	output, err := Config{Kind: "sleeping", Command: []string{"sh", "-c", "sleep 1; cat"}}.Run(t.Context(), []byte("input"))
+	require.NoError(t, err)
+	require.Equal(t, "input", string(output))
 }

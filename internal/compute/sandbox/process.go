@@ -66,12 +66,20 @@ type Limits struct {
 	StepTimeout time.Duration
 }
 
-// Process is the parent's side. It restarts the child when needed. Only GetID is safe for concurrent use.
+// Process is the parent's side. It restarts the child when needed. Only GetID and IsStalled are safe for concurrent use.
 type Process struct {
 	Limits  Limits
 	child   *child
 	lastID  uint64
 	childID atomic.Int64
+	// stalledChild is the latest child that was killed for lack of progress.
+	stalledChild atomic.Pointer[child]
+}
+
+// IsStalled reports whether a child makes no progress and has not yet died.
+func (p *Process) IsStalled() bool {
+	stalled := p.stalledChild.Load()
+	return stalled != nil && !stalled.hasExited.Load()
 }
 
 // GetID returns the process ID of the latest child.
@@ -83,6 +91,7 @@ type child struct {
 	// writeMutex orders an execution's cancellation after its last step.
 	writeMutex sync.Mutex
 	stderr     io.Reader
+	hasExited  atomic.Bool
 }
 
 // Start launches the child unless it is running.
@@ -155,6 +164,7 @@ func (p *Process) killChild() (description string) {
 	_ = c.command.Process.Kill() // fails only if it has exited
 	stderr, _ := io.ReadAll(io.LimitReader(c.stderr, maxStderrBytes))
 	_ = c.command.Wait() // ProcessState has the cause
+	c.hasExited.Store(true)
 	_ = c.connection.Close()
 	return fmt.Sprintf("%s, stderr: %q", c.command.ProcessState, bytes.TrimSpace(stderr))
 }
@@ -194,6 +204,16 @@ func (p *Process) Step(ctx context.Context, execution *Execution, availableBytes
 	data := execution.Input[execution.sentBytes:availableBytes]
 	execution.sentBytes = availableBytes
 	step := command{ID: execution.id, RequestBytes: uint32(len(request)), InputBytes: uint32(len(execution.Input)), DataBytes: uint32(len(data)), MaxShare: maxShare, TimeSlice: execution.TimeSlice}
+	stopWatching := WatchProcess(c.command.Process.Pid, func(activity Activity) bool { return activity.IsIdle }, func() {
+		p.stalledChild.Store(c)
+		_ = c.command.Process.Kill() // fails only if it has exited
+	})
+	defer func() {
+		stopWatching()
+		if p.child == c && p.IsStalled() { // it answered just before it was killed
+			p.killChild()
+		}
+	}()
 	if err = c.send(ctx, step, timeout, request, data); errors.Is(err, context.Canceled) {
 		return nil, true, err
 	}
@@ -209,6 +229,9 @@ func (p *Process) Step(ctx context.Context, execution *Execution, availableBytes
 	}
 	if execution.interruptedTime = 0; err != nil {
 		description := p.killChild()
+		if p.stalledChild.Load() == c {
+			return nil, true, job.ErrExecutorStalled
+		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			description = "it did not answer in time and was killed"
 		}

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -181,5 +182,25 @@ func TestInterruptedHandlerContinuesInItsNextStep(t *testing.T) {
 		}
 		require.ErrorIs(t, err, ErrInterrupted)
 		requireEcho(t, process, newExecution("echo"))
+	}
+}
+
+func TestStoppedChildIsReplaced(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("progress is read from /proc")
+	}
+	process := newProcess(t)
+	for _, inputBytes := range []int{10, 4 << 20} { // the second exceeds the socket's buffer
+		bystander := newExecution("echo")
+		requirePause(t, process, bystander, 5, 1)
+		require.NoError(t, syscall.Kill(process.GetID(), syscall.SIGSTOP))
+		require.Eventually(t, func() bool {
+			states, _ := readThreads(process.GetID())
+			return len(bytes.Trim(states, "T")) == 0
+		}, time.Minute, time.Millisecond)
+		_, _, err := process.Step(t.Context(), &Execution{Request: []byte("echo"), Input: make([]byte, inputBytes)}, inputBytes, 1)
+		require.ErrorIs(t, err, job.ErrExecutorStalled)
+		require.False(t, process.IsStalled())
+		requireEcho(t, process, bystander)
 	}
 }

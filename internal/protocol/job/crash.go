@@ -1,6 +1,7 @@
 package job
 
 import (
+	"errors"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/ordered"
@@ -46,9 +47,13 @@ type crashLog struct {
 }
 
 func (l *crashLog) recoverCounts() {
-	l.store.Scan(crashPrefix, func(key string, value []byte) {
-		l.recovered.Set(readID(wire.NewReader([]byte(key[len(crashPrefix):]))), wire.NewReader(value).Size())
-	})
+	for stored, err := range l.store.Read(store.KeyRange{Prefix: crashPrefix, IsResidentOnly: true}) {
+		count := 1 // a lost count was at least that
+		if err == nil {
+			count = wire.NewReader(stored.Value).Size()
+		}
+		l.recovered.Set(readID(wire.NewReader([]byte(stored.Key[len(crashPrefix):]))), count)
+	}
 }
 
 // trimCounts deletes recovered counts that no task has taken.
@@ -101,9 +106,14 @@ func (l *crashLog) forgetTask(t *task) {
 }
 
 // handleCrash counts an execution whose process has died.
-func (s *scheduler) handleCrash(t *task, now time.Duration) {
+func (s *scheduler) handleCrash(t *task, err error, now time.Duration) {
+	weight := executorCrashWeight
+	if errors.Is(err, ErrExecutorStalled) {
+		weight = 1 // like the death of a whole drone, a stall is rarely due to the input
+		s.reportStall(now)
+	}
 	s.countEvent("job_executor_crashes")
-	t.crashCount, t.marker, t.retryAt, t.isHelping = t.crashCount+executorCrashWeight, markerAbsent, now+crashRetryDelay, false
+	t.crashCount, t.marker, t.retryAt, t.isHelping = t.crashCount+weight, markerAbsent, now+crashRetryDelay, false
 	s.crashes.writeCount(t.id, t.crashCount, nil)
 	if !s.failAfterCrashes(t, now) {
 		s.sendReport(t)

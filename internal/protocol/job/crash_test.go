@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -16,7 +17,9 @@ func (s *testSwarm) requireCrashFailure(id ID) {
 	require.Equal(s.t, []any{Failed, ReasonExecutorCrashed}, []any{status.State, status.Reason})
 	s.requireEmptyStores()
 	for _, drone := range s.drones {
-		drone.Store.Scan(crashPrefix, func(key string, _ []byte) { s.t.Errorf("the crash count %q remains", key) })
+		for stored := range drone.Store.Read(store.KeyRange{Prefix: crashPrefix}) {
+			s.t.Errorf("the crash count %q remains", stored.Key)
+		}
 	}
 }
 
@@ -66,4 +69,20 @@ func TestSplitJobSurvivesThreePowerLossesOfBothDrones(t *testing.T) {
 		}
 	}
 	s.requireSuccess(id)
+}
+
+func TestStalledExecutorCostsATakeover(t *testing.T) {
+	s, request := newTestSwarm(t, 3), newRequest()
+	id := s.submitJob(request)
+	holder := s.drones[s.waitUntilAccepted(id).Placement.Holder]
+	holder.runner.isStalled = true
+	require.Less(t, s.requireSuccess(id).Timing.Committed, time.Second)
+	require.Equal(t, 1, s.countEvents(audit.Takeover))
+	require.Contains(t, holder.Environment.Faults, "executor")
+	for range 5 {
+		s.requireSuccess(s.submitJob(request))
+	}
+	holder.runner.isStalled = false
+	s.Run(stallFaultDuration + time.Second)
+	require.Empty(t, holder.Environment.Faults)
 }

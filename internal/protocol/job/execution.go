@@ -90,8 +90,8 @@ func (s *scheduler) openExecutions(now time.Duration) {
 			if !t.copy.IsComplete() && (!hasGaps || arrivingCount >= maxArrivingExecutions) {
 				continue
 			}
-			part, isWanted := s.selectPart(t, now)
-			if !isWanted || !s.canStart(t, now) {
+			part, isAssigned := s.selectPart(t, now)
+			if !isAssigned || !s.canStart(t, now) {
 				s.crashes.clearRunning(t) // a crash while it waits is not its doing
 				continue
 			}
@@ -119,9 +119,9 @@ func (s *scheduler) canStart(t *task, now time.Duration) bool {
 // getLeaseRemaining returns how long t may still start work. A standby works within its holder's lease.
 func (d *taskTable) getLeaseRemaining(t *task, now time.Duration) time.Duration {
 	if t.role == roleHolder {
-		return t.leaseUntil - now
+		return t.startUntil - now
 	}
-	return t.takeoverAt - now
+	return min(t.takeoverAt, t.partnerHeardAt+maxLeaseDuration) - now
 }
 
 func (s *scheduler) startExecution(t *task, part Part, now time.Duration) {
@@ -179,7 +179,7 @@ func (s *scheduler) handleOutput(t *task, output []byte, err error) {
 	switch {
 	case hasCrashed:
 		s.environment.Logger.Warn("job crashed its executor", "job", t.copy.ID, "error", err)
-		s.handleCrash(t, now)
+		s.handleCrash(t, err, now)
 	case closed.part.IsWhole() || err != nil && t.role == roleHolder:
 		s.finishExecution(t, closed.token, getExecutionOutcome(output, err), now)
 	case err != nil:

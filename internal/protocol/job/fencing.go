@@ -67,6 +67,7 @@ func (r *Requester) handleResult(job *openJob, drone mesh.NodeID, received *repo
 	case !finished.token.isBelow(job.token) || r.tuning.AcceptStaleResults:
 		job.Timing.ResultReceived, job.Timing.Queued, job.Timing.Executed = now-job.submittedAt, finished.queued, finished.executed
 		r.commitOutcome(job, finished.outcome)
+		r.offerNextLateJob(now)
 	case drone == job.token.drone:
 		r.sendGrant(job, drone, false, 0)
 	case job.resultGrantedAt == 0 || now-job.resultGrantedAt >= regrantQueryCount*r.getQueryTimeout(job):
@@ -100,5 +101,5 @@ func (r *Requester) sendGrant(job *openJob, drone mesh.NodeID, hasLease bool, ec
 	if job.token == job.grantedToken && job.syncedToken.isBelow(job.token) {
 		return
 	}
-	r.sendMessage(drone, job.token.appendTo(r.beginMessage(typeGrant, job.ID)).Bool(hasLease).Duration(echo).Bool(job.isHolderLost()))
+	r.sendControlMessage(drone, job.token.appendTo(r.beginMessage(typeGrant, job.ID)).Bool(hasLease).Duration(echo).Bool(job.isHolderLost()))
 }

@@ -12,8 +12,12 @@ const (
 	minRenewalInterval = 60 * time.Millisecond
 	// renewalBudgetBytes makes the renewals of one pair take at most 0.5% of their link.
 	renewalBudgetBytes = 48_000
-	// maxLeaseDuration bounds the lease that a holder may ask for.
-	maxLeaseDuration = 10 * time.Second
+	// maxRenewalInterval applies to a job that is far back in the queue and far from its deadline.
+	maxRenewalInterval = 10 * time.Second
+	// maxLeaseDuration is how long after a renewal or a grant a drone may start work.
+	maxLeaseDuration = 400 * time.Millisecond
+	// probeLead is how long before a takeover the failure detector is asked, so that it has a verdict by then.
+	probeLead = 110 * time.Millisecond
 	// driftGuard separates the end of a lease from a takeover.
 	driftGuard = 25 * time.Millisecond
 	// takeoverLeaseDuration is the lease that a standby has after a takeover. Nobody can renew it until
@@ -43,10 +47,11 @@ type lease struct {
 	requestAt      time.Duration // next request to the requester
 
 	// Holder:
-	leaseUntil   time.Duration // it may start work until then
-	renewAt      time.Duration
-	isAnswered   bool // the standby has answered a renewal in this role
-	hasTakenOver bool
+	leaseUntil         time.Duration // the standby does not take over before then
+	startUntil         time.Duration // it may start work until then
+	renewedAt, renewAt time.Duration
+	isAnswered         bool // the standby has answered a renewal in this role
+	hasTakenOver       bool
 
 	// Standby:
 	takeoverAt     time.Duration // it may raise the term from then
@@ -54,11 +59,16 @@ type lease struct {
 	claimUntil     time.Duration // the holder may act on the latest claim until then
 }
 
+// extendLease takes a lease that arrives at now and ends at until.
+func (l *lease) extendLease(until, now time.Duration) {
+	l.leaseUntil, l.startUntil = max(l.leaseUntil, until), max(l.startUntil, min(until, now+maxLeaseDuration))
+}
+
 // getLeaseTimes returns the renewal period and the lease length that suit the link to t's partner. A pause
 // of either drone inflates the link's measurements for seconds, so t's deadline also bounds them: after a
 // crash, the standby must have time left.
 func (d *taskTable) getLeaseTimes(t *task) (interval, duration time.Duration) {
-	partner, limit := t.copy.GetPartner(), maxLeaseDuration
+	partner, limit := t.copy.GetPartner(), maxRenewalInterval
 	timeout := d.getUsualDelay(partner)
 	interval = max(minRenewalInterval, timeout/2)
 	if link, isLinked := d.network.GetLink(partner); isLinked {
@@ -70,10 +80,10 @@ func (d *taskTable) getLeaseTimes(t *task) (interval, duration time.Duration) {
 	return min(interval, limit*2/5), min(2*interval+timeout, limit)
 }
 
-// getGraceDeadline extends the end of a lease while the link to the partner shows it to be alive.
+// getGraceDeadline extends the end of a lease while the failure detector holds the partner to be alive.
 func (d *taskTable) getGraceDeadline(t *task, leaseEnd time.Duration) time.Duration {
 	partner := t.copy.GetPartner()
-	if _, duration := d.getLeaseTimes(t); d.isPresent(partner, t.partnerHeardAt, duration) {
+	if interval, duration := d.getLeaseTimes(t); d.isPresent(partner, t.partnerHeardAt, interval) {
 		return leaseEnd + max((presenceFactor-1)*duration, presenceFactor*d.getTimeout(partner))
 	}
 	return leaseEnd
@@ -81,16 +91,20 @@ func (d *taskTable) getGraceDeadline(t *task, leaseEnd time.Duration) time.Durat
 
 // isTakeoverDue reports whether a standby should no longer wait for the holder.
 func (d *taskTable) isTakeoverDue(t *task, now time.Duration) bool {
-	if !d.isDue(t.takeoverAt, now) || !t.copy.IsComplete() || !t.isRunnable(now) || !d.offersKind(t.kind) {
+	if !d.isDue(t.takeoverAt-probeLead, now) || !t.copy.IsComplete() || !t.isRunnable(now) || !d.offersKind(t.kind) {
 		return false
 	}
-	d.scheduleUpdate(now + driftGuard) // the link may break before the grace ends
-	return t.token.drone != t.copy.GetPartner() || now >= d.getGraceDeadline(t, t.takeoverAt)
+	d.scheduleUpdate(now + driftGuard) // the verdict may change before the grace ends
+	isGraceOver := t.token.drone != t.copy.GetPartner() || now >= d.getGraceDeadline(t, t.takeoverAt)
+	return d.isDue(t.takeoverAt, now) && isGraceOver
 }
 
 func (d *taskTable) needsRequesterLease(t *task, now time.Duration) bool {
 	if t.role != roleHolder {
 		return t.role != roleFinished && d.isTakeoverDue(t, now)
+	}
+	if d.isStalled || now < t.leaseUntil-maxLeaseDuration {
+		return false
 	}
 	interval, _ := d.getLeaseTimes(t)
 	lowWater := max(t.leaseUntil-interval, t.roleSince+2*interval)
@@ -149,7 +163,7 @@ func (k *leaseKeeper) becomeHolder(t *task, now time.Duration) {
 		k.assignRank(t, now) // as a standby it took no time from the jobs that came later
 	}
 	// The first renewal would overtake the custody offer if it left in the same tick.
-	t.role, t.lease = roleHolder, lease{roleSince: now, partnerHeardAt: now, leaseUntil: now, renewAt: now + mesh.TickInterval/2}
+	t.role, t.lease = roleHolder, lease{roleSince: now, partnerHeardAt: now, leaseUntil: now, startUntil: now, renewAt: now + mesh.TickInterval/2}
 	if t.isStored() {
 		k.recordEvent(t, audit.Event{Kind: audit.Holding})
 	}
@@ -199,7 +213,7 @@ func (k *leaseKeeper) postponeTakeovers(now time.Duration) {
 
 func (k *leaseKeeper) takeOver(t *task, now time.Duration) {
 	k.adoptToken(t, t.token.getNextTerm(k.self))
-	t.leaseUntil, t.hasTakenOver = now+takeoverLeaseDuration, true
+	t.leaseUntil, t.startUntil, t.hasTakenOver = now+takeoverLeaseDuration, now+takeoverLeaseDuration, true
 	k.countEvent("job_takeovers")
 	k.recordEvent(t, audit.Event{Kind: audit.Takeover})
 	k.sendReport(t)
@@ -227,7 +241,7 @@ func (k *leaseKeeper) handleGrant(t *task, granted token, hasLease bool, echo ti
 	case granted.drone == k.self:
 		if hasLease && echo <= now {
 			k.environment.RecordSuccess(true)
-			t.leaseUntil = max(t.leaseUntil, echo+duration)
+			t.extendLease(echo+duration, now)
 		}
 	case granted.drone == t.copy.GetPartner():
 		if hasLease {
@@ -242,11 +256,25 @@ func (k *leaseKeeper) handleGrant(t *task, granted token, hasLease bool, echo ti
 
 // needsRenewal is also true for a finished job until its result is on the way to the standby.
 func (k *leaseKeeper) needsRenewal(t *task, now time.Duration) bool {
-	return (t.token.drone == k.self || t.role == roleHandingOver) && t.copy.Revision == 0 && (t.allowsLate || now < t.dueAt+minRenewalInterval)
+	isProgressing := t.role != roleHolder || !k.isStalled
+	return isProgressing && (t.token.drone == k.self || t.role == roleHandingOver) && t.copy.Revision == 0 && (t.allowsLate || now < t.dueAt+minRenewalInterval)
+}
+
+// renewNextJobs brings the renewals of the next two jobs forward, whose turn may come sooner than predicted.
+func (k *leaseKeeper) renewNextJobs() {
+	count := 0
+	for _, t := range k.queue {
+		if t.role == roleHolder && t.execution == nil && t.isAnswered && count < 2 {
+			count++
+			interval, _ := k.getLeaseTimes(t)
+			t.renewAt = min(t.renewAt, t.renewedAt+max(interval, maxLeaseDuration*3/4))
+		}
+	}
 }
 
 // sendRenewals sends one renewal per partner, for the jobs shared with it that are due or nearly so.
 func (k *leaseKeeper) sendRenewals(now time.Duration) {
+	k.renewNextJobs()
 	for _, first := range k.tasks.All() {
 		if !k.needsRenewal(first, now) || !k.isDue(first.renewAt, now) {
 			continue
@@ -265,14 +293,14 @@ func (k *leaseKeeper) sendRenewals(now time.Duration) {
 			entry := k.renewLease(t, now)
 			message = entry.appendTo(message)
 		}
-		k.sendLeaseMessage(partner, message)
+		k.sendControlMessage(partner, message)
 	}
 }
 
 // renewLease returns t's entry in a renewal and schedules the next. A job that is far back in the queue is
 // renewed less often, or a long queue would exhaust the link's control budget.
 func (k *leaseKeeper) renewLease(t *task, now time.Duration) leaseEntry {
-	const renewalsPerWait, maxInterval = 3, time.Second
+	const renewalsPerWait = 3
 	interval, duration := k.getLeaseTimes(t)
 	entry := leaseEntry{id: t.id, token: t.token, duration: duration, needsPart: t.needsPart(), crashCount: t.crashCount}
 	if t.role == roleHolder {
@@ -282,19 +310,18 @@ func (k *leaseKeeper) renewLease(t *task, now time.Duration) leaseEntry {
 	ready, _ := t.predictInput(now)
 	switch wait := entry.finish - t.whole.Total - ready; {
 	case t.execution == nil && wait > renewalsPerWait*interval:
+		maxInterval := maxRenewalInterval
+		if !t.allowsLate {
+			maxInterval = min(maxInterval, max(time.Second, (t.dueAt-now-entry.finish)/(2*renewalsPerWait)))
+		}
 		extension := max(0, min(wait/renewalsPerWait, maxInterval)-interval)
-		interval, entry.duration = interval+extension, duration+extension
+		interval, entry.duration = interval+extension, duration+extension*5/4
 	case !t.isAnswered && now-t.roleSince < interval:
 		interval /= 4 // the standby may not have known the job yet
 	}
-	t.renewAt = now + interval
+	t.renewedAt, t.renewAt = now, now+interval
 	k.scheduleUpdate(t.renewAt)
 	return entry
-}
-
-func (k *leaseKeeper) sendLeaseMessage(partner mesh.NodeID, message wire.Buffer) {
-	k.scratch = message
-	k.network.Send(partner, mesh.ProtocolJob, mesh.ClassControl, message)
 }
 
 // readEntries returns the entries of a lease message whose jobs this drone has, after adopting their tokens.
@@ -347,7 +374,7 @@ func (k *leaseKeeper) handleRenewal(origin mesh.NodeID, sentAt time.Duration, re
 	for index := range answers {
 		message = answers[index].appendTo(message)
 	}
-	k.sendLeaseMessage(origin, message)
+	k.sendControlMessage(origin, message)
 }
 
 func (k *leaseKeeper) handleLease(origin mesh.NodeID, echo time.Duration, reader *wire.Reader) {
@@ -358,9 +385,10 @@ func (k *leaseKeeper) handleLease(origin mesh.NodeID, echo time.Duration, reader
 			continue
 		}
 		if t.hasTakenOver && !t.isAnswered {
-			t.leaseUntil = until // the new standby does not know the lease of the takeover
+			t.leaseUntil, t.startUntil = now, now // the new standby does not know the lease of the takeover
 		}
-		t.leaseUntil, t.partnerHeardAt, t.isAnswered = max(t.leaseUntil, until), now, true
+		t.extendLease(until, now)
+		t.partnerHeardAt, t.isAnswered = now, true
 		t.expectPart(entry.finish, now)
 		if entry.mayHandOver && k.mayHandOver(t, now-echo, now) {
 			k.handOver(t, origin, now)

@@ -52,6 +52,12 @@ func (p *port) sendMessage(destination mesh.NodeID, message wire.Buffer) bool {
 	return p.network.Send(destination, mesh.ProtocolJob, mesh.ClassUrgent, message)
 }
 
+// sendControlMessage sends a renewal, a lease or a grant, which count as control traffic.
+func (p *port) sendControlMessage(destination mesh.NodeID, message wire.Buffer) {
+	p.scratch = message
+	p.network.Send(destination, mesh.ProtocolJob, mesh.ClassControl, message)
+}
+
 // getTimeout bounds the time from a request to the immediate answer of peer. A peer that is no neighbor
 // is assumed to be two average links away.
 func (p *port) getTimeout(peer mesh.NodeID) time.Duration {
@@ -81,12 +87,10 @@ func (p *port) getUsualDelay(peer mesh.NodeID) time.Duration {
 	return p.getTimeout(peer)
 }
 
-// isPresent reports whether peer has had a working link since heardAt, and has been heard within
-// maxSilence, or twice that if it is busy. Its silence in this protocol then shows congestion, not a crash.
+// isPresent reports whether the failure detector holds peer to be alive, on a link that has lasted since
+// heardAt. Its silence in this protocol then shows congestion, not a crash. A longer silence of the link
+// than maxSilence starts a probe.
 func (p *port) isPresent(peer mesh.NodeID, heardAt, maxSilence time.Duration) bool {
-	link, isLinked := p.network.GetLink(peer)
-	if link.IsBusy {
-		maxSilence *= 2
-	}
-	return isLinked && !link.IsSuspect && link.UpTime <= heardAt && link.Silence < maxSilence
+	link, _ := p.network.GetLink(peer)
+	return p.network.MonitorNeighbor(mesh.Peer{ID: peer}, maxSilence) == mesh.LivenessAlive && link.UpTime <= heardAt
 }

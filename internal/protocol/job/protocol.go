@@ -242,7 +242,7 @@ func readReport(reader *wire.Reader) report {
 type leaseEntry struct {
 	id       ID
 	token    token
-	duration time.Duration // of the lease, from the sending of the renewal
+	duration time.Duration // until the next renewal is overdue, from the sending of this one
 	// finish is the time until the holder's result, in a renewal. In an answer it is the time until the
 	// output of the standby's part, or zero if it offers none.
 	finish      time.Duration
@@ -256,5 +256,5 @@ func (e *leaseEntry) appendTo(buffer wire.Buffer) wire.Buffer {
 }
 
 func readLeaseEntry(reader *wire.Reader) leaseEntry {
-	return leaseEntry{readID(reader), readToken(reader), min(reader.Duration(), maxLeaseDuration), reader.Duration(), reader.Bool(), reader.Bool(), reader.Size()}
+	return leaseEntry{readID(reader), readToken(reader), min(reader.Duration(), 2*maxRenewalInterval), reader.Duration(), reader.Bool(), reader.Bool(), reader.Size()}
 }

@@ -24,6 +24,23 @@ func getDeadlineMargin(remaining time.Duration) time.Duration { return remaining
 // isDeferred reports whether the job takes only idle time, whatever the queue.
 func (s *specification) isDeferred() bool { return s.allowsLate && s.remaining >= backgroundSlack }
 
+// exceedsBacklog reports whether a deferred job should wait on its handheld's disk. A queued job costs renewals,
+// reports and predictions for as long as it waits, and a longer queue would finish none sooner. A requester
+// with few jobs here is exempt, so that another's backlog does not keep it waiting for acceptance.
+func (d *taskTable) exceedsBacklog(id ID, s *specification) bool {
+	const maxQueueLength, exemptJobCount = 64, 2
+	if !s.isDeferred() || s.isUrgent || len(d.queue) < maxQueueLength {
+		return false
+	}
+	ownCount := 0
+	for _, t := range d.queue {
+		if t.id.Requester.ID == id.Requester.ID {
+			ownCount++
+		}
+	}
+	return ownCount >= exemptJobCount
+}
+
 // schedule accumulates jobs in the order of their execution. Its times are relative to now.
 type schedule struct {
 	freeIn time.Duration // until the jobs are done, including waits for inputs

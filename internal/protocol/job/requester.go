@@ -168,6 +168,17 @@ func (r *Requester) advanceJob(job *openJob, now time.Duration) {
 	}
 }
 
+// offerNextLateJob offers the oldest allow_late job that waits for capacity, because a result has freed some.
+// Results thus pace a backlog, and keep the drones' short queues filled.
+func (r *Requester) offerNextLateJob(now time.Duration) {
+	for _, job := range r.open.All() {
+		if job.AllowLate && job.State == Pending && job.phase == phaseBackoff {
+			r.beginRound(job, now)
+			return
+		}
+	}
+}
+
 // enforceDeadlines refuses or fails a job whose time is up and reports whether it did.
 func (r *Requester) enforceDeadlines(job *openJob, now time.Duration) bool {
 	switch {

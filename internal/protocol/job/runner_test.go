@@ -31,6 +31,7 @@ type digestRunner struct {
 	kinds      []string // nil offers all three
 	speed      float64  // relative to the estimates; zero means 1
 	onStart    func()
+	isStalled  bool
 	executions []*digestExecution
 }
 
@@ -69,7 +70,12 @@ func (r *digestRunner) Start(task Task, done func([]byte, error)) Execution {
 	return execution
 }
 
+func (r *digestRunner) IsStalled() bool { return r.isStalled }
+
 func (r *digestRunner) runSlice() {
+	if r.isStalled {
+		return
+	}
 	getOrder := func(e *digestExecution) int64 {
 		if e.Work.Rows == 0 && e.doneWork > 0 {
 			return -1 << 62

@@ -48,7 +48,7 @@ func (t *task) needsPart() bool {
 }
 
 // selectPart returns what this drone should execute next for t, if anything.
-func (s *scheduler) selectPart(t *task, now time.Duration) (part Part, isWanted bool) {
+func (s *scheduler) selectPart(t *task, now time.Duration) (part Part, isAssigned bool) {
 	switch {
 	case t.role != roleHolder:
 		return Part{helperPart, partCount}, t.isHelping && t.outputs[helperPart] == nil

@@ -104,6 +104,7 @@ type taskTable struct {
 	config WorkerConfig
 	self   mesh.NodeID
 	tasks  ordered.Map[ID, *task]
+	stallState
 	// utilization is the recent share of time that the drone spent executing jobs.
 	utilization float64
 	queue       []*task // the unfinished tasks in ascending rank; a change replaces the slice, so iteration is safe
@@ -131,8 +132,9 @@ func (d *taskTable) recordEvent(t *task, event audit.Event) {
 	}
 }
 
+// offersKind reports whether this drone can execute kind at present.
 func (d *taskTable) offersKind(kind string) bool {
-	return slices.Contains(d.config.Runner.GetKinds(), kind)
+	return !d.isStalled && slices.Contains(d.config.Runner.GetKinds(), kind)
 }
 
 // isIsolated reports whether no drone has been heard lately.

@@ -71,6 +71,7 @@ func (w *Worker) Tick() {
 		w.leases.postponeTakeovers(now)
 	}
 	w.tickedAt = now
+	w.pollProgress(now)
 	if now >= w.updateAt {
 		w.updateTasks(now)
 	}
