@@ -60,7 +60,6 @@ func (t *task) getAssignedWork() Estimate {
 type scheduler struct {
 	*reporter
 	crashes  crashLog
-	open     []*task
 	doneWork time.Duration // since the last call of collectWork
 }
 

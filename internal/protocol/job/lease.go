@@ -12,10 +12,15 @@ const (
 	minRenewalInterval = 60 * time.Millisecond
 	// renewalBudgetBytes makes the renewals of one pair take at most 0.5% of their link.
 	renewalBudgetBytes = 48_000
-	// maxRenewalInterval applies to a job that is far back in the queue and far from its deadline.
-	maxRenewalInterval = 10 * time.Second
+	// maxRenewalInterval applies to a job that is far back in the queue and far from its deadline. Its
+	// lease must stay shorter than nonPartnerTimeout.
+	maxRenewalInterval = 5 * time.Second
 	// maxLeaseDuration is how long after a renewal or a grant a drone may start work.
 	maxLeaseDuration = 400 * time.Millisecond
+	// backgroundGrace is how long a live partner may be late with the renewal or lease of a background job.
+	backgroundGrace = backgroundSlack / 4
+	// maxIdleWork is the queued work up to which a standby helps with, or claims, a background job.
+	maxIdleWork = 200 * time.Millisecond
 	// probeLead is how long before a takeover the failure detector is asked, so that it has a verdict by then.
 	probeLead = 110 * time.Millisecond
 	// driftGuard separates the end of a lease from a takeover.
@@ -50,6 +55,7 @@ type lease struct {
 	leaseUntil         time.Duration // the standby does not take over before then
 	startUntil         time.Duration // it may start work until then
 	renewedAt, renewAt time.Duration
+	renewalInterval    time.Duration
 	isAnswered         bool // the standby has answered a renewal in this role
 	hasTakenOver       bool
 
@@ -83,10 +89,15 @@ func (d *taskTable) getLeaseTimes(t *task) (interval, duration time.Duration) {
 // getGraceDeadline extends the end of a lease while the failure detector holds the partner to be alive.
 func (d *taskTable) getGraceDeadline(t *task, leaseEnd time.Duration) time.Duration {
 	partner := t.copy.GetPartner()
-	if interval, duration := d.getLeaseTimes(t); d.isPresent(partner, t.partnerHeardAt, interval) {
-		return leaseEnd + max((presenceFactor-1)*duration, presenceFactor*d.getTimeout(partner))
+	interval, duration := d.getLeaseTimes(t)
+	if !d.isPresent(partner, t.partnerHeardAt, interval) {
+		return leaseEnd
 	}
-	return leaseEnd
+	grace := max((presenceFactor-1)*duration, presenceFactor*d.getTimeout(partner))
+	if t.isBackground(d.getNow()) {
+		grace = max(grace, backgroundGrace)
+	}
+	return leaseEnd + grace
 }
 
 // isTakeoverDue reports whether a standby should no longer wait for the holder.
@@ -309,7 +320,7 @@ func (k *leaseKeeper) renewLease(t *task, now time.Duration) leaseEntry {
 	}
 	ready, _ := t.predictInput(now)
 	switch wait := entry.finish - t.whole.Total - ready; {
-	case t.execution == nil && wait > renewalsPerWait*interval:
+	case t.execution == nil && t.isAnswered && wait > renewalsPerWait*interval:
 		maxInterval := maxRenewalInterval
 		if !t.allowsLate {
 			maxInterval = min(maxInterval, max(time.Second, (t.dueAt-now-entry.finish)/(2*renewalsPerWait)))
@@ -319,7 +330,7 @@ func (k *leaseKeeper) renewLease(t *task, now time.Duration) leaseEntry {
 	case !t.isAnswered && now-t.roleSince < interval:
 		interval /= 4 // the standby may not have known the job yet
 	}
-	t.renewedAt, t.renewAt = now, now+interval
+	t.renewedAt, t.renewalInterval, t.renewAt = now, interval, now+min(interval, time.Second) // only an answer permits a longer wait
 	k.scheduleUpdate(t.renewAt)
 	return entry
 }
@@ -341,7 +352,8 @@ func (k *leaseKeeper) readEntries(reader *wire.Reader) (entries []leaseEntry) {
 // grants a lease if it names the origin and fences the origin otherwise.
 func (k *leaseKeeper) handleRenewal(origin mesh.NodeID, sentAt time.Duration, reader *wire.Reader) {
 	now, entries := k.getNow(), k.readEntries(reader)
-	answers := make([]leaseEntry, len(entries))
+	answers, ownWork := make([]leaseEntry, len(entries)), time.Duration(0)
+	k.visitSchedule(now, func(_ *task, _, work time.Duration) { ownWork += work })
 	for index, entry := range entries {
 		t := k.tasks.Get(entry.id)
 		answers[index] = leaseEntry{id: t.id, token: t.token, duration: entry.duration, crashCount: t.crashCount}
@@ -356,7 +368,9 @@ func (k *leaseKeeper) handleRenewal(origin mesh.NodeID, sentAt time.Duration, re
 			t.role = roleStandby
 		}
 		t.partnerHeardAt, t.holderFinishAt, t.takeoverAt = now, now+entry.finish, max(t.takeoverAt, now+entry.duration+driftGuard)
-		if k.offersKind(t.kind) && k.config.Custody.GetFreeBytes() > 0 && t.crashCount == 0 {
+		// Moving a background job between two long queues would finish nothing sooner.
+		isAvailable := ownWork < maxIdleWork || !t.isBackground(now+entry.finish) || t.isHelping || entry.crashCount > 0
+		if isAvailable && k.offersKind(t.kind) && k.config.Custody.GetFreeBytes() > 0 && t.crashCount == 0 {
 			if t.execution == nil && t.role != roleClaiming {
 				k.assignRank(t, now)
 			}
@@ -364,6 +378,7 @@ func (k *leaseKeeper) handleRenewal(origin mesh.NodeID, sentAt time.Duration, re
 			if entry.mayHandOver && k.shouldClaim(t, &entry, now) {
 				link, _ := k.network.GetLink(origin)
 				t.role, t.claimUntil, answers[index].mayHandOver = roleClaiming, now+link.RoundTrip*3/2, true
+				ownWork += t.whole.Total
 			}
 		}
 	}
@@ -389,6 +404,9 @@ func (k *leaseKeeper) handleLease(origin mesh.NodeID, echo time.Duration, reader
 		}
 		t.extendLease(until, now)
 		t.partnerHeardAt, t.isAnswered = now, true
+		if echo == t.renewedAt && t.renewalInterval > time.Second {
+			t.renewAt = echo + t.renewalInterval
+		}
 		t.expectPart(entry.finish, now)
 		if entry.mayHandOver && k.mayHandOver(t, now-echo, now) {
 			k.handOver(t, origin, now)

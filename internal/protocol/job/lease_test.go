@@ -53,6 +53,7 @@ func TestGrantLeavesOnlyAfterItsTokenIsSynced(t *testing.T) {
 	s.Filter = func(d harness.Datagram) bool {
 		if isJobMessage(d, typeGrant) {
 			grantCount++
+			require.Equal(t, mesh.ClassControl, d.Class)
 			reader := wire.NewReader(d.Payload[1:])
 			readID(reader)
 			require.False(t, s.requester.open.Get(id).syncedToken.isBelow(readToken(reader)))
@@ -98,4 +99,32 @@ func TestStandbyWaitsForAHolderThatItsLinkStillHears(t *testing.T) {
 	s.requireSuccess(id)
 	require.Zero(t, s.countEvents(audit.Takeover))
 	require.Equal(t, 1, s.countEvents(audit.Started))
+}
+
+// Without a bound on the queues, the renewals and predictions of a backlog grow with its square.
+func TestBacklogCausesNoTakeoverAndLinearLeaseTraffic(t *testing.T) {
+	measureRenewalBytes := func(jobCount int, allowLate bool) (sizeBytes int) {
+		s := newTestSwarm(t, 2)
+		s.Jitter = 10 * time.Millisecond // a first renewal may overtake its job
+		s.Filter = func(d harness.Datagram) bool {
+			if isJobMessage(d, typeRenewal) || isJobMessage(d, typeLease) || isJobMessage(d, typeGrant) {
+				require.Equal(t, mesh.ClassControl, d.Class)
+				sizeBytes += len(d.Payload)
+			}
+			return true
+		}
+		for range jobCount {
+			s.submitJob(Request{Kind: digestKind, Input: []byte{1}, Deadline: time.Hour, AllowLate: allowLate})
+			s.Run(10 * time.Millisecond)
+		}
+		if allowLate {
+			require.Less(t, len(s.drones[mesh.DroneID(0)].worker.queue), 80)
+		}
+		workTime := time.Duration(jobCount) * executionTime / 2
+		require.True(t, s.RunUntil(workTime*11/10, func() bool { return s.requester.GetOpenCount() == 0 }))
+		require.Zero(t, s.countEvents(audit.Takeover))
+		return sizeBytes
+	}
+	measureRenewalBytes(MaxOpenJobs, false)
+	require.Less(t, measureRenewalBytes(MaxOpenJobs, true), measureRenewalBytes(MaxOpenJobs/2, true)*23/10)
 }

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -26,19 +28,11 @@ func (s *specification) isDeferred() bool { return s.allowsLate && s.remaining >
 
 // exceedsBacklog reports whether a deferred job should wait on its handheld's disk. A queued job costs renewals,
 // reports and predictions for as long as it waits, and a longer queue would finish none sooner. A requester
-// with few jobs here is exempt, so that another's backlog does not keep it waiting for acceptance.
+// with no job here is exempt, so that another's backlog does not keep it waiting for acceptance.
 func (d *taskTable) exceedsBacklog(id ID, s *specification) bool {
-	const maxQueueLength, exemptJobCount = 64, 2
-	if !s.isDeferred() || s.isUrgent || len(d.queue) < maxQueueLength {
-		return false
-	}
-	ownCount := 0
-	for _, t := range d.queue {
-		if t.id.Requester.ID == id.Requester.ID {
-			ownCount++
-		}
-	}
-	return ownCount >= exemptJobCount
+	const maxQueueLength = 64
+	return s.isDeferred() && !s.isUrgent && len(d.queue) >= maxQueueLength &&
+		slices.ContainsFunc(d.queue, func(t *task) bool { return t.id.Requester.ID == id.Requester.ID })
 }
 
 // schedule accumulates jobs in the order of their execution. Its times are relative to now.
@@ -83,16 +77,34 @@ func (t *task) getRelease(estimate Estimate, now time.Duration) time.Duration {
 // isUninterruptible reports whether an execution of t is one piece, as that of an external command is.
 func (t *task) isUninterruptible() bool { return t.work.Rows == 0 }
 
+// isBackground reports whether t's deadline is so far away that a few seconds do not matter to it.
+func (t *task) isBackground(now time.Duration) bool {
+	return !t.isUrgent && (t.isDeferred() || t.dueAt-now >= backgroundSlack)
+}
+
 // visitSchedule calls visit for each task that has work on this drone, in the order of execution.
 func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release, work time.Duration)) {
-	for _, isBlocking := range []bool{true, false} {
-		for _, t := range d.queue {
-			if (t.execution != nil && t.isUninterruptible()) != isBlocking || !t.isRunnable(now) {
-				continue
-			}
-			if remaining := t.getAssignedWork(); remaining.Total > 0 {
-				visit(t, t.getRelease(remaining, now), remaining.Total)
-			}
+	d.visitScheduleBefore(math.MaxInt64, now, visit)
+}
+
+// visitScheduleBefore is visitSchedule for the tasks that run before one of endRank.
+func (d *taskTable) visitScheduleBefore(endRank int64, now time.Duration, visit func(t *task, release, work time.Duration)) {
+	visitTask := func(t *task) {
+		if remaining := t.getAssignedWork(); remaining.Total > 0 && t.isRunnable(now) {
+			visit(t, t.getRelease(remaining, now), remaining.Total)
+		}
+	}
+	for _, t := range d.open {
+		if t.isUninterruptible() {
+			visitTask(t)
+		}
+	}
+	for _, t := range d.queue {
+		if t.rank >= endRank {
+			return
+		}
+		if t.execution == nil || !t.isUninterruptible() {
+			visitTask(t)
 		}
 	}
 }
@@ -101,8 +113,8 @@ func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release
 func (d *taskTable) predictFinish(subject *task, work Estimate, now time.Duration) time.Duration {
 	var ahead schedule
 	if subject.execution == nil || !subject.isUninterruptible() {
-		d.visitSchedule(now, func(t *task, release, work time.Duration) {
-			if t != subject && (t.rank < subject.rank || t.execution != nil && t.isUninterruptible()) {
+		d.visitScheduleBefore(subject.rank, now, func(t *task, release, work time.Duration) {
+			if t != subject {
 				ahead.addJob(release, work)
 			}
 		})

@@ -108,6 +108,7 @@ type taskTable struct {
 	// utilization is the recent share of time that the drone spent executing jobs.
 	utilization float64
 	queue       []*task // the unfinished tasks in ascending rank; a change replaces the slice, so iteration is safe
+	open        []*task // those with an execution
 }
 
 // enqueueTask inserts t after the tasks of the same rank, and makes its rank unique.
