@@ -4,6 +4,7 @@ import collections.abc
 import contextlib
 import functools
 import os
+import pathlib
 import random
 import shutil
 import signal
@@ -12,7 +13,7 @@ import sys
 import time
 
 from field_autopilot import MockAutopilot
-from field_client import Exchange, run_concurrently
+from field_client import Exchange, FieldClient, run_concurrently
 from field_swarm import wait_until
 from field_trial import DISCOVERY_S, Trial
 from images import PERSON_IMAGE_PATH, generate_float_image
@@ -213,6 +214,52 @@ def run_keys(trial: Trial) -> None:
         trial.wait_for_coverage("h0")
     report_count = sum("survivor" in delivery.get("content_type", "") for delivery in client.read_inbox("h1"))
     trial.require("api-survivor-report", report_count == 1, "h1 has %d survivor reports, expected 1", report_count)
+
+
+def wait_for_acceptance(client: FieldClient, job: Exchange) -> Exchange:
+    while job.body["state"] == "pending":
+        job = client.get_job(job)
+    return job
+
+
+def run_restarts(trial: Trial) -> None:
+    """Restarts a handheld with its disk: with its job's holder, after its job's deadline, and at the first of many refusals."""
+    (swarm, client), image = trial.start_swarm(3, 1), trial.write_image(1000, 800)
+    for deadline, downtime_s in (("600s", 0), ("3s", 4)) * 3:
+        job = wait_for_acceptance(client, client.post_job("h0", image, deadline=deadline))
+        trial.faults.interrupted_keys.add(job.key)
+        nodes = ["h0"] if downtime_s else ["h0", job.body["placement"]["holder"]]
+        run_concurrently(swarm.kill_node, nodes)
+        time.sleep(downtime_s)
+        run_concurrently(swarm.start_node, nodes)
+        require_success(trial, "P1-restart", [client.wait_for_job(job)])
+        time.sleep(1)
+    run_concurrently(swarm.kill_node, swarm.drones)
+    time.sleep(3)
+    jobs = run_concurrently(lambda _: client.post_job("h0", PERSON_IMAGE_PATH), range(60))
+    jobs = [job for job in jobs if "state" in job.body]
+    trial.faults.interrupted_keys.update(job.key for job in jobs)
+    threads = [start_thread(client.wait_for_job, job) for job in jobs]
+    client.wait_for_job(jobs[len(jobs) // 2])
+    swarm.kill_node("h0")
+    for thread in threads:
+        thread.join()
+    run_concurrently(swarm.start_node, ["h0", *swarm.drones])
+    run_concurrently(lambda job: client.wait_for_job(client.get_job(job)), jobs)
+
+
+def run_stopped_scan(trial: Trial) -> None:
+    """Stops the scan process of each job's holder."""
+    (swarm, client), image = trial.start_swarm(4, 1), trial.write_file("long.tif", generate_float_image(2000, 1500))
+    for _ in range(6):
+        job = wait_for_acceptance(client, client.post_job("h0", image, deadline="20s"))
+        holder = job.body["placement"]["holder"]
+        for path in pathlib.Path(f"/proc/{swarm.processes[holder].pid}/task").glob("*/children"):
+            for process_id in path.read_text().split():
+                os.kill(int(process_id), signal.SIGSTOP)
+        require_success(trial, "P1-takeover", [client.wait_for_job(job)])
+        health = client.get_health(holder)
+        trial.require("stopped-scan-reported", "executor" in health.get("faults", {}), "/healthz of %s said %s", holder, health)
 
 
 def run_rollback(trial: Trial) -> None:

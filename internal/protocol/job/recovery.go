@@ -37,8 +37,11 @@ func (job *openJob) hasReportOf(drone mesh.NodeID) bool {
 	return slices.ContainsFunc(job.heldReports, func(held heldReport) bool { return held.drone == drone })
 }
 
-// isRefusable reports whether a client may have seen a refusal of the job that is not on disk; see Ticket.
-func (job *record) isRefusable() bool { return job.State == Pending && !job.AllowLate }
+// MayHaveBeenRefused reports whether a client may have seen a refusal that a crash kept from the disk; see
+// Ticket. Such a job is never accepted, and is final within 2 s of the restart.
+func (s *Status) MayHaveBeenRefused() bool {
+	return s.IsRecovering && s.State == Pending && !s.AllowLate
+}
 
 // getReason returns what a refusal would say now.
 func (t *Ticket) getReason() Reason {
@@ -58,7 +61,7 @@ func (r *Requester) storeRefusalReason(job *openJob, now time.Duration) {
 // advanceRecovery runs the rounds. A job that can still succeed waits for rounds with coverage.
 func (r *Requester) advanceRecovery(job *openJob, now time.Duration) {
 	links := r.network.GetDroneLinks()
-	isDecisionDue := job.isRefusable() || !job.AllowLate && now-job.submittedAt >= job.Deadline
+	isDecisionDue := job.MayHaveBeenRefused() || !job.AllowLate && now-job.submittedAt >= job.Deadline
 	switch {
 	case now < job.timerAt:
 		return
@@ -101,7 +104,7 @@ func (r *Requester) holdReport(job *openJob, drone mesh.NodeID, received *report
 
 // endRecovery continues a job for which no drone has shown a tombstone.
 func (r *Requester) endRecovery(job *openJob, now time.Duration) {
-	if job.isRefusable() {
+	if job.MayHaveBeenRefused() {
 		r.writeOutcome(job, newOutcome(Refused, cmp.Or(job.Reason, ReasonUploadTimeout)), false)
 		return
 	}

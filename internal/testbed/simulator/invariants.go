@@ -166,7 +166,7 @@ func (n *node) observeJob(status job.Status) {
 // checkRecoveredLedger requires that a restart loses nothing that the ledger had shown as durable.
 func (n *node) checkRecoveredLedger() {
 	for id := range n.durableJobs.All() {
-		if status, exists := n.handheld.Jobs.Get(id); exists {
+		if status, err := n.handheld.Jobs.Find(id); err == nil {
 			n.observeJob(status)
 		} else {
 			n.addError("%s was durable, but the restarted ledger lacks it", id)

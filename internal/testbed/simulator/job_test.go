@@ -94,11 +94,11 @@ func TestRequesterBackWithStaleDiskAdoptsItsOutcome(t *testing.T) {
 	record, _, _ := f.startJob(200*time.Millisecond, 3*time.Second, false)
 	f.SnapshotDisk(sender)
 	f.finish()
-	committed, _ := f.GetHandheld(sender).Jobs.Get(record.ID)
+	committed, _ := f.GetHandheld(sender).Jobs.Find(record.ID)
 	f.Run(10 * time.Second)
 	f.Restart(scenario.DiskStale, sender)
 	f.finish()
-	adopted, _ := f.GetHandheld(sender).Jobs.Get(record.ID)
+	adopted, _ := f.GetHandheld(sender).Jobs.Find(record.ID)
 	require.Equal(t, job.Succeeded, adopted.State)
 	require.Equal(t, committed.Output, adopted.Output)
 }

@@ -40,7 +40,7 @@ func (s *Server) submitJob(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if wait > 0 && !submitted.State.IsFinal() || submitted.State == job.Succeeded { // a repeated job may have a report
+	if wait > 0 && !submitted.State.IsFinal() || submitted.MayHaveBeenRefused() || submitted.State == job.Succeeded { // a repeated job may have a report
 		if submitted, err = awaitJob(e.request.Context(), submitted.ID.String(), wait); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // listingChunkLength is how many jobs a listing reads between two turns of the loop.
@@ -75,11 +76,19 @@ func (u User) AwaitJob(ctx context.Context, id string, timeout time.Duration) (J
 			return refused, nil
 		}
 	}
-	return await(ctx, u.Handheld, u.jobWaiters, id, time.Until(deadline), poll)
+	current, err := await(ctx, u.Handheld, u.jobWaiters, id, time.Until(deadline), poll)
+	if err == nil && current.MayHaveBeenRefused() {
+		return await(ctx, u.Handheld, u.jobWaiters, id, syncTimeout, poll) // it must not appear as pending again
+	}
+	return current, err
 }
 
 func (u User) getJob(id string) (Job, error) {
-	if status, isFound := u.member.Jobs.Get(id); isFound {
+	status, err := u.member.Jobs.Find(id)
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return Job{}, fmt.Errorf("job %q: %w", id, err)
+	}
+	if err == nil {
 		if current := u.describeJob(u.applyRefusal(status)); u.CanSee(current.Phone) {
 			current.Report = u.getReportStatus(current)
 			return current, nil
@@ -100,19 +109,20 @@ func (h *Handheld) applyRefusal(status job.Status) job.Status {
 // It ignores query.Limit. It reads the disk outside the loop, and its memory does not grow with the ledger.
 func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(Job) bool) error {
 	for before := query.Before; ; {
-		ledger, err := readOnLoop(ctx, u.Handheld, func() (iter.Seq[job.Status], error) {
-			if ledger, isFound := u.member.Jobs.Select(before); isFound {
-				return ledger, nil
-			}
-			return nil, fmt.Errorf("job %q %w in the ledger of %s", before, ErrNotFound, u.member.ID)
-		})
+		ledger, err := readOnLoop(ctx, u.Handheld, func() (iter.Seq2[job.Status, error], error) { return u.member.Jobs.Read(before) })
+		if errors.Is(err, store.ErrNotFound) {
+			return fmt.Errorf("job %q %w in the ledger of %s", before, ErrNotFound, u.member.ID)
+		}
 		if err != nil {
 			return err
 		}
 		chunk := make([]job.Status, 0, listingChunkLength)
-		for status := range ledger {
-			if ctx.Err() != nil {
-				return ctx.Err()
+		for status, err := range ledger {
+			if errors.Is(err, store.ErrCorrupt) {
+				continue // the store names the loss among the handheld's faults
+			}
+			if err != nil || ctx.Err() != nil {
+				return errors.Join(err, ctx.Err())
 			}
 			if status = u.applyRefusal(status); u.isSelected(query, status) {
 				chunk = append(chunk, status)

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -166,9 +167,9 @@ func (h *Handheld) recoverJobs() {
 	})
 	for _, key := range keys {
 		h.dueKeys[key] = true
-		status, isFound := h.member.Jobs.GetByKey(key)
-		if !isFound {
-			h.setDueFlag(key, false)
+		status, err := h.member.Jobs.FindByKey(key)
+		if err != nil {
+			h.setDueFlag(key, errors.Is(err, store.ErrUnreadable)) // the next start reads it again
 			continue
 		}
 		if len(records[key]) > 0 {

@@ -49,7 +49,9 @@ type Jobs interface {
 	Get(id string) (job.Status, bool)
 	IsDurable(job.ID) bool
 	GetByKey(key string) (job.Status, bool)
-	Select(beforeID string) (iter.Seq[job.Status], bool)
+	Find(id string) (job.Status, error)
+	FindByKey(key string) (job.Status, error)
+	Read(beforeID string) (iter.Seq2[job.Status, error], error)
 	GetOpenJobs() iter.Seq2[job.Status, []byte]
 	GetOpenCount() int
 	Observe(func(job.Status))
