@@ -22,6 +22,7 @@ class Faults:
     revoked: set[str] = dataclasses.field(default_factory=set)
     destroyed: set[str] = dataclasses.field(default_factory=set)
     interrupted_keys: set[str] = dataclasses.field(default_factory=set)  # of jobs that were open when their handheld was killed
+    stalled_keys: set[str] = dataclasses.field(default_factory=set)  # of those among them whose disk was stalled until then
     untraceable_keys: set[str] = dataclasses.field(default_factory=set)  # of jobs whose outcome was erased from the handheld and from every drone
 
 
@@ -81,6 +82,8 @@ def check_field_jobs(evidence: Evidence, exchanges: list[Exchange], faults: Faul
 def check_outcomes(evidence: Evidence, named: list[Exchange], finals: list[Exchange], faults: Faults) -> None:
     """Requires one outcome. Only a handheld whose disk was rolled back may say meanwhile that it is recovering."""
     first = finals[0]
+    # A refusal cannot wait for a stalled disk, so nothing may have recorded its reason.
+    compared_fields = ("state", "result") if first.key in faults.stalled_keys and first.body["state"] == "refused" else ("state", "result", "reason")
     for exchange in named:
         job = exchange.body
         if job["state"] in ("accepted", "succeeded"):
@@ -89,7 +92,7 @@ def check_outcomes(evidence: Evidence, named: list[Exchange], finals: list[Excha
         if first.key in faults.untraceable_keys and (job["state"] in ("pending", "accepted", "refused") or job.get("reason") == "deadline_exceeded"):
             continue  # nothing tells this rollback from a crash
         if exchange.sent_s > first.answered_s and not (first.node in faults.rolled_back and job.get("recovering")):
-            is_same = all(job.get(name) == first.body.get(name) for name in ("state", "result", "reason"))
+            is_same = all(job.get(name) == first.body.get(name) for name in compared_fields)
             evidence.require("P2-one-outcome", is_same, "%s was %s (%s), then %s (%s)", job["id"], first.body["state"], first.body.get("reason"), job["state"], job.get("reason"))
 
 

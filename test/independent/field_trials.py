@@ -184,6 +184,7 @@ def run_handheld_crashes(trial: Trial) -> None:
         keys = [f"{round_index}-{index}" for index in range(60)]
         parameters = {key: trial.generator.choice([{}, {}, {"allow_late": True}, {"deadline": "60s"}]) for key in keys}
         trial.faults.interrupted_keys.update(keys)
+        trial.faults.stalled_keys.update(keys if round_index % 2 else ())
 
         def run_job(key: str) -> Exchange:
             return client.run_job("h0", image, key, kind="hotspot", **parameters[key])
