@@ -56,6 +56,9 @@ func (m Mayday) GetFullText() string {
 	return m.Text
 }
 
+// CoTTypeCasevac is the Marker.CoTType of a request to evacuate casualties.
+const CoTTypeCasevac = "b-r-f-h-c"
+
 // Marker places, moves or deletes a point on the map. The latest Marker of a UID replaces the earlier ones.
 type Marker struct {
 	UID      string    `json:"uid"`

@@ -19,23 +19,40 @@ const (
 	ResponseClosed       ResponseStatus = "closed"
 )
 
+// Verdict is the commander's judgment of a survivor report's pictures.
+type Verdict string
+
+// The values of Verdict. It is empty until the pictures are judged.
+const (
+	VerdictPerson    Verdict = "person"
+	VerdictNotPerson Verdict = "not_person"
+)
+
 // Response is a command post's action on a mayday, a survivor report or an urgent message. It counts
 // only if its sender is a command post. Of the responses that name a message, the last in the order of Compare
 // gives its status and assignee; the message ID breaks a tie.
 type Response struct {
 	// MessageIDs names the maydays, the survivor reports or the urgent message of one incident, oldest first.
+	// The closure of a batch names those of many incidents.
 	MessageIDs []string `json:"message_ids"`
 	// Sequence exceeds that of every response to the incident that the command post had when it acted.
 	Sequence uint32         `json:"sequence,omitempty"`
 	Status   ResponseStatus `json:"status"`
 	Assignee string         `json:"assignee,omitempty"` // a callsign or a team name
 	// AssigneeAddress is a Contact.Address, or AddressTeamPrefix and a team name.
-	AssigneeAddress string `json:"assignee_address,omitempty"`
-	Text            string `json:"text,omitempty"` // the command post's answer
-	// Subject and Position describe the incident to an assignee that did not receive it.
+	AssigneeAddress string  `json:"assignee_address,omitempty"`
+	Text            string  `json:"text,omitempty"` // the command post's answer
+	Verdict         Verdict `json:"verdict,omitempty"`
+	// RequestDigest identifies the HTTP request that caused the response, if that had an idempotency key.
+	RequestDigest string `json:"request_digest,omitempty"`
+	// IsUpdate marks a response that is no action: it only tells the assignee that the fields below have changed.
+	IsUpdate bool `json:"update,omitempty"`
+	// The remaining fields describe the incident to an assignee that did not receive it.
 	Subject        string    `json:"subject,omitempty"`
 	Position       *Position `json:"position,omitempty"`
 	PositionSource string    `json:"position_source,omitempty"`
+	SenderPosition *Position `json:"sender_position,omitempty"` // set if the sender is no longer at Position
+	EndState       string    `json:"end_state,omitempty"`       // "cancelled" or "withdrawn" once the sender has ended the incident
 }
 
 // Compare orders two responses by Sequence. Of two that command posts sent without knowing of each other,
@@ -47,12 +64,18 @@ func (r Response) Compare(other Response) int {
 
 // String returns the response as a line of chat.
 func (r Response) String() string {
+	if r.IsUpdate && r.EndState != "" {
+		return r.Subject + ": " + r.EndState + " by its sender. " + r.Assignee + " can stop."
+	}
 	text := r.Subject + ": " + string(r.Status)
 	if r.Assignee != "" {
 		text += " (" + r.Assignee + ")"
 	}
 	if r.Position != nil {
 		text += ", at " + r.Position.String()
+	}
+	if r.SenderPosition != nil {
+		text += "; the sender is now at " + r.SenderPosition.String()
 	}
 	if r.Text != "" {
 		text += ". " + r.Text

@@ -38,45 +38,47 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 			Navigator: navigator, Presence: node.Presence, Store: p.store,
 		}},
 	})
-	if config.TAK.Address != "" {
-		gateway, err := tak.Listen(tak.Config{
-			Handheld: handhelds.GetHandhelds()[0], Address: config.TAK.Address, Protocol: config.TAK.Protocol,
-			CredentialDirectory: config.DataDirectory, AllowedClients: config.TAK.AllowedClients, Logger: p.logger,
-		})
-		if err != nil {
-			return err
-		}
+	server, err := serveAPI(p, config.API, config.DataDirectory, node, handhelds)
+	if err != nil || config.TAK.Address == "" {
+		return err
+	}
+	handheld := handhelds.GetHandhelds()[0]
+	gateway, err := tak.Listen(tak.Config{
+		Handheld: handheld, Incidents: server.GetIncidentLog(handheld), Address: config.TAK.Address, Protocol: config.TAK.Protocol,
+		CredentialDirectory: config.DataDirectory, AllowedClients: config.TAK.AllowedClients, Logger: p.logger,
+	})
+	if err == nil {
 		p.startTask(gateway.Serve)
 	}
-	return serveAPI(p, config.API, config.DataDirectory, node, handhelds)
+	return err
 }
 
-func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly.Handheld, handhelds *service.Service) error {
+func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly.Handheld, handhelds *service.Service) (*api.Server, error) {
 	token, err := api.LoadOrCreateToken(config.TokenFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	server, err := api.Listen(api.Config{
 		Service: handhelds, Address: config.Address, Token: token, AllowedHosts: config.AllowedHosts,
 		AuthorityFile: filepath.Join(dataDirectory, "https-authority.pem"), AllowPlainHTTP: config.AllowPlainHTTP, Logger: p.logger,
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if node.Telemetry != nil {
-		console.New(console.Config{
-			Loop: p.loop, Telemetry: node.Telemetry, Inbox: node.Messages, Store: p.store, Handheld: handhelds.GetHandhelds()[0], Logger: p.logger,
-		}).Register(server)
+		handheld := handhelds.GetHandhelds()[0]
+		console.Register(server, console.Config{Loop: p.loop, Telemetry: node.Telemetry, Handheld: handheld, Incidents: server.GetIncidentLog(handheld)})
+		p.startTask(server.GetIncidentLog(handheld).RequestFirstCatchUp)
 	}
 	p.startTask(server.Serve)
 	removeProfile, err := client.SaveProfile(client.Profile{Endpoints: []client.Endpoint{{URL: server.GetURL(), Token: token}}})
 	if err != nil {
 		p.logger.Warn("cannot save the client profile; client commands need --api and --token-file", "error", err.Error())
-		return nil
+		return server, nil
 	}
 	p.closers = append(p.closers, func() error {
 		removeProfile()
 		return nil
 	})
-	return nil
+	return server, nil
 }

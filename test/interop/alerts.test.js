@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import {
-  DESKTOP, PHONE, checkLayout, createPage, expectCoverage, expectDecoded, expectNoText, expectScanned, expectSound, expectText, expectUncovered, openConsole, openRescuerPage, pressButton, sendChat, sendMayday,
+  PHONE, cancelMayday, checkLayout, createPage, expectCoverage, expectDecoded, expectNoText, expectScanned, expectSound, expectText, expectUncovered, openConsole, openRescuerPage, pressButton, sendChat, sendMayday,
 } from "./browser.js";
 import { RESPONSE, SURVIVOR, crop, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
@@ -11,12 +11,6 @@ const swarm = await startSwarm();
 after(() => swarm.stop());
 
 const sendReport = (sender, to, data) => swarm.deliverMessage(sender, { to, content_type: SURVIVOR, data: { job_id: "j", kind: "person", detection_count: 1, confidence: 0.5, ...data } });
-
-async function cancelMayday(page) {
-  page.once("dialog", (dialog) => dialog.accept());
-  await pressButton(page, "I am safe");
-  await page.locator("#own-mayday").waitFor({ state: "detached" });
-}
 
 test("shows and sounds a mayday over an enlarged picture, keeps its text, and announces its end", async () => {
   const [sender, page] = [await openRescuerPage(swarm, "h2"), await openRescuerPage(swarm, "h15")];
@@ -28,7 +22,7 @@ test("shows and sounds a mayday over an enlarged picture, keeps its text, and an
   await expectUncovered(page.locator("#banners").getByText("MAYDAY h2"));
   await expectSound(page, "siren");
   await checkLayout(page, "mayday-over-picture");
-  await pressButton(page, "Open");
+  await pressButton(page.locator("#banners"), "Open");
   const card = page.locator("#alert-list .card", { hasText: "Leg pinned under a beam" });
   await expectUncovered(card.getByText("MAYDAY h2"));
   await waitUntil("the siren stops", () => page.locator("#siren").evaluate((audio) => audio.paused));
@@ -37,7 +31,7 @@ test("shows and sounds a mayday over an enlarged picture, keeps its text, and an
   await page.locator(".banner.unseen").getByText("Leg pinned under a beam").waitFor();
   await page.reload();
   await expectText(card, "MAYDAY h2");
-  await pressButton(page, "Open");
+  await pressButton(page.locator("#banners"), "Open");
   await checkLayout(page, "mayday");
   await cancelMayday(sender);
   await expectUncovered(page.locator("#banners").getByText("Mayday of h2 cancelled"));
@@ -90,7 +84,7 @@ test("shows every person of a report with its own ground position", async () => 
     { confidence: 0.9 - frame / 5, frame, crop, position: { ...position, latitude: position.latitude + offset, uncertainty_m: 6 } }));
   await sendReport("h11", ["h10"], { image_name: "DJI_0042.jpg", detection_count: 2, people, position: people[0].position, position_source: "ground" });
   const page = await openRescuerPage(swarm, "h10", { ...PHONE, permissions: ["clipboard-read", "clipboard-write"] });
-  await pressButton(page, "Alerts");
+  await pressButton(page.locator(".banner", { hasText: "1 likely survivor finding" }), "Open");
   const figures = page.locator(".card", { hasText: "DJI_0042.jpg" }).getByRole("figure");
   await expectText(figures.nth(0), /90% · frame 1 · \d+ m N/);
   await expectText(figures.nth(1), /70% · frame 2 · \d+ m S/);
@@ -99,25 +93,6 @@ test("shows every person of a report with its own ground position", async () => 
   await expectText(page, "Copied");
   assert.equal(await page.evaluate(() => navigator.clipboard.readText()), `${people[1].position.latitude.toFixed(5)}, ${position.longitude.toFixed(5)}`);
   await checkLayout(page, "alerts");
-});
-
-test("loads earlier survivor reports", async () => {
-  await Promise.all(Array.from({ length: 120 }, () => sendReport("h18", ["h19"], {})));
-  await swarm.markInboxRead("h19");
-  const page = await openRescuerPage(swarm, "h19", DESKTOP);
-  const reports = page.locator("#alert-list .found");
-  await reports.nth(99).waitFor();
-  assert.equal(await reports.count(), 100);
-
-  let heldRoute;
-  await page.route(/\/inbox\/history\?.*survivor/, (route) => (heldRoute = route));
-  await pressButton(page, "Show earlier reports");
-  await page.getByRole("button", { name: "Show earlier reports", disabled: true }).waitFor();
-  await waitUntil("the page requests the earlier reports", () => heldRoute);
-  await heldRoute.continue();
-  await reports.nth(119).waitFor();
-  assert.equal(await reports.count(), 120);
-  await expectNoText(page, "Show earlier reports");
 });
 
 test("notifies of a mayday while the page is hidden", async () => {
@@ -174,7 +149,7 @@ test("pairs two phones with one handheld, each with its own callsign, GPS and re
   await checkLayout(owner, "pairing");
 
   await sendMayday(maria, "Fell into a shaft");
-  await expectText(ben, "MAYDAY María · 1.1 km N");
+  await expectText(ben, "MAYDAY María (h5) · 1.1 km N");
   await cancelMayday(maria);
   await pressButton(ben, /^Chat/);
   await ben.getByLabel("Find a person or team").fill("maria");

@@ -9,6 +9,7 @@ import { chromium } from "playwright-core";
 import { TIMEOUT_MS, waitUntil } from "./swarm.js";
 
 export const PHONE = { viewport: { width: 390, height: 844 }, deviceScaleFactor: 2, hasTouch: true, isMobile: true };
+export const TABLET = { viewport: { width: 820, height: 1180 }, hasTouch: true, isMobile: true };
 export const DESKTOP = { viewport: { width: 1440, height: 900 }, colorScheme: "dark" };
 export const MARKUP = `<img src=x onerror="document.title='injected'"> & "text"`;
 
@@ -71,6 +72,14 @@ export async function openRescuerPage(swarm, handheld, device = PHONE) {
   return page;
 }
 
+export async function openPhonePage(swarm, handheld, callsign) {
+  const { url } = await swarm.request(`/v1/handhelds/${handheld}/phones`, { callsign });
+  const page = await createPage(swarm.url, PHONE);
+  await page.goto(url);
+  await expectCoverage(page);
+  return page;
+}
+
 export async function openConsole(swarm, device = DESKTOP, token = swarm.token) {
   const page = await createPage(swarm.url, device);
   await page.goto(`${swarm.url}/console/#token=${token}`);
@@ -87,6 +96,12 @@ export async function sendMayday(page, text) {
   await pressButton(page, "MAYDAY");
   await page.getByLabel("What happened").fill(text);
   await pressButton(page, "SEND MAYDAY");
+}
+
+export async function cancelMayday(page) {
+  page.once("dialog", (dialog) => dialog.accept());
+  await pressButton(page, "I am safe");
+  await page.locator("#own-mayday").waitFor({ state: "detached" });
 }
 
 // expectScanned waits for text. It retries, as a rescuer would, a scan that a busy machine makes the swarm refuse.

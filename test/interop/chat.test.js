@@ -49,7 +49,7 @@ test("chats with a team, a person and all hands, and keeps text as text", async 
   await sendChat(page, "Leave the east wing", true);
   await page.getByText("Delivered to all 9").nth(1).waitFor();
   await expectText(teammate, "Urgent from h2");
-  await pressButton(teammate, "Open");
+  await pressButton(teammate.locator("#banners"), "Open");
   await sendChat(teammate, "W".repeat(120));
   await expectText(teammate, "Delivered to all 9");
   assert.deepEqual(await teammate.locator(".message .text").allTextContents(), [MARKUP, "Leave the east wing", "W".repeat(120)]);

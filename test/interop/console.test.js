@@ -13,7 +13,7 @@ const swarm = await startSwarm();
 after(() => swarm.stop());
 
 const COMMAND_POST = ["command-post"];
-// expectSummary matches the whole text of one element, because the telemetry summary "1.6 of 64 KB/s" contains "6 of 6".
+// expectSummary matches the whole text of one element, because "16 of 60" contains "6 of 6".
 const expectSummary = (page, name, text) => expectText(page.locator(`#${name}-summary`), new RegExp(`^${text}$`));
 const getPinned = (page) => page.getByRole("region", { name: "Maydays and urgent messages" });
 const getDetails = (page) => page.getByRole("region", { name: "Incident", exact: true });
@@ -122,6 +122,7 @@ test("exports the closed mayday so that GDAL and a spreadsheet read it", async (
   const page = await openConsole(swarm);
   const { incidents } = await swarm.request("/v1/console/incidents");
   const expected = incidents.find(({ status }) => status === "closed");
+  await page.getByText("Export, catch up").click();
   const csvPath = await downloadExport(page, "CSV");
   for (const source of [[await downloadExport(page, "GeoJSON")], [csvPath, "-oo", "X_POSSIBLE_NAMES=longitude", "-oo", "Y_POSSIBLE_NAMES=latitude"]]) {
     const { features } = JSON.parse(execFileSync("ogr2ogr", ["-f", "GeoJSON", "/vsistdout/", ...source]));
@@ -158,7 +159,7 @@ test("merges two sightings of one person, opens their pictures, and reaches ever
   for (let pageIndex = 0; pageIndex < 2; pageIndex++) {
     await entries.nth(49).waitFor();
     const first = await entries.first().elementHandle();
-    await pressButton(page, "Earlier");
+    await pressButton(page, "Next");
     await first.waitForElementState("hidden");
   }
   await expectText(entries, "Landing zone");

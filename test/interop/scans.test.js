@@ -58,6 +58,8 @@ test("reports a person to the team with the image's name, and withdraws the repo
   page.once("dialog", (dialog) => dialog.accept());
   await pressButton(page, "Withdraw the report");
   await expectText(page, "Report withdrawn");
+  await card.waitFor({ state: "detached" });
+  await pressButton(teammate, "Latest findings");
   await expectText(card, /^Withdrawn/);
 });
 
@@ -72,6 +74,14 @@ test("says nobody found only for a thermal image that was scanned", async () => 
   await expectScanned(page, "Scanned: nobody found");
   await expectScanned(page, /Frame 2 of/);
   await checkLayout(page, "outcomes");
+});
+
+test("counts the files that never become jobs", async () => {
+  const page = await openRescuerPage(swarm, "h10");
+  const createFile = (name, byteCount) => ({ name, mimeType: "image/jpeg", buffer: Buffer.alloc(byteCount) });
+  await page.setInputFiles("#scan-files", [readImage("nobody.jpg"), createFile("empty.jpg", 0), createFile("large.jpg", 17 << 20)]);
+  await expectScanned(page, /^1 nobody$/);
+  for (const text of ["All 3", "2 no result", "The file is empty.", "the limit is 16 MiB"]) await expectText(page, text);
 });
 
 test("says that a document is not a thermal image", async () => {
@@ -128,6 +138,7 @@ test("without coverage, refuses scans, retries each once, and shows who lacks a 
   await page.setInputFiles("#scan-files", ["a.jpg", "b.jpg", "c.jpg"].map((name) => readImage("nobody.jpg", name)));
   await expectText(page, "3 no result");
   await expectText(page, "no drone is in radio range");
+  assert.doesNotMatch(await page.locator("#scan-list").innerText(), /Retry in/);
   await sendMayday(page, "Trapped on the second floor");
   await expectText(page, "Queued on this handheld · received by 0 of 23");
   await expectText(page, "Not yet received by h0, h1");

@@ -335,17 +335,60 @@ paths:
       responses:
         "200": {description: The stream., content: {text/event-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/incidents:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: listHandheldIncidents
+      summary: List the maydays, findings, markers and urgent messages that the caller has received or sent
+      parameters: &incidentFilters
+        - {name: kind, in: query, schema: {type: string, enum: [mayday, survivor, marker, message]}}
+        - {name: status, in: query, schema: {type: string, enum: [open, new, acknowledged, assigned, closed, ended]}, description: An ended incident was cancelled or withdrawn by its sender. An open one is neither ended nor closed.}
+        - {name: q, in: query, schema: {type: string}, description: "Text in a callsign, team, name, text, assignee or answer. Case, accents, spaces and punctuation are ignored."}
+        - {name: verdict, in: query, schema: {type: string, enum: [none, person, not_person]}}
+        - {name: min_probability, in: query, schema: {type: number}, description: Omits the findings below it that are neither confirmed nor assigned.}
+        - {name: batch, in: query, schema: {type: string}, description: The id of a batch.}
+        - {name: bounds, in: query, schema: {type: string}, description: "LEFT,BOTTOM,RIGHT,TOP in metres from the mission's origin."}
+        - {name: message_id, in: query, schema: {type: string}, description: Selects the incidents of these comma-separated messages.}
+        - {name: group, in: query, schema: {type: string, enum: [batch]}, description: "Lists only the first incident of each batch, with a summary of the batch."}
+        - {name: order, in: query, schema: {type: string, enum: [change, probability], default: change}, description: "The order of probability has open maydays, new urgent messages, and confirmed or assigned incidents first, and whatever is not open last."}
+        - {name: before, in: query, schema: {type: integer, format: int64}, description: The next_before of the previous page.}
+        - {name: offset, in: query, schema: {type: integer}, description: "The number of matches to skip, for a grouped or ranked listing."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "Under /v1/console the default is all incidents. Otherwise it is 100, and the maximum 1,000."}
+      responses:
+        "200": {description: The incidents that match., content: {application/json: {schema: {$ref: "#/components/schemas/ConsoleIncidentList"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/incidents/picture:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: getHandheldIncidentPicture
+      summary: Get a crop that came within its report
+      parameters: [{name: id, in: query, required: true, schema: {type: string}, description: The picture of a person in a sighting.}]
+      responses:
+        "200": {description: The crop., content: {image/jpeg: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/alerts:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: getAlerts
+      summary: Get the open maydays, the caller's assignments, and the command post's answers to the caller
+      parameters: [{name: after, in: query, schema: {type: integer, format: int64}, description: Omits the answers up to this inbox cursor.}]
+      responses:
+        "200": {description: The fields serve the rescuer page and may change., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/phones/{callsign}/mayday:
+    parameters: [{$ref: "#/components/parameters/handheld"}, {name: callsign, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: cancelPhoneMayday
+      summary: Cancel the mayday of a phone that is or was paired. It needs the owner's token
+      responses:
+        "204": {description: The cancellation is in the outbox.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/console/incidents:
     get:
       operationId: listIncidents
       tags: [console]
       summary: List maydays, survivor reports, markers and urgent messages, most recently changed first
-      parameters: &incidentFilters
-        - {name: kind, in: query, schema: {type: string, enum: [mayday, survivor, marker, message]}}
-        - {name: status, in: query, schema: {type: string, enum: [open, new, acknowledged, assigned, closed, ended]}, description: An ended incident was cancelled or withdrawn by its sender. An open one is neither ended nor closed.}
-        - {name: q, in: query, schema: {type: string}, description: "Text in a callsign, team, name, text, assignee or answer."}
-        - {name: before, in: query, schema: {type: integer, format: int64}, description: The next_before of the previous page.}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: The default is all incidents.}
+      parameters: *incidentFilters
       responses:
         "200":
           description: The incidents that match.
@@ -368,6 +411,61 @@ paths:
       parameters: *incidentFilters
       responses:
         "200": {description: UTF-8 with a byte order mark. Text that a spreadsheet would evaluate gets a leading apostrophe., content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/search.geojson:
+    get:
+      operationId: exportSearchAsGeoJSON
+      tags: [console]
+      summary: Export one point for each person of the matching incidents, and one polygon for each scan's footprint
+      parameters: *incidentFilters
+      responses:
+        "200": {description: The property kind is person or footprint., content: {application/geo+json: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/batch-closures:
+    post:
+      operationId: closeBatch
+      tags: [console]
+      summary: Close the open incidents of a batch, except those that are confirmed, assigned or also sighted outside it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [batch]
+              properties:
+                batch: {type: string, description: The id of the batch.}
+                revision: {type: integer, format: int64, description: The revision of the batch. Incidents that have changed since stay open.}
+      responses:
+        "200": {description: The responses are in the outbox., content: {application/json: {schema: {type: object, properties: {closed_count: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/catch-up:
+    post:
+      operationId: requestCatchUp
+      tags: [console]
+      summary: Ask every handheld for the open incidents
+      parameters: [{name: Idempotency-Key, in: header, schema: {type: string}}]
+      responses:
+        "202": {description: The request is in the outbox. Incidents appear as the answers arrive.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/clusters:
+    parameters: [{name: cell_m, in: query, required: true, schema: {type: integer, minimum: 1}}]
+    get:
+      operationId: listClusters
+      tags: [console]
+      summary: Count the matching findings and markers in each square of a grid
+      parameters: *incidentFilters
+      responses:
+        "200": {description: The fields serve the page and may change., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/console/coverage:
+    get:
+      operationId: getCoverage
+      tags: [console]
+      summary: Get an image of the searched ground and its gaps
+      parameters: [{name: bounds, in: query, required: true, schema: {type: string}, description: "LEFT,BOTTOM,RIGHT,TOP in metres from the mission's origin."}]
+      responses:
+        "200": {description: The fields serve the page and may change., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/console/incident:
     get:
@@ -825,6 +923,16 @@ components:
         status: {type: string, enum: [new, acknowledged, assigned, closed], description: What the command post did. A repeated mayday or a further person makes it new again.}
         assignee: {type: string}
         assignee_address: {type: string}
+        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, end_state and message_id."}
+        verdict: {type: string, enum: [person, not_person]}
+        probability: {type: number, description: "Of the most probable person, over all independent sightings."}
+        batch: {$ref: "#/components/schemas/ConsoleBatch"}
+        marker: {$ref: "#/components/schemas/Marker"}
+        latest_text: {type: string, description: Of the latest mayday.}
+        sender_position: {$ref: "#/components/schemas/Position"}
+        handheld: {type: string, description: The callsign of a sending phone's handheld.}
+        readers: {type: array, items: {type: string}, description: "The phones of this handheld that may see it, with an empty text for the owner. Absent for all."}
+        private: {type: boolean, description: "This handheld sent it, and not to a command post."}
         address: {type: string, description: The sender's address.}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}
@@ -854,11 +962,27 @@ components:
       required: [incidents]
       properties:
         incidents: {type: array, items: {$ref: "#/components/schemas/ConsoleIncident"}}
-        next_before: {type: integer, format: int64, description: Absent on the last page.}
+        next_before: {type: integer, format: int64, description: "Absent on the last page, and in a grouped or ranked listing."}
+        match_count: {type: integer, description: On this and all other pages.}
+    ConsoleBatch:
+      type: object
+      description: The matching incidents of one sender's batch of images.
+      properties:
+        id: {type: string}
+        incident_count: {type: integer}
+        likely_count: {type: integer, description: Those whose probability sounds an alarm.}
+        probability: {type: number, description: The highest.}
+        revision: {type: integer, format: int64, description: The highest.}
     ConsoleSighting:
       type: object
       description: One survivor report.
       properties:
+        handheld: {type: string}
+        batch: {type: string}
+        captured_at: {type: string, format: date-time}
+        thumbnail_attachment: {type: string}
+        crops_attachment: {type: string}
+        crop_count: {type: integer}
         sender: {type: string}
         callsign: {type: string}
         address: {type: string}
@@ -874,7 +998,7 @@ components:
           type: array
           items:
             type: object
-            properties: {confidence: {type: number}, frame: {type: integer}, position: {$ref: "#/components/schemas/Position"}, picture: {type: string}}
+            properties: {confidence: {type: number}, probability: {type: number}, frame: {type: integer}, position: {$ref: "#/components/schemas/Position"}, picture: {type: string}}
         sent_at: {type: string, format: date-time}
         withdrawn_at: {type: string, format: date-time}
     ConsoleAction:
@@ -885,6 +1009,8 @@ components:
         message_ids: {type: array, items: {type: string}, description: The incident's messages that the command post had.}
         sequence: {type: integer, description: Exceeds that of every action that the command post had.}
         status: {type: string}
+        verdict: {type: string}
+        request_digest: {type: string}
         assignee: {type: string}
         assignee_address: {type: string}
         text: {type: string}
@@ -895,7 +1021,9 @@ components:
       properties:
         incident: {type: string}
         status: {type: string, enum: [acknowledged, assigned, closed]}
-        assignee: {type: string, description: "A callsign, an address or a team. It replaces the incident's assignee, also when empty."}
+        assignee: {type: string, description: "A callsign, an address or a team. It replaces the incident's assignee, also when empty. If it is absent, the assignee stays."}
+        verdict: {type: string, enum: [person, not_person, ""], description: "For survivors. not_person needs the status closed. If it is absent, the verdict stays."}
+        latest_action_id: {type: string, description: "The message_id of the incident's last action, or empty for none. After another action the request fails with 409 incident_changed."}
         text: {type: string, description: "An answer of at most 1,000 bytes."}
         latest_message_id: {type: string, description: "The last of the incident's message_ids. If a later message has arrived, the request fails with 409 incident_changed."}
     ConsoleControlRequest:

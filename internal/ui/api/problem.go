@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/photo"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -32,6 +33,8 @@ var problemKinds = []struct {
 	retryAfter time.Duration
 }{
 	{errBadRequest, http.StatusBadRequest, "invalid_request", 0},
+	{incident.ErrInvalidQuery, http.StatusBadRequest, "invalid_request", 0},
+	{incident.ErrNotLoaded, http.StatusServiceUnavailable, "unavailable", time.Second},
 	{job.ErrInvalidRequest, http.StatusBadRequest, "invalid_request", 0},
 	{message.ErrInvalidRequest, http.StatusBadRequest, "invalid_request", 0},
 	{service.ErrInvalidPairing, http.StatusBadRequest, "invalid_request", 0},

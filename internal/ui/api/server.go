@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 	"github.com/vuhara/swarmnet/internal/ui/pki"
 	"github.com/vuhara/swarmnet/internal/ui/rescuer"
@@ -52,6 +53,8 @@ type Server struct {
 	authority  *pki.Authority // nil on loopback
 	durations  *prometheus.HistogramVec
 	bodyBudget bodyBudget
+
+	incidentLogs map[*service.Handheld]*incident.Log
 }
 
 // route is one operation of the API.
@@ -71,6 +74,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, fmt.Errorf("listen for the HTTP API: %w", err)
 	}
 	server := newServer(config, listener)
+	server.createIncidentLogs()
 	if err := server.configureHTTPS(); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure HTTPS: %w", err), listener.Close())
 	}
@@ -106,6 +110,10 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + handheld, handler: s.adapt(rejectParameters(getHandheld))},
 		{pattern: "GET " + handheld + "/positions", handler: s.adapt(rejectParameters(listPositions))},
 		{pattern: "PUT " + handheld + "/position", handler: s.adapt(rejectParameters(setPosition))},
+		{pattern: "GET " + handheld + "/alerts", handler: s.adapt(s.withIncidentLog(getAlerts))},
+		{pattern: "GET " + handheld + "/incidents", handler: s.adapt(s.withIncidentLog(listIncidents))},
+		{pattern: "GET " + handheld + "/incidents/picture", handler: s.adapt(s.withIncidentLog(getIncidentPicture))},
+		{pattern: "DELETE " + handheld + "/phones/{callsign}/mayday", handler: s.adapt(rejectParameters(s.withIncidentLog(cancelPhoneMayday))), access: accessOwner},
 		{pattern: "POST " + handheld + "/phones", handler: s.adapt(rejectParameters(s.pairPhone)), access: accessOwner},
 		{pattern: "GET " + handheld + "/phones", handler: s.adapt(rejectParameters(listPhones)), access: accessOwner},
 		{pattern: "DELETE " + handheld + "/phones/{callsign}", handler: s.adapt(rejectParameters(revokePhone)), access: accessOwner},
@@ -151,6 +159,7 @@ func (s *Server) GetURL() string {
 // Serve handles requests until ctx ends.
 func (s *Server) Serve(ctx context.Context) error {
 	s.config.Logger.Info("serving HTTP API", "url", s.GetURL(), "https", s.authority != nil)
+	defer s.startIncidentLogs(ctx)()
 	var tlsConfig *tls.Config
 	if s.authority != nil {
 		tlsConfig = s.authority.NewHTTPSConfig(s.config.AllowedHosts)

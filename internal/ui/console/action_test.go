@@ -14,11 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
-
-// The indexes of two further command posts.
-const firstPost, secondPost = rescuerCount, rescuerCount + 1
 
 func newDelivery[Body client.Mayday | client.SurvivorReport | client.Response](t *testing.T, senderIndex int, sequence uint64, body Body) message.Delivery {
 	content, err := client.NewContent(body)
@@ -37,14 +33,9 @@ func newResponse(t *testing.T, senderIndex int, sequence uint32, status client.R
 
 // newThirdPost returns a command post that has received deliveries.
 func newThirdPost(t *testing.T, deliveries ...message.Delivery) *commandPost {
-	p := newCommandPost(t, false)
-	for _, index := range []int{firstPost, secondPost} {
-		p.otherPosts = append(p.otherPosts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("post", index), IsCommandPost: true})
-	}
+	p := newHandheld(t, 0, newRoster(firstPost, secondPost))
 	for _, delivery := range deliveries {
-		delivery.Cursor = uint64(len(p.inbox) + 1)
-		p.inbox = append(p.inbox, delivery)
-		p.observer(delivery)
+		p.addDelivery(delivery)
 	}
 	return p
 }
@@ -106,10 +97,10 @@ func TestResponseFollowsTheOtherPostsAndKeepsItsSequenceWhenRepeated(t *testing.
 		p.ServeHTTP(recorder, request)
 		require.Equal(t, http.StatusOK, recorder.Code, recorder.Body.String())
 	}
-	require.Len(t, p.outbox, 1)
-	require.Subset(t, p.outbox[0].Recipients, []mesh.NodeID{mesh.HandheldID(3), mesh.HandheldID(4)}, "both assignees")
+	require.Len(t, p.listSent(), 1)
+	require.Subset(t, p.listSent()[0].Recipients, []mesh.NodeID{mesh.HandheldID(3), mesh.HandheldID(4)}, "both assignees")
 	var response client.Response
-	require.NoError(t, json.Unmarshal(p.outbox[0].Body, &response))
+	require.NoError(t, json.Unmarshal(p.listSent()[0].Body, &response))
 	require.EqualValues(t, 4, response.Sequence)
 	require.Empty(t, p.listIncidents("status=open"))
 }

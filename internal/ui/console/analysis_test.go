@@ -66,7 +66,7 @@ func TestDronesThatFallSilentTogetherAreAPartition(t *testing.T) {
 	require.Equal(t, []string{"3 drones and 30 rescuers cut off from the command post"}, listTexts(view.Findings))
 	require.Equal(t, staleAge.Seconds(), view.Findings[0].AgeS)
 	require.Equal(t, []string{"Bridge a 1000 m gap to 3 cut-off drones and 30 rescuers"}, listTexts(view.Advice))
-	require.Equal(t, &point{1500, 1}, view.Advice[0].At)
+	require.Equal(t, &point{X: 1500, Y: 1}, view.Advice[0].At)
 	require.Equal(t, [][3]int{{0, 1, 10}}, view.Links)
 }
 
@@ -97,7 +97,7 @@ func TestAdviceRanksOverloadedSitesByRefusedShare(t *testing.T) {
 	view := buildMapView(picture, &service.Roster{})
 	require.Equal(t, droneReporting, view.Drones[3].State)
 	require.Len(t, view.Findings, 2)
-	require.Equal(t, []*point{{6200, 1}, {1200, 1}}, []*point{view.Advice[0].At, view.Advice[1].At})
+	require.Equal(t, []*point{{X: 6200, Y: 1}, {X: 1200, Y: 1}}, []*point{view.Advice[0].At, view.Advice[1].At})
 }
 
 func TestSilenceIsNotBlamedOnTheSwarmWhileTheCommandPostCannotHear(t *testing.T) {

@@ -5,17 +5,18 @@ package console
 import (
 	"context"
 	"embed"
+	"errors"
+	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
-	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -24,21 +25,21 @@ const PagePath = "/console/"
 
 const maxRequestBytes = 16 << 10
 
+var errBadRequest = errors.New("invalid request")
+
 //go:embed web
 var embedded embed.FS
 
 // Loop is the part of host.Loop that the console uses.
 type Loop interface {
 	Call(ctx context.Context, function func()) error
-	After(delay time.Duration, function func())
 }
 
 // Handheld is the part of service.Handheld that the console uses.
 type Handheld interface {
 	GetContact() service.Contact
 	GetRoster() *service.Roster
-	SendMessage(ctx context.Context, request message.Request) (message.Status, error)
-	ListPositions(ctx context.Context) ([]service.PositionReport, error)
+	GetAttachment(ctx context.Context, reference string, part int, wait time.Duration) ([]byte, error)
 }
 
 // Telemetry is the part of telemetry.Collector that the console uses.
@@ -47,126 +48,101 @@ type Telemetry interface {
 	GetPicture() telemetry.Picture
 }
 
-// Inbox is the part of message.Endpoint that the console uses.
-type Inbox interface {
-	ObserveInbox(observer func(message.Delivery))
-	ReadInbox(after uint64, limit int) []message.Delivery
-	GetByKey(key string) (message.Status, bool)
-}
-
 // Server is the part of api.Server that the console uses.
 type Server interface {
 	HandlePage(prefix string, files fs.FS)
 	HandleAPI(pattern string, handler http.Handler)
 }
 
-// Config holds the dependencies of a Console. Handheld, Telemetry, Inbox and Store are those of one command post.
+// Config holds the dependencies of a Console. Handheld, Telemetry and Incidents are those of one command post.
 type Config struct {
 	Loop      Loop
 	Telemetry Telemetry
-	Inbox     Inbox
-	Store     store.Store // the console's keys start with "console/"
 	Handheld  Handheld
-	Logger    *slog.Logger
+	Incidents *incident.Log
 	Controls  Controls // nil outside the testbed
 }
 
-// Console holds the incident log and serves the page and its API.
-type Console struct {
-	config    Config
-	incidents *incidentLog
-}
+// Console serves the page and its API.
+type Console struct{ config Config }
 
-// New recovers the incident log and follows the inbox. Call it on the loop, or before the loop runs.
-func New(config Config) *Console {
-	return &Console{config: config, incidents: loadIncidentLog(config)}
-}
-
-// Register adds the page and its API to server.
-func (c *Console) Register(server Server) {
+// Register adds the console's page and API to server, and gives the drones' reports of positions to the incident log.
+func Register(server Server, config Config) {
+	c := &Console{config}
+	config.Incidents.SetPositionSource(c.listPositions)
 	files, _ := fs.Sub(embedded, "web") // fails only for an invalid path
 	server.HandlePage(PagePath, files)
-	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /v1/console/map":               c.serveMap,
-		"GET /v1/console/incidents":         c.serveIncidents(writeIncidentJSON),
-		"GET /v1/console/incidents.geojson": c.serveIncidents(writeGeoJSON),
-		"GET /v1/console/incidents.csv":     c.serveIncidents(writeCSV),
-		"GET /v1/console/incident":          c.serveIncident,
-		"POST /v1/console/responses":        c.serveResponse,
+	for pattern, serve := range map[string]operation{
+		"GET /v1/console/map":               newJSONOperation(c.getMap),
+		"GET /v1/console/clusters":          newJSONOperation(c.listClusters),
+		"GET /v1/console/coverage":          newJSONOperation(c.getCoverage),
+		"GET /v1/console/incidents":         newJSONOperation(c.listIncidents),
+		"GET /v1/console/incidents.geojson": c.newExport("application/geo+json", c.writeIncidentFeatures),
+		"GET /v1/console/incidents.csv":     c.newExport("text/csv; charset=utf-8", c.writeIncidentRows),
+		"GET /v1/console/search.geojson":    c.newExport("application/geo+json", c.writeSearchFeatures),
+		"GET /v1/console/incident":          newJSONOperation(c.getIncident),
+		"POST /v1/console/responses":        newJSONOperation(c.respondToIncident),
+		"POST /v1/console/batch-closures":   newJSONOperation(c.closeBatch),
+		"POST /v1/console/catch-up":         c.serveCatchUp,
 		"GET /v1/console/thumbnail":         c.serveThumbnail,
 		"GET /v1/console/picture":           c.servePicture,
 	} {
-		server.HandleAPI(pattern, handler)
+		server.HandleAPI(pattern, c.adapt(serve))
 	}
-	if c.config.Controls != nil {
-		server.HandleAPI("POST /v1/console/testbed", http.HandlerFunc(c.serveControl))
-	}
-}
-
-// callOnLoop runs function on the event loop. If that fails, it writes the response and returns false.
-func (c *Console) callOnLoop(writer http.ResponseWriter, request *http.Request, function func()) bool {
-	err := c.config.Loop.Call(request.Context(), function)
-	if err != nil {
-		writeUnavailable(writer, err)
-	}
-	return err == nil
-}
-
-// readOnLoop is callOnLoop for a function that reads the store and changes nothing. The disk is read
-// outside the loop, so function may run several times.
-func (c *Console) readOnLoop(writer http.ResponseWriter, request *http.Request, function func()) bool {
-	done := make(chan struct{})
-	if !c.callOnLoop(writer, request, func() { c.config.Store.Prefetch(function, func() { close(done) }) }) {
-		return false
-	}
-	select {
-	case <-done:
-		return true
-	case <-request.Context().Done():
-		writeUnavailable(writer, request.Context().Err())
-		return false
+	if config.Controls != nil {
+		server.HandleAPI("POST /v1/console/testbed", c.adapt(c.serveControl))
 	}
 }
 
-func writeUnavailable(writer http.ResponseWriter, err error) {
-	httpserver.WriteProblem(writer, http.StatusServiceUnavailable, "unavailable", "the command post is stopping: "+err.Error())
-}
-
-// readRequest decodes the JSON body into target and calls check. If either fails, it writes the
-// response and returns false.
-func readRequest(writer http.ResponseWriter, request *http.Request, target any, check func() error) bool {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+// readRequest decodes the JSON body.
+func readRequest[T any](request *http.Request) (decoded T, err error) {
+	body, err := io.ReadAll(http.MaxBytesReader(nil, request.Body, maxRequestBytes))
 	if err == nil {
-		err = httpserver.DecodeJSON(body, target)
-	}
-	if err == nil {
-		err = check()
+		err = httpserver.DecodeJSON(body, &decoded)
 	}
 	if err != nil {
-		httpserver.WriteProblem(writer, http.StatusBadRequest, "invalid_request", err.Error())
+		err = fmt.Errorf("%w: %w", errBadRequest, err)
 	}
-	return err == nil
+	return decoded, err
 }
 
-// serveMap only copies on the event loop; the analysis runs on the request's goroutine.
-func (c *Console) serveMap(writer http.ResponseWriter, request *http.Request) {
+// getPicture only copies on the event loop.
+func (c *Console) getPicture(ctx context.Context, isWatched bool) (telemetry.Picture, error) {
 	var picture telemetry.Picture
-	var summary logSummary
-	var pinned []*incident
-	var logErr error
-	if !c.callOnLoop(writer, request, func() {
-		c.config.Telemetry.Watch()
-		picture, summary, pinned, logErr = c.config.Telemetry.GetPicture(), c.incidents.summary, c.incidents.listPinned(), c.incidents.err
-	}) {
-		return
+	err := c.config.Loop.Call(ctx, func() {
+		if isWatched {
+			c.config.Telemetry.Watch()
+		}
+		picture = c.config.Telemetry.GetPicture()
+	})
+	if err != nil {
+		return telemetry.Picture{}, fmt.Errorf("the command post is stopping: %w", err)
 	}
-	view := buildMapView(picture, c.config.Handheld.GetRoster())
-	view.Time, view.HandheldID, view.HasTestbed = time.Now(), c.config.Handheld.GetContact().ID, c.config.Controls != nil
-	view.IncidentRevision, view.OpenSurvivorCount = summary.Revision, summary.OpenSurvivorCount
-	view.setPinned(pinned)
-	c.addLastKnownPositions(request.Context(), view.Pinned)
-	if logErr != nil {
-		view.Findings = slices.Insert(view.Findings, 0, finding{Kind: "fault", Text: "The incident log is not current: " + logErr.Error()})
+	return picture, nil
+}
+
+func (c *Console) listPositions(ctx context.Context) (reports []service.PositionReport, err error) {
+	picture, err := c.getPicture(ctx, false)
+	roster := c.config.Handheld.GetRoster()
+	for _, handheld := range picture.Handhelds {
+		if handheld.Position != (geo.Point{}) {
+			position := incident.UnprojectPoint(roster.Origin, handheld.Position)
+			reports = append(reports, service.PositionReport{Contact: roster.GetContact(handheld.ID), Position: position, Age: handheld.PositionAge})
+		}
 	}
-	httpserver.WriteJSON(writer, http.StatusOK, view)
+	return reports, err
+}
+
+func (c *Console) getMap(request *http.Request) (*mapView, error) {
+	picture, err := c.getPicture(request.Context(), true)
+	if err != nil {
+		return nil, err
+	}
+	view, progress := buildMapView(picture, c.config.Handheld.GetRoster()), c.config.Incidents.GetProgress()
+	view.Time, view.HandheldID, view.HasTestbed, view.IncidentRevision = time.Now(), c.config.Handheld.GetContact().ID, c.config.Controls != nil, progress.ChangeCount
+	for _, fault := range progress.Faults {
+		view.Findings = slices.Insert(view.Findings, 0, finding{Kind: "fault", Text: fault})
+	}
+	view.Overview, err = c.config.Incidents.GetOverview(request.Context())
+	return view, err
 }

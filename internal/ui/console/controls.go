@@ -26,11 +26,17 @@ type controlRequest struct {
 	At     *point      `json:"at"`
 }
 
-func (c *Console) serveControl(writer http.ResponseWriter, request *http.Request) {
-	var control controlRequest
-	if readRequest(writer, request, &control, func() error { return control.apply(c.config.Controls) }) {
-		writer.WriteHeader(http.StatusNoContent)
+func (c *Console) serveControl(writer http.ResponseWriter, request *http.Request) error {
+	control, err := readRequest[controlRequest](request)
+	if err != nil {
+		return err
 	}
+	err = control.apply(c.config.Controls)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errBadRequest, err)
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 func (r controlRequest) apply(controls Controls) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 const (
@@ -94,14 +95,7 @@ func formatFaults(faults []telemetry.Fault) string {
 	return strings.Join(texts, "; ")
 }
 
-func formatCount(count int, noun string) string {
-	if count == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", count, noun)
-}
-
-func formatRescuers(count int) string { return formatCount(count, "rescuer") }
+func formatRescuers(count int) string { return incident.FormatCount(count, "rescuer") }
 
 func (a *analysis) newCoverageWeight(selected coverage, weight float64) func(int) float64 {
 	return func(index int) float64 {
@@ -141,7 +135,7 @@ func (a *analysis) describeCluster(kind string, cluster []weightedPoint) finding
 	for _, member := range located {
 		described.RadiusM = max(described.RadiusM, math.Ceil(member.position.Distance(center)))
 	}
-	described.At, described.Position, described.benefit = new(roundPoint(center)), unprojectPoint(a.roster.Origin, center), totalWeight
+	described.At, described.Position, described.benefit = new(incident.RoundPoint(center)), incident.UnprojectPoint(a.roster.Origin, center), totalWeight
 	return described
 }
 
@@ -252,7 +246,7 @@ func (a *analysis) listUnlocated() (findings []finding) {
 	}
 	addFinding := func(kind string, ids []mesh.NodeID, noun, predicate string) {
 		if len(ids) > 0 {
-			findings = append(findings, finding{Kind: kind, Text: formatCount(len(ids), noun) + predicate, Names: a.formatNames(ids)})
+			findings = append(findings, finding{Kind: kind, Text: incident.FormatCount(len(ids), noun) + predicate, Names: a.formatNames(ids)})
 		}
 	}
 	addFinding("gap", lostRescuers, "rescuer", " out of contact, with no known position")

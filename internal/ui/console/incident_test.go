@@ -14,11 +14,12 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 func getPositionEast(eastM, uncertaintyM float64) *client.Position {
-	position := unprojectPoint(testOrigin, geo.Point{X: eastM})
+	position := incident.UnprojectPoint(testOrigin, geo.Point{X: eastM})
 	position.UncertaintyM = uncertaintyM
 	return position
 }
@@ -51,7 +52,7 @@ func TestIncidentsFollowTheInboxAndOutliveRestartsAndRetention(t *testing.T) {
 	}
 	for _, stage := range []string{"unsynced log", "synced log", "evicted inbox"} {
 		if stage == "evicted inbox" {
-			p.inbox = nil
+			p.deleteInbox()
 		}
 		p.restart()
 		require.Equal(t, expected, summarizeIncidents(p.listIncidents("")), stage)
@@ -64,13 +65,13 @@ func TestIncidentsFollowTheInboxAndOutliveRestartsAndRetention(t *testing.T) {
 func TestRepeatedMaydayKeepsItsTextAndPositionAndNeedsANewAcknowledgement(t *testing.T) {
 	p := newCommandPost(t, false)
 	id := p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)})
-	require.Equal(t, http.StatusOK, p.respond(responseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: "H3"}))
+	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("H3")}))
 	p.receive(1, client.ContentTypeMayday, client.Mayday{})
 	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "trapped"})
 	records := p.listIncidents("")
 	require.Equal(t, []string{"mayday h1 active new h3 trapped"}, summarizeIncidents(records))
 	require.Equal(t, &point{X: 100}, records[0].At)
-	require.Equal(t, http.StatusConflict, p.respond(responseRequest{Incident: id, Status: client.ResponseClosed, LatestMessageID: id}))
+	require.Equal(t, http.StatusConflict, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed, LatestMessageID: id}))
 }
 
 func TestPhonesOfOneHandheldHaveSeparateMaydays(t *testing.T) {
@@ -83,27 +84,34 @@ func TestPhonesOfOneHandheldHaveSeparateMaydays(t *testing.T) {
 
 func TestMaydayWithoutAPositionGetsTheLastKnownOneWithItsTime(t *testing.T) {
 	p := newCommandPost(t, false)
-	p.positions = []service.PositionReport{{Contact: p.GetRoster().Contacts[1], Position: getPositionEast(70, 0), Age: time.Hour}}
+	p.update(func() {
+		p.positions = []service.PositionReport{{Contact: p.GetRoster().Contacts[1], Position: getPositionEast(70, 0), Age: time.Hour}}
+	})
 	p.receive(1, client.ContentTypeMayday, client.Mayday{})
-	for _, record := range []*incident{p.getMap().Pinned[0], p.listIncidents("")[0]} {
+	for _, record := range []*incident.Incident{p.getMap().Pinned[0], p.listIncidents("")[0]} {
 		require.Equal(t, &point{X: 70}, record.At)
-		require.Equal(t, positionSourceLastKnown, record.PositionSource)
+		require.Equal(t, incident.PositionSourceLastKnown, record.PositionSource)
 		require.WithinDuration(t, time.Now().Add(-time.Hour), record.PositionAt, time.Minute)
 	}
 }
 
 func TestMaydayOfAPhoneWithoutAFixPrefersItsLastPositionToTheHandhelds(t *testing.T) {
 	p := newCommandPost(t, false)
-	p.positions = []service.PositionReport{{Contact: p.GetRoster().Contacts[1], Position: getPositionEast(10, 0)}}
+	p.update(func() {
+		p.positions = []service.PositionReport{{Contact: p.GetRoster().Contacts[1], Position: getPositionEast(10, 0)}}
+	})
 	body, err := json.Marshal(client.Mayday{Position: getPositionEast(10, 0), PositionSource: client.PositionSourcePairedHandheld})
 	require.NoError(t, err)
 	p.receiveContent(1, message.Content{ContentType: client.ContentTypeMayday, SenderPhone: "Ana", Body: body})
 	record := p.getMap().Pinned[0]
 	require.Equal(t, []any{&point{X: 10}, client.PositionSourcePairedHandheld}, []any{record.At, record.PositionSource})
 
-	p.positions = append(p.positions, service.PositionReport{Contact: p.GetRoster().GetPhone(mesh.HandheldID(1), "Ana"), Position: getPositionEast(90, 0), Age: time.Minute})
+	p.update(func() {
+		p.positions = append(p.positions, service.PositionReport{Contact: p.GetRoster().GetPhone(mesh.HandheldID(1), "Ana"), Position: getPositionEast(90, 0), Age: time.Minute})
+	})
+	p.waitUntil("the mayday moves", func() bool { return p.getMap().Pinned[0].At.X != 10 })
 	record = p.getMap().Pinned[0]
-	require.Equal(t, []any{&point{X: 90}, positionSourceLastKnown}, []any{record.At, record.PositionSource})
+	require.Equal(t, []any{&point{X: 90}, incident.PositionSourceLastKnown}, []any{record.At, record.PositionSource})
 }
 
 // A spreadsheet whose list separator is the semicolon starts a cell there.
@@ -116,20 +124,20 @@ func TestCSVExportEscapesAFormulaAfterASemicolon(t *testing.T) {
 func TestResponseReachesTheSendersTeamAndTheAssigneeAndIsDurable(t *testing.T) {
 	p := newCommandPost(t, false)
 	id := p.receive(1, client.ContentTypeSurvivor, newReport("j", getPositionEast(0, 5)))
-	require.Equal(t, http.StatusOK, p.respond(responseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: "Ana@h4", Text: "Bring a stretcher"}))
-	require.Equal(t, []mesh.NodeID{mesh.HandheldID(0), mesh.HandheldID(1), mesh.HandheldID(2), mesh.HandheldID(4)}, p.outbox[0].Recipients)
+	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("Ana@h4"), Text: "Bring a stretcher"}))
+	require.Equal(t, []mesh.NodeID{mesh.HandheldID(0), mesh.HandheldID(1), mesh.HandheldID(2), mesh.HandheldID(4)}, p.listSent()[0].Recipients)
 	var response client.Response
-	require.NoError(t, json.Unmarshal(p.outbox[0].Body, &response))
+	require.NoError(t, json.Unmarshal(p.listSent()[0].Body, &response))
 	require.Equal(t, client.Response{
-		MessageIDs: []string{id}, Sequence: 1, Status: client.ResponseAssigned, Assignee: "Ana", AssigneeAddress: "Ana@h4", Text: "Bring a stretcher",
+		MessageIDs: []string{id}, Sequence: 1, Status: client.ResponseAssigned, Assignee: "Ana (h4)", AssigneeAddress: "Ana@h4", Text: "Bring a stretcher",
 		Subject: "1 possible survivor from h1", Position: getPositionEast(0, 5), PositionSource: client.PositionSourceGround,
 	}, response)
 	require.Equal(t, 1, p.getMap().OpenSurvivorCount)
 
-	require.Equal(t, http.StatusOK, p.respond(responseRequest{Incident: id, Status: client.ResponseClosed}))
-	require.Contains(t, p.outbox[1].Recipients, mesh.HandheldID(4), "the former assignee")
+	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	require.Contains(t, p.listSent()[1].Recipients, mesh.HandheldID(4), "the former assignee")
 	p.restart()
-	require.Equal(t, []string{"survivor h1 active closed"}, summarizeIncidents(p.listIncidents("")))
+	require.Equal(t, []string{"survivor h1 active closed Ana (h4)"}, summarizeIncidents(p.listIncidents("")))
 	require.Len(t, p.listIncidents("")[0].Actions, 2)
 	require.Zero(t, p.getMap().OpenSurvivorCount)
 }
@@ -139,20 +147,20 @@ func TestInvalidResponsesChangeNothing(t *testing.T) {
 	id := p.receiveContent(1, message.Content{Channel: message.AllHands, ContentType: client.ContentTypeMayday, Body: []byte("{}")})
 	p.receive(1, client.ContentTypeMarker, client.Marker{UID: "a"})
 	p.receive(2, client.ContentTypeResponse, client.Response{MessageIDs: []string{id}, Status: client.ResponseClosed})
-	for request, expectedCode := range map[responseRequest]int{
-		{Incident: id, Status: client.ResponseNew}:                          http.StatusBadRequest,
-		{Incident: id, Status: client.ResponseAssigned}:                     http.StatusBadRequest,
-		{Incident: id, Status: client.ResponseAssigned, Assignee: "nobody"}: http.StatusUnprocessableEntity,
-		{Incident: "marker-a", Status: client.ResponseClosed}:               http.StatusBadRequest,
-		{Incident: "absent", Status: client.ResponseClosed}:                 http.StatusNotFound,
+	for request, expectedCode := range map[incident.ResponseRequest]int{
+		{Incident: id, Status: client.ResponseNew}:                               http.StatusBadRequest,
+		{Incident: id, Status: client.ResponseAssigned}:                          http.StatusBadRequest,
+		{Incident: id, Status: client.ResponseAssigned, Assignee: new("nobody")}: http.StatusUnprocessableEntity,
+		{Incident: "marker-a", Status: client.ResponseClosed}:                    http.StatusBadRequest,
+		{Incident: "absent", Status: client.ResponseClosed}:                      http.StatusNotFound,
 	} {
 		require.Equal(t, expectedCode, p.respond(request), request)
 	}
-	require.Empty(t, p.outbox)
+	require.Empty(t, p.listSent())
 	require.Equal(t, []string{"mayday h1 active new"}, summarizeIncidents(p.getMap().Pinned))
 
-	require.Equal(t, http.StatusOK, p.respond(responseRequest{Incident: id, Status: client.ResponseClosed}))
-	require.Equal(t, message.AllHands, p.outbox[0].Channel)
+	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	require.Equal(t, message.AllHands, p.listSent()[0].Channel)
 	require.Empty(t, p.getMap().Pinned)
 }
 
@@ -177,7 +185,7 @@ func TestSightingsOfOnePersonAreOneIncident(t *testing.T) {
 	require.Equal(t, [][2]int{{2, 1}}, listCounts())
 	require.Equal(t, &point{X: 28}, p.listIncidents("")[0].At, "the more precise position")
 
-	require.Equal(t, http.StatusOK, p.respond(responseRequest{Incident: id, Status: client.ResponseAcknowledged}))
+	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged}))
 	secondID := p.receive(3, client.ContentTypeSurvivor, newReport("c", getPositionEast(24, 8), getPositionEast(25, 8)))
 	require.Equal(t, [][2]int{{3, 2}}, listCounts(), "two people of one image are distinct")
 	require.Equal(t, client.ResponseNew, p.listIncidents("")[0].Status)
@@ -187,7 +195,7 @@ func TestSightingsOfOnePersonAreOneIncident(t *testing.T) {
 	p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "camera", DetectionCount: 1, Position: getPositionEast(22, 0), PositionSource: client.PositionSourceImage})
 	require.Equal(t, [][2]int{{1, 1}, {1, 1}, {3, 2}}, listCounts(), "a vague position and a camera's position prove nothing")
 
-	require.Equal(t, http.StatusOK, p.respond(responseRequest{Incident: id, Status: client.ResponseClosed}))
+	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
 	p.receive(1, client.ContentTypeSurvivor, newReport("later", getPositionEast(22, 3)))
 	require.Equal(t, [][2]int{{1, 1}, {1, 1}, {1, 1}}, listCounts(), "a closed incident takes no sighting")
 }
@@ -213,7 +221,7 @@ func TestEveryIncidentIsReachableByPagesAndFilters(t *testing.T) {
 	}
 	isListed := map[string]bool{}
 	for query := "limit=100"; query != ""; {
-		var page incidentList
+		var page incident.List
 		p.getJSON("incidents?"+query, &page)
 		require.LessOrEqual(t, len(page.Incidents), 100)
 		for _, record := range page.Incidents {
@@ -235,14 +243,20 @@ func TestEveryIncidentIsReachableByPagesAndFilters(t *testing.T) {
 
 func TestFailedWriteIsShownAndRepeatedAndHidesNoMayday(t *testing.T) {
 	p := newCommandPost(t, false)
-	p.isDiskFull = true
+	p.update(func() { p.writeErr = store.ErrFull })
 	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "first"})
+	p.waitUntil("the write fails", func() bool { return len(p.getMap().Findings) > 0 })
 	view := p.getMap()
 	require.Len(t, view.Pinned, 1)
 	require.Equal(t, []string{"The incident log is not current: store is full"}, listTexts(view.Findings))
-	p.isDiskFull = false
+	p.update(func() {
+		require.Zero(t, p.acknowledged, "the inbox must keep the mayday")
+		p.writeErr = nil
+	})
 	p.receive(2, client.ContentTypeMayday, client.Mayday{Text: "second"})
-	p.timers[0]()
+	p.deleteInbox()
+	require.Empty(t, p.getMap().Findings)
+	p.restart()
 	require.Equal(t, []string{"mayday h2 active new second", "mayday h1 active new first"}, summarizeIncidents(p.listIncidents("")))
 	require.Empty(t, p.getMap().Findings)
 }
@@ -251,20 +265,20 @@ func TestRecordsOfTheFirstFormatAreMigrated(t *testing.T) {
 	const times = `"sent_at":"2020-01-02T03:04:05Z","received_at":"2020-01-02T03:04:05Z"`
 	const reportID = "m-h2-0000000000000000-2"
 	p := newCommandPost(t, false)
+	p.stop()
 	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "trapped"})
 	p.receive(2, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j"})
-	p.node = p.node.Restart()
-	p.node.Store.Write(func(error) {},
-		store.Operation{Key: "console/incident/m-h1-0000000000000000-1", Value: []byte(`{"id":"m-h1-0000000000000000-1","kind":"mayday","state":"active","sender":"h1","callsign":"h1","text":"trapped",` + times + `,"cursor":1}`)},
-		store.Operation{Key: "console/incident/" + reportID, Value: []byte(`{"id":"` + reportID + `","kind":"survivor","state":"active","sender":"h2","callsign":"h2","job_id":"j","detection_count":2,"has_thumbnail":true,` + times + `,"cursor":2}`)},
-		store.Operation{Key: "console/thumbnail/" + reportID, Value: []byte("JPEG")})
-	p.world.Run(time.Second)
+	p.PostRecords([]store.Operation{
+		{Key: "console/incident/m-h1-0000000000000000-1", Value: []byte(`{"id":"m-h1-0000000000000000-1","kind":"mayday","state":"active","sender":"h1","callsign":"h1","text":"trapped",` + times + `,"cursor":1}`)},
+		{Key: "console/incident/" + reportID, Value: []byte(`{"id":"` + reportID + `","kind":"survivor","state":"active","sender":"h2","callsign":"h2","job_id":"j","detection_count":2,"has_thumbnail":true,` + times + `,"cursor":2}`)},
+		{Key: "console/thumbnail/" + reportID, Value: []byte("JPEG")},
+	})
 	for range 2 {
 		p.restart()
 		require.Equal(t, []string{"survivor h2 active new", "mayday h1 active new trapped"}, summarizeIncidents(p.listIncidents("")))
 		require.Equal(t, "JPEG", p.call(http.MethodGet, "thumbnail?incident="+reportID, "").Body.String())
 	}
-	p.Scan("console/", func(key string, _ []byte) { t.Errorf("key %s is still in memory", key) })
+	require.Equal(t, []string{"console/picture/" + reportID}, p.listKeys("console/"))
 	p.receive(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
 	p.receive(2, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
 	require.Len(t, p.listIncidents("status=ended"), 2)

@@ -1,39 +1,11 @@
 // The bodies of the console's API. The rescuer page's types.d.ts has the types that they build on.
 
-interface Point { x: number; y: number }
 /** A position on the canvas, in CSS pixels. */
 type Pixel = [number, number];
 
-interface Sighting extends Omit<SurvivorReport, "people"> { callsign: string; people: Person[]; sent_at: string; withdrawn_at?: string }
-interface IncidentAction { message_id: string; callsign: string; status: string; assignee?: string; text?: string; sent_at: string }
-
-interface Incident {
-  id: string;
-  kind: "mayday" | "survivor" | "marker" | "message";
-  state: string;
-  status: string;
-  assignee?: string;
-  assignee_address?: string;
-  address: string;
-  callsign: string;
-  team?: string;
-  position?: Position;
-  at?: Point;
-  position_source?: string;
-  position_at?: string;
-  name?: string;
-  text?: string;
-  detection_count?: number;
-  confidence?: number;
-  warnings?: string[];
-  sightings?: Sighting[];
-  actions?: IncidentAction[];
-  message_ids?: string[];
-  sent_at: string;
-  received_at: string;
-  ended_at?: string;
-  revision: number;
-}
+interface Bounds { left: number; right: number; bottom: number; top: number }
+interface Cluster { id: string; kind: string; at: Point; count: number; probability: number }
+interface SearchedGround { image: HTMLImageElement; bounds: Bounds; searched_m2: number; gap_m2: number }
 
 interface Finding { kind: string; text: string; names?: string; at?: Point; position?: Position; radius_m: number; handheld_count: number; age_s: number }
 
@@ -55,7 +27,7 @@ interface Drone {
 
 type Sample = { time_ms: number } & Record<string, number | null | undefined>;
 
-interface MapView {
+interface MapView extends Totals {
   time: string;
   origin: Position;
   command_post: Point | null;
@@ -72,7 +44,7 @@ interface MapView {
   budget_bytes_per_s: number;
   reach_m: number;
   incident_revision: number;
-  open_survivor_count: number;
+  footprint_count: number;
   pinned: Incident[];
   omitted_message_count: number;
   has_testbed: boolean;

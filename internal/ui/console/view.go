@@ -1,65 +1,40 @@
 package console
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
-const (
-	onTimeWindow      = time.Minute
-	maxPinnedMessages = 20
-)
+const onTimeWindow = time.Minute
 
-// point is a position in metres east and north of the mission's origin.
-type point struct {
-	X float64 `json:"x"`
-	Y float64 `json:"y"`
-}
-
-func roundPoint(p geo.Point) point { return point{math.Round(p.X), math.Round(p.Y)} }
-
-func unprojectPoint(origin geo.Origin, p geo.Point) *client.Position {
-	latitude, longitude := origin.Unproject(p)
-	return &client.Position{Latitude: latitude, Longitude: longitude}
-}
-
-func projectPosition(origin geo.Origin, position *client.Position) *point {
-	if position == nil {
-		return nil
-	}
-	return new(roundPoint(origin.Project(position.Latitude, position.Longitude)))
-}
+type point = incident.Point
 
 func roundTo(value, step float64) float64 { return math.Round(value/step) / (1 / step) }
 
 // mapView is the body of GET /v1/console/map.
 type mapView struct {
-	Time              time.Time       `json:"time"`
-	Origin            client.Position `json:"origin"`
-	CommandPost       *point          `json:"command_post"`
-	HeardDroneCount   int             `json:"heard_drone_count"` // the command post's own links
-	IsCollecting      bool            `json:"is_collecting"`     // the subscription is too new for silence to mean anything
-	DroneCount        int             `json:"drone_count"`
-	HandheldCount     int             `json:"handheld_count"`
-	IntervalS         float64         `json:"interval_s"`
-	BudgetBytesPerS   float64         `json:"budget_bytes_per_s"`
-	ReachM            float64         `json:"reach_m"`
-	IncidentRevision  uint64          `json:"incident_revision"`
-	OpenSurvivorCount int             `json:"open_survivor_count"`
-	// Pinned holds the open maydays and the latest maxPinnedMessages urgent messages that need an acknowledgement.
-	Pinned              []*incident   `json:"pinned"`
-	OmittedMessageCount int           `json:"omitted_message_count"`
-	HandheldID          mesh.NodeID   `json:"handheld_id"`   // of the command post
-	ContactCount        int           `json:"contact_count"` // handhelds in contact
-	UnheardDrones       []mesh.NodeID `json:"unheard_drones"`
+	Time             time.Time       `json:"time"`
+	Origin           client.Position `json:"origin"`
+	CommandPost      *point          `json:"command_post"`
+	HeardDroneCount  int             `json:"heard_drone_count"` // the command post's own links
+	IsCollecting     bool            `json:"is_collecting"`     // the subscription is too new for silence to mean anything
+	DroneCount       int             `json:"drone_count"`
+	HandheldCount    int             `json:"handheld_count"`
+	IntervalS        float64         `json:"interval_s"`
+	BudgetBytesPerS  float64         `json:"budget_bytes_per_s"`
+	ReachM           float64         `json:"reach_m"`
+	IncidentRevision uint64          `json:"incident_revision"`
+	incident.Overview
+	HandheldID    mesh.NodeID   `json:"handheld_id"`   // of the command post
+	ContactCount  int           `json:"contact_count"` // handhelds in contact
+	UnheardDrones []mesh.NodeID `json:"unheard_drones"`
 	// RecentJobCount and OnTimeJobCount cover the outcomes of the last RecentDurationS, which is less than
 	// onTimeWindow while the console has not been open for as long.
 	RecentDurationS float64 `json:"recent_duration_s"`
@@ -117,7 +92,7 @@ type sampleValues struct {
 func buildMapView(picture telemetry.Picture, roster *service.Roster) *mapView {
 	a := analyze(picture, roster)
 	view := &mapView{
-		Origin: *unprojectPoint(roster.Origin, geo.Point{}), HeardDroneCount: picture.LinkCount, IsCollecting: a.isCollecting(),
+		Origin: *incident.UnprojectPoint(roster.Origin, geo.Point{}), HeardDroneCount: picture.LinkCount, IsCollecting: a.isCollecting(),
 		UnheardDrones: []mesh.NodeID{}, IntervalS: roundTo(picture.Interval.Seconds(), 0.1),
 		BudgetBytesPerS: picture.BudgetBytesPerSecond, ReachM: a.reachM,
 		Drones: []droneView{}, Links: a.listLinks(), Handhelds: make([][5]int, 0, len(picture.Handhelds)), Samples: []sampleView{},
@@ -131,11 +106,11 @@ func buildMapView(picture telemetry.Picture, roster *service.Roster) *mapView {
 	view.DroneCount = len(picture.Drones) + len(view.UnheardDrones)
 	view.HandheldCount = len(picture.Handhelds) + len(picture.Unheard) - len(view.UnheardDrones)
 	if picture.Fix.Valid {
-		view.CommandPost = new(roundPoint(picture.Fix.Position))
+		view.CommandPost = new(incident.RoundPoint(picture.Fix.Position))
 	}
 	for index, drone := range picture.Drones {
 		described := droneView{
-			ID: drone.ID, Velocity: roundPoint(drone.Fix.Velocity), AgeS: roundTo(drone.Age.Seconds(), 0.1), State: a.states[index],
+			ID: drone.ID, Velocity: incident.RoundPoint(drone.Fix.Velocity), AgeS: roundTo(drone.Age.Seconds(), 0.1), State: a.states[index],
 			Utilization: drone.Load.Utilization, HeldJobCount: drone.Load.HeldJobCount, HeldMessageCount: drone.Load.HeldMessageCount,
 			HandheldCount: len(drone.Handhelds), FreeStoreMiB: drone.Health.FreeStoreMiB, Version: drone.Health.Version, Faults: formatFaults(drone.Faults),
 		}
@@ -143,7 +118,7 @@ func buildMapView(picture telemetry.Picture, roster *service.Roster) *mapView {
 			described.BatteryPercent = &drone.Health.BatteryPercent
 		}
 		if drone.Fix.Valid {
-			described.At = new(roundPoint(drone.Fix.Position))
+			described.At = new(incident.RoundPoint(drone.Fix.Position))
 		}
 		view.Drones = append(view.Drones, described)
 	}
@@ -165,20 +140,6 @@ func buildMapView(picture telemetry.Picture, roster *service.Roster) *mapView {
 		}
 	}
 	return view
-}
-
-// setPinned puts maydays before messages, and within a kind the unacknowledged ones and then the newest first.
-func (v *mapView) setPinned(pinned []*incident) {
-	getRank := func(record *incident) int {
-		return slices.Index([]bool{record.Kind == kindMayday && record.Status == client.ResponseNew, record.Kind == kindMayday, true}, true)
-	}
-	slices.SortFunc(pinned, func(a, b *incident) int {
-		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), b.ReceivedAt.Compare(a.ReceivedAt), cmp.Compare(b.Cursor, a.Cursor))
-	})
-	if maydayCount := slices.IndexFunc(pinned, func(record *incident) bool { return record.Kind != kindMayday }); maydayCount >= 0 {
-		v.OmittedMessageCount = max(0, len(pinned)-maydayCount-maxPinnedMessages)
-	}
-	v.Pinned = pinned[:len(pinned)-v.OmittedMessageCount]
 }
 
 func describeSample(sample *telemetry.Sample) *sampleValues {

@@ -24,7 +24,7 @@ interface Status extends Contact {
 
 interface PositionReport extends Contact { position?: Position; age_ms: number }
 
-interface Content<Data = any> { content_type?: string; text?: string; data?: Data; bytes?: string; urgent?: boolean }
+interface Content<Data = any> { content_type?: string; text?: string; data?: Data; bytes?: string; attachment?: string; urgent?: boolean }
 
 interface Delivery<Data = any> extends Content<Data> {
   data: Data;
@@ -32,6 +32,7 @@ interface Delivery<Data = any> extends Content<Data> {
   id: string;
   cursor: number;
   from: Contact;
+  to?: Contact[];
   channel?: string;
   sent_at: string;
   received_at: string;
@@ -52,34 +53,61 @@ interface Message<Data = any> extends Content<Data> {
 }
 
 interface Mayday { cancel?: boolean; text?: string; position?: Position; position_source?: string }
-interface Marker { uid: string; deleted?: boolean; name?: string; remarks?: string; position?: Position }
-interface Person { confidence: number; frame?: number; position?: Position; crop?: string; picture?: string }
+interface Person { confidence: number; probability?: number; frame?: number; position?: Position; picture?: string }
+interface Point { x: number; y: number }
+interface Sender { sender: string; address: string; callsign: string; handheld?: string; team?: string }
 
-interface SurvivorReport {
+interface Sighting extends Sender {
   job_id: string;
-  withdrawn?: boolean;
   image_name?: string;
-  submitted_by?: string;
+  batch?: string;
   detection_count: number;
-  confidence: number;
   position?: Position;
   position_source?: string;
   warnings?: string[];
-  thumbnail?: string;
-  people?: Person[];
+  people: Person[];
+  thumbnail_attachment?: string;
+  crops_attachment?: string;
+  crop_count?: number;
+  captured_at?: string;
+  sent_at: string;
+  withdrawn_at?: string;
 }
 
-interface IncidentResponse {
-  message_ids: string[];
-  sequence?: number;
-  status: string;
-  assignee?: string;
-  assignee_address?: string;
-  text?: string;
-  subject?: string;
+interface Handling { status: string; verdict?: string; assignee?: string; assignee_address?: string }
+interface IncidentAction extends Handling { message_id: string; callsign: string; text?: string; sent_at: string }
+interface Briefing { message_id: string; subject: string; position?: Position; position_source?: string; sender_position?: Position; end_state?: string }
+interface Batch { id: string; incident_count: number; likely_count: number; probability: number; revision: number }
+
+interface Incident extends Sender, Handling {
+  id: string;
+  kind: "mayday" | "survivor" | "marker" | "message" | "reference";
+  state: string;
+  briefing?: Briefing;
   position?: Position;
+  at?: Point;
   position_source?: string;
+  position_at?: string;
+  sender_position?: Position;
+  name?: string;
+  text?: string;
+  latest_text?: string;
+  detection_count?: number;
+  probability?: number;
+  warnings?: string[];
+  sightings?: Sighting[];
+  actions?: IncidentAction[];
+  message_ids?: string[];
+  sent_at: string;
+  received_at: string;
+  ended_at?: string;
+  cursor: number;
+  revision: number;
+  batch?: Batch;
 }
+
+interface Totals { open_survivor_count: number; unreviewed_count: number; likely_count: number; likely_cursor: number; alarm_probability: number }
+interface Alerts extends Totals { maydays: Incident[]; answered: Incident[]; change_count: number; faults?: string[] }
 
 interface Detection extends Person { x_min: number; y_min: number; x_max: number; y_max: number }
 

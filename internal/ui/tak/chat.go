@@ -30,7 +30,7 @@ func (s *session) getRoom(channel string) chatRoom {
 }
 
 func newChatHeader(sender service.Contact, room chatRoom, messageID string) *chat {
-	header := &chat{ID: room.id, Room: room.name, Parent: room.parent, IsGroupOwner: "false", MessageID: messageID, SenderCallsign: sender.Callsign}
+	header := &chat{ID: room.id, Room: room.name, Parent: room.parent, IsGroupOwner: "false", MessageID: messageID, SenderCallsign: formatName(sender)}
 	for _, pair := range [][2]string{{"uid0", getUID(sender)}, {"uid1", room.memberUID}, {"id", room.id}} {
 		header.Group.Attributes = append(header.Group.Attributes, xml.Attr{Name: xml.Name{Local: pair[0]}, Value: pair[1]})
 	}

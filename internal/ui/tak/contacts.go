@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -36,6 +37,10 @@ type announcement struct {
 // getUID returns the UID of a contact. That of a phone ends in its callsign in hexadecimal.
 func getUID(contact service.Contact) string {
 	return strings.TrimSuffix(fmt.Sprintf("%s%s-%x", uidPrefix, contact.ID, contact.Phone), "-")
+}
+
+func formatName(contact service.Contact) string {
+	return incident.FormatName(contact.Callsign, contact.Handheld)
 }
 
 // findContact is the inverse of getUID.
@@ -108,7 +113,7 @@ func (s *session) announceContact(other service.Contact, position *client.Positi
 	outgoing := newEvent(getUID(other), typeRescuer, position, stale.Add(-remaining), remaining)
 	// Of two events with one UID the later time wins, and a position may be older than the contact without one.
 	outgoing.How, outgoing.Time = "m-g", formatTime(now)
-	outgoing.Detail.Contact.value = contact{Callsign: other.Callsign, Endpoint: streamingEndpoint}
+	outgoing.Detail.Contact.value = contact{Callsign: formatName(other), Endpoint: streamingEndpoint}
 	outgoing.Detail.Group.value = membership
 	return s.writeEvent(outgoing)
 }
@@ -125,8 +130,8 @@ func (s *session) resolveAddress(ctx context.Context, name string) string {
 	reports, _ := s.handheld.ListPositions(ctx) // fails only when the session ends
 	var matches []string
 	for _, report := range reports {
-		if name != "" && strings.EqualFold(report.DeviceCallsign, name) {
-			matches = append(matches, report.ID.String())
+		if name != "" && strings.EqualFold(report.DeviceCallsign, name) || formatName(report.Contact) == name {
+			matches = append(matches, report.Address())
 		}
 	}
 	if len(matches) == 1 {

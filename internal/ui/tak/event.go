@@ -22,7 +22,7 @@ const (
 	typeEmergency       = "b-a-o-tbl"
 	typeEmergencyCancel = "b-a-o-can"
 	typeGeofenceAlert   = "b-a-g"
-	typeCasevac         = "b-r-f-h-c"
+	typeCasevac         = client.CoTTypeCasevac
 	typeDelete          = "t-x-d-d"
 	typePing            = "t-x-c-t"
 	typePong            = "t-x-c-t-r"

@@ -19,6 +19,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -31,9 +32,10 @@ const (
 
 // Config holds the settings of a Gateway.
 type Config struct {
-	Handheld *service.Handheld
-	Address  string   // HOST:PORT; the default host is loopback and the default port is a free one
-	Protocol Protocol // empty selects ProtocolTLS
+	Handheld  *service.Handheld
+	Incidents *incident.Log // that of Handheld
+	Address   string        // HOST:PORT; the default host is loopback and the default port is a free one
+	Protocol  Protocol      // empty selects ProtocolTLS
 	// CredentialDirectory is an existing directory for the certificate authority and the data packages.
 	CredentialDirectory string
 	// AllowedClients lists the networks, besides loopback, whose devices may connect.
@@ -46,6 +48,7 @@ type Gateway struct {
 	config                 Config
 	listener               *httpserver.Listener
 	alerts                 alertSet
+	findingUIDs            uidHistory
 	listInterfaceAddresses func() ([]net.Addr, error)
 
 	clients     ordered.Map[*httpserver.Connection, struct{}] // least recently active first
@@ -114,7 +117,7 @@ func (g *Gateway) serveConnection(ctx context.Context, connection *httpserver.Co
 		return
 	}
 	logger.Info("TAK client connected")
-	logger.Info("TAK client disconnected", "cause", newSession(g.config.Handheld, &g.alerts, stream, logger).run(ctx, func() { g.recordActivity(connection) }))
+	logger.Info("TAK client disconnected", "cause", newSession(g, stream, logger).run(ctx, func() { g.recordActivity(connection) }))
 	g.clientMutex.Lock()
 	defer g.clientMutex.Unlock()
 	g.clients.Delete(connection)

@@ -30,7 +30,7 @@ type testDevice struct {
 }
 
 func startGateway(t *testing.T, swarm *inprocess.Swarm, callsign string) string {
-	return serveGateway(t, Config{Handheld: swarm.GetHandheld(callsign), Protocol: ProtocolTCP, Logger: inprocess.Logger})
+	return serveGateway(t, Config{Handheld: swarm.GetHandheld(callsign), Incidents: swarm.Server.GetIncidentLog(swarm.GetHandheld(callsign)), Protocol: ProtocolTCP, Logger: inprocess.Logger})
 }
 
 func serveGateway(t *testing.T, config Config) string {
@@ -96,7 +96,7 @@ func sendContent(t *testing.T, swarm *inprocess.Swarm, to string, content client
 	require.NoError(t, err)
 }
 
-func sendPayload[T client.Mayday | client.Marker](t *testing.T, swarm *inprocess.Swarm, payload T) {
+func sendPayload[T client.Mayday | client.Marker | client.SurvivorReport](t *testing.T, swarm *inprocess.Swarm, payload T) {
 	content, err := client.NewContent(payload)
 	require.NoError(t, err)
 	sendContent(t, swarm, inprocess.Alpha1, content)

@@ -109,7 +109,7 @@ func TestPhoneIsAContactOfItsOwn(t *testing.T) {
 	_, err = phone.SendMessage(t.Context(), client.MessageRequest{To: []string{inprocess.Alpha2}, Content: client.Content{Text: "question"}})
 	require.NoError(t, err)
 	question := second.expect(typeChat)
-	require.Equal(t, "Dr. Ngozi", question.Detail.Chat.SenderCallsign)
+	require.Equal(t, "Dr. Ngozi (Alpha-1)", question.Detail.Chat.SenderCallsign)
 	second.sendChat("m1", question.Detail.Link.value.UID, "answer")
 	page, err := phone.ReadInbox(t.Context(), client.InboxQuery{Wait: inprocess.Timeout})
 	require.NoError(t, err)

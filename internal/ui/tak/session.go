@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -39,10 +40,12 @@ type device struct{ uid, teamColor string }
 
 // session is one TAK connection.
 type session struct {
-	handheld   service.User
-	alerts     *alertSet
-	connection net.Conn
-	logger     *slog.Logger
+	handheld    service.User
+	incidents   *incident.Log
+	alerts      *alertSet
+	findingUIDs *uidHistory
+	connection  net.Conn
+	logger      *slog.Logger
 
 	device     atomic.Pointer[device]
 	identified chan struct{} // closed by the first position event
@@ -55,9 +58,6 @@ type session struct {
 	announcements     map[string]announcement
 	announcementMutex sync.Mutex
 
-	// latestMaydays holds each sender's latest mayday until it is cancelled. It belongs to forwardInbox.
-	latestMaydays map[service.Contact]*activeMayday
-
 	sends          chan pendingSend
 	hasSendFailed  atomic.Bool // makes the reader forget what it has relayed
 	receiptWaiters errgroup.Group
@@ -68,10 +68,10 @@ type session struct {
 	refused     map[string]bool           // the type and UID of each event that the device was told is not relayed
 }
 
-func newSession(handheld *service.Handheld, alerts *alertSet, connection net.Conn, logger *slog.Logger) *session {
+func newSession(g *Gateway, connection net.Conn, logger *slog.Logger) *session {
 	s := &session{
-		handheld: service.User{Handheld: handheld}, alerts: alerts, connection: connection, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
-		latestMaydays: map[service.Contact]*activeMayday{},
+		handheld: service.User{Handheld: g.config.Handheld}, incidents: g.config.Incidents, alerts: &g.alerts, findingUIDs: &g.findingUIDs,
+		connection: connection, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
 		announcements: map[string]announcement{}, relayed: map[string]relayedContent{}, refused: map[string]bool{},
 	}
 	s.device.Store(&device{teamColor: defaultTeamColor})
@@ -93,7 +93,7 @@ func (s *session) run(ctx context.Context, recordActivity func()) error {
 			return nil
 		}
 		tasks.Go(func() error { return s.forwardPositions(ctx) })
-		return s.forwardInbox(ctx)
+		return s.forwardMessages(ctx)
 	})
 	err := tasks.Wait()
 	_ = s.receiptWaiters.Wait() // they fail only because the session has ended

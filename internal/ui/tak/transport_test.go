@@ -82,7 +82,7 @@ func dialTLS(t *testing.T, address string, config *tls.Config) *testDevice {
 func newTLSGatewayConfig(t *testing.T) (*inprocess.Swarm, Config) {
 	t.Parallel()
 	swarm := inprocess.Start(t, inprocess.Options{})
-	return swarm, Config{Handheld: swarm.GetHandheld(inprocess.Alpha1), CredentialDirectory: t.TempDir(), Logger: inprocess.Logger}
+	return swarm, Config{Handheld: swarm.GetHandheld(inprocess.Alpha1), Incidents: swarm.Server.GetIncidentLog(swarm.GetHandheld(inprocess.Alpha1)), CredentialDirectory: t.TempDir(), Logger: inprocess.Logger}
 }
 
 func TestEachDataPackageConnectsAndRelaysChat(t *testing.T) {

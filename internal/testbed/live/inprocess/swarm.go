@@ -68,6 +68,7 @@ type Options struct {
 type Swarm struct {
 	Options  Options // applied by the next Restart
 	Service  *service.Service
+	Server   *api.Server
 	Endpoint client.Endpoint
 
 	t         testing.TB
@@ -118,7 +119,7 @@ func (s *Swarm) Restart() {
 		AuthorityFile: filepath.Join(s.directory, "authority.pem"), Logger: Logger,
 	})
 	require.NoError(s.t, err)
-	s.Endpoint = client.Endpoint{URL: server.GetURL(), Token: token}
+	s.Server, s.Endpoint = server, client.Endpoint{URL: server.GetURL(), Token: token}
 
 	ctx, cancel := context.WithCancel(context.Background())
 	results := make(chan error)

@@ -51,7 +51,7 @@ func newHandheldRole(p *process) (role, error) {
 			config.Members[index].Presence = node.Presence
 		}
 		h.service = service.New(config)
-		return h, h.serveAPI(config.Members)
+		return h, h.serveAPI()
 	}
 	observer := workload.NewObserver(h.getDriver)
 	config.Observer, config.Imaging = observer, h.drivers[0].Imaging

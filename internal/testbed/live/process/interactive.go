@@ -11,12 +11,11 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/ui/api"
 	"github.com/vuhara/swarmnet/internal/ui/console"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 	"github.com/vuhara/swarmnet/internal/ui/tak"
 )
 
 // serveAPI serves the HTTP API and the web pages of the process's handhelds until the process stops.
-func (h *handheldRole) serveAPI(members []service.Member) error {
+func (h *handheldRole) serveAPI() error {
 	p := h.process
 	server, err := api.Listen(api.Config{
 		Service: h.service, Address: p.APIAddress, Token: p.Interactive.Token, Logger: p.logger,
@@ -27,25 +26,23 @@ func (h *handheldRole) serveAPI(members []service.Member) error {
 	}
 	for index, node := range h.nodes {
 		if node.Telemetry != nil {
-			console.New(console.Config{
-				Loop: p.loop, Telemetry: node.Telemetry, Inbox: node.Messages, Store: members[index].Store,
-				Handheld: h.service.GetHandhelds()[index], Logger: p.logger, Controls: Controls{p},
-			}).Register(server)
+			handheld := h.service.GetHandhelds()[index]
+			console.Register(server, console.Config{Loop: p.loop, Telemetry: node.Telemetry, Handheld: handheld, Incidents: server.GetIncidentLog(handheld), Controls: Controls{p}})
 		}
 	}
 	p.apiURL = server.GetURL()
 	go func() { p.stopOnError(server.Serve(p.ctx)) }()
-	return h.serveTAK()
+	return h.serveTAK(server)
 }
 
 // serveTAK gives the first two handhelds of the swarm a TAK gateway each, so that two clients can talk.
-func (h *handheldRole) serveTAK() error {
+func (h *handheldRole) serveTAK(server *api.Server) error {
 	p := h.process
 	for index, handheld := range h.service.GetHandhelds() {
 		if !p.Interactive.HasTAK || p.Self.First.Index()+index >= 2 {
 			break
 		}
-		config := tak.Config{Handheld: handheld, Address: "127.0.0.1:0", CredentialDirectory: p.Interactive.TAKDirectory, Logger: p.logger}
+		config := tak.Config{Handheld: handheld, Incidents: server.GetIncidentLog(handheld), Address: "127.0.0.1:0", CredentialDirectory: p.Interactive.TAKDirectory, Logger: p.logger}
 		if config.CredentialDirectory == "" {
 			config.Protocol = tak.ProtocolTCP
 		}

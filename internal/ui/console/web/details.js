@@ -1,74 +1,52 @@
 // One incident in full, and the commander's actions on it.
 
-import { createKey, formatQuery, requestJSON } from "/assets/api.js";
 import { openConversation } from "/assets/chat.js";
-import { getTitle, searchAddresses } from "/assets/contacts.js";
+import { foldText, getTitle, searchAddresses } from "/assets/contacts.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { describeProgress, formatMissing, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
-import { outboxPoller } from "/assets/handheld.js";
-import { createLocation, createPeople } from "/assets/people.js";
+import { describeProgress, formatMissing, formatName, formatProbability, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
+import { createLocation, createSenderLocation, createSightingPeople } from "/assets/people.js";
 import { onChange, scheduleRender, state } from "/assets/state.js";
-import { getPictureURL } from "/assets/viewer.js";
-import { createActionButton, createLabel, createWarnings } from "/assets/widgets.js";
+import { createActionButton, createLabel, createWarnings, runAction } from "/assets/widgets.js";
 import { formatHandling, formatPositionAge, formatTitle } from "./format.js";
+import { selectIncident, selection, sendResponse } from "./listing.js";
 import { map } from "./map.js";
-import { selectIncident, swarm, viewPoller } from "./swarm.js";
+import { loadSessionValue, saveSessionValue } from "./session.js";
 
 const MAX_ASSIGNEE_CHOICES = 6;
 
-/** @type {Map<string, {answer: string, assignee: string}>} what was typed for each incident */
-const drafts = new Map();
-/** @type {Map<string, string>} the idempotency key of each request that has not succeeded */
-const requestKeys = new Map();
+/** @typedef {{answer: string, assignee: string}} Draft */
+/** @typedef {{status: string, assignee?: string, verdict?: string}} Response */
+
+/** @type {Record<string, Draft | undefined>} what was typed for each incident */
+const drafts = loadSessionValue("drafts", {});
+/** @param {Incident} incident */
+const getDraft = ({ id }) => drafts[id] ?? { answer: "", assignee: "" };
+
+/** @param {Incident} incident @param {Draft} [draft] */
+function saveDraft({ id }, draft) {
+  drafts[id] = draft;
+  saveSessionValue("drafts", drafts);
+  scheduleRender();
+}
 
 /** @param {Incident} incident */
 export function openIncident(incident) {
-  selectIncident(incident);
+  selectIncident(incident.id, incident);
   if (incident.at) map.focus(incident.at);
   map.reveal();
 }
 
-/**
- * Sends a response. It fails if a message that the page has not shown has changed the incident.
- * @param {Incident} incident
- * @param {{status: string, assignee?: string, text?: string}} response
- */
-async function sendResponse(incident, response) {
-  const body = JSON.stringify({ incident: incident.id, assignee: incident.assignee_address, latest_message_id: incident.message_ids?.at(-1), ...response });
-  const key = requestKeys.get(body) ?? createKey();
-  requestKeys.set(body, key);
-  const updated = await requestJSON("/v1/console/responses", { method: "POST", headers: { "Idempotency-Key": key }, body });
-  requestKeys.delete(body);
-  if (swarm.selectedIncident?.id === incident.id) selectIncident(updated);
-  viewPoller.refresh();
-  outboxPoller.refresh();
-}
-
 /** @param {Incident} incident */
-const getAcknowledgedStatus = (incident) => (incident.assignee ? "assigned" : "acknowledged");
-
-/** @param {Incident} incident */
-export function createAcknowledgeButton(incident) {
-  return createActionButton("Acknowledge", () => sendResponse(incident, { status: getAcknowledgedStatus(incident) }), { key: `acknowledge ${incident.id}`, style: "small" });
-}
-
-/** @param {Incident} incident */
-export const createIncidentLocation = (incident) => createLocation(incident.position, incident.position_source, "", formatPositionAge(incident));
-
-/** @param {Person[]} people */
-export function createSightingCrops(people) {
-  return createPeople(people, ({ picture }) => {
-    const src = picture && getPictureURL(`/v1/console/picture?${formatQuery({ id: picture })}`);
-    return src && createNode("img", { src, alt: "Possible survivor" });
-  });
+export function createIncidentLocation(incident) {
+  return [createSenderLocation(incident.sender_position), createLocation(incident.position, incident.position_source, "", formatPositionAge(incident))];
 }
 
 /** @param {Sighting} sighting */
 function createSighting(sighting) {
   const withdrawal = sighting.withdrawn_at && `withdrawn at ${formatTime(sighting.withdrawn_at)}`;
   return createNode(`div.sighting.${withdrawal ? "withdrawn" : ""}`, {},
-    createNode("p", {}, joinParts(sighting.image_name, sighting.callsign, formatTime(sighting.sent_at), withdrawal)),
-    createSightingCrops(sighting.people),
+    createNode("p", {}, joinParts(sighting.image_name, formatName(sighting), sighting.captured_at ? `taken ${formatTime(sighting.captured_at)}` : formatTime(sighting.sent_at), withdrawal)),
+    createSightingPeople(sighting),
     !sighting.people.some(({ position }) => isPosition(position)) && createLocation(sighting.position, sighting.position_source),
     createWarnings(sighting.warnings));
 }
@@ -82,45 +60,67 @@ function createAction(action) {
     sent && [createLabel(describeProgress(sent)), createNode("p.muted", {}, formatMissing(sent))]);
 }
 
-/** The typed answer goes with whichever action is taken. @param {Incident} incident */
+/** The typed answer goes with whichever action is taken. @param {Incident} incident @param {Response} response */
+async function sendWithAnswer(incident, response) {
+  const draft = drafts[incident.id];
+  await sendResponse(incident, { ...response, text: draft?.answer.trim() });
+  if (drafts[incident.id] === draft) saveDraft(incident);
+}
+
+/** @param {Incident} incident */
+function listAssignees(incident) {
+  const query = getDraft(incident).assignee.trim();
+  return query ? searchAddresses(query).filter((address) => address !== "all").slice(0, MAX_ASSIGNEE_CHOICES) : [];
+}
+
+/** @param {Incident} incident @param {keyof Draft} name @param {string} label @param {() => unknown} submitField is called by Enter */
+function createField(incident, name, label, submitField) {
+  const submit = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    if (getDraft(incident)[name].trim()) submitField();
+  };
+  return createNode("form", { submit }, createNode("input", {
+    value: getDraft(incident)[name], placeholder: label, "aria-label": label, maxlength: 300, autocomplete: "off", dir: "auto", enterkeyhint: "send",
+    input: ({ target }) => saveDraft(incident, { ...getDraft(incident), [name]: target.value }),
+  }));
+}
+
+/** @param {Incident} incident */
 function createActions(incident) {
-  const draft = drafts.get(incident.id) ?? { answer: "", assignee: "" };
-  /** @param {"answer" | "assignee"} name @param {string} label */
-  const createField = (name, label) => createNode("input", {
-    value: draft[name], placeholder: label, "aria-label": label, maxlength: 300, autocomplete: "off", dir: "auto",
-    input: ({ target }) => {
-      drafts.set(incident.id, { ...(drafts.get(incident.id) ?? draft), [name]: target.value });
-      scheduleRender();
-    },
-  });
-  /** @param {string} label @param {{status: string, assignee?: string}} response */
-  const createButton = (label, response) => createActionButton(label, async () => {
-    await sendResponse(incident, { ...response, text: drafts.get(incident.id)?.answer.trim() });
-    drafts.delete(incident.id);
-  }, { key: `${label} ${incident.id}` });
-  const choices = draft.assignee.trim() ? searchAddresses(draft.assignee).filter((address) => address !== "all").slice(0, MAX_ASSIGNEE_CHOICES) : [];
+  const getKey = (/** @type {Response} */ response) => incident.id + JSON.stringify(response);
+  const runResponse = (/** @type {Response} */ response) => runAction(getKey(response), () => sendWithAnswer(incident, response));
+  /** @param {string} label @param {Response} response */
+  const createButton = (label, response) => createActionButton(label, () => sendWithAnswer(incident, response), { key: getKey(response), style: response.assignee ? "" : "guarded" });
   const isClosed = incident.status === "closed";
+  const answer = { status: isClosed ? "closed" : "acknowledged" };
+  const assignUnambiguous = () => {
+    const [address, ...others] = listAssignees(incident);
+    if (address && (others.length === 0 || foldText(getTitle(address)) === foldText(getDraft(incident).assignee))) runResponse({ status: "assigned", assignee: address });
+  };
   return [
-    createField("answer", "Answer to the sender"),
+    incident.kind === "survivor" && !isClosed && !incident.verdict && createNode("div.row.wrap", {},
+      createButton("Person", { status: "acknowledged", verdict: "person" }), createButton("Not a person", { status: "closed", verdict: "not_person" })),
+    createField(incident, "answer", "Answer to the sender", () => runResponse(answer)),
     createNode("div.row.wrap", {},
-      createButton(isClosed ? "Reopen" : incident.status === "new" ? "Acknowledge" : "Send answer", { status: getAcknowledgedStatus(incident) }),
-      !isClosed && createButton("Close incident", { status: "closed" }),
+      createButton(incident.status === "new" ? "Acknowledge" : "Send answer", answer),
+      isClosed ? createButton("Reopen", { status: "acknowledged" }) : createButton("Close incident", { status: "closed" }),
       createNode("button", { click: () => openConversation(incident.address) }, "Message")),
-    createField("assignee", "Assign to a rescuer or team"),
-    createNode("div.row.wrap", {}, choices.map((address) => createButton(`Assign ${getTitle(address)}`, { status: "assigned", assignee: address }))),
+    createField(incident, "assignee", "Assign to a rescuer or team", assignUnambiguous),
+    createNode("div.row.wrap", {},
+      listAssignees(incident).map((address) => createButton(`Assign ${getTitle(address)}`, { status: "assigned", assignee: address })),
+      incident.assignee && !isClosed && createButton("Release the assignee", { status: "acknowledged", assignee: "" })),
   ];
 }
 
 function renderDetails() {
-  const selected = swarm.selectedIncident;
-  // A pinned incident arrives with every view, and has the newer last known position.
-  const incident = swarm.view?.pinned.find(({ id, revision }) => id === selected?.id && revision >= selected.revision) ?? selected;
+  const { incident } = selection;
   getElement("details").hidden = !incident;
   render(getElement("details"), incident && createNode("article.card", { key: incident.id },
     createNode("div.row", {},
       createNode("h3.grow", {}, formatTitle(incident)),
-      createNode("button.small", { "aria-label": "Hide the details", click: () => selectIncident(null) }, "✕")),
+      createNode("button.small", { "aria-label": "Hide the details", click: () => selectIncident("") }, "✕")),
     incident.text && createNode("p.text", {}, incident.text),
+    incident.kind === "survivor" && createNode("p", {}, formatProbability(incident)),
     createIncidentLocation(incident),
     createNode("p.muted", {}, formatHandling(incident)),
     incident.kind !== "marker" && createActions(incident),
@@ -128,5 +128,4 @@ function renderDetails() {
     incident.sightings?.map(createSighting)));
 }
 
-map.onIncidentClick = selectIncident;
 onChange(renderDetails);

@@ -1,6 +1,8 @@
 // Draws the layers of the map. Each function takes a context, the viewport and the latest view.
 
+import { formatName } from "/assets/format.js";
 import { getRoundStep } from "./canvas.js";
+import { isLikely } from "./format.js";
 import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, INCIDENT_KINDS, LINK_CLASSES, MUTED_COLOR } from "./style.js";
 
 /** @typedef {CanvasRenderingContext2D} Context */
@@ -156,15 +158,39 @@ export function drawFindings(context, viewport, view) {
   }
 }
 
+/** @param {Context} context @param {Viewport} viewport @param {SearchedGround} searched */
+export function drawSearchedGround(context, viewport, { image, bounds: { left, right, bottom, top } }) {
+  context.imageSmoothingEnabled = (right - left) * viewport.scale < image.width; // a reduction must not skip a narrow gap
+  context.drawImage(image, viewport.toScreenX(left), viewport.toScreenY(top), (right - left) * viewport.scale, (top - bottom) * viewport.scale);
+}
+
+/**
+ * Draws the most probable last. A cluster of several incidents shows their number.
+ * @param {Context} context @param {Viewport} viewport @param {Cluster[]} clusters
+ */
+export function drawClusters(context, viewport, clusters) {
+  Object.assign(context, { textAlign: "center", textBaseline: "middle" });
+  for (const cluster of clusters.filter(({ at }) => isVisible(viewport, viewport.toScreen(at))).reverse()) {
+    const { color, symbol } = INCIDENT_KINDS[cluster.kind === "survivor" && !isLikely(cluster) ? "unlikely" : cluster.kind];
+    const [x, y] = viewport.toScreen(cluster.at);
+    const label = cluster.count === 1 ? symbol : cluster.count < 1000 ? String(cluster.count) : `${Math.floor(cluster.count / 1000)}k`;
+    traceCircle(context, [x, y], 5 + 2.2 * label.length);
+    context.fillStyle = color;
+    context.fill();
+    context.fillStyle = GAP_COLOR;
+    context.fillText(label, x, y + 1);
+  }
+}
+
 /**
  * Draws maydays last, so that nothing covers them.
  * @param {Context} context @param {Viewport} viewport @param {Incident[]} incidents
  */
 export function drawIncidents(context, viewport, incidents) {
-  for (const selected of ["marker", "message", "survivor", "mayday"]) {
+  for (const selected of ["message", "mayday"]) {
     const { color, symbol } = INCIDENT_KINDS[selected];
     const isMayday = selected === "mayday";
-    for (const { kind, at, callsign } of incidents) {
+    for (const { kind, at, callsign, handheld } of incidents) {
       if (kind !== selected || !at || !isVisible(viewport, viewport.toScreen(at))) continue;
       const [x, y] = viewport.toScreen(at);
       traceCircle(context, [x, y], isMayday ? 10 : 7);
@@ -173,7 +199,7 @@ export function drawIncidents(context, viewport, incidents) {
       context.fillStyle = isMayday ? "#ffffff" : GAP_COLOR;
       context.fillText(symbol, x, y + 1);
       const [offset, align] = x < viewport.width / 2 ? [14, "left"] : [-14, "right"];
-      if (isMayday) drawLabel(context, `MAYDAY ${callsign}`, x + offset, y, "#ffd7d9", align);
+      if (isMayday) drawLabel(context, `MAYDAY ${formatName({ callsign, handheld })}`, x + offset, y, "#ffd7d9", align);
     }
   }
 }

@@ -54,6 +54,11 @@ function describeRow(drone, commonVersion) {
   return { drone, cells, note, needsAttention: Boolean(drone.faults) || cells.some(([, isAlarm]) => isAlarm) };
 }
 
+/** @param {MapView} view */
+function formatTelemetry({ samples, budget_bytes_per_s: budget, interval_s: interval }) {
+  return `Drones report every ${interval} s, which takes ${formatNumber((samples.at(-1)?.bytes_per_s ?? 0) / 1000)} of ${formatNumber(budget / 1000)} KB/s.`;
+}
+
 function renderFleet() {
   const { drones = [], unheard_drones: unheardIDs = [] } = swarm.view ?? {};
   const commonVersion = findCommonVersion(drones);
@@ -62,6 +67,7 @@ function renderFleet() {
   if (!getElement("fleet").offsetParent) return;
   render(getElement("fleet"),
     createNode("p.muted", {}, isCurrent() ? `Version ${commonVersion}, unless a row names another.` : "No current reports. This is the last known state."),
+    isCurrent() && swarm.view && createNode("p.muted", {}, formatTelemetry(swarm.view)),
     createNode("table", {},
       createNode("thead", {}, createNode("tr", {}, ["Drone", "State", "Battery", "GPS", "Free disk"].map((name) => createNode("th", {}, name)))),
       unheardIDs.map((id) => createNode("tbody", { key: id }, createNode("tr", {}, createNode("th", {}, id), createNode("td.alarm", { colspan: 4 }, "never reported")))),

@@ -1,27 +1,30 @@
 // Wording that the map and the lists share.
 
-import { formatAge, formatCount, formatPercent, formatStatus, formatTime, joinParts } from "/assets/format.js";
+import { formatAge, formatCount, formatFinding, formatName, formatPercent, formatProbability, formatStatus, formatTime, joinParts } from "/assets/format.js";
 import { DRONE_STATES } from "./style.js";
-import { getAgeSeconds, getViewAgeSeconds } from "./swarm.js";
+import { getAgeSeconds, getViewAgeSeconds, swarm } from "./swarm.js";
 
 // A report that took longer than this to arrive also shows when it was sent.
 const DELAY_THRESHOLD_SECONDS = 30;
 
 /** @param {number} value */
 export const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
-/** @param {{callsign: string, team?: string}} contact */
-export const formatSender = ({ callsign, team }) => (team ? `${callsign} (${team})` : callsign);
+/** @param {{callsign: string, handheld?: string, team?: string}} contact */
+export const formatSender = ({ callsign, handheld, team }) => formatName({ callsign, handheld: [handheld, team].filter(Boolean).join(", ") });
 /** @param {number} seconds as the view gives it */
 export const formatReportAge = (seconds) => `reported ${formatAge(seconds + getViewAgeSeconds())}`;
-/** @param {Incident} incident */
-export const isOpen = ({ state, status }) => state === "active" && status !== "closed";
+/** @param {{probability?: number, verdict?: string}} finding */
+export const isLikely = ({ probability = 0, verdict }) => verdict === "person" || probability >= (swarm.view?.alarm_probability ?? 0);
+/** @param {number} squareMetres */
+export const formatArea = (squareMetres) => (squareMetres < 1e6 ? `${formatNumber(squareMetres / 1e4)} ha` : `${formatNumber(squareMetres / 1e6)} km²`);
 
 /** @param {Incident} incident */
 export function formatTitle(incident) {
   return {
     mayday: `Mayday from ${formatSender(incident)}`,
     message: `Urgent from ${formatSender(incident)}`,
-    survivor: formatCount(incident.detection_count ?? 0, "possible survivor"),
+    survivor: formatFinding(incident),
+    reference: "",
     marker: `Marker ${incident.name ?? ""} from ${formatSender(incident)}`,
   }[incident.kind];
 }
@@ -29,8 +32,7 @@ export function formatTitle(incident) {
 /** @param {Incident} incident */
 export function formatText(incident) {
   if (incident.kind !== "survivor") return incident.text ?? "";
-  const count = incident.sightings?.length ?? 0;
-  return joinParts(formatPercent(incident.confidence ?? 0), formatSender(incident), incident.name, count > 1 && `${count} sightings`, ...(incident.warnings ?? []));
+  return joinParts(formatProbability(incident), formatSender(incident), incident.name, ...(incident.warnings ?? []));
 }
 
 /** Returns the incident's status or end, and its age. @param {Incident} incident */

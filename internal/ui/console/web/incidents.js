@@ -1,65 +1,99 @@
-// The pinned maydays and urgent messages, and the filtered list of all incidents.
+// The filtered list of all incidents. A batch of findings is one entry until it is opened.
 
-import { setAlarms } from "/assets/alarm.js";
-import { formatQuery, requestBlob } from "/assets/api.js";
+import { formatQuery, requestBlob, requestJSON } from "/assets/api.js";
 import { createNode, getElement, getInput, render } from "/assets/dom.js";
+import { formatBatch } from "/assets/format.js";
+import { isOpen } from "/assets/incidents.js";
+import { createSightingPeople, listSightings } from "/assets/people.js";
 import { onChange } from "/assets/state.js";
-import { createActionButton, createPager } from "/assets/widgets.js";
-import { createAcknowledgeButton, createIncidentLocation, createSightingCrops, openIncident } from "./details.js";
-import { formatHandling, formatText, formatTitle, isOpen } from "./format.js";
+import { createActionButton, createOffsetPager } from "/assets/widgets.js";
+import { createIncidentLocation, openIncident } from "./details.js";
+import { formatHandling, formatNumber, formatSender, formatText, formatTitle, isLikely } from "./format.js";
+import { PAGE_LENGTH, holdListing, listing, refreshIncidents, selectIncidents, sendResponse } from "./listing.js";
+import { openReview } from "./review.js";
 import { INCIDENT_KINDS, MUTED_COLOR } from "./style.js";
-import { listing, selectIncidents, swarm } from "./swarm.js";
+import { swarm } from "./swarm.js";
 
 const DOWNLOAD_LIFETIME_MS = 60_000;
+const EXPORT_FILES = { GeoJSON: "incidents.geojson", CSV: "incidents.csv", "People and footprints": "search.geojson" };
 
 /** @param {Incident} incident */
-function createIncidentCard(incident) {
-  const color = isOpen(incident) ? INCIDENT_KINDS[incident.kind].color : MUTED_COLOR;
-  const sighting = incident.sightings?.find(({ withdrawn_at }) => !withdrawn_at);
-  return createNode(`article.entry.${isOpen(incident) ? incident.status : ""}`, { key: incident.id, style: { "--entry-color": color } },
+function getEntryStyle(incident) {
+  return { "--entry-color": isOpen(incident) ? INCIDENT_KINDS[incident.kind === "survivor" && !isLikely(incident) ? "unlikely" : incident.kind].color : MUTED_COLOR };
+}
+
+/** Puts the first crop of a finding beside lines. @param {Incident} incident @param {Children[]} lines */
+function createBody(incident, ...lines) {
+  const [sighting] = listSightings(incident);
+  return createNode("div.body", {}, sighting && createSightingPeople(sighting, { isPreview: true }), createNode("div.grow", {}, lines));
+}
+
+/** @param {Incident} incident */
+export function createIncidentCard(incident) {
+  const needsAcknowledgement = isOpen(incident) && incident.kind !== "marker" && incident.status === "new";
+  return createNode(`article.entry.${isOpen(incident) ? incident.status : ""}`, { key: incident.id, style: getEntryStyle(incident) },
     createNode("div.row", {},
       createNode("button.link.grow", { click: () => openIncident(incident) }, formatTitle(incident)),
-      isOpen(incident) && incident.kind !== "marker" && incident.status === "new" && createAcknowledgeButton(incident)),
-    formatText(incident) && createNode("p.text", {}, formatText(incident)),
-    sighting && createSightingCrops(sighting.people.slice(0, 4).map(({ confidence, picture }) => ({ confidence, picture }))),
-    createIncidentLocation(incident),
-    createNode("p.muted", {}, formatHandling(incident)));
+      needsAcknowledgement && createActionButton("Acknowledge", () => sendResponse(incident, { status: "acknowledged" }), { key: `acknowledge ${incident.id}`, style: "small.guarded" })),
+    createBody(incident, formatText(incident) && createNode("p.text", {}, formatText(incident)), createIncidentLocation(incident), createNode("p.muted", {}, formatHandling(incident))));
 }
 
-/** The ID changes with each repeated mayday. @param {Incident} incident */
-const getAlarmID = (incident) => incident.message_ids?.at(-1) ?? incident.id;
-let newestPinnedID = "";
-
-function renderPinned() {
-  const { pinned = [], omitted_message_count: omittedCount = 0 } = swarm.view ?? {};
-  const container = getElement("pinned");
-  render(container, pinned.map(createIncidentCard), omittedCount && createNode("p.muted", {}, `${omittedCount} more urgent messages are among the incidents.`));
-  const unacknowledged = pinned.filter(({ status }) => status === "new");
-  const newestID = unacknowledged.length ? getAlarmID(unacknowledged[0]) : "";
-  if (newestID && newestID !== newestPinnedID) container.scrollTop = 0;
-  newestPinnedID = newestID;
-  setAlarms(unacknowledged.map((incident) => ({ id: getAlarmID(incident), title: formatTitle(incident), text: incident.text, isEmergency: incident.kind === "mayday" })));
+/** Findings that arrive while the question is open stay open. @param {Batch} batch */
+async function closeBatch({ id, revision }) {
+  const query = formatQuery({ batch: id, status: "open", before: revision + 1, group: "batch", limit: 1 });
+  /** @type {{incidents: Incident[]}} the filter may hide some of the batch */
+  const { incidents: [first] } = await requestJSON(`/v1/console/incidents?${query}`);
+  if (!first || !confirm(`Close ${first.batch ? `all ${first.batch.incident_count} open findings of this batch? ${formatBatch(first.batch)}.` : "the last open finding of this batch?"}`)) return;
+  await requestJSON("/v1/console/batch-closures", { method: "POST", body: JSON.stringify({ batch: id, revision }) });
+  refreshIncidents();
 }
 
-/** @param {string} format */
-async function downloadIncidents(format) {
-  const href = URL.createObjectURL(await requestBlob(`/v1/console/incidents.${format}?${formatQuery(listing.filter)}`));
-  Object.assign(document.createElement("a"), { href, download: `incidents.${format}` }).click();
+/** @param {Incident} incident @param {Batch} batch */
+function createBatchCard(incident, batch) {
+  return createNode("article.entry.batch", { key: batch.id, style: getEntryStyle({ ...incident, probability: batch.probability }) },
+    createNode("button.link", { click: () => selectIncidents({ batch: batch.id }) }, `Batch of ${formatNumber(batch.incident_count)} findings from ${formatSender(incident)}`),
+    createBody(incident,
+      createNode("p", {}, formatBatch(batch)),
+      createNode("div.row.wrap", {},
+        createNode("button.small", { click: () => openReview({ batch: batch.id }) }, "Review"),
+        createActionButton("Close all", () => closeBatch(batch), { key: `close ${batch.id}`, style: "small" }))));
+}
+
+/** @param {string} fileName */
+async function downloadExport(fileName) {
+  const href = URL.createObjectURL(await requestBlob(`/v1/console/${fileName}?${formatQuery(listing.filter)}`));
+  Object.assign(document.createElement("a"), { href, download: fileName }).click();
   setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_LIFETIME_MS);
+}
+
+async function requestCatchUp() {
+  if (confirm("Ask every handheld to send its open incidents again? This takes airtime, and helps only if this command post has lost data.")) {
+    await requestJSON("/v1/console/catch-up", { method: "POST" });
+  }
 }
 
 function renderIncidents() {
   const list = getElement("incidents");
-  const isFiltered = Object.values(listing.filter).some(Boolean) || listing.before;
-  const showPage = (/** @type {string} */ before) => {
-    selectIncidents({}, before);
+  const { batch, bounds } = listing.filter;
+  const showPage = (/** @type {number} */ offset) => {
+    selectIncidents({}, offset);
     getElement("incident-filters").scrollIntoView({ block: "nearest" });
   };
-  list.dataset.empty = listing.incidents && !swarm.error ? `No incident ${isFiltered ? "matches" : "has arrived"}.` : "Not known: no data.";
-  render(list, listing.incidents?.map(createIncidentCard), createPager(listing, showPage));
-  render(getElement("exports"), ["GeoJSON", "CSV"].map((name) => createActionButton(name, () => downloadIncidents(name.toLowerCase()), { style: "small" })));
+  list.dataset.empty = listing.incidents && !swarm.error ? `No incident ${Object.values({ ...listing.filter, order: "" }).some(Boolean) ? "matches" : "has arrived"}.` : "Not known: no data.";
+  render(getElement("incident-scope"), (batch || bounds)
+    && createNode("button.small", { "aria-pressed": "true", click: () => selectIncidents({ batch: "", bounds: "" }) }, `Only one ${batch ? "batch" : "area of the map"} ✕`));
+  render(list,
+    listing.incidents?.map((incident) => (incident.batch ? createBatchCard(incident, incident.batch) : createIncidentCard(incident))),
+    createOffsetPager(listing, PAGE_LENGTH, showPage));
+  render(getElement("exports"),
+    Object.entries(EXPORT_FILES).map(([label, fileName]) => createActionButton(label, () => downloadExport(fileName), { style: "small" })),
+    createActionButton("Ask all handhelds for open incidents", requestCatchUp, { style: "small" }));
 }
 
-for (const name of ["kind", "status", "q"]) getInput(`filter-${name}`).addEventListener("input", () => selectIncidents({ [name]: getInput(`filter-${name}`).value }));
-onChange(renderPinned);
+for (const name of /** @type {const} */ (["kind", "status", "order", "min_probability", "q"])) {
+  const input = getInput(`filter-${name}`);
+  input.value = listing.filter[name];
+  input.addEventListener("input", () => selectIncidents({ [name]: input.value }));
+}
+for (const type of ["pointermove", "pointerdown", "wheel"]) getElement("incidents").addEventListener(type, holdListing, { passive: true });
 onChange(renderIncidents);

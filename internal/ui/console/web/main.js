@@ -3,21 +3,27 @@
 import "/assets/tabs.js";
 import "./charts.js";
 import "./fleet.js";
-import "./incidents.js";
+import "./pinned.js";
 import "./search.js";
 import "./testbed.js";
 import { isSoundEnabled } from "/assets/alarm.js";
-import { isTokenRefused } from "/assets/api.js";
+import { isTokenRefused, saveFragmentToken } from "/assets/api.js";
+import { saveUnread } from "/assets/conversations.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { formatAge } from "/assets/format.js";
 import { connectHandheld } from "/assets/handheld.js";
-import { followInbox, inbox } from "/assets/inbox.js";
+import { followInbox } from "/assets/inbox.js";
+import { lookupPoller } from "/assets/incidents.js";
 import { flushUnsent } from "/assets/outgoing.js";
 import { onChange, state } from "/assets/state.js";
-import { formatNumber } from "./format.js";
+import { formatArea, formatNumber } from "./format.js";
+import { listingPoller, selectionPoller } from "./listing.js";
+import { clusterPoller, getSearchedGround, searchedGroundPoller } from "./map.js";
+import { reviewPoller } from "./review.js";
 import { DRONE_STATES } from "./style.js";
-import { getViewAgeSeconds, startPolling, swarm } from "./swarm.js";
+import { countUrgentMessages, getViewAgeSeconds, swarm, viewPoller } from "./swarm.js";
 
+const POLL_INTERVAL_MS = 1000;
 const UNKNOWN = "unknown";
 const ON_TIME_WINDOW_SECONDS = 60;
 const ON_TIME_TARGET_PERCENT = 99;
@@ -27,18 +33,20 @@ function listFigures(view) {
   const maydayCount = view?.pinned.filter(({ kind }) => kind === "mayday").length;
   const reportingCount = view?.drones.filter((drone) => DRONE_STATES[drone.state].isFresh).length ?? 0;
   const onTimePercent = view?.recent_job_count ? Math.floor((100 * view.on_time_job_count) / view.recent_job_count) : NaN;
-  const [messageRate, byteRate] = [view?.samples.at(-1)?.messages_per_s, view?.samples.at(-1)?.bytes_per_s];
+  const messageRate = view?.samples.at(-1)?.messages_per_s;
   const heard = view?.heard_drone_count ? view : null;
   const onTime = view?.recent_job_count ? `${onTimePercent}% of ${formatNumber(view.recent_job_count)}` : !view?.is_collecting && "no scans";
   const onTimePeriod = view?.recent_duration_s && view.recent_duration_s < ON_TIME_WINDOW_SECONDS ? `${Math.ceil(view.recent_duration_s)} s` : "minute";
+  const searched = getSearchedGround();
   return [
     ["drone", "Drones reporting", view && `${formatNumber(reportingCount)} of ${formatNumber(view.drone_count)}`],
     ["handheld", "Rescuers in contact", heard && `${formatNumber(heard.contact_count)} of ${formatNumber(heard.handheld_count)}`],
     ["mayday", "Open maydays", (heard || maydayCount) && String(maydayCount), maydayCount],
-    ["survivor", "Open survivor reports", view && formatNumber(view.open_survivor_count)],
+    ["urgent", "Urgent messages", view && (heard || countUrgentMessages()) && String(countUrgentMessages()), view && countUrgentMessages()],
+    ["survivor", "Open findings", view && formatNumber(view.open_survivor_count)],
+    ["searched", "Ground searched", view && (searched ? `${formatArea(searched.searched_m2)}, gaps ${formatArea(searched.gap_m2)}` : "none reported")],
     ["on-time", `Scans on time, last ${onTimePeriod}`, heard && onTime, heard && onTimePercent < ON_TIME_TARGET_PERCENT],
     ["message", "Messages stored", heard && messageRate != null && `${formatNumber(messageRate)}/s`],
-    ["telemetry", "Telemetry", heard && byteRate != null && `${formatNumber(byteRate / 1000)} of ${formatNumber(heard.budget_bytes_per_s / 1000)} KB/s, every ${heard.interval_s} s`],
   ];
 }
 
@@ -59,11 +67,13 @@ function renderHeader() {
   render(getElement("banner"), formatBanner());
   getElement("sound").hidden = isSoundEnabled;
   document.body.classList.toggle("stale", Boolean(swarm.error));
-  document.title = `${maydayCount ? `MAYDAY (${maydayCount}) · ` : ""}swarmnet command post`;
+  document.title = `${maydayCount ? `MAYDAY (${maydayCount}) · ` : ""}${countUrgentMessages() ? `URGENT (${countUrgentMessages()}) · ` : ""}swarmnet command post`;
 }
 
 onChange(renderHeader);
-startPolling();
+await saveFragmentToken();
+[viewPoller, listingPoller, selectionPoller, reviewPoller, clusterPoller, searchedGroundPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
 await connectHandheld(await new Promise((resolve) => onChange(() => swarm.view && resolve(swarm.view.handheld_id))));
-followInbox([inbox.chat, inbox.photos, inbox.responses]);
+followInbox(saveUnread);
+lookupPoller.start();
 flushUnsent();

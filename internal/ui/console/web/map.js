@@ -1,29 +1,44 @@
 // The interactive map: layers, legend, tooltips and selection.
 
+import { formatQuery } from "/assets/api.js";
 import { getTitle } from "/assets/contacts.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { formatPosition } from "/assets/format.js";
-import { memoize, onChange } from "/assets/state.js";
+import { formatCount, formatPercent, formatPosition } from "/assets/format.js";
+import { createIncidentPoller } from "/assets/incidents.js";
+import { leaveRoute } from "/assets/navigation.js";
+import { memoize, onChange, scheduleRender } from "/assets/state.js";
+import { getDataURL } from "/assets/viewer.js";
 import { beginDrawing } from "./canvas.js";
 import * as draw from "./draw.js";
 import { describeDrone, formatHandling, formatReportAge, formatText, formatTitle } from "./format.js";
-import { COVERAGE_CLASSES, DRONE_STATES, INCIDENT_KINDS, LINK_CLASSES } from "./style.js";
+import { listing, selectIncident, selectIncidents } from "./listing.js";
+import { COVERAGE_CLASSES, DRONE_STATES, INCIDENT_KINDS, LINK_CLASSES, SEARCH_CLASSES } from "./style.js";
 import { swarm, unprojectPoint } from "./swarm.js";
 import { Viewport } from "./viewport.js";
 
 const HIT_RADIUS_PIXELS = 12;
 const FOCUS_SCALE = 0.2;
+// Findings and markers within about this distance on the screen form one cluster.
+const CLUSTER_PIXELS = 56;
 
-/** Maydays and urgent messages are on the map while they are pinned. */
-function listIncidents() {
-  return [...(swarm.view?.pinned ?? []), ...swarm.openIncidents.filter(({ kind }) => kind === "survivor" || kind === "marker")];
+const loaded = {
+  /** @type {Cluster[]} */
+  clusters: [],
+  cell_m: 1,
+  /** @type {SearchedGround | null} */
+  searched: null,
+};
+
+/** Lists the incidents of a cluster, and selects the most probable one. @param {Cluster} cluster */
+function openCluster({ id, at, count }) {
+  const [left, bottom] = [at.x, at.y].map((metres) => Math.floor(metres / loaded.cell_m) * loaded.cell_m);
+  if (count > 1) selectIncidents({ bounds: [left, bottom, left + loaded.cell_m, bottom + loaded.cell_m].join() });
+  selectIncident(id);
 }
 
 class SwarmMap {
   /** @type {(at: Point, droneID?: string) => void} */
   onClick = () => {};
-  /** @type {(incident: Incident) => void} */
-  onIncidentClick = () => {};
   selectedDroneID = "";
   #canvas = /** @type {HTMLCanvasElement} */ (getElement("map"));
   #tooltip = getElement("tooltip");
@@ -34,7 +49,7 @@ class SwarmMap {
   #pointer = null;
   /** @type {Point | null} */
   #focus = null;
-  /** @type {import("./viewport.js").Bounds | null} */
+  /** @type {Bounds | null} */
   #bounds = null;
   #isDrawPending = false;
 
@@ -46,8 +61,9 @@ class SwarmMap {
         this.#focus = null;
         this.#showTooltip(pointer);
         this.onClick(this.viewport.toWorld(pointer), this.#findNearest(swarm.view?.drones ?? [], pointer)?.id);
-        const incident = this.#layers.incidents && this.#findNearest(listIncidents(), pointer);
-        if (incident) this.onIncidentClick(incident);
+        const { incident, cluster } = this.#findIncident(pointer);
+        if (incident) selectIncident(incident.id, incident);
+        else if (cluster) openCluster(cluster);
         this.requestDraw();
       },
     });
@@ -70,6 +86,7 @@ class SwarmMap {
     fillLegend("handheld-legend", COVERAGE_CLASSES, "▪");
     fillLegend("drone-legend", Object.values(DRONE_STATES).map((state) => ({ ...state, symbol: state.isFresh ? "▲" : "△" })));
     fillLegend("incident-legend", Object.values(INCIDENT_KINDS));
+    fillLegend("search-legend", SEARCH_CLASSES, "■");
     this.#legend.open = innerWidth > 1200;
     this.#legend.ontoggle = () => this.requestDraw();
   }
@@ -77,13 +94,15 @@ class SwarmMap {
   /** @param {Point} at */
   focus(at) {
     this.#focus = at;
+    this.#legend.open &&= innerWidth > 1400; // beside the details, it would reach the center
     this.viewport.moveTo(at, Math.max(this.viewport.scale, FOCUS_SCALE));
     this.reveal();
   }
 
-  /** Scrolls a narrow screen to the map. */
+  /** Leaves the review, and scrolls a narrow screen to the map. */
   reveal() {
-    this.#canvas.scrollIntoView({ block: "nearest" });
+    leaveRoute("pane");
+    getElement("stage").scrollIntoView({ block: "end" });
   }
 
   requestDraw() {
@@ -102,12 +121,14 @@ class SwarmMap {
     if (!view) return;
     if (viewport.isFollowing) this.#fit(view);
     if (layers.coverage) draw.drawCoverage(context, viewport, view);
+    if (layers.searched && loaded.searched) draw.drawSearchedGround(context, viewport, loaded.searched);
     draw.drawGrid(context, viewport);
     if (layers.links) draw.drawLinks(context, viewport, view);
     if (layers.handhelds) draw.drawHandhelds(context, viewport, view);
     if (layers.drones) draw.drawDrones(context, viewport, view);
+    if (layers.incidents) draw.drawClusters(context, viewport, loaded.clusters);
     draw.drawFindings(context, viewport, view);
-    if (layers.incidents) draw.drawIncidents(context, viewport, listIncidents());
+    if (layers.incidents) draw.drawIncidents(context, viewport, view.pinned);
     for (const at of [this.#focus, view.drones.find(({ id }) => id === this.selectedDroneID)?.at]) {
       if (at) draw.drawSelection(context, viewport, at);
     }
@@ -145,10 +166,16 @@ class SwarmMap {
     return nearest;
   }
 
+  /** @param {Pixel} pointer */
+  #findIncident(pointer) {
+    return this.#layers.incidents ? { incident: this.#findNearest(swarm.view?.pinned ?? [], pointer), cluster: this.#findNearest(loaded.clusters, pointer) } : {};
+  }
+
   /** @param {MapView} view @param {Pixel} pointer */
   #describeAt(view, pointer) {
-    const incident = this.#layers.incidents && this.#findNearest(listIncidents(), pointer);
+    const { incident, cluster } = this.#findIncident(pointer);
     if (incident) return [formatTitle(incident), formatText(incident), formatPosition(incident.position), formatHandling(incident)];
+    if (cluster) return cluster.kind === "marker" ? [formatCount(cluster.count, "marker")] : [formatCount(cluster.count, "finding"), `Highest probability ${formatPercent(cluster.probability)}`];
     const drone = this.#layers.drones && this.#findNearest(view.drones, pointer);
     if (drone) return [`Drone ${drone.id}`, ...describeDrone(drone)];
     const handheld = this.#layers.handhelds && this.#findNearest(view.handhelds.map((entry) => ({ entry, at: { x: entry[1], y: entry[2] } })), pointer);
@@ -176,4 +203,27 @@ function fillLegend(id, entries, defaultSymbol = "") {
 }
 
 export const map = new SwarmMap();
-onChange(memoize(() => [swarm.view, swarm.openIncidents], () => map.requestDraw()));
+
+/** A power of two, so that the clusters stay the same during a small zoom or pan. */
+const getClusterMetres = () => 2 ** Math.round(Math.log2(CLUSTER_PIXELS / map.viewport.scale));
+const formatVisibleBounds = () => map.viewport.formatBounds(4 * getClusterMetres());
+
+// The map shows the open incidents that match the list's filter.
+export const clusterPoller = createIncidentPoller(() => {
+  const { q, batch, min_probability } = listing.filter;
+  return map.viewport.width && `/v1/console/clusters?${formatQuery({ status: "open", q, batch, min_probability, bounds: formatVisibleBounds(), cell_m: getClusterMetres() })}`;
+}, (result) => Object.assign(loaded, result));
+
+export const searchedGroundPoller = createIncidentPoller(
+  () => map.viewport.width && (swarm.view?.footprint_count ?? 0) && `/v1/console/coverage?bounds=${formatVisibleBounds()}`,
+  (searched) => {
+    const image = Object.assign(new Image(), { src: getDataURL(searched.image, "image/png") });
+    image.onload = () => {
+      loaded.searched = { ...searched, image };
+      scheduleRender();
+    };
+  });
+
+export const getSearchedGround = () => loaded.searched;
+
+onChange(memoize(() => [swarm.view, loaded.clusters, loaded.searched], () => map.requestDraw()));

@@ -6,8 +6,6 @@ const [MIN_SCALE, MAX_SCALE] = [0.001, 8];
 const CLICK_TOLERANCE_PIXELS = 4;
 const KEY_PAN_PIXELS = 80;
 
-/** @typedef {{left: number, right: number, bottom: number, top: number}} Bounds */
-
 export class Viewport {
   center = { x: 0, y: 0 };
   scale = 0.05; // pixels per metre
@@ -65,6 +63,12 @@ export class Viewport {
   /** @param {Pixel} pixel */
   toWorld([x, y]) {
     return { x: this.center.x + (x - this.width / 2) / this.scale, y: this.center.y - (y - this.height / 2) / this.scale };
+  }
+
+  /** Returns the visible area as LEFT,BOTTOM,RIGHT,TOP, widened to multiples of stepMetres. @param {number} stepMetres */
+  formatBounds(stepMetres) {
+    const [low, high] = [this.toWorld([0, this.height]), this.toWorld([this.width, 0])];
+    return [Math.floor(low.x / stepMetres), Math.floor(low.y / stepMetres), Math.ceil(high.x / stepMetres), Math.ceil(high.y / stepMetres)].map((count) => count * stepMetres).join();
   }
 
   /**

@@ -1,143 +1,156 @@
-// The alerts view: maydays, assignments, survivor reports, markers and team positions.
+// The alerts view: maydays, assignments, the command post's answers, findings, markers and team positions.
 
-import { TEAM_PREFIX } from "./contacts.js";
+import { requestJSON } from "./api.js";
 import { createNode, getElement, render } from "./dom.js";
-import { getEndTitle, listEmergencies } from "./emergencies.js";
-import { formatAge, formatCount, formatPosition, formatTime, isPosition, joinParts } from "./format.js";
+import { formatAge, formatFinding, formatName, formatPosition, formatTime, joinParts } from "./format.js";
 import { getPositionAgeSeconds } from "./handheld.js";
-import { inbox } from "./inbox.js";
+import { createIncidentPoller, getEndState, isOpen, isOwnAssignee, isOwnAssignment, log, reloadAlerts } from "./incidents.js";
 import { getDirection } from "./location.js";
 import { navigate } from "./navigation.js";
-import { createLocation, createPeople } from "./people.js";
-import { createResponses, findResponses, listResponses } from "./responses.js";
+import { createLocation, createSenderLocation } from "./people.js";
+import { createOrigin, createReports } from "./reports.js";
+import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
-import { getDataURL } from "./viewer.js";
-import { createActionButton, createCount, createWarnings } from "./widgets.js";
-
-/** @typedef {import("./emergencies.js").Emergency} Emergency */
+import { createActionButton, createCount, createOffsetPager } from "./widgets.js";
 
 const SHOWN_POSITION_LIMIT = 100;
-// This many ended maydays stay above the reports.
-const PROMINENT_END_COUNT = 3;
+const MARKER_PAGE_LENGTH = 50;
+// This many ended maydays and as many answers stay above the findings.
+const PROMINENT_COUNT = 3;
 
+const markers = { incidents: /** @type {Incident[]} */ ([]), match_count: 0, offset: 0 };
 let revealedID = "";
 
-/** Shows the alerts view, scrolled to the card of a message. @param {string} messageID */
-export function revealAlert(messageID) {
-  revealedID = messageID;
+export const markerPoller = createIncidentPoller(
+  () => `${state.basePath}/incidents?kind=marker&status=open&limit=${MARKER_PAGE_LENGTH}&offset=${markers.offset}`, (page) => Object.assign(markers, page));
+
+/** Shows the alerts view, scrolled to an element. @param {string} elementID */
+export function revealAlert(elementID) {
+  revealedID = elementID;
   navigate({ tab: "alerts" });
 }
 
-/** @param {IncidentResponse} response */
-export const isOwnAssignment = ({ status, assignee_address: address }) => (
-  status !== "closed" && (address === state.status.address || address === TEAM_PREFIX + state.status.team));
-
-function listAssignments() {
-  return listResponses().filter((response) => isOwnAssignment(response.data) && findResponses(response.data.message_ids).at(-1) === response).reverse();
+/** Returns the open maydays of all other people, and the latest ended one of each who has no open one. */
+export function listEmergencies() {
+  const others = (log.alerts?.maydays ?? []).filter(({ address }) => address !== state.status.address);
+  return others.filter((incident, index) => others.findIndex(({ address }) => address === incident.address) === index);
 }
 
-/** @param {Delivery} delivery */
-function createOrigin(delivery, callsign = delivery.from.callsign) {
-  return createNode("p.muted", {}, createNode("bdi", {}, callsign), ` · ${formatTime(delivery.sent_at)}`);
+/** @param {Incident} incident */
+export const formatEndTitle = (incident) => `Mayday of ${formatName(incident)} ${incident.state === "active" ? "closed by the command post" : "cancelled"}`;
+export const hasUnseenFindings = () => (log.alerts?.likely_cursor ?? 0) > loadValue("seen-alerts", 0);
+
+/** @param {Incident} incident */
+export function formatSubject(incident) {
+  if (incident.kind === "survivor") return joinParts(formatFinding(incident), incident.name);
+  return incident.address === state.status.address && incident.kind !== "reference" ? incident.text ?? "Your mayday" : incident.briefing?.subject ?? incident.text;
 }
 
-/** Uses the sender's last shared position if the latest mayday has none. @param {Emergency} emergency */
-function createEmergencyLocation({ latest, located }) {
-  if (located === latest) return createLocation(latest.data.position, "", getDirection(latest.data.position));
-  const findShared = (/** @type {string} */ address) => state.positions.find((report) => report.address === address && report.position);
-  const own = findShared(latest.from.address);
-  if (!own && !located && latest.data.position_source) return createLocation(latest.data.position, latest.data.position_source, getDirection(latest.data.position));
-  const shared = own ?? (located ? undefined : findShared(latest.from.id));
-  const position = shared?.position ?? located?.data.position;
-  return createLocation(position, "last_known", getDirection(position), shared ? formatAge(getPositionAgeSeconds(shared)) : located && formatTime(located.sent_at));
+/** Returns why this rescuer's assignment has ended, or "" if it has not or there was none. @param {Incident} incident */
+export function formatRelease(incident) {
+  if (isOwnAssignment(incident) || !incident.actions?.slice(-2).some(isOwnAssignee)) return "";
+  return `Stop: ${getEndState(incident) ? `${getEndState(incident)} by its sender` : incident.status === "closed" ? "closed by the command post" : "no longer assigned to you"}`;
 }
 
-/** @param {Emergency} emergency */
-function createEmergencyCard(emergency) {
-  const { latest, texts, end, messageIDs } = emergency;
-  return createNode(`article.card.${end ? "" : "emergency"}`, { key: messageIDs[0], id: latest.id },
-    createNode("h3", {}, end ? `${getEndTitle(emergency)} at ${formatTime(end.sent_at)}` : `MAYDAY ${latest.from.callsign}`),
-    texts.map((text) => createNode("p.text", {}, text)),
-    !end && createEmergencyLocation(emergency),
-    createOrigin(latest),
-    createResponses(messageIDs));
+/** @param {Incident | Briefing} located @param {string} [time] of a last known position */
+function createDestination({ position, position_source: source, sender_position: senderPosition }, time) {
+  return [
+    createSenderLocation(senderPosition, getDirection(senderPosition)),
+    createLocation(position, source, senderPosition ? "" : getDirection(position), source === "last_known" && time ? formatTime(time) : ""),
+  ];
 }
 
-/** @param {Delivery<IncidentResponse>} delivery */
-function createAssignmentCard({ id, data }) {
-  return createNode("article.card.assignment", { key: id, id },
+/** The owner can end the mayday of a phone that is lost, empty or revoked. @param {Incident} incident */
+async function cancelPhoneMayday({ callsign }) {
+  if (!confirm(`Cancel the mayday of ${callsign}? Do this only if you know that ${callsign} is safe.`)) return;
+  await requestJSON(`${state.basePath}/phones/${encodeURIComponent(callsign)}/mayday`, { method: "DELETE" });
+  await reloadAlerts();
+}
+
+/** @param {Incident} incident */
+function createEmergencyCard(incident) {
+  const isActive = isOpen(incident);
+  const endedAt = incident.ended_at ?? incident.actions?.at(-1)?.sent_at ?? "";
+  return createNode(`article.card.${isActive ? "emergency" : ""}`, { key: incident.id, id: incident.id },
+    createNode("h3", {}, isActive ? `MAYDAY ${formatName(incident)}` : `${formatEndTitle(incident)} at ${formatTime(endedAt)}`),
+    incident.text && createNode("p.text", {}, incident.text),
+    isActive && createDestination(incident, incident.position_at),
+    createOrigin(incident),
+    createResponses(incident),
+    isActive && incident.sender === state.status.id && !state.status.phone
+      && createActionButton(`${incident.callsign} is safe`, () => cancelPhoneMayday(incident), { key: `cancel ${incident.id}` }));
+}
+
+/** The command post knows best where to go, unless this handheld has a mayday that it has not yet acted on. @param {Incident} incident */
+function createAssignmentCard(incident) {
+  const hasNewerPosition = incident.kind === "mayday" && incident.status === "new" && incident.position && !incident.position_source;
+  return createNode("article.card.assignment", { key: `answer ${incident.id}`, id: `answer-${incident.id}` },
     createNode("h3", {}, "Assigned to you"),
-    createNode("p.text", {}, data.subject),
-    createLocation(data.position, data.position_source, getDirection(data.position)),
-    createResponses(data.message_ids));
+    createNode("p.text", {}, incident.briefing?.subject ?? formatSubject(incident)),
+    createDestination(hasNewerPosition ? { sender_position: incident.briefing?.sender_position, ...incident } : incident.briefing ?? incident),
+    createResponses(incident));
 }
 
-/** @param {Delivery<SurvivorReport>} delivery @param {boolean} isWithdrawn */
-function createReportCard(delivery, isWithdrawn) {
-  const report = delivery.data;
-  const people = Array.isArray(report.people) ? report.people : [{ confidence: report.confidence, crop: report.thumbnail }];
-  const title = formatCount(report.detection_count, "possible survivor");
-  return createNode(`article.card.${isWithdrawn ? "" : "found"}`, { key: delivery.id, id: delivery.id },
-    createNode("h3", {}, isWithdrawn ? `Withdrawn: ${title}` : title),
-    report.image_name && createNode("p", {}, report.image_name),
-    !isWithdrawn && [
-      createPeople(people, ({ crop }) => crop && createNode("img", { src: getDataURL(crop), alt: "Possible survivor" }), getDirection),
-      people.length < report.detection_count && createNode("p.muted", {}, `${report.detection_count - people.length} more are shown only on the sender's scan.`),
-      !people.some(({ position }) => isPosition(position)) && createLocation(report.position, report.position_source ?? "handheld", getDirection(report.position)),
-      createWarnings(report.warnings),
-    ],
-    createOrigin(delivery, report.submitted_by),
-    createResponses([delivery.id]));
+/** @param {Incident} incident */
+function createAnswerCard(incident) {
+  return createNode("article.card", { key: `answer ${incident.id}`, id: `answer-${incident.id}` },
+    createNode("h3", {}, formatRelease(incident) || "Answer of the command post"),
+    createNode("p.text", {}, formatSubject(incident)),
+    createResponses(incident));
 }
 
-/** @param {Delivery<Marker>} delivery */
-function createMarkerCard(delivery) {
-  const { uid, name = "", remarks, position } = delivery.data;
-  return createNode("article.card", { key: `marker ${uid}` },
-    createNode("h3", {}, `Marker ${name}`),
-    remarks && createNode("p.text", {}, remarks),
-    createLocation(position, "", getDirection(position)),
-    createOrigin(delivery));
+/** @param {Incident} incident */
+function createMarkerCard(incident) {
+  return createNode("article.card", { key: incident.id },
+    createNode("h3", {}, `Marker ${incident.name ?? ""}`),
+    incident.text && createNode("p.text", {}, incident.text),
+    createDestination(incident),
+    createOrigin(incident));
 }
 
 function createPositionsCard() {
   const reports = state.positions.filter(({ address }) => address !== state.status.address).slice(0, SHOWN_POSITION_LIMIT);
   return reports.length && createNode("article.card", { key: "positions" }, createNode("h3", {}, "Positions"), reports.map((report) => (
     createNode("p.row", { key: report.address },
-      createNode("bdi.grow", {}, report.callsign),
+      createNode("bdi.grow", {}, formatName(report)),
       createNode("strong", {}, getDirection(report.position) || formatPosition(report.position)),
       createNode("span.muted", {}, formatAge(getPositionAgeSeconds(report)))))));
 }
 
+/** @param {number} offset */
+function showMarkers(offset) {
+  markers.offset = offset;
+  markerPoller.refresh();
+}
+
 function renderAlerts() {
   if (!state.status.address) return;
-  /** @param {Delivery<SurvivorReport>} delivery */
-  const getJobKey = ({ from, data }) => joinParts(from.id, data.job_id);
-  const withdrawnKeys = new Set(inbox.reports.deliveries.filter(({ data }) => data.withdrawn).map(getJobKey));
-  const reports = inbox.reports.deliveries.filter(({ data }) => !data.withdrawn).reverse();
-  const markers = [...new Map(inbox.markers.deliveries.map((delivery) => [delivery.data.uid, delivery])).values()].filter(({ data }) => !data.deleted);
-  const emergencies = listEmergencies();
-  const [active, ended, assignments] = [emergencies.filter(({ end }) => !end), emergencies.filter(({ end }) => end), listAssignments()];
+  const [emergencies, answered] = [listEmergencies(), log.alerts?.answered ?? []];
+  const [active, ended] = [emergencies.filter(isOpen), emergencies.filter((incident) => !isOpen(incident))];
+  const [assignments, answers] = [answered.filter(isOwnAssignment), answered.filter((incident) => !isOwnAssignment(incident))];
   const list = getElement("alert-list");
-  list.dataset.empty = inbox.maydays.isLoaded && !state.error ? "No maydays, survivor reports or markers." : "Not known: no data from the handheld.";
+  render(getElement("alert-count"), createCount(active.length + assignments.length + (hasUnseenFindings() ? log.alerts?.likely_count ?? 0 : 0)));
+  if (!list.offsetParent) return; // a hidden view must not request pictures over the radio
   render(list,
     active.map(createEmergencyCard),
     assignments.map(createAssignmentCard),
-    ended.slice(0, PROMINENT_END_COUNT).map(createEmergencyCard),
-    reports.map((delivery) => createReportCard(delivery, withdrawnKeys.has(getJobKey(delivery)))),
-    inbox.reports.hasEarlier && createActionButton("Show earlier reports", () => inbox.reports.loadEarlier()),
-    markers.sort((a, b) => b.cursor - a.cursor).map(createMarkerCard),
-    ended.slice(PROMINENT_END_COUNT).map(createEmergencyCard),
+    ended.slice(0, PROMINENT_COUNT).map(createEmergencyCard),
+    answers.slice(0, PROMINENT_COUNT).map(createAnswerCard),
+    createReports(),
+    markers.incidents.map(createMarkerCard),
+    createOffsetPager(markers, MARKER_PAGE_LENGTH, showMarkers),
+    answers.slice(PROMINENT_COUNT).map(createAnswerCard),
+    ended.slice(PROMINENT_COUNT).map(createEmergencyCard),
     createPositionsCard());
-  if (revealedID && list.offsetParent) {
+  if (revealedID) {
     list.scrollTop = 0;
     getElement(revealedID)?.scrollIntoView({ block: "start" });
     revealedID = "";
   }
-  const unseen = reports.filter(({ cursor, from }) => cursor > loadValue("seen-alerts", 0) && from.address !== state.status.address);
-  if (unseen.length && list.offsetParent) saveValue("seen-alerts", unseen[0].cursor);
-  render(getElement("alert-count"), createCount(active.length + assignments.length + unseen.length));
 }
 
+export const markFindingsSeen = () => saveValue("seen-alerts", Math.max(loadValue("seen-alerts", 0), log.alerts?.likely_cursor ?? 0));
+
+document.querySelector("nav [data-tab=alerts]")?.addEventListener("click", markFindingsSeen);
 onChange(renderAlerts);

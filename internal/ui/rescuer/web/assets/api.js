@@ -5,18 +5,28 @@ const TOKEN_KEY = "swarmnet.token";
 const REQUEST_TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 1000;
 const TRANSIENT_CODES = ["unavailable", "too_many_uploads", "too_many_jobs"];
+// The API's own text is for programmers.
+const UNAUTHORIZED_TEXT = "This phone is not paired with the handheld. Ask its owner for a new pairing code.";
 
-function saveFragmentToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) {
-    setToken(token);
-    history.replaceState(history.state, "", location.pathname + location.search);
-  }
-  return Boolean(token);
+/** Returns the callsign that token acts as, or undefined if the handheld refuses it. @param {string} token */
+function findTokenOwner(token) {
+  return requestJSON("/v1/handhelds/default", { headers: { Authorization: `Bearer ${token}` } })
+    .then(({ callsign }) => callsign, (error) => (isTokenRefused(error) ? undefined : "another rescuer"));
 }
 
-saveFragmentToken();
-addEventListener("hashchange", () => saveFragmentToken() && location.reload());
+/** Saves the token of the URL's fragment, and returns whether it did. It asks before it replaces a valid one. */
+export async function saveFragmentToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) history.replaceState(history.state, "", location.pathname + location.search);
+  if (!token || token === getToken()) return false;
+  const [present, next] = getToken() ? await Promise.all([getToken(), token].map(findTokenOwner)) : [];
+  if (present && !next) alert(`This link is no longer valid. This browser still acts as ${present}.`);
+  if (present && !(next && confirm(`This browser acts as ${present}. Sign out, and act as ${next} from now on?`))) return false;
+  setToken(token);
+  return true;
+}
+
+addEventListener("hashchange", async () => (await saveFragmentToken()) && location.reload());
 
 /** @param {string} token */
 export function setToken(token) {
@@ -29,7 +39,7 @@ export const getToken = () => localStorage.getItem(TOKEN_KEY) ?? "";
 export class Problem extends Error {
   /** @param {{status: number, code?: string, detail: string}} body */
   constructor({ status, code = "", detail }) {
-    super(detail);
+    super(code === "unauthorized" ? UNAUTHORIZED_TEXT : detail);
     this.status = status;
     this.code = code;
   }

@@ -1,61 +1,70 @@
 // The banners above every view, and the alarms that go with them.
 
 import { setAlarms } from "./alarm.js";
-import { isOwnAssignment, revealAlert } from "./alerts.js";
+import { formatEndTitle, formatRelease, formatSubject, hasUnseenFindings, listEmergencies, markFindingsSeen, revealAlert } from "./alerts.js";
 import { openConversation } from "./chat.js";
 import { getDeliveryAddress, listUnread } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
-import { getEndTitle, listEmergencies, loadClosures } from "./emergencies.js";
-import { formatStatus, joinParts } from "./format.js";
-import { inbox } from "./inbox.js";
+import { formatCount, formatName, formatStatus, joinParts } from "./format.js";
+import { getEndState, isOpen, isOwnAssignment, log } from "./incidents.js";
 import { getDirection } from "./location.js";
-import { createOwnMaydayBanner, getOwnMayday } from "./mayday.js";
-import { findResponses, listResponses } from "./responses.js";
+import { createOwnMaydayBanner } from "./mayday.js";
+import { selectReports } from "./reports.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 
 /** @typedef {import("./alarm.js").Alarm & {style?: string, open?: () => void}} Notice */
 
 const MAX_SEEN_IDS = 1000;
+// The alerts view keeps this many answers after they were seen.
+const KEPT_ANSWER_COUNT = 20;
 
 const loadSeenIDs = () => loadValue("seen", /** @type {string[]} */ ([]));
 /** @param {{id: string}} notice */
 const isUnseen = ({ id }) => !loadSeenIDs().includes(id);
+let firstNoticeID = "";
 
-/** Whether a delivery arrived after this browser first opened the page. @param {Delivery} delivery */
-function isNews(delivery) {
-  return delivery.cursor > loadValue("first-cursor", 0) && isUnseen(delivery);
+/** @param {Incident} incident @returns {Notice} */
+function describeAnswer(incident) {
+  const { message_id: actionID = "", text: answer } = incident.actions?.at(-1) ?? {};
+  const [text, open] = [joinParts(formatSubject(incident), answer), () => revealAlert(`answer-${incident.id}`)];
+  if (formatRelease(incident)) return { id: getEndState(incident) ? `${incident.id} release` : actionID, title: formatRelease(incident), text, style: "warning" };
+  if (!isOwnAssignment(incident)) return { id: actionID, title: `Command post: ${formatStatus(incident.actions?.at(-1) ?? incident)}`, text: answer ?? text, style: "good" };
+  const { message_id: briefingID = actionID, subject, position, sender_position: senderPosition } = incident.briefing ?? {};
+  const title = briefingID === actionID ? "Assigned to you" : joinParts("Assigned to you: new position", getDirection(senderPosition ?? position));
+  return { id: briefingID, title, text: joinParts(subject, answer), style: "warning", open };
 }
 
-/** Returns the latest response to each incident that this rescuer raised, or is or was assigned to. */
-function listOwnResponses() {
-  // The outbox also has the reports of the handheld's other phones.
-  const ownMessages = state.outbox.filter(({ data }) => !state.status.phone || !data?.job_id || data.submitted_by === state.status.callsign);
-  const ownIDs = new Set([getOwnMayday()?.id, ...ownMessages.map(({ id }) => id)]);
-  return listResponses().filter(isNews).filter((response) => {
-    const history = findResponses(response.data.message_ids);
-    return history.at(-1) === response && response.from.address !== state.status.address
-      && (response.data.message_ids.some((id) => ownIDs.has(id)) || history.slice(-2).some(({ data }) => isOwnAssignment(data)));
-  });
+/** Stops requesting the answers that were seen, except the latest. An unseen one is always requested again. */
+function advanceAnswerCursor() {
+  const oldestFirst = [...(log.alerts?.answered ?? [])].sort((a, b) => a.cursor - b.cursor);
+  const firstKept = oldestFirst.find((incident, index) => index >= oldestFirst.length - KEPT_ANSWER_COUNT || isUnseen(describeAnswer(incident)));
+  if (firstKept && firstKept.cursor - 1 > loadValue("answer-cursor", 0)) saveValue("answer-cursor", firstKept.cursor - 1);
 }
 
-/** @returns {Notice[][]} the notices of each kind, in the order in which they are shown */
+function openFindings() {
+  markFindingsSeen();
+  selectReports({ batch: "" }, "Open");
+  revealAlert("reports");
+}
+
+/** Returns the notices of each kind. */
 function listNotices() {
-  // Without the responses, a closed mayday would sound the alarm at each start.
-  const emergencies = inbox.responses.isLoaded ? listEmergencies() : [];
-  loadClosures(emergencies);
-  const maydays = emergencies.filter(({ end }) => !end).map(({ latest: { id, from }, located, texts }) => ({
-    id, title: joinParts(`MAYDAY ${from.callsign}`, getDirection(located?.data.position)), text: texts.join(" · "), isEmergency: true, open: () => revealAlert(id),
+  const emergencies = listEmergencies();
+  const maydays = emergencies.filter(isOpen).map((incident) => ({
+    id: incident.message_ids?.at(-1) ?? "", title: joinParts(`MAYDAY ${formatName(incident)}`, !incident.position_source && getDirection(incident.position)),
+    text: incident.text?.replaceAll("\n", " · "), isEmergency: true, open: () => revealAlert(incident.id),
   }));
-  const ends = emergencies.flatMap((emergency) => (
-    emergency.end && isNews(emergency.end) ? [{ id: emergency.end.id, title: getEndTitle(emergency), style: "good" }] : []));
-  const responses = listOwnResponses().reverse().map(({ id, data }) => (isOwnAssignment(data)
-    ? { id, title: "Assigned to you", text: joinParts(data.subject, data.text), style: "warning", open: () => revealAlert(id) }
-    : { id, title: `Command post: ${formatStatus(data)}`, text: joinParts(data.subject, data.text), style: "good" }));
+  const ends = emergencies.filter((incident) => !isOpen(incident) && (incident.cursor > loadValue("first-cursor", 0) || incident.sender === state.status.id))
+    .map((incident) => ({ id: `${incident.id} end`, title: formatEndTitle(incident), style: "good" }));
   const urgent = listUnread().filter((delivery) => delivery.urgent).reverse().map((delivery) => ({
-    id: delivery.id, title: `Urgent from ${delivery.from.callsign}`, text: delivery.text ?? "Photo", open: () => openConversation(getDeliveryAddress(delivery)),
+    id: delivery.id, title: `Urgent from ${formatName(delivery.from)}`, text: delivery.text ?? "Photo", open: () => openConversation(getDeliveryAddress(delivery)),
   }));
-  return [[...maydays.filter(isUnseen), ...maydays.filter((notice) => !isUnseen(notice))], ends, responses, urgent];
+  // The ID changes only when the findings are opened, so a survey flight sounds once.
+  const findings = hasUnseenFindings()
+    ? [{ id: `findings ${loadValue("seen-alerts", 0)}`, title: `${formatCount(log.alerts?.likely_count ?? 0, "likely survivor finding")}`, style: "warning", open: openFindings }] : [];
+  const answers = (log.alerts?.answered ?? []).map(describeAnswer).filter(isUnseen).sort((a, b) => Number(a.style === "good") - Number(b.style === "good"));
+  return { maydays: [...maydays.filter(isUnseen), ...maydays.filter((notice) => !isUnseen(notice))], others: [urgent, answers], minor: [findings, ends.filter(isUnseen)] };
 }
 
 /** Returns one banner for the first of notices. @param {Notice[]} notices */
@@ -69,7 +78,7 @@ function createBanner([notice, ...others]) {
     createNode("div.grow", {},
       createNode("h3", {}, notice.title, others.length && ` (+${others.length} more)`),
       notice.text && createNode(notice.open ? "p.single-line" : "p.text", {}, notice.text)),
-    createNode("button", { click: acknowledge }, notice.open ? "Open" : "OK"));
+    createNode("button.guarded", { click: acknowledge }, notice.open ? "Open" : "OK"));
 }
 
 function listWarnings() {
@@ -79,20 +88,27 @@ function listWarnings() {
     revoked && "This handheld is revoked. It reaches nobody, not even with a mayday. Use another one.",
     recovering && "The handheld is recovering after a restart. The states of earlier scans may still change.",
     ...Object.entries(faults).map(([name, detail]) => `Handheld fault (${name.replaceAll("_", " ")}): ${detail}`),
+    ...(log.alerts?.faults ?? []),
     state.hasInboxGap && "Some received messages are no longer on the handheld.",
   ];
 }
 
+/** What is unhandled comes first: a mayday that was opened follows the unread urgent messages and answers. */
 function renderBanners() {
-  const notices = state.status.address ? listNotices() : [];
-  const [maydays = [], ...others] = notices;
+  const { maydays = [], others = [], minor = [] } = state.status.address ? listNotices() : {};
+  const hasUnseenMayday = maydays.some(isUnseen);
   render(getElement("banners"),
-    createBanner(maydays),
-    createOwnMaydayBanner(),
+    hasUnseenMayday && createBanner(maydays),
     others.map(createBanner),
-    listWarnings().map((warning) => warning && createNode("p.banner.warning", {}, warning)));
-  if (maydays.some(isUnseen)) getElement("banners").scrollTop = 0;
-  setAlarms(notices.flat().filter(isUnseen));
+    createOwnMaydayBanner(),
+    !hasUnseenMayday && createBanner(maydays),
+    listWarnings().map((warning) => warning && createNode("p.banner.warning", {}, warning)),
+    minor.map(createBanner));
+  const unseen = [maydays, ...others, ...minor].flat().filter(isUnseen);
+  if (hasUnseenMayday || unseen.length && unseen[0].id !== firstNoticeID) getElement("banners").scrollTop = 0;
+  firstNoticeID = unseen[0]?.id;
+  setAlarms(unseen);
+  advanceAnswerCursor();
 }
 
 onChange(renderBanners);

@@ -2,17 +2,18 @@
 
 import { appendToDraft, createComposer } from "./composer.js";
 import { TEAM_PREFIX, getTitle, listContacts, searchAddresses } from "./contacts.js";
-import { getDeliveryAddress, groupMessages, isPhoto, listUnread, markRead } from "./conversations.js";
+import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
-import { describeProgress, formatMissing, formatTime } from "./format.js";
+import { describeProgress, formatMissing, formatName, formatTime } from "./format.js";
 import { hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "./handheld.js";
 import { inbox } from "./inbox.js";
+import { findIncident } from "./incidents.js";
 import { getRoute, leaveRoute, navigate } from "./navigation.js";
 import { discardUnsent } from "./outgoing.js";
 import { createResponses } from "./responses.js";
 import { onChange, scheduleRender, state } from "./state.js";
-import { createPictureButton, getDataURL } from "./viewer.js";
-import { createActionButton, createCount, createLabel } from "./widgets.js";
+import { createLazyImage, createPictureButton, getAttachmentPath, getDataURL } from "./viewer.js";
+import { createActionButton, createCount, createLabel, runAction } from "./widgets.js";
 
 /** @typedef {import("./conversations.js").Entry} Entry */
 
@@ -30,8 +31,8 @@ export function openConversation(address) {
   navigate({ tab: "chat", conversation: address });
 }
 
-/** @param {Map<string, Entry[]>} conversations */
-function listAddresses(conversations) {
+/** @param {Map<string, Entry[]>} conversations @param {string[]} unreadAddresses */
+function listAddresses(conversations, unreadAddresses) {
   const { team, address: ownAddress } = state.status;
   /** @param {(contact: Contact) => unknown} predicate */
   const selectAddresses = (predicate) => listContacts().filter(predicate).map(({ address }) => address);
@@ -39,21 +40,25 @@ function listAddresses(conversations) {
   const getLatestTime = (address) => conversations.get(address)?.at(-1)?.time ?? 0;
   const addresses = query.trim() ? searchAddresses(query) : [
     ...(team ? [TEAM_PREFIX + team] : []), "all", ...selectAddresses((contact) => contact.command_post && !contact.phone),
-    ...[...conversations.keys()].sort((a, b) => getLatestTime(b) - getLatestTime(a)), ...selectAddresses((contact) => team && contact.team === team),
+    ...[...conversations.keys()].sort((a, b) => getLatestTime(b) - getLatestTime(a)), ...unreadAddresses, ...selectAddresses((contact) => team && contact.team === team),
   ];
-  return [...new Set(addresses)].filter((address) => address !== ownAddress);
+  return [...new Set(addresses)].filter((address) => address !== ownAddress || conversations.has(address));
 }
 
 /** @param {Map<string, Entry[]>} conversations @param {Delivery[]} unread */
 function createIndex(conversations, unread) {
+  /** @type {Map<string, Delivery[]>} */
+  const unreadByAddress = new Map(unread.map((delivery) => [getDeliveryAddress(delivery), []]));
+  unread.forEach((delivery) => unreadByAddress.get(getDeliveryAddress(delivery))?.push(delivery));
   /** @param {string} address */
   const createButton = (address) => {
-    const latest = conversations.get(address)?.at(-1);
+    const excerpt = unreadByAddress.get(address)?.at(-1);
+    const latest = conversations.get(address)?.at(-1) ?? (excerpt && { received: excerpt, message: excerpt });
     return createNode("button.conversation.row", { key: address, click: () => openConversation(address) },
       createNode("span.grow", {},
         createNode("h3.single-line", {}, getTitle(address)),
-        latest && createNode("p.muted.single-line", {}, `${latest.received?.from.callsign ?? "You"}: ${latest.message.text?.slice(0, 200) ?? "Photo"}`)),
-      createCount(unread.filter((delivery) => getDeliveryAddress(delivery) === address).length));
+        latest && createNode("p.muted.single-line", {}, `${latest.received ? formatName(latest.received.from) : "You"}: ${latest.message.text?.slice(0, EXCERPT_LENGTH) ?? "Photo"}`)),
+      createCount(unreadByAddress.get(address)?.length ?? 0));
   };
   /** @param {{target: HTMLInputElement}} event */
   const setQuery = ({ target }) => {
@@ -65,7 +70,7 @@ function createIndex(conversations, unread) {
     createNode("div.controls", {}, createNode("input", {
       id: "contact-search", type: "search", value: query, placeholder: label, "aria-label": label, autocomplete: "off", input: setQuery, focus: () => rosterPoller.refresh(),
     })),
-    createNode("div.list", { id: "conversation-list", "data-empty": "No callsign or team matches." }, listAddresses(conversations).map(createButton)));
+    createNode("div.list", { id: "conversation-list", "data-empty": "No callsign or team matches." }, listAddresses(conversations, [...unreadByAddress.keys()]).map(createButton)));
 }
 
 /** @param {Message} sent */
@@ -83,28 +88,40 @@ function createProgress(sent) {
   ];
 }
 
+/** A large photo shows its thumbnail until the attachment has arrived. @param {Content} content */
+function createPhoto({ bytes = "", content_type, attachment }) {
+  const src = getDataURL(bytes, content_type);
+  return attachment ? createLazyImage(getAttachmentPath(attachment), "Photo", src) : createNode("img", { src, alt: "Photo" });
+}
+
 /** @param {Entry} entry */
 function createMessageCard({ message, received, sent }) {
-  const author = received?.from.callsign;
+  const author = received && formatName(received.from);
+  // The owner gets the messages for a callsign that is not paired.
+  const addressees = received?.to?.some(({ address }) => address === state.status.address) ? [] : received?.to ?? [];
   return createNode(`article.card.message.${sent ? "own" : ""}.${message.urgent ? "urgent" : ""}`, { key: message.id },
     createNode("p.muted", {},
       message.urgent && createNode("strong.urgent-label", {}, "URGENT "),
       author && createNode("strong", {}, createNode("bdi", {}, author), " "),
+      addressees.length && createNode("strong", {}, `to ${addressees.map(formatName).join(", ")} `),
       formatTime(message.sent_at)),
-    isPhoto(message)
-      ? createPictureButton("photo", createNode("img", { src: getDataURL(message.bytes ?? "", message.content_type), alt: "Photo", load: scheduleRender }), `Photo from ${author ?? "you"}`)
-      : createNode("p.text", {}, message.text),
+    isPhoto(message) ? createPictureButton("photo", createPhoto(message), `Photo from ${author ?? "you"}`) : createNode("p.text", {}, message.text),
     sent && createProgress(sent),
-    message.urgent && createResponses([message.id]));
+    message.urgent && createResponses(findIncident(message.id)));
 }
 
-/** Loads history until the open conversation has more messages than it shows, or none is left. */
+/** Whether the handheld may have unread messages of address that the lists do not hold. @param {string} address */
+function hasUnloaded(address) {
+  return listUnloaded().some((delivery) => getDeliveryAddress(delivery) === address && inbox[delivery.text ? "chat" : "photos"].hasEarlier);
+}
+
+/** Loads history until the open conversation has its unread messages and more than it shows, or none is left. */
 async function showEarlier() {
   const opened = view;
   const countMessages = () => groupMessages().get(opened.address)?.length ?? 0;
   const shownCount = Math.min(opened.shownLimit, countMessages());
   await loadEarlierOutbox();
-  while (opened === view && (inbox.chat.hasEarlier || inbox.photos.hasEarlier) && countMessages() <= shownCount) {
+  while (opened === view && (inbox.chat.hasEarlier || inbox.photos.hasEarlier) && (countMessages() <= shownCount || hasUnloaded(opened.address))) {
     await Promise.all([inbox.chat, inbox.photos].map((list) => list.hasEarlier && list.loadEarlier()));
   }
   if (opened !== view) return;
@@ -148,7 +165,9 @@ function renderChat() {
   list.scrollTop = list.scrollHeight;
   view.scrollTop = list.scrollTop;
   const newest = unread.filter((delivery) => getDeliveryAddress(delivery) === address).at(-1);
-  if (newest && !overlay && !document.hidden) markRead(newest);
+  if (!newest || overlay || document.hidden || !inbox.chat.isLoaded || !inbox.photos.isLoaded) return;
+  if (!hasUnloaded(address)) markRead(newest);
+  else if (!state.error) runAction("Show earlier messages", showEarlier);
 }
 
 onChange(renderChat);

@@ -2,12 +2,13 @@
 
 import { listGuests } from "./conversations.js";
 import { createNode, getElement, getInput } from "./dom.js";
+import { formatName } from "./format.js";
 import { sendMessage } from "./outgoing.js";
 import { loadValue, saveValue } from "./storage.js";
 import { createActionButton, runAction } from "./widgets.js";
 
 const [MAX_TEXT_BYTES, MAX_ALL_HANDS_BYTES] = [48 << 10, 4 << 10];
-// The handheld scales a photo to fit a message. This bound keeps it small while it waits in the browser.
+// This bound keeps a photo small while it waits in the browser's storage.
 const MAX_PHOTO_SIDE = 1280;
 
 /** @param {string} address */
@@ -67,7 +68,7 @@ export function createComposer(address, onSent) {
   /** A touch keyboard has no Shift+Enter, so there Enter starts a line. @param {KeyboardEvent} event */
   const handleKey = (event) => event.key === "Enter" && !event.shiftKey && !event.isComposing && matchMedia("(pointer: fine)").matches ? sendDraft(event) : undefined;
   return createNode("form.controls", { id: "composer", key: address, submit: sendDraft },
-    guests.length && createNode("p.muted", {}, `Also goes to ${guests.map((guest) => guest.callsign).join(", ")}`),
+    guests.length && createNode("p.muted", {}, `Also goes to ${guests.map(formatName).join(", ")}`),
     excessBytes > 0 && createNode("p.state.problem", { role: "alert" }, `Too long by ${excessBytes} bytes. Shorten it, or send it in parts.`),
     createNode("div.row", {},
       createNode("textarea", {

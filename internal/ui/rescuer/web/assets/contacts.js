@@ -1,6 +1,6 @@
 // Names and searches the addresses of the mission: "all", "team:NAME" and those of the contacts.
 
-import { formatTeam } from "./format.js";
+import { formatName, formatTeam } from "./format.js";
 import { memoize, state } from "./state.js";
 
 export const TEAM_PREFIX = "team:";
@@ -14,14 +14,14 @@ export const listContacts = memoize(() => [state.positions, state.contacts], () 
   [...new Map([...state.positions, ...state.contacts].map((contact) => [contact.address, contact])).values()]));
 
 /** @param {Contact} contact */
-const getContactTitle = ({ callsign, command_post, phone }) => callsign + (command_post && !phone && !/command/i.test(callsign) ? " (command post)" : "");
+const getContactTitle = (contact) => formatName(contact) + (contact.command_post && !contact.phone && !/command/i.test(contact.callsign) ? " (command post)" : "");
 
 /** @param {string} address */
 export function getTitle(address) {
   if (address === "all") return "All hands";
   if (address.startsWith(TEAM_PREFIX)) return formatTeam(address.slice(TEAM_PREFIX.length));
   const contact = state.contacts.find((candidate) => candidate.address === address);
-  return contact ? getContactTitle(contact) : address.replace(/@h\d+$/, "");
+  return contact ? getContactTitle(contact) : address.replace(/@(h\d+)$/, (_, id) => ` (${state.contacts.find((handheld) => handheld.address === id)?.callsign ?? id})`);
 }
 
 /** Returns the addresses whose title or ID contains query, exact matches first. @param {string} query */
@@ -32,7 +32,7 @@ export function searchAddresses(query) {
   const candidates = [
     ["all", "All hands", "all", "everybody", "everyone"],
     ...[...teams].map((team) => [TEAM_PREFIX + team, formatTeam(team), team]),
-    ...contacts.map((contact) => [contact.address, contact.callsign, contact.address, contact.command_post && !contact.phone ? "command post" : ""]),
+    ...contacts.map((contact) => [contact.address, contact.callsign, formatName(contact), contact.address, contact.command_post && !contact.phone ? "command post" : ""]),
   ];
   const [exact, partial] = /** @type {string[][]} */ ([[], []]);
   for (const [address, ...names] of candidates) {

@@ -10,6 +10,8 @@ import { loadValue, saveValue } from "./storage.js";
 // A team's conversation also goes to the latest MAX_GUESTS outsiders who wrote to it within GUEST_LIFETIME_MS.
 const MAX_GUESTS = 10;
 const GUEST_LIFETIME_MS = 12 * 3600_000;
+const MAX_SAVED_UNREAD = 500;
+export const EXCERPT_LENGTH = 200;
 
 /** @param {Content} content */
 export const isPhoto = ({ content_type = "", bytes }) => content_type.startsWith(IMAGE_PREFIX) && Boolean(bytes);
@@ -22,7 +24,7 @@ export const getDeliveryAddress = (delivery) => (delivery.channel ? getChannelAd
 
 function listReceived() {
   const deliveries = [...inbox.chat.deliveries, ...inbox.photos.deliveries];
-  return deliveries.filter((delivery) => isChat(delivery) && delivery.from.address !== state.status.address).sort((a, b) => a.cursor - b.cursor);
+  return deliveries.filter((delivery) => isChat(delivery) && !(delivery.channel && delivery.from.address === state.status.address)).sort((a, b) => a.cursor - b.cursor);
 }
 
 /** @typedef {{time: number, received?: Delivery, sent?: Message, message: Delivery | Message}} Entry */
@@ -61,9 +63,34 @@ export function listGuests(address) {
 
 const loadReadCursors = () => loadValue("read", /** @type {Record<string, number>} */ ({}));
 
+/** Returns the saved excerpts of the unread messages that the lists do not hold. */
+export function listUnloaded() {
+  const [readCursors, loadedIDs] = [loadReadCursors(), new Set(listReceived().map(({ id }) => id))];
+  return loadValue("unread", /** @type {Delivery[]} */ ([])).filter((delivery) => !loadedIDs.has(delivery.id) && delivery.cursor > (readCursors[getDeliveryAddress(delivery)] ?? 0));
+}
+
+/** Returns the unread messages, oldest first. */
 export function listUnread() {
   const readCursors = loadReadCursors();
-  return listReceived().filter((delivery) => delivery.cursor > (readCursors[getDeliveryAddress(delivery)] ?? 0));
+  return [...listUnloaded(), ...listReceived().filter((delivery) => delivery.cursor > (readCursors[getDeliveryAddress(delivery)] ?? 0))].sort((a, b) => a.cursor - b.cursor);
+}
+
+/**
+ * Saves excerpts of the unread messages, so that they stay unread and listed however many others follow. Beyond
+ * MAX_SAVED_UNREAD, the busiest conversations lose theirs first, and urgent messages count apart from others.
+ */
+export function saveUnread() {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  const ranked = listUnread().reverse().map((delivery) => {
+    const key = `${delivery.urgent} ${getDeliveryAddress(delivery)}`;
+    const rank = counts.get(key) ?? (delivery.urgent ? 0 : 1);
+    counts.set(key, rank + 1);
+    return { delivery, rank };
+  });
+  const excerpts = ranked.sort((a, b) => a.rank - b.rank).slice(0, MAX_SAVED_UNREAD).map(({ delivery }) => ({ ...delivery, text: delivery.text?.slice(0, EXCERPT_LENGTH), bytes: undefined }));
+  const joinIDs = (/** @type {Delivery[]} */ deliveries) => deliveries.map(({ id }) => id).join();
+  if (joinIDs(excerpts) !== joinIDs(loadValue("unread", []))) saveValue("unread", excerpts);
 }
 
 /** @param {Delivery} delivery */

@@ -30,6 +30,8 @@ export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
 export const formatPositionOwner = (source) => POSITION_OWNERS[source ?? ""] ?? "";
 /** @param {string} team */
 export const formatTeam = (team) => team.replace(/^(team[-_ ]?)?/i, "Team ");
+/** Phones of different handhelds may have the same callsign. @param {{callsign: string, handheld?: string}} person */
+export const formatName = ({ callsign, handheld }) => (handheld ? `${callsign} (${handheld})` : callsign);
 /** @param {unknown[]} parts */
 export const joinParts = (...parts) => parts.filter(Boolean).join(" · ");
 
@@ -88,11 +90,26 @@ export function describeProgress({ state, explanation = "", recipient_count: tot
 /** Names the recipients who do not have a message, or returns "". @param {Message} message */
 export function formatMissing({ undelivered = [], undelivered_count: count = 0 }) {
   const remainder = count - undelivered.length;
-  return count ? `Not yet received by ${undelivered.map((contact) => contact.callsign).join(", ")}${remainder ? ` and ${remainder} more` : ""}` : "";
+  return count ? `Not yet received by ${undelivered.map(formatName).join(", ")}${remainder ? ` and ${remainder} more` : ""}` : "";
 }
 
-/** @param {{status: string, assignee?: string, assignee_address?: string}} handling */
-export function formatStatus({ status, assignee = "", assignee_address: address }) {
+/** @param {{status: string, assignee?: string, assignee_address?: string, verdict?: string}} handling */
+export function formatStatus({ status, assignee = "", assignee_address: address, verdict }) {
   const name = address?.startsWith("team:") ? formatTeam(String(assignee)) : assignee;
-  return { new: joinParts("Not acknowledged", name && `assigned to ${name}`), acknowledged: "Acknowledged", assigned: `Assigned to ${name}`, closed: "Closed" }[status] ?? "";
+  return {
+    new: joinParts("Not acknowledged", name && `assigned to ${name}`), assigned: `Assigned to ${name}`,
+    acknowledged: verdict === "person" ? "Confirmed as a person" : "Acknowledged", closed: verdict === "not_person" ? "Closed: not a person" : "Closed",
+  }[status] ?? "";
 }
+
+/** @param {Incident} incident */
+export const formatFinding = ({ detection_count: count = 0, verdict }) => (verdict === "person" ? "Confirmed: " : "") + formatCount(count, "possible survivor");
+
+/** @param {Incident} incident */
+export function formatProbability({ probability = 0, sightings = [] }) {
+  const count = sightings.filter(({ withdrawn_at }) => !withdrawn_at).length;
+  return joinParts(`Probability ${formatPercent(probability)}`, count > 1 && `${count} sightings`);
+}
+
+/** @param {Batch} batch */
+export const formatBatch = ({ likely_count: likelyCount, probability }) => `${likelyCount || "None"} likely · highest probability ${formatPercent(probability)}`;

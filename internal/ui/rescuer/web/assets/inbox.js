@@ -1,22 +1,21 @@
-// The received messages. Each type has its own list, so that chat never displaces a mayday.
+// The received chat and photos. Maydays, findings and markers come from the incident log instead.
 
 import { formatQuery, requestJSON, sleep } from "./api.js";
-import { IMAGE_PREFIX, MARKER, MAYDAY, RESPONSE, SURVIVOR, TEXT_PREFIX } from "./format.js";
+import { IMAGE_PREFIX, TEXT_PREFIX } from "./format.js";
 import { scheduleRender, state } from "./state.js";
+import { loadValue, saveValue } from "./storage.js";
 
 const MAX_PAGE_LENGTH = 1000;
-const REPORT_PAGE_LENGTH = 100;
 const PHOTO_PAGE_LENGTH = 30;
 const RETRY_DELAY_MS = 1000;
+// Collects a flood of messages into few requests and renderings.
+const POLL_PAUSE_MS = 200;
 const LONG_POLL_SECONDS = 15;
 const LONG_POLL_TIMEOUT_MS = 25_000;
 
-/**
- * A DeliveryList holds a consecutive range of the deliveries of one type, up to the newest.
- * @template Data
- */
+/** A DeliveryList holds a consecutive range of the deliveries of one type, up to the newest. */
 class DeliveryList {
-  /** @type {Delivery<Data>[]} oldest first */
+  /** @type {Delivery[]} oldest first */
   deliveries = [];
   hasEarlier = false;
   isLoaded = false;
@@ -46,9 +45,9 @@ class DeliveryList {
 
   async #requestEarlier() {
     const query = formatQuery({ before: this.#before, content_type: this.#typePrefix, limit: this.#pageLength });
-    /** @type {{deliveries: Delivery[]}} */
-    const { deliveries } = await requestJSON(`${state.basePath}/inbox/history?${query}`);
-    this.hasEarlier = deliveries.length === this.#pageLength;
+    /** @type {{deliveries: Delivery[], more: boolean}} */
+    const { deliveries, more } = await requestJSON(`${state.basePath}/inbox/history?${query}`);
+    this.hasEarlier = more;
     this.#before = deliveries.at(-1)?.cursor ?? this.#before;
     this.#capacity += this.#pageLength;
     this.deliveries = deliveries.filter(hasPayload).reverse().concat(this.deliveries);
@@ -56,10 +55,15 @@ class DeliveryList {
     scheduleRender();
   }
 
-  /** Adds the new deliveries of this type. At twice the capacity the oldest are dropped. @param {Delivery[]} deliveries */
+  /** Adds the new deliveries of this type. @param {Delivery[]} deliveries */
   append(deliveries) {
     const matching = deliveries.filter((delivery) => delivery.content_type.startsWith(this.#typePrefix) && hasPayload(delivery));
-    this.deliveries.push(...matching.filter(({ id }) => !this.deliveries.some((other) => other.id === id)));
+    const knownIDs = new Set(matching.length ? this.deliveries.map(({ id }) => id) : []);
+    this.deliveries.push(...matching.filter(({ id }) => !knownIDs.has(id)));
+  }
+
+  /** Drops the oldest deliveries of a list that has twice its capacity. */
+  trim() {
     if (!this.isLoaded || this.#loading || this.deliveries.length < 2 * this.#capacity) return;
     this.deliveries = this.deliveries.slice(-this.#capacity);
     this.#before = this.deliveries[0].cursor;
@@ -68,26 +72,15 @@ class DeliveryList {
 }
 
 /** @param {Delivery} delivery */
-const hasPayload = ({ content_type, data, text, bytes }) => Boolean(content_type.endsWith("+json") ? data : text ?? bytes);
+const hasPayload = ({ text, bytes }) => Boolean(text ?? bytes);
 
-export const inbox = {
-  /** @type {DeliveryList<Mayday>} */
-  maydays: new DeliveryList(MAYDAY, MAX_PAGE_LENGTH),
-  /** @type {DeliveryList<IncidentResponse>} */
-  responses: new DeliveryList(RESPONSE, MAX_PAGE_LENGTH),
-  chat: new DeliveryList(TEXT_PREFIX, MAX_PAGE_LENGTH),
-  photos: new DeliveryList(IMAGE_PREFIX, PHOTO_PAGE_LENGTH),
-  /** @type {DeliveryList<SurvivorReport>} */
-  reports: new DeliveryList(SURVIVOR, REPORT_PAGE_LENGTH),
-  /** @type {DeliveryList<Marker>} */
-  markers: new DeliveryList(MARKER, MAX_PAGE_LENGTH),
-};
+export const inbox = { chat: new DeliveryList(TEXT_PREFIX, MAX_PAGE_LENGTH), photos: new DeliveryList(IMAGE_PREFIX, PHOTO_PAGE_LENGTH) };
 
 /**
  * Requests the page after cursor. A hidden page holds no request open, because a browser opens at most
  * six connections to one HTTP/1.1 server.
  * @param {number} cursor
- * @param {boolean} hasReadEarlier whether the lists have had every entry up to cursor
+ * @param {boolean} hasReadEarlier acknowledges every entry up to cursor
  */
 async function pollInbox(cursor, hasReadEarlier) {
   if (document.hidden) await sleep(RETRY_DELAY_MS);
@@ -97,17 +90,30 @@ async function pollInbox(cursor, hasReadEarlier) {
   return requestJSON(`${state.basePath}/inbox?${query}`, { controller, timeoutMS: LONG_POLL_TIMEOUT_MS }).finally(() => controller.abort());
 }
 
-/** Loads the history of lists and appends each later delivery, for as long as the page lives. */
-export async function followInbox(lists = Object.values(inbox)) {
+/**
+ * Loads what this browser has not had, and appends each later delivery, for as long as the page lives.
+ * @param {() => void} onReceived is called before the deliveries are acknowledged or dropped from the lists
+ */
+export async function followInbox(onReceived) {
+  const lists = Object.values(inbox);
+  const firstCursor = Math.min(state.status.inbox_read_cursor, loadValue("received-cursor", Infinity));
   let cursor = state.status.inbox_cursor;
-  let hasReadEarlier = false;
-  Promise.all(lists.map((list) => list.start(cursor, state.status.inbox_read_cursor))).then(() => (hasReadEarlier = true));
+  let isLoaded = false;
+  const consumeLists = () => {
+    onReceived();
+    saveValue("received-cursor", cursor);
+    isLoaded = true;
+  };
+  Promise.all(lists.map((list) => list.start(cursor, firstCursor))).then(consumeLists);
   for (;;) {
-    const page = await pollInbox(cursor, hasReadEarlier).catch(() => sleep(RETRY_DELAY_MS)); // the status poller reports a lost connection
+    const page = await pollInbox(cursor, isLoaded).catch(() => sleep(RETRY_DELAY_MS)); // the status poller reports a lost connection
     if (!page) continue;
     cursor = page.next_cursor;
     state.hasInboxGap ||= page.gap;
     lists.forEach((list) => list.append(page.deliveries));
+    if (isLoaded) consumeLists();
+    if (isLoaded) lists.forEach((list) => list.trim());
     scheduleRender();
+    if (!page.more) await sleep(POLL_PAUSE_MS);
   }
 }

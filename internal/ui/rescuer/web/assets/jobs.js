@@ -6,14 +6,17 @@ import { loadValue } from "./storage.js";
 
 const PAGE_LENGTH = 30;
 
-/** @type {(Label & {states?: string[], findings?: string[]})[]} the groups that the summary counts and the filter selects */
+/**
+ * The groups that the summary counts and the filter selects. isUpload selects the images that are not yet jobs.
+ * @type {(Label & {states?: string[], findings?: string[], isUpload?: (upload: {error?: string}) => boolean})[]}
+ */
 export const OUTCOME_GROUPS = [
   { style: "found", text: "with people", findings: ["people"] },
   { style: "done", text: "nobody", findings: ["nobody"] },
   { style: "stored", text: "hot spot scans", findings: ["hot_spots", "no_hot_spots"] },
   { style: "waiting", text: "unsuitable", findings: ["not_scanned"] },
-  { style: "problem", text: "no result", states: ["refused", "failed", "unknown"] },
-  { style: "waiting", text: "in progress", states: ["pending", "accepted"] },
+  { style: "problem", text: "no result", states: ["refused", "failed", "unknown"], isUpload: ({ error }) => Boolean(error) },
+  { style: "waiting", text: "in progress", states: ["pending", "accepted"], isUpload: ({ error }) => !error },
 ];
 
 export const listing = {
@@ -29,7 +32,7 @@ export const listing = {
 
 /** @param {Job} job */
 export const isJobOpen = (job) => job.state === "pending" || job.state === "accepted";
-const getBatch = () => (listing.isLatestBatch ? loadValue("batch", "") : "");
+export const getBatch = () => (listing.isLatestBatch ? loadValue("batch", "") : "");
 
 /** @param {string} groupName @param {string} before @returns {Promise<{jobs: Job[], next_before?: string}>} */
 export function loadJobs(groupName, before) {
@@ -56,5 +59,12 @@ export function showJob(job, supersededID) {
   const jobs = listing.jobs.filter(({ id }) => id !== supersededID);
   if (jobs.some(({ id }) => id === job.id)) listing.jobs = jobs.map((other) => (other.id === job.id ? job : other));
   else listing.jobs = listing.group || listing.before ? jobs : [job, ...jobs];
+  jobPoller.refresh();
+}
+
+/** @param {string} batch the label of the jobs */
+export async function withdrawBatch(batch) {
+  if (!confirm("Tell the team and the command post that every report of this batch is a false alarm?")) return;
+  await requestJSON(`${state.basePath}/jobs/withdraw?${formatQuery({ batch })}`, { method: "POST" });
   jobPoller.refresh();
 }

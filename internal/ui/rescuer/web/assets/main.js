@@ -4,14 +4,19 @@ import "./tabs.js";
 import "./banners.js";
 import "./scans.js";
 import { isSoundEnabled } from "./alarm.js";
-import { requestJSON } from "./api.js";
+import { markerPoller } from "./alerts.js";
+import { isTokenRefused, requestJSON, saveFragmentToken } from "./api.js";
+import { saveUnread } from "./conversations.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
 import { formatCount } from "./format.js";
 import { connectHandheld } from "./handheld.js";
 import { followInbox } from "./inbox.js";
+import { alertPoller, lookupPoller } from "./incidents.js";
 import { jobPoller } from "./jobs.js";
 import { startLocation } from "./location.js";
+import { maydayPoller } from "./mayday.js";
 import { flushUnsent } from "./outgoing.js";
+import { reportPoller } from "./reports.js";
 import { startSetup } from "./setup.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
@@ -20,7 +25,7 @@ import { createLabel } from "./widgets.js";
 /** @returns {Label} */
 function describeCoverage() {
   const { address, drones, revoked } = state.status;
-  if (state.error) return { style: "problem", text: "Handheld not connected" };
+  if (state.error) return { style: "problem", text: isTokenRefused(state.error) ? "Not paired" : "Handheld not connected" };
   if (!address) return { style: "waiting", text: "Connecting" };
   if (revoked) return { style: "problem", text: "Handheld revoked" };
   return drones.length ? { style: "done", text: `${formatCount(drones.length, "drone")} in range` } : { style: "problem", text: "No drone in range" };
@@ -47,11 +52,16 @@ async function loadHandheldSelector() {
 }
 
 onChange(renderHeader);
+await saveFragmentToken();
 await connectHandheld(new URLSearchParams(location.search).get("as") || "default");
 saveValue("first-cursor", Math.min(loadValue("first-cursor", Infinity), state.status.inbox_cursor));
-followInbox();
+saveValue("answer-cursor", Math.min(loadValue("answer-cursor", state.status.inbox_read_cursor), state.status.inbox_cursor));
+followInbox(() => {
+  saveUnread();
+  alertPoller.wake();
+});
 flushUnsent();
-jobPoller.start();
+[alertPoller, maydayPoller, jobPoller, reportPoller, markerPoller, lookupPoller].forEach((poller) => poller.start());
 startLocation();
 startSetup();
 if (!state.status.phone) loadHandheldSelector().catch(() => {}); // the page works without it

@@ -1,12 +1,13 @@
 // This rescuer's own mayday.
 
+import { requestJSON } from "./api.js";
 import { createNode, getDialog, getElement, getInput } from "./dom.js";
 import { MAYDAY, describeProgress, formatMissing, formatPosition } from "./format.js";
+import { isOpen, log } from "./incidents.js";
 import { getMaydayLocation } from "./location.js";
 import { discardUnsent, listUnsent, sendMessage } from "./outgoing.js";
-import { createResponses, findClosure, findResponses } from "./responses.js";
-import { state } from "./state.js";
-import { loadValue, saveValue } from "./storage.js";
+import { createResponses } from "./responses.js";
+import { Poller, state } from "./state.js";
 import { createLabel } from "./widgets.js";
 
 /** @param {Message} message */
@@ -18,39 +19,36 @@ function sendMayday(data) {
   sendMessage(["all"], { content_type: MAYDAY, urgent: true, data: { ...data, ...getMaydayLocation() } });
 }
 
-/**
- * The saved copy keeps the mayday on the screen after newer messages have displaced it from the listing.
- * @returns {Message<Mayday> | null}
- */
-export function getOwnMayday() {
-  const listed = state.outbox.find(isMayday);
-  if (listed && JSON.stringify(listed) !== JSON.stringify(loadValue("mayday", null))) saveValue("mayday", listed);
-  return listUnsent().filter(isMayday).at(-1) ?? loadValue("mayday", null);
-}
+/** @type {Message | undefined} the latest message of the open mayday, once the outbox listing no longer has it */
+let unlistedMayday;
 
-function getActiveMayday() {
-  const mayday = getOwnMayday();
-  if (!mayday || mayday.data?.cancel) return null;
-  // The saved ID outlasts the responses that the page has loaded.
-  const closedID = findResponses([mayday.id]).length ? findClosure(mayday.id) && mayday.id : loadValue("closed-mayday", "");
-  if ((closedID ?? "") !== loadValue("closed-mayday", "")) saveValue("closed-mayday", closedID ?? "");
-  return closedID === mayday.id ? null : mayday;
+const findOwnIncident = () => log.alerts?.maydays.find((incident) => incident.address === state.status.address && isOpen(incident));
+
+export const maydayPoller = new Poller(async () => {
+  const id = findOwnIncident()?.message_ids?.at(-1);
+  return id && !state.outbox.some(isMayday) ? requestJSON(`${state.basePath}/messages/${id}`) : undefined;
+}, (message) => void (unlistedMayday = message));
+
+/** Returns this person's latest mayday or cancellation, if it still needs a banner. @returns {Message<Mayday> | undefined} */
+function findShownMayday() {
+  const latest = listUnsent().filter(isMayday).at(-1) ?? state.outbox.find(isMayday) ?? unlistedMayday;
+  const isSafelySent = latest?.state === "stored" || latest?.state === "delivered";
+  return isSafelySent && (latest.data?.cancel || !findOwnIncident()) ? undefined : latest;
 }
 
 export function createOwnMaydayBanner() {
-  const mayday = getOwnMayday();
-  const isCancel = mayday?.data?.cancel;
-  if (!mayday || (isCancel ? mayday.state === "stored" || mayday.state === "delivered" : !getActiveMayday())) return null;
-  const isRejected = mayday.state === "rejected";
-  return createNode(`div.banner.${isCancel ? "warning" : ""}`, { id: "own-mayday" },
+  const [mayday, incident] = [findShownMayday(), findOwnIncident()];
+  if (!mayday && !incident) return null;
+  const [isCancel, isRejected] = [mayday?.data?.cancel, mayday?.state === "rejected"];
+  return createNode(`div.banner.${isCancel ? "warning" : ""}`, { key: "own-mayday", id: "own-mayday" },
     createNode("div.row", {},
       createNode("div.grow", {},
         createNode("h3", {}, isCancel ? "Cancelling your mayday" : "Your MAYDAY"),
-        createLabel(state.status.revoked ? { style: "problem", text: "It reaches nobody: this handheld is revoked" } : describeProgress(mayday))),
-      isRejected && createNode("button.danger", { click: () => sendMayday(mayday.data ?? {}) }, "Retry"),
+        state.status.revoked ? createLabel({ style: "problem", text: "It reaches nobody: this handheld is revoked" }) : mayday && createLabel(describeProgress(mayday))),
+      isRejected && createNode("button.danger", { click: () => sendMayday(mayday?.data ?? {}) }, "Retry"),
       !isRejected && !isCancel && createNode("button", { click: () => confirm("Cancel your mayday?") && sendMayday({ cancel: true }) }, "I am safe")),
-    createResponses([mayday.id]),
-    !isCancel && formatMissing(mayday) && createNode("p.muted", {}, formatMissing(mayday)));
+    createResponses(incident),
+    mayday && !isCancel && formatMissing(mayday) && createNode("p.muted", {}, formatMissing(mayday)));
 }
 
 const dialog = getDialog("mayday-dialog");
@@ -59,7 +57,7 @@ getElement("mayday-open").addEventListener("click", () => {
   const fallback = source ? "This phone has no GPS fix, so it carries the handheld's position." : "Your position is unknown.";
   getElement("mayday-position").textContent = position && !source ? `It carries your position, ${formatPosition(position)}.` : `${fallback} Say where you are.`;
   // A repeated mayday starts with the earlier text, because a TAK device shows only the latest one.
-  getInput("mayday-text").value ||= getActiveMayday()?.data?.text ?? "";
+  getInput("mayday-text").value ||= findShownMayday()?.data?.text ?? findOwnIncident()?.latest_text ?? "";
   dialog.returnValue = "";
   dialog.showModal();
 });

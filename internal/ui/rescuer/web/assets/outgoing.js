@@ -4,6 +4,7 @@
 import { createKey, getErrorText, postUntilAnswered } from "./api.js";
 import { MAYDAY } from "./format.js";
 import { addToOutbox } from "./handheld.js";
+import { reloadAlerts } from "./incidents.js";
 import { state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 
@@ -29,6 +30,7 @@ export function discardUnsent(id) {
 async function postMessage({ id, to, content_type, text, data, bytes, urgent }) {
   try {
     addToOutbox(await postUntilAnswered(`${state.basePath}/messages`, id, JSON.stringify({ to, content_type, text, data, bytes, urgent })));
+    if (content_type === MAYDAY) await reloadAlerts();
     discardUnsent(id);
   } catch (error) {
     const rejection = { state: "rejected", explanation: `Not sent: ${getErrorText(error)}` };

@@ -1,23 +1,28 @@
 // The people of a scan or a survivor report, as both pages show them.
 
+import { formatQuery } from "./api.js";
 import { createNode } from "./dom.js";
 import { formatPercent, formatPosition, formatPositionOwner, isPosition, joinParts } from "./format.js";
-import { createPictureButton } from "./viewer.js";
+import { state } from "./state.js";
+import { createLazyImage, createPictureButton, getAttachmentPath } from "./viewer.js";
 import { createCoordinates } from "./widgets.js";
 
+/** @param {Person} person */
+export const getProbability = ({ probability, confidence }) => probability ?? confidence;
+
 /**
- * Returns each person's crop, confidence, frame and ground position.
+ * Returns each person's crop, probability, frame and ground position.
  * @template {Person} T
  * @param {T[]} people
- * @param {(person: T) => VirtualNode | "" | undefined} createCrop
+ * @param {(person: T, index: number) => VirtualNode | "" | undefined} createCrop
  * @param {(position: Position | undefined) => string} getDirection
  */
 export function createPeople(people, createCrop, getDirection = () => "", noun = "Person") {
   const hasFrames = people.some(({ frame }) => frame);
   const hasPositions = people.some(({ position }) => isPosition(position));
   return createNode(`div.people.${hasPositions ? "located" : ""}`, {}, people.map((person, index) => {
-    const crop = createCrop(person);
-    const details = joinParts(formatPercent(person.confidence), hasFrames && `frame ${(person.frame ?? 0) + 1}`);
+    const crop = createCrop(person, index);
+    const details = joinParts(formatPercent(getProbability(person)), hasFrames && `frame ${(person.frame ?? 0) + 1}`);
     return createNode("figure", {},
       crop && createPictureButton("crop", crop, joinParts(`${noun} ${index + 1} of ${people.length}`, details, person.position && formatPosition(person.position))),
       createNode("figcaption", {},
@@ -36,4 +41,35 @@ export function createLocation(position, source, direction = "", age = "") {
   const isSubject = !source || source === "ground";
   const description = isPosition(position) && joinParts(formatPositionOwner(source), age, direction);
   return [description && createNode(isSubject ? "p.direction" : "p.muted", {}, description), createCoordinates(position)];
+}
+
+/** Returns where the sender of a mayday has moved to, ahead of the mayday's own position. @param {Position | undefined} position */
+export function createSenderLocation(position, direction = "") {
+  return position && [createNode("p.direction", {}, joinParts("Sender's present position", direction)), createCoordinates(position), createNode("p.muted", {}, "Position in the mayday:")];
+}
+
+/** Returns the sightings that are not withdrawn: the one with the most people first, then the most probable. @param {Incident} incident */
+export function listSightings({ sightings = [] }) {
+  return sightings.filter(({ withdrawn_at }) => !withdrawn_at).sort((a, b) => b.people.length - a.people.length || getProbability(b.people[0]) - getProbability(a.people[0]));
+}
+
+/**
+ * Returns the path of a person's crop, or "" if there is none. The first person has the thumbnail, which a command
+ * post fetches before any crop.
+ * @param {Sighting} sighting
+ * @param {number} index
+ */
+export function getCropPath({ people, thumbnail_attachment: thumbnail, crops_attachment: crops, crop_count: cropCount = 0 }, index) {
+  if (people[index].picture) return `${state.basePath}/incidents/picture?${formatQuery({ id: people[index].picture })}`;
+  if (thumbnail && index === 0) return getAttachmentPath(thumbnail);
+  return crops && index < cropCount ? getAttachmentPath(crops, index) : "";
+}
+
+/**
+ * @param {Sighting} sighting
+ * @param {{isPreview?: boolean, getDirection?: (position: Position | undefined) => string}} options a preview has only the first crop
+ */
+export function createSightingPeople(sighting, { isPreview = false, getDirection } = {}) {
+  const people = isPreview ? [{ ...sighting.people[0], position: undefined }] : sighting.people;
+  return createPeople(people, (_, index) => getCropPath(sighting, index) && createLazyImage(getCropPath(sighting, index), "Possible survivor"), getDirection);
 }

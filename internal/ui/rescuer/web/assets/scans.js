@@ -3,7 +3,8 @@
 import { requestJSON } from "./api.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
 import { describeProgress, formatCount, formatTime, joinParts } from "./format.js";
-import { OUTCOME_GROUPS, isJobOpen, listing, selectJobs, showJob } from "./jobs.js";
+import { findIncident } from "./incidents.js";
+import { OUTCOME_GROUPS, getBatch, isJobOpen, listing, selectJobs, showJob, withdrawBatch } from "./jobs.js";
 import { createScanPictures, createUnscannedPicture } from "./picture.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
@@ -47,14 +48,15 @@ function createReportStatus(job) {
   };
   return [
     createLabel({ style, text: `Report to team and command post: ${text[0].toLowerCase()}${text.slice(1)}` }),
-    createResponses([job.report_message_id]),
+    createResponses(findIncident(job.report_message_id)),
     createActionButton("Withdraw the report", withdraw, { key: `withdraw ${job.id}` }),
   ];
 }
 
 /** Shows the cause of a problem, and folds the placement, which is for operators. @param {Job} job @param {boolean} hasProblem */
 function createExplanation({ explanation }, hasProblem) {
-  const [cause, details] = hasProblem ? explanation.split(/ (?=Placed through )/) : ["", explanation];
+  const advice = "“Run it late” scans it as soon as a drone can."; // the API's advice is for programs
+  const [cause, details] = hasProblem ? explanation.replace(/Retry in [\d.]+ s\./, advice).split(/ (?=Placed through )/) : ["", explanation];
   return [cause && createNode("p", {}, cause), details && createNode("details.muted", {}, createNode("summary", {}, "Details"), details)];
 }
 
@@ -95,17 +97,23 @@ function createQueueCard(waiting) {
     createNode("p", {}, "They are sent while this page is open."));
 }
 
+const listBatchUploads = () => listUploads().filter(({ parameters }) => !getBatch() || parameters.retry_of || parameters.batch === getBatch());
+/** Includes the images that the handheld has not accepted, but not the retries of jobs. @param {JobSummary} summary */
+const countImages = (summary) => summary.total + listBatchUploads().filter(({ parameters }) => !parameters.retry_of).length;
+
 /** Returns the count of each outcome as a button that filters the list. @param {JobSummary} summary */
 function createSummary(summary) {
   /** @param {string} group @param {string} style @param {string} text */
   const createFilter = (group, style, text) => createNode(`button.small.${style}`, { key: group, "aria-pressed": String(listing.group === group), click: () => selectJobs({ group }) }, text);
-  const counts = OUTCOME_GROUPS.map(({ states = [], findings = [] }) => (
-    [...states.map((name) => summary.states?.[name]), ...findings.map((name) => summary.findings?.[name])].reduce((sum, count = 0) => sum + count, 0)));
+  const uploads = listBatchUploads();
+  const counts = OUTCOME_GROUPS.map(({ states = [], findings = [], isUpload = () => false }) => (
+    [...states.map((name) => summary.states?.[name]), ...findings.map((name) => summary.findings?.[name])].reduce((sum, count = 0) => sum + count, uploads.filter((upload) => isUpload(upload) && !upload.parameters.retry_of).length)));
   return [
-    createFilter("", "", `All ${summary.total}`),
+    createFilter("", "", `All ${countImages(summary)}`),
     OUTCOME_GROUPS.map(({ style, text }, index) => (counts[index] || listing.group === text) && createFilter(text, `state.${style}`, `${counts[index]} ${text}`)),
     createNode("button.small", { "aria-pressed": String(listing.isLatestBatch), click: () => selectJobs({ isLatestBatch: !listing.isLatestBatch }) }, "Latest batch"),
     counts[OUTCOME_GROUPS.findIndex(({ style }) => style === "problem")] && createActionButton("Retry all", retryAllJobs, { style: "small.primary" }),
+    getBatch() && summary.findings?.people > 1 && createActionButton("Withdraw all", () => withdrawBatch(getBatch()), { style: "small" }),
   ];
 }
 
@@ -116,11 +124,11 @@ function renderScans() {
     selectJobs({ before });
     list.scrollTop = 0;
   };
-  render(getElement("scan-summary"), listing.summary && (listing.summary.total > 1 || listing.group || listing.isLatestBatch) && createSummary(listing.summary));
+  render(getElement("scan-summary"), listing.summary && (countImages(listing.summary) > 1 || listing.group || listing.isLatestBatch) && createSummary(listing.summary));
   list.dataset.empty = listing.group ? "No image has this outcome." : "Choose a thermal image. A drone scans it, and the boxes appear here.";
   render(list,
     createQueueCard(uploads.filter(({ error }) => !error)),
-    uploads.filter(({ error }) => error).map(createUploadErrorCard),
+    (!listing.group || listing.group === "no result") && listBatchUploads().filter(({ error }) => error).map(createUploadErrorCard),
     listing.jobs.filter(({ id }) => !uploads.some(({ parameters }) => parameters.retry_of === id)).map(createJobCard),
     createPager(listing, showPage));
 }

@@ -5,6 +5,7 @@ import { getErrorText, requestJSON } from "./api.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
 import { formatTime } from "./format.js";
 import { rosterPoller } from "./handheld.js";
+import { isOpen, log } from "./incidents.js";
 import { describeLocation, isLocationEnabled, updateLocationWatch } from "./location.js";
 import { getRoute, leaveRoute, navigate } from "./navigation.js";
 import { onChange, scheduleRender, state } from "./state.js";
@@ -95,7 +96,9 @@ async function pairPhone() {
 
 /** @param {string} callsign */
 async function revokePhone(callsign) {
-  if (!confirm(`Revoke the phone of ${callsign}?`)) return;
+  const hasMayday = log.alerts?.maydays.some((incident) => incident.address === `${callsign}@${state.status.id}` && isOpen(incident));
+  const warning = `${callsign} has an active MAYDAY, and will get no answer to it. It stays active until you cancel it under Alerts. `;
+  if (!confirm(`${hasMayday ? warning : ""}Revoke the phone of ${callsign}?`)) return;
   await requestJSON(`${state.basePath}/phones/${encodeURIComponent(callsign)}`, { method: "DELETE" });
   pairing = null;
   await loadPhones();

@@ -1,6 +1,7 @@
 // A page's copy of one handheld's state, the polling that keeps it current, and the rendering that follows.
 
 import { sleep } from "./api.js";
+import { guardMovedButtons } from "./guard.js";
 
 export const state = {
   basePath: "",
@@ -51,6 +52,7 @@ function renderViews() {
       reportError(error); // a fault in one view must not hide a mayday in another
     }
   }
+  guardMovedButtons();
 }
 
 export function scheduleRender() {
@@ -84,7 +86,7 @@ export class Poller {
   #apply;
 
   /**
-   * @param {() => Promise<any>} load its failures are ignored, because the status poller reports a lost connection
+   * @param {(generation: number) => Promise<any>} load its failures are ignored, because the status poller reports a lost connection
    * @param {(result: any) => boolean | void} apply returns true to repeat sooner
    */
   constructor(load, apply) {
@@ -92,9 +94,15 @@ export class Poller {
     this.#apply = apply;
   }
 
+  /** Repeats the request as soon as the present one has finished. */
+  wake() {
+    this.#endPause();
+  }
+
+  /** Also discards the result of the present request. */
   refresh() {
     this.#generation++;
-    this.#endPause();
+    this.wake();
     scheduleRender();
   }
 
@@ -102,7 +110,7 @@ export class Poller {
     for (;;) {
       const generation = this.#generation;
       const refreshed = new Promise((resolve) => (this.#endPause = () => resolve(null)));
-      const isActive = await this.#load().then((result) => generation === this.#generation && this.#apply(result), () => false);
+      const isActive = await this.#load(generation).then((result) => generation === this.#generation && this.#apply(result), () => false);
       scheduleRender();
       await Promise.race([refreshed, sleep(isActive ? ACTIVE_POLL_MS : idleDelayMS)]);
     }

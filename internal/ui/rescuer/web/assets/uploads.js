@@ -46,6 +46,7 @@ export function discardUpload({ key, fileKey, parameters }) {
 
 /** @param {Upload} upload @param {File} file @returns {Upload} */
 function attachFile(upload, file) {
+  if (file.size === 0) return { ...upload, error: "The file is empty." };
   if (file.size > MAX_INPUT_BYTES) return { ...upload, error: `The file has ${(file.size / 2 ** 20).toFixed(1)} MiB, and the limit is 16 MiB.` };
   saveFile(upload.fileKey, file);
   return { ...upload, error: "", needsFile: false };

@@ -4,11 +4,18 @@
 import { Problem, requestBlob } from "./api.js";
 import { createNode, getElement, render } from "./dom.js";
 import { getRoute, leaveRoute, navigate } from "./navigation.js";
-import { onChange, scheduleRender } from "./state.js";
+import { onChange, scheduleRender, state } from "./state.js";
 
 const MAX_CACHED_PICTURES = 1000;
 const [FIRST_RETRY_DELAY_MS, MAX_ABSENT_ATTEMPTS] = [500, 6];
+// A browser opens six connections to an HTTP/1.1 server, and pictures must leave some for alarms.
+const PARALLEL_PICTURE_COUNT = 3;
+const ATTACHMENT_WAIT = "1s";
 
+/** @type {Set<string>} */
+const loadingPaths = new Set();
+/** @type {Map<string, number>} when each lazy image that failed may be requested again */
+const retryTimes = new Map();
 /** @type {Map<string, string>} the object URL of each path, least recently used first */
 const pictureURLs = new Map();
 /** @type {{content: VirtualNode, caption: string, isZoomed: boolean} | null} */
@@ -21,7 +28,7 @@ async function loadPicture(path, attempt = 0) {
     if (pictureURLs.has(path)) pictureURLs.set(path, URL.createObjectURL(blob));
     scheduleRender();
   } catch (error) {
-    if (!pictureURLs.has(path) || error instanceof Problem && attempt >= MAX_ABSENT_ATTEMPTS) return;
+    if (!pictureURLs.has(path) || error instanceof Problem && error.status !== 503 && attempt >= MAX_ABSENT_ATTEMPTS) return;
     setTimeout(() => loadPicture(path, attempt + 1), FIRST_RETRY_DELAY_MS * 2 ** Math.min(attempt, MAX_ABSENT_ATTEMPTS));
   }
 }
@@ -38,6 +45,38 @@ export function getPictureURL(path) {
     pictureURLs.delete(oldestPath);
   }
   return url ?? "";
+}
+
+/** @param {string} reference */
+export const getAttachmentPath = (reference, part = 0) => `${state.basePath}/attachments/${encodeURIComponent(reference)}?part=${part}&wait=${ATTACHMENT_WAIT}`;
+
+/** Whether createLazyImage has loaded path. @param {string} path */
+export const isPictureLoaded = (path) => Boolean(pictureURLs.get(path));
+
+/** Returns an image that is requested only while it is on the screen, because a request may cost airtime. @param {string} path @param {string} alt */
+export function createLazyImage(path, alt, placeholderURL = "") {
+  return isPictureLoaded(path) ? createNode("img", { src: getPictureURL(path), alt }) : createNode("img", { src: placeholderURL || undefined, alt: placeholderURL ? alt : "Loading", "data-path": path, "data-alt": alt });
+}
+
+/** @param {Element} element */
+function isOnScreen(element) {
+  const { top, bottom, width } = element.getBoundingClientRect();
+  return width > 0 && bottom > 0 && top < innerHeight;
+}
+
+/** Requests the visible lazy images, least recently tried first. A failed request is repeated while its image stays visible. */
+function loadVisibleImages() {
+  const paths = [...document.querySelectorAll("img[data-path]")].filter(isOnScreen).map((image) => image.getAttribute("data-path") ?? "");
+  for (const path of retryTimes.keys()) if (!paths.includes(path)) retryTimes.delete(path);
+  for (const path of paths.sort((a, b) => (retryTimes.get(a) ?? 0) - (retryTimes.get(b) ?? 0))) {
+    if (!state.basePath || loadingPaths.size >= PARALLEL_PICTURE_COUNT || loadingPaths.has(path) || isPictureLoaded(path) || (retryTimes.get(path) ?? 0) > performance.now()) continue;
+    loadingPaths.add(path);
+    requestBlob(path).then((blob) => pictureURLs.set(path, URL.createObjectURL(blob)), () => retryTimes.set(path, performance.now() + FIRST_RETRY_DELAY_MS)).finally(() => {
+      loadingPaths.delete(path);
+      loadVisibleImages();
+      scheduleRender();
+    });
+  }
 }
 
 /** @param {string} base64 */
@@ -57,6 +96,12 @@ export function createPictureButton(style, content, caption) {
   return createNode(`button.picture.${style}`, { "aria-label": `Enlarge: ${caption}`, click: enlarge }, content);
 }
 
+/** Returns the present form of content, which may be a lazy image that has loaded since. @param {VirtualNode} content */
+function refreshImage(content) {
+  const { "data-path": path, "data-alt": alt, src } = /** @type {Record<string, string>} */ (content.attributes);
+  return path ? createLazyImage(path, alt, src) : content;
+}
+
 function renderViewer() {
   const shown = getRoute().overlay === "picture" && enlarged;
   getElement("viewer").hidden = !shown;
@@ -69,8 +114,10 @@ function renderViewer() {
       createNode("p.grow", {}, shown.caption),
       createNode("button", { click: toggleZoom }, shown.isZoomed ? "Fit" : "Zoom"),
       createNode("button", { click: () => leaveRoute("overlay") }, "Close")),
-    createNode(`div.viewport.${shown.isZoomed ? "zoomed" : ""}`, {}, shown.content),
+    createNode(`div.viewport.${shown.isZoomed ? "zoomed" : ""}`, {}, refreshImage(shown.content)),
   ]);
 }
 
 onChange(renderViewer);
+onChange(() => queueMicrotask(loadVisibleImages)); // after every view has rendered
+addEventListener("scroll", loadVisibleImages, { capture: true, passive: true });

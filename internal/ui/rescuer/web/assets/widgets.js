@@ -78,3 +78,16 @@ export function createPager({ before, nextBefore }, showPage) {
     before && createNode("button", { click: () => showPage("") }, "Newest"),
     nextBefore && createNode("button", { click: () => showPage(nextBefore) }, "Earlier"));
 }
+
+/**
+ * Returns the buttons that page through a ranked listing.
+ * @param {{offset: number, match_count: number}} page
+ * @param {number} pageLength
+ * @param {(offset: number) => void} showPage
+ */
+export function createOffsetPager({ offset, match_count: matchCount }, pageLength, showPage) {
+  return (offset || matchCount > pageLength) && createNode("div.row.pager", {},
+    createNode("button", { disabled: offset === 0, click: () => showPage(Math.max(0, offset - pageLength)) }, "Previous"),
+    createNode("span.muted", {}, `${Math.min(offset + 1, matchCount)}–${Math.min(offset + pageLength, matchCount)} of ${matchCount.toLocaleString("en")}`),
+    createNode("button", { disabled: offset + pageLength >= matchCount, click: () => showPage(offset + pageLength) }, "Next"));
+}

@@ -1,0 +1,328 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/api/apitest"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+const rescuerCount = 5
+
+var (
+	testOrigin = geo.Origin{Latitude: -2, Longitude: 29}
+	testTime   = time.Date(2020, 1, 2, 3, 4, 5, 0, time.UTC)
+)
+
+// commandPost implements every dependency of a Console and its incident log. It is h0, unless self says
+// otherwise; h1 and h2 are team north, h3 and h4 team south.
+type commandPost struct {
+	*http.ServeMux
+	t          *testing.T
+	self       mesh.NodeID
+	log        *incident.Log
+	stop       func()
+	watchCount int
+	calls      []string
+	patterns   []string
+	contract   *apitest.Contract
+
+	mutex              sync.Mutex // guards the remaining fields, which the log's goroutine reads
+	roster             *service.Roster
+	inbox              []message.Delivery
+	deletedCursor      uint64 // the inbox no longer has the entries up to it
+	acknowledged       uint64
+	outbox             []message.Status
+	records            map[string]service.Record
+	writeErr           error
+	positions          []service.PositionReport
+	onSent, onReceived func()
+}
+
+// The indexes of two further command posts.
+const firstPost, secondPost = rescuerCount, rescuerCount + 1
+
+func newRoster(otherPosts ...int) *service.Roster {
+	contacts := []service.Contact{{ID: mesh.HandheldID(0), Callsign: "Command", IsCommandPost: true}}
+	for index := 1; index < rescuerCount; index++ {
+		contacts = append(contacts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index), Team: []string{"north", "south"}[(index-1)/2]})
+	}
+	for _, index := range otherPosts {
+		contacts = append(contacts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("post", index), IsCommandPost: true})
+	}
+	return service.NewRoster(testOrigin, contacts)
+}
+
+func newHandheld(t *testing.T, index int, roster *service.Roster) *commandPost {
+	p := &commandPost{t: t, self: mesh.HandheldID(index), roster: roster, records: map[string]service.Record{}, onSent: func() {}, onReceived: func() {}}
+	p.start(false)
+	t.Cleanup(func() { p.stop() })
+	return p
+}
+
+func newCommandPost(t *testing.T, hasControls bool) *commandPost {
+	p := newHandheld(t, 0, newRoster())
+	p.contract = apitest.LoadContract(t, "../api/openapi.yaml")
+	p.stop()
+	p.start(hasControls)
+	return p
+}
+
+func (p *commandPost) start(hasControls bool) {
+	p.ServeMux, p.patterns, p.log = http.NewServeMux(), nil, incident.New(p, slog.New(slog.DiscardHandler))
+	config := Config{Loop: p, Handheld: p, Telemetry: p, Incidents: p.log}
+	if hasControls {
+		config.Controls = p
+	}
+	Register(p, config)
+	ctx, cancel := context.WithCancel(context.Background())
+	var tasks sync.WaitGroup
+	tasks.Go(func() { config.Incidents.Run(ctx) })
+	p.stop = func() { cancel(); tasks.Wait() }
+}
+
+// restart loses the changes that the log has not written.
+func (p *commandPost) restart() {
+	p.stop()
+	p.start(false)
+}
+
+func (p *commandPost) lock() (unlock func()) {
+	p.mutex.Lock()
+	return p.mutex.Unlock
+}
+
+func (p *commandPost) update(change func()) {
+	defer p.lock()()
+	change()
+}
+
+func (p *commandPost) waitUntil(description string, condition func() bool) {
+	p.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
+		require.True(p.t, time.Now().Before(deadline), "timeout: %s", description)
+	}
+}
+
+// deleteInbox deletes every inbox entry once the log has acknowledged it.
+func (p *commandPost) deleteInbox() {
+	p.waitUntil("the log acknowledges the inbox", func() bool {
+		defer p.lock()()
+		p.deletedCursor = p.acknowledged
+		return p.acknowledged == uint64(len(p.inbox))
+	})
+}
+
+func (p *commandPost) Call(_ context.Context, function func()) error {
+	function()
+	return nil
+}
+
+func (p *commandPost) ObserveMessages(_ context.Context, onSent, onReceived func()) error {
+	defer p.lock()()
+	p.onSent, p.onReceived = onSent, onReceived
+	return nil
+}
+
+func (p *commandPost) AcknowledgeLog(_ context.Context, cursor uint64) error {
+	defer p.lock()()
+	p.acknowledged = cursor
+	return nil
+}
+
+func (p *commandPost) ReadAllDeliveries(_ context.Context, after uint64, limit int, _ time.Duration) (service.InboxPage, error) {
+	defer p.lock()()
+	start := min(int(max(after, p.deletedCursor)), len(p.inbox))
+	end := min(start+limit, len(p.inbox))
+	return service.InboxPage{Deliveries: p.inbox[start:end], NextCursor: uint64(end), HasMore: end < len(p.inbox)}, nil
+}
+
+func (p *commandPost) ListAllMessages(_ context.Context, beforeID string, limit int) ([]message.Status, bool, error) {
+	sent := p.listSent()
+	before, err := message.ParseID(beforeID)
+	if err == nil {
+		sent = sent[:before.Sequence-1]
+	}
+	slices.Reverse(sent)
+	return sent[:min(limit, len(sent))], len(sent) > limit, nil
+}
+
+func (p *commandPost) listSent() []message.Status {
+	defer p.lock()()
+	return slices.Clone(p.outbox)
+}
+
+func (p *commandPost) SendMessage(_ context.Context, request message.Request) (message.Status, error) {
+	defer p.lock()()
+	for _, sent := range p.outbox {
+		if sent.IdempotencyKey != "" && sent.IdempotencyKey == request.IdempotencyKey {
+			return message.Status{}, message.ErrKeyConflict
+		}
+	}
+	id := message.ID{Sender: mesh.Peer{ID: p.self, Incarnation: 1}, Sequence: uint64(len(p.outbox) + 1)}
+	p.outbox = append(p.outbox, message.Status{ID: id, Request: request, SentAt: testTime.Add(time.Duration(len(p.outbox)) * time.Minute), State: message.Queued})
+	p.onSent()
+	return p.outbox[id.Sequence-1], nil
+}
+
+func (p *commandPost) ListPositions(context.Context) ([]service.PositionReport, error) {
+	defer p.lock()()
+	return p.positions, nil
+}
+
+func (p *commandPost) ListAddressees(delivery message.Delivery) (callsigns []string) {
+	for _, phone := range delivery.RecipientPhones {
+		callsigns = append(callsigns, phone.Callsign)
+	}
+	return callsigns
+}
+
+func (p *commandPost) ReadRecords(_ context.Context, keys []string) (records []service.Record, _ error) {
+	defer p.lock()()
+	for _, key := range keys {
+		record, isFound := p.records[key]
+		if !isFound {
+			record = service.Record{Key: key, Err: store.ErrNotFound}
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+func (p *commandPost) listKeys(prefix string) []string {
+	defer p.lock()()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.records)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+}
+
+func (p *commandPost) VisitRecords(ctx context.Context, prefix string, visit func(service.Record) error) error {
+	records, err := p.ReadRecords(ctx, p.listKeys(prefix))
+	for index := 0; index < len(records) && err == nil; index++ {
+		err = visit(records[index])
+	}
+	return err
+}
+
+func (p *commandPost) WriteRecords(_ context.Context, operations []store.Operation) error {
+	defer p.lock()()
+	if p.writeErr != nil && slices.ContainsFunc(operations, func(operation store.Operation) bool { return !operation.Delete }) {
+		return p.writeErr
+	}
+	for _, operation := range operations {
+		p.records[operation.Key] = service.Record{Key: operation.Key, Value: operation.Value}
+		if operation.Delete {
+			delete(p.records, operation.Key)
+		}
+	}
+	return nil
+}
+
+func (p *commandPost) GetAttachment(_ context.Context, reference string, _ int, _ time.Duration) ([]byte, error) {
+	return []byte("JPEG of " + reference), nil
+}
+
+func (p *commandPost) PostRecords(operations []store.Operation) {
+	_ = p.WriteRecords(context.Background(), operations)
+}
+
+func (p *commandPost) RegisterLog(context.Context) error { return nil }
+func (p *commandPost) GetRoster() *service.Roster        { return p.roster }
+func (p *commandPost) GetContact() service.Contact       { return p.roster.GetContact(p.self) }
+func (p *commandPost) Watch()                            { p.watchCount++ }
+func (p *commandPost) GetPicture() telemetry.Picture     { return telemetry.Picture{} }
+func (p *commandPost) HandlePage(string, fs.FS)          {}
+func (p *commandPost) KillDrone(id mesh.NodeID) error    { return p.recordCall("kill", id) }
+func (p *commandPost) RestartDrone(id mesh.NodeID) error { return p.recordCall("restart", id) }
+func (p *commandPost) StartStorm() error                 { return p.recordCall("storm", "") }
+func (p *commandPost) GatherCrowd(at geo.Point) error    { return p.recordCall("crowd", at) }
+
+func (p *commandPost) HandleAPI(pattern string, handler http.Handler) {
+	p.patterns = append(p.patterns, pattern)
+	p.Handle(pattern, handler)
+}
+
+func (p *commandPost) IsolateDrone(id mesh.NodeID, _ time.Duration) error {
+	return p.recordCall("isolate", id)
+}
+
+func (p *commandPost) recordCall(action string, target any) error {
+	p.calls = append(p.calls, fmt.Sprint(action, " ", target))
+	return nil
+}
+
+func (p *commandPost) addDelivery(delivery message.Delivery) {
+	defer p.lock()()
+	delivery.Cursor = uint64(len(p.inbox) + 1)
+	p.inbox = append(p.inbox, delivery)
+	p.onReceived()
+}
+
+// receiveContent returns the ID of the message.
+func (p *commandPost) receiveContent(senderIndex int, content message.Content) string {
+	id := message.ID{Sender: mesh.Peer{ID: mesh.HandheldID(senderIndex)}, Sequence: uint64(len(p.inbox) + 1)}
+	p.addDelivery(message.Delivery{ID: id, Content: content, SentAt: testTime, ReceivedAt: testTime})
+	return id.String()
+}
+
+func (p *commandPost) receive(senderIndex int, contentType string, body any) string {
+	encoded, err := json.Marshal(body)
+	require.NoError(p.t, err)
+	return p.receiveContent(senderIndex, message.Content{ContentType: contentType, Body: encoded})
+}
+
+func (p *commandPost) call(method, path, body string) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequest(method, "/v1/console/"+path, strings.NewReader(body)), httptest.NewRecorder()
+	p.ServeHTTP(response, request)
+	if request.Pattern != "" && p.contract != nil {
+		p.contract.CheckResponse(request, response.Code, response.Header(), response.Body.Bytes())
+	}
+	return response
+}
+
+func (p *commandPost) getJSON(path string, target any) {
+	require.NoError(p.t, json.Unmarshal(p.call(http.MethodGet, path, "").Body.Bytes(), target))
+}
+
+func (p *commandPost) listIncidents(query string) []*incident.Incident {
+	var list incident.List
+	p.getJSON("incidents?"+query, &list)
+	return list.Incidents
+}
+
+func summarizeIncidents(records []*incident.Incident) (summaries []string) {
+	for _, record := range records {
+		summaries = append(summaries, strings.Join(strings.Fields(fmt.Sprintln(record.Kind, record.Callsign, record.State, record.Status, record.Assignee, record.Text)), " "))
+	}
+	return summaries
+}
+
+func (p *commandPost) getMap() *mapView {
+	var view mapView
+	p.getJSON("map", &view)
+	return &view
+}
+
+func (p *commandPost) respond(request incident.ResponseRequest) int {
+	body, err := json.Marshal(request)
+	require.NoError(p.t, err)
+	return p.call(http.MethodPost, "responses", string(body)).Code
+}

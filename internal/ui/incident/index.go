@@ -1,0 +1,202 @@
+package incident
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+// entry is the part of an incident that stays in memory, so that a query reads only its results from disk.
+// It is immutable.
+type entry struct {
+	id, kind, state string
+	status          client.ResponseStatus
+	verdict         client.Verdict
+	address         string
+	assigneeAddress string
+	batchID         string // see Incident.getBatchID
+	text            string // folded, for searches
+	at              *Point
+	probability     float64
+	order           float64 // getRank if it is open, and otherwise -1
+	readers         []string
+	answered        []string // see Incident.listAnswered
+	keys            []string // see Incident.listKeys
+	people          []groundPoint
+	revision        uint64
+	cursor          uint64
+	changeNumber    uint64 // the index's changeCount at the entry's creation
+	isFull          bool   // it takes no further sighting
+	isOwn           bool   // this handheld sent one of its messages to a command post
+}
+
+func (e *entry) isOpen() bool { return e.state == StateActive && e.status != client.ResponseClosed }
+
+func (e *entry) isVisibleTo(phone string) bool {
+	return e.readers == nil || slices.Contains(e.readers, phone)
+}
+
+// getRank orders incidents by importance. A survivor incident's rank is its probability until it has a verdict
+// or an assignee.
+func (e *entry) getRank() float64 {
+	switch {
+	case e.kind == KindMayday:
+		return 4
+	case e.kind == KindMessage && e.status == client.ResponseNew:
+		return 3
+	case e.verdict == client.VerdictNotPerson:
+		return 0
+	case e.verdict == client.VerdictPerson || e.assigneeAddress != "":
+		return 1 + e.probability
+	}
+	return e.probability
+}
+
+// index finds incidents by key and by location.
+type index struct {
+	entries     []*entry       // in no order
+	slots       map[string]int // indexes into entries, by incident ID
+	byKey       map[string]*entry
+	cells       map[gridCell][]*entry // the survivor incidents that take sightings, by the cells of their people
+	changeCount uint64
+}
+
+func getMaydayKey(address string) string { return "mayday/" + address }
+
+func getJobKey(sender mesh.NodeID, jobID string) string {
+	return fmt.Sprintf("job/%s/%.200s", sender, jobID)
+}
+
+// listKeys returns the names, besides its ID, by which later messages find the incident.
+func (i *Incident) listKeys() (keys []string) {
+	if i.Kind == KindReference {
+		return nil
+	}
+	for _, id := range i.MessageIDs {
+		if id != i.ID {
+			keys = append(keys, id)
+		}
+	}
+	for _, seen := range i.Sightings {
+		keys = append(keys, getJobKey(seen.SenderID, seen.JobID))
+	}
+	if i.Kind == KindMayday {
+		keys = append(keys, getMaydayKey(i.Address))
+	}
+	return keys
+}
+
+func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
+	added := &entry{
+		id: record.ID, kind: record.Kind, state: record.State, status: record.Status, verdict: record.Verdict, address: record.Address,
+		assigneeAddress: record.AssigneeAddress, batchID: record.getBatchID(), at: record.At, probability: record.Probability, readers: record.Readers,
+		answered: record.listAnswered(), keys: record.listKeys(), revision: record.Revision, cursor: record.Cursor,
+		isFull: len(record.Sightings) >= maxIncidentMessages, isOwn: record.SenderID == self,
+	}
+	texts := []string{record.Callsign, formatTeam(record.Team), record.Name, record.Text, record.Assignee, record.AssigneeAddress}
+	for _, taken := range record.Actions {
+		texts = append(texts, taken.Text)
+	}
+	for _, seen := range record.Sightings {
+		texts, added.isOwn = append(texts, seen.Callsign, formatTeam(seen.Team), seen.ImageName), added.isOwn || seen.SenderID == self
+	}
+	added.text, added.isOwn = foldText(strings.Join(getUnion(nil, texts), "\x00")), added.isOwn && !record.IsPrivate
+	added.order = -1
+	if record.Marker != nil && record.Marker.CoTType == client.CoTTypeCasevac {
+		added.probability = 1
+	}
+	if added.isOpen() {
+		added.order = added.getRank()
+	}
+	if added.isOpen() && !added.isFull {
+		for _, tracked := range listPeople(record.Sightings) {
+			added.people = append(added.people, newGroundPoint(origin, tracked.Position))
+		}
+	}
+	return added
+}
+
+// formatTeam returns a team's name as the pages show it.
+func formatTeam(team string) string {
+	if team == "" || strings.HasPrefix(strings.ToLower(team), "team") {
+		return team
+	}
+	return "Team " + team
+}
+
+// foldText removes case, accents and separators, so that "Team 10" finds "team-10".
+func foldText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsSpace(character) || unicode.In(character, unicode.Mn, unicode.P) {
+			return -1
+		}
+		return unicode.ToLower(character)
+	}, norm.NFKD.String(text))
+}
+
+// findEntry returns the entry that has key as its ID or among its keys, or nil.
+func (x *index) findEntry(key string) *entry {
+	if slot, isFound := x.slots[key]; isFound {
+		return x.entries[slot]
+	}
+	return x.byKey[key]
+}
+
+func (x *index) setEntry(added *entry) {
+	x.changeCount++
+	added.changeNumber = x.changeCount
+	slot, isFound := x.slots[added.id]
+	if isFound {
+		x.unlinkEntry(x.entries[slot])
+		x.entries[slot] = added
+	} else {
+		x.slots[added.id], x.entries = len(x.entries), append(x.entries, added)
+	}
+	for _, key := range added.keys {
+		// Of a sender's maydays, the key names the open one, or else the most recently changed.
+		other := x.byKey[key]
+		if other == nil || added.isOpen() && !other.isOpen() || added.isOpen() == other.isOpen() && added.revision > other.revision {
+			x.byKey[key] = added
+		}
+	}
+	for _, person := range added.people {
+		if cell := getMatchCell(person); getLast(x.cells[cell]) != added {
+			x.cells[cell] = append(x.cells[cell], added)
+		}
+	}
+}
+
+func (x *index) deleteEntry(id string) {
+	slot, isFound := x.slots[id]
+	if !isFound {
+		return
+	}
+	x.changeCount++
+	x.unlinkEntry(x.entries[slot])
+	last := getLast(x.entries)
+	x.entries[slot], x.slots[last.id] = last, slot
+	x.entries = slices.Delete(x.entries, len(x.entries)-1, len(x.entries))
+	delete(x.slots, id)
+}
+
+func (x *index) unlinkEntry(removed *entry) {
+	for _, key := range removed.keys {
+		if x.byKey[key] == removed {
+			delete(x.byKey, key)
+		}
+	}
+	for _, person := range removed.people {
+		cell := getMatchCell(person)
+		x.cells[cell] = slices.DeleteFunc(x.cells[cell], func(other *entry) bool { return other == removed })
+		if len(x.cells[cell]) == 0 {
+			delete(x.cells, cell)
+		}
+	}
+}

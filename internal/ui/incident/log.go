@@ -1,0 +1,308 @@
+// Package incident derives what is open from a handheld's messages: maydays, survivor findings, markers, urgent
+// messages and what the command posts did about them. The console, the rescuer page and the TAK gateway all
+// read it, so none of them depends on how many messages the inbox still holds.
+package incident
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+const (
+	inboxPageLength  = 500
+	outboxPageLength = 32
+	// writeDelay is how long changes are collected for one write. Until then the inbox keeps their messages.
+	writeDelay = 250 * time.Millisecond
+	retryDelay = time.Second
+	// maxRefreshWait bounds how long a query waits for a backlog of messages to be applied.
+	maxRefreshWait = 2 * time.Second
+)
+
+// Handheld is the part of service.Handheld that a Log uses.
+type Handheld interface {
+	GetContact() service.Contact
+	GetRoster() *service.Roster
+	ObserveMessages(ctx context.Context, onSent, onReceived func()) error
+	RegisterLog(ctx context.Context) error
+	AcknowledgeLog(ctx context.Context, cursor uint64) error
+	ReadAllDeliveries(ctx context.Context, after uint64, limit int, timeout time.Duration) (service.InboxPage, error)
+	ListAllMessages(ctx context.Context, beforeID string, limit int) (statuses []message.Status, hasMore bool, err error)
+	ListAddressees(delivery message.Delivery) []string
+	SendMessage(ctx context.Context, request message.Request) (message.Status, error)
+	ListPositions(ctx context.Context) ([]service.PositionReport, error)
+	ReadRecords(ctx context.Context, keys []string) ([]service.Record, error)
+	VisitRecords(ctx context.Context, prefix string, visit func(service.Record) error) error
+	WriteRecords(ctx context.Context, operations []store.Operation) error
+	PostRecords(operations []store.Operation)
+}
+
+// Log is the incident log of one handheld. Its methods are safe on any goroutine but the event loop's.
+type Log struct {
+	handheld Handheld
+	logger   *slog.Logger
+
+	wakeups          chan struct{}
+	refreshRequests  chan chan error
+	catchUpWakeups   chan struct{}
+	answeredCatchUps chan string
+	unreadableIDs    chan string   // incidents that a query could not decode
+	loaded           chan struct{} // closed once the index is complete
+	hasOutboxChanged atomic.Bool
+	positionSource   atomic.Pointer[PositionSource]
+	responseMutex    sync.Mutex // makes each response see the previous one
+
+	// Only the goroutine of Run changes the next fields. It reads them without the mutex.
+	mutex     sync.RWMutex
+	index     index
+	coverage  coverageMap
+	summary   summary
+	unwritten map[string]*Incident           // by ID; nil for a deleted incident
+	recent    ordered.Map[string, *Incident] // the latest changes, written or not
+	err       error                          // of the latest pass
+	changed   chan struct{}                  // closed and replaced after each pass that applied a message
+
+	// The remaining fields belong to the goroutine of Run.
+	otherWrites    []store.Operation // to be written with unwritten
+	unwrittenCount int               // of the messages that were applied since the last write
+	acknowledged   uint64            // the inbox cursor
+	writeErr       error
+	trackedAt      time.Time
+	trackedIDs     map[string]bool // see Incident.isTracked
+	dueBriefingIDs map[string]bool // see transaction.needsBriefing
+}
+
+// New returns a log that is empty until Run has loaded it.
+func New(handheld Handheld, logger *slog.Logger) *Log {
+	return &Log{
+		handheld: handheld, logger: logger, wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), catchUpWakeups: make(chan struct{}, 1),
+		loaded: make(chan struct{}), changed: make(chan struct{}), answeredCatchUps: make(chan string), unreadableIDs: make(chan string, 1),
+		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, cells: map[gridCell][]*entry{}},
+		coverage:  coverageMap{tiles: map[gridCell]*tile{}},
+		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{},
+	}
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Run loads the log and follows the handheld's messages until ctx ends.
+func (l *Log) Run(ctx context.Context) {
+	onSent := func() {
+		l.hasOutboxChanged.Store(true)
+		signal(l.wakeups)
+	}
+	if l.handheld.ObserveMessages(ctx, onSent, func() { signal(l.wakeups) }) != nil || l.handheld.RegisterLog(ctx) != nil {
+		return // the process is stopping
+	}
+	for err := l.loadRecords(ctx); err != nil; err = l.loadRecords(ctx) {
+		l.setError(ctx, err)
+		if !sleep(ctx, retryDelay) {
+			return
+		}
+	}
+	onSent()
+	close(l.loaded)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { l.answerCatchUps(ctx) })
+	l.followMessages(ctx)
+	tasks.Wait()
+}
+
+func (l *Log) followMessages(ctx context.Context) {
+	var maintenance <-chan time.Time // nil while the log is idle
+	for ctx.Err() == nil {
+		var result chan error
+		var maintenanceErr error
+		select {
+		case <-l.wakeups:
+		case result = <-l.refreshRequests:
+		case requestID := <-l.answeredCatchUps:
+			l.finishCatchUp(requestID)
+		case id := <-l.unreadableIDs:
+			l.beginTransaction(ctx).getIncident(id) // records the loss
+		case <-maintenance:
+			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.sendBriefings(ctx))
+			l.writeChanges(ctx)
+		case <-ctx.Done():
+		}
+		err := l.applyNewMessages(ctx)
+		l.setError(ctx, errors.Join(err, maintenanceErr, l.writeErr))
+		if result != nil {
+			result <- err
+		}
+		switch {
+		case maintenance != nil:
+		case l.err != nil:
+			maintenance = time.After(retryDelay)
+		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0:
+			maintenance = time.After(writeDelay)
+		case len(l.trackedIDs) > 0:
+			maintenance = time.After(trackingInterval)
+		}
+	}
+}
+
+// setError publishes the result of a pass, and wakes the callers of GetProgress.
+func (l *Log) setError(ctx context.Context, err error) {
+	if err != nil && l.err == nil && ctx.Err() == nil {
+		l.logger.Error("incident log is not current; retrying", "error", err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	close(l.changed)
+	l.err, l.changed = err, make(chan struct{})
+}
+
+// applyNewMessages takes this handheld's own messages from the outbox, and all others from the inbox.
+func (l *Log) applyNewMessages(ctx context.Context) error {
+	for hasMore := true; hasMore; {
+		page, err := l.handheld.ReadAllDeliveries(ctx, l.summary.Cursor, inboxPageLength, 0)
+		if err != nil {
+			return fmt.Errorf("read the inbox: %w", err)
+		}
+		t := l.beginTransaction(ctx)
+		for _, delivery := range page.Deliveries {
+			if delivery.ID.Sender.ID != t.self.ID {
+				t.applyMessage(input{Delivery: delivery, readers: l.handheld.ListAddressees(delivery)})
+			}
+			if t.err != nil {
+				return t.err
+			}
+			l.updateSummary(func(s *summary) { s.Cursor = delivery.Cursor })
+		}
+		l.updateSummary(func(s *summary) { s.Cursor, s.HasLostMessages = page.NextCursor, s.HasLostMessages || page.HasDamage })
+		if l.hasOutboxChanged.Swap(false) {
+			err = l.applySentMessages(t)
+		}
+		if err != nil {
+			l.hasOutboxChanged.Store(true)
+			return err
+		}
+		if l.unwrittenCount >= inboxPageLength && l.writeErr == nil {
+			l.writeChanges(ctx)
+		}
+		hasMore = page.HasMore
+	}
+	return nil
+}
+
+func (l *Log) applySentMessages(t *transaction) error {
+	var added []message.Status // newest first
+	for beforeID, hasMore := "", true; hasMore; {
+		page, hasEarlier, err := l.handheld.ListAllMessages(t.ctx, beforeID, outboxPageLength)
+		if err != nil {
+			return fmt.Errorf("read the outbox: %w", err)
+		}
+		beforeID, hasMore = getLast(page).ID.String(), hasEarlier && getLast(page).ID.Sequence > l.summary.OutboxSequence
+		for _, sent := range page {
+			if getApplier(sent.Content) == nil {
+				sent.Request = message.Request{} // releases the body
+			}
+			if sent.ID.Sequence > l.summary.OutboxSequence {
+				added = append(added, sent)
+			}
+		}
+	}
+	for _, sent := range slices.Backward(added) {
+		if sent.State == message.Pending {
+			break // its next state calls the observer
+		}
+		if sent.State != message.Rejected {
+			t.applyMessage(t.convertSent(sent))
+		}
+		if t.err != nil {
+			return t.err
+		}
+		l.updateSummary(func(s *summary) { s.OutboxSequence = sent.ID.Sequence })
+	}
+	return nil
+}
+
+func (l *Log) updateSummary(update func(*summary)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update(&l.summary)
+}
+
+// applyPending returns once the log has applied every message that the handheld had at the call.
+func (l *Log) applyPending(ctx context.Context) error {
+	result := make(chan error, 1)
+	select {
+	case l.refreshRequests <- result:
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Refresh waits up to maxRefreshWait for the messages that the handheld has. It fails if the log is not yet loaded.
+func (l *Log) Refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, maxRefreshWait)
+	defer cancel()
+	_ = l.applyPending(ctx) // Progress.Faults names a failure, and the last state is still worth showing
+	select {
+	case <-l.loaded:
+		return nil
+	default:
+		l.mutex.RLock()
+		defer l.mutex.RUnlock()
+		return errors.Join(ErrNotLoaded, l.err)
+	}
+}
+
+// ErrNotLoaded is wrapped by the error of a log that is still reading its records.
+var ErrNotLoaded = errors.New("the incident log is loading")
+
+// Progress says how current a log is.
+type Progress struct {
+	Cursor      uint64 // of the last inbox entry that was applied
+	ChangeCount uint64 // since the start of the process
+	Faults      []string
+	Changed     <-chan struct{} // closed when the other fields may have changed
+}
+
+// GetProgress does not block.
+func (l *Log) GetProgress() Progress {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	progress := Progress{Cursor: l.summary.Cursor, ChangeCount: l.index.changeCount, Changed: l.changed}
+	if l.err != nil {
+		progress.Faults = append(progress.Faults, "The incident log is not current: "+l.err.Error())
+	}
+	if l.summary.lostRecordCount > 0 {
+		progress.Faults = append(progress.Faults, "The incident log lost "+FormatCount(l.summary.lostRecordCount, "record")+" to disk damage")
+	}
+	if l.summary.HasLostMessages {
+		progress.Faults = append(progress.Faults, "The incident log lacks messages that were lost to disk damage")
+	}
+	return progress
+}

@@ -1,0 +1,118 @@
+package incident
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// The keys of the command post's log in earlier versions. Those of the first format were not archived.
+const (
+	legacyPrefix                              = "console/"
+	firstIncidentPrefix, firstThumbnailPrefix = "console/incident/", "console/thumbnail/"
+	secondSummaryKey                          = "console/summary"
+	secondRecordPrefix, secondEarlyPrefix     = "console/record/", "console/early/"
+)
+
+// migrateRecords moves the records of both earlier formats. Each write holds some new records and the deletion
+// of their old keys, so an interrupted migration continues at the next start.
+func (t *transaction) migrateRecords() error {
+	l := t.log
+	var keys []string
+	err := l.handheld.VisitRecords(t.ctx, legacyPrefix, func(stored service.Record) error {
+		if stored.Err == nil && !strings.HasPrefix(stored.Key, picturePrefix) {
+			keys = append(keys, stored.Key)
+		}
+		if errors.Is(stored.Err, store.ErrCorrupt) {
+			l.recordLoss(stored.Key)
+			return nil
+		}
+		return stored.Err
+	})
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	if l.summary.OutboxSequence == 0 { // the earlier log took the post's own messages from the inbox
+		newest, _, err := l.handheld.ListAllMessages(t.ctx, "", 1)
+		if err != nil {
+			return err
+		}
+		l.updateSummary(func(s *summary) { s.OutboxSequence = getLast(newest).ID.Sequence })
+	}
+	for ; len(keys) > 0; keys = keys[min(len(keys), inboxPageLength):] {
+		chunk, err := l.handheld.ReadRecords(t.ctx, keys[:min(len(keys), inboxPageLength)])
+		for _, stored := range chunk {
+			err = errors.Join(err, stored.Err)
+			if stored.Err == nil {
+				t.migrateRecord(stored)
+			}
+		}
+		l.writeChanges(t.ctx)
+		if err != nil || l.writeErr != nil {
+			return errors.Join(err, l.writeErr)
+		}
+	}
+	return nil
+}
+
+// migrateRecord converts a record that was read, and deletes it. The indexes of the second format are only deleted.
+func (t *transaction) migrateRecord(stored service.Record) {
+	l := t.log
+	thumbnailID, isThumbnail := strings.CutPrefix(stored.Key, firstThumbnailPrefix)
+	messageID, isEarly := strings.CutPrefix(stored.Key, secondEarlyPrefix)
+	isFirstIncident := strings.HasPrefix(stored.Key, firstIncidentPrefix)
+	switch {
+	case isThumbnail:
+		l.otherWrites = append(l.otherWrites, store.Operation{Key: picturePrefix + thumbnailID, Value: stored.Value, Archive: true})
+	case stored.Key == secondSummaryKey:
+		migrateDecoded(l, stored, func(legacy *summary) { l.updateSummary(func(s *summary) { s.Cursor = max(s.Cursor, legacy.Cursor) }) })
+	case isEarly:
+		migrateDecoded(l, stored, func(actions *[]Action) {
+			reference := t.getReference(messageID)
+			reference.Actions = *actions
+			t.saveIncident(reference, 0)
+		})
+	case isFirstIncident || strings.HasPrefix(stored.Key, secondRecordPrefix):
+		migrateDecoded(l, stored, func(record *Incident) {
+			if isFirstIncident {
+				record.upgradeFirstFormat()
+			}
+			record.Probability, record.LatestText = record.Confidence, record.Text
+			l.updateSummary(func(s *summary) { s.Cursor = max(s.Cursor, record.Cursor) })
+			t.indexIncident(record, true)
+		})
+	}
+	l.otherWrites = append(l.otherWrites, store.Operation{Key: stored.Key, Delete: true, Archive: !isThumbnail && !isFirstIncident})
+}
+
+func migrateDecoded[T any](l *Log, stored service.Record, convert func(*T)) {
+	value, _ := decodeRecord[T](stored) // stored has no read error
+	if value == nil {
+		l.recordLoss(stored.Key)
+	} else {
+		convert(value)
+	}
+}
+
+// upgradeFirstFormat completes a record whose ID is that of its only message.
+func (i *Incident) upgradeFirstFormat() {
+	i.Status, i.Address, i.Revision = client.ResponseNew, i.SenderID.String(), i.Cursor
+	i.IsAllHands = i.Kind == KindMayday && i.State == StateActive
+	if i.Kind != KindMarker {
+		i.MessageIDs = []string{i.ID}
+	}
+	if i.Kind != KindSurvivor {
+		return
+	}
+	detected := Person{Confidence: i.Confidence}
+	if i.HasThumbnail {
+		detected.Picture = i.ID
+	}
+	i.Sightings = []Sighting{{
+		Sender: i.Sender, JobID: i.JobID, DetectionCount: i.DetectionCount, Confidence: i.Confidence, SentAt: i.SentAt,
+		Position: i.Position, PositionSource: i.PositionSource, Warnings: i.Warnings, People: []Person{detected},
+	}}
+}

@@ -1,0 +1,116 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// An overview holds this many of the latest urgent messages, and alerts as many ended maydays.
+const maxPinnedMessages, maxEndedMaydays = 20, 20
+
+// Totals counts the open survivor incidents.
+type Totals struct {
+	OpenSurvivorCount int `json:"open_survivor_count"`
+	UnreviewedCount   int `json:"unreviewed_count"` // without a verdict
+	// LikelyCount is the number of at least AlarmProbability on which no command post has acted. LikelyCursor
+	// is the highest Incident.Cursor among those that another person has reported.
+	LikelyCount      int     `json:"likely_count"`
+	LikelyCursor     uint64  `json:"likely_cursor"`
+	AlarmProbability float64 `json:"alarm_probability"`
+}
+
+func (t *Totals) addEntry(e *entry, reader string) {
+	if e.kind != KindSurvivor || !e.isOpen() {
+		return
+	}
+	t.OpenSurvivorCount++
+	if e.verdict == "" {
+		t.UnreviewedCount++
+	}
+	if e.probability >= AlarmProbability && e.status == client.ResponseNew {
+		t.LikelyCount++
+		if e.address != reader {
+			t.LikelyCursor = max(t.LikelyCursor, e.cursor)
+		}
+	}
+}
+
+// Overview is what the console shows at all times.
+type Overview struct {
+	Totals
+	// Pinned holds every open mayday, and the latest urgent messages that need an acknowledgement.
+	Pinned              []*Incident `json:"pinned"`
+	OmittedMessageCount int         `json:"omitted_message_count"`
+	FootprintCount      int         `json:"footprint_count"`
+}
+
+// GetOverview orders the pinned incidents by what needs an acknowledgement, then maydays first, then newest first.
+func (l *Log) GetOverview(ctx context.Context) (overview Overview, err error) {
+	self := l.handheld.GetContact().Address()
+	var messages []*entry
+	maydays := l.filterEntries(func(e *entry) bool {
+		if !e.isOpen() || !e.isVisibleTo("") {
+			return false
+		}
+		overview.addEntry(e, self)
+		if e.kind == KindMessage && e.status == client.ResponseNew {
+			messages = append(messages, e)
+		}
+		return e.kind == KindMayday
+	})
+	overview.AlarmProbability, overview.OmittedMessageCount = AlarmProbability, max(0, len(messages)-maxPinnedMessages)
+	overview.Pinned, err = l.readEntries(ctx, append(maydays, selectFirst(messages, maxPinnedMessages, compareByChange)...))
+	getOrder := func(record *Incident) int {
+		return slices.Index([]bool{record.Kind == KindMayday && record.Status == client.ResponseNew, record.Status == client.ResponseNew, true}, true)
+	}
+	slices.SortFunc(overview.Pinned, func(a, b *Incident) int {
+		return cmp.Or(cmp.Compare(getOrder(a), getOrder(b)), b.ReceivedAt.Compare(a.ReceivedAt), cmp.Compare(b.Revision, a.Revision))
+	})
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	overview.FootprintCount = l.coverage.footprintCount
+	return overview, err
+}
+
+// Alerts is what one person must not miss.
+type Alerts struct {
+	Totals
+	// Maydays holds every open mayday and the latest ended ones, most recently changed first.
+	Maydays []*Incident `json:"maydays"`
+	// Answered holds the person's open assignments, and the incidents that have changed after the requested
+	// cursor and have a response that concerns the person.
+	Answered    []*Incident `json:"answered"`
+	ChangeCount uint64      `json:"change_count"` // differs whenever the log has changed
+	Faults      []string    `json:"faults,omitempty"`
+}
+
+// GetAlerts returns the alerts of a person of this handheld who has seen all answers up to the inbox cursor after.
+func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint64) (Alerts, error) {
+	progress := l.GetProgress()
+	alerts := Alerts{Totals: Totals{AlarmProbability: AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults}
+	address, teamAddress := person.Address(), client.AddressTeamPrefix+person.Team
+	isOwnAddress := func(other string) bool { return other == address || other == teamAddress }
+	var open, ended []*entry
+	answered := l.filterEntries(func(e *entry) bool {
+		if e.isVisibleTo(person.Phone) {
+			alerts.addEntry(e, address)
+			if e.kind == KindMayday && e.isOpen() {
+				open = append(open, e)
+			} else if e.kind == KindMayday {
+				ended = append(ended, e)
+			}
+		}
+		return e.isOpen() && isOwnAddress(e.assigneeAddress) || e.cursor > after && slices.ContainsFunc(e.answered, isOwnAddress)
+	})
+	slices.SortFunc(open, compareByChange)
+	slices.SortFunc(answered, compareByChange)
+	var maydayErr, answerErr error
+	alerts.Maydays, maydayErr = l.readEntries(ctx, append(open, selectFirst(ended, maxEndedMaydays, compareByChange)...))
+	alerts.Answered, answerErr = l.readEntries(ctx, answered)
+	return alerts, errors.Join(maydayErr, answerErr)
+}

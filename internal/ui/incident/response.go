@@ -1,0 +1,226 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+const (
+	maxAnswerBytes = 1000
+	// maxClosedMessages keeps the message IDs of a batch's closure within one message.
+	maxClosedMessages = 1000
+)
+
+// ErrChanged is wrapped by the error for a response whose author has not seen the incident as it is now.
+var ErrChanged = errors.New("the incident has changed")
+
+var actionStatuses = []client.ResponseStatus{client.ResponseAcknowledged, client.ResponseAssigned, client.ResponseClosed}
+
+// ResponseRequest is the body of POST /v1/console/responses.
+type ResponseRequest struct {
+	Incident string                `json:"incident"`
+	Status   client.ResponseStatus `json:"status"`
+	// Assignee and Verdict stay as they are if nil, so that an operator undoes no action that the page has not shown.
+	Assignee *string         `json:"assignee"`
+	Verdict  *client.Verdict `json:"verdict"`
+	Text     string          `json:"text"`
+	// LatestMessageID and LatestActionID, if set, make the request fail if the incident has a later message or action.
+	LatestMessageID string  `json:"latest_message_id"`
+	LatestActionID  *string `json:"latest_action_id"`
+}
+
+func (r ResponseRequest) validate() error {
+	verdict := *cmp.Or(r.Verdict, new(client.Verdict))
+	switch {
+	case !slices.Contains(actionStatuses, r.Status):
+		return fmt.Errorf("status is %q, expected one of %v", r.Status, actionStatuses)
+	case r.Status == client.ResponseAssigned && (r.Assignee == nil || *r.Assignee == ""):
+		return errors.New("status assigned needs an assignee")
+	case verdict != "" && verdict != client.VerdictPerson && verdict != client.VerdictNotPerson:
+		return fmt.Errorf("verdict is %q, expected %s or %s", verdict, client.VerdictPerson, client.VerdictNotPerson)
+	case verdict == client.VerdictNotPerson && r.Status != client.ResponseClosed:
+		return fmt.Errorf("verdict %s needs status closed", verdict)
+	case len(r.Text) > maxAnswerBytes:
+		return fmt.Errorf("text has %d bytes, and the limit is %d", len(r.Text), maxAnswerBytes)
+	}
+	return nil
+}
+
+func (r ResponseRequest) checkIncident(record *Incident) error {
+	switch last := getLast(record.Actions); {
+	case record.Kind == KindMarker || record.Kind != KindSurvivor && r.Verdict != nil:
+		return fmt.Errorf("%w: a %s takes no such response", message.ErrInvalidRequest, record.Kind)
+	case r.LatestMessageID != "" && r.LatestMessageID != record.getLatestMessageID():
+		return fmt.Errorf("%w: it has a new message; read it, then act again", ErrChanged)
+	case r.LatestActionID != nil && *r.LatestActionID != last.MessageID:
+		return fmt.Errorf("%w: another operator has just %s it; check it, then act again", ErrChanged, last.Status)
+	}
+	return nil
+}
+
+// assignee is a rescuer or a team.
+type assignee struct {
+	name, address string
+	handhelds     []mesh.NodeID
+}
+
+// resolveAssignee returns the zero value for an empty address.
+func resolveAssignee(roster *service.Roster, address string) (assignee, error) {
+	if address == "" {
+		return assignee{}, nil
+	}
+	request, err := roster.AddressMessage(service.Contact{}, []string{address})
+	switch {
+	case err != nil:
+		return assignee{}, err
+	case request.Channel == message.AllHands:
+		return assignee{}, fmt.Errorf("%w: assignee is %q, expected a rescuer or a team", message.ErrInvalidRequest, address)
+	case request.Channel != "":
+		return assignee{request.Channel, client.AddressTeamPrefix + request.Channel, request.Recipients}, nil
+	}
+	contact := roster.GetPhone(request.Recipients[0], getLast(request.RecipientPhones).Callsign)
+	return assignee{FormatName(contact.Callsign, contact.Handheld), contact.Address(), request.Recipients}, nil
+}
+
+// Respond sends a command post's response, and returns the incident with it once the message is on disk.
+func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyKey string) (*Incident, error) {
+	err := request.validate()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", message.ErrInvalidRequest, err)
+	}
+	l.responseMutex.Lock()
+	defer l.responseMutex.Unlock()
+	record, err := l.getCurrentIncident(ctx, request.Incident)
+	if err != nil {
+		return nil, err
+	}
+	digest := ""
+	if idempotencyKey != "" {
+		encoded, _ := json.Marshal([]any{idempotencyKey, request}) // strings always encode
+		digest = fmt.Sprintf("%.8x", sha256.Sum256(encoded))
+		if slices.ContainsFunc(record.Actions, func(taken Action) bool { return taken.RequestDigest == digest }) {
+			return record, nil
+		}
+	}
+	response, err := buildResponse(l.handheld.GetRoster(), record, request)
+	if err != nil {
+		return nil, err
+	}
+	response.RequestDigest = digest
+	err = l.sendResponse(ctx, idempotencyKey, []*Incident{record}, response)
+	if err != nil {
+		return nil, err
+	}
+	return l.getCurrentIncident(ctx, request.Incident)
+}
+
+func (l *Log) getCurrentIncident(ctx context.Context, id string) (*Incident, error) {
+	err := l.applyPending(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l.GetIncident(ctx, "", id)
+}
+
+func buildResponse(roster *service.Roster, record *Incident, request ResponseRequest) (client.Response, error) {
+	last := getLast(record.Actions)
+	response := client.Response{Sequence: last.Sequence + 1, Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text}
+	if request.Assignee != nil {
+		assigned, err := resolveAssignee(roster, *request.Assignee)
+		if err != nil {
+			return response, err
+		}
+		response.Assignee, response.AssigneeAddress = assigned.name, assigned.address
+	} else if response.Status == client.ResponseAcknowledged && response.Assignee != "" {
+		response.Status = client.ResponseAssigned
+	}
+	response.Verdict = *cmp.Or(request.Verdict, &record.Verdict)
+	if response.Verdict == client.VerdictNotPerson && response.Status != client.ResponseClosed {
+		response.Verdict = ""
+	}
+	return response, request.checkIncident(record)
+}
+
+// sendResponse completes response and sends it to everybody who got a message of records, and to their old and
+// new assignees.
+func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records []*Incident, response client.Response) error {
+	roster, first := l.handheld.GetRoster(), records[0]
+	request := message.Request{Content: message.Content{ContentType: client.ContentTypeResponse}, IdempotencyKey: idempotencyKey}
+	request.Urgent = first.Kind != KindSurvivor || first.Assignee != "" || response.Assignee != "" || response.Text != ""
+	senders, recipients := map[mesh.NodeID]bool{}, []mesh.NodeID{l.handheld.GetContact().ID}
+	for _, record := range records {
+		response.MessageIDs, senders[record.SenderID] = append(response.MessageIDs, record.MessageIDs...), true
+		for _, seen := range record.Sightings {
+			senders[seen.SenderID] = true
+		}
+		for _, taken := range append(slices.Clip(record.Actions), Action{AssigneeAddress: response.AssigneeAddress}) {
+			assigned, _ := resolveAssignee(roster, taken.AssigneeAddress) // a revoked assignee needs no notice
+			recipients = append(recipients, assigned.handhelds...)
+		}
+	}
+	for id := range maps.Keys(senders) {
+		recipients = append(recipients, roster.GetAudience(id)...)
+	}
+	slices.Sort(recipients)
+	request.Recipients = slices.DeleteFunc(slices.Compact(recipients), func(id mesh.NodeID) bool { return id.IsDrone() || roster.GetContact(id).IsRevoked })
+	response.Subject = FormatCount(len(records), "finding") + " from " + FormatName(first.Callsign, first.Handheld)
+	if len(records) == 1 {
+		response.Subject = first.getSubject()
+		if first.IsAllHands {
+			request.Channel, request.Recipients, request.IncludesSender = message.AllHands, nil, true
+		}
+	}
+	if response.Assignee != "" {
+		response.Position, response.PositionSource, response.SenderPosition, response.EndState = first.Position, first.PositionSource, first.SenderPosition, first.getEndState()
+	} else if first.Kind == KindMessage { // the sender's team did not get its text
+		response.Subject = "Urgent message from " + FormatName(first.Callsign, first.Handheld)
+	}
+	request.Body, _ = json.Marshal(response) // every number was decoded from JSON
+	_, err := l.handheld.SendMessage(ctx, request)
+	l.hasOutboxChanged.Store(true)
+	return err
+}
+
+// BatchClosure is the body of POST /v1/console/batch-closures.
+type BatchClosure struct {
+	Batch string `json:"batch"` // a Batch.ID
+	// Revision, if set, leaves the incidents open that have changed since that Batch.Revision.
+	Revision uint64 `json:"revision"`
+}
+
+// CloseBatch closes the open incidents of a batch, and returns their number.
+func (l *Log) CloseBatch(ctx context.Context, closure BatchClosure) (closedCount int, err error) {
+	if closure.Batch == "" {
+		return 0, fmt.Errorf("%w: batch is empty, expected the id of a batch", message.ErrInvalidRequest)
+	}
+	l.responseMutex.Lock()
+	defer l.responseMutex.Unlock()
+	err = l.applyPending(ctx)
+	if err != nil {
+		return 0, err
+	}
+	list, err := l.ListIncidents(ctx, Query{Status: StatusOpen, Batch: closure.Batch})
+	records := slices.DeleteFunc(list.Incidents, func(record *Incident) bool {
+		return record.getBatchID() != closure.Batch || closure.Revision != 0 && record.Revision > closure.Revision
+	})
+	for closedCount < len(records) && err == nil {
+		response, end := client.Response{Status: client.ResponseClosed}, closedCount
+		for messageCount := 0; end < len(records) && messageCount < maxClosedMessages; end++ {
+			messageCount += len(records[end].MessageIDs)
+			response.Sequence = max(response.Sequence, getLast(records[end].Actions).Sequence+1)
+		}
+		closedCount, err = end, l.sendResponse(ctx, "", records[closedCount:end], response)
+	}
+	return closedCount, errors.Join(err, l.applyPending(ctx))
+}

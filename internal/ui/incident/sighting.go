@@ -1,0 +1,217 @@
+package incident
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+)
+
+const (
+	// Two detections are one person if their distance is within their combined uncertainty, clamped to these
+	// bounds. The upper bound prefers a duplicate incident to hiding a second person behind a vague position.
+	minMatchDistanceM, maxMatchDistanceM = 3.0, 25.0
+	// AlarmProbability is the probability from which a survivor incident is announced.
+	AlarmProbability = executor.AlarmProbability
+	// independenceInterval is the time between two images of one handheld from which they are separate views.
+	independenceInterval = 30 * time.Second
+)
+
+// Sighting is one survivor report.
+type Sighting struct {
+	Sender
+	JobID               string           `json:"job_id"`
+	ImageName           string           `json:"image_name,omitempty"`
+	Batch               string           `json:"batch,omitempty"`
+	DetectionCount      int              `json:"detection_count"`
+	Confidence          float64          `json:"confidence"`
+	Position            *client.Position `json:"position,omitempty"`
+	PositionSource      string           `json:"position_source,omitempty"`
+	Warnings            []string         `json:"warnings,omitempty"`
+	People              []Person         `json:"people"`
+	ThumbnailAttachment string           `json:"thumbnail_attachment,omitempty"`
+	CropsAttachment     string           `json:"crops_attachment,omitempty"`
+	CropCount           int              `json:"crop_count,omitempty"`
+	CapturedAt          time.Time        `json:"captured_at,omitzero"`
+	SentAt              time.Time        `json:"sent_at"`
+	WithdrawnAt         time.Time        `json:"withdrawn_at,omitzero"`
+}
+
+// Person is one detection of a sighting.
+type Person struct {
+	Confidence  float64          `json:"confidence"`
+	Probability float64          `json:"probability,omitempty"`
+	Frame       int              `json:"frame,omitempty"`
+	Position    *client.Position `json:"position,omitempty"` // on the ground
+	Picture     string           `json:"picture,omitempty"`  // the ID of a crop that came within the report
+}
+
+func (p Person) getProbability() float64 { return min(max(0, cmp.Or(p.Probability, p.Confidence)), 1) }
+
+func (s Sighting) isWithdrawn() bool { return !s.WithdrawnAt.IsZero() }
+
+// isSameView reports whether two sightings are one image, or belong to one pass of one handheld's camera.
+func (s Sighting) isSameView(other Sighting) bool {
+	if s.CapturedAt.IsZero() || other.CapturedAt.IsZero() {
+		return s.ImageName != "" && s.ImageName == other.ImageName || s.SenderID == other.SenderID && s.SentAt.Sub(other.SentAt).Abs() < independenceInterval
+	}
+	return s.CapturedAt.Equal(other.CapturedAt) || s.SenderID == other.SenderID && s.CapturedAt.Sub(other.CapturedAt).Abs() < independenceInterval
+}
+
+// groundPoint is a person's position in a plane, in metres.
+type groundPoint struct {
+	geo.Point
+	uncertaintyM float64
+}
+
+func newGroundPoint(origin geo.Origin, position *client.Position) groundPoint {
+	return groundPoint{origin.Project(position.Latitude, position.Longitude), position.UncertaintyM}
+}
+
+func (p groundPoint) canMatch(other groundPoint) bool {
+	return p.Distance(other.Point) <= min(max(minMatchDistanceM, math.Hypot(p.uncertaintyM, other.uncertaintyM)), maxMatchDistanceM)
+}
+
+// getMatchCell returns a cell as wide as maxMatchDistanceM, so a match lies in the same cell or an adjacent one.
+func getMatchCell(point groundPoint) gridCell { return getGridCell(point.Point, maxMatchDistanceM) }
+
+// Detection is a person in one sighting.
+type Detection struct {
+	Person
+	Sighting *Sighting
+}
+
+// DistinctPerson is one person with every detection of that person.
+type DistinctPerson struct {
+	Position   *client.Position // of the first detection, so that a chain of matches cannot drift; nil if it has none
+	Detections []Detection
+}
+
+// GetProbability combines the best detection of each independent view. A warm object misleads the detector
+// in every view, so each further view has half the weight of the previous one: any number of views is worth
+// less than two fully independent ones.
+func (p DistinctPerson) GetProbability() float64 {
+	detections := slices.SortedStableFunc(slices.Values(p.Detections), func(a, b Detection) int { return cmp.Compare(b.getProbability(), a.getProbability()) })
+	var views []Sighting
+	missProbability, weight := 1.0, 1.0
+	for _, detected := range detections {
+		if !slices.ContainsFunc(views, detected.Sighting.isSameView) {
+			views = append(views, *detected.Sighting)
+			missProbability, weight = missProbability*math.Pow(1-detected.getProbability(), weight), weight/2
+		}
+	}
+	return math.Round(1000*(1-missProbability)) / 1000
+}
+
+// listPeople returns the distinct people that have a ground position. The people of one sighting are distinct.
+func listPeople(sightings []Sighting) (people []DistinctPerson) {
+	var origin geo.Origin
+	var points []groundPoint // of people
+	for sightingIndex := range sightings {
+		seen := &sightings[sightingIndex]
+		for _, detected := range seen.People {
+			if seen.isWithdrawn() || detected.Position == nil {
+				continue
+			}
+			if len(people) == 0 {
+				origin = geo.Origin{Latitude: detected.Position.Latitude, Longitude: detected.Position.Longitude}
+			}
+			point, nearest, nearestM := newGroundPoint(origin, detected.Position), len(people), math.Inf(1)
+			for index, candidate := range points {
+				if distanceM := point.Distance(candidate.Point); distanceM < nearestM && point.canMatch(candidate) && getLast(people[index].Detections).Sighting != seen {
+					nearest, nearestM = index, distanceM
+				}
+			}
+			if nearest == len(people) {
+				people, points = append(people, DistinctPerson{Position: detected.Position}), append(points, point)
+			}
+			people[nearest].Detections = append(people[nearest].Detections, Detection{detected, seen})
+		}
+	}
+	return people
+}
+
+// ListPeople returns the distinct people of the valid sightings. Each detection without a ground position is one.
+func (i *Incident) ListPeople() []DistinctPerson {
+	valid := i.ListValidSightings()
+	people := listPeople(valid)
+	for index, seen := range valid {
+		for _, detected := range seen.People {
+			if detected.Position == nil {
+				people = append(people, DistinctPerson{Detections: []Detection{{detected, &valid[index]}}})
+			}
+		}
+	}
+	return people
+}
+
+// countPeople returns the number of distinct people, which is at least that of any valid report.
+func countPeople(sightings []Sighting) int {
+	count := len(listPeople(sightings))
+	for _, seen := range sightings {
+		if !seen.isWithdrawn() {
+			count = max(count, seen.DetectionCount)
+		}
+	}
+	return count
+}
+
+// ListValidSightings returns the sightings that are not withdrawn.
+func (i *Incident) ListValidSightings() []Sighting {
+	return slices.DeleteFunc(slices.Clone(i.Sightings), Sighting.isWithdrawn)
+}
+
+// summarizeSightings derives the incident's fields from the valid sightings. The position is the most precise one.
+func (i *Incident) summarizeSightings() {
+	valid := i.ListValidSightings()
+	if len(valid) == 0 {
+		return
+	}
+	getUncertainty := func(seen Sighting) float64 {
+		if seen.PositionSource != client.PositionSourceGround || seen.Position == nil {
+			return math.Inf(1)
+		}
+		return seen.Position.UncertaintyM
+	}
+	best := slices.MinFunc(valid, func(a, b Sighting) int { return cmp.Compare(getUncertainty(a), getUncertainty(b)) })
+	i.Position, i.PositionSource, i.JobID, i.Name = best.Position, best.PositionSource, best.JobID, best.ImageName
+	i.DetectionCount, i.Confidence, i.Probability, i.Warnings = countPeople(valid), 0, 0, nil
+	for _, seen := range valid {
+		i.Confidence, i.Warnings = max(i.Confidence, seen.Confidence), getUnion(i.Warnings, seen.Warnings)
+	}
+	for _, person := range i.ListPeople() {
+		i.Probability = max(i.Probability, person.GetProbability())
+	}
+	attachment, pictureID := i.GetThumbnail()
+	i.HasThumbnail = attachment != "" || pictureID != ""
+}
+
+// GetThumbnail returns either the attachment or the Person.Picture of the incident's first picture.
+func (i *Incident) GetThumbnail() (attachment, pictureID string) {
+	for _, seen := range i.Sightings {
+		if seen.ThumbnailAttachment != "" {
+			return seen.ThumbnailAttachment, ""
+		}
+		for _, detected := range seen.People {
+			if detected.Picture != "" {
+				return "", detected.Picture
+			}
+		}
+	}
+	return "", ""
+}
+
+// getBatchID returns the sender and the label of the batch that has all of the incident's sightings. It is empty
+// for an incident that is assigned or confirmed, which must not be hidden in a batch or closed with it.
+func (i *Incident) getBatchID() string {
+	latest := getLast(i.Sightings)
+	isOther := func(seen Sighting) bool { return seen.Address != latest.Address || seen.Batch != latest.Batch }
+	if latest.Batch == "" || i.Assignee != "" || i.Verdict == client.VerdictPerson || slices.ContainsFunc(i.Sightings, isOther) {
+		return ""
+	}
+	return latest.Address + "/" + latest.Batch
+}

@@ -1,0 +1,190 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// The keys of the log. All are archived, and all values but pictures are JSON.
+const (
+	summaryKey     = "incident/summary"
+	recordPrefix   = "incident/record/"   // incident ID: the Incident
+	coveragePrefix = "incident/coverage/" // message ID: a storedCoverage
+	picturePrefix  = "console/picture/"   // picture ID: a JPEG that came within its report
+)
+
+const (
+	// maxRecentCount is the number of changed incidents that stay decoded in memory.
+	maxRecentCount = 2048
+	// These bound the incidents of a log; see pruneIncidents.
+	maxPostIncidentCount, maxRescuerIncidentCount = 1_000_000, 10_000
+)
+
+// summary is written with every change of the log, so a failed write or a crash repeats messages and skips none.
+type summary struct {
+	Cursor          uint64   `json:"cursor"`          // of the last inbox entry that was applied
+	OutboxSequence  uint64   `json:"outbox_sequence"` // of the last sent message that was applied
+	Revision        uint64   `json:"revision"`
+	CatchUpIDs      []string `json:"catch_up_ids,omitempty"` // the message IDs of the requests that are not yet answered
+	HasLostMessages bool     `json:"has_lost_messages,omitempty"`
+	lostRecordCount int
+}
+
+// decodeRecord returns nil for a record that is absent or damaged, and an error if a retry may succeed.
+func decodeRecord[T any](record service.Record) (*T, error) {
+	if record.Err != nil && !errors.Is(record.Err, store.ErrNotFound) && !errors.Is(record.Err, store.ErrCorrupt) {
+		return nil, fmt.Errorf("read %s: %w", record.Key, record.Err)
+	}
+	value := new(T)
+	if record.Err != nil || json.Unmarshal(record.Value, value) != nil {
+		return nil, nil
+	}
+	return value, nil
+}
+
+func newJSONWrite(key string, value any) store.Operation {
+	encoded, _ := json.Marshal(value) // every number and time was decoded from JSON, or checked by getSentTime
+	return store.Operation{Key: key, Value: encoded, Archive: true}
+}
+
+// loadDecoded calls visit with each intact record under prefix, and counts the others as lost.
+func loadDecoded[T any](ctx context.Context, l *Log, prefix string, visit func(key string, value *T)) error {
+	return l.handheld.VisitRecords(ctx, prefix, func(record service.Record) error {
+		value, err := decodeRecord[T](record)
+		if value != nil {
+			visit(record.Key, value)
+		} else if err == nil {
+			l.recordLoss(record.Key)
+		}
+		return err
+	})
+}
+
+func (l *Log) recordLoss(key string) {
+	l.logger.Error("incident log record is damaged", "key", key)
+	l.updateSummary(func(s *summary) { s.lostRecordCount++ })
+}
+
+func (l *Log) loadRecords(ctx context.Context) error {
+	err := loadDecoded(ctx, l, summaryKey, func(_ string, loaded *summary) { l.updateSummary(func(s *summary) { *s = *loaded }) })
+	if err != nil {
+		return err
+	}
+	t := l.beginTransaction(ctx)
+	err = errors.Join(
+		loadDecoded(ctx, l, recordPrefix, func(_ string, record *Incident) { t.indexIncident(record, false) }),
+		loadDecoded(ctx, l, coveragePrefix, func(_ string, coverage *storedCoverage) { t.addFootprints(coverage.Scans) }))
+	if err != nil {
+		return err
+	}
+	return t.migrateRecords()
+}
+
+// readIncidents returns nil in place of an incident that is absent or damaged.
+func (l *Log) readIncidents(ctx context.Context, ids []string) ([]*Incident, error) {
+	records := make([]*Incident, len(ids))
+	var keys []string
+	var indexes []int
+	l.mutex.RLock()
+	for index, id := range ids {
+		records[index] = cmp.Or(l.unwritten[id], l.recent.Get(id))
+		if _, isIndexed := l.index.slots[id]; isIndexed && records[index] == nil {
+			keys, indexes = append(keys, recordPrefix+id), append(indexes, index)
+		}
+	}
+	l.mutex.RUnlock()
+	if len(keys) == 0 {
+		return records, nil
+	}
+	stored, err := l.handheld.ReadRecords(ctx, keys)
+	for index := 0; err == nil && index < len(stored); index++ {
+		records[indexes[index]], err = decodeRecord[Incident](stored[index])
+	}
+	return records, err
+}
+
+// ReadPicture returns the JPEG that a Person.Picture names.
+func (l *Log) ReadPicture(ctx context.Context, id string) ([]byte, error) {
+	stored, err := l.handheld.ReadRecords(ctx, []string{picturePrefix + id})
+	if err != nil {
+		return nil, err
+	}
+	if errors.Is(stored[0].Err, store.ErrNotFound) {
+		return nil, fmt.Errorf("picture %q %w", id, service.ErrNotFound)
+	}
+	return stored[0].Value, stored[0].Err
+}
+
+func (l *Log) hasChanges() bool {
+	return len(l.unwritten)+len(l.otherWrites) > 0 || l.unwrittenCount >= inboxPageLength
+}
+
+// writeChanges makes the changes durable, and only then lets the inbox delete their messages. After a failure
+// they stay in memory, so a full disk hides no mayday.
+func (l *Log) writeChanges(ctx context.Context) {
+	l.writeErr = nil
+	if l.hasChanges() {
+		operations := append(slices.Clone(l.otherWrites), newJSONWrite(summaryKey, l.summary))
+		for id, record := range l.unwritten {
+			if record == nil {
+				operations = append(operations, store.Operation{Key: recordPrefix + id, Delete: true, Archive: true})
+			} else {
+				operations = append(operations, newJSONWrite(recordPrefix+id, record))
+			}
+		}
+		l.writeErr = l.handheld.WriteRecords(ctx, operations)
+	}
+	if l.writeErr == nil {
+		l.mutex.Lock()
+		l.unwritten, l.otherWrites, l.unwrittenCount = map[string]*Incident{}, nil, 0
+		l.mutex.Unlock()
+	}
+	if l.writeErr == nil && l.acknowledged != l.summary.Cursor && l.handheld.AcknowledgeLog(ctx, l.summary.Cursor) == nil {
+		l.acknowledged = l.summary.Cursor
+	}
+	l.pruneIncidents(ctx)
+}
+
+// pruneIncidents deletes up to a tenth of a log that is at its limit or on a full disk, oldest first. A command
+// post deletes nothing that is open. Another handheld also deletes reports and urgent messages that are neither
+// assigned nor confirmed.
+func (l *Log) pruneIncidents(ctx context.Context) {
+	isPost, limit := l.handheld.GetContact().IsCommandPost, maxRescuerIncidentCount
+	if isPost {
+		limit = maxPostIncidentCount
+	}
+	if len(l.index.entries) <= limit && !errors.Is(l.writeErr, store.ErrFull) {
+		return
+	}
+	candidates := l.filterEntries(func(e *entry) bool {
+		return !e.isOpen() || !isPost && e.kind != KindMayday && e.kind != KindMarker && e.assigneeAddress == "" && e.verdict == ""
+	})
+	slices.SortFunc(candidates, func(a, b *entry) int { return cmp.Compare(a.revision, b.revision) })
+	candidates = candidates[:min(len(candidates), len(l.index.entries)/10)]
+	var deletions []store.Operation
+	for _, pruned := range candidates {
+		deletions = append(deletions, store.Operation{Key: recordPrefix + pruned.id, Delete: true, Archive: true})
+	}
+	if len(deletions) > 0 && l.handheld.WriteRecords(ctx, deletions) == nil { // a failure is repeated with the next write
+		for _, pruned := range candidates {
+			l.deleteIncident(pruned.id)
+		}
+	}
+}
+
+func (l *Log) deleteIncident(id string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.index.deleteEntry(id)
+	l.recent.Delete(id)
+	l.unwritten[id] = nil
+	delete(l.trackedIDs, id)
+	delete(l.dueBriefingIDs, id)
+}

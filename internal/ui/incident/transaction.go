@@ -1,0 +1,80 @@
+package incident
+
+import (
+	"context"
+
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// transaction changes the log on the goroutine of Run. After a failed read it changes nothing more, and the
+// message is applied again, which every applier tolerates.
+type transaction struct {
+	log       *Log
+	ctx       context.Context
+	self      service.Contact
+	roster    *service.Roster
+	positions map[string]knownPosition // by address; nil until it is needed
+	err       error
+}
+
+func (l *Log) beginTransaction(ctx context.Context) *transaction {
+	return &transaction{log: l, ctx: ctx, self: l.handheld.GetContact(), roster: l.handheld.GetRoster()}
+}
+
+func (t *transaction) hasKey(key string) bool { return t.log.index.findEntry(key) != nil }
+
+// getIncident returns a copy of the incident with key, or nil.
+func (t *transaction) getIncident(key string) *Incident {
+	found := t.log.index.findEntry(key)
+	if found == nil || t.err != nil {
+		return nil
+	}
+	records, err := t.log.readIncidents(t.ctx, []string{found.id})
+	switch {
+	case err != nil:
+		t.err = err
+		return nil
+	case records[0] == nil:
+		t.log.recordLoss(recordPrefix + found.id)
+		t.log.deleteIncident(found.id)
+		return nil
+	}
+	return records[0].clone()
+}
+
+// saveIncident stores a change that the inbox entry at cursor has caused. record must not be modified afterwards.
+func (t *transaction) saveIncident(record *Incident, cursor uint64) {
+	record.Cursor, record.Revision = max(record.Cursor, cursor), t.log.summary.Revision+1
+	record.summarizeActions()
+	t.indexIncident(record, true)
+}
+
+// indexIncident makes record visible to queries. If isChanged is set, it is also part of the next write.
+func (t *transaction) indexIncident(record *Incident, isChanged bool) {
+	if t.err != nil {
+		return
+	}
+	l := t.log
+	record.At = ProjectPosition(t.roster.Origin, record.Position)
+	added := newEntry(record, t.self.ID, t.roster.Origin)
+	setMembership(l.trackedIDs, record.ID, record.isTracked(t.self))
+	setMembership(l.dueBriefingIDs, record.ID, t.needsBriefing(record))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.index.setEntry(added)
+	l.summary.Revision = max(l.summary.Revision, record.Revision)
+	if isChanged {
+		l.unwritten[record.ID] = record
+		l.recent.Delete(record.ID)
+		l.recent.Set(record.ID, record)
+		l.recent.Trim(maxRecentCount, func(string, *Incident) {})
+	}
+}
+
+func setMembership(set map[string]bool, id string, isMember bool) {
+	if isMember {
+		set[id] = true
+	} else {
+		delete(set, id)
+	}
+}

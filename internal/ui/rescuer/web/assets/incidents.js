@@ -1,0 +1,87 @@
+// The page's copy of the handheld's incident log, which knows what is open however many messages have followed.
+
+import { formatQuery, requestJSON } from "./api.js";
+import { TEAM_PREFIX } from "./contacts.js";
+import { Poller, state } from "./state.js";
+import { loadValue } from "./storage.js";
+
+// Keeps the URL of a look-up below 4 KB.
+const MAX_LOOKUP_COUNT = 80;
+
+export const log = {
+  /** @type {Alerts | null} */
+  alerts: null,
+  /** The change count of the latest alerts, or in the console that of the latest view. */
+  changeCount: -1,
+  /** @type {Incident[]} those of the messages that findIncident was asked for */
+  lookedUp: [],
+};
+
+/** @type {Set<string>} most recently requested last */
+const lookupIDs = new Set();
+/** @type {Poller[]} */
+const dependentPollers = [];
+
+/** @param {Incident} incident */
+export const getEndState = ({ state: incidentState, briefing }) => (incidentState === "active" ? briefing?.end_state : incidentState);
+/** @param {Incident} incident */
+export const isOpen = (incident) => incident.state === "active" && incident.status !== "closed";
+/** @param {{assignee_address?: string}} handling */
+export const isOwnAssignee = ({ assignee_address: address }) => address === state.status.address || address === TEAM_PREFIX + state.status.team;
+/** @param {Incident} incident */
+export const isOwnAssignment = (incident) => isOpen(incident) && !getEndState(incident) && isOwnAssignee(incident);
+
+/** @param {number} changeCount */
+export function setChangeCount(changeCount) {
+  if (changeCount !== log.changeCount) dependentPollers.forEach((poller) => poller.wake());
+  log.changeCount = changeCount;
+}
+
+/**
+ * Returns a poller that requests getPath again only after a refresh, or when the path or the incident log has changed.
+ * @param {() => string | false | null | 0} getPath
+ * @param {(result: any) => unknown} apply
+ */
+export function createIncidentPoller(getPath, apply) {
+  let appliedVersion = "";
+  const load = async (/** @type {number} */ generation) => {
+    const path = getPath();
+    const version = `${generation} ${log.changeCount} ${path}`;
+    return path && version !== appliedVersion && { version, result: await requestJSON(path) };
+  };
+  const poller = new Poller(load, (loaded) => {
+    if (!loaded) return;
+    appliedVersion = loaded.version;
+    apply(loaded.result);
+  });
+  dependentPollers.push(poller);
+  return poller;
+}
+
+const requestAlerts = () => requestJSON(`${state.basePath}/alerts?after=${loadValue("answer-cursor", 0)}`);
+
+/** @param {Alerts} alerts */
+function setAlerts(alerts) {
+  log.alerts = alerts;
+  setChangeCount(alerts.change_count);
+}
+
+export const alertPoller = new Poller(requestAlerts, setAlerts);
+
+/** Resolves once log.alerts has every message that the handheld has accepted, or the request has failed. */
+export async function reloadAlerts() {
+  alertPoller.refresh();
+  await requestAlerts().then(setAlerts, () => {}); // the status poller reports a lost connection
+}
+
+export const lookupPoller = createIncidentPoller(
+  () => lookupIDs.size && `${state.basePath}/incidents?${formatQuery({ message_id: [...lookupIDs].sort().join() })}`,
+  ({ incidents }) => (log.lookedUp = incidents));
+
+/** Returns the incident of a message, or undefined until it has loaded. @param {string} messageID */
+export function findIncident(messageID) {
+  lookupIDs.delete(messageID);
+  lookupIDs.add(messageID);
+  if (lookupIDs.size > MAX_LOOKUP_COUNT) lookupIDs.delete([...lookupIDs][0]);
+  return [...(log.alerts?.answered ?? []), ...log.lookedUp].find(({ message_ids }) => message_ids?.includes(messageID));
+}

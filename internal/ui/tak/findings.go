@@ -1,0 +1,164 @@
+package tak
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+const (
+	// A device has at most maxFindingMarkers survivor markers, and one in each square of findingCellM.
+	maxFindingMarkers = 100
+	findingCellM      = 25
+	// maxUnlocatedFindings bounds the likely findings without a position that a device gets as chat.
+	maxUnlocatedFindings = 20
+	redARGB, yellowARGB  = "-65536", "-256"
+
+	// findingStateName identifies the uidHistory in the handheld's store.
+	findingStateName   = "tak-findings"
+	maxRememberedCount = 5 * maxFindingMarkers
+)
+
+// uidHistory remembers the survivor markers that were sent to any device, across restarts. TAK keeps a marker
+// while it is disconnected, so a new connection deletes those that are no longer current.
+type uidHistory struct {
+	mutex sync.Mutex
+	uids  []string // most recently sent last; nil until it is loaded
+}
+
+// add returns all remembered UIDs.
+func (h *uidHistory) add(ctx context.Context, handheld service.User, current map[string]client.Marker) ([]string, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.uids == nil {
+		saved, err := handheld.LoadState(ctx, findingStateName)
+		if err != nil {
+			return nil, err
+		}
+		h.uids = []string{}
+		_ = json.Unmarshal(saved, &h.uids) // there is none before the first marker
+	}
+	others := slices.DeleteFunc(slices.Clone(h.uids), func(uid string) bool { return current[uid].UID != "" })
+	if len(others)+len(current) > len(h.uids) {
+		h.uids = slices.AppendSeq(others[max(0, len(others)+len(current)-maxRememberedCount):], maps.Keys(current))
+		saved, _ := json.Marshal(h.uids) // strings always encode
+		handheld.SaveState(findingStateName, saved)
+	}
+	return h.uids, nil
+}
+
+// sendFindings gives the device the most probable open findings, and deletes the markers of all others.
+func (m *mapState) sendFindings(ctx context.Context) error {
+	s := m.session
+	clusters, omittedCount := s.incidents.ListClusters(
+		incident.Query{Kind: incident.KindSurvivor, Status: incident.StatusOpen, Group: incident.GroupBatch, Limit: maxFindingMarkers}, findingCellM)
+	records, err := s.incidents.ReadClusters(ctx, clusters)
+	if err != nil {
+		return err
+	}
+	var events []*event
+	current := map[string]client.Marker{}
+	for index, record := range records {
+		if record == nil {
+			continue
+		}
+		marker := convertFinding(record, clusters[index])
+		current[marker.UID] = marker
+		if !reflect.DeepEqual(marker, m.findings[marker.UID]) {
+			events = append(events, newMarker(record.GetContact(s.handheld.GetRoster()), &marker, time.Now()))
+		}
+	}
+	rememberedUIDs, err := s.findingUIDs.add(ctx, s.handheld, current)
+	if m.findings != nil {
+		rememberedUIDs = slices.Sorted(maps.Keys(m.findings))
+	}
+	for _, uid := range rememberedUIDs {
+		if current[uid].UID == "" {
+			events = append(events, newMarker(service.Contact{}, &client.Marker{UID: uid, Deleted: true}, time.Now()))
+		}
+	}
+	if omittedCount > 0 && !m.hasOmissionNotice {
+		text := fmt.Sprintf("The map shows only the %d most probable survivor markers. The rescuer page lists every finding.", maxFindingMarkers)
+		events, m.hasOmissionNotice = append(events, newNotice("swarmnet-omitted-findings", text)), true
+	}
+	m.findings = current
+	for _, outgoing := range events {
+		if err == nil && outgoing != nil {
+			err = s.writeEvent(outgoing)
+		}
+	}
+	return errors.Join(err, m.sendUnlocatedFindings(ctx))
+}
+
+// sendUnlocatedFindings sends the likely findings without a position as chat. TAK shows a repeated message ID once.
+func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
+	s := m.session
+	list, err := s.incidents.ListIncidents(ctx, incident.Query{
+		Kind: incident.KindSurvivor, IsUnlocated: true, MinProbability: incident.AlarmProbability, ChangedAfter: m.findingChangeCount,
+		Group: incident.GroupBatch, Limit: maxUnlocatedFindings,
+	})
+	for _, record := range slices.Backward(list.Incidents) {
+		id, text, sender := record.ID, describeFinding(record), record.GetContact(s.handheld.GetRoster())
+		if record.Batch != nil {
+			text += fmt.Sprintf(" Its batch has %d more.", record.Batch.IncidentCount-1)
+		}
+		if record.State == incident.StateWithdrawn && m.isConnected {
+			id, text = id+"-withdrawn", "Survivor report withdrawn. "+describeScan(record)+"."
+		} else if !record.IsOpen() {
+			continue
+		}
+		if now := time.Now(); err == nil {
+			err = errors.Join(s.announceContact(sender, nil, now, now), s.writeEvent(newChat(sender, s.getRoom(""), id, text, record.ReceivedAt)))
+		}
+	}
+	return err
+}
+
+// convertFinding returns the marker of cluster, whose best incident is record. Only a likely one is red.
+func convertFinding(record *incident.Incident, cluster incident.Cluster) client.Marker {
+	first := record.Sightings[0]
+	marker := client.Marker{
+		UID: "survivor-" + first.SenderID.String() + "-" + first.JobID, Name: fmt.Sprintf("Survivor? x%d %.0f%%", record.DetectionCount, 100*record.Probability),
+		Position: record.Position, Color: yellowARGB, Remarks: describeFinding(record),
+	}
+	if cluster.Probability >= incident.AlarmProbability {
+		marker.Color = redARGB
+	}
+	if record.Verdict == client.VerdictPerson {
+		marker.Name = fmt.Sprintf("Survivor x%d confirmed", record.DetectionCount)
+	}
+	if cluster.Count > 1 {
+		marker.Name += fmt.Sprintf(" (+%d)", cluster.Count-1)
+		marker.Remarks += fmt.Sprintf(" The marker also stands for %s nearby or in the same batch; the rescuer page lists them.", incident.FormatCount(cluster.Count-1, "other finding"))
+	}
+	marker.Icon = "COT_MAPPING_SPOTMAP/" + typeSpotMarker + "/" + marker.Color
+	return marker
+}
+
+func describeScan(record *incident.Incident) string {
+	return strings.TrimSuffix("Scan by "+incident.FormatName(record.Callsign, record.Handheld)+" of "+record.Name, " of ")
+}
+
+func describeFinding(record *incident.Incident) string {
+	source := client.SurvivorReport{Position: record.Position, PositionSource: record.PositionSource}.DescribePosition()
+	if record.Position != nil && record.Position.UncertaintyM > 0 {
+		source += fmt.Sprintf(", within %.0f m", record.Position.UncertaintyM)
+	}
+	summary := fmt.Sprintf("Possible survivors: %d, probability %.0f%% from %s. %s. The position is %s.",
+		record.DetectionCount, 100*record.Probability, incident.FormatCount(len(record.ListValidSightings()), "sighting"), describeScan(record), source)
+	if record.Assignee != "" {
+		summary += " Assigned to " + record.Assignee + "."
+	}
+	return strings.Join(append([]string{summary}, record.Warnings...), " ")
+}

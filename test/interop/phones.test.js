@@ -1,0 +1,59 @@
+// The owner of a handheld and its paired phones as separate people, in Chromium against a running swarm.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { cancelMayday, checkLayout, expectNoText, expectText, openConsole, openPhonePage, openRescuerPage, pressButton, sendMayday } from "./browser.js";
+import { startSwarm } from "./swarm.js";
+
+const swarm = await startSwarm();
+after(() => swarm.stop());
+
+// answerDialog returns the text of the next dialog.
+async function answerDialog(page, isAccepted) {
+  const dialog = await page.waitForEvent("dialog");
+  await (isAccepted ? dialog.accept() : dialog.dismiss());
+  return dialog.message();
+}
+
+test("gives the owner and a phone each their own mayday, also in a new browser", async () => {
+  const [owner, phone] = [await openRescuerPage(swarm, "h2"), await openPhonePage(swarm, "h2", "Lea")];
+  await sendMayday(phone, "Fell");
+  await expectText(owner, "MAYDAY Lea (h2)");
+  assert.equal(await owner.getByText("Your MAYDAY").count(), 0);
+  await sendMayday(owner, "Fell too");
+  await expectText(phone, "MAYDAY h2");
+  await cancelMayday(phone);
+  await expectText(owner, "Mayday of Lea (h2) cancelled");
+  await expectText(owner, "Your MAYDAY");
+  await Promise.all(Array.from({ length: 201 }, () => swarm.request("/v1/handhelds/h2/messages", { to: ["h3"], text: "filler" })));
+  const other = await openRescuerPage(swarm, "h2");
+  await expectText(other.locator("#own-mayday"), "Delivered to all");
+  await cancelMayday(other);
+  await expectNoText(owner, "Your MAYDAY");
+});
+
+test("distinguishes two phones with one callsign, and lets the owner end the mayday of a revoked one", async () => {
+  const [first, second] = [await openPhonePage(swarm, "h4", "Anna"), await openPhonePage(swarm, "h14", "Anna")];
+  for (const phone of [first, second]) await sendMayday(phone, "Trapped");
+  const [post, owner] = [await openConsole(swarm), await openRescuerPage(swarm, "h4")];
+  for (const handheld of ["h4", "h14"]) await expectText(post.locator("#pinned"), `Mayday from Anna (${handheld},`);
+  await expectText(owner.locator("#banners"), "(+1 more)");
+  await pressButton(owner, "Setup");
+  assert.match((await Promise.all([answerDialog(owner, true), pressButton(owner, "Revoke")]))[0], /Anna has an active MAYDAY/);
+  await expectText(first, "This phone is not paired with the handheld");
+  assert.doesNotMatch(await first.locator("body").innerText(), /Authorization|Bearer/);
+  await pressButton(owner, /^Alerts/);
+  await checkLayout(owner, "revoked-mayday");
+  await Promise.all([answerDialog(owner, true), pressButton(owner, "Anna is safe")]);
+  await expectNoText(post.locator("#pinned"), "Anna (h4,");
+  await cancelMayday(second);
+});
+
+test("asks before a pairing link replaces the owner's token", async () => {
+  const [owner, { url }] = [await openRescuerPage(swarm, "h0"), await swarm.request("/v1/handhelds/h0/phones", { callsign: "Omar" })];
+  for (const [isAccepted, expectedCallsign] of [[false, "h0"], [true, "Omar"]]) {
+    const [question] = await Promise.all([answerDialog(owner, isAccepted), owner.goto(url)]);
+    assert.match(question, /acts as h0\. Sign out, and act as Omar/);
+    await expectText(owner.locator("h1"), expectedCallsign);
+  }
+});
