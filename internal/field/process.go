@@ -29,7 +29,7 @@ type process struct {
 	loop        *host.Loop
 	keyring     *identity.Keyring
 	environment *mesh.Environment
-	store       *store.Log
+	store       *store.Engine
 	radio       radio.Radio
 
 	loggedBulletinCount int

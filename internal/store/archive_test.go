@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -33,13 +32,8 @@ func drawArchiveKey(random *rand.Rand) string {
 	return fmt.Sprintf("%c/%02d", 'a'+random.IntN(3), random.IntN(40))
 }
 
-type archiveReader interface {
-	Get(key string) ([]byte, error)
-	Range(keys store.KeyRange, visit func(key string, value []byte) bool)
-}
-
 // requireSameRecords compares a random key and a random range of source with expected.
-func requireSameRecords(t *testing.T, random *rand.Rand, source archiveReader, expected map[string]string) {
+func requireSameRecords(t *testing.T, random *rand.Rand, source store.Store, expected map[string]string) {
 	key := drawArchiveKey(random)
 	value, err := source.Get(key)
 	if _, exists := expected[key]; exists {
@@ -61,8 +55,8 @@ func requireSameRecords(t *testing.T, random *rand.Rand, source archiveReader, e
 		slices.Reverse(expectedRows)
 	}
 	limit := 1 + random.IntN(100)
-	source.Range(keys, func(key string, value []byte) bool {
-		actualRows = append(actualRows, key+"="+string(value))
+	source.Read(keys)(func(record store.Record, err error) bool {
+		actualRows = append(actualRows, record.Key+"="+formatResult(record.Value, err))
 		return len(actualRows) < limit
 	})
 	require.Equal(t, expectedRows[:min(limit, len(expectedRows))], actualRows, "%+v", keys)
@@ -72,7 +66,7 @@ func TestArchivedRecordsMatchAModelAcrossMovesAndPowerCuts(t *testing.T) {
 	for seed := range uint64(10) {
 		f, random, expected := newFixture(t, seed, 0), rand.New(rand.NewPCG(seed, 1)), map[string]string{}
 		for range 600 {
-			view := store.WithPrefix(f.Log, "h1/")
+			view := store.WithPrefix(f.Engine, "h1/")
 			view.Write(nil, drawArchiveOperation(random, expected))
 			requireSameRecords(t, random, view, expected)
 			f.Advance(time.Duration(random.IntN([]int{5, 5, 1000}[random.IntN(3)])) * time.Millisecond)
@@ -86,28 +80,6 @@ func TestArchivedRecordsMatchAModelAcrossMovesAndPowerCuts(t *testing.T) {
 	}
 }
 
-func TestDatabaseFileMatchesAModelAcrossRestarts(t *testing.T) {
-	path, random, expected := t.TempDir(), rand.New(rand.NewPCG(1, 2)), map[string]string{}
-	for range 5 {
-		fileSystem, err := host.OpenDirectory(path)
-		require.NoError(t, err)
-		archive, err := fileSystem.OpenArchive()
-		require.NoError(t, err)
-		for range 5 {
-			for range 40 {
-				requireSameRecords(t, random, archive, expected)
-			}
-			var operations []store.Operation
-			for range 30 {
-				operations = append(operations, drawArchiveOperation(random, expected))
-			}
-			require.NoError(t, archive.Apply(operations))
-		}
-		require.NoError(t, archive.Close())
-		require.NoError(t, fileSystem.Close())
-	}
-}
-
 func TestArchivedRecordsLeaveTheLog(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	for index := range 5000 {
@@ -115,7 +87,8 @@ func TestArchivedRecordsLeaveTheLog(t *testing.T) {
 		f.Advance(100 * time.Millisecond)
 	}
 	require.Greater(t, f.GetUsedBytes(), int64(5000*100))
-	require.Less(t, f.GetFileBytes(), int64(16*segmentBytes))
+	require.Less(t, f.GetFileBytes(), f.GetUsedBytes()+16*segmentBytes)
+	require.Greater(t, f.config.Counters["store_archived_records"], uint64(5000-segmentBytes/100))
 }
 
 func TestFullStoreAcceptsReserveWritesAndArchiveDeletions(t *testing.T) {
@@ -134,12 +107,13 @@ func TestFullStoreAcceptsReserveWritesAndArchiveDeletions(t *testing.T) {
 			}
 			require.NotEmpty(t, f.GetFault())
 			urgent := newArchivePut("mayday", strings.Repeat("v", 100))
-			urgent.UseReserve = true
+			urgent.IsUrgent = true
 			require.NoError(t, f.commit(urgent))
 			require.NoError(t, f.commit(store.Operation{Key: "0", Delete: true, Archive: true}))
 			f.cutPowerAndReopen()
 			actualCount := 0
-			for range f.Select(store.KeyRange{}) {
+			for _, err := range f.Read(store.KeyRange{}) {
+				require.NoError(t, err)
 				actualCount++
 			}
 			require.Equal(t, count, actualCount)

@@ -16,7 +16,7 @@ const segmentBytes = 8 << 10
 
 // fixture is a log on a virtual disk.
 type fixture struct {
-	*store.Log
+	*store.Engine
 	virtual.Scheduler
 	t       testing.TB
 	config  store.Config
@@ -35,7 +35,7 @@ func newFixture(t testing.TB, seed uint64, capacityBytes int64) *fixture {
 func (f *fixture) open() (err error) {
 	f.seed++
 	f.process = virtual.NewProcess(&f.Scheduler, f.disk, f.seed)
-	f.Log, err = f.process.OpenStore(f.config)
+	f.Engine, err = f.process.OpenStore(f.config)
 	return err
 }
 
@@ -55,9 +55,22 @@ func (f *fixture) commit(operations ...store.Operation) (result error) {
 	return result
 }
 
+// lostValue is what formatResult returns for a lost record.
+var lostValue = store.ErrCorrupt.Error()
+
+func formatResult(value []byte, err error) string {
+	if err != nil {
+		return err.Error()
+	}
+	return string(value)
+}
+
+// scanAll returns the resident records.
 func scanAll(source store.Store) map[string]string {
 	contents := map[string]string{}
-	source.Scan("", func(key string, value []byte) { contents[key] = string(value) })
+	for record, err := range source.Read(store.KeyRange{IsResidentOnly: true}) {
+		contents[record.Key] = formatResult(record.Value, err)
+	}
 	return contents
 }
 

@@ -1,51 +1,109 @@
 package store
 
-import "time"
+import (
+	"cmp"
+	"errors"
+	"time"
 
-const (
-	// stallThreshold is the sync delay above which the disk counts as stalled.
-	stallThreshold = 500 * time.Millisecond
-	// syncSampleLifetime ends an estimate that no later sync corrects, because the node is avoided.
-	syncSampleLifetime = time.Second
+	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
-// syncTimer measures the disk jobs of a Log.
-type syncTimer struct {
-	start, end   time.Duration // of the latest job
-	meanDuration time.Duration
+const (
+	// Every checkInterval the store samples the disk's free space and verifies one segment of the log. Every
+	// checksPerArchiveFile checks it verifies one file of the archive.
+	checkInterval        = time.Second
+	checksPerArchiveFile = 10
+	// stallThreshold is the sync delay above which the disk counts as stalled.
+	stallThreshold = 500 * time.Millisecond
+	// incidentLifetime is how long GetFault shows a failed read, or damage that cost no record.
+	incidentLifetime = time.Minute
+)
+
+// monitor runs the periodic checks of an Engine and describes its faults.
+type monitor struct {
+	engine     *Engine
+	checkCount int
+	// logLoss comes from recovery. reportedLoss is the latest loss that was logged.
+	logLoss, reportedLoss string
+	archiveIncidentCount  uint64
+	incidentEnd           time.Duration
 }
 
-func (t *syncTimer) recordEnd(now time.Duration) {
-	t.end = now
-	t.meanDuration += (now - t.start - t.meanDuration) / 4
-}
+func (m *monitor) scheduleCheck() { m.engine.config.Scheduler.After(checkInterval, m.runCheck) }
 
-// GetSyncDelay implements Store.
-func (l *Log) GetSyncDelay() time.Duration {
-	now, timer := l.config.Scheduler.Now(), &l.syncTimer
-	var delay time.Duration
-	if now-timer.end < syncSampleLifetime {
-		delay = timer.meanDuration
+func (m *monitor) runCheck() {
+	e := m.engine
+	if e.isClosed {
+		return
 	}
-	if l.job != nil {
-		delay = max(delay, now-timer.start)
-	}
-	return delay
+	m.checkCount++
+	scrub, verifiesArchive := e.log.PlanScrub(m.recordIncident), m.checkCount%checksPerArchiveFile == 0 && !e.archiver.isRunning
+	var scrubErr error
+	var freeBytes int64
+	e.offloadWork(func() {
+		scrubErr = scrub.Run()
+		if verifiesArchive {
+			e.archive.Verify()
+		}
+		freeBytes = e.space.takeSample()
+	}, func() {
+		scrub.Complete(scrubErr)
+		e.space.recordSample(freeBytes)
+		m.observeDamage()
+		e.archiver.moveIfDue()
+		e.committer.isCheckDue = true
+		e.committer.scheduleStep(0)
+		m.scheduleCheck()
+	})
 }
 
-// GetFault implements Store.
-func (l *Log) GetFault() string {
-	switch {
-	case l.isFailing:
+func (m *monitor) recordIncident() {
+	m.incidentEnd = m.engine.config.Scheduler.Now() + incidentLifetime
+}
+
+// observeDamage takes note of what reads on other goroutines have found.
+func (m *monitor) observeDamage() {
+	e := m.engine
+	if count := e.archive.GetIncidentCount(); count != m.archiveIncidentCount {
+		m.archiveIncidentCount, e.archiver.hasMoreWork = count, true
+		m.recordIncident()
+	}
+	if loss := cmp.Or(m.logLoss, e.archive.GetLoss()); loss != m.reportedLoss {
+		m.reportedLoss, e.archiver.hasMoreWork = loss, true
+		e.config.Logger.Error("stored records were lost", "cause", loss)
+	}
+}
+
+// describeCondition returns the fault that ends by itself, or "".
+func (m *monitor) describeCondition() string {
+	switch e := m.engine; {
+	case e.committer.isFailing:
 		return "writes fail with an I/O error"
-	case l.isDiskFull:
+	case e.space.getDiskSpace() == 0:
 		return "the disk is full"
-	case l.GetSyncDelay() > stallThreshold:
+	case e.GetSyncDelay() > stallThreshold:
 		return "the disk is stalled: a sync takes more than 0.5 s"
-	case l.moveErr != nil:
-		return "the archive cannot be written: " + l.moveErr.Error()
-	case l.getFreeCapacity() < l.config.CapacityBytes/100:
+	case errors.Is(e.archiver.err, files.ErrNoSpace):
+		return "the disk is nearly full"
+	case e.archiver.err != nil:
+		return "the archive cannot be written: " + e.archiver.err.Error()
+	case e.space.getFreeCapacity() < e.config.CapacityBytes/100:
 		return "the store has reached 99% of its capacity"
+	case e.config.Scheduler.Now() < m.incidentEnd && m.reportedLoss == "":
+		return "the disk failed a read or returned damaged data in the last minute; no record was lost"
 	}
-	return l.archive.GetFault()
+	return ""
+}
+
+// GetFault implements Store. A loss is shown until the process restarts.
+func (e *Engine) GetFault() string {
+	e.monitor.observeDamage()
+	switch loss, condition := e.monitor.reportedLoss, e.monitor.describeCondition(); {
+	case loss == "":
+		return condition
+	case condition == "":
+		return "stored records were lost: " + loss
+	default:
+		return condition + "; stored records were lost: " + loss
+	}
 }

@@ -18,7 +18,9 @@ func TestReadsSeeQueuedWrites(t *testing.T) {
 	require.NoError(t, f.commit(newPut("b", "old"), newPut("c", "3"), newPut("other", "4")))
 	f.Write(nil, newPut("b", "2"), newPut("a", "1"), newDelete("other"))
 	var keys []string
-	f.Scan("", func(key string, value []byte) { keys = append(keys, key+string(value)) })
+	for record, err := range f.Read(store.KeyRange{}) {
+		keys = append(keys, record.Key+formatResult(record.Value, err))
+	}
 	require.Equal(t, []string{"a1", "b2", "c3"}, keys)
 	_, err := f.Get("other")
 	require.ErrorIs(t, err, store.ErrNotFound)
@@ -194,7 +196,7 @@ func BenchmarkImagesAmongLongLivedRecords(b *testing.B) {
 	fileSystem, err := host.OpenDirectory(b.TempDir())
 	require.NoError(b, err)
 	f := newFixture(b, 1, 0)
-	f.Log, err = store.Open(store.Config{FileSystem: fileSystem, Scheduler: f.process, Entropy: rand.Reader, Counters: f.config.Counters})
+	f.Engine, err = store.Open(store.Config{FileSystem: fileSystem, Scheduler: f.process, Entropy: rand.Reader, Counters: f.config.Counters})
 	require.NoError(b, err)
 	for index := range 20_000 {
 		f.Write(nil, newPut(fmt.Sprint("mark/", index), "12345678"))

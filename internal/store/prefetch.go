@@ -5,94 +5,100 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/vuhara/swarmnet/internal/store/wal"
 )
 
 // errNotLoaded is what Get returns to a probe for a value that is only on disk.
 var errNotLoaded = fmt.Errorf("%w in memory", ErrNotFound)
 
-// prefetch holds the values that one call of Prefetch has loaded.
+// prefetch is one call of Prefetch.
 type prefetch struct {
-	values    map[string]*loadedValue
-	missing   []*loadedValue // what the latest probe asked for in vain
-	isProbing bool
+	probe, done func()
+	values      map[string]*loadedValue
+	missing     []*loadedValue // what the latest probe could not get
+	isProbing   bool
 }
 
 // loadedValue is the result of a read outside the event loop.
 type loadedValue struct {
 	key   string
-	entry *entry // a copy of the key's index entry; nil for an archived key
 	value []byte
 	err   error
 }
 
-// Prefetch implements Store.
-func (l *Log) Prefetch(probe, done func()) {
-	l.runPrefetch(&prefetch{values: map[string]*loadedValue{}}, probe, done)
+// prefetcher reads the archive for Prefetch. One batch of reads is in flight at a time.
+type prefetcher struct {
+	engine           *Engine
+	running          *prefetch // during its probe and done
+	loading, waiting []*prefetch
 }
 
-func (l *Log) runPrefetch(p *prefetch, probe, done func()) {
-	outer := l.runningPrefetch
-	defer func() { l.runningPrefetch = outer }()
-	l.runningPrefetch, p.isProbing = p, true
-	if probe(); len(p.missing) == 0 {
-		p.isProbing = false
-		done()
+// Prefetch implements Store.
+func (e *Engine) Prefetch(probe, done func()) {
+	e.prefetcher.runProbe(&prefetch{probe: probe, done: done})
+	e.prefetcher.startLoading()
+}
+
+// runProbe finishes p, or makes it wait for the values that its probe misses.
+func (f *prefetcher) runProbe(p *prefetch) {
+	outer := f.running
+	defer func() { f.running = outer }()
+	f.running, p.isProbing, p.missing = p, true, nil
+	p.probe()
+	p.isProbing = false
+	if len(p.missing) > 0 {
+		f.waiting = append(f.waiting, p)
+	} else {
+		p.done()
+	}
+}
+
+func (f *prefetcher) startLoading() {
+	if len(f.loading) > 0 || len(f.waiting) == 0 {
 		return
 	}
-	missing, archive := p.missing, l.archive
-	p.missing, l.loadingPrefetches = nil, append(l.loadingPrefetches, p)
-	l.config.Scheduler.Offload(func() {
-		for _, loaded := range missing {
-			if loaded.entry != nil {
-				loaded.value, loaded.err = loaded.entry.readValue()
-			} else {
-				loaded.value, loaded.err = archive.Get(loaded.key)
+	batch := f.waiting
+	f.loading, f.waiting = batch, nil
+	f.engine.offloadWork(func() {
+		for _, p := range batch {
+			for _, loaded := range p.missing {
+				loaded.value, loaded.err = f.engine.readArchived(loaded.key)
 			}
 		}
 	}, func() {
-		l.loadingPrefetches = slices.DeleteFunc(l.loadingPrefetches, func(other *prefetch) bool { return other == p })
-		if !l.isClosed {
-			l.runPrefetch(p, probe, done)
+		for _, p := range batch {
+			f.runProbe(p)
 		}
+		f.loading = nil
+		f.startLoading()
 	})
 }
 
-// readSynced returns the value of key from the log entry found or, if that is nil, from the archive.
-func (l *Log) readSynced(key string, found *entry) ([]byte, error) {
-	if p := l.runningPrefetch; p != nil {
-		loaded := p.values[key]
-		switch {
-		case loaded != nil && loaded.isCurrent(found):
+// getArchived returns the archive's value of key, from the running prefetch if possible.
+func (f *prefetcher) getArchived(key string) ([]byte, error) {
+	if p := f.running; p != nil {
+		if loaded := p.values[key]; loaded != nil {
 			return loaded.value, loaded.err
-		case p.isProbing:
-			loaded = &loadedValue{key: key, err: errNotLoaded}
-			if found != nil {
-				loaded.entry = new(*found)
+		}
+		if p.isProbing {
+			if p.values == nil {
+				p.values = map[string]*loadedValue{}
 			}
-			p.values[key], p.missing = loaded, append(p.missing, loaded)
+			p.values[key] = &loadedValue{key: key, err: errNotLoaded}
+			p.missing = append(p.missing, p.values[key])
 			return nil, errNotLoaded
 		}
 	}
-	l.config.Counters["store_blocking_reads"]++
-	if found != nil {
-		return found.readValue()
-	}
-	return l.archive.Get(key)
+	f.engine.config.Counters["store_blocking_reads"]++
+	return f.engine.readArchived(key)
 }
 
-// isCurrent reports whether the key is still at the location that v was read from.
-func (v *loadedValue) isCurrent(found *entry) bool {
-	if v.entry == nil || found == nil {
-		return v.entry == found
-	}
-	return *v.entry == *found
-}
-
-// discardPrefetched forgets the loaded values that the move of operations, in key order, has outdated.
-func (l *Log) discardPrefetched(operations []Operation) {
-	for _, p := range l.loadingPrefetches {
+// discardOutdated forgets the loaded values of the keys of moved, which is in key order.
+func (f *prefetcher) discardOutdated(moved []*wal.Item) {
+	for _, p := range slices.Concat(f.loading, f.waiting) {
 		maps.DeleteFunc(p.values, func(key string, _ *loadedValue) bool {
-			_, isMoved := slices.BinarySearchFunc(operations, key, func(moved Operation, key string) int { return strings.Compare(moved.Key, key) })
+			_, isMoved := slices.BinarySearchFunc(moved, key, func(item *wal.Item, key string) int { return strings.Compare(item.Key, key) })
 			return isMoved
 		})
 	}

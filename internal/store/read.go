@@ -1,76 +1,141 @@
 package store
 
 import (
-	"errors"
 	"iter"
-	"maps"
-	"slices"
-	"strings"
+
+	"github.com/vuhara/swarmnet/internal/store/entry"
+	"github.com/vuhara/swarmnet/internal/store/wal"
 )
 
-// readResult is the state of one key: a value, ErrNotFound or ErrCorrupt.
-type readResult struct {
-	value []byte
-	err   error
+// The archive is read in batches that start small and grow up to these limits. No lock is held while the
+// reader handles a batch.
+const (
+	maxReadBatchCount = 256
+	maxReadBatchBytes = 1 << 20
+)
+
+// findItem returns the latest item of key that is in memory, or nil.
+func (e *Engine) findItem(key string) *wal.Item {
+	if queued := e.queue.latest[key]; queued != nil {
+		return queued
+	}
+	synced, _ := e.log.GetTable().Get(key)
+	return synced
 }
 
-// listRecent returns the state of each key of keys that the log holds.
-func (l *Log) listRecent(keys KeyRange) map[string]readResult {
-	resident, recent := map[string]readResult{}, map[string]readResult{}
-	addKey := func(key string, read func() ([]byte, error)) {
-		userKey, isStaged := strings.CutPrefix(key, stagingPrefix)
-		if !keys.Contains(userKey) || isStaged && keys.IsResidentOnly {
-			return
-		}
-		value, err := read()
-		switch {
-		case errors.Is(err, ErrNotFound):
-		case !isStaged:
-			resident[key] = readResult{value, err}
-		case err != nil:
-			recent[userKey] = readResult{err: err}
-		case value[0] == stagedDeletion:
-			recent[userKey] = readResult{err: ErrNotFound}
-		default:
-			recent[userKey] = readResult{value: value[1:]}
-		}
+func getValue(state entry.Entry) ([]byte, error) {
+	switch state.Kind {
+	case entry.Value:
+		return state.Value, nil
+	case entry.Deletion:
+		return nil, ErrNotFound
+	default:
+		return nil, ErrCorrupt
 	}
-	for key, found := range l.index {
-		if keys.IsSyncedOnly || l.pendingCounts[key] == 0 {
-			addKey(key, found.readValue)
-		}
+}
+
+// Get implements Store.
+func (e *Engine) Get(key string) ([]byte, error) {
+	if item := e.findItem(key); item != nil {
+		return getValue(item.Entry)
 	}
-	for key := range l.pending {
-		if !keys.IsSyncedOnly {
-			addKey(key, func() ([]byte, error) { return l.Get(key) })
-		}
+	if !e.archive.HasRecords() {
+		return nil, ErrNotFound
 	}
-	maps.Copy(recent, resident)
-	return recent
+	return e.prefetcher.getArchived(key)
+}
+
+// readArchived reads the disk, on any goroutine.
+func (e *Engine) readArchived(key string) ([]byte, error) {
+	state, err := e.archive.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return getValue(state)
 }
 
 // Read implements Store.
-func (l *Log) Read(keys KeyRange) iter.Seq2[Record, error] {
-	archive, recent := l.archive, l.listRecent(keys)
-	return func(yield func(Record, error) bool) {
-		remaining, isOpen := slices.SortedFunc(maps.Keys(recent), keys.compare), true
-		yieldRecent := func() {
-			result := recent[remaining[0]]
-			isOpen = errors.Is(result.err, ErrNotFound) || yield(Record{remaining[0], result.value}, result.err)
-			remaining = remaining[1:]
-		}
-		if !keys.IsResidentOnly {
-			archive.Range(keys, func(key string, value []byte) bool {
-				for isOpen && len(remaining) > 0 && keys.compare(remaining[0], key) <= 0 {
-					yieldRecent()
-				}
-				_, isReplaced := recent[key]
-				isOpen = isOpen && (isReplaced || yield(Record{key, value}, nil))
-				return isOpen
-			})
-		}
-		for isOpen && len(remaining) > 0 {
-			yieldRecent()
+func (e *Engine) Read(keys KeyRange) iter.Seq2[Record, error] {
+	snapshot := e.log.GetTable().Copy()
+	for key, queued := range e.queue.latest {
+		if !keys.IsSyncedOnly && keys.contains(key) {
+			snapshot.Set(key, queued)
 		}
 	}
+	return func(yield func(Record, error) bool) {
+		reader := rangeReader{engine: e, keys: keys, yield: yield, isOpen: true, nextKey: keys.getFirstKey(), hasMore: !keys.IsResidentOnly}
+		scan := snapshot.Ascend
+		if keys.IsDescending {
+			scan = snapshot.Descend
+		}
+		scan(reader.nextKey, func(key string, item *wal.Item) bool {
+			if !keys.contains(key) {
+				return false
+			}
+			reader.yieldArchived(item)
+			if !keys.IsResidentOnly || !item.IsArchived {
+				reader.yieldEntry(item.Entry)
+			}
+			return reader.isOpen
+		})
+		reader.yieldArchived(nil)
+	}
+}
+
+// rangeReader merges the archive's records of a range with those in memory.
+type rangeReader struct {
+	engine     *Engine
+	keys       KeyRange
+	yield      func(Record, error) bool
+	isOpen     bool // yield may be called
+	batch      []entry.Entry
+	batchLimit int
+	// After batch, the archive continues at nextKey if hasMore, or has failed with err.
+	nextKey string
+	hasMore bool
+	err     error
+}
+
+func (r *rangeReader) yieldEntry(state entry.Entry) {
+	if r.isOpen && state.Kind != entry.Deletion {
+		value, err := getValue(state)
+		r.isOpen = r.yield(Record{state.Key, value}, err)
+	}
+}
+
+// yieldArchived yields the archive's records before limit, and skips the one that limit replaces. A nil limit
+// yields all.
+func (r *rangeReader) yieldArchived(limit *wal.Item) {
+	for r.isOpen {
+		switch {
+		case len(r.batch) > 0 && limit != nil && r.keys.compare(r.batch[0].Key, limit.Key) >= 0:
+			if r.batch[0].Key == limit.Key {
+				r.batch = r.batch[1:]
+			}
+			return
+		case len(r.batch) > 0:
+			r.yieldEntry(r.batch[0])
+			r.batch = r.batch[1:]
+		case r.err != nil:
+			r.yield(Record{}, r.err)
+			r.isOpen = false
+		case r.hasMore:
+			r.readBatch()
+		default:
+			return
+		}
+	}
+}
+
+func (r *rangeReader) readBatch() {
+	r.batchLimit, r.hasMore = min(max(2, 4*r.batchLimit), maxReadBatchCount), false
+	count, totalBytes := 0, int64(0)
+	r.batch, r.err = r.engine.archive.ReadBatch(r.nextKey, r.keys.IsDescending, func(key string, sizeBytes int64) bool {
+		if !r.keys.contains(key) {
+			return false
+		}
+		r.nextKey, r.hasMore = key, count == r.batchLimit || totalBytes >= maxReadBatchBytes
+		count, totalBytes = count+1, totalBytes+sizeBytes
+		return !r.hasMore
+	})
 }

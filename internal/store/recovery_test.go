@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -98,17 +98,19 @@ func TestCorruptValueCostsOnlyItsKey(t *testing.T) {
 	require.NoError(t, f.commit(newPut("target", "damaged value"), newPut("sibling", "1")))
 	require.NoError(t, f.commit(newPut("later", "2")))
 	f.corruptText("damaged value")
-	for _, stage := range []string{"running", "recovered"} {
+	for _, stage := range []string{"recovered", "compacted"} {
+		f.cutPowerAndReopen()
 		_, err := f.Get("target")
 		require.ErrorIs(t, err, store.ErrCorrupt, stage)
-		require.Equal(t, map[string]string{"sibling": "1", "later": "2"}, scanAll(f), stage)
-		f.cutPowerAndReopen()
+		require.Equal(t, map[string]string{"target": lostValue, "sibling": "1", "later": "2"}, scanAll(f), stage)
+		require.Equal(t, stage == "recovered", strings.Contains(f.GetFault(), "records were lost"))
+		f.Advance(3 * time.Second)
 	}
 	require.NoError(t, f.commit(newPut("target", "repaired")))
 	require.Equal(t, "repaired", scanAll(f)["target"])
 }
 
-func TestCompactionDoesNotLaunderCorruptValue(t *testing.T) {
+func TestCompactionWritesADamagedValueFromMemory(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	require.NoError(t, f.commit(newPut("target", "damaged value"), newPut("sibling", "1")))
 	f.corruptText("damaged value")
@@ -116,13 +118,11 @@ func TestCompactionDoesNotLaunderCorruptValue(t *testing.T) {
 		require.NoError(t, f.commit(newPut("filler", strings.Repeat("v", 700))))
 	}
 	require.NotZero(t, f.config.Counters["store_relocated_records"])
-	_, err := f.Get("target")
-	require.ErrorIs(t, err, store.ErrCorrupt)
 	f.cutPowerAndReopen()
-	require.ElementsMatch(t, []string{"filler", "sibling"}, slices.Collect(maps.Keys(scanAll(f))))
+	require.Equal(t, map[string]string{"target": "damaged value", "sibling": "1", "filler": strings.Repeat("v", 700)}, scanAll(f))
 }
 
-func TestCorruptDirectoryLosesOneFrameAndRevivesNothing(t *testing.T) {
+func TestCorruptDirectoryLosesAndRevivesNothing(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	for index := range 1000 { // Leaves old frames in every recycled file.
 		require.NoError(t, f.commit(newPut(fmt.Sprint("old", index), "value")))
@@ -130,9 +130,11 @@ func TestCorruptDirectoryLosesOneFrameAndRevivesNothing(t *testing.T) {
 	}
 	require.NoError(t, f.commit(newPut("damaged key", "1")))
 	require.NoError(t, f.commit(newPut("later", "2")))
-	f.corruptText("damaged key")
+	f.editSegments(func(_ string, data []byte) {
+		copy(data, bytes.Replace(data, []byte("damaged key"), []byte("Damaged key"), 1))
+	})
 	f.cutPowerAndReopen()
-	require.Equal(t, map[string]string{"later": "2"}, scanAll(f))
+	require.Equal(t, map[string]string{"damaged key": "1", "later": "2"}, scanAll(f))
 }
 
 func TestOneDamagedSegmentHeaderLosesNothing(t *testing.T) {
@@ -165,7 +167,7 @@ func TestVersionOneFixtureIsReadable(t *testing.T) {
 }
 
 func TestUnknownVersionIsRefusedAndUntouched(t *testing.T) {
-	for version, hasValidChecksum := range map[byte]bool{3: true, 4: false} {
+	for version, hasValidChecksum := range map[byte]bool{4: true, 12: false} {
 		data := readVersionOneFixture(t)
 		for _, header := range [][]byte{data, data[512:]} {
 			if header[8] = version; hasValidChecksum {
@@ -219,23 +221,18 @@ func TestScrubRepairsDirectoriesAndSegmentHeaders(t *testing.T) {
 	}
 }
 
-func TestScrubReportsLatentCorruption(t *testing.T) {
+func TestScrubRepairsLatentCorruption(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	for index := range 600 {
 		f.Write(nil, newPut(fmt.Sprint("other/", index), "value"))
 	}
 	require.NoError(t, f.commit(newPut("owner/target", "damaged value")))
 	f.corruptText("damaged value")
-	var reported []string
-	owner := store.WithPrefix(f, "owner/")
-	owner.ObserveCorruption(func(key string) {
-		reported = append(reported, key)
-		owner.Write(nil, newPut(key, "repaired"))
-	})
 	f.Advance(10 * time.Second)
-	require.Equal(t, []string{"target"}, reported)
+	require.Contains(t, f.GetFault(), "no record was lost")
 	f.cutPowerAndReopen()
-	require.Equal(t, "repaired", scanAll(f)["owner/target"])
+	require.Equal(t, "damaged value", scanAll(f)["owner/target"])
+	require.Empty(t, f.GetFault())
 }
 
 // FuzzDamagedLog overwrites bytes of a log whose segments were recycled and compacted. Recovery may lose
@@ -264,7 +261,7 @@ func FuzzDamagedLog(fuzzer *testing.F) {
 			return
 		}
 		for key, value := range scanAll(f) {
-			require.True(t, written[[2]string{key, value}], "key %q has a value that was never written to it", key)
+			require.True(t, value == lostValue || written[[2]string{key, value}], "key %q has a value that was never written to it", key)
 		}
 		require.NoError(t, f.commit(newPut("added", "value")))
 	})

@@ -7,6 +7,9 @@ import (
 	"iter"
 	"strings"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/store/files"
+	"github.com/vuhara/swarmnet/internal/store/wal"
 )
 
 var (
@@ -19,7 +22,9 @@ var (
 	ErrCorrupt = errors.New("record is corrupt")
 	// ErrUnreadable reports a read that failed with an I/O error. It says nothing about the record, and a
 	// later read may succeed.
-	ErrUnreadable = errors.New("disk read failed")
+	ErrUnreadable = files.ErrUnreadable
+	// ErrUnknownVersion reports a store that was written in a later format. Open leaves it untouched.
+	ErrUnknownVersion = wal.ErrUnknownVersion
 )
 
 // MaxUrgentBytes is how much each operation with IsUrgent lets its write take from the urgent reserve.
@@ -47,6 +52,8 @@ type Operation struct {
 	IsUrgent bool
 	// SyncNow commits the whole write without waiting for Config.SyncInterval. It costs a sync of its own.
 	SyncNow bool
+	// IsLazy makes the whole write start no sync of its own, although it has a callback.
+	IsLazy bool
 }
 
 // KeyRange selects the keys with Prefix, in key order.
@@ -64,8 +71,8 @@ type KeyRange struct {
 // lastKeySuffix sorts after the suffix of every key.
 var lastKeySuffix = strings.Repeat("\xff", 32)
 
-// GetFirstKey returns the bound at which a visit of the range begins. No key of the range precedes it.
-func (r KeyRange) GetFirstKey() string {
+// getFirstKey returns the bound at which a visit of the range begins. No key of the range precedes it.
+func (r KeyRange) getFirstKey() string {
 	switch {
 	case !r.IsDescending:
 		return max(r.Prefix, r.Start)
@@ -75,8 +82,8 @@ func (r KeyRange) GetFirstKey() string {
 	return min(r.Prefix+lastKeySuffix, r.Start)
 }
 
-// Contains reports whether key is in the range.
-func (r KeyRange) Contains(key string) bool {
+// contains reports whether key is in the range.
+func (r KeyRange) contains(key string) bool {
 	return strings.HasPrefix(key, r.Prefix) && (r.Start == "" || r.compare(r.Start, key) <= 0)
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
 // ErrDirectoryLocked reports a data directory that another process has open.
@@ -18,27 +19,26 @@ var ErrDirectoryLocked = errors.New("data directory is in use by another process
 
 // OpenStore creates or recovers the store in path and locks it. A capacityBytes of 0 selects the
 // default. Close the store after Run has returned.
-func (l *Loop) OpenStore(path string, capacityBytes int64, logger *slog.Logger) (*store.Log, error) {
+func (l *Loop) OpenStore(path string, capacityBytes int64, logger *slog.Logger) (*store.Engine, error) {
 	fileSystem, err := OpenDirectory(path)
 	if err != nil {
 		return nil, err
 	}
-	log, err := l.OpenStoreOn(fileSystem, capacityBytes, logger.With("directory", path))
+	log, err := l.OpenStoreWith(store.Config{FileSystem: fileSystem, CapacityBytes: capacityBytes, Logger: logger.With("directory", path)})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return log, nil
 }
 
-// OpenStoreOn is OpenStore for an open fileSystem, of which it takes ownership.
-func (l *Loop) OpenStoreOn(fileSystem store.FileSystem, capacityBytes int64, logger *slog.Logger) (*store.Log, error) {
-	return store.Open(store.Config{
-		FileSystem: fileSystem, Scheduler: l, Entropy: rand.Reader, Counters: l.counters, Logger: logger, CapacityBytes: capacityBytes,
-	})
+// OpenStoreWith is store.Open with the loop's scheduler, entropy and counters.
+func (l *Loop) OpenStoreWith(config store.Config) (*store.Engine, error) {
+	config.Scheduler, config.Entropy, config.Counters = l, rand.Reader, l.counters
+	return store.Open(config)
 }
 
 // OpenDirectory creates path if needed and holds an exclusive lock on it until Close.
-func OpenDirectory(path string) (store.FileSystem, error) {
+func OpenDirectory(path string) (files.System, error) {
 	if err := createDirectory(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func createDirectory(path string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// directory implements store.FileSystem. Sync and Close are those of the directory's own handle.
+// directory implements files.System. Sync and Close are those of the directory's own handle.
 type directory struct{ *os.File }
 
 func (d directory) List() ([]string, error) {
@@ -85,21 +85,31 @@ func (d directory) List() ([]string, error) {
 	return names, err
 }
 
-func (d directory) Open(name string) (store.File, error) {
+func (d directory) Open(name string) (files.File, error) {
 	handle, err := os.OpenFile(filepath.Join(d.Name(), name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return segmentFile{handle}, nil
+	return storeFile{handle}, nil
 }
 
 func (d directory) Remove(name string) error { return os.Remove(filepath.Join(d.Name(), name)) }
 
-type segmentFile struct{ *os.File }
+func (d directory) Rename(oldName, newName string) error {
+	return os.Rename(filepath.Join(d.Name(), oldName), filepath.Join(d.Name(), newName))
+}
 
-func (f segmentFile) Sync() error { return syncData(f.File) }
+func (d directory) GetFreeBytes() (int64, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(d.Name(), &status)
+	return int64(status.Bavail * uint64(status.Bsize)), os.NewSyscallError("statfs", err)
+}
 
-func (f segmentFile) GetSize() (int64, error) {
+type storeFile struct{ *os.File }
+
+func (f storeFile) Sync() error { return syncData(f.File) }
+
+func (f storeFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err

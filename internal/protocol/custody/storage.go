@@ -132,7 +132,7 @@ func (m *Manager) writeCopies(copies ...*Copy) {
 			c.bodyState = bodyWriting
 		}
 		isAwaited := c.IsUrgent && len(c.predecessors) == 0 || c.Protocol == mesh.ProtocolJob && !c.wasConfirmed // a result waits for its input
-		operations = append(operations, store.Operation{Key: keyPrefix + c.ID, Value: record, UseReserve: c.IsUrgent || c.wasConfirmed, SyncNow: isAwaited})
+		operations = append(operations, store.Operation{Key: keyPrefix + c.ID, Value: record, IsUrgent: c.IsUrgent, UseReserve: c.wasConfirmed, SyncNow: isAwaited})
 		isRefused = isRefused || slices.ContainsFunc(c.predecessors, func(predecessor *Copy) bool { return predecessor.bodyState == bodyRefused })
 	}
 	if isRefused {

@@ -33,7 +33,7 @@ type machine struct {
 	random    *rand.Rand
 	disk      *virtual.Disk
 	process   *virtual.Process
-	log       *store.Log
+	log       *store.Engine
 	processor processor
 	// staleDisk is the snapshot that a restart with a stale disk uses.
 	staleDisk *virtual.Disk

@@ -46,7 +46,7 @@ type process struct {
 	model    *channel.Model
 	emulator *emulator.Emulator
 	loop     *host.Loop
-	store    *store.Log
+	store    *store.Engine
 	logger   *slog.Logger
 	counters mesh.Counters
 	// evidence is the history or the audit log. It is nil if nothing is recorded.

@@ -8,7 +8,7 @@ import (
 )
 
 // openStore opens the process's data directory. A drone's has the timing of the scenario's disk.
-func (p *process) openStore() (*store.Log, error) {
+func (p *process) openStore() (*store.Engine, error) {
 	fileSystem, err := host.OpenDirectory(p.DataDirectory)
 	if err != nil {
 		return nil, err
@@ -16,7 +16,7 @@ func (p *process) openStore() (*store.Log, error) {
 	if p.scenario.Disk != nil && p.Self.First.IsDrone() {
 		fileSystem = disk.WrapFileSystem(fileSystem, disk.NewModel(*p.scenario.Disk, p.scenario.Seed, p.Self.First), p.getTraceTime)
 	}
-	return p.loop.OpenStoreOn(fileSystem, 0, p.logger)
+	return p.loop.OpenStoreWith(store.Config{FileSystem: fileSystem, Logger: p.logger})
 }
 
 // newHandheldStore returns the part of the process's store that belongs to handheld id, with the timing of

@@ -5,17 +5,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
 // WrapFileSystem returns a view of base in which each sync really runs, and then lasts until model ends it.
 // getNow returns real time on the model's clock.
-func WrapFileSystem(base store.FileSystem, model *Model, getNow func() time.Duration) store.FileSystem {
-	return &delayedFileSystem{FileSystem: base, model: model, getNow: getNow}
+func WrapFileSystem(base files.System, model *Model, getNow func() time.Duration) files.System {
+	return &delayedFileSystem{System: base, model: model, getNow: getNow}
 }
 
 type delayedFileSystem struct {
-	store.FileSystem
+	files.System
 	getNow func() time.Duration
 	mutex  sync.Mutex
 	model  *Model // guarded by mutex
@@ -30,10 +30,10 @@ func (d *delayedFileSystem) runSync(sizeBytes int64, syncBase func() error) erro
 	return err
 }
 
-func (d *delayedFileSystem) Sync() error { return d.runSync(0, d.FileSystem.Sync) }
+func (d *delayedFileSystem) Sync() error { return d.runSync(0, d.System.Sync) }
 
-func (d *delayedFileSystem) Open(name string) (store.File, error) {
-	file, err := d.FileSystem.Open(name)
+func (d *delayedFileSystem) Open(name string) (files.File, error) {
+	file, err := d.System.Open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func (d *delayedFileSystem) Open(name string) (store.File, error) {
 }
 
 type delayedFile struct {
-	store.File
+	files.File
 	fileSystem    *delayedFileSystem
 	unsyncedBytes atomic.Int64
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
 // sectorBytes is the unit in which unsynced writes are lost or torn.
@@ -16,7 +16,7 @@ const sectorBytes = 64
 
 var errInterrupted = errors.New("process has ended")
 
-// Disk is an in-memory store.FileSystem that tells synced from unsynced state.
+// Disk is an in-memory files.System that tells synced from unsynced state.
 type Disk struct {
 	// LimitBytes bounds the total size of the files when positive.
 	LimitBytes int64
@@ -24,7 +24,6 @@ type Disk struct {
 	IsFailing bool
 
 	files, syncedFiles map[string]*file
-	archive            archive
 	// operationsLeft counts the mutations that still take effect while isInterrupting.
 	operationsLeft int
 	isInterrupting bool
@@ -46,9 +45,7 @@ type extent struct{ offset, length int }
 
 // NewDisk returns an empty disk.
 func NewDisk() *Disk {
-	d := &Disk{files: map[string]*file{}, syncedFiles: map[string]*file{}}
-	d.archive.disk = d
-	return d
+	return &Disk{files: map[string]*file{}, syncedFiles: map[string]*file{}}
 }
 
 // Clone returns a snapshot in which all current contents count as synced.
@@ -57,7 +54,6 @@ func (d *Disk) Clone() *Disk {
 	for name, original := range d.files {
 		clone.files[name] = &file{disk: clone, data: slices.Clone(original.data), sizeBytes: original.sizeBytes, syncedSize: original.sizeBytes}
 	}
-	clone.archive.records, clone.archive.usedBytes = slices.Clone(d.archive.records), d.archive.usedBytes
 	clone.syncedFiles = maps.Clone(clone.files)
 	return clone
 }
@@ -67,7 +63,7 @@ func (d *Disk) GetSizeBytes() (sizeBytes int64) {
 	for _, current := range d.files {
 		sizeBytes += current.sizeBytes
 	}
-	return sizeBytes + d.archive.usedBytes
+	return sizeBytes
 }
 
 // FlipBit inverts one random bit among the bytes that were ever written with non-zero data.
@@ -160,11 +156,11 @@ func (d *Disk) beginSync(sizeBytes int64) error {
 	return d.beginMutation()
 }
 
-// List implements store.FileSystem.
+// List implements files.System.
 func (d *Disk) List() ([]string, error) { return slices.Sorted(maps.Keys(d.files)), nil }
 
-// Open implements store.FileSystem.
-func (d *Disk) Open(name string) (store.File, error) {
+// Open implements files.System.
+func (d *Disk) Open(name string) (files.File, error) {
 	if d.files[name] == nil {
 		if err := d.beginMutation(); err != nil {
 			return nil, err
@@ -174,7 +170,25 @@ func (d *Disk) Open(name string) (store.File, error) {
 	return d.files[name], nil
 }
 
-// Remove implements store.FileSystem.
+// Rename implements files.System.
+func (d *Disk) Rename(oldName, newName string) error {
+	err := d.beginMutation()
+	if err == nil {
+		d.files[newName] = d.files[oldName]
+		delete(d.files, oldName)
+	}
+	return err
+}
+
+// GetFreeBytes implements files.System.
+func (d *Disk) GetFreeBytes() (int64, error) {
+	if d.LimitBytes <= 0 {
+		return 1 << 50, nil
+	}
+	return max(0, d.LimitBytes-d.GetSizeBytes()), nil
+}
+
+// Remove implements files.System.
 func (d *Disk) Remove(name string) error {
 	err := d.beginMutation()
 	if err == nil {
@@ -183,7 +197,7 @@ func (d *Disk) Remove(name string) error {
 	return err
 }
 
-// Sync implements store.FileSystem.
+// Sync implements files.System.
 func (d *Disk) Sync() error {
 	err := d.beginSync(0)
 	if err == nil {
@@ -192,7 +206,7 @@ func (d *Disk) Sync() error {
 	return err
 }
 
-// Close implements store.FileSystem. The disk stays usable.
+// Close implements files.System. The disk stays usable.
 func (d *Disk) Close() error { return nil }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {

@@ -62,7 +62,7 @@ func (p *Process) NewEnvironment(id mesh.NodeID, counters mesh.Counters) *mesh.E
 }
 
 // OpenStore recovers the store on the process's disk, with the limits and counters of config.
-func (p *Process) OpenStore(config store.Config) (*store.Log, error) {
+func (p *Process) OpenStore(config store.Config) (*store.Engine, error) {
 	config.FileSystem, config.Scheduler, config.Entropy = p.disk, p, p.entropy
 	return store.Open(config)
 }

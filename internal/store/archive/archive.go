@@ -1,0 +1,169 @@
+// Package archive is an ordered key-value database that keeps its records out of memory, and in which
+// damage costs only the damaged records.
+//
+// Data files hold the records, each with its key and checksum, and are only appended to. Index files map
+// sorted keys to addresses in them. The manifest lists the files and their dead byte ranges, so each key has
+// one live record and a deletion writes only the manifest. Every key is thus stored twice: an index names the
+// records that a data file has lost, and a damaged index is rebuilt from the data files.
+// journal/storage-engine.md gives the reasons.
+package archive
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/vuhara/swarmnet/internal/store/files"
+)
+
+var errClosed = errors.New("the archive is closed")
+
+// verifiedAtOpenCount data files, the newest, are verified by Open. Verify reaches the others later.
+const verifiedAtOpenCount = 8
+
+// Config holds the dependencies and sizes of an Archive.
+type Config struct {
+	FileSystem files.System
+	// FileBytes is the size at which a data file takes no more records.
+	FileBytes int64
+	// BlockBytes aligns appends, so that none touches a disk block that holds synced data.
+	BlockBytes int64
+}
+
+// Archive is an open database. Its methods are safe for concurrent use, and block on the disk.
+type Archive struct {
+	config Config
+
+	// readMutex is held for reading while current's files are read. Replacing current takes both mutexes.
+	readMutex sync.RWMutex
+	current   *version
+	isClosed  bool
+
+	writeMutex sync.Mutex
+	manifest   manifest
+	// openFiles holds the files of current, and those that await removal.
+	openFiles   map[string]files.File
+	nextNumber  uint64
+	verifyCount int
+	// unreadableFiles are the data files that Compact skips until the next Verify.
+	unreadableFiles []uint64
+
+	hasRecords    atomic.Bool
+	loss          atomic.Pointer[string]
+	incidentCount atomic.Uint64
+}
+
+// Open opens the archive in config.FileSystem, or creates an empty one. With mustExist, a missing archive
+// counts as a loss.
+func Open(config Config, mustExist bool) (*Archive, error) {
+	a := &Archive{config: config, manifest: manifest{config: config}, openFiles: map[string]files.File{}, nextNumber: 1}
+	err := a.recoverVersion(mustExist)
+	if err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	a.publishVersion(a.current)
+	_ = a.saveManifest() // On a full disk the archive is readable all the same, and Apply repeats this.
+	for _, file := range a.current.dataFiles[max(0, len(a.current.dataFiles)-verifiedAtOpenCount):] {
+		_, _, err := a.readLiveRecords(file)
+		a.countIncident(err)
+	}
+	return a, nil
+}
+
+// Usage is the size of an archive.
+type Usage struct {
+	// LiveBytes counts the live records and their index entries, and FileBytes the whole files.
+	LiveBytes, FileBytes int64
+}
+
+// GetUsage returns the present size.
+func (a *Archive) GetUsage() Usage {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	usage := Usage{FileBytes: a.manifest.fileBytes[0] + a.manifest.fileBytes[1]}
+	for _, file := range a.current.dataFiles {
+		usage.LiveBytes += file.getLiveBytes()
+		usage.FileBytes += file.sizeBytes
+	}
+	for _, index := range a.current.indexes {
+		usage.LiveBytes += index.sizeBytes * index.liveCount / index.entryCount
+		usage.FileBytes += index.sizeBytes
+	}
+	return usage
+}
+
+// GetCheckpoint returns the highest checkpoint that was passed to Apply.
+func (a *Archive) GetCheckpoint() uint64 {
+	a.readMutex.RLock()
+	defer a.readMutex.RUnlock()
+	return a.current.checkpoint
+}
+
+// HasRecords reports whether a read would access the disk. It does not block.
+func (a *Archive) HasRecords() bool { return a.hasRecords.Load() }
+
+// GetLoss describes the first loss of records that was found since Open, or returns "". It does not block.
+func (a *Archive) GetLoss() string {
+	if loss := a.loss.Load(); loss != nil {
+		return *loss
+	}
+	return ""
+}
+
+func (a *Archive) reportLoss(detail string) { a.loss.CompareAndSwap(nil, &detail) }
+
+// GetIncidentCount returns the number of failed reads and rebuilt indexes since Open. It does not block.
+func (a *Archive) GetIncidentCount() uint64 { return a.incidentCount.Load() }
+
+func (a *Archive) countIncident(err error) {
+	if err != nil {
+		a.incidentCount.Add(1)
+	}
+}
+
+// Verify reads the next file in turn, so that damage is found before a reader meets it.
+func (a *Archive) Verify() {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	dataFiles, indexes := a.current.dataFiles, a.current.indexes
+	if a.isClosed {
+		return
+	}
+	a.unreadableFiles = nil
+	_ = a.saveManifest() // Apply reports a failure that lasts.
+	if len(dataFiles) == 0 {
+		return
+	}
+	a.verifyCount++
+	var err error
+	if position := a.verifyCount % (len(dataFiles) + len(indexes)); position < len(dataFiles) {
+		_, _, err = a.readLiveRecords(dataFiles[position])
+	} else {
+		err = a.visitReferences(indexes[position-len(dataFiles):][:1], "", false, func(reference) bool { return true })
+	}
+	a.countIncident(err)
+}
+
+// publishVersion shows next to readers. It is durable after saveManifest.
+func (a *Archive) publishVersion(next *version) {
+	next.dataFiles = slices.DeleteFunc(next.dataFiles, func(file dataFile) bool { return file.getLiveBytes() == 0 })
+	next.indexes = slices.DeleteFunc(next.indexes, func(index indexFile) bool { return index.liveCount == 0 })
+	a.readMutex.Lock()
+	defer a.readMutex.Unlock()
+	a.current, a.manifest.isCurrent = next, false
+	a.hasRecords.Store(len(next.indexes) > 0)
+}
+
+// Close waits for the running calls and releases the files, but not the file system.
+func (a *Archive) Close() (err error) {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	a.readMutex.Lock()
+	defer a.readMutex.Unlock()
+	for _, file := range a.openFiles {
+		err = errors.Join(err, file.Close())
+	}
+	a.isClosed, a.openFiles = true, nil
+	return err
+}

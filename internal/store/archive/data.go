@@ -1,0 +1,157 @@
+package archive
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/vuhara/swarmnet/internal/store/entry"
+	"github.com/vuhara/swarmnet/internal/store/files"
+)
+
+// A data file is a sequence of records, with zeros after each batch up to a block boundary:
+//
+//	header checksum (4) | body checksum (4) | value length (4) | kind (1) | key length (3) | key | value
+//
+// Integers are little-endian and checksums are CRC-32C. The header checksum starts from the record's
+// address, so a search after damage does not take a copy of a record inside a value for a record.
+const (
+	dataExtension     = ".data"
+	recordHeaderBytes = 16
+)
+
+// dataFile is the state of one data file in a version.
+type dataFile struct {
+	number    uint64
+	sizeBytes int64    // what lies beyond it was never committed
+	dead      []extent // sorted and disjoint
+	deadBytes int64
+	file      files.File
+	isDamaged *atomic.Bool // shared by all versions
+}
+
+// locatedEntry is a record of a data file.
+type locatedEntry struct {
+	entry.Entry
+	address address
+}
+
+func (e *locatedEntry) getReference() reference {
+	return reference{e.Key, e.address, int64(recordHeaderBytes + len(e.Key) + len(e.Value))}
+}
+
+func computeHeaderChecksum(record []byte, at address) uint32 {
+	return files.UpdateChecksum(uint32(at>>32)<<24^uint32(at), record[4:recordHeaderBytes])
+}
+
+func (e *locatedEntry) appendTo(data []byte) []byte {
+	start := len(data)
+	data = append(append(append(data, make([]byte, recordHeaderBytes)...), e.Key...), e.Value...)
+	record := data[start:]
+	binary.LittleEndian.PutUint32(record[4:], files.UpdateChecksum(0, record[recordHeaderBytes:]))
+	binary.LittleEndian.PutUint32(record[8:], uint32(len(e.Value)))
+	binary.LittleEndian.PutUint32(record[12:], uint32(len(e.Key))<<8|uint32(e.Kind))
+	binary.LittleEndian.PutUint32(record, computeHeaderChecksum(record, e.address))
+	return data
+}
+
+// decodeRecord decodes the record at the start of data, and reports whether it is intact.
+func decodeRecord(data []byte, at address) (locatedEntry, bool) {
+	if len(data) < recordHeaderBytes || binary.LittleEndian.Uint64(data) == 0 || binary.LittleEndian.Uint32(data) != computeHeaderChecksum(data, at) {
+		return locatedEntry{}, false
+	}
+	keyEnd := recordHeaderBytes + int64(binary.LittleEndian.Uint32(data[12:])>>8)
+	end := keyEnd + int64(binary.LittleEndian.Uint32(data[8:]))
+	if end > int64(len(data)) || binary.LittleEndian.Uint32(data[4:]) != files.UpdateChecksum(0, data[recordHeaderBytes:end]) {
+		return locatedEntry{}, false
+	}
+	return locatedEntry{entry.Entry{Key: string(data[recordHeaderBytes:keyEnd]), Value: data[keyEnd:end:end], Kind: entry.Kind(data[12])}, at}, true
+}
+
+func (a *Archive) reportDamage(file *dataFile) {
+	file.isDamaged.Store(true)
+	a.reportLoss(fmt.Sprintf("the archive file %s is damaged", files.FormatName(file.number, dataExtension)))
+}
+
+// readRecord returns the live record of target, which has the kind Lost if it is damaged.
+func (a *Archive) readRecord(target reference) (entry.Entry, error) {
+	file, data := a.current.findDataFile(target.address.getFileNumber()), make([]byte, target.sizeBytes)
+	err := files.ReadPadded(file.file, data, target.address.getOffset())
+	if err != nil {
+		return entry.Entry{}, err
+	}
+	record, isIntact := decodeRecord(data, target.address)
+	if !isIntact || record.Key != target.key {
+		a.reportDamage(file)
+		return entry.Entry{Key: target.key, Kind: entry.Lost}, nil
+	}
+	return record.Entry, nil
+}
+
+// readLiveRecords returns the intact live records of file, and whether they are all of its live records.
+func (a *Archive) readLiveRecords(file dataFile) (records []locatedEntry, isComplete bool, err error) {
+	data := make([]byte, file.sizeBytes)
+	err = files.ReadPadded(file.file, data, 0)
+	if err != nil {
+		return nil, false, err
+	}
+	missingBytes := file.getLiveBytes()
+	for offset := int64(0); offset < file.sizeBytes; {
+		record, isIntact := decodeRecord(data[offset:], newAddress(file.number, offset))
+		if !isIntact {
+			offset++
+			continue
+		}
+		sizeBytes := record.getReference().sizeBytes
+		if file.isLive(offset) {
+			records, missingBytes = append(records, record), missingBytes-sizeBytes
+		}
+		offset += sizeBytes
+	}
+	if missingBytes > 0 {
+		a.reportDamage(&file)
+	}
+	return records, missingBytes == 0, nil
+}
+
+// appendRecords writes entries to the newest data file of next, and to new ones, and syncs them.
+func (a *Archive) appendRecords(next *version, entries []entry.Entry) (references []reference, err error) {
+	for len(entries) > 0 {
+		target, err := a.openTail(next)
+		if err != nil {
+			return nil, err
+		}
+		writer := chunkWriter{file: target.file, flushedBytes: target.sizeBytes}
+		for ; len(entries) > 0 && writer.getOffset() < a.config.FileBytes; entries = entries[1:] {
+			record := locatedEntry{entries[0], newAddress(target.number, writer.getOffset())}
+			writer.buffer, references = record.appendTo(writer.buffer), append(references, record.getReference())
+			writer.flushFullChunk()
+		}
+		padding := extent{writer.getOffset(), files.AlignUp(writer.getOffset(), a.config.BlockBytes)}
+		target.sizeBytes = padding.end
+		target.markDead(padding)
+		err = writer.flushChunk()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return references, nil
+}
+
+// openTail returns the data file that takes the next record, which it adds to next if necessary.
+func (a *Archive) openTail(next *version) (*dataFile, error) {
+	if count := len(next.dataFiles); count > 0 {
+		tail := &next.dataFiles[count-1]
+		// After a newer file was deleted, an append to this one would fall into the addresses of an index.
+		isNewest := len(next.indexes) == 0 || next.indexes[len(next.indexes)-1].lastAddress < newAddress(tail.number, tail.sizeBytes)
+		if isNewest && tail.sizeBytes < a.config.FileBytes && tail.getLiveBytes() > 0 && !tail.isDamaged.Load() {
+			return tail, nil
+		}
+	}
+	number, file, err := a.createFile(dataExtension)
+	if err != nil {
+		return nil, err
+	}
+	next.dataFiles = append(next.dataFiles, dataFile{number: number, file: file, isDamaged: new(atomic.Bool)})
+	return &next.dataFiles[len(next.dataFiles)-1], nil
+}

@@ -1,0 +1,155 @@
+package archive
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/store/files"
+)
+
+// The manifest is stored twice, and the copies are overwritten one after the other. Each is a checksum and a
+// length as varints, then the body that encodeVersion writes, then unused space.
+var manifestNames = [2]string{"archive-a.manifest", "archive-b.manifest"}
+
+// manifestSlackBlockCount blocks, at least, are allocated beyond a manifest, so that it can grow on a full disk.
+const manifestSlackBlockCount = 8
+
+// manifest reads and writes the two copies.
+type manifest struct {
+	config     Config
+	generation uint64
+	fileBytes  [2]int64
+	// newestCopy is known to be intact, so it is overwritten second.
+	newestCopy int
+	// isCurrent is set while both copies hold the published version, and isListed once their names are durable.
+	isCurrent, isListed bool
+}
+
+func encodeVersion(v *version, generation uint64) []byte {
+	body := wire.Buffer(nil).Uint(generation).Uint(v.checkpoint).Size(len(v.indexes))
+	for _, index := range v.indexes {
+		body = body.Uint(index.number).Uint(uint64(index.firstAddress)).Uint(uint64(index.lastAddress))
+		body = body.Int(index.entryCount).Int(index.liveCount).Int(index.rootOffset).Int(index.sizeBytes)
+	}
+	for _, file := range v.dataFiles {
+		body = body.Uint(file.number).Int(file.sizeBytes).Size(len(file.dead))
+		var previousEnd int64
+		for _, dead := range file.dead {
+			body, previousEnd = body.Int(dead.start-previousEnd).Int(dead.end-dead.start), dead.end
+		}
+	}
+	return wire.Buffer(nil).Uint(uint64(files.UpdateChecksum(0, body))).Bytes(body)
+}
+
+// decodeVersion returns a version without open files, or nil if data is damaged.
+func decodeVersion(data []byte) (v *version, generation uint64) {
+	reader := wire.NewReader(data)
+	checksum, body := reader.Uint(), reader.Bytes()
+	if len(body) == 0 || checksum != uint64(files.UpdateChecksum(0, body)) {
+		return nil, 0
+	}
+	reader = wire.NewReader(body)
+	generation, v = reader.Uint(), &version{checkpoint: reader.Uint()}
+	for range reader.Uint() {
+		v.indexes = append(v.indexes, indexFile{
+			number: reader.Uint(), firstAddress: address(reader.Uint()), lastAddress: address(reader.Uint()),
+			entryCount: reader.Int(), liveCount: reader.Int(), rootOffset: reader.Int(), sizeBytes: reader.Int(),
+		})
+	}
+	for reader.More() {
+		file := dataFile{number: reader.Uint(), sizeBytes: reader.Int()}
+		var previousEnd int64
+		for range reader.Uint() {
+			start := previousEnd + reader.Int()
+			previousEnd = start + reader.Int()
+			file.dead, file.deadBytes = append(file.dead, extent{start, previousEnd}), file.deadBytes+previousEnd-start
+		}
+		v.dataFiles = append(v.dataFiles, file)
+	}
+	return v, generation
+}
+
+// loadNewest returns the newer intact copy among the existing names, or nil.
+func (m *manifest) loadNewest(names []string) (newest *version, err error) {
+	for position, name := range manifestNames {
+		if !slices.Contains(names, name) {
+			continue
+		}
+		file, err := m.config.FileSystem.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		data, err := files.ReadAll(file)
+		// What a killed process left in the page cache is about to be treated as durable.
+		err = errors.Join(err, file.Sync(), file.Close())
+		if err != nil {
+			return nil, err
+		}
+		decoded, generation := decodeVersion(data)
+		if generation > m.generation {
+			newest, m.generation, m.newestCopy = decoded, generation, position
+		}
+	}
+	return newest, nil
+}
+
+func (m *manifest) saveVersion(v *version) (err error) {
+	m.generation++
+	data := encodeVersion(v, m.generation)
+	for range manifestNames {
+		err = m.writeCopy(1-m.newestCopy, data)
+		if err != nil {
+			return err
+		}
+		m.newestCopy = 1 - m.newestCopy
+	}
+	if !m.isListed {
+		err = m.config.FileSystem.Sync()
+	}
+	m.isCurrent, m.isListed = err == nil, err == nil
+	return err
+}
+
+func (m *manifest) writeCopy(position int, data []byte) error {
+	file, err := m.config.FileSystem.Open(manifestNames[position])
+	if err != nil {
+		return err
+	}
+	slackBytes := manifestSlackBlockCount * m.config.BlockBytes
+	sizeBytes, err := file.GetSize()
+	if missingBytes := int64(len(data)) + slackBytes - sizeBytes; err == nil && missingBytes > 0 {
+		count, _ := file.WriteAt(make([]byte, missingBytes+slackBytes), sizeBytes) // On a full disk, the present slack has to do.
+		sizeBytes += int64(count)
+	}
+	m.fileBytes[position] = sizeBytes
+	return errors.Join(err, files.WriteAndSync(file, data, 0), file.Close())
+}
+
+// saveManifest makes the published version durable, and then removes the files that it no longer lists.
+func (a *Archive) saveManifest() error {
+	if a.manifest.isCurrent {
+		return nil
+	}
+	err := a.manifest.saveVersion(a.current)
+	if err != nil {
+		return err
+	}
+	return a.removeUnlisted()
+}
+
+func (a *Archive) removeUnlisted() (err error) {
+	unlisted := maps.Clone(a.openFiles)
+	for _, file := range a.current.dataFiles {
+		delete(unlisted, files.FormatName(file.number, dataExtension))
+	}
+	for _, index := range a.current.indexes {
+		delete(unlisted, files.FormatName(index.number, indexExtension))
+	}
+	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
+		delete(a.openFiles, name)
+		err = errors.Join(err, unlisted[name].Close(), a.config.FileSystem.Remove(name))
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/vuhara/swarmnet/internal/store/archive"
+	"github.com/vuhara/swarmnet/internal/store/wal"
+)
+
+// Engine implements Store on one directory. A write waits in queue, is committed to log, and, if it is
+// archived, later moves to archive with many others. A read looks in that order.
+type Engine struct {
+	config  Config
+	meter   *meteredFileSystem
+	queue   writeQueue
+	log     *wal.Log
+	archive *archive.Archive
+
+	space      spaceBudget
+	committer  committer
+	archiver   archiver
+	prefetcher prefetcher
+	monitor    monitor
+	isClosed   bool
+}
+
+// Open recovers the store in config.FileSystem, converts an earlier format, or creates an empty store. It
+// blocks, and takes ownership of the file system. Damage does not make it fail; GetFault names it.
+func Open(config Config) (*Engine, error) {
+	e := &Engine{config: config.applyDefaults(), meter: &meteredFileSystem{System: config.FileSystem}, queue: writeQueue{latest: map[string]*wal.Item{}}}
+	e.space.engine, e.committer.engine, e.archiver.engine, e.prefetcher.engine, e.monitor.engine = e, e, e, e, e
+	err := e.recoverFiles()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open store: %w", err), config.FileSystem.Close())
+	}
+	e.space.archiveUsage, e.space.exhaustedAtBytes = e.archive.GetUsage(), math.MaxInt64
+	e.space.recordSample(e.space.takeSample())
+	e.archiver.dueAt = e.config.Scheduler.Now() + firstMoveDelay
+	e.monitor.scheduleCheck()
+	return e, nil
+}
+
+func (e *Engine) recoverFiles() error {
+	config := e.config
+	recovery, err := wal.Read(wal.Config{
+		FileSystem: e.meter, Entropy: config.Entropy, Counters: config.Counters, Logger: config.Logger,
+		SegmentBytes: config.SegmentBytes, BlockBytes: config.BlockBytes,
+	})
+	if err != nil {
+		return err
+	}
+	e.archive, err = archive.Open(archive.Config{FileSystem: e.meter, FileBytes: config.SegmentBytes, BlockBytes: config.BlockBytes}, recovery.HasCurrentFormat())
+	if err != nil {
+		return errors.Join(err, recovery.Close())
+	}
+	err = e.archive.MigrateFormat2()
+	if err == nil {
+		e.log, e.monitor.logLoss, err = recovery.Replay(e.archive.GetCheckpoint())
+	}
+	if err != nil {
+		return errors.Join(err, recovery.Close(), e.archive.Close())
+	}
+	e.meter.moveCounts(map[string]uint64{}) // the counters cover the running store
+	return nil
+}
+
+// GetUsedBytes returns the size of the live keys and values, including queued and archived ones.
+func (e *Engine) GetUsedBytes() int64 {
+	return e.log.GetLiveBytes() + e.queue.growthBytes + e.space.archiveUsage.LiveBytes
+}
+
+// GetFileBytes returns the size of the files, including garbage and spare segments.
+func (e *Engine) GetFileBytes() int64 { return e.log.GetFileBytes() + e.space.archiveUsage.FileBytes }
+
+// Close syncs the queued writes without running their callbacks, and releases the files.
+func (e *Engine) Close() error {
+	if e.isClosed {
+		return nil
+	}
+	e.isClosed = true
+	return errors.Join(e.committer.drainQueue(), e.archive.Close(), e.log.Close(), e.config.FileSystem.Close())
+}
+
+// offloadWork is Scheduler.Offload, except that done is not called after Close.
+func (e *Engine) offloadWork(work, done func()) {
+	e.config.Scheduler.Offload(work, func() {
+		if !e.isClosed {
+			e.meter.moveCounts(e.config.Counters)
+			done()
+		}
+	})
+}

@@ -1,0 +1,100 @@
+// Package files defines the disk access of a store, which the host and the simulator implement.
+package files
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strconv"
+	"strings"
+)
+
+var (
+	// ErrUnreadable reports a read that failed with an I/O error.
+	ErrUnreadable = errors.New("disk read failed")
+	// ErrNoSpace reports a write that was not started because the disk has too little space.
+	ErrNoSpace = errors.New("the disk is full")
+)
+
+// System is the flat directory that holds the files of one store. Its methods may be called concurrently.
+type System interface {
+	// List returns the file names in ascending order.
+	List() ([]string, error)
+	// Open opens a file for reading and writing, and creates it if it does not exist.
+	Open(name string) (File, error)
+	// Rename changes the name of a file, which may be open.
+	Rename(oldName, newName string) error
+	// Remove deletes a file.
+	Remove(name string) error
+	// Sync makes earlier creations, renames and removals durable.
+	Sync() error
+	// GetFreeBytes returns the space that the disk has left for this process.
+	GetFreeBytes() (int64, error)
+	// Close releases the directory.
+	Close() error
+}
+
+// File is an open file. ReadAt may be called concurrently with the other methods.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// GetSize returns the length of the file in bytes.
+	GetSize() (int64, error)
+	// Sync makes earlier writes durable.
+	Sync() error
+}
+
+// ReadPadded fills buffer from offset, with zeros for the bytes beyond the end of the file. A truncation
+// thus shows as a checksum mismatch, and the only error is ErrUnreadable.
+func ReadPadded(file io.ReaderAt, buffer []byte, offset int64) error {
+	count, err := file.ReadAt(buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	clear(buffer[count:])
+	return nil
+}
+
+// ReadAll returns the contents of file.
+func ReadAll(file File) ([]byte, error) {
+	sizeBytes, err := file.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, sizeBytes)
+	return data, ReadPadded(file, data, 0)
+}
+
+// WriteAndSync writes data at offset and makes it durable.
+func WriteAndSync(file File, data []byte, offset int64) error {
+	_, err := file.WriteAt(data, offset)
+	if err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// FormatName returns the name of the file with number and extension.
+func FormatName(number uint64, extension string) string {
+	return fmt.Sprintf("%08d%s", number, extension)
+}
+
+// ParseName is the inverse of FormatName.
+func ParseName(name, extension string) (number uint64, isValid bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, extension), 10, 32)
+	return number, err == nil && name == FormatName(number, extension)
+}
+
+// AlignUp rounds sizeBytes up to a multiple of blockBytes.
+func AlignUp(sizeBytes, blockBytes int64) int64 {
+	return (sizeBytes + blockBytes - 1) / blockBytes * blockBytes
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// UpdateChecksum extends the CRC-32C checksum, which starts at 0, by data.
+func UpdateChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoli, data)
+}

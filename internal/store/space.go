@@ -1,0 +1,104 @@
+package store
+
+import (
+	"math"
+
+	"github.com/vuhara/swarmnet/internal/store/archive"
+	"github.com/vuhara/swarmnet/internal/store/wal"
+)
+
+const (
+	// maxQueuedBytes bounds the memory of the writes that wait for a stalled disk, and maxUnarchivedBytes that
+	// of the records that wait for a failing archive.
+	maxQueuedBytes     = 64 << 20
+	maxUnarchivedBytes = 32 << 20
+	// The completion reserve and the urgent reserve are each 1/capacityReserveDivisor of the capacity, and on
+	// a full disk 1/diskReserveDivisor of a segment.
+	capacityReserveDivisor = 32
+	diskReserveDivisor     = 4
+	// overheadSegmentCount segments of disk space take no ordinary data: the log's reserve, its head, which
+	// also holds the two reserves above, and one data file for the archive's compaction.
+	overheadSegmentCount = wal.ReserveSegmentCount + 2
+)
+
+// spaceBudget decides which writes fit the capacity and the disk.
+type spaceBudget struct {
+	engine       *Engine
+	archiveUsage archive.Usage
+	// poolBytes is the disk space that the log has or could get, at the latest sample.
+	poolBytes int64
+	// exhaustedAtBytes is the lowest GetUsedBytes since the disk last had space. The reserves count from it.
+	exhaustedAtBytes int64
+}
+
+// takeSample returns the disk's free space. It may run on any goroutine.
+func (b *spaceBudget) takeSample() int64 {
+	freeBytes, err := b.engine.config.FileSystem.GetFreeBytes()
+	if err != nil {
+		return math.MaxInt64 / 2 // a failed write still reveals a full disk
+	}
+	return freeBytes
+}
+
+func (b *spaceBudget) recordSample(freeBytes int64) {
+	b.poolBytes = freeBytes + b.engine.log.GetFileBytes()
+}
+
+// getDiskSpace returns how many more bytes of records the disk can hold. A quarter is added to each for
+// garbage and padding. A remainder that is too small for a job's input counts as none.
+func (b *spaceBudget) getDiskSpace() int64 {
+	e := b.engine
+	spaceBytes := (b.poolBytes-overheadSegmentCount*e.config.SegmentBytes)/5*4 - e.log.GetLiveBytes() - e.queue.growthBytes
+	if e.log.IsDiskFull() || spaceBytes < e.config.SegmentBytes/diskReserveDivisor {
+		return 0
+	}
+	return spaceBytes
+}
+
+// isBlocked reports whether the log cannot keep up with any more data at present.
+func (b *spaceBudget) isBlocked() bool {
+	e := b.engine
+	return e.log.IsDiskFull() || e.committer.isFailing || e.queue.commitBytes >= maxQueuedBytes
+}
+
+// getWritableBytes is getDiskSpace, or 0 while the log or the archive is too far behind.
+func (b *spaceBudget) getWritableBytes() int64 {
+	if b.isBlocked() || b.engine.log.GetArchivedBytes() >= maxUnarchivedBytes {
+		return 0
+	}
+	return b.getDiskSpace()
+}
+
+func (b *spaceBudget) getFreeCapacity() int64 {
+	return b.engine.config.CapacityBytes - b.engine.GetUsedBytes()
+}
+
+// admitsWrite reports whether next, whose values have valueBytes, fits.
+func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
+	config, usedBytes, writableBytes := &b.engine.config, b.engine.GetUsedBytes(), b.getWritableBytes()
+	b.exhaustedAtBytes = min(b.exhaustedAtBytes, usedBytes)
+	if writableBytes > 0 {
+		b.exhaustedAtBytes = usedBytes + writableBytes
+	}
+	var reserveCount int64
+	if next.growthBytes <= next.urgentCount*MaxUrgentBytes {
+		reserveCount = 2
+	} else if next.usesReserve {
+		reserveCount = 1
+	}
+	limitBytes := min(
+		config.CapacityBytes+reserveCount*(config.CapacityBytes/capacityReserveDivisor),
+		b.exhaustedAtBytes+reserveCount*(config.SegmentBytes/diskReserveDivisor))
+	isTooLarge := b.isBlocked() && valueBytes > config.SegmentBytes/8 // an overwrite adds nothing, but needs space in the log
+	return !isTooLarge && (next.growthBytes <= 0 || usedBytes+next.growthBytes <= limitBytes)
+}
+
+// isScarce reports whether dead space should be reclaimed without delay.
+func (b *spaceBudget) isScarce() bool {
+	return min(b.getDiskSpace(), b.getFreeCapacity()) < b.engine.GetUsedBytes()
+}
+
+// GetFreeBytes implements Store. It returns 0 while the disk is full, failing or stalled.
+func (e *Engine) GetFreeBytes() int64 {
+	return max(0, min(e.space.getWritableBytes(), e.space.getFreeCapacity()))
+}

@@ -1,0 +1,60 @@
+package store_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// fillStore commits copies of template under numbered keys until one is refused, and returns their count.
+func (f *fixture) fillStore(template store.Operation) (count int) {
+	for prefix := template.Key; ; count++ {
+		template.Key = fmt.Sprintf("%s%06d", prefix, count)
+		if f.commit(template) != nil {
+			return count
+		}
+	}
+}
+
+func TestFullStoreTakesAMaydayAndGetsItsSpaceBack(t *testing.T) {
+	const limitBytes = 8 << 20
+	for _, limit := range []string{"capacity", "disk", "disk that another program fills"} {
+		for _, deletionStep := range []int{1, 2} {
+			t.Run(fmt.Sprint(limit, deletionStep), func(t *testing.T) {
+				config := store.Config{SegmentBytes: 256 << 10, CapacityBytes: limitBytes}
+				if limit == "disk" {
+					config.CapacityBytes = 0
+				}
+				f := newRealFixture(t, 1, config)
+				if limit == "disk" {
+					f.directory.limitBytes = limitBytes
+					f.Advance(2 * time.Second)
+				}
+				require.LessOrEqual(t, f.GetFreeBytes(), int64(limitBytes))
+				ordinary := store.Operation{Key: "inbox/", Value: make([]byte, 5500), Archive: true}
+				count := f.fillStore(ordinary)
+				require.Greater(t, count*len(ordinary.Value), limitBytes*3/4)
+				if limit == "disk that another program fills" {
+					f.directory.limitBytes = f.directory.getSizeBytes()
+				}
+				f.Advance(5 * time.Second)
+				f.fillStore(store.Operation{Key: "outcome/", Value: make([]byte, 300), Archive: true, UseReserve: true})
+				require.NotEmpty(t, f.GetFault())
+				require.ErrorIs(t, f.commit(store.Operation{Key: "large", Value: ordinary.Value, IsUrgent: true}), store.ErrFull)
+				require.Greater(t, f.fillStore(store.Operation{Key: "mayday/", Value: make([]byte, 500), Archive: true, IsUrgent: true}), 100)
+
+				for index := 0; index < count; index += deletionStep {
+					f.Write(func(err error) { require.NoError(t, err) }, store.Operation{Key: fmt.Sprintf("inbox/%06d", index), Delete: true, Archive: true})
+				}
+				f.Advance(time.Minute)
+				require.Empty(t, f.GetFault())
+				ordinary.Key = "later/"
+				require.Greater(t, f.fillStore(ordinary), count/deletionStep*2/3)
+			})
+		}
+	}
+}

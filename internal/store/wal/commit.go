@@ -1,0 +1,123 @@
+package wal
+
+import (
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/store/files"
+)
+
+// GetCommitBytes returns the share of a commit's size limit that the item takes. Its key is repeated in the
+// next frame, for which both this segment and the next must have space.
+func (i *Item) GetCommitBytes() int64 { return int64(len(i.Value)) + 3*i.getInventoryBytes() }
+
+func (i *Item) getInventoryBytes() int64 { return int64(len(i.Key)) + recordOverheadBytes }
+
+// GetCommitLimit returns how many GetCommitBytes of items always fit a spare segment.
+func (l *Log) GetCommitLimit() int64 { return l.config.SegmentBytes / 2 }
+
+// getRequiredBytes returns the space that the next frame needs for items. It includes space for one empty
+// frame after it, with which the log can retire segments or seal its tail on a full disk.
+func (l *Log) getRequiredBytes(items []*Item) int64 {
+	frameBytes, sealBytes := frameOverheadBytes+int64(len(l.lastInventory)), int64(frameOverheadBytes)
+	if len(items) == 0 {
+		return l.alignToBlock(frameBytes)
+	}
+	for _, item := range items {
+		frameBytes += item.getInventoryBytes() + int64(len(item.Value))
+		sealBytes += item.getInventoryBytes()
+	}
+	return l.alignToBlock(frameBytes) + l.alignToBlock(sealBytes)
+}
+
+// PlanCommit returns a job that appends items as one frame, adds them to the table and calls done; or a job
+// that makes space for that, and does not call done. It returns nil if the disk is full and nothing fits.
+func (l *Log) PlanCommit(items []*Item, done func()) *Job {
+	relocations, relocationBytes := l.selectRelocations()
+	combined := slices.Concat(relocations, items)
+	requiredBytes := l.getRequiredBytes(combined)
+	if target := l.findSegment(requiredBytes); target != nil {
+		l.relocationDebtBytes = max(0, max(l.relocationDebtBytes, relocationBytes)-l.getBackgroundRateBytes())
+		return l.planFrame(target, combined, len(relocations), done)
+	}
+	if !l.isDiskFull {
+		return l.PlanGrowth(requiredBytes)
+	}
+	if target := l.findSegment(l.getRequiredBytes(relocations)); target != nil && len(relocations) > 0 {
+		return l.planFrame(target, relocations, len(relocations), func() {})
+	}
+	if target := l.findSegment(l.getRequiredBytes(items)); target != nil && len(items) > 0 {
+		return l.planFrame(target, items, 0, done)
+	}
+	return nil
+}
+
+func (l *Log) newFrame(target *segment, items []*Item) *frame {
+	header := frameHeader{target.tail, l.getOldestNeeded().sequence, target.sequence, l.lastFrameNumber + 1, target.frameCount}
+	return &frame{frameHeader: header, items: items, previousInventory: l.lastInventory}
+}
+
+// planFrame returns a job that appends one frame of items to target, of which the first relocationCount are
+// in the table already. If target is a spare, it becomes the head.
+func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, done func()) *Job {
+	isActivation := target != l.getHead()
+	if isActivation {
+		l.activateSegment(target)
+	}
+	next := l.newFrame(target, items)
+	var checksum uint32
+	run := func() error {
+		data, offset := l.encodeFrame(target, next, isActivation)
+		next.end, checksum = offset+int64(len(data)), files.UpdateChecksum(target.checksum, data)
+		return files.WriteAndSync(target.file, data, offset)
+	}
+	return &Job{Run: run, IsCommit: true, Complete: func(error) {
+		l.config.Counters["store_commits"]++
+		l.config.Counters["store_relocated_records"] += uint64(relocationCount)
+		target.tail, target.checksum, target.frameCount = next.end, checksum, next.index+1
+		l.lastFrameNumber, l.lastInventory, l.isSealed = next.number, next.inventory, len(items) == 0
+		for _, moved := range items[:relocationCount] {
+			if moved.segment != nil { // it may have been released meanwhile
+				moved.segment.removeItem(moved)
+				target.addItem(moved)
+			}
+		}
+		for _, item := range items[relocationCount:] {
+			l.applyItem(target, item)
+			l.sweepSequence = target.sequence
+		}
+		l.retireSegments(next.oldestSequence)
+		done()
+	}}
+}
+
+// encodeFrame returns the bytes to write for next and their offset. It runs within a job.
+func (l *Log) encodeFrame(target *segment, next *frame, withSegmentHeader bool) (data []byte, offset int64) {
+	data, offset = l.buffer[:0], next.offset
+	if withSegmentHeader {
+		data, offset = append(data, make([]byte, next.offset)...), 0
+		target.encodeTo(data)
+	}
+	data = next.appendTo(data, target.salt)
+	data = append(data, make([]byte, l.alignToBlock(int64(len(data)))-int64(len(data)))...)
+	if int64(cap(data)) <= l.config.SegmentBytes {
+		l.buffer = data
+	}
+	return data, offset
+}
+
+// PlanSeal returns a job that writes an empty frame after the latest one, or nil if that is unnecessary. The
+// seal tells recovery that the frame before it was not torn, and names its keys. The next commit overwrites it.
+func (l *Log) PlanSeal(shouldSync bool) *Job {
+	head := l.getHead()
+	if l.isSealed || head == nil || l.findSegment(l.getRequiredBytes(nil)) != head {
+		return nil
+	}
+	seal := l.newFrame(head, nil)
+	return &Job{Complete: func(error) { l.isSealed = true }, Run: func() error {
+		_, err := head.file.WriteAt(l.encodeFrame(head, seal, false))
+		if err != nil || !shouldSync {
+			return err
+		}
+		return head.file.Sync()
+	}}
+}

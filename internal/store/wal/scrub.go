@@ -1,0 +1,93 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/vuhara/swarmnet/internal/store/files"
+)
+
+const scrubChunkBytes = 64 << 10
+
+var (
+	errChecksumMismatch = errors.New("checksum mismatch")
+	scrubBuffers        = sync.Pool{New: func() any { return new([scrubChunkBytes]byte) }}
+)
+
+// segmentCheck is the state of a segment at the start of its verification.
+type segmentCheck struct {
+	target   *segment
+	sequence uint64
+	tail     int64
+	checksum uint32
+	err      error
+}
+
+// selectScrubTargets returns the next active segment and the next spare in turn.
+func (l *Log) selectScrubTargets() (targets []*segment) {
+	l.scrubCount++
+	if len(l.spares) > 0 {
+		targets = append(targets, l.spares[l.scrubCount%len(l.spares)])
+	}
+	if len(l.active) == 0 {
+		return targets
+	}
+	next := l.active[max(0, slices.IndexFunc(l.active, func(candidate *segment) bool { return candidate.sequence > l.scrubbedSequence }))]
+	l.scrubbedSequence = next.sequence
+	if next.frameCount > 0 {
+		targets = append(targets, next)
+	}
+	return targets
+}
+
+// PlanScrub returns a job that verifies a part of the log. The job only reads, and may run beside another. If a
+// segment is damaged or unreadable it calls onDamage, and compaction then writes the segment's live items
+// again from memory.
+func (l *Log) PlanScrub(onDamage func()) *Job {
+	var checks []*segmentCheck
+	for _, target := range l.selectScrubTargets() {
+		checks = append(checks, &segmentCheck{target: target, sequence: target.sequence, tail: target.tail, checksum: target.checksum})
+	}
+	run := func() error {
+		for _, check := range checks {
+			check.err = check.verifyFile()
+		}
+		return nil
+	}
+	return &Job{Run: run, Complete: func(error) {
+		for _, check := range checks {
+			if check.err != nil && check.target.sequence == check.sequence && l.markDamaged(check.target) {
+				l.config.Counters["store_damaged_segments"]++
+				l.config.Logger.Warn("segment is damaged and will be replaced", "segment", check.target.name, "error", check.err)
+				onDamage()
+			}
+		}
+	}}
+}
+
+// markDamaged reports whether target is still a part of the log.
+func (s *segmentSet) markDamaged(target *segment) bool {
+	target.isDamaged = true
+	position := slices.Index(s.spares, target)
+	if position >= 0 {
+		s.spares, s.discarded = slices.Delete(s.spares, position, position+1), append(s.discarded, target)
+	}
+	return position >= 0 || slices.Contains(s.active, target)
+}
+
+func (c *segmentCheck) verifyFile() error {
+	sizeBytes, err := c.target.file.GetSize()
+	buffer := scrubBuffers.Get().(*[scrubChunkBytes]byte)
+	defer scrubBuffers.Put(buffer)
+	var actual uint32
+	for offset := int64(0); offset < c.tail && err == nil; offset += scrubChunkBytes {
+		chunk := buffer[:min(scrubChunkBytes, c.tail-offset)]
+		err = files.ReadPadded(c.target.file, chunk, offset)
+		actual = files.UpdateChecksum(actual, chunk)
+	}
+	if err == nil && (actual != c.checksum || sizeBytes < c.target.sizeBytes) {
+		return errChecksumMismatch
+	}
+	return err
+}

@@ -1,0 +1,257 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/store/files"
+)
+
+const (
+	segmentExtension = ".segment"
+	// newSegmentName is the name of a segment during its preallocation, so a short segment is always damage.
+	newSegmentName = "segment.new"
+	// initialSegmentCount segments are preallocated at the start, which is enough for a drone's peak load.
+	initialSegmentCount = 6
+	// ReserveSegmentCount spare segments are used only on a full disk, for deletions and compaction.
+	ReserveSegmentCount = 2
+	// maxSpareSegmentCount bounds the spare segments that are kept for reuse.
+	maxSpareSegmentCount = 8
+)
+
+// segment is one file of the log.
+type segment struct {
+	segmentHeader
+	name       string
+	file       files.File
+	sizeBytes  int64
+	tail       int64  // offset of the next frame
+	checksum   uint32 // of the bytes before tail
+	frameCount uint64
+	items      []*Item // in write order; nil where an item is no longer live here
+	liveCount  int
+	// isDamaged makes compaction empty the segment at once, and then remove its file.
+	isDamaged bool
+}
+
+// zeroPage is the unit of preallocation. Writing whole pages one at a time keeps the page cache from
+// using large folios, each of which a later small write would dirty in full.
+var zeroPage [4096]byte
+
+// createFile creates the file and fills it with zeros, so that later syncs change no file system
+// metadata. On an error it removes the file.
+func (s *segment) createFile(fileSystem files.System) (err error) {
+	s.file, err = fileSystem.Open(newSegmentName)
+	if err != nil {
+		return err
+	}
+	for offset := int64(0); offset < s.sizeBytes && err == nil; offset += int64(len(zeroPage)) {
+		_, err = s.file.WriteAt(zeroPage[:min(int64(len(zeroPage)), s.sizeBytes-offset)], offset)
+	}
+	if err == nil {
+		err = s.writeHeaders()
+	}
+	if err == nil {
+		err = fileSystem.Rename(newSegmentName, s.name)
+	}
+	if err != nil {
+		return errors.Join(err, s.file.Close(), fileSystem.Remove(newSegmentName))
+	}
+	err = fileSystem.Sync()
+	if err != nil {
+		return errors.Join(err, s.removeFile(fileSystem))
+	}
+	return nil
+}
+
+func (s *segment) encodeHeaders() []byte {
+	headers := make([]byte, bothHeadersBytes)
+	s.encodeTo(headers)
+	return headers
+}
+
+func (s *segment) writeHeaders() error { return files.WriteAndSync(s.file, s.encodeHeaders(), 0) }
+
+// resetContents leaves only the headers for the scrub to verify.
+func (s *segment) resetContents() {
+	s.items, s.tail, s.checksum = s.items[:0], bothHeadersBytes, computeChecksum(s.encodeHeaders())
+}
+
+func (s *segment) removeFile(fileSystem files.System) error {
+	return errors.Join(s.file.Close(), fileSystem.Remove(s.name))
+}
+
+func (s *segment) addItem(added *Item) {
+	added.segment, added.position, s.items = s, len(s.items), append(s.items, added)
+	s.liveCount++
+}
+
+func (s *segment) removeItem(removed *Item) {
+	removed.segment, s.items[removed.position] = nil, nil
+	s.liveCount--
+}
+
+// segmentSet holds the files of a Log.
+type segmentSet struct {
+	config    Config
+	active    []*segment // in ascending sequence; the last one is the head
+	spares    []*segment // in ascending size
+	discarded []*segment // to be removed
+	// nextSequence and nextFileNumber are above every sequence and file number on disk.
+	nextSequence, nextFileNumber uint64
+	isDiskFull                   bool
+}
+
+// IsDiskFull reports whether the log needs a segment that it could not create. It then uses its reserve.
+func (s *segmentSet) IsDiskFull() bool { return s.isDiskFull }
+
+// GetFileBytes returns the size of the segment files, including garbage and spare segments.
+func (s *segmentSet) GetFileBytes() (fileBytes int64) {
+	for _, current := range slices.Concat(s.active, s.spares, s.discarded) {
+		fileBytes += current.sizeBytes
+	}
+	return fileBytes
+}
+
+// ReleaseSpare gives the space of a spare segment beyond the reserve back to the disk. If there is none, the
+// log compacts as on a full disk until there is.
+func (s *segmentSet) ReleaseSpare() {
+	if count := len(s.spares); count > ReserveSegmentCount {
+		s.spares, s.discarded = s.spares[:count-1], append(s.discarded, s.spares[count-1])
+	} else {
+		s.isDiskFull = true
+	}
+}
+
+func (s *segmentSet) alignToBlock(sizeBytes int64) int64 {
+	return files.AlignUp(sizeBytes, s.config.BlockBytes)
+}
+
+func (s *segmentSet) getFirstFrameOffset() int64 { return s.alignToBlock(bothHeadersBytes) }
+
+func (s *segmentSet) getHead() *segment {
+	if len(s.active) == 0 {
+		return nil
+	}
+	return s.active[len(s.active)-1]
+}
+
+// findSegment returns the head if it has space for requiredBytes, or else the smallest suitable spare, or nil.
+func (s *segmentSet) findSegment(requiredBytes int64) *segment {
+	if head := s.getHead(); head != nil && head.version == formatVersion && !head.isDamaged && head.tail+requiredBytes <= head.sizeBytes {
+		return head
+	}
+	if len(s.spares) > ReserveSegmentCount || s.isDiskFull {
+		for _, spare := range s.spares {
+			if s.getFirstFrameOffset()+requiredBytes <= spare.sizeBytes {
+				return spare
+			}
+		}
+	}
+	return nil
+}
+
+func (s *segmentSet) activateSegment(spare *segment) {
+	s.spares = slices.DeleteFunc(s.spares, func(candidate *segment) bool { return candidate == spare })
+	s.active = append(s.active, spare)
+	spare.version, spare.sequence = formatVersion, s.nextSequence
+	spare.tail, spare.checksum, spare.frameCount = s.getFirstFrameOffset(), 0, 0
+	s.nextSequence++
+	_, err := io.ReadFull(s.config.Entropy, spare.salt[:])
+	if err != nil {
+		panic("store: Config.Entropy failed: " + err.Error())
+	}
+}
+
+// getOldestNeeded returns the oldest segment with a live item, or else the head. Earlier segments
+// may be retired. Retiring strictly in order means that a deletion outlives the values it hides.
+func (s *segmentSet) getOldestNeeded() *segment {
+	for _, candidate := range s.active {
+		if candidate.liveCount > 0 {
+			return candidate
+		}
+	}
+	return s.getHead()
+}
+
+// retireSegments makes spares of the segments before oldestSequence, once a synced frame names it.
+func (s *segmentSet) retireSegments(oldestSequence uint64) {
+	for len(s.active) > 1 && s.active[0].sequence < oldestSequence {
+		s.addSpare(s.active[0])
+		s.active = s.active[1:]
+	}
+}
+
+func (s *segmentSet) addSpare(spare *segment) {
+	if spare.isDamaged {
+		s.discarded = append(s.discarded, spare)
+		return
+	}
+	spare.resetContents()
+	s.spares = append(s.spares, spare)
+	slices.SortStableFunc(s.spares, func(a, b *segment) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
+	if len(s.spares) > ReserveSegmentCount {
+		s.isDiskFull = false
+	}
+}
+
+// PlanGrowth returns a job that adds a spare segment with space for requiredBytes. If it fails, IsDiskFull holds.
+func (s *segmentSet) PlanGrowth(requiredBytes int64) *Job {
+	added := &segment{
+		segmentHeader: segmentHeader{version: formatVersion}, name: files.FormatName(s.nextFileNumber, segmentExtension),
+		sizeBytes: max(s.config.SegmentBytes, s.getFirstFrameOffset()+requiredBytes),
+	}
+	s.nextFileNumber++
+	run := func() error {
+		// Filling the disk in vain would make the archive's writes fail meanwhile.
+		freeBytes, err := s.config.FileSystem.GetFreeBytes()
+		if err == nil && freeBytes < added.sizeBytes {
+			return files.ErrNoSpace
+		}
+		return added.createFile(s.config.FileSystem)
+	}
+	return &Job{Run: run, Complete: func(err error) {
+		if err == nil {
+			s.config.Counters["store_segments_created"]++
+			s.addSpare(added)
+		} else if !s.isDiskFull {
+			s.config.Counters["store_disk_full"]++
+			s.config.Logger.Warn("cannot add a segment; the store refuses new data", "error", err)
+			s.isDiskFull = true
+		}
+	}}
+}
+
+// planRemoval returns a job that removes a discarded segment, or nil.
+func (s *segmentSet) planRemoval() *Job {
+	if len(s.spares) > maxSpareSegmentCount {
+		s.ReleaseSpare()
+	}
+	if len(s.discarded) == 0 {
+		return nil
+	}
+	removed := s.discarded[0]
+	s.discarded = s.discarded[1:]
+	// If the head is lost, recovery takes retired segments for active ones. An older one must then not
+	// return without removed, which may hold the deletions of its values.
+	older := slices.DeleteFunc(slices.Clone(s.spares), func(spare *segment) bool { return spare.sequence == 0 || spare.sequence > removed.sequence })
+	for _, spare := range older {
+		spare.version, spare.sequence, spare.tail, spare.checksum = formatVersion, 0, 0, 0
+	}
+	run := func() (err error) {
+		for _, spare := range older {
+			err = errors.Join(err, spare.writeHeaders())
+		}
+		return errors.Join(err, removed.removeFile(s.config.FileSystem))
+	}
+	return &Job{Run: run, Complete: func(err error) {
+		for _, spare := range older {
+			spare.resetContents()
+		}
+		if err != nil {
+			s.config.Logger.Warn("cannot remove a segment", "error", err)
+		}
+	}}
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"github.com/vuhara/swarmnet/internal/store/entry"
+	"github.com/vuhara/swarmnet/internal/store/wal"
+)
+
+// write is one call of Write.
+type write struct {
+	items []*wal.Item // nil if the write was refused
+	done  func(error)
+	err   error
+	// isAwaited makes the write start a commit.
+	isAwaited, usesReserve bool
+	urgentCount            int64
+	// commitBytes is the write's share of a commit, and growthBytes its change to the size of the live records.
+	commitBytes, growthBytes int64
+}
+
+// writeQueue holds the writes that are not yet synced, in order.
+type writeQueue struct {
+	writes                   []write
+	latest                   map[string]*wal.Item // the last queued item of each key
+	awaitedCount             int
+	commitBytes, growthBytes int64
+}
+
+func (q *writeQueue) pushWrite(next write) {
+	for _, item := range next.items {
+		q.latest[item.Key] = item
+	}
+	q.writes = append(q.writes, next)
+	q.chargeWrite(&next, 1)
+}
+
+func (q *writeQueue) chargeWrite(charged *write, sign int) {
+	q.commitBytes += int64(sign) * charged.commitBytes
+	q.growthBytes += int64(sign) * charged.growthBytes
+	if charged.isAwaited {
+		q.awaitedCount += sign
+	}
+}
+
+// popWrites removes the first count writes and returns them.
+func (q *writeQueue) popWrites(count int) []write {
+	popped := q.writes[:count]
+	q.writes = q.writes[count:]
+	for index := range popped {
+		q.chargeWrite(&popped[index], -1)
+		for _, item := range popped[index].items {
+			if q.latest[item.Key] == item {
+				delete(q.latest, item.Key)
+			}
+		}
+	}
+	return popped
+}
+
+// selectBatch returns the items of the first writeCount writes: at least one, and else at most limitBytes.
+func (q *writeQueue) selectBatch(limitBytes int64) (items []*wal.Item, writeCount int) {
+	items = make([]*wal.Item, 0, len(q.latest))
+	for _, queued := range q.writes {
+		limitBytes -= queued.commitBytes
+		if limitBytes < 0 && len(items) > 0 {
+			break
+		}
+		items, writeCount = append(items, queued.items...), writeCount+1
+	}
+	return items, writeCount
+}
+
+// Write implements Store. The only error that done receives is ErrFull: an I/O error is retried,
+// because the operations may have reached the disk.
+func (e *Engine) Write(done func(error), operations ...Operation) {
+	next, syncsNow := write{items: make([]*wal.Item, len(operations)), done: done, isAwaited: done != nil}, false
+	for index, operation := range operations {
+		item := &wal.Item{Entry: entry.Entry{Key: operation.Key, Value: operation.Value}, IsArchived: operation.Archive}
+		if operation.Delete {
+			item.Kind, item.Value = entry.Deletion, nil
+		}
+		if operation.IsUrgent {
+			next.urgentCount++
+		}
+		next.items[index], next.isAwaited = item, next.isAwaited && !operation.IsLazy
+		next.usesReserve, syncsNow = next.usesReserve || operation.UseReserve, syncsNow || operation.SyncNow
+	}
+	e.enqueueWrite(next)
+	e.committer.scheduleCommit(next.isAwaited, syncsNow && next.isAwaited)
+}
+
+// enqueueWrite admits or refuses next. A refused write with a callback stays queued to keep the order of callbacks.
+func (e *Engine) enqueueWrite(next write) {
+	next.commitBytes, next.growthBytes = 0, 0
+	var valueBytes int64
+	for _, item := range next.items {
+		next.commitBytes += item.GetCommitBytes()
+		valueBytes += int64(len(item.Value))
+		if item.Kind != entry.Deletion {
+			next.growthBytes += item.GetSizeBytes()
+		}
+		if previous := e.findItem(item.Key); previous != nil && previous.Kind != entry.Deletion {
+			next.growthBytes -= previous.GetSizeBytes()
+		}
+	}
+	if !e.space.admitsWrite(&next, valueBytes) {
+		e.config.Counters["store_refused_writes"]++
+		next = write{done: next.done, err: ErrFull, isAwaited: next.done != nil}
+	}
+	if next.done != nil || len(next.items) > 0 {
+		e.queue.pushWrite(next)
+	}
+}
+
+// readmitQueue applies the current limits to the queued writes. No commit may be in flight.
+func (e *Engine) readmitQueue() {
+	for _, queued := range e.queue.popWrites(len(e.queue.writes)) {
+		e.enqueueWrite(queued)
+	}
+}
+
+// finishWrites removes the first count writes, which are synced or refused, and runs their callbacks.
+func (e *Engine) finishWrites(count int) {
+	finished := e.queue.popWrites(count)
+	for _, queued := range finished {
+		if queued.done != nil && !e.isClosed {
+			queued.done(queued.err)
+		}
+	}
+	clear(finished)
+}
