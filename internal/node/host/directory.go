@@ -33,9 +33,18 @@ func (l *Loop) OpenStore(path string, capacityBytes int64, logger *slog.Logger) 
 
 // OpenStoreWith is store.Open with the loop's scheduler, entropy and counters.
 func (l *Loop) OpenStoreWith(config store.Config) (*store.Engine, error) {
-	config.Scheduler, config.Entropy, config.Counters = l, rand.Reader, l.counters
+	config.Scheduler = storeScheduler{l, newWorkerPool(store.MaxOffloadCount, l.stopped)}
+	config.Entropy, config.Counters = rand.Reader, l.counters
 	return store.Open(config)
 }
+
+// storeScheduler gives a store workers of its own, so that no commit waits behind other offloaded work.
+type storeScheduler struct {
+	*Loop
+	workers *workerPool
+}
+
+func (s storeScheduler) Offload(work, done func()) { s.offloadTo(s.workers, work, done) }
 
 // OpenDirectory creates path if needed and holds an exclusive lock on it until Close.
 func OpenDirectory(path string) (files.System, error) {

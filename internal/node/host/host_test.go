@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -148,4 +150,26 @@ func TestStoreIsLockedAndSurvivesReopen(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "value", string(value))
 	require.NoError(t, log.Close())
+}
+
+func TestBurstOfOffloadsIsBoundedAndDelaysNoCommit(t *testing.T) {
+	loop := NewLoop()
+	engine, err := loop.OpenStore(t.TempDir(), 0, slog.Default())
+	require.NoError(t, err)
+	stop, initialCount := startLoop(t, loop), runtime.NumGoroutine()
+	release, committed := make(chan struct{}), make(chan error)
+	var finished sync.WaitGroup
+	finished.Add(5000)
+	require.NoError(t, loop.Call(t.Context(), func() {
+		for range 5000 {
+			loop.Offload(func() { <-release }, finished.Done)
+		}
+		engine.Write(func(err error) { committed <- err }, store.Operation{Key: "key"})
+	}))
+	require.NoError(t, <-committed)
+	require.LessOrEqual(t, runtime.NumGoroutine(), initialCount+maxWorkerCount+store.MaxOffloadCount)
+	close(release)
+	finished.Wait()
+	stop()
+	require.NoError(t, engine.Close())
 }

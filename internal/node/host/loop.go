@@ -22,6 +22,9 @@ import (
 // ErrStopped reports a Call to a loop that has stopped.
 var ErrStopped = errors.New("event loop has stopped")
 
+// maxWorkerCount bounds the goroutines of Offload.
+const maxWorkerCount = 32
+
 // ownsProcessor is set when the runtime has a processor (P) to spare for the loop.
 var ownsProcessor atomic.Bool
 
@@ -60,7 +63,7 @@ type Loop struct {
 	waiter                  atomic.Pointer[waiter]
 	beforeHooks, afterHooks []func()
 	timers                  timer.Queue
-	idleWorkers             chan func()
+	workers                 *workerPool
 	stopped                 chan struct{}
 
 	mutex   sync.Mutex
@@ -70,7 +73,8 @@ type Loop struct {
 
 // NewLoop returns a loop without nodes.
 func NewLoop() *Loop {
-	return &Loop{clock: newClock(), counters: mesh.Counters{}, idleWorkers: make(chan func()), stopped: make(chan struct{})}
+	stopped := make(chan struct{})
+	return &Loop{clock: newClock(), counters: mesh.Counters{}, workers: newWorkerPool(maxWorkerCount, stopped), stopped: stopped}
 }
 
 // Clock returns the clock of the loop's nodes.
@@ -141,29 +145,15 @@ func (l *Loop) Every(period time.Duration, callback func()) {
 	})
 }
 
-// Offload runs work on another goroutine, and then done on the loop.
-func (l *Loop) Offload(work, done func()) {
-	task := func() {
+// Offload runs work on another goroutine, and then done on the loop. Beyond maxWorkerCount calls, work waits
+// for its turn.
+func (l *Loop) Offload(work, done func()) { l.offloadTo(l.workers, work, done) }
+
+func (l *Loop) offloadTo(workers *workerPool, work, done func()) {
+	workers.submitTask(func() {
 		work()
 		l.Post(done)
-	}
-	select {
-	case l.idleWorkers <- task:
-	default:
-		go l.runWorker(task)
-	}
-}
-
-// runWorker stays alive between tasks, so that its stack does not have to grow again.
-func (l *Loop) runWorker(task func()) {
-	for {
-		task()
-		select {
-		case task = <-l.idleWorkers:
-		case <-l.stopped:
-			return
-		}
-	}
+	})
 }
 
 // Post runs callback at the start of the next tick. Callbacks run in the order of their Post.

@@ -76,11 +76,12 @@ func (e *entry) isMeantFor(node mesh.NodeID) bool {
 // NewReplicator applies the stored bulletins to the keyring.
 func NewReplicator(config Config) *Replicator {
 	r := &Replicator{config: config, stored: map[uint64]bool{}}
-	config.Store.Scan(keyPrefix, func(_ string, signed []byte) {
-		if r.applyBulletin(signed) {
-			r.stored[computeID(signed)] = true
+	for record, err := range config.Store.Read(store.KeyRange{Prefix: keyPrefix, IsResidentOnly: true}) {
+		// The store reports a lost bulletin as a fault, and any neighbor supplies it again.
+		if err == nil && r.applyBulletin(record.Value) {
+			r.stored[computeID(record.Value)] = true
 		}
-	})
+	}
 	config.Network.Handle(mesh.ProtocolBulletin, r.handleDatagram)
 	return r
 }

@@ -107,6 +107,7 @@ type Copy struct {
 	outgoing     *transfer.Outgoing
 
 	bodyState    bodyState
+	pieces       storedPieces
 	isOnDisk     bool    // some revision is synced
 	predecessors []*Copy // the copies of Item.Predecessors, until the first confirmation
 

@@ -75,7 +75,6 @@ func NewManager(config Config) *Manager {
 	capacityBytes := cmp.Or(config.Tuning.CapacityBytes, defaultCapacityBytes)
 	m := &Manager{config: config, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}
 	config.Network.Handle(mesh.ProtocolCustody, m.handleDatagram)
-	config.Store.ObserveCorruption(m.rewriteCopy)
 	return m
 }
 

@@ -53,6 +53,7 @@ func (m *Manager) Tick() {
 	m.parking.expire(now)
 	actionCount := 0
 	for _, c := range m.unsettled.All() {
+		m.streamPieces(c)
 		if c.Class != mesh.ClassMessage || now-c.pairedAt > 2*maxDeferral {
 			c.partner.isAwaited = true
 		}

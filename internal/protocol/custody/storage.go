@@ -2,23 +2,20 @@ package custody
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// keyPrefix precedes the item ID. The value is the pairing, the partner, the envelope and the body.
-// A later pairing is not written: after a restart the recorded partner is only the first to be asked.
-const keyPrefix = "custody/"
-
-// writeInterval is the least time between two writes of ordinary messages. It delays their acknowledgement,
-// but not their delivery.
-const writeInterval = 50 * time.Millisecond
+const (
+	// writeInterval is the least time between two writes of ordinary messages, unless writeBatchCount of them
+	// wait. It delays their acknowledgement, but not their delivery.
+	writeInterval   = 50 * time.Millisecond
+	writeBatchCount = 16
+)
 
 // createCopy registers an item that has no partner yet.
 func (m *Manager) createCopy(item Item, bodyBytes int) *Copy {
@@ -37,6 +34,7 @@ func (m *Manager) createCopy(item Item, bodyBytes int) *Copy {
 func (m *Manager) replaceItem(c *Copy, item Item, bodyBytes int) {
 	c.closeIncoming()
 	c.Revision, c.Header, c.Body, c.blob, c.bodyState = item.Revision, item.Header, item.Body, nil, bodyArriving
+	c.pieces.streamedCount = 0
 	m.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
 	m.markUnconfirmed(c, m.getConfirmationDelay(c))
 }
@@ -74,7 +72,7 @@ func (m *Manager) announceReservation(c *Copy) {
 // completeCopy writes a complete body and passes it to the owner without waiting for the sync.
 func (m *Manager) completeCopy(c *Copy) {
 	c.bodyState, m.unwritten = bodyWriting, append(m.unwritten, c)
-	if c.Class != mesh.ClassMessage {
+	if c.Class != mesh.ClassMessage || len(m.unwritten)%writeBatchCount == 0 {
 		m.writeAt = m.getNow()
 	}
 	m.writeIfDue()
@@ -124,37 +122,29 @@ func (m *Manager) writeIfDue() {
 // writeCopies writes copies atomically.
 func (m *Manager) writeCopies(copies ...*Copy) {
 	var operations []store.Operation
-	revisions, isRefused := make([]uint64, len(copies)), false
+	revisions, reliesOnStream, isRefused := make([]uint64, len(copies)), make([]bool, len(copies)), false
 	for index, c := range copies {
-		record := make(wire.Buffer, 0, 48+len(c.ID)+len(c.Header)+len(c.Body)).Uint(uint64(c.pairing)).Node(c.partner.ID)
-		record = append(c.appendEnvelope(record), c.Body...)
-		if revisions[index] = c.Revision; !c.isSynced() {
+		operations, reliesOnStream[index] = c.appendWrites(operations)
+		revisions[index] = c.Revision
+		if !c.isSynced() {
 			c.bodyState = bodyWriting
 		}
-		isAwaited := c.IsUrgent && len(c.predecessors) == 0 || c.Protocol == mesh.ProtocolJob && !c.wasConfirmed // a result waits for its input
-		operations = append(operations, store.Operation{Key: keyPrefix + c.ID, Value: record, IsUrgent: c.IsUrgent, UseReserve: c.wasConfirmed, SyncNow: isAwaited})
+		record := &operations[len(operations)-1]
+		record.IsUrgent, record.UseReserve = c.IsUrgent, c.wasConfirmed
+		record.SyncNow = c.IsUrgent && len(c.predecessors) == 0 || c.Protocol == mesh.ProtocolJob && !c.wasConfirmed // a result waits for its input
 		isRefused = isRefused || slices.ContainsFunc(c.predecessors, func(predecessor *Copy) bool { return predecessor.bodyState == bodyRefused })
 	}
 	if isRefused {
 		operations = nil // the callback still comes later, and in order
 	}
 	m.config.Store.Write(func(err error) {
-		if isRefused {
-			err = store.ErrFull
-		}
 		for index, c := range copies {
+			if isRefused || reliesOnStream[index] && c.pieces.isRefused {
+				err = store.ErrFull
+			}
 			m.handleWrite(c, revisions[index], err)
 		}
 	}, operations...)
-}
-
-// rewriteCopy repairs the corrupt record of key from memory.
-func (m *Manager) rewriteCopy(key string) {
-	id, isCopy := strings.CutPrefix(key, keyPrefix)
-	if c := m.copies.Get(id); isCopy && c != nil && c.IsComplete() {
-		m.countEvent("custody_rewrites")
-		m.writeCopies(c)
-	}
 }
 
 func (m *Manager) handleWrite(c *Copy, revision uint64, err error) {
@@ -165,7 +155,8 @@ func (m *Manager) handleWrite(c *Copy, revision uint64, err error) {
 	switch {
 	case c.isRemoved() || revision != c.Revision:
 	case err == nil:
-		if c.bodyState = bodySynced; c.IsPrimary() {
+		c.bodyState, c.pieces.count = bodySynced, len(c.Body)/pieceBytes
+		if c.IsPrimary() {
 			m.sendLazily(c, c.describe(c.partner.ID, 0).appendTo(m.scratch[:0])) // only the primary acknowledges a message
 		} else {
 			m.sendState(c.partner.ID, c, 0)
@@ -192,7 +183,7 @@ func (m *Manager) removeCopy(c *Copy) {
 	m.copies.Delete(c.ID)
 	m.unsettled.Delete(c.ID)
 	// A deletion that a crash loses revives a copy, which asks for its receipt again.
-	m.config.Store.Write(nil, store.Operation{Key: keyPrefix + c.ID, Delete: true})
+	m.config.Store.Write(nil, c.appendPieceDeletions([]store.Operation{{Key: keyPrefix + c.ID, Delete: true}}, 0)...)
 	if c.isOnDisk {
 		m.config.Environment.Record(audit.Event{Kind: audit.Released, Item: c.ID})
 	}
@@ -203,29 +194,5 @@ func (m *Manager) dropCopy(c *Copy, receipt []byte) {
 	m.removeCopy(c)
 	if _, isStreamOwner := m.owners[c.Protocol].(StreamOwner); isStreamOwner || c.IsComplete() || c.isOnDisk {
 		m.owners[c.Protocol].HandleRemoved(c, receipt)
-	}
-}
-
-// recoverCopies loads the store once. Recovered copies are unconfirmed until their partner answers.
-func (m *Manager) recoverCopies() {
-	if m.isRecovered {
-		return
-	}
-	m.isRecovered, m.writeAt = true, m.getNow()
-	m.config.Store.Scan(keyPrefix, func(key string, value []byte) {
-		reader := wire.NewReader(value)
-		storedPairing, partnerID, item := pairing(reader.Uint()), reader.Node(), readEnvelope(reader)
-		item.Body = reader.Rest()
-		if reader.Err() != nil || m.owners[item.Protocol] == nil {
-			m.config.Environment.Logger.Error("custody record is unreadable and stays on disk", "key", key)
-			return
-		}
-		c := m.createCopy(item, len(item.Body))
-		c.bodyState, c.isOnDisk, c.wasConfirmed, c.isRecovered = bodySynced, true, true, true
-		m.setPartner(c, partnerID, storedPairing)
-		m.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
-	})
-	for _, c := range m.copies.All() {
-		m.owners[c.Protocol].HandleCopy(c)
 	}
 }

@@ -104,7 +104,7 @@ func (l *load) encode() []byte {
 		buffer = buffer.Byte(byte(share * 100))
 	}
 	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(min(l.nearbyCount, math.MaxUint8))).Byte(l.mesh.channel).Byte(l.access.channel)
-	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size(min(l.freeBytes, MaxInputBytes+1<<20) >> 18).Fixed64(l.kinds)
+	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kinds)
 }
 
 func decodeLoad(status []byte) (l load, isValid bool) {
