@@ -36,6 +36,8 @@ type InboxQuery struct {
 	Tail  int           // if positive, start at the Tail newest entries instead
 	Limit int           // 0 selects the handheld's default
 	Wait  time.Duration // how long to wait for the first entry, at most 30 s
+	// InlinesAttachments waits up to 10 s for the pictures of reports and photos, and puts them into the deliveries.
+	InlinesAttachments bool
 	// HasReadEarlier acknowledges every entry before the page, as AcknowledgeInbox does.
 	HasReadEarlier bool
 }
@@ -83,6 +85,9 @@ func (h *Handheld) ReadInbox(ctx context.Context, query InboxQuery) (InboxPage, 
 	}
 	if query.Limit != 0 {
 		values.Set("limit", strconv.Itoa(query.Limit))
+	}
+	if query.InlinesAttachments {
+		values.Set("attachments", "inline")
 	}
 	return requestJSON[InboxPage](ctx, h.client, call{path: h.path + "/inbox", query: values})
 }

@@ -117,6 +117,16 @@ type Scan struct {
 	Detections []Detection `json:"detections"`         // most confident first
 	Position   *Position   `json:"position,omitempty"` // the camera's
 	Warnings   []string    `json:"warnings,omitempty"` // must be shown to the user
+	// CapturedAt is set if the file names its time zone, and otherwise CameraTime, such as "2022-02-24T17:13:30".
+	CapturedAt time.Time   `json:"captured_at,omitzero"`
+	CameraTime string      `json:"camera_time,omitempty"`
+	Footprints []Footprint `json:"footprints,omitempty"`
+}
+
+// Footprint is the ground that one frame shows.
+type Footprint struct {
+	Frame   int        `json:"frame,omitempty"`
+	Outline []Position `json:"outline"`
 }
 
 // Detection is a box in pixels from the image's top left corner.

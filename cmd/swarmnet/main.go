@@ -28,7 +28,7 @@ var commandGroups = []struct {
 	title string
 	names []string
 }{
-	{"On a handheld:", []string{"submit", "send", "inbox", "status", "phone", "scan"}},
+	{"On a handheld:", []string{"submit", "withdraw", "send", "inbox", "status", "phone", "scan"}},
 	{"Operating a mission:", []string{"init", "members", "export", "enroll", "revoke", "drone", "handhelds"}},
 	{"Testbed:", []string{"up", "bench", "check", "simulate", "trace"}},
 }

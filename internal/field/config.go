@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/yamlfile"
 	"github.com/vuhara/swarmnet/internal/compute/external"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
+	"github.com/vuhara/swarmnet/internal/field/camera"
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -23,6 +24,7 @@ import (
 
 const (
 	defaultPort        = 7447
+	defaultTokenFile   = "api.token"
 	maxConfigFileBytes = 1 << 20
 )
 
@@ -65,6 +67,10 @@ type DroneConfig struct {
 	Autopilot AutopilotConfig   `yaml:"autopilot"`
 	JobKinds  []external.Config `yaml:"job_kinds"`
 	Monitor   string            `yaml:"monitor"` // HOST:PORT of /metrics and /healthz; off by default
+	// Camera names the directory into which the drone's camera writes its images.
+	Camera      string       `yaml:"camera"`
+	CameraMount camera.Mount `yaml:"camera_mount"`
+	API         APIConfig    `yaml:"api"` // of the camera's jobs
 }
 
 // AutopilotConfig describes a drone's MAVLink connection.
@@ -118,8 +124,12 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 	if err != nil {
 		return c, err
 	}
-	resolvePaths(path, &c.Autopilot.PlanFile, &c.Autopilot.SigningKeyFile)
+	resolvePaths(path, &c.Autopilot.PlanFile, &c.Autopilot.SigningKeyFile, &c.Camera, &c.API.TokenFile)
 	switch {
+	case c.Camera == "" && (c.API.Address != "" || c.CameraMount != camera.Mount{}):
+		err = errors.New("api and camera_mount need camera")
+	case c.CameraMount.Validate() != nil:
+		err = c.CameraMount.Validate()
 	case c.Autopilot.PlanFile != "" && c.Autopilot.Endpoint == "":
 		err = errors.New("autopilot.plan_file needs autopilot.endpoint")
 	case len(c.Radio.MeshInterfaces)+len(c.Radio.MeshPeers) == 0:
@@ -135,6 +145,7 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 	case c.Autopilot.Endpoint != "":
 		_, err = autopilot.ParseEndpoint(c.Autopilot.Endpoint)
 	}
+	c.API.TokenFile = cmp.Or(c.API.TokenFile, filepath.Join(c.DataDirectory, defaultTokenFile))
 	return c, wrapConfigError(path, err)
 }
 
@@ -146,9 +157,7 @@ func LoadHandheldConfig(path string) (HandheldConfig, error) {
 		return c, err
 	}
 	resolvePaths(path, &c.API.TokenFile)
-	if c.API.TokenFile == "" {
-		c.API.TokenFile = filepath.Join(c.DataDirectory, "api.token")
-	}
+	c.API.TokenFile = cmp.Or(c.API.TokenFile, filepath.Join(c.DataDirectory, defaultTokenFile))
 	switch {
 	case len(c.Radio.AccessInterfaces)+len(c.Radio.AccessPeers) == 0:
 		err = errors.New("a handheld needs radio.access_interfaces or radio.access_peers")

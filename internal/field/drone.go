@@ -64,11 +64,17 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig) err
 		runner.Close()
 		return nil
 	})
-	s.node, err = assembly.NewDrone(p.newStackConfig(config.Config, navigator), runner)
+	stackConfig := p.newStackConfig(config.Config, navigator)
+	if config.Camera != "" {
+		if err := assembleCamera(p, config, &stackConfig, s.vehicle); err != nil {
+			return err
+		}
+	}
+	s.node, err = assembly.NewDrone(stackConfig, runner)
 	if err != nil {
 		return err
 	}
-	p.addNode(s.node)
+	p.addNode(s.node, p.environment)
 	p.loop.Every(supervisionInterval, s.supervise)
 	if config.Monitor != "" {
 		p.startTask(func(ctx context.Context) error { return monitor.Serve(ctx, config.Monitor, s.getSample, p.logger) })

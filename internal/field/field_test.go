@@ -20,6 +20,7 @@ import (
 
 	"github.com/bluenviron/gomavlib/v3"
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
@@ -70,8 +71,8 @@ func findFreeAddresses(t *testing.T, count int) (addresses []string) {
 	return addresses
 }
 
-// startAutopilot sends the heartbeat of a copter in the flight mode that the result holds.
-func startAutopilot(t *testing.T, address string) *atomic.Uint32 {
+// startAutopilot sends the heartbeat of a copter in the flight mode that the result holds, and telemetry.
+func startAutopilot(t *testing.T, address string, telemetry ...message.Message) *atomic.Uint32 {
 	node := &gomavlib.Node{
 		Endpoints: []gomavlib.EndpointConf{gomavlib.EndpointUDPClient{Address: address}},
 		Dialect:   common.Dialect, OutVersion: gomavlib.V1, OutSystemID: 1, HeartbeatDisable: true,
@@ -85,6 +86,9 @@ func startAutopilot(t *testing.T, address string) *atomic.Uint32 {
 			case <-node.Events():
 			case <-ticker.C:
 				_ = node.WriteMessageAll(&common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_ARDUPILOTMEGA, CustomMode: mode.Load()})
+				for _, sent := range telemetry {
+					_ = node.WriteMessageAll(sent)
+				}
 			}
 		}
 	}()

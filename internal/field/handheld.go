@@ -26,18 +26,10 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 	if config.GPSD != "" {
 		p.followGPSD(config.GPSD, navigator)
 	}
-	node, err := assembly.NewHandheld(p.newStackConfig(config.Config, navigator))
+	node, handhelds, err := p.startService(p.newStackConfig(config.Config, navigator))
 	if err != nil {
 		return err
 	}
-	p.addNode(node)
-	handhelds := service.New(service.Config{
-		Loop: p.loop, Keyring: p.keyring, Origin: p.keyring.GetRoster().Origin, Counters: p.environment.Counters, Logger: p.logger,
-		Members: []service.Member{{
-			ID: p.environment.Self.ID, Environment: p.environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router,
-			Navigator: navigator, Presence: node.Presence, Store: p.store,
-		}},
-	})
 	server, err := serveAPI(p, config.API, config.DataDirectory, node, handhelds)
 	if err != nil || config.TAK.Address == "" {
 		return err
@@ -81,4 +73,25 @@ func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly
 		return nil
 	})
 	return server, nil
+}
+
+// startService adds a handheld, or a drone's camera, to the event loop.
+func (p *process) startService(config assembly.Config) (*assembly.Handheld, *service.Service, error) {
+	node, err := assembly.NewHandheld(config)
+	if err != nil {
+		return nil, nil, err
+	}
+	environment := config.Environment
+	p.addNode(node, environment)
+	member := service.Member{
+		ID: environment.Self.ID, Environment: environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router,
+		Navigator: config.Navigator, Store: config.Store,
+	}
+	if !member.ID.IsCamera() {
+		member.Presence = node.Presence
+	}
+	return node, service.New(service.Config{
+		Loop: p.loop, Keyring: config.Keyring, Origin: config.Keyring.GetRoster().Origin, Counters: environment.Counters, Logger: environment.Logger,
+		Members: []service.Member{member},
+	}), nil
 }

@@ -36,7 +36,7 @@ func TestInvalidConfigurationNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                "file is empty",
 		"id: d0":                          "radio.mesh_interfaces",
-		valid + "autopilto: {}":           "line 2: autopilto: unknown key; expected one of autopilot, ",
+		valid + "autopilto: {}":           "line 2: autopilto: unknown key; expected one of api, autopilot, ",
 		"radio: {mesh_peers: [10.0.0.2]}": "line 1: radio.mesh_peers[0]: not an ip:port",
 		"radio: {mesh_interfaces: wlan0}": `line 1: radio.mesh_interfaces: expected a list, found "wlan0"`,
 		valid + "id: x7":                  `invalid node ID "x7"`,
@@ -44,6 +44,8 @@ func TestInvalidConfigurationNamesTheCause(t *testing.T) {
 		valid + "position: {longitude: 35.7}":                   "both latitude and longitude",
 		valid + "tuning: {job: {disable_leases: true}}":         "tuning.job.disable_leases exists only for comparisons",
 		valid + "position: {latitude: -6,16, longitude: 35,75}": "position.16: unknown key",
+		valid + "camera_mount: {pitch_degrees: -90}":            "camera_mount need camera",
+		valid + "camera: a\ncamera_mount: {pitch_degrees: 90}":  "expected -90 (straight down)",
 		valid + "store_mb: 1":                                   "store_mb is 1",
 		valid + "---\nid: d1":                                   "found a second",
 		valid + "#" + strings.Repeat("x", 2<<20):                "file too large: the limit is 1048576 bytes",

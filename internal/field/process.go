@@ -144,8 +144,8 @@ func (p *process) setFault(name string, err error) {
 }
 
 // addNode makes the loop tick node whenever it wakes: the process has no other reason to.
-func (p *process) addNode(node mesh.Node) {
-	p.loop.AddOnDemand(node, p.environment, func() bool { return true })
+func (p *process) addNode(node mesh.Node, environment *mesh.Environment) {
+	p.loop.AddOnDemand(node, environment, func() bool { return true })
 }
 
 // startPolling calls poll on its own goroutine, once per interval. An error does not stop the

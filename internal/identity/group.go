@@ -142,7 +142,7 @@ func (k *Keyring) IterateGroupCiphers(sender mesh.NodeID) iter.Seq[cipher.AEAD] 
 			}
 			secret = secret.getPrevious()
 		}
-		if k.self.ID.IsHandheld() {
+		if k.self.ID.GetDevice().IsHandheld() {
 			yield(NewCipher(expandKey(k.groupKey[:], info)))
 		}
 	}

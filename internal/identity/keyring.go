@@ -89,7 +89,7 @@ func (k *Keyring) GetSelf() Certificate { return k.self }
 // GetSealer returns the AES-256-GCM cipher for data from this device to peer. The key lasts for the
 // whole mission, so the caller's nonces must not repeat across restarts.
 func (k *Keyring) GetSealer(peer mesh.NodeID, purpose Purpose) (cipher.AEAD, error) {
-	if k.revoked[peer] {
+	if k.IsRevoked(peer) {
 		return nil, ErrRevoked
 	}
 	return k.getCipher(peer, keyScope{k.self.ID, peer, purpose})
@@ -100,7 +100,7 @@ func (k *Keyring) GetSealer(peer mesh.NodeID, purpose Purpose) (cipher.AEAD, err
 // PurposeMessage also works for a revoked peer. The swarm takes no new message from it, but those that
 // were acknowledged before, perhaps its owner's last, must still be delivered.
 func (k *Keyring) GetOpener(peer mesh.NodeID, purpose Purpose) (cipher.AEAD, error) {
-	if k.revoked[peer] && purpose != PurposeMessage {
+	if k.IsRevoked(peer) && purpose != PurposeMessage {
 		return nil, ErrRevoked
 	}
 	return k.getCipher(peer, keyScope{peer, k.self.ID, purpose})
@@ -108,7 +108,7 @@ func (k *Keyring) GetOpener(peer mesh.NodeID, purpose Purpose) (cipher.AEAD, err
 
 // DeriveSharedKey returns a key that only this device and peer can derive, equal at both.
 func (k *Keyring) DeriveSharedKey(peer mesh.NodeID, purpose Purpose) ([keyBytes]byte, error) {
-	if k.revoked[peer] {
+	if k.IsRevoked(peer) {
 		return [keyBytes]byte{}, ErrRevoked
 	}
 	return k.deriveKey(peer, keyScope{purpose: purpose})

@@ -86,13 +86,16 @@ func (m *Membership) GetRevocation(id mesh.NodeID) []byte { return m.revocations
 func (m *Membership) GetRevocationCount() int { return len(m.revoked) }
 
 // IsRevoked reports whether id has been revoked.
-func (m *Membership) IsRevoked(id mesh.NodeID) bool { return m.revoked[id] }
+func (m *Membership) IsRevoked(id mesh.NodeID) bool { return m.revoked[id.GetDevice()] }
 
 // GetRoster returns the mission's initial devices.
 func (m *Membership) GetRoster() *Roster { return m.roster }
 
 // findCertificate returns the certificate of id, revoked or not.
 func (m *Membership) findCertificate(id mesh.NodeID) (Certificate, bool) {
+	if id.IsCamera() {
+		return m.findCameraCertificate(id)
+	}
 	if certificate, found := m.roster.Get(id); found {
 		return certificate, true
 	}
@@ -102,7 +105,7 @@ func (m *Membership) findCertificate(id mesh.NodeID) (Certificate, bool) {
 
 // GetCertificate returns the certificate of id unless id is unknown or revoked.
 func (m *Membership) GetCertificate(id mesh.NodeID) (Certificate, bool) {
-	if m.revoked[id] {
+	if m.IsRevoked(id) {
 		return Certificate{}, false
 	}
 	return m.findCertificate(id)

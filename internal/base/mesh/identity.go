@@ -17,6 +17,25 @@ type NodeID uint32
 // MaxDroneID is the highest drone ID. All higher IDs belong to handhelds.
 const MaxDroneID NodeID = 1<<14 - 1
 
+// cameraBaseID plus the ID of a drone is that of its camera, a handheld that runs in the drone's process.
+const cameraBaseID NodeID = 3 << 29
+
+const cameraSuffix = "cam"
+
+// GetCamera returns the ID of the camera of the drone id.
+func (id NodeID) GetCamera() NodeID { return cameraBaseID + id }
+
+// IsCamera reports whether id belongs to a drone's camera. IsHandheld holds for it too.
+func (id NodeID) IsCamera() bool { return id > cameraBaseID && id <= MaxDroneID.GetCamera() }
+
+// GetDevice returns the drone of a camera, and otherwise id itself.
+func (id NodeID) GetDevice() NodeID {
+	if id.IsCamera() {
+		return id - cameraBaseID
+	}
+	return id
+}
+
 // DroneID returns the ID of the drone with the zero-based index.
 func DroneID(index int) NodeID { return NodeID(index + 1) }
 
@@ -37,11 +56,13 @@ func (id NodeID) Index() int {
 	return int(id) - 1
 }
 
-// String returns "d" or "h" followed by the index, or "" for the zero ID.
+// String returns "d" or "h" followed by the index, a form such as "d7cam" for a camera, or "" for the zero ID.
 func (id NodeID) String() string {
 	switch {
 	case id.IsDrone():
 		return "d" + strconv.Itoa(id.Index())
+	case id.IsCamera():
+		return id.GetDevice().String() + cameraSuffix
 	case id.IsHandheld():
 		return "h" + strconv.Itoa(id.Index())
 	}
@@ -50,11 +71,14 @@ func (id NodeID) String() string {
 
 // ParseNodeID is the inverse of String for a non-zero ID. It ignores letter case.
 func ParseNodeID(text string) (NodeID, error) {
-	if len(text) > 1 {
-		index, err := strconv.ParseUint(text[1:], 10, 30)
-		switch prefix := strings.ToLower(text[:1]); {
+	device, isCamera := strings.CutSuffix(strings.ToLower(text), cameraSuffix)
+	if len(device) > 1 {
+		index, err := strconv.ParseUint(device[1:], 10, 30)
+		switch prefix := device[:1]; {
 		case err != nil:
-		case prefix == "h":
+		case prefix == "d" && index < uint64(MaxDroneID) && isCamera:
+			return DroneID(int(index)).GetCamera(), nil
+		case prefix == "h" && !isCamera:
 			return HandheldID(int(index)), nil
 		case prefix == "d" && index < uint64(MaxDroneID):
 			return DroneID(int(index)), nil

@@ -16,7 +16,7 @@ import (
 )
 
 // Every program that can run a Runner can thereby be its child process, test binaries included.
-func init() { sandbox.ServeIfChild(serveRequest) }
+func init() { sandbox.ServeIfChild("", serveRequest) }
 
 func encodeRequest(kind string, part job.Part) []byte {
 	return wire.Buffer(nil).Text(kind).Size(part.Index).Size(part.Count)

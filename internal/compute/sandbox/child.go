@@ -31,11 +31,11 @@ type WaitFunc func(neededBytes int, share float64) error
 // interrupted, ctx.Err blocks.
 type Handler func(ctx context.Context, request, input []byte, wait WaitFunc) (output []byte, err error)
 
-// ServeIfChild returns at once unless a Process started this program. Then it serves the parent until
+// ServeIfChild returns at once unless a Process with role started this program. Then it serves the parent until
 // that exits, and never returns. It must be called from an init function.
-func ServeIfChild(handler Handler) {
+func ServeIfChild(role string, handler Handler) {
 	memoryBytes, err := strconv.Atoi(os.Getenv(memoryVariable))
-	if err != nil {
+	if err != nil || os.Getenv(roleVariable) != role {
 		return
 	}
 	// A terminal or a service manager signals the parent too, which may still have jobs to finish.

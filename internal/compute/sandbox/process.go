@@ -22,8 +22,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
-// memoryVariable selects the child's role, and holds its memory limit in bytes.
-const memoryVariable = "SWARMNET_SANDBOX_MEMORY"
+// memoryVariable marks a child, and holds its memory limit in bytes. roleVariable holds Process.Role.
+const memoryVariable, roleVariable = "SWARMNET_SANDBOX_MEMORY", "SWARMNET_SANDBOX_ROLE"
 
 const (
 	// cancelTimeout is how long a canceled step may continue before the child is killed.
@@ -69,6 +69,7 @@ type Limits struct {
 // Process is the parent's side. It restarts the child when needed. Only GetID and IsStalled are safe for concurrent use.
 type Process struct {
 	Limits  Limits
+	Role    string // selects the call of ServeIfChild that serves
 	child   *child
 	lastID  uint64
 	childID atomic.Int64
@@ -112,7 +113,7 @@ func (p *Process) Start() error {
 	c := &child{command: exec.Command(path), connection: connection}
 	c.command.Args, c.command.Stdin = []string{"swarmnet-sandbox"}, childEnd
 	// Without a traceback, the message of a crash fits the pipe, which is read only afterwards.
-	c.command.Env = []string{memoryVariable + "=" + strconv.Itoa(p.Limits.MemoryBytes), "GOMAXPROCS=1", "GOTRACEBACK=none", "GODEBUG=" + os.Getenv("GODEBUG")}
+	c.command.Env = []string{memoryVariable + "=" + strconv.Itoa(p.Limits.MemoryBytes), roleVariable + "=" + p.Role, "GOMAXPROCS=1", "GOTRACEBACK=none", "GODEBUG=" + os.Getenv("GODEBUG")}
 	if c.stderr, err = c.command.StderrPipe(); err == nil {
 		err = c.command.Start()
 	}

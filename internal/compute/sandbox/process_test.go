@@ -21,7 +21,7 @@ const testMemoryBytes = 256 << 20
 
 var retained [][]byte
 
-func init() { ServeIfChild(serveTestRequest) }
+func init() { ServeIfChild("", serveTestRequest) }
 
 // serveTestRequest misbehaves as request says, or else returns its input after reading one byte at a time.
 func serveTestRequest(ctx context.Context, request, input []byte, wait WaitFunc) (output []byte, err error) {

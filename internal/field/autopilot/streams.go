@@ -17,6 +17,7 @@ const (
 	maxRequestDoublings = 4
 	streamFaultTimeout  = 15 * time.Second
 	batteryStream       = 0
+	attitudeStream      = 4
 )
 
 var streamIntervals = [...]struct {
@@ -27,6 +28,7 @@ var streamIntervals = [...]struct {
 	{&common.MessageGlobalPositionInt{}, 250 * time.Millisecond},
 	{&common.MessageGpsRawInt{}, time.Second},
 	{&common.MessageMissionCurrent{}, time.Second},
+	attitudeStream: {&common.MessageAttitude{}, 100 * time.Millisecond},
 }
 
 // stream is the state of one entry of streamIntervals.
@@ -57,6 +59,9 @@ func (v *Vehicle) TakeMessages() (due []message.Message) {
 		})
 	}
 	for index, expected := range streamIntervals {
+		if index == attitudeStream && !v.needsAttitude {
+			continue
+		}
 		if s := &v.streams[index]; now-s.receiveTime >= streamTimeout && now >= s.nextRequestTime {
 			s.nextRequestTime, s.requestCount = now+streamTimeout<<min(s.requestCount, maxRequestDoublings), s.requestCount+1
 			due = append(due, &common.MessageCommandLong{

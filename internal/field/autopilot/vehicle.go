@@ -47,6 +47,7 @@ type Vehicle struct {
 	heartbeatTimes map[byte]time.Duration
 	// connectionProblem says why no heartbeat may be arriving.
 	connectionProblem string
+	needsAttitude     bool
 
 	telemetry
 }
@@ -70,6 +71,7 @@ type telemetry struct {
 	lowBatteryTime time.Duration // when isBatteryLow was set
 
 	mission missionState
+	pose    poseState
 }
 
 // NewVehicle returns a vehicle whose autopilot has not been heard yet.
@@ -79,12 +81,16 @@ func NewVehicle(clock mesh.Clock, config Config) *Vehicle {
 }
 
 // HandleMessage processes one message, and reports whether it came from the vehicle's autopilot. Those of
-// ground stations, gimbals and other vehicles are ignored.
+// ground stations and other vehicles are ignored.
 func (v *Vehicle) HandleMessage(systemID, componentID byte, received message.Message) bool {
 	if heartbeat, ok := received.(*common.MessageHeartbeat); ok && systemID != 0 && isAutopilot(heartbeat) {
 		v.selectAutopilot(systemID, componentID)
 	}
-	if v.systemID == 0 || systemID != v.systemID || componentID != v.componentID {
+	if v.systemID == 0 || systemID != v.systemID {
+		return false
+	}
+	v.handlePayloadMessage(received)
+	if componentID != v.componentID {
 		return false
 	}
 	v.recordStream(received.GetID())
@@ -95,6 +101,8 @@ func (v *Vehicle) HandleMessage(systemID, componentID byte, received message.Mes
 		v.hasNoGPSFix = m.FixType < common.GPS_FIX_TYPE_2D_FIX
 	case *common.MessageGlobalPositionInt:
 		v.handlePosition(m)
+	case *common.MessageAttitude:
+		v.pose.attitude, v.pose.attitudeTime = m, v.clock.Now()
 	case *common.MessageSysStatus:
 		v.handleBattery(int(m.BatteryRemaining))
 	default:
@@ -112,7 +120,7 @@ func (v *Vehicle) handlePosition(m *common.MessageGlobalPositionInt) {
 	position, isValid := v.projectCoordinate(float64(m.Lat)/1e7, float64(m.Lon)/1e7)
 	// MAVLink's X points north and its Y east, in cm/s.
 	v.fix = geo.Fix{Valid: isValid, Position: position, Velocity: geo.Point{X: float64(m.Vy) / 100, Y: float64(m.Vx) / 100}}
-	v.fixTime = v.clock.Now()
+	v.fixTime, v.pose.heightM = v.clock.Now(), float64(m.RelativeAlt)/1000
 	if speed := v.fix.Velocity.Length(); speed >= minCruiseSpeed && v.cruiseSpeed == 0 {
 		v.cruiseSpeed = speed
 	} else if speed >= minCruiseSpeed {

@@ -134,6 +134,9 @@ func (d *directory) getRecord(id mesh.NodeID) *record {
 }
 
 func (d *directory) get(id mesh.NodeID) (location, bool) {
+	if id.IsCamera() { // it never leaves its drone, so it has no record
+		return location{anchor: uint16(id.GetDevice())}, true
+	}
 	if known := d.getRecord(id); known != nil {
 		return known.location, true
 	}

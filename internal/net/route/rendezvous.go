@@ -42,7 +42,7 @@ func (d *droneRole) registerHandhelds(now time.Duration) {
 	for _, up := range d.neighbors.getHandhelds(0) {
 		n := up.Context.(*neighbor)
 		known, isKnown := d.directory.get(n.id)
-		if !n.isAnchor || n.isRegistered || !isKnown {
+		if !n.isAnchor || n.isRegistered || !isKnown || n.id.IsCamera() {
 			continue
 		}
 		var writer recordWriter

@@ -61,6 +61,7 @@ func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 	n.attachments = attachment.NewCustodian(attachment.CustodianConfig{
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Custody: n.custody, IsRevoked: config.Keyring.IsRevoked, Tuning: config.Tuning.Attachment,
 	})
+	n.Router.ObserveReachable(n.attachments.HandleReachable)
 	n.reporter = telemetry.NewReporter(telemetry.ReporterConfig{
 		Environment: environment, Network: n.Router, Keyring: config.Keyring, Navigator: config.Navigator, GetLoad: n.getLoad,
 		GetHealth: newHealthSource(config),

@@ -57,7 +57,7 @@ func TestStoredAttachmentSurvivesItsSenderAndAnyDrone(t *testing.T) {
 }
 
 func TestAttachmentsArriveDespiteLossDisorderAndRestarts(t *testing.T) {
-	for seed := range uint64(14) {
+	for seed := range uint64(28) {
 		f := newFixture(t, seed, func(f *fixture) { f.Loss, f.Duplication, f.Jitter = 0.1, 0.1, 40*time.Millisecond })
 		var references []Reference
 		for index := range 80 {
@@ -77,6 +77,8 @@ func TestAttachmentsArriveDespiteLossDisorderAndRestarts(t *testing.T) {
 func TestOpenedAttachmentGoesFirstAndThenEachPriority(t *testing.T) {
 	f := newFixture(t, 1, func(f *fixture) { f.Delay = 50 * time.Millisecond })
 	f.Isolate(recipient)
+	f.Isolate(sender)
+	f.Connect(sender, 1) // priorities order only what is announced, and two custodians would announce at different times
 	priorities, opened := map[ID]Priority{}, Reference{}
 	for index := range 150 {
 		priority := PriorityHigh + Priority(index%3)
@@ -84,6 +86,7 @@ func TestOpenedAttachmentGoesFirstAndThenEachPriority(t *testing.T) {
 		priorities[opened.ID] = priority
 	}
 	f.waitUntilStored()
+	f.Run(2 * reviewInterval)
 	f.ConnectAll()
 	require.True(t, f.RunUntil(time.Minute, func() bool { return len(f.received[recipient]) > 0 }))
 	f.endpoints[recipient].Fetch(opened, nil, time.Second)
@@ -92,7 +95,11 @@ func TestOpenedAttachmentGoesFirstAndThenEachPriority(t *testing.T) {
 	f.waitUntilReleased()
 	others := slices.DeleteFunc(f.received[recipient], func(id ID) bool { return id == opened.ID })
 	require.Len(t, others, 149)
-	require.True(t, slices.IsSortedFunc(others, func(a, b ID) int { return int(priorities[a]) - int(priorities[b]) }))
+	var order []int
+	for _, id := range others {
+		order = append(order, int(priorities[id]))
+	}
+	require.IsNonDecreasing(t, order, order)
 }
 
 func TestBystanderFetchesFromWhoeverStillHasTheAttachment(t *testing.T) {

@@ -56,6 +56,14 @@ func NewCustodian(config CustodianConfig) *Custodian {
 // Tick runs the timers.
 func (c *Custodian) Tick() { c.runTimers() }
 
+// HandleReachable ends the backoff toward a recipient that has returned.
+func (c *Custodian) HandleReachable(recipient mesh.NodeID) {
+	if backlog := c.backlogs[recipient]; backlog != nil && backlog.timeoutCount > 0 {
+		backlog.timeoutCount = 0
+		c.scheduleWithin(&backlog.timer, sharingDelay)
+	}
+}
+
 func (c *Custodian) handleSubmission(sender mesh.NodeID, id ID, reader *wire.Reader) {
 	header, ciphertext := reader.Bytes(), reader.Bytes()
 	addressing, err := decodeAddressing(header)

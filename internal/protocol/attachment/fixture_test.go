@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +34,8 @@ type fixture struct {
 	revoked       mesh.NodeID
 }
 
-func newFixture(t testing.TB, seed uint64, configure func(*fixture)) *fixture {
+func newFixture(t *testing.T, seed uint64, configure func(*fixture)) *fixture {
+	cryptotest.SetGlobalRandom(t, seed)
 	mission, err := identity.NewMission(identity.ListDevices(droneCount, handheldCount))
 	require.NoError(t, err)
 	f := &fixture{

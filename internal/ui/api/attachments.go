@@ -1,15 +1,27 @@
 package api
 
 import (
+	"context"
+	"encoding/json"
 	"net/http"
+	"sync"
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
+	"github.com/vuhara/swarmnet/internal/ui/photo"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
-// defaultAttachmentWait is how long a request waits for an attachment that the handheld must fetch.
-const defaultAttachmentWait = 10 * time.Second
+const (
+	photoType = "image/jpeg"
+	// defaultAttachmentWait is how long a request waits for an attachment that the handheld must fetch.
+	defaultAttachmentWait = 10 * time.Second
+	// maxInlinedCount bounds the deliveries of a page that has its attachments inlined, and so its size.
+	maxInlinedCount = 16
+)
 
 func getAttachment(e *exchange) error {
 	part, wait := e.parseInteger("part", 0, 0, attachment.MaxPartCount-1), e.parseDuration("wait", defaultAttachmentWait, maxWait)
@@ -21,6 +33,68 @@ func getAttachment(e *exchange) error {
 		return err
 	}
 	e.writer.Header().Set("Cache-Control", "private, max-age=86400, immutable")
-	httpserver.WriteBody(e.writer, http.StatusOK, "image/jpeg", picture)
+	httpserver.WriteBody(e.writer, http.StatusOK, photoType, picture)
 	return nil
+}
+
+// fitPhoto replaces a picture that exceeds the message's limit by its thumbnail and an attachment.
+func (e *exchange) fitPhoto(request message.Request) (message.Request, error) {
+	limitBytes := message.MaxBodyBytes
+	if request.Channel == message.AllHands {
+		limitBytes = message.MaxAllHandsBodyBytes
+	}
+	if len(request.Body) <= limitBytes || !isPhoto(request.ContentType) {
+		return request, nil
+	}
+	picture, thumbnail, err := photo.Shrink(e.request.Context(), request.Body, attachment.MaxContentBytes, message.MaxAllHandsBodyBytes)
+	if err != nil {
+		return request, err
+	}
+	request.Body = thumbnail
+	return e.user.AttachPhoto(e.request.Context(), request, picture)
+}
+
+// parseInlining reports whether the parameter attachments asks for pictures inside the deliveries. It returns
+// the number of deliveries, at most limit, that a page may then have.
+func (e *exchange) parseInlining(limit int) (isInlined bool, pageLimit int) {
+	switch value := e.parseString("attachments"); value {
+	case "inline":
+		return true, min(limit, maxInlinedCount)
+	case "", "reference":
+	default:
+		e.reject("attachments", value, "reference or inline")
+	}
+	return false, limit
+}
+
+// inlineAttachments puts the pictures into reports and photos. One that does not arrive in time stays a reference.
+func (e *exchange) inlineAttachments(deliveries []client.Delivery) {
+	var group sync.WaitGroup
+	for index := range deliveries {
+		group.Go(func() { inlinePictures(e.request.Context(), e.user.Handheld, &deliveries[index].Content) })
+	}
+	group.Wait()
+}
+
+func inlinePictures(ctx context.Context, handheld *service.Handheld, content *client.Content) {
+	deadline := time.Now().Add(defaultAttachmentWait)
+	loadParts := func(reference string) [][]byte {
+		parts, _ := handheld.GetAttachmentParts(ctx, reference, time.Until(deadline)) // an empty reference has none
+		return parts
+	}
+	for _, picture := range loadParts(content.Attachment) {
+		content.Bytes = picture
+	}
+	report, isReport := content.Decode().(*client.SurvivorReport)
+	if !isReport || report.ThumbnailAttachment == "" && report.CropsAttachment == "" {
+		return
+	}
+	for _, thumbnail := range loadParts(report.ThumbnailAttachment) {
+		report.Thumbnail = thumbnail
+	}
+	crops := loadParts(report.CropsAttachment)
+	for index := range min(len(crops), len(report.People)) {
+		report.People[index].Crop = crops[index]
+	}
+	content.Data, _ = json.Marshal(report) // it was decoded from JSON
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,8 +75,10 @@ func TestJobsAndKeysOutlastManyLaterJobs(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{first.ID, first.Result, "first.jpg"}, []any{repeated.ID, repeated.Result, repeated.Name})
 	require.NotEmpty(t, repeated.ReportMessageID)
-	repeated, err = handheld.AwaitReport(ctx, repeated.ID, inprocess.Timeout)
-	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		repeated, err = handheld.GetJob(ctx, first.ID)
+		return err == nil && repeated.Report.State == client.ReportDelivered
+	}, inprocess.Timeout, 10*time.Millisecond)
 	preview, err := handheld.GetPreview(ctx, first.ID, 0)
 	require.NoError(t, err)
 	require.Equal(t, "image/jpeg", http.DetectContentType(preview))

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,9 +10,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/photo"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 func isJSON(data []byte) bool { return utf8.Valid(data) && json.Valid(data) }
@@ -47,6 +47,12 @@ func parseContent(content client.Content, addressed message.Content) (message.Co
 	}
 	if err := validateBody(mediaType, parsed.Body); err != nil {
 		return parsed, fmt.Errorf("%w: %s: %w", errBadRequest, mediaType, err)
+	}
+	if content.Attachment != "" { // a received photo is forwarded
+		if _, err := attachment.ParseReference(content.Attachment); err != nil || mediaType != photoType {
+			return parsed, fmt.Errorf("%w: attachment must be the reference of a received photo, with content_type %s", errBadRequest, photoType)
+		}
+		parsed.ContentType = service.PhotoContentTypePrefix + content.Attachment
 	}
 	switch mediaType {
 	case client.ContentTypeChat:
@@ -103,19 +109,6 @@ func isPhoto(contentType string) bool {
 	return strings.HasPrefix(strings.ToLower(contentType), "image/")
 }
 
-// fitPhoto replaces a picture that exceeds the message's limit by a JPEG that fits.
-func fitPhoto(ctx context.Context, content *message.Content) (err error) {
-	limitBytes := message.MaxBodyBytes
-	if content.Channel == message.AllHands {
-		limitBytes = message.MaxAllHandsBodyBytes
-	}
-	if len(content.Body) > limitBytes && isPhoto(content.ContentType) {
-		content.ContentType = "image/jpeg"
-		content.Body, err = photo.Shrink(ctx, content.Body, limitBytes)
-	}
-	return err
-}
-
 func getContentType(content message.Content) string {
 	return cmp.Or(content.ContentType, client.ContentTypeChat)
 }
@@ -123,6 +116,10 @@ func getContentType(content message.Content) string {
 // convertContent presents a body as text or JSON where its type and bytes allow, and as base64 otherwise.
 func convertContent(content message.Content) client.Content {
 	converted := client.Content{ContentType: getContentType(content), Urgent: content.Urgent}
+	converted.Attachment = service.GetPhotoAttachment(content)
+	if converted.Attachment != "" {
+		converted.ContentType = photoType
+	}
 	mediaType, _, _ := mime.ParseMediaType(converted.ContentType) // an invalid type is neither text nor JSON
 	switch {
 	case strings.HasPrefix(mediaType, "text/") && utf8.Valid(content.Body):

@@ -29,7 +29,8 @@ func (e *exchange) parseInboxStart() (uint64, error) {
 }
 
 func readInbox(e *exchange) error {
-	limit, wait, hasReadEarlier := e.parseLimit(), e.parseDuration("wait", 0, maxWait), e.parseBool("read_earlier", false)
+	isInlined, limit := e.parseInlining(e.parseLimit())
+	wait, hasReadEarlier := e.parseDuration("wait", 0, maxWait), e.parseBool("read_earlier", false)
 	after, err := e.parseInboxStart()
 	if err != nil {
 		return err
@@ -44,7 +45,7 @@ func readInbox(e *exchange) error {
 		return err
 	}
 	return e.writeJSON(http.StatusOK, client.InboxPage{
-		Deliveries: e.convertDeliveries(page.Deliveries), NextCursor: page.NextCursor, ReadCursor: page.ReadCursor,
+		Deliveries: e.convertDeliveries(page.Deliveries, isInlined), NextCursor: page.NextCursor, ReadCursor: page.ReadCursor,
 		HasMore: page.HasMore, HasGap: page.HasGap, HasDamage: page.HasDamage,
 	})
 }
@@ -62,7 +63,8 @@ func acknowledgeInbox(e *exchange) error {
 }
 
 func listDeliveries(e *exchange) error {
-	before, limit := e.parseInteger("before", math.MaxUint64, 1, math.MaxUint64), e.parseLimit()
+	isInlined, limit := e.parseInlining(e.parseLimit())
+	before := e.parseInteger("before", math.MaxUint64, 1, math.MaxUint64)
 	prefix := strings.ToLower(e.parseString("content_type"))
 	if err := e.checkParameters(); err != nil {
 		return err
@@ -73,7 +75,7 @@ func listDeliveries(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries), HasMore: hasMore})
+	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries, isInlined), HasMore: hasMore})
 }
 
 // streamInbox sends the inbox as server-sent events whose IDs are cursors.
@@ -83,6 +85,7 @@ func streamInbox(e *exchange) error {
 		e.unparsed.Del("tail")
 		e.unparsed.Set("after", lastEventID)
 	}
+	isInlined, limit := e.parseInlining(defaultPageLimit)
 	after, err := e.parseInboxStart()
 	if err != nil {
 		return err
@@ -92,15 +95,15 @@ func streamInbox(e *exchange) error {
 	err = stream.Send(strconv.FormatUint(after, 10), "start", struct{}{})
 	for err == nil && e.request.Method != http.MethodHead {
 		var page service.InboxPage
-		page, err = e.user.ReadInbox(e.request.Context(), after, defaultPageLimit, keepAliveInterval)
+		page, err = e.user.ReadInbox(e.request.Context(), after, limit, keepAliveInterval)
 		if err == nil {
-			after, err = page.NextCursor, e.sendInboxPage(stream, page)
+			after, err = page.NextCursor, e.sendInboxPage(stream, page, isInlined)
 		}
 	}
 	return nil // the response has begun, and the client resumes from its last event
 }
 
-func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.InboxPage) error {
+func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.InboxPage, isInlined bool) error {
 	if page.HasGap {
 		// A client that reconnects now continues where this page begins.
 		resumeCursor := page.NextCursor
@@ -113,7 +116,7 @@ func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.In
 	} else if len(page.Deliveries) == 0 {
 		return stream.SendKeepAlive()
 	}
-	for _, delivery := range e.convertDeliveries(page.Deliveries) {
+	for _, delivery := range e.convertDeliveries(page.Deliveries, isInlined) {
 		if err := stream.Send(strconv.FormatUint(delivery.Cursor, 10), "message", delivery); err != nil {
 			return err
 		}
@@ -121,9 +124,9 @@ func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.In
 	return nil
 }
 
-func (e *exchange) convertDeliveries(deliveries []message.Delivery) []client.Delivery {
+func (e *exchange) convertDeliveries(deliveries []message.Delivery, isInlined bool) []client.Delivery {
 	roster, self := e.user.GetRoster(), e.user.GetContact().ID
-	return convertAll(deliveries, func(delivery message.Delivery) client.Delivery {
+	converted := convertAll(deliveries, func(delivery message.Delivery) client.Delivery {
 		var addressees []client.Contact
 		for _, phone := range delivery.RecipientPhones {
 			if phone.Handheld == self {
@@ -136,4 +139,8 @@ func (e *exchange) convertDeliveries(deliveries []message.Delivery) []client.Del
 			SentAt: delivery.SentAt.UTC(), ReceivedAt: delivery.ReceivedAt.UTC(),
 		}
 	})
+	if isInlined {
+		e.inlineAttachments(converted)
+	}
+	return converted
 }

@@ -70,7 +70,7 @@ func (s *Server) receiveMessage(e *exchange, key string) (request message.Reques
 	if request.Content, err = parseContent(decoded.Content, request.Content); err != nil {
 		return request, err
 	}
-	return request, fitPhoto(e.request.Context(), &request.Content)
+	return e.fitPhoto(request)
 }
 
 func (e *exchange) parseMessageWait() (until message.State, wait time.Duration) {

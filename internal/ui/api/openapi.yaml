@@ -295,6 +295,7 @@ paths:
       operationId: readInbox
       summary: Read a page of the inbox, oldest first
       parameters:
+        - {$ref: "#/components/parameters/attachments"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/tail"}
         - {$ref: "#/components/parameters/limit"}
@@ -312,6 +313,7 @@ paths:
       summary: Read the inbox backwards, newest first
       description: A page without `more` is the last one.
       parameters:
+        - {$ref: "#/components/parameters/attachments"}
         - {name: before, in: query, schema: {type: integer, format: int64, minimum: 1}, description: Start before this cursor. The default is the end of the inbox.}
         - {name: content_type, in: query, schema: {type: string}, description: "Only entries whose content type starts with this, such as text/."}
         - {$ref: "#/components/parameters/limit"}
@@ -329,6 +331,7 @@ paths:
         Event "start" opens the stream. Each "message" event has a Delivery as its data and the cursor as
         its ID. Event "gap" says that entries after the requested cursor are gone. A comment is sent after 15 s of silence.
       parameters:
+        - {$ref: "#/components/parameters/attachments"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/tail"}
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Resume after this cursor. It overrides after and tail.}
@@ -540,6 +543,7 @@ components:
     wait: {name: wait, in: query, schema: {type: string}, description: "How long to wait for the awaited state, such as 30s; at most 5m. Then the current state is returned."}
     until: {name: until, in: query, schema: {type: string, enum: [stored, delivered], default: delivered}}
     jobUntil: {name: until, in: query, schema: {type: string, enum: [outcome, report], default: outcome}, description: "With report, the wait also lasts while the job's survivor report is preparing or queued."}
+    attachments: {name: attachments, in: query, schema: {type: string, enum: [reference, inline], default: reference}, description: "With inline, a page has at most 16 deliveries, and waits up to 10 s to put their pictures into them."}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     after: {name: after, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}, description: Start after this cursor. 0 is the oldest retained entry.}
     tail: {name: tail, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: Start at this many newest entries. Excludes after.}
@@ -759,6 +763,12 @@ components:
         detections: {type: array, items: {$ref: "#/components/schemas/Detection"}}
         position: {$ref: "#/components/schemas/Position"}
         warnings: {type: array, items: {type: string}, description: Show these to the user.}
+        captured_at: {type: string, format: date-time}
+        camera_time: {type: string, description: The capture time of a file that names no time zone.}
+        footprints:
+          type: array
+          description: The ground that each frame shows.
+          items: {type: object, required: [outline], properties: {frame: {type: integer}, outline: {type: array, items: {$ref: "#/components/schemas/Position"}}}}
     Detection:
       type: object
       required: [x_min, y_min, x_max, y_max, confidence]

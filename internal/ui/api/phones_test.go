@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
@@ -143,14 +144,19 @@ func TestPhotoIsScaledToFit(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise.Pix)
 	var file bytes.Buffer
 	require.NoError(t, png.Encode(&file, noise))
-	for to, limitBytes := range map[string]int{"h1": message.MaxBodyBytes, "all": message.MaxAllHandsBodyBytes} {
+	for _, to := range []string{"h1", "all"} {
 		sent := deliverContent(t, f.Connect(inprocess.Alpha1), to, client.Content{ContentType: "image/png", Bytes: file.Bytes()})
 		received := decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h1/inbox?tail=1", ""), http.StatusOK).Deliveries[0]
 		require.Equal(t, []any{"image/jpeg", sent.Bytes}, []any{received.ContentType, received.Bytes})
-		require.InDelta(t, 0.65*float64(limitBytes), len(received.Bytes), 0.35*float64(limitBytes))
-		size, err := jpeg.DecodeConfig(bytes.NewReader(received.Bytes))
+		picture, err := f.Connect(inprocess.Alpha2).GetAttachment(t.Context(), received.Attachment, 0)
 		require.NoError(t, err)
-		require.InDelta(t, 4.0/3, float64(size.Width)/float64(size.Height), 0.03)
+		require.Equal(t, picture, decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h1/inbox?tail=1&attachments=inline", ""), http.StatusOK).Deliveries[0].Bytes)
+		for limitBytes, encoded := range map[int][]byte{attachment.MaxContentBytes: picture, message.MaxAllHandsBodyBytes: received.Bytes} {
+			require.InDelta(t, 0.65*float64(limitBytes), len(encoded), 0.35*float64(limitBytes))
+			size, err := jpeg.DecodeConfig(bytes.NewReader(encoded))
+			require.NoError(t, err)
+			require.InDelta(t, 4.0/3, float64(size.Width)/float64(size.Height), 0.03)
+		}
 	}
 	_, err := f.Connect(inprocess.Alpha1).SendMessage(t.Context(), client.MessageRequest{To: []string{"h1"}, Content: client.Content{ContentType: "image/heic", Bytes: make([]byte, 1<<20)}})
 	require.ErrorContains(t, err, "expected JPEG, PNG")

@@ -10,6 +10,7 @@ import (
 type batchSummary struct {
 	fileCount, succeededCount, positiveCount, unscannedCount, skippedCount, openCount, refusedCount, failedCount int
 	firstErr                                                                                                     error
+	lastReported                                                                                                 *client.Job // the latest job that has a survivor report
 }
 
 func (s *batchSummary) add(result submitResult) {
@@ -21,6 +22,9 @@ func (s *batchSummary) add(result submitResult) {
 		}
 	case result.State == client.JobSucceeded:
 		s.succeededCount++
+		if result.Report != nil {
+			s.lastReported = result.Job
+		}
 		switch result.Finding {
 		case client.FindingPeople, client.FindingHotSpots:
 			s.positiveCount++

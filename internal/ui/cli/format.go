@@ -87,6 +87,9 @@ func formatJob(job client.Job) string {
 		lines = append(lines, splitLines("Output: "+string(job.Result)+string(job.Output))...)
 	}
 	lines = append(lines, job.Explanation)
+	if job.Report != nil && job.Report.State != client.ReportPreparing {
+		lines = append(lines, job.Report.Explanation)
+	}
 	if job.State == client.JobRefused && !job.AllowLate && job.Reason != "unknown_kind" {
 		lines = append(lines, "To wait for capacity or coverage, submit it with --allow-late.")
 	}

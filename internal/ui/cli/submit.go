@@ -26,6 +26,8 @@ const (
 	batchRetryCount = 5
 	// maxRetryDelay is the longest retry hint that is worth a wait.
 	maxRetryDelay = 30 * time.Second
+	// reportTimeout is how long the command waits for its last survivor report to leave the handheld.
+	reportTimeout = 3 * time.Second
 )
 
 type submitOptions struct {
@@ -68,7 +70,7 @@ Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no
 	flags.BoolVar(&options.request.Urgent, "urgent", false, "go ahead of ordinary jobs")
 	flags.BoolVar(&options.request.NoReport, "no-report", false, "send no survivor report to the team and the command post")
 	flags.StringVar(&options.request.IdempotencyKey, "idempotency-key", "", "repeating the command with this `KEY` returns the same jobs instead of creating new ones")
-	flags.StringVar(&options.request.Batch, "batch", "", "`LABEL` under which the API lists and counts these jobs")
+	flags.StringVar(&options.request.Batch, "batch", "", "`LABEL` under which these jobs are listed, shown and withdrawn together (default for several files: their directory and the time)")
 	flags.StringVar(&options.watchedDirectory, "watch", "", "scan each image that appears below `DIRECTORY` once, also across restarts, until interrupted; implies --allow-late")
 	flags.BoolVar(&options.isDetached, "no-wait", false, "print the job IDs once the handheld has recorded the jobs")
 	flags.IntVar(&options.parallelCount, "parallel", 4, "number of jobs in progress at one time")
@@ -94,6 +96,9 @@ func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
 	if len(paths) != 1 && !command.Flags().Changed("retries") {
 		o.retryCount = batchRetryCount
 	}
+	if len(paths) > 1 && o.request.Batch == "" {
+		o.request.Batch = formatBatchLabel(paths[0])
+	}
 	handheld, err := o.connect(command.Context())
 	if err != nil {
 		return err
@@ -117,7 +122,39 @@ func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
 	unreadableCount := output.summary.fileCount
 	err = o.submitFiles(command, handheld, paths, output)
 	output.summary.fileCount = unreadableCount + len(paths) // an interruption leaves some without an outcome
-	return cmp.Or(output.finish(err), output.summary.getError())
+	if err = output.finish(err); err != nil {
+		return err
+	}
+	return cmp.Or(output.summary.getError(), checkReport(command, handheld, output.summary.lastReported))
+}
+
+// checkReport warns if the report of reported, which may be nil, is still on the handheld, and fails if it cannot be
+// sent. Reports leave in order, so the last one stands for all.
+func checkReport(command *cobra.Command, handheld *client.Handheld, reported *client.Job) error {
+	if reported == nil {
+		return nil
+	}
+	if reported.Batch != "" {
+		command.PrintErrf("The survivor reports form the batch %q.\n", reported.Batch)
+	}
+	current, err := handheld.AwaitReport(command.Context(), reported.ID, reportTimeout)
+	if err != nil || current.Report == nil {
+		return err
+	}
+	switch current.Report.State {
+	case client.ReportBlocked:
+		return fmt.Errorf("survivor report %w: %s", errRefused, escapeText(current.Report.Explanation))
+	case client.ReportPreparing, client.ReportQueued:
+		command.PrintErrf("warning: %s See `swarmnet status %s`.\n", escapeText(current.Report.Explanation), current.ID)
+	}
+	return nil
+}
+
+// formatBatchLabel returns the label under which recipients see the files of one command as one item.
+func formatBatchLabel(firstPath string) string {
+	path, _ := filepath.Abs(firstPath) // without a working directory the label has no name
+	name := filepath.Base(filepath.Dir(path))
+	return strings.ToValidUTF8(name[:min(len(name), service.MaxNameBytes/2)], "") + " " + time.Now().Format(time.DateTime)
 }
 
 func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Handheld, paths []string, output *batchOutput) error {

@@ -1,4 +1,4 @@
-// Package photo shrinks a photo until it fits a message.
+// Package photo shrinks a photo until it fits an attachment or a message.
 package photo
 
 import (
@@ -34,20 +34,11 @@ const (
 // ErrUnreadable is wrapped by the error for a file that is no usable picture.
 var ErrUnreadable = errors.New("unreadable photo")
 
-// decoderSlot admits one decoder at a time, which bounds their memory.
-var decoderSlot = make(chan struct{}, 1)
-
-// Shrink returns an upright JPEG of at most limitBytes, without metadata. It is deterministic.
-func Shrink(ctx context.Context, file []byte, limitBytes int) ([]byte, error) {
-	select {
-	case decoderSlot <- struct{}{}:
-		defer func() { <-decoderSlot }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+// shrinkInProcess returns an upright JPEG of at most limitBytes.
+func shrinkInProcess(ctx context.Context, file []byte, limitBytes int) ([]byte, error) {
 	source, err := decode(file)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+		return nil, err
 	}
 	// Sampling at twice the final size and then filtering is far cheaper than filtering every pixel.
 	source = resize(source, 2*maxSide, draw.ApproxBiLinear)

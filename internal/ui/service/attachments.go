@@ -33,7 +33,7 @@ func (h *Handheld) observeAttachments() {
 			return
 		}
 		h.outboxWaiters.notifyAll()
-		h.reports.waiters.notifyAll()
+		h.jobWaiters.notifyAll()
 	})
 }
 

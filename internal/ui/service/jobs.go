@@ -90,8 +90,7 @@ func (u User) getJob(id string) (Job, error) {
 	}
 	if err == nil {
 		if current := u.describeJob(u.applyRefusal(status)); u.CanSee(current.Phone) {
-			current.Report = u.getReportStatus(current)
-			return current, nil
+			return u.applyReportStatus(current, u.getReportStatus(current)), nil
 		}
 	}
 	return Job{}, fmt.Errorf("job %q %w in the ledger of %s", id, ErrNotFound, u.member.ID)

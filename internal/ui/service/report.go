@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,14 +27,12 @@ type reportState struct {
 	blocked          ordered.Map[job.ID, *preparedReport]
 	blockingError    error // the latest refusal
 	isRetryScheduled bool
-	waiters          waiterSet // by job ID
 }
 
 func (h *Handheld) observeReports() {
-	h.reports.waiters = waiterSet{}
 	h.member.Messages.Observe(func(status message.Status) {
 		if id, isReport := strings.CutPrefix(status.IdempotencyKey, reportKeyPrefix); isReport {
-			h.reports.waiters.notify(id)
+			h.jobWaiters.notify(id)
 		}
 	})
 }
@@ -98,9 +97,13 @@ func (h *Handheld) getReportable(final Job) (executor.Result, bool) {
 }
 
 func (h *Handheld) newReportRequest(key string, body []byte) message.Request {
+	recipients := h.GetRoster().GetAudience(h.member.ID)
+	if h.member.ID.IsCamera() { // nobody reads its inbox
+		recipients = slices.Clone(h.GetRoster().commandPosts)
+	}
 	return message.Request{
 		Content:    message.Content{ContentType: client.ContentTypeSurvivor, Body: body},
-		Recipients: h.GetRoster().GetAudience(h.member.ID), IdempotencyKey: key,
+		Recipients: recipients, IdempotencyKey: key,
 	}
 }
 
@@ -171,8 +174,16 @@ func (h *Handheld) notifyReportObserver(sent SentReport) {
 	}
 }
 
-// recordReport notes that the report of final is in the outbox.
+// recordReport notes that the report of final is in the outbox. A camera does so only once the report is stored.
 func (h *Handheld) recordReport(final job.Status, sent message.Status) {
+	if h.member.ID.IsCamera() {
+		h.awaitStored(sent, func() { h.writeReportNote(final, sent) })
+	} else {
+		h.writeReportNote(final, sent)
+	}
+}
+
+func (h *Handheld) writeReportNote(final job.Status, sent message.Status) {
 	h.updateNote(final.ID, func(note *Note) {
 		note.IsReported = true
 		if sent.ID != (message.ID{}) {
@@ -180,7 +191,7 @@ func (h *Handheld) recordReport(final job.Status, sent message.Status) {
 		}
 	}, func() {
 		h.setDueFlag(final.IdempotencyKey, false)
-		h.reports.waiters.notify(final.ID.String())
+		h.jobWaiters.notify(final.ID.String())
 	})
 }
 
@@ -205,7 +216,7 @@ func (h *Handheld) updateReportFault() {
 		detail = fmt.Sprintf("survivor reports cannot be sent, and %d wait: %v", count, h.reports.blockingError)
 	}
 	h.member.Environment.SetFault("report", detail)
-	h.reports.waiters.notifyAll()
+	h.jobWaiters.notifyAll()
 }
 
 // scheduleReportRetry sends the oldest blocked report after delay. Its result schedules the next retry.

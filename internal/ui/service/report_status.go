@@ -21,11 +21,11 @@ func (h *Handheld) getReportStatus(current Job) *client.ReportStatus {
 	switch sent, isSent := h.findReport(current.ID); {
 	case current.IsReportWithdrawn:
 		return &client.ReportStatus{State: client.ReportWithdrawn, Explanation: "The report was withdrawn."}
-	case isSent && current.IsReported:
+	case isSent && (current.IsReported || h.member.ID.IsCamera()):
 		return h.describeSentReport(sent)
 	case current.IsReported: // the outbox forgets only finished messages
 		return &client.ReportStatus{State: client.ReportDelivered, Explanation: "The report was delivered.", CommandPostHasSummary: true}
-	case h.reports.blocked.Has(current.ID):
+	case h.reports.blocked.Len() > 0:
 		explanation := fmt.Sprintf("The report has NOT been sent: %v. The handheld keeps trying.", h.reports.blockingError)
 		return &client.ReportStatus{State: client.ReportBlocked, Explanation: explanation}
 	}
@@ -73,7 +73,7 @@ func (h *Handheld) AddReportStatuses(ctx context.Context, jobs []Job) error {
 			return err
 		}
 		for index, status := range statuses {
-			chunk[index].Report = status
+			chunk[index] = h.applyReportStatus(chunk[index], status)
 		}
 	}
 	return nil
@@ -86,7 +86,7 @@ func (u User) AwaitReport(ctx context.Context, id string, timeout time.Duration)
 	if err != nil || final.Report == nil {
 		return final, err
 	}
-	return await(ctx, u.Handheld, u.reports.waiters, final.ID.String(), time.Until(deadline), func() (Job, bool, error) {
+	return await(ctx, u.Handheld, u.jobWaiters, final.ID.String(), time.Until(deadline), func() (Job, bool, error) {
 		current, err := u.getJob(id)
 		return current, current.Report == nil || current.Report.State != client.ReportPreparing && current.Report.State != client.ReportQueued, err
 	})

@@ -78,7 +78,7 @@ func (h *Handheld) sendWithdrawal(current Job, done func(error)) {
 	id := current.ID.String()
 	recordWithdrawal := func() {
 		h.updateNote(current.ID, func(note *Note) { note.IsReportWithdrawn = true }, func() {
-			h.reports.waiters.notify(id)
+			h.jobWaiters.notify(id)
 			done(nil)
 		})
 	}

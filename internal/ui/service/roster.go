@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -42,6 +43,7 @@ type Roster struct {
 	Phones   []Contact
 
 	byID         map[mesh.NodeID]Contact
+	cameras      map[mesh.NodeID]Contact // they have names, but cannot be addressed
 	byCallsign   map[string]mesh.NodeID
 	teams        map[string][]mesh.NodeID // with revoked members
 	commandPosts []mesh.NodeID
@@ -50,7 +52,12 @@ type Roster struct {
 // NewRoster indexes handhelds.
 func NewRoster(origin geo.Origin, handhelds []Contact) *Roster {
 	r := &Roster{Origin: origin, byID: map[mesh.NodeID]Contact{}, byCallsign: map[string]mesh.NodeID{}, teams: map[string][]mesh.NodeID{}}
+	r.cameras = map[mesh.NodeID]Contact{}
 	for _, contact := range handhelds {
+		if contact.ID.IsCamera() {
+			r.cameras[contact.ID] = contact
+			continue
+		}
 		r.byID[contact.ID] = contact
 		if callsign := normalizeName(contact.Callsign); !contact.IsRevoked || r.byCallsign[callsign] == 0 {
 			r.byCallsign[callsign] = contact.ID // a replacement device may have a revoked one's callsign
@@ -94,7 +101,7 @@ func (r *Roster) GetContact(id mesh.NodeID) Contact {
 	if contact, ok := r.byID[id]; ok {
 		return contact
 	}
-	return Contact{ID: id, Callsign: id.String()}
+	return cmp.Or(r.cameras[id], Contact{ID: id, Callsign: id.String()})
 }
 
 // GetPhone returns the contact of a phone of the handheld id, or that of the handheld if callsign is empty.

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -166,7 +167,11 @@ func (s *Service) refreshRoster() {
 	if bulletinCount := len(keyring.GetBulletins()); s.GetRoster() == nil || bulletinCount != s.bulletinCount {
 		var contacts []Contact
 		for _, certificate := range slices.AppendSeq(keyring.ListRevoked(), keyring.All()) {
-			if certificate.ID.IsHandheld() {
+			if certificate.ID.IsDrone() {
+				contacts = append(contacts, Contact{
+					ID: certificate.ID.GetCamera(), Callsign: identity.FormatCameraCallsign(certificate.Callsign), IsRevoked: keyring.IsRevoked(certificate.ID),
+				})
+			} else {
 				contacts = append(contacts, Contact{
 					ID: certificate.ID, Callsign: certificate.Callsign, Team: certificate.Team,
 					IsCommandPost: certificate.Role == identity.RoleCommandPost, IsRevoked: keyring.IsRevoked(certificate.ID),
@@ -223,6 +228,11 @@ func (s *Service) GetHandheld(id mesh.NodeID) *Handheld {
 
 // FindHandheld returns the handheld of this process that has name as its callsign or ID.
 func (s *Service) FindHandheld(name string) (*Handheld, error) {
+	for _, handheld := range s.handhelds {
+		if id := handheld.member.ID; id.IsCamera() && strings.EqualFold(name, id.String()) { // the roster does not list it
+			return handheld, nil
+		}
+	}
 	if contact, ok := s.GetRoster().FindContact(name); ok {
 		if handheld := s.GetHandheld(contact.ID); handheld != nil {
 			return handheld, nil

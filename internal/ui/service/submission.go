@@ -51,6 +51,10 @@ type JobRequest struct {
 	Labels
 	// ReceivedAt is when the client's request ended. SubmitJob counts all time limits from then.
 	ReceivedAt time.Time
+	// Prepare, unless nil, replaces executor.Prepare with default options in SubmitJob.
+	Prepare PrepareFunc
+	// OnStart, unless nil, is called on the loop when the ledger has taken the job, before that is on disk.
+	OnStart func(job.Status)
 
 	isDefaultDeadline bool
 }
@@ -72,7 +76,7 @@ func prepareFile(ctx context.Context, kind string, file []byte) (executor.Prepar
 }
 
 // prepareUntil returns a PrepareFunc that gives up at deadline and leaves the decoding to a drone.
-func prepareUntil(deadline time.Time) PrepareFunc {
+func prepareUntil(deadline time.Time, prepare PrepareFunc) PrepareFunc {
 	return func(ctx context.Context, kind string, file []byte) (executor.Prepared, error) {
 		limited, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
@@ -81,7 +85,7 @@ func prepareUntil(deadline time.Time) PrepareFunc {
 			if limited.Err() != nil {
 				return
 			}
-			if prepared, err := prepareFile(limited, kind, file); err == nil {
+			if prepared, err := prepare(limited, kind, file); err == nil {
 				results <- prepared
 			}
 		}()
@@ -100,10 +104,9 @@ func (h *Handheld) StartJob(request JobRequest) (job.Status, error) {
 	if request.Deadline == 0 {
 		request.Deadline, request.isDefaultDeadline = getDefaultDeadline(request.Request), true
 	}
-	if request.ShouldReport {
-		if request.Position == nil { // a retry keeps the position of the first submission
-			request.Position, request.PositionSource = h.getPosition(request.Phone)
-		}
+	// A retry keeps the position of the first submission. A drone may be far from where it took the image.
+	if request.ShouldReport && request.Position == nil && !h.member.ID.IsCamera() {
+		request.Position, request.PositionSource = h.getPosition(request.Phone)
 	}
 	h.generateKey(&request)
 	request.InputSHA256 = request.InputDigest[:]
@@ -118,6 +121,9 @@ func (h *Handheld) StartJob(request JobRequest) (job.Status, error) {
 		h.service.previews.addInput(h, status, request.Request, request.Name != "")
 	} else {
 		h.setDueFlag(request.IdempotencyKey, wasDue)
+	}
+	if err == nil && request.OnStart != nil {
+		request.OnStart(status)
 	}
 	if err == nil && request.RetryOf != "" {
 		retried, _ := job.ParseID(request.RetryOf) // inheritRequest has found it
@@ -165,12 +171,15 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	}
 	request.ReceivedAt = cmp.Or(request.ReceivedAt, time.Now())
 	request.Phone, request.IdempotencyKey = u.Phone, u.ScopeKey(request.IdempotencyKey)
-	prepare, limited := prepareFile, ctx
+	prepare, limited := request.Prepare, ctx
+	if prepare == nil {
+		prepare = prepareFile
+	}
 	if !request.AllowLate {
 		var cancel func()
 		limited, cancel = context.WithDeadlineCause(ctx, request.ReceivedAt.Add(job.RefusalTimeout), ErrOverloaded)
 		defer cancel()
-		prepare, request.Ticket = prepareUntil(request.ReceivedAt.Add(prepareTimeout)), &job.Ticket{}
+		prepare, request.Ticket = prepareUntil(request.ReceivedAt.Add(prepareTimeout), prepare), &job.Ticket{}
 	}
 	var err error
 	if len(request.Input) > 0 {

@@ -117,6 +117,9 @@ func (h *handheldRole) resumeHistory() error {
 
 func (h *handheldRole) recordEvent(event history.Event) {
 	h.process.evidence.Append(event)
+	if event.Kind == history.JobSubmitted {
+		h.process.flushEvidence() // before the ledger's write can start
+	}
 	switch progress := &h.process.progress; {
 	case event.Kind == history.JobSubmitted:
 		progress.JobsOffered++
@@ -139,9 +142,9 @@ func (h *handheldRole) startLoad() {
 	if h.process.startedAt > *h.process.loadStart {
 		from = h.process.getLoadTime()
 	}
-	runtime := workload.Runtime{Offload: h.process.loop.Offload, StartTimer: func(delay time.Duration, callback func()) { time.AfterFunc(delay, callback) }}
 	for index, driver := range h.drivers {
 		node := h.nodes[index]
+		runtime := workload.Runtime{API: service.User{Handheld: h.service.GetHandhelds()[index]}, Post: h.process.loop.Post}
 		driver.Start(h.service.GetHandhelds()[index], runtime, workload.Ledger{GetJob: node.Jobs.Get, GetMessage: node.Messages.Get, ReadInbox: node.Messages.ReadInbox}, from)
 	}
 	h.process.loop.BeforeTick(func() {

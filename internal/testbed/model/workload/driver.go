@@ -53,6 +53,9 @@ type trackedJob struct {
 	outcome       *history.Event
 	// finishedInStart is the value of Driver.startCount when the outcome was recorded.
 	finishedInStart int
+	// unseenRefusal is a committed refusal that a waiting client does not have yet; see runJobClient.
+	unseenRefusal   *job.Status
+	isClientWaiting bool
 }
 
 // Driver offers the load of one handheld and records its history. All methods run on the event loop.
@@ -196,6 +199,10 @@ func (d *Driver) ObserveJob(status job.Status) {
 		d.recordEvent(history.Event{Kind: history.JobAccepted, Job: id, Drones: slices.Clone(status.Drones[:])}, d.Now())
 	}
 	if !status.State.IsFinal() {
+		return
+	}
+	if status.State == job.Refused && tracked.isClientWaiting && tracked.unseenRefusal == nil {
+		tracked.unseenRefusal = &status
 		return
 	}
 	digest := getDigest(fmt.Appendf(nil, "%s %s %s", status.State, status.Reason, status.Output))

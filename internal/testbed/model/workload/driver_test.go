@@ -1,6 +1,7 @@
 package workload_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -29,6 +30,8 @@ type fakeHandheld struct {
 	timers  []func()
 	now     time.Duration // after the first second
 	events  []history.Event
+	api     workload.JobAPI
+	posted  chan func()
 }
 
 func (h *fakeHandheld) StartJob(service.JobRequest) (job.Status, error) { return h.status, h.refusal }
@@ -53,6 +56,7 @@ func (h *fakeHandheld) startDriver(t *testing.T) *workload.Driver {
 		driver.Restore(event)
 	}
 	driver.Start(h, workload.Runtime{
+		API: h.api, Post: func(callback func()) { h.posted <- callback },
 		Offload:    func(work, done func()) { work(); done() },
 		StartTimer: func(_ time.Duration, callback func()) { h.timers = append(h.timers, callback) },
 	}, workload.Ledger{
@@ -138,6 +142,35 @@ func TestRefusalHasTheTimeAtWhichTheClientHadIt(t *testing.T) {
 	handheld.now += time.Minute // the disk stalls
 	driver.ObserveJob(job.Status{State: job.Refused})
 	assert.Equal(t, expected, handheld.events[len(handheld.events)-1].Time)
+}
+
+// lateAPI returns a refusal only when the test lets it.
+type lateAPI struct{ posted, answers chan func() }
+
+func (a lateAPI) SubmitJob(_ context.Context, request service.JobRequest) (service.Job, error) {
+	a.posted <- func() { request.OnStart(job.Status{}) }
+	return service.Job{}, nil
+}
+
+func (a lateAPI) AwaitJob(context.Context, string, time.Duration) (service.Job, error) {
+	<-a.answers
+	return service.Job{Status: job.Status{State: job.Refused}}, nil
+}
+
+func TestRefusalThatTheServiceReturnsLateIsRecordedLate(t *testing.T) {
+	api := lateAPI{make(chan func()), make(chan func())}
+	handheld := &fakeHandheld{api: api, posted: api.posted}
+	driver := handheld.startDriver(t)
+	for driver.GetOpenCount() == 0 {
+		driver.Tick(driver.Schedule.GetNextTime())
+	}
+	(<-api.posted)()
+	driver.ObserveJob(job.Status{State: job.Refused})
+	handheld.now = time.Minute
+	close(api.answers)
+	(<-api.posted)()
+	last := handheld.events[len(handheld.events)-1]
+	assert.Equal(t, []any{job.Refused, history.ToMicros(time.Second + time.Minute)}, []any{last.Status, last.Time})
 }
 
 func TestImmediateRefusalsCountAsOffered(t *testing.T) {

@@ -14,9 +14,13 @@ import (
 
 // Runtime runs the parts of a submission that the HTTP API runs outside the event loop.
 type Runtime struct {
-	// Offload runs work outside the loop, and then done on it.
-	Offload func(work, done func())
-	// StartTimer runs callback after delay, however busy the loop is.
+	// With API, each job has a goroutine that blocks in it as an HTTP handler does, and Post returns to the loop.
+	API  JobAPI
+	Post func(callback func())
+
+	// Virtual time has no goroutines, so the simulator models that handler. Offload runs work outside the loop and
+	// then done on it. StartTimer runs callback after delay, without waiting for the disk.
+	Offload    func(work, done func())
 	StartTimer func(delay time.Duration, callback func())
 }
 
@@ -52,11 +56,15 @@ func (d *Driver) submitScheduledJob(operation Operation) {
 		request.Name = fmt.Sprintf("%016x.tiff", operation.Seed)
 	}
 	offered := offeredJob{JobRequest: request, sizeBytes: operation.SizeBytes, seed: operation.Seed, scheduledAt: operation.At}
+	d.preparingCount++
+	if d.runtime.API != nil {
+		go d.runJobClient(offered)
+		return
+	}
 	if !request.AllowLate {
 		d.startRefusalTimer(&offered)
 	}
 	var err error
-	d.preparingCount++
 	d.runtime.Offload(func() {
 		if now := d.Now(); !request.AllowLate && now-operation.At > service.SlotTimeout {
 			err = service.ErrOverloaded
@@ -82,11 +90,12 @@ func (d *Driver) startRefusalTimer(offered *offeredJob) {
 	})
 }
 
+func (d *Driver) prepareFile(ctx context.Context, _ string, file []byte) (executor.Prepared, error) {
+	return d.Inputs.Prepare(ctx, file, executor.PrepareOptions{IsSentWhole: !d.Plan.scenario.Jobs.Compress})
+}
+
 func (d *Driver) prepareJob(request service.JobRequest) service.JobRequest {
-	options := executor.PrepareOptions{IsSentWhole: !d.Plan.scenario.Jobs.Compress}
-	prepared, _ := service.PrepareJob(context.Background(), request, func(ctx context.Context, _ string, file []byte) (executor.Prepared, error) {
-		return d.Inputs.Prepare(ctx, file, options) // fails only if ctx ends
-	})
+	prepared, _ := service.PrepareJob(context.Background(), request, d.prepareFile) // fails only if the context ends
 	return prepared
 }
 
@@ -105,24 +114,34 @@ func (d *Driver) SubmitJob(request job.Request, seed uint64, scheduledAt time.Du
 
 // startJob submits offered, unless err has refused it already.
 func (d *Driver) startJob(offered offeredJob, err error) {
-	submitted := history.Event{
-		Kind: history.JobSubmitted, Group: d.Plan.scenario.GetHandheldGroup(d.Handheld).Name, SizeBytes: offered.sizeBytes,
-		DeadlineMS: offered.Deadline.Milliseconds(), AllowLate: offered.AllowLate, ImageSeed: offered.seed, Report: offered.ShouldReport,
-	}
 	var status job.Status
-	if offered.Age = max(0, d.Now()-offered.scheduledAt); err == nil {
+	offered.Age = max(0, d.Now()-offered.scheduledAt)
+	if err == nil {
 		status, err = d.client.StartJob(offered.JobRequest)
 	}
 	if err == nil {
-		submitted.Job = status.ID.String()
-		d.recordEvent(submitted, offered.scheduledAt)
-		if tracked := d.jobs.Get(submitted.Job); tracked != nil {
-			tracked.refusedAt = offered.refusedAt
-		}
-		return
+		d.recordSubmission(offered, status.ID.String())
+	} else {
+		d.recordRejection(offered, err, getRefusalTime(offered.refusedAt, d.Now()))
 	}
-	// The handheld assigned no ID, but the job was offered and counts as refused.
-	submitted.Job = fmt.Sprintf("j-%s-unassigned-%016x", d.Handheld, offered.seed)
-	d.recordEvent(submitted, offered.scheduledAt)
-	d.recordEvent(history.Event{Kind: history.JobFinished, Job: submitted.Job, Status: job.Refused, Reason: getReason(err)}, getRefusalTime(offered.refusedAt, d.Now()))
+}
+
+// recordSubmission returns nil if the driver keeps no history.
+func (d *Driver) recordSubmission(offered offeredJob, id string) *trackedJob {
+	d.recordEvent(history.Event{
+		Kind: history.JobSubmitted, Job: id, Group: d.Plan.scenario.GetHandheldGroup(d.Handheld).Name, SizeBytes: offered.sizeBytes,
+		DeadlineMS: offered.Deadline.Milliseconds(), AllowLate: offered.AllowLate, ImageSeed: offered.seed, Report: offered.ShouldReport,
+	}, offered.scheduledAt)
+	tracked := d.jobs.Get(id)
+	if tracked != nil {
+		tracked.refusedAt = offered.refusedAt
+	}
+	return tracked
+}
+
+// recordRejection records a job that the handheld has assigned no ID. It was offered, and counts as refused.
+func (d *Driver) recordRejection(offered offeredJob, cause error, at time.Duration) {
+	id := fmt.Sprintf("j-%s-unassigned-%016x", d.Handheld, offered.seed)
+	d.recordSubmission(offered, id)
+	d.recordEvent(history.Event{Kind: history.JobFinished, Job: id, Status: job.Refused, Reason: getReason(cause)}, at)
 }

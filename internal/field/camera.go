@@ -1,0 +1,69 @@
+package field
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/field/autopilot"
+	"github.com/vuhara/swarmnet/internal/field/camera"
+	"github.com/vuhara/swarmnet/internal/node/assembly"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// assembleCamera runs the drone's camera as a handheld beside it, with a store and an HTTP API of its own. It wraps
+// the radio of droneConfig. The vehicle is nil without an autopilot.
+func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config, vehicle *autopilot.Vehicle) error {
+	id, roster := p.environment.Self.ID.GetCamera(), p.keyring.GetRoster()
+	stackConfig, err := assembly.AttachCamera(droneConfig, p.loop.NewEnvironment(id, p.logger.With("camera", id)))
+	if err != nil {
+		return err
+	}
+	disk, err := p.loop.OpenStore(filepath.Join(config.DataDirectory, roster.GetFingerprint()+"-"+id.String()), config.StoreMB<<20, p.logger)
+	if err != nil {
+		return fmt.Errorf("open the camera's store: %w", err)
+	}
+	stackConfig.Store, p.closers = disk, append(p.closers, disk.Close)
+	node, handhelds, err := p.startService(stackConfig)
+	if err != nil {
+		return err
+	}
+	submitter := &camera.Submitter{Requester: service.User{Handheld: handhelds.GetHandheld(id)}, Poses: p.recordPoses(config.CameraMount, stackConfig.Navigator, vehicle)}
+	directory := &camera.Directory{Path: config.Camera, Submit: submitter.SubmitImage, Logger: p.logger}
+	p.startPolling("camera", camera.PollInterval, func() error {
+		err := directory.SubmitFiles(p.ctx)
+		if !slices.ContainsFunc(handhelds.GetRoster().Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }) {
+			err = errors.Join(err, errors.New("the mission has no command post to send findings to"))
+		}
+		return err
+	})
+	p.loop.Every(time.Second, func() {
+		p.environment.SetFault("camera_jobs", strings.Join(slices.Sorted(maps.Values(stackConfig.Environment.Faults)), "; "))
+	})
+	_, err = serveAPI(p, config.API, config.DataDirectory, node, handhelds)
+	return err
+}
+
+func (p *process) recordPoses(mount camera.Mount, navigator geo.Navigator, vehicle *autopilot.Vehicle) *camera.PoseHistory {
+	poses, origin := &camera.PoseHistory{Mount: mount}, p.keyring.GetRoster().Origin
+	if vehicle != nil {
+		vehicle.RequestAttitude()
+	}
+	p.loop.Every(camera.SampleInterval, func() {
+		var pose autopilot.Pose
+		if vehicle != nil {
+			pose = vehicle.GetPose()
+		}
+		if fix := navigator.GetFix(); fix.Valid {
+			latitude, longitude := origin.Unproject(fix.Position)
+			poses.AddSample(time.Now(), thermal.Position{Latitude: latitude, Longitude: longitude}, pose)
+		}
+	})
+	return poses
+}

@@ -1,0 +1,132 @@
+package camera
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/input"
+	"github.com/vuhara/swarmnet/internal/compute/batch"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+)
+
+const (
+	// PollInterval is the least time between two listings. Polling also works on the network and USB file systems of
+	// cameras, which send no notifications.
+	PollInterval = 100 * time.Millisecond
+	// listingFactor times the duration of a listing passes until the next, which bounds the cost of a large directory.
+	listingFactor = 10
+	// abandonedTimeout is how long a file that does not decode may wait for its rest. Its job then names the fault.
+	abandonedTimeout = time.Minute
+)
+
+// Directory submits each image that is or appears below Path once, the newest first. It never changes a file.
+type Directory struct {
+	Path   string
+	Submit func(context.Context, Image) error
+	Logger *slog.Logger
+
+	files        map[string]*watchedFile // those of the latest listing, by path
+	waiting      []*watchedFile          // oldest first
+	nextListing  time.Time
+	listingError error
+}
+
+type watchedFile struct {
+	path       string
+	sizeBytes  int64
+	modifiedAt time.Time
+	// retryAt is set once the file has failed to decode.
+	retryAt time.Time
+	isDone  bool
+}
+
+// SubmitFiles lists the directory if that is due, and submits waiting files until the next listing is. It must be
+// called every PollInterval. An error lasts until its cause ends, and loses no file.
+func (d *Directory) SubmitFiles(ctx context.Context) error {
+	if start := time.Now(); !start.Before(d.nextListing) {
+		d.listingError = d.listFiles(start)
+		d.nextListing = start.Add(max(PollInterval/2, listingFactor*time.Since(start)))
+	}
+	for len(d.waiting) > 0 {
+		newest := d.waiting[len(d.waiting)-1]
+		d.waiting = d.waiting[:len(d.waiting)-1]
+		if err := d.submitFile(ctx, newest); err != nil {
+			waitingCount := len(d.waiting) + 1
+			d.waiting, d.nextListing = nil, d.nextListing.Add(time.Second)
+			d.listingError = fmt.Errorf("%d images wait in %s: %w", waitingCount, d.Path, err)
+		}
+		if time.Now().After(d.nextListing) {
+			break
+		}
+	}
+	return d.listingError
+}
+
+// listFiles makes the files wait that are as the previous listing found them.
+func (d *Directory) listFiles(now time.Time) (listingError error) {
+	d.waiting = nil
+	if info, err := os.Stat(d.Path); err != nil || !info.IsDir() {
+		return fmt.Errorf("camera is %q, expected a directory: %w", d.Path, cmp.Or(err, errors.New("it is a file")))
+	}
+	paths, skipped, _ := batch.ListFiles([]string{d.Path}) // the camera may have written nothing yet
+	files := make(map[string]*watchedFile, len(d.files))
+	for _, row := range skipped {
+		if row.Error != "" {
+			listingError = errors.New(row.Error)
+			continue
+		}
+		if d.files[row.File] == nil {
+			d.Logger.Info("camera file is not scanned", "file", row.File, "reason", row.SkipReason)
+		}
+		files[row.File] = &watchedFile{isDone: true}
+	}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil || info.Size() == 0 {
+			continue // it was deleted, or has just been created
+		}
+		file := d.files[path]
+		if file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()) {
+			file = &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime()}
+		} else if !file.isDone && now.After(file.retryAt) {
+			d.waiting = append(d.waiting, file)
+		}
+		files[path] = file
+	}
+	d.files = files
+	slices.SortStableFunc(d.waiting, func(a, b *watchedFile) int { return a.modifiedAt.Compare(b.modifiedAt) })
+	return listingError
+}
+
+// submitFile returns only the errors that would hit the next file too.
+func (d *Directory) submitFile(ctx context.Context, file *watchedFile) error {
+	content, err := input.ReadFile(file.path, job.MaxInputBytes)
+	if err != nil {
+		d.Logger.Warn("camera file cannot be read", "file", file.path, "error", err.Error())
+	}
+	if err != nil || file.retryAt.IsZero() && !isDecodable(ctx, content) {
+		file.retryAt, file.isDone = time.Now().Add(abandonedTimeout), errors.Is(err, input.ErrTooLarge)
+		return nil
+	}
+	name, _ := filepath.Rel(d.Path, file.path) // the file is below the directory
+	err = d.Submit(ctx, Image{Name: name, File: content, WrittenAt: file.modifiedAt})
+	file.isDone = err == nil
+	return err
+}
+
+func isDecodable(ctx context.Context, content []byte) (isDecodable bool) {
+	defer func() { isDecodable = recover() == nil && isDecodable }() // no file may end the drone's process
+	file, err := thermal.Open(content)
+	if err == nil {
+		_, err = file.Pages[len(file.Pages)-1].Decode(ctx)
+	}
+	return err == nil
+}

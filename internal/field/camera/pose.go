@@ -1,0 +1,116 @@
+package camera
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/field/autopilot"
+)
+
+const (
+	// SampleInterval is how often PoseHistory.AddSample must be called.
+	SampleInterval = 100 * time.Millisecond
+	// maxSampleCount covers a flight, for the images that wait while the drone has no neighbor.
+	maxSampleCount = int(time.Hour / SampleInterval)
+	// maxSampleGap is how far the nearest sample may be from the time of an image.
+	maxSampleGap = 500 * time.Millisecond
+	// timingError is how much earlier than its stated time an image may have been taken.
+	timingError = 500 * time.Millisecond
+
+	radiansPerDegree = math.Pi / 180
+)
+
+// Mount describes what neither the camera's files nor its MAVLink messages say.
+type Mount struct {
+	HorizontalFOVDegrees float64 `yaml:"horizontal_fov_degrees"`
+	// The angles of a camera without a gimbal are relative to the airframe. A pitch of -90 looks straight down.
+	PitchDegrees *float64 `yaml:"pitch_degrees"`
+	YawDegrees   float64  `yaml:"yaw_degrees"`
+	// DelayMS is the time from an exposure to its file or frame.
+	DelayMS int `yaml:"delay_ms"`
+}
+
+// Validate reports an out-of-range value.
+func (m Mount) Validate() error {
+	switch {
+	case !(m.HorizontalFOVDegrees >= 0 && m.HorizontalFOVDegrees <= 170):
+		return fmt.Errorf("camera_mount.horizontal_fov_degrees is %v, expected more than 0 and at most 170", m.HorizontalFOVDegrees)
+	case m.PitchDegrees != nil && !(*m.PitchDegrees >= -90 && *m.PitchDegrees <= 0):
+		return fmt.Errorf("camera_mount.pitch_degrees is %v, expected -90 (straight down) to 0 (forward)", *m.PitchDegrees)
+	case !(math.Abs(m.YawDegrees) <= 360):
+		return fmt.Errorf("camera_mount.yaw_degrees is %v, expected -360 to 360", m.YawDegrees)
+	case m.DelayMS < 0 || m.DelayMS > 60_000:
+		return fmt.Errorf("camera_mount.delay_ms is %d, expected 0 to 60000", m.DelayMS)
+	}
+	return nil
+}
+
+// computePose returns the camera's angles, or nil if they would be a guess.
+func (m Mount) computePose(vehicle autopilot.Pose) *thermal.Pose {
+	rotation := vehicle.Gimbal
+	if !vehicle.HasGimbal && vehicle.Attitude != nil && m.PitchDegrees != nil {
+		rotation = new(vehicle.Attitude.Compose(geo.NewRotation(m.YawDegrees*radiansPerDegree, *m.PitchDegrees*radiansPerDegree, 0)))
+	}
+	if rotation == nil {
+		return nil
+	}
+	yaw, pitch, roll := rotation.GetAngles()
+	return &thermal.Pose{Yaw: yaw / radiansPerDegree, Pitch: pitch / radiansPerDegree, Roll: roll / radiansPerDegree}
+}
+
+// PoseHistory remembers where the camera was and where it looked. It is safe for concurrent use.
+type PoseHistory struct {
+	Mount   Mount
+	mutex   sync.Mutex
+	samples []poseSample // in ascending time
+}
+
+type poseSample struct {
+	time   time.Time
+	camera thermal.Camera
+}
+
+// AddSample records the present position and pose of the vehicle.
+func (h *PoseHistory) AddSample(now time.Time, position thermal.Position, vehicle autopilot.Pose) {
+	// Files have the time of day, so the samples must follow its jumps.
+	sample := poseSample{now.Round(0), thermal.Camera{Position: position, HeightM: vehicle.HeightM, Pose: h.Mount.computePose(vehicle)}}
+	if fovDegrees := cmp.Or(h.Mount.HorizontalFOVDegrees, vehicle.HorizontalFOVDegrees); fovDegrees > 0 {
+		sample.camera.FocalLength = thermal.ComputeFocalLength(fovDegrees)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	end := h.findIndex(sample.time)
+	h.samples = append(h.samples[max(0, end+1-maxSampleCount):end], sample)
+}
+
+// findIndex returns the index of the first sample that is not before at.
+func (h *PoseHistory) findIndex(at time.Time) int {
+	index, _ := slices.BinarySearchFunc(h.samples, at, func(sample poseSample, at time.Time) int { return sample.time.Compare(at) })
+	return index
+}
+
+func (h *PoseHistory) findNearest(at time.Time) *thermal.Camera {
+	index := min(h.findIndex(at.Add(-SampleInterval/2)), len(h.samples)-1)
+	if index < 0 || h.samples[index].time.Sub(at).Abs() > maxSampleGap {
+		return nil
+	}
+	return new(h.samples[index].camera)
+}
+
+// FindCamera returns the camera at the time of an exposure, or nil if the drone's position then is unknown. Its
+// position error covers how far the view moved in timingError.
+func (h *PoseHistory) FindCamera(capturedAt time.Time) *thermal.Camera {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	camera, earlier := h.findNearest(capturedAt), h.findNearest(capturedAt.Add(-timingError))
+	if center, earlierCenter := camera.Locate(0, 0), earlier.Locate(0, 0); center != nil && earlierCenter != nil {
+		camera.PositionErrorM = geo.Origin{Latitude: center.Latitude, Longitude: center.Longitude}.Project(earlierCenter.Latitude, earlierCenter.Longitude).Length()
+	}
+	return camera
+}
