@@ -43,6 +43,8 @@ type Mayday struct {
 	Position *Position `json:"position,omitempty"` // nil if the sender has no fix
 	// PositionSource is empty, or PositionSourcePairedHandheld.
 	PositionSource string `json:"position_source,omitempty"`
+	// RepeatOf is the message ID of the original, if the handheld has sent this copy to one that was enrolled later.
+	RepeatOf string `json:"repeat_of,omitempty"`
 }
 
 // PositionSourcePairedHandheld marks the mayday of a phone without a fix, which carries its handheld's position.

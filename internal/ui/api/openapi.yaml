@@ -585,7 +585,7 @@ components:
         code:
           type: string
           enum: [invalid_request, unauthorized, cross_site_request, not_found, method_not_allowed, too_large, unsupported_media_type, host_not_allowed,
-            unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, outbox_full, internal_error, unavailable, store_full,
+            unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, outbox_full, internal_error, unavailable, store_full, store_unreadable,
             forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed]
     Position:
       type: object
@@ -868,6 +868,7 @@ components:
         text: {type: string}
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, description: "`paired_handheld` if a phone without a fix gives its handheld's position."}
+        repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later."}
     SurvivorReport:
       type: object
       description: The data of application/vnd.swarmnet.survivor+json.

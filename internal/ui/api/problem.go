@@ -57,6 +57,7 @@ var problemKinds = []struct {
 	{message.ErrOutboxFull, http.StatusTooManyRequests, "outbox_full", 5 * time.Second},
 	{attachment.ErrQueueFull, http.StatusTooManyRequests, "outbox_full", 5 * time.Second},
 	{service.ErrAttachmentUnavailable, http.StatusServiceUnavailable, "attachment_unavailable", time.Second},
+	{store.ErrUnreadable, http.StatusServiceUnavailable, "store_unreadable", time.Second},
 	{store.ErrFull, http.StatusInsufficientStorage, "store_full", 30 * time.Second},
 }
 

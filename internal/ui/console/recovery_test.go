@@ -108,6 +108,19 @@ func TestSnapshotRevivesNothingThatItsSenderHasEnded(t *testing.T) {
 	require.Equal(t, []string{"marker h1 active new kept"}, summarizeIncidents(replacement.listIncidents("status=open")))
 }
 
+func TestClosureEndsAMaydayThatWasRepeatedForANewHandheld(t *testing.T) {
+	post, sender, enrolled := newCommandPost(t, false), newHandheld(t, 1, newRoster()), newHandheld(t, 2, newRoster())
+	id := sender.send(0, client.ContentTypeMayday, client.Mayday{})
+	sender.send(2, client.ContentTypeMayday, client.Mayday{RepeatOf: id})
+	deliverSent(sender, post)
+	deliverSent(sender, enrolled)
+	require.Equal(t, http.StatusOK, post.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	for _, handheld := range []*commandPost{sender, enrolled} {
+		deliverSent(post, handheld)
+		require.Equal(t, []string{"mayday h1 active closed"}, summarizeIncidents(handheld.listIncidents("")))
+	}
+}
+
 func (p *commandPost) setReadError(key string, err error) {
 	defer p.lock()()
 	record := p.records[key]

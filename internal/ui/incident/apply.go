@@ -199,6 +199,13 @@ func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
 		t.endIncident(key, StateCancelled, cause)
 		return
 	}
+	originalID, err := message.ParseID(mayday.RepeatOf)
+	if err == nil && originalID.Sender.ID == cause.ID.Sender.ID {
+		cause.ID = originalID // the responses name the original
+	}
+	if t.hasKey(cause.ID.String()) {
+		return
+	}
 	record := t.getIncident(key)
 	if record == nil || !record.IsOpen() {
 		record = t.newIncident(KindMayday, cause)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -209,6 +210,12 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 		if t.hasKey(messageID) {
 			trustedIDs = append(trustedIDs, messageID)
 		}
+	}
+	if record.Kind == KindMayday && isMaydayKnown { // a repetition has only the latest text, and no channel
+		t.updateNamedIncidents(trustedIDs, snapshot, func(known *Incident, _ []string) {
+			known.Text = strings.Trim(strings.Join(getUnion(strings.Split(record.Text, "\n"), strings.Split(known.Text, "\n")), "\n"), "\n")
+			known.IsAllHands = known.IsAllHands || record.IsAllHands
+		})
 	}
 	t.importActions(snapshot, record, trustedIDs)
 }

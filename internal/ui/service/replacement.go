@@ -146,6 +146,10 @@ func (h *Handheld) repeatMaydays() {
 		if len(request.Recipients) == 0 {
 			continue
 		}
+		var mayday client.Mayday
+		_ = json.Unmarshal(request.Body, &mayday) // trackMayday has decoded it
+		mayday.RepeatOf = active.ID
+		request.Body = encodeRecord(mayday)
 		request.Channel, request.IdempotencyKey = "", fmt.Sprint(automaticKeyPrefix, active.ID, "/", slices.Max(request.Recipients))
 		if _, err := h.StartMessage(request); err == nil {
 			active.NewestID = slices.Max(request.Recipients)
