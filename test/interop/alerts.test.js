@@ -159,7 +159,7 @@ test("pairs two phones with one handheld, each with its own callsign, GPS and re
 
   await pressButton(ben, "Scan");
   await ben.setInputFiles("#scan-files", getImagePath("person-24px.jpg"));
-  await expectScanned(ben, "Report to team and command post: delivered");
+  await expectScanned(ben, "The command post has the report");
   const { incidents } = await waitUntil("the command post has the report", () => (
     swarm.request("/v1/console/incidents?kind=survivor&q=Ben").then((list) => list.incidents.length && list)));
   await swarm.request("/v1/console/responses", { incident: incidents[0].id, status: "acknowledged", text: "Team on its way" });

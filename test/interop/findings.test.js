@@ -1,9 +1,10 @@
 // Many survivor findings in the console and on the team's page, in Chromium against a running swarm.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
-import { PHONE, TABLET, checkLayout, expectDecoded, expectNoText, expectSound, expectText, openConsole, openRescuerPage, pressButton } from "./browser.js";
-import { SURVIVOR, crop, startSwarm, waitUntil } from "./swarm.js";
+import { PHONE, TABLET, checkLayout, expectDecoded, expectNoText, expectScanned, expectSound, expectText, openConsole, openRescuerPage, pressButton } from "./browser.js";
+import { SURVIVOR, crop, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
@@ -93,4 +94,19 @@ test("closes the rest of the batch as one, and keeps the confirmed findings", as
   await expectText(post.locator("#survivor-summary"), /^2$/);
   await expectNoText(teammate, "Batch of");
   assert.equal(await teammate.getByText("Confirmed: 1 possible survivor").count(), 2);
+});
+
+test("shows the crops of real scans, and withdraws their batch as one", async () => {
+  const [post, sender] = [await openConsole(swarm), await openRescuerPage(swarm, "h16")];
+  const buffer = readFileSync(getImagePath("person-24px.jpg"));
+  await sender.setInputFiles("#scan-files", ["a.jpg", "b.jpg", "c.jpg"].map((name) => ({ name, mimeType: "image/jpeg", buffer })));
+  await expectScanned(sender, /^3 with people$/);
+  await pressButton(post.locator(".entry", { hasText: "Batch of 3 findings from h16" }), "Review");
+  await expectText(post, "3 to review in one batch");
+  await expectDecoded(post.locator(".tile").last().getByRole("img").first());
+  sender.once("dialog", (dialog) => dialog.accept());
+  await pressButton(sender, /^Alerts/);
+  await pressButton(sender, "Withdraw all");
+  await expectText(post, "0 to review in one batch");
+  await expectNoText(sender, "Batch of");
 });

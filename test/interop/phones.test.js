@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { cancelMayday, checkLayout, expectNoText, expectText, openConsole, openPhonePage, openRescuerPage, pressButton, sendMayday } from "./browser.js";
+import { cancelMayday, checkLayout, expectNoText, expectText, openConsole, openPhonePage, openRescuerPage, pressButton, sendChat, sendMayday } from "./browser.js";
 import { startSwarm } from "./swarm.js";
 
 const swarm = await startSwarm();
@@ -30,6 +30,25 @@ test("gives the owner and a phone each their own mayday, also in a new browser",
   await expectText(other.locator("#own-mayday"), "Delivered to all");
   await cancelMayday(other);
   await expectNoText(owner, "Your MAYDAY");
+});
+
+test("shows a private message only to its author and its recipient", async () => {
+  const people = { h6: await openRescuerPage(swarm, "h6"), "Kai@h6": await openPhonePage(swarm, "h6", "Kai"), "Uma@h6": await openPhonePage(swarm, "h6", "Uma") };
+  for (const [address, page] of Object.entries(people)) {
+    await swarm.deliverMessage("h7", { to: [address], text: `for ${address}` });
+    await pressButton(page, /^Chat/);
+    await pressButton(page, `h7: for ${address}`);
+    await sendChat(page, `from ${address}`);
+    await expectText(page, /^Delivered$/);
+  }
+  for (const [address, page] of Object.entries(people)) {
+    await page.reload();
+    for (const text of [`for ${address}`, `from ${address}`]) await expectText(page, text);
+    assert.equal(await page.locator(".message").count(), 2);
+  }
+  const recipient = await openRescuerPage(swarm, "h7");
+  await pressButton(recipient, /^Chat/);
+  for (const text of ["h6: from h6", "Kai (h6): from Kai@h6", "Uma (h6): from Uma@h6"]) await expectText(recipient, text);
 });
 
 test("distinguishes two phones with one callsign, and lets the owner end the mayday of a revoked one", async () => {

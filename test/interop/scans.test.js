@@ -36,13 +36,13 @@ test("draws the boxes of a 16-bit TIFF, and reports no hot spot as a survivor", 
     assert.ok(Math.hypot(offsetX, offsetY) < 1.5, `box ${index} is off by (${offsetX}, ${offsetY}) pixels`);
   }
   assert.equal(reportID, undefined);
-  assert.equal(await page.locator("#scan").getByText(/survivor|Report to/).count(), 0);
+  assert.equal(await page.locator("#scan").getByText(/survivor|report/).count(), 0);
 });
 
 test("reports a person to the team with the image's name, and withdraws the report", async () => {
   const [page, teammate] = [await openRescuerPage(swarm, "h2"), await openRescuerPage(swarm, "h3")];
   await page.setInputFiles("#scan-files", getImagePath("person-24px.jpg"));
-  await expectScanned(page, /Report to team and command post: delivered/);
+  await expectScanned(page, "The command post has the report");
   await page.locator(".picture.crop").first().waitFor();
   await checkLayout(page, "scan");
   await pressButton(teammate, "Alerts");

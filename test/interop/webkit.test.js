@@ -66,7 +66,7 @@ test("scans an image and enlarges the person", OPTIONS, async () => {
   await driver.findElement(By.id("scan-files")).sendKeys(getImagePath("person-24px.jpg"));
   await expectText("#scan-list", /possible survivor|Run it late/);
   if (/Run it late/.test(await readText("#scan-list"))) await clickButton("Run it late"); // refused on a busy machine
-  await expectText("#scan-list", /Report to team and command post: delivered/);
+  await expectText("#scan-list", /The command post has the report/);
   await findVisible(".picture.crop");
   await checkPage("scan");
   await clickButton("Enlarge: Person 1");

@@ -50,6 +50,7 @@ interface Message<Data = any> extends Content<Data> {
   recipient_count?: number;
   undelivered?: Contact[];
   undelivered_count?: number;
+  revoked?: Contact[];
 }
 
 interface Mayday { cancel?: boolean; text?: string; position?: Position; position_source?: string }
@@ -136,6 +137,7 @@ interface Job {
   result?: Scan;
   retried_as?: string;
   report_message_id?: string;
+  report?: { state: string; explanation: string };
   report_withdrawn?: boolean;
 }
 

@@ -1,11 +1,12 @@
 // The chat view of both pages: the list of conversations, and the open one.
 
+import { requestJSON } from "./api.js";
 import { appendToDraft, createComposer } from "./composer.js";
 import { TEAM_PREFIX, getTitle, listContacts, searchAddresses } from "./contacts.js";
 import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
 import { describeProgress, formatMissing, formatName, formatTime } from "./format.js";
-import { hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "./handheld.js";
+import { addToOutbox, hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "./handheld.js";
 import { inbox } from "./inbox.js";
 import { findIncident } from "./incidents.js";
 import { getRoute, leaveRoute, navigate } from "./navigation.js";
@@ -82,6 +83,10 @@ function createProgress(sent) {
   return [
     createLabel(describeProgress(sent)),
     (sent.urgent || (sent.recipient_count ?? 0) > 1 && sent.channel !== "all") && formatMissing(sent) && createNode("p.muted", {}, formatMissing(sent)),
+    sent.revoked && sent.channel !== "all" && [
+      createLabel({ style: "problem", text: `Revoked before receiving it: ${sent.revoked.map(formatName).join(", ")}` }),
+      createActionButton("Send to the replacement", () => requestJSON(`${state.basePath}/messages/${sent.id}/resend`, { method: "POST" }).then(addToOutbox), { key: `resend ${sent.id}` }),
+    ],
     sent.to && sent.state === "rejected" && createNode("div.row", {},
       sent.text && createNode("button", { click: editText }, "Edit"),
       createNode("button", { click: () => discardUnsent(sent.id) }, "Discard")),

@@ -1,6 +1,6 @@
 // The connection to the handheld: its status, roster, outbox and positions.
 
-import { getToken, isTokenRefused, requestJSON, setToken } from "./api.js";
+import { formatQuery, getToken, isTokenRefused, requestJSON, setToken } from "./api.js";
 import { createNode, getDialog, getInput, render } from "./dom.js";
 import { Poller, onChange, state } from "./state.js";
 
@@ -14,9 +14,19 @@ const RECEIPT_WINDOW_MS = 10_000;
 let outboxLimit = INITIAL_OUTBOX_LIMIT;
 let lastSentAt = -Infinity;
 
-const loadOutbox = () => requestJSON(`${state.basePath}/messages?limit=${outboxLimit}`);
+/** A page of the listing is limited in bytes, so photos can make it take several. */
+async function loadOutbox() {
+  /** @type {Message[]} */
+  const messages = [];
+  for (let hasMore = true; hasMore && messages.length < outboxLimit;) {
+    const page = await requestJSON(`${state.basePath}/messages?${formatQuery({ limit: outboxLimit - messages.length, before: messages.at(-1)?.id })}`);
+    messages.push(...page.messages);
+    hasMore = page.more;
+  }
+  return messages;
+}
 
-export const outboxPoller = new Poller(loadOutbox, ({ messages }) => {
+export const outboxPoller = new Poller(loadOutbox, (messages) => {
   state.outbox = messages;
   return performance.now() - lastSentAt < RECEIPT_WINDOW_MS && state.outbox.some((message) => message.undelivered_count);
 });
@@ -35,9 +45,10 @@ export function addToOutbox(message) {
 export const hasEarlierOutbox = () => outboxLimit < MAX_OUTBOX_LIMIT && state.outbox.length >= outboxLimit;
 
 export async function loadEarlierOutbox() {
+  if (!hasEarlierOutbox()) return;
   outboxLimit = MAX_OUTBOX_LIMIT;
   outboxPoller.refresh();
-  state.outbox = (await loadOutbox()).messages;
+  state.outbox = await loadOutbox();
 }
 
 /** Returns an age that keeps growing while the handheld does not answer. @param {PositionReport} report */

@@ -2,7 +2,7 @@
 
 import { requestJSON } from "./api.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
-import { describeProgress, formatCount, formatTime, joinParts } from "./format.js";
+import { formatCount, formatTime, joinParts } from "./format.js";
 import { findIncident } from "./incidents.js";
 import { OUTCOME_GROUPS, getBatch, isJobOpen, listing, selectJobs, showJob, withdrawBatch } from "./jobs.js";
 import { createScanPictures, createUnscannedPicture } from "./picture.js";
@@ -15,6 +15,8 @@ import { createActionButton, createLabel, createPager, createWarnings } from "./
 
 /** @type {Record<string, string>} the title of a scan that proves nothing, by its verdict */
 const UNSUITABLE_TITLES = { not_thermal: "Not scanned: not a thermal image", blank: "Not scanned: the image is blank" };
+/** @type {Record<string, string>} */
+const REPORT_STYLES = { blocked: "problem", stored: "stored", delivered: "done" };
 
 /** @type {Upload | null} */
 let uploadAwaitingFile = null;
@@ -40,15 +42,13 @@ function describeJob({ state: jobState, finding, result }) {
 /** @param {Job} job */
 function createReportStatus(job) {
   if (job.report_withdrawn) return createLabel({ style: "waiting", text: "Report withdrawn" });
-  if (!job.report_message_id) return null;
-  const report = state.outbox.find(({ id }) => id === job.report_message_id);
-  const { style, text } = report ? describeProgress(report) : { style: "stored", text: "Sent" };
+  if (!job.report) return null;
   const withdraw = async () => {
     if (confirm("Tell the team and the command post that this is a false alarm?")) showJob(await requestJSON(`${state.basePath}/jobs/${job.id}/withdraw`, { method: "POST" }));
   };
   return [
-    createLabel({ style, text: `Report to team and command post: ${text[0].toLowerCase()}${text.slice(1)}` }),
-    createResponses(findIncident(job.report_message_id)),
+    createLabel({ style: REPORT_STYLES[job.report.state] ?? "waiting", text: job.report.explanation }),
+    job.report_message_id && createResponses(findIncident(job.report_message_id)),
     createActionButton("Withdraw the report", withdraw, { key: `withdraw ${job.id}` }),
   ];
 }
