@@ -7,6 +7,7 @@ import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { ORIGIN, startFieldSwarm } from "./field-swarm.js";
+import { SURVIVOR, getImagePath, waitUntil } from "./swarm.js";
 
 const swarm = await startFieldSwarm();
 after(() => swarm.stop());
@@ -95,4 +96,44 @@ test("the console shows the battery that an autopilot reports, and the hand-over
   swarm.setBatteryPercent(12);
   for (const text of ["12%", /hand/i]) await expectText(post.getByRole("row", { name: /^d0/ }).locator(".alarm"), text);
   await checkLayout(post, "field-battery");
+});
+
+test("a command post that was paused reports no partition", async () => {
+  const post = await openConsole(swarm.getEndpoint("h2"));
+  const kinds = [];
+  const awaitView = (isCollecting) => waitUntil(`is_collecting is ${isCollecting}`, async () => {
+    const view = await post.evaluate(async () => (await import("/assets/api.js")).requestJSON("/v1/console/map"));
+    kinds.push(...view.findings.map(({ kind }) => kind));
+    return view.is_collecting === isCollecting;
+  });
+  await awaitView(false);
+  swarm.signalNode("h2", "SIGSTOP");
+  await expectText(post, /The last one came [1-9]\d s ago/);
+  swarm.signalNode("h2", "SIGCONT");
+  await awaitView(true);
+  await awaitView(false);
+  assert.ok(!kinds.includes("partition"), `alerts are ${kinds}, expected no partition`);
+});
+
+test("a command post with an empty disk catches up from the rescuers after both posts are lost", async (context) => {
+  const rescuer = await openRescuerPage(swarm.getEndpoint("h0"), "h0", DESKTOP);
+  swarm.runCommand("h1", "submit", "--allow-late", getImagePath("person-24px.jpg"));
+  await rescuer.evaluate(async (contentType) => {
+    const { requestJSON } = await import("/assets/api.js");
+    await Promise.all(Array.from({ length: 10 }, async (_, lane) => {
+      for (let index = lane; index < 780; index += 10) {
+        const body = JSON.stringify({ to: ["command-post"], content_type: contentType, data: { job_id: `j${index}`, detection_count: 1, probability: 0.1 } });
+        await requestJSON("/v1/handhelds/h0/messages?wait=30s", { method: "POST", body });
+      }
+    }));
+  }, SURVIVOR);
+  swarm.signalNode("h3", "SIGSTOP");
+  await swarm.restartWithEmptyDisk("h2");
+  const [startedAt, post] = [performance.now(), await openConsole(swarm.getEndpoint("h2"))];
+  await expectText(post.locator("#survivor-summary"), /^781$/);
+  await expectText(getPinned(post).locator("article", { hasText: "Under a slab" }), /assigned to h0/i);
+  await expectText(getPinned(post).locator("article", { hasText: "María" }), "Acknowledged");
+  context.diagnostic(`783 incidents shown ${Math.round(performance.now() - startedAt)} ms after the command post was ready`);
+  await pressButton(post, "Review findings");
+  await expectDecoded(post.locator(".tile", { hasText: "person-24px.jpg" }).getByRole("img").first());
 });

@@ -3,7 +3,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { buildBinary, waitUntil } from "./swarm.js";
@@ -40,20 +40,30 @@ export async function startFieldSwarm() {
   const runCommand = (id, ...args) => execFileSync("ip", ["netns", "exec", "swarm", binary, ...args], { ...getOptions(id), encoding: "utf8" });
   const startProcess = (args, options) => spawn("ip", ["netns", "exec", "swarm", ...args], { ...options, stdio: "ignore" });
   runCommand("operator", "init", "--origin", `${ORIGIN.latitude},${ORIGIN.longitude}`, "--drones", "3", "--handhelds", "2", "--command-posts", "2");
-  const nodes = [...DRONES, ...HANDHELDS].map((id) => {
+  const startNode = (id) => {
     writeFileSync(join(directory, `${id}.yaml`), JSON.stringify({ id, data_directory: id, ...getSettings(id) }));
     return startProcess([binary, DRONES.includes(id) ? "drone" : "handhelds", "--config", `${id}.yaml`], getOptions(id));
-  });
+  };
+  const nodes = Object.fromEntries([...DRONES, ...HANDHELDS].map((id) => [id, startNode(id)]));
+  const killProcess = (child) => child.kill("SIGKILL") && once(child, "exit");
+  const awaitReady = (id) => waitUntil(`${id} is ready`, () => fetch(`http://${HOST}:${getPort(id)}/healthz`).then(({ ok }) => ok, () => false));
   const setBatteryPercent = (percent) => writeFileSync(join(directory, "battery"), String(percent));
   setBatteryPercent(87);
   const autopilot = startProcess(["python3", "-B", "-c", AUTOPILOT_SCRIPT, join(directory, "battery")], { cwd: join(import.meta.dirname, "../independent") });
-  for (const id of HANDHELDS) await waitUntil(`${id} is ready`, () => fetch(`http://${HOST}:${getPort(id)}/healthz`).then(({ ok }) => ok, () => false));
+  for (const id of HANDHELDS) await awaitReady(id);
   return {
     directory, runCommand, setBatteryPercent,
     getEndpoint: (id) => ({ url: `https://${HOST}:${getPort(id)}`, token: readFileSync(join(directory, id, "api.token"), "utf8").trim() }),
-    signalDrones: (signal) => nodes.slice(0, DRONES.length).forEach((drone) => drone.kill(signal)),
+    signalDrones: (signal) => DRONES.forEach((id) => nodes[id].kill(signal)),
+    signalNode: (id, signal) => nodes[id].kill(signal),
+    async restartWithEmptyDisk(id) {
+      await killProcess(nodes[id]);
+      for (const name of readdirSync(join(directory, id))) if (!name.endsWith(".pem")) rmSync(join(directory, id, name), { recursive: true });
+      nodes[id] = startNode(id);
+      await awaitReady(id);
+    },
     async stop() {
-      await Promise.all([...nodes, autopilot].map((child) => child.kill("SIGKILL") && once(child, "exit")));
+      await Promise.all([...Object.values(nodes), autopilot].map(killProcess));
       rmSync(directory, { recursive: true });
     },
   };

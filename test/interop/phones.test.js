@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { cancelMayday, checkLayout, expectNoText, expectText, openConsole, openPhonePage, openRescuerPage, pressButton, sendChat, sendMayday } from "./browser.js";
-import { startSwarm } from "./swarm.js";
+import { startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
@@ -52,15 +52,17 @@ test("shows a private message only to its author and its recipient", async () =>
 });
 
 test("distinguishes two phones with one callsign, and lets the owner end the mayday of a revoked one", async () => {
-  const [first, second] = [await openPhonePage(swarm, "h4", "Anna"), await openPhonePage(swarm, "h14", "Anna")];
-  for (const phone of [first, second]) await sendMayday(phone, "Trapped");
-  const [post, owner] = [await openConsole(swarm), await openRescuerPage(swarm, "h4")];
-  for (const handheld of ["h4", "h14"]) await expectText(post.locator("#pinned"), `Mayday from Anna (${handheld},`);
-  await expectText(owner.locator("#banners"), "(+1 more)");
+  const [first, post, owner] = [await openPhonePage(swarm, "h4", "Anna"), await openConsole(swarm), await openRescuerPage(swarm, "h4")];
+  await sendMayday(first, "Trapped");
+  await expectText(owner.locator("#banners"), "MAYDAY Anna (h4)");
   await pressButton(owner, "Setup");
   assert.match((await Promise.all([answerDialog(owner, true), pressButton(owner, "Revoke")]))[0], /Anna has an active MAYDAY/);
   await expectText(first, "This phone is not paired with the handheld");
   assert.doesNotMatch(await first.locator("body").innerText(), /Authorization|Bearer/);
+  // A handheld refuses the callsign of a phone that it knows of.
+  const second = await waitUntil("the callsign is free", () => openPhonePage(swarm, "h14", "Anna").catch((error) => assert.match(error.message, /would be confused/)));
+  await sendMayday(second, "Trapped");
+  for (const handheld of ["h4", "h14"]) await expectText(post.locator("#pinned"), `Mayday from Anna (${handheld},`);
   await pressButton(owner, /^Alerts/);
   await checkLayout(owner, "revoked-mayday");
   await Promise.all([answerDialog(owner, true), pressButton(owner, "Anna is safe")]);

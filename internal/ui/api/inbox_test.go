@@ -143,7 +143,9 @@ func TestReplacementOfARevokedHandheldGetsTheActiveMaydayAndResentOrders(t *test
 	f.Enroll(identity.Device{ID: replacement, Callsign: inprocess.Bravo1, Team: "Bravo"})
 	select {
 	case body := <-maydays:
-		require.JSONEq(t, `{"text":"active"}`, body)
+		sent, err := f.Connect(inprocess.Alpha2).ListMessages(ctx, 2)
+		require.NoError(t, err)
+		require.JSONEq(t, `{"text":"active","repeat_of":"`+sent[len(sent)-1].ID+`"}`, body)
 	case <-ctx.Done():
 		t.Fatal("no mayday was sent to the replacement")
 	}
