@@ -2,6 +2,7 @@ package attachment
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -65,6 +66,7 @@ func TestAttachmentsArriveDespiteLossDisorderAndRestarts(t *testing.T) {
 		}
 		f.Run(time.Duration(20+40*seed) * time.Millisecond)
 		f.restartNode([]mesh.NodeID{sender, recipient, bystander, 1, 2, 3, 4}[seed%7])
+		f.After(20*time.Second, func() { f.Loss = 0 }) // custody repeats a lost release only once a minute
 		f.waitUntilStored()
 		f.waitUntilReleased()
 		f.restartNode(recipient) // a receipt must follow the sync
@@ -222,6 +224,16 @@ func TestNearSourceDoesNotHoldBackTheWindowOfAFarOne(t *testing.T) {
 	require.Equal(t, maxWindowBytes, window.getLimitBytes())
 	addSamples(500 * time.Millisecond)
 	require.Equal(t, minWindowBytes, window.getLimitBytes())
+}
+
+func TestNoisyPathsDoNotCloseTheWindow(t *testing.T) {
+	var window requestWindow
+	sources, random := make([]baseline, 200), rand.New(rand.NewPCG(1, 1))
+	for index := range 10_000 {
+		latency := 100*time.Millisecond + time.Duration(random.ExpFloat64()*float64(200*time.Millisecond))
+		window.addSample(&sources[index%len(sources)], 0, latency, 3000, true)
+	}
+	require.Greater(t, window.getLimitBytes(), maxWindowBytes*9/10)
 }
 
 func FuzzDatagram(fuzzer *testing.F) {

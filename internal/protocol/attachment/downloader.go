@@ -23,6 +23,8 @@ const (
 	openedTimeout = 400 * time.Millisecond
 	// silentTimeoutCount consecutive timeouts make a source count as unreachable until it is heard again.
 	silentTimeoutCount = 4
+	// The requests that nobody waits for take at most radioShare of the handheld's radio, after a burst of burstTime.
+	radioShare, burstTime = 0.6, 20 * time.Millisecond
 )
 
 // downloadState is the step of a download:
@@ -78,6 +80,7 @@ type downloader struct {
 	sources                      map[mesh.NodeID]*sourceState
 	window                       requestWindow
 	openedBytes, backgroundBytes int // in flight
+	pacedUntil                   time.Duration
 	requestTimer                 timer.Timer
 }
 
@@ -212,7 +215,11 @@ func (d *downloader) requestWaiting() {
 			d.setState(next, downloadWaiting)
 		case d.openedBytes+d.backgroundBytes >= d.window.getLimitBytes(), d.delivery == DeliveryOnDemand && next.priority > PriorityHigh:
 			return
+		case d.Clock.Now() < d.pacedUntil:
+			d.scheduleWithin(&d.requestTimer, d.pacedUntil-d.Clock.Now())
+			return
 		default:
+			d.pacedUntil = max(d.pacedUntil, d.Clock.Now()-burstTime) + time.Duration(float64(d.getAirtime(next.sizeBytes))/radioShare)
 			d.sendRequest(next, next.holders[slices.IndexFunc(next.holders, isReachable)])
 		}
 	}
@@ -315,7 +322,7 @@ func (d *downloader) receiveContent(source mesh.NodeID, id ID, ciphertext []byte
 	}
 	// The answer to a repeated request may belong to an earlier one (Karn's algorithm).
 	if current.state == downloadRequested && current.requestCount == 1 && !current.request.isOpened {
-		d.window.addSample(&state.baseline, now, now-current.request.sentAt, len(ciphertext), d.waiting.getLength() > 0)
+		d.window.addSample(&state.baseline, now, now-current.request.sentAt, len(ciphertext), 2*d.backgroundBytes > d.window.getLimitBytes())
 	}
 	d.setState(current, downloadWriting)
 	current.sizeBytes = len(ciphertext)

@@ -5,10 +5,12 @@ import "time"
 const (
 	// The window stays below what a link queues of one class.
 	minWindowBytes, maxWindowBytes = 16 << 10, 448 << 10
-	// targetQueueDelay is how long the median request may wait in queues.
+	// targetQueueDelay is how long a request on a short path may wait in queues.
 	targetQueueDelay = 40 * time.Millisecond
-	// windowGain is the largest relative change of the window in one round trip.
-	windowGain = 0.25
+	// growthGain and shrinkGain are the relative changes of the window in a round trip whose answers are all on
+	// time, or all late. The window's own queue delays every answer, whereas other traffic and busy relays delay
+	// many, so the window shrinks only if more than four in five are late.
+	growthGain, shrinkGain = 1.0, 0.25
 	// hopBytes is about the size whose store-and-forward time equals the round trip of one hop.
 	hopBytes = 16 << 10
 	// baselineDrift is how fast a baseline rises, as a share of the elapsed time, so that it follows a longer path.
@@ -34,9 +36,10 @@ func (w *requestWindow) addSample(source *baseline, now, latency time.Duration, 
 	if source.latency > 0 {
 		least = min(least, source.latency+time.Duration(baselineDrift*float64(now-source.measuredAt)))
 		// A long path has more jitter, which is no queue of this window.
-		queueDelay, target := float64(latency)-float64(least)*sizeFactor, float64(targetQueueDelay+least/2)
-		if change := max(-1, 1-queueDelay/target); change < 0 || isLimiting {
-			w.resizeBy(windowGain * change * float64(sizeBytes))
+		if queueDelay := latency - time.Duration(float64(least)*sizeFactor); queueDelay > targetQueueDelay+least/2 {
+			w.resizeBy(-shrinkGain * float64(sizeBytes))
+		} else if isLimiting {
+			w.resizeBy(growthGain * float64(sizeBytes))
 		}
 	}
 	*source = baseline{least, now}
