@@ -165,10 +165,10 @@ func TestPreviewAndCropsShowWhatWasScanned(t *testing.T) {
 	for maxSide, expected := range map[int]image.Point{320: {320, 256}, 1024: {640, 512}} {
 		preview, err = EncodePreview(t.Context(), file, 0, maxSide)
 		require.NoError(t, err)
-		config, err := jpeg.DecodeConfig(bytes.NewReader(preview))
+		decoded, err := jpeg.Decode(bytes.NewReader(preview))
 		require.NoError(t, err)
-		require.Equal(t, expected, image.Pt(config.Width, config.Height))
-		crops, err := EncodeCrops(t.Context(), preview, result, result.Detections, 96)
+		require.Equal(t, expected, decoded.Bounds().Size())
+		crops, err := EncodeCrops(t.Context(), decoded, result, result.Detections, 96)
 		require.NoError(t, err)
 		crop, err := jpeg.Decode(bytes.NewReader(crops[0]))
 		require.NoError(t, err)

@@ -124,12 +124,8 @@ func listStreamFrames(input []byte) (frames []shownFrame, err error) {
 }
 
 // EncodeCrops returns a JPEG of side x side pixels around each of detections, with that detection's
-// box. The detections belong to result. The preview is EncodePreview's output for their frame.
-func EncodeCrops(ctx context.Context, preview []byte, result Result, detections []thermal.Detection, side int) ([][]byte, error) {
-	source, err := jpeg.Decode(bytes.NewReader(preview))
-	if err != nil {
-		return nil, err
-	}
+// box. The detections belong to result. The source is the decoded preview of their frame.
+func EncodeCrops(ctx context.Context, source image.Image, result Result, detections []thermal.Detection, side int) ([][]byte, error) {
 	crops := make([][]byte, len(detections))
 	for index, detection := range detections {
 		if err := ctx.Err(); err != nil {

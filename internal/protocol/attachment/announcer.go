@@ -15,8 +15,9 @@ const (
 	// announcementDelay lets the attachments of one report share an announcement.
 	announcementDelay = 20 * time.Millisecond
 	// Every refreshInterval the refreshCount most needed attachments are announced again. If the recipient had
-	// forgotten one, after a restart or a partition, all others follow.
-	refreshInterval, refreshCount = 3 * time.Second, 8
+	// forgotten one, after a restart or a partition, all others follow. The interval doubles while the recipient
+	// knows them all and takes none, so that many holders with a backlog do not load its link.
+	refreshInterval, maxRefreshInterval, refreshCount = 3 * time.Second, 30 * time.Second, 8
 	// An unanswered announcement or submission is repeated after a time between these limits.
 	minRetryInterval, maxRetryInterval = time.Second, 10 * time.Second
 )
@@ -47,6 +48,7 @@ type recipientBacklog struct {
 	inFlight                 []ID
 	batchNumber              uint64
 	timeoutCount             int
+	idleRefreshCount         int
 	timer                    timer.Timer
 }
 
@@ -101,6 +103,7 @@ func (a *announcer) removeFromBacklog(recipient mesh.NodeID, id ID) {
 	if backlog == nil {
 		return
 	}
+	backlog.idleRefreshCount = 0
 	backlog.undelivered.removeEntry(id)
 	backlog.unannounced.removeEntry(id)
 	if backlog.undelivered.getLength() == 0 {
@@ -142,7 +145,10 @@ func (a *announcer) handleAcknowledgement(recipient mesh.NodeID, _ ID, reader *w
 	for _, id := range backlog.inFlight {
 		backlog.unannounced.removeEntry(id)
 	}
-	if wasRefresh := unannouncedCount == backlog.unannounced.getLength(); wasRefresh && hadUnknownEntry {
+	wasRefresh := unannouncedCount == backlog.unannounced.getLength()
+	if wasRefresh && !hadUnknownEntry {
+		backlog.idleRefreshCount++
+	} else if wasRefresh {
 		for id, forgotten := range backlog.undelivered.iterateEntries() {
 			backlog.unannounced[forgotten.priority].Set(id, forgotten)
 		}
@@ -151,6 +157,6 @@ func (a *announcer) handleAcknowledgement(recipient mesh.NodeID, _ ID, reader *w
 	if backlog.unannounced.getLength() > 0 {
 		a.scheduleTimer(&backlog.timer, 0)
 	} else {
-		a.scheduleTimer(&backlog.timer, refreshInterval)
+		a.scheduleTimer(&backlog.timer, a.ComputeBackoff(refreshInterval, backlog.idleRefreshCount, maxRefreshInterval))
 	}
 }

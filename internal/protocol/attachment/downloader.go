@@ -23,9 +23,12 @@ const (
 	openedTimeout = 400 * time.Millisecond
 	// silentTimeoutCount consecutive timeouts make a source count as unreachable until it is heard again.
 	silentTimeoutCount = 4
-	// The requests that nobody waits for take at most radioShare of the handheld's radio, after a burst of burstTime.
-	radioShare, burstTime = 0.6, 20 * time.Millisecond
+	// burstTime is how far the requests may catch up with their pace.
+	burstTime = 20 * time.Millisecond
 )
+
+// radioShares paces the requests that nobody waits for, as shares of the handheld's radio.
+var radioShares = [priorityCount]float64{PriorityHigh: 0.7, PriorityNormal: 0.6, PriorityLow: 0.6}
 
 // downloadState is the step of a download:
 //
@@ -219,7 +222,7 @@ func (d *downloader) requestWaiting() {
 			d.scheduleWithin(&d.requestTimer, d.pacedUntil-d.Clock.Now())
 			return
 		default:
-			d.pacedUntil = max(d.pacedUntil, d.Clock.Now()-burstTime) + time.Duration(float64(d.getAirtime(next.sizeBytes))/radioShare)
+			d.pacedUntil = max(d.pacedUntil, d.Clock.Now()-burstTime) + time.Duration(float64(d.getAirtime(next.sizeBytes))/radioShares[next.priority])
 			d.sendRequest(next, next.holders[slices.IndexFunc(next.holders, isReachable)])
 		}
 	}

@@ -2,6 +2,8 @@ package simulator
 
 import (
 	"context"
+	"image"
+	"io"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -29,7 +31,8 @@ var imaging = &service.Imaging{
 		return executor.Result{Verdict: executor.VerdictPeopleFound, Detections: workload.ExpandDetections(make([]thermal.Detection, 1), output)}, nil
 	},
 	EncodePreview: func(context.Context, []byte, int, int) ([]byte, error) { return []byte("preview"), nil },
-	EncodeCrops: func(_ context.Context, _ []byte, _ executor.Result, detections []thermal.Detection, side int) ([][]byte, error) {
+	DecodePreview: func(io.Reader) (image.Image, error) { return image.Black, nil },
+	EncodeCrops: func(_ context.Context, _ image.Image, _ executor.Result, detections []thermal.Detection, side int) ([][]byte, error) {
 		crops := make([][]byte, len(detections))
 		for index := range crops {
 			crops[index] = make([]byte, workload.GetCropBytes(side))

@@ -2,11 +2,13 @@ package service
 
 import (
 	"context"
+	"errors"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // applyReportStatus sets current.Report. The ledger of a camera is lost with its drone, so its client sees a job as
@@ -42,7 +44,10 @@ func (h *Handheld) awaitStored(sent message.Status, done func()) {
 // HasJob reports whether the ledger has a job with idempotencyKey.
 func (u User) HasJob(ctx context.Context, idempotencyKey string) (bool, error) {
 	return readOnLoop(ctx, u.Handheld, func() (bool, error) {
-		_, isFound := u.member.Jobs.GetByKey(u.ScopeKey(idempotencyKey))
-		return isFound, nil
+		_, err := u.member.Jobs.FindByKey(u.ScopeKey(idempotencyKey))
+		if errors.Is(err, store.ErrUnreadable) {
+			return false, err
+		}
+		return err == nil, nil
 	})
 }

@@ -89,7 +89,11 @@ func (u User) getJob(id string) (Job, error) {
 		return Job{}, fmt.Errorf("job %q: %w", id, err)
 	}
 	if err == nil {
-		if current := u.describeJob(u.applyRefusal(status)); u.CanSee(current.Phone) {
+		current, err := u.describeJob(u.applyRefusal(status))
+		if err != nil {
+			return Job{}, err
+		}
+		if u.CanSee(current.Phone) {
 			return u.applyReportStatus(current, u.getReportStatus(current)), nil
 		}
 	}

@@ -100,7 +100,8 @@ func (p *previewer) startTasks() {
 // addInput keeps the input of an open job.
 func (p *previewer) addInput(handheld *Handheld, status job.Status, request job.Request, isNamed bool) {
 	cached := &cachedInput{handheld: handheld, status: status, input: request.Input, work: request.Work}
-	if p.inputs.Set(status.ID, cached); isNamed {
+	p.inputs.Set(status.ID, cached)
+	if isNamed {
 		p.named.Set(status.ID, cached)
 		p.startTasks()
 	}
@@ -181,7 +182,7 @@ type previewSource struct {
 	id       job.ID
 	input    []byte // nil if it is no longer cached
 	migrated []byte
-	slots    map[int]iter.Seq2[string, []byte] // by frame; each yields at most one record
+	slots    map[int]iter.Seq2[store.Record, error] // by frame; each yields at most one record
 	writes   []store.Operation
 }
 
@@ -191,7 +192,7 @@ func getPreviewSlot(id job.ID, frame int) (key string, header []byte) {
 }
 
 func (h *Handheld) selectPreviews(status job.Status, frames ...int) *previewSource {
-	source := &previewSource{handheld: h, id: status.ID, slots: map[int]iter.Seq2[string, []byte]{}}
+	source := &previewSource{handheld: h, id: status.ID, slots: map[int]iter.Seq2[store.Record, error]{}}
 	if cached := h.service.previews.inputs.Get(status.ID); cached != nil {
 		source.input = cached.input
 	}
@@ -200,7 +201,7 @@ func (h *Handheld) selectPreviews(status job.Status, frames ...int) *previewSour
 	}
 	for _, frame := range frames {
 		key, _ := getPreviewSlot(status.ID, frame)
-		source.slots[frame] = h.member.Store.Select(store.KeyRange{Prefix: key})
+		source.slots[frame] = h.member.Store.Read(store.KeyRange{Prefix: key})
 	}
 	return source
 }
@@ -208,8 +209,8 @@ func (h *Handheld) selectPreviews(status job.Status, frames ...int) *previewSour
 // read returns the stored preview of one of the selected frames, or nil.
 func (s *previewSource) read(frame int) []byte {
 	_, header := getPreviewSlot(s.id, frame)
-	for _, value := range s.slots[frame] {
-		if preview, isOwn := bytes.CutPrefix(value, header); isOwn {
+	for record := range s.slots[frame] { // one that cannot be read is made again
+		if preview, isOwn := bytes.CutPrefix(record.Value, header); isOwn {
 			return preview
 		}
 	}

@@ -80,26 +80,41 @@ func newJob(status job.Status, note []byte) Job {
 	return described
 }
 
-// describeJob reads the job's note on the loop. An open job has none, unless it was migrated.
-func (h *Handheld) describeJob(status job.Status) Job {
-	var note []byte
-	if status.State.IsFinal() || len(status.Annotation) == 0 {
-		note, _ = h.member.Store.Get(getNoteKey(status.ID))
+// readNote returns nil for a job without a note, or whose note is lost.
+func (h *Handheld) readNote(id job.ID) ([]byte, error) {
+	note, err := h.member.Store.Get(getNoteKey(id))
+	if errors.Is(err, store.ErrUnreadable) {
+		return nil, err
 	}
-	return newJob(status, note)
+	return note, nil
 }
 
-// updateNote applies change to the note of a job. It repeats a write that the disk refuses, and calls
-// then, which may be nil, after the first that succeeds.
+// describeJob reads the job's note on the loop. An open job has none, unless it was migrated.
+func (h *Handheld) describeJob(status job.Status) (_ Job, err error) {
+	var note []byte
+	if status.State.IsFinal() || len(status.Annotation) == 0 {
+		note, err = h.readNote(status.ID)
+	}
+	return newJob(status, note), err
+}
+
+// updateNote applies change to the note of a job. It repeats a read or a write that the disk refuses, and calls
+// then, which may be nil, after the first write that succeeds.
 func (h *Handheld) updateNote(id job.ID, change func(*Note), then func()) {
 	var stored []byte
-	h.member.Store.Prefetch(func() { stored, _ = h.member.Store.Get(getNoteKey(id)) }, func() {
+	var readErr error
+	retry := func() { h.service.config.Loop.After(rewriteInterval, func() { h.updateNote(id, change, then) }) }
+	h.member.Store.Prefetch(func() { stored, readErr = h.readNote(id) }, func() {
+		if readErr != nil {
+			retry()
+			return
+		}
 		var note Note
 		_ = json.Unmarshal(stored, &note) // most jobs have none
 		change(&note)
 		h.member.Store.Write(func(err error) {
 			if err != nil {
-				h.service.config.Loop.After(rewriteInterval, func() { h.updateNote(id, change, then) })
+				retry()
 			} else if then != nil {
 				then()
 			}
@@ -118,18 +133,21 @@ func (h *Handheld) describeJobs(ctx context.Context, statuses []job.Status) ([]J
 		key := getNoteKey(status.ID)
 		jobs[index], indexByKey[key], firstKey, lastKey = newJob(status, nil), index, min(firstKey, key), max(lastKey, key)
 	}
-	notes, err := callOnLoop(ctx, h.service, func() (iter.Seq2[string, []byte], error) {
-		return h.member.Store.Select(store.KeyRange{Prefix: notePrefix, Start: firstKey}), nil
+	notes, err := callOnLoop(ctx, h.service, func() (iter.Seq2[store.Record, error], error) {
+		return h.member.Store.Read(store.KeyRange{Prefix: notePrefix, Start: firstKey}), nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	for key, note := range notes {
-		if key > lastKey {
+	for record, err := range notes {
+		if errors.Is(err, store.ErrUnreadable) {
+			return nil, err
+		}
+		if record.Key > lastKey {
 			break
 		}
-		if index, isListed := indexByKey[key]; isListed {
-			jobs[index] = newJob(statuses[index], note)
+		if index, isListed := indexByKey[record.Key]; isListed {
+			jobs[index] = newJob(statuses[index], record.Value)
 		}
 	}
 	return jobs, nil
@@ -151,7 +169,8 @@ func (h *Handheld) setDueFlag(key string, isDue bool) {
 	if h.dueKeys[key] == isDue {
 		return
 	}
-	if delete(h.dueKeys, key); isDue {
+	delete(h.dueKeys, key)
+	if isDue {
 		h.dueKeys[key] = true
 	}
 	h.member.Store.Write(nil, store.Operation{Key: duePrefix + key, Delete: !isDue, UseReserve: true})
@@ -161,10 +180,10 @@ func (h *Handheld) setDueFlag(key string, isDue bool) {
 func (h *Handheld) recoverJobs() {
 	var keys []string
 	records := map[string][]byte{}
-	h.member.Store.Scan(duePrefix, func(key string, value []byte) {
-		key = strings.TrimPrefix(key, duePrefix)
-		keys, records[key] = append(keys, key), value
-	})
+	for record := range h.member.Store.Read(store.KeyRange{Prefix: duePrefix, IsResidentOnly: true}) { // a damaged flag still has its key
+		key := strings.TrimPrefix(record.Key, duePrefix)
+		keys, records[key] = append(keys, key), record.Value
+	}
 	for _, key := range keys {
 		h.dueKeys[key] = true
 		status, err := h.member.Jobs.FindByKey(key)

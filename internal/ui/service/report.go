@@ -52,14 +52,18 @@ func (h *Handheld) reportOutcome(status job.Status) {
 	var final Job
 	var sent message.Status
 	var isSent bool
+	var err error
 	h.member.Store.Prefetch(func() {
-		final = h.describeJob(status)
+		final, err = h.describeJob(status)
 		sent, isSent = h.findReport(status.ID)
 	}, func() {
-		if isSent { // before a restart
+		switch {
+		case err != nil:
+			h.service.config.Loop.After(reportRetryInterval, func() { h.reportOutcome(status) })
+		case isSent: // before a restart
 			h.notifyReportObserver(SentReport{Status: sent, Job: status.ID})
 			h.recordReport(status, sent)
-		} else {
+		default:
 			h.buildReport(final, cached)
 		}
 	})

@@ -1,7 +1,11 @@
 package service
 
 import (
+	"bytes"
 	"context"
+	"image"
+	"image/jpeg"
+	"io"
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
@@ -31,11 +35,12 @@ var cropSidePixels = []int{96, 64, 40}
 type Imaging struct {
 	ParseResult   func(kind string, output []byte) (executor.Result, error)
 	EncodePreview func(ctx context.Context, input []byte, frameIndex, maxSide int) ([]byte, error)
-	EncodeCrops   func(ctx context.Context, preview []byte, result executor.Result, detections []thermal.Detection, side int) ([][]byte, error)
+	DecodePreview func(io.Reader) (image.Image, error)
+	EncodeCrops   func(ctx context.Context, preview image.Image, result executor.Result, detections []thermal.Detection, side int) ([][]byte, error)
 }
 
 // DefaultImaging is that of the built-in job kinds.
-var DefaultImaging = Imaging{executor.ParseResult, executor.EncodePreview, executor.EncodeCrops}
+var DefaultImaging = Imaging{executor.ParseResult, executor.EncodePreview, jpeg.Decode, executor.EncodeCrops}
 
 // reportBuilder encodes the survivor report of a job outside the loop.
 type reportBuilder struct {
@@ -64,9 +69,11 @@ func listFrames(result executor.Result) (frames []int) {
 // prepareReport returns a summary that fits a message, and its pictures. A report whose image is gone is still a report.
 func (b reportBuilder) prepareReport(ctx context.Context) *preparedReport {
 	report := &preparedReport{final: b.final.Status, summary: b.describeResult()}
-	summary, previews := &report.summary, map[int][]byte{}
+	summary, previews := &report.summary, map[int]image.Image{}
 	for _, frame := range listFrames(b.result) {
-		previews[frame] = b.previews.load(ctx, frame)
+		if preview := b.previews.load(ctx, frame); preview != nil {
+			previews[frame], _ = b.DecodePreview(bytes.NewReader(preview)) // a failure returns none
+		}
 	}
 	summary.ThumbnailAttachment = b.attachPictures(report, attachment.PriorityHigh, b.encodeCrops(ctx, previews, b.result.Detections[:1], thumbnailSidePixels))
 	priority := attachment.PriorityLow
@@ -98,7 +105,7 @@ func (b reportBuilder) attachPictures(report *preparedReport, priority attachmen
 }
 
 // encodeCrops returns one JPEG for each of detections, or nil where its frame has no preview.
-func (b reportBuilder) encodeCrops(ctx context.Context, previews map[int][]byte, detections []thermal.Detection, side int) [][]byte {
+func (b reportBuilder) encodeCrops(ctx context.Context, previews map[int]image.Image, detections []thermal.Detection, side int) [][]byte {
 	crops := make([][]byte, len(detections))
 	for frame, preview := range previews {
 		inFrame := slices.DeleteFunc(slices.Clone(detections), func(detection thermal.Detection) bool { return detection.Frame != frame })

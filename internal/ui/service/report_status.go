@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // getReportStatus returns where the survivor report of a job is, or nil if its outcome warrants none. It reads the store.
@@ -24,6 +26,9 @@ func (h *Handheld) getReportStatus(current Job) *client.ReportStatus {
 	case isSent && (current.IsReported || h.member.ID.IsCamera()):
 		return h.describeSentReport(sent)
 	case current.IsReported: // the outbox forgets only finished messages
+		if _, err := h.member.Messages.ReadStatus(current.ReportMessageID); !errors.Is(err, store.ErrNotFound) {
+			return &client.ReportStatus{State: client.ReportQueued, Explanation: "The handheld's disk cannot say where the report is."}
+		}
 		return &client.ReportStatus{State: client.ReportDelivered, Explanation: "The report was delivered.", CommandPostHasSummary: true}
 	case h.reports.blocked.Len() > 0:
 		explanation := fmt.Sprintf("The report has NOT been sent: %v. The handheld keeps trying.", h.reports.blockingError)

@@ -267,7 +267,7 @@ func (u User) probeSubmission(request JobRequest) {
 		return
 	}
 	if existing, isFound := u.member.Jobs.GetByKey(request.IdempotencyKey); isFound {
-		u.describeJob(existing)
+		_, _ = u.describeJob(existing)
 	}
 }
 
@@ -289,7 +289,10 @@ func (u User) startUserJob(request JobRequest) (Job, error) {
 	if err != nil {
 		return Job{}, err
 	}
-	submitted := u.describeJob(status)
+	submitted, err := u.describeJob(status)
+	if err != nil {
+		return Job{}, err
+	}
 	if status.Ticket != nil {
 		u.undecided.LoadOrStore(status.ID.String(), undecidedJob{submitted, request.ReceivedAt.Add(job.RefusalTimeout)})
 	}

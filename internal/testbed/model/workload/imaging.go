@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"hash/crc32"
+	"image"
 	"math"
 	"math/rand/v2"
 
@@ -60,7 +61,7 @@ func NewImaging(inputs Inputs) *service.Imaging {
 }
 
 // encodePaddedCrops appends zeros, which a JPEG decoder ignores, because a synthetic image compresses too well.
-func encodePaddedCrops(ctx context.Context, preview []byte, result executor.Result, detections []thermal.Detection, side int) ([][]byte, error) {
+func encodePaddedCrops(ctx context.Context, preview image.Image, result executor.Result, detections []thermal.Detection, side int) ([][]byte, error) {
 	crops, err := executor.EncodeCrops(ctx, preview, result, detections, side)
 	for index, crop := range crops {
 		crops[index] = append(crop, make([]byte, max(0, GetCropBytes(side)-len(crop)))...)
