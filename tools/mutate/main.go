@@ -26,8 +26,8 @@ type mutation struct {
 var mutations = []mutation{
 	{"acknowledge-before-sync", []edit{{
 		"internal/protocol/custody/storage.go",
-		"operations = append(operations, ",
-		"c.bodyState = bodySynced\nm.sendState(c.partner.ID, c, 0)\noperations = append(operations, ",
+		"revisions[index] = c.Revision",
+		"c.bodyState = bodySynced\ns.sendState(c.partner.ID, c, 0)\nrevisions[index] = c.Revision",
 	}}},
 	{"no-fencing", []edit{{"internal/protocol/job/fencing.go", "!finished.token.isBelow(job.token)", "true"}}},
 	{"no-write-once-check", []edit{

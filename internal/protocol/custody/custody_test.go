@@ -252,7 +252,7 @@ func TestPartnerTakesNoItemBeforeItsPredecessor(t *testing.T) {
 	s.Run(50 * time.Millisecond)
 	require.Zero(t, s.drones[1].GetCopyCount()+s.drones[2].GetCopyCount())
 	s.Deliver(delayed[0], 0)
-	require.True(t, s.RunUntil(2*writeInterval, s.drones[0].Get(successor.ID).IsConfirmed))
+	require.True(t, s.RunUntil(30*time.Millisecond, s.drones[0].Get(successor.ID).IsConfirmed))
 }
 
 // busyNetwork reports every link as saturated.

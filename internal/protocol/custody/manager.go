@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/ordered"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -50,30 +48,16 @@ type Config struct {
 
 // Manager keeps the copies of one drone.
 type Manager struct {
-	config    Config
-	owners    [mesh.ProtocolCount]Owner
-	copies    ordered.Map[string, *Copy]
-	unsettled ordered.Map[string, *Copy] // the copies that are unconfirmed or being handed over
-	partners  ordered.Map[mesh.NodeID, *partner]
-	receipts  ordered.Map[string, []byte]
-	usage     usage
-	// attachmentUsage has a capacity of its own, so that pictures never take the space of jobs and messages.
-	attachmentUsage usage
-	scratch         wire.Buffer
-	unwritten       []*Copy // complete copies that wait until writeAt
-	writeAt         time.Duration
-	scanAt          time.Duration
-	verifyAt        time.Duration
-	parking         parking
-	preferred       partnerChoice
-	isRecovered     bool
-	isDraining      bool
+	replicator
+	repairer repairer
 }
 
 // NewManager registers a Manager for mesh.ProtocolCustody.
 func NewManager(config Config) *Manager {
 	capacityBytes := cmp.Or(config.Tuning.CapacityBytes, defaultCapacityBytes)
-	m := &Manager{config: config, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}
+	table := &copyTable{sender: sender{config: config}, quotas: quotas{store: config.Store, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}}
+	copies, monitor, chooser := &copyStore{copyTable: table}, &partnerMonitor{table}, &partnerChooser{copyTable: table}
+	m := &Manager{replicator{copyStore: copies, monitor: monitor, chooser: chooser}, repairer{copyStore: copies, monitor: monitor, chooser: chooser}}
 	config.Network.Handle(mesh.ProtocolCustody, m.handleDatagram)
 	return m
 }
@@ -81,9 +65,6 @@ func NewManager(config Config) *Manager {
 // Register sets the owner of protocol's items. It must precede the first Tick, which announces the
 // copies recovered from disk.
 func (m *Manager) Register(protocol mesh.Protocol, owner Owner) { m.owners[protocol] = owner }
-
-// Get returns the copy of the item id, or nil.
-func (m *Manager) Get(id string) *Copy { return m.copies.Get(id) }
 
 // Add takes custody of item and of its slices, and replicates it to a neighbor. If the item is
 // already present, Add returns its copy. Otherwise it calls the owner's HandleCopy before it returns.
@@ -96,14 +77,14 @@ func (m *Manager) Add(item Item) (*Copy, error) {
 	if err := m.CheckAdmission(&item, len(item.Body)); err != nil {
 		return nil, err
 	}
-	partnerID := m.chooseFirstPartner(&item)
+	partnerID := m.chooser.chooseFirstPartner(&item)
 	if partnerID == 0 {
 		return nil, ErrNoPartner
 	}
 	c := m.createCopy(item, len(item.Body))
 	m.pairWith(c, partnerID)
 	m.completeCopy(c)
-	m.parking.resume(c.ID)
+	m.parking.resumeSuccessors(c.ID)
 	return c, nil
 }
 
@@ -184,25 +165,9 @@ func (m *Manager) Drain() {
 	}
 }
 
-// GetCopyCount returns the number of copies.
-func (m *Manager) GetCopyCount() int { return m.copies.Len() }
-
-// GetUnconfirmedCount returns the number of copies that lack a confirmed partner or await hand-over.
-func (m *Manager) GetUnconfirmedCount() int { return m.unsettled.Len() }
-
-// GetStoredBytes returns the bytes that the copies count against the capacity.
-func (m *Manager) GetStoredBytes() int64 { return m.usage.totalBytes + m.attachmentUsage.totalBytes }
-
-func (m *Manager) getNow() time.Duration { return m.config.Environment.Clock.Now() }
-
-func (m *Manager) countEvent(name string) { m.config.Environment.Counters[name]++ }
-
-// rememberReceipt ignores an empty receipt, by which a destination only says that it does not know the
-// item. With another disk it may know it again.
-func (m *Manager) rememberReceipt(id string, receipt []byte) {
-	if len(receipt) == 0 {
-		return
-	}
-	m.receipts.Set(id, append([]byte{}, receipt...))
-	m.receipts.Trim(maxReceipts, nil)
+// Tick writes the waiting copies, monitors partners and repairs copies.
+func (m *Manager) Tick() {
+	m.writeIfDue()
+	m.parking.removeExpired(m.getNow())
+	m.repairer.scanCopies(m.getNow())
 }

@@ -28,17 +28,17 @@ type parkedItems struct {
 
 // AwaitPredecessors reports whether this drone lacks one of item.Predecessors. If so, it calls retry when
 // that one arrives, unless that takes too long.
-func (m *Manager) AwaitPredecessors(item *Item, retry func()) bool {
-	index := slices.IndexFunc(item.Predecessors, func(id string) bool { return !m.copies.Has(id) && !m.receipts.Has(id) })
-	if index < 0 || m.copies.Has(item.ID) {
+func (r *replicator) AwaitPredecessors(item *Item, retry func()) bool {
+	index := slices.IndexFunc(item.Predecessors, func(id string) bool { return !r.copies.Has(id) && !r.receipts.Has(id) })
+	if index < 0 || r.copies.Has(item.ID) {
 		return false
 	}
-	m.countEvent("custody_parked")
-	p, sizeBytes := &m.parking, int(getChargeBytes(item, len(item.Body)))
+	r.countEvent("custody_parked")
+	p, sizeBytes := &r.parking, int(getChargeBytes(item, len(item.Body)))
 	if p.totalBytes+sizeBytes <= maxParkedBytes {
 		parked := p.byPredecessor.Get(item.Predecessors[index])
 		if parked == nil {
-			parked = &parkedItems{expiresAt: m.getNow() + parkingTimeout}
+			parked = &parkedItems{expiresAt: r.getNow() + parkingTimeout}
 			p.byPredecessor.Set(item.Predecessors[index], parked)
 		}
 		parked.callbacks, parked.sizeBytes = append(parked.callbacks, retry), parked.sizeBytes+sizeBytes
@@ -47,26 +47,26 @@ func (m *Manager) AwaitPredecessors(item *Item, retry func()) bool {
 	return true
 }
 
-// resume retries the items that wait for the item id.
-func (p *parking) resume(id string) {
+// resumeSuccessors retries the items that wait for the item id.
+func (p *parking) resumeSuccessors(id string) {
 	if parked := p.byPredecessor.Get(id); parked != nil {
-		p.remove(id, parked)
+		p.removeItems(id, parked)
 		for _, retry := range parked.callbacks {
 			retry()
 		}
 	}
 }
 
-func (p *parking) expire(now time.Duration) {
+func (p *parking) removeExpired(now time.Duration) {
 	for id, parked := range p.byPredecessor.All() {
 		if parked.expiresAt > now {
 			return
 		}
-		p.remove(id, parked)
+		p.removeItems(id, parked)
 	}
 }
 
-func (p *parking) remove(id string, parked *parkedItems) {
+func (p *parking) removeItems(id string, parked *parkedItems) {
 	p.byPredecessor.Delete(id)
 	p.totalBytes -= parked.sizeBytes
 }
@@ -81,8 +81,8 @@ func (c *Copy) IsRecovered() bool { return c.isRecovered }
 
 // AddPredecessor makes c follow the item id in offers and repairs, if that one is provisional here. The
 // owner calls it for a recovered copy, whose Item.Predecessors are lost.
-func (m *Manager) AddPredecessor(c *Copy, id string) {
-	if predecessor := m.copies.Get(id); predecessor.isProvisional() && len(c.predecessors) < MaxPredecessors && !slices.Contains(c.predecessors, predecessor) {
+func (t *copyTable) AddPredecessor(c *Copy, id string) {
+	if predecessor := t.copies.Get(id); predecessor.isProvisional() && len(c.predecessors) < MaxPredecessors && !slices.Contains(c.predecessors, predecessor) {
 		c.predecessors = append(c.predecessors, predecessor)
 	}
 }

@@ -1,22 +1,20 @@
 package custody
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// Failure detection counts unanswered pings instead of elapsed time, so a drone that was itself paused does
-// not conclude that its partners died. A partner whose link is busy is alive, and is not pinged, unless
-// that link is so slow that late packets of a dead drone would look the same.
+// The link layer's failure detector says whether a partner is a live neighbor. Pings cover what it cannot
+// know: whether a lost neighbor is alive behind a relay, and whether a live one that has long been silent here
+// still answers. They are counted instead of timed, so a drone that was itself paused suspects nobody.
 const (
-	// When every copy is confirmed, the first ping follows a silence of idlePingDelay, or of linkedPingDelay
-	// while the link layer watches the partner.
+	// When every copy is confirmed, the first ping follows a silence of idlePingDelay, or of alivePingDelay
+	// for a live neighbor.
 	idlePingDelay   = 400 * time.Millisecond
-	linkedPingDelay = 1200 * time.Millisecond
+	alivePingDelay  = 1200 * time.Millisecond
 	minPingInterval = 60 * time.Millisecond
 	// suspectPingCount replaces a partner that has not yet confirmed a copy (about 250 ms on fast links).
 	suspectPingCount = 4
@@ -47,20 +45,11 @@ type partner struct {
 	flushAt  time.Duration
 }
 
-func (m *Manager) getPartner(id mesh.NodeID) *partner {
-	p := m.partners.Get(id)
-	if p == nil {
-		p = &partner{Peer: mesh.Peer{ID: id}, refusedUntil: m.getNow()}
-		m.partners.Set(id, p)
-	}
-	if p.copyCount == 0 {
-		p.contactAt = m.getNow()
-	}
-	return p
-}
+// partnerMonitor finds the partners that have died or restarted.
+type partnerMonitor struct{ *copyTable }
 
 // observePeer notes a datagram from origin. A new incarnation voids every confirmation of the previous one.
-func (m *Manager) observePeer(origin mesh.Peer) {
+func (m *partnerMonitor) observePeer(origin mesh.Peer) {
 	p := m.partners.Get(origin.ID)
 	if p == nil {
 		return
@@ -77,7 +66,7 @@ func (m *Manager) observePeer(origin mesh.Peer) {
 	}
 }
 
-func (m *Manager) handlePong(origin mesh.NodeID, pingedAt time.Duration) {
+func (m *partnerMonitor) handlePong(origin mesh.NodeID, pingedAt time.Duration) {
 	if p, now := m.partners.Get(origin), m.getNow(); p != nil && pingedAt <= now && now-pingedAt < maxProofAge {
 		m.config.Environment.RecordSuccess(false)
 		m.config.Environment.GetRepairBudget().RecordSuccess(p.missedPings > 1)
@@ -85,12 +74,12 @@ func (m *Manager) handlePong(origin mesh.NodeID, pingedAt time.Duration) {
 	}
 }
 
-func (m *Manager) recordProofOfLife(p *partner, aliveAt time.Duration) {
+func (m *partnerMonitor) recordProofOfLife(p *partner, aliveAt time.Duration) {
 	p.missedPings, p.contactAt, p.trustedUntil = 0, m.getNow(), max(p.trustedUntil, aliveAt+maxProofAge)
 }
 
 // reconcilePartner withdraws all confirmations of p and asks it about each copy.
-func (m *Manager) reconcilePartner(p *partner) {
+func (m *partnerMonitor) reconcilePartner(p *partner) {
 	for _, c := range m.copies.All() {
 		if c.partner == p {
 			m.markUnconfirmed(c, 0)
@@ -99,7 +88,7 @@ func (m *Manager) reconcilePartner(p *partner) {
 	}
 }
 
-func (m *Manager) monitorPartners(now time.Duration) {
+func (m *partnerMonitor) monitorPartners(now time.Duration) {
 	for id, p := range m.partners.All() {
 		if now >= p.flushAt {
 			m.flushDeferred(p)
@@ -113,31 +102,30 @@ func (m *Manager) monitorPartners(now time.Duration) {
 	}
 }
 
-func (m *Manager) checkLiveness(p *partner, now time.Duration) {
-	silence := now - p.contactAt
-	if silence < minPingInterval {
+func (m *partnerMonitor) checkLiveness(p *partner, now time.Duration) {
+	if now-p.contactAt < minPingInterval {
 		return
 	}
-	interval, idleDelay := time.Duration(0), idlePingDelay
-	switch link, isLinked := m.config.Network.GetLink(p.ID); {
+	link, isLinked := m.config.Network.GetLink(p.ID)
+	isAlive := m.config.Network.MonitorNeighbor(mesh.Peer{ID: p.ID}, idlePingDelay) == mesh.LivenessAlive
+	interval, idleDelay := link.Timeout, idlePingDelay
+	switch {
 	case !isLinked:
 		interval = m.getRelayedRoundTrip() / 3
-	case link.IsBusy && link.Timeout < maxProofAge || link.Peer != p.Peer && p.Incarnation != 0:
+	// Congestion explains the silence, unless the link is so slow that a dead drone's late packets look the same.
+	case isAlive && link.IsBusy && link.Timeout < maxProofAge, link.Peer != p.Peer && p.Incarnation != 0:
 		m.observePeer(link.Peer)
 		return
-	case p.missedPings == 0 && !link.IsSuspect:
-		interval, idleDelay = link.Timeout+queryMinInterval, linkedPingDelay // most uploads end before that
-	default:
-		interval, idleDelay = link.Timeout, linkedPingDelay
+	case isAlive && p.missedPings == 0:
+		interval, idleDelay = link.Timeout+queryMinInterval, alivePingDelay // most uploads end before that
 	}
 	interval = min(max(interval, minPingInterval), idlePingDelay)
-	if p.missedPings >= suspectPingCount {
+	if p.missedPings >= deadPingCount || p.missedPings == 0 && !p.isAwaited {
+		interval = idleDelay
+	} else if p.missedPings >= suspectPingCount {
 		interval = max(interval*3/4, slowPingInterval)
 	}
-	if p.missedPings >= deadPingCount || p.missedPings == 0 && !p.isAwaited {
-		interval = max(interval, idleDelay)
-	}
-	if silence < interval {
+	if now < p.contactAt+interval {
 		m.config.Environment.WakeBy(p.contactAt + interval)
 		return
 	}
@@ -153,69 +141,4 @@ func (m *Manager) checkLiveness(p *partner, now time.Duration) {
 		p.trustedUntil = 0 // This happens once, so a late confirmation would never be withdrawn.
 		m.reconcilePartner(p)
 	}
-}
-
-// getRelayedRoundTrip estimates the round trip to a drone that is no longer a neighbor.
-func (m *Manager) getRelayedRoundTrip() (roundTrip time.Duration) {
-	const hopCount = 3
-	links := m.config.Network.GetDroneLinks()
-	for _, link := range links {
-		roundTrip += hopCount * link.RoundTrip / time.Duration(len(links))
-	}
-	return min(roundTrip, maxRelayedRoundTrip)
-}
-
-const (
-	// partnerHorizon is how long the link to a new partner should last.
-	partnerHorizon = 5 * time.Second
-	// choiceLifetime is how long new items reuse one choice of partner.
-	choiceLifetime = 250 * time.Millisecond
-)
-
-// partnerChoice is the latest result of choosePartner for a new item.
-type partnerChoice struct {
-	id        mesh.NodeID
-	expiresAt time.Duration
-}
-
-// chooseFirstPartner returns the partner for a new item, or 0.
-func (m *Manager) chooseFirstPartner(item *Item) mesh.NodeID {
-	for _, id := range item.Predecessors {
-		if predecessor := m.copies.Get(id); predecessor.isProvisional() {
-			return predecessor.partner.ID // no other drone would take the item
-		}
-	}
-	link, isLinked := m.config.Network.GetLink(m.preferred.id)
-	if now := m.getNow(); !isLinked || now >= m.preferred.expiresAt || m.getPenalty(&link) > 0 {
-		m.preferred = partnerChoice{m.choosePartner(nil), now + choiceLifetime}
-	}
-	return m.preferred.id
-}
-
-// choosePartner returns the responsive neighbor with the most durable link, or 0.
-func (m *Manager) choosePartner(excluded []mesh.NodeID) mesh.NodeID {
-	best, bestScore := mesh.NodeID(0), math.Inf(-1)
-	for _, link := range m.config.Network.GetDroneLinks() {
-		id := link.Peer.ID
-		if slices.Contains(excluded, id) {
-			continue
-		}
-		if score := m.config.Network.PredictSurvival(id, partnerHorizon)*(1-link.Loss) - m.getPenalty(&link); score > bestScore {
-			best, bestScore = id, score
-		}
-	}
-	return best
-}
-
-// getPenalty returns how much less likely than its link suggests a neighbor is to sync a copy soon.
-func (m *Manager) getPenalty(link *mesh.Link) float64 {
-	switch known := m.partners.Get(link.Peer.ID); {
-	case known != nil && known.missedPings >= suspectPingCount:
-		return math.Inf(1)
-	case link.IsSuspect || known != nil && m.getNow() < known.refusedUntil:
-		return 1
-	case link.IsBusy:
-		return 0.25
-	}
-	return 0
 }

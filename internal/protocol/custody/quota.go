@@ -1,6 +1,9 @@
 package custody
 
-import "github.com/vuhara/swarmnet/internal/base/mesh"
+import (
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/store"
+)
 
 // copyOverheadBytes approximates the memory of a copy's bookkeeping, here and in its owner.
 const copyOverheadBytes = 768
@@ -61,33 +64,42 @@ func getChargeBytes(item *Item, bodyBytes int) int64 {
 	return int64(copyOverheadBytes + len(item.Header) + bodyBytes)
 }
 
-func (m *Manager) getUsage(item *Item) *usage {
+// quotas decides which items a drone has space for.
+type quotas struct {
+	store store.Store
+	usage usage
+	// attachmentUsage has a capacity of its own, so that pictures never take the space of jobs and messages.
+	attachmentUsage usage
+	isDraining      bool
+}
+
+func (q *quotas) getUsage(item *Item) *usage {
 	if item.Protocol == mesh.ProtocolAttachment {
-		return &m.attachmentUsage
+		return &q.attachmentUsage
 	}
-	return &m.usage
+	return &q.usage
 }
 
 // getStoreFreeBytes returns the disk space that item may use. Attachments leave as much free as they hold.
-func (m *Manager) getStoreFreeBytes(item *Item) int64 {
+func (q *quotas) getStoreFreeBytes(item *Item) int64 {
 	if item.Protocol == mesh.ProtocolAttachment {
-		return m.config.Store.GetFreeBytes() - m.attachmentUsage.totalBytes
+		return q.store.GetFreeBytes() - q.attachmentUsage.totalBytes
 	}
-	return m.config.Store.GetFreeBytes()
+	return q.store.GetFreeBytes()
 }
 
 // GetFreeBytes returns the capacity that is left for new jobs and messages.
-func (m *Manager) GetFreeBytes() int64 {
-	if m.isDraining {
+func (q *quotas) GetFreeBytes() int64 {
+	if q.isDraining {
 		return 0
 	}
-	return max(0, min(m.usage.getFreeBytes(12), m.config.Store.GetFreeBytes()))
+	return max(0, min(q.usage.getFreeBytes(12), q.store.GetFreeBytes()))
 }
 
 // CheckAdmission returns the reason why Add would refuse a new item with a body of bodyBytes, or nil.
-func (m *Manager) CheckAdmission(item *Item, bodyBytes int) error {
-	charged := m.getUsage(item)
-	freeBytes := min(charged.getFreeBytes(12), m.getStoreFreeBytes(item))
+func (q *quotas) CheckAdmission(item *Item, bodyBytes int) error {
+	charged := q.getUsage(item)
+	freeBytes := min(charged.getFreeBytes(12), q.getStoreFreeBytes(item))
 	if item.IsUrgent {
 		// The store has a reserve of its own. A write that exceeds it is refused later.
 		if freeBytes = charged.getFreeBytes(13); bodyBytes <= smallItemBytes {
@@ -95,7 +107,7 @@ func (m *Manager) CheckAdmission(item *Item, bodyBytes int) error {
 		}
 	}
 	switch {
-	case m.isDraining:
+	case q.isDraining:
 		return ErrDraining
 	case getChargeBytes(item, bodyBytes) > freeBytes:
 		return ErrFull
@@ -106,10 +118,10 @@ func (m *Manager) CheckAdmission(item *Item, bodyBytes int) error {
 }
 
 // canAcceptOffer applies the quotas to a new item and only the capacity to a repair.
-func (m *Manager) canAcceptOffer(offered *offer) bool {
+func (q *quotas) canAcceptOffer(offered *offer) bool {
 	if !offered.isRepair {
-		return m.CheckAdmission(&offered.Item, offered.sizeBytes) == nil
+		return q.CheckAdmission(&offered.Item, offered.sizeBytes) == nil
 	}
-	freeBytes := min(m.getUsage(&offered.Item).getFreeBytes(16), m.getStoreFreeBytes(&offered.Item))
-	return !m.isDraining && getChargeBytes(&offered.Item, offered.sizeBytes) <= freeBytes
+	freeBytes := min(q.getUsage(&offered.Item).getFreeBytes(16), q.getStoreFreeBytes(&offered.Item))
+	return !q.isDraining && getChargeBytes(&offered.Item, offered.sizeBytes) <= freeBytes
 }

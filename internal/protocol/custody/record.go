@@ -42,7 +42,7 @@ func newPieceWrite(id string, body []byte, index int) store.Operation {
 
 // streamPieces writes what has arrived of a job's input. The pieces share the syncs of other writes, so the
 // sync that a result waits for has few bytes left.
-func (m *Manager) streamPieces(c *Copy) {
+func (s *copyStore) streamPieces(c *Copy) {
 	pieces := &c.pieces
 	if c.IsComplete() || c.Protocol != mesh.ProtocolJob || pieces.hasRecord || pieces.isRefused {
 		return
@@ -50,7 +50,7 @@ func (m *Manager) streamPieces(c *Copy) {
 	for body, finalBytes := c.GetPrefix(); pieces.streamedCount < finalBytes/pieceBytes; pieces.streamedCount++ {
 		operation := newPieceWrite(c.ID, body, pieces.streamedCount)
 		operation.IsLazy = true
-		m.config.Store.Write(func(err error) { pieces.isRefused = pieces.isRefused || err != nil }, operation)
+		s.config.Store.Write(func(err error) { pieces.isRefused = pieces.isRefused || err != nil }, operation)
 	}
 	pieces.count = max(pieces.count, pieces.streamedCount)
 }
@@ -86,39 +86,39 @@ func (c *Copy) appendPieceDeletions(operations []store.Operation, firstIndex int
 
 // recoverCopies loads the store once. Recovered copies are unconfirmed until their partner answers, which
 // also sends a lost copy again.
-func (m *Manager) recoverCopies() {
-	if m.isRecovered {
+func (s *copyStore) recoverCopies() {
+	if s.isRecovered {
 		return
 	}
-	m.isRecovered, m.writeAt = true, m.getNow()
+	s.isRecovered, s.writeAt = true, s.getNow()
 	unusedPieces := map[string][]byte{}
-	for piece, err := range m.config.Store.Read(store.KeyRange{Prefix: piecePrefix, IsResidentOnly: true}) {
+	for piece, err := range s.config.Store.Read(store.KeyRange{Prefix: piecePrefix, IsResidentOnly: true}) {
 		if err != nil {
 			piece.Value = nil
 		}
 		unusedPieces[piece.Key] = piece.Value
 	}
-	for record, err := range m.config.Store.Read(store.KeyRange{Prefix: keyPrefix, IsResidentOnly: true}) {
+	for record, err := range s.config.Store.Read(store.KeyRange{Prefix: keyPrefix, IsResidentOnly: true}) {
 		if err == nil {
-			err = m.recoverCopy(record.Value, unusedPieces)
+			err = s.recoverCopy(record.Value, unusedPieces)
 		}
 		if errors.Is(err, store.ErrCorrupt) {
-			m.countEvent("custody_lost_copies")
-			m.config.Store.Write(nil, store.Operation{Key: record.Key, Delete: true})
+			s.countEvent("custody_lost_copies")
+			s.config.Store.Write(nil, store.Operation{Key: record.Key, Delete: true})
 		} else if err != nil {
-			m.config.Environment.Logger.Error("custody record is unreadable and stays on disk", "key", record.Key, "error", err)
+			s.config.Environment.Logger.Error("custody record is unreadable and stays on disk", "key", record.Key, "error", err)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(unusedPieces)) {
-		m.config.Store.Write(nil, store.Operation{Key: key, Delete: true})
+		s.config.Store.Write(nil, store.Operation{Key: key, Delete: true})
 	}
-	for _, c := range m.copies.All() {
-		m.owners[c.Protocol].HandleCopy(c)
+	for _, c := range s.copies.All() {
+		s.owners[c.Protocol].HandleCopy(c)
 	}
 }
 
 // recoverCopy registers the copy of record, and removes its pieces from unusedPieces.
-func (m *Manager) recoverCopy(record []byte, unusedPieces map[string][]byte) error {
+func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) error {
 	reader, pieceCount := wire.NewReader(record), 0
 	storedPairing := pairing(reader.Uint())
 	if storedPairing == 0 {
@@ -139,13 +139,13 @@ func (m *Manager) recoverCopy(record []byte, unusedPieces map[string][]byte) err
 	if pieceCount > 0 {
 		item.Body = slices.Concat(append(parts, item.Body)...)
 	}
-	if reader.Err() != nil || m.owners[item.Protocol] == nil {
+	if reader.Err() != nil || s.owners[item.Protocol] == nil {
 		return errors.New("the envelope is malformed or its protocol has no owner")
 	}
-	c := m.createCopy(item, len(item.Body))
+	c := s.createCopy(item, len(item.Body))
 	c.bodyState, c.isOnDisk, c.wasConfirmed, c.isRecovered = bodySynced, true, true, true
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
-	m.setPartner(c, partnerID, storedPairing)
-	m.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
+	s.setPartner(c, partnerID, storedPairing)
+	s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
 	return nil
 }

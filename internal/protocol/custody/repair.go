@@ -41,61 +41,41 @@ const (
 	handOverMinAge = time.Second
 )
 
-// Tick monitors partners and repairs copies.
-func (m *Manager) Tick() {
-	m.writeIfDue()
-	now := m.getNow()
-	if now < m.scanAt && m.isRecovered {
+// repairer queries partners, and replaces those that do not confirm their copies.
+type repairer struct {
+	*copyStore
+	monitor          *partnerMonitor
+	chooser          *partnerChooser
+	scanAt, verifyAt time.Duration
+}
+
+// scanCopies advances the unsettled copies and the partners' timers, at most once in scanInterval.
+func (r *repairer) scanCopies(now time.Duration) {
+	if now < r.scanAt && r.isRecovered {
 		return
 	}
-	m.scanAt = now + scanInterval
-	m.recoverCopies()
-	m.parking.expire(now)
+	r.scanAt = now + scanInterval
+	r.recoverCopies()
 	actionCount := 0
-	for _, c := range m.unsettled.All() {
-		m.streamPieces(c)
+	for _, c := range r.unsettled.All() {
+		r.streamPieces(c)
 		if c.Class != mesh.ClassMessage || now-c.pairedAt > 2*maxDeferral {
 			c.partner.isAwaited = true
 		}
-		if m.repairCopy(c, now) {
+		if r.repairCopy(c, now) {
 			if actionCount++; actionCount == maxActionsPerScan {
 				break
 			}
 		}
 	}
 	if actionCount > 0 {
-		m.config.Environment.WakeBy(m.scanAt)
+		r.config.Environment.WakeBy(r.scanAt)
 	}
-	m.monitorPartners(now)
-	if now >= m.verifyAt {
-		m.verifyAt = now + verifyMinInterval/4
-		m.verifyCopies(now)
+	r.monitor.monitorPartners(now)
+	if now >= r.verifyAt {
+		r.verifyAt = now + verifyMinInterval/4
+		r.verifyCopies(now)
 	}
-}
-
-// getConfirmationDelay returns the time within which a healthy partner confirms an offer of c.
-func (m *Manager) getConfirmationDelay(c *Copy) time.Duration {
-	delay := 2 * m.config.Store.GetSyncDelay()
-	if link, isLinked := m.config.Network.GetLink(c.partner.ID); isLinked {
-		delay += link.Timeout + 2*link.QueueDelay + link.GetAirtime(min(len(c.Body), maxInlineBytes))
-	} else {
-		delay += 2 * m.getRelayedRoundTrip()
-	}
-	if c.Class == mesh.ClassMessage {
-		delay += 2*maxDeferral + writeInterval
-	}
-	return min(max(delay, queryMinInterval), maxConfirmationDelay)
-}
-
-// requestPartner schedules a new pairing for c. isRejected excludes the current partner from it.
-func (m *Manager) requestPartner(c *Copy, isRejected bool) {
-	if isRejected && !slices.Contains(c.rejected, c.partner.ID) {
-		c.rejected, c.partner.refusedUntil = append(c.rejected, c.partner.ID), m.getNow()+partnerRetention
-	}
-	m.markUnconfirmed(c, 0)
-	c.partnerState = partnerNeeded
-	// A secondary may learn of the confirmation after the primary has acknowledged the item, or never.
-	c.isDegraded = c.isDegraded || c.wasConfirmed || c.partner.missedPings >= suspectPingCount
 }
 
 // getRetryClass gives the reserve of the repair budget to the first copy of each sequence, whatever its class.
@@ -112,14 +92,6 @@ func (c *Copy) getRetryClass() mesh.Class {
 
 func (c *Copy) needsRepair() bool { return c.isDegraded || c.isRecovered }
 
-// getBudget returns the budget that the queries and repairs of c spend.
-func (m *Manager) getBudget(c *Copy) mesh.RetryBudget {
-	if c.needsRepair() {
-		return m.config.Environment.GetRepairBudget()
-	}
-	return m.config.Environment.GetRetryBudget()
-}
-
 // isAbandoned reports whether the incomplete body of c will not arrive.
 func (c *Copy) isAbandoned(now time.Duration) bool {
 	if missingBytes := c.blob.GetMissingBytes(); missingBytes != c.missingBytes {
@@ -130,18 +102,18 @@ func (c *Copy) isAbandoned(now time.Duration) bool {
 }
 
 // repairCopy advances one unsettled copy and reports whether it sent anything.
-func (m *Manager) repairCopy(c *Copy, now time.Duration) bool {
+func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	if !c.IsComplete() && c.isAbandoned(now) {
-		m.countEvent("custody_reservations_expired")
-		m.dropCopy(c, nil)
+		r.countEvent("custody_reservations_expired")
+		r.dropCopy(c, nil)
 		return false
 	}
-	if c.partnerState == partnerAwaited && m.isPartnerFailing(c, now) {
-		m.requestPartner(c, true)
+	if c.partnerState == partnerAwaited && r.isPartnerFailing(c, now) {
+		r.requestPartner(c, true)
 	}
 	if c.isOfferDue && c.partnerState == partnerAwaited && c.partner.missedPings < suspectPingCount {
-		if _, isLinked := m.config.Network.GetLink(c.partner.ID); isLinked && m.config.Network.GetBacklog(c.partner.ID, c.Class) <= 2*maxRepairBacklogBytes {
-			m.sendOffer(c)
+		if _, isLinked := r.config.Network.GetLink(c.partner.ID); isLinked && r.config.Network.GetBacklog(c.partner.ID, c.Class) <= 2*maxRepairBacklogBytes {
+			r.sendOffer(c)
 			return true
 		}
 	}
@@ -150,38 +122,38 @@ func (m *Manager) repairCopy(c *Copy, now time.Duration) bool {
 		if c.predecessors[index].partner == c.partner {
 			c.queryAt = max(c.queryAt, now+queryMinInterval)
 		} else if c.IsPrimary() {
-			m.requestPartner(c, false)
+			r.requestPartner(c, false)
 		}
 	}
 	// A query would be answered "absent" at once, and take the turn of the predecessor's repair.
 	if c.partnerState == partnerNeeded && slices.ContainsFunc(c.predecessors, (*Copy).isAwaitingRepair) {
 		return false
 	}
-	if now < c.queryAt || m.getBudget(c).GetRetryDelay(c.getRetryClass()) > 0 {
+	if now < c.queryAt || r.getBudget(c).GetRetryDelay(c.getRetryClass()) > 0 {
 		return false
 	}
-	c.queryAt = now + max(min((now-c.pairedAt)/2, queryMaxInterval), m.getConfirmationDelay(c))
+	c.queryAt = now + max(min((now-c.pairedAt)/2, queryMaxInterval), r.getConfirmationDelay(c))
 	if c.bodyState == bodyWriteFailed {
-		m.writeCopies(c)
+		r.writeCopies(c)
 	}
 	// A secondary with a partial body has no other source for the rest, so it waits or expires.
-	if c.partnerState == partnerNeeded && (c.IsComplete() || c.IsPrimary()) && m.replacePartner(c) {
-		c.isRetried = m.getBudget(c).TryRetry(c.getRetryClass())
+	if c.partnerState == partnerNeeded && (c.IsComplete() || c.IsPrimary()) && r.chooser.replacePartner(c) {
+		c.isRetried = r.getBudget(c).TryRetry(c.getRetryClass())
 		return true
 	}
 	if c.partner.missedPings >= suspectPingCount {
 		return false // the pings will show when it answers again
 	}
-	if !c.IsComplete() && !m.isDraining && (!c.IsPrimary() || c.answeredAt > c.pairedAt) {
+	if !c.IsComplete() && !r.isDraining && (!c.IsPrimary() || c.answeredAt > c.pairedAt) {
 		return false // the offer has arrived, and no confirmation can precede the body
 	}
-	c.isRetried = m.getBudget(c).TryRetry(c.getRetryClass())
-	m.countEvent("custody_queries")
+	c.isRetried = r.getBudget(c).TryRetry(c.getRetryClass())
+	r.countEvent("custody_queries")
 	flags := flagQuery
-	if m.isDraining {
+	if r.isDraining {
 		flags |= flagLeaving
 	}
-	m.sendState(c.partner.ID, c, flags)
+	r.sendState(c.partner.ID, c, flags)
 	return true
 }
 
@@ -190,7 +162,7 @@ func (c *Copy) isAwaitingRepair() bool {
 	return c.isProvisional() && (c.partnerState == partnerNeeded || c.partner.missedPings >= suspectPingCount)
 }
 
-func (m *Manager) isPartnerFailing(c *Copy, now time.Duration) bool {
+func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
 	pingLimit, timeout := suspectPingCount, confirmTimeout
 	if c.wasConfirmed && !c.IsPrimary() {
 		// An established secondary gives its partner more time, so both rarely repair at once.
@@ -198,41 +170,19 @@ func (m *Manager) isPartnerFailing(c *Copy, now time.Duration) bool {
 	} else if c.outgoing != nil && !c.outgoing.IsDelivered() {
 		c.pairedAt = max(c.pairedAt, c.outgoing.GetHeardAt())
 	}
-	if c.partner.missedPings >= suspectPingCount {
-		if link, isLinked := m.config.Network.GetLink(c.partner.ID); isLinked && link.IsBusy {
-			pingLimit = deadPingCount
-		}
-	}
 	if c.answeredAt <= c.pairedAt {
 		timeout = busyFactor * confirmTimeout
 	}
 	return c.partner.missedPings >= pingLimit || c.IsComplete() && now-c.pairedAt > timeout
 }
 
-func (m *Manager) replacePartner(c *Copy) bool {
-	partnerID := m.choosePartner(c.rejected)
-	if index := slices.IndexFunc(c.predecessors, (*Copy).isProvisional); index >= 0 {
-		partnerID = c.predecessors[index].partner.ID // no other drone would take the item
-	}
-	if partnerID == 0 {
-		c.rejected = nil
-		return false
-	}
-	if m.config.Network.GetBacklog(partnerID, c.Class) > maxRepairBacklogBytes {
-		return false
-	}
-	m.countEvent("custody_repairs")
-	m.pairWith(c, partnerID)
-	return true
-}
-
-func (m *Manager) verifyCopies(now time.Duration) {
+func (r *repairer) verifyCopies(now time.Duration) {
 	budget := 4 * maxActionsPerScan
-	for _, c := range m.copies.All() {
-		if c.IsConfirmed() && now >= c.queryAt && !m.isDraining {
+	for _, c := range r.copies.All() {
+		if c.IsConfirmed() && now >= c.queryAt && !r.isDraining {
 			c.queryAt = now + min(max(now-c.createdAt, verifyMinInterval), verifyMaxInterval)
 			c.closeIncoming()
-			m.sendLazily(c, c.describe(c.partner.ID, flagQuery).appendTo(m.scratch[:0]))
+			r.sendLazily(c, c.getState(c.partner.ID, flagQuery).appendTo(r.scratch[:0]))
 			if budget--; budget == 0 {
 				return
 			}

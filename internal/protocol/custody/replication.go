@@ -1,191 +1,186 @@
 package custody
 
 import (
-	"time"
-
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// pairWith makes partnerID the partner under a new, higher pairing and sends it the item.
-func (m *Manager) pairWith(c *Copy, partnerID mesh.NodeID) {
-	m.setPartner(c, partnerID, c.pairing.getSuccessor(c.self))
-	m.sendOffer(c)
+// replicator answers the records of other drones.
+type replicator struct {
+	*copyStore
+	monitor *partnerMonitor
+	chooser *partnerChooser
+	parking parking
 }
 
-func (m *Manager) setPartner(c *Copy, partnerID mesh.NodeID, newPairing pairing) {
-	if c.partner != nil {
-		c.partner.copyCount--
-		if c.partner.ID != partnerID {
-			c.previousPartner = c.partner.ID
-			c.outgoing.Close()
-		}
-	}
-	c.partner, c.pairing, c.partnerState = m.getPartner(partnerID), newPairing, partnerAwaited
-	c.partner.copyCount++
-	m.markUnconfirmed(c, m.getConfirmationDelay(c))
-}
-
-// markUnconfirmed withdraws the partner's confirmation and schedules a query after queryDelay.
-func (m *Manager) markUnconfirmed(c *Copy, queryDelay time.Duration) {
-	if c.partnerState == partnerSynced {
-		c.partnerState = partnerAwaited
-	}
-	c.pairedAt = m.getNow()
-	c.queryAt = c.pairedAt + queryDelay
-	m.unsettled.Set(c.ID, c)
-}
-
-// announceConfirmation is called when either drone's sync becomes known.
-func (m *Manager) announceConfirmation(c *Copy) {
-	if !c.IsConfirmed() {
+func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
+	if !origin.ID.IsDrone() {
 		return
 	}
-	m.getBudget(c).RecordSuccess(false)
-	c.isDegraded = false
-	c.wasConfirmed, c.isRecovered, c.rejected, c.predecessors, c.Predecessors = true, false, nil, nil, nil
-	c.outgoing.Close()
-	c.outgoing = nil
-	if !m.isDraining {
-		m.unsettled.Delete(c.ID)
-		c.queryAt = m.getNow() + verifyMinInterval
+	r.recoverCopies()
+	r.monitor.observePeer(origin)
+	reader := wire.NewReader(payload)
+	for reader.More() {
+		r.handleRecord(origin, reader)
 	}
-	if c.previousPartner != 0 && c.previousPartner != c.partner.ID {
-		m.sendState(c.previousPartner, c, 0)
+	if reader.Err() != nil {
+		r.countEvent("custody_malformed")
 	}
-	c.previousPartner = 0
-	m.owners[c.Protocol].HandleConfirmed(c)
 }
 
-func (m *Manager) handleOffer(origin mesh.Peer, offered *offer) {
-	c := m.copies.Get(offered.ID)
+func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
+	switch reader.Byte() {
+	case typeOffer:
+		if offered := readOffer(reader); reader.Err() == nil && r.owners[offered.Protocol] != nil {
+			r.handleOffer(origin, &offered)
+		}
+	case typeState:
+		if received := readState(reader); reader.Err() == nil {
+			r.handleState(origin.ID, received)
+		}
+	case typeRelease:
+		if id, receipt := reader.Text(), reader.Bytes(); reader.Err() == nil {
+			r.handleRelease(id, receipt)
+		}
+	case typePing:
+		r.sendDatagram(origin.ID, mesh.ClassControl, r.scratch[:0].Byte(typePong).Duration(reader.Duration()))
+	case typePong:
+		r.monitor.handlePong(origin.ID, reader.Duration())
+	default:
+		reader.Fail()
+	}
+}
+
+func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
+	c := r.copies.Get(offered.ID)
 	hasNewBody, isStreamed := c == nil || offered.Revision > c.Revision, offered.source != bodyInline
 	switch {
-	case c == nil && m.receipts.Has(offered.ID):
-		m.sendRelease(origin.ID, offered.Class, offered.ID, m.receipts.Get(offered.ID))
+	case c == nil && r.receipts.Has(offered.ID):
+		r.sendRelease(origin.ID, offered.Class, offered.ID, r.receipts.Get(offered.ID))
 		return
-	case c == nil && m.AwaitPredecessors(&offered.Item, func() { m.handleOffer(origin, offered) }):
+	case c == nil && r.AwaitPredecessors(&offered.Item, func() { r.handleOffer(origin, offered) }):
 		return
-	case c == nil && !m.canAcceptOffer(offered), c != nil && m.isDraining && origin.ID != c.partner.ID:
-		m.countEvent("custody_offers_refused")
-		m.sendRefusal(origin.ID, &offered.Item, offered.pairing)
+	case c == nil && !r.canAcceptOffer(offered), c != nil && r.isDraining && origin.ID != c.partner.ID:
+		r.countEvent("custody_offers_refused")
+		r.sendRefusal(origin.ID, &offered.Item, offered.pairing)
 		return
 	case c == nil:
-		c = m.createCopy(offered.Item, offered.sizeBytes)
+		c = r.createCopy(offered.Item, offered.sizeBytes)
 	case offered.pairing < c.pairing:
-		m.sendState(origin.ID, c, flagAnswer)
+		r.sendState(origin.ID, c, flagAnswer)
 		return
 	case hasNewBody:
-		m.replaceItem(c, offered.Item, offered.sizeBytes)
+		r.replaceItem(c, offered.Item, offered.sizeBytes)
 	case !c.IsComplete() && !isStreamed && offered.Revision == c.Revision:
-		m.replaceItem(c, offered.Item, offered.sizeBytes)
+		r.replaceItem(c, offered.Item, offered.sizeBytes)
 		hasNewBody = true
 	}
 	if c.partner == nil || offered.pairing != c.pairing || origin.ID != c.partner.ID {
-		m.setPartner(c, origin.ID, offered.pairing)
-		m.observePeer(origin)
+		r.setPartner(c, origin.ID, offered.pairing)
+		r.monitor.observePeer(origin)
 	}
 	c.wasConfirmed = c.wasConfirmed || offered.isRepair
 	if isStreamed && hasNewBody {
-		m.reserveBody(c, offered.sizeBytes)
+		r.reserveBody(c, offered.sizeBytes)
 	}
 	if isStreamed && offered.Revision == c.Revision {
 		source := origin.ID
 		if offered.source == bodyFromOrigin {
 			source = c.Origin
 		}
-		m.acceptStream(c, source, offered.stream)
+		r.acceptStream(c, source, offered.stream)
 	}
-	m.updatePartnerSync(c, offered.Revision, offered.isSynced)
+	r.updatePartnerSync(c, offered.Revision, offered.isSynced)
 	switch {
 	case c.isRemoved():
 	case offered.Revision < c.Revision:
-		m.sendOffer(c)
+		r.sendOffer(c)
 	case !hasNewBody:
-		m.sendState(origin.ID, c, 0)
+		r.sendState(origin.ID, c, 0)
 	case isStreamed:
-		m.announceReservation(c)
+		r.announceReservation(c)
 	default:
-		m.completeCopy(c)
+		r.completeCopy(c)
 	}
-	m.parking.resume(c.ID)
+	r.parking.resumeSuccessors(c.ID)
 }
 
-func (m *Manager) updatePartnerSync(c *Copy, revision uint64, isSynced bool) {
-	if isSynced && revision >= c.Revision && c.partnerState != partnerSynced && m.getNow() < c.partner.trustedUntil {
+func (r *replicator) updatePartnerSync(c *Copy, revision uint64, isSynced bool) {
+	if isSynced && revision >= c.Revision && c.partnerState != partnerSynced && r.getNow() < c.partner.trustedUntil {
 		c.partnerState = partnerSynced
-		m.announceConfirmation(c)
+		r.announceConfirmation(c)
 	}
 }
 
-func (m *Manager) handleState(origin mesh.NodeID, received state) {
-	c := m.copies.Get(received.id)
+func (r *replicator) handleState(origin mesh.NodeID, received state) {
+	c := r.copies.Get(received.id)
 	if received.flags&flagQuery != 0 {
 		switch {
 		case c != nil:
-			m.sendState(origin, c, flagAnswer)
-		case m.receipts.Has(received.id):
-			m.sendRelease(origin, received.class, received.id, m.receipts.Get(received.id))
+			r.sendState(origin, c, flagAnswer)
+		case r.receipts.Has(received.id):
+			r.sendRelease(origin, received.class, received.id, r.receipts.Get(received.id))
 		default:
-			m.sendStateDatagram(origin, state{id: received.id, class: received.class, flags: flagAbsent, pairing: received.pairing})
+			r.sendStateDatagram(origin, state{id: received.id, class: received.class, flags: flagAbsent, pairing: received.pairing})
 		}
 	}
 	if c != nil && origin == c.partner.ID {
-		m.handlePartnerState(c, received)
+		r.handlePartnerState(c, received)
 	}
 }
 
 // recordAnswer returns the retry budget that the latest query or repair of c spent.
-func (m *Manager) recordAnswer(c *Copy) {
-	if c.answeredAt = m.getNow(); c.isRetried {
+func (r *replicator) recordAnswer(c *Copy) {
+	if c.answeredAt = r.getNow(); c.isRetried {
 		c.isRetried = false
-		m.getBudget(c).RecordSuccess(true)
+		r.getBudget(c).RecordSuccess(true)
 	}
 }
 
-func (m *Manager) handlePartnerState(c *Copy, received state) {
-	m.recordAnswer(c)
+func (r *replicator) handlePartnerState(c *Copy, received state) {
+	r.recordAnswer(c)
 	isAnswer := received.flags&flagAnswer != 0
 	switch {
 	case received.flags&flagAbsent != 0:
 		if received.pairing == c.pairing {
-			m.requestPartner(c, received.flags&flagRefused != 0)
+			r.requestPartner(c, received.flags&flagRefused != 0)
 		}
 	case received.pairing > c.pairing:
-		m.handleHigherPairing(c, received)
+		r.handleHigherPairing(c, received)
 	case received.pairing < c.pairing || received.revision < c.Revision:
 		// The partner missed an offer or recovered an older record.
 		if isAnswer {
-			m.markUnconfirmed(c, m.getConfirmationDelay(c))
-			m.sendOffer(c)
+			r.markUnconfirmed(c, r.getConfirmationDelay(c))
+			r.sendOffer(c)
 		}
 	case received.flags&flagLeaving != 0 && c.IsConfirmed():
-		m.requestPartner(c, true)
-		m.replacePartner(c) // before another state from the leaving partner confirms it again
+		r.requestPartner(c, true)
+		r.chooser.replacePartner(c) // before another state from the leaving partner confirms it again
 	default:
-		m.updatePartnerSync(c, received.revision, received.flags&flagSynced != 0)
+		r.updatePartnerSync(c, received.revision, received.flags&flagSynced != 0)
 	}
 }
 
 // handleHigherPairing reacts to a partner that has paired with another drone.
-func (m *Manager) handleHigherPairing(c *Copy, received state) {
+func (r *replicator) handleHigherPairing(c *Copy, received state) {
 	switch {
 	// Pairings restart from the recorded one, so a late state of the partner's previous incarnation may have
 	// a higher pairing than the current pair. That incarnation is not trusted.
-	case received.flags&flagElsewhere != 0 && received.revision >= c.Revision && m.getNow() < c.partner.trustedUntil:
-		m.countEvent("custody_handed_over")
-		m.dropCopy(c, nil)
+	case received.flags&flagElsewhere != 0 && received.revision >= c.Revision && r.getNow() < c.partner.trustedUntil:
+		r.countEvent("custody_handed_over")
+		r.dropCopy(c, nil)
 	case received.revision < c.Revision:
 		c.pairing = received.pairing
-		m.pairWith(c, c.partner.ID)
+		r.pairWith(c, c.partner.ID)
 	case c.partnerState == partnerSynced:
-		m.markUnconfirmed(c, m.getConfirmationDelay(c)) // ask again until its new pair is confirmed
+		r.markUnconfirmed(c, r.getConfirmationDelay(c)) // ask again until its new pair is confirmed
 	}
 }
 
-func (m *Manager) handleRelease(id string, receipt []byte) {
-	m.rememberReceipt(id, receipt)
-	if c := m.copies.Get(id); c != nil {
-		m.recordAnswer(c)
-		m.dropCopy(c, append([]byte{}, receipt...))
+func (r *replicator) handleRelease(id string, receipt []byte) {
+	r.rememberReceipt(id, receipt)
+	if c := r.copies.Get(id); c != nil {
+		r.recordAnswer(c)
+		r.dropCopy(c, append([]byte{}, receipt...))
 	}
 }

@@ -17,43 +17,51 @@ const (
 	writeBatchCount = 16
 )
 
+// copyStore creates, writes and removes the copies of a copyTable.
+type copyStore struct {
+	*copyTable
+	unwritten   []*Copy // complete copies that wait until writeAt
+	writeAt     time.Duration
+	isRecovered bool
+}
+
 // createCopy registers an item that has no partner yet.
-func (m *Manager) createCopy(item Item, bodyBytes int) *Copy {
-	now := m.getNow()
-	c := &Copy{Item: item, self: m.config.Environment.Self.ID, createdAt: now, dueAt: now + repairDueTime}
+func (s *copyStore) createCopy(item Item, bodyBytes int) *Copy {
+	now := s.getNow()
+	c := &Copy{Item: item, self: s.config.Environment.Self.ID, createdAt: now, dueAt: now + repairDueTime}
 	for _, id := range item.Predecessors {
-		m.AddPredecessor(c, id)
+		s.AddPredecessor(c, id)
 	}
-	m.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
-	m.copies.Set(item.ID, c)
-	m.receipts.Delete(item.ID)
+	s.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
+	s.copies.Set(item.ID, c)
+	s.receipts.Delete(item.ID)
 	return c
 }
 
 // replaceItem switches c to a higher revision, which neither drone has synced yet.
-func (m *Manager) replaceItem(c *Copy, item Item, bodyBytes int) {
+func (s *copyStore) replaceItem(c *Copy, item Item, bodyBytes int) {
 	c.closeIncoming()
 	c.Revision, c.Header, c.Body, c.blob, c.bodyState = item.Revision, item.Header, item.Body, nil, bodyArriving
 	c.pieces.streamedCount = 0
-	m.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
-	m.markUnconfirmed(c, m.getConfirmationDelay(c))
+	s.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
+	s.markUnconfirmed(c, s.getConfirmationDelay(c))
 }
 
-func (m *Manager) reserveBody(c *Copy, sizeBytes int) {
-	c.progressAt = m.getNow()
+func (s *copyStore) reserveBody(c *Copy, sizeBytes int) {
+	c.progressAt = s.getNow()
 	c.blob = transfer.NewBlob(sizeBytes, func() {
-		c.Body, c.blob, c.pairedAt = c.blob.GetData(), nil, m.getNow()
-		m.completeCopy(c)
+		c.Body, c.blob, c.pairedAt = c.blob.GetData(), nil, s.getNow()
+		s.completeCopy(c)
 	})
 }
 
 // acceptStream adds a source for the body. If the body is complete, the sender learns that at once.
-func (m *Manager) acceptStream(c *Copy, source mesh.NodeID, stream transfer.StreamID) {
+func (s *copyStore) acceptStream(c *Copy, source mesh.NodeID, stream transfer.StreamID) {
 	if len(c.incoming) == maxIncomingStreams {
 		c.incoming[0].Close()
 		c.incoming = c.incoming[1:]
 	}
-	c.incoming = append(c.incoming, m.config.Transfers.Accept(source, stream, c.getBlob()))
+	c.incoming = append(c.incoming, s.config.Transfers.Accept(source, stream, c.getBlob()))
 }
 
 func (c *Copy) getBlob() *transfer.Blob {
@@ -63,35 +71,37 @@ func (c *Copy) getBlob() *transfer.Blob {
 	return transfer.WrapBlob(c.Body)
 }
 
-func (m *Manager) announceReservation(c *Copy) {
-	if owner, ok := m.owners[c.Protocol].(StreamOwner); ok {
+func (s *copyStore) announceReservation(c *Copy) {
+	if owner, ok := s.owners[c.Protocol].(StreamOwner); ok {
 		owner.HandleReserved(c)
 	}
 }
 
 // completeCopy writes a complete body and passes it to the owner without waiting for the sync.
-func (m *Manager) completeCopy(c *Copy) {
-	c.bodyState, m.unwritten = bodyWriting, append(m.unwritten, c)
-	if c.Class != mesh.ClassMessage || len(m.unwritten)%writeBatchCount == 0 {
-		m.writeAt = m.getNow()
+func (s *copyStore) completeCopy(c *Copy) {
+	c.bodyState, s.unwritten = bodyWriting, append(s.unwritten, c)
+	if c.Class != mesh.ClassMessage || len(s.unwritten)%writeBatchCount == 0 {
+		s.writeAt = s.getNow()
+		s.writeIfDue()
+	} else {
+		s.config.Environment.WakeBy(s.writeAt) // the copies of one tick share the write, such as those that waited for c
 	}
-	m.writeIfDue()
-	m.owners[c.Protocol].HandleCopy(c)
+	s.owners[c.Protocol].HandleCopy(c)
 }
 
 // writeIfDue writes the waiting copies in order, so that they share a sync.
-func (m *Manager) writeIfDue() {
-	if len(m.unwritten) == 0 {
+func (s *copyStore) writeIfDue() {
+	if len(s.unwritten) == 0 {
 		return
 	}
-	if m.getNow() < m.writeAt {
-		m.config.Environment.WakeBy(m.writeAt)
+	if s.getNow() < s.writeAt {
+		s.config.Environment.WakeBy(s.writeAt)
 		return
 	}
 	var groups [][]*Copy
 	groupIndexes := map[*Copy]int{}
-	m.writeAt = m.getNow() + writeInterval
-	m.unwritten = slices.DeleteFunc(m.unwritten, func(c *Copy) bool {
+	s.writeAt = s.getNow() + writeInterval
+	s.unwritten = slices.DeleteFunc(s.unwritten, func(c *Copy) bool {
 		if c.bodyState != bodyWriting {
 			return true
 		}
@@ -115,12 +125,12 @@ func (m *Manager) writeIfDue() {
 		return true
 	})
 	for _, group := range groups {
-		m.writeCopies(group...)
+		s.writeCopies(group...)
 	}
 }
 
 // writeCopies writes copies atomically.
-func (m *Manager) writeCopies(copies ...*Copy) {
+func (s *copyStore) writeCopies(copies ...*Copy) {
 	var operations []store.Operation
 	revisions, reliesOnStream, isRefused := make([]uint64, len(copies)), make([]bool, len(copies)), false
 	for index, c := range copies {
@@ -137,62 +147,62 @@ func (m *Manager) writeCopies(copies ...*Copy) {
 	if isRefused {
 		operations = nil // the callback still comes later, and in order
 	}
-	m.config.Store.Write(func(err error) {
+	s.config.Store.Write(func(err error) {
 		for index, c := range copies {
 			if isRefused || reliesOnStream[index] && c.pieces.isRefused {
 				err = store.ErrFull
 			}
-			m.handleWrite(c, revisions[index], err)
+			s.handleWrite(c, revisions[index], err)
 		}
 	}, operations...)
 }
 
-func (m *Manager) handleWrite(c *Copy, revision uint64, err error) {
+func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 	if err == nil && !c.isOnDisk && !c.isRemoved() {
 		c.isOnDisk = true
-		m.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
+		s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
 	}
 	switch {
 	case c.isRemoved() || revision != c.Revision:
 	case err == nil:
 		c.bodyState, c.pieces.count = bodySynced, len(c.Body)/pieceBytes
 		if c.IsPrimary() {
-			m.sendLazily(c, c.describe(c.partner.ID, 0).appendTo(m.scratch[:0])) // only the primary acknowledges a message
+			s.sendLazily(c, c.getState(c.partner.ID, 0).appendTo(s.scratch[:0])) // only the primary acknowledges a message
 		} else {
-			m.sendState(c.partner.ID, c, 0)
+			s.sendState(c.partner.ID, c, 0)
 		}
-		m.announceConfirmation(c)
+		s.announceConfirmation(c)
 	case c.isOnDisk:
 		c.bodyState = bodyWriteFailed // the older revision stays valid until a retry succeeds
-		c.queryAt = min(c.queryAt, m.getNow()+queryMinInterval)
-		m.unsettled.Set(c.ID, c)
+		c.queryAt = min(c.queryAt, s.getNow()+queryMinInterval)
+		s.unsettled.Set(c.ID, c)
 	default:
-		m.countEvent("custody_write_failures")
-		m.sendRefusal(c.partner.ID, &c.Item, c.pairing)
-		m.dropCopy(c, nil)
+		s.countEvent("custody_write_failures")
+		s.sendRefusal(c.partner.ID, &c.Item, c.pairing)
+		s.dropCopy(c, nil)
 		c.bodyState = bodyRefused
 	}
 }
 
-func (m *Manager) removeCopy(c *Copy) {
+func (s *copyStore) removeCopy(c *Copy) {
 	c.bodyState, c.predecessors = bodyRemoved, nil
 	c.closeIncoming()
 	c.outgoing.Close()
 	c.partner.copyCount--
-	m.getUsage(&c.Item).setCharge(c, 0)
-	m.copies.Delete(c.ID)
-	m.unsettled.Delete(c.ID)
+	s.getUsage(&c.Item).setCharge(c, 0)
+	s.copies.Delete(c.ID)
+	s.unsettled.Delete(c.ID)
 	// A deletion that a crash loses revives a copy, which asks for its receipt again.
-	m.config.Store.Write(nil, c.appendPieceDeletions([]store.Operation{{Key: keyPrefix + c.ID, Delete: true}}, 0)...)
+	s.config.Store.Write(nil, c.appendPieceDeletions([]store.Operation{{Key: keyPrefix + c.ID, Delete: true}}, 0)...)
 	if c.isOnDisk {
-		m.config.Environment.Record(audit.Event{Kind: audit.Released, Item: c.ID})
+		s.config.Environment.Record(audit.Event{Kind: audit.Released, Item: c.ID})
 	}
 }
 
 // dropCopy removes c on the Manager's own initiative and tells the owner if it knows of c.
-func (m *Manager) dropCopy(c *Copy, receipt []byte) {
-	m.removeCopy(c)
-	if _, isStreamOwner := m.owners[c.Protocol].(StreamOwner); isStreamOwner || c.IsComplete() || c.isOnDisk {
-		m.owners[c.Protocol].HandleRemoved(c, receipt)
+func (s *copyStore) dropCopy(c *Copy, receipt []byte) {
+	s.removeCopy(c)
+	if _, isStreamOwner := s.owners[c.Protocol].(StreamOwner); isStreamOwner || c.IsComplete() || c.isOnDisk {
+		s.owners[c.Protocol].HandleRemoved(c, receipt)
 	}
 }

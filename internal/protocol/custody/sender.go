@@ -1,0 +1,90 @@
+package custody
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/net/transfer"
+)
+
+// sender encodes records and batches them by partner.
+type sender struct {
+	config   Config
+	partners ordered.Map[mesh.NodeID, *partner]
+	scratch  wire.Buffer
+}
+
+func (s *sender) getNow() time.Duration { return s.config.Environment.Clock.Now() }
+
+func (s *sender) countEvent(name string) { s.config.Environment.Counters[name]++ }
+
+// getRelayedRoundTrip estimates the round trip to a drone that is no longer a neighbor.
+func (s *sender) getRelayedRoundTrip() (roundTrip time.Duration) {
+	const hopCount = 3
+	links := s.config.Network.GetDroneLinks()
+	for _, link := range links {
+		roundTrip += hopCount * link.RoundTrip / time.Duration(len(links))
+	}
+	return min(roundTrip, maxRelayedRoundTrip)
+}
+
+func (s *sender) sendDatagram(destination mesh.NodeID, class mesh.Class, message wire.Buffer) bool {
+	s.scratch = message
+	if p := s.partners.Get(destination); p != nil && len(p.deferred) > 0 && class == mesh.ClassMessage && len(message) <= mesh.PacketPayloadBytes {
+		message = append(p.deferred, message...)
+		p.deferred = message[:0]
+	}
+	return s.config.Network.Send(destination, mesh.ProtocolCustody, class, message)
+}
+
+func (s *sender) flushDeferred(p *partner) {
+	if len(p.deferred) > 0 {
+		s.sendDatagram(p.ID, mesh.ClassMessage, s.scratch[:0])
+	}
+}
+
+// sendOffer sends the current revision to the partner.
+func (s *sender) sendOffer(c *Copy) {
+	c.outgoing.Close()
+	if c.IsComplete() && (len(c.Body) == 0 || len(c.Header)+len(c.Body) <= maxInlineBytes) {
+		s.sendOfferDatagram(c, bodyInline, 0)
+		return
+	}
+	c.outgoing = s.config.Transfers.Send(c.partner.ID, c.getBlob(), c.dueAt)
+	s.sendOfferDatagram(c, bodyFromSender, c.outgoing.ID)
+}
+
+func (s *sender) sendOfferDatagram(c *Copy, source bodySource, stream transfer.StreamID) {
+	message := c.appendEnvelope(s.scratch[:0].Byte(typeOffer)).Uint(uint64(c.pairing)).Bool(c.wasConfirmed).Bool(c.isSynced()).Byte(byte(source)).Bool(c.IsUrgent)
+	for _, predecessor := range c.predecessors {
+		if predecessor.isProvisional() {
+			message = message.Text(predecessor.ID)
+		}
+	}
+	message = message.Text("")
+	if source == bodyInline {
+		message = append(message, c.Body...)
+	} else {
+		message = message.Size(len(c.getBlob().GetData())).Uint(uint64(stream))
+	}
+	c.isOfferDue = !s.sendDatagram(c.partner.ID, c.Class, message) && source == bodyInline
+}
+
+// sendState describes c to destination. It travels in the item's class so that it rarely overtakes an offer.
+func (s *sender) sendState(destination mesh.NodeID, c *Copy, flags stateFlags) {
+	s.sendStateDatagram(destination, c.getState(destination, flags))
+}
+
+func (s *sender) sendRefusal(destination mesh.NodeID, item *Item, refused pairing) {
+	s.sendStateDatagram(destination, state{id: item.ID, class: item.Class, flags: flagAbsent | flagRefused, pairing: refused})
+}
+
+func (s *sender) sendStateDatagram(destination mesh.NodeID, sent state) {
+	s.sendDatagram(destination, sent.class, sent.appendTo(s.scratch[:0]))
+}
+
+func (s *sender) sendRelease(destination mesh.NodeID, class mesh.Class, id string, receipt []byte) {
+	s.sendDatagram(destination, class, appendRelease(s.scratch[:0], id, receipt))
+}

@@ -1,0 +1,151 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+)
+
+// copyTable holds a drone's copies and their pairings. It is the state that the parts of a Manager share.
+type copyTable struct {
+	sender
+	owners    [mesh.ProtocolCount]Owner
+	copies    ordered.Map[string, *Copy]
+	unsettled ordered.Map[string, *Copy] // the copies that are unconfirmed or being handed over
+	receipts  ordered.Map[string, []byte]
+	quotas
+}
+
+// Get returns the copy of the item id, or nil.
+func (t *copyTable) Get(id string) *Copy { return t.copies.Get(id) }
+
+// GetCopyCount returns the number of copies.
+func (t *copyTable) GetCopyCount() int { return t.copies.Len() }
+
+// GetUnconfirmedCount returns the number of copies that lack a confirmed partner or await hand-over.
+func (t *copyTable) GetUnconfirmedCount() int { return t.unsettled.Len() }
+
+// GetStoredBytes returns the bytes that the copies count against the capacity.
+func (t *copyTable) GetStoredBytes() int64 { return t.usage.totalBytes + t.attachmentUsage.totalBytes }
+
+// rememberReceipt ignores an empty receipt, by which a destination only says that it does not know the
+// item. With another disk it may know it again.
+func (t *copyTable) rememberReceipt(id string, receipt []byte) {
+	if len(receipt) == 0 {
+		return
+	}
+	t.receipts.Set(id, append([]byte{}, receipt...))
+	t.receipts.Trim(maxReceipts, nil)
+}
+
+func (t *copyTable) getPartner(id mesh.NodeID) *partner {
+	p := t.partners.Get(id)
+	if p == nil {
+		p = &partner{Peer: mesh.Peer{ID: id}, refusedUntil: t.getNow()}
+		t.partners.Set(id, p)
+	}
+	if p.copyCount == 0 {
+		p.contactAt = t.getNow()
+	}
+	return p
+}
+
+// pairWith makes partnerID the partner under a new, higher pairing and sends it the item.
+func (t *copyTable) pairWith(c *Copy, partnerID mesh.NodeID) {
+	t.setPartner(c, partnerID, c.pairing.getSuccessor(c.self))
+	t.sendOffer(c)
+}
+
+func (t *copyTable) setPartner(c *Copy, partnerID mesh.NodeID, newPairing pairing) {
+	if c.partner != nil {
+		c.partner.copyCount--
+		if c.partner.ID != partnerID {
+			c.previousPartner = c.partner.ID
+			c.outgoing.Close()
+		}
+	}
+	c.partner, c.pairing, c.partnerState = t.getPartner(partnerID), newPairing, partnerAwaited
+	c.partner.copyCount++
+	t.markUnconfirmed(c, t.getConfirmationDelay(c))
+}
+
+// markUnconfirmed withdraws the partner's confirmation and schedules a query after queryDelay.
+func (t *copyTable) markUnconfirmed(c *Copy, queryDelay time.Duration) {
+	if c.partnerState == partnerSynced {
+		c.partnerState = partnerAwaited
+	}
+	c.pairedAt = t.getNow()
+	c.queryAt = c.pairedAt + queryDelay
+	t.unsettled.Set(c.ID, c)
+}
+
+// announceConfirmation is called when either drone's sync becomes known.
+func (t *copyTable) announceConfirmation(c *Copy) {
+	if !c.IsConfirmed() {
+		return
+	}
+	t.getBudget(c).RecordSuccess(false)
+	c.isDegraded = false
+	c.wasConfirmed, c.isRecovered, c.rejected, c.predecessors, c.Predecessors = true, false, nil, nil, nil
+	c.outgoing.Close()
+	c.outgoing = nil
+	if !t.isDraining {
+		t.unsettled.Delete(c.ID)
+		c.queryAt = t.getNow() + verifyMinInterval
+	}
+	if c.previousPartner != 0 && c.previousPartner != c.partner.ID {
+		t.sendState(c.previousPartner, c, 0)
+	}
+	c.previousPartner = 0
+	t.owners[c.Protocol].HandleConfirmed(c)
+}
+
+// requestPartner schedules a new pairing for c. isRejected excludes the current partner from it.
+func (t *copyTable) requestPartner(c *Copy, isRejected bool) {
+	if isRejected && !slices.Contains(c.rejected, c.partner.ID) {
+		c.rejected, c.partner.refusedUntil = append(c.rejected, c.partner.ID), t.getNow()+partnerRetention
+	}
+	t.markUnconfirmed(c, 0)
+	c.partnerState = partnerNeeded
+	// A secondary may learn of the confirmation after the primary has acknowledged the item, or never.
+	c.isDegraded = c.isDegraded || c.wasConfirmed || c.partner.missedPings >= suspectPingCount
+}
+
+// getConfirmationDelay returns the time within which a healthy partner confirms an offer of c.
+func (t *copyTable) getConfirmationDelay(c *Copy) time.Duration {
+	delay := 2 * t.config.Store.GetSyncDelay()
+	if link, isLinked := t.config.Network.GetLink(c.partner.ID); isLinked {
+		delay += link.Timeout + 2*link.QueueDelay + link.GetAirtime(min(len(c.Body), maxInlineBytes))
+	} else {
+		delay += 2 * t.getRelayedRoundTrip()
+	}
+	if c.Class == mesh.ClassMessage {
+		delay += 2*maxDeferral + writeInterval
+	}
+	return min(max(delay, queryMinInterval), maxConfirmationDelay)
+}
+
+// getBudget returns the budget that the queries and repairs of c spend.
+func (t *copyTable) getBudget(c *Copy) mesh.RetryBudget {
+	if c.needsRepair() {
+		return t.config.Environment.GetRepairBudget()
+	}
+	return t.config.Environment.GetRetryBudget()
+}
+
+// sendLazily sends record to the partner of c. For an ordinary message it waits for the next datagram to
+// that drone, which saves a packet and its acknowledgement.
+func (t *copyTable) sendLazily(c *Copy, record wire.Buffer) {
+	p := c.partner
+	if c.Class != mesh.ClassMessage || t.isDraining || len(p.deferred)+len(record) > mesh.PacketPayloadBytes {
+		t.sendDatagram(p.ID, c.Class, record)
+		return
+	}
+	if len(p.deferred) == 0 {
+		p.flushAt = t.getNow() + maxDeferral
+	}
+	t.scratch, p.deferred = record, append(p.deferred, record...)
+}
