@@ -4,7 +4,9 @@
  *
  * In the first phase anything may happen: messages are lost, duplicated, reordered and delayed, any
  * timer fires at any moment, nodes restart, and one drone is lost for good. Time is not modelled, so
- * the results hold for any clock. From every state of that phase a second phase can start, in which
+ * the results hold for any clock, failure detector or stalled execution. A restarted requester trusts its
+ * disk, and the reports that its recovery holds back are merely delayed messages.
+ * From every state of that phase a second phase can start, in which
  * messages arrive and timers fire in order. The assertions are:
  *
  *   writeOnce   an outcome, once decided, is the one that the client sees, and it never changes

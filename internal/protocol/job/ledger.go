@@ -117,18 +117,6 @@ func (l *ledger) writeHint(job *openJob) {
 	}
 }
 
-// repairValue writes the damaged record or input under key again from memory.
-func (l *ledger) repairValue(key string) {
-	for id, job := range l.open.All() {
-		switch {
-		case key == getOrderedKey(recordPrefix, job.position):
-			l.writeRecord(job, nil)
-		case key == id.getKey(inputPrefix) && job.input != nil && !job.State.IsFinal():
-			l.store.Write(nil, store.Operation{Key: key, Value: job.input})
-		}
-	}
-}
-
 // publishStatus shows a durable state to clients. Observers see every state of the job's path once,
 // even if one write covered several.
 func (l *ledger) publishStatus(job *openJob, written Status) {

@@ -1,7 +1,9 @@
 package job
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"iter"
 	"slices"
 	"strings"
@@ -127,29 +129,31 @@ func TestJobIsPlacedAfreshWhenItsRemainingDronesLackItsKind(t *testing.T) {
 	}
 }
 
-// damagingStore loses values and reports them as the background check does.
-type damagingStore struct {
-	store.Store
-	observer func(key string)
-}
-
-func (s *damagingStore) ObserveCorruption(observer func(key string)) { s.observer = observer }
-
-func (s *damagingStore) damageValue(key string) {
-	s.Write(func(error) { s.observer(key) }, store.Operation{Key: key, Delete: true})
+// damageBytes overwrites the first byte of each occurrence of pattern on the handheld's disk.
+func (s *testSwarm) damageBytes(pattern []byte) {
+	names, err := s.handheld.Disk.List()
+	require.NoError(s.t, err)
+	count := 0
+	for _, name := range names {
+		file, err := s.handheld.Disk.Open(name)
+		require.NoError(s.t, err)
+		content, _ := io.ReadAll(io.NewSectionReader(file, 0, s.handheld.Disk.GetSizeBytes()))
+		count += bytes.Count(content, pattern)
+		_, err = file.WriteAt(bytes.ReplaceAll(content, pattern, append([]byte{^pattern[0]}, pattern[1:]...)), 0)
+		require.NoError(s.t, errors.Join(err, file.Sync()))
+	}
+	require.Positive(s.t, count)
 }
 
 func TestDamagedLedgerIsRepairedFromMemory(t *testing.T) {
 	s, request := newTestSwarm(t, 2), newRequest()
 	request.AllowLate = true
 	s.Isolate(mesh.HandheldID(0))
-	disk := &damagingStore{Store: s.handheld.Store}
-	s.handheld.Store = disk
-	s.startHandheld(s.handheld)
+	request.Annotation = []byte("north field")
 	openID := s.submitJob(request)
 	s.Run(time.Second)
-	disk.damageValue(getOrderedKey(recordPrefix, openID.Sequence))
-	disk.damageValue(openID.getKey(inputPrefix))
+	s.damageBytes(request.Annotation)
+	s.damageBytes(request.Input[:512])
 	s.Run(time.Second)
 	s.startHandheld(s.handheld.Restart())
 	s.ConnectAll()

@@ -2,8 +2,6 @@ package job
 
 import (
 	"time"
-
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
 const (
@@ -69,22 +67,11 @@ func (r *reporter) sendReport(t *task) {
 func (r *reporter) publishResult(t *task) {
 	t.result.drones, t.reportDelay = t.storedOn, r.getTimeout(t.id.Requester.ID)
 	r.sendReport(t)
-	// A copy in the next packet saves the link's retransmission timeout.
-	const minLoss = 0.04
-	if link, _ := r.network.GetLink(t.id.Requester.ID); link.Loss > minLoss && !link.IsBusy && len(t.result.output) < mesh.PacketPayloadBytes {
-		t.needsDuplicate, t.reportAt = true, r.getNow()+mesh.TickInterval/2
-		r.scheduleUpdate(t.reportAt)
-	}
 }
 
 // repeatReport asks for the receipt again. A result that has none yet replaces the input in custody, so
 // that it survives this drone; most results are committed before that is worth two more syncs.
 func (r *reporter) repeatReport(t *task, now time.Duration) {
-	if t.needsDuplicate {
-		t.needsDuplicate = false
-		r.sendReport(t)
-		return
-	}
 	if t.role == roleFinished && t.isStored() && t.copy.Revision == 0 {
 		r.config.Custody.Revise(t.copy.ID, t.copy.Header, t.result.appendTo(nil))
 	}

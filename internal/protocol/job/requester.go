@@ -64,7 +64,6 @@ func NewRequester(config RequesterConfig) *Requester {
 	r := &Requester{transfers: config.Transfers, tuning: config.Tuning}
 	r.ledger = ledger{port: port{environment: config.Environment, network: config.Network}, store: config.Store, openByKey: map[string]*openJob{}}
 	config.Network.Handle(mesh.ProtocolJob, r.handleDatagram)
-	config.Store.ObserveCorruption(r.repairValue)
 	r.recoverLedger()
 	return r
 }

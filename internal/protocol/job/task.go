@@ -54,7 +54,6 @@ type task struct {
 	reportAt         time.Duration
 	reportDelay      time.Duration
 	isReportRepeated bool
-	needsDuplicate   bool // of the first report of the result
 }
 
 func (t *task) isStored() bool { return t.storedOn[0] != 0 }
