@@ -37,8 +37,8 @@ var mutations = []mutation{
 	}},
 	{"no-ticket-check", []edit{{"internal/protocol/job/ledger.go", "if !job.Ticket.admit() {", "if job.Ticket.admit(); false {"}}},
 	{"result-before-syncs", []edit{{
-		"internal/protocol/job/execution.go", "if s.setResult(t, finished); t.isStored() {",
-		"if s.setResult(t, finished); true {\nt.storedOn[0], t.storedOn[1] = s.self, t.copy.GetPartner()",
+		"internal/protocol/job/execution.go", "if t.isStored() {",
+		"if true {\nt.storedOn[0], t.storedOn[1] = s.self, t.copy.GetPartner()",
 	}}},
 	{"grant-before-sync", []edit{{"internal/protocol/job/fencing.go", "job.syncedToken.isBelow(job.token)", "false"}}},
 	{"no-duplicate-cursor", []edit{

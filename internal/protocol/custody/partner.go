@@ -136,7 +136,8 @@ func (m *partnerMonitor) checkLiveness(p *partner, now time.Duration) {
 	p.contactAt = now
 	m.countEvent("custody_pings")
 	m.sendDatagram(p.ID, mesh.ClassControl, m.scratch[:0].Byte(typePing).Duration(now))
-	if p.missedPings++; p.missedPings == deadPingCount {
+	p.missedPings++
+	if p.missedPings == deadPingCount {
 		m.countEvent("custody_partners_lost")
 		p.trustedUntil = 0 // This happens once, so a late confirmation would never be withdrawn.
 		m.reconcilePartner(p)

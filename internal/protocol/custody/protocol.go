@@ -72,7 +72,8 @@ func readOffer(reader *wire.Reader) offer {
 	o := offer{Item: readEnvelope(reader), pairing: pairing(reader.Uint()), isRepair: reader.Bool(), isSynced: reader.Bool(), source: bodySource(reader.Byte())}
 	o.Header, o.IsUrgent = bytes.Clone(o.Header), reader.Bool()
 	for id := reader.Text(); id != ""; id = reader.Text() {
-		if o.Predecessors = append(o.Predecessors, id); len(o.Predecessors) > MaxPredecessors {
+		o.Predecessors = append(o.Predecessors, id)
+		if len(o.Predecessors) > MaxPredecessors {
 			reader.Fail()
 		}
 	}

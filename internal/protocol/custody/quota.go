@@ -102,7 +102,8 @@ func (q *quotas) CheckAdmission(item *Item, bodyBytes int) error {
 	freeBytes := min(charged.getFreeBytes(12), q.getStoreFreeBytes(item))
 	if item.IsUrgent {
 		// The store has a reserve of its own. A write that exceeds it is refused later.
-		if freeBytes = charged.getFreeBytes(13); bodyBytes <= smallItemBytes {
+		freeBytes = charged.getFreeBytes(13)
+		if bodyBytes <= smallItemBytes {
 			freeBytes = charged.getFreeBytes(14)
 		}
 	}

@@ -63,7 +63,8 @@ func (r *repairer) scanCopies(now time.Duration) {
 			c.partner.isAwaited = true
 		}
 		if r.repairCopy(c, now) {
-			if actionCount++; actionCount == maxActionsPerScan {
+			actionCount++
+			if actionCount == maxActionsPerScan {
 				break
 			}
 		}
@@ -183,7 +184,8 @@ func (r *repairer) verifyCopies(now time.Duration) {
 			c.queryAt = now + min(max(now-c.createdAt, verifyMinInterval), verifyMaxInterval)
 			c.closeIncoming()
 			r.sendLazily(c, c.getState(c.partner.ID, flagQuery).appendTo(r.scratch[:0]))
-			if budget--; budget == 0 {
+			budget--
+			if budget == 0 {
 				return
 			}
 		}

@@ -131,7 +131,8 @@ func (r *replicator) handleState(origin mesh.NodeID, received state) {
 
 // recordAnswer returns the retry budget that the latest query or repair of c spent.
 func (r *replicator) recordAnswer(c *Copy) {
-	if c.answeredAt = r.getNow(); c.isRetried {
+	c.answeredAt = r.getNow()
+	if c.isRetried {
 		c.isRetried = false
 		r.getBudget(c).RecordSuccess(true)
 	}

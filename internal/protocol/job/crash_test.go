@@ -17,8 +17,8 @@ func (s *testSwarm) requireCrashFailure(id ID) {
 	require.Equal(s.t, []any{Failed, ReasonExecutorCrashed}, []any{status.State, status.Reason})
 	s.requireEmptyStores()
 	for _, drone := range s.drones {
-		for stored := range drone.Store.Read(store.KeyRange{Prefix: crashPrefix}) {
-			s.t.Errorf("the crash count %q remains", stored.Key)
+		for stored, err := range drone.Store.Read(store.KeyRange{Prefix: crashPrefix}) {
+			s.t.Errorf("the crash count %q remains, with error %v", stored.Key, err)
 		}
 	}
 }

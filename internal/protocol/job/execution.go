@@ -141,7 +141,8 @@ func (s *scheduler) startExecution(t *task, part Part, now time.Duration) {
 		Task{JobID: t.copy.ID, Kind: t.kind, Work: t.work, Part: part, Input: input, AvailableBytes: availableBytes, Rank: t.rank},
 		func(output []byte, err error) { s.handleOutput(t, output, err) })
 	started.unbilled = started.GetRemaining()
-	if t.execution, s.open = started, append(s.open, t); t.copy.IsComplete() {
+	t.execution, s.open = started, append(s.open, t)
+	if t.copy.IsComplete() {
 		t.tailWork = started.unbilled
 	}
 }
@@ -152,7 +153,8 @@ func (s *scheduler) closeExecution(t *task, isCompleted bool) *execution {
 	if s.environment.Audit != nil {
 		s.recordEvent(t, audit.Event{Kind: audit.Stopped, Completed: isCompleted, Work: closed.GetRecord(), Part: closed.part.String()})
 	}
-	if s.doneWork += closed.unbilled; !isCompleted {
+	s.doneWork += closed.unbilled
+	if !isCompleted {
 		s.doneWork -= closed.GetRemaining()
 	}
 	t.execution, s.open = nil, slices.DeleteFunc(slices.Clone(s.open), func(other *task) bool { return other == t })
@@ -203,7 +205,8 @@ func (s *scheduler) finishExecution(t *task, startToken token, computed outcome,
 	if t.token.drone == s.self {
 		finished.token = t.token
 	}
-	if s.setResult(t, finished); t.isStored() {
+	s.setResult(t, finished)
+	if t.isStored() {
 		s.publishResult(t)
 	}
 }

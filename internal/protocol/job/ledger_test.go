@@ -177,9 +177,11 @@ func (s *failingStore) Get(key string) ([]byte, error) {
 
 func (s *failingStore) Read(keys store.KeyRange) iter.Seq2[store.Record, error] {
 	return func(yield func(store.Record, error) bool) {
-		for stored := range s.Store.Read(keys) {
-			value, err := s.Get(stored.Key)
-			if !yield(store.Record{Key: stored.Key, Value: value}, err) || errors.Is(err, store.ErrUnreadable) {
+		for stored, err := range s.Store.Read(keys) {
+			if err == nil {
+				stored.Value, err = s.Get(stored.Key)
+			}
+			if !yield(stored, err) || errors.Is(err, store.ErrUnreadable) {
 				return
 			}
 		}

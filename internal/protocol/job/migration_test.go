@@ -41,8 +41,8 @@ func TestVersion1LedgerAndTombstonesAreMigrated(t *testing.T) {
 		require.Equal(t, committed.output, s.getStatus(rolledBackID).Output)
 		request.IdempotencyKey = "scan-succeeded"
 		require.Equal(t, finishedID, s.submitJob(request))
-		for stored := range s.handheld.Store.Read(store.KeyRange{Prefix: version1Prefix}) {
-			t.Errorf("the key %q remains", stored.Key)
+		for stored, err := range s.handheld.Store.Read(store.KeyRange{Prefix: version1Prefix}) {
+			t.Errorf("the key %q remains, with error %v", stored.Key, err)
 		}
 	}
 	newID := s.submitJob(newRequest())

@@ -128,7 +128,8 @@ func (d *taskTable) visitSlacks(now time.Duration, visit func(t *task, slack tim
 	var all schedule
 	d.visitSchedule(now, func(t *task, release, work time.Duration) {
 		finish := all.predictStart(release) + work
-		if all.addJob(release, work); !t.allowsLate {
+		all.addJob(release, work)
+		if !t.allowsLate {
 			visit(t, t.dueAt-now-getDeadlineMargin(t.remaining)-finish)
 		}
 	})
