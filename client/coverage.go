@@ -3,7 +3,7 @@ package client
 import "time"
 
 // ContentTypeCoverage is the content type of a Coverage. Only a handheld itself can send it.
-const ContentTypeCoverage = "application/vnd.swarmnet.internal.coverage+json"
+const ContentTypeCoverage = ContentTypeInternalPrefix + "coverage+json"
 
 // Coverage tells the command posts which ground was searched for people.
 type Coverage struct {

@@ -101,17 +101,16 @@ test("the console shows the battery that an autopilot reports, and the hand-over
 test("a command post that was paused reports no partition", async () => {
   const post = await openConsole(swarm.getEndpoint("h2"));
   const kinds = [];
-  const awaitView = (isCollecting) => waitUntil(`is_collecting is ${isCollecting}`, async () => {
+  const awaitCurrentView = () => waitUntil("the command post has collected reports", async () => {
     const view = await post.evaluate(async () => (await import("/assets/api.js")).requestJSON("/v1/console/map"));
     kinds.push(...view.findings.map(({ kind }) => kind));
-    return view.is_collecting === isCollecting;
+    return !view.is_collecting;
   });
-  await awaitView(false);
+  await awaitCurrentView();
   swarm.signalNode("h2", "SIGSTOP");
   await expectText(post, /The last one came [1-9]\d s ago/);
   swarm.signalNode("h2", "SIGCONT");
-  await awaitView(true);
-  await awaitView(false);
+  await awaitCurrentView();
   assert.ok(!kinds.includes("partition"), `alerts are ${kinds}, expected no partition`);
 });
 

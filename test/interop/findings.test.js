@@ -1,7 +1,9 @@
 // Many survivor findings in the console and on the team's page, in Chromium against a running swarm.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { execFileSync } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, test } from "node:test";
 import { PHONE, TABLET, checkLayout, expectDecoded, expectNoText, expectScanned, expectSound, expectText, openConsole, openRescuerPage, pressButton } from "./browser.js";
 import { SURVIVOR, crop, getImagePath, startSwarm, waitUntil } from "./swarm.js";
@@ -109,4 +111,23 @@ test("shows the crops of real scans, and withdraws their batch as one", async ()
   await pressButton(sender, "Withdraw all");
   await expectText(post, "0 to review in one batch");
   await expectNoText(sender, "Batch of");
+});
+
+test("maps the ground of a scan, and exports its footprint and its person so that GDAL reads them", async () => {
+  const [post, sender] = [await openConsole(swarm), await openRescuerPage(swarm, "h17")];
+  await sender.setInputFiles("#scan-files", join(import.meta.dirname, "../../internal/compute/executor/testdata/autel-gimbal-xmp.jpg"));
+  await expectScanned(sender, "possible survivor");
+  await expectText(post.locator("#searched-summary"), /^[\d.]+ ha, gaps 0 ha$/);
+  await pressButton(post.locator("#incidents .entry", { hasText: "autel" }), "possible survivor");
+  for (let step = 0; step < 6; step++) await pressButton(post, "Zoom in");
+  await waitUntil("the ground beside the person is green", () => post.locator("#map").evaluate((canvas) => {
+    const [, green, blue] = canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2 + 20, 1, 1).data;
+    return green > blue;
+  }));
+  await checkLayout(post, "searched-ground");
+  const collection = await waitUntil("the footprint is on disk", () => swarm.request("/v1/console/search.geojson?q=autel").then((body) => body.features.length > 1 && body));
+  const path = join(swarm.directory, "search.geojson");
+  writeFileSync(path, JSON.stringify(collection));
+  const query = "SELECT ST_Contains(a.geometry, b.geometry) AS is_inside FROM search a, search b WHERE a.kind = 'footprint' AND b.kind = 'person'";
+  assert.match(execFileSync("ogrinfo", ["-q", "-dialect", "sqlite", "-sql", query, path], { encoding: "utf8" }), /is_inside \(Integer\) = 1/);
 });

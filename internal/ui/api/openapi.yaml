@@ -940,6 +940,7 @@ components:
         batch: {$ref: "#/components/schemas/ConsoleBatch"}
         marker: {$ref: "#/components/schemas/Marker"}
         latest_text: {type: string, description: Of the latest mayday.}
+        sender_start: {$ref: "#/components/schemas/Position"}
         sender_position: {$ref: "#/components/schemas/Position"}
         handheld: {type: string, description: The callsign of a sending phone's handheld.}
         readers: {type: array, items: {type: string}, description: "The phones of this handheld that may see it, with an empty text for the owner. Absent for all."}
@@ -981,6 +982,7 @@ components:
       properties:
         id: {type: string}
         incident_count: {type: integer}
+        open_count: {type: integer}
         likely_count: {type: integer, description: Those whose probability sounds an alarm.}
         probability: {type: number, description: The highest.}
         revision: {type: integer, format: int64, description: The highest.}

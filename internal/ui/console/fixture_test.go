@@ -38,7 +38,7 @@ var (
 // otherwise; h1 and h2 are team north, h3 and h4 team south.
 type commandPost struct {
 	*http.ServeMux
-	t          *testing.T
+	t          testing.TB
 	self       mesh.NodeID
 	log        *incident.Log
 	stop       func()
@@ -73,7 +73,7 @@ func newRoster(otherPosts ...int) *service.Roster {
 	return service.NewRoster(testOrigin, contacts)
 }
 
-func newHandheld(t *testing.T, index int, roster *service.Roster) *commandPost {
+func newHandheld(t testing.TB, index int, roster *service.Roster) *commandPost {
 	p := &commandPost{t: t, self: mesh.HandheldID(index), roster: roster, records: map[string]service.Record{}, onSent: func() {}, onReceived: func() {}}
 	p.start(false)
 	t.Cleanup(func() { p.stop() })

@@ -32,7 +32,9 @@ func TestAssigneeIsToldOfAMovementAndOfTheEnd(t *testing.T) {
 		deliverSent(p, assignee)
 		return assignee.getAlerts("").Answered[0].Briefing
 	}
+	p.setPosition(1, 80)
 	maydayID := p.receive(1, client.ContentTypeMayday, client.Mayday{Position: getPositionEast(0, 0)})
+	require.Nil(t, p.listIncidents("")[0].SenderPosition, "a handheld at rest says nothing about its owner")
 	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: maydayID, Status: client.ResponseAssigned, Assignee: new("south")}))
 	p.receive(1, client.ContentTypeMayday, client.Mayday{Position: getPositionEast(200, 0)})
 	require.Equal(t, getPositionEast(200, 0), awaitBriefing(2).Position)

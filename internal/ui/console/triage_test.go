@@ -53,7 +53,7 @@ func TestBatchIsOneItemAndIsClosedWithOneMessage(t *testing.T) {
 	}
 	grouped := p.listIncidents("group=batch&order=probability")
 	require.Len(t, grouped, 1)
-	require.Equal(t, incident.Batch{ID: "h1/flight", IncidentCount: findingCount, LikelyCount: 70, Probability: grouped[0].Probability, Revision: findingCount}, *grouped[0].Batch)
+	require.Equal(t, incident.Batch{ID: "h1/flight", IncidentCount: findingCount, OpenCount: findingCount, LikelyCount: 70, Probability: grouped[0].Probability, Revision: findingCount}, *grouped[0].Batch)
 	var probabilities []float64
 	for offset := 0; offset < findingCount; offset += 50 {
 		for _, record := range p.listIncidents(fmt.Sprint("batch=h1/flight&order=probability&limit=50&offset=", offset)) {

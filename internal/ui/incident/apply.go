@@ -214,6 +214,7 @@ func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
 	switch position := getValidPosition(mayday.Position); {
 	case position != nil && mayday.PositionSource != client.PositionSourcePairedHandheld:
 		record.Position, record.PositionSource, record.PositionAt, record.SenderPosition = position, "", cause.ReceivedAt.UTC(), nil
+		record.SenderStart = t.getKnownPositions()[record.Address].position
 		if mayday.PositionSource == PositionSourceLastKnown {
 			record.PositionSource = mayday.PositionSource
 		}

@@ -19,8 +19,8 @@ import (
 // A command post that lacks the mission's past asks all hands. Each handheld answers with its own part of the
 // open incidents, so no other post need survive. Another command post answers with all that it has.
 const (
-	contentTypeCatchUp  = "application/vnd.swarmnet.internal.catch-up"
-	contentTypeSnapshot = "application/vnd.swarmnet.internal.incidents+gzip" // a JSON array of Incident
+	contentTypeCatchUp  = client.ContentTypeInternalPrefix + "catch-up"
+	contentTypeSnapshot = client.ContentTypeInternalPrefix + "incidents+gzip" // a JSON array of Incident
 
 	maxSnapshotBytes = 16 << 20 // after decompression
 	// snapshotInterval paces a large answer, so that it does not queue ahead of the handheld's other messages.

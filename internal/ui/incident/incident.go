@@ -70,6 +70,7 @@ type Incident struct {
 	PositionSource string           `json:"position_source,omitempty"`
 	PositionAt     time.Time        `json:"position_at,omitzero"`      // when the position of a mayday or a message arrived
 	SenderPosition *client.Position `json:"sender_position,omitempty"` // set while a mayday's sender is away from Position
+	SenderStart    *client.Position `json:"sender_start,omitempty"`    // the sender's reported position at the time of the mayday
 	Name           string           `json:"name,omitempty"`
 	Text           string           `json:"text,omitempty"`
 	LatestText     string           `json:"latest_text,omitempty"` // of the latest mayday; Text has those of all

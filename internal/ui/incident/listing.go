@@ -25,7 +25,8 @@ type List struct {
 type Batch struct {
 	ID            string  `json:"id"`
 	IncidentCount int     `json:"incident_count"`
-	LikelyCount   int     `json:"likely_count"` // those of at least AlarmProbability
+	OpenCount     int     `json:"open_count"`
+	LikelyCount   int     `json:"likely_count"` // the open ones of at least AlarmProbability
 	Probability   float64 `json:"probability"`  // the highest
 	Revision      uint64  `json:"revision"`     // the highest
 }
@@ -103,7 +104,10 @@ func groupBatches(entries []*entry, compare func(a, b *entry) int) (kept []*entr
 		}
 		batch.IncidentCount++
 		batch.Probability, batch.Revision = max(batch.Probability, member.probability), max(batch.Revision, member.revision)
-		if member.getRank() >= AlarmProbability {
+		if member.isOpen() {
+			batch.OpenCount++
+		}
+		if member.order >= AlarmProbability {
 			batch.LikelyCount++
 		}
 	}
@@ -218,7 +222,7 @@ func (l *Log) ListClusters(query Query, cellSideM float64) (clusters []Cluster, 
 		slot, isFound := slots[key]
 		if !isFound {
 			slot, slots[key], clusters = len(clusters), len(clusters), append(clusters, Cluster{best: member})
-		} else if compareByRank(member, clusters[slot].best) < 0 {
+		} else if member.order >= clusters[slot].best.order { // among equals the oldest, so that a marker stays
 			clusters[slot].best = member
 		}
 		clusters[slot].Count++

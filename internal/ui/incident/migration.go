@@ -50,9 +50,12 @@ func (t *transaction) migrateRecords() error {
 				t.migrateRecord(stored)
 			}
 		}
-		l.writeChanges(t.ctx)
-		if err != nil || l.writeErr != nil {
-			return errors.Join(err, l.writeErr)
+		if err != nil || t.err != nil {
+			l.otherWrites = nil // the old keys stay for the retry
+			return errors.Join(err, t.err)
+		}
+		if l.writeErr == nil { // otherwise the log works from memory, and repeats the write later
+			l.writeChanges(t.ctx)
 		}
 	}
 	return nil

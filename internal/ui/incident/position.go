@@ -100,7 +100,7 @@ func (i *Incident) isTracked(self service.Contact) bool {
 }
 
 // locateSender gives record its sender's last known position: as Position if its messages had none, and as
-// SenderPosition if the sender is elsewhere. It reports whether the change is worth a write.
+// SenderPosition if the sender has left it. It reports whether the change is worth a write.
 func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 	if !record.isTracked(t.self) {
 		return false
@@ -117,7 +117,12 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 		record.Position, record.PositionSource, record.PositionAt, record.SenderPosition = known.position, PositionSourceLastKnown, known.reportedAt, nil
 		return isChanged
 	}
-	if !hasMoved(record.Position, known.position) {
+	if record.SenderStart == nil && record.Handheld == "" {
+		record.SenderStart = known.position
+		return true
+	}
+	// A handheld may lie elsewhere than its owner, so only its movement counts.
+	if !hasMoved(record.Position, known.position) || !hasMoved(record.SenderStart, known.position) {
 		known.position = nil
 	}
 	isChanged, record.SenderPosition = hasMoved(record.SenderPosition, known.position), known.position

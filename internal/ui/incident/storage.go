@@ -23,8 +23,8 @@ const (
 const (
 	// maxRecentCount is the number of changed incidents that stay decoded in memory.
 	maxRecentCount = 2048
-	// These bound the incidents of a log; see pruneIncidents.
-	maxPostIncidentCount, maxRescuerIncidentCount = 1_000_000, 10_000
+	// A rescuer's log has at most maxIncidentCount incidents, or fullDiskIncidentCount on a full disk.
+	maxIncidentCount, fullDiskIncidentCount = 10_000, 500
 )
 
 // summary is written with every change of the log, so a failed write or a crash repeats messages and skips none.
@@ -152,21 +152,22 @@ func (l *Log) writeChanges(ctx context.Context) {
 	l.pruneIncidents(ctx)
 }
 
-// pruneIncidents deletes up to a tenth of a log that is at its limit or on a full disk, oldest first. A command
-// post deletes nothing that is open. Another handheld also deletes reports and urgent messages that are neither
-// assigned nor confirmed.
+// pruneIncidents deletes a tenth of a rescuer's log that is above its limit: the oldest incidents without an
+// answer first, and never an open mayday, marker, assignment or confirmed finding. A command post deletes nothing.
 func (l *Log) pruneIncidents(ctx context.Context) {
-	isPost, limit := l.handheld.GetContact().IsCommandPost, maxRescuerIncidentCount
-	if isPost {
-		limit = maxPostIncidentCount
+	limit := maxIncidentCount
+	if errors.Is(l.writeErr, store.ErrFull) {
+		limit = fullDiskIncidentCount
 	}
-	if len(l.index.entries) <= limit && !errors.Is(l.writeErr, store.ErrFull) {
+	if len(l.index.entries) <= limit || l.handheld.GetContact().IsCommandPost {
 		return
 	}
 	candidates := l.filterEntries(func(e *entry) bool {
-		return !e.isOpen() || !isPost && e.kind != KindMayday && e.kind != KindMarker && e.assigneeAddress == "" && e.verdict == ""
+		return !e.isOpen() || e.kind != KindMayday && e.kind != KindMarker && e.assigneeAddress == "" && e.verdict == ""
 	})
-	slices.SortFunc(candidates, func(a, b *entry) int { return cmp.Compare(a.revision, b.revision) })
+	slices.SortFunc(candidates, func(a, b *entry) int {
+		return cmp.Or(min(len(a.answered), 1)-min(len(b.answered), 1), cmp.Compare(a.revision, b.revision))
+	})
 	candidates = candidates[:min(len(candidates), len(l.index.entries)/10)]
 	var deletions []store.Operation
 	for _, pruned := range candidates {

@@ -78,7 +78,7 @@ interface Sighting extends Sender {
 interface Handling { status: string; verdict?: string; assignee?: string; assignee_address?: string }
 interface IncidentAction extends Handling { message_id: string; callsign: string; text?: string; sent_at: string }
 interface Briefing { message_id: string; subject: string; position?: Position; position_source?: string; sender_position?: Position; end_state?: string }
-interface Batch { id: string; incident_count: number; likely_count: number; probability: number; revision: number }
+interface Batch { id: string; incident_count: number; open_count: number; likely_count: number; probability: number; revision: number }
 
 interface Incident extends Sender, Handling {
   id: string;

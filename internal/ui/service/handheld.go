@@ -55,6 +55,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.recoverMaydays()
 	member.Messages.ObserveAbandoned(h.notifyAbandoned)
 	observer := service.config.Observer
+	h.observeCoverage()
 	member.Jobs.Observe(func(status job.Status) {
 		if observer.OnJob != nil {
 			observer.OnJob(member.ID, status)

@@ -6,6 +6,8 @@ import { getAgeSeconds, getViewAgeSeconds, swarm } from "./swarm.js";
 
 // A report that took longer than this to arrive also shows when it was sent.
 const DELAY_THRESHOLD_SECONDS = 30;
+// More lines of earlier maydays would push the latest text and the position out of sight.
+const MAX_EARLIER_LINES = 3;
 
 /** @param {number} value */
 export const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
@@ -31,7 +33,9 @@ export function formatTitle(incident) {
 
 /** @param {Incident} incident */
 export function formatText(incident) {
-  if (incident.kind !== "survivor") return incident.text ?? "";
+  const { kind, text = "", latest_text: latest = text } = incident;
+  const earlierCount = text.split("\n").length - latest.split("\n").length;
+  if (kind !== "survivor") return earlierCount > MAX_EARLIER_LINES ? `${latest}\n(${earlierCount} earlier lines are in the details)` : text;
   return joinParts(formatProbability(incident), formatSender(incident), incident.name, ...(incident.warnings ?? []));
 }
 

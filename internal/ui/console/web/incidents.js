@@ -50,11 +50,11 @@ async function closeBatch({ id, revision }) {
 
 /** @param {Incident} incident @param {Batch} batch */
 function createBatchCard(incident, batch) {
-  return createNode("article.entry.batch", { key: batch.id, style: getEntryStyle({ ...incident, probability: batch.probability }) },
+  return createNode("article.entry.batch", { key: batch.id, style: getEntryStyle({ ...incident, probability: batch.likely_count && batch.probability }) },
     createNode("button.link", { click: () => selectIncidents({ batch: batch.id }) }, `Batch of ${formatNumber(batch.incident_count)} findings from ${formatSender(incident)}`),
     createBody(incident,
       createNode("p", {}, formatBatch(batch)),
-      createNode("div.row.wrap", {},
+      batch.open_count && createNode("div.row.wrap", {},
         createNode("button.small", { click: () => openReview({ batch: batch.id }) }, "Review"),
         createActionButton("Close all", () => closeBatch(batch), { key: `close ${batch.id}`, style: "small" }))));
 }

@@ -3,9 +3,6 @@
 export const TEXT_PREFIX = "text/";
 export const IMAGE_PREFIX = "image/";
 export const MAYDAY = "application/vnd.swarmnet.mayday+json";
-export const SURVIVOR = "application/vnd.swarmnet.survivor+json";
-export const MARKER = "application/vnd.swarmnet.marker+json";
-export const RESPONSE = "application/vnd.swarmnet.response+json";
 
 export const METRES_PER_DEGREE = 111_195;
 const COMPASS_POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
@@ -112,4 +109,7 @@ export function formatProbability({ probability = 0, sightings = [] }) {
 }
 
 /** @param {Batch} batch */
-export const formatBatch = ({ likely_count: likelyCount, probability }) => `${likelyCount || "None"} likely · highest probability ${formatPercent(probability)}`;
+export function formatBatch({ incident_count: count, open_count: openCount, likely_count: likelyCount, probability }) {
+  if (openCount === 0) return "All closed or withdrawn";
+  return joinParts(`${likelyCount || "None"} likely`, openCount < count ? `${openCount} open` : `highest probability ${formatPercent(probability)}`);
+}

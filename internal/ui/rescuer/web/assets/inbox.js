@@ -92,26 +92,26 @@ async function pollInbox(cursor, hasReadEarlier) {
 
 /**
  * Loads what this browser has not had, and appends each later delivery, for as long as the page lives.
- * @param {() => void} onReceived is called before the deliveries are acknowledged or dropped from the lists
+ * @param {(deliveries: Delivery[]) => void} onReceived is called before the deliveries are acknowledged or dropped from the lists
  */
 export async function followInbox(onReceived) {
   const lists = Object.values(inbox);
   const firstCursor = Math.min(state.status.inbox_read_cursor, loadValue("received-cursor", Infinity));
   let cursor = state.status.inbox_cursor;
   let isLoaded = false;
-  const consumeLists = () => {
-    onReceived();
+  const consumeLists = (/** @type {Delivery[]} */ deliveries) => {
+    onReceived(deliveries);
     saveValue("received-cursor", cursor);
     isLoaded = true;
   };
-  Promise.all(lists.map((list) => list.start(cursor, firstCursor))).then(consumeLists);
+  Promise.all(lists.map((list) => list.start(cursor, firstCursor))).then(() => consumeLists([]));
   for (;;) {
     const page = await pollInbox(cursor, isLoaded).catch(() => sleep(RETRY_DELAY_MS)); // the status poller reports a lost connection
     if (!page) continue;
     cursor = page.next_cursor;
     state.hasInboxGap ||= page.gap;
     lists.forEach((list) => list.append(page.deliveries));
-    if (isLoaded) consumeLists();
+    if (isLoaded) consumeLists(page.deliveries);
     if (isLoaded) lists.forEach((list) => list.trim());
     scheduleRender();
     if (!page.more) await sleep(POLL_PAUSE_MS);

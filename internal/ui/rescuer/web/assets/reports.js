@@ -84,7 +84,7 @@ function createBatchCard(incident, batch) {
     createOrigin(incident),
     createNode("div.row.wrap", {},
       createNode("button.grow", { click: () => selectReports({ batch: batch.id }) }, "Open the batch"),
-      incident.address === state.status.address && sighting && createActionButton("Withdraw all", () => withdrawBatch(sighting.batch ?? ""), { key: `withdraw ${batch.id}` })));
+      incident.address === state.status.address && batch.open_count && sighting && createActionButton("Withdraw all", () => withdrawBatch(sighting.batch ?? ""), { key: `withdraw ${batch.id}` })));
 }
 
 export function createReports() {
