@@ -22,7 +22,7 @@ func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *h
 		return false
 	}
 	if isTimeout(later) {
-		return later.Time-c.timeline.GetRestartTime(requester, earlier.Time, later.Time) >= minRecoveryTime
+		return c.timeline.WasRolledBack(requester, earlier.Time, later.Time-minRecoveryTime)
 	}
 	return isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time
 }
