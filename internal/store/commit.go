@@ -10,6 +10,10 @@ import (
 const (
 	// lazySyncDelay bounds how long a write that nobody awaits stays in memory.
 	lazySyncDelay = 500 * time.Millisecond
+	// Config.SyncInterval is multiplied by the number of awaited writes that it sees, averaged over
+	// writeRateTimeConstant, up to maxIntervalStretch. See journal/fewer-syncs.md.
+	maxIntervalStretch    = 2.25
+	writeRateTimeConstant = 2 * time.Second
 	// retryDelay is the time between the attempts of a commit after an I/O error.
 	retryDelay = 500 * time.Millisecond
 	// syncSampleLifetime ends an estimate that no later sync corrects, because the node is avoided.
@@ -28,7 +32,13 @@ type committer struct {
 	// isSyncRequested is set from a write with SyncNow until the start of its commit.
 	isSyncRequested bool
 
-	jobStart, commitEnd, meanCommitDuration time.Duration
+	// isHeldBack is set during the interval with the number intervalCount.
+	isHeldBack    bool
+	intervalCount uint64
+	// writesPerInterval is the recent number of awaited writes per Config.SyncInterval.
+	writesPerInterval float64
+
+	jobStart, commitStart, commitEnd, meanCommitDuration time.Duration
 }
 
 // isCommitDue reports whether the queue should be committed without waiting for the lazy timer.
@@ -40,27 +50,25 @@ func (c *committer) isCommitDue() bool {
 // scheduleCommit follows each write.
 func (c *committer) scheduleCommit(isAwaited, syncsNow bool) {
 	scheduler := c.engine.config.Scheduler
-	if syncsNow && !c.isSyncRequested {
-		c.isSyncRequested = true
-		scheduler.After(0, c.startNextJob)
-	} else if c.isCommitDue() {
-		c.scheduleStep(0)
+	c.isSyncRequested = c.isSyncRequested || syncsNow
+	if c.isCommitDue() {
+		c.scheduleStep()
 	}
 	if !isAwaited && !c.isLazyTimerSet {
 		c.isLazyTimerSet = true
 		scheduler.After(lazySyncDelay, func() {
 			c.isLazyTimerSet, c.isLazyDue = false, len(c.engine.queue.writes) > 0
-			c.scheduleStep(0)
+			c.scheduleStep()
 		})
 	}
 }
 
-func (c *committer) scheduleStep(delay time.Duration) {
+func (c *committer) scheduleStep() {
 	if c.isStepScheduled {
 		return
 	}
 	c.isStepScheduled = true
-	c.engine.config.Scheduler.After(delay, func() {
+	c.engine.config.Scheduler.After(0, func() {
 		c.isStepScheduled = false
 		c.startNextJob()
 	})
@@ -69,7 +77,7 @@ func (c *committer) scheduleStep(delay time.Duration) {
 // startNextJob starts a job of the log, if none is in flight and there is work.
 func (c *committer) startNextJob() {
 	e := c.engine
-	if c.job != nil || e.isClosed {
+	if c.job != nil || e.isClosed || c.isHeldBack && !c.isSyncRequested && e.queue.commitBytes < e.log.GetCommitLimit() {
 		return
 	}
 	c.job = c.planJob()
@@ -78,11 +86,30 @@ func (c *committer) startNextJob() {
 	}
 	if c.job != nil {
 		if c.job.IsCommit {
-			c.scheduleStep(e.config.SyncInterval)
+			c.startInterval()
 		}
 		c.jobStart = e.config.Scheduler.Now()
 		c.startAttempt()
 	}
+}
+
+// startInterval holds the next commit back, unless it has a write with SyncNow. The interval grows with the
+// rate of awaited writes, since each sync then serves more of them.
+func (c *committer) startInterval() {
+	config := &c.engine.config
+	now := config.Scheduler.Now()
+	writesPerInterval := float64(c.engine.queue.awaitedCount) * float64(config.SyncInterval) / float64(max(now-c.commitStart, config.SyncInterval))
+	weight := min(1, float64(now-c.commitStart)/float64(writeRateTimeConstant))
+	c.commitStart, c.writesPerInterval = now, c.writesPerInterval+weight*(min(writesPerInterval, 2*maxIntervalStretch)-c.writesPerInterval)
+	c.intervalCount++
+	c.isHeldBack = true
+	count := c.intervalCount
+	config.Scheduler.After(time.Duration(float64(config.SyncInterval)*min(max(1, c.writesPerInterval), maxIntervalStretch)), func() {
+		if count == c.intervalCount {
+			c.isHeldBack = false
+			c.startNextJob()
+		}
+	})
 }
 
 // planJob returns the most urgent job, or nil.
@@ -141,11 +168,7 @@ func (c *committer) startAttempt() {
 		c.job = nil
 		c.completeJob(job, err)
 		e.archiver.moveFullBatch()
-		if c.isSyncRequested {
-			e.config.Scheduler.After(0, c.startNextJob)
-		} else {
-			c.scheduleStep(0)
-		}
+		c.scheduleStep()
 	})
 }
 

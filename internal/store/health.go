@@ -52,7 +52,7 @@ func (m *monitor) runCheck() {
 		m.observeDamage()
 		e.archiver.moveIfDue()
 		e.committer.isCheckDue = true
-		e.committer.scheduleStep(0)
+		e.committer.scheduleStep()
 		m.scheduleCheck()
 	})
 }
