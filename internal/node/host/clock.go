@@ -2,6 +2,9 @@ package host
 
 import "time"
 
+// suspendCheckInterval bounds how long a suspend stays unnoticed if a step of the wall clock cancels its jump.
+const suspendCheckInterval = 100 * time.Millisecond
+
 // Clock is the mesh.Clock of a Loop. It advances once per tick and is used only on the loop. Its
 // monotonic time includes a system suspend, so that no age looks younger than it is.
 type Clock struct {
@@ -16,6 +19,7 @@ type Clock struct {
 
 	readSuspendedTime func() time.Duration
 	suspendedTime     time.Duration
+	checkedAt         time.Time // of suspendedTime
 }
 
 func newClock() *Clock {
@@ -37,8 +41,12 @@ func (c *Clock) SetSkew(wallOffset time.Duration, driftPPM float64) {
 }
 
 func (c *Clock) advance(current time.Time) {
-	if total := c.readSuspendedTime(); total > c.suspendedTime+time.Millisecond {
-		c.driftBase, c.suspendedTime = c.driftBase+total-c.suspendedTime, total
+	// A suspend also shows as a jump of the wall clock, which is read without a system call.
+	if wallJump := current.Round(0).Sub(c.current.Round(0)) - current.Sub(c.current); wallJump.Abs() > time.Millisecond || current.Sub(c.checkedAt) >= suspendCheckInterval {
+		c.checkedAt = current
+		if total := c.readSuspendedTime(); total > c.suspendedTime+time.Millisecond {
+			c.driftBase, c.suspendedTime = c.driftBase+total-c.suspendedTime, total
+		}
 	}
 	elapsed := current.Sub(c.driftOrigin)
 	c.current, c.now = current, c.driftBase+elapsed+time.Duration(float64(elapsed)*c.drift)
