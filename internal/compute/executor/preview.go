@@ -27,7 +27,7 @@ const (
 // pixels. The input is the user's file or a Prepared.Input, which is faster.
 func EncodePreview(ctx context.Context, input []byte, frameIndex, maxSide int) (preview []byte, err error) {
 	defer recoverPanic(&err)
-	picture, err := renderFrame(ctx, input, frameIndex, maxSide)
+	picture, err := RenderFrame(ctx, input, frameIndex, maxSide)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func EncodePreview(ctx context.Context, input []byte, frameIndex, maxSide int) (
 
 // EncodeAnnotated returns a PNG of one frame at the result's size, with a red outline around each of its detections.
 func EncodeAnnotated(ctx context.Context, input []byte, frameIndex int, result Result) ([]byte, error) {
-	picture, err := renderFrame(ctx, input, frameIndex, thermal.MaxSide)
+	picture, err := RenderFrame(ctx, input, frameIndex, thermal.MaxSide)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,8 @@ type shownFrame struct {
 	decode        func(context.Context) (*thermal.Frame, error)
 }
 
-func renderFrame(ctx context.Context, input []byte, frameIndex, maxSide int) (*image.Gray, error) {
+// RenderFrame is EncodePreview without the encoding.
+func RenderFrame(ctx context.Context, input []byte, frameIndex, maxSide int) (*image.Gray, error) {
 	listFrames := listFileFrames
 	if _, isStream := rowstream.GetHeaderEnd(input); isStream {
 		listFrames = listStreamFrames
@@ -151,7 +152,11 @@ func renderCrop(source image.Image, scale float64, detection thermal.Detection, 
 	}
 	left, top := getStart(detection.XMin, detection.XMax, size.X), getStart(detection.YMin, detection.YMax, size.Y)
 	crop := image.NewRGBA(image.Rect(0, 0, side, side))
-	draw.CatmullRom.Scale(crop, crop.Rect, source, image.Rect(int(left), int(top), int(left+sourceSide), int(top+sourceSide)), draw.Src, nil)
+	var scaler draw.Scaler = draw.ApproxBiLinear // faster, and exact for an enlargement
+	if sourceSide > float64(side) {
+		scaler = draw.BiLinear
+	}
+	scaler.Scale(crop, crop.Rect, source, image.Rect(int(left), int(top), int(left+sourceSide), int(top+sourceSide)), draw.Src, nil)
 	toCrop := func(coordinate, start float64) int {
 		return int((coordinate*scale - start) * float64(side) / sourceSide)
 	}

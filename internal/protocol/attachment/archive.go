@@ -40,7 +40,10 @@ type archive struct {
 func newArchive(p *port, disk store.Store, retentionBytes int64) *archive {
 	a := &archive{port: p, store: disk, retentionBytes: retentionBytes}
 	a.evictionTimer.Fire = a.evictOldest
-	for record := range disk.Read(store.KeyRange{Prefix: usageKey, IsResidentOnly: true}) { // a lost record reads as zeros
+	for record, err := range disk.Read(store.KeyRange{Prefix: usageKey, IsResidentOnly: true}) {
+		if err != nil {
+			p.Logger.Warn("the earlier attachments will not be deleted", "error", err)
+		}
 		reader := wire.NewReader(record.Value)
 		a.firstSequence, a.nextSequence, a.totalBytes = reader.Uint(), reader.Uint(), reader.Int()
 		a.scheduleTimer(&a.evictionTimer, evictionInterval)

@@ -251,7 +251,7 @@ func (d *downloader) handleTimer(current *download) {
 		return
 	}
 	if current.stream.checkProgress() {
-		d.scheduleTimer(&current.timer, d.getTimeout(true))
+		d.scheduleTimer(&current.timer, d.getStallTimeout())
 		return
 	}
 	if !current.request.isOpened {

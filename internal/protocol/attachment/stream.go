@@ -50,8 +50,11 @@ func (d *downloader) handleStream(source mesh.NodeID, id ID, reader *wire.Reader
 	var blob *transfer.Blob
 	blob = transfer.NewBlob(sizeBytes, func() { d.receiveContent(source, id, blob.GetData()) })
 	current.stream = &incomingStream{d.transfers.Accept(source, stream, blob), blob, blob.GetMissingBytes()}
-	d.scheduleTimer(&current.timer, d.getTimeout(true))
+	d.scheduleTimer(&current.timer, d.getStallTimeout())
 }
+
+// getStallTimeout leaves a stream the time to repair a lost chunk over a long path.
+func (d *downloader) getStallTimeout() time.Duration { return 2 * d.getTimeout(true) }
 
 // checkProgress reports whether chunks have arrived since the previous call. It accepts nil.
 func (s *incomingStream) checkProgress() (hasProgress bool) {

@@ -91,7 +91,7 @@ func (u *uploader) addAttachment(sealed Sealed) error {
 		added.ciphertext, u.cachedBytes = sealed.Ciphertext, u.cachedBytes+sizeBytes
 	}
 	// The writes are separate, so that content which the disk refuses never passes for stored after a restart.
-	queued := append(wire.Buffer{}.Size(sizeBytes), sealed.Addressing.encode()...)
+	queued := append(wire.Buffer{}.Size(sizeBytes), sealed.encode()...)
 	u.writeWhileQueued(added, store.Operation{Key: getQueuedKey(sealed.ID), Value: queued, UseReserve: true})
 	u.writeWhileQueued(added, store.Operation{Key: getContentKey(sealed.ID), Value: sealed.Ciphertext, Archive: true})
 	return nil

@@ -3,7 +3,6 @@ package simulator
 import (
 	"context"
 	"image"
-	"io"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -31,7 +30,7 @@ var imaging = &service.Imaging{
 		return executor.Result{Verdict: executor.VerdictPeopleFound, Detections: workload.ExpandDetections(make([]thermal.Detection, 1), output)}, nil
 	},
 	EncodePreview: func(context.Context, []byte, int, int) ([]byte, error) { return []byte("preview"), nil },
-	DecodePreview: func(io.Reader) (image.Image, error) { return image.Black, nil },
+	RenderFrame:   func(context.Context, []byte, int, int) (*image.Gray, error) { return &image.Gray{}, nil },
 	EncodeCrops: func(_ context.Context, _ image.Image, _ executor.Result, detections []thermal.Detection, side int) ([][]byte, error) {
 		crops := make([][]byte, len(detections))
 		for index := range crops {

@@ -34,7 +34,9 @@ const (
 	idleDelay = 2 * time.Second
 	// maxDecoderCount bounds the processors and the memory that previews and reports take.
 	maxDecoderCount = 2
-	decodeTimeout   = 20 * time.Second
+	// maxPreviewLag is the event loop's lag from which a preview that no client waits for is postponed.
+	maxPreviewLag = 5 * time.Millisecond
+	decodeTimeout = 20 * time.Second
 )
 
 // cachedInput is the input of a job, as it was uploaded.
@@ -47,7 +49,7 @@ type cachedInput struct {
 }
 
 // previewer keeps the latest inputs in memory and makes previews beside the jobs' path: first for
-// clients and reports, then for the jobs that a person has named and so will look at, and for the rest
+// clients and reports, then for the jobs that are named or reported and so will be looked at, and for the rest
 // when the process is idle. It belongs to the event loop.
 type previewer struct {
 	config *Config
@@ -90,7 +92,7 @@ func (p *previewer) startTasks() {
 		start()
 	}
 	for _, cached := range p.named.All() {
-		if p.decoderCount > 0 {
+		if p.decoderCount > 0 || cached.handheld.member.Environment.GetSustainedLag() > maxPreviewLag {
 			return
 		}
 		p.makePreview(cached, func() {})
@@ -102,12 +104,19 @@ func (p *previewer) addInput(handheld *Handheld, status job.Status, request job.
 	cached := &cachedInput{handheld: handheld, status: status, input: request.Input, work: request.Work}
 	p.inputs.Set(status.ID, cached)
 	if isNamed {
-		p.named.Set(status.ID, cached)
-		p.startTasks()
+		p.requestPreview(status.ID)
 	}
 	p.submissionCount++
 	if !status.AllowLate {
 		p.timedJobCount++
+	}
+}
+
+// requestPreview makes the preview of a job whose input is cached, at low priority.
+func (p *previewer) requestPreview(id job.ID) {
+	if cached := p.inputs.Get(id); cached != nil && !cached.isTried {
+		p.named.Set(id, cached)
+		p.startTasks()
 	}
 }
 
@@ -209,8 +218,8 @@ func (h *Handheld) selectPreviews(status job.Status, frames ...int) *previewSour
 // read returns the stored preview of one of the selected frames, or nil.
 func (s *previewSource) read(frame int) []byte {
 	_, header := getPreviewSlot(s.id, frame)
-	for record := range s.slots[frame] { // one that cannot be read is made again
-		if preview, isOwn := bytes.CutPrefix(record.Value, header); isOwn {
+	for record, err := range s.slots[frame] { // one that cannot be read is made again
+		if preview, isOwn := bytes.CutPrefix(record.Value, header); isOwn && err == nil {
 			return preview
 		}
 	}

@@ -180,7 +180,10 @@ func (h *Handheld) setDueFlag(key string, isDue bool) {
 func (h *Handheld) recoverJobs() {
 	var keys []string
 	records := map[string][]byte{}
-	for record := range h.member.Store.Read(store.KeyRange{Prefix: duePrefix, IsResidentOnly: true}) { // a damaged flag still has its key
+	for record, err := range h.member.Store.Read(store.KeyRange{Prefix: duePrefix, IsResidentOnly: true}) {
+		if err != nil { // the flag's key suffices
+			record.Value = nil
+		}
 		key := strings.TrimPrefix(record.Key, duePrefix)
 		keys, records[key] = append(keys, key), record.Value
 	}

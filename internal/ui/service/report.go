@@ -84,10 +84,8 @@ func (h *Handheld) buildReport(final Job, cached *cachedInput) {
 	}
 	var report *preparedReport
 	h.service.previews.offload(func(ctx context.Context) { report = builder.prepareReport(ctx) }, func() {
-		h.member.Store.Prefetch(func() { h.findReport(final.ID) }, func() {
-			h.sendReport(report)
-			builder.previews.store()
-		})
+		h.member.Store.Prefetch(func() { h.findReport(final.ID) }, func() { h.sendReport(report) })
+		h.service.previews.requestPreview(final.ID)
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"image"
 	"image/jpeg"
-	"io"
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
@@ -35,12 +34,12 @@ var cropSidePixels = []int{96, 64, 40}
 type Imaging struct {
 	ParseResult   func(kind string, output []byte) (executor.Result, error)
 	EncodePreview func(ctx context.Context, input []byte, frameIndex, maxSide int) ([]byte, error)
-	DecodePreview func(io.Reader) (image.Image, error)
+	RenderFrame   func(ctx context.Context, input []byte, frameIndex, maxSide int) (*image.Gray, error)
 	EncodeCrops   func(ctx context.Context, preview image.Image, result executor.Result, detections []thermal.Detection, side int) ([][]byte, error)
 }
 
 // DefaultImaging is that of the built-in job kinds.
-var DefaultImaging = Imaging{executor.ParseResult, executor.EncodePreview, jpeg.Decode, executor.EncodeCrops}
+var DefaultImaging = Imaging{executor.ParseResult, executor.EncodePreview, executor.RenderFrame, executor.EncodeCrops}
 
 // reportBuilder encodes the survivor report of a job outside the loop.
 type reportBuilder struct {
@@ -71,9 +70,7 @@ func (b reportBuilder) prepareReport(ctx context.Context) *preparedReport {
 	report := &preparedReport{final: b.final.Status, summary: b.describeResult()}
 	summary, previews := &report.summary, map[int]image.Image{}
 	for _, frame := range listFrames(b.result) {
-		if preview := b.previews.load(ctx, frame); preview != nil {
-			previews[frame], _ = b.DecodePreview(bytes.NewReader(preview)) // a failure returns none
-		}
+		previews[frame] = b.loadFrame(ctx, frame)
 	}
 	summary.ThumbnailAttachment = b.attachPictures(report, attachment.PriorityHigh, b.encodeCrops(ctx, previews, b.result.Detections[:1], thumbnailSidePixels))
 	priority := attachment.PriorityLow
@@ -92,6 +89,17 @@ func (b reportBuilder) prepareReport(ctx context.Context) *preparedReport {
 		summary.People = summary.People[:len(summary.People)*9/10]
 	}
 	return report
+}
+
+// loadFrame returns a frame of the job's input or, if that is gone, its preview. It returns nil without either.
+func (b reportBuilder) loadFrame(ctx context.Context, frame int) image.Image {
+	if b.previews.input != nil {
+		if rendered, err := b.RenderFrame(ctx, b.previews.input, frame, previewSidePixels); err == nil {
+			return rendered
+		}
+	}
+	decoded, _ := jpeg.Decode(bytes.NewReader(b.previews.read(frame))) // a failure returns none
+	return decoded
 }
 
 // attachPictures adds one attachment to report and returns its reference, or "" if pictures are missing or too large.
