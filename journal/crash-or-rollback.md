@@ -36,7 +36,7 @@ written together, so damage that covers both gives an error, never a second job.
 | Test | Before | Now |
 |---|---|---|
 | Checker, and `job_rules.py`, `field_rules.py` | `unknown` passed after any restart, and after a refusal | `unknown` is always a violation |
-| Checker, after a rollback | Any outcome could become `unknown`, and no other | It may become a refusal or a missed deadline, after at least 1 s of asking. An accepted job's timeout may become its result. Two results must agree |
+| Checker, after a rollback | Any outcome could become `unknown`, and no other | It may become a refusal or a missed deadline, after at least 1 s of asking. An accepted job's timeout may become its result. A second result must be correct, and may have other bytes only if the drones that then hold the job have no tombstone |
 | `field_rules.py`, after a rollback | `unknown` passed with tombstones in reach | The first outcome is required. Only where the trial also wipes every drone may a timeout follow |
 | `field_rules.py`, a refusal | Could become `pending` and `unknown` | Must stay a refusal. Its reason may differ only if the disk was stalled |
 | Four tests of `recovery_test.go` that required `unknown` after a rollback without a tombstone | | Replaced by tests of the crash that looks the same, and of an adopted failure |
@@ -44,3 +44,6 @@ written together, so damage that covers both gives an error, never a second job.
 
 The second row is weaker than before in one respect: the history does not say whether a tombstone was in reach. Adoption is held by the job
 package's tests, the simulator's stale-disk test and the field trial `rollback`.
+
+Random trials, whose outputs differ in every execution, found two ways to a second result. In one, a drone of the first pair became the standby of a new attempt,
+and only the ingress looked for a tombstone; now both do. In the other, the receipt never arrived or a power loss took the unsynced tombstone, which nothing can tell from a crash.

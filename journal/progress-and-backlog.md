@@ -48,3 +48,7 @@ wait on their handhelds. They have no takeover any more (50 in the second row), 
   p50 / p99 were 413 / 1,312, 424 / 1,489 and 430 / 1,195 ms with it, and 410 / 1,358, 427 / 1,315 and 435 / 1,348 ms without.
 - Leases and custody ask the link's failure detector whether a partner is alive. Deleting custody's pings of a live neighbor altogether failed two
   existing tests, in which the link works and the partner's datagrams do not arrive. A slow ping therefore stays, as do the pings of a partner behind a relay.
+
+**Crashes.** In the first 32 s of `crash.yaml`, simulated, the slowest of three affected jobs took 580 ms with seed 301 and 1,014 ms with seed 302. In the second,
+the standby took over 158 ms after the kill and had the result 110 ms later, but that result never reached the handheld, which placed the job again.
+The suspected cause, not confirmed, is a route to the handheld that still led through the dead drone.

@@ -104,7 +104,7 @@ class Evidence:
     def add_audit_record(self, record):
         """Adds a drone's audit record. All history events must have been added before."""
         kind, item = record["event"], self.messages.get(record["item"]) or self.jobs.get(record["item"])
-        if kind in ("started", "stopped", "fenced"):
+        if kind in ("started", "stopped", "fenced", "takeover"):
             self.executions[record["drone"]].append(record)
             if isinstance(item, Job):
                 item.executions.append(record)

@@ -233,3 +233,23 @@ func TestRestartedHandheldCollectsItsResultAsSoonAsBothDronesAnswer(t *testing.T
 	s.startHandheld(s.handheld.Restart())
 	require.Equal(t, Succeeded, s.waitForState(id, 100*time.Millisecond, State.IsFinal).State)
 }
+
+// No query reaches the first pair, and the job is placed again with one of its drones as the standby.
+func TestStandbyOfANewAttemptShowsItsTombstone(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.AllowLate = true
+	id := s.submitJob(request)
+	s.waitUntilAccepted(id)
+	staleDisk := s.handheld.Disk.Clone()
+	s.requireSuccess(id)
+	s.requireEmptyStores()
+	s.startDrone(s.AddNode(mesh.DroneID(2)))
+	s.ConnectAll()
+	for index := range 2 {
+		s.startDrone(s.drones[mesh.DroneID(index)].Restart())
+		s.Disconnect(mesh.DroneID(index), mesh.HandheldID(0))
+	}
+	s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeQuery) }
+	s.rollBack(staleDisk)
+	require.Zero(t, s.requireSuccess(id).Timing.ResultReceived, "the outcome comes from a second execution")
+}

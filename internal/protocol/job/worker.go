@@ -142,6 +142,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	w.assignRank(t, now)
 	w.leases.adoptToken(t, w.pastTokens.Get(h.id))
 	w.leases.adoptToken(t, h.token)
+	w.sendTombstone(h.id) // a rolled-back requester may have placed a finished job through another drone
 	return t
 }
 

@@ -211,6 +211,12 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.crashHandheld(sender, 300*history.Second, history.DiskStale)
 			r.repeatEvent(history.JobFinished, "j0", 302*history.Second).Correct = new(false)
 		}},
+		{checker.P2, "then succeeded", func(r *run) { // a drone with the tombstone takes the job again
+			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0"})
+			r.crashHandheld(sender, 300*history.Second, history.DiskStale)
+			r.addRecord(holder, 302*history.Second, audit.Event{Kind: audit.Synced, Item: "j0"})
+			r.repeatEvent(history.JobFinished, "j0", 303*history.Second).Digest = "other"
+		}},
 		{checker.P1, "ended as unknown", func(r *run) { r.getEvent(history.JobFinished, "j0").Status = job.Unknown }},
 		{checker.P2, "then unknown", func(r *run) {
 			redecideAfterRollback(r)
