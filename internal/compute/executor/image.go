@@ -92,7 +92,7 @@ func (d Detector) prepareFrame(frame *thermal.Frame, info *frameInfo) *thermal.F
 	case !frame.Class.IsThermal():
 		info.Skipped, info.Doubts = VerdictNotThermal, []string{"not a thermal image: it looks like a visible-light photo; send the thermal camera's file"}
 	case frame.Class == modality.FalseColor:
-		info.Doubts = []string{"false-color palette: only its brightness was scanned, so people may be missed; set the camera to white-hot or send the raw file"}
+		info.Doubts = []string{"false-color palette: its colors give only approximate intensities, so people may be missed; set the camera to white-hot or send the raw file"}
 	case frame.Class != modality.Thermal:
 		info.Doubts = []string{"this may be a gray visible-light photo, in which the detector cannot find people"}
 	case frame.IsOffsetFromPicture:

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"image"
+	"image/color"
 	"image/jpeg"
 	"slices"
 	"testing"
@@ -140,4 +141,16 @@ func TestThumbnailAndTrailingDataAreNoFrames(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, file.Pages, 1, name)
 	}
+}
+
+func TestPersonIsFoundInARainbowJPEGLocallyAndAfterUpload(t *testing.T) {
+	gray := loadPersonPicture(t)
+	picture := &image.Paletted{Pix: gray.Pix, Stride: gray.Stride, Rect: gray.Rect}
+	for level := range 256 {
+		getChannel := func(peak int) uint8 { return uint8(min(max(384-4*max(level-peak, peak-level), 0), 255)) }
+		picture.Palette = append(picture.Palette, color.RGBA{getChannel(192), getChannel(128), getChannel(64), 255})
+	}
+	result := scanLocalAndPrepared(t, encodePicture(t, "jpeg", picture))
+	require.Len(t, result.Detections, 1)
+	require.Greater(t, result.Detections[0].GetIoU(scanLocalAndPrepared(t, sampledata.PersonImage).Detections[0]), 0.7)
 }

@@ -38,6 +38,9 @@ type Frame struct {
 	IsOffsetFromPicture bool
 	// Source is the file's own encoding of exactly Pixels, or nil if that cannot be decoded band by band.
 	Source *rowstream.Source
+
+	// isPaletteInverted reports that Pixels are not the luma of the picture.
+	isPaletteInverted bool
 }
 
 // File is an image file whose headers have been read. Its pages must not be decoded concurrently.

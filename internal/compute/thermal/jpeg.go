@@ -188,6 +188,9 @@ func decodeJPEG(ctx context.Context, data []byte) (*Frame, error) {
 			return nil, err
 		}
 		frame := convertPicture(picture)
+		if frame.isPaletteInverted {
+			return frame, nil
+		}
 		frame.Source = &rowstream.Source{Layout: rowstream.Layout{Width: frame.Width, Height: frame.Height, Encoding: rowstream.JPEG, BandEnds: bandEnds}, Data: data}
 		return frame, nil
 	}

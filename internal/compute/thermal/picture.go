@@ -7,6 +7,7 @@ import (
 	"image"
 
 	"github.com/vuhara/swarmnet/internal/compute/modality"
+	"github.com/vuhara/swarmnet/internal/compute/palette"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
 )
 
@@ -25,11 +26,18 @@ func (r cancelableReader) Read(buffer []byte) (int, error) {
 	return r.reader.Read(buffer[:min(len(buffer), maxReadBytes)])
 }
 
-// convertPicture classifies picture, whose bounds start at the origin, and extracts its luma.
+// convertPicture classifies picture, whose bounds start at the origin, and extracts its intensities.
 func convertPicture(picture image.Image) *Frame {
 	frame := newFrame(picture.Bounds().Dx(), picture.Bounds().Dy())
 	if _, frame.IsRaw = picture.(*image.Gray16); !frame.IsRaw {
 		frame.Class = modality.Classify(picture)
+	}
+	if frame.Class == modality.FalseColor {
+		if intensities := palette.Invert(picture.(image.RGBA64Image)); intensities != nil {
+			rowstream.WidenSamples(frame.Pixels, intensities)
+			frame.isPaletteInverted = true
+			return frame
+		}
 	}
 	for y := range frame.Height {
 		row := frame.Pixels[y*frame.Width:][:frame.Width]
