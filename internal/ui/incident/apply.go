@@ -89,6 +89,7 @@ func newJSONApplier[T any](apply func(*transaction, input, T)) applier {
 // applyMessage skips a message that an incident already has from a snapshot.
 func (t *transaction) applyMessage(cause input) {
 	t.log.unwrittenCount++
+	t.recordCamera(cause.ID.Sender.ID)
 	apply := getApplier(cause.Content)
 	if apply == nil || t.hasKey(cause.ID.String()) {
 		return

@@ -29,10 +29,12 @@ const (
 
 // RequestCatchUp asks every handheld for the open incidents. A repeated idempotencyKey asks nobody again.
 func (l *Log) RequestCatchUp(ctx context.Context, idempotencyKey string) error {
-	_, err := l.handheld.SendMessage(ctx, message.Request{
-		Content: message.Content{Channel: message.AllHands, ContentType: contentTypeCatchUp, Body: []byte("open")}, IdempotencyKey: idempotencyKey,
-	})
+	_, err := l.handheld.SendMessage(ctx, newCatchUpRequest(idempotencyKey))
 	return err
+}
+
+func newCatchUpRequest(idempotencyKey string) message.Request {
+	return message.Request{Content: message.Content{Channel: message.AllHands, ContentType: contentTypeCatchUp, Body: []byte("open")}, IdempotencyKey: idempotencyKey}
 }
 
 // RequestFirstCatchUp is RequestCatchUp once for each disk. It retries until ctx ends, and never fails.
@@ -48,10 +50,13 @@ func (t *transaction) applyCatchUpRequest(cause input) error {
 		return errors.New("a catch-up request needs a command post as its sender")
 	}
 	t.log.updateSummary(func(s *summary) {
-		if cause.ID.Sender.ID == t.self.ID {
-			s.HasLostMessages, s.lostRecordCount = false, 0 // the answers replace what is lost
-		} else {
+		if cause.ID.Sender.ID != t.self.ID {
 			s.CatchUpIDs = getUnion(s.CatchUpIDs, []string{cause.ID.String()})
+		} else if cause.Channel == message.AllHands {
+			s.CatchUpSequence, s.HasLostMessages, s.lostRecordCount = cause.ID.Sequence, false, 0 // the answers replace what is lost
+			for id := range t.log.isCameraAsked {
+				t.log.isCameraAsked[id] = false
+			}
 		}
 	})
 	signal(t.log.catchUpWakeups)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -70,7 +71,7 @@ type Log struct {
 	unwritten map[string]*Incident           // by ID; nil for a deleted incident
 	recent    ordered.Map[string, *Incident] // the latest changes, written or not
 	err       error                          // of the latest pass
-	changed   chan struct{}                  // closed and replaced after each pass that applied a message
+	changed   chan struct{}                  // closed and replaced after each pass
 
 	// The remaining fields belong to the goroutine of Run.
 	otherWrites    []store.Operation // to be written with unwritten
@@ -78,8 +79,9 @@ type Log struct {
 	acknowledged   uint64            // the inbox cursor
 	writeErr       error
 	trackedAt      time.Time
-	trackedIDs     map[string]bool // see Incident.isTracked
-	dueBriefingIDs map[string]bool // see transaction.needsBriefing
+	trackedIDs     map[string]bool      // see Incident.isTracked
+	dueBriefingIDs map[string]bool      // see transaction.needsBriefing
+	isCameraAsked  map[mesh.NodeID]bool // for each camera that was heard from
 }
 
 // New returns a log that is empty until Run has loaded it.
@@ -89,7 +91,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		loaded: make(chan struct{}), changed: make(chan struct{}), answeredCatchUps: make(chan string), unreadableIDs: make(chan string, 1),
 		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, cells: map[gridCell][]*entry{}},
 		coverage:  coverageMap{tiles: map[gridCell]*tile{}},
-		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{},
+		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{}, isCameraAsked: map[mesh.NodeID]bool{},
 	}
 }
 
@@ -129,6 +131,9 @@ func (l *Log) Run(ctx context.Context) {
 	close(l.loaded)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { l.answerCatchUps(ctx) })
+	if l.handheld.GetContact().ID.IsCamera() {
+		tasks.Go(func() { l.announceCamera(ctx) })
+	}
 	l.followMessages(ctx)
 	tasks.Wait()
 }
@@ -146,7 +151,7 @@ func (l *Log) followMessages(ctx context.Context) {
 		case id := <-l.unreadableIDs:
 			l.beginTransaction(ctx).getIncident(id) // records the loss
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.sendBriefings(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.sendBriefings(ctx), l.askCameras(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}

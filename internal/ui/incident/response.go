@@ -173,7 +173,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 		recipients = append(recipients, roster.GetAudience(id)...)
 	}
 	slices.Sort(recipients)
-	request.Recipients = slices.DeleteFunc(slices.Compact(recipients), func(id mesh.NodeID) bool { return id.GetDevice().IsDrone() || roster.GetContact(id).IsRevoked })
+	request.Recipients = slices.DeleteFunc(slices.Compact(recipients), func(id mesh.NodeID) bool { return roster.GetContact(id).IsRevoked })
 	response.Subject = FormatCount(len(records), "finding") + " from " + FormatName(first.Callsign, first.Handheld)
 	if len(records) == 1 {
 		response.Subject = first.getSubject()

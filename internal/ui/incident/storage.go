@@ -32,7 +32,8 @@ type summary struct {
 	Cursor          uint64   `json:"cursor"`          // of the last inbox entry that was applied
 	OutboxSequence  uint64   `json:"outbox_sequence"` // of the last sent message that was applied
 	Revision        uint64   `json:"revision"`
-	CatchUpIDs      []string `json:"catch_up_ids,omitempty"` // the message IDs of the requests that are not yet answered
+	CatchUpIDs      []string `json:"catch_up_ids,omitempty"`      // the message IDs of the requests that are not yet answered
+	CatchUpSequence uint64   `json:"catch_up_sequence,omitempty"` // of this command post's latest request to all hands
 	HasLostMessages bool     `json:"has_lost_messages,omitempty"`
 	lostRecordCount int
 }
@@ -55,11 +56,11 @@ func newJSONWrite(key string, value any) store.Operation {
 }
 
 // loadDecoded calls visit with each intact record under prefix, and counts the others as lost.
-func loadDecoded[T any](ctx context.Context, l *Log, prefix string, visit func(key string, value *T)) error {
+func loadDecoded[T any](ctx context.Context, l *Log, prefix string, visit func(*T)) error {
 	return l.handheld.VisitRecords(ctx, prefix, func(record service.Record) error {
 		value, err := decodeRecord[T](record)
 		if value != nil {
-			visit(record.Key, value)
+			visit(value)
 		} else if err == nil {
 			l.recordLoss(record.Key)
 		}
@@ -73,14 +74,14 @@ func (l *Log) recordLoss(key string) {
 }
 
 func (l *Log) loadRecords(ctx context.Context) error {
-	err := loadDecoded(ctx, l, summaryKey, func(_ string, loaded *summary) { l.updateSummary(func(s *summary) { *s = *loaded }) })
+	err := loadDecoded(ctx, l, summaryKey, func(loaded *summary) { l.updateSummary(func(s *summary) { *s = *loaded }) })
 	if err != nil {
 		return err
 	}
 	t := l.beginTransaction(ctx)
 	err = errors.Join(
-		loadDecoded(ctx, l, recordPrefix, func(_ string, record *Incident) { t.indexIncident(record, false) }),
-		loadDecoded(ctx, l, coveragePrefix, func(_ string, coverage *storedCoverage) { t.addFootprints(coverage.Scans) }))
+		loadDecoded(ctx, l, recordPrefix, func(record *Incident) { t.indexIncident(record, false) }),
+		loadDecoded(ctx, l, coveragePrefix, func(coverage *storedCoverage) { t.addFootprints(coverage.Scans) }))
 	if err != nil {
 		return err
 	}
