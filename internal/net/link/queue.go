@@ -60,8 +60,8 @@ type queue struct {
 	backlogBytes int
 }
 
-func (q *queue) hasCapacity(class mesh.Class, length int) bool {
-	return q.head == nil || q.backlogBytes+q.length*queueEntryBytes+length <= queueLimitBytes[class]
+func (q *queue) hasCapacity(class mesh.Class, length, minLimitBytes int) bool {
+	return q.head == nil || q.backlogBytes+q.length*queueEntryBytes+length <= max(queueLimitBytes[class], minLimitBytes)
 }
 
 func (q *queue) push(d *datagram) {

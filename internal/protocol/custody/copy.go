@@ -114,6 +114,7 @@ type Copy struct {
 	partnerState    partnerState
 	wasConfirmed    bool // the item may have been acknowledged, so its repair overrides quotas
 	isRecovered     bool // read from disk and not confirmed since, so it may never have been
+	followsLostCopy bool // the record of a predecessor was damaged
 	pairing         pairing
 	partner         *partner
 	previousPartner mesh.NodeID   // is told to drop its copy once the new pairing is confirmed

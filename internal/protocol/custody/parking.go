@@ -82,7 +82,23 @@ func (c *Copy) IsRecovered() bool { return c.isRecovered }
 // AddPredecessor makes c follow the item id in offers and repairs, if that one is provisional here. The
 // owner calls it for a recovered copy, whose Item.Predecessors are lost.
 func (t *copyTable) AddPredecessor(c *Copy, id string) {
+	c.followsLostCopy = c.followsLostCopy || t.lostIDs.Has(id)
 	if predecessor := t.copies.Get(id); predecessor.isProvisional() && len(c.predecessors) < MaxPredecessors && !slices.Contains(c.predecessors, predecessor) {
 		c.predecessors = append(c.predecessors, predecessor)
 	}
+}
+
+// isOrphan reports whether c was recovered without an earlier item of its sequence. If its partner lacks c
+// too, it was never acknowledged, and its destination could wait for that item forever. Its origin still has both.
+func (t *copyTable) isOrphan(c *Copy) bool {
+	if t.lostIDs.Len() == 0 {
+		return false
+	}
+	isVisited := map[*Copy]bool{}
+	for pending := []*Copy{c}; len(pending) > 0 && !c.followsLostCopy; pending = pending[1:] {
+		if earlier := pending[0]; earlier.isRecovered && !isVisited[earlier] {
+			isVisited[earlier], c.followsLostCopy, pending = true, earlier.followsLostCopy, append(pending, earlier.predecessors...)
+		}
+	}
+	return c.isRecovered && c.followsLostCopy
 }

@@ -104,6 +104,7 @@ func (s *copyStore) recoverCopies() {
 		}
 		if errors.Is(err, store.ErrCorrupt) {
 			s.countEvent("custody_lost_copies")
+			s.lostIDs.Set(record.Key[len(keyPrefix):], struct{}{})
 			s.config.Store.Write(nil, store.Operation{Key: record.Key, Delete: true})
 		} else if err != nil {
 			s.config.Environment.Logger.Error("custody record is unreadable and stays on disk", "key", record.Key, "error", err)

@@ -61,6 +61,7 @@ type Custodian struct {
 	states     map[ID]*deliveryState
 	queries    ordered.Map[markQuery, struct{}]
 	queryTimer timer.Timer
+	throttle   throttle
 
 	acknowledgedCount uint64
 	deliveryCount     int // sum of undeliveredCount over states
@@ -88,6 +89,7 @@ func NewCustodian(config CustodianConfig) *Custodian {
 		marks:   loadMarks(config.Store),
 		states:  map[ID]*deliveryState{},
 	}
+	c.throttle.periodStart = p.Clock.Now()
 	c.dispatcher, c.queryTimer.Fire = newDispatcher(p, c), c.floodMarkQueries
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks)
 	config.Custody.Register(mesh.ProtocolMessage, c)
@@ -172,7 +174,7 @@ func (c *Custodian) handleFerryDatagram(origin mesh.NodeID, kind byte, reader *w
 }
 
 func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
-	item := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}
+	item, isSenderLagging := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}, reader.Bool()
 	for range reader.Count(custody.MaxPredecessors) {
 		item.Predecessors = append(item.Predecessors, readID(reader).String())
 	}
@@ -185,6 +187,10 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	item.ID, item.Class, item.IsUrgent = e.id.String(), selectClass(e.urgent), e.urgent
 	if !e.hasAudience() && len(e.slots) == 1 {
 		item.Destination = e.slots[0].recipient
+	}
+	if !e.urgent {
+		link, _ := c.network.GetLink(sender) // a rerouted submission has none
+		c.throttle.recordSubmission(c.Clock.Now(), isSenderLagging || c.GetSustainedLag() > maxLag || link.RoundTrip+link.QueueDelay-link.BaseRoundTrip > maxLinkDelay)
 	}
 	c.takeCustody(e, &item)
 }
@@ -317,7 +323,7 @@ func (c *Custodian) HandleConfirmed(held *custody.Copy) {
 		if state.isSenderWaiting {
 			c.scheduleWithin(&state.reportTimer, c.getReportDelay(state))
 		} else if state.undeliveredCount > 0 && state.undeliveredCount < state.recipients.countIDs() {
-			c.sendProgress(state.copy.GetPartner(), false, state.id, 0, state.delivered)
+			c.sendProgress(state.copy.GetPartner(), false, state.id, 0, state.delivered, c.throttle.interval)
 		}
 		c.sendMarksToPartner(state)
 	}
@@ -342,7 +348,7 @@ func (c *Custodian) HandleRemoved(held *custody.Copy, receipt []byte) {
 			c.recordDelivery(state, index, recipient)
 		}
 		if state.isSenderWaiting {
-			c.sendProgress(state.id.Sender.ID, state.urgent, state.id, 0, state.delivered)
+			c.sendProgress(state.id.Sender.ID, state.urgent, state.id, 0, state.delivered, c.throttle.interval)
 		}
 	} else if state.isSenderWaiting {
 		c.sendRefusal(state.envelope, "the drone could not keep the copy")
@@ -401,13 +407,13 @@ func (c *Custodian) reportProgress(state *deliveryState) {
 		c.schedule(&state.reportTimer, confirmationTimeout)
 		return
 	}
-	c.sendProgress(e.id.Sender.ID, e.urgent, e.id, partner, state.delivered)
+	c.sendProgress(e.id.Sender.ID, e.urgent, e.id, partner, state.delivered, c.throttle.interval)
 	if state.undeliveredCount == 0 {
 		c.release(state, receiptDelivered)
 		return
 	}
 	if partner != 0 && state.undeliveredCount < state.recipients.countIDs() && state.copy.IsPrimary() {
-		c.sendProgress(partner, false, e.id, 0, state.delivered)
+		c.sendProgress(partner, false, e.id, 0, state.delivered, c.throttle.interval)
 	}
 	for index, recipient := range state.recipients.iterateIDs() {
 		if !state.delivered.Has(index) && !c.keyring.IsRevoked(recipient) {

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"iter"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
 // The restarted sender must neither let a successor overtake the message nor transmit it without content.
@@ -66,4 +69,63 @@ func TestFailedReadOfAnIdempotencyKeySendsNoDuplicate(t *testing.T) {
 	s.handhelds[0].outbox.store = unreadableStore{s.handhelds[0].Store}
 	_, err := s.handhelds[0].Send(request)
 	require.ErrorIs(t, err, store.ErrUnreadable)
+}
+
+// damagedStore reports the record with key as lost.
+type damagedStore struct {
+	store.Store
+	key string
+}
+
+func (d damagedStore) Read(keys store.KeyRange) iter.Seq2[store.Record, error] {
+	return func(yield func(store.Record, error) bool) {
+		d.Store.Read(keys)(func(record store.Record, err error) bool {
+			if record.Key == d.key {
+				return yield(store.Record{Key: d.key}, store.ErrCorrupt)
+			}
+			return yield(record, err)
+		})
+	}
+}
+
+func TestDamagedCopyLeavesNoUndeliverableSuccessorAndLosesNothingAcknowledged(t *testing.T) {
+	for _, isAcknowledged := range []bool{false, true} {
+		s := newSwarm(t, 1, 3, 2)
+		s.Isolate(mesh.HandheldID(1))
+		s.Filter = func(d harness.Datagram) bool { return isAcknowledged || d.Protocol != mesh.ProtocolCustody }
+		bodies, last := s.sendNumbered(0, 1, 12)
+		s.waitUntil("a drone has synced all", func() bool {
+			return slices.ContainsFunc(s.listHolders(last), func(index int) bool { return s.hasSynced(mesh.DroneID(index), last) })
+		})
+		if isAcknowledged {
+			s.waitForState(last, Stored)
+		} else {
+			bodies = bodies[:2]
+		}
+		s.handhelds[0].Crash()
+		index := s.listHolders(last)[0]
+		node := restartNode(s.drones[index].Node, nil)
+		node.Store = damagedStore{node.Store, "custody/" + ID{last.Sender, 3}.String()}
+		s.drones[index], s.Filter = s.startDrone(node), nil
+		s.Run(5 * time.Second)
+		s.ConnectAll()
+		s.waitUntilIdle()
+		require.Equal(t, bodies, s.readBodies(1))
+	}
+}
+
+// A message that left before its sender's sync would be delivered again under the ID of the retry.
+func TestRetryAfterACrashAtAnyStepDeliversOneMessage(t *testing.T) {
+	for step := range 20 {
+		s, request := newSwarm(t, uint64(step), 2, 2), buildRequest("once", 1)
+		request.IdempotencyKey = "key"
+		s.sendRequest(0, request)
+		s.Run(time.Duration(step) * mesh.TickInterval)
+		s.restartHandheld(0, nil)
+		id := s.sendRequest(0, request)
+		s.waitUntilIdle()
+		inbox := s.handhelds[1].ReadInbox(0, 10)
+		require.Len(t, inbox, 1)
+		require.Equal(t, id, inbox[0].ID)
+	}
 }

@@ -2,6 +2,7 @@ package message
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
@@ -10,9 +11,9 @@ import (
 // The first byte of a datagram selects its kind. A holder is a node that has a message to deliver: its
 // sender, a custodian or a ferry.
 const (
-	kindSubmit       byte = iota + 1 // sender to drone: the predecessors that are not yet stored, and an envelope
+	kindSubmit       byte = iota + 1 // sender to drone: whether its processor is congested, the predecessors that are not yet stored, and an envelope
 	kindRefusal                      // drone to sender: ID, cause
-	kindProgress                     // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients
+	kindProgress                     // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval
 	kindDeliver                      // holder to recipient: an envelope
 	kindFlood                        // sender to every handheld: an all-hands envelope
 	kindAnnouncement                 // holder to recipient or drone: the recipient, and summaries of messages for it
@@ -51,8 +52,8 @@ func (p *port) sendMark(recipient mesh.NodeID, delivered ID) {
 	p.send(recipient, false, appendID(p.beginDatagram(kindMark), delivered))
 }
 
-func (p *port) sendProgress(destination mesh.NodeID, isUrgent bool, id ID, partner mesh.NodeID, delivered wire.Bitmap) {
-	p.send(destination, isUrgent, appendID(p.beginDatagram(kindProgress), id).Node(partner).Bytes(delivered))
+func (p *port) sendProgress(destination mesh.NodeID, isUrgent bool, id ID, partner mesh.NodeID, delivered wire.Bitmap, interval time.Duration) {
+	p.send(destination, isUrgent, appendID(p.beginDatagram(kindProgress), id).Node(partner).Bytes(delivered).Duration(interval))
 }
 
 // compareIDs orders IDs by stream, and then by sequence number.

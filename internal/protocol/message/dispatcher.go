@@ -140,7 +140,7 @@ func (t *destination) iterateAnnounced() iter.Seq2[int, *task] {
 			end = max(end, start+1)
 			t.hasBacklog = t.hasBacklog || end-start > announcedPerStream
 			for rank, current := range t.tasks[start:min(end, start+announcedPerStream)] {
-				if (rank == 0 || !current.isBackup) && !yield(rank, current) {
+				if (rank == 0 && !current.isSuspended || !current.isBackup) && !yield(rank, current) {
 					return
 				}
 			}
@@ -167,7 +167,7 @@ func (t *destination) serveTasks(hasToken bool) {
 			current.dueAt = now
 		}
 		// A push behind an announced message of its stream would only wait in the reorder buffer.
-		isBehind := rank > 0 && previous.pushedBytes == 0 && !previous.isFlooded
+		isBehind := rank > 0 && (previous == nil || previous.pushedBytes == 0 && !previous.isFlooded)
 		if previous = current; current.dueAt > now || current.tryPush(rank, isSilent || isBehind) {
 			nextAt = min(nextAt, current.dueAt)
 			continue
@@ -231,7 +231,7 @@ func (d *dispatcher) handleRequest(recipient mesh.NodeID, reader *wire.Reader) {
 		}
 		target := requested.destination
 		if requested.isBackup {
-			for index, _ := target.findTask(id); index < len(target.tasks) && target.tasks[index].id.Sender == id.Sender; index++ {
+			for index, _ := target.findTask(id); index < len(target.tasks) && target.tasks[index].id.Sender == id.Sender && !target.tasks[index].isSuspended; index++ {
 				target.tasks[index].promote(0)
 			}
 		}

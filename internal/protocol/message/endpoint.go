@@ -221,6 +221,7 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		}
 	case kindProgress:
 		if id, partner, delivered := readID(reader), reader.Node(), reader.Bytes(); reader.Err() == nil && origin.ID.IsDrone() {
+			e.sender.uplink.pacer.setInterval(e.port.Clock.Now(), reader.Duration())
 			e.sender.handleProgress(origin.ID, id, partner, delivered)
 		}
 	case kindRefusal:

@@ -2,21 +2,17 @@ package message
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
 	// markPagePrefix precedes the page number. The value holds the marks of marksPerPage consecutive slots.
-	markPagePrefix = "m/h/"
-	marksPerPage   = 64
-	// singleMarkPrefix precedes the stream in the records of earlier releases, which hold one mark each.
-	singleMarkPrefix = "m/k/"
+	markPagePrefix = "m/g/"
+	// marksPerPage trades the bytes that a receipt writes against the memory of the store's records.
+	marksPerPage = 8
 	// maxMarks limits a drone's high-water marks. Beyond it the least recently raised one is replaced.
 	maxMarks = 1 << 16
 )
@@ -60,7 +56,11 @@ type markTable struct {
 func loadMarks(disk store.Store) *markTable {
 	t := &markTable{store: disk}
 	for record := range readResident(disk, markPagePrefix) {
-		t.decodePage(record.Key, record.Value)
+		page, decoded := parseKeyNumber(record.Key), decodeMarks(record.Value)
+		if page < maxMarks/marksPerPage && len(decoded) <= marksPerPage {
+			missing := make([]mark, int(page)*marksPerPage-len(t.marks))
+			t.marks = append(append(t.marks, missing...), decoded...)
+		}
 	}
 	for index, loaded := range t.marks {
 		t.byAge, t.raiseCount = append(t.byAge, markSlot(index)), max(t.raiseCount, loaded.raiseCount)
@@ -69,7 +69,7 @@ func loadMarks(disk store.Store) *markTable {
 		}
 	}
 	slices.SortFunc(t.byAge, t.compareAges)
-	t.convertSingleMarks()
+	t.migrateMarks()
 	return t
 }
 
@@ -85,20 +85,6 @@ func (t *markTable) indexLoadedMark(slot markSlot) {
 		slot, t.byStream[index] = t.byStream[index], slot
 	}
 	t.marks[slot] = mark{}
-}
-
-// convertSingleMarks replaces the records under singleMarkPrefix with pages, in one atomic write.
-func (t *markTable) convertSingleMarks() {
-	var deletions []store.Operation
-	for record := range readResident(t.store, singleMarkPrefix) {
-		keyReader, reader := wire.NewReader([]byte(record.Key[len(singleMarkPrefix):])), openRecord(record.Value)
-		id, recipient := ID{keyReader.Peer(), reader.Uint()}, keyReader.Node()
-		if keyReader.Err() == nil && reader.Err() == nil {
-			t.raise(id, recipient)
-			deletions = append(deletions, store.Operation{Key: record.Key, Delete: true})
-		}
-	}
-	t.writeDirtyPages(deletions...)
 }
 
 func (t *markTable) findStream(target stream) (index int, found bool) {
@@ -199,24 +185,14 @@ func (t *markTable) encodePage(page uint64) []byte {
 	return record
 }
 
-// decodePage appends the marks of a page, after empty slots for any missing page before it. Pages
-// must be passed in ascending order.
-func (t *markTable) decodePage(key string, value []byte) {
-	reader := openRecord(value)
-	var decoded []mark
+// decodeMarks returns the marks of a page, or nil if it is malformed.
+func decodeMarks(page []byte) (decoded []mark) {
+	reader := openRecord(page)
 	for reader.More() {
 		decoded = append(decoded, mark{newStream(reader.Peer(), reader.Node()), reader.Uint(), reader.Uint()})
 	}
-	if page, isValid := parsePageKey(key); isValid && reader.Err() == nil && len(decoded) <= marksPerPage {
-		t.marks = append(append(t.marks, make([]mark, int(page)*marksPerPage-len(t.marks))...), decoded...)
+	if reader.Err() != nil {
+		return nil
 	}
-}
-
-func parsePageKey(key string) (page uint64, isValid bool) {
-	number, found := strings.CutPrefix(key, markPagePrefix)
-	if !found || len(number) != 8 {
-		return 0, false
-	}
-	page = binary.BigEndian.Uint64([]byte(number))
-	return page, page < maxMarks/marksPerPage
+	return decoded
 }

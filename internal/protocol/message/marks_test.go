@@ -148,3 +148,19 @@ func BenchmarkRaiseInFullMarkTable(b *testing.B) {
 		f.raise(buildReceipt(streamNumber, 1))
 	}
 }
+
+func TestLargePagesOfAnEarlierReleaseAreConverted(t *testing.T) {
+	f, page := newMarkFixture(), beginRecord()
+	for streamNumber := range 64 {
+		id, recipient := buildReceipt(streamNumber, 5)
+		page = page.Peer(id.Sender).Node(recipient).Uint(id.Sequence).Size(streamNumber)
+	}
+	f.node.Store.Write(nil, store.Operation{Key: formatKey(legacyMarkPagePrefix, 3), Value: page})
+	for range 2 {
+		f.syncAndRestart()
+		for streamNumber := range 64 {
+			f.requireSequence(t, streamNumber, 5)
+		}
+		require.Zero(t, f.countRecords(legacyMarkPagePrefix))
+	}
+}

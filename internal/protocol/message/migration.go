@@ -1,7 +1,12 @@
 package message
 
 import (
+	"cmp"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/timer"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -9,6 +14,8 @@ import (
 const (
 	legacyRequestPrefix  = "m/o/" // precedes a sequence number; the value is the request part of a record under sentPrefix
 	legacyDeliveryPrefix = "m/i/" // precedes a cursor; the value is that of a record under deliveryPrefix
+	legacyMarkPrefix     = "m/k/" // precedes a stream; the value is its mark
+	legacyMarkPagePrefix = "m/h/" // pages of 64 marks
 )
 
 // migrateOutbox moves the records under legacyRequestPrefix to sentPrefix, and returns their messages by
@@ -50,4 +57,23 @@ func (b *inbox) migrateEntries(records []store.Record) {
 		}
 		b.migrateEntries(records[count:])
 	}, operations...)
+}
+
+// migrateMarks replaces the mark records of earlier releases with pages, in one atomic write.
+func (t *markTable) migrateMarks() {
+	var marks []mark
+	var deletions []store.Operation
+	for record := range readResident(t.store, legacyMarkPrefix) {
+		key := wire.NewReader([]byte(record.Key[len(legacyMarkPrefix):]))
+		marks = append(marks, mark{stream: newStream(key.Peer(), key.Node()), sequence: openRecord(record.Value).Uint()})
+		deletions = append(deletions, store.Operation{Key: record.Key, Delete: true})
+	}
+	for record := range readResident(t.store, legacyMarkPagePrefix) {
+		marks, deletions = append(marks, decodeMarks(record.Value)...), append(deletions, store.Operation{Key: record.Key, Delete: true})
+	}
+	slices.SortStableFunc(marks, func(a, b mark) int { return cmp.Compare(a.raiseCount, b.raiseCount) })
+	for _, m := range marks {
+		t.raise(ID{mesh.Peer{ID: m.sender, Incarnation: m.incarnation}, m.sequence}, m.recipient)
+	}
+	t.writeDirtyPages(deletions...)
 }

@@ -25,8 +25,6 @@ const (
 	idempotencyPrefix = "m/y/"
 	// maxRejected bounds the statuses of messages that the disk refused. Their senders have had an error.
 	maxRejected = 256
-	// archiveDelay is how long a finished message waits to share the sync of a new one.
-	archiveDelay = time.Second
 	// The oldest finished messages are deleted while the store has less than minFreeBytes, which is the
 	// size of the largest job input. The newest minSentCount are kept.
 	minFreeBytes = 16 << 20
@@ -46,8 +44,6 @@ type outbox struct {
 	trimSequence    uint64 // where deleteOldest continues
 	open            messageTable
 	finished        messageTable // until the archive has them
-	unwritten       []*outgoing  // finished, with no write in flight
-	archiveTimer    timer.Timer
 	rejected        messageTable
 	backlogs        ordered.Map[streamKey, *backlog]
 	audience        []mesh.NodeID // recipients of the latest all-hands message, shared with those that have the same
@@ -60,7 +56,6 @@ type messageTable = ordered.Map[uint64, *outgoing]
 
 func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
 	b := &outbox{port: p, store: disk, tuning: tuning, quota: newQuota(), ownerLanePhones: map[string]bool{}}
-	b.archiveTimer.Fire = b.archiveFinished
 	recovered := migrateOutbox(disk)
 	for record := range readResident(disk, sentPrefix) {
 		if m := decodeSent(record.Value); m != nil {
@@ -131,9 +126,6 @@ func (b *outbox) add(request Request, recipients []mesh.NodeID, done func(*outgo
 		}
 		done(m)
 	}, operations...)
-	if !m.Urgent {
-		b.archiveFinished()
-	}
 	return m, nil
 }
 
@@ -173,30 +165,21 @@ func (b *outbox) retire(m *outgoing) {
 	b.open.Delete(m.id.Sequence)
 	b.chargeQuota(m, -1)
 	b.finished.Set(m.id.Sequence, m)
-	b.scheduleArchiving(m)
+	b.archiveMessage(m)
 }
 
-func (b *outbox) scheduleArchiving(m *outgoing) {
-	b.unwritten = append(b.unwritten, m)
-	b.scheduleWithin(&b.archiveTimer, archiveDelay)
-}
-
-func (b *outbox) archiveFinished() {
-	b.timers.Cancel(&b.archiveTimer)
-	for _, m := range b.unwritten {
-		operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), Archive: true, UseReserve: true}}
-		if m.hasProgressRecord {
-			operations = append(operations, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Delete: true})
-		}
-		b.store.Write(func(err error) {
-			if err != nil {
-				b.scheduleArchiving(m)
-				return
-			}
-			b.finished.Delete(m.id.Sequence)
-		}, operations...)
+func (b *outbox) archiveMessage(m *outgoing) {
+	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), Archive: true, UseReserve: true, IsLazy: true}}
+	if m.hasProgressRecord {
+		operations = append(operations, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Delete: true})
 	}
-	b.unwritten = nil
+	b.store.Write(func(err error) {
+		if err != nil {
+			b.schedule(&timer.Timer{Fire: func() { b.archiveMessage(m) }}, storeRetryDelay)
+			return
+		}
+		b.finished.Delete(m.id.Sequence)
+	}, operations...)
 }
 
 // deleteOldest deletes finished messages if the store is nearly full or Tuning.SentRetentionMessages is

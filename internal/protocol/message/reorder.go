@@ -10,8 +10,8 @@ import (
 
 // Whatever the reorder buffer drops is announced again, so its limits cost only time.
 const (
-	maxArrivals          = 8192
-	maxArrivalsPerSender = 1024
+	maxArrivals          = 16384
+	maxArrivalsPerSender = 4096
 	// minArrivalsPerSender are admitted beyond maxArrivals, so that blocked senders cannot stop the others.
 	minArrivalsPerSender = 8
 	// maxBufferedBytes bounds the content. A message beyond it is kept as a summary and requested in its turn.

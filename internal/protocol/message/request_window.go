@@ -10,7 +10,7 @@ import (
 
 const (
 	// requestTimeoutFactor times the target latency ends a request.
-	requestTimeoutFactor = 4
+	requestTimeoutFactor = 2
 	// maxRequestCount unanswered requests wait for another announcement.
 	maxRequestCount = 2
 	// Deliveries tolerate twice the queueing delay of submissions, so that on a link that they share, what
@@ -131,7 +131,7 @@ func (r *receiver) requestFrom(arrivals []*arrival) bool {
 		if current.state != arrivalAnnounced || current.holder == 0 || w.requested.Has(current.id) || !r.canBuffer(current) {
 			continue
 		}
-		if w.isFull() && (!current.isUrgent || w.urgentBytes >= minWindowBytes) {
+		if (!current.isUrgent || w.urgentBytes >= minWindowBytes) && !w.isOpen(&w.timer) {
 			return false
 		}
 		if !r.reserveSpace(&current.summary, w.usedBytes) {

@@ -157,10 +157,12 @@ func (s *sender) addTask(l *link) {
 		added.isFlooded = true
 		delay = floodRepairDelay + s.getPath().timeout - minPathTimeout + s.drawDelay(time.Duration(len(m.recipients))*spreadPerRecipient)
 	case !m.Urgent || m.isContentLost:
-		added.isBackup, delay = true, senderDelay+3*s.getPath().timeout
+		added.isBackup, added.isSuspended, delay = true, m.state == Queued, s.getBackupDelay()
 	}
 	l.task = s.dispatcher.add(l.getRecipient(), delay, added)
 }
+
+func (s *sender) getBackupDelay() time.Duration { return senderDelay + 3*s.getPath().timeout }
 
 // describe implements payload.
 func (m *outgoing) describe(index int, _ mesh.NodeID) (predecessor ID, sizeBytes int) {
@@ -367,7 +369,7 @@ func (s *sender) reportProgress(m *outgoing) {
 	if m.isAllHands() && m.state == Stored {
 		// The receipts of a flood come to the sender, so the custodians learn of them here.
 		for _, drone := range m.drones {
-			s.sendProgress(drone, false, m.id, 0, m.delivered)
+			s.sendProgress(drone, false, m.id, 0, m.delivered, 0)
 		}
 	}
 	switch {

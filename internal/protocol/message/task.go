@@ -12,6 +12,7 @@ type task struct {
 	index        int // of the recipient among those of the message
 	isUrgent     bool
 	isBackup     bool // another node is responsible, so even the first attempt is repeated work
+	isSuspended  bool // a backup whose message has not been submitted yet, and must not bypass the throttle
 	isFlooded    bool // an all-hands message, which is never lifted: that would cost a unicast to every handheld
 	destination  *destination
 	attemptCount int
@@ -23,9 +24,17 @@ type task struct {
 // promote makes this node responsible for t, with the first attempt within delay.
 func (t *task) promote(delay time.Duration) {
 	if target := t.destination; t.isBackup {
-		t.isBackup, t.attemptCount, t.dueAt = false, 0, min(t.dueAt, target.Clock.Now()+delay)
+		t.isBackup, t.isSuspended, t.attemptCount, t.dueAt = false, false, 0, min(t.dueAt, target.Clock.Now()+delay)
 		target.scheduleWithin(&target.timer, delay)
 		target.outdateCarriers()
+	}
+}
+
+// resumeBackup makes the first attempt of a suspended task due after delay.
+func (t *task) resumeBackup(delay time.Duration) {
+	if target := t.destination; t.isSuspended {
+		t.isSuspended, t.dueAt = false, target.Clock.Now()+delay
+		target.scheduleWithin(&target.timer, delay)
 	}
 }
 
@@ -118,14 +127,13 @@ func (t *task) transmit(isUrgent bool) {
 
 // getTimeout returns the time that t should take to its recipient and its receipt back.
 func (t *task) getTimeout() time.Duration {
-	const typicalHopCount = 4
 	d := t.destination.dispatcher
 	_, sizeBytes := t.payload.describe(t.index, t.destination.id)
 	timeout := d.getTimeout()
 	if t.isUrgent {
 		timeout /= 2
 	}
-	return timeout + typicalHopCount*d.getPath().GetAirtime(sizeBytes)
+	return timeout + (typicalHopCount+1)*d.getPath().GetAirtime(sizeBytes)
 }
 
 // recordAttempt sets and returns the time of the next attempt.

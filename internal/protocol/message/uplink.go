@@ -33,6 +33,7 @@ const (
 type uplink struct {
 	ordinary, urgent submissionQueue
 	timer            timer.Timer
+	pacer            pacer
 	avoidedUntil     map[mesh.NodeID]time.Duration
 }
 
@@ -117,17 +118,30 @@ func (s *sender) submitWaiting() {
 	for _, queue := range []*submissionQueue{&s.uplink.urgent, &s.uplink.ordinary} {
 		for queue.waiting.Len() > 0 {
 			m := queue.waiting.Front().Value.(*outgoing)
-			if queue.isFull() && (!m.isSmallAndUrgent() || queue.load >= queue.maxLoad+initialLoad) {
+			if (!m.isSmallAndUrgent() || queue.load >= queue.maxLoad+initialLoad) && !queue.isOpen(&s.uplink.timer) {
 				break
 			}
 			if queue.usedBytes > maxUplinkQueueBytes && s.network.GetBacklog(queue.custodian, selectClass(m.isUrgent)) > maxUplinkQueueBytes {
 				s.schedule(&s.uplink.timer, s.getPath().GetAirtime(maxUplinkQueueBytes/4))
 				break
 			}
+			if !m.isUrgent && !s.takeTurn() {
+				break
+			}
 			s.setSubmissionState(m, submissionBlocked)
 			s.submit(m)
 		}
 	}
+}
+
+// takeTurn reports whether the drones' throttle lets an ordinary message be submitted now.
+func (s *sender) takeTurn() bool {
+	delay := s.uplink.pacer.takeTurn(s.Clock.Now())
+	if delay > 0 {
+		s.Counters["message_throttled"]++
+		s.scheduleWithin(&s.uplink.timer, delay)
+	}
+	return delay == 0
 }
 
 // listPipeline returns the predecessors of m that are not stored. It reports false unless one drone has
@@ -163,7 +177,7 @@ func (s *sender) submit(m *outgoing) {
 		m.custodian = s.chooseDrone(m.triedDrones)
 	}
 	e := m.getEnvelope(s.port)
-	datagram := s.beginDatagram(kindSubmit).Size(len(predecessors))
+	datagram := s.beginDatagram(kindSubmit).Bool(s.GetSustainedLag() > maxLag).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
@@ -173,6 +187,7 @@ func (s *sender) submit(m *outgoing) {
 	m.flight = m.queue.beginFlight(m.custodian, m.getChargeBytes())
 	s.startSubmitTimer(m)
 	for l := range m.links.iterateValues() {
+		l.task.resumeBackup(s.getBackupDelay())
 		if l.next != nil {
 			s.queueSubmission(l.next.message)
 		}
@@ -240,8 +255,8 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 		}
 		return wasInFlight
 	})
-	// Failures for lack of coverage say nothing about the drones.
-	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(unavailableAttempts, linkCount) && s.deliverWithoutCustody(m) {
+	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
+	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && s.uplink.pacer.getInterval(now) == 0 && m.failureCount >= min(unavailableAttempts, linkCount) && s.deliverWithoutCustody(m) {
 		m.visitSuccessors(s.deliverWithoutCustody)
 	}
 }

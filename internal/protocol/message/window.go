@@ -1,9 +1,11 @@
 package message
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
 )
 
 const (
@@ -11,6 +13,9 @@ const (
 	minWindowBytes = 24 << 10
 	// maxQueueDelay is the queue that a full window keeps at a bottleneck that is as fast as the node's own link.
 	maxQueueDelay = 60 * time.Millisecond
+	// maxBurstAirtime bounds what starts at once, since a whole window of a long path would overflow a link's queue.
+	maxBurstAirtime = 20 * time.Millisecond
+	typicalHopCount = 3
 	// initialLoad is the limit of a window that has been idle.
 	initialLoad = 0.5
 	// baselineLifetime is how long the minimum latency of a peer is remembered after its latest sample.
@@ -26,6 +31,7 @@ type window struct {
 	*port
 	load, maxLoad float64
 	usedBytes     int
+	pacedUntil    time.Duration // when the link will have carried what was started
 	baselines     map[mesh.NodeID]baseline
 	timelyAt      time.Duration // of the latest sample within its target
 	// The queueing delay that the window tolerates is the path's timeout, or on a longer path its latency,
@@ -48,7 +54,25 @@ func newWindow(p *port, delayDivisor time.Duration) window {
 	return window{port: p, maxLoad: initialLoad, baselines: map[mesh.NodeID]baseline{}, delayDivisor: delayDivisor}
 }
 
-func (w *window) isFull() bool { return w.load >= w.maxLoad && w.usedBytes >= minWindowBytes }
+// getDelay returns how long the next message must wait, or mesh.Never if another has to arrive first.
+func (w *window) getDelay() time.Duration {
+	switch {
+	case w.usedBytes < minWindowBytes:
+		return 0
+	case w.load >= w.maxLoad:
+		return mesh.Never
+	}
+	return max(w.pacedUntil-maxBurstAirtime-w.Clock.Now(), 0)
+}
+
+// isOpen reports whether a message may start now. If it must only be paced, resume is scheduled.
+func (w *window) isOpen(resume *timer.Timer) bool {
+	delay := w.getDelay()
+	if delay > 0 && delay != mesh.Never {
+		w.scheduleWithin(resume, delay)
+	}
+	return delay == 0
+}
 
 // getBaseline returns 0 for a peer without a recent sample, whose path may have changed.
 func (w *window) getBaseline(peer mesh.NodeID) time.Duration {
@@ -63,8 +87,10 @@ func (w *window) beginFlight(peer mesh.NodeID, sizeBytes int) flight {
 	if w.usedBytes == 0 && now-w.timelyAt > baselineLifetime {
 		w.maxLoad, w.timelyAt = initialLoad, now
 	}
-	load := float64(path.GetAirtime(sizeBytes)) / float64(max(w.getBaseline(peer), path.RoundTrip)+maxQueueDelay)
+	roundTrip := cmp.Or(w.getBaseline(peer), typicalHopCount*path.RoundTrip)
+	load := float64(path.GetAirtime(sizeBytes)) / float64(roundTrip+max(roundTrip/w.delayDivisor, maxQueueDelay))
 	w.load, w.usedBytes = w.load+load, w.usedBytes+sizeBytes
+	w.pacedUntil = max(w.pacedUntil, now) + path.GetAirtime(sizeBytes)
 	return flight{peer, sizeBytes, load, now}
 }
 
@@ -72,10 +98,9 @@ func (w *window) endFlight(f flight) { w.load, w.usedBytes = w.load-f.load, w.us
 
 // getTargetLatency returns how long f may take on a path with short queues.
 func (w *window) getTargetLatency(f flight) time.Duration {
-	const storeAndForwardHopCount = 3
 	path := w.getPath()
 	airtime := path.GetAirtime(f.sizeBytes)
-	base := max(w.getBaseline(f.peer), storeAndForwardHopCount*airtime)
+	base := max(w.getBaseline(f.peer), typicalHopCount*max(airtime, path.RoundTrip))
 	return base + (max(path.timeout, base)+4*airtime)/w.delayDivisor
 }
 

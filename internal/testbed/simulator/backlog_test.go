@@ -20,9 +20,9 @@ type linkSetting struct{ rateMbit, delayMS int }
 var linkSettings = []linkSetting{{20, 3}, {1, 3}, {50, 1}, {20, 100}, {2, 50}}
 
 // newMessageFixture has the default store, senderCount senders at the west end and one more handheld at the east end.
-func newMessageFixture(t *testing.T, links linkSetting, senderCount int) *fixture {
+func newMessageFixture(t *testing.T, seed int, links linkSetting, senderCount int) *fixture {
 	ladder := Ladder{ColumnCount: 4, SpacingM: 900, HandheldCells: append(make([]int, senderCount), 2), ComputeFactor: 1}
-	parsed, err := scenario.Parse(ladder.FormatScenario() + "seed: 1\nduration_s: 10\n")
+	parsed, err := scenario.Parse(ladder.FormatScenario() + fmt.Sprintf("seed: %d\nduration_s: 10\n", seed))
 	require.NoError(t, err)
 	drone, handheld := &parsed.Radio.Drone, &parsed.Radio.Handheld
 	drone.RateMbit, drone.TotalMbit, drone.DelayMS = float64(links.rateMbit), 3*float64(links.rateMbit), float64(links.delayMS)
@@ -37,32 +37,51 @@ func (l linkSetting) getAirtime(sizeBytes int) time.Duration {
 	return time.Duration(sizeBytes*8/l.rateMbit) * time.Microsecond
 }
 
+// requireBacklogWithin requires that count messages and a mayday are stored within limit while their recipient is
+// absent, and are then delivered within limit without their sender.
+func requireBacklogWithin(t *testing.T, f *fixture, count, sizeBytes int, limit time.Duration) {
+	f.isOffline[recipient] = true
+	for range count {
+		f.sendText(sizeBytes)
+	}
+	startedAt := f.Now()
+	mayday := f.SendMessage(sender, message.Request{Recipients: []mesh.NodeID{recipient}, Content: message.Content{Body: []byte("mayday"), Urgent: true}})
+	f.waitUntil(10*limit, "acknowledgement", func() bool { return mayday.AcknowledgedAt != history.Never })
+	storeTime := f.Now() - startedAt
+	f.Kill(sender)
+	clear(f.isOffline)
+	f.waitUntil(time.Minute, "first delivery", func() bool { return len(f.Index.Deliveries) > 0 })
+	startedAt = f.Now()
+	f.waitUntil(10*limit, "delivery", func() bool { return len(mayday.Deliveries) > 0 })
+	t.Logf("%d messages: stored in %v, delivered in %v", count, storeTime, f.Now()-startedAt)
+	require.Less(t, max(storeTime, f.Now()-startedAt), limit)
+	f.finish()
+}
+
 func TestBacklogIsStoredAndDeliveredAtTheRateOfTheLink(t *testing.T) {
 	for _, links := range linkSettings {
 		for _, sizeBytes := range []int{200, 20_000} {
 			t.Run(fmt.Sprint(links, sizeBytes), func(t *testing.T) {
 				t.Parallel()
-				f := newMessageFixture(t, links, 1)
-				f.isOffline[recipient] = true
 				const overheadBytes = 200
 				count := min(4000, min(links.rateMbit, 20)*400_000/(sizeBytes+overheadBytes))
-				limit := 2*links.getAirtime(count*(sizeBytes+overheadBytes)) + time.Duration(links.delayMS)*250*time.Millisecond + time.Second
-				for range count {
-					f.sendText(sizeBytes)
-				}
-				startedAt := f.Now()
-				mayday := f.SendMessage(sender, message.Request{Recipients: []mesh.NodeID{recipient}, Content: message.Content{Body: []byte("mayday"), Urgent: true}})
-				f.waitUntil(10*limit, "acknowledgement", func() bool { return mayday.AcknowledgedAt != history.Never })
-				storeTime := f.Now() - startedAt
-				f.Kill(sender)
-				clear(f.isOffline)
-				f.waitUntil(time.Minute, "first delivery", func() bool { return len(f.Index.Deliveries) > 0 })
-				startedAt = f.Now()
-				f.waitUntil(10*limit, "delivery", func() bool { return len(mayday.Deliveries) > 0 })
-				t.Logf("%d messages, airtime %v: stored in %v, delivered in %v", count, links.getAirtime(count*(sizeBytes+overheadBytes)), storeTime, f.Now()-startedAt)
-				require.Less(t, max(storeTime, f.Now()-startedAt), limit)
-				f.finish()
+				limit := 2*links.getAirtime(count*(sizeBytes+overheadBytes)) + time.Duration(links.delayMS)*80*time.Millisecond + time.Second
+				requireBacklogWithin(t, newMessageFixture(t, 1, links, 1), count, sizeBytes, limit)
 			})
+		}
+	}
+}
+
+func TestBacklogOfOnePhoneDoesNotDelayAnother(t *testing.T) {
+	for links, count := range map[linkSetting]int{{20, 3}: 500, {2, 3}: 100} {
+		f := newMessageFixture(t, 1, links, 1)
+		for range count {
+			f.sendText(45_000)
+		}
+		f.Run(500 * time.Millisecond)
+		for _, isUrgent := range []bool{true, false} {
+			sent := f.SendMessage(sender, message.Request{Recipients: []mesh.NodeID{recipient}, Content: message.Content{SenderPhone: "Anna", Urgent: isUrgent}})
+			f.waitUntil(map[bool]time.Duration{true: time.Second, false: 2 * time.Second}[isUrgent], "delivery", func() bool { return len(sent.Deliveries) > 0 })
 		}
 	}
 }
@@ -73,7 +92,7 @@ func TestGoodputToOneRecipientIsFlat(t *testing.T) {
 		t.Run(fmt.Sprint(offeredShare), func(t *testing.T) {
 			t.Parallel()
 			links := linkSettings[0]
-			f := newMessageFixture(t, links, senderCount)
+			f := newMessageFixture(t, 1, links, senderCount)
 			interval := time.Duration(float64(links.getAirtime(sizeBytes)) / offeredShare)
 			startedAt := f.Now()
 			for number := 0; f.Now() < startedAt+2*period; number++ {

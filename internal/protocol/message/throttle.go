@@ -1,0 +1,83 @@
+package message
+
+import "time"
+
+const (
+	// A node is congested beyond maxLag, a little before it sheds jobs, or when the queues of a link add more than maxLinkDelay.
+	maxLag       = 15 * time.Millisecond
+	maxLinkDelay = 50 * time.Millisecond
+	// A drone adapts its interval once per throttlePeriod.
+	throttlePeriod = 100 * time.Millisecond
+	// minSubmissionsPerSecond is the share of a congested drone that ordinary messages keep.
+	minSubmissionsPerSecond = 45
+	// The bounds of an interval that is not 0.
+	minThrottleInterval, maxThrottleInterval = 4 * time.Millisecond, 2 * time.Second
+	// throttleBurstCount messages are not slowed, so a person who types never notices the interval.
+	throttleBurstCount = 4
+)
+
+// throttle is a drone's control of the least interval between the ordinary submissions of each sender. The
+// excess then waits on the senders' disks, where it costs neither airtime nor processor time. The interval
+// travels in each acknowledgement, and is 0 without congestion.
+type throttle struct {
+	interval                        time.Duration
+	periodStart                     time.Duration
+	submissionCount, congestedCount int
+}
+
+// recordSubmission counts an ordinary submission, and whether its sender, its link or this drone was congested.
+func (t *throttle) recordSubmission(now time.Duration, isCongested bool) {
+	t.submissionCount++
+	if isCongested {
+		t.congestedCount++
+	}
+	elapsed := now - t.periodStart
+	if elapsed < throttlePeriod {
+		return
+	}
+	if 2*t.congestedCount > t.submissionCount && float64(t.submissionCount) > minSubmissionsPerSecond*elapsed.Seconds() {
+		t.interval = min(max(t.interval*3/2, minThrottleInterval), maxThrottleInterval)
+	} else {
+		t.interval -= t.interval * min(elapsed/throttlePeriod, 8) / 8
+	}
+	if t.interval < minThrottleInterval {
+		t.interval = 0
+	}
+	t.periodStart, t.submissionCount, t.congestedCount = now, 0, 0
+}
+
+// pacer applies the interval of a throttle at the sender.
+type pacer struct {
+	interval  time.Duration
+	debt      float64 // submissions that the elapsed intervals have not yet paid for
+	updatedAt time.Duration
+	heardAt   time.Duration
+}
+
+// getInterval returns 0 once no drone has confirmed the interval for a while.
+func (p *pacer) getInterval(now time.Duration) time.Duration {
+	if now-p.heardAt > 2*maxThrottleInterval {
+		p.interval = 0
+	}
+	return p.interval
+}
+
+// takeTurn counts a submission and returns 0, or returns how long it must wait.
+func (p *pacer) takeTurn(now time.Duration) time.Duration {
+	if p.getInterval(now) == 0 {
+		p.debt, p.updatedAt = 0, now
+		return 0
+	}
+	p.debt, p.updatedAt = max(p.debt-float64(now-p.updatedAt)/float64(p.interval), 0), now
+	if excess := p.debt + 1 - throttleBurstCount; excess > 0 {
+		return time.Duration(excess*float64(p.interval)) + 1
+	}
+	p.debt++
+	return 0
+}
+
+// setInterval takes the interval of an acknowledgement. It falls only gradually, because the sender's drones
+// may disagree, and each acknowledgement would otherwise release a whole window.
+func (p *pacer) setInterval(now, interval time.Duration) {
+	p.interval, p.heardAt = min(max(interval, (p.getInterval(now)*7/8).Truncate(time.Millisecond)), maxThrottleInterval), now
+}
