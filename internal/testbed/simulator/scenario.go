@@ -99,7 +99,7 @@ func (s *Swarm) runScenario(ctx context.Context, reportProgress func()) (*report
 	}
 	return report.Build(report.Input{
 		Index: s.Index, Model: s.Model, LoadStart: s.loadStart, Samples: s.appendFinalSamples(samples),
-		Hosts: []report.HostRecord{host}, Checker: checker.Config{LeasesDisabled: s.tuning.Job.DisableLeases, Paced: s.Scenario},
+		Hosts: []report.HostRecord{host}, Checker: checker.Config{LeasesDisabled: s.tuning.Job.DisableLeases, Paced: s.Scenario, HasRandomOutputs: true},
 	}), nil
 }
 

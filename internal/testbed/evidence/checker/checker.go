@@ -38,6 +38,9 @@ type Config struct {
 	SkipTiming bool
 	// LeasesDisabled skips the lease rules.
 	LeasesDisabled bool
+	// HasRandomOutputs is for a job kind whose executions never agree. A job that must run again after a
+	// rollback of its requester's disk may then give other bytes.
+	HasRandomOutputs bool
 	// ClockTolerance is the largest error between the times that two processes record.
 	ClockTolerance history.Micros
 	DroneCount     int

@@ -26,7 +26,7 @@ func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *h
 	case !c.timeline.WasRolledBack(requester, earlier.Time, later.Time):
 		return false
 	case earlier.Status == job.Succeeded && later.Status == job.Succeeded:
-		return c.isHeldWithoutTombstone(record, earlier.Time, later.Time)
+		return c.HasRandomOutputs && c.isHeldWithoutTombstone(record, earlier.Time, later.Time)
 	case record.Submitted.AllowLate:
 		return false
 	case isTimeout(later):
