@@ -27,4 +27,17 @@ recorded altitudes differ by 43.3 m. A position is the laser target plus the off
 11 m of uncertainty. Without a laser, a view 10° below the horizon from 17 m gives 157 m, because the ground's height is unknown. No file has surveyed points, so the error model is
 an assumption.
 
-**Not done.** A rainbow palette without counts is still scanned by its brightness. Such a scan that finds nobody is `inconclusive`.
+**A laser on an obstacle.** A laser that hit something 20 m away, from a height of 100 m, gave "within 6 m" at 85 m from the position by height. Trusting the height
+instead would be as wrong on a mountainside. The position stays the laser's, and the distance to the other one joins its uncertainty. A laser that reaches further than the height
+predicts adds nothing, since it cannot pass through the ground.
+
+**Other vendors.** XMP properties are now matched without their namespace, since Autel copies DJI's names. The Skydio and Teal names come from the sample
+files of Theta-Limited/OpenAthenaIOS. Parrot's and Autel's were not checked against a real file. Skydio's `CameraPositionNED/Z` is the altitude above sea level; its
+`CameraPositionFLU/Z` is taken as the height above takeoff, on the evidence of one file. That thermal file carries the visible lens's calibration, so
+an unknown lens now gives a position with a larger uncertainty. A test expected no position without optics. It was replaced by one that requires the uncertainty to cover the true position for lenses from 10° to 64°.
+
+**EXIF.** The library skipped directory pointers of type 13, which the XT2 writes, and read only a TIFF's first page. The TIFF reader of this package now reads EXIF too.
+The camera positions of all sample files stayed the same.
+
+**Capture time.** Most DJI files give local time without a zone. Reading it as UTC is wrong by hours, and reading it in the node's zone would make two drones give
+different results for one file. It is therefore a separate field.

@@ -36,7 +36,7 @@ func TestEveryEntryIsListedOrSkippedWithAReason(t *testing.T) {
 }
 
 var (
-	locatedPerson = thermal.Detection{XMax: 5, YMax: 9, Confidence: 0.9, Position: &thermal.GroundPosition{Latitude: -33.5, Longitude: -70.25, UncertaintyM: 12}}
+	locatedPerson = thermal.Detection{XMax: 5, YMax: 9, Confidence: 0.9, Probability: 0.97, Position: &thermal.GroundPosition{Latitude: -33.5, Longitude: -70.25, UncertaintyM: 12}}
 	testRows      = []Row{
 		{File: "two.jpg", Result: &executor.Result{Verdict: executor.VerdictPeopleFound, Detections: []thermal.Detection{locatedPerson, locatedPerson}}},
 		{File: "=cmd|' /c calc'!A1;@x,\"\n.jpg", Result: &executor.Result{Verdict: executor.VerdictNobodyFound, Detections: []thermal.Detection{}, Position: &thermal.Position{Latitude: 1, Longitude: 2}}},
@@ -70,6 +70,7 @@ func TestCSVKeepsTextAsTextAndNeverCountsAnUnjudgedImage(t *testing.T) {
 		require.Equal(t, expected, records[index][:len(expected)])
 		require.LessOrEqual(t, len(records[index][len(records[0])-1]), maxCellBytes)
 	}
+	require.Equal(t, "0.97", records[1][slices.Index(records[0], "max_probability")])
 	require.Equal(t, "'-truncated", records[4][slices.Index(records[0], "error")])
 }
 

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
@@ -75,6 +76,13 @@ func (r Row) listFields() []field {
 		if len(result.Detections) > 0 {
 			values["max_confidence"] = result.Detections[0].Confidence
 		}
+		if len(result.Detections) > 0 && result.Detections[0].Probability > 0 {
+			values["max_probability"] = result.Detections[0].Probability
+		}
+		values["camera_time"] = result.CameraTime
+		if !result.CapturedAt.IsZero() {
+			values["captured_at"] = result.CapturedAt.Format(time.RFC3339Nano)
+		}
 		if located := r.listGroundPositions(); len(located) > 0 {
 			values["position_source"], values["uncertainty_m"] = "ground", located[0].UncertaintyM
 			values["latitude"], values["longitude"] = located[0].Latitude, located[0].Longitude
@@ -83,7 +91,7 @@ func (r Row) listFields() []field {
 		}
 	}
 	var fields []field
-	for name := range strings.FieldsSeq("file verdict detection_count max_confidence latitude longitude position_source uncertainty_m width height frame_count warnings error job_id job_state") {
+	for name := range strings.FieldsSeq("file verdict detection_count max_confidence latitude longitude position_source uncertainty_m width height frame_count warnings error job_id job_state max_probability captured_at camera_time") {
 		if values[name] == "" {
 			values[name] = nil
 		}

@@ -81,6 +81,9 @@ func formatText(o outcome) string {
 		if result.FrameCount > 0 {
 			line += fmt.Sprintf(" in frame %d", box.Frame+1)
 		}
+		if box.Probability > 0 {
+			line += fmt.Sprintf(", probability %.2f", box.Probability)
+		}
 		if ground := box.Position; ground != nil {
 			line += fmt.Sprintf(", on the ground within %.0f m of %.6f, %.6f", ground.UncertaintyM, ground.Latitude, ground.Longitude)
 		}
