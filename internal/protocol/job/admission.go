@@ -10,8 +10,11 @@ const (
 	transferWeight = 2.4
 	// executionWeight applies to waits in a run queue, whose content is known.
 	executionWeight = 1.25
-	// lagWeight turns the sustained lag of an event loop into the delay by each upload that shares the processor.
-	lagWeight = 24
+	// lagWeight is about how many turns of an event loop a job waits for, including a margin.
+	lagWeight = 38
+	// lagSpread is the range of a random factor on the lag of each job. Without it, all requesters would stop
+	// and start together.
+	lagSpread = 1.2
 	// Waiting streams cost airtime, so even a job with a long deadline waits for a radio no longer than
 	// maxRadioWait, or than maxQueuedUploads of its own size.
 	maxRadioWait, maxQueuedUploads = 1200 * time.Millisecond, 6
@@ -28,7 +31,7 @@ type delays struct {
 	radio     time.Duration // behind other transfers
 	disk      time.Duration
 	execution time.Duration // behind other executions
-	lag       time.Duration // sustained event-loop lag times the uploads that cause it
+	lag       time.Duration // of each turn of an event loop, as far as uploads cause it
 }
 
 // getExcess returns by how much d is too long for the job, or at most zero to admit it. caution scales the waits.

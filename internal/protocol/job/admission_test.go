@@ -19,15 +19,15 @@ func TestRuleAdmitsServiceTimeButNotTheSameWait(t *testing.T) {
 }
 
 func TestOnlySustainedLagWithUploadsRefusesAJob(t *testing.T) {
-	isRefused := func(lag time.Duration, tickCount, nearbyCount int) bool {
+	isRefused := func(lag time.Duration, tickCount int, uploadPressure float64) bool {
 		s := newTestSwarm(t, 2)
 		s.handheld.Environment.Processor = &mesh.ProcessorLoad{}
 		for range tickCount {
 			s.handheld.Environment.Processor.RecordTick(lag, lag)
 		}
 		standard := specification{sizeBytes: standardInputBytes, remaining: 3 * time.Second}
-		drone := candidate{accessLink: accessLink{bytesPerSecond: 2e6}, load: load{nearbyCount: nearbyCount}}
-		return standard.getPlacementExcess(s.requester.predictDelays(&standard, &drone, 0), 1) > 0
+		drone := candidate{accessLink: accessLink{bytesPerSecond: 2e6}, load: load{uploadPressure: uploadPressure}}
+		return standard.getPlacementExcess(s.requester.predictDelays(&standard, &drone, 0, 1), 1) > 0
 	}
 	require.True(t, isRefused(100*time.Millisecond, 20, 4))
 	require.False(t, isRefused(100*time.Millisecond, 20, 0), "no refusal could reduce this lag")

@@ -34,6 +34,9 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink, caut
 		return p
 	}
 	p.best.refusal = getCustodyRefusal(b.config.Custody.CheckAdmission(&custody.Item{Origin: requester, Destination: requester}, s.sizeBytes))
+	if b.exceedsBacklog(id, s) {
+		p.best.refusal = ReasonOverloaded
+	}
 	if p.best.refusal != "" {
 		return p
 	}

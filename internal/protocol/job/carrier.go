@@ -69,9 +69,10 @@ func (r *Requester) waitForChannel(job *openJob, s *specification, candidates []
 		utilization := best.load.access.utilization
 		*backoff = channelBackoff{now, now, senseInterval/2 + scaleDuration(backoffUnit, r.environment.Random.Float64()*utilization/(1.05-utilization))}
 	}
-	speed := 1.0 // other traffic than uploads is not worth a wait, because it need not end
-	if s.storedAt == 0 && slices.ContainsFunc(candidates, func(c candidate) bool { return c.load.nearbyCount > 0 }) {
-		speed = math.Pow(1-best.busyShare, idleExponent)
+	// Other traffic than uploads is not worth a wait, because it need not end.
+	speed := math.Pow(1.01-best.busyShare, idleExponent*min(1, best.load.uploadPressure/1))
+	if s.storedAt != 0 {
+		speed = 1
 	}
 	backoff.remaining -= scaleDuration(now-backoff.countedAt, speed)
 	backoff.countedAt = now

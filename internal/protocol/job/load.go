@@ -32,23 +32,24 @@ const (
 
 // load is what a drone advertises in its beacons. Its times have a resolution of 5%.
 type load struct {
-	schedule                 // of the foreground jobs
-	urgentWork time.Duration // what a new urgent job would wait for
-	timedWork  time.Duration // including background jobs with a deadline
-	allWork    time.Duration // including deferred jobs
-	slack      time.Duration // the work that may overtake every job
-	laterSlack time.Duration // the work that may overtake the background jobs
-	speed      time.Duration // execution time of ReferenceWork
-	syncDelay  time.Duration
-	lag        time.Duration // sustained, of the event loop
-	// uploadCount is the number of inputs that are on their way to this drone. nearbyCount includes its neighbors.
-	uploadCount, nearbyCount int
-	stretch                  float64 // see stretchMeter
-	shedShare                float64 // of offers that requesters should not send
-	utilization              float64
-	mesh, access             radioLoad
-	freeBytes                int    // free space in custody
-	kinds                    uint64 // Bloom filter
+	schedule                  // of the foreground jobs
+	urgentWork  time.Duration // what a new urgent job would wait for
+	timedWork   time.Duration // including background jobs with a deadline
+	allWork     time.Duration // including deferred jobs
+	slack       time.Duration // the work that may overtake every job
+	laterSlack  time.Duration // the work that may overtake the background jobs
+	speed       time.Duration // execution time of ReferenceWork
+	syncDelay   time.Duration
+	lag         time.Duration // sustained, of the event loop
+	uploadCount int           // inputs that are arriving
+	// uploadPressure is the recent peak of the jobs that upload to this drone or its neighbors, less one.
+	uploadPressure float64
+	stretch        float64 // see stretchMeter
+	shedShare      float64 // of offers that requesters should not send
+	utilization    float64
+	mesh, access   radioLoad
+	freeBytes      int    // free space in custody
+	kinds          uint64 // Bloom filter
 }
 
 // radioLoad is the bulk traffic of one of a drone's radios.
@@ -103,7 +104,7 @@ func (l *load) encode() []byte {
 	for _, share := range []float64{l.shedShare, l.utilization, l.mesh.utilization, l.access.utilization} {
 		buffer = buffer.Byte(byte(share * 100))
 	}
-	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(min(l.nearbyCount, math.MaxUint8))).Byte(l.mesh.channel).Byte(l.access.channel)
+	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(100 * l.uploadPressure)).Byte(l.mesh.channel).Byte(l.access.channel)
 	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kinds)
 }
 
@@ -115,7 +116,7 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 	for _, share := range []*float64{&l.shedShare, &l.utilization, &l.mesh.utilization, &l.access.utilization} {
 		*share = min(1, float64(reader.Byte())/100)
 	}
-	l.uploadCount, l.nearbyCount, l.mesh.channel, l.access.channel = int(reader.Byte()), int(reader.Byte()), reader.Byte(), reader.Byte()
+	l.uploadCount, l.uploadPressure, l.mesh.channel, l.access.channel = int(reader.Byte()), float64(reader.Byte())/100, reader.Byte(), reader.Byte()
 	l.stretch = max(1, float64(durationCodes[reader.Byte()])/float64(time.Millisecond))
 	l.freeBytes, l.kinds = reader.Size()<<18, reader.Fixed64()
 	return l, reader.Err() == nil
@@ -124,11 +125,10 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 // getStall returns the time that the disk and the event loop add to a job.
 func (l *load) getStall() time.Duration { return l.syncDelay + 2*l.lag }
 
-// getLagDelay returns delays.lag for a job that also needs a node with otherLag. Lag without uploads counts
-// for nothing, because no refusal could reduce it.
+// getLagDelay returns delays.lag for a job that also needs a node with otherLag. Lag counts in full from two
+// concurrent uploads on. With one it counts for nothing, because no refusal could reduce it.
 func (l *load) getLagDelay(otherLag time.Duration) time.Duration {
-	const usualLag, maxCount = 12 * time.Millisecond, 16
-	return max(0, max(l.lag, otherLag)-usualLag) * time.Duration(min(l.nearbyCount, maxCount)) / 2 // both drones of a job count it
+	return scaleDuration(max(l.lag, otherLag), min(1, l.uploadPressure))
 }
 
 // isIdle reports that a new upload would meet no queue, and is unlikely to meet one by the time it ends.
@@ -223,7 +223,7 @@ type loadMeter struct {
 	stretch              stretchMeter
 	offers               offerMeter
 	wasBusy              bool // at sampledAt
-	neighborUploadCount  int
+	uploadPressure       float64
 	// excessDelay is a high expectile of how much longer than planned inputs took to reach two drones,
 	// as a share of the planned time.
 	excessDelay float64
@@ -252,14 +252,15 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 		doneWork = now - m.sampledAt // the processor was busy, however little it achieved
 	}
 	m.wasBusy = slices.ContainsFunc(m.queue, func(t *task) bool { return t.execution != nil && t.copy.IsComplete() })
-	m.neighborUploadCount = 0
+	uploadCount := m.countUploads()
 	for _, link := range m.network.GetDroneLinks() {
 		neighbor, _ := decodeLoad(link.Status)
-		m.mesh.peer, m.mesh.bytesPerSecond, m.neighborUploadCount = link.Peer.ID, link.RadioBytesPerSecond, m.neighborUploadCount+neighbor.uploadCount
+		m.mesh.peer, m.mesh.bytesPerSecond, uploadCount = link.Peer.ID, link.RadioBytesPerSecond, uploadCount+neighbor.uploadCount
 	}
 	m.utilization = min(1, m.utilization*decay+float64(doneWork)/float64(utilizationWindow))
 	m.mesh.addSample(m.config.Transfers.DroneBytes, m.network.GetChannel(m.mesh.peer), decay)
 	m.access.addSample(m.config.Transfers.HandheldBytes, m.network.GetChannel(m.access.peer), decay)
+	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/100.0) // both drones of a job count it
 	m.offers.decay(now - m.sampledAt)
 	m.excessDelay *= 1 - (1-decay)/4 // without uploads, an old estimate would refuse them forever
 	if m.publishAt, m.sampledAt = now+loadInterval, now; len(m.queue) == 0 {
@@ -267,6 +268,15 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	}
 	own := m.measureLoad(now)
 	m.network.SetStatus(own.encode())
+}
+
+func (m *loadMeter) countUploads() (count int) {
+	for _, t := range m.queue {
+		if !t.copy.IsComplete() {
+			count++
+		}
+	}
+	return count
 }
 
 func (m *loadMeter) measureLoad(now time.Duration) load {
@@ -278,16 +288,14 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 		laterSlack: m.getSlack(now, func(t *task) bool { return t.dueAt-now >= backgroundSlack }),
 	}
 	for index, kind := range m.config.Runner.GetKinds() {
-		if l.kinds |= getKindBits(kind); index == 0 {
+		if m.offersKind(kind) {
+			l.kinds |= getKindBits(kind)
+		}
+		if index == 0 {
 			l.speed = m.config.Runner.Estimate(kind, ReferenceWork, Part{}).Total
 		}
 	}
-	for _, t := range m.queue {
-		if !t.copy.IsComplete() {
-			l.uploadCount++
-		}
-	}
-	l.nearbyCount = l.uploadCount + m.neighborUploadCount
+	l.uploadCount, l.uploadPressure = m.countUploads(), m.uploadPressure
 	m.visitSchedule(now, func(t *task, release, work time.Duration) {
 		isFirst := t.hasUrgentRank() || t.execution != nil && t.isUninterruptible()
 		if l.allWork += work; isFirst {

@@ -30,6 +30,8 @@ const (
 type placement struct {
 	attempt        uint64        // of the latest upload
 	startedAt      time.Duration // of the latest upload
+	isPlaced       bool          // the ingress has confirmed the latest upload
+	lagFactor      float64       // see lagSpread
 	roundCount     int
 	channelBackoff channelBackoff
 	refusedRounds  int
@@ -139,6 +141,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 	if r.waitForChannel(job, &s, candidates, now) {
 		return
 	}
+	job.lagFactor = cmp.Or(job.lagFactor, 1+lagSpread*r.environment.Random.Float64())
 	channelWait := job.channelBackoff.predictWait()
 	job.roundCount++
 	job.phase, job.timerAt, job.awaitedBidders = phaseOffering, now, job.awaitedBidders[:0]
@@ -148,7 +151,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		c := &candidates[index]
 		// The best drone's first offer is never shed, so that a passer-by reaches the capacity that a crowd may not use.
 		isFirst := index == 0 && job.roundCount == 1
-		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait), 1); {
+		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait, job.lagFactor), 1); {
 		case excess > 0, !isFirst && !s.isUrgent && !s.isAdmitted && r.environment.Random.Float64() < c.load.shedShare:
 			r.countEvent("job_offers_shed")
 			job.best.mergeRefusal(ReasonOverloaded, excess)
@@ -169,10 +172,10 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 }
 
 // predictDelays returns the delays of an upload to c that the requester knows without a bid.
-func (r *Requester) predictDelays(s *specification, c *candidate, channelWait time.Duration) delays {
+func (r *Requester) predictDelays(s *specification, c *candidate, channelWait time.Duration, lagFactor float64) delays {
 	return delays{
 		airtime: getTransferTime(s.sizeBytes, c.bytesPerSecond), service: getTransferTime(s.sizeBytes, c.bytesPerSecond),
-		radio: max(channelWait, getTransferTime(s.queuedBytes, c.bytesPerSecond)), lag: c.load.getLagDelay(r.environment.GetSustainedLag()),
+		radio: max(channelWait, getTransferTime(s.queuedBytes, c.bytesPerSecond)), lag: scaleDuration(c.load.getLagDelay(r.environment.GetSustainedLag()), lagFactor),
 	}
 }
 
@@ -245,8 +248,8 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 		job.blob.Release()
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
-	job.attempt, job.phase, job.timerAt, job.missedQueries, job.forecasts, job.forecastAt = s.attempt, phaseUploading, now, 0, nil, 0
-	job.startedAt, job.Placement.Ingress = now, job.ingress
+	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
+	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecast = now, job.ingress, false, forecast{}
 	job.Attempts++
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
@@ -271,7 +274,7 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 		job.blob.Release()
 		r.environment.RecordSuccess(job.roundCount > 1)
 		job.Timing.Placed = cmp.Or(job.Timing.Placed, now-job.submittedAt)
-		job.best = plan
+		job.best, job.isPlaced = plan, true
 		if plan.isDirect && job.secondUpload == nil {
 			job.secondUpload = r.transfers.SendAgain(job.upload, plan.standby)
 			r.countEvent("job_direct_copies")

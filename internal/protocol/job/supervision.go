@@ -15,8 +15,6 @@ const (
 	maxQueryDelay = 2 * time.Second
 	// maxMissedQueries is how many queries may go unanswered by all drones before a new attempt.
 	maxMissedQueries = 3
-	// overdueDelay is how long after its plan an unfinished upload is examined.
-	overdueDelay = 300 * time.Millisecond
 )
 
 // supervision is what the requester knows of the drones' progress.
@@ -26,10 +24,8 @@ type supervision struct {
 	// missedHolderQueries counts the queries since the holder's last report.
 	missedHolderQueries int
 	holderHeardAt       time.Duration
-	// forecasts holds when each drone expects the result. It is nil until they are asked.
-	forecasts   map[mesh.NodeID]time.Duration
-	forecastAt  time.Duration // when they are asked again
-	crashCounts map[mesh.NodeID]int
+	forecast            forecast
+	crashCounts         map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant
 	resultGrantedAt time.Duration
@@ -66,56 +62,6 @@ func (r *Requester) superviseDrones(job *openJob, now time.Duration) {
 		job.missedHolderQueries++
 	}
 	job.timerAt = now + max(r.getQueryTimeout(job), min((now-job.submittedAt)/20, maxQueryDelay))
-}
-
-// decideAdmission refuses a job that is not admitted by RefusalTimeout. Shortly before, it asks the drones
-// of an unfinished upload for their forecasts, and admits the job as soon as the admission rule allows.
-func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
-	refuseAt := job.submittedAt + min(RefusalTimeout, job.Deadline)
-	if r.isDue(refuseAt, now) {
-		r.refuseJob(job)
-		return
-	}
-	isPlaced := job.best.attempt == job.attempt && job.Timing.Placed != 0 && (job.phase == phaseUploading || job.phase == phaseWaiting)
-	decideAt := refuseAt - min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2)
-	if !isPlaced || !r.isDue(min(decideAt, job.startedAt+job.best.ready+overdueDelay), now) {
-		return
-	}
-	if job.forecasts == nil {
-		job.forecasts = map[mesh.NodeID]time.Duration{}
-	}
-	if r.isDue(job.forecastAt, now) {
-		job.forecastAt = now + max(r.getQueryTimeout(job), min(overdueDelay, decideAt-now))
-		r.scheduleUpdate(job.forecastAt)
-		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
-	}
-	s := specification{remaining: job.submittedAt + job.Deadline - now}
-	isOnTime := s.getExcess(r.forecastDelays(job, now), 1) <= 0
-	switch isDeciding := r.isDue(decideAt, now); {
-	case isDeciding && isOnTime:
-		r.countEvent("job_long_uploads")
-		r.admitJob(job)
-		r.scheduleUpdate(job.submittedAt + job.Deadline)
-	case !isDeciding && !isOnTime && len(job.forecasts) > 1 && job.upload.IsDelivered() && job.storedAt == 0 && len(r.network.GetDroneLinks()) > 1:
-		// The second copy is stalled. Another drone gets it from the handheld, and pairs with the first.
-		r.countEvent("job_second_copies_replaced")
-		job.closeUploads()
-		job.avoided, job.storedAt = job.ingress, job.ingress
-		r.beginRound(job, now)
-	}
-}
-
-// forecastDelays returns the delays that remain for a placed job. A drone that gives no forecast is taken to
-// need at least RefusalTimeout, which only a long deadline tolerates.
-func (r *Requester) forecastDelays(job *openJob, now time.Duration) delays {
-	var airtime time.Duration // the plan may predate the measurement of the link's rate
-	if link, isLinked := r.network.GetLink(job.ingress); isLinked {
-		airtime = link.GetAirtime(r.transfers.GetUnacknowledgedBytes(job.upload))
-	}
-	fallback := max(job.startedAt+job.best.finish, now+max(airtime, RefusalTimeout))
-	remaining := max(cmp.Or(job.forecasts[job.Placement.Holder], fallback), cmp.Or(job.forecasts[job.Placement.Standby], fallback)) - now
-	service := max(job.best.service, airtime)
-	return delays{service: min(service, remaining), radio: max(0, remaining-service)}
 }
 
 func (r *Requester) handleReport(job *openJob, drone mesh.NodeID, received *report) {
@@ -158,8 +104,8 @@ func (s *supervision) addCrashCount(drone mesh.NodeID, crashCount int) (total in
 }
 
 func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
-	if job.forecasts != nil && received.finish > 0 {
-		job.forecasts[drone] = now + received.finish
+	if job.forecast.resultTimes != nil && received.finish > 0 {
+		job.forecast.resultTimes[drone] = now + received.finish
 	}
 	if !received.canFinish || received.isStalled {
 		return
@@ -196,7 +142,8 @@ func (r *Requester) acceptJob(job *openJob, drone mesh.NodeID, received *report,
 	job.State, job.Drones, job.Timing.Accepted = Accepted, received.storedOn, now-job.submittedAt
 	job.addDrone(job.Drones[0])
 	job.addDrone(job.Drones[1])
-	if slices.Contains([]phase{phaseUploading, phaseWaiting}, job.phase) {
+	// The pair of an earlier attempt may report first. The upload then goes on, because its token fences that pair.
+	if job.phase == phaseWaiting || job.phase == phaseUploading && slices.Contains(job.Drones[:], job.ingress) {
 		job.closeUploads()
 		job.phase, job.Timing.Uploaded, job.expectedAt = phaseWaiting, cmp.Or(job.Timing.Uploaded, job.Timing.Accepted), now+received.finish
 		r.postponeQueries(job, now)

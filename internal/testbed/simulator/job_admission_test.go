@@ -171,3 +171,26 @@ func TestLeasesHoldOnANarrowLink(t *testing.T) {
 	require.Zero(t, f.GetCounters()["job_takeovers"])
 	require.Zero(t, f.GetCounters()["job_leases_granted"])
 }
+
+func TestFeasibleJobOnAnIdleNarrowLinkIsNotRefused(t *testing.T) {
+	for _, rateMbit := range []float64{0.25, 0.5, 1} {
+		for _, sizeBytes := range []int{60_000, 300_000, 700_000} {
+			for _, links := range []string{scenario.LinksAccess, scenario.LinksMesh, ""} {
+				t.Run(fmt.Sprint(rateMbit, "/", sizeBytes, "/", links), func(t *testing.T) {
+					t.Parallel()
+					f := newReferenceFixture(t, 1)
+					if links == "" {
+						f.narrowLinks(rateMbit)
+					} else {
+						f.Apply(scenario.Event{Kind: scenario.EventLinkChange, Links: links, RateMbit: &rateMbit, ForS: 600})
+					}
+					for index := range 3 {
+						record := f.SubmitJob(sender, sizeBytes, time.Minute, false)
+						f.waitUntil(time.Minute, "outcome", func() bool { return record.GetOutcome() != nil })
+						f.requireOutcome(record, job.Succeeded, "job %d: %s", index, *record.GetOutcome().Reason)
+					}
+				})
+			}
+		}
+	}
+}
