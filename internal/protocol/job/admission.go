@@ -1,6 +1,12 @@
 package job
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
 
 // One rule admits a job: its service time, plus each queueing delay times a weight for its uncertainty,
 // must end before the deadline's margin. The requester applies it to beacons, a drone to each plan, and the
@@ -52,4 +58,24 @@ func (s *specification) getExcess(d delays, caution float64) time.Duration {
 // getPlacementExcess is getExcess for a job that would join the radio's queue.
 func (s *specification) getPlacementExcess(d delays, caution float64) time.Duration {
 	return max(s.getExcess(d, caution), scaleDuration(d.radio, caution)-max(maxRadioWait, maxQueuedUploads*d.airtime))
+}
+
+// getLagFactor returns the job's random factor on the lag. A new draw in each round would admit nearly all.
+func (r *Requester) getLagFactor(ticket *Ticket) float64 {
+	ticket = cmp.Or(ticket, &Ticket{})
+	if ticket.lagFactor == 0 {
+		ticket.lagFactor = 1 + lagSpread*r.environment.Random.Float64()
+	}
+	return ticket.lagFactor
+}
+
+// IsShedByLag reports whether the lag of this handheld alone would refuse request. It ignores the input, so
+// a caller can ask before it spends processor time on that.
+func (r *Requester) IsShedByLag(request Request) bool {
+	s, links := specification{remaining: request.Deadline - request.Age, isUrgent: request.Urgent}, r.network.GetDroneLinks()
+	return len(links) > 0 && s.remaining > 0 && !slices.ContainsFunc(links, func(link mesh.Link) bool {
+		drone, _ := decodeLoad(link.Status)
+		drone.lag = 0
+		return s.getExcess(delays{lag: drone.getLagDelay(r.environment.GetSustainedLag())}, r.getLagFactor(request.Ticket)) <= 0
+	})
 }

@@ -38,7 +38,7 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 	unsentShare := float64(r.transfers.GetUnacknowledgedBytes(job.upload)) / float64(len(job.input))
 	link, _ := r.network.GetLink(job.ingress)
 	ingress, _ := decodeLoad(link.Status)
-	if lag := ingress.getLagDelay(r.environment.GetSustainedLag()); s.getExcess(delays{lag: lag}, abortCaution*job.lagFactor*unsentShare) > 0 {
+	if lag := ingress.getLagDelay(r.environment.GetSustainedLag()); s.getExcess(delays{lag: lag}, abortCaution*r.getLagFactor(job.Ticket)*unsentShare) > 0 {
 		r.countEvent("job_uploads_shed")
 		job.Ticket.setReason(ReasonOverloaded, 0)
 		r.refuseJob(job)

@@ -297,7 +297,7 @@ func TestStaleTokenIsFenced(t *testing.T) {
 		s.Deliver(datagram, 0)
 	}
 	s.Run(20 * time.Millisecond)
-	status, _ := s.requester.Get(id.String())
+	status, _ := s.requester.Find(id.String())
 	require.Equal(t, Accepted, status.State)
 	require.Equal(t, 1, status.FencedResults)
 	s.requireSuccess(id)

@@ -31,7 +31,6 @@ type placement struct {
 	attempt        uint64        // of the latest upload
 	startedAt      time.Duration // of the latest upload
 	isPlaced       bool          // the ingress has confirmed the latest upload
-	lagFactor      float64       // see lagSpread
 	roundCount     int
 	channelBackoff channelBackoff
 	refusedRounds  int
@@ -141,7 +140,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 	if r.waitForChannel(job, &s, candidates, now) {
 		return
 	}
-	job.lagFactor = cmp.Or(job.lagFactor, 1+lagSpread*r.environment.Random.Float64())
+	lagFactor := r.getLagFactor(job.Ticket)
 	channelWait := job.channelBackoff.predictWait()
 	job.roundCount++
 	job.phase, job.timerAt, job.awaitedBidders = phaseOffering, now, job.awaitedBidders[:0]
@@ -151,7 +150,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		c := &candidates[index]
 		// The best drone's first offer is never shed, so that a passer-by reaches the capacity that a crowd may not use.
 		isFirst := index == 0 && job.roundCount == 1
-		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait, job.lagFactor), 1); {
+		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait, lagFactor), 1); {
 		case excess > 0, !isFirst && !s.isUrgent && !s.isAdmitted && r.environment.Random.Float64() < c.load.shedShare:
 			r.countEvent("job_offers_shed")
 			job.best.mergeRefusal(ReasonOverloaded, excess)

@@ -31,6 +31,7 @@ type Ticket struct {
 	state      ticketState
 	reason     Reason
 	retryAfter time.Duration
+	lagFactor  float64 // see lagSpread; only the event loop uses it
 }
 
 // Refuse refuses the job for good unless it is admitted, and reports whether it is refused. In that case

@@ -47,9 +47,8 @@ type Loop interface {
 // Jobs is the part of job.Requester that the service uses.
 type Jobs interface {
 	Submit(job.Request) (job.Status, error)
-	Get(id string) (job.Status, bool)
+	IsShedByLag(job.Request) bool
 	IsDurable(job.ID) bool
-	GetByKey(key string) (job.Status, bool)
 	Find(id string) (job.Status, error)
 	FindByKey(key string) (job.Status, error)
 	Read(beforeID string) (iter.Seq2[job.Status, error], error)
@@ -134,7 +133,9 @@ type Service struct {
 	latencies                       latencyHistograms
 	// timedSlots and lateSlots admit the preparations of jobs with and without a time limit.
 	timedSlots, lateSlots *semaphore.Weighted
-	previews              previewer
+	// isLagging is set if the event loop lagged at the latest submission.
+	isLagging atomic.Bool
+	previews  previewer
 }
 
 // New registers the service as the observer of every member and resumes unsent survivor reports.

@@ -24,8 +24,8 @@ const (
 	// maxPreparingCount is how many requests are hashed and prepared at one time. More would only take the
 	// processor from the timers of refusals.
 	maxPreparingCount = 4
-	// SlotTimeout is the age at which a request that still waits for its preparation is refused.
-	SlotTimeout = time.Second
+	// minCheckedLag is the sustained lag from which a request asks the event loop before it is prepared.
+	minCheckedLag = 15 * time.Millisecond
 	// submitGrace is how long a request that is past job.RefusalTimeout waits for a submission that has begun.
 	submitGrace = 20 * time.Millisecond
 	// syncTimeout limits the wait for the disk of a job that cannot be refused.
@@ -93,7 +93,7 @@ func prepareUntil(deadline time.Time, prepare PrepareFunc) PrepareFunc {
 		case prepared := <-results:
 			return prepared, nil
 		case <-limited.Done():
-			return executor.Prepared{Input: file, Work: executor.Describe(kind, file)}, ctx.Err()
+			return executor.Prepared{Input: file, Work: executor.Describe(kind, file)}, context.Cause(ctx)
 		}
 	}
 }
@@ -108,6 +108,7 @@ func (h *Handheld) StartJob(request JobRequest) (job.Status, error) {
 	if request.ShouldReport && request.Position == nil && !h.member.ID.IsCamera() {
 		request.Position, request.PositionSource = h.getPosition(request.Phone)
 	}
+	h.service.isLagging.Store(h.member.Environment.GetSustainedLag() > minCheckedLag)
 	h.generateKey(&request)
 	request.InputSHA256 = request.InputDigest[:]
 	request.Annotation = encodeRecord(request.Labels)
@@ -150,11 +151,13 @@ func getDefaultDeadline(request job.Request) time.Duration {
 // findRepeatedJob returns the job of a request that the ledger takes for a different one. The default
 // deadline depends on how the file was prepared, and a job has one retry whatever its options.
 func (h *Handheld) findRepeatedJob(request JobRequest) (job.Status, error) {
-	existing, isFound := h.member.Jobs.GetByKey(request.IdempotencyKey)
+	existing, err := h.member.Jobs.FindByKey(request.IdempotencyKey)
 	switch {
-	case isFound && request.RetryOf != "":
+	case err != nil:
+		return job.Status{}, err
+	case request.RetryOf != "":
 		return existing, nil
-	case isFound && request.isDefaultDeadline:
+	case request.isDefaultDeadline:
 		request.Deadline = existing.Deadline
 		return h.member.Jobs.Submit(request.Request)
 	}
@@ -183,7 +186,7 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	}
 	var err error
 	if len(request.Input) > 0 {
-		request, err = u.service.prepareInTurn(ctx, request, prepare)
+		request, err = u.prepareInTurn(limited, request, prepare)
 	}
 	if err != nil {
 		return Job{}, err
@@ -195,20 +198,32 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	return u.awaitSync(ctx, submitted, synced)
 }
 
-// prepareInTurn is PrepareJob in the order of arrival.
-func (s *Service) prepareInTurn(ctx context.Context, request JobRequest, prepare PrepareFunc) (JobRequest, error) {
-	slots, waiting := s.lateSlots, ctx
-	if !request.AllowLate {
-		var cancel func()
-		slots = s.timedSlots
-		waiting, cancel = context.WithDeadlineCause(ctx, request.ReceivedAt.Add(SlotTimeout), ErrOverloaded)
-		defer cancel()
+// prepareInTurn is PrepareJob in the order of arrival. A saturated handheld prepares no job that it would refuse.
+func (h *Handheld) prepareInTurn(ctx context.Context, request JobRequest, prepare PrepareFunc) (JobRequest, error) {
+	slots := h.service.timedSlots
+	if request.AllowLate {
+		slots = h.service.lateSlots
+	} else if h.service.isLagging.Load() && h.isShedByLag(ctx, request) {
+		return request, ErrOverloaded
 	}
-	if slots.Acquire(waiting, 1) != nil {
-		return request, context.Cause(waiting)
+	if slots.Acquire(ctx, 1) != nil {
+		return request, context.Cause(ctx)
 	}
 	defer slots.Release(1)
 	return PrepareJob(ctx, request, prepare)
+}
+
+func (h *Handheld) isShedByLag(ctx context.Context, request JobRequest) bool {
+	request.Work = job.Work{Bytes: len(request.Input)}
+	request.Deadline, request.Age = cmp.Or(request.Deadline, getDefaultDeadline(request.Request)), time.Since(request.ReceivedAt)
+	verdicts := make(chan bool, 1)
+	h.service.config.Loop.Post(func() { verdicts <- h.member.Jobs.IsShedByLag(request.Request) })
+	select {
+	case isShed := <-verdicts:
+		return isShed
+	case <-ctx.Done():
+		return false // the caller reports the cause
+	}
 }
 
 // syncResult is a job after the sync that follows its submission.
@@ -266,7 +281,7 @@ func (u User) probeSubmission(request JobRequest) {
 	if request.IdempotencyKey == "" {
 		return
 	}
-	if existing, isFound := u.member.Jobs.GetByKey(request.IdempotencyKey); isFound {
+	if existing, err := u.member.Jobs.FindByKey(request.IdempotencyKey); err == nil {
 		_, _ = u.describeJob(existing)
 	}
 }
@@ -334,7 +349,7 @@ func (h *Handheld) syncJob(submitted Job, synced chan<- syncResult) {
 		return
 	}
 	h.syncDueFlag(submitted.IdempotencyKey, func(err error) {
-		if current, isFound := h.member.Jobs.Get(submitted.ID.String()); isFound {
+		if current, findErr := h.member.Jobs.Find(submitted.ID.String()); findErr == nil {
 			submitted.Status = current
 		}
 		synced <- syncResult{submitted, err == nil && h.member.Jobs.IsDurable(submitted.ID)}

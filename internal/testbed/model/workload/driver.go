@@ -111,7 +111,7 @@ func (d *Driver) recordEvent(event history.Event, at time.Duration) {
 
 // Ledger is the durable state of a handheld that has just started.
 type Ledger struct {
-	GetJob     func(id string) (job.Status, bool)
+	GetJob     func(id string) (job.Status, error)
 	GetMessage func(id string) (message.Status, bool)
 	ReadInbox  func(after uint64, limit int) []message.Delivery
 }
@@ -128,7 +128,7 @@ func (d *Driver) Start(handheld Client, runtime Runtime, ledger Ledger, from tim
 		return
 	}
 	for id := range d.jobs.All() {
-		if status, exists := ledger.GetJob(id); exists {
+		if status, err := ledger.GetJob(id); err == nil {
 			d.ObserveJob(status)
 		}
 	}

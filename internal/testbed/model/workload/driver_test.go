@@ -60,7 +60,7 @@ func (h *fakeHandheld) startDriver(t *testing.T) *workload.Driver {
 		Offload:    func(work, done func()) { work(); done() },
 		StartTimer: func(_ time.Duration, callback func()) { h.timers = append(h.timers, callback) },
 	}, workload.Ledger{
-		GetJob:     func(string) (job.Status, bool) { return h.status, true },
+		GetJob:     func(string) (job.Status, error) { return h.status, nil },
 		GetMessage: func(string) (message.Status, bool) { return message.Status{}, false },
 		ReadInbox:  func(after uint64, _ int) []message.Delivery { return h.inbox[after:] },
 	}, 0)

@@ -66,7 +66,7 @@ func (d *Driver) submitScheduledJob(operation Operation) {
 	}
 	var err error
 	d.runtime.Offload(func() {
-		if now := d.Now(); !request.AllowLate && now-operation.At > service.SlotTimeout {
+		if now := d.Now(); !request.AllowLate && now-operation.At > job.RefusalTimeout {
 			err = service.ErrOverloaded
 			offered.refusedAt.CompareAndSwap(nil, &now)
 			return
