@@ -13,6 +13,8 @@ const (
 	overdueDelay = 300 * time.Millisecond
 	// stalledShare is the forecast wait, as a share of the remaining time, from which a second copy is replaced.
 	stalledShare = 0.6
+	// unconfirmedDelay is assumed for an upload whose start has no answer yet, as behind a deep radio queue.
+	unconfirmedDelay = 4 * RefusalTimeout
 	// abortCaution scales the lag for an upload in progress. Aborting some at the onset of an overload lets
 	// the others finish.
 	abortCaution = 0.5
@@ -45,10 +47,10 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 		return
 	}
 	decideAt := refuseAt - min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2)
-	if !job.isPlaced || !r.isDue(min(decideAt, job.startedAt+job.best.ready+overdueDelay), now) {
+	if !r.isDue(min(decideAt, job.startedAt+job.best.ready+overdueDelay), now) {
 		return
 	}
-	if r.isDue(job.forecast.queryAt, now) {
+	if job.isPlaced && r.isDue(job.forecast.queryAt, now) {
 		job.forecast = forecast{map[mesh.NodeID]time.Duration{}, min(now+overdueDelay, decideAt)}
 		if now >= decideAt {
 			job.forecast.queryAt = now + r.getQueryTimeout(job)
@@ -92,6 +94,9 @@ func (r *Requester) forecastDelays(job *openJob, unsentShare float64, now time.D
 	}
 	remaining := min(scaleDuration(now-job.startedAt, unsentShare/(1.01-unsentShare)), RefusalTimeout)
 	fallback := max(job.startedAt+job.best.finish, now+max(airtime, RefusalTimeout))
+	if !job.isPlaced {
+		fallback += unconfirmedDelay
+	}
 	for _, drone := range []mesh.NodeID{job.Placement.Holder, job.Placement.Standby} {
 		remaining = max(remaining, cmp.Or(job.forecast.resultTimes[drone], fallback)-now)
 	}

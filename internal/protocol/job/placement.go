@@ -289,13 +289,14 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 
 // getStreamDeadline returns when a stream to drone counts as dead if its receiver stays silent. A drone
 // that the link layer still hears is more likely busy than gone.
-func (r *Requester) getStreamDeadline(stream *transfer.Outgoing, drone mesh.NodeID) time.Duration {
+func (r *Requester) getStreamDeadline(job *openJob, stream *transfer.Outgoing, drone mesh.NodeID) time.Duration {
 	timeout := r.getUsualDelay(drone) + streamStatusPeriod
 	if r.isPresent(drone, stream.GetHeardAt(), timeout) {
 		r.scheduleUpdate(max(stream.GetHeardAt()+timeout, r.getNow()+minTimeout/2)) // the link may fall silent first
 		timeout = presenceFactor * (r.getTimeout(drone) + streamStatusPeriod)
 	}
-	return stream.GetHeardAt() + timeout
+	// A new attempt repeats the whole upload, so a long one is worth a longer wait.
+	return stream.GetHeardAt() + max(timeout, (stream.GetHeardAt()-job.startedAt)/8)
 }
 
 func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
@@ -303,7 +304,7 @@ func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 	if !job.blob.IsComplete() && r.isDue(job.startedAt+r.getTimeout(job.ingress), now) {
 		job.blob.Release() // the placement may be lost
 	}
-	if second := job.secondUpload; second != nil && (second.IsDelivered() || r.isDue(r.getStreamDeadline(second, job.Placement.Standby), now)) {
+	if second := job.secondUpload; second != nil && (second.IsDelivered() || r.isDue(r.getStreamDeadline(job, second, job.Placement.Standby), now)) {
 		second.Close() // if the standby has failed, the holder finds another
 		job.secondUpload = nil
 	}
@@ -313,7 +314,7 @@ func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 		if job.secondUpload == nil {
 			job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
 		}
-	case r.isDue(r.getStreamDeadline(job.upload, job.ingress), now):
+	case r.isDue(r.getStreamDeadline(job, job.upload, job.ingress), now):
 		r.abandonAttempt(job, now)
 	}
 }
