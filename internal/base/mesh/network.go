@@ -31,6 +31,7 @@ const (
 	ProtocolTelemetry
 	ProtocolBulletin
 	ProtocolAttachment
+	ProtocolDuplicate
 	ProtocolCount
 )
 

@@ -77,3 +77,9 @@ func (t *neighborTable) GetChannel(id mesh.NodeID) mesh.Channel {
 	}
 	return mesh.Channel{}
 }
+
+// IsAnchorOf reports whether handheld is a neighbor that names this drone as its anchor.
+func (t *neighborTable) IsAnchorOf(handheld mesh.NodeID) bool {
+	n := t.getNeighbor(handheld)
+	return n != nil && n.isAnchor
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/route"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 	"github.com/vuhara/swarmnet/internal/protocol/bulletin"
+	"github.com/vuhara/swarmnet/internal/protocol/duplicate"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -34,6 +35,7 @@ type Stack struct {
 	Router      *route.Router
 	Transfers   *transfer.Manager
 	bulletins   *bulletin.Replicator
+	duplicates  *duplicate.Detector
 	environment *mesh.Environment
 	store       store.Store
 }
@@ -63,6 +65,7 @@ func NewStack(config Config) (*Stack, error) {
 	return &Stack{
 		Keyring: config.Keyring, bulletins: bulletins, Link: links, Router: router, Transfers: transfers,
 		environment: config.Environment, store: config.Store,
+		duplicates: duplicate.NewDetector(duplicate.Config{Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: links}),
 	}, nil
 }
 
@@ -72,6 +75,7 @@ func (s *Stack) BeginTick() {
 	s.Link.Receive()
 	s.Router.Tick()
 	s.bulletins.Tick()
+	s.duplicates.Tick()
 }
 
 // EndTick transmits what the upper layers have queued since BeginTick, so a reply or a forwarded chunk
