@@ -20,7 +20,7 @@ const modulePrefix = "github.com/vuhara/swarmnet/"
 // testbed is last, so a node can learn about its links only from packets.
 var layers = []string{
 	"internal/base", "internal/identity", "internal/store", "internal/net", "internal/protocol", "internal/compute",
-	"internal/node", "client", "internal/ui", "internal/field", "scenarios", "internal/testbed",
+	"internal/node", "client", "internal/ui", "packaging", "internal/field", "scenarios", "internal/testbed",
 }
 
 func isWithin(directory string, roots ...string) bool {

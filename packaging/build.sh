@@ -22,6 +22,7 @@ for architecture in "${architectures[@]}"; do
 
 	root="$staging_directory/$architecture"
 	install -D "$binary" "$root/usr/bin/swarmnet"
+	install -D -t "$root/usr/sbin" packaging/swarmnet-install
 	install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/swarmnet@.service
 	install -D -m 644 -t "$root/etc/swarmnet" packaging/{drone,handheld}.yaml
 	install -D -m 644 -t "$root/usr/share/doc/swarmnet" docs/*.md
@@ -34,7 +35,7 @@ for architecture in "${architectures[@]}"; do
 		Architecture: $architecture
 		Maintainer: The swarmnet project
 		Installed-Size: $(du -sk --apparent-size "$root" | cut -f1)
-		Depends: passwd
+		Depends: passwd, iproute2
 		Suggests: gpsd
 		Section: net
 		Priority: optional

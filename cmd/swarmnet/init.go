@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/field/provision"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/ui/cli"
 )
@@ -33,7 +35,7 @@ it holds the authority's key. "swarmnet export" writes the part that one device 
   swarmnet init --origin -6.16,35.75 --drones 12 --devices rescuers.csv`,
 		Args: cobra.NoArgs,
 	}
-	options, flags := &initOptions{directory: addMissionFlag(command)}, command.Flags()
+	options, flags := &initOptions{directory: cli.AddMissionFlag(command)}, command.Flags()
 	flags.StringVar(&options.origin, "origin", "", "`LATITUDE,LONGITUDE` of any point in the mission area, in decimal degrees")
 	flags.StringVar(&options.deviceListPath, "devices", "", "CSV `FILE` with the columns callsign, role and team")
 	flags.Uint16Var(&options.droneCount, "drones", 0, "number of drones, besides those of --devices")
@@ -41,10 +43,6 @@ it holds the authority's key. "swarmnet export" writes the part that one device 
 	flags.Uint16Var(&options.commandPostCount, "command-posts", 0, "number of command posts, besides those of --devices")
 	command.RunE = func(command *cobra.Command, _ []string) error { return options.run(command) }
 	rootCommand.AddCommand(command)
-}
-
-func addMissionFlag(command *cobra.Command) *string {
-	return command.Flags().String("mission", "mission", "the operator's mission `DIRECTORY`")
 }
 
 func (o *initOptions) run(command *cobra.Command) error {
@@ -69,10 +67,14 @@ func (o *initOptions) run(command *cobra.Command) error {
 	if err := mission.Save(*o.directory); err != nil {
 		return err
 	}
+	if _, err := provision.LoadTemplates(*o.directory); err != nil {
+		return err
+	}
 	if err := identity.SyncDirectory(*o.directory); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Created mission %s with %d devices in %s.\n", mission.Roster.GetFingerprint(), len(devices), *o.directory)
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Created mission %s with %d devices in %s.\nAdapt the configurations in %s, then run \"swarmnet export\".\n",
+		mission.Roster.GetFingerprint(), len(devices), *o.directory, filepath.Join(*o.directory, provision.TemplateDirectory))
 	return err
 }
 

@@ -29,7 +29,7 @@ var commandGroups = []struct {
 	names []string
 }{
 	{"On a handheld:", []string{"submit", "withdraw", "send", "inbox", "status", "phone", "scan"}},
-	{"Operating a mission:", []string{"init", "members", "export", "enroll", "revoke", "drone", "handhelds"}},
+	{"Operating a mission:", []string{"init", "members", "export", "enroll", "move", "replace", "revoke", "publish", "drone", "handhelds"}},
 	{"Testbed:", []string{"up", "bench", "check", "simulate", "trace"}},
 }
 

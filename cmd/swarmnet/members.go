@@ -3,17 +3,17 @@ package main
 import (
 	"fmt"
 	"io"
-	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/ui/cli"
 )
 
-const publicationHint = "Any running node spreads it once it is in the bulletins subdirectory of that node's mission directory."
+const publicationHint = `Run "swarmnet publish" to pass this to the running swarm.`
 
 func init() {
 	addRegistryCommand(&cobra.Command{Use: "members", Short: "List a mission's devices that are not revoked", Args: cobra.NoArgs}, listMembers)
@@ -31,7 +31,7 @@ func init() {
 		},
 	}
 	enroll.Flags().StringVar(&team, "team", "", "`NAME` of the device's team")
-	enroll.Flags().StringVar(&deviceListPath, "devices", "", "CSV `FILE` with the columns callsign, role and team; its members are skipped")
+	enroll.Flags().StringVar(&deviceListPath, "devices", "", "CSV `FILE` with the columns callsign, role and team; members and revoked devices are skipped")
 	enroll.MarkFlagsMutuallyExclusive("team", "devices")
 	addRegistryCommand(enroll, func(output io.Writer, registry *identity.Registry, arguments []string) error {
 		if deviceListPath != "" {
@@ -42,21 +42,25 @@ func init() {
 
 	addRegistryCommand(&cobra.Command{Use: "revoke DEVICE", Short: "Lock a lost device out of a mission permanently", Args: cobra.ExactArgs(1)}, revokeDevice)
 
-	var outputDirectory string
-	export := &cobra.Command{
-		Use: "export [DEVICE...] --out DIRECTORY", Short: "Write the mission directory of each device, without any other secret",
-		Long: "Export writes DIRECTORY/ID for each DEVICE, given by ID or callsign. With no DEVICE it exports all members.",
+	addRegistryCommand(&cobra.Command{
+		Use: "replace DEVICE", Short: "Revoke a lost device, and enroll another with its callsign, role and team", Args: cobra.ExactArgs(1),
+	}, replaceDevice)
+
+	move := &cobra.Command{
+		Use: "move DEVICE... --team NAME", Short: "Move devices to another team, also while the mission runs",
+		Example: `  swarmnet move "Medic 4" "Medic 5" --team north && swarmnet publish`,
+		Args:    cobra.MatchAll(cobra.MinimumNArgs(1), func(command *cobra.Command, _ []string) error { return command.ValidateRequiredFlags() }),
 	}
-	export.PreRun = restoreDefaultSignals
-	export.Flags().StringVar(&outputDirectory, "out", "export", "parent `DIRECTORY` of the devices' directories")
-	addRegistryCommand(export, func(output io.Writer, registry *identity.Registry, names []string) error {
-		return exportDevices(output, registry, names, outputDirectory)
+	move.Flags().StringVar(&team, "team", "", "`NAME` of the new team, or \"\" for none")
+	cobra.CheckErr(move.MarkFlagRequired("team"))
+	addRegistryCommand(move, func(output io.Writer, registry *identity.Registry, names []string) error {
+		return moveDevices(output, registry, names, team)
 	})
 }
 
 // addRegistryCommand registers a command that works on the operator's mission directory.
 func addRegistryCommand(command *cobra.Command, run func(io.Writer, *identity.Registry, []string) error) {
-	directory := addMissionFlag(command)
+	directory := cli.AddMissionFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		registry, err := identity.OpenRegistry(*directory)
 		if err != nil {
@@ -94,18 +98,23 @@ func enrollDeviceList(output, log io.Writer, registry *identity.Registry, path s
 	if err != nil {
 		return err
 	}
-	newCount := 0
+	newCount, memberCount := 0, 0
 	err = registry.EnrollAll(devices, func(device identity.Device, isNew bool) (err error) {
-		if isNew {
+		switch {
+		case isNew:
 			newCount++
 			_, err = fmt.Fprintf(output, "%s\t%s\n", device.ID, device.Callsign)
+		case registry.IsRevoked(device.ID):
+			_, err = fmt.Fprintf(log, "Skipped %q, which is revoked. \"swarmnet replace %s\" enrolls a new device under its callsign.\n", device.Callsign, device.ID)
+		default:
+			memberCount++
 		}
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	_, err = fmt.Fprintf(output, "Enrolled %d devices; %d were members already. Run \"swarmnet export\" and install the results.\n", newCount, len(devices)-newCount)
+	_, err = fmt.Fprintf(output, "Enrolled %d devices; %d were members already. Run \"swarmnet export\" and install the results.\n", newCount, memberCount)
 	return err
 }
 
@@ -122,27 +131,54 @@ func revokeDevice(output io.Writer, registry *identity.Registry, arguments []str
 	return err
 }
 
-func exportDevices(output io.Writer, registry *identity.Registry, names []string, outputDirectory string) error {
-	ids := make([]mesh.NodeID, len(names))
-	for index, name := range names {
-		var err error
-		if ids[index], err = registry.ResolveName(name); err != nil {
+func replaceDevice(output io.Writer, registry *identity.Registry, arguments []string) error {
+	id, err := registry.ResolveName(arguments[0])
+	if err != nil {
+		return err
+	}
+	replacement, err := registry.Replace(id)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(output, "%s is revoked, and %q is now %s. Run \"swarmnet export %[3]s\" and install the result on the new device.\n%[4]s\n",
+		id, replacement.Callsign, replacement.ID, publicationHint)
+	return err
+}
+
+// resolveMembers returns the members with names, each once, or an error before any of them is changed.
+func resolveMembers(registry *identity.Registry, names []string) (members []identity.Device, err error) {
+	for _, name := range names {
+		id, err := registry.ResolveName(name)
+		if err != nil {
+			return nil, err
+		}
+		member, err := registry.GetMember(id)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	return members, nil
+}
+
+func moveDevices(output io.Writer, registry *identity.Registry, names []string, team string) error {
+	members, err := resolveMembers(registry, names)
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		if err := registry.ChangeTeam(member.ID, team); err != nil {
 			return err
 		}
 	}
-	if len(names) == 0 {
-		for member := range registry.All() {
-			ids = append(ids, member.ID)
+	teamSize := 0 // reveals a misspelled team
+	for member := range registry.All() {
+		if identity.FoldCallsign(member.Team) == identity.FoldCallsign(team) {
+			teamSize++
 		}
 	}
-	for _, id := range ids {
-		directory := filepath.Join(outputDirectory, id.String())
-		if err := registry.Export(directory, id); err != nil {
-			return err
-		}
-		if _, err := fmt.Fprintln(output, directory); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err = fmt.Fprintf(output, "Moved %d to the team %q, which now has %d in all.\n%s\n", len(members), team, teamSize, publicationHint)
+	return err
 }

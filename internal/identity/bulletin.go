@@ -15,12 +15,13 @@ const (
 	bulletinEnrollment byte = iota + 1
 	bulletinRevocation
 	bulletinGroupKey
+	bulletinTeamChange
 )
 
-// MaxBulletinBytes is the upper bound of the length of a signed enrollment or revocation.
+// MaxBulletinBytes is the upper bound of the length of a signed enrollment, revocation or team change.
 const MaxBulletinBytes = 320
 
-// MaxBulletinCount is the number of enrollments and revocations that a mission may have.
+// MaxBulletinCount is the number of enrollments, revocations and team changes that a mission may have.
 const MaxBulletinCount = 8000
 
 // Authority signs bulletins. Its key never has to be on a drone or a handheld.
@@ -65,4 +66,9 @@ func (a *Authority) Enroll(device Device, entropy io.Reader) (Credential, []byte
 // Revoke returns the bulletin that excludes id from the mission permanently.
 func (a *Authority) Revoke(id mesh.NodeID) []byte {
 	return appendSignature(a.signingKey, wire.Buffer{bulletinRevocation}.Node(id))
+}
+
+// ChangeTeam returns the bulletin that puts id into team. Of a device's changes, the highest revision holds.
+func (a *Authority) ChangeTeam(id mesh.NodeID, revision int, team string) []byte {
+	return appendSignature(a.signingKey, wire.Buffer{bulletinTeamChange}.Node(id).Size(revision).Text(team))
 }

@@ -1,7 +1,7 @@
 // Package identity holds a mission's authority, certificates and keys.
 //
-// The authority signs one roster of all initial devices, and one bulletin for each later enrollment
-// or revocation. Nothing expires, so validity does not depend on any clock. Every symmetric key is
+// The authority signs one roster of all initial devices, and one bulletin for each later enrollment,
+// revocation or team change. Nothing expires, so validity does not depend on any clock. Every symmetric key is
 // derived from the X25519 keys of one pair of devices, except for one group key that only handhelds hold.
 package identity
 
@@ -123,9 +123,6 @@ func (d Device) normalize() (Device, error) {
 	}
 	if d.Callsign, d.Team = normalizeName(d.Callsign), normalizeName(d.Team); d.Callsign == "" {
 		d.Callsign = d.ID.String()
-	}
-	if named, err := mesh.ParseNodeID(d.Callsign); err == nil && named != d.ID {
-		return d, fmt.Errorf("device %s: callsign %q is the ID of another device", d.ID, d.Callsign)
 	}
 	return d, nil
 }

@@ -25,6 +25,8 @@ const (
 	authorityFile     = "authority.key"
 	deviceDirectory   = "devices"
 	bulletinDirectory = "bulletins"
+	// exportedBulletinFile holds all bulletins of an export.
+	exportedBulletinFile = "exported.pem"
 
 	authorityBlockType = "SWARMNET AUTHORITY KEY 1"
 	deviceBlockType    = "SWARMNET DEVICE KEY 1"
@@ -126,22 +128,26 @@ func readBulletinFile(path string) (bulletins [][]byte, err error) {
 	return bulletins, err
 }
 
-// saveBulletins writes bulletins to one file, whose name derives from the first, and returns its path. The
-// write is atomic, because one partial file makes the whole directory unloadable.
+// saveBulletins writes bulletins to one file, whose name derives from the first, and returns its path.
 func saveBulletins(directory string, bulletins ...[]byte) (string, error) {
 	digest := sha256.Sum256(bulletins[0])
 	path := filepath.Join(directory, bulletinDirectory, fmt.Sprintf("%x.pem", digest[:8]))
+	return path, writeBulletinFile(path, bulletins)
+}
+
+// writeBulletinFile is atomic, because one partial file makes the whole directory unloadable.
+func writeBulletinFile(path string, bulletins [][]byte) error {
 	var content []byte
 	for _, bulletin := range bulletins {
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: bulletinBlockType, Bytes: bulletin})...)
 	}
 	if saved, err := os.ReadFile(path); err == nil && bytes.Equal(saved, content) {
-		return path, nil
+		return nil
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return "", err
+		return err
 	}
-	return path, renameio.WriteFile(path, content, publicMode)
+	return renameio.WriteFile(path, content, publicMode)
 }
 
 func getCredentialPath(directory string, id mesh.NodeID) string {

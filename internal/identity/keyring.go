@@ -84,7 +84,7 @@ func NewKeyring(roster *Roster, credential Credential, bulletins ...[]byte) (*Ke
 }
 
 // GetSelf returns the device's own certificate.
-func (k *Keyring) GetSelf() Certificate { return k.self }
+func (k *Keyring) GetSelf() Certificate { return k.applyTeamChange(k.self) }
 
 // GetSealer returns the AES-256-GCM cipher for data from this device to peer. The key lasts for the
 // whole mission, so the caller's nonces must not repeat across restarts.

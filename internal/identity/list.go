@@ -17,20 +17,40 @@ import (
 
 const maxDeviceListBytes = 32 << 20
 
-// AssignIDs gives each device the next ID of its role, in order.
-func AssignIDs(devices []Device) error {
-	var droneCount, handheldCount int
-	for index := range devices {
-		if devices[index].Role == RoleDrone {
-			devices[index].ID = mesh.DroneID(droneCount)
-			droneCount++
-		} else {
-			devices[index].ID = mesh.HandheldID(handheldCount)
-			handheldCount++
+// getNamedID returns the ID that the device's callsign spells, such as d1 for "D1", or zero for an ordinary
+// callsign. The device must get that ID, because commands and addresses accept both.
+func (d Device) getNamedID() (mesh.NodeID, error) {
+	id, _ := mesh.ParseNodeID(FoldCallsign(d.Callsign))
+	if id != 0 && (id.IsDrone() != (d.Role == RoleDrone) || id.Index() >= MaxDeviceCount) {
+		return 0, fmt.Errorf("callsign %q has the form of a device ID that a %s cannot have: add a space or a hyphen before the number", d.Callsign, d.Role)
+	}
+	return id, nil
+}
+
+// AssignIDs gives each device the ID that its callsign spells, or else the lowest unused ID of its role.
+func AssignIDs(devices []Device) (err error) {
+	isUsed := map[mesh.NodeID]bool{}
+	for index, device := range devices {
+		devices[index].ID, err = device.getNamedID()
+		if err != nil {
+			return err
+		}
+		isUsed[devices[index].ID] = true
+	}
+	nextDroneID, nextHandheldID := mesh.DroneID(0), mesh.HandheldID(0)
+	for index, device := range devices {
+		nextID := &nextHandheldID
+		if device.Role == RoleDrone {
+			nextID = &nextDroneID
+		}
+		for ; devices[index].ID == 0; *nextID++ {
+			if !isUsed[*nextID] {
+				devices[index].ID = *nextID
+			}
 		}
 	}
-	if droneCount > int(mesh.MaxDroneID) {
-		return fmt.Errorf("%d drones exceed the limit of %d", droneCount, mesh.MaxDroneID)
+	if nextDroneID-1 > mesh.MaxDroneID {
+		return fmt.Errorf("%d drones exceed the limit of %d", nextDroneID-1, mesh.MaxDroneID)
 	}
 	return nil
 }
@@ -101,7 +121,7 @@ func checkIgnoredCells(header, row []string, usedColumns []int) error {
 	return nil
 }
 
-// teamSynonyms are column names that probably mean the team. It cannot be changed after an enrollment.
+// teamSynonyms are column names that probably mean the team.
 var teamSynonyms = regexp.MustCompile(`team|unit|squad|group|crew|section|platoon|[eé]quip|trupp|einheit`)
 
 func readDeviceTable(reader *csv.Reader) (list DeviceList, err error) {

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -20,6 +21,7 @@ type Membership struct {
 	enrollments map[mesh.NodeID]enrollment
 	revoked     map[mesh.NodeID]bool
 	revocations map[mesh.NodeID][]byte
+	teamChanges map[mesh.NodeID]teamChange // the latest
 
 	keyEpoch        int
 	keyBulletins    []KeyBulletin
@@ -31,7 +33,12 @@ type enrollment struct {
 	bulletin    []byte
 }
 
-// ApplyBulletin verifies and applies a signed enrollment, revocation or key bulletin. It reports whether
+type teamChange struct {
+	revision int // from 1
+	team     string
+}
+
+// ApplyBulletin verifies and applies a signed enrollment, revocation, team change or key bulletin. It reports whether
 // the bulletin was new.
 func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	if m.applied[string(signed)] {
@@ -46,12 +53,15 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	}
 	reader := wire.NewReader(body)
 	var certificate Certificate
+	var change teamChange
 	kind := reader.Byte()
 	switch kind {
 	case bulletinEnrollment:
 		certificate = readCertificate(reader)
 	case bulletinRevocation:
 		certificate.ID = reader.Node()
+	case bulletinTeamChange:
+		certificate.ID, change = reader.Node(), teamChange{reader.Size(), reader.Text()}
 	default:
 		return false, fmt.Errorf("unknown bulletin kind %d", kind)
 	}
@@ -60,20 +70,36 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	}
 	if m.applied == nil {
 		m.applied, m.enrollments, m.revoked = map[string]bool{}, map[mesh.NodeID]enrollment{}, map[mesh.NodeID]bool{}
-		m.revocations = map[mesh.NodeID][]byte{}
+		m.revocations, m.teamChanges = map[mesh.NodeID][]byte{}, map[mesh.NodeID]teamChange{}
 	}
 	signed = bytes.Clone(signed)
 	m.applied[string(signed)], m.bulletins = true, append(m.bulletins, signed)
-	// Two certificates for one ID come from diverged copies of the authority. Neither is trusted.
-	if _, isTaken := m.findCertificate(certificate.ID); kind == bulletinRevocation || isTaken {
+	_, isTaken := m.findCertificate(certificate.ID)
+	switch {
+	case kind == bulletinTeamChange:
+		// Diverged copies of the authority may sign one revision twice. All nodes then select the same team.
+		latest := m.teamChanges[certificate.ID]
+		if cmp.Or(cmp.Compare(change.revision, latest.revision), cmp.Compare(change.team, latest.team)) > 0 {
+			m.teamChanges[certificate.ID] = change
+		}
+	case kind == bulletinRevocation || isTaken:
+		// Two certificates for one ID come from diverged copies of the authority. Neither is trusted.
 		m.revoked[certificate.ID], m.revocations[certificate.ID] = true, signed
-	} else {
+	default:
 		m.enrollments[certificate.ID] = enrollment{certificate, signed}
 	}
 	return true, nil
 }
 
-// GetBulletins returns the enrollments and revocations in the order of application. They must not be modified.
+// applyTeamChange returns certificate with its device's present team.
+func (m *Membership) applyTeamChange(certificate Certificate) Certificate {
+	if change, isChanged := m.teamChanges[certificate.ID]; isChanged {
+		certificate.Team = change.team
+	}
+	return certificate
+}
+
+// GetBulletins returns all but the key bulletins in the order of application. They must not be modified.
 func (m *Membership) GetBulletins() [][]byte { return m.bulletins }
 
 // GetEnrollment returns the bulletin that certifies id, or nil if there is none.
@@ -97,10 +123,10 @@ func (m *Membership) findCertificate(id mesh.NodeID) (Certificate, bool) {
 		return m.findCameraCertificate(id)
 	}
 	if certificate, found := m.roster.Get(id); found {
-		return certificate, true
+		return m.applyTeamChange(certificate), true
 	}
 	enrolled, found := m.enrollments[id]
-	return enrolled.certificate, found
+	return m.applyTeamChange(enrolled.certificate), found
 }
 
 // GetCertificate returns the certificate of id unless id is unknown or revoked.
@@ -121,12 +147,12 @@ func (m *Membership) IsMember(id mesh.NodeID) bool {
 func (m *Membership) All() iter.Seq[Certificate] {
 	return func(yield func(Certificate) bool) {
 		for _, certificate := range m.roster.certificates {
-			if !m.revoked[certificate.ID] && !yield(certificate) {
+			if !m.revoked[certificate.ID] && !yield(m.applyTeamChange(certificate)) {
 				return
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(m.enrollments)) {
-			if !m.revoked[id] && !yield(m.enrollments[id].certificate) {
+			if !m.revoked[id] && !yield(m.applyTeamChange(m.enrollments[id].certificate)) {
 				return
 			}
 		}

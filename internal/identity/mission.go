@@ -79,6 +79,9 @@ func listCertificates(devices []Device) ([]Certificate, error) {
 		if err != nil {
 			return nil, err
 		}
+		if named, err := mesh.ParseNodeID(FoldCallsign(device.Callsign)); err == nil && named != device.ID {
+			return nil, fmt.Errorf("device %s: callsign %q is the ID of another device", device.ID, device.Callsign)
+		}
 		if ids[device.ID] {
 			return nil, fmt.Errorf("device %s is listed twice", device.ID)
 		}

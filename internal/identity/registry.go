@@ -1,8 +1,8 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -12,8 +12,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// maxEnrollmentCount leaves half of the bulletins for revocations.
-const maxEnrollmentCount = MaxBulletinCount / 2
+// maxChangeCount bounds the enrollments and team changes, which leaves half of the bulletins for revocations.
+const maxChangeCount = MaxBulletinCount / 2
 
 // Registry is an operator's mission directory: the membership and the keys to change it.
 type Registry struct {
@@ -40,9 +40,12 @@ func OpenRegistry(directory string) (*Registry, error) {
 	return registry, nil
 }
 
+// GetDirectory returns the path of the mission directory.
+func (r *Registry) GetDirectory() string { return r.directory }
+
 // ResolveName returns the ID of the device, revoked or not, that name identifies by ID or by callsign.
 func (r *Registry) ResolveName(name string) (mesh.NodeID, error) {
-	if id, err := mesh.ParseNodeID(name); err == nil {
+	if id, err := mesh.ParseNodeID(name); err == nil && !id.IsCamera() {
 		if _, found := r.findCertificate(id); found {
 			return id, nil
 		}
@@ -50,89 +53,50 @@ func (r *Registry) ResolveName(name string) (mesh.NodeID, error) {
 	if certificate, found := r.FindCallsign(name); found {
 		return certificate.ID, nil
 	}
+	for _, certificate := range slices.Backward(r.ListRevoked()) {
+		if FoldCallsign(certificate.Callsign) == FoldCallsign(name) {
+			return certificate.ID, nil
+		}
+	}
 	return 0, fmt.Errorf("device %q: %w", name, ErrUnknownDevice)
 }
 
-// Enroll adds a device under the lowest unused ID of its role. It returns the ID and the path of the bulletin.
-func (r *Registry) Enroll(role Role, callsign, team string) (mesh.NodeID, string, error) {
-	if other, found := r.FindCallsign(callsign); found {
-		return 0, "", fmt.Errorf("callsign %q already belongs to %s", callsign, other.ID)
-	}
-	if len(r.enrollments) >= maxEnrollmentCount {
-		return 0, "", fmt.Errorf("the mission has reached its limit of %d later enrollments", maxEnrollmentCount)
-	}
-	authority, err := r.loadAuthority()
-	if err != nil {
-		return 0, "", err
-	}
-	id := mesh.HandheldID(0)
-	if role == RoleDrone {
-		id = mesh.DroneID(0)
-	}
-	for r.isUsed(id) {
-		id++
-	}
-	credential, bulletin, err := authority.Enroll(Device{id, role, callsign, team}, rand.Reader)
-	if err != nil {
-		return 0, "", err
-	}
-	// Exclusive creation of the key file reserves id against a concurrent enrollment.
-	if err := saveCredential(r.directory, credential); err != nil {
-		return 0, "", err
-	}
-	path, err := r.publishBulletin(authority, bulletin, func(member mesh.NodeID) bool { return member == id })
-	return id, path, err
-}
-
-// EnrollAll adds the devices, which have no IDs, and passes each with its ID to report. It checks the whole
-// list first. It skips a device that is already a member, so a list can be enrolled again after it has grown.
-func (r *Registry) EnrollAll(devices []Device, report func(device Device, isNew bool) error) error {
-	members, listed := map[string]Device{}, map[string]bool{}
-	for member := range r.All() {
-		members[FoldCallsign(member.Callsign)] = member.Device
-	}
-	newCount := 0
-	for _, device := range devices {
-		callsign := FoldCallsign(device.Callsign)
-		member, isMember := members[callsign]
-		_, parseErr := mesh.ParseNodeID(callsign)
-		switch {
-		case listed[callsign]:
-			return fmt.Errorf("callsign %q is listed twice", device.Callsign)
-		case isMember && (member.Role != device.Role || FoldCallsign(member.Team) != FoldCallsign(device.Team)):
-			return fmt.Errorf("callsign %q already belongs to %s, with the role %s and the team %q", device.Callsign, member.ID, member.Role, member.Team)
-		case !isMember && parseErr == nil:
-			return fmt.Errorf("callsign %q has the form of a device ID", device.Callsign)
-		case !isMember:
-			newCount++
-		}
-		listed[callsign] = true
-	}
-	if room := maxEnrollmentCount - len(r.enrollments); newCount > room {
-		return fmt.Errorf("the list has %d new devices, but the mission allows only %d more enrollments", newCount, room)
-	}
-	for _, device := range devices {
-		member, isMember := members[FoldCallsign(device.Callsign)]
-		var err error
-		if device.ID = member.ID; !isMember {
-			device.ID, _, err = r.Enroll(device.Role, device.Callsign, device.Team)
-		}
-		if err == nil {
-			err = report(device, !isMember)
-		}
-		if err != nil {
-			return err
-		}
+// checkChangeCount returns an error unless the mission allows count more enrollments or team changes.
+func (r *Registry) checkChangeCount(count int) error {
+	if remainingCount := maxChangeCount - (len(r.bulletins) - len(r.revoked)); count > remainingCount {
+		return fmt.Errorf("the mission has %d of its %d later enrollments and team changes left, and this needs %d", remainingCount, maxChangeCount, count)
 	}
 	return nil
 }
 
-func (r *Registry) isUsed(id mesh.NodeID) bool {
-	if _, found := r.findCertificate(id); found || r.revoked[id] {
-		return true
+// GetMember returns the device id, or an error that says why it is not a member.
+func (r *Registry) GetMember(id mesh.NodeID) (Device, error) {
+	certificate, found := r.findCertificate(id)
+	if !found {
+		return Device{}, fmt.Errorf("device %s: %w", id, ErrUnknownDevice)
 	}
-	_, err := os.Stat(getCredentialPath(r.directory, id))
-	return err == nil
+	if !r.revoked[id] {
+		return certificate.Device, nil
+	}
+	if replacement, found := r.FindCallsign(certificate.Callsign); found {
+		return Device{}, fmt.Errorf("device %s: %w; its replacement is %s", id, ErrRevoked, replacement.ID)
+	}
+	return Device{}, fmt.Errorf("device %s: %w", id, ErrRevoked)
+}
+
+// ChangeTeam moves the member id into team, or out of its team if that is empty.
+func (r *Registry) ChangeTeam(id mesh.NodeID, team string) error {
+	team = normalizeName(team)
+	member, err := r.GetMember(id)
+	if err != nil || member.Team == team {
+		return err
+	}
+	authority, err := r.loadAuthority()
+	if err := cmp.Or(err, Device{Team: team}.validateNames(), r.checkChangeCount(1)); err != nil {
+		return err
+	}
+	_, err = r.publishBulletin(authority, authority.ChangeTeam(id, r.teamChanges[id].revision+1, team), func(mesh.NodeID) bool { return false })
+	return err
 }
 
 // Revoke excludes id from the mission and returns the path of the bulletin. For a handheld, that file also
@@ -146,10 +110,11 @@ func (r *Registry) Revoke(id mesh.NodeID) (string, error) {
 }
 
 // Export writes the mission directory of device id: its key and the public files. An earlier export of the
-// same device gains the new bulletins; any other is left unchanged and is an error.
+// same device gains the new bulletins; any other is left unchanged and is an error. Exports may run
+// concurrently. The caller uses SyncDirectory.
 func (r *Registry) Export(outputDirectory string, id mesh.NodeID) error {
-	if r.revoked[id] {
-		return fmt.Errorf("device %s: %w", id, ErrRevoked)
+	if _, err := r.GetMember(id); err != nil {
+		return err
 	}
 	credential, err := loadCredential(r.directory, id)
 	if err != nil {
@@ -166,12 +131,10 @@ func (r *Registry) Export(outputDirectory string, id mesh.NodeID) error {
 			bulletins = append(bulletins, keys.Signed)
 		}
 	}
-	for _, bulletin := range bulletins {
-		if _, err := saveBulletins(outputDirectory, bulletin); err != nil {
-			return err
-		}
+	if len(bulletins) == 0 {
+		return nil
 	}
-	return SyncDirectory(outputDirectory)
+	return writeBulletinFile(filepath.Join(outputDirectory, bulletinDirectory, exportedBulletinFile), bulletins)
 }
 
 func (r *Registry) exportIdentity(outputDirectory string, credential Credential) error {
@@ -202,7 +165,7 @@ func (r *Registry) publishBulletin(authority *Authority, bulletin []byte, needsK
 		return "", err
 	}
 	// An enrollment that a power loss undid would let the next one certify the same ID, which revokes it.
-	return path, SyncDirectory(r.directory)
+	return path, cmp.Or(syncPath(filepath.Dir(path)), syncPath(r.directory))
 }
 
 func (r *Registry) issueGroupKey(authority *Authority, needsKey func(mesh.NodeID) bool) ([][]byte, error) {

@@ -3,6 +3,7 @@ package identity
 import (
 	"io/fs"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,7 +75,7 @@ func TestDeviceListIsCheckedWholeAndCanBeEnrolledAgain(t *testing.T) {
 	}
 	ana, kite := Device{Role: RoleHandheld, Callsign: "Ana", Team: "north"}, Device{Role: RoleDrone, Callsign: "Kite"}
 	require.ErrorContains(t, enroll(ana, kite, Device{Role: RoleHandheld, Callsign: "ANA"}), "listed twice")
-	require.ErrorContains(t, enroll(ana, Device{Role: RoleHandheld, Callsign: "h7"}), "form of a device ID")
+	require.ErrorContains(t, enroll(ana, Device{Role: RoleHandheld, Callsign: "d7"}), "form of a device ID")
 	require.Empty(t, newIDs)
 	require.NoError(t, enroll(ana))
 	require.NoError(t, enroll(kite, ana))
@@ -88,4 +89,61 @@ func TestCallsignIsFoundInEveryUnicodeForm(t *testing.T) {
 		require.Equal(t, FoldCallsign(stored), FoldCallsign(typed))
 	}
 	require.NotEqual(t, FoldCallsign("José"), FoldCallsign("Jose"))
+}
+
+func TestCallsignThatSpellsAnIDSelectsIt(t *testing.T) {
+	devices := []Device{{Role: RoleDrone}, {Role: RoleDrone}, {Role: RoleDrone, Callsign: "D1"}, {Role: RoleHandheld, Callsign: "H7"}, {Role: RoleHandheld, Callsign: "Ana"}}
+	require.NoError(t, AssignIDs(devices))
+	for index, expected := range []mesh.NodeID{d(0), d(2), d(1), h(7), h(0)} {
+		require.Equal(t, expected, devices[index].ID)
+	}
+	_, err := NewMission(devices)
+	require.NoError(t, err)
+	require.ErrorContains(t, AssignIDs([]Device{{Role: RoleHandheld, Callsign: "D1"}}), "add a space or a hyphen")
+
+	registry, ids := createRegistry(t), map[string]mesh.NodeID{}
+	devices = []Device{{Role: RoleHandheld, Callsign: "Ana"}, {Role: RoleHandheld, Callsign: "H7"}, {Role: RoleHandheld, Callsign: "H0"}}
+	require.NoError(t, registry.EnrollAll(devices, func(device Device, _ bool) error {
+		ids[device.Callsign] = device.ID
+		return nil
+	}))
+	require.Equal(t, map[string]mesh.NodeID{"H0": h(0), "H7": h(7), "Ana": h(8)}, ids)
+	_, _, err = registry.Enroll(RoleHandheld, "H8", "")
+	require.ErrorContains(t, err, "not available (the next is h9)")
+}
+
+func TestDeviceListDoesNotEnrollARevokedDeviceAgain(t *testing.T) {
+	registry := createRegistry(t)
+	id, _, err := registry.Enroll(RoleHandheld, "Ana", "")
+	require.NoError(t, err)
+	_, err = registry.Revoke(id)
+	require.NoError(t, err)
+	require.NoError(t, registry.EnrollAll([]Device{{Role: RoleHandheld, Callsign: "ANA"}}, func(Device, bool) error { return nil }))
+	_, isMember := registry.FindCallsign("Ana")
+	require.False(t, isMember)
+}
+
+func TestLatestTeamChangeHoldsInAnyOrderAndPassesToTheReplacement(t *testing.T) {
+	registry := createRegistry(t)
+	id, _, err := registry.Enroll(RoleCommandPost, "H4", "north")
+	require.NoError(t, err)
+	for _, team := range []string{"west", "", "south", "south"} {
+		require.NoError(t, registry.ChangeTeam(id, team))
+	}
+	require.ErrorContains(t, registry.ChangeTeam(id, "all"), "reserved")
+	require.Len(t, registry.GetBulletins(), 4)
+	reversed := Membership{roster: registry.roster}
+	for _, signed := range slices.Backward(registry.GetBulletins()) {
+		_, err := reversed.ApplyBulletin(signed)
+		require.NoError(t, err)
+	}
+	member, _ := reversed.FindCallsign("H4")
+	require.Equal(t, "south", member.Team)
+
+	replacement, err := registry.Replace(id)
+	require.NoError(t, err)
+	require.Equal(t, Device{h(5), RoleCommandPost, "H4", "south"}, replacement)
+	require.ErrorContains(t, registry.ChangeTeam(id, "west"), "revoked; its replacement is h5")
+	_, err = registry.Replace(id)
+	require.ErrorContains(t, err, "already belongs to h5")
 }

@@ -1,5 +1,5 @@
-// Package bulletin spreads the mission authority's enrollments and revocations to every node, and
-// its key bulletins to the drones and to the handhelds that they name. It stores them all.
+// Package bulletin spreads the mission authority's enrollments, revocations and team changes to every node,
+// and its key bulletins to the drones and to the handhelds that they name. It stores them all.
 //
 // A node that holds bulletins offers their digest to each neighbor that has not confirmed it. A
 // neighbor with another digest answers with its inventory and receives what it lacks. This is
@@ -53,7 +53,7 @@ type Config struct {
 // To publish a bulletin, apply it to the keyring.
 type Replicator struct {
 	config Config
-	// entries parallels the keyring's enrollments and revocations, and keyEntries its key bulletins.
+	// entries parallels the keyring's GetBulletins, and keyEntries its key bulletins.
 	entries, keyEntries []entry
 	keyEpoch            int
 	digest              uint64 // XOR of the IDs of entries
@@ -142,6 +142,11 @@ func (r *Replicator) getDigest(peer mesh.NodeID) uint64 {
 
 func formatKey(id uint64) string { return fmt.Sprintf("%s%016x", keyPrefix, id) }
 
+// NewStoreOperation returns the write from which NewReplicator recovers a verified bulletin.
+func NewStoreOperation(signed []byte) store.Operation {
+	return store.Operation{Key: formatKey(computeID(signed)), Value: signed, UseReserve: true}
+}
+
 // storeBulletins writes the new bulletins, and deletes the superseded ones.
 func (r *Replicator) storeBulletins() {
 	r.isStoreDue = false
@@ -156,7 +161,7 @@ func (r *Replicator) storeBulletins() {
 				delete(r.stored, current.id)
 				r.isStoreDue = true // written again with the next offers
 			}
-		}, store.Operation{Key: formatKey(current.id), Value: current.Signed, UseReserve: true})
+		}, NewStoreOperation(current.Signed))
 	}
 	for _, id := range slices.Sorted(maps.Keys(superseded)) {
 		delete(r.stored, id)

@@ -181,6 +181,20 @@ paths:
           description: The counts.
           content: {application/json: {schema: {$ref: "#/components/schemas/JobSummary"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/bulletins:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    post:
+      operationId: publishBulletins
+      summary: Pass the mission authority's enrollments, team changes and revocations to the swarm
+      description: It needs the owner's token, and answers once the bulletins are on the handheld's disk. Repeating it has no further effect.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [bulletins], properties: {bulletins: {type: array, items: {type: string, format: byte}}}}}}
+      responses:
+        "200":
+          description: The number of bulletins that the handheld did not have.
+          content: {application/json: {schema: {type: object, required: [new_count], properties: {new_count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/jobs/withdraw:
     parameters: [{$ref: "#/components/parameters/handheld"}]
     post:

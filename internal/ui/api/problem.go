@@ -38,6 +38,7 @@ var problemKinds = []struct {
 	{job.ErrInvalidRequest, http.StatusBadRequest, "invalid_request", 0},
 	{message.ErrInvalidRequest, http.StatusBadRequest, "invalid_request", 0},
 	{service.ErrInvalidPairing, http.StatusBadRequest, "invalid_request", 0},
+	{service.ErrInvalidBulletin, http.StatusBadRequest, "invalid_request", 0},
 	{service.ErrConflict, http.StatusConflict, "conflict", 0},
 	{service.ErrInputGone, http.StatusGone, "input_gone", 0},
 	{service.ErrInputMismatch, http.StatusUnprocessableEntity, "input_mismatch", 0},

@@ -114,6 +114,7 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + handheld + "/incidents", handler: s.adapt(s.withIncidentLog(listIncidents))},
 		{pattern: "GET " + handheld + "/incidents/picture", handler: s.adapt(s.withIncidentLog(getIncidentPicture))},
 		{pattern: "DELETE " + handheld + "/phones/{callsign}/mayday", handler: s.adapt(rejectParameters(s.withIncidentLog(cancelPhoneMayday))), access: accessOwner},
+		{pattern: "POST " + handheld + "/bulletins", handler: s.adapt(rejectRevoked(rejectParameters(publishBulletins))), access: accessOwner},
 		{pattern: "POST " + handheld + "/phones", handler: s.adapt(rejectParameters(s.pairPhone)), access: accessOwner},
 		{pattern: "GET " + handheld + "/phones", handler: s.adapt(rejectParameters(listPhones)), access: accessOwner},
 		{pattern: "DELETE " + handheld + "/phones/{callsign}", handler: s.adapt(rejectParameters(revokePhone)), access: accessOwner},

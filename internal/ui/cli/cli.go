@@ -16,7 +16,7 @@ import (
 
 // NewCommands returns the client commands.
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newSubmitCommand(), newWithdrawCommand(), newSendCommand(), newInboxCommand(), newStatusCommand(), newPhoneCommand()}
+	return []*cobra.Command{newSubmitCommand(), newWithdrawCommand(), newSendCommand(), newInboxCommand(), newStatusCommand(), newPhoneCommand(), newPublishCommand()}
 }
 
 // commonOptions holds the flags of every client command.

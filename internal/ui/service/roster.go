@@ -121,11 +121,12 @@ func (r *Roster) GetSender(delivery message.Delivery) Contact {
 // FindContact returns the handheld that has name as its ID or callsign. It may be revoked.
 func (r *Roster) FindContact(name string) (Contact, bool) {
 	name = normalizeName(name)
-	if id, err := mesh.ParseNodeID(name); err == nil && r.byID[id].ID != 0 {
-		return r.byID[id], true
+	id, isCallsign := r.byCallsign[name] // a callsign spells only its own ID, or that of the device that it replaces
+	if !isCallsign {
+		id, _ = mesh.ParseNodeID(name)
 	}
-	id, ok := r.byCallsign[name]
-	return r.byID[id], ok
+	contact, isFound := r.byID[id]
+	return contact, isFound
 }
 
 func (r *Roster) hasPhones(id mesh.NodeID) bool {
