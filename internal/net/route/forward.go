@@ -165,7 +165,11 @@ func (f *forwarder) handleEnvelope(class mesh.Class, data []byte) {
 		f.exchangeLocations(&e)
 	}
 	if e.destination != self {
-		f.countEvent("route_forwarded")
+		if e.protocol == mesh.ProtocolDuplicate { // the only relayed traffic of an idle swarm
+			f.countEvent("route_forwarded_duplicate_checks")
+		} else {
+			f.countEvent("route_forwarded")
+		}
 		e.addToTrace(self)
 		f.forwardEnvelope(&e, class, now)
 	} else if payload, err := f.sealer.openEnvelope(&e); err != nil {
