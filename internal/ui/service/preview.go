@@ -34,9 +34,7 @@ const (
 	idleDelay = 2 * time.Second
 	// maxDecoderCount bounds the processors and the memory that previews and reports take.
 	maxDecoderCount = 2
-	// maxPreviewLag is the event loop's lag from which a preview that no client waits for is postponed.
-	maxPreviewLag = 5 * time.Millisecond
-	decodeTimeout = 20 * time.Second
+	decodeTimeout   = 20 * time.Second
 )
 
 // cachedInput is the input of a job, as it was uploaded.
@@ -92,7 +90,7 @@ func (p *previewer) startTasks() {
 		start()
 	}
 	for _, cached := range p.named.All() {
-		if p.decoderCount > 0 || cached.handheld.member.Environment.GetSustainedLag() > maxPreviewLag {
+		if p.decoderCount > 0 {
 			return
 		}
 		p.makePreview(cached, func() {})
