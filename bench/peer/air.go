@@ -30,7 +30,8 @@ const (
 	// sensitivityDBm is ns-3's threshold of preamble detection, which a margin of 0 dB maps to.
 	sensitivityDBm = -82
 	// rawEtherType is IEEE 802's local experimental type.
-	rawEtherType = 0x88b5
+	rawEtherType   = 0x88b5
+	signalFileName = "signal.bin"
 
 	meshBand, accessBand = 0, 1
 )
@@ -80,7 +81,7 @@ func (p *process) startAir(ctx context.Context, directory string) (socket *os.Fi
 	if err != nil {
 		return nil, nil, err
 	}
-	path := filepath.Join(directory, "signal.bin")
+	path := filepath.Join(directory, signalFileName)
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err = errors.Join(err, os.WriteFile(path, content, 0o644)); err != nil {
 		return nil, nil, err

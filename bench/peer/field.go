@@ -64,17 +64,18 @@ func (p *process) startField() error {
 	p.loop.Every(sensorInterval, func() { p.failOnError(p.writeSignalFile()) })
 	p.loop.After(p.scenario.DurationS.Duration()-p.getLoadTime(), func() { go p.saveMetrics() })
 	configuration := fmt.Sprintf("id: %s\nmission_directory: ../%s\ndata_directory: %s\n", id, missionDirectoryName, dataDirectoryName)
+	sensors := fmt.Sprintf("signal_file: signal, survey_file: ../%s.survey-%d", signalFileName, slices.Index(slices.Concat(p.listProcesses()...), id))
 	if id.IsHandheld() {
 		latitude, longitude := p.getCoordinate()
 		go p.offerFieldLoad()
-		return p.startDaemon("swarmnet", configuration+fmt.Sprintf("position: {latitude: %f, longitude: %f}\nradio: {access_interfaces: [access], signal_file: signal}\n", latitude, longitude),
+		return p.startDaemon("swarmnet", configuration+fmt.Sprintf("position: {latitude: %f, longitude: %f}\nradio: {access_interfaces: [access], %s}\n", latitude, longitude, sensors),
 			p.Swarmnet, "handhelds", "--config")
 	}
-	return errors.Join(p.startAutopilot(), p.startDaemon("swarmnet", configuration+fmt.Sprintf(`radio: {mesh_interfaces: [mesh], access_interfaces: [access], signal_file: signal}
+	return errors.Join(p.startAutopilot(), p.startDaemon("swarmnet", configuration+fmt.Sprintf(`radio: {mesh_interfaces: [mesh], access_interfaces: [access], %s}
 autopilot: {endpoint: "udpin:%s"}
 monitor: %s
 job_kinds: [{kind: %s, command: [sha256sum]}]
-`, autopilotAddress, monitorAddress, checksumKind), p.Swarmnet, "drone", "--config"))
+`, sensors, autopilotAddress, monitorAddress, checksumKind), p.Swarmnet, "drone", "--config"))
 }
 
 func (p *process) getCoordinate() (latitude, longitude float64) {

@@ -5,6 +5,7 @@
 // Descriptor 3 is a Unix socket on which each radio arrives as a RadioHeader with one descriptor. SIGNAL_FILE
 // holds one step per 250 ms from START_UNIX_NS, in native floats: x and y of each node, then for each band the
 // received power in dBm of each ordered pair. At the end of the file, the program prints the p99 of its lag in ms.
+// It keeps each node's channel survey in SIGNAL_FILE.survey-NODE_INDEX, in the format of radio.survey_file.
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -32,7 +33,7 @@ constexpr int kControlSocket = 3;
 constexpr int kMeshBand = 0, kBandCount = 2;
 constexpr int kEthernetHeaderBytes = 14, kAddressBytes = 6;
 constexpr int64_t kStepNanoseconds = 250'000'000;
-constexpr int kPollMicroseconds = 250;
+constexpr int kPollMicroseconds = 250, kPollsPerSurvey = 16;
 
 struct RadioHeader {
   uint32_t node_index, band;
@@ -40,8 +41,10 @@ struct RadioHeader {
 };
 
 struct Radio {
-  int descriptor;
-  Ptr<NetDevice> device;
+  int descriptor, survey_descriptor;
+  uint32_t band;
+  Ptr<WifiNetDevice> device;
+  long busy_poll_count = 0, transmit_poll_count = 0;
 };
 
 size_t node_count;
@@ -84,8 +87,28 @@ void LoadStep(int64_t start_ns) {
   Simulator::Schedule(NanoSeconds(kStepNanoseconds), &LoadStep, start_ns);
 }
 
+// SurveyRadios samples each radio's carrier sense. A survey line has a fixed width, so it is replaced in place.
+void SurveyRadios(long poll_count) {
+  for (size_t index = 0; index < radios.size(); index++) {
+    Radio& radio = radios[index];
+    radio.busy_poll_count += !radio.device->GetPhy()->IsStateIdle();
+    radio.transmit_poll_count += radio.device->GetPhy()->IsStateTx();
+    if ((poll_count + index) % kPollsPerSurvey != 0) continue;
+    char line[64];
+    int length = snprintf(line, sizeof line, "%-6s %u %9ld %9ld %9ld\n", radio.band == kMeshBand ? "mesh" : "access", 5180 + 20 * radio.band,
+                          poll_count * kPollMicroseconds / 1000, radio.busy_poll_count * kPollMicroseconds / 1000,
+                          radio.transmit_poll_count * kPollMicroseconds / 1000);
+    NS_ABORT_MSG_IF(pwrite(radio.survey_descriptor, line, length, radio.band == kMeshBand ? length : 0) != length, "cannot write a survey");
+  }
+}
+
 void PollRadios() {
-  lags_ms.push_back((ReadWallClock() - run_start_ns - Simulator::Now().GetNanoSeconds()) / 1e6);
+  // Busy-waiting keeps the lag lower than ns-3's real-time scheduler, which sleeps before every event.
+  int64_t due_ns = run_start_ns + Simulator::Now().GetNanoSeconds();
+  while (ReadWallClock() < due_ns) {
+  }
+  lags_ms.push_back((ReadWallClock() - due_ns) / 1e6);
+  SurveyRadios(lags_ms.size());
   epoll_event events[64];
   for (int index = epoll_wait(poller, events, 64, 0) - 1; index >= 0; index--) {
     const Radio& radio = radios[events[index].data.u32];
@@ -122,7 +145,7 @@ int ReceiveRadio(RadioHeader* header) {
   return descriptor;
 }
 
-void AddRadio(YansWifiPhyHelper (&bands)[kBandCount], double range_m) {
+void AddRadio(YansWifiPhyHelper (&bands)[kBandCount], double range_m, const std::string& signal_path) {
   RadioHeader header;
   int descriptor = ReceiveRadio(&header);
   WifiHelper wifi;
@@ -141,7 +164,8 @@ void AddRadio(YansWifiPhyHelper (&bands)[kBandCount], double range_m) {
   fcntl(descriptor, F_SETFL, O_NONBLOCK);
   epoll_event event{EPOLLIN, {.u32 = static_cast<uint32_t>(radios.size())}};
   epoll_ctl(poller, EPOLL_CTL_ADD, descriptor, &event);
-  radios.push_back({descriptor, device});
+  std::string survey_path = signal_path + ".survey-" + std::to_string(header.node_index);
+  radios.push_back({descriptor, open(survey_path.c_str(), O_WRONLY | O_CREAT, 0644), header.band, device});
 }
 
 }  // namespace
@@ -151,7 +175,6 @@ int main(int argument_count, char** arguments) {
   signal_file.open(arguments[1], std::ios::binary);
   node_count = std::stoul(arguments[2]);
   step_values.resize(2 * node_count + kBandCount * node_count * node_count);
-  GlobalValue::Bind("SimulatorImplementationType", StringValue("ns3::RealtimeSimulatorImpl"));
   nodes.Create(node_count);
   MobilityHelper().Install(nodes);
   YansWifiPhyHelper bands[kBandCount];
@@ -162,7 +185,7 @@ int main(int argument_count, char** arguments) {
     bands[band].SetChannel(channel);
   }
   poller = epoll_create1(0);
-  while (radios.size() < node_count + std::stoul(arguments[3])) AddRadio(bands, std::stod(arguments[5]));
+  while (radios.size() < node_count + std::stoul(arguments[3])) AddRadio(bands, std::stod(arguments[5]), arguments[1]);
   run_start_ns = ReadWallClock();
   LoadStep(std::stoll(arguments[4]));
   Simulator::ScheduleNow(&PollRadios);

@@ -14,7 +14,7 @@ mkdir -p "$root/bin" "$root/runs/wifi"
 
 for run in "${runs[@]}"; do
 	system=${run%:*} job_rate=${run#*:}
-	output_directory=$root/runs/wifi/$system-$seed-$job_rate-$$
+	output_directory=${OUTPUT_DIRECTORY:-$root/runs/wifi}/$system-$seed-$job_rate-$$
 	flags=(--set "seed=$seed" --set "jobs.phases[0].per_s=$job_rate" --set "duration_s=${DURATION_S:-40}")
 	# The peer carries no messages, which favors it, and takes 5 ms for a job, as sha256sum does.
 	[[ $system == swarmnet ]] || flags+=(--set 'messages.phases=[]' --set 'drones[0].compute_factor=40')
