@@ -15,6 +15,7 @@ const (
 	ClassUrgent               // urgent messages, offers, results and their receipts
 	ClassMessage
 	ClassBulk
+	ClassBackground // takes what the other classes leave of a link and of both ends' radios, and at least 1/16
 	ClassCount
 )
 

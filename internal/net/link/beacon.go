@@ -79,6 +79,7 @@ func (r *radioInterface) sendBeacon() {
 	}
 	b.counter++
 	r.peakDelay.add(l.now, 0, peakDelayHalfLife)
+	r.accessDelay.add(l.now, 0, accessDelayHalfLife)
 	r.lateAnswerMargin -= time.Duration(float64(r.lateAnswerMargin) * min(1, b.interval.Seconds()/lateAnswerMemory.Seconds()))
 	b.latest = append(appendRate(binary.LittleEndian.AppendUint32(b.latest[:0], b.counter), r.getSpareRate()), byte(r.getStall()/stallUnit),
 		byte(min(l.environment.GetLag(), maxStall)/stallUnit), 0)

@@ -50,13 +50,9 @@ func TestLinkCostsOnlyItsPhysicsThreeSecondsAfterAChange(t *testing.T) {
 				// The messages and their packets take 15 KB/s.
 				rate, expectedRate := float64(receiver.bulkBytes[d(0)])/observation.Seconds()+15e3, getPayloadRate(after.mbit, loss)
 				link := sender.GetNeighbor(d(1)).Describe(f.now)
-				t.Logf("goodput %.2f, estimate %.2f, message median %v, round trip %v, %v", rate/expectedRate, link.BytesPerSecond/expectedRate, getPercentile(latencies, 0.5), link.RoundTrip, f.counters)
-				tolerance := 0.2
-				if after.delayMS >= 100 {
-					tolerance = 0.35 // the jitter is as long as the radio's whole queue, and hides it
-				}
-				assert.Greater(t, rate, (1-tolerance)*expectedRate)
-				assert.InEpsilon(t, expectedRate, link.BytesPerSecond, 1.5*tolerance)
+				t.Logf("%v to %v: goodput %.2f, estimate %.2f, message median %v, round trip %v, %v", before, after, rate/expectedRate, link.BytesPerSecond/expectedRate, getPercentile(latencies, 0.5), link.RoundTrip, f.counters)
+				assert.Greater(t, rate, 0.8*expectedRate)
+				assert.InEpsilon(t, expectedRate, link.BytesPerSecond, 0.3)
 				assert.Less(t, getPercentile(latencies, 0.5), time.Duration(1.5*after.delayMS+60/after.mbit+25)*millisecond)
 				assert.Equal(t, breakCount, f.counters["link_breaks"])
 			})
@@ -79,7 +75,7 @@ func TestIdleLinkFollowsAChangeOfDelay(t *testing.T) {
 	for _, delay := range []time.Duration{50 * millisecond, 2 * millisecond, 100 * millisecond} {
 		f.changeMeshLinks(linkSetting{20, delay.Seconds() * 1000}, 4*time.Second)
 		f.run(3 * time.Second)
-		require.InDelta(t, 5*delay/2, f.nodes[0].GetNeighbor(d(1)).Describe(f.now).RoundTrip, float64(max(delay, 30*millisecond)))
+		require.InDelta(t, 5*delay/2, f.nodes[0].GetNeighbor(d(1)).Describe(f.now).RoundTrip, float64(delay+10*millisecond))
 		f.nodes[0].sendTo(d(1), mesh.ClassUrgent, []byte("text"))
 		f.run(time.Second)
 	}

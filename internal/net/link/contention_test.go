@@ -112,8 +112,8 @@ func TestGoodputOfASharedChannelStaysFlatAsFlowsAreAdded(t *testing.T) {
 		}
 		share := float64(packetCount) * getFrameTime(radio.MTU, unicastBitRate).Seconds() / observation.Seconds()
 		t.Logf("%d flows: goodput %.2f, message median %v, p99 %v, %v", flowCount, share, getPercentile(latencies, 0.5), getPercentile(latencies, 0.99), f.counters)
-		assert.Greater(t, share, 0.65)
-		assert.Less(t, getPercentile(latencies, 0.5), 100*millisecond)
+		assert.Greater(t, share, 0.7)
+		assert.Less(t, getPercentile(latencies, 0.5), 60*millisecond)
 		assert.Less(t, f.counters["link_breaks"], uint64(flowCount+1))
 	}
 }

@@ -12,9 +12,7 @@ const (
 	// maxRoundTripTime limits the effect of a paused process on the estimate.
 	maxRoundTripTime = time.Second
 	// staleSampleAge is the age from which a round-trip estimate follows the one-way delay of received packets.
-	staleSampleAge = 200 * time.Millisecond
-	// maxJitter keeps a short queue visible behind a long delay.
-	maxJitter = 25 * time.Millisecond
+	staleSampleAge = 50 * time.Millisecond
 	// maxClockDrift is the assumed bound on the relative drift of two nodes' clocks.
 	maxClockDrift = 200e-6
 
@@ -56,7 +54,7 @@ func (b *delayBaseline) addSample(now time.Duration, offset uint16) time.Duratio
 type roundTripEstimator struct {
 	hasSample           bool
 	smoothed, deviation time.Duration
-	base                time.Duration // smoothed, without queueing delay
+	base                time.Duration // without queueing delay
 	sampleTime          time.Duration
 	sampleOffset        uint16        // one-way offset of the packet that gave the latest sample, without queueing delay
 	shift               time.Duration // change since sampleTime
@@ -66,25 +64,29 @@ func newRoundTripEstimator() roundTripEstimator {
 	return roundTripEstimator{smoothed: initialRoundTripTime, base: initialRoundTripTime, deviation: initialRoundTripTime / 4}
 }
 
-// addSample takes a round trip, of which queueDelay is the excess over the baselines of both directions.
-// offset and excessDelay belong to the acknowledgement.
-func (e *roundTripEstimator) addSample(now, sample, queueDelay time.Duration, offset uint16, excessDelay time.Duration) {
-	sample = min(sample, maxRoundTripTime)
-	base := max(sample-queueDelay, mesh.TickInterval/2)
-	if e.hasSample { // A delay that the incoming direction does not share is more likely a stall of the neighbor.
-		base = min(base, e.base+e.base/16+2*max(0, subtractTimestamps(offset, e.sampleOffset)-mesh.TickInterval))
+// addSample takes a round trip. wasEmpty says that the packet waited behind none of this link's. offset is the
+// one-way offset of the acknowledgement, without queueing delay.
+func (e *roundTripEstimator) addSample(now, sample time.Duration, wasEmpty bool, offset uint16) {
+	sample = min(max(sample, mesh.TickInterval/2), maxRoundTripTime)
+	if !e.hasSample {
+		e.smoothed, e.deviation, e.base = sample, sample/8, sample
 	}
-	switch difference := sample - e.get(); {
-	case !e.hasSample:
-		e.smoothed, e.deviation, e.base = sample, sample/8, base
-	case now-e.sampleTime > staleSampleAge+e.smoothed || difference > e.smoothed+4*e.deviation:
-		e.smoothed, e.deviation, e.base = e.get()+difference/2, max(e.deviation/2, difference.Abs()/4), base
-	default:
+	e.base = e.getBase()
+	if difference := sample - e.get(); now-e.sampleTime > staleSampleAge+e.smoothed || difference > e.smoothed+4*e.deviation {
+		e.smoothed, e.deviation = e.get()+difference/2, max(e.deviation/2, difference.Abs()/4)
+	} else {
 		e.deviation += (difference.Abs() - e.deviation) / 4
-		e.smoothed += difference / 8
-		e.base += (base - e.base) / 4
+		e.smoothed = e.get() + difference/8
 	}
-	e.hasSample, e.sampleTime, e.sampleOffset, e.shift = true, now, offset-encodeTimestamp(excessDelay), 0
+	if wasEmpty { // One long sample may be a stall of the neighbor, so the mean must agree.
+		rise := max(0, min(sample, e.smoothed)-e.base)
+		if rise > min(e.base*3/4, drainTime)+mesh.TickInterval {
+			e.base = sample
+		}
+		e.base += rise / 8
+	}
+	e.base = min(e.base, sample)
+	e.hasSample, e.sampleTime, e.sampleOffset, e.shift = true, now, offset, 0
 }
 
 // forgetQueue drops the queueing delay of old samples. It reports whether they were old.
@@ -100,11 +102,22 @@ func (e *roundTripEstimator) observeOffset(now time.Duration, offset uint16) {
 	if age := now - e.sampleTime; e.forgetQueue(now) {
 		change, tolerance := subtractTimestamps(offset, e.sampleOffset), 2*mesh.TickInterval+time.Duration(float64(age)*maxClockDrift)
 		e.shift = 2 * (change - min(max(change, -tolerance), tolerance))
+		if -change > tolerance+e.base/4 { // the jitter of the old samples has shrunk with the delay
+			e.shift -= e.smoothed / 2
+		}
 	}
 }
 
 func (e *roundTripEstimator) get() time.Duration {
 	return min(max(e.smoothed+e.shift, min(e.smoothed, initialRoundTripTime)), maxRoundTripTime)
+}
+
+// getBase returns the round trip without queueing delay.
+func (e *roundTripEstimator) getBase() time.Duration {
+	if e.shift != 0 {
+		return e.get()
+	}
+	return e.base
 }
 
 // getTimeout returns the time after which an immediate acknowledgement is overdue.
@@ -113,7 +126,7 @@ func (e *roundTripEstimator) getTimeout() time.Duration {
 }
 
 // getJitter returns the part of a one-way delay's excess that may be no queue.
-func (e *roundTripEstimator) getJitter() time.Duration { return min(e.base/4, maxJitter) }
+func (e *roundTripEstimator) getJitter() time.Duration { return e.getBase() * 2 / 9 }
 
 const (
 	stallUnit = 4 * time.Millisecond // of a beacon's byte

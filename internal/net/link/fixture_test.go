@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,8 @@ import (
 )
 
 var d, h = mesh.DroneID, mesh.HandheldID
+
+var seed = flag.Uint64("seed", 1, "seed of the radio model and of the nodes")
 
 const millisecond = time.Millisecond
 
@@ -50,15 +53,16 @@ func (f *fixture) Now() time.Duration  { return f.now }
 func (f *fixture) WallTime() time.Time { panic("the link layer must not read the wall clock") }
 
 func newFixture(t testing.TB, options fixtureOptions) *fixture {
-	f := &fixture{TB: t, options: options, random: rand.New(rand.NewPCG(1, 2)), counters: mesh.Counters{}}
+	f := &fixture{TB: t, options: options, random: rand.New(rand.NewPCG(*seed, 2)), counters: mesh.Counters{}}
 	keys := fmt.Sprintf("{loss: %v, shadowing_sigma_db: 0, correlation_time_s: 1, %s}", options.loss, options.radioKeys)
 	var err error
 	f.medium, err = channel.NewMediumFromText(fmt.Sprintf(`
+seed: %d
 duration_s: 10
 area: {width_m: 300, height_m: 300}
 drones: [{name: fleet, count: %d, speed_mps: [0, 0]}]
 handhelds: [{name: team, count: %d}]
-radio: {drone: %s, handheld: %s}`, options.droneCount, options.handheldCount+1, keys, keys), f.Now)
+radio: {drone: %s, handheld: %s}`, *seed, options.droneCount, options.handheldCount+1, keys, keys), f.Now)
 	require.NoError(t, err)
 	if options.limits == (radio.Limits{}) && !options.hasNoHints {
 		f.options.limits = f.medium.Model.Scenario.GetLimits()

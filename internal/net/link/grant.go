@@ -76,6 +76,7 @@ func (r *radioInterface) recordFlow(f *flow, airBytes int, report flowReport) {
 	if !f.isListed {
 		if f.grant = r.getGrant(f); len(r.flows) == 0 {
 			r.sampler.startSpan(now, 0, 0)
+			r.estimator.resetRate(now)
 			r.allocatedTime, r.drainStartTime, r.excessBytes, r.spareRate = now, now, 0, r.getCapacity()
 		}
 		f.isListed, f.startTime, f.quantumBytes = true, now, 0
@@ -102,31 +103,31 @@ func (f *flow) getUsedRate(now time.Duration) float64 {
 func (f *flow) getDemand(now time.Duration) float64 {
 	usedRate := f.getUsedRate(now)
 	if usedRate > 0 && f.isGrantLimited {
-		return max(usedRate, f.neighbor.capacity.getRate(now))
+		return max(usedRate, f.neighbor.window.getCapacity(now))
 	}
 	return usedRate
 }
 
 // allocateRates expires idle flows and recomputes all grants.
 func (r *radioInterface) allocateRates() {
-	now, minRate := r.local.now, r.getMinFlowRate()
-	idleTimeout := getAirtime(4*fullPacketAirBytes, minRate)
+	now, minFlowRate := r.local.now, r.getMinFlowRate()
+	idleTimeout := getAirtime(4*fullPacketAirBytes, minFlowRate)
 	r.flows = slices.DeleteFunc(r.flows, func(f *flow) bool {
 		f.isListed = now-f.activeTime < idleTimeout+f.neighbor.roundTrip.base
 		return !f.isListed
 	})
-	otherRate, capacity := r.otherRate.getRate(now), r.getCapacity()
+	otherRate, capacity := r.otherRate.getRate(now), r.estimator.rate
 	offeredRate, reservedRate, activeCount, isContended := otherRate, otherRate, 0, false
 	for _, f := range r.flows {
 		if usedRate := f.getUsedRate(now); usedRate > 0 {
-			offeredRate, reservedRate = offeredRate+usedRate, reservedRate+min(usedRate, minRate)
+			offeredRate, reservedRate = offeredRate+usedRate, reservedRate+min(usedRate, minFlowRate)
 			activeCount, isContended = activeCount+1, isContended || f.isGrantLimited
 		}
 	}
 	elapsed := (now - r.allocatedTime).Seconds()
 	r.sampler.offeredBytes += offeredRate * elapsed
 	// The model reacts a round trip before the measured delay does, but may not stray from it.
-	excessRate, maxExcess := offeredRate-capacity*(1+r.capacity.probeShare), max(0, r.sampler.latestExcess)
+	excessRate, maxExcess := offeredRate-capacity*(1+r.estimator.probeShare), max(0, r.sampler.latestExcess)
 	if excessRate > 0 {
 		maxExcess += minSampleSpan / 2
 	}
@@ -137,9 +138,9 @@ func (r *radioInterface) allocateRates() {
 		r.allocationTime = now + allocationInterval
 	}
 
-	remainingRate := r.capacity.getSendingRate(now, r.getQueueDelay()) - reservedRate
-	equalShare, sharedRate := r.findEqualShare(remainingRate*float64(r.local.tuning.EqualSharePercent)/100, minRate)
-	minimumGrant := minRate + equalShare
+	remainingRate := r.estimator.getSendingRate(max(r.getQueueDelay(), r.sampler.previousExcess), initialRoundTripTime) - reservedRate
+	equalShare, sharedRate := r.findEqualShare(remainingRate*float64(r.local.tuning.EqualSharePercent)/100, minFlowRate)
+	minimumGrant := minFlowRate + equalShare
 	remainingRate -= sharedRate
 	for _, f := range r.flows {
 		demand, grant := f.getDemand(now), float64(unlimitedGrant)
@@ -151,7 +152,7 @@ func (r *radioInterface) allocateRates() {
 			remainingRate -= max(0, min(demand, f.grant)-minimumGrant)
 		}
 	}
-	if r.spareRate = max(minRate+equalShare/2, remainingRate); activeCount == 0 || r.local.tuning.DisableGrants {
+	if r.spareRate = max(minFlowRate+equalShare/2, remainingRate); activeCount == 0 || r.local.tuning.DisableGrants {
 		r.spareRate = unlimitedGrant
 	}
 }
@@ -164,9 +165,10 @@ func (f *flow) setGrant(grant, demand float64) {
 		opposite = &n.outgoing
 	}
 	// The two ends cannot agree on which direction of a link is older, so those share it equally.
-	linkRate := n.capacity.getSendingRate(now, n.sampler.getQueueDelay(now))
+	linkRate := n.window.getCapacity(now)
 	if oppositeRate := opposite.getUsedRate(now); oppositeRate > 0 {
-		grant = min(grant, max(linkRate/2, linkRate-oppositeRate))
+		sharedRate := linkRate * saturationRatio // the rest is for acknowledgements and messages
+		grant = min(grant, max(sharedRate/2, sharedRate-oppositeRate))
 	}
 	f.grant = grant
 	knownGrant := n.advertisedGrant
@@ -184,9 +186,9 @@ func (f *flow) setGrant(grant, demand float64) {
 	}
 }
 
-// findEqualShare divides availableRate max-min fairly above minRate. It returns the share of a flow that
+// findEqualShare divides availableRate max-min fairly above minFlowRate. It returns the share of a flow that
 // can use any rate, and the sum over all flows.
-func (r *radioInterface) findEqualShare(availableRate, minRate float64) (equalShare, totalRate float64) {
+func (r *radioInterface) findEqualShare(availableRate, minFlowRate float64) (equalShare, totalRate float64) {
 	if availableRate <= 0 {
 		return 0, 0
 	}
@@ -194,7 +196,7 @@ func (r *radioInterface) findEqualShare(availableRate, minRate float64) (equalSh
 	for range 8 {
 		share, sum := (low+high)/2, 0.0
 		for _, f := range r.flows {
-			sum += min(share, max(0, f.getDemand(r.local.now)-minRate))
+			sum += min(share, max(0, f.getDemand(r.local.now)-minFlowRate))
 		}
 		if sum >= availableRate {
 			high = share
@@ -207,7 +209,7 @@ func (r *radioInterface) findEqualShare(availableRate, minRate float64) (equalSh
 
 // isRadioSaturated reports whether the flows of either end's radio leave almost nothing for a new one.
 func (n *Neighbor) isRadioSaturated() bool {
-	return len(n.radio.flows) > 1 && n.radio.spareRate < n.capacity.rate/8 || n.announcedGrant < n.capacity.rate/8
+	return len(n.radio.flows) > 1 && n.radio.spareRate < n.window.capacity/8 || n.announcedGrant < n.window.capacity/8
 }
 
 func (n *Neighbor) getRemoteGrant() float64 {
@@ -216,3 +218,4 @@ func (n *Neighbor) getRemoteGrant() float64 {
 	}
 	return n.announcedGrant
 }
+

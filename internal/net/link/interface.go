@@ -26,21 +26,23 @@ type radioInterface struct {
 	local *localNode
 	kind  Interface
 
-	capacity       capacityEstimator
+	estimator      rateEstimator
 	sampler        radioSampler
 	drainStartTime time.Duration // since when a common delay has outlasted a lower load
 	rebaseTime     time.Duration // before which the neighbors' baselines are void
-	busyTime       time.Duration // of the latest large packet
 	linkHint       float64       // the first estimate of a link's capacity
 	// typicalLinkRate averages the links' measured capacities. Unlike them it is not forgotten while idle.
 	typicalLinkRate float64
+	// trialRate is the least rate that is reported before the first measurement. The layers above would never
+	// use, and so never measure, a radio whose hint is far too low.
+	trialRate float64
 
 	// lateAnswerMargin is the 97th percentile of how much later than their link's estimate answers come. A
 	// link that is rarely used has too few samples of what the hosts and the channel add.
 	lateAnswerMargin time.Duration
+	accessDelay decayingMaximum
 
 	airtime, control, redundancy, probes shaper    // outgoing
-	repeats                              shaper    // of urgent segments
 	receivedRate                         rateMeter // of data packets other than bulk
 	grantAllocator
 	beacon             beaconWriter
@@ -49,12 +51,11 @@ type radioInterface struct {
 
 func newInterfaces(l *localNode, limits radio.Limits) (interfaces [interfaceCount]*radioInterface) {
 	add := func(kind Interface, totalMbit, linkMbit float64, beaconMS, peerBeaconMS int) {
-		const bytesPerMbit = 1e6 / 8
-		r := &radioInterface{local: l, kind: kind, busyTime: l.now, rebaseTime: l.now, linkHint: min(linkMbit, totalMbit) * bytesPerMbit}
-		r.capacity, r.typicalLinkRate = newCapacityEstimator(l.now, totalMbit*bytesPerMbit), r.linkHint
+		const bytesPerMbit, trialMbit = 1e6 / 8, 3
+		r := &radioInterface{local: l, kind: kind, rebaseTime: l.now, linkHint: min(linkMbit, totalMbit) * bytesPerMbit}
+		r.estimator, r.typicalLinkRate = newRateEstimator(l.now, totalMbit*bytesPerMbit), r.linkHint
 		r.airtime, r.control, r.redundancy, r.probes = newShaper(l.now), newShaper(l.now), newShaper(l.now), newShaper(l.now)
-		r.repeats = newShaper(l.now)
-		r.allocationTime = mesh.Never
+		r.allocationTime, r.trialRate = mesh.Never, trialMbit*bytesPerMbit
 		r.beacon = beaconWriter{interval: time.Duration(beaconMS) * time.Millisecond, dueTime: l.now, enrollmentTime: l.now}
 		r.peerBeaconInterval = time.Duration(peerBeaconMS) * time.Millisecond
 		interfaces[kind] = r
@@ -69,25 +70,7 @@ func newInterfaces(l *localNode, limits radio.Limits) (interfaces [interfaceCoun
 	return interfaces
 }
 
-func (r *radioInterface) getCapacity() float64 { return r.capacity.getRate(r.local.now) }
-
-// getReportedRate returns a capacity for the layers above. They would never use, and so never measure, a
-// radio whose hint is far too low, so one that has been idle counts as at least minTrialRate.
-func (r *radioInterface) getReportedRate(c *capacityEstimator) float64 {
-	const minTrialRate = 3e6 / 8
-	rate := c.getRate(r.local.now)
-	if r.local.now-r.busyTime > measurementLifetime+recoveryTime {
-		return max(rate, minTrialRate)
-	}
-	return rate
-}
-
-// recordSegment notes a segment of length bytes in either direction.
-func (r *radioInterface) recordSegment(length int) {
-	if length > maxSegmentBytes/2 {
-		r.busyTime = r.local.now
-	}
-}
+func (r *radioInterface) getCapacity() float64 { return r.estimator.getCapacity(r.local.now) }
 
 func (r *radioInterface) getStall() time.Duration {
 	return max(r.local.lateness.stall.value, r.peakDelay.value)
@@ -115,8 +98,9 @@ func (r *radioInterface) recordAnswer(excess time.Duration) {
 
 // recordLinkCapacity notes a measurement of one link, which the whole radio carries at least.
 func (r *radioInterface) recordLinkCapacity(rate float64) {
+	r.trialRate = 0
 	r.typicalLinkRate += (rate - r.typicalLinkRate) / 16
 	if len(r.flows) <= 1 && rate > r.getCapacity() {
-		r.capacity.setRate(r.local.now, rate)
+		r.estimator.setCapacity(r.local.now, rate)
 	}
 }

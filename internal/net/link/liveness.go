@@ -21,6 +21,9 @@ const (
 	// lossMargin covers a loss estimate that is noisy, and lags behind a fading link.
 	lossMargin                            = 0.1
 	maxLossProbeCount, maxLossBeaconCount = 60, 16
+	// maxChannelAccessDelay is how long a radio with carrier sense may defer and retry one frame. A radio without
+	// a survey learns it from answers that come after a link has seemed stalled.
+	maxChannelAccessDelay, accessDelayHalfLife = 150 * time.Millisecond, 10*time.Second
 	// oneWayTimeout is how long a neighbor that is heard may leave all probes unanswered.
 	oneWayTimeout = 2 * time.Second
 	// maxProbesPerSecond is shared by the links of a radio. Many silent links at once suggest a busy channel.
@@ -54,7 +57,15 @@ type liveness struct {
 
 // IsStalled reports that several consecutive probes are unanswered, so that a break is likely.
 func (n *Neighbor) IsStalled() bool {
-	return n.silentProbeCount >= stallProbeCount && n.local.now-n.seriesTime >= n.getStall()
+	return n.silentProbeCount >= stallProbeCount && n.local.now-n.seriesTime >= n.getTolerance()
+}
+
+// getTolerance returns the longest delay in one direction that does not indicate a break.
+func (n *Neighbor) getTolerance() time.Duration {
+	if n.survey.ID != 0 {
+		return max(n.getStall(), maxChannelAccessDelay)
+	}
+	return max(n.getStall(), n.radio.accessDelay.value)
 }
 
 func (n *Neighbor) getAssumedLoss() float64 { return min(n.loss, maxLoss) + lossMargin }
@@ -62,25 +73,27 @@ func (n *Neighbor) getAssumedLoss() float64 { return min(n.loss, maxLoss) + loss
 // getSilenceTimeout returns the silence after which the link expires.
 func (n *Neighbor) getSilenceTimeout() time.Duration {
 	beaconCount := min(math.Log(falseExpiryProbability)/math.Log(n.getAssumedLoss()), maxLossBeaconCount)
-	return time.Duration(float64(n.beaconInterval)*beaconCount) + 2*n.getStall()
+	return time.Duration(float64(n.beaconInterval)*beaconCount) + 2*n.getTolerance()
 }
 
 func (n *Neighbor) getRequiredProbeCount() int {
-	delivery := 1 - n.getAssumedLoss()
+	delivery := 1 - n.getAssumedLoss() - min(n.loss, lossMargin)/2
 	lossCount := min(math.Log(falseBreakProbability)/math.Log(1-delivery*delivery), maxLossProbeCount)
 	return max(n.local.tuning.BreakProbeCount, int(lossCount)+1)
 }
 
 // getRetransmissionTimeout returns the time after a packet's departure at which an immediate answer is overdue.
 func (n *Neighbor) getRetransmissionTimeout() time.Duration {
-	// A queue that has just formed shows in any packet on the radio, before it shows in this link's round trip.
-	queueDelay := max(n.radio.getQueueDelay(), n.getPeerRadioDelay(), (n.getSpike()-busyDelay/2)/4)
-	ownTimeout := n.roundTrip.getTimeout()
 	radioTimeout := n.roundTrip.get() + n.radio.lateAnswerMargin + n.lag + mesh.TickInterval
-	queueTimeout := n.roundTrip.base + 2*(queueDelay+n.lag+mesh.TickInterval)
-	return max(ownTimeout, radioTimeout, queueTimeout) + getAirtime(fullPacketAirBytes, n.capacity.getRate(n.local.now))
+	return max(n.roundTrip.getTimeout(), radioTimeout, n.getQueueTimeout())
 }
 
+// getQueueTimeout is the timeout of a packet that waits only behind those of other links. A queue that has just
+// formed shows in any packet on the radio, before it shows in this link's round trip.
+func (n *Neighbor) getQueueTimeout() time.Duration {
+	queueDelay := max(n.radio.getQueueDelay(), n.getPeerRadioDelay(), (n.getSpike()-busyDelay/2)/4, n.window.excess)
+	return n.roundTrip.getBase() + 2*(queueDelay+n.lag+mesh.TickInterval+getAirtime(fullPacketAirBytes, n.window.rate))
+}
 func (n *Neighbor) getPeerRadioDelay() time.Duration {
 	if n.local.now-n.remoteGrantTime > grantLifetime {
 		return 0
@@ -146,7 +159,7 @@ func (n *Neighbor) sendProbe() {
 	l, overdue := n.local, n.session.sender.findEarliestTimeout()
 	// The delay may be a queue, to which a copy of a large segment would add. An empty probe reveals a loss too.
 	mayBeQueued := n.queues[mesh.ClassBulk].head != nil || max(n.radio.getQueueDelay(), n.getPeerRadioDelay(), n.lag) > 0
-	if overdue != nil && n.probeCount < segmentProbeCount && (overdue.class != mesh.ClassBulk || !mayBeQueued) &&
+	if overdue != nil && (n.probeCount < segmentProbeCount || overdue.isUrgent()) && (overdue.class != mesh.ClassBulk || !mayBeQueued) &&
 		l.now >= overdue.getAckDueTime()+n.roundTrip.get() && (overdue.controlBytes == 0 || n.hasControlBudget(controlRetransmitDelay)) {
 		l.countEvent("link_timeout_retransmissions")
 		n.sendSegment(overdue, flagAckNow)
@@ -159,17 +172,18 @@ func (n *Neighbor) sendProbe() {
 // scheduleProbe sends the required probes quickly, but no more than three in a long round trip, and backs off after them.
 func (n *Neighbor) scheduleProbe() {
 	l, timeout, requiredCount := n.local, n.getRetransmissionTimeout(), n.getRequiredProbeCount()
+	ownQueue := min(n.roundTrip.smoothed-n.roundTrip.base-n.roundTrip.getJitter(), 2*minTargetDelay) // it has drained by now
 	if n.probeCount == segmentProbeCount {
 		n.hasToken = l.environment.TryRetry(mesh.ClassControl)
 	}
 	if n.silentProbeCount < requiredCount {
 		n.verdictTime = mesh.Never
 	} else if n.verdictTime == mesh.Never {
-		tolerance := n.getStall()
+		tolerance := n.getTolerance()
 		if n.isRadioSaturated() { // its queue can fill faster than beacons announce it
 			tolerance = max(tolerance, 2*busyDelay)
 		}
-		n.verdictTime = max(l.now+timeout, n.seriesTime+2*tolerance)
+		n.verdictTime = max(l.now+min(timeout, n.getQueueTimeout()+n.roundTrip.getJitter()), n.seriesTime+2*tolerance)
 	}
 	n.radio.probes.charge(l.now, 1, maxProbesPerSecond)
 	interval := timeout
@@ -177,12 +191,12 @@ func (n *Neighbor) scheduleProbe() {
 	case !n.roundTrip.hasSample:
 		interval = min(handshakeRetryInterval*time.Duration(n.probeCount), maxProbeInterval)
 	case n.probeCount < segmentProbeCount:
-		interval = n.roundTrip.get() + mesh.TickInterval + 2*n.lag
+		interval = n.roundTrip.get() - ownQueue + mesh.TickInterval + 2*n.lag
 	case n.hasToken && n.silentProbeCount < requiredCount && n.probeCount < 2*requiredCount:
 		// Probes that are closer than a few packets would share the fate of one full queue.
-		minInterval := max(mesh.TickInterval+n.lag/2, getAirtime(3*fullPacketAirBytes, n.capacity.getRate(l.now)))
-		spread := max((n.roundTrip.get()-initialRoundTripTime-2*bulkQueueDelay)/3, n.getStall()/time.Duration(requiredCount))
-		interval = max(spread, minInterval, n.radio.probes.getDelay(l.now))
+		minInterval := max(mesh.TickInterval+n.lag/2, getAirtime(2*fullPacketAirBytes, n.window.rate))
+		spread := max((n.roundTrip.getBase()-initialRoundTripTime-2*bulkQueueDelay)/3, n.getTolerance()/time.Duration(requiredCount))
+		interval = max(spread, minInterval, n.radio.probes.getDelay(l.now)-mesh.TickInterval)
 	default:
 		interval = min(max(interval, (l.now-n.seriesTime)/4), max(interval, maxProbeInterval))
 	}
@@ -196,8 +210,8 @@ func (n *Neighbor) isBroken() bool {
 	if !n.isProbing || n.probeCount < stallProbeCount {
 		return false
 	}
-	isSilent := now >= n.verdictTime && n.silentProbeCount >= n.getRequiredProbeCount() && now-n.seriesTime >= 2*n.getStall()
-	return isSilent || now-n.seriesTime >= oneWayTimeout+2*n.getStall() && n.probeCount >= 2*n.getRequiredProbeCount()
+	isSilent := now >= n.verdictTime && n.silentProbeCount >= n.getRequiredProbeCount() && now-n.seriesTime >= 2*n.getTolerance()
+	return isSilent || now-n.seriesTime >= oneWayTimeout+2*n.getTolerance() && n.probeCount >= 2*n.getRequiredProbeCount()
 }
 
 // Monitor returns the verdict on a neighbor that is up, and probes it if it has been silent for maxSilence.

@@ -35,7 +35,7 @@ func TestBreakReturnsUnacknowledgedDatagramsAndLinkResumesWithoutHandshake(t *te
 			f.filter = nil
 			f.runUntil(2*time.Second, f.isConnected)
 			f.measureUpload(source, d(0), 2*imageBytes) // more than a window, so the abandoned segments must be skipped
-			f.run(2 * time.Second)
+			f.run(100 * millisecond)
 		}
 		t.Log("break detection: median", getPercentile(detectionTimes, 0.5), "maximum", getPercentile(detectionTimes, 1))
 		require.LessOrEqual(t, getPercentile(detectionTimes, 1), 100*millisecond)
@@ -151,8 +151,7 @@ func TestRepeatedStallsOfAProcessBreakItsLinksOnlyOnce(t *testing.T) {
 			f.nodes[1].isPaused = false
 			f.run(700 * millisecond)
 		}
-		require.Positive(t, f.counters["link_breaks"])
-		require.Equal(t, isDisabled, f.counters["link_breaks"] > 1)
+		require.Equal(t, map[bool]uint64{false: 1, true: 20}[isDisabled], f.counters["link_breaks"])
 
 		f.run(12 * time.Second)
 		f.dropAllPackets()

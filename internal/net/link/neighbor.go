@@ -54,8 +54,8 @@ type Neighbor struct {
 	liveness
 	queues [mesh.ClassCount]queue
 	pacer
-	capacity           capacityEstimator
-	sampler            linkSampler
+	window             congestionWindow
+	survey             mesh.Channel // as of the latest rate sample
 	incoming, outgoing flow
 	remoteGrant        float64
 	peerRadioDelay     time.Duration // as of remoteGrantTime
@@ -72,9 +72,10 @@ func newNeighbor(l *localNode, id mesh.NodeID, r *radioInterface) *Neighbor {
 	n := &Neighbor{
 		Peer: mesh.Peer{ID: id}, dueTime: mesh.Never, local: l, radio: r, heardTime: l.now, loss: initialLoss,
 		roundTrip: newRoundTripEstimator(), beaconInterval: r.peerBeaconInterval, pacer: newPacer(l.now),
-		capacity: newCapacityEstimator(l.now, r.linkHint), remoteGrant: unlimitedGrant, remoteGrantTime: l.now, announcedGrant: unlimitedGrant,
+		window:      congestionWindow{rateEstimator: newRateEstimator(l.now, r.linkHint), ackTime: l.now, pauseTime: l.now},
+		remoteGrant: unlimitedGrant, remoteGrantTime: l.now, announcedGrant: unlimitedGrant,
 	}
-	n.incoming.neighbor, n.outgoing.neighbor, n.sampler.sampleTime, n.resumeTime = n, n, l.now, l.now
+	n.incoming.neighbor, n.outgoing.neighbor, n.resumeTime = n, n, l.now
 	return n
 }
 
@@ -110,7 +111,7 @@ func (n *Neighbor) GetLoss() float64 { return n.loss }
 
 // GetBytesPerSecond returns the payload rate that one bulk transfer would get on the otherwise idle link.
 func (n *Neighbor) GetBytesPerSecond() float64 {
-	return min(n.radio.getReportedRate(&n.capacity), n.radio.getReportedRate(&n.radio.capacity)) * (1 - n.loss) * payloadShare
+	return max(min(n.window.getCapacity(n.local.now), n.radio.getCapacity()), n.radio.trialRate) * (1 - n.loss) * payloadShare
 }
 
 // GetChannel returns the latest survey of the channel toward the neighbor.
@@ -130,12 +131,12 @@ func (n *Neighbor) Describe(now time.Duration) mesh.Link {
 	rate, silence := n.GetBytesPerSecond(), now-n.heardTime
 	grant := min(n.radio.getGrant(&n.outgoing), n.getRemoteGrant())
 	queueDelay := max(0, n.pace.getDelay(now), n.radio.airtime.getDelay(now)) +
-		getAirtime(float64(n.GetBacklog(mesh.ClassUrgent)+n.GetBacklog(mesh.ClassMessage)), max(rate, minCapacity))
+		getAirtime(float64(n.GetBacklog(mesh.ClassUrgent)+n.GetBacklog(mesh.ClassMessage)), max(rate, minRate))
 	return mesh.Link{
 		Peer: n.Peer, Silence: silence, Loss: n.loss, UpTime: n.upTime,
 		BytesPerSecond: rate, GrantedBytesPerSecond: min(rate, grant*(1-n.loss)*payloadShare),
-		RadioBytesPerSecond: n.radio.getReportedRate(&n.radio.capacity) * payloadShare,
-		RoundTrip:           n.roundTrip.get(), BaseRoundTrip: n.roundTrip.base, QueueDelay: queueDelay,
+		RadioBytesPerSecond: max(n.radio.getCapacity(), n.radio.trialRate) * payloadShare,
+		RoundTrip:           n.roundTrip.get(), BaseRoundTrip: n.roundTrip.getBase(), QueueDelay: queueDelay,
 		Timeout:   timeoutAttemptCount*n.getRetransmissionTimeout() + 2*n.getSpike(),
 		IsBusy:    n.isRadioSaturated() || queueDelay+n.excessDelay-n.roundTrip.getJitter() > busyDelay || n.lag > busyDelay || n.stall > maxSpike,
 		IsSuspect: n.IsStalled() || silence > n.beaconInterval*13/4+n.getStall(),
@@ -167,7 +168,6 @@ func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 		r.peakDelay.add(now, spike, peakDelayHalfLife)
 	}
 	airBytes := getAirBytes(packet.Data)
-	n.sampler.receivedBytes += int64(airBytes)
 	if len(r.flows) > 0 {
 		r.sampler.recordDelay(n.heardTime, n.excessDelay-n.roundTrip.getJitter())
 		r.sampler.recordDelivery(airBytes, n.loss)
@@ -181,7 +181,7 @@ func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 
 // recordLoss updates the loss estimate with missingCount lost packets followed by the latest one.
 func (n *Neighbor) recordLoss(missingCount uint32, weight float64) {
-	if missingCount > maxLossGap || n.excessDelay > busyDelay+n.roundTrip.getJitter() {
+	if missingCount > maxLossGap || n.excessDelay > busyDelay+n.roundTrip.getJitter() || n.window.excess > minTargetDelay {
 		return
 	}
 	// The first observations weigh more, because initialLoss is only a guess.

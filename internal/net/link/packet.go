@@ -45,12 +45,12 @@ const (
 	ackHeaderBytes, rateBytes = 10, 4
 )
 
-// A frame starts with two bytes: the length of its content (11 bits), its class (2 bits) and two flags.
+// A frame starts with two bytes: the length of its content (11 bits), its class (3 bits) and two flags.
 const (
 	frameLengthMask = 1<<11 - 1
 	frameClassShift = 11
-	frameFragment   = 1 << 13 // the content starts with datagram ID (4), fragment index (1) and fragment count (1)
-	frameBeacon     = 1 << 14 // the content is a beacon's counter (4), status (5) and payload
+	frameFragment   = 1 << 14 // the content starts with datagram ID (4), fragment index (1) and fragment count (1)
+	frameBeacon     = 1 << 15 // the content is a beacon's counter (4), status (5) and payload
 
 	frameHeaderBytes    = 2
 	fragmentHeaderBytes = 6
@@ -132,7 +132,15 @@ func (b *body) decode(data []byte) bool {
 	return reader.Err() == nil
 }
 
-func getFrameClass(header uint16) mesh.Class { return mesh.Class(header >> frameClassShift & 3) }
+// getClass returns the class of the first frame, or ClassControl if there is none.
+func (b *body) getClass() mesh.Class {
+	if len(b.frames) < frameHeaderBytes {
+		return mesh.ClassControl
+	}
+	return getFrameClass(binary.LittleEndian.Uint16(b.frames))
+}
+
+func getFrameClass(header uint16) mesh.Class { return mesh.Class(header >> frameClassShift & 7) }
 
 func appendSenderHeader(buffer []byte, packetType byte, sender mesh.NodeID) []byte {
 	return binary.LittleEndian.AppendUint32(append(buffer, packetType), uint32(sender))

@@ -51,16 +51,16 @@ func (s *radioSampler) recordDelay(heardTime, excess time.Duration) {
 
 // getQueueDelay returns the standing queue of the whole radio.
 func (r *radioInterface) getQueueDelay() time.Duration {
-	if len(r.flows) == 0 {
+	if len(r.flows) < 2 {
 		return 0
 	}
-	return max(r.sampler.queueDelay, getAirtime(r.excessBytes, r.getCapacity()))
+	return max(r.sampler.queueDelay, getAirtime(r.excessBytes, r.estimator.rate))
 }
 
 // sampleCapacity ends the current span if it is long enough. isContended says that a flow awaits a larger grant.
 func (r *radioInterface) sampleCapacity(isContended bool) {
 	s, now := &r.sampler, r.local.now
-	span, rate, minSpan := now-s.startTime, r.getCapacity(), minSampleSpan
+	span, rate, minSpan := now-s.startTime, r.estimator.rate, minSampleSpan
 	if len(r.flows) > 0 {
 		minSpan = max(minSpan, min(r.flows[0].neighbor.roundTrip.get()/2, maxRadioSpan))
 	}
@@ -69,28 +69,26 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 	}
 	offeredRate, servedRate := s.offeredBytes/span.Seconds(), s.servedBytes/span.Seconds()
 	excess, queueDelay := s.getCommonExcess(), time.Duration(0)
-	switch {
-	case s.witnessCount < 2 || len(r.flows) < 2:
-		r.capacity.probeShare = 0
-	case excess > queueThreshold+getAirtime(fullPacketAirBytes, rate):
-		queueDelay, r.capacity.probeShare = excess, 0
-		// A longer propagation delay neither grows nor drops packets.
-		growth := float64(excess-s.previousExcess) / float64(span)
-		hasDrops, isNearLimit := s.hasDrops(), offeredRate > rate*0.8
-		if !hasDrops && !isNearLimit {
-			servedRate = max(servedRate, offeredRate/(1+2*max(0, growth)))
+	if s.witnessCount >= 2 && len(r.flows) >= 2 {
+		if excess > minTargetDelay+getAirtime(fullPacketAirBytes, rate) {
+			queueDelay = excess
 		}
-		if s.queueDelay > 0 && servedRate < offeredRate*saturationRatio && servedRate < rate && (hasDrops || growth > 0.2 || isNearLimit) {
-			r.local.countEvent("link_radio_back_offs")
-			r.capacity.recordSaturation(now, (servedRate+min(rate, offeredRate))/2)
-		} else if s.queueDelay == 0 && offeredRate > rate*0.9 && r.excessBytes == 0 {
-			r.capacity.recordSaturation(now, rate)
+		// After a rise in the propagation delay, flows that await acknowledgements still claim their rates.
+		// Such a delay neither grows nor drops packets.
+		if !s.hasDrops() && offeredRate < rate*0.8 {
+			servedRate = max(servedRate, offeredRate/(1+2*max(0, float64(excess-s.previousExcess)/float64(span))))
 		}
-	case isContended:
-		r.capacity.recordThroughput(now, min(offeredRate, servedRate*1.03), span)
+		isQueued := queueDelay > 0 || s.hasDrops()
+		if isQueued {
+			servedRate = min(servedRate, rate) * (1 + saturationRatio) / 2 // a queue that stood would become the baseline
+		} else { // acknowledgements come in batches, so only a probe proves a higher rate
+			servedRate = min(servedRate, rate*(1+r.estimator.probeShare))
+		}
+		sample := rateSample{span: span, offeredRate: offeredRate, servedRate: servedRate, isQueued: isQueued, isLimited: isContended && offeredRate > rate*0.8 || isQueued && s.queueDelay > 2*minTargetDelay}
+		r.estimator.addSample(now, sample)
 	}
 	// A queue would have drained by now, so the propagation delay has grown.
-	if queueDelay == 0 || offeredRate > r.getCapacity()*0.9 || s.hasDrops() {
+	if queueDelay == 0 || offeredRate > r.estimator.rate*0.9 || s.hasDrops() {
 		r.drainStartTime = now
 	} else if now-r.drainStartTime > 4*queueDelay+drainTime {
 		r.rebaseTime, queueDelay = now, 0

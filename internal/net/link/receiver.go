@@ -12,6 +12,7 @@ import (
 const (
 	// windowSegments is the largest span of sequence numbers in flight: 950 ms at 50 Mbit/s.
 	windowSegments = 4096
+	ackDelay       = 10 * time.Millisecond
 	// gapReportInterval is the least time between two acknowledgements that new gaps cause.
 	gapReportInterval = 4 * time.Millisecond
 
@@ -21,7 +22,7 @@ const (
 )
 
 // ackDelays is how long the acknowledgement of a segment may wait for others or for reverse traffic.
-var ackDelays = [mesh.ClassCount]time.Duration{10 * time.Millisecond, 2 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond}
+var ackDelays = [mesh.ClassCount]time.Duration{ackDelay, mesh.TickInterval, ackDelay, ackDelay, ackDelay}
 
 // getBulkAckDelay returns the acknowledgement delay of a flow. On 802.11 an acknowledgement takes half the
 // airtime of a full packet, so a slow flow is acknowledged less often.
@@ -111,7 +112,6 @@ func (r *receiver) appendAck(packet []byte, now time.Duration, grant float64, ra
 
 func (n *Neighbor) receiveSegment(sequence uint16, frames []byte) bool {
 	r, now := &n.session.receiver, n.local.now
-	n.radio.recordSegment(len(frames))
 	if int16(sequence-r.end) > 0 {
 		if r.gapReportTime < now {
 			r.gapReportTime = max(now, r.gapReportTime+gapReportInterval)
@@ -126,11 +126,12 @@ func (n *Neighbor) receiveSegment(sequence uint16, frames []byte) bool {
 	for len(frames) >= frameHeaderBytes {
 		header := binary.LittleEndian.Uint16(frames)
 		end := frameHeaderBytes + int(header&frameLengthMask)
-		if end > len(frames) {
+		class := getFrameClass(header)
+		if end > len(frames) || class >= mesh.ClassCount {
 			return false
 		}
-		class := getFrameClass(header)
-		if n.local.recordData(class); class == mesh.ClassBulk {
+		n.local.recordData(class)
+		if class == mesh.ClassBulk {
 			n.scheduleAck(now + getBulkAckDelay(n.incoming.flowReport))
 		} else {
 			n.scheduleAck(now + ackDelays[class])

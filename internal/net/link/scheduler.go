@@ -14,9 +14,6 @@ const (
 	bulkQueueDelay    = 4 * time.Millisecond
 	// refillMargin is how far below its limit the queue drains before a waiting class fills it again.
 	refillMargin = bulkQueueDelay - mesh.TickInterval
-	// windowMargin is the time, beyond the round trip, that messages and bulk continue without acknowledgements.
-	windowMargin   = 35 * time.Millisecond
-	minWindowBytes = 4 * fullPacketAirBytes
 
 	// linkControlShare is the part of a link's rate that one direction may spend on control traffic.
 	// With bursts and both directions, the worst second stays below 3%.
@@ -32,12 +29,20 @@ const (
 	// redundancyShare is the part of a radio's rate that second copies of packets may take, after a burst
 	// of redundancyBurst. Without it, a flood of urgent messages would take twice its airtime from bulk.
 	redundancyShare, redundancyBurst = 0.01, 250 * time.Millisecond
-	// messageWeight is the part of a link that messages may take while bulk waits.
-	messageWeight = 0.5
+	// messageWeight is the part of a link that messages may take while bulk waits, and backgroundWeight the
+	// part that ClassBackground keeps against all others.
+	messageWeight, backgroundWeight = 0.2, 1.0 / 16
+	// messageBurst is the time by which messages may run ahead of their share.
+	messageBurst = 20 * time.Millisecond
 )
 
 func getControlRate(capacity, share float64) float64 {
 	return max(capacity*share, min(minControlRate, capacity*maxControlShare))
+}
+
+// getMessageRate returns the rate that messages keep against bulk. A narrow link gives them up to half.
+func getMessageRate(capacity float64) float64 {
+	return max(capacity*messageWeight, min(2*minControlRate, capacity/2))
 }
 
 // pacer holds the outgoing rate limits of one link.
@@ -45,24 +50,31 @@ type pacer struct {
 	pace            shaper // all packets, at linkRate
 	bulk            shaper // at bulkRate
 	messageShare    shaper
+	background      shaper
 	control         shaper
 	linkRate        float64
 	bulkRate        float64       // the lowest of linkRate and the grants of both ends
 	bulkMeter       rateMeter     // the rate of a flow that is limited by its source
-	pauseTime       time.Duration // until which no bulk is sent
 	backlogTime     time.Duration // when more than a round trip of bulk last waited
-	startAckedBytes int64         // linkSampler.ackedBytes when the outgoing flow began
+	startAckedBytes int64         // congestionWindow.ackedBytes when the outgoing flow began
 	isEnding        bool
 }
 
 func newPacer(now time.Duration) pacer {
 	idle := newShaper(now)
-	return pacer{pace: idle, bulk: idle, messageShare: idle, control: idle, bulkRate: unlimitedGrant, pauseTime: now, backlogTime: now - time.Second}
+	return pacer{pace: idle, bulk: idle, messageShare: idle, background: idle, control: idle, bulkRate: unlimitedGrant, backlogTime: now - time.Second}
 }
 
 func (n *Neighbor) updateRates() {
 	now := n.local.now
-	n.linkRate = n.capacity.getSendingRate(now, n.sampler.getQueueDelay(now))
+	if n.session != nil && n.session.sender.getInFlightCount() == 0 {
+		n.window.isLimited = n.window.isLimited || n.pace.getDelay(now) > 0 && n.hasBacklog()
+		n.window.recordIdle(now, n.loss)
+	}
+	n.linkRate = n.window.getSendingRate(n.window.excess, n.roundTrip.base+getAirtime(minSampleBytes, n.window.rate))
+	if n.queues[mesh.ClassBulk].head == nil && n.queues[mesh.ClassBackground].head == nil {
+		n.linkRate = max(n.linkRate, getMessageRate(n.window.getCapacity(now))) // against the bulk of other links
+	}
 	if n.queues[mesh.ClassBulk].head != nil || n.outgoing.isListed {
 		rate := min(n.linkRate, n.radio.getGrant(&n.outgoing), n.getRemoteGrant())
 		n.bulk.scaleDelay(now, n.bulkRate/rate)
@@ -74,7 +86,8 @@ func (n *Neighbor) updateRates() {
 // transmitDuePackets serves one link and returns when it needs service again.
 func (n *Neighbor) transmitDuePackets() time.Duration {
 	dueTime, s := mesh.Never, n.session
-	if n.updateRates(); n.initiation != nil {
+	n.updateRates()
+	if n.initiation != nil {
 		dueTime = n.local.handshaker.sendInitiation(n)
 	}
 	if s == nil {
@@ -83,9 +96,7 @@ func (n *Neighbor) transmitDuePackets() time.Duration {
 	if n.isUp {
 		dueTime = min(dueTime, n.retransmitSegments(), n.sendQueuedDatagrams())
 	}
-	if dueTime = min(dueTime, n.runProbeTimer()); n.isUp {
-		dueTime = min(dueTime, n.repeatUrgentSegments())
-	}
+	dueTime = min(dueTime, n.runProbeTimer())
 	if r := &s.receiver; r.isAckPending && n.local.now >= r.ackTime {
 		n.sendPacket(0, nil, false)
 	} else if r.isAckPending {
@@ -97,18 +108,29 @@ func (n *Neighbor) transmitDuePackets() time.Duration {
 // getWait returns how long the rate limits hold back a segment of class. It is negative if they admit one.
 func (n *Neighbor) getWait(class mesh.Class) time.Duration {
 	now, lateness := n.local.now, n.local.lateness.mean
-	delay := n.pace.getDelay(now) - lateness
-	if class == mesh.ClassBulk {
-		return max(delay, n.bulk.getDelay(now)-lateness, n.pauseTime-now) - bulkQueueDelay
+	delay, pause := n.pace.getDelay(now)-lateness, n.window.pauseTime-now-1
+	radioDelay := max(delay, n.radio.airtime.getDelay(now)-lateness)
+	switch class {
+	case mesh.ClassBulk:
+		return max(max(delay, n.bulk.getDelay(now)-lateness)-bulkQueueDelay, pause)
+	case mesh.ClassBackground:
+		if n.hasForeground() {
+			return max(delay-urgentQueueDelay, n.background.getDelay(now), pause)
+		}
+		return max(max(radioDelay, n.background.getDelay(now)-lateness)-bulkQueueDelay, pause)
+	case mesh.ClassMessage:
+		shareWait := max(n.messageShare.getDelay(now)-messageBurst, radioDelay-messageQueueDelay-getAirtime(fullPacketAirBytes, n.linkRate))
+		if n.queues[mesh.ClassBulk].head != nil {
+			return min(shareWait, max(radioDelay-mesh.TickInterval/2, pause))
+		}
+		return min(shareWait, max(radioDelay-messageQueueDelay, pause))
+	default:
+		return radioDelay - urgentQueueDelay - getAirtime(fullPacketAirBytes, n.linkRate)
 	}
-	delay = max(delay, n.radio.airtime.getDelay(now)-lateness)
-	if class != mesh.ClassMessage {
-		return delay - urgentQueueDelay
-	}
-	if n.queues[mesh.ClassBulk].head != nil {
-		return min(max(delay, n.messageShare.getDelay(now))-messageQueueDelay, delay-mesh.TickInterval)
-	}
-	return delay - messageQueueDelay
+}
+
+func (n *Neighbor) hasForeground() bool {
+	return n.queues[mesh.ClassMessage].head != nil || n.queues[mesh.ClassBulk].head != nil
 }
 
 // isWindowOpen reports whether class may add to the bytes in flight. An acknowledgement reopens the window,
@@ -117,24 +139,24 @@ func (n *Neighbor) isWindowOpen(class mesh.Class) bool {
 	if class < mesh.ClassMessage {
 		return true
 	}
-	rate, inFlightBytes := n.linkRate, float64(n.session.sender.inFlightBytes)
-	window := n.roundTrip.base*3/2 + windowMargin + min(n.getStall(), 2*windowMargin)
+	rate, inFlightBytes := n.window.rate, float64(n.session.sender.inFlightBytes)
+	feedbackDelay := n.roundTrip.getBase() + 2*n.roundTrip.getJitter() + min(n.getStall(), 2*windowMargin)
 	if class == mesh.ClassMessage {
-		return inFlightBytes < max(rate*(window+messageQueueDelay).Seconds(), minWindowBytes)
+		return inFlightBytes < n.window.getLimitBytes(feedbackDelay+getBulkAckDelay(flowReport{rate: rate}))+minWindowBytes
 	}
-	windowBytes := rate * (window + getBulkAckDelay(flowReport{rate: rate}) - ackDelays[class]).Seconds()
+	windowBytes := n.window.getLimitBytes(feedbackDelay + getBulkAckDelay(flowReport{rate: rate}) - ackDelay)
 	// When many flows start at once, the grants that would stop them wait in the queue that they build. A
 	// new flow therefore sends for little more than one round trip, and beyond that as it is acknowledged.
 	if n.outgoing.isListed {
-		startBytes := rate * (n.roundTrip.get() + bulkQueueDelay + mesh.TickInterval).Seconds()
-		windowBytes = min(windowBytes, startBytes+2*float64(n.sampler.ackedBytes-n.startAckedBytes))
+		startBytes := rate * (n.roundTrip.getBase() + n.roundTrip.getJitter() + 2*n.lag + bulkQueueDelay + mesh.TickInterval).Seconds()
+		windowBytes = min(windowBytes, startBytes+float64(n.window.ackedBytes-n.startAckedBytes))
 	}
 	return inFlightBytes < max(windowBytes, minWindowBytes) && !n.IsStalled()
 }
 
 // chargeControl charges what the link's control budget leaves after the beacons.
 func (n *Neighbor) chargeControl(airBytes int) {
-	rate := getControlRate(n.capacity.getRate(n.local.now), linkControlShare)
+	rate := getControlRate(n.window.getCapacity(n.local.now), linkControlShare)
 	n.control.charge(n.local.now, airBytes, max(rate-n.radio.beacon.bytesPerSecond, rate*(1-maxBeaconShare)))
 }
 
@@ -154,6 +176,9 @@ func (n *Neighbor) retransmitSegments() time.Duration {
 		}
 		remainingCount--
 		wait := n.getWait(lost.class)
+		if lost.class == mesh.ClassBulk {
+			wait -= mesh.TickInterval // a scan waits for the gap
+		}
 		if lost.controlBytes > 0 {
 			wait = max(wait, n.getControlWait(controlRetransmitDelay))
 		}
@@ -200,8 +225,8 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 			case mesh.ClassControl:
 				content.controlBytes = length + segmentOverheadBytes
 			case mesh.ClassMessage:
-				n.messageShare.charge(now, length, n.linkRate*messageWeight)
-				n.messageShare.limitDelay(now, 2*messageQueueDelay)
+				n.messageShare.charge(now, length, getMessageRate(n.window.getCapacity(now)))
+				n.messageShare.limitDelay(now, 2*messageBurst)
 			}
 		}
 		if content == nil {
@@ -209,14 +234,26 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 		}
 		n.sendSegment(content, 0)
 	}
+	for n.getQueueWait(mesh.ClassBackground) < 0 {
+		content, rate := s.addSegment(mesh.ClassBackground), n.linkRate*backgroundWeight
+		s.fillSegment(content, &n.queues[mesh.ClassBackground])
+		if !n.hasForeground() {
+			rate = max(rate, min(n.radio.getSpareRate(), n.getRemoteGrant()))
+		}
+		n.background.charge(now, content.getAirBytes(), rate)
+		n.sendSegment(content, 0)
+	}
 	for n.getQueueWait(mesh.ClassBulk) < 0 {
 		content := s.addSegment(mesh.ClassBulk)
 		s.fillSegment(content, &n.queues[mesh.ClassBulk])
 		var flags byte
-		if !n.outgoing.isListed || now-n.outgoing.startTime <= mesh.TickInterval {
-			flags = flagAckNow // a new flow needs its grant
+		if !n.outgoing.isListed || now-max(n.outgoing.startTime, n.window.pauseTime) <= mesh.TickInterval {
+			flags = flagAckNow // a new flow needs its grant, and the end of a pause its baseline
 		}
 		n.sendSegment(content, flags)
+	}
+	if (n.hasBacklog() || s.lostCount > 0) && (n.pace.getDelay(now) >= bulkQueueDelay || !n.isWindowOpen(mesh.ClassBulk)) {
+		n.window.isLimited = true
 	}
 	dueTime := mesh.Never
 	for class := range mesh.ClassCount {
@@ -232,11 +269,13 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 func (n *Neighbor) chargeBulk(airBytes int) (rate float64, flags byte) {
 	now, q := n.local.now, &n.queues[mesh.ClassBulk]
 	n.bulk.charge(now, airBytes, n.bulkRate)
-	if n.bulkMeter.add(now, airBytes); !n.outgoing.isListed {
-		n.startAckedBytes = n.sampler.ackedBytes
+	n.bulkMeter.add(now, airBytes)
+	if !n.outgoing.isListed {
+		n.startAckedBytes = n.window.ackedBytes
 	}
 	hasBacklog := q.head != nil || n.session.sender.lostCount > 0
-	if rate = n.bulkRate; !hasBacklog && !n.isEnding {
+	rate = n.bulkRate
+	if !hasBacklog && !n.isEnding {
 		rate = min(rate, n.bulkMeter.getRate(now))
 	}
 	// A source that has kept more than a round trip of backlog, and now has less, is about to end. The

@@ -22,12 +22,10 @@ type segment struct {
 	class        mesh.Class // the highest priority among the frames
 	isLost       bool       // awaits retransmission
 	isRedundant  bool       // has a frame of a redundant datagram
-	wasSent      bool
-	repeatTime   time.Duration // see repeatUrgentSegments
-	length       int           // of the encoded frames
+	length       int        // of the encoded frames
 	controlBytes int
 	ackDelay     time.Duration // that the receiver may apply to the latest transmission
-	// The latest transmission: when it was sent, when the pacing model had it leave, and linkSampler.sentBytes after it.
+	// The latest transmission: when it was sent, when the pacing model had it leave, and congestionWindow.sentBytes after it.
 	sentTime, departureTime time.Duration
 	sentBytes               int64
 }
@@ -36,6 +34,9 @@ func (s *segment) getAirBytes() int { return s.length + fullPacketAirBytes - max
 
 // getAckDueTime returns when the acknowledgement would arrive over a link without delay.
 func (s *segment) getAckDueTime() time.Duration { return s.departureTime + s.ackDelay }
+
+// isUrgent excludes segments with control frames, whose copies would exceed the control budget.
+func (s *segment) isUrgent() bool { return s.isRedundant && s.class == mesh.ClassUrgent }
 
 var segmentPool = sync.Pool{New: func() any { return new(segment) }}
 
@@ -69,8 +70,6 @@ type sender struct {
 	// hasFloor is set while the receiver may still wait for segments that were abandoned at a break.
 	hasFloor   bool
 	ackDueTime time.Duration // the earliest of the segments in flight, if there are any
-	hasUrgent  bool          // an urgent segment may be in flight
-	repeatTime time.Duration // the earliest of those segments, if hasUrgent
 }
 
 func (s *sender) getBase() uint16 {
@@ -123,10 +122,14 @@ func (s *sender) abandonSegments(collect func(*datagram)) {
 	s.window, s.lostCount, s.inFlightBytes = nil, 0, 0
 }
 
-// findEarliestTimeout returns the segment in flight whose acknowledgement is due first, or nil.
+// findEarliestTimeout returns the segment in flight whose acknowledgement is due first, or nil. An
+// urgent message precedes all others.
 func (s *sender) findEarliestTimeout() *segment {
 	var earliest *segment
 	for _, candidate := range s.window {
+		if !candidate.isLost && candidate.isUrgent() {
+			return candidate
+		}
 		if !candidate.isLost && (earliest == nil || candidate.getAckDueTime() < earliest.getAckDueTime()) {
 			earliest = candidate
 		}
@@ -143,21 +146,15 @@ func (n *Neighbor) sendSegment(content *segment, flags byte) {
 	if s.getInFlightCount() == 0 {
 		s.ackDueTime = mesh.Never
 		n.roundTrip.forgetQueue(l.now)
-		n.sampler.expectEmptyQueue(l.now)
 	}
 	if content.isLost {
 		s.lostCount--
 		s.inFlightBytes += content.getAirBytes()
 	}
 	content.isLost, content.sentTime, content.departureTime = false, l.now, max(l.now, n.pace.idleTime)
-	n.radio.recordSegment(content.length)
 	n.sendPacket(flags, content, false)
 	s.ackDueTime = min(s.ackDueTime, content.getAckDueTime())
-	content.sentBytes = n.sampler.sentBytes
-	if content.isUrgent() {
-		n.scheduleRepeat(content)
-	}
-	content.wasSent = true
+	content.sentBytes = n.window.sentBytes
 	// A second copy of control frames would exceed the control budget.
 	if content.isRedundant && content.controlBytes == 0 && n.radio.redundancy.getDelay(l.now) < redundancyBurst && n.getWait(mesh.ClassMessage) < 0 {
 		l.countEvent("link_redundant_packets")
@@ -173,10 +170,16 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	if s.hasFloor && int16(ack.next-s.getBase()) >= 0 {
 		s.hasFloor = false
 	}
-	ackedBytes := n.sampler.ackedBytes
+	ackedBytes := n.window.ackedBytes
 	newest, hasNewest := n.releaseSegments(ack, echoTime)
-	n.radio.sampler.recordDelivery(int(n.sampler.ackedBytes-ackedBytes), n.loss)
+	n.radio.sampler.recordDelivery(int(n.window.ackedBytes-ackedBytes), n.loss)
 	n.markLostSegments(echoTime, newest.sentBytes)
+	if n.probeCount >= stallProbeCount || n.upTime == now {
+		n.window.hasSpan = false // an outage is no measure of the rate
+		if ack.holdUnits < maxHoldUnits && !n.local.tuning.DisableStallTolerance {
+			n.radio.accessDelay.add(now, min(now-echoTime-n.roundTrip.get(), maxChannelAccessDelay), accessDelayHalfLife)
+		}
+	}
 	n.endProbing()
 	n.remoteGrant, n.peerRadioDelay, n.remoteGrantTime = ack.grant, ack.radioDelay, now
 	if len(s.window) > 0 || n.hasBacklog() {
@@ -185,22 +188,22 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	if ack.holdUnits == maxHoldUnits {
 		return
 	}
-	arrival := timestamp - uint16(ack.holdUnits)
-	excess := n.sampler.measureExcess(echoTime, arrival-ack.echo)
-	pacingDelay := time.Duration(0)
+	sample, wasEmpty := max(0, now-echoTime-time.Duration(ack.holdUnits)*timestampUnit), false
 	if hasNewest {
-		pacingDelay = min(newest.departureTime-echoTime, excess)
+		var delay time.Duration
+		newest.arrival = timestamp - uint16(ack.holdUnits)
+		delay, wasEmpty = n.window.measureDelay(&newest, n.roundTrip.getJitter(), n.hasOtherQueue())
+		sample -= min(newest.departureTime-echoTime, delay, sample/2)
+		n.updateWindow(&newest, delay)
 	}
-	sample := max(0, now-echoTime-time.Duration(ack.holdUnits)*timestampUnit-pacingDelay)
-	n.radio.recordAnswer(sample - n.roundTrip.get())
-	n.roundTrip.addSample(now, sample, excess-pacingDelay+n.excessDelay, encodeTimestamp(now)-timestamp, n.excessDelay)
-	if hasNewest && !n.local.tuning.DisableBackOff {
-		n.sampleCapacity(newest, arrival, excess-pacingDelay, max(ack.radioDelay, n.radio.getQueueDelay()))
+	if wasEmpty {
+		n.radio.recordAnswer(sample - n.roundTrip.get())
 	}
+	n.roundTrip.addSample(now, sample, wasEmpty, encodeTimestamp(now)-timestamp-encodeTimestamp(n.excessDelay))
 }
 
 // releaseSegments frees the segments that ack contains. It describes the last of them that was sent at echoTime, if any.
-func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration) (newest deliverySample, hasNewest bool) {
+func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration) (newest delivery, hasNewest bool) {
 	s := &n.session.sender
 	s.window = slices.DeleteFunc(s.window, func(sent *segment) bool {
 		if !ack.contains(sent.sequence) {
@@ -212,9 +215,9 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 			s.inFlightBytes -= sent.getAirBytes()
 		}
 		if (sent.sentTime-echoTime).Abs() < timestampUnit && sent.sentBytes > newest.sentBytes {
-			newest, hasNewest = deliverySample{departureTime: sent.departureTime, sentBytes: sent.sentBytes}, true
+			newest, hasNewest = delivery{sentTime: sent.sentTime, airBytes: sent.getAirBytes(), departureTime: sent.departureTime, sentBytes: sent.sentBytes}, true
 		}
-		n.sampler.ackedBytes += int64(sent.getAirBytes())
+		n.window.ackedBytes += int64(sent.getAirBytes())
 		for _, f := range sent.frames {
 			f.datagram.release()
 		}
@@ -222,12 +225,12 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 		segmentPool.Put(sent)
 		return true
 	})
-	newest.ackedBytes, newest.receivedBytes = n.sampler.ackedBytes, n.sampler.receivedBytes
+	newest.ackedBytes = n.window.ackedBytes
 	return newest, hasNewest
 }
 
 // markLostSegments marks the segments that a later packet has overtaken: one sent at echoTime, or the
-// one after which linkSampler.sentBytes was newestBytes. On a link that reorders, it must be clearly later.
+// one after which congestionWindow.sentBytes was newestBytes. On a link that reorders, it must be clearly later.
 func (n *Neighbor) markLostSegments(echoTime time.Duration, newestBytes int64) {
 	s, lossTime := &n.session.sender, echoTime-timestampUnit
 	if n.session.receiver.hasReordered {

@@ -78,7 +78,7 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 		if flags |= flagRate | flowFlags; flags&flagAckNow == 0 {
 			content.ackDelay = getBulkAckDelay(flowReport{rate: rate, isEnding: n.isEnding})
 		}
-		packet = appendRate(appendRate(packet, rate), n.capacity.getRate(l.now))
+		packet = appendRate(appendRate(packet, rate), n.window.getCapacity(l.now))
 	}
 	if content != nil {
 		flags |= flagSegment
@@ -90,10 +90,10 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 		controlBytes = len(packet)
 	}
 	l.radio.Send(n.address, packet, controlBytes)
-	n.chargePacket(getAirBytes(packet), controlBytes, isBulk, content != nil)
+	n.chargePacket(getAirBytes(packet), controlBytes, content)
 }
 
-func (n *Neighbor) chargePacket(airBytes, controlBytes int, isBulk, hasSegment bool) {
+func (n *Neighbor) chargePacket(airBytes, controlBytes int, content *segment) {
 	now, r := n.local.now, n.radio
 	n.pace.charge(now, airBytes, n.linkRate)
 	if controlBytes > 0 {
@@ -101,11 +101,12 @@ func (n *Neighbor) chargePacket(airBytes, controlBytes int, isBulk, hasSegment b
 		n.chargeControl(controlBytes)
 	}
 	// A segment counts as served when it is acknowledged, and any other packet at once.
-	if n.sampler.sentBytes += int64(airBytes); !hasSegment {
-		n.sampler.ackedBytes += int64(airBytes)
+	n.window.sentBytes += int64(airBytes)
+	if content == nil {
+		n.window.ackedBytes += int64(airBytes)
 		r.sampler.servedBytes += float64(airBytes)
 	}
-	if !isBulk {
+	if content == nil || content.class < mesh.ClassBulk {
 		r.otherRate.add(now, airBytes)
 		r.chargeTransmission(airBytes, controlBytes)
 	}
@@ -160,13 +161,14 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 	if content.flags&flagAck != 0 {
 		n.processAck(&content.ack, content.timestamp)
 	}
-	if content.flags&flagRate == 0 {
+	if content.getClass() < mesh.ClassBulk {
 		n.radio.otherRate.add(now, airBytes)
 		n.radio.receivedRate.add(now, airBytes)
-	} else {
+	}
+	if content.flags&flagRate != 0 {
 		n.radio.recordFlow(&n.incoming, airBytes, flowReport{content.rate, content.flags&flagGrantLimited != 0, content.flags&flagEnding != 0})
-		if n.outgoing.getUsedRate(now) == 0 && math.Abs(content.capacity-n.capacity.getRate(now)) > rateUnit {
-			n.capacity.setRate(now, content.capacity)
+		if n.outgoing.getUsedRate(now) == 0 && math.Abs(content.capacity-n.window.getCapacity(now)) > rateUnit {
+			n.window.setCapacity(now, content.capacity)
 			n.radio.recordLinkCapacity(content.capacity)
 		}
 	}
@@ -181,7 +183,7 @@ func (n *Neighbor) installSession(s *session) {
 		l.table.setLinkDown(n)
 		// The new process has another clock and no history of stalls.
 		n.baseline, n.roundTrip, n.stall = delayBaseline{}, newRoundTripEstimator(), 0
-		n.sampler.expectEmptyQueue(l.now)
+		n.window.baselineBytes = 0
 	}
 	for _, d := range n.collectDatagrams() {
 		n.queues[d.class].push(d)

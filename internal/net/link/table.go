@@ -55,6 +55,7 @@ func (t *neighborTable) findUpIndex(n *Neighbor) int {
 // setLinkUp reports the link to n, which must be down.
 func (t *neighborTable) setLinkUp(n *Neighbor) {
 	n.isUp, n.upTime, n.liveness = true, t.local.now, liveness{resumeTime: t.local.now}
+	n.survey = n.GetChannel()
 	n.session.beacon.delivered = max(n.session.beacon.delivered, 1) - 1 // the latest beacon is delivered again
 	t.up = slices.Insert(t.up, t.findUpIndex(n), n)
 	t.expireBy(n, n.heardTime+n.getSilenceTimeout())

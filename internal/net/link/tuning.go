@@ -34,10 +34,6 @@ type Tuning struct {
 	// is off because on one shared radio 75% of jobs are then on time instead of 99%. Turn it on only for
 	// comparison; see journal/link-transport.md.
 	DisableGrants bool `yaml:"disable_grants"`
-	// DisableBackOff keeps each link at its hint. It saves the short queues of probing where the hints are
-	// right, and is off because a slower link then overflows and a faster one is not used. Turn it on only for comparison; see
-	// journal/link-transport.md.
-	DisableBackOff bool `yaml:"disable_back_off"`
 }
 
 func (t Tuning) applyDefaults() (Tuning, error) {

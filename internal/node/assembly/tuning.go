@@ -42,7 +42,6 @@ func (t Tuning) ValidateForField() error {
 		"link.disable_stall_tolerance": t.Link.DisableStallTolerance,
 		"link.disable_parity":          t.Link.DisableParity,
 		"link.disable_grants":          t.Link.DisableGrants,
-		"link.disable_back_off":        t.Link.DisableBackOff,
 		"route.predict.mode":           cmp.Or(t.Route.Predict.Mode, predict.ModeFused) != predict.ModeFused,
 		"attachment.delivery":          t.Attachment.Delivery != "",
 		"job.placement":                t.Job.Placement != "",
