@@ -10,7 +10,7 @@ import (
 const (
 	// minSampleSpan and minSampleBytes are the least extent of one rate sample.
 	minSampleSpan, minSampleBytes = 20 * time.Millisecond, 4 * fullPacketAirBytes
-	sampleWeight = 0.25
+	sampleWeight                  = 0.25
 	// saturationRatio is the ratio of served to offered rate below which a bottleneck is proven. A longer
 	// propagation delay looks like a queue, but leaves the ratio at 1.
 	saturationRatio = 0.95
@@ -26,8 +26,8 @@ const (
 	capacityMemory = 150 * time.Millisecond
 	// A capacity that is not measured for capacityLifetime doubles once per capacityLifetime, up to its
 	// hint. Otherwise a link that is avoided for being slow would never be measured again.
-	capacityLifetime      = 2 * time.Second
-	minRate = 20e3 // bytes per second
+	capacityLifetime = 2 * time.Second
+	minRate          = 20e3 // bytes per second
 )
 
 // rateSample describes the traffic of a link or a radio during one span.
@@ -41,22 +41,27 @@ type rateSample struct {
 
 // rateEstimator follows the airtime rate of a link or a radio, in bytes per second.
 type rateEstimator struct {
-	rate        float64 // the present share of the bottleneck
-	capacity    float64 // the rate without other traffic, as of measureTime
-	hint   float64
-	probeShare  float64
-	measureTime time.Duration
+	rate          float64 // the present share of the bottleneck
+	capacity      float64 // the rate without other traffic, as of measureTime
+	hint          float64
+	expectedShare float64 // of the hint, by the signal level
+	probeShare    float64
+	measureTime   time.Duration
 }
 
 func newRateEstimator(now time.Duration, hint float64) rateEstimator {
-	return rateEstimator{rate: hint, capacity: hint, hint: hint, measureTime: now - capacityLifetime}
+	return rateEstimator{rate: hint, capacity: hint, hint: hint, expectedShare: 1, measureTime: now - capacityLifetime}
 }
 
 func (e *rateEstimator) getCapacity(now time.Duration) float64 {
-	if age := now - e.measureTime - capacityLifetime; age > 0 && e.capacity < e.hint {
-		return min(e.capacity*math.Exp2(float64(age)/float64(capacityLifetime)), e.hint)
+	age, expected := now-e.measureTime-capacityLifetime, max(e.hint, e.capacity)*e.expectedShare
+	switch {
+	case age < 0:
+		return e.capacity
+	case e.capacity >= expected:
+		return expected
 	}
-	return e.capacity
+	return min(e.capacity*math.Exp2(float64(age)/float64(capacityLifetime)), expected)
 }
 
 func (e *rateEstimator) setCapacity(now time.Duration, capacity float64) {

@@ -51,6 +51,7 @@ type flow struct {
 	grant                 float64
 	startTime, activeTime time.Duration
 	quantumBytes          int
+	unsampledBytes        int // since TakeMeasuredCapacity
 }
 
 func (r *radioInterface) getMinFlowRate() float64 {
@@ -83,7 +84,8 @@ func (r *radioInterface) recordFlow(f *flow, airBytes int, report flowReport) {
 		r.flows, r.spareRate = append(r.flows, f), max(r.spareRate-report.rate, r.getMinFlowRate())
 	}
 	f.activeTime, f.flowReport = now, report
-	if f.quantumBytes += airBytes; f.quantumBytes > flowQuantumBytes {
+	f.quantumBytes, f.unsampledBytes = f.quantumBytes+airBytes, f.unsampledBytes+airBytes
+	if f.quantumBytes > flowQuantumBytes {
 		f.quantumBytes = 0
 		index := slices.Index(r.flows, f)
 		r.flows = append(slices.Delete(r.flows, index, index+1), f)
@@ -218,4 +220,3 @@ func (n *Neighbor) getRemoteGrant() float64 {
 	}
 	return n.announcedGrant
 }
-

@@ -40,7 +40,7 @@ type radioInterface struct {
 	// lateAnswerMargin is the 97th percentile of how much later than their link's estimate answers come. A
 	// link that is rarely used has too few samples of what the hosts and the channel add.
 	lateAnswerMargin time.Duration
-	accessDelay decayingMaximum
+	accessDelay      decayingMaximum
 
 	airtime, control, redundancy, probes shaper    // outgoing
 	receivedRate                         rateMeter // of data packets other than bulk

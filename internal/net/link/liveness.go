@@ -23,7 +23,8 @@ const (
 	maxLossProbeCount, maxLossBeaconCount = 60, 16
 	// maxChannelAccessDelay is how long a radio with carrier sense may defer and retry one frame. A radio without
 	// a survey learns it from answers that come after a link has seemed stalled.
-	maxChannelAccessDelay, accessDelayHalfLife = 150 * time.Millisecond, 10*time.Second
+	maxChannelAccessDelay, accessDelayHalfLife = 150 * time.Millisecond, 10 * time.Second
+	maxCleanLoss                               = 0.04
 	// oneWayTimeout is how long a neighbor that is heard may leave all probes unanswered.
 	oneWayTimeout = 2 * time.Second
 	// maxProbesPerSecond is shared by the links of a radio. Many silent links at once suggest a busy channel.
@@ -74,6 +75,20 @@ func (n *Neighbor) getAssumedLoss() float64 { return min(n.loss, maxLoss) + loss
 func (n *Neighbor) getSilenceTimeout() time.Duration {
 	beaconCount := min(math.Log(falseExpiryProbability)/math.Log(n.getAssumedLoss()), maxLossBeaconCount)
 	return time.Duration(float64(n.beaconInterval)*beaconCount) + 2*n.getTolerance()
+}
+
+// probeSilence probes a clean link that has missed two beacons, and returns when it must be called again.
+// A lossy link only expires, as do all on a shared channel, where each unanswered probe is retried by the radio.
+func (n *Neighbor) probeSilence() time.Duration {
+	if n.loss > maxCleanLoss || n.survey.ID != 0 {
+		return mesh.Never
+	}
+	timeout := n.beaconInterval*9/4 + 2*n.getTolerance()
+	if n.local.now < n.heardTime+timeout {
+		return n.heardTime + timeout
+	}
+	n.Monitor(timeout)
+	return n.local.now + timeout
 }
 
 func (n *Neighbor) getRequiredProbeCount() int {

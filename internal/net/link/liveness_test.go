@@ -55,18 +55,29 @@ func TestRandomLossCausesNoBreak(t *testing.T) {
 	require.Greater(t, f.counters["link_timeout_retransmissions"], uint64(5000))
 }
 
-func TestIdleLinkExpiresAndRevivesWithoutAnyPacketButBeacons(t *testing.T) {
+func TestIdleLinkBreaksWhenBeaconsStop(t *testing.T) {
 	f := newConnectedFixture(t, fixtureOptions{droneCount: 2, handheldCount: 1})
-	f.run(time.Second)
 	f.dropAllPackets()
-	f.runUntil(500*millisecond, func() bool { return f.getNode(d(0)).GetNeighbor(d(1)) == nil })
-	f.runUntil(800*millisecond, func() bool { return len(f.getNode(h(0)).GetNeighbors()) == 0 })
-	f.runUntil(4*time.Second, func() bool { return len(f.getNode(d(0)).GetNeighbors()) == 0 })
+	f.run(400 * millisecond)
+	require.Nil(t, f.getNode(d(0)).GetNeighbor(d(1)))
+	f.run(400 * millisecond)
+	require.Empty(t, f.getNode(h(0)).GetNeighbors())
+	f.run(1700 * millisecond)
+	require.Empty(t, f.getNode(d(0)).GetNeighbors())
+}
+
+func TestLossyIdleLinkExpiresAndRevivesWithoutAnyPacketButBeacons(t *testing.T) {
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 2, handheldCount: 1, loss: 0.2})
+	f.run(time.Minute)
+	f.runUntil(5*time.Second, f.isConnected)
+	f.dropAllPackets()
+	clear(f.counters)
+	f.runUntil(maxLossBeaconCount*time.Second, func() bool { return len(f.getNode(d(0)).GetNeighbors()) == 0 })
 	f.filter = func(_ mesh.NodeID, packet radio.Packet) bool {
 		require.Contains(t, []byte{packetMeshBeacon, packetAccessBeacon}, packet.Data[0])
 		return true
 	}
-	f.runUntil(1200*millisecond, f.isConnected)
+	f.runUntil(5*time.Second, f.isConnected)
 	require.Zero(t, f.counters["link_probes"])
 }
 

@@ -106,6 +106,27 @@ func (n *Neighbor) TakeSignal() (meanDBm float64, sampleCount int) {
 	return meanDBm, sampleCount
 }
 
+// TakeMeasuredCapacity returns the capacity that a bulk flow has measured since the previous call, in bytes
+// per second of airtime, or 0.
+func (n *Neighbor) TakeMeasuredCapacity() float64 {
+	const minFlowBytes = 256 << 10
+	f := &n.outgoing
+	if n.incoming.unsampledBytes > f.unsampledBytes {
+		f = &n.incoming
+	}
+	if f.unsampledBytes < minFlowBytes || n.local.now-f.activeTime < restartDelay/2 {
+		return 0
+	}
+	f.unsampledBytes = 0
+	if n.window.measureTime < f.startTime {
+		return 0
+	}
+	return n.window.capacity
+}
+
+// SetExpectedRateShare sets the capacity that the link has without a recent measurement, relative to its hint.
+func (n *Neighbor) SetExpectedRateShare(share float64) { n.window.expectedShare = share }
+
 // GetLoss returns the estimated share of the neighbor's packets that are lost.
 func (n *Neighbor) GetLoss() float64 { return n.loss }
 

@@ -58,7 +58,7 @@ func (t *neighborTable) setLinkUp(n *Neighbor) {
 	n.survey = n.GetChannel()
 	n.session.beacon.delivered = max(n.session.beacon.delivered, 1) - 1 // the latest beacon is delivered again
 	t.up = slices.Insert(t.up, t.findUpIndex(n), n)
-	t.expireBy(n, n.heardTime+n.getSilenceTimeout())
+	t.expireBy(n, n.heardTime+2*n.beaconInterval)
 	t.local.handler.HandleLinkUp(n)
 }
 
@@ -122,7 +122,7 @@ func (t *neighborTable) expireState(n *Neighbor) {
 	deadline := n.heardTime + neighborLifetime
 	switch {
 	case n.isUp:
-		deadline = n.heardTime + n.getSilenceTimeout()
+		deadline = min(n.heardTime+n.getSilenceTimeout(), n.probeSilence())
 		n.session.receiver.expirePartials(now)
 	case n.session == nil:
 		deadline = n.heardTime + 2*handshakeLifetime

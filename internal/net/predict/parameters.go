@@ -22,8 +22,9 @@ const (
 	meanRate             // breaks per second of all links
 	firstAgeRate         // breaks per second by age bucket
 
-	firstDistanceRate = firstAgeRate + ageBucketCount // breaks per second by distance bucket
-	parameterCount    = firstDistanceRate + distanceBucketCount
+	firstDistanceRate = firstAgeRate + ageBucketCount           // breaks per second by distance bucket
+	firstThroughput   = firstDistanceRate + distanceBucketCount // Mbit/s by margin bucket
+	parameterCount    = firstThroughput + marginBucketCount
 )
 
 const (
@@ -54,8 +55,11 @@ var definitions = func() [parameterCount]definition {
 		entryLevel:    {0, 0, -200, 50},
 		entryVariance: {25, 1, -10, 400}, // unbiased samples of it can be negative
 	}
-	for index := meanRate; index < parameterCount; index++ {
+	for index := meanRate; index < firstThroughput; index++ {
 		all[index] = definition{getInitialRate(index), 1, 0.0002, 5}
+	}
+	for index := firstThroughput; index < parameterCount; index++ {
+		all[index] = definition{1, 0, 0.01, 10_000}
 	}
 	return all
 }()

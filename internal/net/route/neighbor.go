@@ -190,6 +190,11 @@ func (t *neighborTable) updateFilter(n *neighbor, now time.Duration) {
 		observation.SignalDBm, observation.SignalCount = n.link.TakeSignal()
 		n.predictor.Update(&n.filter, heardTime, observation)
 		n.filteredTime = heardTime
+		capacity := n.link.TakeMeasuredCapacity()
+		if capacity > 0 {
+			n.predictor.RecordThroughput(&n.filter, capacity*8/1e6)
+		}
+		n.link.SetExpectedRateShare(n.predictor.PredictRateShare(&n.filter))
 	}
 }
 
