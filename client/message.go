@@ -112,7 +112,7 @@ func (h *Handheld) AwaitMessage(ctx context.Context, id string, until MessageSta
 // ListMessages returns up to limit sent messages, newest first.
 func (h *Handheld) ListMessages(ctx context.Context, limit int) (messages []Message, err error) {
 	for query := (url.Values{}); ; query.Set("before", messages[len(messages)-1].ID) {
-		query.Set("limit", strconv.Itoa(limit-len(messages)))
+		query.Set("limit", strconv.Itoa(min(limit-len(messages), MaxPageLimit)))
 		page, err := requestJSON[MessageList](ctx, h.client, call{path: h.path + "/messages", query: query})
 		messages = append(messages, page.Messages...)
 		if err != nil || !page.HasMore || len(messages) >= limit {

@@ -28,7 +28,7 @@ var commandGroups = []struct {
 	title string
 	names []string
 }{
-	{"On a handheld:", []string{"submit", "withdraw", "send", "inbox", "status", "phone", "scan"}},
+	{"On a handheld:", []string{"submit", "withdraw", "send", "resend", "inbox", "status", "phone", "scan"}},
 	{"Operating a mission:", []string{"init", "members", "export", "enroll", "move", "replace", "revoke", "publish", "drone", "handhelds"}},
 	{"Testbed:", []string{"up", "bench", "check", "simulate", "trace"}},
 }

@@ -46,7 +46,7 @@ func init() {
 	}
 	flags := command.Flags()
 	flags.StringVar(&kind, "kind", executor.DefaultKind, "detector: "+strings.Join(executor.GetBuiltInKinds(), " or "))
-	flags.StringVar(&options.Format, "format", localscan.FormatText, "output: text, json (one object per line), csv or geojson, with one entry per file")
+	flags.StringVar(&options.Format, "format", localscan.FormatText, "output: text, json (one object per line), csv (one row per file) or geojson")
 	flags.BoolVar(&isJSON, "json", false, "short for --format json")
 	command.MarkFlagsMutuallyExclusive("json", "format")
 	flags.Float64Var(&minConfidence, "min-confidence", 0, "lowest confidence to report, from 0 to 1 (default: the threshold that the drones use)")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,17 +75,59 @@ func TestCSVKeepsTextAsTextAndNeverCountsAnUnjudgedImage(t *testing.T) {
 	require.Equal(t, "'-truncated", records[4][slices.Index(records[0], "error")])
 }
 
-func TestGeoJSONHasOneFeaturePerFile(t *testing.T) {
+func TestGeoJSONHasAFeaturePerFilePersonAndFootprint(t *testing.T) {
 	var collection struct {
 		Features []struct {
 			Geometry   json.RawMessage
-			Properties struct{ File string }
+			Properties struct{ File, Feature string }
 		}
 	}
+	rows := append(slices.Clip(testRows), footprintRow)
 	require.NoError(t, json.Unmarshal(writeTable(t, FormatGeoJSON, nil).Bytes(), &collection))
-	require.NoError(t, json.Unmarshal(writeTable(t, FormatGeoJSON, testRows).Bytes(), &collection))
-	for index, expected := range []string{`{"type":"MultiPoint","coordinates":[[-70.25,-33.5],[-70.25,-33.5]]}`, `{"type":"Point","coordinates":[2,1]}`, "null", "null", "null"} {
-		require.JSONEq(t, expected, string(collection.Features[index].Geometry))
-		require.Equal(t, testRows[index].File, collection.Features[index].Properties.File)
+	require.NoError(t, json.Unmarshal(writeTable(t, FormatGeoJSON, rows).Bytes(), &collection))
+	const person = `{"type":"Point","coordinates":[-70.25,-33.5]}`
+	expectedFeatures := []struct {
+		rowIndex          int
+		feature, geometry string
+	}{
+		{0, "file", "null"}, {0, "person", person}, {0, "person", person}, {1, "file", `{"type":"Point","coordinates":[2,1]}`},
+		{2, "file", "null"}, {3, "file", "null"}, {4, "file", "null"}, {5, "file", "null"},
+		{5, "footprint", `{"type":"Polygon","coordinates":[[[3,1],[4,1],[4,2],[3,1]]]}`},
 	}
+	require.Len(t, collection.Features, len(expectedFeatures))
+	for index, expected := range expectedFeatures {
+		actual := collection.Features[index]
+		require.JSONEq(t, expected.geometry, string(actual.Geometry))
+		require.Equal(t, []string{rows[expected.rowIndex].File, expected.feature}, []string{actual.Properties.File, actual.Properties.Feature})
+	}
+}
+
+var footprintRow = Row{File: "field.jpg", Result: &executor.Result{
+	CaptureTime: thermal.CaptureTime{CameraTime: "2022-02-24T17:13:30"},
+	Footprints:  []executor.Footprint{{Outline: []thermal.Position{{Latitude: 1, Longitude: 3}, {Latitude: 1, Longitude: 4}, {Latitude: 2, Longitude: 4}}}},
+}}
+
+func TestCSVKeepsCustomOutputCaptureTimeAndFootprint(t *testing.T) {
+	records, err := csv.NewReader(writeTable(t, FormatCSV, []Row{footprintRow, {Output: []byte(`{"cars":3}`)}, {Output: []byte{0xff, 0}}})).ReadAll()
+	require.NoError(t, err)
+	for index, expectedCells := range []map[string]string{
+		{"camera_time": "2022-02-24T17:13:30", "footprint_wkt": "POLYGON((3.000000 1.000000,4.000000 1.000000,4.000000 2.000000,3.000000 1.000000))"},
+		{"verdict": "custom_output", "output": `{"cars":3}`, "error": ""},
+		{"output": "", "output_base64": "/wA="},
+	} {
+		for name, expected := range expectedCells {
+			require.Equal(t, expected, records[index+1][slices.Index(records[0], name)])
+		}
+	}
+}
+
+func TestGeoJSONIsValidInAFileThatIsOpenForAppending(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "table.geojson")
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	require.NoError(t, err)
+	writer, err := NewWriter(file, FormatGeoJSON)
+	require.NoError(t, errors.Join(err, writer.WriteRow(footprintRow), writer.Close(), file.Close()))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.JSONEq(t, writeTable(t, FormatGeoJSON, []Row{footprintRow}).String(), string(content))
 }

@@ -1,14 +1,17 @@
 package batch
 
 import (
+	"encoding/base64"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
@@ -27,6 +30,8 @@ type Row struct {
 	JobID, JobState string
 	// Result is nil if the file was not scanned.
 	Result *executor.Result
+	// Output is nil unless a job of a custom kind has succeeded.
+	Output []byte
 	// Error says why a file has no result. SkipReason says why it was not even tried.
 	Error, SkipReason string
 }
@@ -47,13 +52,16 @@ func NewWriter(output io.Writer, format string) (Writer, error) {
 		for _, field := range (Row{}).listFields() {
 			names = append(names, field.name)
 		}
-		return writer, writer.Write(append(names, "detections"))
+		return writer, writer.WriteAll([][]string{append(names, "footprint_wkt", "detections")})
 	case FormatGeoJSON:
-		_, err := io.WriteString(output, `{"type":"FeatureCollection","features":[`)
-		return &geoJSONWriter{output: output}, err
+		return newGeoJSONWriter(output)
 	}
 	return nil, fmt.Errorf("unknown table format %q: expected %s or %s", format, FormatCSV, FormatGeoJSON)
 }
+
+// fieldNames has the columns in order. New ones go last, so that programs can rely on the indexes.
+const fieldNames = "file verdict detection_count max_confidence latitude longitude position_source uncertainty_m width height frame_count warnings error " +
+	"job_id job_state max_probability captured_at camera_time output output_base64"
 
 // field is a column. Its value is a string, a float64, an int, or nil if it does not apply.
 type field struct {
@@ -66,6 +74,12 @@ func (r Row) listFields() []field {
 	values := map[string]any{"file": r.File, "verdict": "not_scanned", "error": r.Error, "job_id": r.JobID, "job_state": r.JobState}
 	if r.SkipReason != "" {
 		values["verdict"], values["error"] = "skipped", r.SkipReason
+	}
+	if r.Output != nil {
+		values["verdict"], values["output"] = "custom_output", string(r.Output)
+		if !utf8.Valid(r.Output) || slices.Contains(r.Output, 0) {
+			values["output"], values["output_base64"] = nil, base64.StdEncoding.EncodeToString(r.Output)
+		}
 	}
 	if result := r.Result; result != nil {
 		values["verdict"], values["warnings"] = string(result.Verdict), strings.Join(result.Warnings, " | ")
@@ -91,7 +105,7 @@ func (r Row) listFields() []field {
 		}
 	}
 	var fields []field
-	for name := range strings.FieldsSeq("file verdict detection_count max_confidence latitude longitude position_source uncertainty_m width height frame_count warnings error job_id job_state max_probability captured_at camera_time") {
+	for name := range strings.FieldsSeq(fieldNames) {
 		if values[name] == "" {
 			values[name] = nil
 		}
@@ -105,6 +119,42 @@ func (r Row) getDetections() []thermal.Detection {
 		return nil
 	}
 	return r.Result.Detections
+}
+
+func (r Row) getFootprints() []executor.Footprint {
+	if r.Result == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.Result.Footprints), func(footprint executor.Footprint) bool { return len(footprint.Outline) < 3 })
+}
+
+// listVertices returns the closed ring of a footprint, longitude first.
+func listVertices(footprint executor.Footprint) (ring [][2]float64) {
+	for _, vertex := range footprint.Outline {
+		ring = append(ring, [2]float64{vertex.Longitude, vertex.Latitude})
+	}
+	return append(ring, ring[0])
+}
+
+// formatFootprints returns the well-known text of as many footprints as fit into a cell.
+func formatFootprints(footprints []executor.Footprint) string {
+	var polygons []string
+	totalBytes := 0
+	for _, footprint := range footprints {
+		var vertices []string
+		for _, vertex := range listVertices(footprint) {
+			vertices = append(vertices, fmt.Sprintf("%.6f %.6f", vertex[0], vertex[1]))
+		}
+		polygon := "POLYGON((" + strings.Join(vertices, ",") + "))"
+		totalBytes += len(polygon) + 1
+		if totalBytes <= maxCellBytes {
+			polygons = append(polygons, polygon)
+		}
+	}
+	if len(polygons) > 1 { // the parts of a MULTIPOLYGON may not overlap
+		return "GEOMETRYCOLLECTION(" + strings.Join(polygons, ",") + ")"
+	}
+	return strings.Join(polygons, "")
 }
 
 func (r Row) listGroundPositions() (positions []*thermal.GroundPosition) {
@@ -150,44 +200,10 @@ func (w csvWriter) WriteRow(row Row) error {
 			return err
 		}
 	}
-	return w.WriteAll([][]string{append(cells, string(encoded))})
+	return w.WriteAll([][]string{append(cells, formatFootprints(row.getFootprints()), string(encoded))})
 }
 
 func (w csvWriter) Close() error {
 	w.Flush()
 	return w.Error()
-}
-
-// geoJSONWriter writes RFC 7946. A feature lies at the image's located detections, or else at its camera, or nowhere.
-type geoJSONWriter struct {
-	output    io.Writer
-	separator string
-}
-
-func (w *geoJSONWriter) WriteRow(row Row) error {
-	properties := map[string]any{"detections": row.getDetections()}
-	for _, field := range row.listFields() {
-		properties[field.name] = field.value
-	}
-	var geometry map[string]any
-	if located := row.listGroundPositions(); len(located) > 1 {
-		var coordinates [][2]float64
-		for _, position := range located {
-			coordinates = append(coordinates, [2]float64{position.Longitude, position.Latitude})
-		}
-		geometry = map[string]any{"type": "MultiPoint", "coordinates": coordinates}
-	} else if properties["latitude"] != nil {
-		geometry = map[string]any{"type": "Point", "coordinates": []any{properties["longitude"], properties["latitude"]}}
-	}
-	feature, err := json.Marshal(map[string]any{"type": "Feature", "geometry": geometry, "properties": properties})
-	if err == nil {
-		_, err = fmt.Fprintf(w.output, "%s\n%s", w.separator, feature)
-		w.separator = ","
-	}
-	return err
-}
-
-func (w *geoJSONWriter) Close() error {
-	_, err := io.WriteString(w.output, "\n]}\n")
-	return err
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
-	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
@@ -23,8 +22,6 @@ const (
 	PollInterval = 100 * time.Millisecond
 	// listingFactor times the duration of a listing passes until the next, which bounds the cost of a large directory.
 	listingFactor = 10
-	// abandonedTimeout is how long a file that does not decode may wait for its rest. Its job then names the fault.
-	abandonedTimeout = time.Minute
 )
 
 // Directory submits each image that is or appears below Path once, the newest first. It never changes a file.
@@ -112,21 +109,12 @@ func (d *Directory) submitFile(ctx context.Context, file *watchedFile) error {
 	if err != nil {
 		d.Logger.Warn("camera file cannot be read", "file", file.path, "error", err.Error())
 	}
-	if err != nil || file.retryAt.IsZero() && !isDecodable(ctx, content) {
-		file.retryAt, file.isDone = time.Now().Add(abandonedTimeout), errors.Is(err, input.ErrTooLarge)
+	if err != nil || file.retryAt.IsZero() && !batch.IsDecodable(ctx, content) {
+		file.retryAt, file.isDone = time.Now().Add(batch.IncompleteTimeout), errors.Is(err, input.ErrTooLarge)
 		return nil
 	}
 	name, _ := filepath.Rel(d.Path, file.path) // the file is below the directory
 	err = d.Submit(ctx, Image{Name: name, File: content, WrittenAt: file.modifiedAt})
 	file.isDone = err == nil
 	return err
-}
-
-func isDecodable(ctx context.Context, content []byte) (isDecodable bool) {
-	defer func() { isDecodable = recover() == nil && isDecodable }() // no file may end the drone's process
-	file, err := thermal.Open(content)
-	if err == nil {
-		_, err = file.Pages[len(file.Pages)-1].Decode(ctx)
-	}
-	return err == nil
 }

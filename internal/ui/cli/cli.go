@@ -1,4 +1,4 @@
-// Package cli implements the commands that talk to a handheld's HTTP API: submit, send, inbox, status and phone.
+// Package cli implements the commands that talk to a handheld's HTTP API, such as submit and send.
 // It also defines the exit codes and usage errors of all commands.
 package cli
 
@@ -16,7 +16,7 @@ import (
 
 // NewCommands returns the client commands.
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newSubmitCommand(), newWithdrawCommand(), newSendCommand(), newInboxCommand(), newStatusCommand(), newPhoneCommand(), newPublishCommand()}
+	return []*cobra.Command{newSubmitCommand(), newWithdrawCommand(), newSendCommand(), newResendCommand(), newInboxCommand(), newStatusCommand(), newPhoneCommand(), newPublishCommand()}
 }
 
 // commonOptions holds the flags of every client command.

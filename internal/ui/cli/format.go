@@ -111,6 +111,9 @@ func formatMessage(sent client.Message) string {
 		}
 		lines = append(lines, line)
 	}
+	if len(sent.Revoked) > 0 {
+		lines = append(lines, "Revoked before receiving it: "+joinCallsigns(sent.Revoked)+". `swarmnet resend` sends it to the replacement.")
+	}
 	destination := "#" + sent.Channel
 	if sent.Channel == "" {
 		destination = joinCallsigns(sent.Recipients)

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 )
@@ -55,16 +57,39 @@ func (o *batchOutput) writeResult(result submitResult) error {
 	if o.table == nil {
 		return printResult(o.options, o.command.OutOrStdout(), result, formatSubmitResult)
 	}
+	return o.table.WriteRow(newRow(result))
+}
+
+func newRow(result submitResult) batch.Row {
 	row := batch.Row{File: result.File, Error: result.Error}
-	if result.Job != nil {
-		row.JobID, row.JobState = result.ID, string(result.State)
-		if scan, err := executor.ParseResult(result.Kind, result.Result); err == nil {
-			row.Result = &scan
-		} else {
-			row.Error = cmp.Or(row.Error, result.Explanation)
-		}
+	if result.Job == nil {
+		return row
+	}
+	row.JobID, row.JobState = result.ID, string(result.State)
+	switch scan, err := executor.ParseResult(result.Kind, result.Result); {
+	case err == nil:
+		row.Result = &scan
+	case result.State != client.JobSucceeded:
+		row.Error = cmp.Or(row.Error, result.Explanation)
+	}
+	if result.State == client.JobSucceeded && !slices.Contains(executor.GetBuiltInKinds(), result.Kind) {
+		row.Output = append(append([]byte{}, result.Result...), result.Output...)
+	}
+	return row
+}
+
+// restoreRow repeats a row of an earlier run in a table, so that the table is whole after a restart.
+func (o *batchOutput) restoreRow(row batch.Row) error {
+	if o.table == nil {
+		return nil
 	}
 	return o.table.WriteRow(row)
+}
+
+func (o *batchOutput) printNotice(text string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.command.PrintErrln(escapeText(text))
 }
 
 // writeSkipped lists an entry of a directory that is not submitted. One that cannot be read is an error.

@@ -75,7 +75,7 @@ Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no
 	flags.BoolVar(&options.isDetached, "no-wait", false, "print the job IDs once the handheld has recorded the jobs")
 	flags.IntVar(&options.parallelCount, "parallel", 4, "number of jobs in progress at one time")
 	flags.IntVar(&options.retryCount, "retries", 0, fmt.Sprintf("how often to resubmit a refused job after its retry hint (default 0 for one file, %d for several)", batchRetryCount))
-	flags.StringVar(&options.format, "format", formatText, "output: text, json (one object per line), csv or geojson, with one entry per file")
+	flags.StringVar(&options.format, "format", formatText, "output: text, json (one object per line), csv (one row per file) or geojson")
 	registerCompletion(command, "format", cobra.FixedCompletions(outputFormats, cobra.ShellCompDirectiveNoFileComp))
 	registerCompletion(command, "kind", cobra.FixedCompletions([]string{executor.KindPerson, executor.KindHotspot}, cobra.ShellCompDirectiveNoFileComp))
 	return command
@@ -165,12 +165,7 @@ func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Han
 			break
 		}
 		group.Go(func() error {
-			result := o.submitFile(ctx, command, handheld, path, func(client.JobRequest) string {
-				if o.request.IdempotencyKey == "" {
-					return ""
-				}
-				return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", o.request.IdempotencyKey, path)))
-			})
+			result := o.submitFile(ctx, command, handheld, path)
 			err := output.writeResult(result)
 			if err == nil && result.err != nil && GetExitCode(result.err) == ExitUnreachable {
 				return result.err
@@ -181,17 +176,28 @@ func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Han
 	return errors.Join(group.Wait(), command.Context().Err())
 }
 
-// submitFile runs the job of one file, with retries. getKey returns the idempotency key of its first request.
-func (o *submitOptions) submitFile(ctx context.Context, command *cobra.Command, handheld *client.Handheld, path string, getKey func(client.JobRequest) string) submitResult {
+func (o *submitOptions) submitFile(ctx context.Context, command *cobra.Command, handheld *client.Handheld, path string) submitResult {
+	content, err := readInput(command, path, job.MaxInputBytes)
+	if err != nil {
+		return submitResult{File: path, Error: err.Error(), err: err}
+	}
+	key := ""
+	if o.request.IdempotencyKey != "" {
+		key = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", o.request.IdempotencyKey, path)))
+	}
+	return o.submitContent(ctx, handheld, path, content, key)
+}
+
+// submitContent runs the job of one file, with retries. key is the idempotency key of its first request.
+func (o *submitOptions) submitContent(ctx context.Context, handheld *client.Handheld, path string, content []byte, key string) submitResult {
 	request, result := o.request, submitResult{File: path}
 	request.Name = filepath.Base(path)
 	request.Name = strings.ToValidUTF8(request.Name[:min(len(request.Name), service.MaxNameBytes)], "")
-	request.Input, result.err = readInput(command, path, job.MaxInputBytes)
+	request.Input, request.IdempotencyKey = content, key
 	submit := handheld.RunJob
 	if o.isDetached {
 		submit = handheld.SubmitJob
 	}
-	request.IdempotencyKey = getKey(request)
 	for attempt := 0; result.err == nil; attempt++ {
 		submitted, err := submit(ctx, request)
 		result.Job, result.err = nil, err

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,9 +16,11 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
-// watchInterval is the time between two listings of a watched directory. A file counts as written once
+// watchInterval is the time between two listings of a watched directory. A file is read once
 // two listings in a row find it unchanged. Polling also works on network and camera file systems, which
 // send no notifications.
 const watchInterval = time.Second
@@ -26,7 +28,7 @@ const watchInterval = time.Second
 // fileVersion identifies the contents of a file without reading it.
 type fileVersion string
 
-// watcher submits each file of a directory once. The handheld recognizes a repeated file by its
+// watcher submits each content in a directory once, under whichever name. The handheld recognizes it by its
 // idempotency key, so the journal only saves reading and printing it again.
 type watcher struct {
 	*submitOptions
@@ -39,6 +41,10 @@ type watcher struct {
 	journal   *os.File
 	isClaimed map[fileVersion]bool // finished or in progress
 	lastErr   string
+	// isFinished maps the SHA-256 of a content to true, or to false while its job is in progress.
+	isFinished map[string]bool
+	// incompleteSince holds when each file was first found to be incomplete.
+	incompleteSince map[fileVersion]time.Time
 }
 
 func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.Handheld, output *batchOutput) error {
@@ -46,6 +52,7 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 		return fmt.Errorf("%w: --watch is %q, expected an existing directory", errInput, o.watchedDirectory)
 	}
 	w := &watcher{submitOptions: o, command: command, handheld: handheld, directory: o.watchedDirectory, output: output, isClaimed: map[fileVersion]bool{}}
+	w.isFinished, w.incompleteSince = map[string]bool{}, map[fileVersion]time.Time{}
 	if err := w.openJournal(); err != nil {
 		return fmt.Errorf("open the journal of --watch: %w", err)
 	}
@@ -63,45 +70,6 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 	return group.Wait()
 }
 
-// openJournal reads and opens the list of finished files. It lies beside the profile, because a camera's
-// card may be read-only, and belongs to one directory, handheld and job kind.
-func (w *watcher) openJournal() error {
-	status, statusErr := w.handheld.GetStatus(w.command.Context())
-	directory, directoryErr := filepath.Abs(w.directory)
-	profilePath, profileErr := client.GetProfilePath()
-	if err := errors.Join(statusErr, directoryErr, profileErr, os.MkdirAll(filepath.Dir(profilePath), 0o700)); err != nil {
-		return err
-	}
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", directory, status.Address, w.request.Kind, w.request.IdempotencyKey))
-	path := filepath.Join(filepath.Dir(profilePath), fmt.Sprintf("watch-%x.txt", name[:16]))
-	content, _ := os.ReadFile(path) // there is none at the first start
-	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
-	if w.isKnownToHandheld(lines) {
-		for _, line := range lines {
-			_, version, _ := strings.Cut(line, " ")
-			w.isClaimed[fileVersion(version)] = true
-		}
-	} else if err := os.WriteFile(path, nil, 0o600); err != nil {
-		return err
-	}
-	var err error
-	w.journal, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	return err
-}
-
-// isKnownToHandheld reports whether the handheld has the journal's first job. One that lacks it belongs
-// to another mission or has lost its disk, and has none of the outcomes.
-func (w *watcher) isKnownToHandheld(lines []string) bool {
-	for _, line := range lines {
-		if id, _, _ := strings.Cut(line, " "); strings.HasPrefix(id, "j-") {
-			_, err := w.handheld.GetJob(w.command.Context(), id)
-			problem, isProblem := errors.AsType[*client.Problem](err)
-			return !isProblem || problem.Code != "not_found"
-		}
-	}
-	return true
-}
-
 // submitWritten starts a job for each new file that is as the previous listing found it, and returns this listing.
 func (w *watcher) submitWritten(ctx context.Context, group *errgroup.Group, previous map[string]fileVersion) map[string]fileVersion {
 	paths, skipped, _ := batch.ListFiles([]string{w.directory}) // the camera may have written nothing yet
@@ -112,17 +80,23 @@ func (w *watcher) submitWritten(ctx context.Context, group *errgroup.Group, prev
 	}
 	current := map[string]fileVersion{}
 	for _, path := range paths {
-		info, err := os.Stat(path)
-		if err != nil || info.Size() == 0 || info.IsDir() {
-			continue
-		}
-		name, _ := filepath.Rel(w.directory, path) // path is below the directory
-		version := fileVersion(fmt.Sprintf("%q %d %d", name, info.Size(), info.ModTime().UnixNano()))
-		if current[path] = version; previous[path] == version && ctx.Err() == nil && w.setClaimed(version, true) {
-			group.Go(func() error { return w.submitVersion(ctx, path, name, version) })
+		version := w.readVersion(path)
+		current[path] = version
+		if version != "" && previous[path] == version && ctx.Err() == nil && w.setClaimed(version, true) {
+			group.Go(func() error { return w.submitVersion(ctx, path, version) })
 		}
 	}
 	return current
+}
+
+// readVersion returns "" for a file that is missing or empty.
+func (w *watcher) readVersion(path string) fileVersion {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == 0 || info.IsDir() {
+		return ""
+	}
+	name, _ := filepath.Rel(w.directory, path) // path is below the directory
+	return fileVersion(fmt.Sprintf("%q %d %d", name, info.Size(), info.ModTime().UnixNano()))
 }
 
 // setClaimed reports whether it changed the state of version.
@@ -144,19 +118,74 @@ func (w *watcher) warnOnce(err error) {
 	}
 }
 
-func (w *watcher) submitVersion(ctx context.Context, path, name string, version fileVersion) error {
-	result := w.submitFile(ctx, w.command, w.handheld, path, func(request client.JobRequest) string {
-		options := fmt.Sprintf("%q %q %q %v %v", w.request.IdempotencyKey, name, request.Kind, request.Deadline, request.Urgent)
-		return fmt.Sprintf("watch/%x/%x", sha256.Sum256([]byte(options)), sha256.Sum256(request.Input))
-	})
+// shouldAwaitRest reports whether an incomplete file may wait longer for its writer.
+func (w *watcher) shouldAwaitRest(path string, version fileVersion) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.incompleteSince[version].IsZero() {
+		w.incompleteSince[version] = time.Now()
+		w.output.printNotice(fmt.Sprintf("%s: incomplete or still being written; waiting up to %v for its rest", path, batch.IncompleteTimeout))
+	}
+	return time.Since(w.incompleteSince[version]) < batch.IncompleteTimeout
+}
+
+// claimContent reserves digest for the caller if it is new.
+func (w *watcher) claimContent(digest string) (isNew, isFinished bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isFinished, isKnown := w.isFinished[digest]
+	w.isFinished[digest] = isFinished
+	return !isKnown, isFinished
+}
+
+func (w *watcher) releaseContent(digest string, isFinished bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	delete(w.isFinished, digest)
+	if isFinished {
+		w.isFinished[digest] = true
+	}
+}
+
+// submitVersion finishes a claimed file, or releases it for the next listing.
+func (w *watcher) submitVersion(ctx context.Context, path string, version fileVersion) error {
+	isComplete := !batch.IsOpenForWriting(path)
+	content, err := readInput(w.command, path, job.MaxInputBytes)
+	if err != nil {
+		return w.recordResult(ctx, submitResult{File: path, Error: err.Error(), err: err}, journalEntry{version: version})
+	}
+	if slices.Contains(executor.GetBuiltInKinds(), w.request.Kind) {
+		isComplete = isComplete && batch.IsDecodable(ctx, content)
+	}
+	if w.readVersion(path) != version || !isComplete && w.shouldAwaitRest(path, version) {
+		w.setClaimed(version, false)
+		return nil
+	}
+	entry := journalEntry{version: version, Digest: fmt.Sprintf("%x", sha256.Sum256(content))}
+	isNew, isFinished := w.claimContent(entry.Digest)
+	if isFinished {
+		w.output.printNotice(path + ": already scanned, under this or another name")
+		return w.appendToJournal(entry)
+	}
+	if !isNew {
+		w.setClaimed(version, false)
+		return nil
+	}
+	options := sha256.Sum256(fmt.Appendf(nil, "%q %q %v %v %v", w.request.IdempotencyKey, w.request.Kind, w.request.Deadline, w.request.Urgent, w.request.NoReport))
+	return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, fmt.Sprintf("watch/%x/%s", options, entry.Digest)), entry)
+}
+
+func (w *watcher) recordResult(ctx context.Context, result submitResult, entry journalEntry) error {
 	problem, isProblem := errors.AsType[*client.Problem](result.err)
 	_, isUnreadable := errors.AsType[*os.PathError](result.err)
+	isTransient := isProblem && problem.RetryAfter > 0 || isUnreadable || errors.Is(result.err, client.ErrUnreachable)
 	switch {
 	case ctx.Err() != nil:
 		return nil
-	case isProblem && problem.RetryAfter > 0, isUnreadable, errors.Is(result.err, client.ErrUnreachable):
+	case isTransient:
 		w.warnOnce(result.err)
-		w.setClaimed(version, false)
+		w.releaseContent(entry.Digest, false)
+		w.setClaimed(entry.version, false)
 		return nil
 	case result.err != nil && GetExitCode(result.err) != ExitUsage:
 		return result.err
@@ -164,10 +193,8 @@ func (w *watcher) submitVersion(ctx context.Context, path, name string, version 
 	if err := w.output.writeResult(result); err != nil {
 		return err
 	}
-	id := "-"
-	if result.Job != nil {
-		id = result.ID
-	}
-	_, err := fmt.Fprintf(w.journal, "%s %s\n", id, version)
-	return err
+	row := newRow(result)
+	entry.jobID, entry.Row = row.JobID, &row
+	defer w.releaseContent(entry.Digest, true) // the entry of a copy must follow this one
+	return w.appendToJournal(entry)
 }

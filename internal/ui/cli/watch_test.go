@@ -89,9 +89,8 @@ func TestTableHasARowForEveryFile(t *testing.T) {
 		verdicts[filepath.Base(record[0])] = record[1]
 	}
 	require.Equal(t, map[string]string{"a.RJPG": "people_found", "b.jpg": "nobody_found", "c.jpg": "not_scanned", "d.txt": "skipped"}, verdicts)
-	var collection struct{ Features []any }
-	require.NoError(t, json.Unmarshal([]byte(runCommand(t, cli.ExitFailed, "submit", "--allow-late", "--format=geojson", card)), &collection))
-	require.Len(t, collection.Features, 4)
+	featureCounts := countFeatures([]byte(runCommand(t, cli.ExitFailed, "submit", "--allow-late", "--format=geojson", card)))
+	require.Equal(t, map[string]int{"file": 4, "person": 1}, featureCounts)
 	runCommand(t, cli.ExitUsage, "submit", "--format=xml", card)
 	runCommand(t, cli.ExitUsage, "submit", t.TempDir())
 }

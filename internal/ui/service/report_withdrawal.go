@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -88,7 +89,14 @@ func (h *Handheld) sendWithdrawal(current Job, done func(error)) {
 		return
 	}
 	withdrawal := client.SurvivorReport{JobID: id, IsWithdrawn: true, Kind: current.Kind, ImageName: current.Name, SubmittedBy: current.Phone, Batch: current.Batch}
-	status, err := h.StartMessage(h.newReportRequest(withdrawalKeyPrefix+id, encodeRecord(withdrawal)))
+	request := h.newReportRequest(withdrawalKeyPrefix+id, encodeRecord(withdrawal))
+	report, _ := h.member.Messages.GetByKey(reportKeyPrefix + id)
+	for _, recipient := range report.Recipients { // the team may have changed since
+		if !slices.Contains(request.Recipients, recipient) && !h.GetRoster().GetContact(recipient).IsRevoked {
+			request.Recipients = append(request.Recipients, recipient)
+		}
+	}
+	status, err := h.StartMessage(request)
 	if err == nil {
 		h.setDueFlag(current.IdempotencyKey, false)
 	}

@@ -229,6 +229,11 @@ func (s *Swarm) Enroll(device identity.Device) {
 	s.applyBulletin(bulletin)
 }
 
+// ChangeTeam makes every node move the handheld with callsign to team. It may be called once for a handheld.
+func (s *Swarm) ChangeTeam(callsign, team string) {
+	s.applyBulletin(s.authority.ChangeTeam(s.GetHandheld(callsign).GetContact().ID, 1, team))
+}
+
 func (s *Swarm) applyBulletin(bulletin []byte) {
 	var err error
 	s.CallOnLoop(func() {

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/batch"
+)
+
+// journalEntry is a finished file of a watched directory. Its line is "JOB VERSION", a tab and the JSON.
+type journalEntry struct {
+	jobID   string // "-" for none
+	version fileVersion
+	Digest  string     `json:"sha256"`
+	Row     *batch.Row `json:"row"` // nil for a copy of an earlier file
+}
+
+// openJournal restores the finished files and their rows. The journal lies beside the profile, because a
+// camera's card may be read-only, and belongs to one directory, handheld and job kind.
+func (w *watcher) openJournal() (err error) {
+	status, statusErr := w.handheld.GetStatus(w.command.Context())
+	directory, directoryErr := filepath.Abs(w.directory)
+	profilePath, profileErr := client.GetProfilePath()
+	if err := errors.Join(statusErr, directoryErr, profileErr, os.MkdirAll(filepath.Dir(profilePath), 0o700)); err != nil {
+		return err
+	}
+	name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", directory, status.Address, w.request.Kind, w.request.IdempotencyKey))
+	path := filepath.Join(filepath.Dir(profilePath), fmt.Sprintf("watch-%x.txt", name[:16]))
+	content, _ := os.ReadFile(path) // there is none at the first start
+	entries, intactBytes := parseJournal(string(content))
+	if !w.isKnownToHandheld(entries) {
+		entries, intactBytes = nil, 0
+	}
+	for _, entry := range entries {
+		w.isClaimed[entry.version], w.isFinished[entry.Digest] = true, true
+		if entry.Row != nil {
+			err = cmp.Or(err, w.output.restoreRow(*entry.Row))
+		}
+	}
+	if err == nil {
+		w.journal, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return w.journal.Truncate(intactBytes)
+}
+
+// parseJournal returns the entries before the first damaged line. Lines of earlier releases have no JSON.
+func parseJournal(text string) (entries []journalEntry, intactBytes int64) {
+	for line := range strings.Lines(text) {
+		header, encoded, hasJSON := strings.Cut(strings.TrimSpace(line), "\t")
+		jobID, version, _ := strings.Cut(header, " ")
+		entry := journalEntry{jobID: jobID, version: fileVersion(version)}
+		if !strings.HasSuffix(line, "\n") || hasJSON && json.Unmarshal([]byte(encoded), &entry) != nil {
+			break
+		}
+		entries, intactBytes = append(entries, entry), intactBytes+int64(len(line))
+	}
+	return entries, intactBytes
+}
+
+// isKnownToHandheld reports whether the handheld has the journal's first job. One that lacks it belongs
+// to another mission or has lost its disk, and has none of the outcomes.
+func (w *watcher) isKnownToHandheld(entries []journalEntry) bool {
+	index := slices.IndexFunc(entries, func(entry journalEntry) bool { return strings.HasPrefix(entry.jobID, "j-") })
+	if index < 0 {
+		return true
+	}
+	_, err := w.handheld.GetJob(w.command.Context(), entries[index].jobID)
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	return !isProblem || problem.Code != "not_found"
+}
+
+func (w *watcher) appendToJournal(entry journalEntry) error {
+	encoded, err := json.Marshal(entry)
+	if err == nil {
+		_, err = fmt.Fprintf(w.journal, "%s %s\t%s\n", cmp.Or(entry.jobID, "-"), entry.version, encoded)
+	}
+	return err
+}
