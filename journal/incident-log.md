@@ -33,6 +33,8 @@ and was never written. The number also made a repeated request differ from its f
 
 ## Storage
 
+[open-state.md](open-state.md) replaced the design of this section.
+
 Records are archived under their revision, so key order is the order of change and a page is a range read off the event loop. One
 transaction is in flight, with the inbox cursor in it. With several in flight, a refused write followed by an accepted one would skip a
 mayday for good. The first version synced once for each batch of plain chat that arrived during a write; it now skips those.
