@@ -74,9 +74,9 @@ test("scans an image and enlarges the person", OPTIONS, async () => {
 });
 
 test("sends a text and a photo", OPTIONS, async () => {
-  await openPage("/?as=h3");
+  await openPage("/?as=h13"); // outside the team of h2, whose finding raises a banner that moves the list
   await clickButton("Chat");
-  await clickButton("h4");
+  await clickButton("h14");
   await (await findVisible("textarea")).sendKeys("From WebKit");
   await clickButton("Send");
   await expectText("#message-list", /From WebKit\s+Delivered/);

@@ -93,3 +93,15 @@ func TestPrivateMessageIsVisibleOnlyToItsAddressee(t *testing.T) {
 	require.Empty(t, p.getAlerts("Ben").Maydays)
 	require.Len(t, p.getAlerts("Ana").Maydays, 1)
 }
+
+func TestClosureReachesTheTeamThatTheSenderHasLeft(t *testing.T) {
+	p := newCommandPost(t, false)
+	id := p.receive(1, client.ContentTypeSurvivor, newFinding("j", "", 0, 0.9))
+	p.deleteInbox()
+	p.stop()
+	p.roster.Contacts[1].Team = "south"
+	p.roster = service.NewRoster(testOrigin, p.roster.Contacts)
+	p.start(false)
+	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	require.Len(t, p.listSent()[0].Recipients, rescuerCount)
+}

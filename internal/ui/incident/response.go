@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
@@ -158,19 +157,20 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	roster, first := l.handheld.GetRoster(), records[0]
 	request := message.Request{Content: message.Content{ContentType: client.ContentTypeResponse}, IdempotencyKey: idempotencyKey}
 	request.Urgent = first.Kind != KindSurvivor || first.Assignee != "" || response.Assignee != "" || response.Text != ""
-	senders, recipients := map[mesh.NodeID]bool{}, []mesh.NodeID{l.handheld.GetContact().ID}
+	senders, recipients := map[Sender]bool{}, []mesh.NodeID{l.handheld.GetContact().ID}
 	for _, record := range records {
-		response.MessageIDs, senders[record.SenderID] = append(response.MessageIDs, record.MessageIDs...), true
+		response.MessageIDs, senders[record.Sender] = append(response.MessageIDs, record.MessageIDs...), true
 		for _, seen := range record.Sightings {
-			senders[seen.SenderID] = true
+			senders[seen.Sender] = true
 		}
 		for _, taken := range append(slices.Clip(record.Actions), Action{AssigneeAddress: response.AssigneeAddress}) {
 			assigned, _ := resolveAssignee(roster, taken.AssigneeAddress) // a revoked assignee needs no notice
 			recipients = append(recipients, assigned.handhelds...)
 		}
 	}
-	for id := range maps.Keys(senders) {
-		recipients = append(recipients, roster.GetAudience(id)...)
+	for sender := range senders {
+		formerTeam, _ := resolveAssignee(roster, client.AddressTeamPrefix+sender.Team) // the sender may have changed teams, or have none
+		recipients = slices.Concat(recipients, roster.GetAudience(sender.SenderID), formerTeam.handhelds)
 	}
 	slices.Sort(recipients)
 	request.Recipients = slices.DeleteFunc(slices.Compact(recipients), func(id mesh.NodeID) bool { return roster.GetContact(id).IsRevoked })
