@@ -26,7 +26,7 @@ const (
 )
 
 // transferClass is that of the attachments that nobody waits for.
-const transferClass = mesh.ClassMessage
+const transferClass = mesh.ClassBackground
 
 // sharingDelay is how long a record that nobody waits for may wait to share a datagram.
 const sharingDelay = 200 * time.Millisecond
