@@ -11,19 +11,21 @@ import torch
 import torch.nn.functional as F
 from torch import Tensor
 
-from bodies import Sprites, render_sprites
+from bodies import Sprites, join_sprites, reduce_sprites, render_sprites
 from dataset import SCENE_HEIGHT, SCENE_WIDTH, Scenes, create_terrain, join_scenes, select_largest_boxes, zoom_out
 from layers import MAX_ACTIVATION
 from overlays import render_overlay
 from sampling import blur_images, create_grid, draw_boolean, draw_log_uniform, draw_uniform
 
+MAX_OCCLUDED_COUNT = 12  # people per crop
 REVISITED_FRACTION = 0.25  # of the crops, which return to an earlier false alarm
 MIN_ALARM_WEIGHT = 1e-9
+MAX_ALARM_CONFIDENCE = 0.5  # caps the weight of a false alarm, because the most confident ones are people without a label
 
 # The side of a sprite, the least length of its body, the fraction of the crops that get such sprites,
 # and the fraction of the tiles that they fill there. The larger bodies belong to coarser pyramid levels,
 # and teach the network not to report their heads and limbs.
-SPRITE_LAYERS = ((256, 100, 0.02, 1.0), (128, 50, 0.04, 0.5), (64, 15, 0.3, 0.3))
+SPRITE_LAYERS = ((256, 100, 0.02, 1.0), (128, 50, 0.04, 0.5), (64, 13, 0.3, 0.25))
 
 
 def render_overlays(count: int, side: int) -> Tensor:
@@ -47,27 +49,32 @@ class BatchSampler:
 
     def regenerate(self) -> None:
         """Replaces the synthetic scenes and sprites, so that the network cannot memorize them."""
-        count = 4 * self.batch_size
+        count = max(4 * self.batch_size, 96)
         half = zoom_out(self.labelled, count)
-        quarter = zoom_out(half, count)
+        quarter, terrain = zoom_out(half, count), create_terrain(count)
         weighted_groups = [
-            (self.labelled, 0.73),
-            (half, 0.08),
-            (quarter, 0.04),
+            (self.labelled, 0.68),
+            (half, 0.11),
+            (quarter, 0.06),
             (zoom_out(quarter, count), 0.02),
             (self.backgrounds, 0.05),
             (zoom_out(self.backgrounds, self.batch_size), 0.01),
-            (create_terrain(count), 0.07),
+            (terrain, 0.07),
         ]
         self.scenes = join_scenes([group for group, _ in weighted_groups])
         self.scene_weights = torch.cat([torch.full((len(group.images),), weight / len(group.images)) for group, weight in weighted_groups])
+        full_size = (self.labelled, self.backgrounds, terrain)
+        self.is_zoomed_out = torch.cat([torch.full((len(group.images),), all(group is not other for other in full_size)) for group, _ in weighted_groups])
         self.sprites = [render_sprites(self.batch_size * 2**19 // side**2, side, min_length) for side, min_length, _, _ in SPRITE_LAYERS]
+        reduced = [reduce_sprites(sprites, SPRITE_LAYERS[-1][0]) for sprites in self.sprites[:-1]]
+        self.sprites[-1] = join_sprites([self.sprites[-1], *reduced, *reduced])
 
     def draw_batch(self) -> tuple[Tensor, Tensor]:
         """Returns crops (crop, 1, side, side) of integers up to MAX_ACTIVATION, and their unclipped boxes."""
         crops, boxes, is_inside = self.draw_crops()
-        occluded = torch.randperm(self.batch_size)[: math.ceil(self.batch_size / 6)]
-        crops[occluded] = occlude_people(crops[occluded], boxes[occluded], self.grid)
+        occluded = torch.randperm(self.batch_size)[: math.ceil(self.batch_size / 8)]
+        boxes = select_visible_boxes(boxes, self.side, self.side // 3)
+        crops[occluded], boxes[occluded, :MAX_OCCLUDED_COUNT] = occlude_people(crops[occluded], boxes[occluded, :MAX_OCCLUDED_COUNT], self.grid)
         all_boxes = [boxes]
         for sprites, (_, _, crop_fraction, tile_fraction) in zip(self.sprites, SPRITE_LAYERS):
             count = int(crop_fraction * self.batch_size + random.random())
@@ -77,17 +84,21 @@ class BatchSampler:
             crops[indices], is_painted, sprite_boxes = paste_sprites(crops[indices], sprites, tile_fraction)
             is_inside[indices] |= is_painted
             all_boxes.append(torch.zeros(self.batch_size, *sprite_boxes.shape[1:]).index_copy(0, indices, sprite_boxes))
-        crops, boxes = self.paste_overlays(distort_intensity(crops), select_visible_boxes(torch.cat(all_boxes, 1), self.side, self.side // 6))
-        crops = torch.where(draw_boolean(0.2, self.batch_size, 1, 1), 1 - crops, crops)  # black-hot
+        crops, boxes = self.paste_overlays(distort_intensity(crops), select_visible_boxes(torch.cat(all_boxes, 1), self.side, self.side // 3))
+        crops = torch.where(draw_boolean(0.18, self.batch_size, 1, 1), 1 - crops, crops)  # black-hot
         crops = crops * (is_inside | draw_boolean(0.5, self.batch_size, 1, 1))
         return (crops.clamp(0, 1) * MAX_ACTIVATION).round()[:, None], boxes
+
+    def get_coarse_mask(self) -> Tensor:
+        """Returns whether each crop of the last batch stands for a coarse pyramid level."""
+        return self.is_zoomed_out[self.scene_indices]
 
     def record_false_alarms(self, confidences: Tensor) -> None:
         """Takes the confidences (crop, row, column) of the last batch's cells, with zeros near people."""
         worst, cell_indices = confidences.flatten(1).max(1)
         step = self.side // confidences.shape[1]
         slots = slice(self.alarm_cursor, self.alarm_cursor + self.batch_size)
-        self.alarm_scene_indices[slots], self.alarm_weights[slots] = self.scene_indices, worst**4 + MIN_ALARM_WEIGHT
+        self.alarm_scene_indices[slots], self.alarm_weights[slots] = self.scene_indices, worst.clamp(max=MAX_ALARM_CONFIDENCE) ** 4 + MIN_ALARM_WEIGHT
         self.alarm_positions[slots] = self.scene_positions[:, ::step, ::step].flatten(1, 2)[torch.arange(self.batch_size), cell_indices]
         self.alarm_cursor = slots.stop % len(self.alarm_weights)
 
@@ -100,7 +111,7 @@ class BatchSampler:
         revisited = slice(count - len(alarm_indices), None)
         indices[revisited] = self.alarm_scene_indices[alarm_indices]
         boxes = self.scenes.boxes[indices]
-        scale = torch.where(draw_boolean(0.25, count, 1), draw_log_uniform(0.6, 2.2, count, 1), draw_log_uniform(0.85, 1.18, count, 1))
+        scale = torch.where(draw_boolean(0.25, count, 1), draw_log_uniform(0.55, 2.2, count, 1), draw_log_uniform(0.85, 1.18, count, 1))
         scale = torch.where(draw_boolean(0.04, count, 1), draw_log_uniform(2.2, 8, count, 1), scale) * draw_log_uniform(0.92, 1.08, count, 2)
         center = self.draw_center(boxes, scale)
         center[revisited] = self.alarm_positions[alarm_indices] + draw_uniform(-0.3, 0.3, len(alarm_indices), 2) * self.side / scale[revisited]
@@ -156,19 +167,27 @@ def select_visible_boxes(boxes: Tensor, crop_side: int, count: int) -> Tensor:
     return select_largest_boxes(boxes * is_in_crop, count)
 
 
-def occlude_people(crops: Tensor, boxes: Tensor, grid: Tensor) -> Tensor:
-    """Replaces 25% to 55% of a box with displaced background, from a random direction and with probability 0.5. The boxes are unchanged."""
+def occlude_people(crops: Tensor, boxes: Tensor, grid: Tensor) -> tuple[Tensor, Tensor]:
+    """Hides 25% to 55% of every second person behind ground. Returns the crops and the boxes of what stays visible."""
     side = crops.shape[1]
-    boxes = select_visible_boxes(boxes, side, side // 16)
     shape = (*boxes.shape[:2], 1, 1)
     centers, radii = (boxes[..., :2] + boxes[..., 2:] - side) / 2, (boxes[..., 2:] - boxes[..., :2]) / 2
     x, y = ((grid[..., axis] - centers[..., axis, None, None]) / radii[..., axis, None, None].clamp(min=1e-3) for axis in range(2))
-    is_person = torch.maximum(x.abs(), y.abs()) < 1.2
-    angles = draw_uniform(-math.pi, math.pi, *shape)
-    is_occluded = is_person & (x * angles.cos() + y * angles.sin() > draw_uniform(-0.1, 0.5, *shape)) & draw_boolean(0.5, *shape)
-    background = torch.where(is_person.any(1), crops.flatten(1).median(1).values[:, None, None], crops)
-    displaced = background.roll((random.randint(-16, 16), random.choice((-16, 16))), (1, 2))
-    return torch.lerp(crops, displaced, blur_images(is_occluded.any(1).float()))
+    box_distances = torch.maximum(x.abs(), y.abs())
+    # The edge crosses the longer side of the box, at a slant.
+    is_tall = (radii[..., 1] > radii[..., 0]).view(shape)
+    signs, edges = torch.where(draw_boolean(0.5, *shape), 1, -1), draw_uniform(-0.1, 0.5, *shape)
+    is_selected = draw_boolean(0.5, *shape) & (radii.amax(-1) > 6).view(shape)
+    slanted = torch.where(is_tall, y, x) * signs + torch.where(is_tall, x, y) * 0.2 * torch.randn(shape)
+    is_occluded = (box_distances < 1.15) & (slanted > edges) & is_selected
+    is_around = (box_distances > 1.15) & (box_distances < 1.7)
+    ground = (crops[:, None] * is_around).sum((2, 3), keepdim=True) / is_around.sum((2, 3), keepdim=True).clamp(min=1)
+    opacity = is_occluded.any(1).float()
+    texture = (crops - blur_images(blur_images(crops))).roll((side // 3, side // 3), (1, 2)).clamp(-0.03, 0.03)
+    covered = torch.lerp(crops, (ground * is_occluded).amax(1) + texture * torch.rand(len(crops), 1, 1), opacity)
+    covered = torch.lerp(covered, blur_images(covered), (4 * blur_images(opacity)).clamp(max=1) * draw_uniform(-0.3, 1, len(crops), 1, 1).clamp(min=0))
+    is_moved = torch.cat([~is_tall & (signs < 0), is_tall & (signs < 0), ~is_tall & (signs > 0), is_tall & (signs > 0)], 2) & is_selected
+    return covered, torch.where(is_moved[..., 0], (centers + side / 2 + radii * (signs * edges)[..., 0]).repeat(1, 1, 2), boxes)
 
 
 def paste_sprites(crops: Tensor, sprites: Sprites, tile_fraction: float) -> tuple[Tensor, Tensor, Tensor]:
@@ -208,4 +227,4 @@ def distort_intensity(crops: Tensor) -> Tensor:
     crops = torch.lerp(crops, blur_images(blur_images(crops)), draw_strength(-1.2, 1, 0.25))
     crops = crops.clamp(0, 1) ** draw_log_uniform(0.8, 1.25, count, 1, 1)
     crops = (crops - 0.5) * draw_log_uniform(0.8, 1.25, count, 1, 1) + draw_uniform(0.42, 0.58, count, 1, 1)
-    return crops + torch.randn_like(crops) * draw_strength(0, 0.025, 0.25) + torch.randn(count, 1, crops.shape[2]) * draw_strength(0, 0.012, 0.08)
+    return crops + torch.randn_like(crops) * (draw_strength(0, 0.02, 0.2) + draw_strength(0, 0.008, 0.7)) + torch.randn(count, 1, crops.shape[2]) * draw_strength(0, 0.012, 0.08)

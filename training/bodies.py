@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 import torch
+import torch.nn.functional as F
 from torch import Tensor
 
 from sampling import blur_images, create_grid, draw_boolean, draw_log_uniform, draw_noise, draw_uniform
@@ -170,4 +171,14 @@ def render_sprites(count: int, side: int, min_length: float) -> Sprites:
     lengths = draw_log_uniform(min_length, max_length, body_count)
     bodies = render_bodies(side, lengths, posture_indices, draw_boolean(0.3, body_count) & (lengths > 15))
     objects = render_objects(side, draw_log_uniform(max(min_length, 18), max_length, count - body_count))
-    return Sprites(*(torch.cat(pair) for pair in zip(vars(bodies).values(), vars(objects).values())))
+    return join_sprites([bodies, objects])
+
+
+def join_sprites(groups: list[Sprites]) -> Sprites:
+    return Sprites(*(torch.cat(tensors) for tensors in zip(*(vars(group).values() for group in groups))))
+
+
+def reduce_sprites(sprites: Sprites, side: int) -> Sprites:
+    """Returns sprites as a coarser pyramid level shows them: sharper and thinner than those rendered at that side."""
+    factor = sprites.opacity.shape[1] // side
+    return Sprites(F.avg_pool2d(sprites.opacity, factor), F.avg_pool2d(sprites.heat, factor), sprites.boxes / factor)

@@ -1,5 +1,7 @@
 """The training loop that the person detector and the modality classifier share."""
 
+import os
+import random
 import time
 from collections.abc import Callable
 
@@ -8,10 +10,29 @@ from torch import Tensor, distributed, nn
 
 from layers import Convolution
 
+# Processes step independently and average their parameters at this interval, so that a slow one does not stall the rest.
+AVERAGING_INTERVAL_S = 2
 WARMUP_FRACTION = 0.02
 QUANTIZED_FRACTION = 0.06  # the end of the training, which runs with rounding and frozen normalization
 
 
+def initialize_process() -> tuple[int, int]:
+    """Selects the GPU if there is one. Returns this process's rank and the number of processes that torchrun started."""
+    if torch.cuda.is_available():
+        torch.set_default_device("cuda")
+        torch.backends.cudnn.benchmark = True
+    rank, process_count = int(os.environ.get("RANK", "0")), int(os.environ.get("WORLD_SIZE", "1"))
+    if process_count > 1:
+        distributed.init_process_group("gloo")
+    return rank, process_count
+
+
+def seed_generators(seed: int) -> None:
+    torch.manual_seed(seed)
+    random.seed(seed)
+
+
+@torch.no_grad()
 def average_over_processes(tensors: list[Tensor]) -> None:
     """Replaces each tensor with its mean over the processes of torchrun, if there are any."""
     if distributed.is_initialized():
@@ -41,9 +62,8 @@ def optimize_network(network: nn.Module, compute_batch_loss: Callable[[int], Ten
         loss = compute_batch_loss(step)
         loss.backward()
         if step == 0:
+            average_over_processes(list(network.parameters()))
             start_time = time.monotonic()  # the first step selects the GPU's kernels
-        elapsed_s = torch.tensor(time.monotonic() - start_time, device="cpu")
-        average_over_processes([elapsed_s, *(parameter.grad for parameter in network.parameters())])
         nn.utils.clip_grad_norm_(network.parameters(), 5)
         # Without batch statistics, the network tolerates only a lower learning rate.
         rate = learning_rate * min(progress / WARMUP_FRACTION, 1) * (1 - progress) * (0.3 if is_quantized else 1)
@@ -51,7 +71,10 @@ def optimize_network(network: nn.Module, compute_batch_loss: Callable[[int], Ten
             optimizer.param_groups[0]["lr"] = rate
             optimizer.step()
         step, total_loss = step + 1, total_loss + loss.detach()
-        progress = elapsed_s.item() / duration_s
+        if time.monotonic() - start_time > progress * duration_s + AVERAGING_INTERVAL_S:
+            elapsed_s = torch.tensor(time.monotonic() - start_time, device="cpu")
+            average_over_processes([elapsed_s, *network.parameters()])
+            progress = elapsed_s.item() / duration_s
         if step % 500 == 0:
             print(f"step {step}, {progress:.0%}: loss {total_loss.item() / 500:.4f}", flush=True)
             total_loss.zero_()

@@ -1,18 +1,16 @@
 """Trains the person detector. docs/detector.md describes the procedure."""
 
 import argparse
-import os
-import random
 from pathlib import Path
 
 import torch
-from torch import Tensor, distributed
+from torch import Tensor
 
 from augmentation import BatchSampler
 from dataset import load_scenes
 from layers import export_weights
-from model import Network, compute_loss
-from optimization import optimize_network
+from model import Network, compute_distillation_loss, compute_loss, load_network, save_network
+from optimization import initialize_process, optimize_network, seed_generators
 
 REGENERATION_STEP_COUNT = 1000
 
@@ -23,9 +21,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("backgrounds", type=Path, help="such a file for the images of other cameras")
     parser.add_argument("output_directory", type=Path, help="receives weights.bin, reference.bin and checkpoint.pt")
     parser.add_argument("--checkpoint", type=Path, help="continue from this checkpoint.pt instead of random weights")
+    parser.add_argument("--width", type=int, default=1, help="multiplies the channel counts of a network that starts from random weights")
+    parser.add_argument("--teacher", type=Path, help="checkpoint.pt of a wider network, whose outputs are learned together with the labels")
     parser.add_argument("--minutes", type=float, default=9)
-    parser.add_argument("--batch-size", type=int, default=192, help="per process; a multiple of 4")
-    parser.add_argument("--crop-side", type=int, default=256, help="a multiple of 16")
+    parser.add_argument("--batch-size", type=int, default=320, help="per process; a multiple of 4")
+    parser.add_argument("--crop-side", type=int, default=192, help="a multiple of 16")
     parser.add_argument("--learning-rate", type=float, default=4e-3)
     parser.add_argument("--seed", type=int, default=1)
     return parser.parse_args()
@@ -41,18 +41,11 @@ def export_reference(network: Network, path: Path) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    device = "cuda" if torch.cuda.is_available() else "cpu"
-    torch.set_default_device(device)
-    rank, process_count = int(os.environ.get("RANK", "0")), int(os.environ.get("WORLD_SIZE", "1"))
-    if process_count > 1:  # one process per core, under torchrun
-        distributed.init_process_group("gloo")
-    torch.backends.cudnn.benchmark = True
-    torch.manual_seed(arguments.seed)
-    network = Network()
-    if arguments.checkpoint:
-        network.load_state_dict(torch.load(arguments.checkpoint, map_location=device))
-    torch.manual_seed(1000 * arguments.seed + rank)
-    random.seed(1000 * arguments.seed + rank)
+    rank, process_count = initialize_process()
+    seed_generators(arguments.seed)
+    network = load_network(arguments.checkpoint) if arguments.checkpoint else Network(arguments.width)
+    teacher = load_network(arguments.teacher).eval().requires_grad_(False) if arguments.teacher else None
+    seed_generators(1000 * arguments.seed + rank)
     labelled = load_scenes(arguments.labels, slice(rank, None, process_count))
     sampler = BatchSampler(labelled, load_scenes(arguments.backgrounds), arguments.batch_size, arguments.crop_side)
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
@@ -61,19 +54,20 @@ def main() -> None:
         if step % REGENERATION_STEP_COUNT == REGENERATION_STEP_COUNT - 1:
             sampler.regenerate()
             if rank == 0:
-                torch.save(network.state_dict(), arguments.output_directory / "checkpoint.pt")
+                save_network(network, arguments.output_directory / "checkpoint.pt")
         crops, boxes = sampler.draw_batch()
-        with torch.autocast(device, torch.bfloat16):
+        with torch.autocast(crops.device.type, torch.bfloat16):
             outputs = network(crops)
-        loss, background_confidences = compute_loss(outputs, boxes)
+            teacher_outputs = teacher(crops) if teacher else None
+        loss, background_confidences = compute_loss(outputs, boxes, sampler.get_coarse_mask())
         sampler.record_false_alarms(background_confidences)
-        return loss
+        return loss / 2 + compute_distillation_loss(outputs, teacher_outputs) if teacher else loss
 
     optimize_network(network, compute_batch_loss, arguments.minutes * 60, arguments.learning_rate)
     if rank > 0:
         return
     torch.set_default_device("cpu")
-    torch.save(network.cpu().state_dict(), arguments.output_directory / "checkpoint.pt")
+    save_network(network.cpu(), arguments.output_directory / "checkpoint.pt")
     export_weights(network, arguments.output_directory / "weights.bin")
     export_reference(network, arguments.output_directory / "reference.bin")
 

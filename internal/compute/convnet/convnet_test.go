@@ -171,7 +171,7 @@ func BenchmarkKernel(b *testing.B) {
 				}
 				output := make([]byte, pixelCount*shape.OutputChannels)
 				for b.Loop() {
-					layer.convolveRow(run, output, pixelCount)
+					layer.convolveRow(run, output, pixelCount, 0)
 				}
 				b.ReportMetric(float64(b.N*pixelCount*shape.getTapCount()*shape.OutputChannels)/float64(b.Elapsed().Nanoseconds()), "GMAC/s")
 			})

@@ -12,6 +12,8 @@ type Map struct {
 	Width, Height, Channels int
 	// The graph computes only the columns in [Start, End).
 	Start, End int
+	// HistoryRowCount is the number of recent rows that a Stream keeps for CopyRow.
+	HistoryRowCount int
 
 	index   int
 	sources []source
@@ -31,6 +33,9 @@ type source struct {
 }
 
 func (s source) getFirstIndex(outputIndex int) int { return outputIndex*s.stride/s.repeat - s.padding }
+
+// countPaddingRows returns how many of the rows that output row y reads lie below the input.
+func (s source) countPaddingRows(y int) int { return max(s.getFirstIndex(y)+s.side-s.Height, 0) }
 
 // NewGraph returns a graph with a single-channel input.
 func NewGraph(width, height int) *Graph {
@@ -66,7 +71,7 @@ func (g *Graph) Convolve(input *Map, layers ...*Layer) *Map {
 			for index := range layer.KernelSide {
 				stream.run.rows[index] = stream.getRow(window.Map, window.getFirstIndex(y)+index, window.getFirstIndex(output.Start))
 			}
-			layer.convolveRow(&stream.run, row, output.End-output.Start)
+			layer.convolveRow(&stream.run, row, output.End-output.Start, window.countPaddingRows(y))
 		}
 		input = output
 	}
@@ -133,9 +138,15 @@ func (g *Graph) CountMultiplyAdds(rowCount int) (total int64) {
 	rowCounts[0] = rowCount
 	for _, m := range g.maps[1:] {
 		rowCounts[m.index] = m.countComputableRows(rowCounts)
-		if m.layer != nil {
-			total += int64(rowCounts[m.index]*(m.End-m.Start)) * int64(m.Channels*m.layer.getTapCount())
+		if m.layer == nil {
+			continue
 		}
+		window := m.sources[0]
+		kernelRowCount := rowCounts[m.index] * window.side
+		for y := rowCounts[m.index] - 1; y >= 0 && window.countPaddingRows(y) > 0; y-- {
+			kernelRowCount -= window.countPaddingRows(y)
+		}
+		total += int64(kernelRowCount*(m.End-m.Start)) * int64(m.Channels*window.side*window.Channels)
 	}
 	return total
 }

@@ -84,9 +84,10 @@ func readLayer(reader *bytes.Reader) (*Layer, error) {
 	return NewLayer(shape, weights, biases, scales)
 }
 
-// convolveRow computes pixelCount pixels of output. The first one reads the start of each of run.rows.
-func (l *Layer) convolveRow(run *kernelRun, output []byte, pixelCount int) {
-	run.rowCount, run.rowTapCount = l.KernelSide, l.KernelSide*l.InputChannels
+// convolveRow computes pixelCount pixels of output. The first one reads the start of each of run.rows,
+// of which the last paddingRowCount are zero and therefore skipped.
+func (l *Layer) convolveRow(run *kernelRun, output []byte, pixelCount, paddingRowCount int) {
+	run.rowCount, run.rowTapCount = l.KernelSide-paddingRowCount, l.KernelSide*l.InputChannels
 	run.inputPixelStride, run.outputPixelStride = l.Stride*l.InputChannels, len(l.blocks)*blockChannels
 	// The kernels do not check bounds.
 	_ = output[pixelCount*run.outputPixelStride-1]

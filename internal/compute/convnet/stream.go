@@ -65,10 +65,23 @@ func (s *Stream) AddRow(row []byte) {
 	}
 }
 
+// Reset prepares the stream for another input, and keeps its buffers.
+func (s *Stream) Reset() { clear(s.rowCounts) }
+
+// CopyRow fills destination from column x of row y of the single-channel map m, with zeros outside the map.
+// Within the map, the pixels must be in the columns [Start, End) of its last HistoryRowCount rows.
+func (s *Stream) CopyRow(destination []byte, m *Map, y, x int) {
+	clear(destination)
+	if start, end := max(x, 0), min(x+len(destination), m.Width); start < end {
+		row := s.getRow(m, y, m.Start)[: m.End-m.Start : m.End-m.Start]
+		copy(destination[start-x:], row[start-m.Start:end-m.Start])
+	}
+}
+
 // appendRow returns the memory of the columns [Start, End) of the next row of m.
 func (s *Stream) appendRow(m *Map) []byte {
 	buffer := &s.buffers[m.index]
-	neededCount := 0
+	neededCount := max(m.HistoryRowCount-1, 0)
 	for _, reader := range buffer.readers {
 		s.buffers[reader.output.index].hasNewInput = true
 		neededCount = max(neededCount, s.rowCounts[m.index]-reader.window.getFirstIndex(s.rowCounts[reader.output.index]))

@@ -13,6 +13,11 @@ import (
 //go:embed weights.bin
 var encodedWeights []byte
 
+// encodedVerifier is written by training/train_verifier.py.
+//
+//go:embed verifier.bin
+var encodedVerifier []byte
+
 // These mirror training/model.py.
 const (
 	trunkLayerCount = 6
@@ -28,11 +33,11 @@ const (
 // minLevelSide is the shorter side below which the pyramid has no further level.
 const minLevelSide = 24
 
-// network holds the layers of Network in training/model.py.
+// network holds the layers of Network in training/model.py, and those of the verifier.
 type network struct {
-	trunk, head []*convnet.Layer
-	context     *convnet.Layer
-	checksum    uint32
+	trunk, head, verifier []*convnet.Layer
+	context               *convnet.Layer
+	checksum              uint32
 }
 
 // loadNetwork decodes the weights on first use, so that a process that never scans does not hold them.
@@ -41,24 +46,33 @@ var loadNetwork = sync.OnceValues(func() (*network, error) {
 	if err != nil {
 		return nil, err
 	}
+	verifier, err := convnet.DecodeLayers(encodedVerifier)
+	if err != nil {
+		return nil, err
+	}
 	return &network{
 		trunk: layers[:trunkLayerCount], context: layers[trunkLayerCount], head: layers[trunkLayerCount+1:],
-		checksum: crc32.ChecksumIEEE(encodedWeights),
+		verifier: verifier, checksum: crc32.Update(crc32.ChecksumIEEE(encodedWeights), crc32.IEEETable, encodedVerifier),
 	}, nil
 })
 
-// buildGraph returns the graph of one part of a scan, and the output of each level of the image
+// pyramidLevel holds the maps of one level: its pixels, those of the next coarser level, and its cells.
+type pyramidLevel struct{ image, coarseImage, output *convnet.Map }
+
+// buildGraph returns the graph of one part of a scan, and each level of the image
 // pyramid. Every level has half the resolution of the one before, and runs the same layers.
-func (n *network) buildGraph(task Task) (graph *convnet.Graph, levels []*convnet.Map) {
+func (n *network) buildGraph(task Task) (graph *convnet.Graph, levels []pyramidLevel) {
 	graph = convnet.NewGraph(int(task.Normalization.ScanWidth), int(task.Normalization.ScanHeight))
 	image := graph.GetInput()
 	features := graph.Convolve(image, n.trunk...)
 	for len(levels) == 0 || min(image.Width, image.Height) >= minLevelSide {
-		image = graph.Halve(image)
-		coarseFeatures := graph.Convolve(image, n.trunk...)
+		coarseImage := graph.Halve(image)
+		image.HistoryRowCount, coarseImage.HistoryRowCount = historyRowCount, historyRowCount
+		coarseFeatures := graph.Convolve(coarseImage, n.trunk...)
 		output := graph.Convolve(graph.Join(features, graph.Convolve(coarseFeatures, n.context)), n.head...)
 		output.Require(output.Width*task.PartIndex/task.PartCount, output.Width*(task.PartIndex+1)/task.PartCount)
-		features, levels = coarseFeatures, append(levels, output)
+		levels = append(levels, pyramidLevel{image, coarseImage, output})
+		image, features = coarseImage, coarseFeatures
 	}
 	return graph, levels
 }

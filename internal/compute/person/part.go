@@ -1,7 +1,6 @@
 package person
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -16,52 +15,23 @@ const (
 	// MaxPartBytes bounds an encoded Part.
 	MaxPartBytes = partHeaderBytes + maxCandidateCount*candidateBytes
 
-	partHeaderBytes   = 6
-	candidateBytes    = 10
+	partHeaderBytes   = 14
+	candidateBytes    = 14
 	maxCandidateCount = 4000
 
-	coordinateScale = 4 // units of a candidate's coordinates per frame pixel
-
-	suppressionIoU = 0.4
-	votingIoU      = 0.6
+	suppressionIoU = 0.45
 	// maxContainment separates a person from a box around their legs, which a finer level can add.
-	maxContainment = 0.85
+	maxContainment = 0.9
 )
-
-// candidate is the box that one output cell predicts. Its fields are integers, so that every
-// processor computes the same ones.
-type candidate struct {
-	Logit                  int16
-	XMin, YMin, XMax, YMax uint16
-}
-
-// compareCandidates is a total order with the most confident first. The first n candidates of a scan
-// are therefore among the first n of its parts.
-func compareCandidates(a, b candidate) int {
-	return cmp.Or(cmp.Compare(b.Logit, a.Logit), cmp.Compare(a.YMin, b.YMin), cmp.Compare(a.XMin, b.XMin),
-		cmp.Compare(a.YMax, b.YMax), cmp.Compare(a.XMax, b.XMax))
-}
-
-func selectBestCandidates(candidates []candidate) []candidate {
-	slices.SortFunc(candidates, compareCandidates)
-	return candidates[:min(len(candidates), maxCandidateCount)]
-}
-
-func (c candidate) getDetection() thermal.Detection {
-	return thermal.Detection{
-		XMin: float64(c.XMin) / coordinateScale, YMin: float64(c.YMin) / coordinateScale,
-		XMax: float64(c.XMax) / coordinateScale, YMax: float64(c.YMax) / coordinateScale,
-		Confidence: 1 / (1 + math.Exp(-float64(c.Logit)/logitScale)),
-	}
-}
 
 type partHeader struct {
 	// NetworkChecksum identifies the weights, which differ between versions of the program.
 	NetworkChecksum uint32
 	Index, Count    uint8
+	MinConfidence   float64
 }
 
-// Part is the result of one Scanner. Its encoding takes about 50 bytes per person.
+// Part is the result of one Scanner. Its encoding takes about 100 bytes per person.
 type Part struct {
 	header     partHeader
 	candidates []candidate
@@ -108,39 +78,30 @@ func Merge(parts []Part) ([]thermal.Detection, error) {
 	if len(parts) == 0 {
 		return nil, fmt.Errorf("scan has 0 parts, expected 1 to %d", MaxPartCount)
 	}
-	return suppressDuplicates(selectBestCandidates(candidates)), nil
+	return suppressOverlaps(listDetections(selectBestCandidates(candidates), parts[0].header.MinConfidence)), nil
 }
 
-// suppressDuplicates applies greedy non-maximum suppression to sorted candidates. Each remaining box is
-// the mean of the candidates that nearly coincide with it.
-func suppressDuplicates(candidates []candidate) []thermal.Detection {
-	boxes := make([]thermal.Detection, len(candidates))
-	for index, candidate := range candidates {
-		boxes[index] = candidate.getDetection()
-	}
-	var detections []thermal.Detection
-	for len(boxes) > 0 {
-		best, sum, voteCount := boxes[0], boxes[0], 1.0
-		remaining := boxes[:0]
-		for _, box := range boxes[1:] {
-			if iou := best.GetIoU(box); iou > votingIoU {
-				sum.XMin, sum.YMin, sum.XMax, sum.YMax = sum.XMin+box.XMin, sum.YMin+box.YMin, sum.XMax+box.XMax, sum.YMax+box.YMax
-				voteCount++
-			} else if iou <= suppressionIoU && computeContainment(best, box) <= maxContainment {
-				remaining = append(remaining, box)
-			}
+// listDetections returns a detection for each of the sorted candidates that no other dominates, the most confident first.
+func listDetections(candidates []candidate, minConfidence float64) (detections []thermal.Detection) {
+	for index, c := range candidates {
+		if applyLogistic(c.combineLogits()) >= minConfidence && !slices.ContainsFunc(candidates[:index], c.isDominatedBy) {
+			detections = append(detections, c.getDetection(candidates[index:]))
 		}
-		sum.XMin, sum.YMin, sum.XMax, sum.YMax = sum.XMin/voteCount, sum.YMin/voteCount, sum.XMax/voteCount, sum.YMax/voteCount
-		sum.Probability = calibrateConfidence(sum.Confidence)
-		detections, boxes = append(detections, sum), remaining
 	}
+	thermal.SortByConfidence(detections)
 	return detections
 }
 
-// calibrateConfidence returns the fraction of the detections with this confidence that are people.
-func calibrateConfidence(confidence float64) float64 {
-	const slope, offset = 4.0, 0.2
-	return min(max(1/(1+math.Exp(-slope*math.Log(confidence/(1-confidence))-offset)), 0.01), 0.99)
+// suppressOverlaps applies greedy non-maximum suppression to sorted detections.
+func suppressOverlaps(detections []thermal.Detection) (kept []thermal.Detection) {
+	for _, detection := range detections {
+		if !slices.ContainsFunc(kept, func(better thermal.Detection) bool {
+			return better.GetIoU(detection) > suppressionIoU || computeContainment(better, detection) > maxContainment
+		}) {
+			kept = append(kept, detection)
+		}
+	}
+	return kept
 }
 
 // computeContainment returns the area of the intersection of a and b, divided by that of the smaller box.

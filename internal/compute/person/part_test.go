@@ -7,20 +7,19 @@ import (
 )
 
 func createPart(index, count uint8, candidates ...candidate) Part {
-	return Part{partHeader{1, index, count}, candidates}
+	return Part{partHeader{NetworkChecksum: 1, Index: index, Count: count}, candidates}
 }
 
 func TestMergeAveragesDuplicatesAndDropsContainedBoxesAcrossParts(t *testing.T) {
-	best, duplicate, neighbor := candidate{32, 0, 0, 40, 80}, candidate{16, 4, 0, 44, 80}, candidate{0, 28, 0, 68, 80}
-	legs := candidate{8, 4, 50, 24, 80}
+	const high, low = neutralRating + ratingScale, neutralRating
+	best, duplicate, neighbor := candidate{32, 0, 0, 40, 80, 0, low, 0}, candidate{16, 4, 0, 44, 80, 0, 127, 0}, candidate{0, 28, 0, 68, 80, 0, high, 0}
+	legs := candidate{8, 4, 50, 24, 80, 0, low, 0}
 	merged, err := Merge([]Part{createPart(1, 2, duplicate, legs, neighbor), createPart(0, 2, best)})
 	require.NoError(t, err)
 	require.Len(t, merged, 2)
-	require.InDelta(t, 0.8808, merged[0].Confidence, 1e-4)
+	require.Equal(t, applyLogistic(best.combineLogits()), merged[0].Confidence, "only a part that lacks best rates duplicate")
 	require.Equal(t, 0.5, merged[0].XMin)
-	expected := neighbor.getDetection()
-	expected.Probability = calibrateConfidence(expected.Confidence)
-	require.Equal(t, expected, merged[1])
+	require.Equal(t, neighbor.getDetection([]candidate{neighbor}), merged[1])
 }
 
 func TestMergeRejectsAnIncompleteOrMixedSet(t *testing.T) {

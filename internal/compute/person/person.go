@@ -1,4 +1,5 @@
-// Package person finds people in aerial thermal images with a small convolutional network.
+// Package person finds people in aerial thermal images with two small convolutional networks. The first
+// proposes boxes in the whole frame, and the second, the verifier, rates each from the patch around it.
 package person
 
 import (

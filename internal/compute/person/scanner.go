@@ -3,7 +3,7 @@ package person
 import (
 	"context"
 	"fmt"
-	"math"
+	"image"
 	"runtime"
 	"slices"
 
@@ -13,6 +13,9 @@ import (
 // minCoarseLength is the least length of a box, in pixels of its level, on every level but the finest.
 // The next finer level sees a shorter one in more detail.
 const minCoarseLength = 18
+
+// maxAreaPercent limits a box's share of the frame. At the coarsest level, the frame itself resembles a warm object within the padding.
+const maxAreaPercent = 66
 
 // Task describes one part of the scan of one frame. The parts are vertical strips.
 type Task struct {
@@ -34,10 +37,20 @@ func (t Task) validate() error {
 type Scanner struct {
 	task      Task
 	resampler *resampler
-	levels    []*convnet.Map
-	minLogit  float64
-	rowCount  int
-	part      Part
+	stream    *convnet.Stream
+	verifier  *verifier
+	levels    []pyramidLevel
+	// recentRows holds the proposals of the last three output rows of each level, the newest last.
+	recentRows   [][3][]proposal
+	minKeptLogit int16
+	rowCount     int
+	part         Part
+}
+
+// proposal is a candidate with the arguments of verifier.rateBox.
+type proposal struct {
+	candidate
+	center, size image.Point
 }
 
 // NewScanner returns a scanner that keeps the boxes with at least minConfidence. All parts of a scan
@@ -52,11 +65,13 @@ func NewScanner(task Task, minConfidence float64) (*Scanner, error) {
 	}
 	graph, levels := network.buildGraph(task)
 	scanner := &Scanner{
-		task: task, levels: levels, minLogit: math.Log(minConfidence/(1-minConfidence)) * logitScale,
-		part: Part{header: partHeader{network.checksum, uint8(task.PartIndex), uint8(task.PartCount)}},
+		task: task, verifier: newVerifier(network.verifier), levels: levels, recentRows: make([][3][]proposal, len(levels)),
+		minKeptLogit: findMinKeptLogit(minConfidence),
+		part:         Part{header: partHeader{network.checksum, uint8(task.PartIndex), uint8(task.PartCount), minConfidence}},
 	}
+	scanner.stream = convnet.NewStream(graph, scanner.addOutputRow)
 	input := graph.GetInput()
-	scanner.resampler = newResampler(task, input.Start, input.End, convnet.NewStream(graph, scanner.collectCandidates).AddRow)
+	scanner.resampler = newResampler(task, input.Start, input.End, scanner.stream.AddRow)
 	return scanner, nil
 }
 
@@ -87,9 +102,46 @@ func (s *Scanner) Finish(ctx context.Context) (Part, error) {
 	return s.part, ctx.Err()
 }
 
-// collectCandidates decodes row y of the output of one pyramid level.
-func (s *Scanner) collectCandidates(output *convnet.Map, y int, row []byte) {
-	level := slices.Index(s.levels, output)
+func (s *Scanner) addOutputRow(output *convnet.Map, y int, row []byte) {
+	level := slices.IndexFunc(s.levels, func(level pyramidLevel) bool { return level.output == output })
+	s.addProposals(level, s.decodeRow(level, y, row))
+	if y == output.Height-1 {
+		s.addProposals(level, nil)
+	}
+	if len(s.part.candidates) > 2*maxCandidateCount {
+		s.part.candidates = selectBestCandidates(s.part.candidates)
+	}
+}
+
+// addProposals takes the next output row of a level, and rates the row before it, whose neighbors are now known.
+func (s *Scanner) addProposals(level int, proposals []proposal) {
+	rows := &s.recentRows[level]
+	*rows = [3][]proposal{rows[1], rows[2], proposals}
+	neighbors := slices.Concat(rows[:]...)
+	for _, p := range rows[1] {
+		if p.Logit >= minVerifiedLogit && p.Level <= maxVerifiedLevel && !slices.ContainsFunc(neighbors, func(other proposal) bool { return p.isDominatedBy(other.candidate) }) {
+			p.Rating = s.verifier.rateBox(s.stream, s.levels[level], p.center, p.size)
+		}
+		s.part.candidates = append(s.part.candidates, p.candidate)
+	}
+}
+
+// findMinKeptLogit returns the first network's least logit with which a box can reach minConfidence.
+func findMinKeptLogit(minConfidence float64) int16 {
+	logit := int16(minLogit + 1) // minLogit also stands for every lower one
+	for logit < minVerifiedLogit && applyLogistic(candidate{Logit: logit}.combineLogits()) < minConfidence {
+		logit++
+	}
+	return logit
+}
+
+// decodeRow returns the proposals in row y of the output of one pyramid level.
+func (s *Scanner) decodeRow(level, y int, row []byte) (proposals []proposal) {
+	output := s.levels[level].output
+	getCenter := func(cellIndex, before, after int) int {
+		const limit = 2 * distanceScale * maxCenterOffset
+		return max((2*cellIndex+1)*cellSide*distanceScale+min(max(after-before, -limit), limit)+distanceScale, 0) / (2 * distanceScale)
+	}
 	// convert maps a cell's center plus a distance to a candidate's coordinate.
 	convert := func(cellIndex, distance, side int, scanSide uint16) uint16 {
 		coordinate := int64((cellIndex*cellSide+cellSide/2)*distanceScale+distance) << level * int64(side) * coordinateScale
@@ -99,25 +151,24 @@ func (s *Scanner) collectCandidates(output *convnet.Map, y int, row []byte) {
 	for x := output.Start; x < output.End; x++ {
 		pixel := row[(x-output.Start)*output.Channels:]
 		for cell, value := range pixel[:cellsPerPixel] {
-			// A value of 0 stands for every logit up to minLogit.
 			logit := int16(value) + minLogit
-			if value == 0 || float64(logit) < s.minLogit {
+			if logit < s.minKeptLogit {
 				continue
 			}
 			left, top := int(pixel[cellsPerPixel+cell]), int(pixel[2*cellsPerPixel+cell])
 			right, bottom := int(pixel[3*cellsPerPixel+cell]), int(pixel[4*cellsPerPixel+cell])
 			cellX, cellY := 2*x+cell%2, 2*y+cell/2
 			box := candidate{
-				Logit: logit,
-				XMin:  convert(cellX, -left, width, normalization.ScanWidth), XMax: convert(cellX, right, width, normalization.ScanWidth),
+				Logit: logit, Level: uint8(level), Cell: uint16(cellY<<8 | cellX&0xff),
+				XMin: convert(cellX, -left, width, normalization.ScanWidth), XMax: convert(cellX, right, width, normalization.ScanWidth),
 				YMin: convert(cellY, -top, height, normalization.ScanHeight), YMax: convert(cellY, bottom, height, normalization.ScanHeight),
 			}
-			if box.XMin < box.XMax && box.YMin < box.YMax && (level == 0 || max(left+right, top+bottom) >= minCoarseLength*distanceScale) {
-				s.part.candidates = append(s.part.candidates, box)
+			area := int64(box.XMax-box.XMin) * int64(box.YMax-box.YMin)
+			if area > 0 && 100*area < maxAreaPercent*int64(width*height)*coordinateScale*coordinateScale &&
+				(level == 0 || max(left+right, top+bottom) >= minCoarseLength*distanceScale) {
+				proposals = append(proposals, proposal{box, image.Pt(getCenter(cellX, left, right), getCenter(cellY, top, bottom)), image.Pt(left+right, top+bottom)})
 			}
 		}
 	}
-	if len(s.part.candidates) > 2*maxCandidateCount {
-		s.part.candidates = selectBestCandidates(s.part.candidates)
-	}
+	return proposals
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,7 +65,7 @@ func TestNetworkMatchesPyTorchBitForBit(t *testing.T) {
 	graph, levels := network.buildGraph(Task{Normalization: Normalization{ScanWidth: 80, ScanHeight: 48}, PartCount: 1})
 	var actual []byte
 	stream := convnet.NewStream(graph, func(output *convnet.Map, _ int, row []byte) {
-		for x := 0; output == levels[0] && x < output.Width; x++ {
+		for x := 0; output == levels[0].output && x < output.Width; x++ {
 			actual = append(actual, row[x*output.Channels:][:5*cellsPerPixel]...)
 		}
 	})
@@ -76,6 +77,16 @@ func TestNetworkMatchesPyTorchBitForBit(t *testing.T) {
 		stream.AddRow(row)
 	}
 	require.Equal(t, expected, actual)
+}
+
+// clearUnusedRatings resets those of dominated candidates, which a part computes only at its edges.
+func clearUnusedRatings(sorted []candidate) []candidate {
+	for index, c := range sorted {
+		if c.Rating != 0 && slices.ContainsFunc(sorted[:index], c.isDominatedBy) {
+			sorted[index].Rating = 0
+		}
+	}
+	return sorted
 }
 
 func TestStreamedPartsMergeToTheWholeScan(t *testing.T) {
@@ -100,7 +111,7 @@ func TestStreamedPartsMergeToTheWholeScan(t *testing.T) {
 				parts[index] = scanPart(t, random, frame, task)
 				candidates = append(candidates, parts[index].candidates...)
 			}
-			require.Equal(t, whole.candidates, selectBestCandidates(candidates), "size %v, %d parts", size, task.PartCount)
+			require.Equal(t, clearUnusedRatings(whole.candidates), clearUnusedRatings(selectBestCandidates(candidates)), "size %v, %d parts", size, task.PartCount)
 			actual, err := Merge(parts)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
@@ -118,7 +129,7 @@ func TestLittleWorkFollowsTheLastRowOrIsRepeatedByASplit(t *testing.T) {
 		require.NoError(t, err)
 		splitTotal += part.GetTotal()
 	}
-	require.InDelta(t, 0.076, 1-whole.GetFraction(511), 0.0005)
+	require.InDelta(t, 0.0714, 1-whole.GetFraction(511), 0.0005)
 	require.InDelta(t, 0.06, splitTotal-1, 0.0005)
 }
 

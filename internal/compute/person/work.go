@@ -7,7 +7,7 @@ import (
 )
 
 // WorkModel tells how the work of a Task depends on the rows of the frame. It counts the multiply-adds
-// of the graph that the Scanner runs. It is safe for concurrent use.
+// of the first network. The verifier's depend on the scene, and need no later row. It is safe for concurrent use.
 type WorkModel struct {
 	task  Task
 	graph *convnet.Graph

@@ -27,6 +27,9 @@ func TestLagAndHaloAreThoseOfThePersonNetwork(t *testing.T) {
 	for rowCount := range work.Rows {
 		lagRows = max(lagRows, float64(rowCount)-whole.GetFraction(rowCount)*float64(work.Rows))
 	}
+	// The verifier's work depends on the scene. This is twice the lag that it adds on the validation images (journal/verifier.md).
+	const verifierLagRows = 2
+	lagRows += verifierLagRows
 	splitCost := 0.0
 	for index := range 2 {
 		splitCost += newNetworkModel(t, work, job.Part{Index: index, Count: 2}).GetTotal() / whole.GetTotal()
