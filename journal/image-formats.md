@@ -28,4 +28,5 @@ connect the clusters to a tree, and its heaviest path is the palette.
 
 These scores hid a fault that real pictures showed beside their sensor counts. White text and mixed colors at edges extended the path of ironbow pictures, and one came out negative. The path
 now makes no long jumps, and the luma is kept unless common colors reverse it or the path passes through green. That left 7 of 17 pictures inverted, and cost at most 0.006 above.
+One small person on cold ground has too few pixels to trace the warm half, which the busy validation scenes never showed. A path from blue is therefore continued through yellow to red.
 The warning stays, because chroma subsampling blurs small people. Such a JPEG is no longer streamed as it is, since the row decoder returns only luma.

@@ -59,13 +59,19 @@ func Invert(picture image.RGBA64Image) []byte {
 		}
 	}
 	curve, commonColors := traceCurve(cells, bounds.Dx(), pixelCounts)
-	// In a rainbow, which passes through green, the rare colors are the warm ones. Elsewhere they may be mixed colors at edges.
-	isRainbow := slices.ContainsFunc(curve, func(color vector) bool { return color[1] > color[0]+clusterRadius }) && hasLumaReversal(curve)
-	if !isRainbow && !hasLumaReversal(commonColors) {
+	if len(curve) < 2 {
 		return nil
 	}
-	if difference := curve[len(curve)-1].subtract(curve[0]); 2*difference[0]+difference[1]/2-difference[2] < 0 {
+	if difference := curve[len(curve)-1].subtract(curve[0]); 2*difference[0]+difference[1]-difference[2] < 0 {
 		slices.Reverse(curve)
+	}
+	// In a rainbow, which passes through green, the rare colors are the warm ones. Elsewhere they may be mixed colors at edges.
+	isRainbow := slices.ContainsFunc(curve, func(color vector) bool { return color[1] > color[0]+clusterRadius })
+	if isRainbow {
+		curve = completeRainbow(curve, pixelCounts)
+	}
+	if !hasLumaReversal(curve) || !isRainbow && !hasLumaReversal(commonColors) {
+		return nil
 	}
 	levels, intensities := make([]byte, cellCount), make([]byte, len(cells))
 	for cell, pixelCount := range pixelCounts {
@@ -77,6 +83,29 @@ func Invert(picture image.RGBA64Image) []byte {
 		intensities[index] = levels[cell]
 	}
 	return intensities
+}
+
+// completeRainbow continues a curve from blue through yellow to red, if the picture has such warm colors.
+// One small person on cold ground has too few pixels to trace that part.
+func completeRainbow(curve []vector, pixelCounts []int) []vector {
+	const minWarmth, half = 150, 128
+	warmPixelCount := 0
+	for cell, pixelCount := range pixelCounts {
+		if color := getCellColor(cell); color[0]-color[2] > minWarmth {
+			warmPixelCount += pixelCount
+		}
+	}
+	first, last := curve[0], curve[len(curve)-1]
+	if warmPixelCount < minCellPixelCount || first[2] <= max(first[0], first[1]) || min(last[0], last[2]) > half {
+		return curve
+	}
+	switch {
+	case last[1] > last[0]+clusterRadius:
+		return append(curve, vector{255, 255, 0}, vector{255, 0, 0}, vector{half, 0, 0})
+	case last[1] > half:
+		return append(curve, vector{255, 0, 0}, vector{half, 0, 0})
+	}
+	return curve
 }
 
 func hasLumaReversal(curve []vector) bool {

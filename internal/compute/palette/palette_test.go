@@ -38,3 +38,13 @@ func TestLumaIsKeptWhereItIsMonotonic(t *testing.T) {
 	require.Nil(t, Invert(renderRamp(vector{9, 200, 9}, vector{9, 200, 9})), "one color")
 	require.Nil(t, Invert(image.NewRGBA(image.Rect(0, 0, 1, 1))), "no cluster")
 }
+
+func TestFewWarmPixelsOnColdGroundAreTheBrightest(t *testing.T) {
+	picture := renderRamp(vector{0, 0, 255}, vector{0, 255, 255})
+	for x := range 8 {
+		picture.SetRGBA(x, 0, color.RGBA{255, uint8(255 - 36*x), 0, 255})
+	}
+	intensities := Invert(picture)
+	require.NotNil(t, intensities)
+	require.IsIncreasing(t, append([]byte{intensities[255]}, intensities[:8]...))
+}
