@@ -49,6 +49,8 @@ and are ordered by the handheld's clock.
   handheld in a vehicle would have sent the assignee to the vehicle. Now only movement since the mayday counts.
 - Tracking a sender changed the incident, and TAK got the same 911 again. The gateway now compares what it sends.
 - The first version deleted a command post's closed incidents on a full disk. They are the mission's record, so it deletes none.
+- A limit of 10,000 incidents alone let urgent messages of 44 KB fill a small store, after which the inbox would have refused a
+  mayday. The log is now also limited by the free space.
 - A double tap acknowledged two maydays because the list reordered between the taps. Confirmation dialogs would slow every
   acknowledgement. Instead a button that has moved or appeared ignores taps for 0.7 s, which also covers a mayday that arrives
   under the finger.

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -54,6 +55,7 @@ type commandPost struct {
 	acknowledged       uint64
 	outbox             []message.Status
 	records            map[string]service.Record
+	freeBytes          int64 // zero means 1 GiB
 	writeErr           error
 	positions          []service.PositionReport
 	onSent, onReceived func()
@@ -238,6 +240,11 @@ func (p *commandPost) WriteRecords(_ context.Context, operations []store.Operati
 
 func (p *commandPost) GetAttachment(_ context.Context, reference string, _ int, _ time.Duration) ([]byte, error) {
 	return []byte("JPEG of " + reference), nil
+}
+
+func (p *commandPost) GetFreeBytes(context.Context) (int64, error) {
+	defer p.lock()()
+	return cmp.Or(p.freeBytes, 1<<30), nil
 }
 
 func (p *commandPost) PostRecords(operations []store.Operation) {

@@ -193,3 +193,20 @@ func TestRecordsOfTheSecondFormatAreMigrated(t *testing.T) {
 	require.ElementsMatch(t, []string{"mayday h1 cancelled assigned h3 trapped", "mayday h2 active assigned h3"}, summarizeIncidents(p.listIncidents("")))
 	require.Empty(t, p.listKeys("console/"))
 }
+
+func TestLogLeavesSpaceForTheInbox(t *testing.T) {
+	const freeBytes, textBytes, messageCount = 2 << 20, 40_000, 400
+	post, rescuer := newCommandPost(t, false), newHandheld(t, 2, newRoster())
+	for _, p := range []*commandPost{post, rescuer} {
+		p.update(func() { p.freeBytes = freeBytes })
+		for range messageCount {
+			p.receiveContent(1, message.Content{Body: []byte(strings.Repeat("a", textBytes)), Urgent: true})
+		}
+		p.receive(1, client.ContentTypeMayday, client.Mayday{})
+		p.waitUntil("the mayday is shown", func() bool { return len(p.getAlerts("").Maydays) == 1 })
+	}
+	rescuer.deleteInbox()
+	require.LessOrEqual(t, len(rescuer.listKeys("incident/record/")), freeBytes/textBytes+1)
+	post.waitUntil("the post names the full store", func() bool { return len(post.getAlerts("").Faults) > 0 })
+	require.Len(t, post.listIncidents(""), messageCount+1)
+}

@@ -32,6 +32,7 @@ type entry struct {
 	people          []groundPoint
 	revision        uint64
 	cursor          uint64
+	sizeBytes       int64  // an estimate of the record's
 	changeNumber    uint64 // the index's changeCount at the entry's creation
 	isFull          bool   // it takes no further sighting
 	isOwn           bool   // this handheld sent one of its messages to a command post
@@ -66,6 +67,7 @@ type index struct {
 	byKey       map[string]*entry
 	cells       map[gridCell][]*entry // the survivor incidents that take sightings, by the cells of their people
 	changeCount uint64
+	sizeBytes   int64 // of all entries
 }
 
 func getMaydayKey(address string) string { return "mayday/" + address }
@@ -93,12 +95,21 @@ func (i *Incident) listKeys() (keys []string) {
 	return keys
 }
 
+func (i *Incident) estimateBytes() int64 {
+	const objectBytes, personBytes = 500, 150
+	sizeBytes := objectBytes*(1+len(i.Sightings)+len(i.Actions)) + len(i.Name) + len(i.Text) + len(i.LatestText)
+	for _, seen := range i.Sightings {
+		sizeBytes += personBytes * len(seen.People)
+	}
+	return int64(sizeBytes)
+}
+
 func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 	added := &entry{
 		id: record.ID, kind: record.Kind, state: record.State, status: record.Status, verdict: record.Verdict, address: record.Address,
 		assigneeAddress: record.AssigneeAddress, batchID: record.getBatchID(), at: record.At, probability: record.Probability, readers: record.Readers,
 		answered: record.listAnswered(), keys: record.listKeys(), revision: record.Revision, cursor: record.Cursor,
-		isFull: len(record.Sightings) >= maxIncidentMessages, isOwn: record.SenderID == self,
+		isFull: len(record.Sightings) >= maxIncidentMessages, isOwn: record.SenderID == self, sizeBytes: record.estimateBytes(),
 	}
 	texts := []string{record.Callsign, formatTeam(record.Team), record.Name, record.Text, record.Assignee, record.AssigneeAddress}
 	for _, taken := range record.Actions {
@@ -151,7 +162,7 @@ func (x *index) findEntry(key string) *entry {
 
 func (x *index) setEntry(added *entry) {
 	x.changeCount++
-	added.changeNumber = x.changeCount
+	added.changeNumber, x.sizeBytes = x.changeCount, x.sizeBytes+added.sizeBytes
 	slot, isFound := x.slots[added.id]
 	if isFound {
 		x.unlinkEntry(x.entries[slot])
@@ -187,6 +198,7 @@ func (x *index) deleteEntry(id string) {
 }
 
 func (x *index) unlinkEntry(removed *entry) {
+	x.sizeBytes -= removed.sizeBytes
 	for _, key := range removed.keys {
 		if x.byKey[key] == removed {
 			delete(x.byKey, key)

@@ -23,8 +23,10 @@ const (
 const (
 	// maxRecentCount is the number of changed incidents that stay decoded in memory.
 	maxRecentCount = 2048
-	// A rescuer's log has at most maxIncidentCount incidents, or fullDiskIncidentCount on a full disk.
-	maxIncidentCount, fullDiskIncidentCount = 10_000, 500
+	// A rescuer's log has at most maxIncidentCount incidents. Above minLogBytes it is also no larger than the free space.
+	maxIncidentCount, minLogBytes = 10_000, 1 << 20
+	// A command post's log stops growing at this many times the free space, so that the inbox can still take a mayday.
+	maxPostLogToFreeRatio = 7
 )
 
 // summary is written with every change of the log, so a failed write or a crash repeats messages and skips none.
@@ -132,6 +134,9 @@ func (l *Log) hasChanges() bool {
 func (l *Log) writeChanges(ctx context.Context) {
 	l.writeErr = nil
 	if l.hasChanges() {
+		l.writeErr = l.enforceLimits(ctx)
+	}
+	if l.hasChanges() && l.writeErr == nil {
 		operations := append(slices.Clone(l.otherWrites), newJSONWrite(summaryKey, l.summary))
 		for id, record := range l.unwritten {
 			if record == nil {
@@ -150,35 +155,42 @@ func (l *Log) writeChanges(ctx context.Context) {
 	if l.writeErr == nil && l.acknowledged != l.summary.Cursor && l.handheld.AcknowledgeLog(ctx, l.summary.Cursor) == nil {
 		l.acknowledged = l.summary.Cursor
 	}
-	l.pruneIncidents(ctx)
 }
 
-// pruneIncidents deletes a tenth of a rescuer's log that is above its limit: the oldest incidents without an
-// answer first, and never an open mayday, marker, assignment or confirmed finding. A command post deletes nothing.
-func (l *Log) pruneIncidents(ctx context.Context) {
-	limit := maxIncidentCount
-	if errors.Is(l.writeErr, store.ErrFull) {
-		limit = fullDiskIncidentCount
+// enforceLimits makes a rescuer's log smaller. A command post deletes nothing, and gets store.ErrFull instead.
+func (l *Log) enforceLimits(ctx context.Context) error {
+	freeBytes, err := l.handheld.GetFreeBytes(ctx)
+	switch isPost, limitBytes := l.handheld.GetContact().IsCommandPost, max(minLogBytes, freeBytes); {
+	case err != nil:
+		return err
+	case isPost && l.index.sizeBytes > maxPostLogToFreeRatio*freeBytes:
+		return store.ErrFull
+	case !isPost && (len(l.index.entries) > maxIncidentCount || l.index.sizeBytes > limitBytes):
+		return l.pruneIncidents(ctx, maxIncidentCount*9/10, limitBytes*9/10)
 	}
-	if len(l.index.entries) <= limit || l.handheld.GetContact().IsCommandPost {
-		return
-	}
+	return nil
+}
+
+// pruneIncidents deletes incidents until the log is within both targets: the oldest without an answer first, and
+// never an open mayday, marker, assignment or confirmed finding.
+func (l *Log) pruneIncidents(ctx context.Context, targetCount int, targetBytes int64) error {
 	candidates := l.filterEntries(func(e *entry) bool {
 		return !e.isOpen() || e.kind != KindMayday && e.kind != KindMarker && e.assigneeAddress == "" && e.verdict == ""
 	})
 	slices.SortFunc(candidates, func(a, b *entry) int {
 		return cmp.Or(min(len(a.answered), 1)-min(len(b.answered), 1), cmp.Compare(a.revision, b.revision))
 	})
-	candidates = candidates[:min(len(candidates), len(l.index.entries)/10)]
 	var deletions []store.Operation
 	for _, pruned := range candidates {
-		deletions = append(deletions, store.Operation{Key: recordPrefix + pruned.id, Delete: true, Archive: true})
-	}
-	if len(deletions) > 0 && l.handheld.WriteRecords(ctx, deletions) == nil { // a failure is repeated with the next write
-		for _, pruned := range candidates {
+		if len(l.index.entries) > targetCount || l.index.sizeBytes > targetBytes {
 			l.deleteIncident(pruned.id)
+			deletions = append(deletions, store.Operation{Key: recordPrefix + pruned.id, Delete: true, Archive: true})
 		}
 	}
+	if len(deletions) == 0 {
+		return nil
+	}
+	return l.handheld.WriteRecords(ctx, deletions) // apart from the other changes, so that a full store accepts it
 }
 
 func (l *Log) deleteIncident(id string) {

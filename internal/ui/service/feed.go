@@ -54,6 +54,11 @@ func (h *Handheld) VisitRecords(ctx context.Context, prefix string, visit func(R
 	return err
 }
 
+// GetFreeBytes returns how many more bytes the handheld's store would accept.
+func (h *Handheld) GetFreeBytes(ctx context.Context) (int64, error) {
+	return readOnLoop(ctx, h, func() (int64, error) { return h.member.Store.GetFreeBytes(), nil })
+}
+
 // WriteRecords applies operations atomically, and returns once they are on disk.
 func (h *Handheld) WriteRecords(ctx context.Context, operations []store.Operation) error {
 	return h.runUntilDone(ctx, func(done func(error)) { h.member.Store.Write(done, operations...) })
