@@ -13,6 +13,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
@@ -58,14 +60,14 @@ func ParseRole(text string) (Role, error) {
 	return 0, fmt.Errorf("invalid role %q: expected drone, handheld or command-post", text)
 }
 
-// foldName removes the letter case and the word separators of a keyword.
+// foldName removes the letter case, the character width and the word separators of a keyword.
 func foldName(text string) string {
 	return strings.Map(func(character rune) rune {
 		if character == '-' || character == '_' || unicode.IsSpace(character) {
 			return -1
 		}
 		return unicode.ToLower(character)
-	}, text)
+	}, norm.NFKC.String(text))
 }
 
 // MarshalText implements encoding.TextMarshaler.

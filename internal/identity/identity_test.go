@@ -223,6 +223,7 @@ func TestDeviceListIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 	for _, text := range []string{
 		"callsign,role,team\nMédic 1,,\"north, upper\"\nKite,drone\nBase,command-post,\n",
 		"\ufeffList of callsigns;;\r\n\r\nTeam;Phone;Call Sign;ROLE\r\nnorth, upper;123; Me\u0301dic\u00a01 ;Handheld\r\n;;---;\r\n;;Kite;DRONE\r\n;;Base;Command Post",
+		"callsign,ｒｏｌｅ,team\nMédic 1,,\"north, upper\"\nKite,ｄｒｏｎｅ\nBase,command-post,\n",
 		"role\tTeams\tcall_sign\r\tnorth, upper\tMédic 1\rdrone\t\tKite\rcommand_post\t\tBase\r",
 	} {
 		list, err := ReadDeviceList(strings.NewReader(text))
@@ -239,6 +240,7 @@ func TestDeviceListIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"callsign,team\nA,north,upper":       "line 2: 3 cells",
 		"callsign,Type\nA,\nB,drone":         `line 3: the column "Type" holds the role "drone"`,
 		"callsign\nJos\xe9":                  `line 2: the text is not UTF-8`,
+		"callsign,batteries\nA,2\nTotal,2":   `line 3: "Total" looks like a summary row`,
 		"callsign\n\nall":                    `line 3: callsign "all" is reserved`,
 	} {
 		_, err := ReadDeviceList(strings.NewReader(text))

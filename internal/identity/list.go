@@ -166,6 +166,8 @@ func readDeviceRows(reader *csv.Reader, header []string, columns [3]int) (device
 			err = errors.New(`the text is not UTF-8; save the file as "CSV UTF-8"`)
 		case device.Callsign == "":
 			err = errors.New("callsign is empty")
+		case input.IsSummaryLabel(strings.TrimSpace(row[0])) && cells[1] == "":
+			err = fmt.Errorf("%q looks like a summary row: delete it, or give it a role if it is a device", row[0])
 		case columns[1] < 0:
 			err = checkIgnoredCells(header, row, columns[:])
 		case cells[1] != "":

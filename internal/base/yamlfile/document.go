@@ -46,7 +46,7 @@ func parseDocument(content []byte) (root *yaml.Node, err error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, err
+			return nil, explainSyntaxError(err, string(content))
 		case isNull(document.Content[0]):
 		case root != nil:
 			return nil, fmt.Errorf("line %d: expected one YAML document, found a second", document.Line)

@@ -14,6 +14,21 @@ import (
 
 const aMap, aList = "a map of keys", "a list"
 
+// explainSyntaxError adds a likely cause that the parser does not name, and that an editor may not show.
+func explainSyntaxError(err error, text string) error {
+	for index, line := range strings.Split(text, "\n") {
+		switch line, _, _ = strings.Cut(strings.TrimLeft(line, " "), "#"); {
+		case strings.Contains(line, "\u00a0"):
+			return fmt.Errorf("%w; line %d has a no-break space (U+00A0), expected an ordinary space", err, index+1)
+		case strings.HasPrefix(line, "\t"):
+			return fmt.Errorf("%w; line %d is indented with a tab, expected spaces", err, index+1)
+		case strings.HasPrefix(line, "```"):
+			return fmt.Errorf("%w; line %d is a Markdown fence: delete it", err, index+1)
+		}
+	}
+	return err
+}
+
 // explainError restates the library's message about node, which names Go types, in the terms of the file.
 func (o *overlay) explainError(node keyedNode, message string) error {
 	path := o.getPath(node.key)
@@ -24,7 +39,11 @@ func (o *overlay) explainError(node keyedNode, message string) error {
 	case !field.IsValid() && len(knownKeys) > 0:
 		return o.Locations.NewError(path, "unknown key; expected one of %s", strings.Join(knownKeys, ", "))
 	case field.IsValid() && (message == "" || strings.HasPrefix(message, "cannot construct") || strings.HasPrefix(message, "invalid array")):
-		return o.Locations.NewError(path, "expected %s, found %s", describeType(field.Type()), describeNode(node.Node))
+		expected := describeType(field.Type())
+		if _, err := strconv.ParseFloat(node.Value, 64); err == nil && node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0 {
+			expected += " without quotation marks"
+		}
+		return o.Locations.NewError(path, "expected %s, found %s", expected, describeNode(node.Node))
 	}
 	return o.Locations.NewError(path, "%s", message)
 }

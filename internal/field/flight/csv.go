@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/identity"
 )
 
@@ -103,7 +104,7 @@ func parseCSV(text string) (Recording, error) {
 	}
 }
 
-// appendRecord skips a record without a position, which is an empty row or a time without a GPS fix.
+// appendRecord skips totals, and a record without a position, which is an empty row or a time without a GPS fix.
 func (l *csvLayout) appendRecord(table *flightTable, record []string) error {
 	getField := func(column int) string {
 		if column < 0 || column >= len(record) {
@@ -116,7 +117,7 @@ func (l *csvLayout) appendRecord(table *flightTable, record []string) error {
 		return field
 	}
 	isMissing := func(column int) bool { return slices.Contains(missingValues, strings.ToLower(getField(column))) }
-	if isMissing(l.xColumn) && isMissing(l.yColumn) {
+	if isMissing(l.xColumn) && isMissing(l.yColumn) || input.IsSummaryLabel(getField(0)) {
 		return nil
 	}
 	timeS, err := parseTime(getField(l.timeColumn), cmp.Or(l.timeUnit, time.Second))
