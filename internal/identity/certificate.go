@@ -123,7 +123,8 @@ func (d Device) normalize() (Device, error) {
 	if err := d.validateNames(); err != nil {
 		return d, fmt.Errorf("device %s: %w", d.ID, err)
 	}
-	if d.Callsign, d.Team = normalizeName(d.Callsign), normalizeName(d.Team); d.Callsign == "" {
+	d.Callsign, d.Team = normalizeName(d.Callsign), normalizeName(d.Team)
+	if d.Callsign == "" {
 		d.Callsign = d.ID.String()
 	}
 	return d, nil

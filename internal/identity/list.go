@@ -131,7 +131,8 @@ func readDeviceTable(reader *csv.Reader) (list DeviceList, err error) {
 	}
 	columns := [...]int{findColumn(header, "callsign"), findColumn(header, "role"), findColumn(header, "team", "teams", "teamname")}
 	for column, name := range header {
-		if name = normalizeName(name); name == "" || slices.Contains(columns[:], column) {
+		name = normalizeName(name)
+		if name == "" || slices.Contains(columns[:], column) {
 			continue
 		}
 		if columns[2] < 0 && teamSynonyms.MatchString(foldName(name)) {
@@ -176,7 +177,8 @@ func readDeviceRows(reader *csv.Reader, header []string, columns [3]int) (device
 		if err == nil {
 			err = device.validateNames()
 		}
-		if devices = append(devices, device); err != nil {
+		devices = append(devices, device)
+		if err != nil {
 			line, _ := reader.FieldPos(0)
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}

@@ -152,7 +152,8 @@ func (r *Replicator) storeBulletins() {
 	r.isStoreDue = false
 	superseded := maps.Clone(r.stored)
 	for _, current := range slices.Concat(r.entries, r.keyEntries) {
-		if delete(superseded, current.id); r.stored[current.id] {
+		delete(superseded, current.id)
+		if r.stored[current.id] {
 			continue
 		}
 		r.stored[current.id] = true
