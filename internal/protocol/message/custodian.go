@@ -21,8 +21,6 @@ const (
 	allHandsDelay = 5 * time.Second
 	// spreadPerRecipient spreads the first transmissions of an all-hands message over time.
 	spreadPerRecipient = time.Millisecond
-	// receiptWait is how long after the confirmation most receipts have arrived.
-	receiptWait = 20 * time.Millisecond
 	// progressInterval limits the reports about a partly delivered message.
 	progressInterval = 250 * time.Millisecond
 	// confirmationTimeout is how long a delivered copy is kept so that its sender can be acknowledged.
@@ -100,11 +98,11 @@ func NewCustodian(config CustodianConfig) *Custodian {
 
 // Tick runs due transmissions and retries, and writes the marks that were raised.
 func (c *Custodian) Tick() {
-	if c.takeRevocationNews() {
+	if c.pollRevocations() {
 		c.dispatcher.abandonRevoked()
 	}
 	c.runTimers()
-	c.loader.census.sampleMotion()
+	c.loader.poll.sampleMotion()
 	c.marks.rewriteAfterFault(c.marks.store.GetFault() != "")
 	c.marks.writeDirtyPages()
 }
@@ -156,16 +154,16 @@ func (c *Custodian) handleFerryDatagram(origin mesh.NodeID, kind byte, reader *w
 		kind = 0
 	}
 	switch kind {
-	case kindCensusQuery:
-		c.loader.census.handleQuery(origin)
+	case kindItineraryQuery:
+		c.loader.poll.handleQuery(origin)
 	case kindItinerary:
-		c.loader.census.handleAnswer(origin, reader)
+		c.loader.poll.handleAnswer(origin, reader)
 	case kindFerries:
-		c.loader.census.handleResult(reader)
-	case kindCargoRequest:
+		c.loader.poll.handleResult(reader)
+	case kindFerryRequest:
 		c.loader.handleRequest(origin, reader.Node(), reader)
-	case kindCargo:
-		c.ferry.handleCargo(origin, reader)
+	case kindFerryCopy:
+		c.ferry.handleFerryCopy(origin, reader)
 	case kindRecall:
 		c.ferry.handleRecall(origin, reader.Node())
 	default:
@@ -214,7 +212,8 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 		}
 	}
 	if state := c.states[e.id]; state != nil { // nil if the existing copy is undecodable
-		if state.isSenderWaiting = true; state.copy.IsConfirmed() {
+		state.isSenderWaiting = true
+		if state.copy.IsConfirmed() {
 			c.schedule(&state.reportTimer, 0)
 		}
 	}
@@ -321,20 +320,12 @@ func (c *Custodian) HandleConfirmed(held *custody.Copy) {
 		state.copy = held
 		c.assignTasks(state)
 		if state.isSenderWaiting {
-			c.scheduleWithin(&state.reportTimer, c.getReportDelay(state))
+			c.schedule(&state.reportTimer, 0)
 		} else if state.undeliveredCount > 0 && state.undeliveredCount < state.recipients.countIDs() {
 			c.sendProgress(state.copy.GetPartner(), false, state.id, 0, state.delivered, c.throttle.interval)
 		}
 		c.sendMarksToPartner(state)
 	}
-}
-
-// getReportDelay returns how long an acknowledgement may wait to share a datagram with the receipt.
-func (c *Custodian) getReportDelay(state *deliveryState) time.Duration {
-	if t := state.tasks.getValue(0); t != nil && t.pushedBytes > 0 && !state.urgent && state.undeliveredCount == 1 {
-		return receiptWait
-	}
-	return 0
 }
 
 // HandleRemoved implements custody.Owner.

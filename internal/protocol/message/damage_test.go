@@ -129,3 +129,14 @@ func TestRetryAfterACrashAtAnyStepDeliversOneMessage(t *testing.T) {
 		require.Equal(t, id, inbox[0].ID)
 	}
 }
+
+func TestFullInboxWhoseEntriesAreLostAcceptsMessagesAgain(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2, func(s *swarm) { s.tuning.InboxRetentionMessages = 4 })
+	bodies, last := s.sendNumbered(0, 1, 8)
+	s.Run(time.Second)
+	for _, entry := range s.handhelds[1].ReadInbox(0, 8) {
+		s.handhelds[1].Store.Write(nil, store.Operation{Key: formatKey(deliveryPrefix, entry.Cursor), Delete: true, Archive: true})
+	}
+	s.waitForState(last, Delivered)
+	require.Equal(t, bodies[4:], s.readBodies(1))
+}

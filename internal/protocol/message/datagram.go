@@ -11,31 +11,31 @@ import (
 // The first byte of a datagram selects its kind. A holder is a node that has a message to deliver: its
 // sender, a custodian or a ferry.
 const (
-	kindSubmit       byte = iota + 1 // sender to drone: whether its processor is congested, the predecessors that are not yet stored, and an envelope
-	kindRefusal                      // drone to sender: ID, cause
-	kindProgress                     // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval
-	kindDeliver                      // holder to recipient: an envelope
-	kindFlood                        // sender to every handheld: an all-hands envelope
-	kindAnnouncement                 // holder to recipient or drone: the recipient, and summaries of messages for it
-	kindRequest                      // reply to a holder: the recipient, whether a retry was news to it, and any number of pairs of ID and urgency
-	kindReceipt                      // reply to a holder: the recipient, and IDs that it has on disk, with all earlier ones of their streams
-	kindBlocked                      // recipient's reply: ID, the predecessor that it lacks, whether it restarted since
-	kindMarkQuery                    // drone to every drone: pairs of recipient and missing predecessor
-	kindMark                         // to a recipient: ID that one of its incarnations has given a receipt for
-	kindPartnerMarks                 // drone to its partner: pairs of recipient and an ID that it gave a receipt for
-	kindCensusQuery                  // custodian to every drone: no fields
-	kindItinerary                    // the reply: an itinerary
-	kindFerries                      // custodian to every drone: the itineraries that lead away
-	kindCargoRequest                 // ferry's reply to an announcement: the recipient, and any number of IDs
-	kindCargo                        // custodian to ferry: a recipient, and a whole envelope
-	kindRecall                       // custodian to ferry: a recipient whose copies are not needed
+	kindSubmit         byte = iota + 1 // sender to drone: whether its processor is congested, the predecessors that are not yet stored, and an envelope
+	kindRefusal                        // drone to sender: ID, cause
+	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval
+	kindDeliver                        // holder to recipient: an envelope
+	kindFlood                          // sender to every handheld: an all-hands envelope
+	kindAnnouncement                   // holder to recipient or drone: the recipient, and summaries of messages for it
+	kindRequest                        // reply to a holder: the recipient, whether a retry named a message that it did not know, and any number of pairs of ID and urgency
+	kindReceipt                        // reply to a holder: the recipient, and IDs that it has on disk, with all earlier ones of their streams
+	kindBlocked                        // recipient's reply: ID, the predecessor that it lacks, whether it restarted since
+	kindMarkQuery                      // drone to every drone: pairs of recipient and missing predecessor
+	kindMark                           // to a recipient: ID that one of its incarnations has given a receipt for
+	kindPartnerMarks                   // drone to its partner: pairs of recipient and an ID that it gave a receipt for
+	kindItineraryQuery                 // custodian to every drone: no fields
+	kindItinerary                      // the reply: an itinerary
+	kindFerries                        // custodian to every drone: the itineraries that lead away
+	kindFerryRequest                   // ferry's reply to an announcement: the recipient, and any number of IDs
+	kindFerryCopy                      // custodian to ferry: a recipient, and a whole envelope
+	kindRecall                         // custodian to ferry: a recipient whose copies are not needed
 )
 
 // summary describes a message to a recipient that has not been sent its content.
 type summary struct {
 	id, predecessor ID
 	sizeBytes       int
-	isUrgent        bool // urgent itself, or lifted by a later urgent message
+	isUrgent        bool // urgent itself, or escalated by a later urgent message
 	isRetry         bool
 }
 

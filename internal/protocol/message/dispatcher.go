@@ -82,7 +82,7 @@ func newDispatcher(p *port, owner dispatcherOwner) *dispatcher {
 	return d
 }
 
-// add registers t, whose first attempt is due after delay. An urgent task lifts the earlier ones of its
+// add registers t, whose first attempt is due after delay. An urgent task escalates the earlier ones of its
 // stream, in whichever order they are added.
 func (d *dispatcher) add(recipient mesh.NodeID, delay time.Duration, t *task) *task {
 	target := d.destinations.Get(recipient)
@@ -102,7 +102,7 @@ func (d *dispatcher) add(recipient mesh.NodeID, delay time.Duration, t *task) *t
 		if earlier := target.tasks[index-1]; t.isBackup {
 			earlier.isUrgent = !earlier.isFlooded
 		} else {
-			earlier.lift()
+			earlier.escalatePriority()
 		}
 	}
 	return t
@@ -158,7 +158,6 @@ func (t *destination) serveTasks(hasToken bool) {
 	}
 	now, nextAt, isSilent := t.Clock.Now(), mesh.Never, t.isSilent()
 	var due []*task
-	var previous *task
 	isUrgentRetry := false
 	for rank, current := range t.iterateAnnounced() {
 		if isRepeat := current.isUrgent && !current.isFlooded && current.attemptCount > 0; rank == 0 {
@@ -166,9 +165,7 @@ func (t *destination) serveTasks(hasToken bool) {
 		} else if isUrgentRetry && isRepeat && rank < urgentRetryRank {
 			current.dueAt = now
 		}
-		// A push behind an announced message of its stream would only wait in the reorder buffer.
-		isBehind := rank > 0 && (previous == nil || previous.pushedBytes == 0 && !previous.isFlooded)
-		if previous = current; current.dueAt > now || current.tryPush(rank, isSilent || isBehind) {
+		if current.dueAt > now || current.tryPush(rank, isSilent) {
 			nextAt = min(nextAt, current.dueAt)
 			continue
 		}

@@ -55,7 +55,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 
 // Tick runs due transmissions and retries.
 func (e *Endpoint) Tick() {
-	if e.port.takeRevocationNews() {
+	if e.port.pollRevocations() {
 		if e.isRevoked() {
 			e.port.SetFault("revoked", ErrRevoked.Error())
 			e.sender.handleOwnRevocation()
@@ -65,7 +65,7 @@ func (e *Endpoint) Tick() {
 	if now := e.port.Clock.Now(); now-e.reclaimedAt >= reclaimInterval {
 		e.reclaimedAt = now
 		e.outbox.deleteOldest()
-		e.inbox.evictAcknowledged(usage{})
+		e.inbox.reclaimSpace(e.receiver.arrivals.arrivalCount > 0)
 		e.receiver.retryBuffered()
 	}
 	e.port.runTimers()
@@ -234,7 +234,8 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindAnnouncement:
 		e.receiver.handleAnnouncement(origin.ID, reader)
 	case kindRequest:
-		if e.sender.dispatcher.handleReply(origin.ID); reader.Node() == origin.ID {
+		e.sender.dispatcher.handleReply(origin.ID)
+		if reader.Node() == origin.ID {
 			e.sender.dispatcher.handleRequest(origin.ID, reader)
 		}
 	case kindBlocked:

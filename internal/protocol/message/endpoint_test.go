@@ -168,7 +168,7 @@ func TestHandheldThatMissedAFloodGetsAUnicastBeforeTheCustodiansStart(t *testing
 	require.Equal(t, uint64(1), s.handhelds[0].Environment.Counters["message_transmissions"])
 }
 
-func TestUrgentMessageLiftsItsStreamPastCongestion(t *testing.T) {
+func TestUrgentMessageEscalatesItsStreamPastCongestion(t *testing.T) {
 	s := newSwarm(t, 1, 2, 3)
 	s.Filter = func(datagram harness.Datagram) bool { return datagram.Class <= mesh.ClassUrgent }
 	s.sendText(0, "other stream", 2)
@@ -208,7 +208,8 @@ func TestTamperedEnvelopeIsNotDelivered(t *testing.T) {
 		for index := 1; index < len(original.Payload); index++ {
 			tampered := original
 			tampered.Payload = bytes.Clone(original.Payload)
-			if tampered.Payload[index] ^= 2; index != urgentFlagIndex {
+			tampered.Payload[index] ^= 2
+			if index != urgentFlagIndex {
 				s.Deliver(tampered, 0)
 			}
 		}

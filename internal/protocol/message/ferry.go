@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// maxCargoBytes bounds the memory of a ferry's ordinary copies. Urgent ones may take half as much again.
-	maxCargoBytes = 32 << 20
-	// cargoLifetime is how long a ferry keeps a copy after its custodian last announced it.
-	cargoLifetime = time.Hour
-	// cargoTaskBytes approximates the memory of one recipient of a copy.
-	cargoTaskBytes = 400
+	// maxFerriedBytes bounds the memory of a ferry's ordinary copies. Urgent ones may take half as much again.
+	maxFerriedBytes = 32 << 20
+	// ferriedCopyLifetime is how long a ferry keeps a copy after its custodian last announced it.
+	ferriedCopyLifetime = time.Hour
+	// ferriedTaskBytes approximates the memory of one recipient of a copy.
+	ferriedTaskBytes = 400
 )
 
 // ferry carries copies of messages that other drones have in custody, in memory, and delivers them like
@@ -25,13 +25,13 @@ const (
 type ferry struct {
 	*dispatcher
 	marks       *markTable
-	cargo       ordered.Map[ID, *cargo]
+	copies      ordered.Map[ID, *ferriedCopy]
 	totalBytes  int
 	byRecipient map[mesh.NodeID]int // each recipient counts the whole of its messages
 	expiryTimer timer.Timer
 }
 
-type cargo struct {
+type ferriedCopy struct {
 	*envelope
 	tasks     sparseSlice[task] // by recipient index
 	sizeBytes int
@@ -42,8 +42,8 @@ type cargo struct {
 func newFerry(d *dispatcher, marks *markTable) *ferry {
 	f := &ferry{dispatcher: d, marks: marks, byRecipient: map[mesh.NodeID]int{}}
 	f.expiryTimer.Fire = func() {
-		f.unload(func(carried *cargo, _ *task) bool { return f.Clock.Now() > carried.expiresAt })
-		if f.cargo.Len() > 0 {
+		f.removeTasks(func(carried *ferriedCopy, _ *task) bool { return f.Clock.Now() > carried.expiresAt })
+		if f.copies.Len() > 0 {
 			f.schedule(&f.expiryTimer, refreshInterval)
 		}
 	}
@@ -59,16 +59,17 @@ func (f *ferry) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 	for requestedBytes := 0; reader.More(); {
 		described := readSummary(reader, &ids)
 		mark := ID{described.id.Sender, f.marks.getSequence(described.id.Sender, recipient)}
-		switch carried := f.cargo.Get(described.id); {
+		switch carried := f.copies.Get(described.id); {
 		case reader.Err() != nil:
 			return
 		case mark.Sequence >= described.id.Sequence:
 			receipts = append(receipts, mark)
 		case !holder.IsDrone():
 		case carried != nil:
-			f.load(carried, holder, recipient)
+			f.addRecipient(carried, holder, recipient)
 		default:
-			if requestedBytes += described.sizeBytes + cargoTaskBytes; f.hasRoom(recipient, min(requestedBytes, maxBytesPerStep+MaxBodyBytes), described.isUrgent) {
+			requestedBytes += described.sizeBytes + ferriedTaskBytes
+			if f.hasCapacity(recipient, min(requestedBytes, maxBytesPerStep+MaxBodyBytes), described.isUrgent) {
 				missing = append(missing, described.id)
 			}
 		}
@@ -81,7 +82,7 @@ func (f *ferry) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 		f.send(holder, false, datagram)
 	}
 	if holder.IsDrone() {
-		datagram, requested := f.beginDatagram(kindCargoRequest).Node(recipient), idList{}
+		datagram, requested := f.beginDatagram(kindFerryRequest).Node(recipient), idList{}
 		for _, id := range missing {
 			datagram = requested.append(datagram, id)
 		}
@@ -89,72 +90,74 @@ func (f *ferry) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 	}
 }
 
-// hasRoom lets one recipient's ordinary messages take as much as is left, so that they never fill the ferry.
-func (f *ferry) hasRoom(recipient mesh.NodeID, sizeBytes int, isUrgent bool) bool {
+// hasCapacity lets one recipient's ordinary messages take as much as is left, so that they never fill the ferry.
+func (f *ferry) hasCapacity(recipient mesh.NodeID, sizeBytes int, isUrgent bool) bool {
 	if isUrgent {
-		return f.totalBytes+sizeBytes <= maxCargoBytes*3/2
+		return f.totalBytes+sizeBytes <= maxFerriedBytes*3/2
 	}
-	return f.byRecipient[recipient]+sizeBytes <= maxCargoBytes-f.totalBytes
+	return f.byRecipient[recipient]+sizeBytes <= maxFerriedBytes-f.totalBytes
 }
 
-func (f *ferry) handleCargo(custodian mesh.NodeID, reader *wire.Reader) {
+func (f *ferry) handleFerryCopy(custodian mesh.NodeID, reader *wire.Reader) {
 	recipient, data := reader.Node(), bytes.Clone(reader.Rest())
 	e, err := decodeEnvelope(data)
 	if err != nil {
 		reader.Fail()
 		return
 	}
-	carried := f.cargo.Get(e.id)
+	carried := f.copies.Get(e.id)
 	if carried == nil {
-		carried = &cargo{envelope: e, sizeBytes: len(data)}
+		carried = &ferriedCopy{envelope: e, sizeBytes: len(data)}
 	}
-	f.load(carried, custodian, recipient)
+	f.addRecipient(carried, custodian, recipient)
 }
 
-// load makes this drone deliver carried to recipient.
-func (f *ferry) load(carried *cargo, custodian, recipient mesh.NodeID) {
-	carried.custodian, carried.expiresAt = custodian, f.Clock.Now()+cargoLifetime
+// addRecipient makes this drone deliver carried to recipient.
+func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.NodeID) {
+	carried.custodian, carried.expiresAt = custodian, f.Clock.Now()+ferriedCopyLifetime
 	index, isAddressed := carried.getRecipients().findIndex(recipient)
-	if !isAddressed || carried.tasks.getValue(index) != nil || f.marks.isDelivered(carried.id, recipient) || !f.hasRoom(recipient, carried.sizeBytes, true) {
+	if !isAddressed || carried.tasks.getValue(index) != nil || f.marks.isDelivered(carried.id, recipient) || !f.hasCapacity(recipient, carried.sizeBytes, true) {
 		return
 	}
 	if carried.tasks.valueCount == 0 {
 		f.Counters["message_ferried"]++
-		f.cargo.Set(carried.id, carried)
+		f.copies.Set(carried.id, carried)
 		f.totalBytes += carried.sizeBytes
 	}
-	f.totalBytes += cargoTaskBytes
-	f.byRecipient[recipient] += carried.sizeBytes + cargoTaskBytes
+	f.totalBytes += ferriedTaskBytes
+	f.byRecipient[recipient] += carried.sizeBytes + ferriedTaskBytes
 	// The recipient is silent, so a push would be wasted: the first attempt counts as made.
 	added := f.add(recipient, 0, &task{id: carried.id, payload: carried, index: index, isUrgent: carried.urgent, attemptCount: urgentPushCount})
 	carried.tasks.setValue(index, added)
 	f.scheduleWithin(&f.expiryTimer, refreshInterval)
 }
 
-// removeTask cancels t, and drops its cargo with the last task.
+// removeTask cancels t, and drops its copy with the last task.
 func (f *ferry) removeTask(t *task) {
-	carried, recipient := t.payload.(*cargo), t.destination.id
+	carried, recipient := t.payload.(*ferriedCopy), t.destination.id
 	t.cancel()
-	f.totalBytes -= cargoTaskBytes
-	if f.byRecipient[recipient] -= carried.sizeBytes + cargoTaskBytes; f.byRecipient[recipient] == 0 {
+	f.totalBytes -= ferriedTaskBytes
+	f.byRecipient[recipient] -= carried.sizeBytes + ferriedTaskBytes
+	if f.byRecipient[recipient] == 0 {
 		delete(f.byRecipient, recipient)
 	}
-	if carried.tasks.deleteValue(t.index); carried.tasks.valueCount == 0 {
-		f.cargo.Delete(carried.id)
+	carried.tasks.deleteValue(t.index)
+	if carried.tasks.valueCount == 0 {
+		f.copies.Delete(carried.id)
 		f.totalBytes -= carried.sizeBytes
 	}
 }
 
 // handleRecall drops the copies for recipient that custodian has loaded.
 func (f *ferry) handleRecall(custodian, recipient mesh.NodeID) {
-	f.unload(func(carried *cargo, t *task) bool {
+	f.removeTasks(func(carried *ferriedCopy, t *task) bool {
 		return carried.custodian == custodian && t.destination.id == recipient
 	})
 }
 
-func (f *ferry) unload(shouldRemove func(*cargo, *task) bool) {
+func (f *ferry) removeTasks(shouldRemove func(*ferriedCopy, *task) bool) {
 	var removed []*task
-	for _, carried := range f.cargo.All() {
+	for _, carried := range f.copies.All() {
 		for t := range carried.tasks.iterateValues() {
 			if shouldRemove(carried, t) {
 				removed = append(removed, t)

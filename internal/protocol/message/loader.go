@@ -57,7 +57,7 @@ type carrier struct {
 type loader struct {
 	*dispatcher
 	topology  Topology
-	census    *census
+	poll      *itineraryPoll
 	queue     ordered.Map[*carrier, struct{}]
 	current   *carrier // whose step awaits its answer
 	stepTimer timer.Timer
@@ -66,7 +66,7 @@ type loader struct {
 
 func newLoader(d *dispatcher, topology Topology, navigator geo.Navigator) *loader {
 	l := &loader{dispatcher: d, topology: topology}
-	l.census = newCensus(d.port, topology, navigator, l.assignFerries)
+	l.poll = newItineraryPoll(d.port, topology, navigator, l.assignFerries)
 	l.timer.Fire, l.stepTimer.Fire = l.watchSilentDestinations, l.startStep
 	return l
 }
@@ -98,12 +98,12 @@ func (l *loader) handleSilence() {
 	}
 }
 
-// watchSilentDestinations keeps a census going while a message waits, and questions the carriers that are back.
+// watchSilentDestinations keeps a poll going while a message waits, and questions the carriers that are back.
 func (l *loader) watchSilentDestinations() {
 	isWaiting := false
 	for _, target := range l.destinations.All() {
 		isWaiting = isWaiting || target.getSilence() >= ferryDelay
-		target.carriers = slices.DeleteFunc(target.carriers, func(c *carrier) bool { return l.Clock.Now()-c.loadedAt > cargoLifetime })
+		target.carriers = slices.DeleteFunc(target.carriers, func(c *carrier) bool { return l.Clock.Now()-c.loadedAt > ferriedCopyLifetime })
 		for _, c := range target.carriers {
 			if !l.topology.IsReachable(c.drone) {
 				c.wasAway = true
@@ -113,7 +113,7 @@ func (l *loader) watchSilentDestinations() {
 		}
 	}
 	if isWaiting {
-		l.schedule(&l.timer, min(l.census.startIfDue(), minCensusInterval))
+		l.schedule(&l.timer, min(l.poll.startIfDue(), minPollInterval))
 	}
 }
 
@@ -213,13 +213,14 @@ func (l *loader) queueLoading(c *carrier) {
 		return
 	}
 	c.cursor, c.loadedAt, c.isCurrent, c.hasRequests = ID{}, l.Clock.Now(), true, false
-	if l.queue.Set(c, struct{}{}); l.current == nil {
+	l.queue.Set(c, struct{}{})
+	if l.current == nil {
 		l.scheduleWithin(&l.stepTimer, 0)
 	}
 }
 
 // startStep announces the next messages of the first loading. One whose last step got no answer is
-// abandoned until the next census.
+// abandoned until the next poll.
 func (l *loader) startStep() {
 	if l.current != nil {
 		l.queue.Delete(l.current)
@@ -274,7 +275,7 @@ func (l *loader) handleRequest(drone, recipient mesh.NodeID, reader *wire.Reader
 			break
 		}
 		if requested := l.find(recipient, id); requested != nil {
-			datagram := requested.payload.getEnvelope(l.port).append(l.beginDatagram(kindCargo).Node(recipient))
+			datagram := requested.payload.getEnvelope(l.port).append(l.beginDatagram(kindFerryCopy).Node(recipient))
 			c.hasRequests, sentBytes = true, sentBytes+len(datagram)
 			l.send(drone, false, datagram)
 		}

@@ -169,7 +169,8 @@ func (t *markTable) writeDirtyPages(operations ...store.Operation) {
 	for _, page := range t.dirtyPages {
 		operations = append(operations, store.Operation{Key: formatKey(markPagePrefix, page), Value: t.encodePage(page), UseReserve: true})
 	}
-	if t.dirtyPages = t.dirtyPages[:0]; len(operations) > 0 {
+	t.dirtyPages = t.dirtyPages[:0]
+	if len(operations) > 0 {
 		t.store.Write(nil, operations...)
 	}
 }

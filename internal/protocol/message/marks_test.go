@@ -62,7 +62,8 @@ func TestMostRecentMarksAreKeptAcrossRestarts(t *testing.T) {
 	for range 4 {
 		for range maxMarks / 2 {
 			streamNumber, sequence := random.IntN(streamCount), 1+random.Uint64N(1000)
-			if f.raise(buildReceipt(streamNumber, sequence)); sequence > expected.Get(streamNumber) {
+			f.raise(buildReceipt(streamNumber, sequence))
+			if sequence > expected.Get(streamNumber) {
 				expected.Delete(streamNumber)
 				expected.Set(streamNumber, sequence)
 				expected.Trim(maxMarks, nil)

@@ -11,15 +11,15 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
-// newCrampedSwarm has the default ratio of outbox to custody capacity, at a 64th of the size. Handheld 1 is absent.
-func newCrampedSwarm(t *testing.T, handheldCount int) *swarm {
+// newSmallCapacitySwarm has the default ratio of outbox to custody capacity, at a 64th of the size. Handheld 1 is absent.
+func newSmallCapacitySwarm(t *testing.T, handheldCount int) *swarm {
 	s := newSwarm(t, 1, 2, handheldCount, func(s *swarm) { s.tuning.MaxOutboxBytes, s.custodyTuning.CapacityBytes = 1<<20, 3<<19 })
 	s.Isolate(mesh.HandheldID(1))
 	return s
 }
 
 func TestMaydayIsStoredBehindAFullOutboxAndOutlivesItsSender(t *testing.T) {
-	s := newCrampedSwarm(t, 3)
+	s := newSmallCapacitySwarm(t, 3)
 	body := strings.Repeat("x", 5000)
 	teamCount, directCount := s.fillOutbox(0, buildRequest(body, 1, 2)), s.fillOutbox(0, buildRequest(body, 1))
 	s.Run(10 * time.Second)
@@ -37,7 +37,7 @@ func TestMaydayIsStoredBehindAFullOutboxAndOutlivesItsSender(t *testing.T) {
 
 func TestHeavySendersWithAbsentRecipientsDelayNobodyElse(t *testing.T) {
 	const heavyCount = 6
-	s := newCrampedSwarm(t, 4+heavyCount)
+	s := newSmallCapacitySwarm(t, 4+heavyCount)
 	for index := range heavyCount {
 		s.fillOutbox(4+index, buildRequest(strings.Repeat("x", 12_000), 1, 3))
 		s.fillOutbox(4+index, buildRequest(strings.Repeat("x", 12_000), 1))
@@ -52,7 +52,7 @@ func TestHeavySendersWithAbsentRecipientsDelayNobodyElse(t *testing.T) {
 }
 
 func TestDirectBacklogOfAnAbsentTeamMateDoesNotStopTheTeam(t *testing.T) {
-	s := newCrampedSwarm(t, 3)
+	s := newSmallCapacitySwarm(t, 3)
 	s.fillOutbox(0, buildRequest(strings.Repeat("x", 5000), 1))
 	s.Run(5 * time.Second)
 	s.sendText(0, "team", 1, 2)
@@ -130,7 +130,7 @@ func requireMaydayBehindBacklog(t *testing.T, predecessorCount int, timeout time
 	require.Equal(t, append(bodies, "mayday"), s.readBodies(1))
 }
 
-func TestMaydayLiftsStoredPredecessorsWhoseCustodianDoesNotKnowOfIt(t *testing.T) {
+func TestMaydayEscalatesStoredPredecessorsWhoseCustodianDoesNotKnowOfIt(t *testing.T) {
 	requireMaydayBehindBacklog(t, 50, 200*time.Millisecond, func(harness.Datagram) bool { return true })
 }
 

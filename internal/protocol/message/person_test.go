@@ -44,6 +44,10 @@ func TestOnePhoneCannotTakeTheOutboxOfTheOthers(t *testing.T) {
 	}
 	s.sendRequest(0, buildPhoneRequest("Ben", "Ben", 1))
 	s.sendText(0, "owner", 1)
+	urgent := buildPhoneRequest("Anna", "urgent flood", 1)
+	urgent.Urgent = true
+	s.fillOutbox(0, urgent)
+	s.sendMayday(0, 1)
 }
 
 func TestOpenMessagesOfAnEarlierReleaseKeepTheirSharedOrder(t *testing.T) {

@@ -75,8 +75,8 @@ func (p *port) getPath() *pathEstimate {
 
 func (p *port) hasCoverage() bool { return len(p.network.GetDroneLinks()) > 0 }
 
-// takeRevocationNews reports whether a device has been revoked since the last call.
-func (p *port) takeRevocationNews() bool {
+// pollRevocations reports whether a device has been revoked since the last call.
+func (p *port) pollRevocations() bool {
 	previousCount := p.revocationCount
 	p.revocationCount = p.keyring.GetRevocationCount()
 	return p.revocationCount != previousCount

@@ -7,7 +7,7 @@ import (
 )
 
 // maxOpenDeliveries bounds the undelivered (message, recipient) pairs that ordinary messages keep in the
-// outbox's memory. One drone can then hold them all when an urgent message promotes them.
+// outbox's memory. One drone can then hold them all when an urgent message escalates them.
 const maxOpenDeliveries = maxCustodyDeliveries
 
 // usage counts messages and the bytes of their bodies.
@@ -71,16 +71,18 @@ func (b *outbox) getLimit() usage { return usage{b.tuning.MaxOutboxMessages, b.t
 // hasCapacity lets one person hold 15 times what is left, so that the others always find capacity. Urgent
 // messages may exceed the limits by half, and small ones may double them.
 func (b *outbox) hasCapacity(m *outgoing, recipientCount int) bool {
-	limit, total := b.getLimit(), b.total.add(1, len(m.Body))
+	limit := b.getLimit()
 	switch {
 	case b.total.messageCount == 0:
 		return true
-	case !m.Urgent:
-		return !total.exceeds(limit) && !b.byLane[m.lane].exceeds(limit.subtract(b.total).scale(15, 1))
-	case len(m.Body) > maxPushBytes && total.exceeds(limit.scale(3, 2)):
+	case b.deliveryCount+recipientCount > 2*maxOpenDeliveries:
 		return false
+	case m.isSmallAndUrgent():
+		limit = limit.scale(2, 1)
+	case m.Urgent:
+		limit = limit.scale(3, 2)
 	}
-	return !total.exceeds(limit.scale(2, 1)) && b.deliveryCount+recipientCount <= 2*maxOpenDeliveries
+	return !b.total.add(1, len(m.Body)).exceeds(limit) && !b.byLane[m.lane].exceeds(limit.subtract(b.total).scale(15, 1))
 }
 
 // isOverShare lets a stream hold as much as is left below seven eighths of the limits, and always a 256th

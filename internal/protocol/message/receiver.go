@@ -36,16 +36,16 @@ type receiver struct {
 // reply is one entry of a kindReceipt or kindRequest datagram. With a zero id it only shows that the
 // handheld is reachable.
 type reply struct {
-	holder   mesh.NodeID
-	kind     byte
-	id       ID
-	isUrgent bool
-	isNews   bool // a retry told of a message that the handheld did not know
+	holder     mesh.NodeID
+	kind       byte
+	id         ID
+	isUrgent   bool
+	wasUnknown bool // a retry told of a message that the handheld did not know
 }
 
 func newReceiver(p *port, box *inbox) *receiver {
 	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), arrivals: newReorderBuffer()}
-	r.requests.window = newWindow(p, requestDelayDivisor)
+	r.requests.window = newWindow(p)
 	r.requests.timer.Fire, r.requests.expiryTimer.Fire = r.requestMessages, r.expireRequests
 	r.replyTimer.Fire, r.expiryTimer.Fire = r.sendReplies, r.expireArrivals
 	return r
@@ -73,7 +73,8 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 		return err
 	}
 	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
-	if delivery.Content, delivery.SentAt = readContent(reader); reader.Err() != nil {
+	delivery.Content, delivery.SentAt = readContent(reader)
+	if reader.Err() != nil {
 		return reader.Err()
 	}
 	described, known := summary{id: e.id, predecessor: own.predecessor, sizeBytes: len(plaintext), isUrgent: e.urgent}, r.arrivals.find(e.id)
@@ -123,7 +124,8 @@ func (r *receiver) recordArrival(described summary, origin replyTarget) *arrival
 }
 
 func (r *receiver) expireArrivals() {
-	if r.arrivals.expire(r.Clock.Now()); r.arrivals.arrivalCount > 0 {
+	r.arrivals.expire(r.Clock.Now())
+	if r.arrivals.arrivalCount > 0 {
 		r.schedule(&r.expiryTimer, arrivalTimeout/4)
 	}
 }
@@ -176,14 +178,15 @@ func (r *receiver) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 	}
 	var senders []mesh.NodeID
 	var ids idList
-	blockedCount, isUrgent, isNews := 0, false, false
+	blockedCount, isUrgent, wasUnknown := 0, false, false
 	for reader.More() {
 		described := readSummary(reader, &ids)
 		if reader.Err() != nil || !holder.IsDrone() && holder != described.id.Sender.ID {
 			reader.Fail()
 			break
 		}
-		if isUrgent = isUrgent || described.isUrgent; r.inbox.contains(described.id) {
+		isUrgent = isUrgent || described.isUrgent
+		if r.inbox.contains(described.id) {
 			// A backup announces only its first message, so the receipt covers all that are on disk.
 			described.id.Sequence = max(described.id.Sequence, r.inbox.durable[described.id.Sender])
 			r.sendReceipt(replyTarget{id: holder}, described.id, described.isUrgent)
@@ -194,7 +197,7 @@ func (r *receiver) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 		if recorded == nil {
 			continue
 		}
-		isNews = isNews || isUnknown && described.isRetry
+		wasUnknown = wasUnknown || isUnknown && described.isRetry
 		r.expireUrgentRequest(recorded)
 		// A drone is preferred to the sender, whose one link also carries its submissions.
 		if recorded.state != arrivalReceived && (holder.IsDrone() || recorded.holder == 0) {
@@ -209,7 +212,7 @@ func (r *receiver) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 	for _, sender := range slices.Compact(senders) {
 		r.acceptBuffered(sender)
 	}
-	r.queueReply(reply{holder: holder, kind: kindRequest, isUrgent: isUrgent, isNews: isNews})
+	r.queueReply(reply{holder: holder, kind: kindRequest, isUrgent: isUrgent, wasUnknown: wasUnknown})
 }
 
 func (r *receiver) sendBlocked(holder mesh.NodeID, blocked *arrival) {
@@ -264,7 +267,7 @@ func (r *receiver) sendReplies() {
 func (r *receiver) encodeReplies(replies []reply) wire.Buffer {
 	datagram, ids := r.beginDatagram(replies[0].kind).Node(r.Self.ID), idList{}
 	if replies[0].kind == kindRequest {
-		datagram = datagram.Bool(slices.ContainsFunc(replies, func(current reply) bool { return current.isNews }))
+		datagram = datagram.Bool(slices.ContainsFunc(replies, func(current reply) bool { return current.wasUnknown }))
 	}
 	for index, current := range replies {
 		switch {

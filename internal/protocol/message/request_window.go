@@ -13,9 +13,6 @@ const (
 	requestTimeoutFactor = 2
 	// maxRequestCount unanswered requests wait for another announcement.
 	maxRequestCount = 2
-	// Deliveries tolerate twice the queueing delay of submissions, so that on a link that they share, what
-	// is in custody leaves before more enters.
-	requestDelayDivisor, submissionDelayDivisor = 2, 4
 )
 
 // requestWindow paces what a recipient requests, from all holders together.

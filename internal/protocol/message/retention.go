@@ -95,6 +95,25 @@ func (b *inbox) reserveSpace(sizeBytes int, isUrgent bool) bool {
 	return isUrgent && b.hasSpace(incoming, true)
 }
 
+// reclaimSpace shrinks the inbox when other data have taken the store's space. The fault of a full inbox
+// lasts only while a message isWaiting.
+func (b *inbox) reclaimSpace(isWaiting bool) {
+	if b.isFull && !b.hasRecords() {
+		b.retained = usage{} // the sizes of lost entries are unknown, so they stay counted until now
+	}
+	if b.evictAcknowledged(usage{}) && !isWaiting {
+		b.isFull = false
+		b.SetFault(inboxFault, "")
+	}
+}
+
+func (b *inbox) hasRecords() bool {
+	for range b.store.Read(store.KeyRange{Prefix: deliveryPrefix}) {
+		return true
+	}
+	return b.isMigrating
+}
+
 // evictAcknowledged deletes the oldest entries that all their readers have acknowledged, until incoming fits.
 // It reports whether it does.
 func (b *inbox) evictAcknowledged(incoming usage) bool {

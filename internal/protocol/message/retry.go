@@ -123,7 +123,8 @@ func (t *destination) probe() {
 // probeNext probes the destination of rank that has waited longest, and reports whether it did.
 func (d *dispatcher) probeNext(rank int) bool {
 	for target := range d.retries.silent[rank].waiting.All() {
-		if target.isRetried = d.TryRetry(selectClass(rank == probeUrgent)); target.isRetried {
+		target.isRetried = d.TryRetry(selectClass(rank == probeUrgent))
+		if target.isRetried {
 			target.probe()
 		}
 		return target.isRetried
@@ -178,7 +179,8 @@ func (d *dispatcher) handleReply(id mesh.NodeID) {
 	wasSilent, wasRetried := target.isSilent(), target.isRetried
 	target.reachability = reachability{}
 	if wasRetried {
-		if d.RecordSuccess(true); d.retries.answering.Len() > 0 {
+		d.RecordSuccess(true)
+		if d.retries.answering.Len() > 0 {
 			d.scheduleWithin(&d.retries.timer, 0)
 		}
 	}

@@ -25,7 +25,7 @@ type transmission struct {
 	links sparseSlice[link] // by recipient index; nil once delivered
 	// blockedCount is the number of links whose predecessor is neither stored nor delivered.
 	blockedCount int
-	isUrgent     bool // urgent itself, or lifted by a later urgent message
+	isUrgent     bool // urgent itself, or escalated by a later urgent message
 	queuedAt     time.Duration
 	envelope     *envelope
 	submission
@@ -71,8 +71,8 @@ type sender struct {
 func newSender(p *port, box *outbox) *sender {
 	s := &sender{port: p, outbox: box, tails: map[streamKey]*link{}, onAbandoned: func(Status, mesh.NodeID) {}}
 	s.dispatcher = newDispatcher(p, s)
-	s.uplink.avoidedUntil, s.uplink.timer.Fire = map[mesh.NodeID]time.Duration{}, s.submitWaiting
-	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p, submissionDelayDivisor), newWindow(p, submissionDelayDivisor)
+	s.uplink.timer.Fire = s.submitWaiting
+	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	for _, m := range box.open.All() {
 		s.start(m)
 	}
@@ -99,7 +99,8 @@ func (s *sender) handleWritten(m *outgoing) {
 	for _, recipient := range m.listAllRecipients() {
 		s.resumeBacklog(streamKey{m.lane, recipient})
 	}
-	if s.notifyObservers(m); s.keyring.IsRevoked(s.Self.ID) {
+	s.notifyObservers(m)
+	if s.keyring.IsRevoked(s.Self.ID) {
 		s.handleOwnRevocation()
 	}
 }
@@ -116,14 +117,16 @@ func (s *sender) start(m *outgoing) {
 		l := &link{message: m, index: index, previous: s.tails[streamKey{m.lane, recipient}]}
 		m.links.setValue(index, l)
 		s.tails[l.getStreamKey()] = l
-		// The dispatcher would lift only the messages of this incarnation.
+		// The dispatcher would escalate only the messages of this incarnation.
 		for earlier := l.previous; m.Urgent && earlier != nil && !earlier.task.isUrgent; earlier = earlier.previous {
-			earlier.task.lift()
+			earlier.task.escalatePriority()
 		}
-		if s.addTask(l); l.previous == nil {
+		s.addTask(l)
+		if l.previous == nil {
 			continue
 		}
-		if l.previous.next = l; l.previous.message.state == Queued {
+		l.previous.next = l
+		if l.previous.message.state == Queued {
 			m.blockedCount++
 			isBehindRefusal = isBehindRefusal || l.previous.message.isCustodyUnavailable
 		}
@@ -133,7 +136,7 @@ func (s *sender) start(m *outgoing) {
 		s.schedule(&m.floodTimer, 0)
 	}
 	if m.Urgent && m.state == Queued {
-		s.liftSubmissions(m)
+		s.escalateSubmissions(m)
 	} else if isBehindRefusal {
 		s.deliverWithoutCustody(m)
 	}
@@ -276,11 +279,13 @@ func (s *sender) handleProgress(drone mesh.NodeID, id ID, partner mesh.NodeID, d
 		return
 	}
 	if partner.IsDrone() && partner != drone && m.state == Queued && m.submissionState != submissionHeld {
-		if s.RecordSuccess(m.failureCount > 0); m.submissionState == submissionInFlight && m.failureCount == 0 {
+		s.RecordSuccess(m.failureCount > 0)
+		if m.submissionState == submissionInFlight && m.failureCount == 0 {
 			m.queue.recordLatency(m.flight, m.queue.waiting.Len() > 0)
 		}
 		s.setSubmissionState(m, submissionHeld)
-		if m.custodian, m.heldBy = drone, [2]mesh.NodeID{drone, partner}; m.blockedCount == 0 {
+		m.custodian, m.heldBy = drone, [2]mesh.NodeID{drone, partner}
+		if m.blockedCount == 0 {
 			s.acknowledge(m)
 		}
 	}
@@ -311,7 +316,8 @@ func (s *sender) unblock(l *link) {
 		return
 	}
 	m := l.message
-	switch m.blockedCount--; {
+	m.blockedCount--
+	switch {
 	case m.state != Queued:
 	case m.submissionState == submissionHeld && m.blockedCount == 0:
 		s.acknowledge(m)
@@ -412,7 +418,8 @@ func (s *sender) handleOwnRevocation() {
 		s.setSubmissionState(m, submissionBlocked)
 		s.timers.Cancel(&m.floodTimer)
 		s.timers.Cancel(&m.progressTimer)
-		if m.transmission = (transmission{}); m.state == Queued {
+		m.transmission = (transmission{})
+		if m.state == Queued {
 			m.state, m.isSenderRevoked = Rejected, true
 			s.outbox.retire(m)
 			s.notifyObservers(m)

@@ -48,7 +48,8 @@ func (s *sparseSlice[T]) deleteValue(index int) {
 		return
 	}
 	s.elements[elementIndex].value = nil
-	if s.valueCount--; s.valueCount <= len(s.elements)/4 {
+	s.valueCount--
+	if s.valueCount <= len(s.elements)/4 {
 		remaining := slices.DeleteFunc(s.elements, func(element sparseElement[T]) bool { return element.value == nil })
 		s.elements = append([]sparseElement[T](nil), remaining...) // releases the larger array
 	}

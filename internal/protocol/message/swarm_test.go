@@ -139,7 +139,8 @@ func (s *swarm) restartHandheld(index int, disk *virtual.Disk) {
 }
 
 func restartNode(node *harness.Node, disk *virtual.Disk) *harness.Node {
-	if node.Crash(); disk != nil {
+	node.Crash()
+	if disk != nil {
 		node.Disk = disk
 	}
 	return node.Restart()

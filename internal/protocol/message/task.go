@@ -13,7 +13,7 @@ type task struct {
 	isUrgent     bool
 	isBackup     bool // another node is responsible, so even the first attempt is repeated work
 	isSuspended  bool // a backup whose message has not been submitted yet, and must not bypass the throttle
-	isFlooded    bool // an all-hands message, which is never lifted: that would cost a unicast to every handheld
+	isFlooded    bool // an all-hands message, which is never escalated: that would cost a unicast to every handheld
 	destination  *destination
 	attemptCount int
 	dueAt        time.Duration
@@ -38,9 +38,9 @@ func (t *task) resumeBackup(delay time.Duration) {
 	}
 }
 
-// lift makes t urgent, because an urgent message waits for it. A backup also starts to deliver, because
+// escalatePriority makes t urgent, because an urgent message waits for it. A backup also starts to deliver, because
 // the responsible node may not know of the urgent message. The push window bounds what is sent twice.
-func (t *task) lift() {
+func (t *task) escalatePriority() {
 	if t.isUrgent || t.isFlooded {
 		return
 	}
@@ -56,7 +56,8 @@ func (t *task) cancel() {
 	target := t.destination
 	t.endPush()
 	index, _ := target.findTask(t.id)
-	if index += slices.Index(target.tasks[index:], t); index == 0 {
+	index += slices.Index(target.tasks[index:], t)
+	if index == 0 {
 		target.tasks[0], target.tasks = nil, target.tasks[1:] // a backlog's usual case, which must not shift every element
 	} else {
 		target.tasks = slices.Delete(target.tasks, index, index+1)
@@ -93,14 +94,14 @@ func (t *task) endPush() {
 }
 
 // tryPush transmits t unasked if it is small, and new or urgent. It reports whether it did.
-func (t *task) tryPush(rank int, isUnlikelyToBeAccepted bool) bool {
+func (t *task) tryPush(rank int, isSilent bool) bool {
 	target := t.destination
 	if t.isBackup || t.attemptCount >= urgentPushCount || t.attemptCount > 0 && (!t.isUrgent || rank > 0) {
 		return false
 	}
 	_, sizeBytes := t.payload.describe(t.index, target.id)
 	isWindowFull := target.pushedBytes+sizeBytes > pushWindowBytes
-	if sizeBytes > maxPushBytes || isWindowFull || isUnlikelyToBeAccepted && (!t.isUrgent || t.attemptCount > 0 || rank >= urgentPushRank) {
+	if sizeBytes > maxPushBytes || isWindowFull || isSilent && (!t.isUrgent || t.attemptCount > 0 || rank >= urgentPushRank) {
 		return false
 	}
 	if t.attemptCount == 0 {

@@ -62,8 +62,8 @@ func (p *pacer) getInterval(now time.Duration) time.Duration {
 	return p.interval
 }
 
-// takeTurn counts a submission and returns 0, or returns how long it must wait.
-func (p *pacer) takeTurn(now time.Duration) time.Duration {
+// acquireToken counts a submission and returns 0, or returns how long it must wait.
+func (p *pacer) acquireToken(now time.Duration) time.Duration {
 	if p.getInterval(now) == 0 {
 		p.debt, p.updatedAt = 0, now
 		return 0

@@ -2,7 +2,6 @@ package message
 
 import (
 	"container/list"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -16,17 +15,13 @@ const (
 	// custodianHorizon is how long the link to a custodian should last: until the receipt returns.
 	custodianHorizon = time.Second
 	// scoreJitter spreads messages over the drones whose links are about equally good.
-	scoreJitter = 0.02
-	// avoidancePeriod is how long a drone that refused a submission or left it unanswered is avoided.
-	avoidancePeriod = 2 * time.Second
+	scoreJitter     = 0.02
 	refusalInterval = 250 * time.Millisecond
 	// unavailableAttempts is the number of failed submissions after which the sender delivers by itself.
 	unavailableAttempts = 2
 	// linkedTimeoutFactor lengthens the timeout while the link that took a submission is up. The link layer
 	// then retransmits it, so a second copy would only add load.
 	linkedTimeoutFactor = 6
-	// maxUplinkQueueBytes bounds the submissions that wait in a link's queue.
-	maxUplinkQueueBytes = 96 << 10
 )
 
 // uplink is the sender's state of the submissions to drones.
@@ -34,13 +29,11 @@ type uplink struct {
 	ordinary, urgent submissionQueue
 	timer            timer.Timer
 	pacer            pacer
-	avoidedUntil     map[mesh.NodeID]time.Duration
 }
 
 type submissionQueue struct {
 	waiting list.List // of *outgoing
 	window
-	custodian mesh.NodeID // of the latest submission
 }
 
 // submissionState is the step of a queued message on its way into custody:
@@ -101,15 +94,13 @@ func (s *sender) queueSubmission(m *outgoing) {
 	if m.isUrgent {
 		m.queue = &s.uplink.urgent
 	}
-	if m.element = m.queue.waiting.PushBack(m); m.isSmallAndUrgent() {
-		m.queue.waiting.MoveToFront(m.element)
-	}
+	m.element = m.queue.waiting.PushBack(m)
 	s.scheduleWithin(&s.uplink.timer, 0)
 }
 
 func (m *outgoing) isSmallAndUrgent() bool { return m.Urgent && len(m.Body) <= maxPushBytes }
 
-// submitWaiting sends the waiting messages that the window has room for.
+// submitWaiting sends the waiting messages that the window has capacity for.
 func (s *sender) submitWaiting() {
 	if !s.hasCoverage() {
 		s.schedule(&s.uplink.timer, coveragePollInterval)
@@ -121,11 +112,7 @@ func (s *sender) submitWaiting() {
 			if (!m.isSmallAndUrgent() || queue.load >= queue.maxLoad+initialLoad) && !queue.isOpen(&s.uplink.timer) {
 				break
 			}
-			if queue.usedBytes > maxUplinkQueueBytes && s.network.GetBacklog(queue.custodian, selectClass(m.isUrgent)) > maxUplinkQueueBytes {
-				s.schedule(&s.uplink.timer, s.getPath().GetAirtime(maxUplinkQueueBytes/4))
-				break
-			}
-			if !m.isUrgent && !s.takeTurn() {
+			if !m.isUrgent && !s.acquireToken() {
 				break
 			}
 			s.setSubmissionState(m, submissionBlocked)
@@ -134,9 +121,9 @@ func (s *sender) submitWaiting() {
 	}
 }
 
-// takeTurn reports whether the drones' throttle lets an ordinary message be submitted now.
-func (s *sender) takeTurn() bool {
-	delay := s.uplink.pacer.takeTurn(s.Clock.Now())
+// acquireToken reports whether the drones' throttle lets an ordinary message be submitted now.
+func (s *sender) acquireToken() bool {
+	delay := s.uplink.pacer.acquireToken(s.Clock.Now())
 	if delay > 0 {
 		s.Counters["message_throttled"]++
 		s.scheduleWithin(&s.uplink.timer, delay)
@@ -162,7 +149,7 @@ func (s *sender) listPipeline(m *outgoing) (predecessors []*outgoing, isOpen boo
 		}
 	}
 	_, isLinked := s.network.GetLink(predecessors[0].custodian)
-	return predecessors, isLinked && (m.isUrgent || !s.isAvoided(predecessors[0].custodian))
+	return predecessors, isLinked
 }
 
 func (s *sender) submit(m *outgoing) {
@@ -183,7 +170,7 @@ func (s *sender) submit(m *outgoing) {
 	}
 	s.Counters["message_submissions"]++
 	s.send(m.custodian, m.isUrgent, e.append(datagram))
-	m.submissionState, m.queue.custodian = submissionInFlight, m.custodian
+	m.submissionState = submissionInFlight
 	m.flight = m.queue.beginFlight(m.custodian, m.getChargeBytes())
 	s.startSubmitTimer(m)
 	for l := range m.links.iterateValues() {
@@ -196,7 +183,8 @@ func (s *sender) submit(m *outgoing) {
 
 // startSubmitTimer starts the timeout of a message in flight, unless it waits for a predecessor's.
 func (s *sender) startSubmitTimer(m *outgoing) {
-	if m.timedFrom = s.Clock.Now(); m.blockedCount == 0 {
+	m.timedFrom = s.Clock.Now()
+	if m.blockedCount == 0 {
 		s.schedule(&m.submitTimer, s.getPath().timeout/2)
 	}
 }
@@ -209,7 +197,8 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 	// A datagram whose link broke has been rerouted, and may still arrive.
 	timeout := s.getPath().timeout
 	if link, isLinked := s.network.GetLink(m.custodian); isLinked && link.UpTime <= m.flight.startedAt {
-		if timeout = max(timeout, 2*link.Timeout); !m.isUrgent || link.IsBusy {
+		timeout = max(timeout, 2*link.Timeout)
+		if !m.isUrgent || link.IsBusy {
 			timeout *= linkedTimeoutFactor
 		}
 		timeout += 2*link.QueueDelay + 3*link.GetAirtime(m.getChargeBytes())
@@ -228,7 +217,7 @@ func (s *sender) handleRefusal(drone mesh.NodeID, id ID, cause string) {
 		return
 	}
 	m.detail = drone.String() + ": " + cause
-	// Another drone is tried at once. So is the same one, if the message has been lifted since it was sent.
+	// Another drone is tried at once. So is the same one, if the message has been escalated since it was sent.
 	if m.failureCount == 0 && len(s.network.GetDroneLinks()) > 1 || m.isUrgent && m.queue != &s.uplink.urgent {
 		s.failSubmission(m, 0)
 	} else {
@@ -239,8 +228,6 @@ func (s *sender) handleRefusal(drone mesh.NodeID, id ID, cause string) {
 // failSubmission submits m again after delay.
 func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	now := s.Clock.Now()
-	maps.DeleteFunc(s.uplink.avoidedUntil, func(_ mesh.NodeID, until time.Duration) bool { return until <= now })
-	s.uplink.avoidedUntil[m.custodian] = now + avoidancePeriod
 	if slices.Contains(m.triedDrones, m.custodian) {
 		m.triedDrones = m.triedDrones[:0]
 	}
@@ -308,8 +295,8 @@ func (s *sender) deliverAheadOfCustody(m *outgoing) {
 	}
 }
 
-// liftSubmissions gives the urgent reserves to every message that must be stored before m can be.
-func (s *sender) liftSubmissions(m *outgoing) {
+// escalateSubmissions gives the urgent reserves to every message that must be stored before m can be.
+func (s *sender) escalateSubmissions(m *outgoing) {
 	for pending := []*outgoing{m}; len(pending) > 0; pending = pending[1:] {
 		for l := range pending[0].links.iterateValues() {
 			if l.previous == nil || l.previous.message.state != Queued || l.previous.message.isUrgent {
@@ -326,11 +313,6 @@ func (s *sender) liftSubmissions(m *outgoing) {
 	}
 }
 
-func (s *sender) isAvoided(drone mesh.NodeID) bool {
-	until, found := s.uplink.avoidedUntil[drone]
-	return found && s.Clock.Now() < until
-}
-
 // chooseDrone returns the drone with the best link, preferring those not in tried. There must be coverage.
 func (s *sender) chooseDrone(tried []mesh.NodeID) mesh.NodeID {
 	best, bestScore := mesh.NodeID(0), math.Inf(-1)
@@ -342,15 +324,14 @@ func (s *sender) chooseDrone(tried []mesh.NodeID) mesh.NodeID {
 		switch {
 		case slices.Contains(tried, id):
 			score -= 4
-		case candidate.IsSuspect || s.isAvoided(id):
+		case candidate.IsSuspect:
 			score -= 0.75
-		case candidate.IsBusy:
-			score -= 0.1
 		}
 		if score+1 <= bestScore {
 			continue // even a certain survival would not win
 		}
-		if score += s.network.PredictSurvival(id, custodianHorizon); score > bestScore {
+		score += s.network.PredictSurvival(id, custodianHorizon)
+		if score > bestScore {
 			best, bestScore = id, score
 		}
 	}

@@ -34,9 +34,6 @@ type window struct {
 	pacedUntil    time.Duration // when the link will have carried what was started
 	baselines     map[mesh.NodeID]baseline
 	timelyAt      time.Duration // of the latest sample within its target
-	// The queueing delay that the window tolerates is the path's timeout, or on a longer path its latency,
-	// divided by delayDivisor.
-	delayDivisor time.Duration
 }
 
 // baseline is the minimum latency of the messages of one peer.
@@ -50,8 +47,8 @@ type flight struct {
 	startedAt time.Duration
 }
 
-func newWindow(p *port, delayDivisor time.Duration) window {
-	return window{port: p, maxLoad: initialLoad, baselines: map[mesh.NodeID]baseline{}, delayDivisor: delayDivisor}
+func newWindow(p *port) window {
+	return window{port: p, maxLoad: initialLoad, baselines: map[mesh.NodeID]baseline{}}
 }
 
 // getDelay returns how long the next message must wait, or mesh.Never if another has to arrive first.
@@ -88,7 +85,7 @@ func (w *window) beginFlight(peer mesh.NodeID, sizeBytes int) flight {
 		w.maxLoad, w.timelyAt = initialLoad, now
 	}
 	roundTrip := cmp.Or(w.getBaseline(peer), typicalHopCount*path.RoundTrip)
-	load := float64(path.GetAirtime(sizeBytes)) / float64(roundTrip+max(roundTrip/w.delayDivisor, maxQueueDelay))
+	load := float64(path.GetAirtime(sizeBytes)) / float64(roundTrip+max(roundTrip/2, maxQueueDelay))
 	w.load, w.usedBytes = w.load+load, w.usedBytes+sizeBytes
 	w.pacedUntil = max(w.pacedUntil, now) + path.GetAirtime(sizeBytes)
 	return flight{peer, sizeBytes, load, now}
@@ -101,7 +98,7 @@ func (w *window) getTargetLatency(f flight) time.Duration {
 	path := w.getPath()
 	airtime := path.GetAirtime(f.sizeBytes)
 	base := max(w.getBaseline(f.peer), typicalHopCount*max(airtime, path.RoundTrip))
-	return base + (max(path.timeout, base)+4*airtime)/w.delayDivisor
+	return base + (max(path.timeout, base)+4*airtime)/2
 }
 
 // recordLatency adapts the limit to a message that has arrived now. It grows only if it wasLimiting.

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// A connected part of the swarm has one census per minCensusInterval, or per censusTimePerDrone for each
+	// A connected part of the swarm has one poll per minPollInterval, or per pollTimePerDrone for each
 	// of its drones if that is longer. The answers take the first quarter of it.
-	minCensusInterval  = 5 * time.Second
-	censusTimePerDrone = 20 * time.Millisecond
+	minPollInterval  = 5 * time.Second
+	pollTimePerDrone = 20 * time.Millisecond
 	// planHorizon is how far ahead a filed plan counts.
 	planHorizon = 20 * time.Minute
 	// A drone without a plan is expected to hold its velocity for steadyFactor times as long as it has done, up
@@ -32,7 +32,7 @@ const (
 	waypointUnitM       = 10
 	// defaultRangeM stands for the radio's range while no drone has a link whose length it knows.
 	defaultRangeM = 1000
-	// minExcursion is the least itinerary.excursion that a census lists.
+	// minExcursion is the least itinerary.excursion that a poll lists.
 	minExcursion  = 0.25
 	maxFerryCount = 32
 )
@@ -41,7 +41,7 @@ const (
 type itinerary struct {
 	drone     mesh.NodeID
 	waypoints []geo.Waypoint // the first is its position
-	rangeM    float64        // the length of its longest link; in a census result, the mean of all drones
+	rangeM    float64        // the length of its longest link; in a poll result, the mean of all drones
 	// excursion is the greatest distance of a waypoint from every drone's position, in units of rangeM. Above
 	// 1, the drone will be out of reach by departureIn.
 	excursion   float64
@@ -79,10 +79,10 @@ func (i *itinerary) getClosestApproach(target geo.Point) float64 {
 	return closest
 }
 
-// census finds the drones that are about to leave this connected part of the swarm. A custodian with
+// itineraryPoll finds the drones that are about to leave this connected part of the swarm. A custodian with
 // messages for a silent recipient floods a query, unless another has just done so. Every drone answers
 // with its itinerary, and the custodian floods those that lead away from all the others.
-type census struct {
+type itineraryPoll struct {
 	*port
 	topology    Topology
 	navigator   geo.Navigator
@@ -97,24 +97,24 @@ type census struct {
 	steadySince, sampledAt time.Duration
 }
 
-func newCensus(p *port, topology Topology, navigator geo.Navigator, onResult func([]itinerary)) *census {
-	c := &census{port: p, topology: topology, navigator: navigator, onResult: onResult, nextAt: p.Clock.Now(), steadySince: p.Clock.Now(), sampledAt: p.Clock.Now()}
+func newItineraryPoll(p *port, topology Topology, navigator geo.Navigator, onResult func([]itinerary)) *itineraryPoll {
+	c := &itineraryPoll{port: p, topology: topology, navigator: navigator, onResult: onResult, nextAt: p.Clock.Now(), steadySince: p.Clock.Now(), sampledAt: p.Clock.Now()}
 	c.answerTimer.Fire, c.resultTimer.Fire = c.sendAnswer, c.publishResult
 	return c
 }
 
-func (c *census) getInterval() time.Duration {
+func (c *itineraryPoll) getInterval() time.Duration {
 	droneCount, _ := c.topology.GetDirectorySize()
-	return max(minCensusInterval, time.Duration(droneCount)*censusTimePerDrone)
+	return max(minPollInterval, time.Duration(droneCount)*pollTimePerDrone)
 }
 
-// startIfDue starts a census unless one is recent, and returns the time until the next is due.
-func (c *census) startIfDue() time.Duration {
+// startIfDue starts a poll unless one is recent, and returns the time until the next is due.
+func (c *itineraryPoll) startIfDue() time.Duration {
 	now, interval := c.Clock.Now(), c.getInterval()
 	if now >= c.nextAt {
-		c.Counters["message_censuses"]++
+		c.Counters["message_itinerary_polls"]++
 		c.nextAt, c.answers = now+interval, map[mesh.NodeID]itinerary{}
-		c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, c.beginDatagram(kindCensusQuery))
+		c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, c.beginDatagram(kindItineraryQuery))
 		c.schedule(&c.resultTimer, interval/4+2*c.getPath().timeout)
 	}
 	return c.nextAt - now
@@ -122,7 +122,7 @@ func (c *census) startIfDue() time.Duration {
 
 // handleQuery yields to the initiator, so that one drone goes on asking for as long as it has a reason. Of
 // two that asked at once, the one with the higher ID yields.
-func (c *census) handleQuery(initiator mesh.NodeID) {
+func (c *itineraryPoll) handleQuery(initiator mesh.NodeID) {
 	if c.resultTimer.IsScheduled() && c.Self.ID < initiator || c.answerTimer.IsScheduled() && c.initiator < initiator {
 		return
 	}
@@ -133,7 +133,7 @@ func (c *census) handleQuery(initiator mesh.NodeID) {
 }
 
 // sampleMotion is called in every tick.
-func (c *census) sampleMotion() {
+func (c *itineraryPoll) sampleMotion() {
 	if now := c.Clock.Now(); now-c.sampledAt >= motionSampleInterval {
 		c.sampledAt = now
 		if velocity := c.navigator.GetFix().Velocity; velocity.Distance(c.steadyVelocity) > maxVelocityChange*velocity.Length() {
@@ -143,7 +143,7 @@ func (c *census) sampleMotion() {
 }
 
 // getItinerary reports false without a GPS fix.
-func (c *census) getItinerary() (itinerary, bool) {
+func (c *itineraryPoll) getItinerary() (itinerary, bool) {
 	fix := c.navigator.GetFix()
 	own := itinerary{drone: c.Self.ID, waypoints: []geo.Waypoint{{Position: fix.Position}}}
 	planned := c.navigator.AppendPlan(nil, planHorizon)
@@ -152,7 +152,7 @@ func (c *census) getItinerary() (itinerary, bool) {
 		planned = []geo.Waypoint{{Position: fix.Position.Add(fix.Velocity.Scale(horizon.Seconds())), DueIn: horizon}}
 	}
 	for _, waypoint := range planned {
-		// A route that repeats, such as an orbit, must leave room for where the drone goes afterwards.
+		// A route that repeats, such as an orbit, must leave waypoints for where the drone goes afterwards.
 		isNear := func(listed geo.Waypoint) bool {
 			return listed.Position.Distance(waypoint.Position) < minWaypointSpacingM
 		}
@@ -168,24 +168,25 @@ func (c *census) getItinerary() (itinerary, bool) {
 	return own, fix.Valid
 }
 
-func (c *census) sendAnswer() {
+func (c *itineraryPoll) sendAnswer() {
 	if own, isKnown := c.getItinerary(); isKnown {
 		c.send(c.initiator, false, own.appendTo(c.beginDatagram(kindItinerary)))
 	}
 }
 
-func (c *census) handleAnswer(origin mesh.NodeID, reader *wire.Reader) {
+func (c *itineraryPoll) handleAnswer(origin mesh.NodeID, reader *wire.Reader) {
 	if answer := readItinerary(reader); reader.Err() == nil && answer.drone == origin && c.resultTimer.IsScheduled() {
 		c.answers[origin] = answer
 	}
 }
 
-func (c *census) publishResult() {
+func (c *itineraryPoll) publishResult() {
 	if own, isKnown := c.getItinerary(); isKnown {
 		c.answers[c.Self.ID] = own
 	}
 	ferries := selectFerries(slices.SortedFunc(maps.Values(c.answers), func(a, b itinerary) int { return cmp.Compare(a.drone, b.drone) }))
-	if c.answers = nil; len(ferries) > 0 {
+	c.answers = nil
+	if len(ferries) > 0 {
 		datagram := c.beginDatagram(kindFerries)
 		for index := range ferries {
 			datagram = ferries[index].appendTo(datagram)
@@ -195,7 +196,7 @@ func (c *census) publishResult() {
 	}
 }
 
-func (c *census) handleResult(reader *wire.Reader) {
+func (c *itineraryPoll) handleResult(reader *wire.Reader) {
 	var ferries []itinerary
 	for reader.More() && len(ferries) < maxFerryCount {
 		ferries = append(ferries, readItinerary(reader))
@@ -227,7 +228,8 @@ func selectFerries(all []itinerary) (ferries []itinerary) {
 		current.rangeM, current.excursion, current.departureIn = rangeM, 0, planHorizon
 		for _, waypoint := range current.waypoints[1:] {
 			excursion := findNearestDistance(positions, waypoint.Position) / rangeM
-			if current.excursion = max(current.excursion, excursion); excursion > 1 {
+			current.excursion = max(current.excursion, excursion)
+			if excursion > 1 {
 				current.departureIn = min(current.departureIn, waypoint.DueIn)
 			}
 		}
