@@ -194,7 +194,7 @@ func (l *Layer) Send(to *Neighbor, class mesh.Class, header, payload []byte) boo
 	q := &to.queues[class]
 	// One retransmission on the previous hop releases a round trip's worth of datagrams at once.
 	pathBytes := int(to.GetBytesPerSecond() * to.roundTrip.getBase().Seconds())
-	if !q.hasCapacity(class, length, min(2*pathBytes, queueLimitBytes[mesh.ClassBulk])) {
+	if !q.hasCapacity(class, length, min(4*pathBytes, 2*queueLimitBytes[mesh.ClassBulk])) {
 		l.countEvent("link_queue_full")
 		return false
 	}

@@ -17,7 +17,7 @@ const (
 	gapReportInterval = 4 * time.Millisecond
 
 	// The bounds on one neighbor's incomplete datagrams. The oldest one is dropped to admit a new one.
-	maxReassemblyBytes = 1 << 20
+	maxReassemblyBytes = 4 << 20
 	reassemblyTimeout  = 10 * time.Second
 )
 

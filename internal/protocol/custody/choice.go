@@ -73,6 +73,8 @@ func (p *partnerChooser) replacePartner(c *Copy) bool {
 	partnerID := p.choosePartner(c.rejected)
 	if index := slices.IndexFunc(c.predecessors, (*Copy).isProvisional); index >= 0 {
 		partnerID = c.predecessors[index].partner.ID // no other drone would take the item
+	} else if _, isLinked := p.config.Network.GetLink(c.partner.ID); isLinked && c.Protocol == mesh.ProtocolMessage && !c.wasConfirmed && len(c.rejected) == 0 {
+		partnerID = c.partner.ID // it lost only this offer, and has parked those of the successors
 	}
 	if partnerID == 0 {
 		c.rejected = nil

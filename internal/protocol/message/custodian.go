@@ -182,7 +182,7 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 		reader.Fail()
 		return
 	}
-	item.ID, item.Class, item.IsUrgent = e.id.String(), selectClass(e.urgent), e.urgent
+	item.ID, item.Class, item.IsUrgent = e.id.String(), selectClass(e.urgent && fitsUrgentClass(len(item.Body))), e.urgent
 	if !e.hasAudience() && len(e.slots) == 1 {
 		item.Destination = e.slots[0].recipient
 	}

@@ -120,6 +120,14 @@ func (p *port) send(destination mesh.NodeID, isUrgent bool, datagram wire.Buffer
 	return isSent
 }
 
+// hasQueue tells a send that failed at a full queue, and should be repeated soon, from one without a route.
+func (p *port) hasQueue(destination mesh.NodeID, isUrgent bool) bool {
+	return p.network.GetBacklog(destination, selectClass(isUrgent)) > 0
+}
+
+// fitsUrgentClass keeps the large predecessors of one mayday out of the link queue that other maydays use.
+func fitsUrgentClass(sizeBytes int) bool { return sizeBytes <= maxPushBytes }
+
 func selectClass(isUrgent bool) mesh.Class {
 	if isUrgent {
 		return mesh.ClassUrgent

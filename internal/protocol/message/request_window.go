@@ -39,14 +39,16 @@ func (r *receiver) completeRequest(id ID) {
 
 func (r *receiver) beginRequest(announced *arrival) {
 	w := &r.requests
-	r.queueReply(reply{holder: announced.holder, kind: kindRequest, id: announced.id, isUrgent: announced.isUrgent})
+	isUrgent := announced.isUrgent && (fitsUrgentClass(announced.sizeBytes) || w.urgentBytes < minWindowBytes)
+	r.queueReply(reply{holder: announced.holder, kind: kindRequest, id: announced.id, isUrgent: isUrgent})
 	announced.state, announced.requestCount = arrivalRequested, announced.requestCount+1
-	announced.request, announced.isRequestUrgent = w.beginFlight(announced.holder, announced.sizeBytes+summaryBytes), announced.isUrgent
+	announced.isRequestUrgent = announced.isUrgent
+	w.beginFlight(&announced.request, announced.holder, announced.sizeBytes+summaryBytes)
 	w.requested.Set(announced.id, announced)
 	if announced.isUrgent {
 		w.urgentBytes += announced.request.sizeBytes
 	}
-	r.scheduleWithin(&w.expiryTimer, r.getRequestTimeout(announced))
+	r.scheduleWithin(&w.expiryTimer, w.getTargetLatency(announced.request))
 }
 
 func (r *receiver) endRequest(requested *arrival) {
@@ -70,19 +72,24 @@ func (r *receiver) expireUrgentRequest(announced *arrival) {
 	}
 }
 
+// getRequestTimeout is shorter once a later request has been answered, which shows that no queue is the cause.
 func (r *receiver) getRequestTimeout(requested *arrival) time.Duration {
-	return requestTimeoutFactor*r.requests.getTargetLatency(requested.request) + r.getPath().GetAirtime(r.requests.usedBytes)
+	w, request := &r.requests, requested.request
+	if w.baselines[request.peer].newestStart > request.startedAt {
+		return w.getTargetLatency(request)
+	}
+	return requestTimeoutFactor*w.getTargetLatency(request) + r.getPath().GetAirtime(w.usedBytes)
 }
 
 func (r *receiver) expireRequests() {
 	w := &r.requests
 	for _, requested := range w.requested.All() {
 		if remaining := requested.request.startedAt + r.getRequestTimeout(requested) - r.Clock.Now(); remaining > 0 {
-			r.scheduleWithin(&w.expiryTimer, remaining)
+			r.scheduleWithin(&w.expiryTimer, min(remaining, minPathTimeout))
 			continue
 		}
 		r.Counters["message_requests_expired"]++
-		w.shrink(requested.request.load)
+		w.shrink(requested.request.load / 2)
 		r.endRequest(requested)
 		if requested.requestCount >= maxRequestCount {
 			requested.holder = 0

@@ -98,7 +98,7 @@ func (s *sender) queueSubmission(m *outgoing) {
 	s.scheduleWithin(&s.uplink.timer, 0)
 }
 
-func (m *outgoing) isSmallAndUrgent() bool { return m.Urgent && len(m.Body) <= maxPushBytes }
+func (m *outgoing) isSmallAndUrgent() bool { return m.Urgent && fitsUrgentClass(len(m.Body)) }
 
 // submitWaiting sends the waiting messages that the window has capacity for.
 func (s *sender) submitWaiting() {
@@ -109,14 +109,16 @@ func (s *sender) submitWaiting() {
 	for _, queue := range []*submissionQueue{&s.uplink.urgent, &s.uplink.ordinary} {
 		for queue.waiting.Len() > 0 {
 			m := queue.waiting.Front().Value.(*outgoing)
-			if (!m.isSmallAndUrgent() || queue.load >= queue.maxLoad+initialLoad) && !queue.isOpen(&s.uplink.timer) {
+			if (!m.isSmallAndUrgent() || queue.load >= queue.maxLoad+1) && !queue.isOpen(&s.uplink.timer) {
 				break
 			}
 			if !m.isUrgent && !s.acquireToken() {
 				break
 			}
-			s.setSubmissionState(m, submissionBlocked)
-			s.submit(m)
+			if !s.submitMessage(m) {
+				s.scheduleWithin(&s.uplink.timer, maxBurstAirtime)
+				break
+			}
 		}
 	}
 }
@@ -152,11 +154,13 @@ func (s *sender) listPipeline(m *outgoing) (predecessors []*outgoing, isOpen boo
 	return predecessors, isLinked
 }
 
-func (s *sender) submit(m *outgoing) {
+// submitMessage sends a waiting message, or blocks it. It reports false if the link's queue is full.
+func (s *sender) submitMessage(m *outgoing) bool {
 	predecessors, isOpen := s.listPipeline(m)
 	if !isOpen {
+		s.setSubmissionState(m, submissionBlocked)
 		s.deliverAheadOfCustody(m)
-		return
+		return true
 	}
 	if len(predecessors) > 0 {
 		m.custodian = predecessors[0].custodian
@@ -168,10 +172,13 @@ func (s *sender) submit(m *outgoing) {
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
+	isUrgent := m.isUrgent && fitsUrgentClass(len(m.Body))
+	if !s.send(m.custodian, isUrgent, e.append(datagram)) && s.hasQueue(m.custodian, isUrgent) {
+		return false
+	}
 	s.Counters["message_submissions"]++
-	s.send(m.custodian, m.isUrgent, e.append(datagram))
-	m.submissionState = submissionInFlight
-	m.flight = m.queue.beginFlight(m.custodian, m.getChargeBytes())
+	s.setSubmissionState(m, submissionInFlight)
+	m.queue.beginFlight(&m.flight, m.custodian, m.getChargeBytes())
 	s.startSubmitTimer(m)
 	for l := range m.links.iterateValues() {
 		l.task.resumeBackup(s.getBackupDelay())
@@ -179,6 +186,7 @@ func (s *sender) submit(m *outgoing) {
 			s.queueSubmission(l.next.message)
 		}
 	}
+	return true
 }
 
 // startSubmitTimer starts the timeout of a message in flight, unless it waits for a predecessor's.

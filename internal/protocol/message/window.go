@@ -15,9 +15,8 @@ const (
 	maxQueueDelay = 60 * time.Millisecond
 	// maxBurstAirtime bounds what starts at once, since a whole window of a long path would overflow a link's queue.
 	maxBurstAirtime = 20 * time.Millisecond
+	// typicalHopCount stands for the length of a path that has not been measured.
 	typicalHopCount = 3
-	// initialLoad is the limit of a window that has been idle.
-	initialLoad = 0.5
 	// baselineLifetime is how long the minimum latency of a peer is remembered after its latest sample.
 	baselineLifetime = 5 * time.Second
 )
@@ -37,18 +36,22 @@ type window struct {
 }
 
 // baseline is the minimum latency of the messages of one peer.
-type baseline struct{ latency, sampledAt time.Duration }
+type baseline struct {
+	latency, sampledAt time.Duration
+	newestStart        time.Duration // of the flights that have arrived
+}
 
 // flight is the share of a window that one message holds.
 type flight struct {
-	peer      mesh.NodeID
-	sizeBytes int
-	load      float64
-	startedAt time.Duration
+	peer       mesh.NodeID
+	sizeBytes  int
+	load       float64
+	startedAt  time.Duration
+	isRepeated bool // its answer may be that of an earlier transmission
 }
 
 func newWindow(p *port) window {
-	return window{port: p, maxLoad: initialLoad, baselines: map[mesh.NodeID]baseline{}}
+	return window{port: p, maxLoad: 1, baselines: map[mesh.NodeID]baseline{}}
 }
 
 // getDelay returns how long the next message must wait, or mesh.Never if another has to arrive first.
@@ -79,16 +82,17 @@ func (w *window) getBaseline(peer mesh.NodeID) time.Duration {
 	return 0
 }
 
-func (w *window) beginFlight(peer mesh.NodeID, sizeBytes int) flight {
+// beginFlight replaces f, which has ended or is zero.
+func (w *window) beginFlight(f *flight, peer mesh.NodeID, sizeBytes int) {
 	path, now := w.getPath(), w.Clock.Now()
 	if w.usedBytes == 0 && now-w.timelyAt > baselineLifetime {
-		w.maxLoad, w.timelyAt = initialLoad, now
+		w.maxLoad, w.timelyAt = 1, now
 	}
 	roundTrip := cmp.Or(w.getBaseline(peer), typicalHopCount*path.RoundTrip)
-	load := float64(path.GetAirtime(sizeBytes)) / float64(roundTrip+max(roundTrip/2, maxQueueDelay))
+	load := float64(path.GetAirtime(sizeBytes)) / float64(roundTrip+max(roundTrip/3, maxQueueDelay))
 	w.load, w.usedBytes = w.load+load, w.usedBytes+sizeBytes
 	w.pacedUntil = max(w.pacedUntil, now) + path.GetAirtime(sizeBytes)
-	return flight{peer, sizeBytes, load, now}
+	*f = flight{peer, sizeBytes, load, now, f.sizeBytes > 0}
 }
 
 func (w *window) endFlight(f flight) { w.load, w.usedBytes = w.load-f.load, w.usedBytes-f.sizeBytes }
@@ -108,10 +112,11 @@ func (w *window) getTargetLatency(f flight) time.Duration {
 func (w *window) recordLatency(f flight, wasLimiting bool) {
 	now := w.Clock.Now()
 	latency, minLatency := now-f.startedAt, w.getBaseline(f.peer)
-	if minLatency == 0 || latency < minLatency {
+	// A window at its minimum causes no queue, so a late message then shows that the baseline was too low.
+	if !f.isRepeated && (minLatency == 0 || latency < minLatency) || w.maxLoad == 0 && w.usedBytes < minWindowBytes+f.sizeBytes {
 		minLatency = latency
 	}
-	w.baselines[f.peer] = baseline{minLatency, now}
+	w.baselines[f.peer] = baseline{minLatency, now, max(w.baselines[f.peer].newestStart, f.startedAt)}
 	switch target := w.getTargetLatency(f); {
 	case latency <= target:
 		w.timelyAt = now

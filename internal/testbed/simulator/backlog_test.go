@@ -72,6 +72,15 @@ func TestBacklogIsStoredAndDeliveredAtTheRateOfTheLink(t *testing.T) {
 	}
 }
 
+func TestBacklogFillsALongPath(t *testing.T) {
+	for seed := 1; seed <= 20; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			requireBacklogWithin(t, newMessageFixture(t, seed, linkSetting{20, 100}, 1), 396, 20_000, 8*time.Second)
+		})
+	}
+}
+
 func TestBacklogOfOnePhoneDoesNotDelayAnother(t *testing.T) {
 	for links, count := range map[linkSetting]int{{20, 3}: 500, {2, 3}: 100} {
 		f := newMessageFixture(t, 1, links, 1)

@@ -1,0 +1,60 @@
+# A person as the unit of messaging
+
+**Problem.** Phones were added as labels inside the encrypted content, and everything else stayed per handheld. Tried as a user:
+one phone's 500 team messages of 45 KB delayed another's mayday by 26 s; one phone's reading deleted 40 messages that the other had
+not seen; a disconnected request counted as read; and one switched-off team mate stopped all survivor reports after 1,800.
+
+## Order
+
+| Option | Verdict |
+|---|---|
+| Let urgent messages overtake, in a stream of their own | It would delete all escalation code, but it breaks P3: a cancellation could arrive before the order that it cancels |
+| Add the person to the ID, the marks and the stream cursors | Every stored record and datagram changes, and copies in custody need a migration |
+| Each person sends under an incarnation number of their own: the run's, XOR a hash of the callsign | Chosen. Drones, marks, cursors and the form of IDs are unchanged, because all of them already keep incarnations apart |
+
+Two places had assumed one sender per handheld: the reorder buffer and the submission queue. The queue was first in, first out, so a
+second person still waited behind a backlog. Now only the next message of each stream is in it, which makes it round-robin.
+
+Open messages of earlier releases share one incarnation, so they must stay one stream. A phone that has any at start keeps the
+owner's stream for that run.
+
+## Reading
+
+A read cannot show that the client got the answer. I considered treating `after=N` as an acknowledgement of N, which would have kept
+old programs working. But a second client that starts at the newest cursor looks the same, and would delete what nobody read. So
+only an explicit acknowledgement counts. An entry is deletable when all who can see it have acknowledged it, and deletion skips
+entries, so one phone's unread private message does not pin everything after it. The owner always counts as a reader of team messages,
+even on a handheld that is used only through phones: a delay that `/healthz` explains is better than a loss.
+
+Each entry names the cursor before it. A reader thus learns of lost entries even when their keys are gone.
+
+## An absent recipient
+
+| Option | Verdict |
+|---|---|
+| Larger limits, or bodies on disk and only metadata in memory | It postpones the stop: a camera that reports once a second reaches 28,000 messages in 8 hours |
+| Drop the absent recipient from the message | It loses data |
+| Send the rest later as new messages | The recipient would see other IDs than its team, and responses name IDs |
+| A backlog: the deferred recipients are fixed when the message is written, and are served later from the sent history | Chosen. It costs one record of two numbers per stream |
+
+The deferred set must be fixed because custody identifies a copy by its ID alone. If the same ID were submitted again with more
+recipients, a drone with the old copy would acknowledge the new one. So backlogs bypass custody, and their messages honestly stay `queued`.
+A backlog starts only for the sake of another recipient; the fastest recipient of a flood still makes its sender get 429.
+
+With an outbox of 20 messages, 1,500 team messages each reached the present member within 30 ms, and the absent one got all in order.
+
+## Space
+
+The old inbox deleted nothing while the store was full, on the idea that the fault might be brief, and so never recovered. It also
+let every predecessor of a mayday use the urgent reserve. Now predecessors may fill 15/16 of the store, and the reserve takes only
+messages of up to 4 KiB from a stream with at most eight waiting. A mayday behind 70 MB of its own sender's messages cannot fit into
+64 MiB without breaking the order; it arrives when the inbox is acknowledged.
+
+## Changed tests
+
+| Test | Change | Why |
+|---|---|---|
+| `TestTeamWithAnAbsentMemberCannotFillTheOutbox` | It waits 0.5 s before its direct message | Direct and team messages to one recipient now share one account. The separate ones only kept a direct backlog from stopping the team |
+| Two API tests of implicit read marks | Replaced by tests that only an acknowledgement counts, for each person | They asserted the faults |
+| The inbox migration test | A read during the move must return everything or fail | The merge left the read path |
+| Three repairs of damaged records | Deleted | The store now repairs resident records, and tests that |
