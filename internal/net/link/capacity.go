@@ -24,6 +24,8 @@ const (
 	minDrainFactor = 0.25
 	// capacityMemory is the time constant with which the capacity follows a lower rate.
 	capacityMemory = 150 * time.Millisecond
+	// maxSharingFactor is the most by which other traffic is taken to reduce a rate.
+	maxSharingFactor = 8
 	// A capacity that is not measured for capacityLifetime doubles once per capacityLifetime, up to its
 	// hint. Otherwise a link that is avoided for being slow would never be measured again.
 	capacityLifetime = 2 * time.Second
@@ -104,11 +106,14 @@ func (e *rateEstimator) addSample(now time.Duration, s rateSample) {
 		}
 		e.rate, e.probeShare = max(e.rate+(s.servedRate-e.rate)*weight, minRate), 0
 	}
-	weight := float64(s.span) / float64(s.span+capacityMemory)
-	if e.rate > capacity {
-		weight = max(weight, min(e.rate/capacity-1, 1))
-	} else if s.isShared || !s.isQueued {
+	weight, target := float64(s.span)/float64(s.span+capacityMemory), e.rate
+	if s.isShared {
+		target = max(e.rate, min(capacity, e.rate*maxSharingFactor))
+	}
+	if target > capacity {
+		weight = max(weight, min(target/capacity-1, 1))
+	} else if target == capacity || !s.isQueued {
 		return
 	}
-	e.setCapacity(now, capacity*math.Pow(e.rate/capacity, weight))
+	e.setCapacity(now, capacity*math.Pow(target/capacity, weight))
 }

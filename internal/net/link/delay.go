@@ -58,6 +58,7 @@ type roundTripEstimator struct {
 	sampleTime          time.Duration
 	sampleOffset        uint16        // one-way offset of the packet that gave the latest sample, without queueing delay
 	shift               time.Duration // change since sampleTime
+	lastingShift        time.Duration // the previous shift; one late packet may only have been retried
 }
 
 func newRoundTripEstimator() roundTripEstimator {
@@ -101,6 +102,7 @@ func (e *roundTripEstimator) forgetQueue(now time.Duration) bool {
 func (e *roundTripEstimator) observeOffset(now time.Duration, offset uint16) {
 	if age := now - e.sampleTime; e.forgetQueue(now) {
 		change, tolerance := subtractTimestamps(offset, e.sampleOffset), 2*mesh.TickInterval+time.Duration(float64(age)*maxClockDrift)
+		e.lastingShift = max(0, e.shift)
 		e.shift = 2 * (change - min(max(change, -tolerance), tolerance))
 		if -change > tolerance+e.base/4 { // the jitter of the old samples has shrunk with the delay
 			e.shift -= e.smoothed / 2
@@ -114,10 +116,10 @@ func (e *roundTripEstimator) get() time.Duration {
 
 // getBase returns the round trip without queueing delay.
 func (e *roundTripEstimator) getBase() time.Duration {
-	if e.shift != 0 {
+	if e.shift < 0 {
 		return e.get()
 	}
-	return e.base
+	return e.base + min(e.shift, e.lastingShift)
 }
 
 // getTimeout returns the time after which an immediate acknowledgement is overdue.

@@ -12,6 +12,8 @@ const (
 	// Every bulk flow may send one packet per minFlowInterval, so that none times out, but no more
 	// than an equal part of minFlowsShare of the radio, counting at least minFlowCount flows.
 	minFlowInterval, minFlowsShare, minFlowCount = 25 * time.Millisecond, 0.1, 5
+	// grantedShare of a radio is granted, so that its queue stays empty for messages.
+	grantedShare = 0.98
 	// flowQuantumBytes is what a flow may move before it goes to the end of the order.
 	flowQuantumBytes = 640 << 10
 	// grantLifetime, plus two round trips, is how long a sender obeys a grant that is not renewed.
@@ -140,7 +142,7 @@ func (r *radioInterface) allocateRates() {
 		r.allocationTime = now + allocationInterval
 	}
 
-	remainingRate := r.estimator.getSendingRate(max(r.getQueueDelay(), r.sampler.previousExcess), initialRoundTripTime) - reservedRate
+	remainingRate := r.estimator.getSendingRate(max(r.getQueueDelay(), r.sampler.previousExcess), initialRoundTripTime)*grantedShare - reservedRate
 	equalShare, sharedRate := r.findEqualShare(remainingRate*float64(r.local.tuning.EqualSharePercent)/100, minFlowRate)
 	minimumGrant := minFlowRate + equalShare
 	remainingRate -= sharedRate

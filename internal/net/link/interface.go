@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -29,10 +30,14 @@ type radioInterface struct {
 	estimator      rateEstimator
 	sampler        radioSampler
 	drainStartTime time.Duration // since when a common delay has outlasted a lower load
+	queuedRate     float64       // the highest served rate since the present queue formed
 	rebaseTime     time.Duration // before which the neighbors' baselines are void
 	linkHint       float64       // the first estimate of a link's capacity
 	// typicalLinkRate averages the links' measured capacities. Unlike them it is not forgotten while idle.
 	typicalLinkRate float64
+	// queuedLinkRate is the rate of the flow that last built a queue, at queuedLinkTime.
+	queuedLinkRate float64
+	queuedLinkTime time.Duration
 	// trialRate is the least rate that is reported before the first measurement. The layers above would never
 	// use, and so never measure, a radio whose hint is far too low.
 	trialRate float64
@@ -104,3 +109,15 @@ func (r *radioInterface) recordLinkCapacity(rate float64) {
 		r.estimator.setCapacity(r.local.now, rate)
 	}
 }
+
+// getStartRate returns the highest rate at which a link may start. On a narrow radio,
+// a new flow meets the contention that the previous one has just measured.
+func (r *radioInterface) getStartRate() float64 {
+	if r.queuedLinkRate == 0 || !r.isNarrow() {
+		return unlimitedGrant
+	}
+	return r.queuedLinkRate * math.Exp2(float64(r.local.now-r.queuedLinkTime)/float64(2*capacityMemory))
+}
+
+// isNarrow reports whether all links share about the capacity of one.
+func (r *radioInterface) isNarrow() bool { return r.getCapacity() <= 1.5*r.linkHint }

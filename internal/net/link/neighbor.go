@@ -132,7 +132,11 @@ func (n *Neighbor) GetLoss() float64 { return n.loss }
 
 // GetBytesPerSecond returns the payload rate that one bulk transfer would get on the otherwise idle link.
 func (n *Neighbor) GetBytesPerSecond() float64 {
-	return max(min(n.window.getCapacity(n.local.now), n.radio.getCapacity()), n.radio.trialRate) * (1 - n.loss) * payloadShare
+	loss := n.loss
+	if n.outgoing.isListed { // it may include the drops of this flow's queue
+		loss = min(loss, n.window.startLoss+lossMargin)
+	}
+	return max(min(n.window.getCapacity(n.local.now), n.radio.getCapacity()), n.radio.trialRate) * (1 - loss) * payloadShare
 }
 
 // GetChannel returns the latest survey of the channel toward the neighbor.

@@ -69,29 +69,34 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 	}
 	offeredRate, servedRate := s.offeredBytes/span.Seconds(), s.servedBytes/span.Seconds()
 	excess, queueDelay := s.getCommonExcess(), time.Duration(0)
+	isSteady := false
 	if s.witnessCount >= 2 && len(r.flows) >= 2 {
 		if excess > minTargetDelay+getAirtime(fullPacketAirBytes, rate) {
 			queueDelay = excess
 		}
-		// After a rise in the propagation delay, flows that await acknowledgements still claim their rates.
-		// Such a delay neither grows nor drops packets.
-		if !s.hasDrops() && offeredRate < rate*0.8 {
-			servedRate = max(servedRate, offeredRate/(1+2*max(0, float64(excess-s.previousExcess)/float64(span))))
+		sample := rateSample{span: span, offeredRate: offeredRate, isQueued: queueDelay > 0 || s.hasDrops()}
+		isNearLimit := offeredRate > rate*0.8
+		if sample.isQueued {
+			// A queue is served at a steady rate however little is offered, unlike a longer propagation delay.
+			r.queuedRate = max(r.queuedRate, servedRate)
+			isSteady = s.hasDrops() || servedRate > r.queuedRate*0.6
+			sample.isLimited = isSteady && s.queueDelay > 0 && (isContended && isNearLimit || s.queueDelay > minTargetDelay*3/2)
+			sample.servedRate = min(servedRate, rate) * (1 + saturationRatio) / 2 // a queue that stood would become the baseline
+			if !s.hasDrops() {
+				sample.servedRate = max(sample.servedRate, min(rate, offeredRate)/2)
+			}
+		} else { // Acknowledgements come in batches, so only a probe proves a higher rate.
+			sample.servedRate, sample.isLimited = min(servedRate, rate*(1+r.estimator.probeShare)), isContended && isNearLimit
 		}
-		isQueued := queueDelay > 0 || s.hasDrops()
-		if isQueued {
-			servedRate = min(servedRate, rate) * (1 + saturationRatio) / 2 // a queue that stood would become the baseline
-		} else { // acknowledgements come in batches, so only a probe proves a higher rate
-			servedRate = min(servedRate, rate*(1+r.estimator.probeShare))
-		}
-		sample := rateSample{span: span, offeredRate: offeredRate, servedRate: servedRate, isQueued: isQueued, isLimited: isContended && offeredRate > rate*0.8 || isQueued && s.queueDelay > 2*minTargetDelay}
 		r.estimator.addSample(now, sample)
 	}
-	// A queue would have drained by now, so the propagation delay has grown.
-	if queueDelay == 0 || offeredRate > r.estimator.rate*0.9 || s.hasDrops() {
+	if queueDelay == 0 || isSteady {
 		r.drainStartTime = now
-	} else if now-r.drainStartTime > 4*queueDelay+drainTime {
-		r.rebaseTime, queueDelay = now, 0
+	} else if now-r.drainStartTime > 2*queueDelay+drainTime { // a queue would have drained by now
+		r.rebaseTime, excess, queueDelay = now, 0, 0
+	}
+	if queueDelay == 0 {
+		r.queuedRate = 0
 	}
 	s.startSpan(now, excess, queueDelay)
 }

@@ -69,7 +69,7 @@ func (n *Neighbor) updateRates() {
 	now := n.local.now
 	if n.session != nil && n.session.sender.getInFlightCount() == 0 {
 		n.window.isLimited = n.window.isLimited || n.pace.getDelay(now) > 0 && n.hasBacklog()
-		n.window.recordIdle(now, n.loss)
+		n.window.recordIdle(now, n.pace.idleTime, n.loss, n.radio.getStartRate())
 	}
 	n.linkRate = n.window.getSendingRate(n.window.excess, n.roundTrip.base+getAirtime(minSampleBytes, n.window.rate))
 	if n.queues[mesh.ClassBulk].head == nil && n.queues[mesh.ClassBackground].head == nil {
@@ -119,7 +119,7 @@ func (n *Neighbor) getWait(class mesh.Class) time.Duration {
 		}
 		return max(max(radioDelay, n.background.getDelay(now)-lateness)-bulkQueueDelay, pause)
 	case mesh.ClassMessage:
-		shareWait := max(n.messageShare.getDelay(now)-messageBurst, radioDelay-messageQueueDelay-getAirtime(fullPacketAirBytes, n.linkRate))
+		shareWait := max(n.messageShare.getDelay(now)-messageBurst, radioDelay-urgentQueueDelay+bulkQueueDelay-getAirtime(fullPacketAirBytes, n.linkRate))
 		if n.queues[mesh.ClassBulk].head != nil {
 			return min(shareWait, max(radioDelay-mesh.TickInterval/2, pause))
 		}
@@ -140,7 +140,12 @@ func (n *Neighbor) isWindowOpen(class mesh.Class) bool {
 		return true
 	}
 	rate, inFlightBytes := n.window.rate, float64(n.session.sender.inFlightBytes)
-	feedbackDelay := n.roundTrip.getBase() + 2*n.roundTrip.getJitter() + min(n.getStall(), 2*windowMargin)
+	feedbackDelay := n.roundTrip.getBase() + 3*n.roundTrip.getJitter()
+	if n.window.excess > 0 && class != mesh.ClassMessage {
+		feedbackDelay -= windowMargin / 2 // the queue bridges a late acknowledgement
+	} else {
+		feedbackDelay += min(n.getStall(), 2*windowMargin)
+	}
 	if class == mesh.ClassMessage {
 		return inFlightBytes < n.window.getLimitBytes(feedbackDelay+getBulkAckDelay(flowReport{rate: rate}))+minWindowBytes
 	}

@@ -191,10 +191,12 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	sample, wasEmpty := max(0, now-echoTime-time.Duration(ack.holdUnits)*timestampUnit), false
 	if hasNewest {
 		var delay time.Duration
-		newest.arrival = timestamp - uint16(ack.holdUnits)
-		delay, wasEmpty = n.window.measureDelay(&newest, n.roundTrip.getJitter(), n.hasOtherQueue())
+		newest.arrival, newest.lostBytes = timestamp-uint16(ack.holdUnits), n.window.lostBytes
+		delay, wasEmpty = n.window.measureDelay(&newest, n.roundTrip.getJitter(), n.hasOtherQueue() && n.roundTrip.getBase() <= n.roundTrip.base)
 		sample -= min(newest.departureTime-echoTime, delay, sample/2)
 		n.updateWindow(&newest, delay)
+		// On a narrow link, a packet's own airtime is no rise of the round trip.
+		wasEmpty = wasEmpty && (sample-n.roundTrip.base > getAirtime(4*float64(newest.airBytes), n.window.rate) || sample < drainTime)
 	}
 	if wasEmpty {
 		n.radio.recordAnswer(sample - n.roundTrip.get())
@@ -225,7 +227,6 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 		segmentPool.Put(sent)
 		return true
 	})
-	newest.ackedBytes = n.window.ackedBytes
 	return newest, hasNewest
 }
 
@@ -243,6 +244,7 @@ func (n *Neighbor) markLostSegments(echoTime time.Duration, newestBytes int64) {
 		case sent.sentTime <= lossTime || sent.sentBytes < newestBytes:
 			sent.isLost = true
 			n.radio.sampler.lostBytes += float64(sent.getAirBytes())
+			n.window.lostBytes += int64(sent.getAirBytes())
 			s.lostCount++
 			s.inFlightBytes -= sent.getAirBytes()
 		default:

@@ -103,7 +103,6 @@ func (n *Neighbor) chargePacket(airBytes, controlBytes int, content *segment) {
 	// A segment counts as served when it is acknowledged, and any other packet at once.
 	n.window.sentBytes += int64(airBytes)
 	if content == nil {
-		n.window.ackedBytes += int64(airBytes)
 		r.sampler.servedBytes += float64(airBytes)
 	}
 	if content == nil || content.class < mesh.ClassBulk {

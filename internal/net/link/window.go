@@ -11,7 +11,7 @@ import (
 const (
 	// A link keeps a queue of minTargetDelay and targetPacketCount packets in its radio, which bridges a tick and a
 	// back-off. Counting packets gives a slower flow a longer target, so that the flows of one queue converge.
-	minTargetDelay, targetPacketCount, maxPacketDelay = 4 * time.Millisecond, 2, 20 * time.Millisecond
+	minTargetDelay, targetPacketCount, maxPacketDelay = 4 * time.Millisecond, 2, 12 * time.Millisecond
 	// windowMargin is the time, beyond the round trip, that a link continues without acknowledgements.
 	windowMargin   = 35 * time.Millisecond
 	minWindowBytes = 4 * fullPacketAirBytes
@@ -27,21 +27,23 @@ type delivery struct {
 	sentTime, departureTime time.Duration
 	arrival                 uint16 // the receiver's timestamp
 	airBytes                int
-	sentBytes, ackedBytes   int64
+	sentBytes, lostBytes    int64
 }
 
 // congestionWindow limits the rate and the bytes in flight of one link, so that the one-way queueing
 // delay that its acknowledgements show stays at a target.
 type congestionWindow struct {
 	rateEstimator
-	sentBytes, ackedBytes int64
-	excess                time.Duration // of the latest queueing delay over the target
-	ackTime               time.Duration
-	pauseTime             time.Duration // until which only urgent and control segments are sent
+	sentBytes, ackedBytes, lostBytes int64
+	excess                           time.Duration // of the latest queueing delay over the target
+	ackTime                          time.Duration
+	pauseStart, pauseTime            time.Duration // between which no bulk is sent
+	pausedDelay                      time.Duration // of the last packet before the pause
 
 	// baseline is the one-way offset of a packet of baselineBytes that waited in no queue.
 	baseline      uint16
 	baselineBytes int
+	baselineRate  float64
 	baselineTime  time.Duration
 	emptyTime     time.Duration // from which a packet meets an empty queue; mesh.Never once one is acknowledged
 	targetTime    time.Duration // when the queue was last near its target
@@ -55,10 +57,11 @@ type congestionWindow struct {
 }
 
 // recordIdle notes that nothing is in flight.
-func (w *congestionWindow) recordIdle(now time.Duration, loss float64) {
+func (w *congestionWindow) recordIdle(now, pacedUntil time.Duration, loss, maxStartRate float64) {
 	w.emptyTime, w.excess = now, min(w.excess, 0)
-	if now-w.ackTime > restartDelay {
+	if now-max(w.ackTime, pacedUntil) > restartDelay {
 		w.resetRate(now)
+		w.rate = min(w.rate, maxStartRate)
 		w.excess, w.isLimited, w.startLoss = 0, false, loss
 	}
 	w.hasSpan = w.hasSpan && w.isLimited
@@ -74,10 +77,13 @@ func (w *congestionWindow) getLimitBytes(feedbackDelay time.Duration) float64 {
 func (w *congestionWindow) measureDelay(d *delivery, jitter time.Duration, hasOtherQueue bool) (delay time.Duration, wasEmpty bool) {
 	offset := d.arrival - encodeTimestamp(d.sentTime)
 	delay, wasEmpty = subtractTimestamps(offset, w.baseline), d.sentTime >= w.emptyTime
-	if wasEmpty {
-		w.baselineTime, w.emptyTime = d.sentTime, mesh.Never
+	isDraining := w.emptyTime == w.pauseTime && w.pausedDelay-delay > (w.pauseTime-w.pauseStart)/3
+	if !wasEmpty {
+		w.pausedDelay = delay
+	} else {
+		w.baselineTime, w.baselineRate, w.emptyTime = d.sentTime, w.rate, mesh.Never
 	}
-	wasEmpty = wasEmpty && !hasOtherQueue
+	wasEmpty = wasEmpty && !hasOtherQueue && !isDraining
 	if delay < 0 || wasEmpty && delay > jitter || w.baselineBytes == 0 {
 		w.baseline, w.baselineBytes = offset, d.airBytes
 		return 0, wasEmpty
@@ -96,7 +102,7 @@ func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, no
 	}
 	switch {
 	case w.emptyTime != mesh.Never:
-	case d.sentTime > w.targetTime+2*drainTime+roundTrip.base: // a queue would have drained by now
+	case d.sentTime > w.targetTime+2*drainTime+roundTrip.base, w.rate < w.baselineRate*2/3 && w.excess > 0: // a queue would have drained by now
 		w.emptyQueue(now, delay+target)
 	case now-w.baselineTime > max(maxBaselineAge, maxBaselineRoundTrips*roundTrip.base):
 		w.emptyQueue(now, max(roundTrip.get()/2, 2*(target+w.excess)))
@@ -106,7 +112,7 @@ func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, no
 
 // emptyQueue pauses the link for as long as a queue of delay needs to drain.
 func (w *congestionWindow) emptyQueue(now, delay time.Duration) {
-	w.pauseTime = now + min(delay, maxPause)
+	w.pauseStart, w.pauseTime = now, now+min(delay, maxPause)
 	w.emptyTime, w.targetTime = w.pauseTime, w.pauseTime
 }
 
@@ -120,7 +126,7 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 	if w.hasSpan {
 		// A packet that the radio loses takes airtime, and one that a full queue drops does not. Only a
 		// shortfall beyond three standard deviations of the link's loss is taken for drops.
-		ackedBytes, servedBytes := float64(d.ackedBytes-start.ackedBytes), sentBytes
+		ackedBytes, servedBytes := max(sentBytes-float64(d.lostBytes-start.lostBytes), float64(d.airBytes)), sentBytes
 		hasDrops := sentBytes-ackedBytes > sentBytes*loss+3*math.Sqrt((loss+initialLoss)*sentBytes*fullPacketAirBytes)+fullPacketAirBytes
 		if hasDrops || w.excess > 0 {
 			servedBytes = min(ackedBytes/(1-loss), sentBytes)
@@ -129,10 +135,10 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 		servedBytes = min(servedBytes, max(provenBytes, w.rate*span.Seconds()))
 		sample = rateSample{
 			span: span, offeredRate: sentBytes / (d.departureTime - start.departureTime).Seconds(), servedRate: servedBytes / span.Seconds(),
-			isQueued: hasDrops || w.minExcess > -target/2 || w.excess > 0, isLimited: hasDrops || w.isLimited,
+			isQueued: hasDrops || w.minExcess > -target/2 || w.excess > 0, isLimited: w.isLimited,
 		}
 		// A sender that its grant or its source limits can still exceed its share.
-		sample.isLimited = sample.isLimited || w.excess > target && sample.servedRate < sample.offeredRate*3/4
+		sample.isLimited = sample.isLimited || (w.excess > target || hasDrops && sample.offeredRate > w.rate/2) && sample.servedRate < sample.offeredRate*3/4
 	}
 	isValid = w.hasSpan && (start.sentTime >= w.pauseTime || d.sentTime < w.pauseTime)
 	w.spanStart, w.hasSpan, w.isLimited, w.minExcess = *d, true, false, w.excess
@@ -152,12 +158,16 @@ func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 	if sample.isLimited {
 		n.radio.recordLinkCapacity(w.getCapacity(now))
 	}
+	if sample.isQueued && sample.isLimited && n.outgoing.isListed {
+		n.radio.queuedLinkRate, n.radio.queuedLinkTime = w.rate, now
+	}
 }
 
 // hasOtherQueue reports whether other links have built a queue in the radio of either end.
 func (n *Neighbor) hasOtherQueue() bool {
 	return max(n.radio.getQueueDelay(), n.peerRadioDelay) > 0 || slices.ContainsFunc(n.radio.flows, func(f *flow) bool {
-		return f.neighbor != n && f == &f.neighbor.outgoing && f.neighbor.window.excess > minTargetDelay
+		return f.neighbor != n && f == &f.neighbor.outgoing && f.neighbor.session != nil &&
+			f.neighbor.session.sender.getInFlightCount() > 0 && (n.radio.isNarrow() || f.neighbor.window.excess > minTargetDelay)
 	})
 }
 

@@ -160,6 +160,8 @@ func (r *replicator) handlePartnerState(c *Copy, received state) {
 	case received.flags&flagLeaving != 0 && c.IsConfirmed():
 		r.requestPartner(c, true)
 		r.chooser.replacePartner(c) // before another state from the leaving partner confirms it again
+	case isAnswer && received.flags&flagSynced == 0 && c.isRecovered && c.outgoing == nil && c.partnerState == partnerAwaited:
+		r.sendOffer(c) // the restart ended the stream that was filling the partner's copy
 	default:
 		r.updatePartnerSync(c, received.revision, received.flags&flagSynced != 0)
 	}
