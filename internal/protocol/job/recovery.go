@@ -114,9 +114,11 @@ func (r *Requester) endRecovery(job *openJob, now time.Duration) {
 	}
 	job.IsRecovering, job.published.IsRecovering = false, false
 	job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
+	// An early end leaves the rest of the rounds to the drones, which may have a result on its way.
+	job.resultDueAt = now + time.Duration(recoveryRounds-job.recoveryRoundCount)*recoveryInterval
 	for _, held := range job.heldReports {
 		if held.result != nil {
-			job.resultDueAt = now + fencedResultTimeout
+			job.resultDueAt = max(job.resultDueAt, now+fencedResultTimeout)
 		}
 		if !job.State.IsFinal() {
 			r.handleReport(job, held.drone, held.report)
