@@ -65,8 +65,6 @@ type Link struct {
 	RadioBytesPerSecond float64
 	// RoundTrip is the smoothed time from a transmission to its acknowledgement, with the radios' queues.
 	RoundTrip time.Duration
-	// BaseRoundTrip is RoundTrip with empty queues.
-	BaseRoundTrip time.Duration
 	// QueueDelay is how long a ClassMessage datagram would wait now for its first transmission.
 	QueueDelay time.Duration
 	// Timeout bounds the time from sending a ClassUrgent datagram to the neighbor's immediate answer,

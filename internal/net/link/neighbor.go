@@ -161,7 +161,7 @@ func (n *Neighbor) Describe(now time.Duration) mesh.Link {
 		Peer: n.Peer, Silence: silence, Loss: n.loss, UpTime: n.upTime,
 		BytesPerSecond: rate, GrantedBytesPerSecond: min(rate, grant*(1-n.loss)*payloadShare),
 		RadioBytesPerSecond: max(n.radio.getCapacity(), n.radio.trialRate) * payloadShare,
-		RoundTrip:           n.roundTrip.get(), BaseRoundTrip: n.roundTrip.getBase(), QueueDelay: queueDelay,
+		RoundTrip:           n.roundTrip.get(), QueueDelay: queueDelay,
 		Timeout:   timeoutAttemptCount*n.getRetransmissionTimeout() + 2*n.getSpike(),
 		IsBusy:    n.isRadioSaturated() || queueDelay+n.excessDelay-n.roundTrip.getJitter() > busyDelay || n.lag > busyDelay || n.stall > maxSpike,
 		IsSuspect: n.IsStalled() || silence > n.beaconInterval*13/4+n.getStall(),

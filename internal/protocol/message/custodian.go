@@ -172,7 +172,7 @@ func (c *Custodian) handleFerryDatagram(origin mesh.NodeID, kind byte, reader *w
 }
 
 func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
-	item, isSenderLagging := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}, reader.Bool()
+	item, senderLag := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}, reader.Duration()
 	for range reader.Count(custody.MaxPredecessors) {
 		item.Predecessors = append(item.Predecessors, readID(reader).String())
 	}
@@ -188,7 +188,7 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	}
 	if !e.urgent {
 		link, _ := c.network.GetLink(sender) // a rerouted submission has none
-		c.throttle.recordSubmission(c.Clock.Now(), isSenderLagging || c.GetSustainedLag() > maxLag || link.RoundTrip+link.QueueDelay-link.BaseRoundTrip > maxLinkDelay)
+		c.throttle.recordSubmission(c.Clock.Now(), len(item.Body), max(senderLag, c.GetSustainedLag()), &link)
 	}
 	c.takeCustody(e, &item)
 }

@@ -1,11 +1,17 @@
 package message
 
-import "time"
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
 
 const (
-	// A node is congested beyond maxLag, a little before it sheds jobs, or when the queues of a link add more than maxLinkDelay.
-	maxLag       = 15 * time.Millisecond
-	maxLinkDelay = 50 * time.Millisecond
+	// A processor is congested beyond maxLag, a little before it sheds jobs.
+	maxLag = 15 * time.Millisecond
+	// A radio is congested when a new upload would get less than minGrantedShare of its link, and submissions
+	// take more than maxRadioShare. With their deliveries and receipts, messages take about three times that.
+	minGrantedShare, maxRadioShare = 0.25, 0.02
 	// A drone adapts its interval once per throttlePeriod.
 	throttlePeriod = 100 * time.Millisecond
 	// minSubmissionsPerSecond is the share of a congested drone that ordinary messages keep.
@@ -22,28 +28,31 @@ const (
 type throttle struct {
 	interval                        time.Duration
 	periodStart                     time.Duration
-	submissionCount, congestedCount int
+	submissionCount, submittedBytes int
+	laggingCount, saturatedCount    int // submissions that met a congested processor, and a saturated radio
 }
 
-// recordSubmission counts an ordinary submission, and whether its sender, its link or this drone was congested.
-func (t *throttle) recordSubmission(now time.Duration, isCongested bool) {
-	t.submissionCount++
-	if isCongested {
-		t.congestedCount++
+// recordSubmission counts an ordinary submission over link. lag is the greater of its sender's and this drone's.
+func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.Duration, link *mesh.Link) {
+	t.submissionCount, t.submittedBytes = t.submissionCount+1, t.submittedBytes+sizeBytes
+	if lag > maxLag {
+		t.laggingCount++
+	}
+	if link.GrantedBytesPerSecond < minGrantedShare*link.BytesPerSecond {
+		t.saturatedCount++
 	}
 	elapsed := now - t.periodStart
 	if elapsed < throttlePeriod {
 		return
 	}
-	if 2*t.congestedCount > t.submissionCount && float64(t.submissionCount) > minSubmissionsPerSecond*elapsed.Seconds() {
-		t.interval = min(max(t.interval*3/2, minThrottleInterval), maxThrottleInterval)
-	} else {
-		t.interval -= t.interval * min(elapsed/throttlePeriod, 8) / 8
+	isRadioCongested := 2*t.saturatedCount > t.submissionCount && float64(t.submittedBytes) > maxRadioShare*link.RadioBytesPerSecond*elapsed.Seconds()
+	interval := t.interval - t.interval*min(elapsed/throttlePeriod, 16)/16
+	if (isRadioCongested || 2*t.laggingCount > t.submissionCount) && float64(t.submissionCount) > minSubmissionsPerSecond*elapsed.Seconds() {
+		interval = min(max(t.interval*3/2, minThrottleInterval), maxThrottleInterval)
+	} else if interval < minThrottleInterval {
+		interval = 0
 	}
-	if t.interval < minThrottleInterval {
-		t.interval = 0
-	}
-	t.periodStart, t.submissionCount, t.congestedCount = now, 0, 0
+	*t = throttle{interval: interval, periodStart: now}
 }
 
 // pacer applies the interval of a throttle at the sender.

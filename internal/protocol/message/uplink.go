@@ -168,7 +168,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 		m.custodian = s.chooseDrone(m.triedDrones)
 	}
 	e := m.getEnvelope(s.port)
-	datagram := s.beginDatagram(kindSubmit).Bool(s.GetSustainedLag() > maxLag).Size(len(predecessors))
+	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
