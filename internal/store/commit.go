@@ -10,10 +10,6 @@ import (
 const (
 	// lazySyncDelay bounds how long a write that nobody awaits stays in memory.
 	lazySyncDelay = 500 * time.Millisecond
-	// Config.SyncInterval is multiplied by the number of awaited writes that it sees, averaged over
-	// writeRateTimeConstant, up to maxIntervalStretch. See journal/fewer-syncs.md.
-	maxIntervalStretch    = 2.25
-	writeRateTimeConstant = 2 * time.Second
 	// retryDelay is the time between the attempts of a commit after an I/O error.
 	retryDelay = 500 * time.Millisecond
 	// syncSampleLifetime ends an estimate that no later sync corrects, because the node is avoided.
@@ -35,10 +31,8 @@ type committer struct {
 	// isHeldBack is set during the interval with the number intervalCount.
 	isHeldBack    bool
 	intervalCount uint64
-	// writesPerInterval is the recent number of awaited writes per Config.SyncInterval.
-	writesPerInterval float64
 
-	jobStart, commitStart, commitEnd, meanCommitDuration time.Duration
+	jobStart, commitEnd, meanCommitDuration time.Duration
 }
 
 // isCommitDue reports whether the queue should be committed without waiting for the lazy timer.
@@ -93,18 +87,12 @@ func (c *committer) startNextJob() {
 	}
 }
 
-// startInterval holds the next commit back, unless it has a write with SyncNow. The interval grows with the
-// rate of awaited writes, since each sync then serves more of them.
+// startInterval holds the next commit back, unless it has a write with SyncNow or is full.
 func (c *committer) startInterval() {
-	config := &c.engine.config
-	now := config.Scheduler.Now()
-	writesPerInterval := float64(c.engine.queue.awaitedCount) * float64(config.SyncInterval) / float64(max(now-c.commitStart, config.SyncInterval))
-	weight := min(1, float64(now-c.commitStart)/float64(writeRateTimeConstant))
-	c.commitStart, c.writesPerInterval = now, c.writesPerInterval+weight*(min(writesPerInterval, 2*maxIntervalStretch)-c.writesPerInterval)
 	c.intervalCount++
 	c.isHeldBack = true
 	count := c.intervalCount
-	config.Scheduler.After(time.Duration(float64(config.SyncInterval)*min(max(1, c.writesPerInterval), maxIntervalStretch)), func() {
+	c.engine.config.Scheduler.After(c.engine.config.SyncInterval, func() {
 		if count == c.intervalCount {
 			c.isHeldBack = false
 			c.startNextJob()

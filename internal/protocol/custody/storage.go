@@ -11,17 +11,23 @@ import (
 )
 
 const (
-	// writeInterval is the least time between two writes of ordinary messages, unless writeBatchCount of them
-	// wait. It delays their acknowledgement, but not their delivery.
-	writeInterval   = 50 * time.Millisecond
+	// Ordinary messages wait to share a sync, which delays their acknowledgement but not their delivery. They
+	// are written minWriteInterval after the previous write or, once the drone has exceeded one write per
+	// maxWriteInterval by writeBurstCount, up to maxWriteInterval after it. See journal/fewer-syncs.md.
+	minWriteInterval = 50 * time.Millisecond
+	maxWriteInterval = 250 * time.Millisecond
+	writeBurstCount  = 3
+	// writeBatchCount messages are written at once.
 	writeBatchCount = 16
 )
 
 // copyStore creates, writes and removes the copies of a copyTable.
 type copyStore struct {
 	*copyTable
-	unwritten   []*Copy // complete copies that wait until writeAt
-	writeAt     time.Duration
+	unwritten          []*Copy // complete copies that wait until writeAt
+	writeAt, writtenAt time.Duration
+	// budgetAt is when the rate of writes is back within its limit.
+	budgetAt    time.Duration
 	isRecovered bool
 }
 
@@ -80,6 +86,9 @@ func (s *copyStore) announceReservation(c *Copy) {
 // completeCopy writes a complete body and passes it to the owner without waiting for the sync.
 func (s *copyStore) completeCopy(c *Copy) {
 	c.bodyState, s.unwritten = bodyWriting, append(s.unwritten, c)
+	if len(c.predecessors) > 0 {
+		s.writeAt = min(s.writeAt, s.writtenAt+minWriteInterval) // its acknowledgement paces its sender
+	}
 	if c.Class != mesh.ClassMessage || len(s.unwritten)%writeBatchCount == 0 {
 		s.writeAt = s.getNow()
 		s.writeIfDue()
@@ -87,6 +96,12 @@ func (s *copyStore) completeCopy(c *Copy) {
 		s.config.Environment.WakeBy(s.writeAt) // the copies of one tick share the write, such as those that waited for c
 	}
 	s.owners[c.Protocol].HandleCopy(c)
+}
+
+func (s *copyStore) recordWrite() {
+	now := s.getNow()
+	s.budgetAt = min(max(s.budgetAt, now-writeBurstCount*maxWriteInterval), now) + maxWriteInterval
+	s.writtenAt, s.writeAt = now, max(s.budgetAt, now+minWriteInterval)
 }
 
 // writeIfDue writes the waiting copies in order, so that they share a sync.
@@ -100,7 +115,7 @@ func (s *copyStore) writeIfDue() {
 	}
 	var groups [][]*Copy
 	groupIndexes := map[*Copy]int{}
-	s.writeAt = s.getNow() + writeInterval
+	s.recordWrite()
 	s.unwritten = slices.DeleteFunc(s.unwritten, func(c *Copy) bool {
 		if c.bodyState != bodyWriting {
 			return true

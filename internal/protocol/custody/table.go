@@ -124,7 +124,7 @@ func (t *copyTable) getConfirmationDelay(c *Copy) time.Duration {
 		delay += 2 * t.getRelayedRoundTrip()
 	}
 	if c.Class == mesh.ClassMessage {
-		delay += 2*maxDeferral + writeInterval
+		delay += 2*maxDeferral + maxWriteInterval
 	}
 	return min(max(delay, queryMinInterval), maxConfirmationDelay)
 }
