@@ -105,7 +105,9 @@ func (c *committer) planJob() *wal.Job {
 	e, isCheckDue := c.engine, c.isCheckDue
 	c.isCheckDue = false
 	if isCheckDue && e.log.IsDiskFull() {
-		return e.log.PlanGrowth(0)
+		if probe := e.log.PlanProbe(); probe != nil {
+			return probe
+		}
 	}
 	refusedCount := 0
 	for refusedCount < len(e.queue.writes) && len(e.queue.writes[refusedCount].items) == 0 {

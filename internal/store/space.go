@@ -89,7 +89,8 @@ func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
 	limitBytes := min(
 		config.CapacityBytes+reserveCount*(config.CapacityBytes/capacityReserveDivisor),
 		b.exhaustedAtBytes+reserveCount*(config.SegmentBytes/diskReserveDivisor))
-	isTooLarge := b.isBlocked() && valueBytes > config.SegmentBytes/8 // an overwrite adds nothing, but needs space in the log
+	// An overwrite adds nothing, but needs space in the log.
+	isTooLarge := b.isBlocked() && valueBytes > config.SegmentBytes/8 || b.engine.log.IsDiskFull() && next.commitBytes > config.SegmentBytes
 	return !isTooLarge && (next.growthBytes <= 0 || usedBytes+next.growthBytes <= limitBytes)
 }
 

@@ -58,3 +58,12 @@ func TestFullStoreTakesAMaydayAndGetsItsSpaceBack(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteThatNeedsALargerSegmentLeavesAFullDiskUsable(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.disk.LimitBytes = f.disk.GetSizeBytes()
+	require.ErrorIs(t, f.commit(store.Operation{Key: "large", Value: make([]byte, segmentBytes)}), store.ErrFull)
+	f.Advance(2 * time.Second)
+	require.Empty(t, f.GetFault())
+	require.NoError(t, f.commit(newPut("small", "value")))
+}

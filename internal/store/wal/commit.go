@@ -40,7 +40,7 @@ func (l *Log) PlanCommit(items []*Item, done func()) *Job {
 		return l.planFrame(target, combined, len(relocations), done)
 	}
 	if !l.isDiskFull {
-		return l.PlanGrowth(requiredBytes)
+		return l.planGrowth(requiredBytes)
 	}
 	if target := l.findSegment(l.getRequiredBytes(relocations)); target != nil && len(relocations) > 0 {
 		return l.planFrame(target, relocations, len(relocations), func() {})

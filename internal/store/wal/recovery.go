@@ -95,7 +95,7 @@ func (r *Recovery) Replay(checkpoint uint64) (l *Log, loss string, err error) {
 	}
 	err = r.repairFiles()
 	for err == nil && len(l.active)+len(l.spares) < initialSegmentCount && !l.isDiskFull {
-		job := l.PlanGrowth(0)
+		job := l.planGrowth(0)
 		job.Complete(job.Run())
 	}
 	return l, r.loss, err

@@ -197,8 +197,8 @@ func (s *segmentSet) addSpare(spare *segment) {
 	}
 }
 
-// PlanGrowth returns a job that adds a spare segment with space for requiredBytes. If it fails, IsDiskFull holds.
-func (s *segmentSet) PlanGrowth(requiredBytes int64) *Job {
+// planGrowth returns a job that adds a spare segment with space for requiredBytes. If it fails, IsDiskFull holds.
+func (s *segmentSet) planGrowth(requiredBytes int64) *Job {
 	added := &segment{
 		segmentHeader: segmentHeader{version: formatVersion}, name: files.FormatName(s.nextFileNumber, segmentExtension),
 		sizeBytes: max(s.config.SegmentBytes, s.getFirstFrameOffset()+requiredBytes),
@@ -222,6 +222,16 @@ func (s *segmentSet) PlanGrowth(requiredBytes int64) *Job {
 			s.isDiskFull = true
 		}
 	}}
+}
+
+// PlanProbe returns a job that tests whether a full disk has space again. It returns nil, and ends IsDiskFull, if
+// the log has enough spares and lacked only a larger one.
+func (s *segmentSet) PlanProbe() *Job {
+	s.isDiskFull = len(s.spares) <= ReserveSegmentCount
+	if !s.isDiskFull {
+		return nil
+	}
+	return s.planGrowth(0)
 }
 
 // planRemoval returns a job that removes a discarded segment, or nil.
