@@ -28,24 +28,6 @@ func (s *prefixStore) Get(key string) ([]byte, error) { return s.base.Get(s.pref
 
 func (s *prefixStore) Prefetch(probe, done func()) { s.base.Prefetch(probe, done) }
 
-func (s *prefixStore) Scan(prefix string, visit func(key string, value []byte)) {
-	s.base.Scan(s.prefix+prefix, func(key string, value []byte) { visit(key[len(s.prefix):], value) })
-}
-
-func (s *prefixStore) Range(keys KeyRange, visit func(key string, value []byte) bool) {
-	s.Select(keys)(visit)
-}
-
-func (s *prefixStore) Select(keys KeyRange) iter.Seq2[string, []byte] {
-	if keys.Prefix = s.prefix + keys.Prefix; keys.Start != "" {
-		keys.Start = s.prefix + keys.Start
-	}
-	records := s.base.Select(keys)
-	return func(visit func(string, []byte) bool) {
-		records(func(key string, value []byte) bool { return visit(key[len(s.prefix):], value) })
-	}
-}
-
 func (s *prefixStore) Read(keys KeyRange) iter.Seq2[Record, error] {
 	if keys.Prefix = s.prefix + keys.Prefix; keys.Start != "" {
 		keys.Start = s.prefix + keys.Start
@@ -64,11 +46,3 @@ func (s *prefixStore) GetSyncDelay() time.Duration { return s.base.GetSyncDelay(
 func (s *prefixStore) GetFault() string { return s.base.GetFault() }
 
 func (s *prefixStore) GetFreeBytes() int64 { return s.base.GetFreeBytes() }
-
-func (s *prefixStore) ObserveCorruption(observer func(key string)) {
-	s.base.ObserveCorruption(func(key string) {
-		if suffix, hasPrefix := strings.CutPrefix(key, s.prefix); hasPrefix {
-			observer(suffix)
-		}
-	})
-}

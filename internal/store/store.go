@@ -117,22 +117,10 @@ type Store interface {
 	// until none is missing. Then it calls done in the same turn of the loop, possibly before it returns.
 	// In done, the keys that probe has read cost no disk access.
 	Prefetch(probe, done func())
-	// Scan visits the intact records whose key has prefix, in ascending key order. The visitor owns
-	// value. Scan is meant for recovery at start, and skips archived records.
-	Scan(prefix string, visit func(key string, value []byte))
-	// Range visits the intact archived records of keys, synced or not, until visit returns false. The
-	// visitor owns value and may call Write.
-	Range(keys KeyRange, visit func(key string, value []byte) bool)
-	// Select returns the records that Range would visit now, or later versions of them. It does not read
-	// the disk; the iterator does, and may run on any goroutine, which keeps the event loop free.
-	Select(keys KeyRange) iter.Seq2[string, []byte]
 	// GetSyncDelay returns how long a sync takes at present. It grows while the disk is stalled.
 	GetSyncDelay() time.Duration
 	// GetFault describes what is wrong with the store or its disk, or returns "".
 	GetFault() string
 	// GetFreeBytes returns how many more bytes of values the store would accept.
 	GetFreeBytes() int64
-	// ObserveCorruption calls observer with each key whose synced value a background check finds
-	// damaged. An owner that has the value in memory repairs it by writing it again.
-	ObserveCorruption(observer func(key string))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/checker"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
@@ -20,7 +21,7 @@ const (
 	RepairLimit = 5 * time.Second
 
 	// The store keys of copies on a drone, and of job inputs on a handheld.
-	copyKeyPrefix  = "custody/"
+	copyKeyPrefix  = "custody" // records and pieces
 	inputKeyPrefix = "job-input/"
 )
 
@@ -125,7 +126,9 @@ func (s *Swarm) checkStoresAreEmpty() {
 			prefix = current.id.String() + "/" + inputKeyPrefix
 		}
 		if !current.machine.process.IsDead() {
-			current.machine.log.Scan(prefix, func(key string, _ []byte) { s.addError("the store of %s still has the key %q", current.id, key) })
+			for record, err := range current.machine.log.Read(store.KeyRange{Prefix: prefix, IsResidentOnly: true}) {
+				s.addError("the store of %s still has the key %q (read error: %v)", current.id, record.Key, err)
+			}
 		}
 	}
 }
