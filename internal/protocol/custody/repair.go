@@ -59,7 +59,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 	actionCount := 0
 	for _, c := range r.unsettled.All() {
 		r.streamPieces(c)
-		if c.Class != mesh.ClassMessage || now-c.pairedAt > 2*maxDeferral+maxWriteInterval {
+		if c.Class != mesh.ClassMessage || now-c.pairedAt > 2*maxDeferral {
 			c.partner.isAwaited = true
 		}
 		if r.repairCopy(c, now) {

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// Ordinary messages wait to share a sync, which delays their acknowledgement but not their delivery. They
+	// Ordinary messages and attachments wait to share a sync, which delays only their acknowledgement. They
 	// are written minWriteInterval after the previous write or, once the drone has exceeded one write per
 	// maxWriteInterval by writeBurstCount, up to maxWriteInterval after it. See journal/fewer-syncs.md.
 	minWriteInterval = 50 * time.Millisecond
-	maxWriteInterval = 250 * time.Millisecond
+	maxWriteInterval = 150 * time.Millisecond
 	writeBurstCount  = 3
 	// writeBatchCount messages are written at once.
 	writeBatchCount = 16
@@ -89,7 +89,7 @@ func (s *copyStore) completeCopy(c *Copy) {
 	if len(c.predecessors) > 0 {
 		s.writeAt = min(s.writeAt, s.writtenAt+minWriteInterval) // its acknowledgement paces its sender
 	}
-	if c.Class != mesh.ClassMessage || len(s.unwritten)%writeBatchCount == 0 {
+	if c.Class != mesh.ClassMessage && c.Class != mesh.ClassBackground || len(s.unwritten)%writeBatchCount == 0 {
 		s.writeAt = s.getNow()
 		s.writeIfDue()
 	} else {
