@@ -21,8 +21,9 @@ const (
 	RepairLimit = 5 * time.Second
 
 	// The store keys of copies on a drone, and of job inputs on a handheld.
-	copyKeyPrefix  = "custody" // records and pieces
-	inputKeyPrefix = "job-input/"
+	copyKeyPrefix    = "custody/"
+	custodyKeyPrefix = "custody" // of copies and of their pieces
+	inputKeyPrefix   = "job-input/"
 )
 
 // FindCopies returns the live drones whose store holds an intact copy of item.
@@ -121,7 +122,7 @@ func (s *Swarm) checkInboxesAreDistinct() {
 
 func (s *Swarm) checkStoresAreEmpty() {
 	for _, current := range slices.Concat(s.drones, s.handhelds) {
-		prefix := copyKeyPrefix
+		prefix := custodyKeyPrefix
 		if current.id.IsHandheld() {
 			prefix = current.id.String() + "/" + inputKeyPrefix
 		}
