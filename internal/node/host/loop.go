@@ -60,6 +60,7 @@ type Loop struct {
 	onDemandNodes           []onDemandNode
 	sockets                 []int
 	wakeDelay               time.Duration // the shortest WakeWithin of the current tick
+	wakeLag                 time.Duration
 	waiter                  atomic.Pointer[waiter]
 	beforeHooks, afterHooks []func()
 	timers                  timer.Queue
@@ -121,6 +122,9 @@ func (l *Loop) WatchSocket(socket Socket) {
 // WakeWithin makes the next tick come at the first multiple of mesh.TickInterval after delay, or earlier.
 // Each tick clears the request.
 func (l *Loop) WakeWithin(delay time.Duration) { l.wakeDelay = min(l.wakeDelay, delay) }
+
+// GetWakeLag returns how long after its due time the current tick began.
+func (l *Loop) GetWakeLag() time.Duration { return l.wakeLag }
 
 // BeforeTick runs hook before the nodes in every tick.
 func (l *Loop) BeforeTick(hook func()) { l.beforeHooks = append(l.beforeHooks, hook) }
@@ -210,7 +214,9 @@ func (l *Loop) Run(ctx context.Context) {
 	for start, end := time.Now(), time.Now(); ctx.Err() == nil; {
 		due := l.waitForWork(start)
 		// A late tick is not made up for.
-		if start = time.Now(); start.Sub(due) > mesh.TickInterval {
+		start = time.Now()
+		l.wakeLag = start.Sub(due)
+		if l.wakeLag > mesh.TickInterval {
 			l.counters["host_late_ticks"]++
 		}
 		l.counters["host_ticks"]++

@@ -94,6 +94,7 @@ func Run(signalContext context.Context, input io.Reader, output io.Writer) (err 
 	}
 	go p.readCommands(commands)
 	context.AfterFunc(signalContext, func() { p.loop.Post(p.role.startDeparture) })
+	keepLoopOnItsCore(p.loop)
 	p.loop.Run(p.ctx)
 	p.sendStatus(true)
 	if cause := context.Cause(p.ctx); !errors.Is(cause, context.Canceled) {
