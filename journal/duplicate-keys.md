@@ -48,3 +48,6 @@ relayed reports have a counter of their own, `route_forwarded_duplicate_checks`.
 
 Both devices keep running. Stopping one could silence the one that is about to send a mayday, and the swarm cannot tell which is the right one. Messages are therefore still
 split until somebody acts on the fault.
+
+Copies of the witness split the reports between them. With `d0`, `d4` and `h1` all copied, among 14 real processes on loopback, the console named both drones within 12 s, and `h1`
+only after the second `d0` had stopped.
