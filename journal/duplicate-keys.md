@@ -27,14 +27,14 @@ own neighbors' reports, so a sighting of the witness goes to the second-lowest d
 
 ## Results
 
-`go test -v ./internal/protocol/duplicate`: 12 drones, 5% loss, virtual time, three seeds. The time is until both devices show the fault. Without the detector, all 15 runs fail.
+`go test -v ./internal/protocol/duplicate`: 12 drones, 5% loss, virtual time, run once with 60 seeds in place of its three. The time is until both devices show the fault. Without the detector, every case fails.
 
 | Case | Time |
 |---|---|
-| Handhelds under the same drones | 0.7 to 1.4 s |
-| Adjacent drones | 0.5 to 0.6 s |
-| Distant handhelds | 1.7 to 6.5 s |
-| Distant drones, also copies of the witness | 0.2 to 2.5 s |
+| Handhelds under the same drones | 0.4 to 3.7 s |
+| Adjacent drones | 0.3 to 0.6 s |
+| Distant handhelds | 0.8 to 11 s |
+| Distant drones, also copies of the witness | 0.1 to 6.2 s |
 | 40 restarts at random positions, with paused drones | No fault |
 
 `simulate scenarios/peak.yaml --duration 60s --job-rate 5 --message-rate 50 --counters` sent 40 KB of reports in all, and relayed them 2,128 times. That is about one packet per drone in 4 s.
@@ -43,6 +43,9 @@ own neighbors' reports, so a sighting of the witness goes to the second-lowest d
 
 Three tests take `route_forwarded` as the hops of the datagrams that they send, because an idle swarm relayed nothing. The reports broke them. The tests are unchanged, and
 relayed reports have a counter of their own, `route_forwarded_duplicate_checks`.
+
+A trace proves that two devices ran at once, but not when. In the first version, a drone that had last heard the copy raised the fault whenever the original came back, even long after the copy
+had stopped. The fault's duration now counts from the time at which the drone last heard the other device.
 
 ## Limits
 

@@ -60,10 +60,15 @@ type Config struct {
 // Detector runs on every node. A handheld only answers probes. Each map has at most one entry per member.
 type Detector struct {
 	config    Config
-	traces    map[mesh.NodeID][]mesh.Incarnation // of this drone's links
-	sightings map[mesh.NodeID]sighting           // the latest that this drone received as a witness
+	traces    map[mesh.NodeID]linkTrace // of this drone's links
+	sightings map[mesh.NodeID]sighting  // the latest that this drone received as a witness
 
 	nextPollTime, nextReportTime, faultEndTime time.Duration
+}
+
+type linkTrace struct {
+	incarnations []mesh.Incarnation
+	heardTime    time.Duration // of the last one
 }
 
 type sighting struct {
@@ -74,13 +79,13 @@ type sighting struct {
 // probe travels from relay to its neighbor subject, and from there to nextRelay, if that is not zero.
 type probe struct {
 	subject, relay, nextRelay mesh.NodeID
-	reportIntervalSeconds     int
+	faultDuration             time.Duration
 	trace                     []mesh.Incarnation
 }
 
 // NewDetector registers a Detector with config.Network.
 func NewDetector(config Config) *Detector {
-	d := &Detector{config: config, traces: map[mesh.NodeID][]mesh.Incarnation{}, sightings: map[mesh.NodeID]sighting{}, faultEndTime: mesh.Never}
+	d := &Detector{config: config, traces: map[mesh.NodeID]linkTrace{}, sightings: map[mesh.NodeID]sighting{}}
 	phase := time.Duration(config.Environment.Self.Incarnation % mesh.Incarnation(minReportInterval))
 	d.nextReportTime = config.Environment.Clock.Now() + minReportInterval + phase
 	config.Network.Handle(mesh.ProtocolDuplicate, d.handleDatagram)
@@ -90,8 +95,8 @@ func NewDetector(config Config) *Detector {
 // Tick ends an outdated fault and, on a drone, inspects and reports the links when that is due.
 func (d *Detector) Tick() {
 	now := d.config.Environment.Clock.Now()
-	if now >= d.faultEndTime {
-		d.faultEndTime = mesh.Never
+	if d.faultEndTime != 0 && now >= d.faultEndTime {
+		d.faultEndTime = 0
 		d.config.Environment.SetFault(FaultName, "")
 	}
 	if now < d.nextPollTime || !d.config.Environment.Self.ID.IsDrone() {
@@ -99,7 +104,7 @@ func (d *Detector) Tick() {
 	}
 	d.nextPollTime = now + linkPollInterval
 	for _, neighbor := range d.config.Links.GetNeighbors() {
-		d.recordIncarnation(neighbor.Peer)
+		d.recordIncarnation(neighbor, now)
 	}
 	if now >= d.nextReportTime {
 		d.nextReportTime = now + d.getReportInterval()
@@ -113,15 +118,17 @@ func (d *Detector) getReportInterval() time.Duration {
 }
 
 // recordIncarnation extends the trace of a link, and sends it to an incarnation that has returned.
-func (d *Detector) recordIncarnation(neighbor mesh.Peer) {
-	trace := d.traces[neighbor.ID]
-	if len(trace) > 0 && trace[len(trace)-1] == neighbor.Incarnation {
-		return
+func (d *Detector) recordIncarnation(neighbor *link.Neighbor, now time.Duration) {
+	peer, previous := neighbor.Peer, d.traces[neighbor.Peer.ID]
+	trace := previous.incarnations
+	if len(trace) == 0 || trace[len(trace)-1] != peer.Incarnation {
+		faultDuration := previous.heardTime + faultIntervalCount*minReportInterval - now
+		if faultDuration > 0 && slices.Contains(trace, peer.Incarnation) {
+			d.sendProbe(peer.ID, probe{subject: peer.ID, faultDuration: faultDuration, trace: trace})
+		}
+		trace = append(trace[max(0, len(trace)+1-maxTraceLength):], peer.Incarnation)
 	}
-	if slices.Contains(trace, neighbor.Incarnation) {
-		d.sendProbe(neighbor.ID, probe{subject: neighbor.ID, reportIntervalSeconds: int(minReportInterval.Seconds()), trace: trace})
-	}
-	d.traces[neighbor.ID] = append(trace[max(0, len(trace)+1-maxTraceLength):], neighbor.Incarnation)
+	d.traces[peer.ID] = linkTrace{trace, neighbor.GetHeardTime()}
 }
 
 // findWitness returns the reachable drone with the lowest ID other than excluded, which is not this drone.
@@ -155,7 +162,7 @@ func (d *Detector) sendDatagram(destination mesh.NodeID, payload wire.Buffer) {
 }
 
 func (d *Detector) sendProbe(destination mesh.NodeID, p probe) {
-	payload := wire.Buffer{kindProbe}.Node(p.subject).Node(p.relay).Node(p.nextRelay).Size(p.reportIntervalSeconds).Size(len(p.trace))
+	payload := wire.Buffer{kindProbe}.Node(p.subject).Node(p.relay).Node(p.nextRelay).Duration(p.faultDuration).Size(len(p.trace))
 	for _, incarnation := range p.trace {
 		payload = payload.Fixed64(uint64(incarnation))
 	}
@@ -173,7 +180,7 @@ func (d *Detector) handleDatagram(origin mesh.Peer, payload []byte) {
 			}
 		}
 	case kindProbe:
-		p := probe{subject: reader.Node(), relay: reader.Node(), nextRelay: reader.Node(), reportIntervalSeconds: reader.Count(int(maxReportInterval.Seconds()))}
+		p := probe{subject: reader.Node(), relay: reader.Node(), nextRelay: reader.Node(), faultDuration: min(reader.Duration(), faultIntervalCount*maxReportInterval)}
 		for range reader.Count(maxTraceLength) {
 			p.trace = append(p.trace, mesh.Incarnation(reader.Fixed64()))
 		}
@@ -187,7 +194,7 @@ func (d *Detector) recordSighting(subject mesh.NodeID, current sighting) {
 	previous, isKnown := d.sightings[subject]
 	d.sightings[subject] = current
 	if isKnown && previous.tag != current.tag {
-		d.sendProbe(previous.reporter, probe{subject, previous.reporter, current.reporter, int(d.getReportInterval().Seconds()), nil})
+		d.sendProbe(previous.reporter, probe{subject, previous.reporter, current.reporter, faultIntervalCount * d.getReportInterval(), nil})
 	}
 }
 
@@ -204,7 +211,7 @@ func (d *Detector) handleProbe(p probe) {
 		return // both relays reach this device, as after a restart
 	}
 	if index >= 0 {
-		d.faultEndTime = environment.Clock.Now() + faultIntervalCount*time.Duration(p.reportIntervalSeconds)*time.Second
+		d.faultEndTime = max(d.faultEndTime, environment.Clock.Now()+p.faultDuration)
 		environment.SetFault(FaultName, fmt.Sprintf("two devices run the key of %s and each misses messages: switch one off and enroll it anew", p.subject))
 	}
 	if p.nextRelay != 0 && len(p.trace)+1 < maxTraceLength {

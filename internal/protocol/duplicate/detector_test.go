@@ -156,3 +156,15 @@ func TestRestartsAndPausedObserversCauseNoFault(t *testing.T) {
 	}
 	require.Zero(t, s.countFaults())
 }
+
+func TestOldEvidenceDoesNotRaiseTheFaultAgain(t *testing.T) {
+	s := newTestSwarm(t, 1)
+	original := s.findDevice(mesh.HandheldID(0))
+	copied := s.startDevice(mesh.HandheldID(0), original.column)
+	original.column = 5
+	s.runFor(5 * time.Second)
+	copied.Crash()
+	s.runFor(time.Minute)
+	original.column = copied.column
+	require.False(t, s.runUntil(30*time.Second, original.hasFault))
+}
