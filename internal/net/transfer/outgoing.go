@@ -22,7 +22,10 @@ const defaultBacklogBytes, defaultRepairDelay = 32 << 10, 100 * time.Millisecond
 
 // Outgoing is the sending end of a stream.
 type Outgoing struct {
-	ID          StreamID
+	ID StreamID
+	// IdleShare is the part of the link's rate that the stream leaves unused, so that others can gain a shared channel.
+	IdleShare   float64
+	pacedUntil  time.Duration
 	destination mesh.NodeID
 	blob        *Blob
 	dueAt       time.Duration
@@ -61,7 +64,7 @@ func (m *Manager) Send(destination mesh.NodeID, blob *Blob, dueAt time.Duration)
 // SendAgain streams the blob of first to a second destination under the same ID, once first is sent.
 func (m *Manager) SendAgain(first *Outgoing, destination mesh.NodeID) *Outgoing {
 	second := m.Send(destination, first.blob, first.dueAt)
-	second.ID, second.predecessor = first.ID, first
+	second.ID, second.IdleShare, second.predecessor = first.ID, first.IdleShare, first
 	return second
 }
 
@@ -129,6 +132,9 @@ func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
 	o.queuedAt = now
 	for budget := limit - m.network.GetBacklog(o.destination, mesh.ClassBulk); budget > 0 && o.hasSendableChunk(); budget -= chunkBytes {
 		switch {
+		case o.pacedUntil > now:
+			m.environment.WakeBy(o.pacedUntil)
+			return
 		case len(o.repairs) > 0 && m.sendChunk(o, o.repairs[0]):
 			o.repairs = o.repairs[1:]
 		case len(o.repairs) == 0 && m.sendChunk(o, o.blob.arrivals[o.cursor]):
@@ -141,6 +147,9 @@ func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
 			return
 		}
 		o.sentAt, o.chunkAt = now, now
+		if o.IdleShare > 0 && isLinked {
+			o.pacedUntil = max(o.pacedUntil, now-backlogTime/2) + time.Duration(float64(link.GetAirtime(chunkBytes))/(1-o.IdleShare))
+		}
 		m.countChunk(o.destination)
 	}
 	if o.chunkAt == now && o.hasSendableChunk() {

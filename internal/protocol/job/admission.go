@@ -15,7 +15,7 @@ const (
 	// transferWeight applies to waits for a radio or a disk, which depend on other nodes and programs.
 	transferWeight = 2.4
 	// executionWeight applies to waits in a run queue, whose content is known.
-	executionWeight = 1.25
+	executionWeight = 1.5
 	// lagWeight is about how many turns of an event loop a job waits for, including a margin.
 	lagWeight = 38
 	// lagSpread is the range of a random factor on the lag of each job. Without it, all requesters would stop

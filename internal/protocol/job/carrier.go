@@ -14,18 +14,23 @@ import (
 const (
 	// senseInterval is the time between two surveys, and senseWindow the time constant of their average.
 	senseInterval, senseWindow = 4 * time.Millisecond, 10 * time.Millisecond
+	meanWindow                 = time.Second
+	// An upload leaves idleWeight of the mean busy share above minContention as gaps between its frames. Without
+	// gaps, two senders that do not hear each other starve the drones between them for seconds.
+	idleWeight, minContention = 0.55, 0.15
 	// backoffUnit is the longest backoff on a channel that is half used. It grows with the utilization.
-	backoffUnit = 30 * time.Millisecond
+	backoffUnit = 18 * time.Millisecond
 	// idleExponent slows the backoff on a partly busy channel, which may carry a transfer that others starve.
-	idleExponent = 8
+	idleExponent = 10
 	// maxListenTime is the age at which a job stops waiting. Only a long deadline is admitted after that.
 	maxListenTime = 1150 * time.Millisecond
 )
 
 // channelMeter averages the surveys of one channel.
 type channelMeter struct {
-	survey    mesh.Channel
-	busyShare float64 // by other nodes, since the previous survey or in about the last senseWindow
+	survey        mesh.Channel
+	busyShare     float64 // by other nodes, since the previous survey or in about the last senseWindow
+	meanBusyShare float64 // the same for meanWindow
 }
 
 // addSurvey returns the time for which the channel was busy since the previous survey.
@@ -34,23 +39,30 @@ func (m *channelMeter) addSurvey(survey mesh.Channel) (busyTime time.Duration) {
 		busyTime = min(max(0, survey.BusyTime-m.survey.BusyTime), elapsed)
 		share := float64(max(0, busyTime-(survey.TransmitTime-m.survey.TransmitTime))) / float64(elapsed)
 		m.busyShare += (min(share, 1) - m.busyShare) * min(1, float64(elapsed)/float64(senseWindow))
+		m.meanBusyShare += (min(share, 1) - m.meanBusyShare) * min(1, float64(elapsed)/float64(meanWindow))
 	}
 	m.survey = survey
 	return busyTime
 }
 
-// senseChannel returns the busy share of the channel toward drone, or false if the radio gives no survey.
-func (r *Requester) senseChannel(drone mesh.NodeID) (busyShare float64, isShared bool) {
+// senseChannel surveys the channel toward drone. It returns zero if the radio gives no survey.
+func (r *Requester) senseChannel(drone mesh.NodeID) channelMeter {
 	survey := r.network.GetChannel(drone)
 	if survey.ID == 0 {
-		return 0, false
+		return channelMeter{}
 	}
 	index := slices.IndexFunc(r.channels, func(m channelMeter) bool { return m.survey.ID == survey.ID })
 	if index < 0 {
-		index, r.channels = len(r.channels), append(r.channels, channelMeter{})
+		index, r.channels = len(r.channels), append(r.channels, channelMeter{meanBusyShare: 1})
 	}
 	r.channels[index].addSurvey(survey)
-	return r.channels[index].busyShare, true
+	return r.channels[index]
+}
+
+// getIdleShare returns transfer.Outgoing.IdleShare for an upload to a drone whose channel has that utilization.
+// The handheld's own uploads are part of it, but call for no gaps.
+func (m *channelMeter) getIdleShare(utilization float64) float64 {
+	return idleWeight * max(0, min(utilization, 2*m.meanBusyShare)-minContention)
 }
 
 // channelBackoff is a job's wait for a shared channel. It is zero while the job does not wait.
@@ -71,9 +83,6 @@ func (r *Requester) waitForChannel(job *openJob, s *specification, candidates []
 	}
 	// Other traffic than uploads is not worth a wait, because it need not end.
 	speed := math.Pow(1.01-best.busyShare, idleExponent*min(1, best.load.uploadPressure/1))
-	if s.storedAt != 0 {
-		speed = 1
-	}
 	backoff.remaining -= scaleDuration(now-backoff.countedAt, speed)
 	backoff.countedAt = now
 	if backoff.remaining <= 0 || max(now-backoff.startedAt, RefusalTimeout-s.uploadWithin) >= maxListenTime {

@@ -37,7 +37,6 @@ type placement struct {
 	awaitedBidders []mesh.NodeID
 	best           bid         // of the current round
 	ingress        mesh.NodeID // the sender of best, and then the destination of upload
-	storedAt       mesh.NodeID // see specification
 	avoided        mesh.NodeID // the ingress that failed last
 
 	blob                 *transfer.Blob
@@ -54,7 +53,7 @@ func (r *Requester) describeAttempt(job *openJob, now time.Duration) specificati
 	age := now - job.submittedAt
 	s := specification{
 		attempt: max(job.attempt, job.token.attempt) + 1, kind: job.Kind, sizeBytes: len(job.input), work: job.work,
-		remaining: job.Deadline - age, uploadWithin: RefusalTimeout, isUrgent: job.Urgent, allowsLate: job.AllowLate, storedAt: job.storedAt,
+		remaining: job.Deadline - age, uploadWithin: RefusalTimeout, isUrgent: job.Urgent, allowsLate: job.AllowLate,
 	}
 	if job.AllowLate && (job.refusedRounds > 0 || job.roundCount > 1 || s.remaining < RefusalTimeout) {
 		s.remaining = max(s.remaining, lateDeadline)
@@ -108,7 +107,8 @@ func (r *Requester) rankCandidates(job *openJob, s *specification, now time.Dura
 		if c.load = advertised; link.IsSuspect || isValid && advertised.freeBytes == 0 {
 			c.penalty += RefusalTimeout
 		}
-		c.busyShare, c.isShared = r.senseChannel(c.drone)
+		channel := r.senseChannel(c.drone)
+		c.busyShare, c.isShared = channel.busyShare, channel.survey.ID != 0
 		c.penalty += scaleDuration(airtime+job.channelBackoff.predictWait(), 1*c.busyShare)
 		ranked = append(ranked, c)
 	}
@@ -243,12 +243,16 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	s := r.describeAttempt(job, now)
 	job.blob = transfer.HoldBlob(job.input)
 	// Behind a queue the bytes could not leave at once anyway, and another job may have taken the last place in it.
-	if link, _ := r.network.GetLink(job.ingress); job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
+	link, _ := r.network.GetLink(job.ingress)
+	ingress, _ := decodeLoad(link.Status)
+	if ingress.shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
 		job.blob.Release()
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
+	channel := r.senseChannel(job.ingress)
+	job.upload.IdleShare = channel.getIdleShare(ingress.access.utilization)
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
-	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecast = now, job.ingress, false, forecast{}
+	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecasts = now, job.ingress, false, nil
 	job.Attempts++
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
@@ -258,14 +262,14 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 // handlePlacement takes the ingress drone's answer to the start of the current attempt.
 func (r *Requester) handlePlacement(job *openJob, plan bid) {
 	now := r.getNow()
-	plan.isDirect = plan.isDirect && plan.standby != job.storedAt
-	if plan.isDirect && job.phase == phaseWaiting && job.State == Pending {
-		job.phase = phaseUploading // a small input overtook the placement, and the standby still awaits its copy
+	if !job.isPlaced && job.phase == phaseWaiting && job.State == Pending {
+		job.phase = phaseUploading // the upload's confirmation overtook the placement
 	}
 	switch {
 	case job.phase != phaseUploading:
 	case plan.refusal != "":
 		r.countEvent("job_starts_declined")
+		job.refusedRounds++
 		job.closeUploads()
 		job.Ticket.setReason(plan.refusal, plan.finish)
 		job.best, job.phase, job.timerAt = plan, phaseBackoff, now
@@ -304,14 +308,11 @@ func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 	if !job.blob.IsComplete() && r.isDue(job.startedAt+r.getTimeout(job.ingress), now) {
 		job.blob.Release() // the placement may be lost
 	}
-	if second := job.secondUpload; second != nil && (second.IsDelivered() || r.isDue(r.getStreamDeadline(job, second, job.Placement.Standby), now)) {
-		second.Close() // if the standby has failed, the holder finds another
-		job.secondUpload = nil
-	}
 	switch {
 	case job.upload.IsDelivered():
 		job.Timing.Uploaded = cmp.Or(job.Timing.Uploaded, now-job.submittedAt)
-		if job.secondUpload == nil {
+		// If the standby has failed, the holder finds another. Its stream stays open in case it is only slow.
+		if second := job.secondUpload; second == nil || second.IsDelivered() || r.isDue(r.getStreamDeadline(job, second, job.Placement.Standby), now) {
 			job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
 		}
 	case r.isDue(r.getStreamDeadline(job, job.upload, job.ingress), now):
@@ -323,6 +324,6 @@ func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 func (r *Requester) abandonAttempt(job *openJob, now time.Duration) {
 	r.countEvent("job_attempts_abandoned")
 	job.closeUploads()
-	job.avoided, job.storedAt = job.ingress, 0
+	job.avoided = job.ingress
 	r.repeatRound(job, now)
 }

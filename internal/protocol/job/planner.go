@@ -20,7 +20,7 @@ const (
 	deviceAirtimeWeight = 0.4
 	// sharedMeshWeight multiplies the cost of a mesh copy on a shared channel. A drone's carrier reaches further
 	// than a handheld's, so it blocks more senders, and waits for more.
-	sharedMeshWeight = 10
+	sharedMeshWeight = 40
 	// splitGainWeight discounts the gain of a split, which needs both drones to be as free as advertised.
 	splitGainWeight = 0.6
 	// stretchWeight allows for a processor that is about to be slower than it has been.
@@ -151,14 +151,7 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 	forward.cost, forward.survival = ownCost+neighborCost+(forward.finish-p.upload.finish)/2, n.predictSurvival(forward.finish+p.estimate.Total)
 	kindBits := getKindBits(p.kind)
 	canHold := p.own.kinds&kindBits == kindBits
-	if id == p.storedAt && canHold {
-		stored := transferPlan{finish: p.upload.finish, airtime: p.upload.airtime, survival: forward.survival}
-		p.considerPlan(bid{holder: p.self, standby: id, isDirect: true}, n, &stored)
-		return
-	}
-	if p.storedAt != 0 {
-		forward.cost += forward.airtime
-	}
+
 	if index := slices.IndexFunc(p.accessLinks, func(l accessLink) bool { return l.drone == id }); index >= 0 && canHold && p.tuning.SecondCopy != SecondCopyMesh {
 		p.planDirectCopy(&p.accessLinks[index], n, forward.survival)
 	}

@@ -43,12 +43,10 @@ type specification struct {
 	isUrgent     bool
 	allowsLate   bool
 	isAdmitted   bool // it can no longer be refused, so any plan that meets the deadline is better than none
-	// storedAt is a drone that has the whole input from an earlier attempt, or zero.
-	storedAt mesh.NodeID
 }
 
 func (s *specification) appendTo(buffer wire.Buffer) wire.Buffer {
-	return s.work.AppendTo(s.appendVersion1(buffer)).Bool(s.isAdmitted).Node(s.storedAt)
+	return s.work.AppendTo(s.appendVersion1(buffer)).Bool(s.isAdmitted)
 }
 
 // appendVersion1 appends the fields that every stored header has.
@@ -59,14 +57,14 @@ func (s *specification) appendVersion1(buffer wire.Buffer) wire.Buffer {
 
 func readSpecification(reader *wire.Reader) specification {
 	s := readVersion1Specification(reader)
-	s.work, s.isAdmitted, s.storedAt = ReadWork(reader), reader.Bool(), reader.Node()
+	s.work, s.isAdmitted = ReadWork(reader), reader.Bool()
 	return s
 }
 
 func readVersion1Specification(reader *wire.Reader) specification {
 	s := specification{
 		reader.Uint(), reader.Text(), reader.Size(), Work{Bytes: reader.Size()}, reader.Duration(), reader.Duration(),
-		reader.Size(), reader.Bool(), reader.Bool(), false, 0,
+		reader.Size(), reader.Bool(), reader.Bool(), false,
 	}
 	if s.sizeBytes == 0 || max(s.sizeBytes, s.work.Bytes) > MaxInputBytes || len(s.kind) > MaxKindBytes || s.remaining > MaxDeadline {
 		reader.Fail()

@@ -9,6 +9,8 @@ const (
 	// job that was decided without this drone.
 	idleReportDelay = 2 * time.Second
 	maxReportDelay  = 4 * time.Second
+	// maxPartnerSilence is more than a beacon interval or a lease renewal.
+	maxPartnerSilence = 150 * time.Millisecond
 	// maxSyncOverrun is how much longer than expected a sync may take before the job is placed elsewhere.
 	maxSyncOverrun = 250 * time.Millisecond
 )
@@ -59,6 +61,8 @@ func (r *reporter) sendReport(t *task) {
 	}
 	if t.isStored() {
 		sent.result = t.result
+	} else if partner, isLinked := r.network.GetLink(t.copy.GetPartner()); !isLinked || partner.Silence > maxPartnerSilence {
+		sent.finish = 0 // the confirmation of the second copy may take any time
 	}
 	r.sendMessage(t.id.Requester.ID, sent.appendTo(r.beginMessage(typeReport, t.id)))
 }

@@ -24,8 +24,9 @@ type supervision struct {
 	// missedHolderQueries counts the queries since the holder's last report.
 	missedHolderQueries int
 	holderHeardAt       time.Duration
-	forecast            forecast
-	crashCounts         map[mesh.NodeID]int
+	// forecasts holds when each drone expects the result. It is nil until they are asked.
+	forecasts   map[mesh.NodeID]time.Duration
+	crashCounts map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant
 	resultGrantedAt time.Duration
@@ -104,8 +105,8 @@ func (s *supervision) addCrashCount(drone mesh.NodeID, crashCount int) (total in
 }
 
 func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
-	if job.forecast.resultTimes != nil && received.finish > 0 {
-		job.forecast.resultTimes[drone] = now + received.finish
+	if job.forecasts != nil && received.finish > 0 {
+		job.forecasts[drone] = now + received.finish
 	}
 	if !received.canFinish || received.isStalled {
 		return
@@ -128,7 +129,7 @@ func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *re
 
 // acceptJob acknowledges a job whose input is on two drones, unless it would miss its deadline after all.
 func (r *Requester) acceptJob(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
-	if job.Ticket != nil && received.result == nil && now+received.finish > job.submittedAt+job.Deadline-getDeadlineMargin(job.Deadline)/2 {
+	if job.Ticket != nil && received.result == nil && !r.isStoredInTime(job, received.finish, now) {
 		job.Ticket.setReason(ReasonOverloaded, 0)
 		if drone == job.token.drone { // a standby only repeats a forecast from before the input was complete
 			r.countEvent("job_refused_when_stored")

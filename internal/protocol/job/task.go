@@ -93,6 +93,9 @@ func (t *task) predictInput(now time.Duration) (ready time.Duration, arrivedShar
 			sharePerSecond = max(t.inflow.sharePerSecond, sharePerSecond/4)
 		}
 		planned = scaleDuration(time.Second, 1/sharePerSecond)
+		if t.inflow.sampledAt > t.createdAt && t.inflow.sharePerSecond == 0 { // even the last chunk may take long
+			planned = max(planned, scaleDuration(elapsed/2, 1/missingShare))
+		}
 	}
 	return scaleDuration(planned, missingShare), 1 - missingShare
 }

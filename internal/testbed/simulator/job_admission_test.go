@@ -194,3 +194,23 @@ func TestFeasibleJobOnAnIdleNarrowLinkIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+// Each drone's own radio is almost idle, so only the channel shows the overload.
+func TestOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
+	const handheldCount, interval, loadDuration = 24, 100 * time.Millisecond, 20 * time.Second
+	const jobAirtime = 2 * 176 * time.Millisecond
+	f := newReferenceFixture(t, handheldCount, "radio.air.channels=1")
+	for index := 0; f.Now() < loadDuration; index++ {
+		f.SubmitJob(mesh.HandheldID(index%handheldCount), standardJobBytes, standardDeadline, false)
+		f.Run(interval)
+	}
+	f.finish()
+	var usefulTime time.Duration
+	for _, record := range f.Index.Jobs {
+		require.NotEqual(t, job.Failed, record.GetOutcome().Status, record.ID)
+		if record.GetOutcome().Status == job.Succeeded {
+			usefulTime += jobAirtime
+		}
+	}
+	require.Greater(t, usefulTime, loadDuration*2/3)
+}
