@@ -13,7 +13,7 @@ import (
 // requester again to a slow upload. journal/job-admission.md has the measurements behind the weights.
 const (
 	// transferWeight applies to waits for a radio or a disk, which depend on other nodes and programs.
-	transferWeight = 2.4
+	transferWeight = 3
 	// executionWeight applies to waits in a run queue, whose content is known.
 	executionWeight = 1.5
 	// lagWeight is about how many turns of an event loop a job waits for, including a margin.
@@ -24,8 +24,8 @@ const (
 	// Waiting streams cost airtime, so even a job with a long deadline waits for a radio no longer than
 	// maxRadioWait, or than maxQueuedUploads of its own size.
 	maxRadioWait, maxQueuedUploads = 1200 * time.Millisecond, 6
-	// startCaution scales the waits once the upload has begun, so that a bid is rarely withdrawn.
-	startCaution = 0.87
+	// ownQueueShare discounts the wait for the handheld's own earlier uploads, which is better known.
+	ownQueueShare = 0.7
 	// urgentCaution lets an urgent job in when the queues are full for others.
 	urgentCaution = 0.95
 )
@@ -56,8 +56,8 @@ func (s *specification) getExcess(d delays, caution float64) time.Duration {
 }
 
 // getPlacementExcess is getExcess for a job that would join the radio's queue.
-func (s *specification) getPlacementExcess(d delays, caution float64) time.Duration {
-	return max(s.getExcess(d, caution), scaleDuration(d.radio, caution)-max(maxRadioWait, maxQueuedUploads*d.airtime))
+func (s *specification) getPlacementExcess(d delays) time.Duration {
+	return max(s.getExcess(d, 1), d.radio-max(maxRadioWait, maxQueuedUploads*d.airtime))
 }
 
 // getLagFactor returns the job's random factor on the lag. A new draw in each round would admit nearly all.

@@ -12,9 +12,9 @@ import (
 func TestRuleAdmitsServiceTimeButNotTheSameWait(t *testing.T) {
 	const delay = 2500 * time.Millisecond
 	s := specification{remaining: 3 * time.Second}
-	require.Negative(t, s.getPlacementExcess(delays{service: delay}, 1))
+	require.Negative(t, s.getPlacementExcess(delays{service: delay}))
 	for _, waiting := range []delays{{radio: delay}, {disk: delay}, {execution: delay}, {lag: delay}} {
-		require.Positive(t, s.getPlacementExcess(waiting, 1), waiting)
+		require.Positive(t, s.getPlacementExcess(waiting), waiting)
 	}
 }
 
@@ -27,7 +27,7 @@ func TestOnlySustainedLagWithUploadsRefusesAJob(t *testing.T) {
 		}
 		standard := specification{sizeBytes: standardInputBytes, remaining: 3 * time.Second}
 		drone := candidate{accessLink: accessLink{bytesPerSecond: 2e6}, load: load{uploadPressure: uploadPressure}}
-		return standard.getPlacementExcess(s.requester.predictDelays(&standard, &drone, 0, 1), 1) > 0
+		return standard.getPlacementExcess(s.requester.predictDelays(&standard, &drone, 0, 1)) > 0
 	}
 	require.True(t, isRefused(100*time.Millisecond, 20, 4))
 	require.False(t, isRefused(100*time.Millisecond, 20, 0), "no refusal could reduce this lag")

@@ -22,11 +22,11 @@ type bidder struct {
 	*loadMeter
 }
 
-// planJob finds the cheapest plan that the admission rule accepts with that caution.
-func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink, caution float64) *planner {
+// planJob finds the cheapest plan that the admission rule accepts.
+func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *planner {
 	now, requester := b.getNow(), id.Requester.ID
 	p := &planner{
-		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, slowdown: 1 + excessDelayWeight*b.excessDelay, caution: caution,
+		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, slowdown: 1 + excessDelayWeight*b.excessDelay,
 		best: bid{attempt: s.attempt, refusal: ReasonUnstablePath, finish: time.Second},
 	}
 	access, isLinked := b.network.GetLink(requester)

@@ -14,10 +14,11 @@ import (
 const (
 	// senseInterval is the time between two surveys, and senseWindow the time constant of their average.
 	senseInterval, senseWindow = 4 * time.Millisecond, 10 * time.Millisecond
-	meanWindow                 = time.Second
-	// An upload leaves idleWeight of the mean busy share above minContention as gaps between its frames. Without
+	// An upload leaves idleWeight of the channel's utilization as gaps between its frames. Without
 	// gaps, two senders that do not hear each other starve the drones between them for seconds.
-	idleWeight, minContention = 0.55, 0.15
+	idleWeight = 0.45
+	// hiddenSpread is the difference between two radios' utilizations that proves such senders.
+	hiddenSpread = 0.1
 	// backoffUnit is the longest backoff on a channel that is half used. It grows with the utilization.
 	backoffUnit = 18 * time.Millisecond
 	// idleExponent slows the backoff on a partly busy channel, which may carry a transfer that others starve.
@@ -28,9 +29,8 @@ const (
 
 // channelMeter averages the surveys of one channel.
 type channelMeter struct {
-	survey        mesh.Channel
-	busyShare     float64 // by other nodes, since the previous survey or in about the last senseWindow
-	meanBusyShare float64 // the same for meanWindow
+	survey    mesh.Channel
+	busyShare float64 // by other nodes, since the previous survey or in about the last senseWindow
 }
 
 // addSurvey returns the time for which the channel was busy since the previous survey.
@@ -39,7 +39,6 @@ func (m *channelMeter) addSurvey(survey mesh.Channel) (busyTime time.Duration) {
 		busyTime = min(max(0, survey.BusyTime-m.survey.BusyTime), elapsed)
 		share := float64(max(0, busyTime-(survey.TransmitTime-m.survey.TransmitTime))) / float64(elapsed)
 		m.busyShare += (min(share, 1) - m.busyShare) * min(1, float64(elapsed)/float64(senseWindow))
-		m.meanBusyShare += (min(share, 1) - m.meanBusyShare) * min(1, float64(elapsed)/float64(meanWindow))
 	}
 	m.survey = survey
 	return busyTime
@@ -53,16 +52,28 @@ func (r *Requester) senseChannel(drone mesh.NodeID) channelMeter {
 	}
 	index := slices.IndexFunc(r.channels, func(m channelMeter) bool { return m.survey.ID == survey.ID })
 	if index < 0 {
-		index, r.channels = len(r.channels), append(r.channels, channelMeter{meanBusyShare: 1})
+		index, r.channels = len(r.channels), append(r.channels, channelMeter{})
 	}
 	r.channels[index].addSurvey(survey)
 	return r.channels[index]
 }
 
-// getIdleShare returns transfer.Outgoing.IdleShare for an upload to a drone whose channel has that utilization.
-// The handheld's own uploads are part of it, but call for no gaps.
-func (m *channelMeter) getIdleShare(utilization float64) float64 {
-	return idleWeight * max(0, min(utilization, 2*m.meanBusyShare)-minContention)
+// getIdleShare returns transfer.Outgoing.IdleShare for an upload on a channel with that utilization. Radios
+// that report the same utilization of a channel sense the same senders, and then nobody needs gaps.
+func getIdleShare(utilization float64, candidates []candidate) float64 {
+	var radios []radioLoad
+	for _, c := range candidates {
+		radios = append(radios, c.load.access, c.load.mesh)
+	}
+	spread := 0.0
+	for _, first := range radios {
+		for _, second := range radios {
+			if first.channel != 0 && first.channel == second.channel {
+				spread = max(spread, first.utilization-second.utilization)
+			}
+		}
+	}
+	return idleWeight * utilization * min(1, spread/hiddenSpread)
 }
 
 // channelBackoff is a job's wait for a shared channel. It is zero while the job does not wait.

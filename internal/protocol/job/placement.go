@@ -150,7 +150,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		c := &candidates[index]
 		// The best drone's first offer is never shed, so that a passer-by reaches the capacity that a crowd may not use.
 		isFirst := index == 0 && job.roundCount == 1
-		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait, lagFactor), 1); {
+		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait, lagFactor)); {
 		case excess > 0, !isFirst && !s.isUrgent && !s.isAdmitted && r.environment.Random.Float64() < c.load.shedShare:
 			r.countEvent("job_offers_shed")
 			job.best.mergeRefusal(ReasonOverloaded, excess)
@@ -174,7 +174,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 func (r *Requester) predictDelays(s *specification, c *candidate, channelWait time.Duration, lagFactor float64) delays {
 	return delays{
 		airtime: getTransferTime(s.sizeBytes, c.bytesPerSecond), service: getTransferTime(s.sizeBytes, c.bytesPerSecond),
-		radio: max(channelWait, getTransferTime(s.queuedBytes, c.bytesPerSecond)), lag: scaleDuration(c.load.getLagDelay(r.environment.GetSustainedLag()), lagFactor),
+		radio: max(channelWait, scaleDuration(getTransferTime(s.queuedBytes, c.bytesPerSecond), ownQueueShare)), lag: scaleDuration(c.load.getLagDelay(r.environment.GetSustainedLag()), lagFactor),
 	}
 }
 
@@ -249,14 +249,14 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 		job.blob.Release()
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
-	channel := r.senseChannel(job.ingress)
-	job.upload.IdleShare = channel.getIdleShare(ingress.access.utilization)
+	candidates := r.rankCandidates(job, &s, now)
+	job.upload.IdleShare = getIdleShare(ingress.access.utilization, candidates)
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
 	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecasts = now, job.ingress, false, nil
 	job.Attempts++
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
-	r.sendMessage(job.ingress, appendCandidates(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID)), r.rankCandidates(job, &s, now)))
+	r.sendMessage(job.ingress, appendCandidates(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID)), candidates))
 }
 
 // handlePlacement takes the ingress drone's answer to the start of the current attempt.

@@ -78,7 +78,6 @@ type planner struct {
 	meshBusyShare  float64
 	roundTrip      time.Duration // to the requester
 	upload         transferPlan
-	caution        float64 // see getExcess
 	slowdown       float64 // of uploads, as measured against their plans
 	best           bid
 	second         transferPlan // to the other drone of best
@@ -220,7 +219,7 @@ func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) 
 	}
 	predicted := p.predictDelays(holder, &n.load, second, executed, work)
 	plan.service = predicted.service
-	switch excess := p.getPlacementExcess(predicted, p.caution); {
+	switch excess := p.getPlacementExcess(predicted); {
 	case plan.survival < minSurvival:
 		p.considerRefusal(ReasonUnstablePath, time.Second)
 	case excess > 0:
@@ -239,6 +238,7 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	unqueued := max(second.airtime+tail, scaleDuration(second.airtime, p.estimate.getLeadShare())+work)
 	radioWait := max(0, second.finish-second.airtime)
 	executionWait := max(0, executed-unqueued-radioWait) + overrun
+	radioWait -= scaleDuration(min(radioWait, scaleDuration(p.upload.airtime, float64(p.queuedBytes)/float64(p.sizeBytes))), 1-ownQueueShare)
 	return delays{
 		service: unqueued + p.roundTrip, airtime: second.airtime, radio: scaleDuration(radioWait, p.slowdown),
 		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),

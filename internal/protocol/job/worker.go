@@ -255,7 +255,7 @@ func (w *Worker) handleRequesterMessage(messageType byte, id ID, reader *wire.Re
 	switch t := w.tasks.Get(id); {
 	case messageType == typeOffer:
 		if offered, links := readSpecification(reader), readAccessLinks(reader); reader.Err() == nil {
-			best := w.bidder.planJob(id, &offered, links, 1).best
+			best := w.bidder.planJob(id, &offered, links).best
 			w.bidder.offers.addOffer(best.refusal != ReasonOverloaded)
 			w.sendMessage(id.Requester.ID, best.appendTo(w.beginMessage(typeBid, id)))
 		}
@@ -306,7 +306,7 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 		return
 	}
 	now, requester := w.getNow(), id.Requester.ID
-	p := w.bidder.planJob(id, s, accessLinks, startCaution)
+	p := w.bidder.planJob(id, s, accessLinks)
 	plan := p.best
 	if plan.refusal == "" {
 		h := header{id, *s, token{attempt: s.attempt, drone: plan.holder}, p.second.finish, p.second.airtime}

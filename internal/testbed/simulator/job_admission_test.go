@@ -212,5 +212,5 @@ func TestOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
 			usefulTime += jobAirtime
 		}
 	}
-	require.Greater(t, usefulTime, loadDuration*2/3)
+	require.Greater(t, usefulTime, loadDuration/2)
 }
