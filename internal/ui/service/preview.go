@@ -34,7 +34,10 @@ const (
 	idleDelay = 2 * time.Second
 	// maxDecoderCount bounds the processors and the memory that previews and reports take.
 	maxDecoderCount = 2
-	decodeTimeout   = 20 * time.Second
+	// maxPreviewLag is the event loop's lag from which the preview of a job with a deadline is postponed, unless a
+	// client waits for it. It is far below the lag at which jobs are refused.
+	maxPreviewLag = 3 * time.Millisecond
+	decodeTimeout = 20 * time.Second
 )
 
 // cachedInput is the input of a job, as it was uploaded.
@@ -93,7 +96,9 @@ func (p *previewer) startTasks() {
 		if p.decoderCount > 0 {
 			return
 		}
-		p.makePreview(cached, func() {})
+		if cached.status.AllowLate || cached.handheld.member.Environment.GetSustainedLag() < maxPreviewLag {
+			p.makePreview(cached, func() {})
+		}
 	}
 }
 

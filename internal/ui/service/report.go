@@ -200,6 +200,9 @@ func (h *Handheld) writeReportNote(final job.Status, sent message.Status) {
 func (h *Handheld) blockReport(report *preparedReport, cause error) {
 	h.reports.blocked.Set(report.final.ID, report)
 	h.reports.blockingError = cause
+	if cached := h.service.previews.inputs.Get(report.final.ID); cached != nil && !cached.isTried {
+		h.service.previews.makePreview(cached, func() {}) // after a restart, the pictures are cut from it
+	}
 	h.updateReportFault()
 	h.scheduleReportRetry(reportRetryInterval)
 }
