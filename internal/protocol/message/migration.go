@@ -2,6 +2,8 @@ package message
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -20,7 +22,7 @@ const (
 
 // migrateOutbox moves the records under legacyRequestPrefix to sentPrefix, and returns their messages by
 // sequence number. A move that the store refuses is repeated at the next start.
-func migrateOutbox(disk store.Store) map[uint64]*outgoing {
+func migrateOutbox(disk store.Store) (map[uint64]*outgoing, error) {
 	messages := map[uint64]*outgoing{}
 	for record := range readResident(disk, legacyRequestPrefix) {
 		m := decodeRequest(record.Value)
@@ -28,12 +30,15 @@ func migrateOutbox(disk store.Store) map[uint64]*outgoing {
 			continue
 		}
 		operations := []store.Operation{{Key: record.Key, Delete: true, UseReserve: true}}
-		if _, err := disk.Get(formatKey(sentPrefix, m.id.Sequence)); err != nil { // else it has been archived since
+		switch _, err := disk.Get(formatKey(sentPrefix, m.id.Sequence)); {
+		case errors.Is(err, store.ErrUnreadable):
+			return nil, fmt.Errorf("convert the outbox: %w", err)
+		case err != nil: // otherwise it has been archived since
 			messages[m.id.Sequence], operations = m, append(operations, m.encodeCreation()...)
 		}
 		disk.Write(nil, operations...)
 	}
-	return messages
+	return messages, nil
 }
 
 // migrateEntries moves records under legacyDeliveryPrefix to the archive, a batch at a time, and then

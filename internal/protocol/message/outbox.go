@@ -56,7 +56,10 @@ type messageTable = ordered.Map[uint64, *outgoing]
 
 func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
 	b := &outbox{port: p, store: disk, tuning: tuning, quota: newQuota(), ownerLanePhones: map[string]bool{}}
-	recovered := migrateOutbox(disk)
+	recovered, err := migrateOutbox(disk)
+	if err != nil {
+		return nil, err
+	}
 	for record := range readResident(disk, sentPrefix) {
 		if m := decodeSent(record.Value); m != nil {
 			recovered[m.id.Sequence] = m
