@@ -19,7 +19,8 @@ const (
 	// maxBeaconShare is the part of a link's control budget that beacons may use. Larger beacons are sent less often.
 	maxBeaconShare = 0.6
 	// A drone that has carried no data for idleTimeout sends its mesh beacons idleBeaconFactor times less
-	// often. Access beacons are already as rare as link prediction allows.
+	// often. So do drones and handhelds on a shared channel, where a broadcast is slow. Access beacons are
+	// already as rare as link prediction allows.
 	idleTimeout, idleBeaconFactor = 10 * time.Second, 3
 	// lateAnswerMemory is the time constant with which radioInterface.lateAnswerMargin decays.
 	lateAnswerMemory   = 2 * time.Second
@@ -84,12 +85,14 @@ func (r *radioInterface) sendBeacon() {
 	b.latest = append(appendRate(binary.LittleEndian.AppendUint32(b.latest[:0], b.counter), r.getSpareRate()), byte(r.getStall()/stallUnit),
 		byte(min(l.environment.GetLag(), maxStall)/stallUnit), 0)
 	headerLength := len(b.latest)
-	if b.latest = l.handler.AppendBeacon(b.latest, r.kind); len(b.latest) > headerLength+MaxBeaconBytes {
+	b.latest = l.handler.AppendBeacon(b.latest, r.kind)
+	if len(b.latest) > headerLength+MaxBeaconBytes {
 		panic("link: AppendBeacon exceeded MaxBeaconBytes")
 	}
 	airBytes := beaconHeaderBytes + 2 + len(b.latest) - beaconCounterBytes + tagBytes + radio.PacketOverheadBytes
 	interval := b.interval
-	if l.now-l.dataTime > idleTimeout && !l.tuning.DisableIdleBeacons && r.kind == InterfaceMesh {
+	isIdle := l.now-l.dataTime > idleTimeout && !l.tuning.DisableIdleBeacons
+	if r.kind == InterfaceMesh && (isIdle || r.isShared) || l.self.IsHandheld() && r.isShared {
 		interval *= idleBeaconFactor
 	}
 	interval = min(max(interval, getAirtime(float64(airBytes), r.typicalLinkRate*linkControlShare*maxBeaconShare)), maxBeaconInterval)
@@ -154,7 +157,8 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 	b.counter, b.receiveTime = counter, l.now
 	n.radio.otherRate.add(l.now, getAirBytes(data))
 	if !n.isUp {
-		if n.address, n.isExpired = packet.Source, false; !canRevive {
+		n.address, n.isExpired = packet.Source, false
+		if !canRevive {
 			n.startResuming()
 			return true
 		}

@@ -73,7 +73,8 @@ func (c *sharedChannel) transmitFrames() {
 			continue
 		}
 		frame, bitRate := sender.queue[0], unicastBitRate
-		if sender.queue = sender.queue[1:]; c.now-frame.queueTime > maxQueueTime {
+		sender.queue = sender.queue[1:]
+		if c.now-frame.queueTime > maxQueueTime {
 			continue
 		}
 		isBroadcast := frame.destination >= radio.BroadcastAccess

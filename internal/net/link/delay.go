@@ -145,7 +145,8 @@ func (m *decayingMaximum) add(now, sample, halfLife time.Duration) {
 	if m.value > 0 {
 		m.value = time.Duration(float64(m.value) * math.Exp2(float64(m.updateTime-now)/float64(halfLife)))
 	}
-	if m.value, m.updateTime = max(m.value, min(sample, maxStall)), now; m.value < stallUnit {
+	m.value, m.updateTime = max(m.value, min(sample, maxStall)), now
+	if m.value < stallUnit {
 		m.value = 0
 	}
 }

@@ -127,7 +127,8 @@ func (f *fixture) getNode(id mesh.NodeID) *testNode {
 }
 
 func (f *fixture) runTick() {
-	if f.now += mesh.TickInterval; f.air != nil {
+	f.now += mesh.TickInterval
+	if f.air != nil {
 		f.air.transmitFrames()
 	}
 	for _, n := range f.nodes {

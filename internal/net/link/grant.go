@@ -32,7 +32,6 @@ type grantAllocator struct {
 	flows          []*flow
 	otherRate      rateMeter       // all traffic except bulk
 	spareRate      float64         // the grant of the next new flow; valid while there are flows
-	excessBytes    float64         // modelled content of the radio's queue, from rates above its capacity
 	peakDelay      decayingMaximum // of the time that the queue adds to a round trip
 	allocatedTime  time.Duration
 	allocationTime time.Duration // of the next allocation at the latest
@@ -77,10 +76,11 @@ func (r *radioInterface) getSpareRate() float64 {
 func (r *radioInterface) recordFlow(f *flow, airBytes int, report flowReport) {
 	now := r.local.now
 	if !f.isListed {
-		if f.grant = r.getGrant(f); len(r.flows) == 0 {
+		f.grant = r.getGrant(f)
+		if len(r.flows) == 0 {
 			r.sampler.startSpan(now, 0, 0)
 			r.estimator.resetRate(now)
-			r.allocatedTime, r.drainStartTime, r.excessBytes, r.spareRate = now, now, 0, r.getCapacity()
+			r.allocatedTime, r.drainStartTime, r.spareRate = now, now, r.getCapacity()
 		}
 		f.isListed, f.startTime, f.quantumBytes = true, now, 0
 		r.flows, r.spareRate = append(r.flows, f), max(r.spareRate-report.rate, r.getMinFlowRate())
@@ -120,7 +120,7 @@ func (r *radioInterface) allocateRates() {
 		f.isListed = now-f.activeTime < idleTimeout+f.neighbor.roundTrip.base
 		return !f.isListed
 	})
-	otherRate, capacity := r.otherRate.getRate(now), r.estimator.rate
+	otherRate := r.otherRate.getRate(now)
 	offeredRate, reservedRate, activeCount, isContended := otherRate, otherRate, 0, false
 	for _, f := range r.flows {
 		if usedRate := f.getUsedRate(now); usedRate > 0 {
@@ -128,17 +128,11 @@ func (r *radioInterface) allocateRates() {
 			activeCount, isContended = activeCount+1, isContended || f.isGrantLimited
 		}
 	}
-	elapsed := (now - r.allocatedTime).Seconds()
-	r.sampler.offeredBytes += offeredRate * elapsed
-	// The model reacts a round trip before the measured delay does, but may not stray from it.
-	excessRate, maxExcess := offeredRate-capacity*(1+r.estimator.probeShare), max(0, r.sampler.latestExcess)
-	if excessRate > 0 {
-		maxExcess += minSampleSpan / 2
-	}
-	r.excessBytes = min(max(0, r.excessBytes+excessRate*elapsed), capacity*maxExcess.Seconds())
+	r.sampler.offeredBytes += offeredRate * (now - r.allocatedTime).Seconds()
 	r.peakDelay.add(now, 2*r.getQueueDelay(), peakDelayHalfLife)
 	r.sampleCapacity(isContended)
-	if r.allocatedTime, r.allocationTime = now, mesh.Never; isContended {
+	r.allocatedTime, r.allocationTime = now, mesh.Never
+	if isContended {
 		r.allocationTime = now + allocationInterval
 	}
 
@@ -156,7 +150,8 @@ func (r *radioInterface) allocateRates() {
 			remainingRate -= max(0, min(demand, f.grant)-minimumGrant)
 		}
 	}
-	if r.spareRate = max(minFlowRate+equalShare/2, remainingRate); activeCount == 0 || r.local.tuning.DisableGrants {
+	r.spareRate = max(minFlowRate+equalShare/2, remainingRate)
+	if activeCount == 0 || r.local.tuning.DisableGrants {
 		r.spareRate = unlimitedGrant
 	}
 }
@@ -209,16 +204,4 @@ func (r *radioInterface) findEqualShare(availableRate, minFlowRate float64) (equ
 		}
 	}
 	return low, totalRate
-}
-
-// isRadioSaturated reports whether the flows of either end's radio leave almost nothing for a new one.
-func (n *Neighbor) isRadioSaturated() bool {
-	return len(n.radio.flows) > 1 && n.radio.spareRate < n.window.capacity/8 || n.announcedGrant < n.window.capacity/8
-}
-
-func (n *Neighbor) getRemoteGrant() float64 {
-	if n.local.now-n.remoteGrantTime < grantLifetime+2*n.roundTrip.get()+getAirtime(2*fullPacketAirBytes, n.remoteGrant) {
-		return n.remoteGrant
-	}
-	return n.announcedGrant
 }

@@ -24,8 +24,9 @@ const defaultLinkMbit, defaultMeshTotalMbit, defaultAccessTotalMbit = 20, 60, 50
 
 // radioInterface is one radio of this node, whose capacity all its links share in both directions.
 type radioInterface struct {
-	local *localNode
-	kind  Interface
+	local    *localNode
+	kind     Interface
+	isShared bool // its channel has a survey, and so carrier sense
 
 	estimator      rateEstimator
 	sampler        radioSampler
@@ -47,8 +48,7 @@ type radioInterface struct {
 	lateAnswerMargin time.Duration
 	accessDelay      decayingMaximum
 
-	airtime, control, redundancy, probes shaper    // outgoing
-	receivedRate                         rateMeter // of data packets other than bulk
+	airtime, control, redundancy, probes shaper // outgoing
 	grantAllocator
 	beacon             beaconWriter
 	peerBeaconInterval time.Duration // until a neighbor announces its own
@@ -84,8 +84,7 @@ func (r *radioInterface) getStall() time.Duration {
 // chargeTransmission accounts for a sent packet, of which controlBytes count as control traffic.
 func (r *radioInterface) chargeTransmission(airBytes, controlBytes int) {
 	now, rate := r.local.now, r.getCapacity()
-	// Received messages take the same airtime. Outgoing ones keep half, since they are work already accepted.
-	r.airtime.charge(now, airBytes, max(rate-r.receivedRate.getRate(now), rate/2))
+	r.airtime.charge(now, airBytes, rate)
 	if controlBytes > 0 {
 		r.control.charge(now, controlBytes, getControlRate(rate, radioControlShare))
 	}

@@ -3,8 +3,8 @@
 //
 // Nodes discover each other by beacons (beacon.go) and agree on keys with a Noise handshake
 // (handshake.go). A session carries unordered datagrams in numbered segments under selective repeat
-// (sender.go, receiver.go). The scheduler paces segments by class (scheduler.go) at measured rates
-// (capacity.go) and within the grants of both ends (grant.go). Silence reveals a break (liveness.go).
+// (sender.go, receiver.go). The scheduler paces segments by class (scheduler.go) within a delay-based
+// window (window.go, capacity.go) and the grants of both ends (grant.go). Silence reveals a break (liveness.go).
 // A session outlives a break, so a link resumes without a handshake. docs/link.md describes the protocol.
 package link
 

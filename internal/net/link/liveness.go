@@ -49,193 +49,86 @@ type probeSeries struct {
 	verdictTime      time.Duration // when the answer to the last required silent probe is overdue
 }
 
-type liveness struct {
+// failureDetector decides when a link is probed, and when it is broken.
+type failureDetector struct {
+	*path
 	probeSeries
 	isExpired   bool // the link went down while idle
 	resumeCount int  // unanswered series since the link went down
 	resumeTime  time.Duration
 }
 
+func newFailureDetector(p *path) failureDetector {
+	return failureDetector{path: p, resumeTime: p.local.now}
+}
+
 // IsStalled reports that several consecutive probes are unanswered, so that a break is likely.
-func (n *Neighbor) IsStalled() bool {
-	return n.silentProbeCount >= stallProbeCount && n.local.now-n.seriesTime >= n.getTolerance()
+func (d *failureDetector) IsStalled() bool {
+	return d.silentProbeCount >= stallProbeCount && d.local.now-d.seriesTime >= d.getTolerance()
 }
-
-// getTolerance returns the longest delay in one direction that does not indicate a break.
-func (n *Neighbor) getTolerance() time.Duration {
-	if n.survey.ID != 0 {
-		return max(n.getStall(), maxChannelAccessDelay)
-	}
-	return max(n.getStall(), n.radio.accessDelay.value)
-}
-
-func (n *Neighbor) getAssumedLoss() float64 { return min(n.loss, maxLoss) + lossMargin }
 
 // getSilenceTimeout returns the silence after which the link expires.
-func (n *Neighbor) getSilenceTimeout() time.Duration {
-	beaconCount := min(math.Log(falseExpiryProbability)/math.Log(n.getAssumedLoss()), maxLossBeaconCount)
-	return time.Duration(float64(n.beaconInterval)*beaconCount) + 2*n.getTolerance()
+func (d *failureDetector) getSilenceTimeout() time.Duration {
+	beaconCount := min(math.Log(falseExpiryProbability)/math.Log(d.getAssumedLoss()), maxLossBeaconCount)
+	return time.Duration(float64(d.beaconInterval)*beaconCount) + 2*d.getTolerance()
 }
 
-// probeSilence probes a clean link that has missed two beacons, and returns when it must be called again.
-// A lossy link only expires, as do all on a shared channel, where each unanswered probe is retried by the radio.
-func (n *Neighbor) probeSilence() time.Duration {
-	if n.loss > maxCleanLoss || n.survey.ID != 0 {
-		return mesh.Never
-	}
-	timeout := n.beaconInterval*9/4 + 2*n.getTolerance()
-	if n.local.now < n.heardTime+timeout {
-		return n.heardTime + timeout
-	}
-	n.Monitor(timeout)
-	return n.local.now + timeout
-}
-
-func (n *Neighbor) getRequiredProbeCount() int {
-	delivery := 1 - n.getAssumedLoss() - min(n.loss, lossMargin)/2
+func (d *failureDetector) getRequiredProbeCount() int {
+	delivery := 1 - d.getAssumedLoss() - min(d.loss, lossMargin)/2
 	lossCount := min(math.Log(falseBreakProbability)/math.Log(1-delivery*delivery), maxLossProbeCount)
-	return max(n.local.tuning.BreakProbeCount, int(lossCount)+1)
-}
-
-// getRetransmissionTimeout returns the time after a packet's departure at which an immediate answer is overdue.
-func (n *Neighbor) getRetransmissionTimeout() time.Duration {
-	radioTimeout := n.roundTrip.get() + n.radio.lateAnswerMargin + n.lag + mesh.TickInterval
-	return max(n.roundTrip.getTimeout(), radioTimeout, n.getQueueTimeout())
-}
-
-// getQueueTimeout is the timeout of a packet that waits only behind those of other links. A queue that has just
-// formed shows in any packet on the radio, before it shows in this link's round trip.
-func (n *Neighbor) getQueueTimeout() time.Duration {
-	queueDelay := max(n.radio.getQueueDelay(), n.getPeerRadioDelay(), (n.getSpike()-busyDelay/2)/4, n.window.excess)
-	return n.roundTrip.getBase() + 2*(queueDelay+n.lag+mesh.TickInterval+getAirtime(fullPacketAirBytes, n.window.rate))
-}
-func (n *Neighbor) getPeerRadioDelay() time.Duration {
-	if n.local.now-n.remoteGrantTime > grantLifetime {
-		return 0
-	}
-	return n.peerRadioDelay
-}
-
-func (n *Neighbor) startProbing() {
-	now := n.local.now
-	n.probeSeries = probeSeries{isProbing: true, seriesTime: now, probeTime: now, verdictTime: mesh.Never}
-	n.serveBy(now)
-}
-
-// startResuming probes a link that is down, unless the previous attempts have failed too recently.
-func (n *Neighbor) startResuming() {
-	if l := n.local; !n.isProbing && l.now >= n.resumeTime {
-		n.resumeTime = l.now + l.environment.ComputeBackoff(4*n.roundTrip.get(), n.resumeCount, maxResumeDelay)
-		n.resumeCount++
-		n.startProbing()
-	}
+	return max(d.local.tuning.BreakProbeCount, int(lossCount)+1)
 }
 
 // endProbing notes an acknowledgement.
-func (n *Neighbor) endProbing() {
-	if n.hasToken {
-		n.local.environment.RecordSuccess(true)
+func (d *failureDetector) endProbing() {
+	if d.hasToken {
+		d.local.environment.RecordSuccess(true)
 	}
-	n.probeSeries = probeSeries{}
-}
-
-// runProbeTimer sends a probe if one is due, and returns when it must run again.
-func (n *Neighbor) runProbeTimer() time.Duration {
-	now, s := n.local.now, &n.session.sender
-	if !n.isProbing {
-		if s.getInFlightCount() == 0 {
-			return mesh.Never
-		}
-		if timeoutTime := s.ackDueTime + n.getRetransmissionTimeout(); now < timeoutTime {
-			return timeoutTime
-		}
-		n.startProbing()
-	}
-	if n.isUp && n.isBroken() {
-		n.local.table.broken = append(n.local.table.broken, n)
-		return now
-	}
-	if now < n.probeTime {
-		return n.probeTime
-	}
-	n.sendProbe()
-	n.probeCount++
-	n.silentProbeCount++
-	if n.isUp {
-		n.scheduleProbe()
-	} else if n.probeTime = now + n.getRetransmissionTimeout()*time.Duration(n.probeCount); n.probeCount >= resumeProbeCount {
-		n.probeSeries = probeSeries{}
-		return mesh.Never
-	}
-	return n.probeTime
-}
-
-func (n *Neighbor) sendProbe() {
-	l, overdue := n.local, n.session.sender.findEarliestTimeout()
-	// The delay may be a queue, to which a copy of a large segment would add. An empty probe reveals a loss too.
-	mayBeQueued := n.queues[mesh.ClassBulk].head != nil || max(n.radio.getQueueDelay(), n.getPeerRadioDelay(), n.lag) > 0
-	if overdue != nil && (n.probeCount < segmentProbeCount || overdue.isUrgent()) && (overdue.class != mesh.ClassBulk || !mayBeQueued) &&
-		l.now >= overdue.getAckDueTime()+n.roundTrip.get() && (overdue.controlBytes == 0 || n.hasControlBudget(controlRetransmitDelay)) {
-		l.countEvent("link_timeout_retransmissions")
-		n.sendSegment(overdue, flagAckNow)
-	} else if n.isUp || n.hasControlBudget(controlRetransmitDelay) {
-		l.countEvent("link_probes")
-		n.sendPacket(flagAckNow, nil, overdue == nil) // without data in flight it serves discovery, which is control traffic
-	}
+	d.probeSeries = probeSeries{}
 }
 
 // scheduleProbe sends the required probes quickly, but no more than three in a long round trip, and backs off after them.
-func (n *Neighbor) scheduleProbe() {
-	l, timeout, requiredCount := n.local, n.getRetransmissionTimeout(), n.getRequiredProbeCount()
-	ownQueue := min(n.roundTrip.smoothed-n.roundTrip.base-n.roundTrip.getJitter(), 2*minTargetDelay) // it has drained by now
-	if n.probeCount == segmentProbeCount {
-		n.hasToken = l.environment.TryRetry(mesh.ClassControl)
+func (d *failureDetector) scheduleProbe() {
+	l, timeout, requiredCount := d.local, d.getRetransmissionTimeout(), d.getRequiredProbeCount()
+	ownQueue := min(d.roundTrip.smoothed-d.roundTrip.base-d.roundTrip.getJitter(), 2*minTargetDelay) // it has drained by now
+	if d.probeCount == segmentProbeCount {
+		d.hasToken = l.environment.TryRetry(mesh.ClassControl)
 	}
-	if n.silentProbeCount < requiredCount {
-		n.verdictTime = mesh.Never
-	} else if n.verdictTime == mesh.Never {
-		tolerance := n.getTolerance()
-		if n.isRadioSaturated() { // its queue can fill faster than beacons announce it
+	if d.silentProbeCount < requiredCount {
+		d.verdictTime = mesh.Never
+	} else if d.verdictTime == mesh.Never {
+		tolerance := d.getTolerance()
+		if d.isRadioSaturated() { // its queue can fill faster than beacons announce it
 			tolerance = max(tolerance, 2*busyDelay)
 		}
-		n.verdictTime = max(l.now+min(timeout, n.getQueueTimeout()+n.roundTrip.getJitter()), n.seriesTime+2*tolerance)
+		d.verdictTime = max(l.now+min(timeout, d.getQueueTimeout()+d.roundTrip.getJitter()), d.seriesTime+2*tolerance)
 	}
-	n.radio.probes.charge(l.now, 1, maxProbesPerSecond)
+	d.radio.probes.charge(l.now, 1, maxProbesPerSecond)
 	interval := timeout
 	switch {
-	case !n.roundTrip.hasSample:
-		interval = min(handshakeRetryInterval*time.Duration(n.probeCount), maxProbeInterval)
-	case n.probeCount < segmentProbeCount:
-		interval = n.roundTrip.get() - ownQueue + mesh.TickInterval + 2*n.lag
-	case n.hasToken && n.silentProbeCount < requiredCount && n.probeCount < 2*requiredCount:
+	case !d.roundTrip.hasSample:
+		interval = min(handshakeRetryInterval*time.Duration(d.probeCount), maxProbeInterval)
+	case d.probeCount < segmentProbeCount:
+		interval = d.roundTrip.get() - ownQueue + mesh.TickInterval + 2*d.lag
+	case d.hasToken && d.silentProbeCount < requiredCount && d.probeCount < 2*requiredCount:
 		// Probes that are closer than a few packets would share the fate of one full queue.
-		minInterval := max(mesh.TickInterval+n.lag/2, getAirtime(2*fullPacketAirBytes, n.window.rate))
-		spread := max((n.roundTrip.getBase()-initialRoundTripTime-2*bulkQueueDelay)/3, n.getTolerance()/time.Duration(requiredCount))
-		interval = max(spread, minInterval, n.radio.probes.getDelay(l.now)-mesh.TickInterval)
+		minInterval := max(mesh.TickInterval+d.lag/2, getAirtime(2*fullPacketAirBytes, d.window.rate))
+		spread := max((d.roundTrip.getBase()-initialRoundTripTime-2*bulkQueueDelay)/3, d.getTolerance()/time.Duration(requiredCount))
+		interval = max(spread, minInterval, d.radio.probes.getDelay(l.now)-mesh.TickInterval)
 	default:
-		interval = min(max(interval, (l.now-n.seriesTime)/4), max(interval, maxProbeInterval))
+		interval = min(max(interval, (l.now-d.seriesTime)/4), max(interval, maxProbeInterval))
 	}
-	if n.probeTime = l.now + interval; n.verdictTime > l.now {
-		n.probeTime = min(n.probeTime, n.verdictTime)
+	d.probeTime = l.now + interval
+	if d.verdictTime > l.now {
+		d.probeTime = min(d.probeTime, d.verdictTime)
 	}
 }
 
-func (n *Neighbor) isBroken() bool {
-	now := n.local.now
-	if !n.isProbing || n.probeCount < stallProbeCount {
+func (d *failureDetector) isBroken() bool {
+	now := d.local.now
+	if !d.isProbing || d.probeCount < stallProbeCount {
 		return false
 	}
-	isSilent := now >= n.verdictTime && n.silentProbeCount >= n.getRequiredProbeCount() && now-n.seriesTime >= 2*n.getTolerance()
-	return isSilent || now-n.seriesTime >= oneWayTimeout+2*n.getTolerance() && n.probeCount >= 2*n.getRequiredProbeCount()
-}
-
-// Monitor returns the verdict on a neighbor that is up, and probes it if it has been silent for maxSilence.
-func (n *Neighbor) Monitor(maxSilence time.Duration) mesh.Liveness {
-	if !n.isProbing && n.local.now-n.heardTime >= maxSilence {
-		n.startProbing()
-	}
-	if n.IsStalled() {
-		return mesh.LivenessSuspect
-	}
-	return mesh.LivenessAlive
+	isSilent := now >= d.verdictTime && d.silentProbeCount >= d.getRequiredProbeCount() && now-d.seriesTime >= 2*d.getTolerance()
+	return isSilent || now-d.seriesTime >= oneWayTimeout+2*d.getTolerance() && d.probeCount >= 2*d.getRequiredProbeCount()
 }

@@ -41,6 +41,7 @@ const (
 	flagGrantLimited             // no part; the sender would use a larger grant
 	flagEnding                   // no part; the sender's bulk flow will end within a round trip
 	flagAckNow                   // no part; requests an acknowledgement without delay
+	flagAckLate                  // no part; lets the acknowledgement wait sharedAckDelay longer
 
 	ackHeaderBytes, rateBytes = 10, 4
 )

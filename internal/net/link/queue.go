@@ -1,7 +1,6 @@
 package link
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -92,10 +91,6 @@ func (q *queue) takeFrame() frame {
 		q.length--
 	}
 	return taken
-}
-
-func (n *Neighbor) hasBacklog() bool {
-	return slices.ContainsFunc(n.queues[:], func(q queue) bool { return q.head != nil })
 }
 
 // collectDatagrams removes and returns all unacknowledged datagrams of n: those in flight, then the queued ones.

@@ -43,7 +43,8 @@ func (s *radioSampler) recordDelivery(airBytes int, loss float64) {
 
 // recordDelay takes the excess one-way delay of a packet from a neighbor whose previous one arrived at heardTime.
 func (s *radioSampler) recordDelay(heardTime, excess time.Duration) {
-	if s.latestExcess = excess; heardTime <= s.startTime && s.witnessCount < maxWitnessCount {
+	s.latestExcess = excess
+	if heardTime <= s.startTime && s.witnessCount < maxWitnessCount {
 		s.excesses[s.witnessCount] = excess
 		s.witnessCount++
 	}
@@ -54,7 +55,7 @@ func (r *radioInterface) getQueueDelay() time.Duration {
 	if len(r.flows) < 2 {
 		return 0
 	}
-	return max(r.sampler.queueDelay, getAirtime(r.excessBytes, r.estimator.rate))
+	return r.sampler.queueDelay
 }
 
 // sampleCapacity ends the current span if it is long enough. isContended says that a flow awaits a larger grant.

@@ -13,6 +13,8 @@ const (
 	// windowSegments is the largest span of sequence numbers in flight: 950 ms at 50 Mbit/s.
 	windowSegments = 4096
 	ackDelay       = 10 * time.Millisecond
+	// sharedAckDelay is added on a shared channel, where a bare acknowledgement takes half the airtime of a full packet.
+	sharedAckDelay = 15 * time.Millisecond
 	// gapReportInterval is the least time between two acknowledgements that new gaps cause.
 	gapReportInterval = 4 * time.Millisecond
 
@@ -32,6 +34,13 @@ func getBulkAckDelay(report flowReport) time.Duration {
 		return ackDelays[mesh.ClassBulk]
 	}
 	return min(max(getAirtime(packetsPerAck*fullPacketAirBytes, report.rate), ackDelays[mesh.ClassBulk]), maxDelay)
+}
+
+func getExtraAckDelay(flags byte) time.Duration {
+	if flags&flagAckLate != 0 {
+		return sharedAckDelay
+	}
+	return 0
 }
 
 // receiver is the receiving half of selective repeat. Frames are delivered on arrival, so it buffers
@@ -110,7 +119,7 @@ func (r *receiver) appendAck(packet []byte, now time.Duration, grant float64, ra
 	return packet
 }
 
-func (n *Neighbor) receiveSegment(sequence uint16, frames []byte) bool {
+func (n *Neighbor) receiveSegment(sequence uint16, frames []byte, extraAckDelay time.Duration) bool {
 	r, now := &n.session.receiver, n.local.now
 	if int16(sequence-r.end) > 0 {
 		if r.gapReportTime < now {
@@ -134,7 +143,7 @@ func (n *Neighbor) receiveSegment(sequence uint16, frames []byte) bool {
 		if class == mesh.ClassBulk {
 			n.scheduleAck(now + getBulkAckDelay(n.incoming.flowReport))
 		} else {
-			n.scheduleAck(now + ackDelays[class])
+			n.scheduleAck(now + ackDelays[class] + extraAckDelay)
 		}
 		if !n.receiveFrame(header, frames[frameHeaderBytes:end:end]) {
 			return false
@@ -186,7 +195,8 @@ func (r *receiver) addFragment(now time.Duration, content []byte) (complete []by
 		return nil, false
 	}
 	partial.length = max(partial.length, index*fragmentBytes+copy(partial.data[index*fragmentBytes:], data))
-	if partial.missing &^= 1 << index; partial.missing != 0 {
+	partial.missing &^= 1 << index
+	if partial.missing != 0 {
 		return nil, true
 	}
 	r.removePartial(partialIndex)

@@ -51,7 +51,8 @@ func (w *replayWindow) add(number uint32) {
 func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 	l, s := n.local, n.session
 	if s.packetNumber >= rekeyPacketCount {
-		if l.handshaker.requestHandshake(n.Peer.ID, n.address); s.packetNumber == math.MaxUint32 {
+		l.handshaker.requestHandshake(n.Peer.ID, n.address)
+		if s.packetNumber == math.MaxUint32 {
 			return
 		}
 	}
@@ -74,8 +75,9 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 	}
 	isBulk := content != nil && content.class == mesh.ClassBulk
 	if isBulk {
-		rate, flowFlags := n.chargeBulk(content.getAirBytes())
-		if flags |= flagRate | flowFlags; flags&flagAckNow == 0 {
+		rate, flowFlags := n.chargeBulk(content.getAirBytes(), s.sender.lostCount > 0)
+		flags |= flagRate | flowFlags
+		if flags&flagAckNow == 0 {
 			content.ackDelay = getBulkAckDelay(flowReport{rate: rate, isEnding: n.isEnding})
 		}
 		packet = appendRate(appendRate(packet, rate), n.window.getCapacity(l.now))
@@ -127,7 +129,8 @@ func (s *session) receivePacket(packet *radio.Packet) bool {
 		n.candidate, n.address = nil, packet.Source
 		n.installSession(s)
 	}
-	if n.recordPacket(packet, content.timestamp); number > s.replay.highest {
+	n.recordPacket(packet, content.timestamp)
+	if number > s.replay.highest {
 		if n.isUp {
 			n.radio.sampler.lostBytes += float64(number-s.replay.highest-1) * float64(getAirBytes(data))
 			n.recordLoss(number-s.replay.highest-1, packetLossWeight)
@@ -162,7 +165,6 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 	}
 	if content.getClass() < mesh.ClassBulk {
 		n.radio.otherRate.add(now, airBytes)
-		n.radio.receivedRate.add(now, airBytes)
 	}
 	if content.flags&flagRate != 0 {
 		n.radio.recordFlow(&n.incoming, airBytes, flowReport{content.rate, content.flags&flagGrantLimited != 0, content.flags&flagEnding != 0})
@@ -171,7 +173,7 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 			n.radio.recordLinkCapacity(content.capacity)
 		}
 	}
-	return content.flags&flagSegment == 0 || n.receiveSegment(content.sequence, content.frames)
+	return content.flags&flagSegment == 0 || n.receiveSegment(content.sequence, content.frames, getExtraAckDelay(content.flags))
 }
 
 // installSession makes s the session of n. Unacknowledged datagrams are sent again if the peer is
@@ -189,7 +191,7 @@ func (n *Neighbor) installSession(s *session) {
 	}
 	l.handshaker.removeSession(n.session)
 	s.startTime, s.initiation, s.response, s.receiver.gapReportTime = l.now, nil, nil, l.now
-	n.session, n.Peer.Incarnation, n.liveness = s, s.incarnation, liveness{resumeTime: l.now}
+	n.session, n.Peer.Incarnation, n.failureDetector = s, s.incarnation, newFailureDetector(&n.path)
 	n.serveBy(l.now)
 	l.countEvent("link_handshakes")
 }

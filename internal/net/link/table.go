@@ -54,8 +54,9 @@ func (t *neighborTable) findUpIndex(n *Neighbor) int {
 
 // setLinkUp reports the link to n, which must be down.
 func (t *neighborTable) setLinkUp(n *Neighbor) {
-	n.isUp, n.upTime, n.liveness = true, t.local.now, liveness{resumeTime: t.local.now}
+	n.isUp, n.upTime, n.failureDetector = true, t.local.now, newFailureDetector(&n.path)
 	n.survey = n.GetChannel()
+	n.radio.isShared = n.survey.ID != 0
 	n.session.beacon.delivered = max(n.session.beacon.delivered, 1) - 1 // the latest beacon is delivered again
 	t.up = slices.Insert(t.up, t.findUpIndex(n), n)
 	t.expireBy(n, n.heardTime+2*n.beaconInterval)
@@ -66,7 +67,7 @@ func (t *neighborTable) setLinkDown(n *Neighbor) {
 	if !n.isUp {
 		return
 	}
-	n.isUp, n.liveness = false, liveness{resumeTime: t.local.now}
+	n.isUp, n.failureDetector = false, newFailureDetector(&n.path)
 	index := t.findUpIndex(n)
 	t.up = slices.Delete(t.up, index, index+1)
 	datagrams := n.collectDatagrams()

@@ -170,11 +170,3 @@ func (n *Neighbor) hasOtherQueue() bool {
 			f.neighbor.session.sender.getInFlightCount() > 0 && (n.radio.isNarrow() || f.neighbor.window.excess > minTargetDelay)
 	})
 }
-
-// isChannelShared reports whether other nodes have used much of the link's channel since the previous call.
-func (n *Neighbor) isChannelShared() bool {
-	previous := n.survey
-	n.survey = n.GetChannel()
-	ownTime := n.survey.TransmitTime - previous.TransmitTime
-	return n.survey.BusyTime-previous.BusyTime-ownTime > ownTime/2
-}

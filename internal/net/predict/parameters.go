@@ -95,7 +95,8 @@ func (p *parameters) hasEvidence(index int) bool { return p.all[index].weight > 
 // and Fisher information.
 func (p *parameters) applyGradient(index int, gradient, information float64) {
 	learned, bounds := &p.all[index], &definitions[index]
-	if learned.weight += information; learned.weight > 0 {
+	learned.weight += information
+	if learned.weight > 0 {
 		learned.value = min(max(learned.value+gradient/(learned.weight+bounds.priorWeight), bounds.low), bounds.high)
 	}
 }
@@ -135,7 +136,8 @@ type Estimate struct {
 func (p *Predictor) TakeEstimate() Estimate {
 	const minWeight = 1e-3
 	// The failure level matters most and has the least evidence, so it takes every second turn.
-	if p.isFailureLevelDue = !p.isFailureLevelDue; p.isFailureLevelDue && p.all[failureLevel].weight > minWeight {
+	p.isFailureLevelDue = !p.isFailureLevelDue
+	if p.isFailureLevelDue && p.all[failureLevel].weight > minWeight {
 		return p.getEstimate(failureLevel)
 	}
 	for range parameterCount {

@@ -133,8 +133,10 @@ func (p *Predictor) predictDespiteSilence(link *Link, silence, horizon time.Dura
 	// before any one of the missed packets is taken to be equally likely.
 	const minLoss, maxLoss, minSilence = 0.03, 0.9, 100 * time.Millisecond
 	loss, missedCount := min(max(observation.Loss, minLoss), maxLoss), float64(observation.MissedCount)
-	if link.hasSignal && !p.isStrong(link) {
-		// While the parameters are uncertain, the link may be nearer to the edge than it seems.
+	const maxEdgeMissedCount = 3
+	if link.hasSignal && !p.isStrong(link) && observation.MissedCount <= maxEdgeMissedCount {
+		// While the parameters are uncertain, the link may be nearer to the edge than it seems. That explains a
+		// short run of losses; after a longer one, such a link has more likely faded out.
 		const uncertainEdgeFactor = 1.2
 		loss = max(loss, min(uncertainEdgeFactor*p.getValue(edgeLoss)*p.getUncertainty(), maxLoss))
 	}

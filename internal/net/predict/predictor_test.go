@@ -59,8 +59,6 @@ func TestRecedingAndSilentLinksAreLessLikelyToSurvive(t *testing.T) {
 		return predictOnce(*p, Observation{Remote: newTestMotion(500, speed), SignalDBm: -87, SignalCount: 20, MissedCount: missedCount})
 	}
 	require.Less(t, predictAt(30, 0), predictAt(-30, 0)-0.05)
-	p.AddEstimate(Estimate{failureLevel, -90, 100})
-	p.AddEstimate(Estimate{diffusionRate, 1, 100})
 	require.Less(t, predictAt(0, 4), predictAt(0, 0)/2)
 }
 

@@ -66,7 +66,8 @@ const (
 
 // appendLocation encodes l, which may be unknown, with its position relative to reference.
 func appendLocation(buffer wire.Buffer, l location, reference cell, now time.Duration) wire.Buffer {
-	if buffer = buffer.Node(l.getAnchor()); l.anchor == 0 {
+	buffer = buffer.Node(l.getAnchor())
+	if l.anchor == 0 {
 		return buffer
 	}
 	field := min(int(l.getAge(now)/locationTimeUnit), maxLocationAge) << locationFlagCount
@@ -86,7 +87,8 @@ func readLocation(reader *wire.Reader, reference cell, now time.Duration) locati
 	}
 	field := reader.Size()
 	l.time, l.isAbsent = toLocationTime(now)-int32(min(field>>locationFlagCount, maxLocationAge))-1, field&flagAbsent != 0
-	if l.hasPosition = field&flagPosition != 0; l.hasPosition {
+	l.hasPosition = field&flagPosition != 0
+	if l.hasPosition {
 		l.cell = cell{reference.x + int16(reader.Int()), reference.y + int16(reader.Int())}
 	}
 	return l
@@ -201,7 +203,8 @@ func (d *directory) insert(id mesh.NodeID, observed location, informed neighborS
 }
 
 func (d *directory) announce(id mesh.NodeID, known *record, uninformed neighborSet, p priority) {
-	if known.uninformed = uninformed; !known.isQueued[p] {
+	known.uninformed = uninformed
+	if !known.isQueued[p] {
 		d.queues[p], known.isQueued[p] = append(d.queues[p], id), true
 	}
 }

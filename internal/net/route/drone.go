@@ -130,7 +130,8 @@ func (d *droneRole) handleLinkUp(n *neighbor) {
 		return
 	}
 	const setSize = 32
-	if n.drone.bit = 1 << bits.TrailingZeros32(^uint32(d.getNeighborSet())); n.drone.bit == 0 {
+	n.drone.bit = 1 << bits.TrailingZeros32(^uint32(d.getNeighborSet()))
+	if n.drone.bit == 0 {
 		n.drone.bit = 1 << (n.id % setSize)
 	}
 	// The link has no measurements until its first beacon.
@@ -176,7 +177,8 @@ func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (bes
 	evaluate := func(n *neighbor) {
 		remaining, penalty := math.Inf(1), 0.0
 		if m := n.drone.getMetric(target); m.isValid && n.id != q.destination {
-			if remaining = float64(m.distance)*distanceUnit + exitCost; d.routes.isDoubtful(target, n, m) {
+			remaining = float64(m.distance)*distanceUnit + exitCost
+			if d.routes.isDoubtful(target, n, m) {
 				penalty = loopCost
 			}
 		}

@@ -69,7 +69,8 @@ func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interfa
 func (d *droneRole) readBeacon(reader *wire.Reader, n *neighbor, now time.Duration) {
 	if n.drone == nil {
 		d.neighbors.accessPredictor.AddEstimate(readEstimate(reader))
-		if n.home, n.isPreferred = readPreferences(reader, d.routes.self); reader.Err() == nil {
+		n.home, n.isPreferred = readPreferences(reader, d.routes.self)
+		if reader.Err() == nil {
 			d.locateHandheld(n, now)
 		}
 		return

@@ -185,7 +185,8 @@ func (f *forwarder) exchangeLocations(e *envelope) {
 	f.directory.observe(e.destination, e.destinationLocation, 0)
 	previousAnchor := e.destinationLocation.anchor
 	e.originLocation, _ = f.directory.get(e.origin.ID)
-	if e.destinationLocation, _ = f.directory.get(e.destination); e.destinationLocation.anchor != previousAnchor {
+	e.destinationLocation, _ = f.directory.get(e.destination)
+	if e.destinationLocation.anchor != previousAnchor {
 		e.trace = e.trace[:0] // the way back may now be the best
 	}
 }
@@ -198,7 +199,8 @@ func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Dura
 	}
 	if selected.next.id != e.destination && selected.remaining >= e.remaining {
 		f.countEvent("route_detours")
-		if e.detourCount++; e.detourCount > maxDetourCount {
+		e.detourCount++
+		if e.detourCount > maxDetourCount {
 			f.countEvent("route_dropped_no_progress")
 			return
 		}
@@ -223,7 +225,8 @@ func (f *forwarder) rerouteDatagram(lost *link.Neighbor, class mesh.Class, data 
 		return
 	}
 	f.countEvent("route_rerouted")
-	if e.detourCount++; isRelayed {
+	e.detourCount++
+	if isRelayed {
 		e.remaining = maxDistance + 1 // this detour is counted
 		f.forwardEnvelope(&e, class, now)
 	} else {

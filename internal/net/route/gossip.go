@@ -28,7 +28,8 @@ type recordWriter struct {
 func (w *recordWriter) isFull() bool { return len(w.buffer)+maxRecordBytes > w.limit }
 
 func (w *recordWriter) write(id mesh.NodeID, l location, now time.Duration) {
-	if w.buffer, w.id = appendLocation(w.buffer.Int(int64(id)-int64(w.id)), l, w.cell, now), id; l.hasPosition {
+	w.buffer, w.id = appendLocation(w.buffer.Int(int64(id)-int64(w.id)), l, w.cell, now), id
+	if l.hasPosition {
 		w.cell = l.cell
 	}
 }

@@ -61,7 +61,8 @@ func (h *handheldRole) appendBeacon(buffer wire.Buffer, _ link.Interface, now ti
 	largestComponent := h.getLargestComponent()
 	for _, n := range h.neighbors.drones {
 		cost := h.neighbors.getQuality(n, now).getCost() + getOnwardCost(n, largestComponent)
-		if n.isPreferred = false; n.id == home {
+		n.isPreferred = false
+		if n.id == home {
 			cost -= homeBonus
 		}
 		h.ranking = append(h.ranking, rankedDrone{n, cost})
@@ -120,7 +121,8 @@ func (h *handheldRole) findRelay(q *query, maxCost float64, now time.Duration) (
 					cost = advertised.getCost()
 				}
 			}
-			if cost += h.neighbors.getLinkCost(n, q, now); cost < maxCost {
+			cost += h.neighbors.getLinkCost(n, q, now)
+			if cost < maxCost {
 				best, maxCost = hop{n, maxDistance}, cost
 			}
 		}

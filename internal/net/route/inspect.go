@@ -28,7 +28,8 @@ func (c *linkCache) get(neighbors []*link.Neighbor, now time.Duration) []mesh.Li
 
 func (n *neighbor) describeLink(now time.Duration) mesh.Link {
 	description := n.link.Describe(now)
-	if description.Position = n.motion.Position; n.drone != nil {
+	description.Position = n.motion.Position
+	if n.drone != nil {
 		description.Status = n.drone.status
 	}
 	return description

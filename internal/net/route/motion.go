@@ -47,7 +47,8 @@ func (l *locator) getMotion(now time.Duration) *predict.Motion {
 	l.plan = l.navigator.AppendPlan(l.plan[:0], predict.PlanHorizon)
 	l.motion = predict.NewMotion(now, l.navigator.GetFix(), l.plan)
 	if l.motion.Valid {
-		if l.fixTime, l.expectsFix = now, true; !wasValid {
+		l.fixTime, l.expectsFix = now, true
+		if !wasValid {
 			l.environment.SetFault("gps", "")
 		}
 	} else if l.expectsFix && now-l.fixTime >= fixTimeout {
@@ -57,7 +58,8 @@ func (l *locator) getMotion(now time.Duration) *predict.Motion {
 }
 
 func appendMotion(buffer wire.Buffer, motion *predict.Motion) wire.Buffer {
-	if buffer = buffer.Bool(motion.Valid); !motion.Valid {
+	buffer = buffer.Bool(motion.Valid)
+	if !motion.Valid {
 		return buffer
 	}
 	turnIn := int((motion.TurnIn + turnTimeUnit - 1) / turnTimeUnit)
@@ -70,11 +72,13 @@ func appendMotion(buffer wire.Buffer, motion *predict.Motion) wire.Buffer {
 
 func readMotion(reader *wire.Reader, now time.Duration) predict.Motion {
 	motion := predict.Motion{Time: now}
-	if motion.Valid = reader.Bool(); !motion.Valid {
+	motion.Valid = reader.Bool()
+	if !motion.Valid {
 		return motion
 	}
 	motion.Position, motion.Velocity = reader.Point(1), reader.Point(velocityUnit)
-	if motion.TurnIn = time.Duration(reader.Size()) * turnTimeUnit; motion.TurnIn > 0 {
+	motion.TurnIn = time.Duration(reader.Size()) * turnTimeUnit
+	if motion.TurnIn > 0 {
 		motion.NextVelocity = reader.Point(velocityUnit)
 	}
 	return motion

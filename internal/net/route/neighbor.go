@@ -85,7 +85,8 @@ func newNeighborTable(config Config, tuning predict.Tuning) (*neighborTable, err
 		locator: newLocator(config.Environment, config.Navigator),
 	}
 	var err error
-	if t.accessPredictor, err = predict.New(tuning); err == nil && t.isDrone {
+	t.accessPredictor, err = predict.New(tuning)
+	if err == nil && t.isDrone {
 		t.meshPredictor, err = predict.New(tuning)
 	}
 	return t, err
@@ -118,7 +119,8 @@ func (t *neighborTable) addNeighbor(up *link.Neighbor) *neighbor {
 	if previous, ok := up.Context.(*neighbor); ok {
 		// A false break must be cheap, so the routes of a neighbor that returns at once are still valid.
 		const maxVectorAge = time.Second
-		if n.motion = previous.motion; n.drone != nil && now-previous.beaconTime < maxVectorAge {
+		n.motion = previous.motion
+		if n.drone != nil && now-previous.beaconTime < maxVectorAge {
 			n.drone.vector = previous.drone.vector
 		}
 	}

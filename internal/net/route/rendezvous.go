@@ -50,7 +50,8 @@ func (d *droneRole) registerHandhelds(now time.Duration) {
 		d.forwarder.Send(d.getRendezvous(n.id), protocolRegistration, mesh.ClassControl, writer.buffer)
 		n.isRegistered = true
 		d.environment.Counters["route_registrations"]++
-		if registrationCount++; registrationCount == maxRegistrationCount {
+		registrationCount++
+		if registrationCount == maxRegistrationCount {
 			return
 		}
 	}
@@ -61,7 +62,8 @@ func (d *droneRole) handleRegistration(origin mesh.Peer, payload []byte) {
 	if !origin.ID.IsDrone() {
 		reader.Fail()
 	}
-	if d.directory.readRecords(reader, 0, d.environment.Clock.Now()); reader.Err() != nil {
+	d.directory.readRecords(reader, 0, d.environment.Clock.Now())
+	if reader.Err() != nil {
 		d.environment.Counters["route_malformed"]++
 	}
 }

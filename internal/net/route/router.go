@@ -165,7 +165,8 @@ func (h *linkHandler) AppendBeacon(buffer []byte, radioInterface link.Interface)
 func (h *linkHandler) HandleBeacon(from *link.Neighbor, payload []byte) {
 	n, now := from.Context.(*neighbor), h.environment.Clock.Now()
 	reader := &h.beaconReader
-	if *reader = *wire.NewReader(payload); reader.Byte() != beaconVersion {
+	*reader = *wire.NewReader(payload)
+	if reader.Byte() != beaconVersion {
 		reader.Fail()
 	}
 	if motion := readMotion(reader, now); reader.Err() == nil {
@@ -198,7 +199,8 @@ func (h *linkHandler) HandleLinkUp(up *link.Neighbor) {
 
 func (h *linkHandler) HandleLinkDown(down *link.Neighbor) {
 	n := down.Context.(*neighbor)
-	if h.removeNeighbor(n); h.drone != nil {
+	h.removeNeighbor(n)
+	if h.drone != nil {
 		h.drone.handleLinkDown(n)
 	}
 }

@@ -68,7 +68,8 @@ func (f *forwarder) computeNextHop(q *query, now time.Duration) hop {
 			return hop{next: direct}
 		}
 		allowance := min(f.neighbors.getQuality(direct, now).getCost()-hopCost, relayCost)
-		if directCost = f.neighbors.getLinkCost(direct, q, now) - allowance; directCost <= maxDirectCost {
+		directCost = f.neighbors.getLinkCost(direct, q, now) - allowance
+		if directCost <= maxDirectCost {
 			return hop{next: direct}
 		}
 	}

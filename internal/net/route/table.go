@@ -166,7 +166,8 @@ func (t *routeTable) recomputeRoute(id mesh.NodeID) {
 	case via != nil && r.via == nil:
 		t.reachableCount, t.flipCount = t.reachableCount+1, t.flipCount+1
 	}
-	if r.via, r.distance = via, 0; via != nil {
+	r.via, r.distance = via, 0
+	if via != nil {
 		if sequence := via.drone.metrics[id].sequence; sequence != r.sequence {
 			r.sequence, r.previousLowest, r.lowest = sequence, r.lowest, maxDistance
 		}
@@ -202,7 +203,8 @@ func (t *routeTable) acceptRoute(n *neighbor, id mesh.NodeID, distance int, sequ
 	n.drone.metrics = growSlice(n.drone.metrics, int(id)+1)
 	r, advertised := &t.routes[id], metric{uint16(distance), sequence, true}
 	isChanged := n.drone.metrics[id] != advertised
-	if n.drone.metrics[id] = advertised; r.via == nil || r.via == n && isChanged || distance+n.drone.linkDistance < int(r.distance) {
+	n.drone.metrics[id] = advertised
+	if r.via == nil || r.via == n && isChanged || distance+n.drone.linkDistance < int(r.distance) {
 		t.recomputeRoute(id)
 	}
 }
@@ -211,7 +213,8 @@ func (t *routeTable) acceptRoute(n *neighbor, id mesh.NodeID, distance int, sequ
 func (t *routeTable) retractRoutes(n *neighbor, first, last mesh.NodeID) {
 	for id := first; id <= last && int(id) < len(n.drone.metrics); id++ {
 		if n.drone.metrics[id].isValid && id != n.id {
-			if n.drone.metrics[id].isValid = false; t.routes[id].via == n {
+			n.drone.metrics[id].isValid = false
+			if t.routes[id].via == n {
 				t.recomputeRoute(id)
 			}
 		}
@@ -226,7 +229,8 @@ func (t *routeTable) appendChanges(buffer wire.Buffer, limit int) wire.Buffer {
 	buffer = buffer.Byte(t.sequence)
 	for ; len(t.changes) > 0 && len(buffer)+maxRouteBytes+maxTrailerBytes <= limit; t.changes = t.changes[1:] {
 		r := &t.routes[t.changes[0]]
-		if r.isQueued = false; r.hasChanged() {
+		r.isQueued = false
+		if r.hasChanged() {
 			r.advertised = r.distance
 			buffer = buffer.Node(t.changes[0]).Size(int(r.distance)).Byte(r.sequence)
 		}
@@ -271,7 +275,8 @@ func (t *routeTable) appendSegment(buffer wire.Buffer, limit int) wire.Buffer {
 			}
 			t.recomputeRoute(id)
 		}
-		if r.advertised = r.distance; r.via == nil {
+		r.advertised = r.distance
+		if r.via == nil {
 			continue
 		}
 		if id == previous+1 {

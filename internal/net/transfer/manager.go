@@ -72,7 +72,8 @@ func (m *Manager) Tick() {
 	overtakenBefore := -mesh.Never
 	for index, outgoing := range m.outgoing {
 		isYielding := outgoing.startedAt < overtakenBefore
-		if m.pumpChunks(outgoing, now, isYielding); !isYielding && index+1 < len(m.outgoing) && m.needsWholeRadio(outgoing, now) {
+		m.pumpChunks(outgoing, now, isYielding)
+		if !isYielding && index+1 < len(m.outgoing) && m.needsWholeRadio(outgoing, now) {
 			overtakenBefore = outgoing.startedAt
 		}
 	}

@@ -139,7 +139,8 @@ func (m *Manager) queueChunks(o *Outgoing, now time.Duration) {
 			o.repairs = o.repairs[1:]
 		case len(o.repairs) == 0 && m.sendChunk(o, o.blob.arrivals[o.cursor]):
 			// On a saturated link, parity would only take airtime from other streams.
-			if o.cursor++; o.cursor == o.blob.getChunkCount() && isLinked && !link.IsBusy && !m.DisableParity {
+			o.cursor++
+			if o.cursor == o.blob.getChunkCount() && isLinked && !link.IsBusy && !m.DisableParity {
 				m.sendParity(o, encodeParity(o.blob, &link))
 			}
 		default:
@@ -175,7 +176,8 @@ func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 	if isQueued || o.getUnsentBytes() > 0 {
 		o.queuedAt = now
 	}
-	if o.sentAt = now; isQueued && now-o.chunkAt < maxChunkGap {
+	o.sentAt = now
+	if isQueued && now-o.chunkAt < maxChunkGap {
 		return // its chunks are still leaving
 	}
 	if now-o.queuedAt >= repairDelay {

@@ -76,7 +76,8 @@ func (n *testNode) Send(destination mesh.NodeID, _ mesh.Protocol, class mesh.Cla
 		n.idleTime = max(n.idleTime, w.now) + time.Duration(float64(len(payload))/w.link.GrantedBytesPerSecond*float64(time.Second))
 		departure, n.backlogEnds[destination] = n.idleTime, n.idleTime
 	}
-	if payload = bytes.Clone(payload); w.filter(payload) {
+	payload = bytes.Clone(payload)
+	if w.filter(payload) {
 		w.arrivals.Add(departure+linkDelay, func() {
 			receiver := w.getNode(destination)
 			receiver.handler(n.environment.Self, payload)

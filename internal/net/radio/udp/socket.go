@@ -55,7 +55,8 @@ func Listen(address netip.AddrPort) (*Socket, error) {
 	}
 	var err error
 	syscall.ForkLock.RLock()
-	if s.descriptor, err = unix.Socket(family, unix.SOCK_DGRAM, 0); err == nil {
+	s.descriptor, err = unix.Socket(family, unix.SOCK_DGRAM, 0)
+	if err == nil {
 		unix.CloseOnExec(s.descriptor)
 	}
 	syscall.ForkLock.RUnlock()
