@@ -225,7 +225,10 @@ class HandheldClient:
         while (message := self.call_api("message_response", key, path + "?wait=5000ms")).get("state") in ("queued", "stored"):
             pass
         if message.get("state") == "delivered":
-            deliveries = json.loads(self.fetch_response(f"inbox?tail={LIST_LIMIT}&limit={LIST_LIMIT}", handheld_id=recipient)[1])["deliveries"]
+            deliveries, start, page = [], f"tail={LIST_LIMIT}", {"more": True}
+            while page["more"]:
+                page = json.loads(self.fetch_response(f"inbox?{start}&limit={LIST_LIMIT}", handheld_id=recipient)[1])
+                deliveries, start = deliveries + page["deliveries"], f"after={page['next_cursor']}"
             is_found = any(delivery["id"] == message["id"] for delivery in deliveries)
             self.write_entry("delivery_lookup", key=key, recipient=recipient, requested_us=requested_at, entry_count=len(deliveries), is_found=is_found)
 
@@ -295,12 +298,13 @@ class HandheldClient:
             fields, data = self.fetch_response(f"{item_kind}s?limit={LIST_LIMIT}")
             self.write_entry("listing", item_kind=item_kind, ids=[item["id"] for item in json.loads(data)[item_kind + "s"]], **fields)
         page = self.call_api("inbox_page", None, "inbox?limit=200")
-        while len(page["deliveries"]) == 200:
+        while page["more"]:
             page = self.call_api("inbox_page", None, f"inbox?limit=200&after={page['next_cursor']}")
         self.read_inbox_history(page["next_cursor"] + 1)
 
     def read_inbox_history(self, end_cursor: int) -> None:
-        cursors = [end_cursor]
-        while deliveries := json.loads(self.fetch_response(f"inbox/history?limit=200&before={cursors[-1]}")[1])["deliveries"]:
-            cursors += [delivery["cursor"] for delivery in deliveries]
+        cursors, page = [end_cursor], {"more": True}
+        while page["more"]:
+            page = json.loads(self.fetch_response(f"inbox/history?limit=200&before={cursors[-1]}")[1])
+            cursors += [delivery["cursor"] for delivery in page["deliveries"]]
         self.write_entry("inbox_history", cursors=cursors[1:])

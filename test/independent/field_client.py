@@ -12,7 +12,7 @@ import pathlib
 import time
 import urllib.parse
 
-from field_swarm import FieldSwarm, get_http_port
+from field_swarm import FieldSwarm, get_handheld, get_http_port
 from recording import open_connection
 from response_rules import FINAL_JOB_STATES
 
@@ -25,7 +25,7 @@ class Exchange:
     """sent_s is the end of the request, and answered_s the response's arrival in the kernel, so a late thread adds no delay."""
 
     kind: str  # job, message, inbox or other
-    node: str
+    node: str  # a drone or a person
     path: str
     key: str | None = None
     request: dict = dataclasses.field(default_factory=dict)
@@ -53,11 +53,23 @@ def replace_text_with_digest(content: dict) -> dict:
     return {**content, "digest": hashlib.sha256(text.encode()).hexdigest()[:16]}
 
 
+def decode_body(content_type: str, data: bytes) -> dict:
+    if "json" in content_type:
+        return json.loads(data)
+    return {"is_jpeg": data.startswith(b"\xff\xd8\xff") and data.endswith(b"\xff\xd9"), "sha256": hashlib.sha256(data).hexdigest()}
+
+
+def list_deliveries(pages: list[dict]) -> list[dict]:
+    return [delivery for page in pages for delivery in page.get("deliveries", ())]
+
+
 class FieldClient:
     def __init__(self, swarm: FieldSwarm) -> None:
         self.swarm, self.key_numbers = swarm, itertools.count()
         self.exchanges: list[Exchange] = []
         self.inputs: dict[pathlib.Path, bytes] = {}
+        self.phone_tokens: dict[str, str] = {}
+        self.inbox_cursors: dict[str, int] = collections.defaultdict(int)  # of follow_inbox, by person
 
     def call(self, exchange: Exchange, body: bytes | None = None) -> Exchange:
         """A body selects POST. A relative path starts at the handheld."""
@@ -65,17 +77,17 @@ class FieldClient:
         path = exchange.path
         if not path.startswith("/"):
             path = f"/v1/handhelds/default/{path}".rstrip("/")
-            headers["Authorization"] = "Bearer " + self.swarm.get_token(exchange.node)
+            headers["Authorization"] = "Bearer " + (self.phone_tokens.get(exchange.node) or self.swarm.get_token(exchange.node))
         exchange.sent_s = time.monotonic()
         try:
-            with contextlib.closing(open_connection(f"127.0.0.1:{get_http_port(exchange.node)}", HTTP_TIMEOUT_S, exchange)) as connection:
+            with contextlib.closing(open_connection(f"127.0.0.1:{get_http_port(get_handheld(exchange.node))}", HTTP_TIMEOUT_S, exchange)) as connection:
                 with contextlib.suppress(BrokenPipeError, ConnectionResetError):  # the server may answer before it has read body
                     connection.request("POST" if body else "GET", path, body, headers)
                 exchange.sent_s = time.monotonic()
                 response = connection.getresponse()
                 data = response.read()
                 exchange.answered_s = time.monotonic() - exchange.lag_s
-                exchange.status, exchange.body = response.status, json.loads(data)
+                exchange.status, exchange.body = response.status, decode_body(response.getheader("Content-Type", ""), data)
         except (OSError, http.client.HTTPException) as error:
             exchange.answered_s, exchange.body = time.monotonic(), {"error": repr(error)}
         if exchange.kind == "message":
@@ -115,15 +127,33 @@ class FieldClient:
         text = f"{key} ".ljust(size_bytes, "x")
         content = {"content_type": MAYDAY_TYPE, "data": {"text": text}} if is_mayday else {"text": text}
         body = json.dumps({"to": [addressee], **content}).encode()
-        return self.call(Exchange("message", handheld, f"messages?{query}".rstrip("?"), key, replace_text_with_digest(content)), body)
+        return self.call(Exchange("message", handheld, f"messages?{query}".rstrip("?"), key, {"to": addressee, **replace_text_with_digest(content)}), body)
 
     def wait_for_message(self, earlier: Exchange, state: str, timeout_s: int) -> Exchange:
         path = f"messages/{earlier.body.get('id')}?until={state}&wait={timeout_s}s"
         return self.call(Exchange("message", earlier.node, path, earlier.key, earlier.request))
 
-    def read_inbox(self, handheld: str, cursor: int = 0, kind: str = "other") -> list[dict]:
-        deliveries = []
-        while (page := self.call(Exchange(kind, handheld, f"inbox?limit=200&after={cursor}")).body).get("deliveries"):
-            deliveries += page["deliveries"]
-            cursor = page["next_cursor"]
-        return deliveries
+    def pair_phone(self, handheld: str, callsign: str) -> str:
+        """Returns the phone's address, which the other methods accept in place of a handheld."""
+        pairing = self.call(Exchange("other", handheld, "phones"), json.dumps({"callsign": callsign}).encode()).body
+        self.phone_tokens[pairing["address"]] = pairing["token"]
+        return pairing["address"]
+
+    def read_inbox_pages(self, person: str, cursor: int = 0, kind: str = "other") -> list[dict]:
+        pages = [self.call(Exchange(kind, person, f"inbox?limit=200&after={cursor}")).body]
+        while pages[-1].get("more"):
+            pages.append(self.call(Exchange(kind, person, f"inbox?limit=200&after={pages[-1]['next_cursor']}")).body)
+        return pages
+
+    def read_inbox(self, person: str, cursor: int = 0) -> list[dict]:
+        return list_deliveries(self.read_inbox_pages(person, cursor))
+
+    def follow_inbox(self, person: str) -> list[dict]:
+        """Returns the deliveries since the last call. These are the reads that field_rules.py judges."""
+        pages = self.read_inbox_pages(person, self.inbox_cursors[person], "inbox")
+        self.inbox_cursors[person] = pages[-1].get("next_cursor", self.inbox_cursors[person])
+        return list_deliveries(pages)
+
+    def acknowledge_inbox(self, person: str) -> None:
+        """Acknowledges what follow_inbox has returned."""
+        self.call(Exchange("other", person, "inbox/acknowledge"), json.dumps({"cursor": self.inbox_cursors[person]}).encode())

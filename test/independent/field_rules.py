@@ -6,6 +6,7 @@ import dataclasses
 
 from evidence import Evidence
 from field_client import Exchange
+from field_swarm import get_handheld
 from response_rules import FINAL_JOB_STATES
 
 REFUSAL_LIMIT_S, COMMIT_LIMIT_S = 2, 0.5
@@ -21,6 +22,9 @@ class Faults:
     rolled_back: set[str] = dataclasses.field(default_factory=set)
     revoked: set[str] = dataclasses.field(default_factory=set)
     destroyed: set[str] = dataclasses.field(default_factory=set)
+    full: set[str] = dataclasses.field(default_factory=set)
+    damaged: set[str] = dataclasses.field(default_factory=set)
+    damaged_ids: set[str] = dataclasses.field(default_factory=set)  # of the messages that were in those inboxes before the damage
     interrupted_keys: set[str] = dataclasses.field(default_factory=set)  # of jobs that were open when their handheld was killed
     stalled_keys: set[str] = dataclasses.field(default_factory=set)  # of those among them whose disk was stalled until then
     untraceable_keys: set[str] = dataclasses.field(default_factory=set)  # of jobs whose outcome was erased from the handheld and from every drone
@@ -39,6 +43,7 @@ def check_answers(evidence: Evidence, group: list[Exchange], faults: Faults) -> 
     for exchange in group:
         is_expected = exchange.status in (200, 202, 429) or bool(faults.revoked) and exchange.status in (403, 410)
         is_expected = is_expected or exchange.status == 0 and exchange.key in faults.interrupted_keys
+        is_expected = is_expected or exchange.status == 507 and exchange.node in faults.full
         evidence.require("api-answer", is_expected, "%s of %s got %d: %s", exchange.path, exchange.node, exchange.status, exchange.body)
     named = [exchange for exchange in group if "id" in exchange.body]
     ids = {exchange.body["id"] for exchange in named}
@@ -96,24 +101,33 @@ def check_outcomes(evidence: Evidence, named: list[Exchange], finals: list[Excha
             evidence.require("P2-one-outcome", is_same, "%s was %s (%s), then %s (%s)", job["id"], first.body["state"], first.body.get("reason"), job["state"], job.get("reason"))
 
 
-def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: Faults, handhelds: list[str]) -> None:
-    """Requires that each final inbox holds each sender's messages once and in order. A handheld's POSTs must not overlap.
+def list_recipients(post: Exchange, persons: list[str]) -> list[str]:
+    """Returns the person whom a message names, or else every person on the handhelds of its team or of all hands."""
+    if post.request["to"] in persons:
+        return [post.request["to"]]
+    handhelds = {contact["id"] for contact in post.body["recipients"]}
+    return [person for person in persons if post.request["to"] == "all" or get_handheld(person) in handhelds]
+
+
+def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: Faults, persons: list[str]) -> None:
+    """Requires that each person reads each sender's messages once and in order, and nobody else's. A person's POSTs must not overlap.
 
     Of a destroyed sender, only the messages up to the last one that it reported as stored must arrive.
     """
     sent, acknowledged_counts = collections.defaultdict(list), collections.Counter()
     for group in group_by_key(exchanges, "message"):
         if (named := check_answers(evidence, group, faults)) and named[0].node not in faults.revoked:
-            for recipient in [contact["id"] for contact in named[0].body["recipients"]] or handhelds:  # a message to all hands lists none
+            for recipient in list_recipients(named[0], persons):
                 sent[named[0].node, recipient].append((named[0].body["id"], named[0].request["digest"]))
                 if named[0].node not in faults.destroyed or any(exchange.body["state"] in ("stored", "delivered") for exchange in named):
                     acknowledged_counts[named[0].node, recipient] = len(sent[named[0].node, recipient])
     received = collections.defaultdict(list)
     for page in (exchange for exchange in exchanges if exchange.kind == "inbox"):
-        evidence.require("api-inbox", page.status == 200 and (not page.body["gap"] or page.node in faults.rolled_back), "%s of %s has status %d or a gap", page.path, page.node, page.status)
+        may_have_gap = page.node in faults.rolled_back | faults.damaged
+        evidence.require("api-inbox", page.status == 200 and (not page.body["gap"] or may_have_gap), "%s of %s has status %d or a gap", page.path, page.node, page.status)
         for delivery in page.body.get("deliveries", ()):
-            if "survivor" not in delivery.get("content_type", "") and delivery["from"]["id"] not in faults.revoked | {page.node}:
-                received[delivery["from"]["id"], page.node].append((delivery["id"], delivery["digest"]))
+            if "survivor" not in delivery.get("content_type", "") and delivery["from"]["address"] not in faults.revoked | {page.node}:
+                received[delivery["from"]["address"], page.node].append((delivery["id"], delivery["digest"]))
     for (sender, recipient), deliveries in received.items():
         indexes = {message: index for index, message in enumerate(sent[sender, recipient])}
         order = [indexes.get(delivery, -1) for delivery in deliveries]
@@ -124,4 +138,5 @@ def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: 
         if sender != recipient and recipient not in faults.rolled_back | faults.revoked | faults.destroyed:
             delivered = set(received[sender, recipient])
             for message in messages[:acknowledged_counts[sender, recipient]]:
-                evidence.require("P3-no-loss", message in delivered, "%s never reached %s", message[0], recipient)
+                is_damaged = recipient in faults.damaged and message[0] in faults.damaged_ids
+                evidence.require("P3-no-loss", message in delivered or is_damaged, "%s never reached %s", message[0], recipient)

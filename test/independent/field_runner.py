@@ -1,4 +1,4 @@
-"""Runs trials against real field-mode processes in a private network namespace, and checks what their HTTP clients recorded."""
+"""Runs trials against real field-mode processes in private network namespaces, and checks what their HTTP clients recorded."""
 
 import argparse
 import collections
@@ -10,13 +10,21 @@ import pathlib
 import random
 import subprocess
 import sys
+import threading
+import time
 
+import field_finding_trials
+import field_handheld_trials
 import field_trials
 from checker import print_rules
+from field_client import run_concurrently
 from field_trial import Trial
 
-NAMESPACE_VARIABLE = "SWARMNET_IN_NAMESPACES"
-TRIALS = {name.removeprefix("run_"): function for name, function in vars(field_trials).items() if name.startswith("run_") and function.__module__ == "field_trials"}
+TRIAL_VARIABLE = "SWARMNET_ISOLATED_TRIAL"
+TRIALS = {
+    name.removeprefix("run_"): function for module in (field_trials, field_handheld_trials, field_finding_trials)
+    for name, function in vars(module).items() if name.startswith("run_") and function.__module__ == module.__name__
+}
 
 
 @functools.cache
@@ -30,6 +38,7 @@ def run_trial(name: str, options: argparse.Namespace) -> bool:
     directory = options.output_directory / name
     directory.mkdir(parents=True)
     trial = Trial(options.executable, directory, random.Random(f"{options.seed}/{name}"), options.images)
+    threading.excepthook = lambda failure: trial.require("evidence", False, "a client thread raised %r", failure.exc_value)
     print(f"\n== {name}: {TRIALS[name].__doc__}", flush=True)
     try:
         TRIALS[name](trial)
@@ -46,6 +55,15 @@ def run_trial(name: str, options: argparse.Namespace) -> bool:
     return not trial.evidence.violations
 
 
+def run_isolated_trial(name: str) -> bool:
+    """Repeats this command for one trial in new namespaces, whose end also ends every node, and prints its output."""
+    command = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, "-B", *sys.argv]
+    start_s = time.monotonic()
+    completed = subprocess.run(command, env={**os.environ, TRIAL_VARIABLE: name}, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    print(f"{completed.stdout}{name} {'failed' if completed.returncode else 'passed'} in {time.monotonic() - start_s:.0f} s", flush=True)
+    return not completed.returncode
+
+
 def resolve_path(text: str) -> pathlib.Path:
     return pathlib.Path(text).resolve()
 
@@ -57,11 +75,12 @@ def main() -> None:
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), metavar="TRIAL", help="default: " + " ".join(TRIALS))
     parser.add_argument("--images", nargs="+", type=resolve_path, default=[], help="further inputs of the trials `crashes` and `bad_images`")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--parallel", type=int, default=1, metavar="COUNT", help="the number of trials that run at once")
     options = parser.parse_args()
-    if NAMESPACE_VARIABLE not in os.environ:  # the PID namespace ends every node with this process
-        command = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, "-B", *sys.argv]
-        os.execvpe(command[0], command, {**os.environ, NAMESPACE_VARIABLE: "1"})
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    failed = [name for name in options.trials if not run_trial(name, options)]
+    if TRIAL_VARIABLE in os.environ:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        sys.exit(not run_trial(os.environ[TRIAL_VARIABLE], options))
+    verdicts = run_concurrently(run_isolated_trial, options.trials, options.parallel)
+    failed = [name for name, has_passed in zip(options.trials, verdicts) if not has_passed]
     print(f"\nFAIL: {' '.join(failed)}" if failed else "\nPASS")
     sys.exit(bool(failed))

@@ -23,6 +23,11 @@ def wait_until(condition: collections.abc.Callable[[], object], timeout_s: float
     return is_met
 
 
+def get_handheld(person: str) -> str:
+    """A person is a handheld's owner, such as h0, or a phone, such as Ana@h0."""
+    return person.rpartition("@")[2]
+
+
 def get_node_index(node: str) -> int:
     return int(node[1:]) + (1 if node[0] == "d" else 101)
 
@@ -39,12 +44,15 @@ def get_http_port(node: str) -> int:
 class FieldSwarm:
     """Nodes have default settings and no position. All are in range of each other until set_links is called."""
 
-    def __init__(self, executable: pathlib.Path, directory: pathlib.Path, drone_count: int, handheld_count: int) -> None:
+    def __init__(self, executable: pathlib.Path, directory: pathlib.Path, drone_count: int, handheld_count: int, has_command_post: bool) -> None:
+        """With has_command_post, the last handheld is a command post."""
         self.executable, self.directory = executable, directory
         self.drones, self.handhelds = [f"d{index}" for index in range(drone_count)], [f"h{index}" for index in range(handheld_count)]
         self.processes: dict[str, subprocess.Popen] = {}
-        rows = [f"rescuer{index},team{index // TEAM_SIZE}\n" for index in range(handheld_count)]
-        (directory / "devices.csv").write_text("".join(["callsign,team\n", *rows]))
+        rows = [f"rescuer{index},team{index // TEAM_SIZE},handheld\n" for index in range(handheld_count)]
+        if has_command_post:
+            rows[-1] = "post,,command-post\n"
+        (directory / "devices.csv").write_text("".join(["callsign,team,role\n", *rows]))
         self.run_command("init", "--origin=%f,%f" % ORIGIN, f"--drones={drone_count}", "--devices=devices.csv").check_returncode()
         self.run_command("export").check_returncode()
         subprocess.run(["nft", "flush ruleset"], check=True)
@@ -97,6 +105,16 @@ class FieldSwarm:
     def restore_disk(self, node: str, copy: pathlib.Path) -> None:
         shutil.rmtree(self.get_data_directory(node))
         copy.rename(self.get_data_directory(node))
+
+    def mount_small_disk(self, node: str, size_mib: int) -> None:
+        """Must precede the node's first start. The mount ends with the trial's namespace."""
+        self.get_data_directory(node).mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m,mode=700", "tmpfs", self.get_data_directory(node)], check=True)
+
+    def wipe_drone(self, drone: str) -> None:
+        self.kill_node(drone)
+        shutil.rmtree(self.get_data_directory(drone))
+        self.start_node(drone)
 
     def set_links(self, links: str | None) -> None:
         """Drops the packets of all pairs except links, such as "h0-d0 d0-d1". None links all pairs."""

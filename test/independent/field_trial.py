@@ -7,7 +7,7 @@ import time
 from evidence import Evidence
 from field_client import FieldClient
 from field_rules import Faults, Scanner, check_field_jobs, check_field_messages, group_by_key
-from field_swarm import START_TIMEOUT_S, FieldSwarm, wait_until
+from field_swarm import START_TIMEOUT_S, FieldSwarm, get_handheld, wait_until
 from images import generate_image
 
 DELIVERY_TIMEOUT_S = 120
@@ -23,8 +23,8 @@ class Trial:
         self.evidence, self.faults = Evidence(), Faults()
         self.require = self.evidence.require
 
-    def start_swarm(self, drone_count: int, handheld_count: int, absent: tuple[str, ...] = (), links: str | None = None) -> tuple[FieldSwarm, FieldClient]:
-        self.swarm = FieldSwarm(self.executable, self.directory, drone_count, handheld_count)
+    def start_swarm(self, drone_count: int, handheld_count: int, absent: tuple[str, ...] = (), links: str | None = None, has_command_post: bool = False) -> tuple[FieldSwarm, FieldClient]:
+        self.swarm = FieldSwarm(self.executable, self.directory, drone_count, handheld_count, has_command_post)
         self.client = FieldClient(self.swarm)
         self.swarm.set_links(links)
         for node in self.swarm.drones + self.swarm.handhelds:
@@ -32,6 +32,9 @@ class Trial:
                 self.swarm.start_node(node)
         time.sleep(DISCOVERY_S)
         return self.swarm, self.client
+
+    def list_persons(self) -> list[str]:
+        return [*self.swarm.handhelds, *self.client.phone_tokens]
 
     def wait_for_coverage(self, handheld: str) -> None:
         self.require("coverage", wait_until(lambda: self.client.get_status(handheld).get("drones"), START_TIMEOUT_S), "%s hears no drone", handheld)
@@ -46,15 +49,16 @@ class Trial:
     def read_final_state(self) -> None:
         """Waits for the deliveries, and reads every job and inbox again."""
         for group in group_by_key(self.client.exchanges, "job"):
-            if "id" in group[-1].body:
+            if "id" in group[-1].body and group[-1].node not in self.faults.destroyed:
                 self.client.get_job(group[-1])
         handhelds = [handheld for handheld in self.swarm.handhelds if handheld in self.swarm.processes and handheld not in self.faults.revoked]
         is_drained = wait_until(lambda: not any(self.client.get_status(handheld).get("open_message_count") for handheld in handhelds), DELIVERY_TIMEOUT_S)
         self.require("P3-receipt", is_drained, "a sender has undelivered messages after %d s", DELIVERY_TIMEOUT_S)
-        for handheld in handhelds:
-            self.client.read_inbox(handheld, kind="inbox")
+        for person in self.list_persons():
+            if get_handheld(person) in handhelds:
+                self.client.follow_inbox(person)
         self.require("no-exit", not self.swarm.list_exited_nodes(), "%s exited", self.swarm.list_exited_nodes())
 
     def check_record(self, scan: Scanner) -> None:
         check_field_jobs(self.evidence, self.client.exchanges, self.faults, scan)
-        check_field_messages(self.evidence, self.client.exchanges, self.faults, self.swarm.handhelds)
+        check_field_messages(self.evidence, self.client.exchanges, self.faults, self.list_persons())

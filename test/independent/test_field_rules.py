@@ -18,8 +18,9 @@ class FieldRecord:
     def __init__(self) -> None:
         bodies = [{**JOB, "state": "accepted"}, *({**JOB, "state": "succeeded", "result": RESULT} for _ in range(2))]
         self.jobs = [Exchange("job", "h0", "jobs", "job", {"image": "a.tif"}, index, index + 0.5, 200, body) for index, body in enumerate(bodies)]
-        self.messages = [Exchange("message", "h0", "messages", name, {"digest": name}, index, index, 202, {"id": name, "state": "queued", "recipients": [{"id": "h1"}]}) for index, name in enumerate("ab")]
-        self.deliveries = [{"id": name, "digest": name, "from": {"id": "h0"}} for name in "ab"]
+        self.messages = [Exchange("message", "h0", "messages", name, {"to": "h1", "digest": name}, index, index, 202, {"id": name, "state": "queued", "recipients": [{"id": "h1"}]}) for index, name in enumerate("ab")]
+        self.deliveries = [{"id": name, "digest": name, "from": {"address": "h0"}} for name in "ab"]
+        self.persons = ["h0", "h1", "Ana@h1"]
         self.page, self.faults = Exchange("inbox", "h1", "inbox", status=200, body={"gap": False, "deliveries": self.deliveries}), Faults()
 
     def finish_job(self, state: str, answered_s: float) -> None:
@@ -29,13 +30,14 @@ class FieldRecord:
     def find_violated_rules(self) -> set[str]:
         evidence, exchanges = Evidence(), [*self.jobs, *self.messages, self.page]
         check_field_jobs(evidence, exchanges, self.faults, lambda image, kind: RESULT)
-        check_field_messages(evidence, exchanges, self.faults, ["h0", "h1"])
+        check_field_messages(evidence, exchanges, self.faults, self.persons)
         return set(evidence.violations)
 
 
 PERMITTED_EDITS = [
     lambda r: None,
     lambda r: r.finish_job("refused", 2),
+    lambda r: (r.faults.damaged.add("h1"), r.faults.damaged_ids.add("a"), r.deliveries.pop(0)),
     lambda r: (r.faults.destroyed.add("h0"), r.messages[0].body.update(state="stored"), r.deliveries.pop()),
     lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="pending", recovering=True)),
     lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(state="refused")),
@@ -43,6 +45,7 @@ PERMITTED_EDITS = [
 
 VIOLATIONS = [
     ("api-answer", lambda r: setattr(r.jobs[2], "status", 404)),
+    ("api-answer", lambda r: setattr(r.jobs[2], "status", 507)),
     ("api-idempotent", lambda r: r.jobs[2].body.update(id="j2")),
     ("api-inbox", lambda r: r.page.body.update(gap=True)),
     ("two-drones", lambda r: r.jobs[0].body.update(drones=["d0", "d0"])),
@@ -56,9 +59,12 @@ VIOLATIONS = [
     ("P2-one-outcome", lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(result={}))),
     ("P2-refused-or-accepted", lambda r: r.jobs[1].body.update(state="refused")),
     ("P3-content", lambda r: r.deliveries[0].update(digest="other")),
+    ("P3-content", lambda r: r.messages.append(Exchange("inbox", "Ana@h1", "inbox", status=200, body=r.page.body))),
     ("P3-no-duplicate", lambda r: r.deliveries.append(r.deliveries[1])),
     ("P3-no-loss", lambda r: r.deliveries.pop()),
     ("P3-no-loss", lambda r: (r.faults.destroyed.add("h0"), r.messages[1].body.update(state="stored"), r.deliveries.pop(0))),
+    ("P3-no-loss", lambda r: (r.faults.damaged.add("h1"), r.faults.damaged_ids.add("a"), r.deliveries.pop())),
+    ("P3-no-loss", lambda r: r.messages[0].request.update(to="team")),
     ("P3-order", lambda r: r.deliveries.reverse()),
     ("P4-admission", lambda r: r.finish_job("failed", 3)),
     ("P4-deadline", lambda r: r.finish_job("failed", 3.6)),
