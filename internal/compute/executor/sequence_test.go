@@ -118,6 +118,7 @@ func TestFileIsNotClearedOnAPartOfIt(t *testing.T) {
 		"truncated JPEG header":   slices.Concat(sampledata.EmptyImage, sampledata.PersonImage[:40]),
 		"truncated JPEG scan":     slices.Concat(sampledata.EmptyImage, sampledata.PersonImage[:2000]),
 		"damaged start of image":  slices.Concat(sampledata.EmptyImage, sampledata.PersonImage[10:], sampledata.EmptyImage),
+		"zeroed JPEG headers":     slices.Concat(sampledata.EmptyImage, make([]byte, 4096), sampledata.PersonImage[4096:], sampledata.EmptyImage),
 		"JPEG with a video":       slices.Concat(sampledata.EmptyImage, []byte("\x00\x00\x00\x0cftypmp42\x00\x00\x10\x00moov\x00\x00\x00\x6cmvhd")),
 		"JPEG with a PNG":         slices.Concat(sampledata.EmptyImage, encodePicture(t, "png", person)),
 		"truncated APNG":          animation[:bytes.LastIndex(animation, []byte("fcTL"))],

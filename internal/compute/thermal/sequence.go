@@ -15,6 +15,8 @@ const (
 
 	// maxMultipartHeaderBytes bounds the text before the first image of a saved HTTP MJPEG stream.
 	maxMultipartHeaderBytes = 1024
+	// minStuffedByteCount tells the end of a JPEG scan from random data, which matches at one offset in 2^48.
+	minStuffedByteCount = 4
 )
 
 // format describes a kind of image that may be followed by more of its kind, as in an MJPEG or SEQ file.
@@ -70,7 +72,7 @@ func openSequence(data []byte) (*File, error) {
 	}
 	for rest := data[start+length:]; len(file.Pages) <= MaxFrameCount; rest = rest[start+length:] {
 		start = format.findStart(rest)
-		if slices.ContainsFunc(imageDataSignatures, func(signature string) bool { return bytes.Contains(rest[:start], []byte(signature)) }) {
+		if containsImageData(rest[:start]) {
 			file.Pages = append(file.Pages, newUnreadablePage(errUnreadData))
 		}
 		if start == len(rest) {
@@ -89,6 +91,31 @@ func openSequence(data []byte) (*File, error) {
 		}
 	}
 	return file, nil
+}
+
+// containsImageData reports whether data, which lies outside every readable image, holds a part of an image or a video.
+func containsImageData(data []byte) bool {
+	containsSignature := func(signature string) bool { return bytes.Contains(data, []byte(signature)) }
+	return slices.ContainsFunc(imageDataSignatures, containsSignature) || containsJPEGScanEnd(data)
+}
+
+// containsJPEGScanEnd finds a JPEG image that has lost all of its headers: entropy-coded data, in which
+// each 0xff is stuffed or starts a restart marker, followed by the end-of-image marker.
+func containsJPEGScanEnd(data []byte) bool {
+	const firstRestart, lastRestart, endOfImage = 0xd0, 0xd7, 0xd9
+	stuffedCount := 0
+	for index := 1; index < len(data); index++ {
+		switch code := data[index]; {
+		case data[index-1] != 0xff, firstRestart <= code && code <= lastRestart:
+		case code == 0:
+			stuffedCount++
+		case code == endOfImage && stuffedCount >= minStuffedByteCount:
+			return true
+		default:
+			stuffedCount = 0
+		}
+	}
+	return false
 }
 
 // findStart returns the offset of the first image in data, or len(data).
