@@ -103,3 +103,8 @@ func (b *spaceBudget) isScarce() bool {
 func (e *Engine) GetFreeBytes() int64 {
 	return max(0, min(e.space.getWritableBytes(), e.space.getFreeCapacity()))
 }
+
+// GetUnusedBytes implements Store.
+func (e *Engine) GetUnusedBytes() int64 {
+	return max(0, min(e.space.getDiskSpace(), e.space.getFreeCapacity()))
+}

@@ -121,6 +121,10 @@ type Store interface {
 	GetSyncDelay() time.Duration
 	// GetFault describes what is wrong with the store or its disk, or returns "".
 	GetFault() string
-	// GetFreeBytes returns how many more bytes of values the store would accept.
+	// GetFreeBytes returns how many more bytes of values the store would accept. It is 0 while the disk is
+	// failing or stalled, so it must not decide what is deleted.
 	GetFreeBytes() int64
+	// GetUnusedBytes returns the space that is left in the capacity and on the disk, whether or not it can be
+	// written at present. The space of a deleted archived record follows within a few seconds if space is scarce.
+	GetUnusedBytes() int64
 }

@@ -21,6 +21,8 @@ const (
 	defaultRetentionBytes = 2 << 30
 	evictionBatchLength   = 16
 	evictionInterval      = time.Second
+	// limitLifetime exceeds the time until the store shows the space of a deletion as unused.
+	limitLifetime = 3 * time.Second
 )
 
 // archive keeps a handheld's attachments on its disk, and none in memory. Beyond the retention limit, or once
@@ -33,12 +35,14 @@ type archive struct {
 
 	firstSequence, nextSequence uint64
 	totalBytes                  int64
+	limitBytes                  int64 // for totalBytes, until limitExpiresAt
+	limitExpiresAt              time.Duration
 	isEvicting                  bool
 	evictionTimer               timer.Timer
 }
 
 func newArchive(p *port, disk store.Store, retentionBytes int64) *archive {
-	a := &archive{port: p, store: disk, retentionBytes: retentionBytes}
+	a := &archive{port: p, store: disk, retentionBytes: retentionBytes, limitExpiresAt: p.Clock.Now()}
 	a.evictionTimer.Fire = a.evictOldest
 	for record, err := range disk.Read(store.KeyRange{Prefix: usageKey, IsResidentOnly: true}) {
 		if err != nil {
@@ -82,14 +86,20 @@ func (a *archive) encodeUsage() store.Operation {
 	return store.Operation{Key: usageKey, Value: wire.Buffer{}.Uint(a.firstSequence).Uint(a.nextSequence).Int(a.totalBytes)}
 }
 
-// isOverLimit ignores a store with no free bytes at all, which may only be stalled or failing.
+// updateLimit lets the attachments take half of the space that other records leave.
+func (a *archive) updateLimit() {
+	if now := a.Clock.Now(); now >= a.limitExpiresAt {
+		a.limitBytes, a.limitExpiresAt = min(a.retentionBytes, (a.totalBytes+a.store.GetUnusedBytes())/2), now+limitLifetime
+	}
+}
+
 func (a *archive) isOverLimit() bool {
-	freeBytes := a.store.GetFreeBytes()
-	return a.firstSequence < a.nextSequence && freeBytes > 0 && a.totalBytes > min(a.retentionBytes, freeBytes)
+	return a.firstSequence < a.nextSequence && a.totalBytes > a.limitBytes
 }
 
 func (a *archive) evictOldest() {
 	a.scheduleWithin(&a.evictionTimer, evictionInterval)
+	a.updateLimit()
 	if a.isEvicting || !a.isOverLimit() {
 		return
 	}

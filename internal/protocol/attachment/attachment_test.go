@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -249,4 +250,22 @@ func FuzzDatagram(fuzzer *testing.F) {
 		}
 		f.waitForAttachment(recipient, reference, 5*time.Second)
 	})
+}
+
+func TestAttachmentsReturnHalfOfTheirSpaceToAStoreThatFillsAtOnce(t *testing.T) {
+	const pictureCount = 40
+	for _, remainingBytes := range []int64{0, 30_000} {
+		f := newFixture(t, 1, func(f *fixture) { f.CapacityBytes = 2 << 20 })
+		var references []Reference
+		for index := range pictureCount {
+			references = append(references, f.sendPicture(index, 20_000, PriorityNormal, recipient))
+			f.waitForAttachment(recipient, references[index], 5*time.Second)
+		}
+		f.Run(time.Minute)
+		disk := f.nodes[recipient].Store
+		disk.Write(func(err error) { require.NoError(t, err) }, store.Operation{Key: "other", Value: make([]byte, disk.GetFreeBytes()-remainingBytes), UseReserve: true})
+		f.Run(time.Minute)
+		kept := slices.DeleteFunc(references, func(reference Reference) bool { return !f.hasAttachment(recipient, reference) })
+		assert.InDelta(t, pictureCount/2, len(kept), 2, "remainingBytes %d", remainingBytes)
+	}
 }

@@ -58,7 +58,7 @@ func (s *tombstones) addTombstone(id ID, receipt []byte) {
 	s.store.Write(nil, s.allocateTombstone(id.getKey(tombstonePrefix), bytes.Clone(receipt))...)
 	const evictionCount = 64 // a batch keeps most additions from reading the disk
 	usedBytes := s.end - s.start
-	if usedBytes <= s.capacityBytes && (usedBytes <= s.capacityBytes/256 || s.store.GetFreeBytes() >= minFreeBytes) {
+	if usedBytes <= s.capacityBytes && (usedBytes <= s.capacityBytes/256 || s.store.GetUnusedBytes() >= minFreeBytes) {
 		return
 	}
 	var deletions []store.Operation

@@ -188,7 +188,7 @@ func (b *outbox) archiveMessage(m *outgoing) {
 // deleteOldest deletes finished messages if the store is nearly full or Tuning.SentRetentionMessages is
 // exceeded. In the first case their idempotency keys stay, so that a late retry sends no duplicate.
 func (b *outbox) deleteOldest() {
-	missingBytes, retainedCount := minFreeBytes-int(b.store.GetFreeBytes()), uint64(b.tuning.SentRetentionMessages)
+	missingBytes, retainedCount := minFreeBytes-int(b.store.GetUnusedBytes()), uint64(b.tuning.SentRetentionMessages)
 	if missingBytes <= 0 && retainedCount == 0 {
 		return
 	}

@@ -61,15 +61,15 @@ func (b *inbox) acknowledge(reader string, cursor uint64) {
 	}
 }
 
-// hasSpace reports whether the inbox and incoming are within the limits. Only the store's space limits
-// an urgent message and those that it waits for.
-func (b *inbox) hasSpace(incoming usage, isUrgent bool) bool {
+// hasSpace reports whether the inbox and incoming are within the limits, given freeBytes in the store. Only
+// that space limits an urgent message and those that it waits for.
+func (b *inbox) hasSpace(incoming usage, freeBytes int, isUrgent bool) bool {
 	for _, batch := range []*inboxBatch{b.writing, b.queued} {
 		if batch != nil {
 			incoming = incoming.add(batch.added.messageCount, batch.added.sizeBytes)
 		}
 	}
-	freeBytes, total := int(b.store.GetFreeBytes()), b.retained.add(incoming.messageCount, incoming.sizeBytes)
+	total := b.retained.add(incoming.messageCount, incoming.sizeBytes)
 	limit := usage{b.tuning.InboxRetentionMessages, min(b.tuning.InboxRetentionBytes, maxInboxToFreeRatio*freeBytes)}
 	if isUrgent {
 		limit = usage{math.MaxInt, maxUrgentToFreeRatio * freeBytes}
@@ -80,10 +80,11 @@ func (b *inbox) hasSpace(incoming usage, isUrgent bool) bool {
 // reserveSpace reports whether a message of sizeBytes may be added, after deleting acknowledged entries if necessary.
 func (b *inbox) reserveSpace(sizeBytes int, isUrgent bool) bool {
 	incoming := usage{1, sizeBytes}
-	b.isFull = !b.evictAcknowledged(incoming)
-	if !b.isFull {
-		b.SetFault(inboxFault, "")
-		return true
+	isWithinLimits, freeBytes := b.evictAcknowledged(incoming), int(b.store.GetFreeBytes())
+	b.isFull = !isWithinLimits || !b.hasSpace(incoming, freeBytes, false)
+	if isWithinLimits {
+		b.SetFault(inboxFault, "") // the store names the fault of a failing or stalled disk
+		return !b.isFull
 	}
 	b.Counters["message_inbox_refusals"]++
 	reader := "the owner"
@@ -92,7 +93,7 @@ func (b *inbox) reserveSpace(sizeBytes int, isUrgent bool) bool {
 	}
 	b.SetFault(inboxFault, fmt.Sprintf("the inbox is full with %d messages of %d bytes: ordinary messages wait on the drones until %s acknowledges older ones",
 		b.retained.messageCount, b.retained.sizeBytes, reader))
-	return isUrgent && b.hasSpace(incoming, true)
+	return isUrgent && b.hasSpace(incoming, freeBytes, true)
 }
 
 // reclaimSpace shrinks the inbox when other data have taken the store's space. The fault of a full inbox
@@ -117,7 +118,8 @@ func (b *inbox) hasRecords() bool {
 // evictAcknowledged deletes the oldest entries that all their readers have acknowledged, until incoming fits.
 // It reports whether it does.
 func (b *inbox) evictAcknowledged(incoming usage) bool {
-	if b.hasSpace(incoming, false) {
+	unusedBytes := int(b.store.GetUnusedBytes())
+	if b.hasSpace(incoming, unusedBytes, false) {
 		return true
 	}
 	var lastRead uint64
@@ -130,7 +132,7 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 	var deletions []store.Operation
 	var budget scanBudget
 	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, b.scannedCursor+1)}) {
-		if errors.Is(err, store.ErrUnreadable) || !budget.spend(record) || parseKeyNumber(record.Key) > lastRead || b.hasSpace(incoming, false) {
+		if errors.Is(err, store.ErrUnreadable) || !budget.spend(record) || parseKeyNumber(record.Key) > lastRead || b.hasSpace(incoming, unusedBytes, false) {
 			break
 		}
 		entry, _ := decodeDelivery(record) // a lost entry has only its cursor, and waits for every reader
@@ -149,5 +151,5 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 		b.store.Write(nil, encodeTotals(b.retained, b.lastCursor), store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true})
 		b.store.Write(nil, deletions...)
 	}
-	return b.hasSpace(incoming, false)
+	return b.hasSpace(incoming, unusedBytes, false)
 }

@@ -1,0 +1,26 @@
+package message
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+func TestTransientWriteErrorDeletesNoHistory(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	bodies, last := s.sendNumbered(0, 1, 2*minSentCount)
+	s.waitForState(last, Delivered)
+	_, newest := s.handhelds[1].GetInboxRange()
+	s.handhelds[1].Acknowledge("", newest)
+	for _, isFailing := range []bool{false, true, false} {
+		for _, handheld := range s.handhelds {
+			handheld.Disk.IsFailing = isFailing
+			handheld.Store.Write(nil, store.Operation{Key: "other"})
+		}
+		s.Run(3 * time.Second)
+	}
+	require.Equal(t, []int{len(bodies), len(bodies)}, []int{len(s.listSent(0)), len(s.readBodies(1))})
+}
