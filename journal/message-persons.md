@@ -41,6 +41,11 @@ The deferred set must be fixed because custody identifies a copy by its ID alone
 recipients, a drone with the old copy would acknowledge the new one. So backlogs bypass custody, and their messages honestly stay `queued`.
 A backlog starts only for the sake of another recipient; the fastest recipient of a flood still makes its sender get 429.
 
+The price is a mayday behind a backlog: it is stored for everybody but that recipient. No design avoids that for every size, since
+the backlog has no bound, the drones have one, and the mayday must not overtake. Copies under a second custody ID would raise the
+point from 28 MiB to the drones' 78 MiB; I did not build them. I first merged the accounts of direct and shared messages, which
+moved that point forward: direct messages alone then started the team's backlog. The independent check found it.
+
 With an outbox of 20 messages, 1,500 team messages each reached the present member within 30 ms, and the absent one got all in order.
 
 ## Space
@@ -54,7 +59,6 @@ messages of up to 4 KiB from a stream with at most eight waiting. A mayday behin
 
 | Test | Change | Why |
 |---|---|---|
-| `TestTeamWithAnAbsentMemberCannotFillTheOutbox` | It waits 0.5 s before its direct message | Direct and team messages to one recipient now share one account. The separate ones only kept a direct backlog from stopping the team |
 | Two API tests of implicit read marks | Replaced by tests that only an acknowledgement counts, for each person | They asserted the faults |
 | The inbox migration test | A read during the move must return everything or fail | The merge left the read path |
 | Three repairs of damaged records | Deleted | The store now repairs resident records, and tests that |

@@ -75,7 +75,6 @@ func TestTeamWithAnAbsentMemberCannotFillTheOutbox(t *testing.T) {
 	}
 	_, err := s.handhelds[0].Send(buildRequest("one too many", 1, 2))
 	require.ErrorIs(t, err, ErrOutboxFull)
-	s.Run(2 * progressInterval) // the present member's receipts free its share
 	s.waitForState(s.sendText(0, "direct", 2), Delivered)
 	s.ConnectAll()
 	s.waitUntilIdle()

@@ -33,15 +33,22 @@ type streamKey struct {
 	recipient mesh.NodeID
 }
 
+// account holds the direct or the shared messages of a stream. They count separately, so that direct messages
+// to an absent handheld start no backlog of its team's, behind which a mayday could not be stored.
+type account struct {
+	streamKey
+	isShared bool
+}
+
 // quota accounts for the undelivered messages in the memory of an outbox.
 type quota struct {
 	total         usage
 	byLane        map[string]usage
-	byStream      map[streamKey]usage
+	byStream      map[account]usage
 	deliveryCount int // undelivered recipients of the open messages
 }
 
-func newQuota() quota { return quota{byLane: map[string]usage{}, byStream: map[streamKey]usage{}} }
+func newQuota() quota { return quota{byLane: map[string]usage{}, byStream: map[account]usage{}} }
 
 // applyQuota returns the recipients that must get m from a backlog, or an error that wraps ErrOutboxFull.
 // A backlog starts only for the sake of another recipient, so a sender that floods is refused instead.
@@ -89,11 +96,16 @@ func (b *outbox) hasCapacity(m *outgoing, recipientCount int) bool {
 // of them, so that absent recipients never fill the outbox. Near maxOpenDeliveries it may hold only a few.
 func (b *outbox) isOverShare(key streamKey, recipientCount int) bool {
 	const minShareCount = 4
-	limit, used := b.getLimit(), b.byStream[key]
+	limit, used := b.getLimit(), b.byStream[account{key, recipientCount > 1}]
 	if used.messageCount >= minShareCount && b.deliveryCount+recipientCount > maxOpenDeliveries {
 		return true
 	}
 	return used.exceeds(limit.scale(1, 256)) && used.add(1, 1).exceeds(limit.scale(7, 8).subtract(b.total))
+}
+
+// hasOpenMessages includes those that are still Pending.
+func (q *quota) hasOpenMessages(key streamKey) bool {
+	return q.byStream[account{key, false}].messageCount+q.byStream[account{key, true}].messageCount > 0
 }
 
 // chargeQuota adds m to the usage with sign 1, and removes it with sign -1.
@@ -109,7 +121,7 @@ func (q *quota) chargeQuota(m *outgoing, sign int) {
 
 func (q *quota) chargeRecipient(m *outgoing, index, sign int) {
 	q.deliveryCount += sign
-	chargeAccount(q.byStream, streamKey{m.lane, m.recipients[index]}, m, sign)
+	chargeAccount(q.byStream, account{streamKey{m.lane, m.recipients[index]}, len(m.recipients)+len(m.deferred) > 1}, m, sign)
 }
 
 func chargeAccount[Key comparable](accounts map[Key]usage, key Key, m *outgoing, sign int) {

@@ -108,8 +108,10 @@ func (b *inbox) reclaimSpace(isWaiting bool) {
 	}
 }
 
+// hasRecords counts a lost or unreadable record as present.
 func (b *inbox) hasRecords() bool {
-	for range b.store.Read(store.KeyRange{Prefix: deliveryPrefix}) {
+	records := b.store.Read(store.KeyRange{Prefix: deliveryPrefix})
+	for range records {
 		return true
 	}
 	return b.isMigrating

@@ -11,7 +11,7 @@ const (
 	maxLag = 15 * time.Millisecond
 	// A radio is congested when a new upload would get less than minGrantedShare of its link, and submissions
 	// take more than maxRadioShare. With their deliveries and receipts, messages take about three times that.
-	minGrantedShare, maxRadioShare = 0.25, 0.06
+	minGrantedShare, maxRadioShare = 0.25, 0.05
 	// A drone adapts its interval once per throttlePeriod.
 	throttlePeriod = 100 * time.Millisecond
 	// minSubmissionsPerSecond is the share of a congested drone that ordinary messages keep.

@@ -1,0 +1,48 @@
+# Slowing ordinary messages, and not transmitting during the sync
+
+**Problem.** In overload only jobs were shed, so messages took the whole processor or channel, and a mayday waited for predecessors
+that were stuck in full queues. A window cannot help: one message in flight from each of 2,500 handhelds is already five times the peak load.
+
+**Choice.** Each drone runs one controller and returns an interval in its acknowledgements. A sender cannot see a lag of 15 ms
+through acknowledgements that wait up to 150 ms for a disk, so it reports its own lag to the drone instead.
+
+The runs are 14 s of `small-host.yaml` in the simulator, with full coverage. The middle column has the throttle alone. The last is
+the final code, with the new link layer and admission.
+
+| Jobs on time; slowest mayday | Before | Throttle | Final |
+|---|---|---|---|
+| 8 Mbit/s access, 20-fold messages, 119 jobs | 47; 4.0 s | 109; 1.1 s | 119; 0.8 s |
+| 1.5 cores, 20-fold messages, 306 jobs | 163; 1.1 s | 281; 0.5 s | 285; 0.6 s |
+| 1 core, five times both loads | 51; 1.4 s | 185; 1.0 s | 219; 1.0 s |
+| 1 core, normal load, 306 jobs | 190; 0.2 s | 205; 0.2 s | 232; 0.2 s |
+
+The first column had five times as many urgent messages, and gives their p99.
+
+**The cost.** Ordinary messages wait much longer. In the last row their p99 rises from 0.5 to 9 s, and in the third from 1.6 to 31 s,
+because the processor is held at a lag at which it batches less.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| The link's queueing delay as the channel's signal | It stayed at 11 ms while the shared radio dropped 40% |
+| The round trip above its base | The base follows a standing queue within seconds. With the new link, uploads starve without any queue, because grants reserve what messages use |
+| The interval alone | At 2 s the loss stayed at 40%: senders went round it by delivering unsubmitted messages themselves, and one uncongested drone's 0 released a whole window. Closing both took the first row from 56 to 109 |
+| A saturated radio, of which submissions take 2% | A crowd's normal traffic reaches that. Message p99 went from 0.13 to 13.5 s with every job on time. From 4% on it is unaffected, and 7% still stops the flood |
+| A floor of 25 submissions a second | 7% more jobs, but it is below the normal 33, so a weak host never catches up: message p50 4 s against 0.24 |
+
+## Transmitting during the sender's sync
+
+A message waits for two disks, and a microSD card stalls 1% of the time. A throw-away patch that transmits at once moved p50 / p99 on
+`variants/third.yaml` with the disk of `flash.yaml` from 62 / 228 to 43 / 146 ms. (Both had a longer commit interval than today's, which
+gives 37 / 212.) It is the only way that I found to reach 170 ms, and I rejected it. A crash inside the sync leaves a message in custody
+that the sender's disk never had:
+
+1. The client repeats its POST with the same key, gets a new ID, and the message is delivered twice. To prevent that, IDs must be derived
+   from keys, and every recipient must keep every key.
+2. The orphan may arrive after messages of the next run. It cannot be fenced off by sequence number, because after a stale disk the same
+   rule would drop acknowledged messages.
+3. A write that the disk refuses is reported as not sent, yet delivered.
+
+Transmitting early only without a key avoids the first, but the pages and the Go client always send keys, so only the benchmark would gain.
+`TestRetryAfterACrashAtAnyStepDeliversOneMessage` guards the property.
