@@ -6,10 +6,10 @@ that were stuck in full queues. A window cannot help: one message in flight from
 **Choice.** Each drone runs one controller and returns an interval in its acknowledgements. A sender cannot see a lag of 15 ms
 through acknowledgements that wait up to 150 ms for a disk, so it reports its own lag to the drone instead.
 
-The runs are 14 s of `small-host.yaml` in the simulator, with full coverage. The middle column has the throttle alone. The last is
-the final code, with the new link layer and admission.
+The runs are 14 s of `small-host.yaml` in the simulator, with full coverage. The middle column has the throttle alone. The last adds
+the new link layer and admission.
 
-| Jobs on time; slowest mayday | Before | Throttle | Final |
+| Jobs on time; slowest mayday | Before | Throttle | All three |
 |---|---|---|---|
 | 8 Mbit/s access, 20-fold messages, 119 jobs | 47; 4.0 s | 109; 1.1 s | 119; 0.8 s |
 | 1.5 cores, 20-fold messages, 306 jobs | 163; 1.1 s | 281; 0.5 s | 285; 0.6 s |
@@ -29,6 +29,7 @@ because the processor is held at a lag at which it batches less.
 | The round trip above its base | The base follows a standing queue within seconds. With the new link, uploads starve without any queue, because grants reserve what messages use |
 | The interval alone | At 2 s the loss stayed at 40%: senders went round it by delivering unsubmitted messages themselves, and one uncongested drone's 0 released a whole window. Closing both took the first row from 56 to 109 |
 | A saturated radio, of which submissions take 2% | A crowd's normal traffic reaches that. Message p99 went from 0.13 to 13.5 s with every job on time. From 4% on it is unaffected, and 7% still stops the flood |
+| Raising the interval by half in each period | The slowest mayday of six seeds took 1.1 s, in the first second of the flood. Doubling gives 0.8 s, and 3% more jobs |
 | A floor of 25 submissions a second | 7% more jobs, but it is below the normal 33, so a weak host never catches up: message p50 4 s against 0.24 |
 
 ## Transmitting during the sender's sync

@@ -110,9 +110,8 @@ func (b *inbox) reclaimSpace(isWaiting bool) {
 
 // hasRecords counts a lost or unreadable record as present.
 func (b *inbox) hasRecords() bool {
-	records := b.store.Read(store.KeyRange{Prefix: deliveryPrefix})
-	for range records {
-		return true
+	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix}) {
+		return record.Key != "" || err != nil
 	}
 	return b.isMigrating
 }

@@ -48,7 +48,7 @@ func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.D
 	isRadioCongested := 2*t.saturatedCount > t.submissionCount && float64(t.submittedBytes) > maxRadioShare*link.RadioBytesPerSecond*elapsed.Seconds()
 	interval := t.interval - t.interval*min(elapsed/throttlePeriod, 16)/16
 	if (isRadioCongested || 2*t.laggingCount > t.submissionCount) && float64(t.submissionCount) > minSubmissionsPerSecond*elapsed.Seconds() {
-		interval = min(max(t.interval*3/2, minThrottleInterval), maxThrottleInterval)
+		interval = min(max(2*t.interval, minThrottleInterval), maxThrottleInterval)
 	} else if interval < minThrottleInterval {
 		interval = 0
 	}
