@@ -95,6 +95,9 @@ func (m *monitor) describeCondition() string {
 	return ""
 }
 
+// HasLostWrites implements Store.
+func (e *Engine) HasLostWrites() bool { return e.monitor.logLoss != "" }
+
 // GetFault implements Store. A loss is shown until the process restarts.
 func (e *Engine) GetFault() string {
 	e.monitor.observeDamage()

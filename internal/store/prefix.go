@@ -45,6 +45,8 @@ func (s *prefixStore) GetSyncDelay() time.Duration { return s.base.GetSyncDelay(
 
 func (s *prefixStore) GetFault() string { return s.base.GetFault() }
 
+func (s *prefixStore) HasLostWrites() bool { return s.base.HasLostWrites() }
+
 func (s *prefixStore) GetFreeBytes() int64 { return s.base.GetFreeBytes() }
 
 func (s *prefixStore) GetUnusedBytes() int64 { return s.base.GetUnusedBytes() }

@@ -3,6 +3,7 @@ package message
 import (
 	"iter"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,36 @@ func TestReaderIsToldOfLostEntriesAndGetsAllOthers(t *testing.T) {
 	require.Equal(t, expected, listEntries())
 	s.waitForState(s.sendMayday(0, 1), Delivered)
 	require.Equal(t, append(expected, "mayday"), listEntries())
+}
+
+func TestReaderIsToldOfEntriesThatAnEmptiedLogHasLost(t *testing.T) {
+	for _, emptiedSuffix := range []string{".segment", ""} {
+		s := newSwarm(t, 1, 2, 2)
+		_, last := s.sendNumbered(0, 1, 8)
+		s.waitForState(last, Delivered)
+		s.waitUntilIdle()
+		disk := s.handhelds[1].Disk.Clone()
+		names, err := disk.List()
+		require.NoError(t, err)
+		for _, name := range names {
+			if strings.HasSuffix(name, emptiedSuffix) {
+				require.NoError(t, disk.Remove(name))
+				_, err = disk.Open(name)
+				require.NoError(t, err)
+			}
+		}
+		s.restartHandheld(1, disk)
+		s.waitForState(s.sendMayday(0, 1), Delivered)
+		s.Run(3 * time.Second) // the store removes the empty files, so the next run finds no damage
+		s.restartHandheld(1, nil)
+		require.False(t, s.handhelds[1].Store.HasLostWrites(), s.handhelds[1].Store.GetFault())
+		var readErrors []error
+		for _, err := range s.handhelds[1].SelectInbox(0, false) {
+			readErrors = append(readErrors, err)
+		}
+		require.GreaterOrEqual(t, len(readErrors), 2, "suffix %q", emptiedSuffix)
+		require.Equal(t, []error{store.ErrCorrupt, nil}, readErrors[len(readErrors)-2:], "suffix %q", emptiedSuffix)
+	}
 }
 
 // unreadableStore fails every Get.

@@ -91,7 +91,19 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	b.recoveredCursor, b.appendedCursor = b.lastCursor, b.lastCursor
 	// Starting from the wall clock keeps a client's saved cursor valid after an empty disk.
 	b.nextCursor = max(b.lastCursor+cursorGap, uint64(max(p.Clock.WallTime().UnixMicro(), 0))%(1<<52))
+	if disk.HasLostWrites() {
+		b.appendLostEntry()
+	}
 	return b, nil
+}
+
+// appendLostEntry adds an entry without content. It tells every reader, also in later runs, that the log
+// may have lost the newest entries, which no later entry names.
+func (b *inbox) appendLostEntry() {
+	b.lastCursor, b.appendedCursor, b.retained = b.nextCursor, b.nextCursor, b.retained.add(1, 0)
+	b.nextCursor++
+	entry := store.Operation{Key: formatKey(deliveryPrefix, b.lastCursor), Value: beginRecord(), Archive: true, UseReserve: true, SyncNow: true}
+	b.store.Write(nil, entry, encodeTotals(b.retained, b.lastCursor))
 }
 
 func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {

@@ -80,7 +80,11 @@ func (s *segment) resetContents() {
 }
 
 func (s *segment) removeFile(fileSystem files.System) error {
-	return errors.Join(s.file.Close(), fileSystem.Remove(s.name))
+	err := errors.Join(s.file.Close(), fileSystem.Remove(s.name))
+	if s.isDamaged {
+		err = errors.Join(err, fileSystem.Sync()) // or a power loss restores the file, and its loss is reported again
+	}
+	return err
 }
 
 func (s *segment) addItem(added *Item) {
