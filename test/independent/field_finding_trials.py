@@ -1,6 +1,7 @@
 """The field trials of scans that find people: their frames, survivor reports and pictures."""
 
 import collections
+import shutil
 import time
 
 from field_client import Exchange, run_concurrently
@@ -86,6 +87,9 @@ def run_lost_reporter(trial: Trial) -> None:
         swarm.start_node(handheld)
         pictures = fetch_pictures(trial, handheld, require_reports(trial, handheld, jobs))
         trial.require("P3-picture", pictures[:-2] == expected_pictures, "the pictures on %s differ from the sender's", handheld)
+    shutil.rmtree(swarm.get_data_directory("h0"))
+    del client.inbox_cursors["h0"]
+    swarm.start_node("h0")  # the command post's catch-up request waits for every handheld
 
 
 def run_power_cuts(trial: Trial) -> None:

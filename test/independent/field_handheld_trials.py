@@ -54,7 +54,10 @@ def run_damaged_store(trial: Trial) -> None:
     mayday = client.send_message("h0", "all", query="wait=60s", is_mayday=True)
     require_message_state(trial, "mayday-after-damage", mayday, "delivered")
     for handheld, case in zip(swarm.handhelds[1:], cases):
-        pages, health = client.read_inbox_pages(handheld), client.get_health(handheld)
+        health = client.get_health(handheld)
+        swarm.kill_node(handheld)  # a reader may come only after the next restart
+        swarm.start_node(handheld)
+        pages = client.read_inbox_pages(handheld)
         lost_count = len(set(old_ids) - {delivery["id"] for delivery in list_deliveries(pages)})
         new_ids = [delivery["id"] for delivery in client.read_inbox(handheld, old_cursors[handheld])]
         trial.require("mayday-after-damage", new_ids == [mayday.body["id"]], "%s, %s: a reader at the old cursor got %d entries, expected only the mayday", handheld, case, len(new_ids))

@@ -311,9 +311,10 @@ def run_backlog(trial: Trial) -> None:
 def run_full_outbox(trial: Trial) -> None:
     """A mayday behind a full outbox for an absent team mate, whose sender is then destroyed."""
     swarm, client = trial.start_swarm(3, 4, absent=("h2",))
-    for addressee in ("h2", "team"):
-        while client.send_message("h0", addressee, 48_000).status == 202:
-            pass
+    while client.send_message("h0", "h2", 48_000).status == 202:
+        pass
+    for _ in range(306):  # the team's share of the outbox; further messages wait on the sender's disk and are never refused
+        require_message_state(trial, "backlog-accepted", client.send_message("h0", "team", 48_000), "queued", "stored")
     require_message_state(trial, "absent-recipient-isolated", client.send_message("h0", "h3", query="wait=30s"), "delivered")
     mayday = client.send_message("h0", "all", is_mayday=True)
     require_message_state(trial, "mayday-stored", client.wait_for_message(mayday, "stored", 60), "stored")
