@@ -19,7 +19,7 @@ for run in "${runs[@]}"; do
 	# The peer carries no messages, which favors it, and takes 5 ms for a job, as sha256sum does.
 	[[ $system == swarmnet ]] || flags+=(--set 'messages.phases=[]' --set 'drones[0].compute_factor=40')
 	[[ $system == model ]] || flags+=(--air "$root/bin/air")
-	[[ $system != model ]] || flags+=(--set radio.air.channels=2)
+	[[ $system != model ]] || flags+=(--set radio.air.channels=2 --set radio.air.plan=per_band --set radio.air.phy=802.11a)
 	"$root/bin/peers" "${SCENARIO:-$root/bench/wifi/scenario.yaml}" --swarmnet "${SWARMNET:-$root/bin/swarmnet}" \
 		--jobs "${system/model/udp}" --setup 6s --drain 5s --out "$output_directory" "${flags[@]}" >/dev/null
 	jq -r --arg name "$system seed $seed, $job_rate/s" --argjson duration "${DURATION_S:-40}" '

@@ -59,7 +59,8 @@ func newInterfaces(l *localNode, limits radio.Limits) (interfaces [interfaceCoun
 		const bytesPerMbit, trialMbit = 1e6 / 8, 3
 		r := &radioInterface{local: l, kind: kind, rebaseTime: l.now, linkHint: min(linkMbit, totalMbit) * bytesPerMbit}
 		r.estimator, r.typicalLinkRate = newRateEstimator(l.now, totalMbit*bytesPerMbit), r.linkHint
-		r.airtime, r.control, r.redundancy, r.probes = newShaper(l.now), newShaper(l.now), newShaper(l.now), newShaper(l.now)
+		idle := newShaper(l.now)
+		r.airtime, r.control, r.redundancy, r.probes = idle, idle, idle, idle
 		r.allocationTime, r.trialRate = mesh.Never, trialMbit*bytesPerMbit
 		r.beacon = beaconWriter{interval: time.Duration(beaconMS) * time.Millisecond, dueTime: l.now, enrollmentTime: l.now}
 		r.peerBeaconInterval = time.Duration(peerBeaconMS) * time.Millisecond
@@ -110,9 +111,10 @@ func (r *radioInterface) recordLinkCapacity(rate float64) {
 }
 
 // getStartRate returns the highest rate at which a link may start. On a narrow radio,
-// a new flow meets the contention that the previous one has just measured.
+// a new flow meets the contention that the previous one has just measured. With a survey, it
+// waits for an idle channel instead.
 func (r *radioInterface) getStartRate() float64 {
-	if r.queuedLinkRate == 0 || !r.isNarrow() {
+	if r.queuedLinkRate == 0 || r.isShared || !r.isNarrow() {
 		return unlimitedGrant
 	}
 	return r.queuedLinkRate * math.Exp2(float64(r.local.now-r.queuedLinkTime)/float64(2*capacityMemory))

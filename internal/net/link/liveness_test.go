@@ -179,3 +179,23 @@ func TestSimultaneousBootStaysWithinControlBudget(t *testing.T) {
 	t.Log("connected after", f.runUntil(5*time.Second, f.isConnected))
 	require.Less(t, f.medium.GetStatistics().MaxControlFraction, 0.03)
 }
+
+func TestMonitoredNeighborStaysAliveUntilItCrashes(t *testing.T) {
+	const maxSilence = 50 * millisecond
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 1, handheldCount: 1, loss: 0.02})
+	drone := f.getNode(d(0))
+	isFailed := func() bool {
+		neighbor := drone.GetNeighbor(h(0))
+		if neighbor != nil {
+			neighbor.Monitor(maxSilence)
+			drone.hasInput = true
+		}
+		return neighbor == nil
+	}
+	for range 2000 {
+		require.False(t, isFailed())
+		f.runTick()
+	}
+	f.dropAllPackets()
+	f.runUntil(maxSilence+100*millisecond, isFailed)
+}

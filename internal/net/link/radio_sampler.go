@@ -90,6 +90,10 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 			sample.servedRate, sample.isLimited = min(servedRate, rate*(1+r.estimator.probeShare)), isContended && isNearLimit
 		}
 		r.estimator.addSample(now, sample)
+		if r.isShared { // carrier sense divides the channel, and the grants only order the flows
+			r.estimator.rate = max(r.estimator.rate, r.typicalLinkRate)
+			r.estimator.capacity = max(r.estimator.capacity, r.typicalLinkRate)
+		}
 	}
 	if queueDelay == 0 || isSteady {
 		r.drainStartTime = now

@@ -169,3 +169,56 @@ func BenchmarkBulkPacket(b *testing.B) {
 		f.runTick()
 	}
 }
+
+func TestBackgroundTakesAnIdleLinkAndYieldsToBulk(t *testing.T) {
+	for hasBulk, expectedShare := range map[bool]float64{false: 1, true: backgroundWeight} {
+		f := newConnectedFixture(t, fixtureOptions{droneCount: 2})
+		if hasBulk {
+			f.nodes[0].startUpload(d(1), 1<<30)
+		}
+		for range time.Second / mesh.TickInterval {
+			for f.nodes[0].sendTo(d(1), mesh.ClassBackground, make([]byte, PacketDatagramBytes)) {
+			}
+			f.runTick()
+		}
+		require.InEpsilon(t, expectedShare*getPayloadRate(20, 0), len(f.nodes[1].received)*PacketDatagramBytes, 0.15)
+	}
+}
+
+func TestUrgentDatagramsPassAFloodIntoOneRadioWithinASecond(t *testing.T) {
+	const senderCount, urgentCount = 6, 40
+	for _, mbit := range []int{2, 20} {
+		f := newConnectedFixture(t, fixtureOptions{droneCount: 1, handheldCount: senderCount, loss: 0.1, radioKeys: fmt.Sprint("rate_mbit: ", mbit), hasNoHints: true})
+		sender := f.getNode(h(0))
+		var pending [][]byte // a break hands datagrams back, and the layers above send them again
+		for step := range (urgentCount + 5) * 10 {
+			for index := range senderCount {
+				for f.getNode(h(index)).sendTo(d(0), mesh.ClassMessage, make([]byte, 4000)) {
+				}
+			}
+			if step%10 == 0 && step < urgentCount*10 {
+				pending = append(pending, makeNumberedDatagram(int(f.now/millisecond), 300))
+			}
+			for _, datagram := range sender.undelivered {
+				if datagram.class == mesh.ClassUrgent {
+					pending = append(pending, datagram.data)
+				}
+			}
+			sender.undelivered = nil
+			pending = slices.DeleteFunc(pending, func(data []byte) bool {
+				return sender.GetNeighbor(d(0)) != nil && sender.SendRedundantly(sender.GetNeighbor(d(0)), mesh.ClassUrgent, nil, data)
+			})
+			f.run(20 * millisecond)
+		}
+		var latencies []time.Duration
+		isReceived := map[int]bool{}
+		for _, datagram := range f.getNode(d(0)).received {
+			if number := readNumber(datagram.data); datagram.class == mesh.ClassUrgent && !isReceived[number] {
+				isReceived[number], latencies = true, append(latencies, datagram.time-time.Duration(number)*millisecond)
+			}
+		}
+		t.Log(mbit, "Mbit/s: urgent median", getPercentile(latencies, 0.5), "maximum", getPercentile(latencies, 1))
+		require.Len(t, latencies, urgentCount)
+		require.Less(t, getPercentile(latencies, 1), time.Second)
+	}
+}

@@ -33,6 +33,7 @@ const (
 	// messageWeight is the part of a link that messages may take while bulk waits, and backgroundWeight the
 	// part that ClassBackground keeps against all others.
 	messageWeight, backgroundWeight = 0.2, 1.0 / 16
+	minMessageFlowBytes             = 64 << 10
 	// messageBurst is the time by which messages may run ahead of their share.
 	messageBurst = 20 * time.Millisecond
 )
@@ -80,6 +81,15 @@ func (s *scheduler) hasBacklog() bool {
 	return slices.ContainsFunc(s.queues[:], func(q queue) bool { return q.head != nil })
 }
 
+// getFlowClass returns the class that uses the link's grants. A long backlog of messages needs them as bulk
+// does, or several senders would keep the receiver's radio overflowing.
+func (s *scheduler) getFlowClass() mesh.Class {
+	if s.queues[mesh.ClassBulk].head == nil && s.GetBacklog(mesh.ClassMessage) > minMessageFlowBytes {
+		return mesh.ClassMessage
+	}
+	return mesh.ClassBulk
+}
+
 func (s *scheduler) hasForeground() bool {
 	return s.queues[mesh.ClassMessage].head != nil || s.queues[mesh.ClassBulk].head != nil
 }
@@ -121,7 +131,7 @@ func (s *scheduler) updateRates(isIdle bool) {
 	if s.queues[mesh.ClassBulk].head == nil && s.queues[mesh.ClassBackground].head == nil {
 		s.linkRate = max(s.linkRate, getMessageRate(s.window.getCapacity(now))) // against the bulk of other links
 	}
-	if s.queues[mesh.ClassBulk].head != nil || s.outgoing.isListed {
+	if s.queues[s.getFlowClass()].head != nil || s.outgoing.isListed {
 		rate := min(s.linkRate, s.radio.getGrant(&s.outgoing), s.getRemoteGrant())
 		s.bulk.scaleDelay(now, s.bulkRate/rate)
 		s.bulk.limitDelay(now, bulkQueueDelay+s.local.lateness.mean+getAirtime(fullPacketAirBytes, rate))
@@ -135,7 +145,7 @@ func (s *scheduler) getWait(class mesh.Class) time.Duration {
 	delay, pause := s.pace.getDelay(now)-lateness, s.window.pauseTime-now-1
 	radioDelay := max(delay, s.radio.airtime.getDelay(now)-lateness)
 	switch class {
-	case mesh.ClassBulk:
+	case mesh.ClassBulk, s.getFlowClass():
 		return max(max(delay, s.bulk.getDelay(now)-lateness)-bulkQueueDelay, pause)
 	case mesh.ClassBackground:
 		if s.hasForeground() {
@@ -161,9 +171,12 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 	}
 	rate, inFlightBytes := s.window.rate, float64(inFlight.inFlightBytes)
 	feedbackDelay := s.roundTrip.getBase() + 3*s.roundTrip.getJitter()
-	if s.window.excess > 0 && class != mesh.ClassMessage {
+	switch {
+	case s.window.excess > 0 && class != mesh.ClassMessage:
 		feedbackDelay -= windowMargin / 2 // the queue bridges a late acknowledgement
-	} else {
+	case s.survey.ID != 0:
+		feedbackDelay += 2 * s.lag // other stalls are those of the channel, and more data only lengthens its queue
+	default:
 		feedbackDelay += min(s.getStall(), 2*windowMargin)
 	}
 	if class == mesh.ClassMessage {
@@ -206,7 +219,7 @@ func (s *scheduler) hasControlBudget(burst time.Duration) bool { return s.getCon
 // chargeBulk accounts for a bulk packet of airBytes. It returns the flow's rate, and the flags that
 // describe the flow to the neighbor.
 func (s *scheduler) chargeBulk(airBytes int, hasLosses bool) (rate float64, flags byte) {
-	now, q := s.local.now, &s.queues[mesh.ClassBulk]
+	now, q := s.local.now, &s.queues[s.getFlowClass()]
 	s.bulk.charge(now, airBytes, s.bulkRate)
 	s.bulkMeter.add(now, airBytes)
 	if !s.outgoing.isListed {

@@ -73,12 +73,12 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 		n.advertisedGrant, n.advertisedTime = n.radio.getGrant(&n.incoming), l.now
 		packet = s.receiver.appendAck(packet, l.now, n.advertisedGrant, n.radio.getQueueDelay())
 	}
-	isBulk := content != nil && content.class == mesh.ClassBulk
+	isBulk := content != nil && (content.class == mesh.ClassBulk || content.class == n.getFlowClass())
 	if isBulk {
 		rate, flowFlags := n.chargeBulk(content.getAirBytes(), s.sender.lostCount > 0)
 		flags |= flagRate | flowFlags
 		if flags&flagAckNow == 0 {
-			content.ackDelay = getBulkAckDelay(flowReport{rate: rate, isEnding: n.isEnding})
+			content.ackDelay = getBulkAckDelay(flowReport{rate: rate, isEnding: n.isEnding}) + getExtraAckDelay(flags)
 		}
 		packet = appendRate(appendRate(packet, rate), n.window.getCapacity(l.now))
 	}
@@ -107,7 +107,7 @@ func (n *Neighbor) chargePacket(airBytes, controlBytes int, content *segment) {
 	if content == nil {
 		r.sampler.servedBytes += float64(airBytes)
 	}
-	if content == nil || content.class < mesh.ClassBulk {
+	if content == nil || content.class < n.getFlowClass() {
 		r.otherRate.add(now, airBytes)
 		r.chargeTransmission(airBytes, controlBytes)
 	}
@@ -163,7 +163,7 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 	if content.flags&flagAck != 0 {
 		n.processAck(&content.ack, content.timestamp)
 	}
-	if content.getClass() < mesh.ClassBulk {
+	if content.getClass() < mesh.ClassBulk && content.flags&flagRate == 0 {
 		n.radio.otherRate.add(now, airBytes)
 	}
 	if content.flags&flagRate != 0 {

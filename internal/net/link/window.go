@@ -58,7 +58,7 @@ type congestionWindow struct {
 
 // recordIdle notes that nothing is in flight.
 func (w *congestionWindow) recordIdle(now, pacedUntil time.Duration, loss, maxStartRate float64) {
-	w.emptyTime, w.excess = now, min(w.excess, 0)
+	w.emptyTime, w.pauseTime, w.excess = now, min(w.pauseTime, now-1), min(w.excess, 0)
 	if now-max(w.ackTime, pacedUntil) > restartDelay {
 		w.resetRate(now)
 		w.rate = min(w.rate, maxStartRate)
@@ -155,6 +155,10 @@ func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 	}
 	sample.isShared = sample.isLimited && (n.isChannelShared() || n.hasOtherQueue() || n.incoming.isListed || !n.outgoing.isListed && len(n.radio.flows) > 0)
 	w.addSample(now, sample)
+	if n.survey.ID != 0 && w.excess < -target/2 && !sample.isQueued {
+		// Carrier sense starves a sender in bursts, and gives no airtime to an empty queue.
+		w.rate = max(w.rate, min(2*w.rate, w.getCapacity(now)))
+	}
 	if sample.isLimited {
 		n.radio.recordLinkCapacity(w.getCapacity(now))
 	}

@@ -205,3 +205,18 @@ func TestGapsInTheBeaconsOfAStrongLinkAreLearnedAsOutages(t *testing.T) {
 		require.InDelta(t, outageRate, p.getValue(suddenRate), 0.002)
 	}
 }
+
+func TestRateShareFollowsTheMeasuredRatesOfLinksWithTheSameMargin(t *testing.T) {
+	p := newTrainedPredictor(t, ModeFused, -90)
+	newLink := func(signalDBm float64) *Link {
+		var link Link
+		p.Update(&link, 0, Observation{Local: &Motion{}, Remote: &Motion{}, SignalDBm: signalDBm, SignalCount: 100})
+		return &link
+	}
+	p.RecordThroughput(newLink(-87.5), 8)
+	require.Equal(t, 1.0, p.PredictRateShare(newLink(-87.5)))
+	p.RecordThroughput(newLink(-70), 16)
+	require.InDelta(t, 0.5, p.PredictRateShare(newLink(-87.5)), 0.01)
+	require.InDelta(t, 0.5, p.PredictRateShare(newLink(-90)), 0.01)
+	require.Equal(t, 1.0, p.PredictRateShare(newLink(-75)))
+}
