@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -62,10 +61,6 @@ func (e *Engine) recoverFiles() error {
 	}
 	if err != nil {
 		return errors.Join(err, recovery.Close(), e.archive.Close())
-	}
-	if !recovery.HasCurrentFormat() {
-		// A log whose files are all empty looks new, so only the archive shows that the store had data.
-		e.monitor.logLoss = cmp.Or(e.monitor.logLoss, e.archive.GetLoss())
 	}
 	e.meter.moveCounts(map[string]uint64{}) // the counters cover the running store
 	return nil

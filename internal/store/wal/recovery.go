@@ -187,7 +187,9 @@ func (r *Recovery) checkCompleteness(checkpoint uint64) {
 	if head != nil && head.sizeBytes < l.config.SegmentBytes {
 		r.reportLoss("the log file %s is truncated", head.name)
 	}
-	if len(r.headerless) > 0 && r.hasCurrentFormat && (head == nil || head.version == formatVersion) {
+	// A log whose files are all empty shows no format. The unused files of an earlier format have their full size.
+	isEmptied := head == nil && len(l.spares) == 0
+	if len(r.headerless) > 0 && (isEmptied || r.hasCurrentFormat && (head == nil || head.version == formatVersion)) {
 		r.reportLoss("the log file %s has no intact header", r.headerless[0].name)
 	}
 	if l.lastFrameNumber < checkpoint {
