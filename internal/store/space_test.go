@@ -42,7 +42,7 @@ func TestFullStoreTakesAMaydayAndGetsItsSpaceBack(t *testing.T) {
 					f.directory.limitBytes = f.directory.getSizeBytes()
 				}
 				f.Advance(5 * time.Second)
-				f.fillStore(store.Operation{Key: "outcome/", Value: make([]byte, 300), Archive: true, UseReserve: true})
+				require.Greater(t, f.fillStore(store.Operation{Key: "outcome/", Value: make([]byte, 300), Archive: true, UseReserve: true}), 100)
 				require.NotEmpty(t, f.GetFault())
 				require.ErrorIs(t, f.commit(store.Operation{Key: "large", Value: ordinary.Value, IsUrgent: true}), store.ErrFull)
 				require.Greater(t, f.fillStore(store.Operation{Key: "mayday/", Value: make([]byte, 500), Archive: true, IsUrgent: true}), 100)

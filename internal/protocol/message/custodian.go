@@ -103,7 +103,7 @@ func (c *Custodian) Tick() {
 	}
 	c.runTimers()
 	c.loader.poll.sampleMotion()
-	c.marks.rewriteAfterFault(c.marks.store.GetFault() != "")
+	c.marks.rewriteAfterFault(c.marks.store.GetFault())
 	c.marks.writeDirtyPages()
 }
 

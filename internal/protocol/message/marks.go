@@ -50,7 +50,7 @@ type markTable struct {
 	byAge      []markSlot // all slots, ascending by compareAges
 	raiseCount uint64
 	dirtyPages []uint64
-	hadFault   bool
+	lastFault  string
 }
 
 func loadMarks(disk store.Store) *markTable {
@@ -154,14 +154,14 @@ func (t *markTable) setPageDirty(page uint64) {
 }
 
 // rewriteAfterFault is called in every tick. A store with a fault may have refused any page, and the
-// deletion of the copies succeeds even then.
-func (t *markTable) rewriteAfterFault(hasFault bool) {
-	if t.hadFault && !hasFault {
+// deletion of the copies succeeds even then. Any change of fault counts, because a loss stays in it until a restart.
+func (t *markTable) rewriteAfterFault(fault string) {
+	if t.lastFault != "" && fault != t.lastFault {
 		for page := 0; page*marksPerPage < len(t.marks); page++ {
 			t.setPageDirty(uint64(page))
 		}
 	}
-	t.hadFault = hasFault
+	t.lastFault = fault
 }
 
 // writeDirtyPages writes the changed pages atomically with operations.

@@ -24,3 +24,21 @@ func TestTransientWriteErrorDeletesNoHistory(t *testing.T) {
 	}
 	require.Equal(t, []int{len(bodies), len(bodies)}, []int{len(s.listSent(0)), len(s.readBodies(1))})
 }
+
+func TestRefusedMarksAreWrittenAgainWhileALossIsStillShown(t *testing.T) {
+	const loss = "stored records were lost"
+	f := newMarkFixture()
+	f.raise(buildReceipt(0, 7))
+	f.store = refusingStore{f.node.Store}
+	f.rewriteAfterFault("the disk is full; " + loss)
+	f.writeDirtyPages()
+	f.store = f.node.Store
+	f.rewriteAfterFault(loss)
+	f.syncAndRestart()
+	f.requireSequence(t, 0, 7)
+}
+
+// refusingStore discards every write.
+type refusingStore struct{ store.Store }
+
+func (refusingStore) Write(func(error), ...store.Operation) {}

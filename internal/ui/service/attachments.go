@@ -95,17 +95,16 @@ func (h *Handheld) AttachPhoto(ctx context.Context, request message.Request, pic
 	if err != nil {
 		return request, err
 	}
-	request.ContentType = PhotoContentTypePrefix + sealed.String()
-	return request, h.runUntilDone(ctx, func(done func(error)) {
-		var isRepeated bool
-		h.member.Store.Prefetch(func() { _, isRepeated = h.member.Messages.GetByKey(request.IdempotencyKey) }, func() {
-			if isRepeated {
-				done(nil)
-			} else {
-				done(h.member.Attachments.Send(sealed))
-			}
-		})
+	first, err := readOnLoop(ctx, h, func() (message.Status, error) {
+		first, _ := h.member.Messages.GetByKey(request.IdempotencyKey)
+		return first, nil
 	})
+	// The reference depends on the recipients, who may have changed since. The thumbnail identifies a repeated photo.
+	request.ContentType = PhotoContentTypePrefix + cmp.Or(GetPhotoAttachment(first.Content), sealed.String())
+	if err != nil || first.ID != (message.ID{}) {
+		return request, err
+	}
+	return request, h.runUntilDone(ctx, func(done func(error)) { done(h.member.Attachments.Send(sealed)) })
 }
 
 // StartFetch requests an attachment ahead of all others, for up to timeout. It must be called on the loop. It returns

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -115,4 +116,25 @@ func TestRepeatedPhotoIsTheSameMessage(t *testing.T) {
 	repeated, err := swarm.Connect(inprocess.Alpha1).SendMessage(t.Context(), request)
 	require.NoError(t, err)
 	require.Equal(t, []string{first.ID, first.Attachment}, []string{repeated.ID, repeated.Attachment})
+}
+
+func TestRepeatedTeamPhotoIsFoundAfterARevocation(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	photo := append(slices.Clone(sampledata.PersonImage), make([]byte, message.MaxBodyBytes)...)
+	request := client.MessageRequest{To: []string{"Alpha"}, Content: client.Content{ContentType: "image/jpeg", Bytes: photo}, IdempotencyKey: "photo"}
+	first, err := swarm.Connect(inprocess.CommandPost).SendMessage(t.Context(), request)
+	require.NoError(t, err)
+	require.NotEmpty(t, first.Attachment)
+	swarm.Revoke(inprocess.Alpha2)
+	require.Eventually(t, func() bool {
+		contact, _ := swarm.Service.GetRoster().FindContact(inprocess.Alpha2)
+		return contact.IsRevoked
+	}, inprocess.Timeout, 10*time.Millisecond)
+	repeated, err := swarm.Connect(inprocess.CommandPost).SendMessage(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []string{first.ID, first.Attachment}, []string{repeated.ID, repeated.Attachment})
+	request.Bytes = append(slices.Clone(sampledata.EmptyImage), make([]byte, message.MaxBodyBytes)...)
+	_, err = swarm.Connect(inprocess.CommandPost).SendMessage(t.Context(), request)
+	require.ErrorContains(t, err, "different message")
 }
