@@ -77,7 +77,7 @@ func (m *monitor) observeDamage() {
 // describeCondition returns the fault that ends by itself, or "".
 func (m *monitor) describeCondition() string {
 	switch e := m.engine; {
-	case e.committer.isFailing:
+	case e.committer.isFailing || e.log.IsGrowthFailing():
 		return "writes fail with an I/O error"
 	case e.space.getDiskSpace() == 0:
 		return "the disk is full"

@@ -49,7 +49,7 @@ func (b *spaceBudget) recordSample(freeBytes int64) {
 func (b *spaceBudget) getDiskSpace() int64 {
 	e := b.engine
 	spaceBytes := (b.poolBytes-overheadSegmentCount*e.config.SegmentBytes)/5*4 - e.log.GetLiveBytes() - e.queue.growthBytes
-	if e.log.IsDiskFull() || spaceBytes < e.config.SegmentBytes/diskReserveDivisor {
+	if e.log.IsDiskFull() && !e.log.IsGrowthFailing() || spaceBytes < e.config.SegmentBytes/diskReserveDivisor {
 		return 0
 	}
 	return spaceBytes

@@ -67,3 +67,12 @@ func TestWriteThatNeedsALargerSegmentLeavesAFullDiskUsable(t *testing.T) {
 	require.Empty(t, f.GetFault())
 	require.NoError(t, f.commit(newPut("small", "value")))
 }
+
+func TestWriteErrorDuringTheCreationOfASegmentLeavesTheSpaceUnused(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	unusedBytes := f.GetUnusedBytes()
+	f.disk.IsFailing = true
+	require.ErrorIs(t, f.commit(store.Operation{Key: "large", Value: make([]byte, segmentBytes)}), store.ErrFull)
+	require.Equal(t, []int64{0, unusedBytes}, []int64{f.GetFreeBytes(), f.GetUnusedBytes()})
+	require.Contains(t, f.GetFault(), "I/O error")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
@@ -106,10 +107,14 @@ type segmentSet struct {
 	// nextSequence and nextFileNumber are above every sequence and file number on disk.
 	nextSequence, nextFileNumber uint64
 	isDiskFull                   bool
+	hasGrowthFailed              bool // the latest creation of a segment had an error other than a lack of space
 }
 
 // IsDiskFull reports whether the log needs a segment that it could not create. It then uses its reserve.
 func (s *segmentSet) IsDiskFull() bool { return s.isDiskFull }
+
+// IsGrowthFailing reports whether the cause of IsDiskFull is an I/O error, and not a lack of space.
+func (s *segmentSet) IsGrowthFailing() bool { return s.isDiskFull && s.hasGrowthFailed }
 
 // GetFileBytes returns the size of the segment files, including garbage and spare segments.
 func (s *segmentSet) GetFileBytes() (fileBytes int64) {
@@ -125,7 +130,7 @@ func (s *segmentSet) ReleaseSpare() {
 	if count := len(s.spares); count > ReserveSegmentCount {
 		s.spares, s.discarded = s.spares[:count-1], append(s.discarded, s.spares[count-1])
 	} else {
-		s.isDiskFull = true
+		s.isDiskFull, s.hasGrowthFailed = true, false
 	}
 }
 
@@ -217,6 +222,7 @@ func (s *segmentSet) planGrowth(requiredBytes int64) *Job {
 		return added.createFile(s.config.FileSystem)
 	}
 	return &Job{Run: run, Complete: func(err error) {
+		s.hasGrowthFailed = err != nil && !errors.Is(err, files.ErrNoSpace) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
 		if err == nil {
 			s.config.Counters["store_segments_created"]++
 			s.addSpare(added)
