@@ -71,8 +71,10 @@ func decodeVersion(data []byte) (v *version, generation uint64) {
 	return v, generation
 }
 
-// loadNewest returns the newer intact copy among the existing names, or nil.
+// loadNewest returns the newer intact copy among the existing names, or nil. An unreadable copy is an error
+// only without an intact one, because nothing relies on a version until both copies have it.
 func (m *manifest) loadNewest(names []string) (newest *version, err error) {
+	var readErrors error
 	for position, name := range manifestNames {
 		if !slices.Contains(names, name) {
 			continue
@@ -81,9 +83,10 @@ func (m *manifest) loadNewest(names []string) (newest *version, err error) {
 		if err != nil {
 			return nil, err
 		}
-		data, err := files.ReadAll(file)
+		data, readErr := files.ReadAll(file)
+		readErrors = errors.Join(readErrors, readErr)
 		// What a killed process left in the page cache is about to be treated as durable.
-		err = errors.Join(err, file.Sync(), file.Close())
+		err = errors.Join(file.Sync(), file.Close())
 		if err != nil {
 			return nil, err
 		}
@@ -91,6 +94,9 @@ func (m *manifest) loadNewest(names []string) (newest *version, err error) {
 		if generation > m.generation {
 			newest, m.generation, m.newestCopy = decoded, generation, position
 		}
+	}
+	if newest == nil {
+		return nil, readErrors
 	}
 	return newest, nil
 }

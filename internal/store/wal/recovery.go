@@ -16,6 +16,8 @@ type Recovery struct {
 	log    *Log
 	data   map[*segment][]byte
 	frames map[*segment][]frame
+	// readErrors holds the segments of which only the header is readable. They matter only if they are needed.
+	readErrors map[*segment]error
 	// headerless files are damaged, or were never used by an earlier format.
 	headerless []*segment
 	// lostItems holds the items that damage has cost, of which later writes may have replaced some.
@@ -26,7 +28,7 @@ type Recovery struct {
 
 // Read decodes the segments of config.FileSystem. It writes nothing.
 func Read(config Config) (*Recovery, error) {
-	r := &Recovery{log: &Log{segmentSet: segmentSet{config: config, nextSequence: 1}}, data: map[*segment][]byte{}, frames: map[*segment][]frame{}}
+	r := &Recovery{log: &Log{segmentSet: segmentSet{config: config, nextSequence: 1}}, data: map[*segment][]byte{}, frames: map[*segment][]frame{}, readErrors: map[*segment]error{}}
 	names, err := config.FileSystem.List()
 	for _, name := range names {
 		if number, isSegment := files.ParseName(name, segmentExtension); isSegment && err == nil {
@@ -54,9 +56,13 @@ func (r *Recovery) readSegment(name string) error {
 		return err
 	}
 	data, readErr := files.ReadAll(file)
+	if readErr != nil {
+		data = make([]byte, bothHeadersBytes)
+		_ = files.ReadPadded(file, data, 0) // A failure leaves no intact header.
+	}
 	header, versionErr := decodeSegmentHeader(data)
-	if err := cmp.Or(readErr, versionErr); err != nil {
-		return errors.Join(fmt.Errorf("segment %s: %w", name, err), file.Close())
+	if versionErr != nil || readErr != nil && header.version == 0 {
+		return errors.Join(fmt.Errorf("segment %s: %w", name, cmp.Or(versionErr, readErr)), file.Close())
 	}
 	// No value can lie at the offset of the first frame, so that frame is a third copy of the header.
 	offset := l.getFirstFrameOffset()
@@ -72,7 +78,7 @@ func (r *Recovery) readSegment(name string) error {
 		l.addSpare(current)
 		return nil
 	}
-	r.data[current], r.frames[current] = data, decodeFrames(data, header)
+	r.data[current], r.frames[current], r.readErrors[current] = data, decodeFrames(data, header), readErr
 	l.active, l.nextSequence = append(l.active, current), max(l.nextSequence, header.sequence+1)
 	return nil
 }
@@ -86,6 +92,9 @@ func (r *Recovery) Replay(checkpoint uint64) (l *Log, loss string, err error) {
 	l = r.log
 	r.retireUnneeded()
 	for _, current := range l.active {
+		if readErr := r.readErrors[current]; readErr != nil {
+			return nil, "", fmt.Errorf("segment %s: %w", current.name, readErr)
+		}
 		r.replaySegment(current, checkpoint)
 	}
 	r.checkCompleteness(checkpoint)
