@@ -1,5 +1,7 @@
 # Archive: records that last for the mission
 
+bbolt has since been replaced; see [storage-engine.md](storage-engine.md).
+
 **Problem.** Outcomes, idempotency keys and inbox entries were pruned by count, because the segment log keeps every key
 in memory. A retried job ran twice after 1,000 others, and an unread mayday was deleted. In an 11-minute run the handheld
 processes had already grown from 87 to 185 MB. They must now last seven days with flat memory.

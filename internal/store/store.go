@@ -1,5 +1,5 @@
-// Package store is a node's durable key-value state: a checksummed segment log with group commit, and an
-// archive for the records that are kept for the mission.
+// Package store is a node's durable key-value state: a log with group commit (package wal), and an archive
+// for the records that are kept for the mission (package archive).
 package store
 
 import (

@@ -146,7 +146,9 @@ func (s *Swarm) addNodes() (closers []func()) {
 	mission, err := identity.GenerateMission(1, devices)
 	require.NoError(s.t, err)
 	s.authority, s.keyrings = mission.Authority, nil
-	log, err := s.loop.OpenStore(filepath.Join(s.directory, "store"), 0, Logger)
+	fileSystem, err := host.OpenDirectory(filepath.Join(s.directory, "store"))
+	require.NoError(s.t, err)
+	log, err := s.loop.OpenStoreWith(store.Config{FileSystem: fileSystem, Logger: Logger, ArchiveInterval: 5 * time.Second})
 	require.NoError(s.t, err)
 	closers = append(closers, func() { require.NoError(s.t, log.Close()) })
 

@@ -1,0 +1,50 @@
+# Fewer syncs, and a short last one
+
+**Problem.** On one host, `peak.yaml` synced 6,800 times a second, and its job p99 was up to 1.8 times that on tmpfs. No scenario had
+the microSD card of a real drone. The aims were half the syncs, a message p99 of 150 ms, and 1.1 times the bytes of the two copies.
+
+## The disk model
+
+A drone's model sits below its store, and is charged for every byte and sync. Fifty handhelds share one store in the testbed, so each
+gets a model above that store, which sees its commits but not the compaction. A write counts when both have finished. This leaves the
+shared store's wait of up to 16 ms in the figures, which a handheld with its own disk would rarely have.
+
+## Syncs
+
+Simulator, `small-host.yaml`, 100 s, one seed. The first row does not count bbolt's syncs.
+
+| Commit interval | A drone writes messages every | Syncs | Message p50 / p99, ms |
+|---|---|---|---|
+| 16 ms (b029730) | 50 ms | 42,430 | 40 / 107 |
+| 16 ms, new engine | 50 ms | 43,559 | 40 / 107 |
+| Up to 36 ms, growing with the rate of writes | 50 ms | 32,004 | 63 / 137 |
+| The same | 120 ms | 23,074 | 63 / 139 |
+| The same | 150 ms | 22,125 | 63 / 141 |
+| 22 ms | Up to 250 ms | 25,843 | 45 / 119 |
+
+The growing interval (8abafc2 has it) with 150 ms gave 0.52 times the syncs on `peak.yaml` with real processes, but a message p99 of 161
+and 169 ms. It also applied only to the testbed's shared stores, so it could help no rescuer. I removed it. **The choice is 16 ms, and up to
+150 ms on a busy drone:** 0.78 times the syncs, and a message p99 of 121 ms. The aim of half the syncs is missed in favor of latency.
+
+With 250 ms I also probed a silent partner 250 ms later. After a stalled host, the share of messages within 2 s then fell on three of
+five seeds, at worst from 0.97 to 0.89. Restoring the probe repaired two of them, and the third was better at 150 ms than at 250 (0.95
+against 0.83).
+
+## Writing the input while it arrives
+
+Custody stores an input as pieces of 32 KiB, which ride on the syncs of other writes, and then one record. No sync moved: the copy counts as
+stored when that record is synced, as before, so the job model is unchanged. `TestPowerCutLeavesAWholeRevisionOrNothing` cuts the power
+at 150 points. The pieces share the body's memory, which the store would otherwise hold a second time.
+
+Alone, on `small-host.yaml` with the flash disk (simulator, 150 s), this moved job p50 / p99 from 277 / 583 to 275 / 565 ms. The rest of the
+tail is the stalls themselves: three disks are on a job's path, and each does nothing for 1% of the time. A third copy after a late sync
+was not built.
+
+A message waits for two disks, its sender's and its recipient's. Together they delay more than 1% of messages by over 125 ms, so no
+change to the store can reach a p99 of 170 ms on `flash.yaml`. Transmitting during the sender's sync gave 146 ms in a trial patch, but a
+crash within that sync would deliver a retried message twice.
+
+## Bytes
+
+`small-host.yaml` wrote 1,904 MB for 1,666 MB of copies: 59 MB of high-water marks, 47 of padding to whole blocks, 36 of directories, 34 of
+outbox and inbox, 13 of compaction, and the rest mostly in the archive.

@@ -1,0 +1,41 @@
+# Processor time on one host
+
+**Problem.** The aim was 20% fewer cores than b029730, for drones and for handhelds.
+
+A drone's profile is flat. In `perf` on `small-host.yaml`, 42% is in the kernel. Sleeping and waking take 13%, the socket 13%, the Go
+scheduler and its monitor thread 11%, the store 8% and the audit log 3%. Three quarters of a drone's ticks deliver a packet, and only
+13% have nothing for the node, so few can be saved without delaying packets. On the handhelds, encoding previews took 14% and the first
+key agreement of each pair 7% of a 25 s run.
+
+`peak.yaml`, 25 s, on a 32-core virtual machine that ran nothing else. Cells with two figures are two seeds. Identical runs differ by
+several percent, so only the pinning is clearly outside the noise.
+
+| Variant | Cores per drone | Cores for handhelds | Job p99, ms |
+|---|---|---|---|
+| b029730 | 0.091, 0.083 | 8.2, 7.0 | 545, 510 |
+| ad0c39b with half the syncs | 0.083, 0.080 | 6.7, 6.5 | 482, 475 |
+| That on tmpfs | 0.081, 0.078 | 6.5, 6.2 | 488, 478 |
+| That with `GOGC` 350 instead of 120 | 0.086, 0.083 | 7.5, 6.7 | 486, 478 |
+| That with each process pinned to four cores | 0.080, 0.072 | 6.6, 6.0 | 490, 475 |
+| That with each process pinned to one core | 0.068, 0.068 | 5.6, 5.6 | 504, 482 |
+
+I expected rarer garbage collection to save 2%. It saved nothing, and cost 31 MB a drone. Fixed pinning reaches the aim, but it
+lengthens the tail, and a drone at a hotspot could not leave a core that it shares with five others.
+
+So only the loop's thread is pinned, to the core that it is on, and it is released whenever it wakes late. A second series, at c854b51:
+
+| Variant | Cores per drone | Cores for handhelds | Job p99, ms |
+|---|---|---|---|
+| b029730 | 0.088 | 7.4 | 494 |
+| Not pinned | 0.087 | 7.5 | 480 |
+| Released when 1 ms late | 0.083 | 7.3 | 473 |
+| Released when 2 ms late (**chosen**) | 0.078 | 6.8 | 469 |
+| Released when 5 ms late (another seed) | 0.077 | 6.8 | 476 |
+| 2 ms, with `GOGC` 60 (that seed) | 0.079 | 6.9 | 474 |
+
+Six more runs of this series are left out, because the virtual machine waited for its host's cores during them.
+
+This gain belongs to the testbed. A real drone has its processor to itself, so field mode does not pin. The only change here that
+helps it is that the clock no longer makes two system calls a tick, which were 1.1% of the profile.
+
+Kernel AIO for commits was not tried. The write would have to run on the event loop, where a stalled card would block it.
