@@ -8,7 +8,7 @@ It did not read the ferry code, the request window or custody's choice of partne
 
 | Fault | Evidence before the fix | Fix |
 |---|---|---|
-| A transient write error deleted data. `GetFreeBytes` is 0 while a disk fails or stalls, and retention took that for a full store | After 3 s of EIO, 1 of 128 acknowledged inbox entries and 64 of 128 sent messages remained. Tombstones used the same condition | Deletions follow `GetUnusedBytes`; admission still follows `GetFreeBytes` |
+| A transient write error deleted data. `GetFreeBytes` is 0 while a disk fails or stalls, and retention took that for a full store | After 3 s of EIO, 1 of 128 acknowledged inbox entries and 64 of 128 sent messages remained. Tombstones and the incident log used the same condition | Deletions follow `GetUnusedBytes`; admission still follows `GetFreeBytes` |
 | EIO during the creation of a segment counted as a full disk, with the same effect | 0 of 4 GiB unused | Only a lack of space or quota makes the disk full |
 | Attachments gave no space back to a wholly full store, and nearly all of it to an almost full one, because freed space shows a second later | 40 of 40 kept, and 1 of 40 | The limit is half of what other records leave, sampled every 3 s |
 | A team photo that was repeated with its idempotency key got a conflict after a revocation, because the reference depends on the recipients | `TestRepeatedTeamPhotoIsFoundAfterARevocation` | The repeat takes the first reference, and the thumbnails are compared |

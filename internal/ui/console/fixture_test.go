@@ -242,7 +242,7 @@ func (p *commandPost) GetAttachment(_ context.Context, reference string, _ int, 
 	return []byte("JPEG of " + reference), nil
 }
 
-func (p *commandPost) GetFreeBytes(context.Context) (int64, error) {
+func (p *commandPost) GetUnusedBytes(context.Context) (int64, error) {
 	defer p.lock()()
 	return cmp.Or(p.freeBytes, 1<<30), nil
 }

@@ -45,7 +45,7 @@ type Handheld interface {
 	ReadRecords(ctx context.Context, keys []string) ([]service.Record, error)
 	VisitRecords(ctx context.Context, prefix string, visit func(service.Record) error) error
 	WriteRecords(ctx context.Context, operations []store.Operation) error
-	GetFreeBytes(ctx context.Context) (int64, error)
+	GetUnusedBytes(ctx context.Context) (int64, error)
 	PostRecords(operations []store.Operation)
 }
 

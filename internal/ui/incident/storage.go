@@ -159,7 +159,7 @@ func (l *Log) writeChanges(ctx context.Context) {
 
 // enforceLimits makes a rescuer's log smaller. A command post deletes nothing, and gets store.ErrFull instead.
 func (l *Log) enforceLimits(ctx context.Context) error {
-	freeBytes, err := l.handheld.GetFreeBytes(ctx)
+	freeBytes, err := l.handheld.GetUnusedBytes(ctx)
 	switch isPost, limitBytes := l.handheld.GetContact().IsCommandPost, max(minLogBytes, freeBytes); {
 	case err != nil:
 		return err

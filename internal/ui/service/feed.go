@@ -54,9 +54,9 @@ func (h *Handheld) VisitRecords(ctx context.Context, prefix string, visit func(R
 	return err
 }
 
-// GetFreeBytes returns how many more bytes the handheld's store would accept.
-func (h *Handheld) GetFreeBytes(ctx context.Context) (int64, error) {
-	return readOnLoop(ctx, h, func() (int64, error) { return h.member.Store.GetFreeBytes(), nil })
+// GetUnusedBytes returns the space that is left in the handheld's store, also while its disk fails or stalls.
+func (h *Handheld) GetUnusedBytes(ctx context.Context) (int64, error) {
+	return readOnLoop(ctx, h, func() (int64, error) { return h.member.Store.GetUnusedBytes(), nil })
 }
 
 // WriteRecords applies operations atomically, and returns once they are on disk.
