@@ -42,7 +42,8 @@ func TestFollowInboxResumesAtItsCursor(t *testing.T) {
 	var ids []string
 	for delivery, err := range handheld.FollowInbox(t.Context(), 1) {
 		require.Equal(t, len(ids) == 0, err == ErrInboxGap)
-		if ids = append(ids, delivery.ID); len(ids) == 3 {
+		ids = append(ids, delivery.ID)
+		if len(ids) == 3 {
 			break
 		}
 	}

@@ -42,7 +42,8 @@ func (p *process) offerFieldLoad() {
 	}()
 	for _, operation := range operations {
 		time.Sleep(operation.At - preparationLead - p.getLoadTime())
-		if p.recorder.addOffer(operation); operation.IsJob {
+		p.recorder.addOffer(operation)
+		if operation.IsJob {
 			go p.runFieldJob(handheld, operation)
 		} else {
 			messages <- operation

@@ -112,7 +112,8 @@ func (m *messageClient) sendMessage(operation workload.Operation) {
 		if ctx.Err() != nil {
 			timeout *= 2
 		}
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
 		m.recorder.addCount("publish_retries")

@@ -202,7 +202,8 @@ func (s *jobServer) finishCopy(c *imageCopy, mayDelegate bool, runLocally func()
 	if c.err == nil {
 		c.err = errors.Join(c.connection.SetDeadline(time.Now().Add(s.CopyTimeout)), c.connection.readValue(&backlog))
 	}
-	if isDelegated = c.err == nil && mayDelegate && backlog+1 < s.worker.backlog.Load(); isDelegated {
+	isDelegated = c.err == nil && mayDelegate && backlog+1 < s.worker.backlog.Load()
+	if isDelegated {
 		s.recorder.addCount("jobs_delegated")
 		c.err = c.connection.SetDeadline(time.Now().Add(s.scenario.Jobs.DeadlineS.Duration()))
 	} else {

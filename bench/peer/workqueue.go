@@ -110,7 +110,8 @@ func (c *queueConnection) submitJob(ctx context.Context, image []byte, deadline 
 	err := c.connection.PublishMsg(&nats.Msg{Subject: c.subject, Reply: inbox, Data: image, Header: nats.Header{resultHeader: {inbox}, deadlineHeader: {deadlineText}}})
 	for err == nil {
 		var reply *nats.Msg
-		switch reply, err = c.replies.NextMsgWithContext(ctx); {
+		reply, err = c.replies.NextMsgWithContext(ctx)
+		switch {
 		case err != nil || reply.Subject != inbox:
 		case reply.Header.Get(resultHeader) != "" && len(reply.Data) == 0:
 			return nil, nil

@@ -5,7 +5,7 @@
 // Descriptor 3 is a Unix socket on which each radio arrives as a RadioHeader with one descriptor. SIGNAL_FILE
 // holds one step per 250 ms from START_UNIX_NS, in native floats: x and y of each node, then for each band the
 // received power in dBm of each ordered pair. At the end of the file, the program prints the p99 of its lag in ms.
-// It keeps each node's channel survey in SIGNAL_FILE.survey-NODE_INDEX, in the format of radio.survey_file.
+// It keeps each node's channel survey in SIGNAL_FILE.survey-N (N is the index of the node), in the format of radio.survey_file.
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>

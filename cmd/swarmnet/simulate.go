@@ -155,7 +155,8 @@ func (o *simulateOptions) runTrials() error {
 	}
 	observe := func(result simulator.TrialResult) {
 		counters.Add(result.Counters)
-		if runCount++; len(result.Violations) > 0 {
+		runCount++
+		if len(result.Violations) > 0 {
 			failureCount++
 			_, _ = fmt.Fprintln(output, result.FormatFailure(replayFlags...)) // The last Flush returns any write error.
 			_ = output.Flush()

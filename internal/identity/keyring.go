@@ -74,7 +74,8 @@ func NewKeyring(roster *Roster, credential Credential, bulletins ...[]byte) (*Ke
 		}
 	}
 	var found bool
-	if keyring.self, found = keyring.findCertificate(credential.ID); !found {
+	keyring.self, found = keyring.findCertificate(credential.ID)
+	if !found {
 		return nil, fmt.Errorf("device %s: %w", credential.ID, ErrUnknownDevice)
 	}
 	if keyring.self.PublicKey != [keyBytes]byte(credential.key.PublicKey().Bytes()) {

@@ -22,7 +22,8 @@ func newArchivePut(key, value string) store.Operation {
 func drawArchiveOperation(random *rand.Rand, expected map[string]string) store.Operation {
 	operation := newArchivePut(drawArchiveKey(random), fmt.Sprint(random.Uint32()))
 	expected[operation.Key] = string(operation.Value)
-	if operation.Delete = random.IntN(4) == 0; operation.Delete {
+	operation.Delete = random.IntN(4) == 0
+	if operation.Delete {
 		delete(expected, operation.Key)
 	}
 	return operation
@@ -171,7 +172,8 @@ func TestPrefetchReadsOutsideTheLoopAndSeesEveryWrite(t *testing.T) {
 			openCount--
 			for _, key := range keys {
 				value, err := f.Get(key)
-				if require.Equal(t, expected[key], string(value)); err != nil {
+				require.Equal(t, expected[key], string(value))
+				if err != nil {
 					break
 				}
 			}

@@ -29,7 +29,8 @@ func (s *prefixStore) Get(key string) ([]byte, error) { return s.base.Get(s.pref
 func (s *prefixStore) Prefetch(probe, done func()) { s.base.Prefetch(probe, done) }
 
 func (s *prefixStore) Read(keys KeyRange) iter.Seq2[Record, error] {
-	if keys.Prefix = s.prefix + keys.Prefix; keys.Start != "" {
+	keys.Prefix = s.prefix + keys.Prefix
+	if keys.Start != "" {
 		keys.Start = s.prefix + keys.Start
 	}
 	records := s.base.Read(keys)

@@ -38,19 +38,22 @@ func TestRecoveryYieldsPrefixOfWrites(t *testing.T) {
 				operations := drawOperations(random, fmt.Sprint(round, "/", index))
 				unacknowledged = append(unacknowledged, operations)
 				f.Write(func(err error) {
-					if unacknowledged = unacknowledged[1:]; err == nil {
+					unacknowledged = unacknowledged[1:]
+					if err == nil {
 						applyOperations(expected, operations)
 					}
 				}, operations...)
 				f.Advance(time.Duration(random.IntN(8000)) * time.Microsecond)
 			}
-			if f.process.Kill(); random.IntN(4) > 0 {
+			f.process.Kill()
+			if random.IntN(4) > 0 {
 				f.process.CutPower()
 			}
 			require.NoError(t, f.open())
 			recovered := scanAll(f)
 			require.True(t, isReachable(expected, unacknowledged, recovered, f.disk.LimitBytes > 0), "seed %d, round %d", seed, round)
-			if expected = recovered; random.IntN(4) == 0 {
+			expected = recovered
+			if random.IntN(4) == 0 {
 				f.cutPowerAndReopen()
 				require.Equal(t, expected, scanAll(f), "seed %d, round %d: second recovery differs", seed, round)
 			}
@@ -75,7 +78,8 @@ func drawOperations(random *rand.Rand, label string) (operations []store.Operati
 
 func applyOperations(contents map[string]string, operations []store.Operation) {
 	for _, operation := range operations {
-		if contents[operation.Key] = string(operation.Value); operation.Delete {
+		contents[operation.Key] = string(operation.Value)
+		if operation.Delete {
 			delete(contents, operation.Key)
 		}
 	}
@@ -170,7 +174,8 @@ func TestUnknownVersionIsRefusedAndUntouched(t *testing.T) {
 	for version, hasValidChecksum := range map[byte]bool{4: true, 12: false} {
 		data := readVersionOneFixture(t)
 		for _, header := range [][]byte{data, data[512:]} {
-			if header[8] = version; hasValidChecksum {
+			header[8] = version
+			if hasValidChecksum {
 				binary.LittleEndian.PutUint32(header[28:], crc32.Checksum(header[:28], crc32.MakeTable(crc32.Castagnoli)))
 			}
 		}

@@ -35,7 +35,8 @@ var (
 )
 
 func main() {
-	if flag.Parse(); *directory == "" {
+	flag.Parse()
+	if *directory == "" {
 		log.Fatal("-directory is required")
 	}
 	run := runParent
@@ -66,7 +67,8 @@ func runParent() (err error) {
 			}
 		})
 	}
-	if children.Wait(); err != nil {
+	children.Wait()
+	if err != nil {
 		return err
 	}
 	if len(latencies) == 0 {

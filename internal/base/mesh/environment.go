@@ -65,7 +65,8 @@ func (e *Environment) WakeBy(deadline time.Duration) { e.wakeTime = min(e.wakeTi
 // and reports whether it did.
 func (e *Environment) TickIfDue(node Node, hasInput bool) (isDue bool) {
 	now := e.Clock.Now()
-	if isDue = hasInput || now >= e.GetWakeTime(); isDue {
+	isDue = hasInput || now >= e.GetWakeTime()
+	if isDue {
 		e.wakeTime = now + IdleTickInterval
 		node.Tick()
 	}

@@ -17,7 +17,8 @@ const aMap, aList = "a map of keys", "a list"
 // explainSyntaxError adds a likely cause that the parser does not name, and that an editor may not show.
 func explainSyntaxError(err error, text string) error {
 	for index, line := range strings.Split(text, "\n") {
-		switch line, _, _ = strings.Cut(strings.TrimLeft(line, " "), "#"); {
+		line, _, _ = strings.Cut(strings.TrimLeft(line, " "), "#")
+		switch {
 		case strings.Contains(line, "\u00a0"):
 			return fmt.Errorf("%w; line %d has a no-break space (U+00A0), expected an ordinary space", err, index+1)
 		case strings.HasPrefix(line, "\t"):
@@ -64,7 +65,8 @@ func findField(target reflect.Value, path string, isByType bool) (field reflect.
 				fields[strconv.Itoa(index)] = target.Index(index)
 			}
 		}
-		if target = fields[name]; !target.IsValid() {
+		target = fields[name]
+		if !target.IsValid() {
 			return target, slices.Sorted(maps.Keys(fields))
 		}
 		if target.Kind() == reflect.Pointer && isByType {

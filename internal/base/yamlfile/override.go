@@ -12,7 +12,8 @@ import (
 // drones[0].count, and VALUE is YAML.
 func (d *Decoder) DecodeOverride(override string, root any) error {
 	key, text, hasValue := strings.Cut(override, "=")
-	if key = strings.TrimSpace(key); !hasValue || key == "" {
+	key = strings.TrimSpace(key)
+	if !hasValue || key == "" {
 		return fmt.Errorf("%s %q: expected KEY=VALUE", d.File, override)
 	}
 	value, err := parseDocument([]byte(text))

@@ -32,7 +32,8 @@ func ListFiles(arguments []string) (paths []string, skipped []Row, err error) {
 				skipped = append(skipped, Row{File: path, Error: err.Error()})
 			case path == filepath.Clean(argument):
 			case strings.HasPrefix(entry.Name(), "."): // such as the "._" files that macOS writes to a card
-				if skipped = append(skipped, Row{File: path, SkipReason: "hidden"}); entry.IsDir() {
+				skipped = append(skipped, Row{File: path, SkipReason: "hidden"})
+				if entry.IsDir() {
 					return fs.SkipDir
 				}
 			case entry.IsDir():

@@ -55,7 +55,8 @@ func getPixelCount(work job.Work) int {
 func (e durationEstimator) recordSample(kind string, work job.Work, part job.Part, duration time.Duration, now time.Time) {
 	class, sample := workClass{kind, work.IsStreamed}, durationSample{work.Bytes, duration, now}
 	if detector, isBuiltIn := detectors[kind]; isBuiltIn {
-		if sample.size = work.Columns * work.Rows; sample.size < minSampledPixelCount {
+		sample.size = work.Columns * work.Rows
+		if sample.size < minSampledPixelCount {
 			return
 		}
 		if detector.isIncremental {
@@ -97,7 +98,8 @@ func (e durationEstimator) estimatePixelNanoseconds(class workClass, now time.Ti
 	}
 	rates, firstRecent := make([]float64, 0, maxSampleCount), len(samples)
 	for index, sample := range samples {
-		if rates = append(rates, float64(sample.duration)/float64(sample.size)); now.Sub(sample.endTime) <= scanSampleLifetime {
+		rates = append(rates, float64(sample.duration)/float64(sample.size))
+		if now.Sub(sample.endTime) <= scanSampleLifetime {
 			firstRecent = min(firstRecent, index)
 		}
 	}

@@ -40,7 +40,8 @@ func (r *Runner) Start(task job.Task, done func(output []byte, err error)) job.E
 	e := &execution{runner: r, done: done, scan: sandbox.Execution{Request: encodeRequest(task.Kind, task.Part), Input: task.Input}}
 	e.ctx, e.cancel = context.WithCancel(r.ctx)
 	e.progress = workmodel.Progress{Task: task, Estimate: r.Estimate(task.Kind, task.Work, task.Part).Total}
-	if e.progress.Duration = e.progress.Estimate; r.config.Mode != ModeNative {
+	e.progress.Duration = e.progress.Estimate
+	if r.config.Mode != ModeNative {
 		e.progress.Duration = r.config.Pace.GetDuration(task.JobID, task.Work, task.Part)
 	}
 	if e.progress.NeedsLongDecoding() {
@@ -116,7 +117,8 @@ func (e *execution) runPiece(piece workmodel.Piece[*execution]) {
 	for !e.isComputed && (piece.IsLast || detectors[task.Kind].isIncremental) {
 		startTime := time.Now()
 		e.output, e.isComputed, e.err = e.compute(float64(piece.EndRow) / float64(workmodel.GetRowCount(task.Work)))
-		if e.busyTime += time.Since(startTime); !errors.Is(e.err, sandbox.ErrInterrupted) {
+		e.busyTime += time.Since(startTime)
+		if !errors.Is(e.err, sandbox.ErrInterrupted) {
 			break
 		}
 		r.mutex.Lock()

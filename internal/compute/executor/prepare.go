@@ -91,7 +91,8 @@ func describeFrames(sizeBytes int, frames []frameInfo, isStreamed bool) job.Work
 	}
 	work := workmodel.DescribeImage(sizeBytes, columns, max(pixelCount/columns, 1))
 	// Every part of a whole file would decode all of it, and the parts of many frames could exceed job.MaxOutputBytes.
-	if work.IsStreamed = isStreamed; !isStreamed || len(frames) > 1 {
+	work.IsStreamed = isStreamed
+	if !isStreamed || len(frames) > 1 {
 		work.MaxPartCount = 1
 	}
 	return work
@@ -157,7 +158,8 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 				return err
 			}
 		}
-		if sources, remainingBytes = append(sources, source), remainingBytes-len(source.Data); remainingBytes < 0 {
+		sources, remainingBytes = append(sources, source), remainingBytes-len(source.Data)
+		if remainingBytes < 0 {
 			return errStreamTooLarge
 		}
 		return nil

@@ -65,7 +65,8 @@ func NewRunner(config RunnerConfig) (*Runner, error) {
 	if !slices.Contains([]Mode{ModeNative, ModePaced, ModeBusy}, config.Mode) {
 		return nil, fmt.Errorf("unknown compute mode %q: expected %q or %q", config.Mode, ModePaced, ModeBusy)
 	}
-	if config.Pace.ComputeFactor = cmp.Or(config.Pace.ComputeFactor, 1); !(config.Pace.ComputeFactor > 0) {
+	config.Pace.ComputeFactor = cmp.Or(config.Pace.ComputeFactor, 1)
+	if !(config.Pace.ComputeFactor > 0) {
 		return nil, fmt.Errorf("compute_factor must be positive, got %g", config.Pace.ComputeFactor)
 	}
 	otherKinds := slices.DeleteFunc(GetBuiltInKinds(), func(kind string) bool { return kind == DefaultKind })

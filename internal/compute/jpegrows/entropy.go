@@ -167,7 +167,8 @@ func (r *bitReader) readBlock(c *component, block *[blockSize]int32) (indexBits 
 		}
 		entry := table.lookup[r.bits>>(64-lookupBits)]
 		if entry == 0 {
-			if entry = table.findLongCode(r.bits); entry == 0 {
+			entry = table.findLongCode(r.bits)
+			if entry == 0 {
 				return -1
 			}
 		}

@@ -57,7 +57,8 @@ func ListSegments(file []byte) iter.Seq[Segment] {
 			if segment.Marker == MarkerStartOfScan {
 				segment.End = findMarker(file, segment.End)
 			}
-			if offset = segment.End; !yield(segment) {
+			offset = segment.End
+			if !yield(segment) {
 				return
 			}
 		}

@@ -44,7 +44,8 @@ func DecodeScans(ctx context.Context, file []byte) (image.Image, error) {
 		}
 	}
 	// Without the final marker, scans with the finest detail may be missing.
-	if end = findMarker(file, end); scanCount == 0 || end == len(file) || file[end+1] != MarkerEndOfImage {
+	end = findMarker(file, end)
+	if scanCount == 0 || end == len(file) || file[end+1] != MarkerEndOfImage {
 		return nil, errCorrupt
 	}
 	return h.assemblePicture(ctx)

@@ -125,14 +125,16 @@ func (o *outcome) scan(ctx context.Context, options Options, coreCount int) erro
 	if err != nil {
 		return err
 	}
-	if o.Result = &result; !options.Annotate {
+	o.Result = &result
+	if !options.Annotate {
 		return nil
 	}
 	var frameIndexes []int
 	for _, detection := range result.Detections {
 		frameIndexes = append(frameIndexes, detection.Frame)
 	}
-	if slices.Sort(frameIndexes); len(frameIndexes) == 0 {
+	slices.Sort(frameIndexes)
+	if len(frameIndexes) == 0 {
 		frameIndexes = []int{0}
 	}
 	for _, index := range slices.Compact(frameIndexes) {

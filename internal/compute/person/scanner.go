@@ -86,7 +86,8 @@ func (s *Scanner) AddRows(ctx context.Context, pixels []uint16) error {
 			return err
 		}
 		s.resampler.addRow(row)
-		if s.rowCount++; s.rowCount%(2*cellSide) == 0 {
+		s.rowCount++
+		if s.rowCount%(2*cellSide) == 0 {
 			runtime.Gosched() // an event loop may be waiting for this processor
 		}
 	}

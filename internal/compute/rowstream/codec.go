@@ -54,7 +54,8 @@ func Compress(ctx context.Context, pixels []uint16, width, height int) (*Source,
 			}
 			model.computeResiduals(residuals, row)
 			for x, residual := range residuals {
-				if rowSymbols[x] = byte(residual); residual >= escapeSymbol {
+				rowSymbols[x] = byte(residual)
+				if residual >= escapeSymbol {
 					rowSymbols[x] = escapeSymbol
 					lowBytes, highBytes = append(lowBytes, byte(residual-escapeSymbol)), append(highBytes, byte((residual-escapeSymbol)>>8))
 				}
@@ -88,7 +89,8 @@ func findStep(pixels []uint16) uint16 {
 		for difference != 0 {
 			step, difference = difference, step%difference
 		}
-		if reciprocal = getReciprocal(step); step == 1 {
+		reciprocal = getReciprocal(step)
+		if step == 1 {
 			break
 		}
 	}
@@ -135,7 +137,8 @@ func (d *predictiveDecoder) decodeBand(pixels []uint16, band []byte) error {
 		return errCorruptBand
 	}
 	for index, symbol := range symbols {
-		if pixels[index] = uint16(symbol); symbol == escapeSymbol {
+		pixels[index] = uint16(symbol)
+		if symbol == escapeSymbol {
 			pixels[index] += uint16(lowBytes[0]) | uint16(highBytes[0])<<8
 			lowBytes, highBytes = lowBytes[1:], highBytes[1:]
 		}
@@ -164,7 +167,8 @@ func (d *predictiveDecoder) readPlane(reader *wire.Reader, planeIndex, length in
 		if err != nil {
 			break
 		}
-		if d.scratch = scratch; cap(d.planes[planeIndex]) < length {
+		d.scratch = scratch
+		if cap(d.planes[planeIndex]) < length {
 			d.planes[planeIndex] = make([]byte, length)
 		}
 		if plane, err := scratch.Decoder().Decompress4X(d.planes[planeIndex][:0:length], streams); err == nil && len(plane) == length {

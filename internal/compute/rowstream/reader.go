@@ -48,7 +48,8 @@ func (r *Reader) ReadBand() (pixels []uint16, err error) {
 	default:
 		ReadSamples(pixels, s.Data[start:end], binary.LittleEndian)
 	}
-	if r.bandIndex++; err != nil {
+	r.bandIndex++
+	if err != nil {
 		return nil, fmt.Errorf("row stream band %d: %w", r.bandIndex-1, err)
 	}
 	return pixels, nil

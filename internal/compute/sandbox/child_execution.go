@@ -59,7 +59,8 @@ func (e *childExecution) resume(step command) {
 	e.changed.L.Lock()
 	defer e.changed.L.Unlock()
 	e.availableBytes, e.maxShare, e.stepCount, e.owesReply = e.availableBytes+int(step.DataBytes), step.MaxShare, e.stepCount+1, true
-	if e.changed.Broadcast(); e.finalReply != nil {
+	e.changed.Broadcast()
+	if e.finalReply != nil {
 		e.finalReply()
 	} else if stepCount := e.stepCount; step.TimeSlice > 0 {
 		time.AfterFunc(step.TimeSlice, func() {

@@ -223,12 +223,14 @@ func (p *Process) Step(ctx context.Context, execution *Execution, availableBytes
 		state, output, err = c.receive(ctx, timeout)
 	}
 	if err == nil && state == stateInterrupted {
-		if execution.interruptedTime += execution.TimeSlice; execution.interruptedTime < timeout {
+		execution.interruptedTime += execution.TimeSlice
+		if execution.interruptedTime < timeout {
 			return nil, false, ErrInterrupted
 		}
 		err = os.ErrDeadlineExceeded
 	}
-	if execution.interruptedTime = 0; err != nil {
+	execution.interruptedTime = 0
+	if err != nil {
 		description := p.killChild()
 		if p.stalledChild.Load() == c {
 			return nil, true, job.ErrExecutorStalled

@@ -142,7 +142,8 @@ func (m *metadata) getFocalLength(frame *Frame) float64 {
 	const sensorColumns = 640
 	model, focalLengthMM, zoom := m.values["Model"], m.getNumber("FocalLength"), m.getNumber("DigitalZoomRatio")
 	if model == modelH20N {
-		if focalLengthMM = h20nWideMM; m.getNumber("FocalLength") == h20nTeleMM || zoom >= h20nTeleZoom {
+		focalLengthMM = h20nWideMM
+		if m.getNumber("FocalLength") == h20nTeleMM || zoom >= h20nTeleZoom {
 			focalLengthMM = h20nTeleMM
 		}
 		return focalLengthMM / (h20nPitchMM * sensorColumns)

@@ -122,7 +122,8 @@ func (f *Frame) IsBlank() bool {
 		tolerance = 0
 	}
 	for _, sample := range f.Pixels {
-		if low, high = min(low, sample), max(high, sample); high-low > tolerance {
+		low, high = min(low, sample), max(high, sample)
+		if high-low > tolerance {
 			return false
 		}
 	}

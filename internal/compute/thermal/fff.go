@@ -52,10 +52,12 @@ func readFFFFrame(data []byte) (page Page, end int, err error) {
 		entry := data[entryStart:]
 		recordType, recordStart := order.Uint16(entry), int(order.Uint32(entry[12:]))
 		recordEnd := recordStart + int(order.Uint32(entry[16:]))
-		if end = max(end, entryStart+fffEntryBytes); recordType == 0 || recordEnd > len(data) {
+		end = max(end, entryStart+fffEntryBytes)
+		if recordType == 0 || recordEnd > len(data) {
 			continue
 		}
-		switch end = max(end, recordEnd); {
+		end = max(end, recordEnd)
+		switch {
 		case recordType == fffRawRecordType && rawEnd == 0 && recordEnd-recordStart > fffRawHeaderBytes:
 			rawStart, rawEnd = recordStart, recordEnd
 		case recordType == fffGPSRecordType && recordEnd-recordStart >= fffGPSBytes:

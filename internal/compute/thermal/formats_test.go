@@ -138,7 +138,8 @@ type expiringContext struct {
 }
 
 func (c expiringContext) Err() error {
-	if *c.remainingChecks--; *c.remainingChecks < 0 {
+	*c.remainingChecks--
+	if *c.remainingChecks < 0 {
 		return context.Canceled
 	}
 	return nil

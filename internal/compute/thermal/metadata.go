@@ -113,7 +113,8 @@ func (m *metadata) readXMP(data []byte) {
 		return strings.TrimPrefix(keys[len(keys)-1]+"/"+name.Local, "/")
 	}
 	setValue := func(key, value string) {
-		if value = strings.TrimSpace(value); value != "" {
+		value = strings.TrimSpace(value)
+		if value != "" {
 			m.values[key] = value
 		}
 	}

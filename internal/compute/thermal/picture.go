@@ -29,7 +29,8 @@ func (r cancelableReader) Read(buffer []byte) (int, error) {
 // convertPicture classifies picture, whose bounds start at the origin, and extracts its intensities.
 func convertPicture(picture image.Image) *Frame {
 	frame := newFrame(picture.Bounds().Dx(), picture.Bounds().Dy())
-	if _, frame.IsRaw = picture.(*image.Gray16); !frame.IsRaw {
+	_, frame.IsRaw = picture.(*image.Gray16)
+	if !frame.IsRaw {
 		frame.Class = modality.Classify(picture)
 	}
 	if frame.Class == modality.FalseColor {

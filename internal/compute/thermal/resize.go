@@ -53,7 +53,8 @@ func (f *Frame) Resize(width, height int) *Frame {
 			for tap, sum := range sums[horizontal.start:][:len(horizontal.weights)] {
 				total += uint64(horizontal.weights[tap]) * uint64(sum)
 			}
-			if row[x] = uint16(total >> (2 * weightBits)); !f.IsRaw {
+			row[x] = uint16(total >> (2 * weightBits))
+			if !f.IsRaw {
 				row[x] = roundToLevel(row[x])
 			}
 		}

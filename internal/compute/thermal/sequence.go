@@ -48,7 +48,8 @@ func findFormat(data []byte) (found format, start int, err error) {
 	}
 	header := data[:min(len(data), maxMultipartHeaderBytes)]
 	hasPrefix := func(prefix string) bool { return bytes.HasPrefix(bytes.TrimLeft(header, "\r\n"), []byte(prefix)) }
-	switch start = bytes.Index(header, []byte(jpegSignature[:2])); {
+	start = bytes.Index(header, []byte(jpegSignature[:2]))
+	switch {
 	case len(data) == 0:
 		return format{}, 0, errors.New("the file is empty")
 	case start == 0, start > 0 && hasPrefix("--"):

@@ -66,7 +66,8 @@ func (p *tiffPage) readBlockLayout(budget *blockBudget) error {
 		p.byteCounts[index] = min(p.byteCounts[index], uint32(len(p.file))-p.offsets[index])
 		budget.byteCount -= max(int(p.byteCounts[index]), minBlockBytes)
 	}
-	if budget.pixelCount -= divideRoundingUp(p.width, p.blockWidth) * p.blockWidth * p.height; min(budget.byteCount, budget.pixelCount) < 0 {
+	budget.pixelCount -= divideRoundingUp(p.width, p.blockWidth) * p.blockWidth * p.height
+	if min(budget.byteCount, budget.pixelCount) < 0 {
 		return fmt.Errorf("corrupt or too large TIFF: its strips and tiles claim over %d bytes or %d pixels", 2*len(p.file), 2*MaxTotalPixelCount)
 	}
 	return nil

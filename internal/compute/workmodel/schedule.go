@@ -142,7 +142,8 @@ func (s *Schedule[E]) Interrupt(execution E) bool {
 	}
 	p := execution.GetProgress()
 	endRow, earlier := p.consumedRows, p.pieces[:len(p.pieces)-1]
-	if p.consumedRows, s.interrupted = 0, execution; len(earlier) > 0 {
+	p.consumedRows, s.interrupted = 0, execution
+	if len(earlier) > 0 {
 		p.consumedRows = earlier[len(earlier)-1].EndRow
 	}
 	if next, _ := s.findNext(); next == execution {

@@ -80,7 +80,8 @@ func TestSpreadHasMeanOneAndIsHiddenFromEstimates(t *testing.T) {
 	pace, total, slowCount := Pace{ComputeFactor: 2, Spread: 0.5, Seed: 1}, time.Duration(0), 0
 	for index := range jobCount {
 		duration := pace.GetDuration(fmt.Sprint("j", index), job.ReferenceWork, job.Part{})
-		if total += duration; duration > 145500*time.Microsecond { // exp(sigma - sigma^2/2), one sigma above the median
+		total += duration
+		if duration > 145500*time.Microsecond { // exp(sigma - sigma^2/2), one sigma above the median
 			slowCount++
 		}
 	}

@@ -114,7 +114,8 @@ func TestMissionIsDownloadedOverALossyLinkAndBecomesThePlan(t *testing.T) {
 				f.receiveMessages(&common.MessageMissionCount{Count: uint16(len(items))})
 			}
 		case *common.MessageMissionRequestInt:
-			if items[request.Seq].Seq = request.Seq; requestCount%3 != 0 {
+			items[request.Seq].Seq = request.Seq
+			if requestCount%3 != 0 {
 				f.receiveMessages(items[request.Seq])
 			}
 		}

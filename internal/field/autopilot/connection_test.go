@@ -63,7 +63,8 @@ type mockAutopilot struct {
 
 func (m *mockAutopilot) sendMessage(sent message.Message) {
 	built := &frame.V2Frame{SystemID: ownSystemID, ComponentID: 1, Message: sent}
-	if m.timestamp += 100_000; m.node.OutKey != nil {
+	m.timestamp += 100_000
+	if m.node.OutKey != nil {
 		built.IncompatibilityFlag, built.SignatureTimestamp = frame.V2FlagSigned, m.timestamp
 	}
 	if m.node.FixFrame(built) == nil {
@@ -96,7 +97,8 @@ func (m *mockAutopilot) run() {
 				continue
 			}
 			m.sendMessage(&m.heartbeat)
-			if m.sendMessage(&common.MessageGlobalPositionInt{Lat: 1, Lon: 1}); isStreamingBattery {
+			m.sendMessage(&common.MessageGlobalPositionInt{Lat: 1, Lon: 1})
+			if isStreamingBattery {
 				m.sendMessage(&common.MessageSysStatus{BatteryRemaining: batteryPercent})
 			}
 		case event, isOpen := <-m.node.Events():

@@ -55,7 +55,8 @@ func (v *Vehicle) handleMissionMessage(received message.Message) {
 	s := &v.mission
 	switch m := received.(type) {
 	case *common.MessageMissionCurrent:
-		if s.current = int(m.Seq); m.MissionId != s.id || m.Total != s.total {
+		s.current = int(m.Seq)
+		if m.MissionId != s.id || m.Total != s.total {
 			*s = missionState{current: s.current, id: m.MissionId, total: m.Total}
 		}
 	case *common.MessageMissionCount:
@@ -71,7 +72,8 @@ func (v *Vehicle) handleMissionMessage(received message.Message) {
 		s.nextIndex, s.requestCount, s.requestTime = 0, 0, 0
 		// PX4 warns the pilot of every request or acknowledgement that is not from the transfer's partner.
 		isOwnComponent := m.TargetComponent == v.config.ComponentID || m.TargetComponent == 0
-		if s.isDownloading = m.TargetSystem == v.systemID && isOwnComponent || m.TargetSystem == 0; !s.isDownloading {
+		s.isDownloading = m.TargetSystem == v.systemID && isOwnComponent || m.TargetSystem == 0
+		if !s.isDownloading {
 			s.refreshTime = v.clock.Now() + missionRefreshInterval
 		}
 	case *common.MessageMissionItemInt:

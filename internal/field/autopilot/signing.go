@@ -27,7 +27,8 @@ func ReadSigningKeys(path string) ([]*frame.V2Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if content = bytes.TrimSpace(content); len(content) == 0 {
+	content = bytes.TrimSpace(content)
+	if len(content) == 0 {
 		return nil, fmt.Errorf("%s is empty, expected a passphrase or 64 hexadecimal digits", path)
 	}
 	key, err := hex.DecodeString(string(content))

@@ -90,7 +90,8 @@ func (r *Recording) checkFlight(samples []Sample) error {
 		previous := samples[index]
 		origin := geo.Origin{Latitude: previous.Position.Y, Longitude: previous.Position.X}
 		metres, seconds := r.GetLocalPosition(sample, origin).Distance(r.GetLocalPosition(previous, origin)), sample.TimeS-previous.TimeS
-		if lengthMetres += metres; metres > maxSpeedMPS*(seconds+clockResolutionS) {
+		lengthMetres += metres
+		if metres > maxSpeedMPS*(seconds+clockResolutionS) {
 			return fmt.Errorf("it jumps %.0f m in %.3g s, %.1f s after its start; if the file has several drones, name the column that tells them apart drone", metres, seconds, previous.TimeS-first.TimeS)
 		}
 	}

@@ -101,7 +101,8 @@ func parsePlanJSON(text string) (*Plan, error) {
 	for entryIndex, entry := range mission.Items {
 		simpleEntries := []planEntry{entry}
 		if entry.Type != "SimpleItem" {
-			if simpleEntries = entry.TransectStyleComplexItem.Items; len(simpleEntries) == 0 {
+			simpleEntries = entry.TransectStyleComplexItem.Items
+			if len(simpleEntries) == 0 {
 				return nil, fmt.Errorf("mission.items[%d]: unsupported complex item %.40q: the file does not hold its waypoints", entryIndex, entry.ComplexItemType)
 			}
 		}

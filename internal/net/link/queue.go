@@ -47,7 +47,8 @@ func (d *datagram) getNextFrameBytes() int {
 }
 
 func (d *datagram) release() {
-	if d.referenceCount--; d.referenceCount == 0 && !d.isFragmented() {
+	d.referenceCount--
+	if d.referenceCount == 0 && !d.isFragmented() {
 		datagramPool.Put(d)
 	}
 }

@@ -93,7 +93,8 @@ func TestOnDemandNodeTicksOnlyForPacketsAndDeadlines(t *testing.T) {
 	environment := loop.NewEnvironment(mesh.DroneID(0), nil)
 	var tickTimes []int64
 	loop.AddOnDemand(tickFunc(func() {
-		if tickTimes = append(tickTimes, loop.Now().Milliseconds()); len(tickTimes) == 1 {
+		tickTimes = append(tickTimes, loop.Now().Milliseconds())
+		if len(tickTimes) == 1 {
 			environment.WakeBy(10 * time.Millisecond)
 		}
 	}), environment, func() bool { return loop.Now() == 20*time.Millisecond })

@@ -173,7 +173,8 @@ func TestOldestAttachmentsAreDeletedButNoQueuedOne(t *testing.T) {
 		for index := range 200 {
 			references = append(references, f.sendPicture(index, 20_000, PriorityNormal, recipient))
 			f.waitForAttachment(recipient, references[index], 5*time.Second)
-			if f.Run(20 * time.Millisecond); index == 100 {
+			f.Run(20 * time.Millisecond)
+			if index == 100 {
 				f.restartNode(recipient)
 			}
 		}

@@ -28,7 +28,8 @@ func TestJobThatKillsItsExecutorFailsAfterTwoTries(t *testing.T) {
 		s, request := newTestSwarm(t, 4), newRequest()
 		request.Kind, request.AllowLate = crashingKind, true
 		id := s.submitJob(request)
-		if s.waitUntilAccepted(id); isRequesterAway {
+		s.waitUntilAccepted(id)
+		if isRequesterAway {
 			s.Isolate(id.Requester.ID)
 			s.Run(10 * time.Second)
 			s.ConnectAll()

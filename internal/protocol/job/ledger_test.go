@@ -51,7 +51,8 @@ func TestListPagesThroughOpenAndFinishedJobsNewestFirst(t *testing.T) {
 			request = late
 		}
 		expected = append(expected, s.submitJob(request))
-		if s.Run(4 * time.Millisecond); index == 10 {
+		s.Run(4 * time.Millisecond)
+		if index == 10 {
 			s.Run(time.Second)
 			s.startHandheld(s.handheld.Restart())
 		}
@@ -121,7 +122,8 @@ func TestJobIsPlacedAfreshWhenItsRemainingDronesLackItsKind(t *testing.T) {
 		s.drones[mesh.DroneID(0)].Crash()
 		s.Run(5 * time.Second)
 		s.startDrone(s.AddNode(mesh.DroneID(3)))
-		if s.ConnectAll(); !hasAccessLink {
+		s.ConnectAll()
+		if !hasAccessLink {
 			s.Disconnect(mesh.DroneID(3), mesh.HandheldID(0))
 		}
 		s.requireSuccess(id)

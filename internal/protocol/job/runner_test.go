@@ -88,7 +88,8 @@ func (r *digestRunner) runSlice() {
 		if !isComplete && e.doneWork >= scaleDuration(e.estimate.Total, float64(len(e.consumed))/float64(len(e.Input)))-e.estimate.Tail {
 			continue
 		}
-		if e.doneWork += scaleDuration(mesh.TickInterval, cmp.Or(r.speed, 1)); isComplete && e.doneWork >= e.estimate.Total {
+		e.doneWork += scaleDuration(mesh.TickInterval, cmp.Or(r.speed, 1))
+		if isComplete && e.doneWork >= e.estimate.Total {
 			e.Stop()
 			e.done(e.getOutput())
 		}

@@ -78,7 +78,8 @@ func TestStalledUploadLeavesTheProcessorToOtherJobs(t *testing.T) {
 		if d.Protocol != mesh.ProtocolTransfer || d.Class != mesh.ClassBulk {
 			return true
 		}
-		if chunkCount++; chunkCount == 1 {
+		chunkCount++
+		if chunkCount == 1 {
 			stalledStream = d.Payload[1:5]
 		}
 		return chunkCount < 10 || string(d.Payload[1:5]) != string(stalledStream)

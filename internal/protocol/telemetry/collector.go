@@ -153,7 +153,8 @@ func (c *Collector) getSilenceLimit() time.Duration {
 
 // Watch starts the subscription, or extends it by a minute.
 func (c *Collector) Watch() {
-	if c.watchedAt = c.getTime(); !c.isSubscribed {
+	c.watchedAt = c.getTime()
+	if !c.isSubscribed {
 		c.isSubscribed, c.subscribedAt, c.renewAt, c.sampledAt, c.current = true, c.watchedAt, c.watchedAt, c.watchedAt, Sample{}
 		c.updateInterval()
 	}
@@ -167,7 +168,8 @@ func (c *Collector) Tick() {
 	now := c.getTime()
 	c.detectInterruption(now)
 	if now >= c.renewAt {
-		if c.isSubscribed = c.config.Tuning.AlwaysOn || now-c.watchedAt < watchLease; !c.isSubscribed {
+		c.isSubscribed = c.config.Tuning.AlwaysOn || now-c.watchedAt < watchLease
+		if !c.isSubscribed {
 			return
 		}
 		c.updateInterval()

@@ -135,7 +135,8 @@ func (t *JobTotals) GetOnTimeCount() uint64 {
 func (t *JobTotals) GetLatencyQuantile(quantile float64) time.Duration {
 	rank, count := max(1, uint64(math.Ceil(quantile*float64(t.GetSucceededCount())))), uint64(0)
 	for bucket, bucketCount := range t.Latencies {
-		if count += bucketCount; count >= rank {
+		count += bucketCount
+		if count >= rank {
 			return time.Duration(float64(firstLatencyBound) * math.Exp2(float64(bucket)/bucketsPerDoubling))
 		}
 	}

@@ -128,7 +128,8 @@ func (r *Reporter) Tick() {
 		if now >= s.sendAt {
 			r.sequence++
 			report := r.buildReport()
-			if s.reportCount++; s.reportCount%versionPeriod != 1 {
+			s.reportCount++
+			if s.reportCount%versionPeriod != 1 {
 				report.Health.Version = ""
 			}
 			datagram := report.append(wire.Buffer{kindReport}.Uint(r.sequence))
@@ -176,7 +177,8 @@ func (r *Reporter) addHandhelds(report *Report, neighbors []mesh.Link) {
 				return neighbor.HasPosition() && heard.Position.Distance(neighbor.Position) < distance
 			})
 		}
-		if faultyCount += min(1, len(handheld.Faults)); faultyCount > maxFaultyHandhelds {
+		faultyCount += min(1, len(handheld.Faults))
+		if faultyCount > maxFaultyHandhelds {
 			handheld.Faults = nil
 		}
 		if len(report.Handhelds) < maxReportedHandhelds && (isNearest || handheld.HasSingleLink || len(handheld.Faults) > 0) {

@@ -57,7 +57,8 @@ func (s *Sampler) RecordJob(status job.Status) {
 func (s *Sampler) Tick() {
 	now := s.environment.Clock.Now()
 	if s.unsent != nil && now >= s.sendAt {
-		if s.sendAt = now + sampleInterval; s.sendToBestDrone(s.unsent.append(wire.Buffer{kindOutcomes})) {
+		s.sendAt = now + sampleInterval
+		if s.sendToBestDrone(s.unsent.append(wire.Buffer{kindOutcomes})) {
 			s.unsent = nil
 		}
 	}

@@ -74,7 +74,8 @@ func newFixture(t *testing.T, droneCount int, tuning Tuning) *fixture {
 	f.sampler = NewSampler(f.rescuer.node.Environment, f.rescuer)
 	f.rescuer.node.OnTick = f.sampler.Tick
 	f.Filter = func(datagram harness.Datagram) bool {
-		if f.datagramCount++; datagram.Payload[0] == kindReport {
+		f.datagramCount++
+		if datagram.Payload[0] == kindReport {
 			f.reportBytes += len(datagram.Payload) + datagramOverheadBytes
 		}
 		return true

@@ -77,7 +77,8 @@ func (r *runner) startPiece() {
 		if r.running != &piece {
 			return
 		}
-		if r.running = nil; piece.IsLast {
+		r.running = nil
+		if piece.IsLast {
 			piece.Execution.finish()
 		}
 		r.startPiece()

@@ -39,12 +39,14 @@ func TestCrashBetweenEveryTwoCustodySteps(t *testing.T) {
 				for _, disk := range disks {
 					f, submitted, sent := startWork(t)
 					f.Run(delay)
-					if f.Kill(target); disk != diskNone {
+					f.Kill(target)
+					if disk != diskNone {
 						f.Run(100 * time.Millisecond)
 						f.Restart(disk, target)
 					}
 					context := fmt.Sprintf("crash after %v, disk %s", delay, disk)
-					if f.finish(context); target != sender {
+					f.finish(context)
+					if target != sender {
 						f.requireOutcome(submitted, job.Succeeded, context)
 						f.requireDeliveredOnce(sent)
 					}

@@ -53,7 +53,8 @@ type dueEvent struct {
 
 func (q *eventQueue) schedule(event scenario.Event, apply func()) {
 	q.After(event.AtS.Duration(), func() {
-		if q.due = append(q.due, dueEvent{event.Drone.HoldingJobs, apply}); len(q.due) == 1 {
+		q.due = append(q.due, dueEvent{event.Drone.HoldingJobs, apply})
+		if len(q.due) == 1 {
 			q.applyDueEvents(0)
 		}
 	})

@@ -120,7 +120,8 @@ func (s *Swarm) SnapshotDisk(id mesh.NodeID) {
 
 func (s *Swarm) restartMachine(target *machine, disk scenario.Disk) {
 	if disk == scenario.DiskEmpty || disk == scenario.DiskStale {
-		if target.disk = virtual.NewDisk(); disk == scenario.DiskStale && target.staleDisk != nil {
+		target.disk = virtual.NewDisk()
+		if disk == scenario.DiskStale && target.staleDisk != nil {
 			target.disk = target.staleDisk.Clone()
 		}
 		for _, current := range target.nodes {

@@ -58,7 +58,8 @@ func (n *node) interceptDatagrams(router *route.Router) {
 	swarm := n.machine.shard.swarm
 	for protocol := range mesh.ProtocolCount {
 		handler := router.GetHandler(protocol)
-		if n.handlers[protocol] = handler; handler != nil {
+		n.handlers[protocol] = handler
+		if handler != nil {
 			router.Handle(protocol, func(origin mesh.Peer, payload []byte) {
 				if swarm.FilterDatagram == nil || swarm.FilterDatagram(n.id, Datagram{origin, protocol, payload}) {
 					handler(origin, payload)

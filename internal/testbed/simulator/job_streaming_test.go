@@ -51,7 +51,8 @@ func TestCrashOfEitherDroneAtEveryRow(t *testing.T) {
 					for delay := step; delay <= reference.Now(); delay += step {
 						f, record := startJob(t)
 						f.Run(delay)
-						if f.Kill(target); disk != diskNone {
+						f.Kill(target)
+						if disk != diskNone {
 							f.Run(100 * time.Millisecond)
 							f.Restart(disk, target)
 						}

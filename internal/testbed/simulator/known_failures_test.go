@@ -219,7 +219,8 @@ func TestControlBudgetHoldsUnderBadInputAndLinkFlips(t *testing.T) {
 	const controlBudget = 0.05
 	f, random := newFixture(t, 5, backgroundMessages), rand.New(rand.NewPCG(1, 1))
 	f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool {
-		if packet.Data = slices.Clone(packet.Data); random.IntN(4) == 0 {
+		packet.Data = slices.Clone(packet.Data)
+		if random.IntN(4) == 0 {
 			packet.Data[random.IntN(len(packet.Data))] ^= 1 << random.IntN(8)
 			packet.Data = packet.Data[:len(packet.Data)-random.IntN(2)*random.IntN(len(packet.Data))]
 			f.InjectPacket(receiver, packet, 0)

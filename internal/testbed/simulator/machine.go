@@ -175,7 +175,8 @@ func (n *node) start() error {
 		Navigator: swarm.Model.Trace.NewNavigator(n.id, owner.Now), Store: n.machine.log, Tuning: swarm.tuning,
 	}
 	config.Environment.Processor = &n.machine.processor.load
-	if n.environment = config.Environment; swarm.WrapNavigator != nil {
+	n.environment = config.Environment
+	if swarm.WrapNavigator != nil {
 		config.Navigator = swarm.WrapNavigator(n.id, config.Navigator)
 	}
 	if n.id.IsDrone() {

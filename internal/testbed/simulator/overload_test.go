@@ -60,7 +60,8 @@ func (h *sharedHost) run(duration time.Duration, getStall func() time.Duration) 
 		for offset := range h.machines {
 			index := (h.nextMachine + offset) % len(h.machines)
 			isRunning := offset < runCount && h.Now() >= h.stalledUntil[index]
-			if h.machines[index].process.SetPaused(!isRunning); isRunning {
+			h.machines[index].process.SetPaused(!isRunning)
+			if isRunning {
 				h.stalledUntil[index] = h.Now() + getStall()
 			}
 		}
@@ -94,14 +95,16 @@ func TestSwarmRecoversUnderLoadAfterItsHostStalls(t *testing.T) {
 	var jobCount, onTimeCount, messageCount, promptCount float64
 	for _, record := range swarm.Index.Jobs {
 		if record.Submitted.Time >= history.ToMicros(recoveredAt) {
-			if jobCount++; record.GetOutcome() != nil && record.GetOutcome().Status == job.Succeeded {
+			jobCount++
+			if record.GetOutcome() != nil && record.GetOutcome().Status == job.Succeeded {
 				onTimeCount++
 			}
 		}
 	}
 	for _, record := range swarm.Index.Messages {
 		if record.SubmittedAt >= history.ToMicros(recoveredAt) {
-			if messageCount++; record.GetLatency() <= history.ToMicros(2*time.Second) {
+			messageCount++
+			if record.GetLatency() <= history.ToMicros(2*time.Second) {
 				promptCount++
 			}
 		}

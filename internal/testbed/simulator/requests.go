@@ -30,7 +30,8 @@ func (s *Swarm) SubmitRequest(requester mesh.NodeID, sizeBytes int, request job.
 func (s *Swarm) SendMessage(sender mesh.NodeID, request message.Request) *history.Message {
 	count := len(s.Index.Messages)
 	s.getNode(sender).driver.SendMessage(request, s.Now())
-	if s.collectEvidence(); len(s.Index.Messages) == count {
+	s.collectEvidence()
+	if len(s.Index.Messages) == count {
 		return nil
 	}
 	return s.Index.Messages[count]

@@ -63,7 +63,8 @@ func (c *Config) writeEvidenceTo(directory string) (closeFiles func() error, err
 	lineCount := 0
 	appendLine := func(writer *history.Writer, value any) {
 		writer.Append(value)
-		if lineCount++; lineCount%1000 == 0 {
+		lineCount++
+		if lineCount%1000 == 0 {
 			_ = writer.Flush() // Close returns the first error.
 		}
 	}
@@ -78,7 +79,8 @@ func (s *Swarm) runScenario(ctx context.Context, reportProgress func()) (*report
 	var samples []report.Sample
 	for duration := s.Scenario.DurationS.Duration(); s.Now() < duration; reportProgress() {
 		s.Run(min(time.Second, duration-s.Now()))
-		if samples = s.appendSamples(samples); ctx.Err() != nil {
+		samples = s.appendSamples(samples)
+		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -86,7 +88,8 @@ func (s *Swarm) runScenario(ctx context.Context, reportProgress func()) (*report
 		s.Apply(scenario.Event{Kind: scenario.EventHeal})
 	}
 	for end := s.Now() + scenario.DrainLimit; s.Now() < end && !s.Settle(time.Second); reportProgress() {
-		if samples = s.appendSamples(samples); ctx.Err() != nil {
+		samples = s.appendSamples(samples)
+		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}

@@ -212,7 +212,8 @@ func (s *Swarm) collectEvidence() {
 			s.recordEvent(event)
 		}
 		for _, record := range current.records {
-			if s.Index.AddAudit(record); s.ObserveAudit != nil {
+			s.Index.AddAudit(record)
+			if s.ObserveAudit != nil {
 				s.ObserveAudit(record)
 			}
 		}
@@ -222,7 +223,8 @@ func (s *Swarm) collectEvidence() {
 }
 
 func (s *Swarm) recordEvent(event history.Event) {
-	if s.Index.Add(event); s.ObserveEvent != nil {
+	s.Index.Add(event)
+	if s.ObserveEvent != nil {
 		s.ObserveEvent(event)
 	}
 }

@@ -151,7 +151,8 @@ func (t *trial) killProcess() {
 
 // destroyDataLossDrone keeps dataLossDrone down until the episode ends, so that repair has to use other drones.
 func (t *trial) destroyDataLossDrone() {
-	if t.isDataLossDroneDown = true; t.isAlive(t.dataLossDrone) {
+	t.isDataLossDroneDown = true
+	if t.isAlive(t.dataLossDrone) {
 		t.Kill(t.dataLossDrone)
 	}
 }

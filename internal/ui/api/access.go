@@ -29,7 +29,8 @@ func (s *Server) requireAccess(required access, handler http.Handler) http.Handl
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") {
+		token = strings.TrimSpace(token)
+		if !strings.EqualFold(scheme, "Bearer") {
 			token = ""
 		}
 		if subtle.ConstantTimeCompare([]byte(token), []byte(s.config.Token)) != 1 {

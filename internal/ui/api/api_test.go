@@ -176,7 +176,8 @@ func TestHistoryPagesBackwardsAndFilters(t *testing.T) {
 	for query := (client.HistoryQuery{Limit: 270}); ; query.Before = listed[len(listed)-1].Cursor {
 		page, err := recipient.ListDeliveries(ctx, query)
 		require.NoError(t, err)
-		if listed = append(listed, page...); len(page) == 0 {
+		listed = append(listed, page...)
+		if len(page) == 0 {
 			break
 		}
 	}

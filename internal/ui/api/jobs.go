@@ -138,7 +138,8 @@ func listJobs(e *exchange) error {
 // parseNames returns the values of a comma-separated parameter.
 func parseNames[T ~string](e *exchange, name string, allowed ...T) (values []T) {
 	for _, value := range strings.FieldsFunc(e.parseString(name), func(r rune) bool { return r == ',' }) {
-		if values = append(values, T(value)); !slices.Contains(allowed, T(value)) {
+		values = append(values, T(value))
+		if !slices.Contains(allowed, T(value)) {
 			e.reject(name, value, fmt.Sprintf("values of %v", allowed))
 		}
 	}

@@ -53,7 +53,8 @@ func (o *commonOptions) loadProfile() (client.Profile, error) {
 		}
 		endpoint.Token = string(token)
 	}
-	if endpoint.Token = strings.TrimSpace(endpoint.Token); endpoint.Token == "" {
+	endpoint.Token = strings.TrimSpace(endpoint.Token)
+	if endpoint.Token == "" {
 		return client.Profile{}, fmt.Errorf("%w: the API at %s needs a non-empty --token-file or $SWARMNET_TOKEN", errUsage, endpoint.URL)
 	}
 	if o.certificateFile != "" {

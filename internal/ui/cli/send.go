@@ -122,7 +122,8 @@ func (o *sendOptions) buildMayday(ctx context.Context, handheld *client.Handheld
 
 // buildMessages returns the messages of the photo and of the text.
 func (o *sendOptions) buildMessages(command *cobra.Command, handheld *client.Handheld, addresses string, words []string) (requests []client.MessageRequest, err error) {
-	if o.request.To = strings.Split(addresses, ","); len(o.request.To) > 1 {
+	o.request.To = strings.Split(addresses, ",")
+	if len(o.request.To) > 1 {
 		roster, err := handheld.GetRoster(command.Context())
 		if err != nil {
 			return nil, err
@@ -134,7 +135,8 @@ func (o *sendOptions) buildMessages(command *cobra.Command, handheld *client.Han
 		if request.Bytes, err = readInput(command, o.photoPath, photo.MaxFileBytes); err != nil {
 			return nil, err
 		}
-		if request.ContentType = http.DetectContentType(request.Bytes); !strings.HasPrefix(request.ContentType, "image/") {
+		request.ContentType = http.DetectContentType(request.Bytes)
+		if !strings.HasPrefix(request.ContentType, "image/") {
 			return nil, fmt.Errorf("%w: --photo %s is %s, expected JPEG, PNG, WebP, GIF or BMP", errInput, o.photoPath, request.ContentType)
 		}
 		if request.IdempotencyKey != "" {

@@ -43,7 +43,8 @@ func watchUntil(t *testing.T, directory string, count int) (jobs []client.Job) {
 	for lines.Scan() {
 		var job client.Job
 		require.NoError(t, json.Unmarshal(lines.Bytes(), &job))
-		if jobs = append(jobs, job); len(jobs) == count {
+		jobs = append(jobs, job)
+		if len(jobs) == count {
 			cancel()
 		}
 	}

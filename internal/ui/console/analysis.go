@@ -61,7 +61,8 @@ func analyze(picture telemetry.Picture, roster *service.Roster) *analysis {
 			reaches = append(reaches, drone.ReachM)
 		}
 	}
-	if slices.Sort(reaches); len(reaches) > 0 {
+	slices.Sort(reaches)
+	if len(reaches) > 0 {
 		a.reachM = max(minReachM, reaches[int(reachQuantile*float64(len(reaches)))])
 	}
 	a.findPartitions()

@@ -128,7 +128,8 @@ func (a *analysis) describeCluster(kind string, cluster []weightedPoint) finding
 		}
 	}
 	slices.Sort(ids)
-	if described.Names = a.formatNames(ids); len(located) == 0 {
+	described.Names = a.formatNames(ids)
+	if len(located) == 0 {
 		return described
 	}
 	center, totalWeight := findCentroid(located)

@@ -228,7 +228,8 @@ func TestEveryIncidentIsReachableByPagesAndFilters(t *testing.T) {
 			require.False(t, isListed[record.ID])
 			isListed[record.ID] = true
 		}
-		if query = ""; page.NextBefore != 0 {
+		query = ""
+		if page.NextBefore != 0 {
 			query = fmt.Sprint("limit=100&before=", page.NextBefore)
 		}
 	}

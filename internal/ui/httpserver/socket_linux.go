@@ -54,7 +54,8 @@ func (c *Connection) recordRead(count int, idleTime time.Duration) {
 	// maxBufferedBytes is how much a sender's kernel takes at once. An earlier delay also delays the sender.
 	const maxBufferedBytes = 4 << 20
 	now := time.Now()
-	if c.readBytes += count; c.readBytes > maxBufferedBytes {
+	c.readBytes += count
+	if c.readBytes > maxBufferedBytes {
 		c.readBytes = 0
 		c.readDelay.Store(0)
 	}

@@ -127,7 +127,8 @@ func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(J
 			if err != nil || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}
-			if status = u.applyRefusal(status); u.isSelected(query, status) {
+			status = u.applyRefusal(status)
+			if u.isSelected(query, status) {
 				chunk = append(chunk, status)
 			}
 			if len(chunk) == listingChunkLength {

@@ -37,7 +37,8 @@ type postedMessage struct {
 // sendInOrder sends request after those of earlier calls, and calls done as awaitQueued does. It looks up
 // the idempotency key outside the loop.
 func (h *Handheld) sendInOrder(request message.Request, done func(SendResult)) {
-	if h.posted = append(h.posted, postedMessage{request, done}); len(h.posted) == 1 {
+	h.posted = append(h.posted, postedMessage{request, done})
+	if len(h.posted) == 1 {
 		h.sendPosted()
 	}
 }
@@ -53,7 +54,8 @@ func (h *Handheld) sendPosted() {
 			status, err := h.StartMessage(posted.request)
 			h.awaitQueued(status, err, posted.done)
 		}
-		if h.posted = slices.Clone(h.posted[len(batch):]); len(h.posted) > 0 {
+		h.posted = slices.Clone(h.posted[len(batch):])
+		if len(h.posted) > 0 {
 			h.sendPosted()
 		}
 	})

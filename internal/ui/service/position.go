@@ -128,7 +128,8 @@ func (u User) SetPosition(ctx context.Context, position client.Position) error {
 func (h *Handheld) ListPositions(ctx context.Context) ([]PositionReport, error) {
 	var ownPhones []presence.Phone
 	received, err := callOnLoop(ctx, h.service, func() ([]presence.Report, error) {
-		if ownPhones = h.listOwnPhones(); h.member.Presence == nil {
+		ownPhones = h.listOwnPhones()
+		if h.member.Presence == nil {
 			return nil, nil
 		}
 		return h.member.Presence.List(), nil

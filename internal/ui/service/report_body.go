@@ -137,7 +137,8 @@ func (b reportBuilder) describeResult() client.SurvivorReport {
 	}
 	warningBytes := 0
 	for _, warning := range b.result.Warnings {
-		if warningBytes += len(warning) + 1; warningBytes <= maxReportWarningBytes {
+		warningBytes += len(warning) + 1
+		if warningBytes <= maxReportWarningBytes {
 			report.Warnings = append(report.Warnings, warning)
 		}
 	}

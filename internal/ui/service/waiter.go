@@ -22,7 +22,8 @@ func (w waiterSet) add(id string, isDone func() bool) (remove func()) {
 }
 
 func (w waiterSet) remove(id string, removed *waiter) {
-	if delete(w[id], removed); len(w[id]) == 0 {
+	delete(w[id], removed)
+	if len(w[id]) == 0 {
 		delete(w, id)
 	}
 }

@@ -100,7 +100,8 @@ func (s *session) announceContact(other service.Contact, position *client.Positi
 	// TAK's teams are colors. The roster's team takes the device's own color, so that its team chat works.
 	membership := group{Name: teamColor, Role: "Team Member"}
 	if other.Team == "" || !strings.EqualFold(other.Team, self.Team) {
-		if membership.Name = "White"; teamColor == "White" {
+		membership.Name = "White"
+		if teamColor == "White" {
 			membership.Name = "Yellow"
 		}
 	}

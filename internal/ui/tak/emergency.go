@@ -70,7 +70,8 @@ func (a *alertSet) apply(ctx context.Context, handheld service.User, changed ale
 	mayday := &client.Mayday{Position: a.alerts[0].Position}
 	var texts []string
 	for _, active := range a.alerts {
-		if texts = append(texts, active.Text); strings.HasSuffix(active.UID, emergencyUIDSuffix) {
+		texts = append(texts, active.Text)
+		if strings.HasSuffix(active.UID, emergencyUIDSuffix) {
 			mayday.Position = active.Position // the rescuer's own, whereas a geofence alert may be about anything
 		}
 	}

@@ -119,7 +119,8 @@ func (s *Socket) receiveMessages(receive func(netip.AddrPort, []byte)) (int, err
 		source, segmentBytes := slot.getAddress(), len(data)
 		for control := slot.control[:header.Controllen]; len(control) >= unix.CmsgLen(4); {
 			kind, value, rest, err := unix.ParseOneSocketControlMessage(control)
-			switch control = rest; {
+			control = rest
+			switch {
 			case err != nil || len(value) < 4:
 			case kind.Level == unix.IPPROTO_UDP && kind.Type == unix.UDP_GRO:
 				segmentBytes = max(1, int(binary.NativeEndian.Uint32(value)))

@@ -98,7 +98,8 @@ func Check(index *history.Index, config Config) []Violation {
 }
 
 func (c *checker) addViolation(promise, format string, arguments ...any) {
-	if c.countByPromise[promise]++; c.countByPromise[promise] <= maxViolationsPerPromise {
+	c.countByPromise[promise]++
+	if c.countByPromise[promise] <= maxViolationsPerPromise {
 		c.violations = append(c.violations, Violation{promise, fmt.Sprintf(format, arguments...)})
 	}
 }

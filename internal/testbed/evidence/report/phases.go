@@ -51,7 +51,8 @@ func (b *builder) summarizeWindow(fromS, toS scenario.Seconds) Window {
 	from, to := history.ToMicros(fromS.Duration()), history.ToMicros(toS.Duration())
 	for _, record := range b.jobs {
 		if at := record.Submitted.Time; at >= from && at < to {
-			if window.Offered++; isOnTime(record) {
+			window.Offered++
+			if isOnTime(record) {
 				window.OnTime++
 			}
 		}

@@ -90,7 +90,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	countByPromise := map[string]int{}
 	for _, violation := range r.Violations {
-		if countByPromise[violation.Promise]++; countByPromise[violation.Promise] <= maxPrintedViolations/2 {
+		countByPromise[violation.Promise]++
+		if countByPromise[violation.Promise] <= maxPrintedViolations/2 {
 			sections = append(sections, section{violation.Promise, violation.Detail})
 		}
 	}

@@ -156,7 +156,8 @@ func (e *Emulator) Receive() error {
 func (e *Emulator) acceptDatagram(_ netip.AddrPort, datagram []byte) {
 	for len(datagram) > 0 && datagram[0] != paddingByte {
 		var isValid bool
-		if datagram, isValid = decodeFrame(datagram, &e.decoded); !isValid {
+		datagram, isValid = decodeFrame(datagram, &e.decoded)
+		if !isValid {
 			e.malformedCount++
 			return
 		}
@@ -207,7 +208,8 @@ func (e *Emulator) getBatch(id mesh.NodeID) *batch {
 	result := e.batchesByNode[id]
 	if result == nil {
 		address := e.config.Locate(id)
-		if result = e.batchesByAddress[address]; result == nil {
+		result = e.batchesByAddress[address]
+		if result == nil {
 			result = &batch{address: address}
 		}
 		e.batchesByNode[id], e.batchesByAddress[address] = result, result

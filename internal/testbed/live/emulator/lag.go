@@ -52,7 +52,8 @@ func (h *LagHistogram) GetPercentile(fraction float64) time.Duration {
 		total += count
 	}
 	for bucket, count := range h.Counts {
-		if cumulative += count; count > 0 && float64(cumulative) >= math.Ceil(fraction*float64(total)) {
+		cumulative += count
+		if count > 0 && float64(cumulative) >= math.Ceil(fraction*float64(total)) {
 			exponent := max(0, bucket>>lagMantissaBits-1)
 			return time.Duration(bucket-exponent<<lagMantissaBits+1) << exponent * lagResolution
 		}
@@ -90,7 +91,8 @@ func (m *lagMeter) advance(now time.Duration) {
 	if now-m.now >= minStall {
 		m.stallEnd = now
 	}
-	if m.now = now; len(m.resumeSignals) > 0 {
+	m.now = now
+	if len(m.resumeSignals) > 0 {
 		<-m.resumeSignals
 		m.undecided.Counts, m.pauseEnd = m.undecided.Counts[:0], now
 	}

@@ -91,7 +91,8 @@ func readHosts(directories []string) (hosts []report.HostRecord, firstHostDirect
 			if err != nil {
 				return nil, "", err
 			}
-			if hosts = append(hosts, host); host.Index == 0 {
+			hosts = append(hosts, host)
+			if host.Index == 0 {
 				firstHostDirectory = directory
 			}
 		}

@@ -191,7 +191,8 @@ func (l *launcher) handleNotificationsUntil(timeout time.Duration, isDone func()
 func (l *launcher) stopChildren() {
 	haveAllExited := func() bool { return l.countChildren(func(c *child) bool { return c.command != nil }) == 0 }
 	for _, child := range l.children {
-		if child.isExitExpected = true; child.command != nil {
+		child.isExitExpected = true
+		if child.command != nil {
 			_ = child.input.Close()
 			child.sendSignal(syscall.SIGCONT)
 		}

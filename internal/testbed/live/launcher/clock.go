@@ -63,7 +63,8 @@ func measureClock(ctx context.Context, server netip.AddrPort, timeout time.Durat
 		}
 		sentAt, serverTime := time.Unix(0, int64(binary.LittleEndian.Uint64(probe))), time.Unix(0, int64(binary.LittleEndian.Uint64(probe[8:])))
 		elapsed := time.Since(sentAt)
-		if replyCount++; replyCount == 1 || elapsed < roundTrip {
+		replyCount++
+		if replyCount == 1 || elapsed < roundTrip {
 			offset, roundTrip = serverTime.Sub(sentAt.Add(elapsed/2)), elapsed
 		}
 	}

@@ -59,7 +59,8 @@ func (l *launcher) applyEvent(event scenario.Event, index int, targets []mesh.No
 	for _, id := range localTargets {
 		children = append(children, l.findChild(id))
 	}
-	if children = slices.Compact(children); len(children) == 0 {
+	children = slices.Compact(children)
+	if len(children) == 0 {
 		return
 	}
 	if event.Kind == scenario.EventRestart {
@@ -71,7 +72,8 @@ func (l *launcher) applyEvent(event scenario.Event, index int, targets []mesh.No
 		l.applyProcessFault(child, event, index)
 	}
 	if event.Kind == scenario.EventKillHandhelds {
-		if l.hasKilledHandhelds = true; event.ForS > 0 {
+		l.hasKilledHandhelds = true
+		if event.ForS > 0 {
 			l.scheduleRecovery(event.ForS, func() {
 				l.restartChildren(children, scenario.Event{Kind: scenario.EventRestart, Disk: event.Disk, StaleByS: event.StaleByS}, index)
 			})
@@ -103,7 +105,8 @@ func (l *launcher) applyProcessFault(c *child, event scenario.Event, index int) 
 }
 
 func (l *launcher) resumeChild(c *child) {
-	if c.pauseCount--; c.pauseCount == 0 {
+	c.pauseCount--
+	if c.pauseCount == 0 {
 		c.sendSignal(syscall.SIGCONT)
 	}
 }

@@ -96,7 +96,8 @@ func (l *launcher) selectTargets(eventIndex int, isPast bool) (targets []mesh.No
 			return len(l.notifications) == 0 && len(view.listDrones(view.IsHoldingJobs)) >= expectedCount
 		})
 	}
-	if targets = l.selector.Select(event, view); len(targets) < expectedCount {
+	targets = l.selector.Select(event, view)
+	if len(targets) < expectedCount {
 		l.addWarning("the %s event at %v s found %d of its %d drones", event.Kind, event.AtS, len(targets), expectedCount)
 	}
 	return targets, isPrivate

@@ -132,7 +132,8 @@ func (p *process) assembleNodes() (err error) {
 	p.loop.AfterTick(func() {
 		// The evidence of a tick reaches the kernel before its packets do, so no peer can have acted on
 		// something that a SIGKILL erases from the record.
-		if p.flushEvidence(); p.ctx.Err() == nil {
+		p.flushEvidence()
+		if p.ctx.Err() == nil {
 			p.stopOnError(p.emulator.Transmit())
 		}
 		p.loop.WakeWithin(p.emulator.GetWakeDelay())

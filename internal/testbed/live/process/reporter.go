@@ -70,7 +70,8 @@ func (p *process) reportStatus() {
 
 func (p *process) sendStatus(isFinal bool) {
 	status := Status{State: p.role.getState(), APIURL: p.apiURL, TAKAddresses: p.takAddresses}
-	if p.periodicCount++; p.loadStart != nil && (isFinal || p.periodicCount%statusesPerSample == 0) {
+	p.periodicCount++
+	if p.loadStart != nil && (isFinal || p.periodicCount%statusesPerSample == 0) {
 		status.Sample = &report.Sample{
 			Node: p.Self.First, StartedAt: history.ToMicros(p.startedAt - *p.loadStart), Time: history.ToMicros(p.getLoadTime()),
 			CopyCount: status.CopyCount, DiskBytes: p.store.GetFileBytes(), StoredBytes: p.store.GetUsedBytes(),

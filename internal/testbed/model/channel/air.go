@@ -118,7 +118,8 @@ func (a *Air) enqueue(key senderKey, transmission *Transmission) *Transmission {
 	receivers, data := added.Receivers[:0], append(added.Data[:0], transmission.Data...)
 	*added = *transmission
 	added.Receivers, added.Data = receivers, data
-	if sender.queue = append(sender.queue, added); len(sender.queue) == 1 {
+	sender.queue = append(sender.queue, added)
+	if len(sender.queue) == 1 {
 		a.scheduleAttempt(sender, a.now)
 	}
 	return added

@@ -67,7 +67,8 @@ func (b *budget) chargeAirtime(at, start, airtime time.Duration) time.Duration {
 			return start + airtime
 		}
 	}
-	if b.latestTime = max(b.latestTime, at); start > b.idleAt {
+	b.latestTime = max(b.latestTime, at)
+	if start > b.idleAt {
 		b.unusedAirtime, b.unusedUntil, b.idleAt = min(b.unusedAirtime+start-b.idleAt, time.Second), start, start
 	}
 	b.idleAt += airtime

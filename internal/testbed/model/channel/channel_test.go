@@ -254,11 +254,13 @@ func TestStormFlipsItsFractionAndBothEndsAgree(t *testing.T) {
 				require.Equal(t, model.Trace.IsLinkUp(a, b, at+5*time.Second), model.IsLinkUp(a, b, at+5*time.Second))
 				switch {
 				case isUpInTrace:
-					if liveCount++; !isUp {
+					liveCount++
+					if !isUp {
 						cutCount++
 					}
 				case model.Trace.GetPosition(a, at).Distance(model.Trace.GetPosition(b, at)) < 1.2*1700:
-					if deadCount++; isUp {
+					deadCount++
+					if isUp {
 						raisedCount++
 					}
 				}

@@ -83,7 +83,8 @@ func (s *Shaper) NewPort(id mesh.NodeID) *Port {
 	}
 	p.peers, p.links = make([]mesh.NodeID, len(p.histories)), make([]*portLink, len(p.histories))
 	for index, history := range p.histories {
-		if p.peers[index] = history.Peer; id.IsDrone() && history.Peer.IsDrone() {
+		p.peers[index] = history.Peer
+		if id.IsDrone() && history.Peer.IsDrone() {
 			p.meshLinkCount++
 		}
 	}

@@ -47,7 +47,8 @@ func TestBlockagesHaveTheirRateAndDuration(t *testing.T) {
 		wasUp := true
 		for at := time.Duration(0); at < duration; at += step {
 			isUp := !model.isBlocked(d(index), h(index), false, at)
-			if sampleCount++; !isUp {
+			sampleCount++
+			if !isUp {
 				downCount++
 			}
 			if wasUp && !isUp {

@@ -310,7 +310,8 @@ func (s *Scenario) GetHandheldCount() (count int) {
 // GetDroneGroup returns the group of the drone id, or nil if the scenario has no such drone.
 func (s *Scenario) GetDroneGroup(id mesh.NodeID) *DroneGroup {
 	for i, index := 0, id.Index(); id.IsDrone() && i < len(s.Drones); i++ {
-		if index -= s.Drones[i].Count; index < 0 {
+		index -= s.Drones[i].Count
+		if index < 0 {
 			return &s.Drones[i]
 		}
 	}
@@ -320,7 +321,8 @@ func (s *Scenario) GetDroneGroup(id mesh.NodeID) *DroneGroup {
 // GetHandheldGroup returns the group of the handheld id, or nil if the scenario has no such handheld.
 func (s *Scenario) GetHandheldGroup(id mesh.NodeID) *HandheldGroup {
 	for i, index := 0, id.Index(); id.IsHandheld() && i < len(s.Handhelds); i++ {
-		if index -= s.Handhelds[i].Count; index < 0 {
+		index -= s.Handhelds[i].Count
+		if index < 0 {
 			return &s.Handhelds[i]
 		}
 	}

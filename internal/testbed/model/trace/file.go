@@ -112,7 +112,8 @@ func openDirectory(directory string, load func(*loader)) (*Trace, error) {
 	t.nodes = make([]*node, t.DroneCount+t.HandheldCount)
 	t.meshFading, t.accessFading = newFading(t.Mesh), newFading(t.Access)
 	l := &loader{trace: t, file: file, fileSize: info.Size()}
-	if load(l); l.err != nil {
+	load(l)
+	if l.err != nil {
 		return nil, fmt.Errorf("trace %s: %w", directory, l.err)
 	}
 	return t, nil
@@ -141,7 +142,8 @@ func (l *loader) readRecord(index int) {
 	var location recordLocation
 	l.readBytes(int64(index)*recordLocationBytes, recordLocationBytes)
 	l.decodeValue(&location)
-	if l.readBytes(int64(location.Offset), int64(location.Length)); l.err == nil && crc32.ChecksumIEEE(l.record) != location.Checksum {
+	l.readBytes(int64(location.Offset), int64(location.Length))
+	if l.err == nil && crc32.ChecksumIEEE(l.record) != location.Checksum {
 		l.err = fmt.Errorf("checksum mismatch in record %d of %s", index, dataFileName)
 	}
 }
@@ -156,7 +158,8 @@ func (l *loader) decodeValue(target any) {
 
 func decodeList[T any](l *loader) []T {
 	var count uint32
-	if l.decodeValue(&count); count == 0 {
+	l.decodeValue(&count)
+	if count == 0 {
 		return nil
 	}
 	values := make([]T, min(int(count), len(l.record)+1))

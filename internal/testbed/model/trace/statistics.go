@@ -88,7 +88,8 @@ func (t *Trace) computeStatistics() (statistics Statistics) {
 		}
 		linkCount := 0
 		for _, change := range changes[:t.StepCount] {
-			if linkCount += change; linkCount == 0 {
+			linkCount += change
+			if linkCount == 0 {
 				uncoveredSteps++
 			}
 			linkSteps += linkCount
@@ -106,7 +107,8 @@ func estimateMedianAge(breakCounts, survivorCounts []int) int {
 		atRiskCount += breakCounts[age] + survivorCounts[age]
 	}
 	for age := 0; atRiskCount > 0; age++ {
-		if survival *= 1 - float64(breakCounts[age])/float64(atRiskCount); survival <= 0.5 {
+		survival *= 1 - float64(breakCounts[age])/float64(atRiskCount)
+		if survival <= 0.5 {
 			return age
 		}
 		atRiskCount -= breakCounts[age] + survivorCounts[age]

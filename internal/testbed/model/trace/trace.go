@@ -101,7 +101,8 @@ func (t *Trace) GetLength() time.Duration { return time.Duration(t.StepCount) * 
 // foldTime converts a run time to an offset into the stored trace and the direction of playback.
 func (t *Trace) foldTime(at time.Duration) (offset time.Duration, isReversed bool) {
 	length := t.GetLength()
-	if offset = max(0, at+History) % (2 * length); offset >= length {
+	offset = max(0, at+History) % (2 * length)
+	if offset >= length {
 		return 2*length - 1 - offset, true
 	}
 	return offset, false

@@ -38,8 +38,8 @@ func TestMeshLinksFollowTheHysteresisAndTheMeanLifetime(t *testing.T) {
 				for step := Step(0); int(step) < trace.StepCount && trace.GetPosition(a, 0).Distance(trace.GetPosition(b, 0)) < 6000; step++ {
 					if margin := trace.GetMargin(a, b, step); isUp && margin < -1 {
 						isUp, breakCount = false, breakCount+1
-					} else if isUp = isUp || margin > 1; isUp {
-						upSteps++
+					} else if isUp || margin > 1 {
+						isUp, upSteps = true, upSteps+1
 					}
 					if trace.IsLinkUp(b, a, time.Duration(step)*StepDuration-History) != isUp {
 						mismatchCount++

@@ -90,7 +90,8 @@ func (d *Driver) Restore(event history.Event) {
 		tracked.outcome = &history.Event{Digest: event.Digest}
 		tracked.finishedInStart = d.startCount
 	case event.Kind == history.MessageSubmitted:
-		if d.unacknowledged.Set(event.Message, struct{}{}); tracked != nil {
+		d.unacknowledged.Set(event.Message, struct{}{})
+		if tracked != nil {
 			tracked.reportID = event.Message
 		}
 	case event.Kind == history.MessageAcknowledged:
@@ -124,7 +125,8 @@ func (d *Driver) Start(handheld Client, runtime Runtime, ledger Ledger, from tim
 	d.runtime, d.preparingCount = runtime, 0
 	d.isCommandPost = handheld.GetContact().IsCommandPost
 	d.client, d.Schedule = handheld, d.Plan.NewSchedule(d.Handheld, from)
-	if d.startCount++; d.Record == nil {
+	d.startCount++
+	if d.Record == nil {
 		return
 	}
 	for id := range d.jobs.All() {

@@ -162,7 +162,8 @@ func (s *Schedule) Next() Operation {
 func drawValue(shares []scenario.Share, random *rand.Rand) float64 {
 	draw := random.Float64()
 	for _, share := range shares {
-		if draw -= share.Share; draw < 0 {
+		draw -= share.Share
+		if draw < 0 {
 			return share.Value
 		}
 	}

@@ -118,7 +118,8 @@ func (f *file) loseUnsynced(random *rand.Rand, lossProbability float64) {
 				continue
 			}
 			sector := f.data[write.offset+start : write.offset+min(start+sectorBytes, write.length)]
-			if copy(sector, previous[start:]); random.IntN(8) == 0 {
+			copy(sector, previous[start:])
+			if random.IntN(8) == 0 {
 				for index := range sector {
 					sector[index] = byte(random.Uint32())
 				}
@@ -140,7 +141,8 @@ func (d *Disk) runPartially(work func(), operationCount int) {
 }
 
 func (d *Disk) beginMutation() error {
-	if d.operationsLeft--; d.isInterrupting && d.operationsLeft < 0 {
+	d.operationsLeft--
+	if d.isInterrupting && d.operationsLeft < 0 {
 		return errInterrupted
 	}
 	if d.IsFailing {
@@ -212,7 +214,8 @@ func (d *Disk) Close() error { return nil }
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	count := int(max(0, min(int64(len(buffer)), f.sizeBytes-offset)))
 	copied := copy(buffer[:count], f.data[min(offset, int64(len(f.data))):])
-	if clear(buffer[copied:count]); count < len(buffer) {
+	clear(buffer[copied:count])
+	if count < len(buffer) {
 		return count, io.EOF
 	}
 	return count, nil
