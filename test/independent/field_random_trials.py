@@ -1,0 +1,92 @@
+"""The field trials in which random faults hit nodes under load, while clients repeat each unanswered request with its key."""
+
+import collections.abc
+import itertools
+import random
+import signal
+import time
+
+from field_client import Exchange, run_concurrently
+from field_finding_trials import fetch_pictures, require_reports
+from field_trial import Trial
+from field_trials import require_success
+from images import PERSON_IMAGE_PATH
+from recording import start_thread
+
+FAULT_DURATION_S, RETRY_DELAY_S = 45, 0.2
+
+
+def repeat_until_answered(trial: Trial, key: str, send_request: collections.abc.Callable[[], Exchange]) -> Exchange:
+    while not (exchange := send_request()).status:
+        trial.faults.interrupted_keys.add(key)
+        time.sleep(RETRY_DELAY_S)
+    return exchange
+
+
+def inject_faults(trial: Trial, end_s: float) -> None:
+    """Kills and pauses up to three nodes at a time, and cuts random links. Every disk stays intact."""
+    swarm, generator = trial.swarm, trial.generator
+    all_nodes = swarm.drones + swarm.handhelds
+    while time.monotonic() < end_s:
+        nodes, fault, duration_s = generator.sample(all_nodes, generator.randint(1, 3)), generator.choice(["kill", "kill", "pause", "links"]), generator.uniform(0, 2)
+        if fault == "kill":
+            run_concurrently(swarm.kill_node, nodes)
+            time.sleep(duration_s)
+            run_concurrently(swarm.start_node, nodes)
+        elif fault == "pause":
+            for signal_number, delay_s in ((signal.SIGSTOP, duration_s), (signal.SIGCONT, 0)):
+                for node in nodes:
+                    swarm.processes[node].send_signal(signal_number)
+                time.sleep(delay_s)
+        else:
+            swarm.set_links(" ".join("-".join(pair) for pair in itertools.combinations(all_nodes, 2) if generator.random() < 0.6))
+        time.sleep(generator.uniform(0, 2))
+    swarm.set_links(None)
+
+
+def send_messages(trial: Trial, sender: str, addressees: list[str], generator: random.Random, end_s: float) -> None:
+    for index in itertools.takewhile(lambda _: time.monotonic() < end_s, itertools.count()):
+        key, addressee, is_mayday = f"{sender}-{index}", generator.choice(addressees), generator.random() < 0.02
+        size_bytes = 100 if is_mayday or addressee == "all" else generator.choices([100, 3000, 40_000], [80, 17, 3])[0]
+        repeat_until_answered(trial, key, lambda: trial.client.send_message(sender, addressee, size_bytes, key=key, is_mayday=is_mayday))
+        time.sleep(generator.expovariate(15))
+
+
+def run_random_faults(trial: Trial) -> None:
+    """Owners and phones send messages and report people, while nodes are killed, paused and cut off."""
+    (swarm, client), jobs = trial.start_swarm(5, 4, has_command_post=True), []
+    phones = [client.pair_phone(handheld, callsign) for handheld, callsign in (("h0", "Ana"), ("h0", "Ben"), ("h1", "Cem"))]
+    persons, end_s = trial.list_persons(), time.monotonic() + FAULT_DURATION_S
+
+    def submit_jobs(person: str) -> None:
+        while time.monotonic() < end_s:
+            key = f"job-{next(client.key_numbers)}"
+            jobs.append(repeat_until_answered(trial, key, lambda: client.post_job(person, PERSON_IMAGE_PATH, key, report=True, allow_late=True)))
+            time.sleep(0.2)
+
+    threads = [start_thread(submit_jobs, person) for person in (phones[0], "h1", "h2")]
+    for sender in ["h0", "h1", "h2", *phones]:
+        addressees = [addressee for addressee in [*persons, "team", "team", "all"] if addressee != sender]
+        threads.append(start_thread(send_messages, trial, sender, addressees, random.Random(trial.generator.random()), end_s))
+    inject_faults(trial, end_s)
+    for thread in threads:
+        thread.join()
+    require_success(trial, "P1-restart", run_concurrently(client.wait_for_job, jobs, 16))
+    for handheld in ("h3", "h0"):
+        reports = require_reports(trial, handheld, jobs)
+        fetch_pictures(trial, handheld, [report for report in reports if "thumbnail_attachment" in report])  # a crash may cost the preview
+
+
+def run_backlog_faults(trial: Trial) -> None:
+    """A team mate returns to 50 MB that wait on the drones and on their sender's disk, under new messages and random faults."""
+    swarm, client = trial.start_swarm(3, 3, absent=("h2",))
+    senders = ["h0", client.pair_phone("h0", "Ana")]
+    for sender, count in zip(senders, (1400, 700)):
+        for _ in range(count):
+            client.send_message(sender, trial.generator.choices(["team", "h2"], [9, 1])[0], trial.generator.choice([100, 48_000]))
+    swarm.start_node("h2")
+    end_s = time.monotonic() + FAULT_DURATION_S
+    threads = [start_thread(send_messages, trial, sender, ["team", "all", "h1", "h2"], random.Random(trial.generator.random()), end_s) for sender in senders]
+    inject_faults(trial, end_s)
+    for thread in threads:
+        thread.join()
