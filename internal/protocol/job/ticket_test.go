@@ -1,10 +1,13 @@
 package job
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/store"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
@@ -27,7 +30,7 @@ func TestLedgerNeverContradictsATicket(t *testing.T) {
 			s.requireEmptyStores()
 			recorded, err := s.requester.Find(id.String())
 			switch {
-			case shouldRestart && err != nil: // the job was never durable
+			case shouldRestart && errors.Is(err, store.ErrNotFound): // the job was never durable
 			case shouldRestart && (isRefused || recorded.State == Refused):
 				require.Equal(t, []State{Refused, Pending}, []State{recorded.State, stateBefore}, delay)
 			case isRefused:

@@ -134,6 +134,16 @@ func redecideAfterRollback(r *run) {
 	r.repeatEvent(history.JobFinished, "j0", 302*history.Second).Status = job.Failed
 }
 
+// succeedAfterFailureAndRollback fails j0 at its deadline, and returns its second outcome, a success.
+func succeedAfterFailureAndRollback(r *run) *history.Event {
+	r.crashHandheld(sender, 300*history.Second, history.DiskStale)
+	r.addRecord(holder, 302*history.Second, audit.Event{Kind: audit.Synced, Item: "j0"})
+	second := r.repeatEvent(history.JobFinished, "j0", 303*history.Second)
+	first := r.getEvent(history.JobFinished, "j0")
+	first.Status, first.Reason = job.Failed, new(string(job.ReasonDeadline))
+	return second
+}
+
 func replayAfterLostDisk(r *run) {
 	r.crashHandheld(recipient, 5*history.Second, history.DiskStale)
 	r.repeatEvent(history.MessageDelivered, "m2", 9*history.Second)
@@ -218,6 +228,11 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.repeatEvent(history.JobFinished, "j0", 303*history.Second).Digest = "other"
 		}},
 		{checker.P1, "ended as unknown", func(r *run) { r.getEvent(history.JobFinished, "j0").Status = job.Unknown }},
+		{checker.P2, "then unknown", func(r *run) { succeedAfterFailureAndRollback(r).Status = job.Unknown }},
+		{checker.P2, "then succeeded", func(r *run) { // the drone with the result has the tombstone of the failure
+			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0"})
+			succeedAfterFailureAndRollback(r)
+		}},
 		{checker.P2, "then unknown", func(r *run) {
 			redecideAfterRollback(r)
 			r.events[len(r.events)-1].Status = job.Unknown
@@ -296,6 +311,9 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 			r.crashHandheld(thirdHandheld, history.Second, history.DiskSame)
 		},
 		"one replay after a lost disk": replayAfterLostDisk,
+		"result after a rollback from drones that never learned of the failure": func(r *run) {
+			succeedAfterFailureAndRollback(r)
+		},
 		"refusal after a rollback and a recovery without a tombstone": func(r *run) {
 			redecideAfterRollback(r)
 			r.events[len(r.events)-1].Status = job.Refused

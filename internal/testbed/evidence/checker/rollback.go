@@ -23,7 +23,7 @@ func isTimeout(outcome *history.Event) bool {
 func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *history.Event) bool {
 	requester := record.Submitted.Handheld
 	switch {
-	case !c.timeline.WasRolledBack(requester, earlier.Time, later.Time):
+	case later.Status == job.Unknown, !c.timeline.WasRolledBack(requester, earlier.Time, later.Time):
 		return false
 	case earlier.Status == job.Succeeded && later.Status == job.Succeeded:
 		return c.HasRandomOutputs && c.isHeldWithoutTombstone(record, earlier.Time, later.Time)
@@ -32,7 +32,7 @@ func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *h
 	case isTimeout(later):
 		return c.timeline.WasRolledBack(requester, earlier.Time, later.Time-minRecoveryTime)
 	}
-	return isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time
+	return isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time && c.isHeldWithoutTombstone(record, earlier.Time, later.Time)
 }
 
 // isHeldWithoutTombstone reports whether the audit log shows drones with a copy of the job at end, and none of them can be
