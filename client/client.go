@@ -71,8 +71,8 @@ type call struct {
 	idempotencyKey string // generated for a POST if empty
 }
 
-// open sends the request, retries it while the API is unreachable, and returns a 2xx response.
-func (c *Client) open(ctx context.Context, call call) (*http.Response, error) {
+// openResponse sends the request, retries it while the API is unreachable, and returns a 2xx response.
+func (c *Client) openResponse(ctx context.Context, call call) (*http.Response, error) {
 	if call.method == http.MethodPost && call.idempotencyKey == "" {
 		call.idempotencyKey = fmt.Sprintf("%x-%s", time.Now().UnixMilli(), rand.Text()) // ascending keys cost the handheld's index least
 	}
@@ -107,7 +107,7 @@ func (c *Client) open(ctx context.Context, call call) (*http.Response, error) {
 		if !time.Now().Before(retryDeadline) {
 			return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
 		}
-		if err := sleep(ctx, retryInterval); err != nil {
+		if err := waitForDelay(ctx, retryInterval); err != nil {
 			return nil, err
 		}
 	}
@@ -150,7 +150,7 @@ func readProblem(response *http.Response) *Problem {
 
 // requestBytes performs call and returns the body of its response.
 func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
-	response, err := c.open(ctx, call)
+	response, err := c.openResponse(ctx, call)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +177,7 @@ func requestJSON[T any](ctx context.Context, c *Client, call call) (T, error) {
 
 func closeBody(response *http.Response) { _ = response.Body.Close() }
 
-func sleep(ctx context.Context, duration time.Duration) error {
+func waitForDelay(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()

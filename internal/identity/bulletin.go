@@ -50,7 +50,7 @@ func (a *Authority) getPublicKey() ed25519.PublicKey {
 // Enroll creates a key for a device that is not in the roster, and the bulletin that certifies it.
 // The caller ensures that the device's ID has never been used in the mission.
 func (a *Authority) Enroll(device Device, entropy io.Reader) (Credential, []byte, error) {
-	device, err := device.normalize()
+	device, err := device.normalizeFields()
 	if err != nil {
 		return Credential{}, nil, err
 	}

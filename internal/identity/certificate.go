@@ -106,8 +106,8 @@ func ListDevices(droneCount, handheldCount int) []Device {
 	return devices
 }
 
-// normalize fills in the defaults and validates the result.
-func (d Device) normalize() (Device, error) {
+// normalizeFields fills in the defaults and validates the result.
+func (d Device) normalizeFields() (Device, error) {
 	if d.ID == 0 || d.ID > math.MaxInt32 {
 		return d, fmt.Errorf("device %q has the invalid ID %d", d.Callsign, uint32(d.ID))
 	}

@@ -30,8 +30,8 @@ func (s groupSecret) getPrevious() groupSecret {
 	return groupSecret(digest[:])
 }
 
-// wrap encrypts or decrypts s under the X25519 secret of one handheld and one epoch's key.
-func (s groupSecret) wrap(sharedSecret []byte) (wrapped groupSecret) {
+// applyKeystream encrypts or decrypts s under the X25519 secret of one handheld and one epoch's key.
+func (s groupSecret) applyKeystream(sharedSecret []byte) (wrapped groupSecret) {
 	pad := expandKey(sharedSecret, "swarmnet group wrap 1")
 	subtle.XORBytes(wrapped[:], s[:], pad[:])
 	return wrapped
@@ -68,7 +68,7 @@ func (a *Authority) RotateGroupKey(epoch int, members []Certificate) (bulletins 
 			if err != nil {
 				return nil, fmt.Errorf("wrap the group key for %s: %w", member.ID, err)
 			}
-			wrapped := secret.wrap(sharedSecret)
+			wrapped := secret.applyKeystream(sharedSecret)
 			body = append(body.Node(member.ID), wrapped[:]...)
 		}
 		bulletins = append(bulletins, appendSignature(a.signingKey, body))
@@ -125,7 +125,7 @@ func (m *Membership) GetKeyBulletins() (epoch int, bulletins []KeyBulletin) {
 func (k *Keyring) adoptGroupSecret(table *keyTable) {
 	if index := slices.Index(table.handhelds, k.self.ID); index >= 0 {
 		if sharedSecret, err := ComputeSharedSecret(k.key, table.publicKey); err == nil { // the authority signs only valid keys
-			k.groupEpoch, k.groupSecret = table.epoch, table.secrets[index].wrap(sharedSecret)
+			k.groupEpoch, k.groupSecret = table.epoch, table.secrets[index].applyKeystream(sharedSecret)
 		}
 	}
 }

@@ -75,7 +75,7 @@ func listCertificates(devices []Device) ([]Certificate, error) {
 	ids := make(map[mesh.NodeID]bool, len(devices))
 	callsigns := make(map[string]mesh.NodeID, len(devices))
 	for index, device := range devices {
-		device, err := device.normalize()
+		device, err := device.normalizeFields()
 		if err != nil {
 			return nil, err
 		}

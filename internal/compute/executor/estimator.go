@@ -70,7 +70,7 @@ func (e durationEstimator) recordSample(kind string, work job.Work, part job.Par
 // hasSamples reports whether a streamed execution of kind has been timed, so that estimate uses no default rate.
 func (e durationEstimator) hasSamples(kind string) bool { return len(e[workClass{kind, true}]) > 0 }
 
-func (e durationEstimator) estimate(kind string, work job.Work, part job.Part, now time.Time) job.Estimate {
+func (e durationEstimator) estimateDuration(kind string, work job.Work, part job.Part, now time.Time) job.Estimate {
 	detector, isBuiltIn := detectors[kind]
 	var duration time.Duration
 	if isBuiltIn {

@@ -116,7 +116,7 @@ func (e *execution) runPiece(piece workmodel.Piece[*execution]) {
 	r, task := e.runner, e.progress.Task
 	for !e.isComputed && (piece.IsLast || detectors[task.Kind].isIncremental) {
 		startTime := time.Now()
-		e.output, e.isComputed, e.err = e.compute(float64(piece.EndRow) / float64(workmodel.GetRowCount(task.Work)))
+		e.output, e.isComputed, e.err = e.computeUpToShare(float64(piece.EndRow) / float64(workmodel.GetRowCount(task.Work)))
 		e.busyTime += time.Since(startTime)
 		if !errors.Is(e.err, sandbox.ErrInterrupted) {
 			break
@@ -160,8 +160,8 @@ func (e *execution) recordOverrun() {
 	}
 }
 
-// compute does the real work up to maxShare.
-func (e *execution) compute(maxShare float64) (output []byte, isDone bool, err error) {
+// computeUpToShare does the real work up to maxShare.
+func (e *execution) computeUpToShare(maxShare float64) (output []byte, isDone bool, err error) {
 	r, task := e.runner, e.progress.Task
 	for _, command := range r.config.Commands {
 		if command.Kind == task.Kind {

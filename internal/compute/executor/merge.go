@@ -98,7 +98,7 @@ func (d Detector) buildResult(parts []findings) (Result, error) {
 	if shownFrame.Camera != nil {
 		result.Position = &shownFrame.Camera.Position
 	}
-	return result, result.truncate()
+	return result, result.truncateDetections()
 }
 
 // scaleDetection converts a detection of a frame to the image's coordinates. It drops
@@ -145,8 +145,8 @@ func (i imageInfo) listWarnings() (warnings []string) {
 	return warnings
 }
 
-// truncate drops the least confident detections that exceed MaxDetectionCount or job.MaxOutputBytes.
-func (r *Result) truncate() error {
+// truncateDetections drops the least confident detections that exceed MaxDetectionCount or job.MaxOutputBytes.
+func (r *Result) truncateDetections() error {
 	warnings, keptCount := r.Warnings, min(len(r.Detections), MaxDetectionCount)
 	for {
 		if keptCount < len(r.Detections) {

@@ -145,7 +145,7 @@ func TestStoredResultsWithoutAVerdictGetOne(t *testing.T) {
 func TestDetectionsWithPositionsFitTheOutputLimit(t *testing.T) {
 	located := thermal.Detection{XMin: 1234.5, XMax: 1245.6, Frame: 200, Position: &thermal.GroundPosition{Latitude: -33.123456, Longitude: -170.123456, UncertaintyM: 100}}
 	result := Result{Detections: slices.Repeat([]thermal.Detection{located}, MaxDetectionCount)}
-	require.NoError(t, result.truncate())
+	require.NoError(t, result.truncateDetections())
 	require.InDelta(t, 300, len(result.Detections), 50)
 	require.Len(t, result.Warnings, 1)
 }

@@ -88,15 +88,15 @@ func NewRunner(config RunnerConfig) (*Runner, error) {
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	if config.Mode == ModeNative {
-		r.calibrate()
+		r.calibrateEstimator()
 	}
 	r.goroutine.Go(r.runPieces)
 	return r, nil
 }
 
-// calibrate scans a small generated frame with each built-in kind, so that admission starts from this
+// calibrateEstimator scans a small generated frame with each built-in kind, so that admission starts from this
 // processor's speed. Without a sample, the defaults apply.
-func (r *Runner) calibrate() {
+func (r *Runner) calibrateEstimator() {
 	for _, kind := range GetBuiltInKinds() {
 		prepared, err := prepareCalibrationFrame(r.ctx, detectors[kind])
 		for attempt := 0; attempt < 2 && err == nil; attempt++ { // the first includes starting up
@@ -118,11 +118,11 @@ func (r *Runner) GetKinds() []string { return r.kinds }
 func (r *Runner) Estimate(kind string, work job.Work, part job.Part) job.Estimate {
 	now := time.Now()
 	if r.config.Mode == ModeNative {
-		return r.estimator.estimate(kind, work, part, now)
+		return r.estimator.estimateDuration(kind, work, part, now)
 	}
 	paced := r.config.Pace.Estimate(work, part)
 	if r.estimator.hasSamples(kind) {
-		if measured := r.estimator.estimate(kind, work, part, now); measured.Total > paced.Total {
+		if measured := r.estimator.estimateDuration(kind, work, part, now); measured.Total > paced.Total {
 			return measured
 		}
 	}

@@ -248,7 +248,7 @@ func TestSlowOrLargeScansDoNotDistortLaterEstimates(t *testing.T) {
 	standard, large := workmodel.DescribeImage(70_000, 640, 512), workmodel.DescribeImage(70_000, 3840, 3072)
 	requireEstimate := func(expected time.Duration, at time.Time) {
 		t.Helper()
-		require.InEpsilon(t, expected, estimator.estimate(KindPerson, standard, job.Part{}, at).Total, 0.05)
+		require.InEpsilon(t, expected, estimator.estimateDuration(KindPerson, standard, job.Part{}, at).Total, 0.05)
 	}
 	for range nearestSampleCount {
 		estimator.recordSample(KindPerson, large, job.Part{}, 36*80*time.Millisecond, now)
@@ -270,7 +270,7 @@ func TestSlowOrLargeScansDoNotDistortLaterEstimates(t *testing.T) {
 func TestCommandDurationIsLearnedBySize(t *testing.T) {
 	estimator, now := durationEstimator{}, time.Unix(0, 0)
 	estimate := func(sizeBytes int, at time.Time) time.Duration {
-		return estimator.estimate("checksum", job.Work{Bytes: sizeBytes}, job.Part{}, at).Total
+		return estimator.estimateDuration("checksum", job.Work{Bytes: sizeBytes}, job.Part{}, at).Total
 	}
 	require.Equal(t, minDefaultDuration, estimate(70_000, now))
 	estimator.recordSample("checksum", job.Work{Bytes: 70_000}, job.Part{}, 30*time.Millisecond, now)

@@ -62,8 +62,8 @@ func findMedian[T uint16 | uint32](samples []T) T {
 func (b *background) getResidual(x, y int) float32 {
 	horizontal, vertical := b.horizontal[x], b.vertical[y]
 	upper, lower := b.medians[vertical.first], b.medians[vertical.second]
-	return float32(b.frame.Pixels[y*b.frame.Width+x]) - horizontal.interpolate(
-		vertical.interpolate(upper[horizontal.first], lower[horizontal.first]), vertical.interpolate(upper[horizontal.second], lower[horizontal.second]))
+	return float32(b.frame.Pixels[y*b.frame.Width+x]) - horizontal.interpolateValues(
+		vertical.interpolateValues(upper[horizontal.first], lower[horizontal.first]), vertical.interpolateValues(upper[horizontal.second], lower[horizontal.second]))
 }
 
 // getMinLevel returns a lower bound of the background in row y.
@@ -88,7 +88,7 @@ type tileBlend struct {
 	secondWeight  float32
 }
 
-func (b tileBlend) interpolate(firstValue, secondValue float32) float32 {
+func (b tileBlend) interpolateValues(firstValue, secondValue float32) float32 {
 	return firstValue + float32(b.secondWeight*(secondValue-firstValue)) // the conversion prevents fusing, which differs between processors
 }
 

@@ -58,7 +58,7 @@ func ScanPart(ctx context.Context, frame *thermal.Frame, minConfidence float64, 
 		bound := uint16(min(s.getMinLevel(y)+regionSigmas*s.sigma-1, math.MaxUint16))
 		row := frame.Pixels[y*frame.Width:][:frame.Width]
 		for x := findSample(row, 0, bound); x < len(row); x = findSample(row, x+1, bound) {
-			if !s.visit(x, y) {
+			if !s.visitPixel(x, y) {
 				continue
 			}
 			if found, isRegion := s.extractSpot(x, y); isRegion && float64(found.Confidence) >= minConfidence && int(found.XMin)*partCount/frame.Width == partIndex {
@@ -107,8 +107,8 @@ type search struct {
 	region  []regionPixel
 }
 
-// visit reports whether the pixel belongs to a region and has not been visited before.
-func (s *search) visit(x, y int) bool {
+// visitPixel reports whether the pixel belongs to a region and has not been visited before.
+func (s *search) visitPixel(x, y int) bool {
 	index := y*s.frame.Width + x
 	if s.visited[index/64]>>(index%64)&1 != 0 || s.getResidual(x, y) < regionSigmas*s.sigma {
 		return false
@@ -126,7 +126,7 @@ func (s *search) extractSpot(startX, startY int) (found spot, isRegion bool) {
 		peak = max(peak, s.getResidual(centerX, centerY))
 		for y := max(centerY-1, 0); y < min(centerY+2, s.frame.Height); y++ {
 			for x := max(centerX-1, 0); x < min(centerX+2, s.frame.Width); x++ {
-				if s.visit(x, y) {
+				if s.visitPixel(x, y) {
 					s.region = append(s.region, regionPixel{uint16(x), uint16(y)})
 				}
 			}

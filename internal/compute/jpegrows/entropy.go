@@ -55,7 +55,7 @@ type bitReader struct {
 	paddingBits int // zeros that were supplied; consuming one means that the data is truncated
 }
 
-func (r *bitReader) refill() {
+func (r *bitReader) refillBits() {
 	for ; r.bitCount <= 56; r.bitCount += 8 {
 		switch {
 		case r.offset < len(r.file) && r.file[r.offset] != 0xff:
@@ -72,8 +72,8 @@ func (r *bitReader) refill() {
 
 func (r *bitReader) isOverrun() bool { return r.paddingBits > r.bitCount }
 
-// restart discards the bits before the next restart marker, which must have the given number.
-func (r *bitReader) restart(number int) (isFound bool) {
+// skipToRestartMarker discards the bits before the next restart marker, which must have the given number.
+func (r *bitReader) skipToRestartMarker(number int) (isFound bool) {
 	for r.offset+1 < len(r.file) && (r.file[r.offset] != 0xff || r.file[r.offset+1] == 0 || r.file[r.offset+1] == 0xff) {
 		r.offset++
 	}
@@ -87,7 +87,7 @@ func (r *bitReader) restart(number int) (isFound bool) {
 // readBits returns the next count bits, at most maxCodeBits.
 func (r *bitReader) readBits(count int) int32 {
 	if r.bitCount < maxCodeBits {
-		r.refill()
+		r.refillBits()
 	}
 	value := int32(r.bits >> 32 >> (32 - count))
 	r.bits, r.bitCount = r.bits<<count, r.bitCount-count
@@ -105,7 +105,7 @@ func (r *bitReader) readValue(size int) int32 {
 
 // readSymbol returns the two halves of the next symbol. readBlock has it and readValue inline, for speed.
 func (r *bitReader) readSymbol(table *huffmanTable) (zeroCount, size int, isValid bool) {
-	r.refill()
+	r.refillBits()
 	entry := table.lookup[r.bits>>(64-lookupBits)]
 	if entry == 0 {
 		entry = table.findLongCode(r.bits)
@@ -138,7 +138,7 @@ func (s *scan) beginUnit() (isValid bool) {
 		c.previousDC = 0
 	}
 	s.endOfBandCount = 0
-	return s.reader.restart(index/s.restartInterval - 1)
+	return s.reader.skipToRestartMarker(index/s.restartInterval - 1)
 }
 
 // zigzag maps the order of coefficients in the file to row-major order.
@@ -163,7 +163,7 @@ func (r *bitReader) readBlock(c *component, block *[blockSize]int32) (indexBits 
 	table := c.dcTable
 	for index := 0; index < blockSize; index, table = index+1, c.acTable {
 		if r.bitCount < 2*maxCodeBits {
-			r.refill()
+			r.refillBits()
 		}
 		entry := table.lookup[r.bits>>(64-lookupBits)]
 		if entry == 0 {

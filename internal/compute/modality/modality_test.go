@@ -23,8 +23,8 @@ func loadPicture(t testing.TB, path string) image.Image {
 	return picture
 }
 
-// recolor maps each pixel's 8-bit channels and luma to a new color, and compresses the result as a camera does.
-func recolor(t testing.TB, picture image.Image, convert func(channels [3]float64, luma float64) [3]float64) image.Image {
+// recolorImage maps each pixel's 8-bit channels and luma to a new color, and compresses the result as a camera does.
+func recolorImage(t testing.TB, picture image.Image, convert func(channels [3]float64, luma float64) [3]float64) image.Image {
 	result := image.NewRGBA(picture.Bounds())
 	for y := range result.Rect.Dy() {
 		for x := range result.Rect.Dx() {
@@ -41,7 +41,7 @@ func recolor(t testing.TB, picture image.Image, convert func(channels [3]float64
 }
 
 func applyPalette(t testing.TB, picture image.Image, palette [][3]float64) image.Image {
-	return recolor(t, picture, func(_ [3]float64, luma float64) (channels [3]float64) {
+	return recolorImage(t, picture, func(_ [3]float64, luma float64) (channels [3]float64) {
 		index, fraction := math.Modf(luma / 256 * float64(len(palette)-1))
 		for channel := range channels {
 			channels[channel] = palette[int(index)][channel]*(1-fraction) + palette[int(index)+1][channel]*fraction
@@ -74,7 +74,7 @@ func TestPhotosAreRejectedInColorDarkPaleAndGray(t *testing.T) {
 	for name, setting := range map[string]struct{ brightness, saturation float64 }{
 		"color": {1, 1}, "dark": {0.15, 1}, "pale": {1, 0.15}, "gray": {1, 0},
 	} {
-		require.Equal(t, Photo, Classify(recolor(t, photo, func(channels [3]float64, luma float64) [3]float64 {
+		require.Equal(t, Photo, Classify(recolorImage(t, photo, func(channels [3]float64, luma float64) [3]float64 {
 			for index, value := range channels {
 				channels[index] = (luma + (value-luma)*setting.saturation) * setting.brightness
 			}
@@ -85,7 +85,7 @@ func TestPhotosAreRejectedInColorDarkPaleAndGray(t *testing.T) {
 
 func TestAPageOfTextIsADocumentButOneDarkFigureIsNot(t *testing.T) {
 	require.Equal(t, Document, Classify(loadPicture(t, "../../testbed/sampledata/synthetic/text-page.png")))
-	saturatedBlackHot := recolor(t, loadPicture(t, "../person/testdata/person-60px.jpg"), func(_ [3]float64, luma float64) [3]float64 {
+	saturatedBlackHot := recolorImage(t, loadPicture(t, "../person/testdata/person-60px.jpg"), func(_ [3]float64, luma float64) [3]float64 {
 		level := min(max(255-3*(luma-140), 0), 255)
 		return [3]float64{level, level, level}
 	})

@@ -29,12 +29,12 @@ type predictor struct {
 
 func newPredictor(width int, weights [featureCount]int32, firstSample uint16) *predictor {
 	p := &predictor{weights: weights, means: slices.Repeat([]int32{int32(firstSample) << meanBits}, width), bases: make([]int32, width)}
-	p.advance(slices.Repeat([]uint16{firstSample}, width))
+	p.advanceRow(slices.Repeat([]uint16{firstSample}, width))
 	return p
 }
 
-// advance makes row the one above. Its end samples stand in for their missing neighbors.
-func (p *predictor) advance(row []uint16) {
+// advanceRow makes row the one above. Its end samples stand in for their missing neighbors.
+func (p *predictor) advanceRow(row []uint16) {
 	leftWeight, rightWeight, meanWeight := p.weights[1], p.weights[2], p.weights[3]
 	centerWeight := 1<<weightBits - p.weights[0] - leftWeight - rightWeight - meanWeight
 	means, bases := p.means[:len(row)], p.bases[:len(row)]
@@ -59,7 +59,7 @@ func (p *predictor) computeResiduals(residuals, row []uint16) {
 		residual := int16(row[x] - uint16((base+leftWeight*left)>>weightBits))
 		residuals[x], left = uint16(residual<<1^residual>>15), int32(row[x])
 	}
-	p.advance(row)
+	p.advanceRow(row)
 }
 
 // restoreRow replaces the residuals in row by the samples.
@@ -69,7 +69,7 @@ func (p *predictor) restoreRow(row []uint16) {
 		sample := uint16((base+leftWeight*left)>>weightBits) + (row[x]>>1 ^ -(row[x] & 1))
 		row[x], left = sample, int32(sample)
 	}
-	p.advance(row)
+	p.advanceRow(row)
 }
 
 // fitWeights solves a least-squares problem on a sample of the pixels. Each equation is divided by

@@ -22,7 +22,7 @@ func generateNoise(width, height int, sigma float64) []uint16 {
 	return generatePixels(width, height, func(x, y int) uint16 { return uint16(7000 + float64(x+y)/8 + sigma*random.NormFloat64()) })
 }
 
-func compress(tb testing.TB, pixels []uint16, width int) *Source {
+func compressPixels(tb testing.TB, pixels []uint16, width int) *Source {
 	source, err := Compress(tb.Context(), pixels, width, len(pixels)/width)
 	require.NoError(tb, err)
 	return source
@@ -67,7 +67,7 @@ func TestEveryFrameIsRestoredBandByBand(t *testing.T) {
 			order := []binary.ByteOrder{binary.LittleEndian, binary.BigEndian}[len(sources)/2%2]
 			file, err := binary.Append([]byte("header"), order, pixels)
 			require.NoError(t, err)
-			sources = append(sources, compress(t, pixels, size[0]), NewUncompressedSource(append(file, "trailer"...), len("header"), size[0], size[1], order))
+			sources = append(sources, compressPixels(t, pixels, size[0]), NewUncompressedSource(append(file, "trailer"...), len("header"), size[0], size[1], order))
 			expected = append(append(expected, pixels...), pixels...)
 		}
 	}
@@ -76,13 +76,13 @@ func TestEveryFrameIsRestoredBandByBand(t *testing.T) {
 
 func TestNoiseIsCodedNearItsEntropy(t *testing.T) {
 	const entropyLimit = 2.334 // at a sigma of 28 counts
-	ratio := 400_000 / float64(len(Encode(nil, []*Source{compress(t, generateNoise(500, 400, 28), 500)})))
+	ratio := 400_000 / float64(len(Encode(nil, []*Source{compressPixels(t, generateNoise(500, 400, 28), 500)})))
 	require.Greater(t, ratio, 0.975*entropyLimit)
 	require.Less(t, ratio, entropyLimit)
 }
 
 func FuzzReader(f *testing.F) {
-	f.Add(Encode([]byte("{}"), []*Source{compress(f, generateNoise(24, 20, 3), 24), compress(f, generateNoise(8, 8, 900), 8)}))
+	f.Add(Encode([]byte("{}"), []*Source{compressPixels(f, generateNoise(24, 20, 3), 24), compressPixels(f, generateNoise(8, 8, 900), 8)}))
 	f.Add(Encode(nil, []*Source{NewUncompressedSource(make([]byte, 128), 0, 8, 8, binary.BigEndian)}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		header, err := ParseHeader(stream)
@@ -106,16 +106,16 @@ func FuzzRoundTrip(f *testing.F) {
 		}
 		pixels := make([]uint16, len(data)/2/int(width)*int(width))
 		ReadSamples(pixels, data, binary.LittleEndian)
-		require.Equal(t, pixels, decodeWhileArriving(t, Encode(nil, []*Source{compress(t, pixels, int(width))})))
+		require.Equal(t, pixels, decodeWhileArriving(t, Encode(nil, []*Source{compressPixels(t, pixels, int(width))})))
 	})
 }
 
 func BenchmarkCodec(b *testing.B) {
 	pixels := generateNoise(500, 400, 28)
-	source := compress(b, pixels, 500)
+	source := compressPixels(b, pixels, 500)
 	b.Run("encode", func(b *testing.B) {
 		for b.Loop() {
-			compress(b, pixels, 500)
+			compressPixels(b, pixels, 500)
 		}
 		b.ReportMetric(400_000/float64(len(source.Data)), "ratio")
 	})

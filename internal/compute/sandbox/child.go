@@ -43,7 +43,7 @@ func ServeIfChild(role string, handler Handler) {
 	debug.SetMemoryLimit(int64(memoryBytes / 3))
 	if err = errors.Join(restrictProcess(uint64(memoryBytes)), syscall.SetNonblock(syscall.Stdin, true)); err == nil {
 		s := &server{handler: handler, connection: os.NewFile(uintptr(syscall.Stdin), "parent"), idleTimer: time.AfterFunc(idleDelay, debug.FreeOSMemory)}
-		err = s.serve()
+		err = s.serveRequests()
 	}
 	fmt.Fprintln(os.Stderr, err)
 	os.Exit(1)
@@ -56,7 +56,7 @@ type server struct {
 	idleTimer  *time.Timer
 }
 
-func (s *server) serve() error {
+func (s *server) serveRequests() error {
 	for {
 		var header command
 		if err := binary.Read(s.connection, binary.LittleEndian, &header); err != nil {
@@ -64,7 +64,7 @@ func (s *server) serve() error {
 		}
 		if header.IsCancellation {
 			if execution, isOpen := s.executions.LoadAndDelete(header.ID); isOpen {
-				execution.(*childExecution).abandon()
+				execution.(*childExecution).abandonWork()
 			}
 		} else if err := s.startStep(header); err != nil {
 			return err
@@ -87,7 +87,7 @@ func (s *server) startStep(header command) error {
 	if _, err := io.ReadFull(s.connection, execution.input[execution.availableBytes:][:header.DataBytes]); err != nil {
 		return err
 	}
-	execution.resume(header)
+	execution.beginStep(header)
 	return nil
 }
 

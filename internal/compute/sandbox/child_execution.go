@@ -34,7 +34,7 @@ func startExecution(s *server, id uint64, request, input []byte) *childExecution
 		defer e.cancel()
 		_ = e.Err() // awaits the first step
 		state := stateSucceeded
-		text, err := s.handler(e, request, input, e.wait)
+		text, err := s.handler(e, request, input, e.waitForStep)
 		if err != nil {
 			state, text = stateFailed, []byte(err.Error())
 		}
@@ -54,8 +54,8 @@ func startExecution(s *server, id uint64, request, input []byte) *childExecution
 	return e
 }
 
-// resume begins a step. A time slice ends it by a timer, so that the parent never waits for the handler's next check.
-func (e *childExecution) resume(step command) {
+// beginStep begins a step. A time slice ends it by a timer, so that the parent never waits for the handler's next check.
+func (e *childExecution) beginStep(step command) {
 	e.changed.L.Lock()
 	defer e.changed.L.Unlock()
 	e.availableBytes, e.maxShare, e.stepCount, e.owesReply = e.availableBytes+int(step.DataBytes), step.MaxShare, e.stepCount+1, true
@@ -81,9 +81,9 @@ func (e *childExecution) endStep(state replyState, text []byte) {
 }
 
 // Err blocks between steps, which parks a decoder wherever it checks for cancellation.
-func (e *childExecution) Err() error { return e.wait(0, 0) }
+func (e *childExecution) Err() error { return e.waitForStep(0, 0) }
 
-func (e *childExecution) wait(neededBytes int, share float64) error {
+func (e *childExecution) waitForStep(neededBytes int, share float64) error {
 	e.changed.L.Lock()
 	defer e.changed.L.Unlock()
 	for e.Context.Err() == nil && (!e.owesReply || neededBytes > e.availableBytes || share > e.maxShare) {
@@ -93,7 +93,7 @@ func (e *childExecution) wait(neededBytes int, share float64) error {
 	return e.Context.Err()
 }
 
-func (e *childExecution) abandon() {
+func (e *childExecution) abandonWork() {
 	e.changed.L.Lock()
 	defer e.changed.L.Unlock()
 	e.cancel()

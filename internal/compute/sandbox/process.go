@@ -199,7 +199,7 @@ func (p *Process) Step(ctx context.Context, execution *Execution, availableBytes
 		execution.child, execution.id, execution.sentBytes, request = c, id, 0, execution.Request
 		execution.stopCancel = context.AfterFunc(ctx, func() {
 			// After a failure the child is replaced, which also ends the execution.
-			_ = c.send(context.Background(), command{ID: id, IsCancellation: true}, timeout)
+			_ = c.sendRequest(context.Background(), command{ID: id, IsCancellation: true}, timeout)
 		})
 	}
 	data := execution.Input[execution.sentBytes:availableBytes]
@@ -215,12 +215,12 @@ func (p *Process) Step(ctx context.Context, execution *Execution, availableBytes
 			p.killChild()
 		}
 	}()
-	if err = c.send(ctx, step, timeout, request, data); errors.Is(err, context.Canceled) {
+	if err = c.sendRequest(ctx, step, timeout, request, data); errors.Is(err, context.Canceled) {
 		return nil, true, err
 	}
 	var state replyState
 	if err == nil {
-		state, output, err = c.receive(ctx, timeout)
+		state, output, err = c.receiveResponse(ctx, timeout)
 	}
 	if err == nil && state == stateInterrupted {
 		execution.interruptedTime += execution.TimeSlice
@@ -249,7 +249,7 @@ func (p *Process) Step(ctx context.Context, execution *Execution, availableBytes
 	return output, state == stateSucceeded, nil
 }
 
-func (c *child) send(ctx context.Context, header command, timeout time.Duration, payloads ...[]byte) error {
+func (c *child) sendRequest(ctx context.Context, header command, timeout time.Duration, payloads ...[]byte) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if ctx.Err() != nil {
@@ -264,8 +264,8 @@ func (c *child) send(ctx context.Context, header command, timeout time.Duration,
 	return err
 }
 
-// receive waits for timeout, or for cancelTimeout after ctx ends.
-func (c *child) receive(ctx context.Context, timeout time.Duration) (state replyState, text []byte, err error) {
+// receiveResponse waits for timeout, or for cancelTimeout after ctx ends.
+func (c *child) receiveResponse(ctx context.Context, timeout time.Duration) (state replyState, text []byte, err error) {
 	var header reply
 	// The wait counts intervals rather than time, so that a pause of this process does not expire it.
 	for remaining := timeout; ; remaining -= pollInterval {

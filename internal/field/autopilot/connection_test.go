@@ -72,7 +72,7 @@ func (m *mockAutopilot) sendMessage(sent message.Message) {
 	}
 }
 
-func (m *mockAutopilot) run() {
+func (m *mockAutopilot) sendTelemetry() {
 	const minuteTimestamps = 6_000_000
 	startTime, batteryPercent, isStreamingBattery := time.Now(), int8(90), false
 	if m.groundStationLead > 0 {
@@ -138,7 +138,7 @@ func (m *mockAutopilot) startFixture(t *testing.T, autopilotKey, droneKey *frame
 		}
 		require.NoError(t, m.node.Initialize())
 		defer m.node.Close()
-		go m.run()
+		go m.sendTelemetry()
 		f.runConnection(t, newPipeEndpoint(droneEnd), droneKey, 3*time.Minute)
 	})
 	return f

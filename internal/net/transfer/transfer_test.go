@@ -102,7 +102,7 @@ func (w *testNetwork) runUntil(timeout time.Duration, condition func() bool) tim
 	return w.now - start
 }
 
-func (w *testNetwork) run(duration time.Duration) {
+func (w *testNetwork) runFor(duration time.Duration) {
 	end := w.now + duration
 	w.runUntil(mesh.Never, func() bool { return w.now >= end })
 }
@@ -185,7 +185,7 @@ func TestEarlierDueTimeOvertakesOnALinkAndOnARadio(t *testing.T) {
 	for _, destination := range []mesh.NodeID{relay, sink} {
 		w := newTestNetwork(t)
 		_, later := w.startStream(source, relay, WrapBlob(w.makeData(1_000_000)), time.Minute)
-		w.run(50 * time.Millisecond)
+		w.runFor(50 * time.Millisecond)
 		_, earlier := w.startStream(source, destination, WrapBlob(w.makeData(100_000)), time.Second)
 		require.Less(t, w.runUntil(time.Second, earlier.IsComplete), getAirtime(100_000)+2*backlogTime+4*linkDelay)
 		require.False(t, later.IsComplete())
@@ -197,7 +197,7 @@ func TestChunksThatPrecedeAcceptAreKept(t *testing.T) {
 	w := newTestNetwork(t)
 	data := w.makeData(20 * chunkBytes)
 	stream := w.getNode(source).Manager.Send(relay, WrapBlob(data), 0)
-	w.run(40 * time.Millisecond)
+	w.runFor(40 * time.Millisecond)
 	received := NewBlob(len(data), func() {})
 	w.getNode(relay).Accept(source, stream.ID, received)
 	w.runUntil(4*linkDelay, stream.IsDelivered)
@@ -214,7 +214,7 @@ func TestStreamThatWaitsForItsGrantQueuesLittleAndIsNotRepaired(t *testing.T) {
 		return true
 	}
 	stream, _ := w.startStream(source, relay, WrapBlob(w.makeData(20*chunkBytes)), 0)
-	w.run(10 * time.Millisecond)
+	w.runFor(10 * time.Millisecond)
 	require.LessOrEqual(t, sentCount, minBacklogBytes/chunkBytes+1)
 	w.runUntil(time.Minute, func() bool {
 		require.LessOrEqual(t, w.now-stream.GetHeardAt(), 2*statusInterval+4*linkDelay)
@@ -245,7 +245,7 @@ func FuzzHandleDatagram(f *testing.F) {
 		n.Accept(source, 7, NewBlob(2*chunkBytes+3, func() {}))
 		n.Manager.Send(source, WrapBlob(make([]byte, 3*chunkBytes)), 0).ID = 7
 		n.handler(mesh.Peer{ID: source}, payload)
-		w.run(statusInterval)
+		w.runFor(statusInterval)
 		require.LessOrEqual(t, len(n.early), maxEarlyChunks)
 	})
 }

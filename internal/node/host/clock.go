@@ -40,7 +40,7 @@ func (c *Clock) SetSkew(wallOffset time.Duration, driftPPM float64) {
 	c.driftOrigin, c.driftBase = c.current, c.now
 }
 
-func (c *Clock) advance(current time.Time) {
+func (c *Clock) advanceTime(current time.Time) {
 	// A suspend also shows as a jump of the wall clock, which is read without a system call.
 	if wallJump := current.Round(0).Sub(c.current.Round(0)) - current.Sub(c.current); wallJump.Abs() > time.Millisecond || current.Sub(c.checkedAt) >= suspendCheckInterval {
 		c.checkedAt = current

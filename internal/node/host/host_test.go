@@ -42,7 +42,7 @@ func TestTickOrder(t *testing.T) {
 	loop.Add(tickFunc(newRecorder("node")))
 	loop.BeforeTick(newRecorder("before"))
 	loop.Post(newRecorder("posted"))
-	loop.tick(time.Now())
+	loop.runTick(time.Now())
 	require.Equal(t, []string{"posted", "before", "node", "timer", "after"}, order)
 }
 
@@ -67,11 +67,11 @@ func TestOffloadedWorkDoesNotBlockLoop(t *testing.T) {
 
 func TestClockIncludesASuspend(t *testing.T) {
 	clock := newClock()
-	clock.advance(clock.start.Add(time.Second))
+	clock.advanceTime(clock.start.Add(time.Second))
 	suspendedTime := clock.suspendedTime + time.Hour
 	clock.readSuspendedTime = func() time.Duration { return suspendedTime }
-	clock.advance(clock.start.Add(2 * time.Second))
-	clock.advance(clock.start.Add(3 * time.Second))
+	clock.advanceTime(clock.start.Add(2 * time.Second))
+	clock.advanceTime(clock.start.Add(3 * time.Second))
 	require.Equal(t, time.Hour+3*time.Second, clock.Now())
 }
 
@@ -81,7 +81,7 @@ func TestWaitEndsOnInputAndOnAnInterrupt(t *testing.T) {
 	w, err := newWaiter([]int{int(reader.Fd())})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, errors.Join(w.close(), reader.Close(), writer.Close())) }()
-	for _, wake := range []func(){w.interrupt, func() { _, _ = writer.WriteString("x") }} {
+	for _, wake := range []func(){w.interruptWait, func() { _, _ = writer.WriteString("x") }} {
 		due := time.Now().Add(30 * time.Second)
 		w.waitForInput(due, func() bool { wake(); return false })
 		require.True(t, time.Now().Before(due))
@@ -99,7 +99,7 @@ func TestOnDemandNodeTicksOnlyForPacketsAndDeadlines(t *testing.T) {
 		}
 	}), environment, func() bool { return loop.Now() == 20*time.Millisecond })
 	for now := time.Duration(0); now <= 100*time.Millisecond; now += mesh.TickInterval {
-		loop.tick(loop.clock.start.Add(now))
+		loop.runTick(loop.clock.start.Add(now))
 	}
 	require.Equal(t, []int64{0, 10, 20, 70}, tickTimes)
 }
@@ -119,9 +119,9 @@ func TestFailedCallNeverRuns(t *testing.T) {
 
 func TestClockSkew(t *testing.T) {
 	clock := newClock()
-	clock.advance(clock.start.Add(time.Second))
+	clock.advanceTime(clock.start.Add(time.Second))
 	clock.SetSkew(-time.Hour, 500_000)
-	clock.advance(clock.start.Add(3 * time.Second))
+	clock.advanceTime(clock.start.Add(3 * time.Second))
 	require.Equal(t, 4*time.Second, clock.Now())
 	require.Equal(t, 3*time.Second-time.Hour, clock.WallTime().Sub(clock.start))
 }

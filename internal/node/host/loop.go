@@ -166,7 +166,7 @@ func (l *Loop) Post(callback func()) {
 	l.posted = append(l.posted, callback)
 	l.mutex.Unlock()
 	if w := l.waiter.Load(); w != nil {
-		w.interrupt()
+		w.interruptWait()
 	}
 }
 
@@ -220,7 +220,7 @@ func (l *Loop) Run(ctx context.Context) {
 			l.counters["host_late_ticks"]++
 		}
 		l.counters["host_ticks"]++
-		l.tick(start)
+		l.runTick(start)
 		previousEnd := end
 		end = time.Now()
 		l.processor.RecordTick(max(end.Sub(due), end.Sub(start)), end.Sub(previousEnd))
@@ -251,8 +251,8 @@ func (l *Loop) getWakeDelay() time.Duration {
 	return max(delay, 0)
 }
 
-func (l *Loop) tick(now time.Time) {
-	l.clock.advance(now)
+func (l *Loop) runTick(now time.Time) {
+	l.clock.advanceTime(now)
 	l.wakeDelay = mesh.IdleTickInterval
 	l.mutex.Lock()
 	l.posted, l.running = l.running[:0], l.posted

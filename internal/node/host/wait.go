@@ -35,8 +35,8 @@ func newWaiter(sockets []int) (w *waiter, err error) {
 
 func (w *waiter) close() error { return errors.Join(w.pipeReader.Close(), w.pipeWriter.Close()) }
 
-// interrupt ends a waitForInput. It is safe on any goroutine.
-func (w *waiter) interrupt() {
+// interruptWait ends a waitForInput. It is safe on any goroutine.
+func (w *waiter) interruptWait() {
 	if w.isInterruptible.CompareAndSwap(true, false) {
 		_, _ = w.pipeWriter.Write([]byte{0}) // fails only after the loop has stopped
 	}

@@ -103,7 +103,7 @@ func (r *Replicator) Tick() {
 	}
 	for _, neighbor := range r.config.Links.GetNeighbors() {
 		if digest := r.getDigest(neighbor.Peer.ID); r.confirmed.Get(neighbor.Peer) != digest {
-			r.send(neighbor.Peer.ID, wire.Buffer{kindOffer}.Fixed64(digest))
+			r.sendPayload(neighbor.Peer.ID, wire.Buffer{kindOffer}.Fixed64(digest))
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (r *Replicator) storeBulletins() {
 	}
 }
 
-func (r *Replicator) send(destination mesh.NodeID, payload wire.Buffer) {
+func (r *Replicator) sendPayload(destination mesh.NodeID, payload wire.Buffer) {
 	r.config.Network.Send(destination, mesh.ProtocolBulletin, mesh.ClassUrgent, payload)
 }
 
@@ -197,14 +197,14 @@ func (r *Replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 		r.config.Environment.Counters["bulletin_invalid"]++
 	case kind == kindOffer && digest == r.getDigest(origin.ID):
 		r.confirmPeer(origin)
-		r.send(origin.ID, wire.Buffer{kindMatch}.Fixed64(digest))
+		r.sendPayload(origin.ID, wire.Buffer{kindMatch}.Fixed64(digest))
 	case kind == kindOffer:
 		inventory := wire.Buffer{kindInventory}.Fixed64(digest)
 		held := slices.Concat(r.keyEntries, r.entries)
 		for _, current := range held[:min(len(held), identity.MaxBulletinCount)] {
 			inventory = inventory.Fixed64(current.id)
 		}
-		r.send(origin.ID, inventory)
+		r.sendPayload(origin.ID, inventory)
 	case kind == kindMatch && digest == r.getDigest(origin.ID):
 		r.confirmPeer(origin)
 	case kind == kindInventory:
@@ -233,6 +233,6 @@ func (r *Replicator) sendMissingBulletins(peer mesh.Peer, inventory *wire.Reader
 	if len(batch) == 1 {
 		r.confirmPeer(peer)
 	} else {
-		r.send(peer.ID, batch)
+		r.sendPayload(peer.ID, batch)
 	}
 }

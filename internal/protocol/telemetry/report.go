@@ -156,7 +156,7 @@ func (t *JobTotals) addDifference(later, earlier *JobTotals) {
 
 func subtractCounts(later, earlier uint64) uint64 { return later - min(later, earlier) }
 
-func (t *JobTotals) append(buffer wire.Buffer) wire.Buffer {
+func (t *JobTotals) appendTo(buffer wire.Buffer) wire.Buffer {
 	buffer = buffer.Uint(t.FailedCount).Uint(t.RefusedCount).Uint(t.OverloadedCount).Uint(t.LateCount)
 	for bucket, count := range t.Latencies {
 		if count > 0 {
@@ -174,12 +174,12 @@ func readJobTotals(reader *wire.Reader) JobTotals {
 	return totals
 }
 
-func (r *Report) append(buffer wire.Buffer) wire.Buffer {
+func (r *Report) appendTo(buffer wire.Buffer) wire.Buffer {
 	buffer = buffer.Bool(r.Fix.Valid).Point(r.Fix.Position, 1).Point(r.Fix.Velocity, 1).Size(int(r.ReachM))
 	buffer = buffer.Size(int(math.Round(r.Load.Utilization * 100))).Size(r.Load.HeldJobCount).Size(r.Load.HeldMessageCount).
 		Uint(r.Load.AcknowledgedCount).Bool(r.Load.IsDraining)
 	buffer = appendFaults(buffer.Int(int64(r.Health.BatteryPercent)).Size(r.Health.FreeStoreMiB).Text(r.Health.Version), r.Faults)
-	buffer = r.Jobs.append(buffer).Size(len(r.Links))
+	buffer = r.Jobs.appendTo(buffer).Size(len(r.Links))
 	for _, link := range r.Links {
 		buffer = buffer.Node(link.Neighbor).Size(int(link.Lifetime / time.Second))
 	}

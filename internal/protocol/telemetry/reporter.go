@@ -82,7 +82,7 @@ func (r *Reporter) handleDatagram(origin mesh.Peer, payload []byte) {
 		}
 	case kindSubscription:
 		if interval := reader.Duration(); reader.Err() == nil {
-			r.subscribe(origin.ID, min(max(interval, minInterval), maxInterval))
+			r.addSubscriber(origin.ID, min(max(interval, minInterval), maxInterval))
 		}
 	default:
 		reader.Fail()
@@ -92,8 +92,8 @@ func (r *Reporter) handleDatagram(origin mesh.Peer, payload []byte) {
 	}
 }
 
-// subscribe accepts only a command post, because reports reveal the position of every rescuer.
-func (r *Reporter) subscribe(id mesh.NodeID, interval time.Duration) {
+// addSubscriber accepts only a command post, because reports reveal the position of every rescuer.
+func (r *Reporter) addSubscriber(id mesh.NodeID, interval time.Duration) {
 	environment, s := r.config.Environment, r.subscribers.Get(id)
 	certificate, _ := r.config.Keyring.GetCertificate(id)
 	if certificate.Role != identity.RoleCommandPost || s == nil && r.subscribers.Len() >= maxSubscribers {
@@ -132,7 +132,7 @@ func (r *Reporter) Tick() {
 			if s.reportCount%versionPeriod != 1 {
 				report.Health.Version = ""
 			}
-			datagram := report.append(wire.Buffer{kindReport}.Uint(r.sequence))
+			datagram := report.appendTo(wire.Buffer{kindReport}.Uint(r.sequence))
 			r.config.Network.Send(id, mesh.ProtocolTelemetry, mesh.ClassMessage, datagram)
 			r.config.Environment.Counters["telemetry_report_bytes"] += uint64(len(datagram))
 			s.sendAt = now + s.interval

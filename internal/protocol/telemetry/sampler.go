@@ -58,7 +58,7 @@ func (s *Sampler) Tick() {
 	now := s.environment.Clock.Now()
 	if s.unsent != nil && now >= s.sendAt {
 		s.sendAt = now + sampleInterval
-		if s.sendToBestDrone(s.unsent.append(wire.Buffer{kindOutcomes})) {
+		if s.sendToBestDrone(s.unsent.appendTo(wire.Buffer{kindOutcomes})) {
 			s.unsent = nil
 		}
 	}

@@ -276,7 +276,7 @@ func TestOverloadRateEndsWithinTenSecondsOfTheLastRefusal(t *testing.T) {
 func FuzzReport(f *testing.F) {
 	seed := Report{Links: []Link{{mesh.DroneID(3), 5 * time.Second}}, Handhelds: []Handheld{{rescuerID, geo.Point{X: 8}, Condition{true, []Fault{{"disk", "EIO"}}}}}}
 	seed.Jobs.addLatency(time.Hour)
-	f.Add([]byte(seed.append(nil)))
+	f.Add([]byte(seed.appendTo(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		report := readReport(wire.NewReader(data))
 		require.LessOrEqual(t, len(report.Links), maxReportedLinks)

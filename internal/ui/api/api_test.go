@@ -36,73 +36,73 @@ const (
 func TestJobLifecycle(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	image := string(synthetic.Generate(1, imageBytes))
-	submitted := f.send("POST", own+"/jobs?kind=hotspot&deadline=20s&allow_late=true&name=a.tiff", image, "Idempotency-Key", "first")
-	final := decode[client.Job](t, f.send("GET", submitted.header.Get("Location")+"?wait=25s", ""), http.StatusOK)
+	submitted := f.sendRequest("POST", own+"/jobs?kind=hotspot&deadline=20s&allow_late=true&name=a.tiff", image, "Idempotency-Key", "first")
+	final := decodeResponse[client.Job](t, f.sendRequest("GET", submitted.header.Get("Location")+"?wait=25s", ""), http.StatusOK)
 	require.Equal(t, client.JobSucceeded, final.State, final.Explanation)
 	require.NoError(t, synthetic.Check(1, imageBytes, final.Result))
 	require.Len(t, final.Drones, 2)
 	require.Contains(t, final.Explanation, "holder "+final.Placement.Holder)
 
-	preview, err := jpeg.DecodeConfig(bytes.NewReader(f.send("GET", own+"/jobs/"+final.ID+"/preview", "").body))
+	preview, err := jpeg.DecodeConfig(bytes.NewReader(f.sendRequest("GET", own+"/jobs/"+final.ID+"/preview", "").body))
 	require.NoError(t, err)
 	scan, _ := final.GetScan()
 	require.Equal(t, scan.Width, preview.Width)
 
 	f.Restart()
-	repeated := decode[client.Job](t, f.send("POST", own+"/jobs?kind=hotspot&deadline=20s&allow_late=true", image, "Idempotency-Key", `"first"`), http.StatusOK)
+	repeated := decodeResponse[client.Job](t, f.sendRequest("POST", own+"/jobs?kind=hotspot&deadline=20s&allow_late=true", image, "Idempotency-Key", `"first"`), http.StatusOK)
 	require.Equal(t, []any{final.ID, final.Result, "a.tiff"}, []any{repeated.ID, repeated.Result, repeated.Name})
-	conflict := f.send("POST", submitPath, image+"x", "Idempotency-Key", "first")
-	require.Equal(t, "idempotency_key_conflict", decode[client.Problem](t, conflict, http.StatusUnprocessableEntity).Code)
-	require.Len(t, decode[client.JobList](t, f.send("GET", own+"/jobs", ""), http.StatusOK).Jobs, 1)
+	conflict := f.sendRequest("POST", submitPath, image+"x", "Idempotency-Key", "first")
+	require.Equal(t, "idempotency_key_conflict", decodeResponse[client.Problem](t, conflict, http.StatusUnprocessableEntity).Code)
+	require.Len(t, decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs, 1)
 
-	failed := decode[client.Job](t, f.send("POST", submitPath+"&allow_late=true", "no image"), http.StatusOK)
+	failed := decodeResponse[client.Job](t, f.sendRequest("POST", submitPath+"&allow_late=true", "no image"), http.StatusOK)
 	require.Equal(t, []any{client.JobFailed, "execution_failed"}, []any{failed.State, failed.Reason})
-	require.Equal(t, http.StatusNotFound, f.send("GET", own+"/jobs/"+failed.ID+"/preview", "").status)
+	require.Equal(t, http.StatusNotFound, f.sendRequest("GET", own+"/jobs/"+failed.ID+"/preview", "").status)
 }
 
 func TestRefusalAndLateJob(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	f.SetCoverage(inprocess.Alpha1, false)
 	image := string(synthetic.Generate(2, imageBytes))
-	received := f.send("POST", submitPath, image)
-	refused := decode[client.Job](t, received, http.StatusOK)
+	received := f.sendRequest("POST", submitPath, image)
+	refused := decodeResponse[client.Job](t, received, http.StatusOK)
 	require.Equal(t, []any{client.JobRefused, "no_coverage"}, []any{refused.State, refused.Reason})
 	require.Contains(t, refused.Explanation, "Refused: no drone is in radio range")
 	require.NotEmpty(t, received.header.Get("Retry-After"))
 
-	late := decode[client.Job](t, f.send("POST", own+"/jobs?kind=Hotspot&allow_late=true&wait=50ms", image), http.StatusAccepted)
+	late := decodeResponse[client.Job](t, f.sendRequest("POST", own+"/jobs?kind=Hotspot&allow_late=true&wait=50ms", image), http.StatusAccepted)
 	require.Equal(t, client.JobPending, late.State)
 	f.SetCoverage(inprocess.Alpha1, true)
-	require.Equal(t, client.JobSucceeded, decode[client.Job](t, f.send("GET", own+"/jobs/"+late.ID+"?wait=25s", ""), http.StatusOK).State)
+	require.Equal(t, client.JobSucceeded, decodeResponse[client.Job](t, f.sendRequest("GET", own+"/jobs/"+late.ID+"?wait=25s", ""), http.StatusOK).State)
 }
 
 func TestMessageStatesAndPayloads(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	f.SetCoverage(inprocess.Bravo1, false)
 	body := `{"to": ["team", "bravo 1"], "text": "<b>hi</b> \u00e9", "urgent": true}`
-	sent := decode[client.Message](t, f.send("POST", own+"/messages?until=stored&wait=25s", body, "Idempotency-Key", "k"), http.StatusAccepted)
+	sent := decodeResponse[client.Message](t, f.sendRequest("POST", own+"/messages?until=stored&wait=25s", body, "Idempotency-Key", "k"), http.StatusAccepted)
 	require.Equal(t, client.MessageStored, sent.State)
 	require.Contains(t, sent.Undelivered, client.Contact{ID: "h2", Callsign: inprocess.Bravo1, Team: "Bravo", Address: "h2"})
-	require.Equal(t, sent.ID, decode[client.Message](t, f.send("POST", own+"/messages", body, "Idempotency-Key", "k"), http.StatusAccepted).ID)
+	require.Equal(t, sent.ID, decodeResponse[client.Message](t, f.sendRequest("POST", own+"/messages", body, "Idempotency-Key", "k"), http.StatusAccepted).ID)
 	f.SetCoverage(inprocess.Bravo1, true)
-	require.Equal(t, client.MessageDelivered, decode[client.Message](t, f.send("GET", own+"/messages/"+sent.ID+"?wait=25s", ""), http.StatusOK).State)
+	require.Equal(t, client.MessageDelivered, decodeResponse[client.Message](t, f.sendRequest("GET", own+"/messages/"+sent.ID+"?wait=25s", ""), http.StatusOK).State)
 
 	for _, body := range []string{
 		`{"to": ["h2"], "bytes": "/wA="}`,
 		`{"to": ["Bravo"], "data": {"a": 1}}`,
 		`{"to": ["all"], "content_type": "application/vnd.swarmnet.mayday+json", "data": {"text": "help"}}`,
 	} {
-		require.Equal(t, client.MessageDelivered, decode[client.Message](t, f.send("POST", own+"/messages?wait=25s", body), http.StatusAccepted).State)
+		require.Equal(t, client.MessageDelivered, decodeResponse[client.Message](t, f.sendRequest("POST", own+"/messages?wait=25s", body), http.StatusAccepted).State)
 	}
-	deliveries := decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/Bravo%201/inbox", ""), http.StatusOK).Deliveries
+	deliveries := decodeResponse[client.InboxPage](t, f.sendRequest("GET", "/v1/handhelds/Bravo%201/inbox", ""), http.StatusOK).Deliveries
 	require.Len(t, deliveries, 4)
 	require.Equal(t, client.Content{ContentType: "text/plain", Text: "<b>hi</b> é", Urgent: true}, deliveries[0].Content)
 	require.Equal(t, inprocess.Alpha1, deliveries[0].From.Callsign)
 	require.Equal(t, []byte{255, 0}, deliveries[1].Bytes)
 	require.Equal(t, []any{"Bravo", `{"a":1}`}, []any{deliveries[2].Channel, string(deliveries[2].Data)})
 	require.Equal(t, []any{"all", true, &client.Mayday{Text: "help"}}, []any{deliveries[3].Channel, deliveries[3].Urgent, deliveries[3].Decode()})
-	require.Equal(t, deliveries[3:], decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h2/inbox?tail=1", ""), http.StatusOK).Deliveries)
-	require.Len(t, decode[client.MessageList](t, f.send("GET", own+"/messages?limit=2", ""), http.StatusOK).Messages, 2)
+	require.Equal(t, deliveries[3:], decodeResponse[client.InboxPage](t, f.sendRequest("GET", "/v1/handhelds/h2/inbox?tail=1", ""), http.StatusOK).Deliveries)
+	require.Len(t, decodeResponse[client.MessageList](t, f.sendRequest("GET", own+"/messages?limit=2", ""), http.StatusOK).Messages, 2)
 }
 
 // markDeliveriesRead stands for a reader that keeps up, so that a full inbox may delete its oldest entries.
@@ -114,7 +114,7 @@ func markDeliveriesRead(member *service.Member) {
 func TestEventStreamResumesAndReportsGaps(t *testing.T) {
 	f := newFixture(t, inprocess.Options{Adapt: markDeliveriesRead, Tuning: assembly.Tuning{Message: message.Tuning{InboxRetentionMessages: 3}}})
 	send := func(text string) {
-		require.Equal(t, http.StatusAccepted, f.send("POST", own+"/messages?wait=25s", fmt.Sprintf(`{"to": ["h1"], "text": %q}`, text)).status)
+		require.Equal(t, http.StatusAccepted, f.sendRequest("POST", own+"/messages?wait=25s", fmt.Sprintf(`{"to": ["h1"], "text": %q}`, text)).status)
 	}
 	open := func(lastEventID string) func() (id, name, text string) {
 		received, err := http.DefaultClient.Do(f.newRequest("GET", "/v1/handhelds/h1/inbox/events?tail=1", nil, "Last-Event-ID", lastEventID))
@@ -150,14 +150,14 @@ func TestEventStreamResumesAndReportsGaps(t *testing.T) {
 	_, name, _ = readEvent()
 	_, _, text = readEvent()
 	require.Equal(t, []string{"gap", "three"}, []string{name, text})
-	require.True(t, decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h1/inbox?after=9007199254740991", ""), http.StatusOK).HasGap)
+	require.True(t, decodeResponse[client.InboxPage](t, f.sendRequest("GET", "/v1/handhelds/h1/inbox?after=9007199254740991", ""), http.StatusOK).HasGap)
 }
 
 func TestHistoryPagesBackwardsAndFilters(t *testing.T) {
 	const sentCount, retainedCount, maydayIndex = 700, 600, 150
 	f := newFixture(t, inprocess.Options{Adapt: markDeliveriesRead, Tuning: assembly.Tuning{Message: message.Tuning{InboxRetentionMessages: retainedCount}}})
 	ctx, recipient := inprocess.NewContext(t), f.Connect(inprocess.Alpha2)
-	require.Empty(t, decode[client.DeliveryList](t, f.send("GET", "/v1/handhelds/h1/inbox/history", ""), http.StatusOK).Deliveries)
+	require.Empty(t, decodeResponse[client.DeliveryList](t, f.sendRequest("GET", "/v1/handhelds/h1/inbox/history", ""), http.StatusOK).Deliveries)
 	var last <-chan service.SendResult
 	for index := range sentCount {
 		content := message.Content{Body: fmt.Append(nil, index)}
@@ -168,7 +168,7 @@ func TestHistoryPagesBackwardsAndFilters(t *testing.T) {
 	}
 	_, err := f.Connect(inprocess.Alpha1).AwaitMessage(ctx, (<-last).Status.ID.String(), client.MessageDelivered)
 	require.NoError(t, err)
-	expected := decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h1/inbox?limit=1000", ""), http.StatusOK).Deliveries
+	expected := decodeResponse[client.InboxPage](t, f.sendRequest("GET", "/v1/handhelds/h1/inbox?limit=1000", ""), http.StatusOK).Deliveries
 	require.Len(t, expected, retainedCount)
 	slices.Reverse(expected)
 
@@ -187,7 +187,7 @@ func TestHistoryPagesBackwardsAndFilters(t *testing.T) {
 		"content_type=text/&limit=2":                   expected[:2],
 		"before=1":                                     {},
 	} {
-		require.Equal(t, selected, decode[client.DeliveryList](t, f.send("GET", "/v1/handhelds/h1/inbox/history?"+query, ""), http.StatusOK).Deliveries, query)
+		require.Equal(t, selected, decodeResponse[client.DeliveryList](t, f.sendRequest("GET", "/v1/handhelds/h1/inbox/history?"+query, ""), http.StatusOK).Deliveries, query)
 	}
 }
 
@@ -233,16 +233,16 @@ func TestInvalidRequestsGetProblems(t *testing.T) {
 		{"POST", own + "/messages", mayday + strings.Repeat("[", 100_000), 400, "depth"},
 		{"POST", own + "/messages", `{"to": ["h1"], "text": "` + strings.Repeat("a", message.MaxBodyBytes+1) + `"}`, 400, "49152"},
 	} {
-		problem := decode[client.Problem](t, f.send(test.method, test.path, test.body), test.status)
+		problem := decodeResponse[client.Problem](t, f.sendRequest(test.method, test.path, test.body), test.status)
 		require.Contains(t, problem.Detail, test.detail, test.path)
 	}
-	require.Equal(t, http.StatusUnsupportedMediaType, f.send("POST", own+"/jobs", "x", "Content-Type", "multipart/form-data; boundary=b").status)
+	require.Equal(t, http.StatusUnsupportedMediaType, f.sendRequest("POST", own+"/jobs", "x", "Content-Type", "multipart/form-data; boundary=b").status)
 
 	oversized := make([]byte, job.MaxInputBytes+1)
-	require.Equal(t, http.StatusRequestEntityTooLarge, f.do(f.newRequest("POST", own+"/jobs", bytes.NewReader(oversized))).status)
-	require.Equal(t, http.StatusRequestEntityTooLarge, f.do(f.newRequest("POST", own+"/jobs", io.MultiReader(bytes.NewReader(oversized)))).status, "chunked")
+	require.Equal(t, http.StatusRequestEntityTooLarge, f.doRequest(f.newRequest("POST", own+"/jobs", bytes.NewReader(oversized))).status)
+	require.Equal(t, http.StatusRequestEntityTooLarge, f.doRequest(f.newRequest("POST", own+"/jobs", io.MultiReader(bytes.NewReader(oversized)))).status, "chunked")
 
-	status := decode[client.Status](t, f.send("GET", own, ""), http.StatusOK)
+	status := decodeResponse[client.Status](t, f.sendRequest("GET", own, ""), http.StatusOK)
 	require.Zero(t, status.OpenJobCount+status.OpenMessageCount)
 }
 
@@ -250,9 +250,9 @@ func TestFullOutboxAsksForRetry(t *testing.T) {
 	f := newFixture(t, inprocess.Options{Tuning: assembly.Tuning{Message: message.Tuning{MaxOutboxMessages: 2}}})
 	f.SetCoverage(inprocess.Alpha1, false)
 	const body = `{"to": ["h1"], "text": "a"}`
-	require.Equal(t, client.MessageQueued, decode[client.Message](t, f.send("POST", own+"/messages", body), http.StatusAccepted).State)
-	refused := f.send("POST", own+"/messages", body)
-	require.Equal(t, "outbox_full", decode[client.Problem](t, refused, http.StatusTooManyRequests).Code)
+	require.Equal(t, client.MessageQueued, decodeResponse[client.Message](t, f.sendRequest("POST", own+"/messages", body), http.StatusAccepted).State)
+	refused := f.sendRequest("POST", own+"/messages", body)
+	require.Equal(t, "outbox_full", decodeResponse[client.Problem](t, refused, http.StatusTooManyRequests).Code)
 	require.Equal(t, "5", refused.header.Get("Retry-After"))
 }
 
@@ -262,7 +262,7 @@ func TestGuards(t *testing.T) {
 		method, path, _ := strings.Cut(strings.NewReplacer("{handheld}", "h0", "{id}", "x").Replace(pattern), " ")
 		for _, authorization := range []string{"", "Bearer", "Bearer " + f.Endpoint.Token + "x", "Basic " + f.Endpoint.Token} {
 			isPublic := path == "/healthz" || path == "/openapi.yaml" || path == "/certificate.crt"
-			require.Equal(t, isPublic, f.send(method, path, "", "Authorization", authorization).status != http.StatusUnauthorized, pattern)
+			require.Equal(t, isPublic, f.sendRequest(method, path, "", "Authorization", authorization).status != http.StatusUnauthorized, pattern)
 		}
 	}
 	for _, test := range []struct {
@@ -282,9 +282,9 @@ func TestGuards(t *testing.T) {
 		{"GET", []string{"Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document"}, 200},
 		{"POST", []string{"Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document"}, 403},
 	} {
-		require.Equal(t, test.status, f.send(test.method, own+"/jobs", "", test.headers...).status, test.headers)
+		require.Equal(t, test.status, f.sendRequest(test.method, own+"/jobs", "", test.headers...).status, test.headers)
 	}
-	page := f.send("GET", "/", "", "Authorization", "")
+	page := f.sendRequest("GET", "/", "", "Authorization", "")
 	require.Contains(t, page.header.Get("Content-Security-Policy"), "default-src 'self'")
 	require.NotContains(t, string(page.body), f.Endpoint.Token)
 	require.True(t, strings.HasPrefix(f.Endpoint.URL, "http://127.0.0.1:"))
@@ -292,21 +292,21 @@ func TestGuards(t *testing.T) {
 
 func TestRosterStatusAndMetrics(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
-	require.Len(t, decode[client.Roster](t, f.send("GET", "/v1/roster", ""), http.StatusOK).Contacts, 4)
-	statuses := decode[client.StatusList](t, f.send("GET", "/v1/handhelds", ""), http.StatusOK).Handhelds
+	require.Len(t, decodeResponse[client.Roster](t, f.sendRequest("GET", "/v1/roster", ""), http.StatusOK).Contacts, 4)
+	statuses := decodeResponse[client.StatusList](t, f.sendRequest("GET", "/v1/handhelds", ""), http.StatusOK).Handhelds
 	require.True(t, statuses[3].IsCommandPost)
 	require.InDelta(t, 10, statuses[3].Position.Latitude, 0.01)
-	require.Contains(t, string(f.send("GET", "/metrics", "").body), "\nswarmnet_covered_handhelds 4\n")
-	f.send("POST", submitPath+"&allow_late=true", "no image")
-	f.send("POST", own+"/messages?wait=25s", `{"to": ["h1"], "text": "a"}`)
+	require.Contains(t, string(f.sendRequest("GET", "/metrics", "").body), "\nswarmnet_covered_handhelds 4\n")
+	f.sendRequest("POST", submitPath+"&allow_late=true", "no image")
+	f.sendRequest("POST", own+"/messages?wait=25s", `{"to": ["h1"], "text": "a"}`)
 	for _, series := range []string{`job_duration_seconds_count{state="failed"} 1`, `message_duration_seconds_count{state="delivered"} 1`, `http_request_duration_seconds_count{code="200",operation="GET /v1/roster"} 1`} {
-		require.Contains(t, string(f.send("GET", "/metrics", "").body), "\nswarmnet_"+series+"\n")
+		require.Contains(t, string(f.sendRequest("GET", "/metrics", "").body), "\nswarmnet_"+series+"\n")
 	}
 	require.Eventually(t, func() bool {
-		return len(decode[client.PositionList](t, f.send("GET", "/v1/handhelds/Base/positions", ""), http.StatusOK).Positions) == 3 &&
-			len(decode[client.PositionList](t, f.send("GET", own+"/positions", ""), http.StatusOK).Positions) > 0
+		return len(decodeResponse[client.PositionList](t, f.sendRequest("GET", "/v1/handhelds/Base/positions", ""), http.StatusOK).Positions) == 3 &&
+			len(decodeResponse[client.PositionList](t, f.sendRequest("GET", own+"/positions", ""), http.StatusOK).Positions) > 0
 	}, inprocess.Timeout, inprocess.Timeout/300)
-	teamPositions := decode[client.PositionList](t, f.send("GET", own+"/positions", ""), http.StatusOK).Positions
+	teamPositions := decodeResponse[client.PositionList](t, f.sendRequest("GET", own+"/positions", ""), http.StatusOK).Positions
 	require.Len(t, teamPositions, 1)
 	require.InDelta(t, statuses[1].Position.Longitude, teamPositions[0].Position.Longitude, 0.001)
 }

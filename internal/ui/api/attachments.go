@@ -62,7 +62,7 @@ func (e *exchange) parseInlining(limit int) (isInlined bool, pageLimit int) {
 		return true, min(limit, maxInlinedCount)
 	case "", "reference":
 	default:
-		e.reject("attachments", value, "reference or inline")
+		e.rejectParameter("attachments", value, "reference or inline")
 	}
 	return false, limit
 }

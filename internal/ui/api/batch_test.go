@@ -23,7 +23,7 @@ func TestJobHasOneRetryWithItsOwnInput(t *testing.T) {
 	images := []string{string(synthetic.Generate(0, imageBytes)), string(synthetic.Generate(1, imageBytes))}
 	var retryPaths []string
 	for _, image := range images {
-		refused := decode[client.Job](t, f.send("POST", submitPath+"&name=a.tiff&batch=card", image), http.StatusOK)
+		refused := decodeResponse[client.Job](t, f.sendRequest("POST", submitPath+"&name=a.tiff&batch=card", image), http.StatusOK)
 		require.Equal(t, fmt.Sprintf("%x", sha256.Sum256([]byte(image))), refused.InputSHA256)
 		retryPaths = append(retryPaths, own+"/jobs?allow_late=true&wait=25s&retry_of="+refused.ID)
 	}
@@ -31,24 +31,24 @@ func TestJobHasOneRetryWithItsOwnInput(t *testing.T) {
 	var clicks [2]response
 	var requests sync.WaitGroup
 	for index := range clicks {
-		requests.Go(func() { clicks[index] = f.send("POST", retryPaths[0], "") })
+		requests.Go(func() { clicks[index] = f.sendRequest("POST", retryPaths[0], "") })
 	}
 	requests.Wait()
-	first := decode[client.Job](t, clicks[0], http.StatusOK)
-	require.Equal(t, first.ID, decode[client.Job](t, clicks[1], http.StatusOK).ID)
+	first := decodeResponse[client.Job](t, clicks[0], http.StatusOK)
+	require.Equal(t, first.ID, decodeResponse[client.Job](t, clicks[1], http.StatusOK).ID)
 	require.NoError(t, synthetic.Check(0, imageBytes, first.Result))
 	require.Equal(t, []any{"a.tiff", "card", "hotspot", client.FindingHotSpots}, []any{first.Name, first.Batch, first.Kind, first.Finding})
-	require.Equal(t, "conflict", decode[client.Problem](t, f.send("POST", own+"/jobs?retry_of="+first.ID, ""), http.StatusConflict).Code)
+	require.Equal(t, "conflict", decodeResponse[client.Problem](t, f.sendRequest("POST", own+"/jobs?retry_of="+first.ID, ""), http.StatusConflict).Code)
 
 	f.Restart()
-	require.Equal(t, first.ID, decode[client.Job](t, f.send("POST", retryPaths[0]+"&urgent=true", images[0]), http.StatusOK).ID)
-	require.Equal(t, first.ID, decode[client.Job](t, f.send("GET", own+"/jobs/"+first.RetryOf, ""), http.StatusOK).RetriedAs)
-	require.Equal(t, "input_gone", decode[client.Problem](t, f.send("POST", retryPaths[1], ""), http.StatusGone).Code)
-	require.Equal(t, "input_mismatch", decode[client.Problem](t, f.send("POST", retryPaths[1], images[0]), http.StatusUnprocessableEntity).Code)
-	require.NoError(t, synthetic.Check(1, imageBytes, decode[client.Job](t, f.send("POST", retryPaths[1], images[1]), http.StatusOK).Result))
+	require.Equal(t, first.ID, decodeResponse[client.Job](t, f.sendRequest("POST", retryPaths[0]+"&urgent=true", images[0]), http.StatusOK).ID)
+	require.Equal(t, first.ID, decodeResponse[client.Job](t, f.sendRequest("GET", own+"/jobs/"+first.RetryOf, ""), http.StatusOK).RetriedAs)
+	require.Equal(t, "input_gone", decodeResponse[client.Problem](t, f.sendRequest("POST", retryPaths[1], ""), http.StatusGone).Code)
+	require.Equal(t, "input_mismatch", decodeResponse[client.Problem](t, f.sendRequest("POST", retryPaths[1], images[0]), http.StatusUnprocessableEntity).Code)
+	require.NoError(t, synthetic.Check(1, imageBytes, decodeResponse[client.Job](t, f.sendRequest("POST", retryPaths[1], images[1]), http.StatusOK).Result))
 	require.Equal(t,
 		client.JobSummary{Total: 2, States: map[client.JobState]int{client.JobSucceeded: 2}, Findings: map[client.Finding]int{client.FindingHotSpots: 2}},
-		decode[client.JobSummary](t, f.send("GET", own+"/jobs/summary?batch=card", ""), http.StatusOK))
+		decodeResponse[client.JobSummary](t, f.sendRequest("GET", own+"/jobs/summary?batch=card", ""), http.StatusOK))
 }
 
 func TestJobsAndKeysOutlastManyLaterJobs(t *testing.T) {
@@ -63,7 +63,7 @@ func TestJobsAndKeysOutlastManyLaterJobs(t *testing.T) {
 	for range 100 {
 		requests.Go(func() {
 			for range laterCount / 100 {
-				f.send("POST", own+"/jobs?batch=later&kind=none&deadline=1ms&wait=25s", "x")
+				f.sendRequest("POST", own+"/jobs?batch=later&kind=none&deadline=1ms&wait=25s", "x")
 			}
 		})
 	}

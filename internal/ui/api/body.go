@@ -27,8 +27,8 @@ type bodyBudget struct {
 	bytesByUser   map[service.User]int64
 }
 
-// reserve reports whether user may receive sizeBytes now.
-func (b *bodyBudget) reserve(user service.User, sizeBytes int64) bool {
+// reserveBytes reports whether user may receive sizeBytes now.
+func (b *bodyBudget) reserveBytes(user service.User, sizeBytes int64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	freeBytes := bodyBudgetBytes - b.reservedBytes
@@ -43,7 +43,7 @@ func (b *bodyBudget) reserve(user service.User, sizeBytes int64) bool {
 	return true
 }
 
-func (b *bodyBudget) release(user service.User, sizeBytes int64) {
+func (b *bodyBudget) releaseBytes(user service.User, sizeBytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.reservedBytes -= sizeBytes
@@ -60,8 +60,8 @@ func (s *Server) reserveBody(e *exchange, limitBytes int64) (release func(), err
 	if reservedBytes < 0 || reservedBytes > limitBytes {
 		reservedBytes = limitBytes
 	}
-	if s.bodyBudget.reserve(e.user, reservedBytes) {
-		return sync.OnceFunc(func() { s.bodyBudget.release(e.user, reservedBytes) }), nil
+	if s.bodyBudget.reserveBytes(e.user, reservedBytes) {
+		return sync.OnceFunc(func() { s.bodyBudget.releaseBytes(e.user, reservedBytes) }), nil
 	}
 	if e.request.Header.Get("Expect") == "" && http.NewResponseController(e.writer).SetReadDeadline(time.Now().Add(bodyTimeout)) == nil {
 		_, _ = io.CopyN(io.Discard, e.request.Body, limitBytes) // the refusal stands whatever fails here

@@ -36,14 +36,14 @@ func TestNoRequestMakesTheEventLoopReadTheDisk(t *testing.T) {
 	require.Equal(t, sent.ID, deliverContent(t, handheld, "h1", client.Content{Text: "first"}).ID)
 	_, err = handheld.SendMessage(ctx, client.MessageRequest{To: []string{"h1"}, Content: client.Content{Text: "new"}, IdempotencyKey: "new"})
 	require.NoError(t, err)
-	refused := decode[client.Job](t, f.send("POST", own+"/jobs?wait=25s", string(sampledata.PersonImage)), http.StatusOK)
-	decode[client.Job](t, f.send("POST", own+"/jobs?wait=25s&retry_of="+refused.ID, ""), http.StatusOK)
-	firstCursor := decode[client.InboxPage](t, f.send("GET", recipientInbox+"?limit=1", ""), http.StatusOK).NextCursor
+	refused := decodeResponse[client.Job](t, f.sendRequest("POST", own+"/jobs?wait=25s", string(sampledata.PersonImage)), http.StatusOK)
+	decodeResponse[client.Job](t, f.sendRequest("POST", own+"/jobs?wait=25s&retry_of="+refused.ID, ""), http.StatusOK)
+	firstCursor := decodeResponse[client.InboxPage](t, f.sendRequest("GET", recipientInbox+"?limit=1", ""), http.StatusOK).NextCursor
 	for _, path := range []string{
 		own + "/jobs/" + scanned.ID, own + "/jobs/" + scanned.ID + "/preview", own + "/jobs?before=" + scanned.ID,
 		own + "/messages/" + sent.ID, own + "/messages", fmt.Sprint(recipientInbox, "?read_earlier=true&after=", firstCursor),
 	} {
-		require.Equal(t, http.StatusOK, f.send("GET", path, "").status, path)
+		require.Equal(t, http.StatusOK, f.sendRequest("GET", path, "").status, path)
 	}
 	_, err = handheld.WithdrawReport(ctx, scanned.ID)
 	require.NoError(t, err)

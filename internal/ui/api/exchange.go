@@ -26,8 +26,8 @@ type exchange struct {
 	err      error
 }
 
-// adapt turns an operation into a handler that resolves {handheld} and writes errors as problems.
-func (s *Server) adapt(operation func(*exchange) error) http.Handler {
+// newHandler turns an operation into a handler that resolves {handheld} and writes errors as problems.
+func (s *Server) newHandler(operation func(*exchange) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		e := &exchange{writer: writer, request: request}
 		var err error

@@ -15,9 +15,9 @@ import (
 
 func TestAPIOutsideLoopbackServesHTTPS(t *testing.T) {
 	f := newFixture(t, inprocess.Options{Address: "0.0.0.0:0"})
-	certificate := string(f.send("GET", "/certificate.crt", "", "Authorization", "").body)
+	certificate := string(f.sendRequest("GET", "/certificate.crt", "", "Authorization", "").body)
 	f.Restart()
-	pairing := decode[client.Pairing](t, f.send("POST", own+"/phones", `{"callsign": "Maria", "host": "127.0.0.1"}`), http.StatusCreated)
+	pairing := decodeResponse[client.Pairing](t, f.sendRequest("POST", own+"/phones", `{"callsign": "Maria", "host": "127.0.0.1"}`), http.StatusCreated)
 	page, err := url.Parse(pairing.URL)
 	require.NoError(t, err)
 	require.Equal(t, []string{"https", f.Endpoint.URL + "/certificate.crt"}, []string{page.Scheme, pairing.CertificateURL})

@@ -19,7 +19,7 @@ const keepAliveInterval = 15 * time.Second
 // parameters, so it must be the last parse of the request.
 func (e *exchange) parseInboxStart() (uint64, error) {
 	if e.unparsed.Has("after") && e.unparsed.Has("tail") {
-		e.reject("tail", e.unparsed.Get("tail"), "no value together with after")
+		e.rejectParameter("tail", e.unparsed.Get("tail"), "no value together with after")
 	}
 	after, tail := e.parseInteger("after", 0, 0, math.MaxUint64), e.parseInteger("tail", 0, 1, client.MaxPageLimit)
 	if err := e.checkParameters(); err != nil || tail == 0 {

@@ -28,34 +28,34 @@ func TestOnlyAnAcknowledgementMovesTheCallersOwnReadCursor(t *testing.T) {
 	deliverContent(t, f.Connect(inprocess.Alpha1), "team", client.Content{Text: "team"})
 	listReadCursors := func() []uint64 {
 		return []uint64{
-			decode[client.Status](t, f.send("GET", "/v1/handhelds/h1", ""), http.StatusOK).InboxReadCursor,
-			decode[client.Status](t, f.send("GET", own, "", "Authorization", "Bearer "+maria.Token), http.StatusOK).InboxReadCursor,
+			decodeResponse[client.Status](t, f.sendRequest("GET", "/v1/handhelds/h1", ""), http.StatusOK).InboxReadCursor,
+			decodeResponse[client.Status](t, f.sendRequest("GET", own, "", "Authorization", "Bearer "+maria.Token), http.StatusOK).InboxReadCursor,
 		}
 	}
-	last := decode[client.InboxPage](t, f.send("GET", recipientInbox, ""), http.StatusOK).NextCursor
+	last := decodeResponse[client.InboxPage](t, f.sendRequest("GET", recipientInbox, ""), http.StatusOK).NextCursor
 	for _, suffix := range []string{"?tail=1", "/history", fmt.Sprint("?after=", last), fmt.Sprint("?read_earlier=true&after=", last+5)} {
-		require.Equal(t, http.StatusOK, f.send("GET", recipientInbox+suffix, "").status)
+		require.Equal(t, http.StatusOK, f.sendRequest("GET", recipientInbox+suffix, "").status)
 	}
 	require.Equal(t, []uint64{0, 0}, listReadCursors())
 	require.NoError(t, f.connectPhone(maria).AcknowledgeInbox(t.Context(), last))
 	require.Equal(t, []uint64{0, last}, listReadCursors())
 	deliverContent(t, f.Connect(inprocess.Alpha1), "team", client.Content{Text: "syncs the cursor"})
 	f.Restart()
-	f.send("GET", fmt.Sprint(recipientInbox, "?read_earlier=true&after=", last), "")
+	f.sendRequest("GET", fmt.Sprint(recipientInbox, "?read_earlier=true&after=", last), "")
 	require.Equal(t, []uint64{last, last}, listReadCursors())
 }
 
 func TestCursorAheadOfTheInboxReplaysNothingThatTheReaderHad(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	deliverContent(t, f.Connect(inprocess.Alpha1), "h1", client.Content{Text: "had"})
-	lostCursor := decode[client.InboxPage](t, f.send("GET", recipientInbox, ""), http.StatusOK).NextCursor + 5 // as after a rollback
+	lostCursor := decodeResponse[client.InboxPage](t, f.sendRequest("GET", recipientInbox, ""), http.StatusOK).NextCursor + 5 // as after a rollback
 	f.Restart()
-	page := decode[client.InboxPage](t, f.send("GET", fmt.Sprint(recipientInbox, "?after=", lostCursor), ""), http.StatusOK)
+	page := decodeResponse[client.InboxPage](t, f.sendRequest("GET", fmt.Sprint(recipientInbox, "?after=", lostCursor), ""), http.StatusOK)
 	require.True(t, page.HasGap)
 	require.Empty(t, page.Deliveries)
 	deliverContent(t, f.Connect(inprocess.Alpha1), "h1", client.Content{Text: "new"})
 	for _, after := range []uint64{lostCursor, page.NextCursor} {
-		deliveries := decode[client.InboxPage](t, f.send("GET", fmt.Sprint(recipientInbox, "?after=", after), ""), http.StatusOK).Deliveries
+		deliveries := decodeResponse[client.InboxPage](t, f.sendRequest("GET", fmt.Sprint(recipientInbox, "?after=", after), ""), http.StatusOK).Deliveries
 		require.Len(t, deliveries, 1)
 		require.Equal(t, "new", deliveries[0].Text)
 	}
@@ -93,7 +93,7 @@ func TestPagesAreLimitedInBytes(t *testing.T) {
 		deliverContent(t, sender, "h1", client.Content{Bytes: make([]byte, 45_000)})
 	}
 	for _, path := range []string{recipientInbox, recipientInbox + "/history", own + "/messages"} {
-		page := decode[map[string]any](t, f.send("GET", path+"?limit=1000", ""), http.StatusOK)
+		page := decodeResponse[map[string]any](t, f.sendRequest("GET", path+"?limit=1000", ""), http.StatusOK)
 		require.Len(t, cmp.Or(page["deliveries"], page["messages"]), 24)
 		require.Equal(t, true, page["more"])
 	}

@@ -89,7 +89,7 @@ func (e *exchange) parseJobWait() (awaitJob func(context.Context, string, time.D
 	case "report":
 		awaitJob = e.user.AwaitReport
 	default:
-		e.reject("until", until, "outcome or report")
+		e.rejectParameter("until", until, "outcome or report")
 	}
 	return awaitJob, e.parseDuration("wait", 0, maxWait)
 }
@@ -140,7 +140,7 @@ func parseNames[T ~string](e *exchange, name string, allowed ...T) (values []T) 
 	for _, value := range strings.FieldsFunc(e.parseString(name), func(r rune) bool { return r == ',' }) {
 		values = append(values, T(value))
 		if !slices.Contains(allowed, T(value)) {
-			e.reject(name, value, fmt.Sprintf("values of %v", allowed))
+			e.rejectParameter(name, value, fmt.Sprintf("values of %v", allowed))
 		}
 	}
 	return values
@@ -177,7 +177,7 @@ func withdrawReport(e *exchange) error {
 func withdrawBatch(e *exchange) error {
 	batch := e.parseString("batch")
 	if batch == "" {
-		e.reject("batch", batch, "the label of the jobs")
+		e.rejectParameter("batch", batch, "the label of the jobs")
 	}
 	if err := e.checkParameters(); err != nil {
 		return err

@@ -22,8 +22,8 @@ const lateJobPath = own + "/jobs?kind=hotspot&allow_late=true"
 
 func (f *fixture) requireJobThrottled(expectedCode string) {
 	f.t.Helper()
-	refused := f.send("POST", lateJobPath, "x")
-	require.Equal(f.t, expectedCode, decode[client.Problem](f.t, refused, http.StatusTooManyRequests).Code)
+	refused := f.sendRequest("POST", lateJobPath, "x")
+	require.Equal(f.t, expectedCode, decodeResponse[client.Problem](f.t, refused, http.StatusTooManyRequests).Code)
 	require.Equal(f.t, "1", refused.header.Get("Retry-After"))
 }
 
@@ -39,7 +39,7 @@ func TestJobBeyondTheOpenLimitAsksForRetry(t *testing.T) {
 		}
 	})
 	require.NoError(t, err)
-	require.Equal(t, http.StatusAccepted, f.send("POST", lateJobPath, "x").status)
+	require.Equal(t, http.StatusAccepted, f.sendRequest("POST", lateJobPath, "x").status)
 	f.requireJobThrottled("too_many_jobs")
 }
 
@@ -77,7 +77,7 @@ func TestUploadBeyondTheMemoryBudgetAsksForRetry(t *testing.T) {
 
 	require.NoError(t, connection.CloseWrite())
 	f.requireStatus(reader, http.StatusBadRequest)
-	require.Equal(t, http.StatusAccepted, f.send("POST", lateJobPath, "x").status, "an aborted upload releases its share of the budget")
+	require.Equal(t, http.StatusAccepted, f.sendRequest("POST", lateJobPath, "x").status, "an aborted upload releases its share of the budget")
 }
 
 func TestStalledUploadsOfOnePersonLeaveRoomForAnother(t *testing.T) {
@@ -88,5 +88,5 @@ func TestStalledUploadsOfOnePersonLeaveRoomForAnother(t *testing.T) {
 		f.startUpload(16 << 20)
 	}
 	f.requireJobThrottled("too_many_uploads")
-	require.Equal(t, http.StatusAccepted, f.send("POST", lateJobPath, "x", "Authorization", "Bearer "+phone.Token).status)
+	require.Equal(t, http.StatusAccepted, f.sendRequest("POST", lateJobPath, "x", "Authorization", "Bearer "+phone.Token).status)
 }

@@ -76,7 +76,7 @@ func (s *Server) receiveMessage(e *exchange, key string) (request message.Reques
 func (e *exchange) parseMessageWait() (until message.State, wait time.Duration) {
 	until = cmp.Or(message.State(e.parseString("until")), message.Delivered)
 	if until != message.Stored && until != message.Delivered {
-		e.reject("until", string(until), "stored or delivered")
+		e.rejectParameter("until", string(until), "stored or delivered")
 	}
 	return until, e.parseDuration("wait", 0, maxWait)
 }

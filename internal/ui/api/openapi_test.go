@@ -77,11 +77,11 @@ func (f *fixture) newRequest(method, path string, body io.Reader, headers ...str
 	return request
 }
 
-func (f *fixture) send(method, path, body string, headers ...string) response {
-	return f.do(f.newRequest(method, path, strings.NewReader(body), headers...))
+func (f *fixture) sendRequest(method, path, body string, headers ...string) response {
+	return f.doRequest(f.newRequest(method, path, strings.NewReader(body), headers...))
 }
 
-func (f *fixture) do(request *http.Request) response {
+func (f *fixture) doRequest(request *http.Request) response {
 	received, err := http.DefaultClient.Do(request)
 	require.NoError(f.t, err)
 	body, err := io.ReadAll(received.Body)
@@ -91,7 +91,7 @@ func (f *fixture) do(request *http.Request) response {
 	return response{received.StatusCode, received.Header, body}
 }
 
-func decode[T any](t *testing.T, received response, expectedStatus int) (value T) {
+func decodeResponse[T any](t *testing.T, received response, expectedStatus int) (value T) {
 	t.Helper()
 	require.Equal(t, expectedStatus, received.status, "%s", received.body)
 	require.NoError(t, json.Unmarshal(received.body, &value))

@@ -17,7 +17,7 @@ const (
 	defaultPageLimit = 100
 )
 
-func (e *exchange) reject(name, text, expected string) {
+func (e *exchange) rejectParameter(name, text, expected string) {
 	if e.err == nil {
 		e.err = fmt.Errorf("%w: %s is %q, expected %s", errBadRequest, name, text, expected)
 	}
@@ -30,7 +30,7 @@ func (e *exchange) parseString(name string) string {
 		return ""
 	}
 	if len(values) > 1 {
-		e.reject(name, strings.Join(values, ","), "one value")
+		e.rejectParameter(name, strings.Join(values, ","), "one value")
 	}
 	return values[0]
 }
@@ -40,7 +40,7 @@ func (e *exchange) parseBool(name string, value bool) bool {
 		text := e.parseString(name)
 		var err error
 		if value, err = strconv.ParseBool(text); err != nil {
-			e.reject(name, text, "true or false")
+			e.rejectParameter(name, text, "true or false")
 		}
 	}
 	return value
@@ -50,7 +50,7 @@ func (e *exchange) parseInteger(name string, value, low, high uint64) uint64 {
 	if text := e.parseString(name); text != "" {
 		var err error
 		if value, err = strconv.ParseUint(text, 10, 64); err != nil || value < low || value > high {
-			e.reject(name, text, fmt.Sprintf("an integer from %d to %d", low, high))
+			e.rejectParameter(name, text, fmt.Sprintf("an integer from %d to %d", low, high))
 		}
 	}
 	return value
@@ -72,7 +72,7 @@ func (e *exchange) parseDuration(name string, value, high time.Duration) time.Du
 	}
 	value, err := time.ParseDuration(text + unit)
 	if err != nil || value < 0 || value > high {
-		e.reject(name, text, fmt.Sprintf("a duration such as 3s or 500ms, at most %v", high))
+		e.rejectParameter(name, text, fmt.Sprintf("a duration such as 3s or 500ms, at most %v", high))
 	}
 	return value
 }
@@ -86,7 +86,7 @@ func (e *exchange) parseIdempotencyKey() string {
 	}
 	key, err := strconv.Unquote(text)
 	if err != nil {
-		e.reject("Idempotency-Key", text, "a quoted string")
+		e.rejectParameter("Idempotency-Key", text, "a quoted string")
 	}
 	return key
 }

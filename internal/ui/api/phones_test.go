@@ -24,7 +24,7 @@ import (
 )
 
 func (f *fixture) pairPhone(handheldID, callsign string) client.Pairing {
-	return decode[client.Pairing](f.t, f.send("POST", "/v1/handhelds/"+handheldID+"/phones", `{"callsign": "`+callsign+`"}`), http.StatusCreated)
+	return decodeResponse[client.Pairing](f.t, f.sendRequest("POST", "/v1/handhelds/"+handheldID+"/phones", `{"callsign": "`+callsign+`"}`), http.StatusCreated)
 }
 
 func (f *fixture) connectPhone(pairing client.Pairing) *client.Handheld {
@@ -63,11 +63,11 @@ func TestPhonesSendAndReceiveUnderTheirOwnCallsigns(t *testing.T) {
 	require.Equal(t, []string{"Maria@h0: hello", "Maria@h0: {}", "h3: private"}, listInbox(t, jose))
 	require.Equal(t, []string{"Maria@h0: hello", "José@h0: hello", "Maria@h0: {}"}, listInbox(t, f.Connect(inprocess.Alpha2)))
 	require.Equal(t, []string{"Maria@h0: hello", "José@h0: hello", "Maria@h0: {}", "h3: for the owner"}, listInbox(t, f.Connect(inprocess.Alpha1)))
-	require.Empty(t, decode[client.MessageList](t, f.send("GET", own+"/messages", ""), http.StatusOK).Messages)
+	require.Empty(t, decodeResponse[client.MessageList](t, f.sendRequest("GET", own+"/messages", ""), http.StatusOK).Messages)
 	sent, err := jose.ListMessages(t.Context(), 10)
 	require.NoError(t, err)
 	require.Len(t, sent, 1)
-	require.Contains(t, decode[client.Problem](t, f.send("POST", own+"/messages", `{"to": ["Mario@h0"], "text": "a"}`), 422).Detail, "no phone with that callsign")
+	require.Contains(t, decodeResponse[client.Problem](t, f.sendRequest("POST", own+"/messages", `{"to": ["Mario@h0"], "text": "a"}`), 422).Detail, "no phone with that callsign")
 }
 
 func TestPhonesPositionReachesTheCommandPostAndItsReports(t *testing.T) {
@@ -75,9 +75,9 @@ func TestPhonesPositionReachesTheCommandPostAndItsReports(t *testing.T) {
 	maria, other, ctx := f.connectPhone(f.pairPhone("h0", "Maria")), f.connectPhone(f.pairPhone("h0", "Ngozi")), inprocess.NewContext(t)
 	position := client.Position{Latitude: 10.02, Longitude: 20.03, UncertaintyM: 8}
 	require.NoError(t, maria.SetPosition(ctx, position))
-	require.Equal(t, http.StatusBadRequest, f.send("PUT", own+"/position", `{"latitude": 1}`).status)
+	require.Equal(t, http.StatusBadRequest, f.sendRequest("PUT", own+"/position", `{"latitude": 1}`).status)
 	require.Eventually(t, func() bool {
-		positions := decode[client.PositionList](t, f.send("GET", "/v1/handhelds/Base/positions", ""), http.StatusOK).Positions
+		positions := decodeResponse[client.PositionList](t, f.sendRequest("GET", "/v1/handhelds/Base/positions", ""), http.StatusOK).Positions
 		return slices.ContainsFunc(positions, func(report client.PositionReport) bool {
 			return report.Address == "Maria@h0" && report.Position != nil && report.Position.String() == position.String() && report.Position.UncertaintyM == 8
 		})
@@ -102,23 +102,23 @@ func TestPhoneTokenIsLimitedAndRevocable(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, f.Endpoint.URL+"/#token="+pairing.Token, scanned)
 	for _, callsign := range []string{"", "alpha-1", "Alpha 1", "command post", "Maria.", "Alpha", "all", "a@b", "a,b", `a\u0000`, strings.Repeat("a", 33)} {
-		require.Equal(t, http.StatusBadRequest, f.send("POST", own+"/phones", `{"callsign": "`+callsign+`"}`).status, callsign)
+		require.Equal(t, http.StatusBadRequest, f.sendRequest("POST", own+"/phones", `{"callsign": "`+callsign+`"}`).status, callsign)
 	}
 
 	f.Restart()
 	sendAsPhone := func(method, path string) response {
-		return f.send(method, path, "", "Authorization", "Bearer "+pairing.Token)
+		return f.sendRequest(method, path, "", "Authorization", "Bearer "+pairing.Token)
 	}
-	require.Equal(t, "Maria@h1", decode[client.Status](t, sendAsPhone("GET", own), http.StatusOK).Address)
-	require.Len(t, decode[client.StatusList](t, sendAsPhone("GET", "/v1/handhelds"), http.StatusOK).Handhelds, 1)
+	require.Equal(t, "Maria@h1", decodeResponse[client.Status](t, sendAsPhone("GET", own), http.StatusOK).Address)
+	require.Len(t, decodeResponse[client.StatusList](t, sendAsPhone("GET", "/v1/handhelds"), http.StatusOK).Handhelds, 1)
 	for _, operation := range [][2]string{{"GET", "/v1/handhelds/h0/inbox"}, {"GET", own + "/phones"}, {"POST", own + "/phones"}, {"DELETE", own + "/phones/Maria"}} {
 		require.Equal(t, http.StatusForbidden, sendAsPhone(operation[0], operation[1]).status, operation)
 	}
-	require.Equal(t, http.StatusUnauthorized, f.send("GET", own, "", "Authorization", "Bearer "+replaced.Token).status)
+	require.Equal(t, http.StatusUnauthorized, f.sendRequest("GET", own, "", "Authorization", "Bearer "+replaced.Token).status)
 
 	waiting := make(chan response)
 	go func() { waiting <- sendAsPhone("GET", own+"/inbox?wait=5m") }()
-	require.Len(t, decode[client.PhoneList](t, f.send("GET", "/v1/handhelds/h1/phones", ""), http.StatusOK).Phones, 1)
+	require.Len(t, decodeResponse[client.PhoneList](t, f.sendRequest("GET", "/v1/handhelds/h1/phones", ""), http.StatusOK).Phones, 1)
 	require.NoError(t, f.Connect(inprocess.Alpha2).RevokePhone(t.Context(), "MARIA"))
 	require.Equal(t, http.StatusUnauthorized, (<-waiting).status)
 	f.Restart()
@@ -146,11 +146,11 @@ func TestPhotoIsScaledToFit(t *testing.T) {
 	require.NoError(t, png.Encode(&file, noise))
 	for _, to := range []string{"h1", "all"} {
 		sent := deliverContent(t, f.Connect(inprocess.Alpha1), to, client.Content{ContentType: "image/png", Bytes: file.Bytes()})
-		received := decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h1/inbox?tail=1", ""), http.StatusOK).Deliveries[0]
+		received := decodeResponse[client.InboxPage](t, f.sendRequest("GET", "/v1/handhelds/h1/inbox?tail=1", ""), http.StatusOK).Deliveries[0]
 		require.Equal(t, []any{"image/jpeg", sent.Bytes}, []any{received.ContentType, received.Bytes})
 		picture, err := f.Connect(inprocess.Alpha2).GetAttachment(t.Context(), received.Attachment, 0)
 		require.NoError(t, err)
-		require.Equal(t, picture, decode[client.InboxPage](t, f.send("GET", "/v1/handhelds/h1/inbox?tail=1&attachments=inline", ""), http.StatusOK).Deliveries[0].Bytes)
+		require.Equal(t, picture, decodeResponse[client.InboxPage](t, f.sendRequest("GET", "/v1/handhelds/h1/inbox?tail=1&attachments=inline", ""), http.StatusOK).Deliveries[0].Bytes)
 		for limitBytes, encoded := range map[int][]byte{attachment.MaxContentBytes: picture, message.MaxAllHandsBodyBytes: received.Bytes} {
 			require.InDelta(t, 0.65*float64(limitBytes), len(encoded), 0.35*float64(limitBytes))
 			size, err := jpeg.DecodeConfig(bytes.NewReader(encoded))
@@ -166,13 +166,13 @@ func TestRevokedHandheldSaysSoAndCannotBeAddressed(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	f.Revoke(inprocess.Alpha2)
 	require.Eventually(t, func() bool {
-		return decode[client.Status](t, f.send("GET", "/v1/handhelds/Alpha-2", ""), http.StatusOK).IsRevoked
+		return decodeResponse[client.Status](t, f.sendRequest("GET", "/v1/handhelds/Alpha-2", ""), http.StatusOK).IsRevoked
 	}, inprocess.Timeout, 10*time.Millisecond)
 	for _, path := range []string{"/messages", "/jobs"} {
-		require.Equal(t, "handheld_revoked", decode[client.Problem](t, f.send("POST", "/v1/handhelds/h1"+path, `{"to": ["all"], "text": "a"}`), http.StatusForbidden).Code)
+		require.Equal(t, "handheld_revoked", decodeResponse[client.Problem](t, f.sendRequest("POST", "/v1/handhelds/h1"+path, `{"to": ["all"], "text": "a"}`), http.StatusForbidden).Code)
 	}
 	for _, to := range []string{"Alpha-2", "h1", "team"} {
-		require.Equal(t, "recipient_revoked", decode[client.Problem](t, f.send("POST", own+"/messages", `{"to": ["`+to+`"], "text": "a"}`), http.StatusGone).Code)
+		require.Equal(t, "recipient_revoked", decodeResponse[client.Problem](t, f.sendRequest("POST", own+"/messages", `{"to": ["`+to+`"], "text": "a"}`), http.StatusGone).Code)
 	}
-	require.Contains(t, decode[client.Problem](t, f.send("POST", "/v1/handhelds/h2/messages", `{"to": ["team"], "text": "a"}`), 422).Detail, "no other member")
+	require.Contains(t, decodeResponse[client.Problem](t, f.sendRequest("POST", "/v1/handhelds/h2/messages", `{"to": ["team"], "text": "a"}`), 422).Detail, "no other member")
 }

@@ -24,7 +24,7 @@ type diskStall struct {
 	held     []func()
 }
 
-func (s *diskStall) end() {
+func (s *diskStall) resumeWrites() {
 	for s.isActive = false; len(s.held) > 0; s.held = s.held[1:] {
 		s.held[0]()
 	}
@@ -49,7 +49,7 @@ func (d stallingDisk) Write(done func(error), operations ...store.Operation) {
 
 func (f *fixture) waitForOpenJobCount(expected int) {
 	require.Eventually(f.t, func() bool {
-		return decode[client.Status](f.t, f.send("GET", own, ""), http.StatusOK).OpenJobCount == expected
+		return decodeResponse[client.Status](f.t, f.sendRequest("GET", own, ""), http.StatusOK).OpenJobCount == expected
 	}, inprocess.Timeout, 10*time.Millisecond)
 }
 
@@ -59,19 +59,19 @@ func TestRefusalNeedsNoDisk(t *testing.T) {
 	f.SetCoverage(inprocess.Alpha1, false)
 	f.CallOnLoop(func() { stall.isActive = true })
 	image := string(synthetic.Generate(1, imageBytes))
-	refused := decode[client.Job](t, f.send("POST", own+"/jobs?kind=hotspot", image, "Idempotency-Key", "k"), http.StatusOK)
+	refused := decodeResponse[client.Job](t, f.sendRequest("POST", own+"/jobs?kind=hotspot", image, "Idempotency-Key", "k"), http.StatusOK)
 	require.Equal(t, []any{client.JobRefused, "no_coverage"}, []any{refused.State, refused.Reason})
 	requireSameOutcome := func() {
 		for _, again := range []client.Job{
-			decode[client.Job](t, f.send("GET", own+"/jobs/"+refused.ID, ""), http.StatusOK),
-			decode[client.JobList](t, f.send("GET", own+"/jobs", ""), http.StatusOK).Jobs[0],
-			decode[client.Job](t, f.send("POST", own+"/jobs?kind=hotspot", image, "Idempotency-Key", "k"), http.StatusOK),
+			decodeResponse[client.Job](t, f.sendRequest("GET", own+"/jobs/"+refused.ID, ""), http.StatusOK),
+			decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs[0],
+			decodeResponse[client.Job](t, f.sendRequest("POST", own+"/jobs?kind=hotspot", image, "Idempotency-Key", "k"), http.StatusOK),
 		} {
 			require.Equal(t, []any{refused.ID, refused.State, refused.Reason}, []any{again.ID, again.State, again.Reason})
 		}
 	}
 	requireSameOutcome()
-	f.CallOnLoop(stall.end)
+	f.CallOnLoop(stall.resumeWrites)
 	f.waitForOpenJobCount(0)
 	f.Restart()
 	requireSameOutcome()
@@ -81,14 +81,14 @@ func TestRefusalNeedsNoEventLoop(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	f.SetCoverage(inprocess.Alpha1, false)
 	image := string(synthetic.Generate(1, imageBytes))
-	submitted := f.send("POST", own+"/jobs?kind=hotspot", image)
+	submitted := f.sendRequest("POST", own+"/jobs?kind=hotspot", image)
 	isStalled, resume := make(chan struct{}), make(chan struct{})
 	go f.CallOnLoop(func() { close(isStalled); <-resume })
 	<-isStalled
-	require.Equal(t, client.JobRefused, decode[client.Job](t, f.send("GET", submitted.header.Get("Location")+"?wait=25s", ""), http.StatusOK).State)
-	require.Equal(t, "too_many_jobs", decode[client.Problem](t, f.send("POST", submitPath, image), http.StatusTooManyRequests).Code)
+	require.Equal(t, client.JobRefused, decodeResponse[client.Job](t, f.sendRequest("GET", submitted.header.Get("Location")+"?wait=25s", ""), http.StatusOK).State)
+	require.Equal(t, "too_many_jobs", decodeResponse[client.Problem](t, f.sendRequest("POST", submitPath, image), http.StatusTooManyRequests).Code)
 	close(resume)
-	require.Len(t, decode[client.JobList](t, f.send("GET", own+"/jobs", ""), http.StatusOK).Jobs, 1, "the second request has no effect")
+	require.Len(t, decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs, 1, "the second request has no effect")
 }
 
 func TestEveryRequestOfABurstIsAnsweredAndNoAdmittedJobIsRefused(t *testing.T) {
@@ -120,7 +120,7 @@ func TestSlowImageHoldsUpNoOtherRequest(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	f.SetCoverage(inprocess.Alpha1, false)
 	for _, image := range [][]byte{sampledata.SlowImage, sampledata.SlowImage, sampledata.EmptyImage} {
-		refused := decode[client.Job](t, f.do(f.newRequest("POST", own+"/jobs?wait=25s", bytes.NewReader(image))), http.StatusOK)
+		refused := decodeResponse[client.Job](t, f.doRequest(f.newRequest("POST", own+"/jobs?wait=25s", bytes.NewReader(image))), http.StatusOK)
 		require.Equal(t, client.JobRefused, refused.State)
 	}
 }

@@ -103,37 +103,37 @@ func (s *Server) getRoutes() []route {
 	return []route{
 		{pattern: "GET /healthz", handler: monitoring, access: accessPublic},
 		{pattern: "GET /openapi.yaml", handler: http.HandlerFunc(serveOpenAPI), access: accessPublic},
-		{pattern: "GET " + certificatePath, handler: s.adapt(s.getCertificate), access: accessPublic},
+		{pattern: "GET " + certificatePath, handler: s.newHandler(s.getCertificate), access: accessPublic},
 		{pattern: "GET /metrics", handler: monitoring, access: accessOwner},
-		{pattern: "GET /v1/roster", handler: s.adapt(rejectParameters(s.getRoster))},
-		{pattern: "GET /v1/handhelds", handler: s.adapt(rejectParameters(s.listHandhelds))},
-		{pattern: "GET " + handheld, handler: s.adapt(rejectParameters(getHandheld))},
-		{pattern: "GET " + handheld + "/positions", handler: s.adapt(rejectParameters(listPositions))},
-		{pattern: "PUT " + handheld + "/position", handler: s.adapt(rejectParameters(setPosition))},
-		{pattern: "GET " + handheld + "/alerts", handler: s.adapt(s.withIncidentLog(getAlerts))},
-		{pattern: "GET " + handheld + "/incidents", handler: s.adapt(s.withIncidentLog(listIncidents))},
-		{pattern: "GET " + handheld + "/incidents/picture", handler: s.adapt(s.withIncidentLog(getIncidentPicture))},
-		{pattern: "DELETE " + handheld + "/phones/{callsign}/mayday", handler: s.adapt(rejectParameters(s.withIncidentLog(cancelPhoneMayday))), access: accessOwner},
-		{pattern: "POST " + handheld + "/bulletins", handler: s.adapt(rejectRevoked(rejectParameters(publishBulletins))), access: accessOwner},
-		{pattern: "POST " + handheld + "/phones", handler: s.adapt(rejectParameters(s.pairPhone)), access: accessOwner},
-		{pattern: "GET " + handheld + "/phones", handler: s.adapt(rejectParameters(listPhones)), access: accessOwner},
-		{pattern: "DELETE " + handheld + "/phones/{callsign}", handler: s.adapt(rejectParameters(revokePhone)), access: accessOwner},
-		{pattern: "POST " + handheld + "/jobs", handler: s.adapt(rejectRevoked(s.submitJob))},
-		{pattern: "GET " + handheld + "/jobs", handler: s.adapt(listJobs)},
-		{pattern: "GET " + handheld + "/jobs/summary", handler: s.adapt(summarizeJobs)},
-		{pattern: "GET " + handheld + "/jobs/{id}", handler: s.adapt(getJob)},
-		{pattern: "GET " + handheld + "/jobs/{id}/preview", handler: s.adapt(getPreview)},
-		{pattern: "POST " + handheld + "/jobs/{id}/withdraw", handler: s.adapt(rejectParameters(withdrawReport))},
-		{pattern: "POST " + handheld + "/jobs/withdraw", handler: s.adapt(withdrawBatch)},
-		{pattern: "GET " + handheld + "/attachments/{reference}", handler: s.adapt(getAttachment)},
-		{pattern: "POST " + handheld + "/messages", handler: s.adapt(rejectRevoked(s.sendMessage))},
-		{pattern: "GET " + handheld + "/messages", handler: s.adapt(listMessages)},
-		{pattern: "GET " + handheld + "/messages/{id}", handler: s.adapt(getMessage)},
-		{pattern: "POST " + handheld + "/messages/{id}/resend", handler: s.adapt(rejectRevoked(rejectParameters(resendMessage)))},
-		{pattern: "GET " + handheld + "/inbox", handler: s.adapt(readInbox)},
-		{pattern: "POST " + handheld + "/inbox/acknowledge", handler: s.adapt(rejectParameters(acknowledgeInbox))},
-		{pattern: "GET " + handheld + "/inbox/history", handler: s.adapt(listDeliveries)},
-		{pattern: "GET " + handheld + "/inbox/events", handler: s.adapt(streamInbox)},
+		{pattern: "GET /v1/roster", handler: s.newHandler(rejectParameters(s.getRoster))},
+		{pattern: "GET /v1/handhelds", handler: s.newHandler(rejectParameters(s.listHandhelds))},
+		{pattern: "GET " + handheld, handler: s.newHandler(rejectParameters(getHandheld))},
+		{pattern: "GET " + handheld + "/positions", handler: s.newHandler(rejectParameters(listPositions))},
+		{pattern: "PUT " + handheld + "/position", handler: s.newHandler(rejectParameters(setPosition))},
+		{pattern: "GET " + handheld + "/alerts", handler: s.newHandler(s.withIncidentLog(getAlerts))},
+		{pattern: "GET " + handheld + "/incidents", handler: s.newHandler(s.withIncidentLog(listIncidents))},
+		{pattern: "GET " + handheld + "/incidents/picture", handler: s.newHandler(s.withIncidentLog(getIncidentPicture))},
+		{pattern: "DELETE " + handheld + "/phones/{callsign}/mayday", handler: s.newHandler(rejectParameters(s.withIncidentLog(cancelPhoneMayday))), access: accessOwner},
+		{pattern: "POST " + handheld + "/bulletins", handler: s.newHandler(rejectRevoked(rejectParameters(publishBulletins))), access: accessOwner},
+		{pattern: "POST " + handheld + "/phones", handler: s.newHandler(rejectParameters(s.pairPhone)), access: accessOwner},
+		{pattern: "GET " + handheld + "/phones", handler: s.newHandler(rejectParameters(listPhones)), access: accessOwner},
+		{pattern: "DELETE " + handheld + "/phones/{callsign}", handler: s.newHandler(rejectParameters(revokePhone)), access: accessOwner},
+		{pattern: "POST " + handheld + "/jobs", handler: s.newHandler(rejectRevoked(s.submitJob))},
+		{pattern: "GET " + handheld + "/jobs", handler: s.newHandler(listJobs)},
+		{pattern: "GET " + handheld + "/jobs/summary", handler: s.newHandler(summarizeJobs)},
+		{pattern: "GET " + handheld + "/jobs/{id}", handler: s.newHandler(getJob)},
+		{pattern: "GET " + handheld + "/jobs/{id}/preview", handler: s.newHandler(getPreview)},
+		{pattern: "POST " + handheld + "/jobs/{id}/withdraw", handler: s.newHandler(rejectParameters(withdrawReport))},
+		{pattern: "POST " + handheld + "/jobs/withdraw", handler: s.newHandler(withdrawBatch)},
+		{pattern: "GET " + handheld + "/attachments/{reference}", handler: s.newHandler(getAttachment)},
+		{pattern: "POST " + handheld + "/messages", handler: s.newHandler(rejectRevoked(s.sendMessage))},
+		{pattern: "GET " + handheld + "/messages", handler: s.newHandler(listMessages)},
+		{pattern: "GET " + handheld + "/messages/{id}", handler: s.newHandler(getMessage)},
+		{pattern: "POST " + handheld + "/messages/{id}/resend", handler: s.newHandler(rejectRevoked(rejectParameters(resendMessage)))},
+		{pattern: "GET " + handheld + "/inbox", handler: s.newHandler(readInbox)},
+		{pattern: "POST " + handheld + "/inbox/acknowledge", handler: s.newHandler(rejectParameters(acknowledgeInbox))},
+		{pattern: "GET " + handheld + "/inbox/history", handler: s.newHandler(listDeliveries)},
+		{pattern: "GET " + handheld + "/inbox/events", handler: s.newHandler(streamInbox)},
 	}
 }
 
@@ -165,11 +165,11 @@ func (s *Server) Serve(ctx context.Context) error {
 	if s.authority != nil {
 		tlsConfig = s.authority.NewHTTPSConfig(s.config.AllowedHosts)
 	}
-	return httpserver.Serve(ctx, s.listener, tlsConfig, httpserver.GuardOrigin(s.requireHTTPS(http.HandlerFunc(s.dispatch)), s.config.AllowedHosts), s.config.Logger)
+	return httpserver.Serve(ctx, s.listener, tlsConfig, httpserver.GuardOrigin(s.requireHTTPS(http.HandlerFunc(s.dispatchRequest)), s.config.AllowedHosts), s.config.Logger)
 }
 
-// dispatch is ServeMux.ServeHTTP with problem details in place of its plain-text 404 and 405.
-func (s *Server) dispatch(writer http.ResponseWriter, request *http.Request) {
+// dispatchRequest is ServeMux.ServeHTTP with problem details in place of its plain-text 404 and 405.
+func (s *Server) dispatchRequest(writer http.ResponseWriter, request *http.Request) {
 	if _, pattern := s.mux.Handler(request); pattern != "" {
 		s.mux.ServeHTTP(writer, request)
 		return

@@ -52,7 +52,7 @@ type analysis struct {
 	partitions [][]int      // groups of cut-off drones
 }
 
-func analyze(picture telemetry.Picture, roster *service.Roster) *analysis {
+func analyzePicture(picture telemetry.Picture, roster *service.Roster) *analysis {
 	a := &analysis{Picture: picture, roster: roster, reachM: minReachM}
 	var reaches []float64
 	for _, drone := range picture.Drones {

@@ -87,10 +87,10 @@ func Register(server Server, config Config) {
 		"GET /v1/console/thumbnail":         c.serveThumbnail,
 		"GET /v1/console/picture":           c.servePicture,
 	} {
-		server.HandleAPI(pattern, c.adapt(serve))
+		server.HandleAPI(pattern, c.newHandler(serve))
 	}
 	if config.Controls != nil {
-		server.HandleAPI("POST /v1/console/testbed", c.adapt(c.serveControl))
+		server.HandleAPI("POST /v1/console/testbed", c.newHandler(c.serveControl))
 	}
 }
 

@@ -26,12 +26,12 @@ func TestOpenAPIMatchesRoutesAndTypes(t *testing.T) {
 func TestExportsKeepTextAsTextAndCoordinatesAsNumbers(t *testing.T) {
 	p := newCommandPost(t, false)
 	const text = " =SUM(A1), \"é\"\nsecond line"
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "no fix"})
-	id := p.receive(2, client.ContentTypeMayday, client.Mayday{Text: text, Position: &client.Position{Latitude: -1.99, Longitude: 29.01}})
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("south"), Text: "Wait"}))
-	p.receive(2, client.ContentTypeMayday, client.Mayday{Cancel: true})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "no fix"})
+	id := p.receiveMessage(2, client.ContentTypeMayday, client.Mayday{Text: text, Position: &client.Position{Latitude: -1.99, Longitude: 29.01}})
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("south"), Text: "Wait"}))
+	p.receiveMessage(2, client.ContentTypeMayday, client.Mayday{Cancel: true})
 
-	body, hasMark := strings.CutPrefix(p.call(http.MethodGet, "incidents.csv", "").Body.String(), "\ufeff")
+	body, hasMark := strings.CutPrefix(p.callEndpoint(http.MethodGet, "incidents.csv", "").Body.String(), "\ufeff")
 	require.True(t, hasMark)
 	rows, err := csv.NewReader(strings.NewReader(body)).ReadAll()
 	require.NoError(t, err)
@@ -63,12 +63,12 @@ func TestExportsKeepTextAsTextAndCoordinatesAsNumbers(t *testing.T) {
 func TestMapRequestSubscribesAndRevealsNewIncidents(t *testing.T) {
 	p := newCommandPost(t, false)
 	before := p.getMap()
-	p.receive(1, client.ContentTypeMayday, client.Mayday{})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
 	after := p.getMap()
 	require.NotEqual(t, before.IncidentRevision, after.IncidentRevision)
 	require.Equal(t, 2, p.watchCount)
 	require.False(t, after.HasTestbed)
-	require.Equal(t, http.StatusNotFound, p.call(http.MethodPost, "testbed", `{"action":"storm"}`).Code)
+	require.Equal(t, http.StatusNotFound, p.callEndpoint(http.MethodPost, "testbed", `{"action":"storm"}`).Code)
 }
 
 func TestTestbedControlsValidateTheirRequest(t *testing.T) {
@@ -77,10 +77,10 @@ func TestTestbedControlsValidateTheirRequest(t *testing.T) {
 		`{"action":"kill","drone":"d1"}`, `{"action":"restart","drone":"d1"}`, `{"action":"isolate","drone":"d2"}`,
 		`{"action":"storm"}`, `{"action":"crowd","at":{"x":1,"y":2}}`,
 	} {
-		require.Equal(t, http.StatusNoContent, p.call(http.MethodPost, "testbed", body).Code, body)
+		require.Equal(t, http.StatusNoContent, p.callEndpoint(http.MethodPost, "testbed", body).Code, body)
 	}
 	for _, body := range []string{``, `{"action":"kill"}`, `{"action":"kill","drone":"h1"}`, `{"action":"crowd"}`, strings.Repeat(" ", maxRequestBytes) + `{"action":"storm"}`} {
-		require.Equal(t, http.StatusBadRequest, p.call(http.MethodPost, "testbed", body).Code, body)
+		require.Equal(t, http.StatusBadRequest, p.callEndpoint(http.MethodPost, "testbed", body).Code, body)
 	}
 	require.Equal(t, []string{"kill d1", "restart d1", "isolate d2", "storm ", "crowd {1 2}"}, p.calls)
 }

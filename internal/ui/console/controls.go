@@ -31,7 +31,7 @@ func (c *Console) serveControl(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	err = control.apply(c.config.Controls)
+	err = control.applyToControls(c.config.Controls)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errBadRequest, err)
 	}
@@ -39,7 +39,7 @@ func (c *Console) serveControl(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-func (r controlRequest) apply(controls Controls) error {
+func (r controlRequest) applyToControls(controls Controls) error {
 	switch {
 	case r.Action == "storm":
 		return controls.StartStorm()

@@ -77,7 +77,7 @@ func newRoster(otherPosts ...int) *service.Roster {
 
 func newHandheld(t testing.TB, index int, roster *service.Roster) *commandPost {
 	p := &commandPost{t: t, self: mesh.HandheldID(index), roster: roster, records: map[string]service.Record{}, onSent: func() {}, onReceived: func() {}}
-	p.start(false)
+	p.startConsole(false)
 	t.Cleanup(func() { p.stop() })
 	return p
 }
@@ -86,11 +86,11 @@ func newCommandPost(t *testing.T, hasControls bool) *commandPost {
 	p := newHandheld(t, 0, newRoster())
 	p.contract = apitest.LoadContract(t, "../api/openapi.yaml")
 	p.stop()
-	p.start(hasControls)
+	p.startConsole(hasControls)
 	return p
 }
 
-func (p *commandPost) start(hasControls bool) {
+func (p *commandPost) startConsole(hasControls bool) {
 	p.ServeMux, p.patterns, p.log = http.NewServeMux(), nil, incident.New(p, slog.New(slog.DiscardHandler))
 	config := Config{Loop: p, Handheld: p, Telemetry: p, Incidents: p.log}
 	if hasControls {
@@ -103,10 +103,10 @@ func (p *commandPost) start(hasControls bool) {
 	p.stop = func() { cancel(); tasks.Wait() }
 }
 
-// restart loses the changes that the log has not written.
-func (p *commandPost) restart() {
+// restartConsole loses the changes that the log has not written.
+func (p *commandPost) restartConsole() {
 	p.stop()
-	p.start(false)
+	p.startConsole(false)
 }
 
 func (p *commandPost) lock() (unlock func()) {
@@ -114,7 +114,7 @@ func (p *commandPost) lock() (unlock func()) {
 	return p.mutex.Unlock
 }
 
-func (p *commandPost) update(change func()) {
+func (p *commandPost) applyChange(change func()) {
 	defer p.lock()()
 	change()
 }
@@ -290,13 +290,13 @@ func (p *commandPost) receiveContent(senderIndex int, content message.Content) s
 	return id.String()
 }
 
-func (p *commandPost) receive(senderIndex int, contentType string, body any) string {
+func (p *commandPost) receiveMessage(senderIndex int, contentType string, body any) string {
 	encoded, err := json.Marshal(body)
 	require.NoError(p.t, err)
 	return p.receiveContent(senderIndex, message.Content{ContentType: contentType, Body: encoded})
 }
 
-func (p *commandPost) call(method, path, body string) *httptest.ResponseRecorder {
+func (p *commandPost) callEndpoint(method, path, body string) *httptest.ResponseRecorder {
 	request, response := httptest.NewRequest(method, "/v1/console/"+path, strings.NewReader(body)), httptest.NewRecorder()
 	p.ServeHTTP(response, request)
 	if request.Pattern != "" && p.contract != nil {
@@ -306,7 +306,7 @@ func (p *commandPost) call(method, path, body string) *httptest.ResponseRecorder
 }
 
 func (p *commandPost) getJSON(path string, target any) {
-	require.NoError(p.t, json.Unmarshal(p.call(http.MethodGet, path, "").Body.Bytes(), target))
+	require.NoError(p.t, json.Unmarshal(p.callEndpoint(http.MethodGet, path, "").Body.Bytes(), target))
 }
 
 func (p *commandPost) listIncidents(query string) []*incident.Incident {
@@ -328,8 +328,8 @@ func (p *commandPost) getMap() *mapView {
 	return &view
 }
 
-func (p *commandPost) respond(request incident.ResponseRequest) int {
+func (p *commandPost) sendResponse(request incident.ResponseRequest) int {
 	body, err := json.Marshal(request)
 	require.NoError(p.t, err)
-	return p.call(http.MethodPost, "responses", string(body)).Code
+	return p.callEndpoint(http.MethodPost, "responses", string(body)).Code
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func (p *commandPost) setPosition(rescuerIndex int, eastM float64) {
-	p.update(func() {
+	p.applyChange(func() {
 		p.positions = []service.PositionReport{{Contact: p.roster.Contacts[rescuerIndex], Position: getPositionEast(eastM, 0)}}
 	})
 }
@@ -33,21 +33,21 @@ func TestAssigneeIsToldOfAMovementAndOfTheEnd(t *testing.T) {
 		return assignee.getAlerts("").Answered[0].Briefing
 	}
 	p.setPosition(1, 80)
-	maydayID := p.receive(1, client.ContentTypeMayday, client.Mayday{Position: getPositionEast(0, 0)})
+	maydayID := p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Position: getPositionEast(0, 0)})
 	require.Nil(t, p.listIncidents("")[0].SenderPosition, "a handheld at rest says nothing about its owner")
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: maydayID, Status: client.ResponseAssigned, Assignee: new("south")}))
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Position: getPositionEast(200, 0)})
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: maydayID, Status: client.ResponseAssigned, Assignee: new("south")}))
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Position: getPositionEast(200, 0)})
 	require.Equal(t, getPositionEast(200, 0), awaitBriefing(2).Position)
 	require.Equal(t, client.ResponseNew, p.listIncidents("")[0].Status, "an update acknowledges nothing")
 	p.setPosition(1, 500)
 	require.Equal(t, getPositionEast(500, 0), awaitBriefing(3).SenderPosition)
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
 	require.Equal(t, incident.StateCancelled, awaitBriefing(4).EndState)
 
-	reportID := p.receive(1, client.ContentTypeSurvivor, newFinding("j", "", 0, 0.9))
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: reportID, Status: client.ResponseAssigned, Assignee: new("h3")}))
-	p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
-	p.restart()
+	reportID := p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("j", "", 0, 0.9))
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: reportID, Status: client.ResponseAssigned, Assignee: new("h3")}))
+	p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
+	p.restartConsole()
 	require.Equal(t, incident.StateWithdrawn, awaitBriefing(6).EndState)
 	require.Len(t, assignee.getAlerts("").Answered, 2)
 	p.deleteInbox()
@@ -60,11 +60,11 @@ func TestClosedIncidentKeepsItsPositionAndItsLastClosure(t *testing.T) {
 		p.setPosition(1, 70)
 		id := p.receiveContent(1, content)
 		for _, status := range []client.ResponseStatus{client.ResponseClosed, client.ResponseAcknowledged, client.ResponseClosed} {
-			require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: status}))
+			require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: status}))
 		}
 		p.deleteInbox()
 		p.setPosition(1, 900)
-		p.restart()
+		p.restartConsole()
 		var collection struct {
 			Features []struct{ Properties map[string]any }
 		}
@@ -76,12 +76,12 @@ func TestClosedIncidentKeepsItsPositionAndItsLastClosure(t *testing.T) {
 
 func TestSecondOperatorUndoesNoAssignment(t *testing.T) {
 	p := newCommandPost(t, false)
-	id := p.receive(1, client.ContentTypeMayday, client.Mayday{})
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("h3"), LatestActionID: new("")}))
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged}))
-	require.Equal(t, http.StatusConflict, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed, LatestActionID: new("")}))
+	id := p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("h3"), LatestActionID: new("")}))
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged}))
+	require.Equal(t, http.StatusConflict, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed, LatestActionID: new("")}))
 	require.Equal(t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(p.listIncidents("q=Team+North")))
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Assignee: new("")}))
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Assignee: new("")}))
 	require.Equal(t, []string{"mayday h1 active acknowledged"}, summarizeIncidents(p.listIncidents("")))
 }
 
@@ -89,19 +89,19 @@ func TestPrivateMessageIsVisibleOnlyToItsAddressee(t *testing.T) {
 	p := newCommandPost(t, false)
 	id := p.receiveContent(1, message.Content{ContentType: client.ContentTypeMayday, Body: []byte("{}"), RecipientPhones: []message.Phone{{Handheld: p.self, Callsign: "Ana"}}})
 	require.Empty(t, p.listIncidents(""))
-	require.Equal(t, http.StatusNotFound, p.call(http.MethodGet, "incident?id="+id, "").Code)
+	require.Equal(t, http.StatusNotFound, p.callEndpoint(http.MethodGet, "incident?id="+id, "").Code)
 	require.Empty(t, p.getAlerts("Ben").Maydays)
 	require.Len(t, p.getAlerts("Ana").Maydays, 1)
 }
 
 func TestClosureReachesTheTeamThatTheSenderHasLeft(t *testing.T) {
 	p := newCommandPost(t, false)
-	id := p.receive(1, client.ContentTypeSurvivor, newFinding("j", "", 0, 0.9))
+	id := p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("j", "", 0, 0.9))
 	p.deleteInbox()
 	p.stop()
 	p.roster.Contacts[1].Team = "south"
 	p.roster = service.NewRoster(testOrigin, p.roster.Contacts)
-	p.start(false)
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	p.startConsole(false)
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
 	require.Len(t, p.listSent()[0].Recipients, rescuerCount)
 }

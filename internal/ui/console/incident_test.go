@@ -36,16 +36,16 @@ func newReport(jobID string, positions ...*client.Position) client.SurvivorRepor
 func TestIncidentsFollowTheInboxAndOutliveRestartsAndRetention(t *testing.T) {
 	p := newCommandPost(t, false)
 	position := &client.Position{Latitude: -1.99, Longitude: 29.01}
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "first"})
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "second"})
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
-	p.receive(1, client.ContentTypeMayday+"; charset=utf-8", client.Mayday{Text: "third", Position: &client.Position{Latitude: 91}})
-	p.receive(2, client.ContentTypeMayday, client.Mayday{Cancel: true})
-	reportID := p.receive(2, client.ContentTypeSurvivor, client.SurvivorReport{Position: position, Thumbnail: []byte("JPEG")})
-	p.receive(2, client.ContentTypeMarker, client.Marker{UID: "a", Position: position, Remarks: "landing zone"})
-	p.receive(3, client.ContentTypeMarker, client.Marker{UID: "a", Deleted: true})
-	p.receive(3, client.ContentTypeMayday, "not an object")
-	p.receive(3, client.ContentTypeChat, "chat")
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "first"})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "second"})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
+	p.receiveMessage(1, client.ContentTypeMayday+"; charset=utf-8", client.Mayday{Text: "third", Position: &client.Position{Latitude: 91}})
+	p.receiveMessage(2, client.ContentTypeMayday, client.Mayday{Cancel: true})
+	reportID := p.receiveMessage(2, client.ContentTypeSurvivor, client.SurvivorReport{Position: position, Thumbnail: []byte("JPEG")})
+	p.receiveMessage(2, client.ContentTypeMarker, client.Marker{UID: "a", Position: position, Remarks: "landing zone"})
+	p.receiveMessage(3, client.ContentTypeMarker, client.Marker{UID: "a", Deleted: true})
+	p.receiveMessage(3, client.ContentTypeMayday, "not an object")
+	p.receiveMessage(3, client.ContentTypeChat, "chat")
 	p.receiveContent(4, message.Content{Body: []byte("gas leak"), Urgent: true})
 	expected := []string{
 		"message h4 active new gas leak", "marker h2 cancelled new landing zone", "survivor h2 active new", "mayday h1 active new third", "mayday h1 cancelled new first second",
@@ -54,24 +54,24 @@ func TestIncidentsFollowTheInboxAndOutliveRestartsAndRetention(t *testing.T) {
 		if stage == "evicted inbox" {
 			p.deleteInbox()
 		}
-		p.restart()
+		p.restartConsole()
 		require.Equal(t, expected, summarizeIncidents(p.listIncidents("")), stage)
 		require.Equal(t, []string{expected[3], expected[0]}, summarizeIncidents(p.getMap().Pinned), stage)
 	}
-	require.Equal(t, "JPEG", p.call(http.MethodGet, "thumbnail?incident="+reportID, "").Body.String())
-	require.Equal(t, http.StatusNotFound, p.call(http.MethodGet, "thumbnail?incident=marker-a", "").Code)
+	require.Equal(t, "JPEG", p.callEndpoint(http.MethodGet, "thumbnail?incident="+reportID, "").Body.String())
+	require.Equal(t, http.StatusNotFound, p.callEndpoint(http.MethodGet, "thumbnail?incident=marker-a", "").Code)
 }
 
 func TestRepeatedMaydayKeepsItsTextAndPositionAndNeedsANewAcknowledgement(t *testing.T) {
 	p := newCommandPost(t, false)
-	id := p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)})
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("H3")}))
-	p.receive(1, client.ContentTypeMayday, client.Mayday{})
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "trapped"})
+	id := p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)})
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("H3")}))
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "trapped"})
 	records := p.listIncidents("")
 	require.Equal(t, []string{"mayday h1 active new h3 trapped"}, summarizeIncidents(records))
 	require.Equal(t, &point{X: 100}, records[0].At)
-	require.Equal(t, http.StatusConflict, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed, LatestMessageID: id}))
+	require.Equal(t, http.StatusConflict, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed, LatestMessageID: id}))
 }
 
 func TestPhonesOfOneHandheldHaveSeparateMaydays(t *testing.T) {
@@ -84,10 +84,10 @@ func TestPhonesOfOneHandheldHaveSeparateMaydays(t *testing.T) {
 
 func TestMaydayWithoutAPositionGetsTheLastKnownOneWithItsTime(t *testing.T) {
 	p := newCommandPost(t, false)
-	p.update(func() {
+	p.applyChange(func() {
 		p.positions = []service.PositionReport{{Contact: p.GetRoster().Contacts[1], Position: getPositionEast(70, 0), Age: time.Hour}}
 	})
-	p.receive(1, client.ContentTypeMayday, client.Mayday{})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
 	for _, record := range []*incident.Incident{p.getMap().Pinned[0], p.listIncidents("")[0]} {
 		require.Equal(t, &point{X: 70}, record.At)
 		require.Equal(t, incident.PositionSourceLastKnown, record.PositionSource)
@@ -97,7 +97,7 @@ func TestMaydayWithoutAPositionGetsTheLastKnownOneWithItsTime(t *testing.T) {
 
 func TestMaydayOfAPhoneWithoutAFixPrefersItsLastPositionToTheHandhelds(t *testing.T) {
 	p := newCommandPost(t, false)
-	p.update(func() {
+	p.applyChange(func() {
 		p.positions = []service.PositionReport{{Contact: p.GetRoster().Contacts[1], Position: getPositionEast(10, 0)}}
 	})
 	body, err := json.Marshal(client.Mayday{Position: getPositionEast(10, 0), PositionSource: client.PositionSourcePairedHandheld})
@@ -106,7 +106,7 @@ func TestMaydayOfAPhoneWithoutAFixPrefersItsLastPositionToTheHandhelds(t *testin
 	record := p.getMap().Pinned[0]
 	require.Equal(t, []any{&point{X: 10}, client.PositionSourcePairedHandheld}, []any{record.At, record.PositionSource})
 
-	p.update(func() {
+	p.applyChange(func() {
 		p.positions = append(p.positions, service.PositionReport{Contact: p.GetRoster().GetPhone(mesh.HandheldID(1), "Ana"), Position: getPositionEast(90, 0), Age: time.Minute})
 	})
 	p.waitUntil("the mayday moves", func() bool { return p.getMap().Pinned[0].At.X != 10 })
@@ -117,14 +117,14 @@ func TestMaydayOfAPhoneWithoutAFixPrefersItsLastPositionToTheHandhelds(t *testin
 // A spreadsheet whose list separator is the semicolon starts a cell there.
 func TestCSVExportEscapesAFormulaAfterASemicolon(t *testing.T) {
 	p := newCommandPost(t, false)
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "floor 2;=1+1"})
-	require.Contains(t, p.call(http.MethodGet, "incidents.csv", "").Body.String(), "floor 2;'=1+1")
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "floor 2;=1+1"})
+	require.Contains(t, p.callEndpoint(http.MethodGet, "incidents.csv", "").Body.String(), "floor 2;'=1+1")
 }
 
 func TestResponseReachesTheSendersTeamAndTheAssigneeAndIsDurable(t *testing.T) {
 	p := newCommandPost(t, false)
-	id := p.receive(1, client.ContentTypeSurvivor, newReport("j", getPositionEast(0, 5)))
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("Ana@h4"), Text: "Bring a stretcher"}))
+	id := p.receiveMessage(1, client.ContentTypeSurvivor, newReport("j", getPositionEast(0, 5)))
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("Ana@h4"), Text: "Bring a stretcher"}))
 	require.Equal(t, []mesh.NodeID{mesh.HandheldID(0), mesh.HandheldID(1), mesh.HandheldID(2), mesh.HandheldID(4)}, p.listSent()[0].Recipients)
 	var response client.Response
 	require.NoError(t, json.Unmarshal(p.listSent()[0].Body, &response))
@@ -134,9 +134,9 @@ func TestResponseReachesTheSendersTeamAndTheAssigneeAndIsDurable(t *testing.T) {
 	}, response)
 	require.Equal(t, 1, p.getMap().OpenSurvivorCount)
 
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
 	require.Contains(t, p.listSent()[1].Recipients, mesh.HandheldID(4), "the former assignee")
-	p.restart()
+	p.restartConsole()
 	require.Equal(t, []string{"survivor h1 active closed Ana (h4)"}, summarizeIncidents(p.listIncidents("")))
 	require.Len(t, p.listIncidents("")[0].Actions, 2)
 	require.Zero(t, p.getMap().OpenSurvivorCount)
@@ -145,8 +145,8 @@ func TestResponseReachesTheSendersTeamAndTheAssigneeAndIsDurable(t *testing.T) {
 func TestInvalidResponsesChangeNothing(t *testing.T) {
 	p := newCommandPost(t, false)
 	id := p.receiveContent(1, message.Content{Channel: message.AllHands, ContentType: client.ContentTypeMayday, Body: []byte("{}")})
-	p.receive(1, client.ContentTypeMarker, client.Marker{UID: "a"})
-	p.receive(2, client.ContentTypeResponse, client.Response{MessageIDs: []string{id}, Status: client.ResponseClosed})
+	p.receiveMessage(1, client.ContentTypeMarker, client.Marker{UID: "a"})
+	p.receiveMessage(2, client.ContentTypeResponse, client.Response{MessageIDs: []string{id}, Status: client.ResponseClosed})
 	for request, expectedCode := range map[incident.ResponseRequest]int{
 		{Incident: id, Status: client.ResponseNew}:                               http.StatusBadRequest,
 		{Incident: id, Status: client.ResponseAssigned}:                          http.StatusBadRequest,
@@ -154,21 +154,21 @@ func TestInvalidResponsesChangeNothing(t *testing.T) {
 		{Incident: "marker-a", Status: client.ResponseClosed}:                    http.StatusBadRequest,
 		{Incident: "absent", Status: client.ResponseClosed}:                      http.StatusNotFound,
 	} {
-		require.Equal(t, expectedCode, p.respond(request), request)
+		require.Equal(t, expectedCode, p.sendResponse(request), request)
 	}
 	require.Empty(t, p.listSent())
 	require.Equal(t, []string{"mayday h1 active new"}, summarizeIncidents(p.getMap().Pinned))
 
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
 	require.Equal(t, message.AllHands, p.listSent()[0].Channel)
 	require.Empty(t, p.getMap().Pinned)
 }
 
 func TestClosureThatMissedTheLatestMaydayLeavesItOpen(t *testing.T) {
 	p := newCommandPost(t, false)
-	id := p.receive(1, client.ContentTypeMayday, client.Mayday{})
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "still here"})
-	p.receive(0, client.ContentTypeResponse, client.Response{MessageIDs: []string{id}, Status: client.ResponseClosed})
+	id := p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "still here"})
+	p.receiveMessage(0, client.ContentTypeResponse, client.Response{MessageIDs: []string{id}, Status: client.ResponseClosed})
 	require.Equal(t, []string{"mayday h1 active new still here"}, summarizeIncidents(p.getMap().Pinned))
 }
 
@@ -180,34 +180,34 @@ func TestSightingsOfOnePersonAreOneIncident(t *testing.T) {
 		}
 		return counts
 	}
-	id := p.receive(1, client.ContentTypeSurvivor, newReport("a", getPositionEast(22, 8)))
-	p.receive(3, client.ContentTypeSurvivor, newReport("b", getPositionEast(28, 3)))
+	id := p.receiveMessage(1, client.ContentTypeSurvivor, newReport("a", getPositionEast(22, 8)))
+	p.receiveMessage(3, client.ContentTypeSurvivor, newReport("b", getPositionEast(28, 3)))
 	require.Equal(t, [][2]int{{2, 1}}, listCounts())
 	require.Equal(t, &point{X: 28}, p.listIncidents("")[0].At, "the more precise position")
 
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged}))
-	secondID := p.receive(3, client.ContentTypeSurvivor, newReport("c", getPositionEast(24, 8), getPositionEast(25, 8)))
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged}))
+	secondID := p.receiveMessage(3, client.ContentTypeSurvivor, newReport("c", getPositionEast(24, 8), getPositionEast(25, 8)))
 	require.Equal(t, [][2]int{{3, 2}}, listCounts(), "two people of one image are distinct")
 	require.Equal(t, client.ResponseNew, p.listIncidents("")[0].Status)
-	require.Equal(t, "c1", p.call(http.MethodGet, "picture?id="+secondID+"-1", "").Body.String())
+	require.Equal(t, "c1", p.callEndpoint(http.MethodGet, "picture?id="+secondID+"-1", "").Body.String())
 
-	p.receive(1, client.ContentTypeSurvivor, newReport("far", getPositionEast(60, 100)))
-	p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "camera", DetectionCount: 1, Position: getPositionEast(22, 0), PositionSource: client.PositionSourceImage})
+	p.receiveMessage(1, client.ContentTypeSurvivor, newReport("far", getPositionEast(60, 100)))
+	p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "camera", DetectionCount: 1, Position: getPositionEast(22, 0), PositionSource: client.PositionSourceImage})
 	require.Equal(t, [][2]int{{1, 1}, {1, 1}, {3, 2}}, listCounts(), "a vague position and a camera's position prove nothing")
 
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
-	p.receive(1, client.ContentTypeSurvivor, newReport("later", getPositionEast(22, 3)))
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	p.receiveMessage(1, client.ContentTypeSurvivor, newReport("later", getPositionEast(22, 3)))
 	require.Equal(t, [][2]int{{1, 1}, {1, 1}, {1, 1}}, listCounts(), "a closed incident takes no sighting")
 }
 
 func TestIncidentIsWithdrawnWithItsLastReport(t *testing.T) {
 	p := newCommandPost(t, false)
-	p.receive(1, client.ContentTypeSurvivor, newReport("a", getPositionEast(0, 5), getPositionEast(40, 5)))
-	p.receive(3, client.ContentTypeSurvivor, newReport("b", getPositionEast(2, 5)))
-	p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "a", IsWithdrawn: true})
-	p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "b", IsWithdrawn: true}) // of another handheld
+	p.receiveMessage(1, client.ContentTypeSurvivor, newReport("a", getPositionEast(0, 5), getPositionEast(40, 5)))
+	p.receiveMessage(3, client.ContentTypeSurvivor, newReport("b", getPositionEast(2, 5)))
+	p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "a", IsWithdrawn: true})
+	p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "b", IsWithdrawn: true}) // of another handheld
 	require.Equal(t, 1, p.listIncidents("status=open")[0].DetectionCount)
-	p.receive(3, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "b", IsWithdrawn: true})
+	p.receiveMessage(3, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "b", IsWithdrawn: true})
 	require.Equal(t, []string{"survivor h1 withdrawn new"}, summarizeIncidents(p.listIncidents("status=ended")))
 	require.Zero(t, p.getMap().OpenSurvivorCount)
 }
@@ -215,9 +215,9 @@ func TestIncidentIsWithdrawnWithItsLastReport(t *testing.T) {
 func TestEveryIncidentIsReachableByPagesAndFilters(t *testing.T) {
 	const markerCount = 450
 	p := newCommandPost(t, false)
-	p.receive(3, client.ContentTypeMayday, client.Mayday{Text: "Café collapsed"})
+	p.receiveMessage(3, client.ContentTypeMayday, client.Mayday{Text: "Café collapsed"})
 	for index := range markerCount {
-		p.receive(1, client.ContentTypeMarker, client.Marker{UID: fmt.Sprint(index)})
+		p.receiveMessage(1, client.ContentTypeMarker, client.Marker{UID: fmt.Sprint(index)})
 	}
 	isListed := map[string]bool{}
 	for query := "limit=100"; query != ""; {
@@ -238,26 +238,26 @@ func TestEveryIncidentIsReachableByPagesAndFilters(t *testing.T) {
 		require.Equal(t, []string{"mayday h3 active new Café collapsed"}, summarizeIncidents(p.listIncidents(query)), query)
 	}
 	for _, query := range []string{"kind=fire", "limit=0", "before=x", "page=2"} {
-		require.Equal(t, http.StatusBadRequest, p.call(http.MethodGet, "incidents?"+query, "").Code, query)
+		require.Equal(t, http.StatusBadRequest, p.callEndpoint(http.MethodGet, "incidents?"+query, "").Code, query)
 	}
 }
 
 func TestFailedWriteIsShownAndRepeatedAndHidesNoMayday(t *testing.T) {
 	p := newCommandPost(t, false)
-	p.update(func() { p.writeErr = store.ErrFull })
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "first"})
+	p.applyChange(func() { p.writeErr = store.ErrFull })
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "first"})
 	p.waitUntil("the write fails", func() bool { return len(p.getMap().Findings) > 0 })
 	view := p.getMap()
 	require.Len(t, view.Pinned, 1)
 	require.Equal(t, []string{"The incident log is not current: store is full"}, listTexts(view.Findings))
-	p.update(func() {
+	p.applyChange(func() {
 		require.Zero(t, p.acknowledged, "the inbox must keep the mayday")
 		p.writeErr = nil
 	})
-	p.receive(2, client.ContentTypeMayday, client.Mayday{Text: "second"})
+	p.receiveMessage(2, client.ContentTypeMayday, client.Mayday{Text: "second"})
 	p.deleteInbox()
 	require.Empty(t, p.getMap().Findings)
-	p.restart()
+	p.restartConsole()
 	require.Equal(t, []string{"mayday h2 active new second", "mayday h1 active new first"}, summarizeIncidents(p.listIncidents("")))
 	require.Empty(t, p.getMap().Findings)
 }
@@ -267,20 +267,20 @@ func TestRecordsOfTheFirstFormatAreMigrated(t *testing.T) {
 	const reportID = "m-h2-0000000000000000-2"
 	p := newCommandPost(t, false)
 	p.stop()
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "trapped"})
-	p.receive(2, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j"})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "trapped"})
+	p.receiveMessage(2, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j"})
 	p.PostRecords([]store.Operation{
 		{Key: "console/incident/m-h1-0000000000000000-1", Value: []byte(`{"id":"m-h1-0000000000000000-1","kind":"mayday","state":"active","sender":"h1","callsign":"h1","text":"trapped",` + times + `,"cursor":1}`)},
 		{Key: "console/incident/" + reportID, Value: []byte(`{"id":"` + reportID + `","kind":"survivor","state":"active","sender":"h2","callsign":"h2","job_id":"j","detection_count":2,"has_thumbnail":true,` + times + `,"cursor":2}`)},
 		{Key: "console/thumbnail/" + reportID, Value: []byte("JPEG")},
 	})
 	for range 2 {
-		p.restart()
+		p.restartConsole()
 		require.Equal(t, []string{"survivor h2 active new", "mayday h1 active new trapped"}, summarizeIncidents(p.listIncidents("")))
-		require.Equal(t, "JPEG", p.call(http.MethodGet, "thumbnail?incident="+reportID, "").Body.String())
+		require.Equal(t, "JPEG", p.callEndpoint(http.MethodGet, "thumbnail?incident="+reportID, "").Body.String())
 	}
 	require.Equal(t, []string{"console/picture/" + reportID}, p.listKeys("console/"))
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
-	p.receive(2, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
+	p.receiveMessage(2, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
 	require.Len(t, p.listIncidents("status=ended"), 2)
 }

@@ -40,8 +40,8 @@ var problemKinds = []struct {
 // An operation writes its response, or else returns an error.
 type operation func(http.ResponseWriter, *http.Request) error
 
-// adapt refreshes the incident log before serve, and writes an error as a problem.
-func (c *Console) adapt(serve operation) http.Handler {
+// newHandler refreshes the incident log before serve, and writes an error as a problem.
+func (c *Console) newHandler(serve operation) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		err := c.config.Incidents.Refresh(request.Context())
 		if err == nil {

@@ -24,11 +24,11 @@ func BenchmarkRestart(b *testing.B) {
 	for index := range incidentCount {
 		report := newFinding(fmt.Sprint("j-h1-9f86d081884c7d65-", index), "", 0, 0.5)
 		*report.Position, report.ImageName = *incident.UnprojectPoint(testOrigin, geo.Point{X: float64(index%300) * 40, Y: float64(index/300) * 40}), fmt.Sprint("DJI_", index, "_T.jpg")
-		p.receive(1, client.ContentTypeSurvivor, report)
+		p.receiveMessage(1, client.ContentTypeSurvivor, report)
 	}
 	p.deleteInbox()
 	for b.Loop() {
-		p.restart()
+		p.restartConsole()
 		p.getAlerts("")
 	}
 	loadedBytes := measureHeapBytes()

@@ -28,8 +28,8 @@ func deliverSent(sender, recipient *commandPost) {
 	}
 }
 
-// send addresses body to the handheld with recipientIndex, and returns the ID of the message.
-func (p *commandPost) send(recipientIndex int, contentType string, body any) string {
+// sendMessage addresses body to the handheld with recipientIndex, and returns the ID of the message.
+func (p *commandPost) sendMessage(recipientIndex int, contentType string, body any) string {
 	encoded, err := json.Marshal(body)
 	require.NoError(p.t, err)
 	sent, err := p.SendMessage(p.t.Context(), message.Request{
@@ -54,27 +54,27 @@ func TestNewCommandPostCatchesUpFromTheRescuersOrFromAnotherPost(t *testing.T) {
 	for name, sourceIndexes := range map[string][]int{"rescuers": {1, 2}, "post": {0}, "both": {1, 0, 2}} {
 		lost, north, south := newHandheld(t, 0, roster), newHandheld(t, 1, roster), newHandheld(t, 3, roster)
 		for index := range findingCount {
-			north.send(0, client.ContentTypeSurvivor, newFinding(fmt.Sprint(random.Uint64()), "flight", float64(50*index), random.Float64()))
+			north.sendMessage(0, client.ContentTypeSurvivor, newFinding(fmt.Sprint(random.Uint64()), "flight", float64(50*index), random.Float64()))
 		}
-		south.send(0, client.ContentTypeSurvivor, newFinding("same person", "", 1, 0.7))
-		south.send(0, client.ContentTypeMarker, client.Marker{UID: "zone", Position: getPositionEast(9, 0)})
-		south.send(0, client.ContentTypeChat, "gas leak")
-		south.send(1, client.ContentTypeChat, "private")
-		maydayID, closedID := south.send(0, client.ContentTypeMayday, client.Mayday{Text: "trapped"}), north.send(0, client.ContentTypeMayday, client.Mayday{})
+		south.sendMessage(0, client.ContentTypeSurvivor, newFinding("same person", "", 1, 0.7))
+		south.sendMessage(0, client.ContentTypeMarker, client.Marker{UID: "zone", Position: getPositionEast(9, 0)})
+		south.sendMessage(0, client.ContentTypeChat, "gas leak")
+		south.sendMessage(1, client.ContentTypeChat, "private")
+		maydayID, closedID := south.sendMessage(0, client.ContentTypeMayday, client.Mayday{Text: "trapped"}), north.sendMessage(0, client.ContentTypeMayday, client.Mayday{})
 		deliverSent(north, lost)
 		deliverSent(south, lost)
-		require.Equal(t, http.StatusOK, lost.respond(incident.ResponseRequest{Incident: maydayID, Status: client.ResponseAssigned, Assignee: new("north"), Text: "Wait"}))
-		require.Equal(t, http.StatusOK, lost.respond(incident.ResponseRequest{Incident: closedID, Status: client.ResponseClosed}))
+		require.Equal(t, http.StatusOK, lost.sendResponse(incident.ResponseRequest{Incident: maydayID, Status: client.ResponseAssigned, Assignee: new("north"), Text: "Wait"}))
+		require.Equal(t, http.StatusOK, lost.sendResponse(incident.ResponseRequest{Incident: closedID, Status: client.ResponseClosed}))
 		deliverSent(lost, north)
 		deliverSent(lost, south)
 
 		replacement := newHandheld(t, firstPost, roster)
-		require.Equal(t, http.StatusAccepted, replacement.call(http.MethodPost, "catch-up", "").Code)
+		require.Equal(t, http.StatusAccepted, replacement.callEndpoint(http.MethodPost, "catch-up", "").Code)
 		for _, index := range sourceIndexes {
 			source := []*commandPost{lost, north, south}[index]
 			deliverSent(replacement, source)
 			source.deleteInbox()
-			source.restart()
+			source.restartConsole()
 			awaitCatchUpAnswer(source)
 			deliverSent(source, replacement)
 		}
@@ -92,17 +92,17 @@ func TestNewCommandPostCatchesUpFromTheRescuersOrFromAnotherPost(t *testing.T) {
 func TestSnapshotRevivesNothingThatItsSenderHasEnded(t *testing.T) {
 	roster := newRoster(firstPost)
 	other, rescuer, replacement := newHandheld(t, 0, roster), newHandheld(t, 1, roster), newHandheld(t, firstPost, roster)
-	rescuer.send(0, client.ContentTypeMayday, client.Mayday{})
-	rescuer.send(0, client.ContentTypeSurvivor, newFinding("j", "", 0, 0.9))
-	rescuer.send(0, client.ContentTypeMarker, client.Marker{UID: "deleted"})
-	rescuer.send(0, client.ContentTypeMarker, client.Marker{UID: "kept", Remarks: "kept"})
+	rescuer.sendMessage(0, client.ContentTypeMayday, client.Mayday{})
+	rescuer.sendMessage(0, client.ContentTypeSurvivor, newFinding("j", "", 0, 0.9))
+	rescuer.sendMessage(0, client.ContentTypeMarker, client.Marker{UID: "deleted"})
+	rescuer.sendMessage(0, client.ContentTypeMarker, client.Marker{UID: "kept", Remarks: "kept"})
 	deliverSent(rescuer, other)
-	require.Equal(t, http.StatusAccepted, replacement.call(http.MethodPost, "catch-up", "").Code)
+	require.Equal(t, http.StatusAccepted, replacement.callEndpoint(http.MethodPost, "catch-up", "").Code)
 	deliverSent(replacement, other)
 	awaitCatchUpAnswer(other)
-	rescuer.send(firstPost, client.ContentTypeMayday, client.Mayday{Cancel: true})
-	rescuer.send(firstPost, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
-	rescuer.send(firstPost, client.ContentTypeMarker, client.Marker{UID: "deleted", Deleted: true})
+	rescuer.sendMessage(firstPost, client.ContentTypeMayday, client.Mayday{Cancel: true})
+	rescuer.sendMessage(firstPost, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "j", IsWithdrawn: true})
+	rescuer.sendMessage(firstPost, client.ContentTypeMarker, client.Marker{UID: "deleted", Deleted: true})
 	deliverSent(rescuer, replacement)
 	deliverSent(other, replacement)
 	require.Equal(t, []string{"marker h1 active new kept"}, summarizeIncidents(replacement.listIncidents("status=open")))
@@ -110,11 +110,11 @@ func TestSnapshotRevivesNothingThatItsSenderHasEnded(t *testing.T) {
 
 func TestClosureEndsAMaydayThatWasRepeatedForANewHandheld(t *testing.T) {
 	post, sender, enrolled := newCommandPost(t, false), newHandheld(t, 1, newRoster()), newHandheld(t, 2, newRoster())
-	id := sender.send(0, client.ContentTypeMayday, client.Mayday{})
-	sender.send(2, client.ContentTypeMayday, client.Mayday{RepeatOf: id})
+	id := sender.sendMessage(0, client.ContentTypeMayday, client.Mayday{})
+	sender.sendMessage(2, client.ContentTypeMayday, client.Mayday{RepeatOf: id})
 	deliverSent(sender, post)
 	deliverSent(sender, enrolled)
-	require.Equal(t, http.StatusOK, post.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
+	require.Equal(t, http.StatusOK, post.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
 	for _, handheld := range []*commandPost{sender, enrolled} {
 		deliverSent(post, handheld)
 		require.Equal(t, []string{"mayday h1 active closed"}, summarizeIncidents(handheld.listIncidents("")))
@@ -130,14 +130,14 @@ func (p *commandPost) setReadError(key string, err error) {
 
 func TestFailedReadIsRetriedAndDamageCostsOnlyItsRecord(t *testing.T) {
 	p := newCommandPost(t, false)
-	unreadableID, damagedID := p.receive(1, client.ContentTypeSurvivor, newFinding("a", "", 0, 0.9)), p.receive(1, client.ContentTypeSurvivor, newFinding("b", "", 99, 0.9))
+	unreadableID, damagedID := p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("a", "", 0, 0.9)), p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("b", "", 99, 0.9))
 	p.deleteInbox()
-	p.restart()
+	p.restartConsole()
 	require.Empty(t, p.getMap().Findings)
 	p.setReadError("incident/record/"+unreadableID, store.ErrUnreadable)
-	p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "a", IsWithdrawn: true})
+	p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "a", IsWithdrawn: true})
 	require.Contains(t, p.getMap().Findings[0].Text, "disk read failed")
-	require.Equal(t, http.StatusServiceUnavailable, p.call(http.MethodGet, "incidents", "").Code)
+	require.Equal(t, http.StatusServiceUnavailable, p.callEndpoint(http.MethodGet, "incidents", "").Code)
 
 	p.setReadError("incident/record/"+unreadableID, nil)
 	p.setReadError("incident/record/"+damagedID, store.ErrCorrupt)
@@ -150,21 +150,21 @@ func TestFailedReadIsRetriedAndDamageCostsOnlyItsRecord(t *testing.T) {
 func TestReplayAfterALostSummaryCancelsNoLaterMayday(t *testing.T) {
 	p := newCommandPost(t, false)
 	for _, mayday := range []client.Mayday{{Text: "first"}, {Cancel: true}, {Text: "second"}} {
-		p.receive(1, client.ContentTypeMayday, mayday)
+		p.receiveMessage(1, client.ContentTypeMayday, mayday)
 	}
 	p.deleteInbox()
 	p.stop()
 	p.deletedCursor = 0
 	p.setReadError("incident/summary", store.ErrCorrupt)
-	p.start(false)
+	p.startConsole(false)
 	require.Equal(t, []string{"mayday h1 active new second", "mayday h1 cancelled new first"}, summarizeIncidents(p.listIncidents("")))
 }
 
 func TestRescuersLogIsBoundedAndKeepsItsMayday(t *testing.T) {
 	p := newHandheld(t, 2, newRoster())
-	p.receive(1, client.ContentTypeMayday, client.Mayday{})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
 	for index := range 11_000 {
-		p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: fmt.Sprint(index)})
+		p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: fmt.Sprint(index)})
 	}
 	p.deleteInbox()
 	alerts := p.getAlerts("")
@@ -177,7 +177,7 @@ func TestRecordsOfTheSecondFormatAreMigrated(t *testing.T) {
 	const assignment = `{"message_id":"m-h0-0000000000000001-9","callsign":"Command","message_ids":["%s"],"sequence":1,"status":"assigned","assignee":"h3","assignee_address":"h3"}`
 	p := newCommandPost(t, false)
 	p.stop()
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Text: "trapped"})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "trapped"})
 	for key, value := range map[string]string{
 		"summary": `{"cursor":1,"revision":2}`, "revision/" + maydayID: "2", "pinned/" + maydayID: `"` + maydayID + `"`, "early/" + laterID: fmt.Sprintf("["+assignment+"]", laterID),
 		"record/0000000000000002": fmt.Sprintf(`{"id":%q,"kind":"mayday","state":"active","status":"assigned","assignee":"h3","sender":"h1","callsign":"h1","address":"h1",`+
@@ -185,11 +185,11 @@ func TestRecordsOfTheSecondFormatAreMigrated(t *testing.T) {
 	} {
 		p.PostRecords([]store.Operation{{Key: "console/" + key, Value: []byte(value)}})
 	}
-	p.start(false)
-	p.receive(2, client.ContentTypeMayday, client.Mayday{})
-	p.receive(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
+	p.startConsole(false)
+	p.receiveMessage(2, client.ContentTypeMayday, client.Mayday{})
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Cancel: true})
 	p.deleteInbox()
-	p.restart()
+	p.restartConsole()
 	require.ElementsMatch(t, []string{"mayday h1 cancelled assigned h3 trapped", "mayday h2 active assigned h3"}, summarizeIncidents(p.listIncidents("")))
 	require.Empty(t, p.listKeys("console/"))
 }
@@ -198,11 +198,11 @@ func TestLogLeavesSpaceForTheInbox(t *testing.T) {
 	const freeBytes, textBytes, messageCount = 2 << 20, 40_000, 400
 	post, rescuer := newCommandPost(t, false), newHandheld(t, 2, newRoster())
 	for _, p := range []*commandPost{post, rescuer} {
-		p.update(func() { p.freeBytes = freeBytes })
+		p.applyChange(func() { p.freeBytes = freeBytes })
 		for range messageCount {
 			p.receiveContent(1, message.Content{Body: []byte(strings.Repeat("a", textBytes)), Urgent: true})
 		}
-		p.receive(1, client.ContentTypeMayday, client.Mayday{})
+		p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{})
 		p.waitUntil("the mayday is shown", func() bool { return len(p.getAlerts("").Maydays) == 1 })
 	}
 	rescuer.deleteInbox()

@@ -27,7 +27,7 @@ func TestOnlyIndependentSightingsRaiseTheProbability(t *testing.T) {
 	addSighting := func(jobID string, senderIndex int, delay time.Duration) float64 {
 		report := newFinding(jobID, "", 0, 0.64)
 		report.CapturedAt = testTime.Add(delay)
-		p.receive(senderIndex, client.ContentTypeSurvivor, report)
+		p.receiveMessage(senderIndex, client.ContentTypeSurvivor, report)
 		return p.listIncidents("")[0].Probability
 	}
 	require.Equal(t, 0.64, addSighting("first", 1, 0))
@@ -35,7 +35,7 @@ func TestOnlyIndependentSightingsRaiseTheProbability(t *testing.T) {
 	require.Equal(t, 0.64, addSighting("same image", 3, 0))
 	require.Equal(t, 0.784, addSighting("other camera", 2, time.Second))
 	require.Equal(t, 0.833, addSighting("second pass", 1, time.Minute))
-	p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "second pass", IsWithdrawn: true})
+	p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: "second pass", IsWithdrawn: true})
 	require.Equal(t, 0.784, p.listIncidents("")[0].Probability)
 	for index := range 40 {
 		require.Less(t, addSighting(fmt.Sprint(index), 1, time.Duration(index)*time.Hour), 0.871)
@@ -48,8 +48,8 @@ func TestBatchIsOneItemAndIsClosedWithOneMessage(t *testing.T) {
 	var ids []string
 	for index := range findingCount {
 		report := newFinding(fmt.Sprint(index), "flight", float64(50*index), float64(index*7%findingCount+1)/400)
-		ids = append(ids, p.receive(1, client.ContentTypeSurvivor, report))
-		teammate.receive(1, client.ContentTypeSurvivor, report)
+		ids = append(ids, p.receiveMessage(1, client.ContentTypeSurvivor, report))
+		teammate.receiveMessage(1, client.ContentTypeSurvivor, report)
 	}
 	grouped := p.listIncidents("group=batch&order=probability")
 	require.Len(t, grouped, 1)
@@ -64,10 +64,10 @@ func TestBatchIsOneItemAndIsClosedWithOneMessage(t *testing.T) {
 	require.IsDecreasing(t, probabilities)
 	require.Len(t, p.listIncidents("min_probability=0.8"), 70)
 
-	require.Equal(t, http.StatusOK, p.respond(incident.ResponseRequest{Incident: ids[0], Status: client.ResponseAcknowledged, Verdict: new(client.VerdictPerson)}))
-	p.receive(3, client.ContentTypeSurvivor, newFinding("second opinion", "", 50, 0.5))
-	p.receive(1, client.ContentTypeSurvivor, newFinding("unseen", "flight", -100, 0.9))
-	require.JSONEq(t, `{"closed_count":387}`, p.call(http.MethodPost, "batch-closures", `{"batch":"h1/flight","revision":389}`).Body.String())
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: ids[0], Status: client.ResponseAcknowledged, Verdict: new(client.VerdictPerson)}))
+	p.receiveMessage(3, client.ContentTypeSurvivor, newFinding("second opinion", "", 50, 0.5))
+	p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("unseen", "flight", -100, 0.9))
+	require.JSONEq(t, `{"closed_count":387}`, p.callEndpoint(http.MethodPost, "batch-closures", `{"batch":"h1/flight","revision":389}`).Body.String())
 	require.Len(t, p.listSent(), 2)
 	require.Len(t, p.listIncidents("status=open"), 3)
 	require.Len(t, p.listIncidents("status=open&verdict=none"), 2)
@@ -77,10 +77,10 @@ func TestBatchIsOneItemAndIsClosedWithOneMessage(t *testing.T) {
 
 func TestVerdictCanBeUndoneAndSurvivesAnAssignment(t *testing.T) {
 	p := newCommandPost(t, false)
-	id := p.receive(1, client.ContentTypeSurvivor, newFinding("a", "", 0, 0.9))
-	p.receive(1, client.ContentTypeSurvivor, newFinding("b", "", 100, 0.4))
+	id := p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("a", "", 0, 0.9))
+	p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("b", "", 100, 0.4))
 	require.Equal(t, incident.Totals{OpenSurvivorCount: 2, UnreviewedCount: 2, LikelyCount: 1, LikelyCursor: 1, AlarmProbability: incident.AlarmProbability}, p.getMap().Totals)
-	require.Equal(t, http.StatusBadRequest, p.respond(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Verdict: new(client.VerdictNotPerson)}))
+	require.Equal(t, http.StatusBadRequest, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Verdict: new(client.VerdictNotPerson)}))
 	for _, step := range []struct {
 		request       incident.ResponseRequest
 		expectedQuery string
@@ -91,7 +91,7 @@ func TestVerdictCanBeUndoneAndSurvivesAnAssignment(t *testing.T) {
 		{incident.ResponseRequest{Status: client.ResponseAssigned, Assignee: new("south")}, "status=assigned&verdict=person"},
 	} {
 		step.request.Incident = id
-		require.Equal(t, http.StatusOK, p.respond(step.request))
+		require.Equal(t, http.StatusOK, p.sendResponse(step.request))
 		require.Len(t, p.listIncidents(step.expectedQuery+"&message_id="+id), 1, step.expectedQuery)
 	}
 }
@@ -99,7 +99,7 @@ func TestVerdictCanBeUndoneAndSurvivesAnAssignment(t *testing.T) {
 func TestClustersCountEveryOpenFinding(t *testing.T) {
 	p := newCommandPost(t, false)
 	for index := range 1500 {
-		p.receive(1, client.ContentTypeSurvivor, newFinding(fmt.Sprint(index), "", float64(10*index-5000), 0.75/float64(1+index)))
+		p.receiveMessage(1, client.ContentTypeSurvivor, newFinding(fmt.Sprint(index), "", float64(10*index-5000), 0.75/float64(1+index)))
 	}
 	var body struct{ Clusters []incident.Cluster }
 	p.getJSON("clusters?status=open&cell_m=5000", &body)
@@ -118,11 +118,11 @@ func TestFootprintsShowTheSearchedGroundAndItsGap(t *testing.T) {
 		}
 		coverage.Scans = append(coverage.Scans, scan, client.CoveredScan{JobID: "no footprint"})
 	}
-	p.receive(1, client.ContentTypeCoverage, coverage)
-	p.receive(1, client.ContentTypeSurvivor, newReport("a", getPositionEast(0, 5), getPositionEast(40, 5)))
-	p.receive(3, client.ContentTypeSurvivor, newReport("b", getPositionEast(2, 5)))
+	p.receiveMessage(1, client.ContentTypeCoverage, coverage)
+	p.receiveMessage(1, client.ContentTypeSurvivor, newReport("a", getPositionEast(0, 5), getPositionEast(40, 5)))
+	p.receiveMessage(3, client.ContentTypeSurvivor, newReport("b", getPositionEast(2, 5)))
 	p.deleteInbox()
-	p.restart()
+	p.restartConsole()
 
 	var collection struct {
 		Features []struct {
@@ -147,12 +147,12 @@ func TestFootprintsShowTheSearchedGroundAndItsGap(t *testing.T) {
 		require.Equal(t, expected, view.Image.ColorIndexAt(int(at.X-view.Bounds.Left)/8, int(view.Bounds.Top-at.Y)/8), at)
 	}
 	for bounds, expected := range map[string]int{"0,0,9,9": http.StatusOK, "-1e30,-1e30,1e30,1e30": http.StatusOK, "9,0,0,9": http.StatusBadRequest, "0,0,Inf,9": http.StatusBadRequest, "": http.StatusBadRequest} {
-		require.Equal(t, expected, p.call(http.MethodGet, "coverage?bounds="+bounds, "").Code, bounds)
+		require.Equal(t, expected, p.callEndpoint(http.MethodGet, "coverage?bounds="+bounds, "").Code, bounds)
 	}
 }
 
 func TestThumbnailComesFromTheAttachment(t *testing.T) {
 	p := newCommandPost(t, false)
-	id := p.receive(1, client.ContentTypeSurvivor, client.SurvivorReport{ThumbnailAttachment: "reference"})
-	require.Equal(t, "JPEG of reference", p.call(http.MethodGet, "thumbnail?incident="+id, "").Body.String())
+	id := p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{ThumbnailAttachment: "reference"})
+	require.Equal(t, "JPEG of reference", p.callEndpoint(http.MethodGet, "thumbnail?incident="+id, "").Body.String())
 }

@@ -90,7 +90,7 @@ type sampleValues struct {
 }
 
 func buildMapView(picture telemetry.Picture, roster *service.Roster) *mapView {
-	a := analyze(picture, roster)
+	a := analyzePicture(picture, roster)
 	view := &mapView{
 		Origin: *incident.UnprojectPoint(roster.Origin, geo.Point{}), HeardDroneCount: picture.LinkCount, IsCollecting: a.isCollecting(),
 		UnheardDrones: []mesh.NodeID{}, IntervalS: roundTo(picture.Interval.Seconds(), 0.1),

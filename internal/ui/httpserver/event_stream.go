@@ -17,7 +17,7 @@ func NewEventStream(writer http.ResponseWriter) *EventStream {
 	writer.Header().Set("Content-Type", "text/event-stream")
 	stream := &EventStream{writer, http.NewResponseController(writer)}
 	// No blank line follows: it would dispatch an empty event, which resets a client's last event ID.
-	_ = stream.write("retry: 1000\n") // a failed connection also fails the next Send
+	_ = stream.writeText("retry: 1000\n") // a failed connection also fails the next Send
 	return stream
 }
 
@@ -31,13 +31,13 @@ func (s *EventStream) Send(id, event string, value any) error {
 	if id != "" {
 		id = "id: " + id + "\n"
 	}
-	return s.write(fmt.Sprintf("%sevent: %s\ndata: %s\n\n", id, event, data))
+	return s.writeText(fmt.Sprintf("%sevent: %s\ndata: %s\n\n", id, event, data))
 }
 
 // SendKeepAlive writes a comment, which clients ignore, so that both ends notice a dead connection.
-func (s *EventStream) SendKeepAlive() error { return s.write(": keep-alive\n\n") }
+func (s *EventStream) SendKeepAlive() error { return s.writeText(": keep-alive\n\n") }
 
-func (s *EventStream) write(text string) error {
+func (s *EventStream) writeText(text string) error {
 	if _, err := s.writer.Write([]byte(text)); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func startServer(t *testing.T, limit int, tlsConfig *tls.Config, handler http.Ha
 	return listener.Addr().String()
 }
 
-func dial(t *testing.T, address string) net.Conn {
+func dialServer(t *testing.T, address string) net.Conn {
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
@@ -57,13 +57,13 @@ func TestIdleConnectionsYieldAndReservedOnesDoNot(t *testing.T) {
 		}
 		_, _ = io.WriteString(writer, "answer")
 	})
-	reserved := dial(t, address)
+	reserved := dialServer(t, address)
 	_, err := io.WriteString(reserved, "GET /wait HTTP/1.0\r\n\r\n")
 	require.NoError(t, err)
 	<-entered
-	oldestIdle := dial(t, address)
+	oldestIdle := dialServer(t, address)
 	for range limit {
-		dial(t, address)
+		dialServer(t, address)
 	}
 	require.Equal(t, "answer", fetchText(t, nil, "http://"+address))
 	_, err = oldestIdle.Read(make([]byte, 1))
@@ -78,13 +78,13 @@ func TestConnectionBeyondTheLimitOfReservedOnesIsClosed(t *testing.T) {
 	listener, err := Listen("", 1)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
-	dial(t, listener.Addr().String())
+	dialServer(t, listener.Addr().String())
 	first, err := listener.Accept()
 	require.NoError(t, err)
 	defer func() { require.NoError(t, first.Close()) }()
 	first.(*Connection).Reserve(time.Hour)
 	go func() { _, _ = listener.Accept() }()
-	_, err = dial(t, listener.Addr().String()).Read(make([]byte, 1))
+	_, err = dialServer(t, listener.Addr().String()).Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 }
 
@@ -130,7 +130,7 @@ func TestArrivalTimeIncludesTheWaitForTheServerAndNotForTheClient(t *testing.T) 
 		_, _ = io.Copy(io.Discard, request.Body)
 		arrivals <- GetArrivalTime(request)
 	})
-	connection := dial(t, address)
+	connection := dialServer(t, address)
 	_, err := io.WriteString(connection, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n\r\n")
 	require.NoError(t, err)
 	<-started
@@ -155,7 +155,7 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 			written <- err
 		}), slog.New(slog.DiscardHandler))
 	}()
-	_, err = fmt.Fprint(dial(t, listener.Addr().String()), "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	_, err = fmt.Fprint(dialServer(t, listener.Addr().String()), "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	require.NoError(t, err)
 	require.ErrorIs(t, <-written, os.ErrDeadlineExceeded)
 }

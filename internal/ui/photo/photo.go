@@ -36,17 +36,17 @@ var ErrUnreadable = errors.New("unreadable photo")
 
 // shrinkInProcess returns an upright JPEG of at most limitBytes.
 func shrinkInProcess(ctx context.Context, file []byte, limitBytes int) ([]byte, error) {
-	source, err := decode(file)
+	source, err := decodeImage(file)
 	if err != nil {
 		return nil, err
 	}
 	// Sampling at twice the final size and then filtering is far cheaper than filtering every pixel.
-	source = resize(source, 2*maxSide, draw.ApproxBiLinear)
+	source = resizeImage(source, 2*maxSide, draw.ApproxBiLinear)
 	orientation := readOrientation(file)
 	for side := maxSide; ctx.Err() == nil; {
-		picture := resize(source, side, draw.BiLinear)
+		picture := resizeImage(source, side, draw.BiLinear)
 		var encoded bytes.Buffer
-		if err := jpeg.Encode(&encoded, orient(picture, orientation), &jpeg.Options{Quality: jpegQuality}); err != nil {
+		if err := jpeg.Encode(&encoded, applyOrientation(picture, orientation), &jpeg.Options{Quality: jpegQuality}); err != nil {
 			return nil, err
 		}
 		side = max(picture.Rect.Dx(), picture.Rect.Dy())
@@ -60,7 +60,7 @@ func shrinkInProcess(ctx context.Context, file []byte, limitBytes int) ([]byte, 
 	return nil, ctx.Err()
 }
 
-func decode(file []byte) (image.Image, error) {
+func decodeImage(file []byte) (image.Image, error) {
 	config, format, err := image.DecodeConfig(bytes.NewReader(file))
 	if err != nil {
 		return nil, fmt.Errorf("expected JPEG, PNG, WebP, GIF, BMP or TIFF: %w", err)
@@ -102,8 +102,8 @@ func countScans(file []byte) (count int) {
 	return count
 }
 
-// resize returns source on white, with a longer side of at most side.
-func resize(source image.Image, side int, scaler draw.Scaler) *image.RGBA {
+// resizeImage returns source on white, with a longer side of at most side.
+func resizeImage(source image.Image, side int, scaler draw.Scaler) *image.RGBA {
 	size := source.Bounds().Size()
 	if longerSide := max(size.X, size.Y); longerSide > side {
 		size = image.Pt(max(1, size.X*side/longerSide), max(1, size.Y*side/longerSide))
@@ -130,8 +130,8 @@ func readOrientation(file []byte) (orientation int) {
 	return orientation
 }
 
-// orient applies an EXIF orientation to source.
-func orient(source *image.RGBA, orientation int) *image.RGBA {
+// applyOrientation applies an EXIF orientation to source.
+func applyOrientation(source *image.RGBA, orientation int) *image.RGBA {
 	if orientation == 1 {
 		return source
 	}

@@ -29,7 +29,7 @@ func (h *Handheld) observeAttachments() {
 			observe(h.member.ID, id, event)
 		}
 		if event == attachment.Received {
-			h.attachmentWaiters.notify(id.String())
+			h.attachmentWaiters.notifyWaiters(id.String())
 			return
 		}
 		h.outboxWaiters.notifyAll()
@@ -124,10 +124,10 @@ func (h *Handheld) GetAttachmentParts(ctx context.Context, referenceText string,
 		ciphertext, err := h.member.Attachments.GetCiphertext(reference.ID)
 		return ciphertext, err == nil, nil // a copy that cannot be read is fetched again
 	}
-	ciphertext, err := await(ctx, h, h.attachmentWaiters, reference.ID.String(), 0, poll)
+	ciphertext, err := awaitCondition(ctx, h, h.attachmentWaiters, reference.ID.String(), 0, poll)
 	if err == nil && ciphertext == nil && timeout > 0 {
 		h.service.config.Loop.Post(func() { h.StartFetch(reference, timeout) })
-		ciphertext, err = await(ctx, h, h.attachmentWaiters, reference.ID.String(), timeout, poll)
+		ciphertext, err = awaitCondition(ctx, h, h.attachmentWaiters, reference.ID.String(), timeout, poll)
 	}
 	if err != nil || ciphertext == nil {
 		return nil, cmp.Or(err, ErrAttachmentUnavailable)

@@ -68,7 +68,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 		}
 		h.recordMessageLatency(status)
 		if len(h.outboxWaiters) > 0 {
-			h.outboxWaiters.notify(status.ID.String())
+			h.outboxWaiters.notifyWaiters(status.ID.String())
 		}
 	})
 	member.Messages.ObserveInbox(func(delivery message.Delivery) {
@@ -76,7 +76,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 			observer.OnDelivery(member.ID, delivery)
 		}
 		h.endClosedMaydays(delivery)
-		h.inboxWaiters.notify("")
+		h.inboxWaiters.notifyWaiters("")
 	})
 	h.observeAttachments()
 	h.observeReports()

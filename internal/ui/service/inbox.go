@@ -57,7 +57,7 @@ func (h *Handheld) readPage(ctx context.Context, reader string, after uint64, li
 	inbox := h.member.Messages
 	for startedAt := time.Now(); ; {
 		cursor := after
-		selected, err := await(ctx, h, h.inboxWaiters, "", timeout-time.Since(startedAt), func() (selected selection, _ bool, _ error) {
+		selected, err := awaitCondition(ctx, h, h.inboxWaiters, "", timeout-time.Since(startedAt), func() (selected selection, _ bool, _ error) {
 			selected.page.NextCursor, selected.page.HasGap = inbox.ResolveCursor(reader, cursor)
 			selected.page.ReadCursor = inbox.GetReadCursor(reader)
 			_, selected.last = inbox.GetInboxRange()

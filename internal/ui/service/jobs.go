@@ -46,7 +46,7 @@ func (h *Handheld) getRefusalTimer(id string) <-chan time.Time {
 // handleJob acts on a durable change of a job.
 func (h *Handheld) handleJob(status job.Status) {
 	id := status.ID.String()
-	h.jobWaiters.notify(id)
+	h.jobWaiters.notifyWaiters(id)
 	if status.State != job.Pending {
 		h.undecided.Delete(id)
 	}
@@ -68,7 +68,7 @@ func (u User) AwaitJob(ctx context.Context, id string, timeout time.Duration) (J
 	if undecided, isFound := u.findUndecided(id); isFound && u.CanSee(undecided.Phone) {
 		limited, cancel := context.WithDeadline(ctx, undecided.refuseAt)
 		defer cancel()
-		current, err := await(limited, u.Handheld, u.jobWaiters, id, timeout, poll)
+		current, err := awaitCondition(limited, u.Handheld, u.jobWaiters, id, timeout, poll)
 		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return current, err
 		}
@@ -76,9 +76,9 @@ func (u User) AwaitJob(ctx context.Context, id string, timeout time.Duration) (J
 			return refused, nil
 		}
 	}
-	current, err := await(ctx, u.Handheld, u.jobWaiters, id, time.Until(deadline), poll)
+	current, err := awaitCondition(ctx, u.Handheld, u.jobWaiters, id, time.Until(deadline), poll)
 	if err == nil && current.MayHaveBeenRefused() {
-		return await(ctx, u.Handheld, u.jobWaiters, id, syncTimeout, poll) // it must not appear as pending again
+		return awaitCondition(ctx, u.Handheld, u.jobWaiters, id, syncTimeout, poll) // it must not appear as pending again
 	}
 	return current, err
 }

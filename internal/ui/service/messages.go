@@ -95,7 +95,7 @@ func (h *Handheld) SendMessage(ctx context.Context, request message.Request) (me
 // AwaitMessage returns the status of a sent message once it has reached the state until, which is
 // message.Stored or message.Delivered, or after timeout.
 func (u User) AwaitMessage(ctx context.Context, id string, until message.State, timeout time.Duration) (message.Status, error) {
-	return await(ctx, u.Handheld, u.outboxWaiters, strings.ToLower(id), timeout, func() (message.Status, bool, error) {
+	return awaitCondition(ctx, u.Handheld, u.outboxWaiters, strings.ToLower(id), timeout, func() (message.Status, bool, error) {
 		status, err := u.getMessage(id)
 		return status, status.State == until || status.State.IsFinal(), err
 	})

@@ -42,7 +42,7 @@ func (h *Handheld) getPosition(phone string) (position *client.Position, source 
 	case isCurrent && phone != "":
 		return &device.Position, client.PositionSourcePhone
 	case fix.Valid:
-		return h.unproject(fix.Position), client.PositionSourceHandheld
+		return h.unprojectPoint(fix.Position), client.PositionSourceHandheld
 	case h.deviceReport.Position != nil:
 		return h.deviceReport.Position, client.PositionSourceHandheld
 	case isCurrent:
@@ -51,12 +51,12 @@ func (h *Handheld) getPosition(phone string) (position *client.Position, source 
 	return nil, ""
 }
 
-func (h *Handheld) unproject(point geo.Point) *client.Position {
+func (h *Handheld) unprojectPoint(point geo.Point) *client.Position {
 	latitude, longitude := h.GetRoster().Origin.Unproject(point)
 	return &client.Position{Latitude: latitude, Longitude: longitude}
 }
 
-func (h *Handheld) project(position client.Position) geo.Point {
+func (h *Handheld) projectPosition(position client.Position) geo.Point {
 	return h.GetRoster().Origin.Project(position.Latitude, position.Longitude)
 }
 
@@ -81,7 +81,7 @@ func (h *Handheld) publishPosition() {
 		position, _ = h.getPosition("")
 	}
 	if position != nil {
-		report.Position, report.HasPosition = h.project(*position), true
+		report.Position, report.HasPosition = h.projectPosition(*position), true
 	}
 	const maxPositionRecipients = 64 // the traffic of a team grows with the square of its size
 	audience := h.GetRoster().GetAudience(h.member.ID)
@@ -95,7 +95,7 @@ func (h *Handheld) listOwnPhones() (phones []presence.Phone) {
 	for _, paired := range h.ListPhones() {
 		phone := presence.Phone{Callsign: paired.Callsign}
 		if device, isKnown := h.devicePositions[paired.Callsign]; isKnown {
-			phone.Position, phone.HasPosition, phone.Age = h.project(device.Position), true, h.getNow()-device.reportedAt
+			phone.Position, phone.HasPosition, phone.Age = h.projectPosition(device.Position), true, h.getNow()-device.reportedAt
 			phone.UncertaintyM = int(math.Ceil(min(device.UncertaintyM, math.MaxInt32)))
 		}
 		phones = append(phones, phone)
@@ -139,7 +139,7 @@ func (h *Handheld) ListPositions(ctx context.Context) ([]PositionReport, error) 
 	for _, report := range received {
 		described := PositionReport{Contact: roster.GetContact(report.Node), DeviceCallsign: report.Callsign, Age: report.Age}
 		if report.HasPosition {
-			described.Position = h.unproject(report.Position)
+			described.Position = h.unprojectPoint(report.Position)
 		}
 		reports = append(reports, described)
 	}
@@ -147,7 +147,7 @@ func (h *Handheld) ListPositions(ctx context.Context) ([]PositionReport, error) 
 		for _, phone := range report.Phones {
 			described := PositionReport{Contact: roster.GetPhone(report.Node, phone.Callsign), Age: report.Age + phone.Age}
 			if phone.HasPosition {
-				described.Position = h.unproject(phone.Position)
+				described.Position = h.unprojectPoint(phone.Position)
 				described.Position.UncertaintyM = float64(phone.UncertaintyM)
 			}
 			reports = append(reports, described)

@@ -69,8 +69,8 @@ type previewer struct {
 	decoderCount int
 }
 
-// offload runs work outside the loop, after the earlier tasks, and then done on the loop.
-func (p *previewer) offload(work func(context.Context), done func()) {
+// offloadWork runs work outside the loop, after the earlier tasks, and then done on the loop.
+func (p *previewer) offloadWork(work func(context.Context), done func()) {
 	p.tasks = append(p.tasks, func() {
 		p.config.Loop.Offload(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), decodeTimeout)
@@ -181,8 +181,8 @@ func (p *previewer) makePreview(cached *cachedInput, then func()) {
 	p.named.Delete(cached.status.ID)
 	p.unpreviewed.Delete(cached.status.ID)
 	source := cached.handheld.selectPreviews(cached.status, 0)
-	p.offload(func(ctx context.Context) { source.load(ctx, 0) }, func() {
-		source.store()
+	p.offloadWork(func(ctx context.Context) { source.loadPreview(ctx, 0) }, func() {
+		source.storePreviews()
 		then()
 	})
 }
@@ -218,8 +218,8 @@ func (h *Handheld) selectPreviews(status job.Status, frames ...int) *previewSour
 	return source
 }
 
-// read returns the stored preview of one of the selected frames, or nil.
-func (s *previewSource) read(frame int) []byte {
+// readPreview returns the stored preview of one of the selected frames, or nil.
+func (s *previewSource) readPreview(frame int) []byte {
 	_, header := getPreviewSlot(s.id, frame)
 	for record, err := range s.slots[frame] { // one that cannot be read is made again
 		if preview, isOwn := bytes.CutPrefix(record.Value, header); isOwn && err == nil {
@@ -232,10 +232,10 @@ func (s *previewSource) read(frame int) []byte {
 	return nil
 }
 
-// load returns the preview of one of the selected frames, or nil if the input is gone or is no image.
+// loadPreview returns the preview of one of the selected frames, or nil if the input is gone or is no image.
 // The job's own outcome tells the user what is wrong with an image.
-func (s *previewSource) load(ctx context.Context, frame int) []byte {
-	if preview := s.read(frame); preview != nil || s.input == nil {
+func (s *previewSource) loadPreview(ctx context.Context, frame int) []byte {
+	if preview := s.readPreview(frame); preview != nil || s.input == nil {
 		return preview
 	}
 	preview, err := s.handheld.service.config.Imaging.EncodePreview(ctx, s.input, frame, previewSidePixels)
@@ -247,8 +247,8 @@ func (s *previewSource) load(ctx context.Context, frame int) []byte {
 	return preview
 }
 
-// store writes the previews that load has made.
-func (s *previewSource) store() {
+// storePreviews writes the previews that load has made.
+func (s *previewSource) storePreviews() {
 	if disk := s.handheld.member.Store; len(s.writes) > 0 && disk.GetFreeBytes() >= minFreeBytes {
 		disk.Write(func(error) {}, s.writes...) // a callback starts the sync; a lost preview harms no job
 	}
@@ -266,16 +266,16 @@ func (u User) GetPreview(ctx context.Context, id string, frame int) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	preview := source.read(frame)
+	preview := source.readPreview(frame)
 	if preview == nil && source.input != nil {
 		var loaded []byte
 		err := u.runUntilDone(ctx, func(done func(error)) {
-			u.service.previews.offload(func(decodeContext context.Context) {
+			u.service.previews.offloadWork(func(decodeContext context.Context) {
 				if ctx.Err() == nil {
-					loaded = source.load(decodeContext, frame)
+					loaded = source.loadPreview(decodeContext, frame)
 				}
 			}, func() {
-				source.store()
+				source.storePreviews()
 				done(nil)
 			})
 		})

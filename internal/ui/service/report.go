@@ -32,7 +32,7 @@ type reportState struct {
 func (h *Handheld) observeReports() {
 	h.member.Messages.Observe(func(status message.Status) {
 		if id, isReport := strings.CutPrefix(status.IdempotencyKey, reportKeyPrefix); isReport {
-			h.jobWaiters.notify(id)
+			h.jobWaiters.notifyWaiters(id)
 		}
 	})
 }
@@ -83,7 +83,7 @@ func (h *Handheld) buildReport(final Job, cached *cachedInput) {
 		builder.previews.input = cached.input
 	}
 	var report *preparedReport
-	h.service.previews.offload(func(ctx context.Context) { report = builder.prepareReport(ctx) }, func() {
+	h.service.previews.offloadWork(func(ctx context.Context) { report = builder.prepareReport(ctx) }, func() {
 		h.member.Store.Prefetch(func() { h.findReport(final.ID) }, func() { h.sendReport(report) })
 		h.service.previews.requestPreview(final.ID)
 	})
@@ -193,7 +193,7 @@ func (h *Handheld) writeReportNote(final job.Status, sent message.Status) {
 		}
 	}, func() {
 		h.setDueFlag(final.IdempotencyKey, false)
-		h.jobWaiters.notify(final.ID.String())
+		h.jobWaiters.notifyWaiters(final.ID.String())
 	})
 }
 

@@ -98,7 +98,7 @@ func (b reportBuilder) loadFrame(ctx context.Context, frame int) image.Image {
 			return rendered
 		}
 	}
-	decoded, _ := jpeg.Decode(bytes.NewReader(b.previews.read(frame))) // a failure returns none
+	decoded, _ := jpeg.Decode(bytes.NewReader(b.previews.readPreview(frame))) // a failure returns none
 	return decoded
 }
 

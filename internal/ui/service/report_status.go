@@ -91,7 +91,7 @@ func (u User) AwaitReport(ctx context.Context, id string, timeout time.Duration)
 	if err != nil || final.Report == nil {
 		return final, err
 	}
-	return await(ctx, u.Handheld, u.jobWaiters, final.ID.String(), time.Until(deadline), func() (Job, bool, error) {
+	return awaitCondition(ctx, u.Handheld, u.jobWaiters, final.ID.String(), time.Until(deadline), func() (Job, bool, error) {
 		current, err := u.getJob(id)
 		return current, current.Report == nil || current.Report.State != client.ReportPreparing && current.Report.State != client.ReportQueued, err
 	})

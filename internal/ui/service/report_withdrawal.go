@@ -79,7 +79,7 @@ func (h *Handheld) sendWithdrawal(current Job, done func(error)) {
 	id := current.ID.String()
 	recordWithdrawal := func() {
 		h.updateNote(current.ID, func(note *Note) { note.IsReportWithdrawn = true }, func() {
-			h.jobWaiters.notify(id)
+			h.jobWaiters.notifyWaiters(id)
 			done(nil)
 		})
 	}

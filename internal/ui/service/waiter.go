@@ -28,7 +28,7 @@ func (w waiterSet) remove(id string, removed *waiter) {
 	}
 }
 
-func (w waiterSet) notify(id string) {
+func (w waiterSet) notifyWaiters(id string) {
 	for current := range w[id] {
 		if current.isDone() {
 			w.remove(id, current)
@@ -38,14 +38,14 @@ func (w waiterSet) notify(id string) {
 
 func (w waiterSet) notifyAll() {
 	for id := range w {
-		w.notify(id)
+		w.notifyWaiters(id)
 	}
 }
 
-// await evaluates poll on the event loop, at once and after each notification of id, until it reports
+// awaitCondition evaluates poll on the event loop, at once and after each notification of id, until it reports
 // done or fails. When timeout expires first, await returns the latest value and no error. The end of
 // ctx returns at once, even if the loop is stalled. poll must change nothing; see store.Store.Prefetch.
-func await[T any](ctx context.Context, h *Handheld, waiters waiterSet, id string, timeout time.Duration, poll func() (T, bool, error)) (zero T, _ error) {
+func awaitCondition[T any](ctx context.Context, h *Handheld, waiters waiterSet, id string, timeout time.Duration, poll func() (T, bool, error)) (zero T, _ error) {
 	type result struct {
 		value T
 		err   error

@@ -37,9 +37,9 @@ type alertSet struct {
 	isLoaded bool
 }
 
-// apply raises, updates or cancels changed, and returns the handheld's mayday after that, or nil if the
+// applyAlert raises, updates or cancels changed, and returns the handheld's mayday after that, or nil if the
 // cancellation names no alert. The caller holds the mutex.
-func (a *alertSet) apply(ctx context.Context, handheld service.User, changed alert, isCancel bool) (*client.Mayday, error) {
+func (a *alertSet) applyAlert(ctx context.Context, handheld service.User, changed alert, isCancel bool) (*client.Mayday, error) {
 	if !a.isLoaded {
 		saved, err := handheld.LoadState(ctx, alertStateName)
 		if err != nil {
@@ -94,7 +94,7 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 	}
 	s.alerts.mutex.Lock()
 	defer s.alerts.mutex.Unlock()
-	mayday, err := s.alerts.apply(ctx, s.handheld, changed, received.Type == typeEmergencyCancel || details.Cancel == "true")
+	mayday, err := s.alerts.applyAlert(ctx, s.handheld, changed, received.Type == typeEmergencyCancel || details.Cancel == "true")
 	if mayday == nil || err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ type uidHistory struct {
 	uids  []string // most recently sent last; nil until it is loaded
 }
 
-// add returns all remembered UIDs.
-func (h *uidHistory) add(ctx context.Context, handheld service.User, current map[string]client.Marker) ([]string, error) {
+// addUIDs returns all remembered UIDs.
+func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current map[string]client.Marker) ([]string, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.uids == nil {
@@ -79,7 +79,7 @@ func (m *mapState) sendFindings(ctx context.Context) error {
 			events = append(events, newMarker(record.GetContact(s.handheld.GetRoster()), &marker, time.Now()))
 		}
 	}
-	rememberedUIDs, err := s.findingUIDs.add(ctx, s.handheld, current)
+	rememberedUIDs, err := s.findingUIDs.addUIDs(ctx, s.handheld, current)
 	if m.findings != nil {
 		rememberedUIDs = slices.Sorted(maps.Keys(m.findings))
 	}

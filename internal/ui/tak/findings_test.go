@@ -35,7 +35,7 @@ func sendFindings(t *testing.T, swarm *inprocess.Swarm, count int, newReport fun
 // connectAndReadMap returns the events that a new device gets before its first chat, by type.
 func connectAndReadMap(t *testing.T, swarm *inprocess.Swarm) map[string][]*event {
 	d := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
-	d.expect(typeChat)
+	d.expectEvent(typeChat)
 	events := map[string][]*event{}
 	for _, received := range d.skipped {
 		events[received.Type] = append(events[received.Type], received)

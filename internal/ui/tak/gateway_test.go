@@ -61,13 +61,13 @@ func connectDevice(t *testing.T, address, uid string) *testDevice {
 	return d
 }
 
-func (d *testDevice) send(text string) {
+func (d *testDevice) sendText(text string) {
 	_, err := io.WriteString(d.connection, text)
 	require.NoError(d.t, err)
 }
 
 func (d *testDevice) sendEvent(uid, eventType, details string) {
-	d.send(fmt.Sprintf(`<?xml version="1.0"?><event version="2.0" uid=%q type=%q><point lat="10.5" lon="20.25"/><detail>%s</detail></event>`, uid, eventType, details))
+	d.sendText(fmt.Sprintf(`<?xml version="1.0"?><event version="2.0" uid=%q type=%q><point lat="10.5" lon="20.25"/><detail>%s</detail></event>`, uid, eventType, details))
 }
 
 func (d *testDevice) sendChat(messageID, room, text string) {
@@ -75,8 +75,8 @@ func (d *testDevice) sendChat(messageID, room, text string) {
 		fmt.Sprintf(`<__chat id=%q chatroom=%[1]q><chatgrp uid0="sender" uid1=%[1]q/></__chat><remarks>%s</remarks>`, room, text))
 }
 
-// expect returns the next event of eventType and records the others.
-func (d *testDevice) expect(eventType string) *event {
+// expectEvent returns the next event of eventType and records the others.
+func (d *testDevice) expectEvent(eventType string) *event {
 	d.t.Helper()
 	for {
 		received, err := d.reader.readEvent()
@@ -114,9 +114,9 @@ func TestPositionsAndChat(t *testing.T) {
 		device   *testDevice
 		callsign string
 	}{{first, inprocess.Alpha2}, {second, inprocess.Alpha1}} {
-		position := pair.device.expect(typeRescuer)
+		position := pair.device.expectEvent(typeRescuer)
 		for position.Point.Latitude != "10.5000000" && !strings.HasPrefix(position.Point.Latitude, "10.49999") {
-			position = pair.device.expect(typeRescuer)
+			position = pair.device.expectEvent(typeRescuer)
 		}
 		require.Equal(t, []string{pair.callsign, "Teal"}, []string{position.Detail.Contact.value.Callsign, position.Detail.Group.value.Name})
 	}
@@ -124,18 +124,18 @@ func TestPositionsAndChat(t *testing.T) {
 	for range 2 {
 		first.sendChat("m1", "swarmnet-h1", "&lt;/remarks&gt; &amp; é")
 	}
-	direct := second.expect(typeChat)
+	direct := second.expectEvent(typeChat)
 	require.Equal(t, []string{"</remarks> & é", "second", inprocess.Alpha1}, []string{direct.Detail.Remarks.value.Text, direct.Detail.Chat.ID, direct.Detail.Chat.SenderCallsign})
-	require.Equal(t, "m1", first.expect(typeChatDelivered).UID)
+	require.Equal(t, "m1", first.expectEvent(typeChatDelivered).UID)
 	for _, test := range []struct{ room, expectedRoom string }{{"Red", "Teal"}, {allChatRooms, allChatRooms}, {"SECOND", "second"}} {
 		first.sendChat("m2", test.room, test.room)
-		received := second.expect(typeChat)
+		received := second.expectEvent(typeChat)
 		require.Equal(t, []string{test.room, test.expectedRoom}, []string{received.Detail.Remarks.value.Text, received.Detail.Chat.ID})
 	}
 	first.sendChat("m3", "Zulu", "text")
-	require.Contains(t, first.expect(typeChat).Detail.Remarks.value.Text, `Not sent: unknown recipient "Zulu"`)
+	require.Contains(t, first.expectEvent(typeChat).Detail.Remarks.value.Text, `Not sent: unknown recipient "Zulu"`)
 	first.sendEvent("route", "b-m-r", "")
-	require.Contains(t, first.expect(typeChat).Detail.Remarks.value.Text, `no event of type "b-m-r"`)
+	require.Contains(t, first.expectEvent(typeChat).Detail.Remarks.value.Text, `no event of type "b-m-r"`)
 }
 
 func TestEmergenciesAndSurvivorReports(t *testing.T) {
@@ -143,9 +143,9 @@ func TestEmergenciesAndSurvivorReports(t *testing.T) {
 	for range 3 {
 		first.sendEvent("first-9-1-1", typeEmergency, `<emergency type="911 Alert">first</emergency>`)
 	}
-	require.Equal(t, "swarmnet-h0-9-1-1", second.expect(typeEmergency).UID)
+	require.Equal(t, "swarmnet-h0-9-1-1", second.expectEvent(typeEmergency).UID)
 	first.sendEvent("first-9-1-1", typeEmergencyCancel, `<emergency cancel="true">first</emergency>`)
-	require.Equal(t, "swarmnet-h0-9-1-1", second.expect(typeEmergencyCancel).UID)
+	require.Equal(t, "swarmnet-h0-9-1-1", second.expectEvent(typeEmergencyCancel).UID)
 	page, err := swarm.Connect(inprocess.Alpha2).ReadInbox(t.Context(), client.InboxQuery{})
 	require.NoError(t, err)
 	require.Len(t, page.Deliveries, 2)
@@ -154,11 +154,11 @@ func TestEmergenciesAndSurvivorReports(t *testing.T) {
 	final, err := swarm.Connect(inprocess.Alpha1).RunJob(inprocess.NewContext(t), client.JobRequest{Input: sampledata.PersonImage, Name: "a.jpg", AllowLate: true})
 	require.NoError(t, err)
 	for _, d := range []*testDevice{first, second} {
-		require.Contains(t, d.expect(typeSpotMarker).Detail.Remarks.value.Text, "Scan by Alpha-1 of a.jpg. The position is that of the sender's handheld")
+		require.Contains(t, d.expectEvent(typeSpotMarker).Detail.Remarks.value.Text, "Scan by Alpha-1 of a.jpg. The position is that of the sender's handheld")
 	}
 	_, err = swarm.Connect(inprocess.Alpha1).WithdrawReport(t.Context(), final.ID)
 	require.NoError(t, err)
-	require.Equal(t, "survivor-h0-"+final.ID, second.expect(typeDelete).UID)
+	require.Equal(t, "survivor-h0-"+final.ID, second.expectEvent(typeDelete).UID)
 }
 
 func TestReconnectionGetsMapStateAndOnlyMissedChat(t *testing.T) {
@@ -173,14 +173,14 @@ func TestReconnectionGetsMapStateAndOnlyMissedChat(t *testing.T) {
 	for _, text := range []string{"one", "two"} {
 		sendContent(t, swarm, inprocess.Alpha1, client.Content{Text: text + "\x00"})
 		d := connectDevice(t, address, "first")
-		marker := d.expect(typeSpotMarker)
+		marker := d.expectEvent(typeSpotMarker)
 		require.Equal(t, []string{"well", "0.0000100"}, []string{marker.UID, marker.Point.Latitude})
-		require.Equal(t, text+"\uFFFD", d.expect(typeChat).Detail.Remarks.value.Text)
+		require.Equal(t, text+"\uFFFD", d.expectEvent(typeChat).Detail.Remarks.value.Text)
 		for _, skipped := range d.skipped {
 			require.NotEqual(t, typeEmergency, skipped.Type)
 		}
 		d.sendEvent("ping", typePing, "")
-		d.expect(typePong)
+		d.expectEvent(typePong)
 		require.NoError(t, d.connection.(*net.TCPConn).CloseWrite())
 		_, err := io.Copy(io.Discard, d.connection)
 		require.NoError(t, err)
@@ -195,9 +195,9 @@ func TestBurstKeepsItsOrderAndRefusalsAreShown(t *testing.T) {
 	}
 	first.sendChat("long", "swarmnet-h1", strings.Repeat("a", message.MaxBodyBytes+1))
 	for index := range markerCount {
-		require.Equal(t, fmt.Sprint(index), second.expect(typeSpotMarker).UID)
+		require.Equal(t, fmt.Sprint(index), second.expectEvent(typeSpotMarker).UID)
 	}
-	require.Contains(t, first.expect(typeChat).Detail.Remarks.value.Text, "Not sent: invalid message request")
+	require.Contains(t, first.expectEvent(typeChat).Detail.Remarks.value.Text, "Not sent: invalid message request")
 }
 
 func TestRecordedEvents(t *testing.T) {
@@ -224,9 +224,9 @@ func TestRecordedEvents(t *testing.T) {
 		if strings.HasPrefix(name, "position") { // one connection is one device
 			data = []byte(strings.ReplaceAll(string(data), parsed.UID, "first"))
 		}
-		first.send(strings.NewReplacer(`"RESCUE 6"`, `"Alpha-2"`, `"BASE"`, `"Alpha-2"`).Replace(string(data)))
+		first.sendText(strings.NewReplacer(`"RESCUE 6"`, `"Alpha-2"`, `"BASE"`, `"Alpha-2"`).Replace(string(data)))
 		if effect, ok := effects[name]; ok {
-			received := effect.device.expect(effect.eventType)
+			received := effect.device.expectEvent(effect.eventType)
 			require.Contains(t, received.Detail.Remarks.value.Text, effect.text, name)
 			if strings.HasPrefix(name, "marker") {
 				require.Equal(t, []any{parsed.UID, parsed.Detail.Contact, parsed.Detail.Color, parsed.Detail.Icon}, []any{received.UID, received.Detail.Contact, received.Detail.Color, received.Detail.Icon})
@@ -236,9 +236,9 @@ func TestRecordedEvents(t *testing.T) {
 	}
 	// The last file is WinTAK's position. No event was misread as a marker or refused.
 	first.sendChat("last", "swarmnet-h1", "last")
-	first.expect(typeChatDelivered)
-	for position := second.expect(typeRescuer); !strings.HasPrefix(position.Point.Latitude, "10.06294"); {
-		position = second.expect(typeRescuer)
+	first.expectEvent(typeChatDelivered)
+	for position := second.expectEvent(typeRescuer); !strings.HasPrefix(position.Point.Latitude, "10.06294"); {
+		position = second.expectEvent(typeRescuer)
 	}
 	for _, skipped := range append(first.skipped, second.skipped...) {
 		isContact := skipped.Type == typeRescuer && strings.HasPrefix(skipped.UID, uidPrefix)

@@ -33,8 +33,8 @@ func newMapState(s *session) *mapState {
 	return &mapState{session: s, emergencies: map[string]*client.Mayday{}}
 }
 
-// update sends emergencies first, so that no number of markers delays one.
-func (m *mapState) update(ctx context.Context, changeCount uint64) (err error) {
+// sendUpdates sends emergencies first, so that no number of markers delays one.
+func (m *mapState) sendUpdates(ctx context.Context, changeCount uint64) (err error) {
 	if changeCount != m.changeCount {
 		err = errors.Join(m.sendEmergencies(ctx), m.sendMarkers(ctx))
 	}

@@ -42,7 +42,7 @@ func (s *session) forwardMessages(ctx context.Context) error {
 	shown := newMapState(s)
 	for err == nil {
 		progress := s.incidents.GetProgress()
-		err = shown.update(ctx, progress.ChangeCount)
+		err = shown.sendUpdates(ctx, progress.ChangeCount)
 		if err == nil {
 			cursor, err = s.forwardChat(ctx, cursor, progress.Cursor)
 		}

@@ -16,18 +16,18 @@ import (
 
 func (d *testDevice) awaitPong() {
 	d.sendEvent("ping", typePing, "")
-	d.expect(typePong)
+	d.expectEvent(typePong)
 }
 
 func TestEveryCasevacRequestIsRelayedAndEveryOtherRefusalShown(t *testing.T) {
 	swarm, first, second := startPair(t)
 	for _, uid := range []string{"one", "two"} {
 		first.sendEvent(uid, typeCasevac, `<_medevac_ title="MED.1" urgent="2" hoist="false"><zMistsMap><zMist i="burns"/></zMistsMap></_medevac_>`)
-		received := second.expect(typeCasevac)
+		received := second.expectEvent(typeCasevac)
 		require.Equal(t, []string{uid, "burns"}, []string{received.UID, received.Detail.Medevac.Patients.Reports[0].Lines[0].Value})
 		require.Len(t, received.Detail.Medevac.Lines, 3)
 		first.sendEvent("route-"+uid, "b-m-r", "")
-		require.Contains(t, first.expect(typeChat).Detail.Remarks.value.Text, "Not sent")
+		require.Contains(t, first.expectEvent(typeChat).Detail.Remarks.value.Text, "Not sent")
 	}
 	page, err := swarm.Connect(inprocess.CommandPost).ReadInbox(t.Context(), client.InboxQuery{Wait: inprocess.Timeout})
 	require.NoError(t, err)
@@ -39,15 +39,15 @@ func TestEditedCasevacRequestHasOnlyItsNewCounts(t *testing.T) {
 	swarm, first, second := startPair(t)
 	first.sendEvent("c1", typeCasevac, `<remarks>Gate 2</remarks><_medevac_ casevac="false" freq="0.0" urgent="2" hoist="true" security="3" hlz_marking="2" zone_prot_selection="0">`+
 		`<zMistsMap><zMist title="Z1" m="Crush" i="Left leg"/><zMist title="Z2" m="Fall" s=""/></zMistsMap></_medevac_>`)
-	edited := second.expect(typeCasevac)
+	edited := second.expectEvent(typeCasevac)
 	require.Equal(t, "Gate 2", edited.Detail.Remarks.value.Text)
 	fields := readAttributes(edited.Detail.Medevac.Lines)
 	fields["urgent"] = "3"
 	edited.Detail.Medevac.Lines = buildAttributes(fields)
 	encoded, err := encodeEvent(*edited)
 	require.NoError(t, err)
-	second.send(string(encoded))
-	require.Equal(t, edited.Detail.Medevac, first.expect(typeCasevac).Detail.Medevac)
+	second.sendText(string(encoded))
+	require.Equal(t, edited.Detail.Medevac, first.expectEvent(typeCasevac).Detail.Medevac)
 	deliveries, err := swarm.Connect(inprocess.Alpha1).ListDeliveries(t.Context(), client.HistoryQuery{})
 	require.NoError(t, err)
 	index := slices.IndexFunc(deliveries, func(delivery client.Delivery) bool { return delivery.From.Callsign == inprocess.Alpha2 })
@@ -58,7 +58,7 @@ func TestEditedCasevacRequestHasOnlyItsNewCounts(t *testing.T) {
 func TestMarkerOfACommandPostWithoutATeamReachesAllHands(t *testing.T) {
 	swarm, first, _ := startPair(t)
 	connectDevice(t, startGateway(t, swarm, inprocess.CommandPost), "post").sendEvent("c1", typeCasevac, `<_medevac_ urgent="1"/>`)
-	require.Nil(t, first.expect(typeCasevac).Detail.Medevac.Patients)
+	require.Nil(t, first.expectEvent(typeCasevac).Detail.Medevac.Patients)
 }
 
 func TestIdleDevicesYieldToANewOne(t *testing.T) {
@@ -74,28 +74,28 @@ func TestIdleDevicesYieldToANewOne(t *testing.T) {
 func TestCancellationEndsOnlyTheAlertThatItNames(t *testing.T) {
 	swarm, first, second := startPair(t)
 	first.sendEvent("first-9-1-1", typeEmergency, `<emergency type="911 Alert"/>`)
-	second.expect(typeEmergency)
+	second.expectEvent(typeEmergency)
 	first.sendEvent("fence", typeGeofenceAlert, `<emergency type="Geo-fence Breached"/>`)
-	require.Equal(t, "911 Alert; Geo-fence Breached", second.expect(typeEmergency).Detail.Remarks.value.Text)
+	require.Equal(t, "911 Alert; Geo-fence Breached", second.expectEvent(typeEmergency).Detail.Remarks.value.Text)
 
 	first = connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first") // a new gateway has only the stored state
 	for _, uid := range []string{"never-raised", "fence"} {
 		first.sendEvent(uid, typeEmergencyCancel, `<emergency cancel="true"/>`)
 	}
-	require.Equal(t, "911 Alert", second.expect(typeEmergency).Detail.Remarks.value.Text)
+	require.Equal(t, "911 Alert", second.expectEvent(typeEmergency).Detail.Remarks.value.Text)
 	for _, skipped := range second.skipped {
 		require.NotEqual(t, typeEmergencyCancel, skipped.Type)
 	}
 	first.sendEvent("first-9-1-1", typeEmergencyCancel, `<emergency cancel="true"/>`)
-	second.expect(typeEmergencyCancel)
+	second.expectEvent(typeEmergencyCancel)
 }
 
 func TestMarkerKeepsItsSendersStaleTime(t *testing.T) {
 	_, first, second := startPair(t)
 	for _, lifetime := range []time.Duration{time.Minute, time.Hour, -time.Hour} {
 		stale := formatTime(time.Now().Add(lifetime))
-		first.send(fmt.Sprintf(`<event uid="well" type=%q stale=%q><point lat="1" lon="2"/></event>`, typeSpotMarker, stale))
-		received := second.expect(typeSpotMarker)
+		first.sendText(fmt.Sprintf(`<event uid="well" type=%q stale=%q><point lat="1" lon="2"/></event>`, typeSpotMarker, stale))
+		received := second.expectEvent(typeSpotMarker)
 		require.Equal(t, stale, received.Stale)
 		require.LessOrEqual(t, received.Start, received.Stale)
 	}
@@ -108,7 +108,7 @@ func TestPhoneIsAContactOfItsOwn(t *testing.T) {
 	phone := client.New(client.Endpoint{URL: swarm.Endpoint.URL, Token: pairing.Token}).GetHandheld("")
 	_, err = phone.SendMessage(t.Context(), client.MessageRequest{To: []string{inprocess.Alpha2}, Content: client.Content{Text: "question"}})
 	require.NoError(t, err)
-	question := second.expect(typeChat)
+	question := second.expectEvent(typeChat)
 	require.Equal(t, "Dr. Ngozi (Alpha-1)", question.Detail.Chat.SenderCallsign)
 	second.sendChat("m1", question.Detail.Link.value.UID, "answer")
 	page, err := phone.ReadInbox(t.Context(), client.InboxQuery{Wait: inprocess.Timeout})
@@ -147,21 +147,21 @@ func TestDataPackagesFollowAnInterfaceThatComesUpLater(t *testing.T) {
 func TestOnlyTheCommandPostClosesAnEmergency(t *testing.T) {
 	swarm, first, second := startPair(t)
 	first.sendEvent("first-9-1-1", typeEmergency, `<emergency type="911 Alert"/>`)
-	second.expect(typeEmergency)
+	second.expectEvent(typeEmergency)
 	page, err := swarm.Connect(inprocess.Alpha2).ReadInbox(t.Context(), client.InboxQuery{})
 	require.NoError(t, err)
 	content, err := client.NewContent(client.Response{MessageIDs: []string{page.Deliveries[0].ID}, Status: client.ResponseClosed, Subject: "Mayday", Text: "Found"})
 	require.NoError(t, err)
 	sendContent(t, swarm, inprocess.Alpha2, content)
 	sendContent(t, swarm, inprocess.Alpha2, client.Content{Text: "barrier"})
-	require.Equal(t, "barrier", second.expect(typeChat).Detail.Remarks.value.Text)
+	require.Equal(t, "barrier", second.expectEvent(typeChat).Detail.Remarks.value.Text)
 	for _, skipped := range second.skipped {
 		require.NotEqual(t, typeEmergencyCancel, skipped.Type)
 	}
 	_, err = swarm.Connect(inprocess.CommandPost).SendMessage(t.Context(), client.MessageRequest{To: []string{inprocess.Alpha2}, Content: content})
 	require.NoError(t, err)
-	require.Equal(t, "swarmnet-h0-9-1-1", second.expect(typeEmergencyCancel).UID)
-	require.Equal(t, "Mayday: closed. Found", second.expect(typeChat).Detail.Remarks.value.Text)
+	require.Equal(t, "swarmnet-h0-9-1-1", second.expectEvent(typeEmergencyCancel).UID)
+	require.Equal(t, "Mayday: closed. Found", second.expectEvent(typeChat).Detail.Remarks.value.Text)
 
 	reopening, err := client.NewContent(client.Response{MessageIDs: []string{page.Deliveries[0].ID}, Sequence: 1, Status: client.ResponseAcknowledged})
 	require.NoError(t, err)
@@ -169,9 +169,9 @@ func TestOnlyTheCommandPostClosesAnEmergency(t *testing.T) {
 		_, err = swarm.Connect(inprocess.CommandPost).SendMessage(t.Context(), client.MessageRequest{To: []string{inprocess.Alpha2}, Content: content})
 		require.NoError(t, err)
 	}
-	require.Equal(t, "swarmnet-h0-9-1-1", second.expect(typeEmergency).UID)
+	require.Equal(t, "swarmnet-h0-9-1-1", second.expectEvent(typeEmergency).UID)
 	second.skipped = nil
-	for second.expect(typeChat).Detail.Remarks.value.Text != "barrier" {
+	for second.expectEvent(typeChat).Detail.Remarks.value.Text != "barrier" {
 	}
 	for _, skipped := range second.skipped {
 		require.NotEqual(t, typeEmergencyCancel, skipped.Type, "a closure that precedes the reopening")
@@ -183,7 +183,7 @@ func TestChatThatADeviceHasHadCountsAsRead(t *testing.T) {
 	swarm := inprocess.Start(t, inprocess.Options{})
 	sendContent(t, swarm, inprocess.Alpha1, client.Content{Text: "seen"})
 	d := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
-	d.expect(typeChat)
+	d.expectEvent(typeChat)
 	require.Eventually(t, func() bool {
 		d.sendEvent("ping", typePing, "")
 		status, err := swarm.Connect(inprocess.Alpha1).GetStatus(t.Context())

@@ -79,8 +79,8 @@ func newSession(g *Gateway, connection net.Conn, logger *slog.Logger) *session {
 	return s
 }
 
-// run serves the connection and returns the cause of its end.
-func (s *session) run(ctx context.Context, recordActivity func()) error {
+// serveConnection serves the connection and returns the cause of its end.
+func (s *session) serveConnection(ctx context.Context, recordActivity func()) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = s.connection.Close() })
 	tasks.Go(func() error { return s.readEvents(ctx, recordActivity) })

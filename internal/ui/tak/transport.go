@@ -63,8 +63,8 @@ func (g *Gateway) selectHost(bound netip.Addr, interfaceAddresses []net.Addr) ne
 	return netip.AddrFrom4([4]byte{127, 0, 0, 1})
 }
 
-// authenticate returns the stream of an accepted connection, after the TLS handshake if the gateway has one.
-func (g *Gateway) authenticate(ctx context.Context, connection net.Conn) (net.Conn, error) {
+// authenticateConnection returns the stream of an accepted connection, after the TLS handshake if the gateway has one.
+func (g *Gateway) authenticateConnection(ctx context.Context, connection net.Conn) (net.Conn, error) {
 	if g.config.Protocol == ProtocolTCP {
 		return connection, nil
 	}

@@ -93,10 +93,10 @@ func TestEachDataPackageConnectsAndRelaysChat(t *testing.T) {
 		address, clientConfig := loadDataPackage(t, config.CredentialDirectory, application)
 		clientConfig.MaxVersion = maxVersion
 		sender := dialTLS(t, address, clientConfig)
-		sender.send(`<?xml version="1.0"?>` + "\n" + `<auth><cot username="a" password="b" uid="c"/></auth>`)
+		sender.sendText(`<?xml version="1.0"?>` + "\n" + `<auth><cot username="a" password="b" uid="c"/></auth>`)
 		sender.sendChat(application, "swarmnet-h1", application)
-		require.Equal(t, application, recipient.expect(typeChat).Detail.Remarks.value.Text)
-		require.Equal(t, application, sender.expect(typeChatDelivered).UID)
+		require.Equal(t, application, recipient.expectEvent(typeChat).Detail.Remarks.value.Text)
+		require.Equal(t, application, sender.expectEvent(typeChatDelivered).UID)
 	}
 }
 
@@ -120,7 +120,7 @@ func TestClientWithoutTheGatewaysCertificateIsRefused(t *testing.T) {
 	require.Contains(t, notice.Detail.Remarks.value.Text, "requires TLS")
 	_, err = plain.reader.readEvent()
 	require.ErrorIs(t, err, io.EOF)
-	require.Equal(t, "private", dialTLS(t, address, own).expect(typeChat).Detail.Remarks.value.Text)
+	require.Equal(t, "private", dialTLS(t, address, own).expectEvent(typeChat).Detail.Remarks.value.Text)
 }
 
 func TestDataPackageIsValidUntilTheAuthorityIsDeleted(t *testing.T) {
@@ -129,7 +129,7 @@ func TestDataPackageIsValidUntilTheAuthorityIsDeleted(t *testing.T) {
 	_, first := loadDataPackage(t, config.CredentialDirectory, "atak")
 	afterRestart := dialTLS(t, serveGateway(t, config), first)
 	afterRestart.sendEvent("ping", typePing, "")
-	afterRestart.expect(typePong)
+	afterRestart.expectEvent(typePong)
 
 	authorityPath := filepath.Join(config.CredentialDirectory, "tak-h0-authority.pem")
 	require.NoError(t, os.Truncate(authorityPath, 100))

@@ -63,13 +63,13 @@ func Listen(address netip.AddrPort) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP %s: %w", address, err)
 	}
-	if err := s.configure(); err != nil {
+	if err := s.setOptions(); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on UDP %s: %w", address, err), s.Close())
 	}
 	return s, nil
 }
 
-func (s *Socket) configure() error {
+func (s *Socket) setOptions() error {
 	if err := errors.Join(
 		unix.SetNonblock(s.descriptor, true),
 		unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes),

@@ -143,7 +143,7 @@ func (e *Emulator) GetStatistics() Statistics {
 
 func (e *Emulator) readClock() {
 	e.now = e.config.Now()
-	e.lag.advance(e.now)
+	e.lag.advanceTime(e.now)
 }
 
 // Receive reads the clock and passes the waiting datagrams to the radios.

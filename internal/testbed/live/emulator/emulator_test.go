@@ -140,14 +140,14 @@ radio: {drone: {correlation_time_s: 1}}`)
 func TestAStallIsLagUnlessSIGCONTFollows(t *testing.T) {
 	for _, isPause := range []bool{false, true} {
 		m := newLagMeter(0)
-		m.advance(time.Second)
+		m.advanceTime(time.Second)
 		m.recordPacket(100 * time.Millisecond)
 		if isPause {
 			require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGCONT))
 			require.Eventually(t, func() bool { return len(m.resumeSignals) > 0 }, 10*time.Second, time.Millisecond)
 		}
 		for now := time.Second; now < 2*time.Second; now += mesh.TickInterval {
-			m.advance(now)
+			m.advanceTime(now)
 			m.recordPacket(now - time.Millisecond)
 		}
 		m.close()

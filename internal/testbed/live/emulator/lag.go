@@ -83,7 +83,7 @@ func (m *lagMeter) close() { signal.Stop(m.resumeSignals) }
 
 func (m *lagMeter) reset() { m.confirmed, m.undecided = LagHistogram{}, LagHistogram{} }
 
-func (m *lagMeter) advance(now time.Duration) {
+func (m *lagMeter) advanceTime(now time.Duration) {
 	if len(m.undecided.Counts) > 0 && now > m.stallEnd+signalTimeout {
 		m.confirmed.Merge(m.undecided)
 		m.undecided.Counts = m.undecided.Counts[:0]

@@ -11,7 +11,7 @@ import (
 func Bench(ctx context.Context, config Config) error {
 	l := &launcher{Config: config}
 	l.spec.OutputDirectory = config.OutputDirectory
-	return l.run(ctx, func() error {
+	return l.runSwarm(ctx, func() error {
 		duration := l.Scenario.DurationS.Duration()
 		l.scheduleProgress(max(l.record.LoadStart, l.getTraceTime()))
 		if err := l.waitUntil(ctx, func() bool { return l.getLoadTime() >= duration }); err != nil {

@@ -73,9 +73,9 @@ type launcher struct {
 	eventState
 }
 
-// run prepares the output, starts the processes, calls operate once the load is about to start, and
+// runSwarm prepares the output, starts the processes, calls operate once the load is about to start, and
 // stops them.
-func (l *launcher) run(ctx context.Context, operate func() error) (err error) {
+func (l *launcher) runSwarm(ctx context.Context, operate func() error) (err error) {
 	if l.Scenario.Radio.Air.Channels > 0 {
 		return emulator.ErrSharedAir
 	}

@@ -31,7 +31,7 @@ type Endpoint struct {
 func Up(ctx context.Context, config Config, options process.Interactive, onReady func(context.Context, []Endpoint) error) error {
 	l := &launcher{Config: config}
 	options.Token, l.spec.Interactive = rand.Text(), &options
-	return l.run(ctx, func() error {
+	return l.runSwarm(ctx, func() error {
 		readyContext, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		// A host that rejoins has not waited for its processes.

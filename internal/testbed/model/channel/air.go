@@ -102,13 +102,13 @@ func (a *Air) Submit(transmission *Transmission) {
 		channel := a.getChannel(transmission.Source, receiver)
 		index := slices.IndexFunc(queued, func(other *Transmission) bool { return a.getChannel(other.Source, other.Receivers[0]) == channel })
 		if index < 0 {
-			index, queued = len(queued), append(queued, a.enqueue(senderKey{transmission.Source, channel}, transmission))
+			index, queued = len(queued), append(queued, a.enqueueTransmission(senderKey{transmission.Source, channel}, transmission))
 		}
 		queued[index].Receivers = append(queued[index].Receivers, receiver)
 	}
 }
 
-func (a *Air) enqueue(key senderKey, transmission *Transmission) *Transmission {
+func (a *Air) enqueueTransmission(key senderKey, transmission *Transmission) *Transmission {
 	sender := a.senders[key]
 	if sender == nil {
 		sender = &airSender{senderKey: key}

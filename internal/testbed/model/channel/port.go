@@ -192,7 +192,7 @@ func (p *Port) Send(destination radio.Address, data []byte, controlBytes int) {
 		p.meterControl(link, linkDeparture, controlCost)
 		// The receivers of a broadcast share one transmission, except behind a backlog on their link.
 		if queued == nil || (linkDeparture-queued.Departure).Abs() > broadcastTolerance {
-			queued = p.shaper.enqueue(p, linkDeparture, data, controlBytes)
+			queued = p.shaper.enqueuePacket(p, linkDeparture, data, controlBytes)
 		}
 		queued.Receivers, queued.isBroadcast = append(queued.Receivers, link.history.Peer), isBroadcast
 		queued.Airtime = max(queued.Airtime, link.budget.getAirtime(len(data), link.slowdown))

@@ -60,7 +60,7 @@ func (s *Shaper) Release(until time.Duration, emit func(*Transmission)) {
 	}
 }
 
-func (s *Shaper) enqueue(sender *Port, departure time.Duration, data []byte, controlBytes int) *queuedTransmission {
+func (s *Shaper) enqueuePacket(sender *Port, departure time.Duration, data []byte, controlBytes int) *queuedTransmission {
 	queued := s.transmissionPool.get()
 	queued.sender = sender
 	queued.Transmission = Transmission{sender.id, queued.Receivers[:0], departure, min(max(controlBytes, 0), len(data)), append(queued.Data[:0], data...), 0, false}

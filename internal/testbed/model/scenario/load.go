@@ -28,7 +28,7 @@ func Load(path string) (*Scenario, error) { return LoadWithOverrides(path, nil) 
 
 // Parse reads a scenario from text, whose `extends` key names an embedded file.
 func Parse(text string) (*Scenario, error) {
-	return build(func(s *Scenario) error { return s.mergeDocument(scenarios.Files.Open, "scenario", []byte(text), nil) })
+	return buildScenario(func(s *Scenario) error { return s.mergeDocument(scenarios.Files.Open, "scenario", []byte(text), nil) })
 }
 
 // Save writes s to path as a self-contained scenario file.
@@ -78,7 +78,7 @@ type openFunc func(path string) (fs.File, error)
 
 func openFile(path string) (fs.File, error) { return os.Open(path) }
 
-func build(merge func(*Scenario) error) (*Scenario, error) {
+func buildScenario(merge func(*Scenario) error) (*Scenario, error) {
 	s := newDefaultScenario()
 	if err := merge(s); err != nil {
 		return nil, err

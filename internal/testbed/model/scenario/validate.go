@@ -27,28 +27,28 @@ type validator struct {
 	err error
 }
 
-func (v *validator) require(condition bool, path, format string, arguments ...any) {
+func (v *validator) requireCondition(condition bool, path, format string, arguments ...any) {
 	if !condition && v.err == nil {
 		v.err = v.locations.NewError(path, format, arguments...)
 	}
 }
 
 func requireRange[T ~int | ~float64](v *validator, path string, value, low, high T) {
-	v.require(value >= low && value <= high, path, "expected a value from %.10g to %.10g, found %.10g", float64(low), float64(high), float64(value))
+	v.requireCondition(value >= low && value <= high, path, "expected a value from %.10g to %.10g, found %.10g", float64(low), float64(high), float64(value))
 }
 
 func requireOneOf[T ~string](v *validator, path string, value T, options ...T) {
-	v.require(slices.Contains(options, value), path, "expected one of %v, found %q", options, value)
+	v.requireCondition(slices.Contains(options, value), path, "expected one of %v, found %q", options, value)
 }
 
 func (v *validator) requireKeys(path string, keys ...string) {
 	for _, key := range keys {
-		v.require(v.locations.Has(yamlfile.JoinPath(path, key)), yamlfile.JoinPath(path, key), "required key is missing")
+		v.requireCondition(v.locations.Has(yamlfile.JoinPath(path, key)), yamlfile.JoinPath(path, key), "required key is missing")
 	}
 }
 
 func (v *validator) requireInArea(path string, position Position) {
-	v.require(v.Area.GetRegion().Clamp(position.Point()) == position.Point(), path,
+	v.requireCondition(v.Area.GetRegion().Clamp(position.Point()) == position.Point(), path,
 		"position %v is outside the area of %g m by %g m", position, v.Area.WidthM, v.Area.HeightM)
 }
 
@@ -68,7 +68,7 @@ func (s *Scenario) validateKeyPresence() error {
 		case PlacementPoint:
 			v.requireKeys(path, "placement.at")
 		case PlacementUniform:
-			v.require(group.Placement == Placement{Kind: PlacementUniform}, path+".placement.kind", "clusters, at and radius_m need kind clustered or point")
+			v.requireCondition(group.Placement == Placement{Kind: PlacementUniform}, path+".placement.kind", "clusters, at and radius_m need kind clustered or point")
 		}
 	}
 	if s.Disk != nil {
@@ -116,8 +116,8 @@ func (s *Scenario) validateValues() error {
 	requireRange(v, "radio.air.carrier_sense_factor", v.Radio.Air.CarrierSenseFactor, 1, 100)
 	requireOneOf(v, "radio.air.phy", v.Radio.Air.PHY, PHYIdeal, PHY80211a)
 	requireOneOf(v, "radio.air.plan", v.Radio.Air.Plan, PlanPerDrone, PlanPerBand)
-	v.require(v.Radio.Air.Plan != PlanPerBand || v.Radio.Air.Channels == 2, "radio.air.plan", "per_band needs channels: 2, found %d", v.Radio.Air.Channels)
-	v.require(v.Radio.Air.PHY != PHY80211a || v.Radio.Air.Channels > 0, "radio.air.phy", "802.11a needs channels of at least 1")
+	v.requireCondition(v.Radio.Air.Plan != PlanPerBand || v.Radio.Air.Channels == 2, "radio.air.plan", "per_band needs channels: 2, found %d", v.Radio.Air.Channels)
+	v.requireCondition(v.Radio.Air.PHY != PHY80211a || v.Radio.Air.Channels > 0, "radio.air.phy", "802.11a needs channels of at least 1")
 	v.validateEvents()
 	return v.err
 }
@@ -125,7 +125,7 @@ func (s *Scenario) validateValues() error {
 func (v *validator) validateGroups() {
 	names := map[string]bool{}
 	requireUniqueName := func(path, name string) {
-		v.require(name != "" && !names[name], path+".name", "expected a non-empty name that no other group of this list has, found %q", name)
+		v.requireCondition(name != "" && !names[name], path+".name", "expected a non-empty name that no other group of this list has, found %q", name)
 		names[name] = true
 	}
 	for i, group := range v.Drones {
@@ -133,8 +133,8 @@ func (v *validator) validateGroups() {
 		requireUniqueName(path, group.Name)
 		requireRange(v, path+".count", group.Count, 1, int(mesh.MaxDroneID))
 		requireOneOf(v, path+".pattern", group.Pattern, PatternPatrol, PatternSurvey, PatternOrbit, PatternWaypoint, PatternTrace)
-		v.require((group.Pattern == PatternTrace) == (group.File != ""), path+".file", "pattern trace requires this key and no other pattern accepts it")
-		v.require(group.Pattern == PatternTrace || !group.Scatter, path+".scatter", "only pattern trace accepts this key")
+		v.requireCondition((group.Pattern == PatternTrace) == (group.File != ""), path+".file", "pattern trace requires this key and no other pattern accepts it")
+		v.requireCondition(group.Pattern == PatternTrace || !group.Scatter, path+".scatter", "only pattern trace accepts this key")
 		requireRange(v, path+".speed_mps[0]", group.SpeedMPS[0], 0, 300)
 		requireRange(v, path+".speed_mps[1]", group.SpeedMPS[1], group.SpeedMPS[0], 300)
 		requireRange(v, path+".region[0]", group.Region[0], 0, v.Area.WidthM)
@@ -144,7 +144,7 @@ func (v *validator) validateGroups() {
 		requireRange(v, path+".compute_factor", group.ComputeFactor, 0.001, 1000)
 		requireRange(v, path+".deviate_fraction", group.DeviateFraction, 0, 1)
 	}
-	v.require(v.GetDroneCount() >= 1 && v.GetDroneCount() <= int(mesh.MaxDroneID), "drones", "expected 1 to %d drones, found %d", mesh.MaxDroneID, v.GetDroneCount())
+	v.requireCondition(v.GetDroneCount() >= 1 && v.GetDroneCount() <= int(mesh.MaxDroneID), "drones", "expected 1 to %d drones, found %d", mesh.MaxDroneID, v.GetDroneCount())
 	clear(names)
 	for i, group := range v.Handhelds {
 		path := fmt.Sprintf("handhelds[%d]", i)
@@ -160,7 +160,7 @@ func (v *validator) validateGroups() {
 			requireRange(v, path+".placement.clusters", group.Placement.Clusters, 1, maxHandheldCount)
 		}
 	}
-	v.require(v.GetHandheldCount() <= maxHandheldCount, "handhelds", "expected at most %d handhelds, found %d", maxHandheldCount, v.GetHandheldCount())
+	v.requireCondition(v.GetHandheldCount() <= maxHandheldCount, "handhelds", "expected at most %d handhelds, found %d", maxHandheldCount, v.GetHandheldCount())
 }
 
 func (v *validator) validateLoad() {
@@ -183,15 +183,15 @@ func (v *validator) validateLoad() {
 	distributions := v.getDistributions()
 	for _, path := range slices.Sorted(maps.Keys(distributions)) {
 		sum := sumShares(distributions[path])
-		v.require(math.Abs(sum-1) <= shareTolerance, path, "expected shares that sum to 1, including those that `extends` merges in, found a sum of %.4g", sum)
+		v.requireCondition(math.Abs(sum-1) <= shareTolerance, path, "expected shares that sum to 1, including those that `extends` merges in, found a sum of %.4g", sum)
 	}
 	if v.validatePhases("jobs.phases", v.Jobs.Phases) {
 		hasRequester := slices.ContainsFunc(v.Handhelds, func(group HandheldGroup) bool { return group.JobWeight > 0 })
-		v.require(hasRequester, "jobs.phases", "per_s is above 0, but no handheld has a job_weight above 0")
+		v.requireCondition(hasRequester, "jobs.phases", "per_s is above 0, but no handheld has a job_weight above 0")
 	}
 	if v.validatePhases("messages.phases", v.Messages.Phases) {
 		hasSender := slices.ContainsFunc(v.Handhelds, func(group HandheldGroup) bool { return group.MessageWeight > 0 })
-		v.require(hasSender && v.GetHandheldCount() > 1, "messages.phases", "per_s above 0 requires two handhelds, one with a message_weight above 0")
+		v.requireCondition(hasSender && v.GetHandheldCount() > 1, "messages.phases", "per_s above 0 requires two handhelds, one with a message_weight above 0")
 	}
 }
 
@@ -206,7 +206,7 @@ func (v *validator) validatePhases(listPath string, phases Phases) (hasLoad bool
 	for i, phase := range phases {
 		path := fmt.Sprintf("%s[%d]", listPath, i)
 		requireRange(v, path+".from_s", phase.FromS, 0, maxSeconds)
-		v.require(phase.ToS > phase.FromS, path+".to_s", "expected a value above from_s (%g), found %g", phase.FromS, phase.ToS)
+		v.requireCondition(phase.ToS > phase.FromS, path+".to_s", "expected a value above from_s (%g), found %g", phase.FromS, phase.ToS)
 		requireRange(v, path+".per_s", phase.PerS, 0, maxRatePerS)
 		hasLoad = hasLoad || phase.PerS > 0
 	}
@@ -234,7 +234,7 @@ func (v *validator) validateEventKeys(path string, event Event) {
 	for _, kind := range slices.Sorted(maps.Keys(eventKeys)) {
 		for _, key := range slices.Concat(eventKeys[kind].required, eventKeys[kind].optional) {
 			if v.locations.Has(path+"."+key) && !slices.Contains(allowed, key) {
-				v.require(false, path+"."+key, "unknown key for kind %s; expected one of %s", event.Kind, strings.Join(allowed, ", "))
+				v.requireCondition(false, path+"."+key, "unknown key for kind %s; expected one of %s", event.Kind, strings.Join(allowed, ", "))
 			}
 		}
 	}
@@ -274,18 +274,18 @@ func (v *validator) validateEvents() {
 		}
 		if event.EveryS > 0 {
 			occurrenceCount += float64(max(0, v.DurationS-event.AtS) / event.EveryS)
-			v.require(occurrenceCount <= maxEventOccurrences, path+".every_s", "events repeat more than %.0f times", maxEventOccurrences)
+			v.requireCondition(occurrenceCount <= maxEventOccurrences, path+".every_s", "events repeat more than %.0f times", maxEventOccurrences)
 		}
 		if slices.Contains(keys, "drone") {
 			v.validateSelector(path+".drone", event, labelTimes)
 		}
 		if slices.Contains(keys, "group") {
 			isKnown := slices.ContainsFunc(v.Handhelds, func(group HandheldGroup) bool { return group.Name == event.Group })
-			v.require(isKnown, path+".group", "no handheld group is named %q", event.Group)
+			v.requireCondition(isKnown, path+".group", "no handheld group is named %q", event.Group)
 		}
 		if slices.Contains(keys, "disk") {
 			requireOneOf(v, path+".disk", event.Disk, DiskSame, DiskEmpty, DiskStale)
-			v.require(event.Disk == DiskStale || event.StaleByS == 0, path+".stale_by_s", "requires disk: stale, found disk: %s", event.Disk)
+			v.requireCondition(event.Disk == DiskStale || event.StaleByS == 0, path+".stale_by_s", "requires disk: stale, found disk: %s", event.Disk)
 		}
 		if event.Kind == EventIsolate {
 			requireOneOf(v, path+".links", event.Links, LinksAll, LinksMesh)
@@ -293,13 +293,13 @@ func (v *validator) validateEvents() {
 		if event.Kind == EventLinkChange {
 			v.validateLinkChange(path, event)
 		}
-		v.require(event.Kind != EventPartition || event.Line[0] != event.Line[1], path+".line", "expected two different points")
+		v.requireCondition(event.Kind != EventPartition || event.Line[0] != event.Line[1], path+".line", "expected two different points")
 	}
 }
 
 func (v *validator) validateLinkChange(path string, event Event) {
 	requireOneOf(v, path+".links", event.Links, LinksMesh, LinksAccess)
-	v.require(event.DelayMS != nil || event.RateMbit != nil, path+".kind", "link_change requires delay_ms, rate_mbit or both")
+	v.requireCondition(event.DelayMS != nil || event.RateMbit != nil, path+".kind", "link_change requires delay_ms, rate_mbit or both")
 	if event.DelayMS != nil {
 		requireRange(v, path+".delay_ms", *event.DelayMS, 0, 10_000)
 	}
@@ -315,13 +315,13 @@ func (v *validator) validateSelector(path string, event Event, labelTimes map[st
 			formCount++
 		}
 	}
-	v.require(formCount == 1 && (selector.Group != "") == (selector.Index != nil || selector.Fraction != nil), path,
+	v.requireCondition(formCount == 1 && (selector.Group != "") == (selector.Index != nil || selector.Fraction != nil), path,
 		"expected a label, {random: N}, {nearest_to: [x, y]}, {holding_jobs: N}, {group, index} or {group, fraction}, with N of at least 1")
 	requireRange(v, path+".random", selector.Random, 0, v.GetDroneCount())
 	requireRange(v, path+".holding_jobs", selector.HoldingJobs, 0, v.GetDroneCount())
 	if selector.Label != "" {
 		earliest, exists := labelTimes[selector.Label]
-		v.require(exists && earliest <= event.AtS, path, "no earlier event has the label %q", selector.Label)
+		v.requireCondition(exists && earliest <= event.AtS, path, "no earlier event has the label %q", selector.Label)
 	}
 	if selector.NearestTo != nil {
 		for _, coordinate := range selector.NearestTo {
@@ -333,7 +333,7 @@ func (v *validator) validateSelector(path string, event Event, labelTimes map[st
 	}
 	if selector.Group != "" {
 		index := slices.IndexFunc(v.Drones, func(group DroneGroup) bool { return group.Name == selector.Group })
-		v.require(index >= 0, path+".group", "no drone group is named %q", selector.Group)
+		v.requireCondition(index >= 0, path+".group", "no drone group is named %q", selector.Group)
 		if index >= 0 && selector.Index != nil {
 			requireRange(v, path+".index", *selector.Index, 0, v.Drones[index].Count-1)
 		}
@@ -350,6 +350,6 @@ func (v *validator) validateDisk() {
 	requireRange(v, "disk.stall_ms", v.Disk.StallMS[0], 0, 600_000)
 	requireRange(v, "disk.stall_ms", v.Disk.StallMS[1], v.Disk.StallMS[0], 600_000)
 	stalledMS := v.Disk.StallsPerMinute * (v.Disk.StallMS[0] + v.Disk.StallMS[1]) / 2
-	v.require(v.Disk.StallsPerMinute == 0 || stalledMS > 0, "disk.stalls_per_minute", "stalls need a positive stall_ms")
-	v.require(stalledMS < 60_000, "disk.stalls_per_minute", "the stalls add up to %.0f ms a minute, expected less than 60000", stalledMS)
+	v.requireCondition(v.Disk.StallsPerMinute == 0 || stalledMS > 0, "disk.stalls_per_minute", "stalls need a positive stall_ms")
+	v.requireCondition(stalledMS < 60_000, "disk.stalls_per_minute", "the stalls add up to %.0f ms a minute, expected less than 60000", stalledMS)
 }

@@ -50,7 +50,7 @@ type arrivals struct {
 	random    *rand.Rand
 }
 
-func (a *arrivals) advance() {
+func (a *arrivals) drawNextArrival() {
 	if gap := scenario.Seconds(a.random.ExpFloat64() / a.perS).Duration(); a.next+gap < a.end {
 		a.next += gap
 	} else {
@@ -110,7 +110,7 @@ func (s *Schedule) addArrivals(kind arrivalKind, perS float64, start, end time.D
 		return
 	}
 	added := &arrivals{kind, perS, start, end, rand.New(rand.NewPCG(s.seeds.Uint64(), s.seeds.Uint64()))}
-	added.advance()
+	added.drawNextArrival()
 	s.arrivals = append(s.arrivals, added)
 	s.findEarliest()
 }
@@ -128,7 +128,7 @@ func (s *Schedule) GetNextTime() time.Duration { return s.earliest.next }
 
 func (s *Schedule) takeArrival() Operation {
 	operation := Operation{At: s.earliest.next, IsJob: s.earliest.kind == jobArrival, Seed: s.earliest.random.Uint64()}
-	s.earliest.advance()
+	s.earliest.drawNextArrival()
 	s.findEarliest()
 	return operation
 }

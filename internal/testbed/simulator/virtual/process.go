@@ -90,10 +90,10 @@ func (p *Process) SetSkew(wallOffset time.Duration, driftPPM float64) {
 
 // After runs callback once delay has passed and the process is running. It never runs after a crash.
 func (p *Process) After(delay time.Duration, callback func()) {
-	p.scheduler.After(delay, func() { p.dispatch(callback) })
+	p.scheduler.After(delay, func() { p.dispatchCallback(callback) })
 }
 
-func (p *Process) dispatch(callback func()) {
+func (p *Process) dispatchCallback(callback func()) {
 	switch {
 	case p.isDead:
 	case p.isPaused || p.IsBusy || len(p.deferred) > 0:
@@ -118,7 +118,7 @@ func (p *Process) Offload(work, done func()) {
 		if end > p.scheduler.now {
 			p.After(end-p.scheduler.now, done)
 		} else {
-			p.dispatch(done)
+			p.dispatchCallback(done)
 		}
 	})
 }
@@ -143,7 +143,7 @@ func (p *Process) RunDeferred() {
 	deferred := p.deferred
 	p.deferred = nil
 	for _, callback := range deferred {
-		p.dispatch(callback)
+		p.dispatchCallback(callback)
 	}
 }
 
