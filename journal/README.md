@@ -13,6 +13,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The scan overlaps the upload](scan-during-upload.md)
 - [A drone that hears the handheld but no other drone](isolated-custodian.md)
 - [Restarts: incarnations, tombstones and the recovery of a handheld](restarts.md)
+- [A restart is a crash unless a tombstone says otherwise](crash-or-rollback.md)
+- [Leases that need progress, and cost little in a long queue](progress-and-backlog.md)
 - [The second copy: over the mesh or from the handheld](second-copy.md)
 - [Lossless compression of raw thermal files](raw-compression.md)
 
@@ -21,11 +23,14 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The person detector](person-detector.md)
 - [A network that streams and splits, and its kernels](streaming-network.md)
 - [Training for every size and posture](detector-training.md)
+- [A second network against false alarms](verifier.md)
+- [Whole files, and rainbow palettes](image-formats.md)
 - [Telling thermal images from photos](modality.md)
 - [Uploading rows instead of files](row-stream.md)
 - [Keeping a bad image from harming anything else](scan-isolation.md)
 - [Sensor counts, and where a person is](ground-position.md)
 - [External job kinds: limits without a sandbox](external-commands.md)
+- [A drone's camera is a handheld inside the drone](drone-camera.md)
 
 ## Network
 
@@ -40,6 +45,8 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A collapse that outlived its cause](congestion-collapse.md)
 - [Identities, handshakes and revocation](identity.md)
 - [Encryption: per link, per datagram and per message](encryption-layers.md)
+- [Detecting one key on two devices](duplicate-keys.md)
+- [Teams, replacements and exports](mission-changes.md)
 
 ## Messages
 
@@ -47,6 +54,10 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Message backlog: pace by queueing delay, per node](message-backlog.md)
 - [Message delivery: push what is small and new, announce the rest](message-delivery.md)
 - [Nothing unread is deleted, and a mayday always has room](message-archive.md)
+- [A person as the unit of messaging](message-persons.md)
+- [A message window that counts load](message-window.md)
+- [Slowing ordinary messages, and not transmitting during the sync](message-throttle.md)
+- [A finding travels ahead of its pictures](attachments.md)
 - [What a message costs](message-cost.md)
 - [Delivery without a path: ferries](ferry.md)
 - [A new all-hands key at each revocation](key-rotation.md)
@@ -56,9 +67,12 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 
 - [Event loop: one wake-up per tick](event-loop.md)
 - [Store: a log of recycled segments](store.md)
+- [Storage engine: damage costs only the damaged records](storage-engine.md)
+- [Fewer syncs, and a short last one](fewer-syncs.md)
 - [Growth of memory and disk under steady load](state-growth.md)
 - [Host CPU: a flat profile, and what one machine can carry](host-cpu.md)
 - [Processor time: the roofline, and why the swarm is far above it](cpu-roofline.md)
+- [Processor time on one host](processor-time.md)
 - [Archive: records that last for the mission](archive.md)
 - [Disk reads of requests, and what counts as read](disk-reads.md)
 - [Absent peers must not fill the send buffer](absent-peers.md)
@@ -72,6 +86,10 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [One handheld for a team's phones](phones.md)
 - [The pages: one keyed renderer, and state with one owner](page-rendering.md)
 - [The incident log: a cursor over the inbox, and responses as messages](incident-log.md)
+- [Open state: one incident log on every handheld](open-state.md)
+- [Findings: probability, batches and the review grid](finding-triage.md)
+- [A new command post catches up](command-post-catch-up.md)
+- [One report per watched image, and a table that stays whole](watched-directory.md)
 - [TAK gateway: translate or tunnel](tak-gateway.md)
 - [Replaying real flights](flight-import.md)
 
@@ -88,6 +106,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Independent check in field mode](independent-check-field.md)
 - [Review of the assembled system](review.md)
 - [Review of the testbed, the tools and the peers](testbed-review.md)
+- [Review of the store, messages, attachments and custody](review-store-and-messages.md)
 - [New-user trial and review of the interfaces](new-user-trial.md)
 - [The code against its specifications, and the TAK credential](specifications.md)
 - [Running on many machines](many-machines.md)
