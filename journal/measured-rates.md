@@ -1,5 +1,7 @@
 # Rates and timers from the link
 
+The estimator described here was replaced by [a delay-based window](delay-window.md).
+
 **Problem.** Rates were configured ceilings, and a round-trip sample could exceed the estimate by only 50 ms. Raising the
 delay from 2 to 50 ms refused every job for 47 s: probes ran out before an answer could arrive, and the late answer was
 discarded as too old, so the estimate never learned. A link configured as 20 Mbit/s that had 2 never told admission.

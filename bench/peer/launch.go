@@ -63,6 +63,8 @@ func (p *process) listProcesses() (processes [][]mesh.NodeID) {
 // must not exist. It starts the current executable with the arguments "node DIRECTORY INDEX", which must call RunProcess.
 func Launch(ctx context.Context, s *scenario.Scenario, settings Settings, natsServer, directory string) (*Summary, error) {
 	switch {
+	case settings.Jobs == JobsUDP && !slices.Contains([]string{CopyMesh, CopyBroadcast, CopyOverheard}, settings.UDPCopy):
+		return nil, fmt.Errorf("--udp-copy: expected %s, %s or %s, found %q", CopyMesh, CopyBroadcast, CopyOverheard, settings.UDPCopy)
 	case !slices.Contains([]string{JobsTCP, JobsJetStream, JobsUDP}, settings.Jobs) && (settings.Air == "" || settings.Jobs != JobsSwarmnet):
 		return nil, fmt.Errorf("--jobs: expected %s, %s or %s, or with --air %s, found %q", JobsTCP, JobsJetStream, JobsUDP, JobsSwarmnet, settings.Jobs)
 	case settings.Delivery != DeliveryConsumer && settings.Delivery != DeliveryRepublish:

@@ -20,7 +20,8 @@ const (
 
 // Settings are the tunable parameters of the peer stack. journal/peers.md has the effect of each.
 type Settings struct {
-	Jobs string
+	UDPCopy string
+	Jobs    string
 	// Air is the executable of wifi/air.cc, or empty for the emulator. Swarmnet is that of JobsSwarmnet.
 	Air, Swarmnet string
 	// Delivery is DeliveryConsumer by default. DeliveryRepublish gains 10 ms at the median but never
@@ -46,6 +47,7 @@ type Settings struct {
 
 // AddFlags defines a flag for each setting, with the tuned value as its default.
 func (s *Settings) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&s.UDPCopy, "udp-copy", CopyMesh, "second copy of --jobs udp: mesh, broadcast or overheard")
 	flags.StringVar(&s.Jobs, "jobs", JobsTCP, "job transport: tcp, jetstream, udp (the radios' capacity) or, with --air, swarmnet (field mode)")
 	flags.StringVar(&s.Air, "air", "", "executable of wifi/air.cc, to run on ns-3's 802.11 model instead of the emulator")
 	flags.StringVar(&s.Swarmnet, "swarmnet", "swarmnet", "executable for --jobs swarmnet")

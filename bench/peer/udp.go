@@ -14,6 +14,13 @@ import (
 // udpHeaderBytes is what IPv4 and UDP take of a packet.
 const udpHeaderBytes = 28
 
+// The ways in which a udpNode makes the second copy. The last two assume free repairs, so they are upper bounds.
+const (
+	CopyMesh      = "mesh"
+	CopyBroadcast = "broadcast"
+	CopyOverheard = "overheard" // unicast to the weaker drone, which the stronger one is assumed to overhear
+)
+
 // udpNode measures what the radios carry with no protocol. Each handheld sends its share of the bytes of the
 // first job phase, evenly, to its strongest drone, which relays them to its own. That drone counts them.
 type udpNode struct {
@@ -23,21 +30,31 @@ type udpNode struct {
 	sentBytes float64
 }
 
-// findStrongestDrone returns the other drone that the node hears best, by the trace.
-func (n *udpNode) findStrongestDrone(step trace.Step) radio.Address {
-	drones := slices.DeleteFunc(slices.Concat(n.listProcesses()[:n.trace.DroneCount]...), func(id mesh.NodeID) bool { return id == n.id })
-	return radio.Address(slices.MaxFunc(drones, func(a, b mesh.NodeID) int {
-		return cmp.Compare(n.trace.GetMargin(n.id, a, step), n.trace.GetMargin(n.id, b, step))
-	}))
+// findNextHop returns the other drone that the node hears best, by the trace. A single upload for both copies
+// ends when the second best drone has it, so that one is its next hop.
+func (n *udpNode) findNextHop(id mesh.NodeID, step trace.Step) mesh.NodeID {
+	drones := slices.DeleteFunc(slices.Concat(n.listProcesses()[:n.trace.DroneCount]...), func(other mesh.NodeID) bool { return other == id })
+	slices.SortFunc(drones, func(a, b mesh.NodeID) int {
+		return cmp.Compare(n.trace.GetMargin(id, b, step), n.trace.GetMargin(id, a, step))
+	})
+	if n.UDPCopy != CopyMesh && len(drones) > 1 {
+		return drones[1]
+	}
+	return drones[0]
 }
 
 func (n *udpNode) tick(loadTime time.Duration) {
 	duration, jobs := n.scenario.DurationS.Duration(), &n.scenario.Jobs
-	nextHop := n.findStrongestDrone(n.trace.GetStep(n.toTraceTime(loadTime)))
+	step := n.trace.GetStep(n.toTraceTime(loadTime))
+	nextHop := radio.Address(n.findNextHop(n.id, step))
+	if n.UDPCopy == CopyBroadcast {
+		nextHop = radio.BroadcastAccess
+	}
 	n.radio.Poll(func(received radio.Packet) {
-		if mesh.NodeID(received.Source).IsHandheld() {
+		switch source := mesh.NodeID(received.Source); {
+		case source.IsHandheld() && n.UDPCopy == CopyMesh:
 			n.radio.Send(nextHop, received.Data, 0)
-		} else if loadTime < duration {
+		case loadTime < duration && (source.IsDrone() || n.findNextHop(source, step) == n.id):
 			n.recorder.updateRecord(func(record *processRecord) { record.Counters["udp_bytes"] += len(received.Data) - udpHeaderBytes })
 		}
 	})

@@ -79,8 +79,8 @@ func (r *radioInterface) sendBeacon() {
 		l.handshaker.sendBulletin(address, l.keyring.GetEnrollment(l.self))
 	}
 	b.counter++
-	r.peakDelay.add(l.now, 0, peakDelayHalfLife)
-	r.accessDelay.add(l.now, 0, accessDelayHalfLife)
+	r.peakDelay.addSample(l.now, 0, peakDelayHalfLife)
+	r.accessDelay.addSample(l.now, 0, accessDelayHalfLife)
 	r.lateAnswerMargin -= time.Duration(float64(r.lateAnswerMargin) * min(1, b.interval.Seconds()/lateAnswerMemory.Seconds()))
 	b.latest = append(appendRate(binary.LittleEndian.AppendUint32(b.latest[:0], b.counter), r.getSpareRate()), byte(r.getStall()/stallUnit),
 		byte(min(l.environment.GetLag(), maxStall)/stallUnit), 0)
@@ -92,7 +92,7 @@ func (r *radioInterface) sendBeacon() {
 	airBytes := beaconHeaderBytes + 2 + len(b.latest) - beaconCounterBytes + tagBytes + radio.PacketOverheadBytes
 	interval := b.interval
 	isIdle := l.now-l.dataTime > idleTimeout && !l.tuning.DisableIdleBeacons
-	if r.kind == InterfaceMesh && (isIdle || r.isShared) || l.self.IsHandheld() && r.isShared {
+	if r.kind == InterfaceMesh && (isIdle || r.hasCarrierSense) || l.self.IsHandheld() && r.hasCarrierSense {
 		interval *= idleBeaconFactor
 	}
 	interval = min(max(interval, getAirtime(float64(airBytes), r.typicalLinkRate*linkControlShare*maxBeaconShare)), maxBeaconInterval)
@@ -104,7 +104,7 @@ func (r *radioInterface) sendBeacon() {
 	packet = b.sealer.Seal(packet[:beaconHeaderBytes], l.makeNonce(b.counter), packet[beaconHeaderBytes:], packet[:beaconHeaderBytes])
 	l.radio.Send(address, packet, len(packet))
 	r.chargeTransmission(airBytes, airBytes)
-	r.otherRate.add(l.now, airBytes)
+	r.otherRate.addBytes(l.now, airBytes)
 	r.sampler.servedBytes += float64(airBytes)
 	b.bytesPerSecond = float64(airBytes) / interval.Seconds()
 
@@ -155,7 +155,7 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 		n.recordLoss(counter-b.counter-1, beaconLossWeight)
 	}
 	b.counter, b.receiveTime = counter, l.now
-	n.radio.otherRate.add(l.now, getAirBytes(data))
+	n.radio.otherRate.addBytes(l.now, getAirBytes(data))
 	if !n.isUp {
 		n.address, n.isExpired = packet.Source, false
 		if !canRevive {

@@ -10,7 +10,8 @@ import (
 const (
 	// minSampleSpan and minSampleBytes are the least extent of one rate sample.
 	minSampleSpan, minSampleBytes = 20 * time.Millisecond, 4 * fullPacketAirBytes
-	sampleWeight                  = 0.25
+	// sampleWeight is the least weight of one sample in the rate.
+	sampleWeight = 0.25
 	// saturationRatio is the ratio of served to offered rate below which a bottleneck is proven. A longer
 	// propagation delay looks like a queue, but leaves the ratio at 1.
 	saturationRatio = 0.95

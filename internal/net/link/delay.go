@@ -73,11 +73,11 @@ func (e *roundTripEstimator) addSample(now, sample time.Duration, wasEmpty bool,
 		e.smoothed, e.deviation, e.base = sample, sample/8, sample
 	}
 	e.base = e.getBase()
-	if difference := sample - e.get(); now-e.sampleTime > staleSampleAge+e.smoothed || difference > e.smoothed+4*e.deviation {
-		e.smoothed, e.deviation = e.get()+difference/2, max(e.deviation/2, difference.Abs()/4)
+	if difference := sample - e.getMean(); now-e.sampleTime > staleSampleAge+e.smoothed || difference > e.smoothed+4*e.deviation {
+		e.smoothed, e.deviation = e.getMean()+difference/2, max(e.deviation/2, difference.Abs()/4)
 	} else {
 		e.deviation += (difference.Abs() - e.deviation) / 4
-		e.smoothed = e.get() + difference/8
+		e.smoothed = e.getMean() + difference/8
 	}
 	if wasEmpty { // One long sample may be a stall of the neighbor, so the mean must agree.
 		rise := max(0, min(sample, e.smoothed)-e.base)
@@ -110,21 +110,21 @@ func (e *roundTripEstimator) observeOffset(now time.Duration, offset uint16) {
 	}
 }
 
-func (e *roundTripEstimator) get() time.Duration {
+func (e *roundTripEstimator) getMean() time.Duration {
 	return min(max(e.smoothed+e.shift, min(e.smoothed, initialRoundTripTime)), maxRoundTripTime)
 }
 
 // getBase returns the round trip without queueing delay.
 func (e *roundTripEstimator) getBase() time.Duration {
 	if e.shift < 0 {
-		return e.get()
+		return e.getMean()
 	}
 	return e.base + min(e.shift, e.lastingShift)
 }
 
 // getTimeout returns the time after which an immediate acknowledgement is overdue.
 func (e *roundTripEstimator) getTimeout() time.Duration {
-	return e.get() + max(3*e.deviation, e.get()/3, mesh.TickInterval) + mesh.TickInterval
+	return e.getMean() + max(3*e.deviation, e.getMean()/3, mesh.TickInterval) + mesh.TickInterval
 }
 
 // getJitter returns the part of a one-way delay's excess that may be no queue.
@@ -141,7 +141,7 @@ const (
 // decayingMaximum is the maximum of its samples, which decays exponentially down to stallUnit.
 type decayingMaximum struct{ value, updateTime time.Duration }
 
-func (m *decayingMaximum) add(now, sample, halfLife time.Duration) {
+func (m *decayingMaximum) addSample(now, sample, halfLife time.Duration) {
 	if m.value > 0 {
 		m.value = time.Duration(float64(m.value) * math.Exp2(float64(m.updateTime-now)/float64(halfLife)))
 	}
@@ -158,9 +158,9 @@ type latenessMeter struct {
 	mean  time.Duration
 }
 
-func (m *latenessMeter) add(now, lateness time.Duration) {
+func (m *latenessMeter) addSample(now, lateness time.Duration) {
 	const meanWeight = 8
 	lateness = max(0, lateness-mesh.TickInterval)
 	m.mean += (min(lateness, maxBridgedLateness) - m.mean) / meanWeight
-	m.stall.add(now, lateness, stallHalfLife)
+	m.stall.addSample(now, lateness, stallHalfLife)
 }

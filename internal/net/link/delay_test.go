@@ -18,6 +18,6 @@ func TestRoundTripStaysPositiveUnderAnySamplesAndOffsets(t *testing.T) {
 		if random.IntN(2) == 0 {
 			e.addSample(now, time.Duration(random.ExpFloat64()*float64(50*millisecond)), random.IntN(2) == 0, offset)
 		}
-		require.Positive(t, min(e.get(), e.getBase()))
+		require.Positive(t, min(e.getMean(), e.getBase()))
 	}
 }

@@ -129,7 +129,7 @@ func (r *radioInterface) allocateRates() {
 		}
 	}
 	r.sampler.offeredBytes += offeredRate * (now - r.allocatedTime).Seconds()
-	r.peakDelay.add(now, 2*r.getQueueDelay(), peakDelayHalfLife)
+	r.peakDelay.addSample(now, 2*r.getQueueDelay(), peakDelayHalfLife)
 	r.sampleCapacity(isContended)
 	r.allocatedTime, r.allocationTime = now, mesh.Never
 	if isContended {

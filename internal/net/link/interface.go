@@ -24,9 +24,9 @@ const defaultLinkMbit, defaultMeshTotalMbit, defaultAccessTotalMbit = 20, 60, 50
 
 // radioInterface is one radio of this node, whose capacity all its links share in both directions.
 type radioInterface struct {
-	local    *localNode
-	kind     Interface
-	isShared bool // its channel has a survey, and so carrier sense
+	local           *localNode
+	kind            Interface
+	hasCarrierSense bool // as a channel survey shows
 
 	estimator      rateEstimator
 	sampler        radioSampler
@@ -114,7 +114,7 @@ func (r *radioInterface) recordLinkCapacity(rate float64) {
 // a new flow meets the contention that the previous one has just measured. With a survey, it
 // waits for an idle channel instead.
 func (r *radioInterface) getStartRate() float64 {
-	if r.queuedLinkRate == 0 || r.isShared || !r.isNarrow() {
+	if r.queuedLinkRate == 0 || r.hasCarrierSense || !r.isNarrow() {
 		return unlimitedGrant
 	}
 	return r.queuedLinkRate * math.Exp2(float64(r.local.now-r.queuedLinkTime)/float64(2*capacityMemory))

@@ -131,9 +131,9 @@ func (l *Layer) SetHandler(handler Handler) { l.handler = handler }
 // Receive processes the packets that have arrived and reports link changes. It starts a tick.
 func (l *Layer) Receive() {
 	l.now = l.environment.Clock.Now()
-	l.lateness.add(l.now, l.now-min(l.wakeTime, l.now))
+	l.lateness.addSample(l.now, l.now-min(l.wakeTime, l.now))
 	l.radio.Poll(l.receive)
-	l.table.maintain()
+	l.table.reportChanges()
 }
 
 // Transmit sends the beacons, segments, acknowledgements and probes that are due. It ends a tick.

@@ -24,7 +24,8 @@ const (
 	// maxChannelAccessDelay is how long a radio with carrier sense may defer and retry one frame. A radio without
 	// a survey learns it from answers that come after a link has seemed stalled.
 	maxChannelAccessDelay, accessDelayHalfLife = 150 * time.Millisecond, 10 * time.Second
-	maxCleanLoss                               = 0.04
+	// maxCleanLoss is the loss up to which two missed beacons are worth a probe.
+	maxCleanLoss = 0.04
 	// oneWayTimeout is how long a neighbor that is heard may leave all probes unanswered.
 	oneWayTimeout = 2 * time.Second
 	// maxProbesPerSecond is shared by the links of a radio. Many silent links at once suggest a busy channel.
@@ -109,7 +110,7 @@ func (d *failureDetector) scheduleProbe() {
 	case !d.roundTrip.hasSample:
 		interval = min(handshakeRetryInterval*time.Duration(d.probeCount), maxProbeInterval)
 	case d.probeCount < segmentProbeCount:
-		interval = d.roundTrip.get() - ownQueue + mesh.TickInterval + 2*d.lag
+		interval = d.roundTrip.getMean() - ownQueue + mesh.TickInterval + 2*d.lag
 	case d.hasToken && d.silentProbeCount < requiredCount && d.probeCount < 2*requiredCount:
 		// Probes that are closer than a few packets would share the fate of one full queue.
 		minInterval := max(mesh.TickInterval+d.lag/2, getAirtime(2*fullPacketAirBytes, d.window.rate))

@@ -58,7 +58,7 @@ func (n *Neighbor) Describe(now time.Duration) mesh.Link {
 		Peer: n.Peer, Silence: silence, Loss: n.loss, UpTime: n.upTime,
 		BytesPerSecond: rate, GrantedBytesPerSecond: min(rate, grant*(1-n.loss)*payloadShare),
 		RadioBytesPerSecond: max(n.radio.getCapacity(), n.radio.trialRate) * payloadShare,
-		RoundTrip:           n.roundTrip.get(), QueueDelay: queueDelay,
+		RoundTrip:           n.roundTrip.getMean(), QueueDelay: queueDelay,
 		Timeout:   timeoutAttemptCount*n.getRetransmissionTimeout() + 2*n.getSpike(),
 		IsBusy:    n.isRadioSaturated() || queueDelay+n.excessDelay-n.roundTrip.getJitter() > busyDelay || n.lag > busyDelay || n.stall > maxSpike,
 		IsSuspect: n.IsStalled() || silence > n.beaconInterval*13/4+n.getStall(),
@@ -75,7 +75,7 @@ func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 	n.excessDelay = n.baseline.addSample(now, offset)
 	n.roundTrip.observeOffset(now, offset)
 	if spike := min(n.excessDelay-n.roundTrip.getJitter(), maxSpike); spike > max(r.peakDelay.value, busyDelay/2) {
-		r.peakDelay.add(now, spike, peakDelayHalfLife)
+		r.peakDelay.addSample(now, spike, peakDelayHalfLife)
 	}
 	airBytes := getAirBytes(packet.Data)
 	if len(r.flows) > 0 {

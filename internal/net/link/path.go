@@ -136,7 +136,7 @@ func (p *path) getTolerance() time.Duration {
 
 // getRetransmissionTimeout returns the time after a packet's departure at which an immediate answer is overdue.
 func (p *path) getRetransmissionTimeout() time.Duration {
-	radioTimeout := p.roundTrip.get() + p.radio.lateAnswerMargin + p.lag + mesh.TickInterval
+	radioTimeout := p.roundTrip.getMean() + p.radio.lateAnswerMargin + p.lag + mesh.TickInterval
 	return max(p.roundTrip.getTimeout(), radioTimeout, p.getQueueTimeout())
 }
 
@@ -155,7 +155,7 @@ func (p *path) getPeerRadioDelay() time.Duration {
 }
 
 func (p *path) getRemoteGrant() float64 {
-	if p.local.now-p.remoteGrantTime < grantLifetime+2*p.roundTrip.get()+getAirtime(2*fullPacketAirBytes, p.remoteGrant) {
+	if p.local.now-p.remoteGrantTime < grantLifetime+2*p.roundTrip.getMean()+getAirtime(2*fullPacketAirBytes, p.remoteGrant) {
 		return p.remoteGrant
 	}
 	return p.announcedGrant

@@ -40,7 +40,7 @@ func (n *Neighbor) startProbing() {
 // startResuming probes a link that is down, unless the previous attempts have failed too recently.
 func (n *Neighbor) startResuming() {
 	if l := n.local; !n.isProbing && l.now >= n.resumeTime {
-		n.resumeTime = l.now + l.environment.ComputeBackoff(4*n.roundTrip.get(), n.resumeCount, maxResumeDelay)
+		n.resumeTime = l.now + l.environment.ComputeBackoff(4*n.roundTrip.getMean(), n.resumeCount, maxResumeDelay)
 		n.resumeCount++
 		n.startProbing()
 	}
@@ -70,7 +70,10 @@ func (n *Neighbor) runProbeTimer() time.Duration {
 	n.silentProbeCount++
 	if n.isUp {
 		n.scheduleProbe()
-	} else if n.probeTime = now + n.getRetransmissionTimeout()*time.Duration(n.probeCount); n.probeCount >= resumeProbeCount {
+		return n.probeTime
+	}
+	n.probeTime = now + n.getRetransmissionTimeout()*time.Duration(n.probeCount)
+	if n.probeCount >= resumeProbeCount {
 		n.probeSeries = probeSeries{}
 		return mesh.Never
 	}
@@ -82,7 +85,7 @@ func (n *Neighbor) sendProbe() {
 	// The delay may be a queue, to which a copy of a large segment would add. An empty probe reveals a loss too.
 	mayBeQueued := n.queues[mesh.ClassBulk].head != nil || max(n.radio.getQueueDelay(), n.getPeerRadioDelay(), n.lag) > 0
 	if overdue != nil && (n.probeCount < segmentProbeCount || overdue.isUrgent()) && (overdue.class != mesh.ClassBulk || !mayBeQueued) &&
-		l.now >= overdue.getAckDueTime()+n.roundTrip.get() && (overdue.controlBytes == 0 || n.hasControlBudget(controlRetransmitDelay)) {
+		l.now >= overdue.getAckDueTime()+n.roundTrip.getMean() && (overdue.controlBytes == 0 || n.hasControlBudget(controlRetransmitDelay)) {
 		l.countEvent("link_timeout_retransmissions")
 		n.sendSegment(overdue, flagAckNow)
 	} else if n.isUp || n.hasControlBudget(controlRetransmitDelay) {

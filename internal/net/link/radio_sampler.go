@@ -3,6 +3,8 @@ package link
 import (
 	"slices"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
 // A delay that is common to radioWitnessCount neighbors is that of this node's radio, and not of their
@@ -17,13 +19,12 @@ type radioSampler struct {
 	witnessCount              int
 	offeredBytes, servedBytes float64
 	lostBytes                 float64       // beyond the expected radio loss
-	latestExcess              time.Duration // of any packet
 	previousExcess            time.Duration // common to the previous span
 	queueDelay                time.Duration // previousExcess, if that was a queue
 }
 
 func (s *radioSampler) startSpan(now, excess, queueDelay time.Duration) {
-	*s = radioSampler{startTime: now, latestExcess: s.latestExcess, previousExcess: excess, queueDelay: queueDelay}
+	*s = radioSampler{startTime: now, previousExcess: excess, queueDelay: queueDelay}
 }
 
 func (s *radioSampler) hasDrops() bool { return s.lostBytes > s.servedBytes/4+2*fullPacketAirBytes }
@@ -43,7 +44,6 @@ func (s *radioSampler) recordDelivery(airBytes int, loss float64) {
 
 // recordDelay takes the excess one-way delay of a packet from a neighbor whose previous one arrived at heardTime.
 func (s *radioSampler) recordDelay(heardTime, excess time.Duration) {
-	s.latestExcess = excess
 	if heardTime <= s.startTime && s.witnessCount < maxWitnessCount {
 		s.excesses[s.witnessCount] = excess
 		s.witnessCount++
@@ -63,7 +63,7 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 	s, now := &r.sampler, r.local.now
 	span, rate, minSpan := now-s.startTime, r.estimator.rate, minSampleSpan
 	if len(r.flows) > 0 {
-		minSpan = max(minSpan, min(r.flows[0].neighbor.roundTrip.get()/2, maxRadioSpan))
+		minSpan = max(minSpan, min(r.flows[0].neighbor.roundTrip.getMean()/2, maxRadioSpan))
 	}
 	if span < max(minSpan, getAirtime(2*minSampleBytes, rate)) || s.witnessCount < radioWitnessCount && span < maxRadioSpan {
 		return
@@ -87,10 +87,10 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 				sample.servedRate = max(sample.servedRate, min(rate, offeredRate)/2)
 			}
 		} else { // Acknowledgements come in batches, so only a probe proves a higher rate.
-			sample.servedRate, sample.isLimited = min(servedRate, rate*(1+r.estimator.probeShare)), isContended && isNearLimit
+			sample.servedRate, sample.isLimited = min(servedRate, rate*(1+r.estimator.probeShare)), isContended && isNearLimit && excess < mesh.TickInterval/2
 		}
 		r.estimator.addSample(now, sample)
-		if r.isShared { // carrier sense divides the channel, and the grants only order the flows
+		if r.hasCarrierSense { // carrier sense divides the channel, and the grants only order the flows
 			r.estimator.rate = max(r.estimator.rate, r.typicalLinkRate)
 			r.estimator.capacity = max(r.estimator.capacity, r.typicalLinkRate)
 		}

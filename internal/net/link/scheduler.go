@@ -33,7 +33,8 @@ const (
 	// messageWeight is the part of a link that messages may take while bulk waits, and backgroundWeight the
 	// part that ClassBackground keeps against all others.
 	messageWeight, backgroundWeight = 0.2, 1.0 / 16
-	minMessageFlowBytes             = 64 << 10
+	// minMessageFlowBytes is the backlog of messages from which they need a grant.
+	minMessageFlowBytes = 64 << 10
 	// messageBurst is the time by which messages may run ahead of their share.
 	messageBurst = 20 * time.Millisecond
 )
@@ -71,7 +72,10 @@ type scheduler struct {
 
 func newScheduler(p *path, detector *failureDetector) scheduler {
 	idle := newShaper(p.local.now)
-	return scheduler{path: p, detector: detector, pace: idle, bulk: idle, messageShare: idle, background: idle, control: idle, bulkRate: unlimitedGrant, backlogTime: p.local.now - time.Second}
+	return scheduler{
+		path: p, detector: detector, pace: idle, bulk: idle, messageShare: idle, background: idle, control: idle,
+		bulkRate: unlimitedGrant, backlogTime: p.local.now - time.Second,
+	}
 }
 
 // GetBacklog returns the bytes of class that await their first transmission.
@@ -221,7 +225,7 @@ func (s *scheduler) hasControlBudget(burst time.Duration) bool { return s.getCon
 func (s *scheduler) chargeBulk(airBytes int, hasLosses bool) (rate float64, flags byte) {
 	now, q := s.local.now, &s.queues[s.getFlowClass()]
 	s.bulk.charge(now, airBytes, s.bulkRate)
-	s.bulkMeter.add(now, airBytes)
+	s.bulkMeter.addBytes(now, airBytes)
 	if !s.outgoing.isListed {
 		s.startAckedBytes = s.window.ackedBytes
 	}

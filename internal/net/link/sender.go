@@ -177,7 +177,7 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	if n.probeCount >= stallProbeCount || n.upTime == now {
 		n.window.hasSpan = false // an outage is no measure of the rate
 		if ack.holdUnits < maxHoldUnits && !n.local.tuning.DisableStallTolerance {
-			n.radio.accessDelay.add(now, min(now-echoTime-n.roundTrip.get(), maxChannelAccessDelay), accessDelayHalfLife)
+			n.radio.accessDelay.addSample(now, min(now-echoTime-n.roundTrip.getMean(), maxChannelAccessDelay), accessDelayHalfLife)
 		}
 	}
 	n.endProbing()
@@ -195,11 +195,12 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 		delay, wasEmpty = n.window.measureDelay(&newest, n.roundTrip.getJitter(), n.hasOtherQueue() && n.roundTrip.getBase() <= n.roundTrip.base)
 		sample -= min(newest.departureTime-echoTime, delay, sample/2)
 		n.updateWindow(&newest, delay)
-		// On a narrow link, a packet's own airtime is no rise of the round trip.
-		wasEmpty = wasEmpty && (sample-n.roundTrip.base > getAirtime(4*float64(newest.airBytes), n.window.rate) || sample < drainTime)
+		// On a short and narrow link, a packet's own airtime is no rise of the round trip.
+		isOwnAirtime := sample-n.roundTrip.base <= getAirtime(4*float64(newest.airBytes), n.window.rate)
+		wasEmpty = wasEmpty && (!isOwnAirtime || sample < drainTime || n.roundTrip.base > 2*drainTime)
 	}
 	if wasEmpty {
-		n.radio.recordAnswer(sample - n.roundTrip.get())
+		n.radio.recordAnswer(sample - n.roundTrip.getMean())
 	}
 	n.roundTrip.addSample(now, sample, wasEmpty, encodeTimestamp(now)-timestamp-encodeTimestamp(n.excessDelay))
 }

@@ -39,7 +39,7 @@ func (w *replayWindow) isFresh(number uint32) bool {
 	return number > w.highest || w.highest-number < 64 && w.seen>>(w.highest-number)&1 == 0
 }
 
-func (w *replayWindow) add(number uint32) {
+func (w *replayWindow) markSeen(number uint32) {
 	if number > w.highest {
 		w.seen <<= number - w.highest
 		w.highest = number
@@ -108,7 +108,7 @@ func (n *Neighbor) chargePacket(airBytes, controlBytes int, content *segment) {
 		r.sampler.servedBytes += float64(airBytes)
 	}
 	if content == nil || content.class < n.getFlowClass() {
-		r.otherRate.add(now, airBytes)
+		r.otherRate.addBytes(now, airBytes)
 		r.chargeTransmission(airBytes, controlBytes)
 	}
 }
@@ -139,7 +139,7 @@ func (s *session) receivePacket(packet *radio.Packet) bool {
 	} else {
 		n.loss, s.receiver.hasReordered = max(0, n.loss-packetLossWeight), true // it was counted as lost
 	}
-	s.replay.add(number)
+	s.replay.markSeen(number)
 	return n.processBody(&content, getAirBytes(data))
 }
 
@@ -164,7 +164,7 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 		n.processAck(&content.ack, content.timestamp)
 	}
 	if content.getClass() < mesh.ClassBulk && content.flags&flagRate == 0 {
-		n.radio.otherRate.add(now, airBytes)
+		n.radio.otherRate.addBytes(now, airBytes)
 	}
 	if content.flags&flagRate != 0 {
 		n.radio.recordFlow(&n.incoming, airBytes, flowReport{content.rate, content.flags&flagGrantLimited != 0, content.flags&flagEnding != 0})

@@ -59,6 +59,6 @@ func (m *rateMeter) getRate(now time.Duration) float64 {
 	return m.rate
 }
 
-func (m *rateMeter) add(now time.Duration, byteCount int) {
+func (m *rateMeter) addBytes(now time.Duration, byteCount int) {
 	m.rate = m.getRate(now) + float64(byteCount)/meterTimeConstant.Seconds()
 }

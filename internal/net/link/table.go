@@ -56,7 +56,7 @@ func (t *neighborTable) findUpIndex(n *Neighbor) int {
 func (t *neighborTable) setLinkUp(n *Neighbor) {
 	n.isUp, n.upTime, n.failureDetector = true, t.local.now, newFailureDetector(&n.path)
 	n.survey = n.GetChannel()
-	n.radio.isShared = n.survey.ID != 0
+	n.radio.hasCarrierSense = n.survey.ID != 0
 	n.session.beacon.delivered = max(n.session.beacon.delivered, 1) - 1 // the latest beacon is delivered again
 	t.up = slices.Insert(t.up, t.findUpIndex(n), n)
 	t.expireBy(n, n.heardTime+2*n.beaconInterval)
@@ -79,8 +79,8 @@ func (t *neighborTable) setLinkDown(n *Neighbor) {
 	}
 }
 
-// maintain runs after the tick's packets, any of which may have refuted a break.
-func (t *neighborTable) maintain() {
+// reportChanges runs after the tick's packets, any of which may have refuted a break.
+func (t *neighborTable) reportChanges() {
 	for _, n := range t.broken {
 		if n.isUp && n.isBroken() {
 			t.local.countEvent("link_breaks")

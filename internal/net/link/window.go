@@ -105,7 +105,7 @@ func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, no
 	case d.sentTime > w.targetTime+2*drainTime+roundTrip.base, w.rate < w.baselineRate*2/3 && w.excess > 0: // a queue would have drained by now
 		w.emptyQueue(now, delay+target)
 	case now-w.baselineTime > max(maxBaselineAge, maxBaselineRoundTrips*roundTrip.base):
-		w.emptyQueue(now, max(roundTrip.get()/2, 2*(target+w.excess)))
+		w.emptyQueue(now, max(roundTrip.getMean()/2, 2*(target+w.excess)))
 	}
 	return target
 }

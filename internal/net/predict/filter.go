@@ -179,9 +179,12 @@ func (p *Predictor) learnFromSurvival(link *Link, seconds, change, decay, addedV
 	// The gains are fitted. The link layer reports some losses as breaks if updates are frequent, and misses
 	// most outages if they are rare. See journal/prediction.md.
 	survivalGain := 1.08
-	if seconds < 0.5 {
+	switch {
+	case seconds < 0.2:
+		survivalGain = 1.45
+	case seconds < 0.5:
 		survivalGain = 1.25
-	} else if seconds > 1.5 {
+	case seconds > 1.5:
 		survivalGain = 0.65
 	}
 	p.applyGradient(failureLevel, -survivalGain*odds*math.Sqrt(link.variance), odds/2)

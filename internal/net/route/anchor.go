@@ -28,7 +28,7 @@ func (n *neighbor) isServed() bool { return n.isPreferred || n.isAnchor }
 func (d *droneRole) locateHandheld(n *neighbor, now time.Duration) {
 	self, anchor := d.routes.self, n.home
 	if !d.routes.isReachable(anchor) {
-		known, _ := d.directory.get(n.id)
+		known, _ := d.directory.getLocation(n.id)
 		if known.getAnchor() != self && d.directory.isUsable(known) && (known.getAge(now) < adoptionAge || d.isListedBy(known.getAnchor(), n.id)) {
 			n.isAnchor = false
 			return
@@ -40,7 +40,7 @@ func (d *droneRole) locateHandheld(n *neighbor, now time.Duration) {
 		motion = d.neighbors.locator.getMotion(now)
 	}
 	n.isAnchor = anchor == self
-	d.directory.observe(n.id, location{time: toLocationTime(now), cell: newCell(motion.Position), anchor: uint16(anchor), hasPosition: motion.Valid}, 0)
+	d.directory.observeLocation(n.id, location{time: toLocationTime(now), cell: newCell(motion.Position), anchor: uint16(anchor), hasPosition: motion.Valid}, 0)
 }
 
 func (d *droneRole) isListedBy(drone, handheld mesh.NodeID) (isListed bool) {
@@ -86,7 +86,7 @@ func (d *droneRole) detectAbsence(now time.Duration) {
 	for len(d.lostHandhelds) > 0 && d.lostHandhelds[0].deadline <= now {
 		id := d.lostHandhelds[0].id
 		d.lostHandhelds = d.lostHandhelds[1:]
-		last, _ := d.directory.get(id)
+		last, _ := d.directory.getLocation(id)
 		if last.getAnchor() != d.routes.self || d.neighbors.getNeighbor(id) != nil {
 			continue
 		}
@@ -97,7 +97,7 @@ func (d *droneRole) detectAbsence(now time.Duration) {
 		}
 		// The mark is dated just after the last observation here, so that any later one elsewhere overrides it.
 		last.time, last.isAbsent = last.time+toLocationTime(absenceTimeout/2), true
-		d.directory.observe(id, last, 0)
+		d.directory.observeLocation(id, last, 0)
 		d.environment.Counters["route_absences_declared"]++
 	}
 }

@@ -32,12 +32,12 @@ func TestNewerLocationWinsWhateverTheClockOffset(t *testing.T) {
 	const ahead, behind = 100 * time.Hour, time.Second
 	id, moved := mesh.HandheldID(0), geo.Point{X: -8000, Y: 3200}
 	old, restarted := newTestDirectory(t), newTestDirectory(t)
-	old.observe(id, newLocation(1, geo.Point{}, ahead-time.Minute), 0)
-	restarted.observe(id, newLocation(2, moved, behind), 0)
+	old.observeLocation(id, newLocation(1, geo.Point{}, ahead-time.Minute), 0)
+	restarted.observeLocation(id, newLocation(2, moved, behind), 0)
 	gossip(old, restarted, ahead, behind)
 	gossip(restarted, old, behind, ahead)
 	for _, d := range []*directory{old, restarted} {
-		known, _ := d.get(id)
+		known, _ := d.getLocation(id)
 		require.Equal(t, moved, known.cell.getPoint())
 		require.EqualValues(t, 2, known.anchor)
 	}
@@ -46,20 +46,20 @@ func TestNewerLocationWinsWhateverTheClockOffset(t *testing.T) {
 func TestCirculatingRecordNeverBecomesNewer(t *testing.T) {
 	const offset = 37 * time.Millisecond
 	id, a, b := mesh.HandheldID(0), newTestDirectory(t), newTestDirectory(t)
-	a.observe(id, newLocation(1, geo.Point{}, 0), 0)
+	a.observeLocation(id, newLocation(1, geo.Point{}, 0), 0)
 	for now := time.Duration(0); now < time.Minute; now += 70 * time.Millisecond {
 		gossip(a, b, now, now+offset+5*time.Millisecond)
 		gossip(b, a, now+offset+10*time.Millisecond, now+15*time.Millisecond)
 	}
-	known, isKnown := a.get(id)
+	known, isKnown := a.getLocation(id)
 	require.True(t, isKnown)
 	require.Zero(t, known.time)
 }
 
 func TestSimultaneousObservationsDoNotCorrectEachOtherForEver(t *testing.T) {
 	id, a, b := mesh.HandheldID(0), newTestDirectory(t), newTestDirectory(t)
-	a.observe(id, newLocation(1, geo.Point{}, 0), 0)
-	b.observe(id, newLocation(2, geo.Point{}, 0), 0)
+	a.observeLocation(id, newLocation(1, geo.Point{}, 0), 0)
+	b.observeLocation(id, newLocation(2, geo.Point{}, 0), 0)
 	a.writeChanges(&recordWriter{limit: math.MaxInt}, 1, 0)
 	gossip(b, a, 0, 0)
 	require.Empty(t, a.queues[priorityHigh])
@@ -167,5 +167,5 @@ func makeBeacon(sender offlineRouter) []byte {
 func fillTables(t testing.TB, r offlineRouter) {
 	up := r.addLink(t, mesh.DroneID(2))
 	r.drone.routes.acceptRoute(up.Context.(*neighbor), up.Peer.ID, 0, 1)
-	r.drone.directory.observe(mesh.HandheldID(0), newLocation(up.Peer.ID, geo.Point{X: 900}, 0), 0)
+	r.drone.directory.observeLocation(mesh.HandheldID(0), newLocation(up.Peer.ID, geo.Point{X: 900}, 0), 0)
 }

@@ -135,7 +135,7 @@ func (d *directory) getRecord(id mesh.NodeID) *record {
 	return nil
 }
 
-func (d *directory) get(id mesh.NodeID) (location, bool) {
+func (d *directory) getLocation(id mesh.NodeID) (location, bool) {
 	if id.IsCamera() { // it never leaves its drone, so it has no record
 		return location{anchor: uint16(id.GetDevice())}, true
 	}
@@ -150,9 +150,9 @@ func (d *directory) isUsable(l location) bool {
 	return l.anchor != 0 && !l.isAbsent && d.routes.isReachable(l.getAnchor())
 }
 
-// observe merges an observation of id. If it came by gossip, informed holds the neighbors that have
+// observeLocation merges an observation of id. If it came by gossip, informed holds the neighbors that have
 // also received it; otherwise informed is empty.
-func (d *directory) observe(id mesh.NodeID, observed location, informed neighborSet) {
+func (d *directory) observeLocation(id mesh.NodeID, observed location, informed neighborSet) {
 	if observed.anchor == 0 {
 		return
 	}

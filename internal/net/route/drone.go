@@ -75,7 +75,7 @@ func newDroneRole(config Config, tuning Tuning, neighbors *neighborTable, forwar
 	return d
 }
 
-func (d *droneRole) tick(now time.Duration) {
+func (d *droneRole) runTimers(now time.Duration) {
 	if now < d.nextMaintenance {
 		return
 	}
@@ -114,7 +114,7 @@ func (d *droneRole) isReachable(id mesh.NodeID) bool {
 	if id.IsDrone() {
 		return d.routes.isReachable(id)
 	}
-	known, _ := d.directory.get(id)
+	known, _ := d.directory.getLocation(id)
 	return d.directory.isUsable(known)
 }
 
@@ -149,7 +149,7 @@ func (d *droneRole) handleLinkDown(n *neighbor) {
 // findAnchor returns the drone toward which datagrams for handheld go, the cost from there, and whether it is
 // so near that a neighbor may serve the handheld.
 func (d *droneRole) findAnchor(handheld mesh.NodeID) (anchor mesh.NodeID, exitCost float64, isNear bool) {
-	known, isKnown := d.directory.get(handheld)
+	known, isKnown := d.directory.getLocation(handheld)
 	if !isKnown {
 		return d.getRendezvous(handheld), lastHopCost, true
 	}
@@ -178,7 +178,7 @@ func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (bes
 		remaining, penalty := math.Inf(1), 0.0
 		if m := n.drone.getMetric(target); m.isValid && n.id != q.destination {
 			remaining = float64(m.distance)*distanceUnit + exitCost
-			if d.routes.isDoubtful(target, n, m) {
+			if d.routes.mayBeStaleOrLooping(target, n, m) {
 				penalty = loopCost
 			}
 		}

@@ -102,7 +102,8 @@ func (d *droneRole) appendDroneEdges(buffer wire.Buffer, now time.Duration) wire
 	edges, best := make([]edge, 0, 4*maxDroneEdges), stalledQuality
 	for _, n := range d.neighbors.drones {
 		q := d.neighbors.getQuality(n, now)
-		if edges = append(edges, edge{n.id, q}); q.getCost() < best.getCost() {
+		edges = append(edges, edge{n.id, q})
+		if q.getCost() < best.getCost() {
 			best = q
 		}
 	}

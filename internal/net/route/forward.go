@@ -115,7 +115,8 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 		f.countEvent("route_dropped_unknown_device")
 		return false
 	}
-	if e.progress = (progress{f.trace[:0], selected.remaining, detourCount}); f.directory != nil {
+	e.progress = progress{f.trace[:0], selected.remaining, detourCount}
+	if f.directory != nil {
 		f.exchangeLocations(&e)
 		e.addToTrace(f.environment.Self.ID)
 	}
@@ -181,11 +182,11 @@ func (f *forwarder) handleEnvelope(class mesh.Class, data []byte) {
 
 // exchangeLocations leaves the newer location of each end in both the envelope and the directory.
 func (f *forwarder) exchangeLocations(e *envelope) {
-	f.directory.observe(e.origin.ID, e.originLocation, 0)
-	f.directory.observe(e.destination, e.destinationLocation, 0)
+	f.directory.observeLocation(e.origin.ID, e.originLocation, 0)
+	f.directory.observeLocation(e.destination, e.destinationLocation, 0)
 	previousAnchor := e.destinationLocation.anchor
-	e.originLocation, _ = f.directory.get(e.origin.ID)
-	e.destinationLocation, _ = f.directory.get(e.destination)
+	e.originLocation, _ = f.directory.getLocation(e.origin.ID)
+	e.destinationLocation, _ = f.directory.getLocation(e.destination)
 	if e.destinationLocation.anchor != previousAnchor {
 		e.trace = e.trace[:0] // the way back may now be the best
 	}

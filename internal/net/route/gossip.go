@@ -72,7 +72,7 @@ func (d *directory) readRecords(reader *wire.Reader, informed neighborSet, now t
 			reader.Fail()
 		}
 		if reader.Err() == nil {
-			d.observe(mesh.NodeID(id), observed, informed)
+			d.observeLocation(mesh.NodeID(id), observed, informed)
 		}
 	}
 }

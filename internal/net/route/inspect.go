@@ -14,7 +14,7 @@ type linkCache struct {
 	isValid bool
 }
 
-func (c *linkCache) get(neighbors []*link.Neighbor, now time.Duration) []mesh.Link {
+func (c *linkCache) getLinks(neighbors []*link.Neighbor, now time.Duration) []mesh.Link {
 	if !c.isValid || c.time != now {
 		c.links, c.time, c.isValid = c.links[:0], now, true
 		for _, up := range neighbors {
@@ -38,12 +38,12 @@ func (n *neighbor) describeLink(now time.Duration) mesh.Link {
 // GetDroneLinks implements mesh.Network.
 func (t *neighborTable) GetDroneLinks() []mesh.Link {
 	links := t.layer.GetNeighbors()
-	return t.droneLinks.get(links[:len(links)-len(t.getHandhelds(0))], t.clock.Now())
+	return t.droneLinks.getLinks(links[:len(links)-len(t.getHandhelds(0))], t.clock.Now())
 }
 
 // GetHandheldLinks is GetDroneLinks for the handhelds that a drone hears.
 func (t *neighborTable) GetHandheldLinks() []mesh.Link {
-	return t.handheldLinks.get(t.getHandhelds(0), t.clock.Now())
+	return t.handheldLinks.getLinks(t.getHandhelds(0), t.clock.Now())
 }
 
 // GetLink implements mesh.Network.

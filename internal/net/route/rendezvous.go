@@ -41,7 +41,7 @@ func (d *droneRole) registerHandhelds(now time.Duration) {
 	registrationCount := 0
 	for _, up := range d.neighbors.getHandhelds(0) {
 		n := up.Context.(*neighbor)
-		known, isKnown := d.directory.get(n.id)
+		known, isKnown := d.directory.getLocation(n.id)
 		if !n.isAnchor || n.isRegistered || !isKnown || n.id.IsCamera() {
 			continue
 		}

@@ -87,7 +87,7 @@ func New(config Config) (*Router, error) {
 func (r *Router) Tick() {
 	r.deliverLoopback()
 	if r.drone != nil {
-		r.drone.tick(r.environment.Clock.Now())
+		r.drone.runTimers(r.environment.Clock.Now())
 	}
 }
 
@@ -124,7 +124,7 @@ func (r *Router) IsCutOff(handheld mesh.NodeID) bool {
 	if r.drone == nil {
 		return false
 	}
-	known, _ := r.drone.directory.get(handheld)
+	known, _ := r.drone.directory.getLocation(handheld)
 	return known.getAnchor() != 0 && !r.IsReachable(known.getAnchor())
 }
 
@@ -142,7 +142,7 @@ func (r *Router) GetLastPosition(handheld mesh.NodeID) (geo.Point, bool) {
 	if r.drone == nil {
 		return geo.Point{}, false
 	}
-	known, _ := r.drone.directory.get(handheld)
+	known, _ := r.drone.directory.getLocation(handheld)
 	return known.cell.getPoint(), known.hasPosition
 }
 

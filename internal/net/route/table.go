@@ -102,9 +102,9 @@ func (t *routeTable) isReachable(id mesh.NodeID) bool {
 	return isReachable
 }
 
-// isDoubtful reports whether the metric m of the neighbor n may lead back here, or is so much older than this
+// mayBeStaleOrLooping reports whether the metric m of the neighbor n may lead back here, or is so much older than this
 // drone's route to id that it probably describes a path that no longer exists.
-func (t *routeTable) isDoubtful(id mesh.NodeID, n *neighbor, m metric) bool {
+func (t *routeTable) mayBeStaleOrLooping(id mesh.NodeID, n *neighbor, m metric) bool {
 	const maxForwardingLag = 2
 	r := &t.routes[id]
 	return r.mayLeadBack(n, m) || r.via != nil && int8(m.sequence-r.sequence) < -maxForwardingLag
