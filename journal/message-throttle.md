@@ -21,6 +21,31 @@ The first column had five times as many urgent messages, and gives their p99.
 **The cost.** Ordinary messages wait much longer. In the last row their p99 rises from 0.5 to 9 s, and in the third from 1.6 to 31 s,
 because the processor is held at a lag at which it batches less.
 
+## The thresholds
+
+The first thresholds, a lag of 15 ms and 5% of a radio, were chosen on floods alone. On real machines they throttled the command post's
+staff in `surge.yaml`, and gained no job. These runs used 8 machines each and seed 9312; the sets of machines differ by about 20 jobs/s.
+
+| Throttle | Jobs/s on time in the surge | Message p99 in it |
+|---|---|---|
+| Both signals | 587 | 15.6 s |
+| Lag only | 617 | 5.5 s |
+| Radio only | 574 | 16.2 s |
+| Off | 612 | 0.32 s |
+
+In the simulator, each threshold was then varied between a load that needs the throttle and one that does not.
+
+| Lag threshold, ms | 15 | 25 | **35** | 50 |
+|---|---|---|---|---|
+| 1.5 cores, 20-fold messages: jobs on time of 279 | 258 | 251 | 239 | 182 |
+| 1 core, five times both loads: jobs on time | 252 | 257 | 248 | 237 |
+| 1 core, normal load: jobs on time; message p99, s | 229; 15.4 | 226; 11.2 | 223; 2.5 | 221; 0.4 |
+
+| Share of the radio | 5% | 8% | **12%** | 20% | Off |
+|---|---|---|---|---|---|
+| 20-fold flood, two seeds: jobs on time of 240; worse urgent p99, s | 236; 0.7 | 236; 0.7 | 230; 0.7 | 177; 1.3 | 90; 5.5 |
+| 17 drones around a busy command post, every job feasible: message p99, s | 12.6 | 2.9 | 0.13 | 0.13 | 0.13 |
+
 ## What failed
 
 | Attempt | Result |

@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// A processor is congested beyond maxLag, a little before it sheds jobs.
-	maxLag = 15 * time.Millisecond
+	// A processor is congested beyond maxLag, where it sheds many jobs. A lower value delays normal traffic by seconds.
+	maxLag = 35 * time.Millisecond
 	// A radio is congested when a new upload would get less than minGrantedShare of its link, and submissions
 	// take more than maxRadioShare. With their deliveries and receipts, messages take about three times that.
-	minGrantedShare, maxRadioShare = 0.25, 0.05
+	minGrantedShare, maxRadioShare = 0.25, 0.12
 	// A drone adapts its interval once per throttlePeriod.
 	throttlePeriod = 100 * time.Millisecond
 	// minSubmissionsPerSecond is the share of a congested drone that ordinary messages keep.
