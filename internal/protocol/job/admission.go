@@ -17,10 +17,10 @@ const (
 	// executionWeight applies to waits in a run queue, whose content is known.
 	executionWeight = 1.5
 	// lagWeight is about how many turns of an event loop a job waits for, including a margin.
-	lagWeight = 38
+	lagWeight = 40
 	// lagSpread is the range of a random factor on the lag of each job. Without it, all requesters would stop
 	// and start together.
-	lagSpread = 1.2
+	lagSpread = 0.6
 	// Waiting streams cost airtime, so even a job with a long deadline waits for a radio no longer than
 	// maxRadioWait, or than maxQueuedUploads of its own size.
 	maxRadioWait, maxQueuedUploads = 1200 * time.Millisecond, 6

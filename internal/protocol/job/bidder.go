@@ -13,6 +13,7 @@ import (
 const (
 	// excessDelayWeight is below 1 because transferWeight allows for some excess.
 	excessDelayWeight = 0.8
+	repeatFactor      = 1.5
 	// maxHorizon bounds the time for which links are asked to last; longer jobs rely on rerouting.
 	maxHorizon = 3 * time.Second
 )
@@ -26,7 +27,7 @@ type bidder struct {
 func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *planner {
 	now, requester := b.getNow(), id.Requester.ID
 	p := &planner{
-		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, slowdown: 1 + excessDelayWeight*b.excessDelay,
+		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, radioFactor: b.getRadioFactor(requester, s),
 		best: bid{attempt: s.attempt, refusal: ReasonUnstablePath, finish: time.Second},
 	}
 	access, isLinked := b.network.GetLink(requester)
@@ -54,7 +55,8 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	b.planUpload(p, id, &access)
 	for index := range links {
 		link := links[index]
-		neighbor, isValid := b.getNeighborLoad(&link, now)
+		neighbor, isValid := decodeLoad(link.Status)
+		neighbor.freeIn, neighbor.work = max(0, neighbor.freeIn-statusAge), max(0, neighbor.work-statusAge)
 		if !isValid || link.IsSuspect {
 			continue
 		}
@@ -68,6 +70,21 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		})
 	}
 	return p
+}
+
+// getRadioFactor scales a planned wait for radios by this drone's recent errors. A handheld with several
+// uploads may fill an otherwise idle radio, but leaves part of a shared one's queue to the others.
+func (b *bidder) getRadioFactor(requester mesh.NodeID, s *specification) float64 {
+	factor := 1 + excessDelayWeight*b.excessDelay
+	switch {
+	case s.queuedBytes == 0:
+		return factor
+	case slices.ContainsFunc(b.queue, func(t *task) bool {
+		return t.id.Requester.ID != requester && !t.copy.IsComplete()
+	}):
+		return factor * repeatFactor
+	}
+	return factor * ownQueueShare
 }
 
 // planUpload predicts the requester's upload to this drone. The requester knows its own rate best.
@@ -84,7 +101,7 @@ func (b *bidder) planUpload(p *planner, id ID, access *mesh.Link) {
 	p.upload = p.predictUpload(&p.own, &link, p.queuedBytes)
 	horizon := p.upload.finish + p.estimate.Total
 	p.upload.survival = b.predictSurvival(access.Peer.ID, horizon)
-	if index >= 0 && b.config.Tuning.Placement != PlacementLoad {
+	if index >= int(0) && b.config.Tuning.Placement != PlacementLoad {
 		// The requester predicts one second, from more beacons than this drone has. Average the two break rates.
 		p.upload.survival = math.Sqrt(p.upload.survival * math.Pow(link.survival, min(horizon, maxHorizon).Seconds()))
 	}
@@ -105,7 +122,8 @@ func (d *taskTable) estimateWork(s *specification, part Part) Estimate {
 	if !s.work.IsStreamed {
 		estimate.Total += min(d.config.Store.GetSyncDelay(), maxSyncOverrun) // see crashLog.markRunning
 	}
-	if estimate.Total = max(estimate.Total, time.Microsecond); d.config.Tuning.DisableStreaming || !s.work.IsStreamed {
+	estimate.Total = max(estimate.Total, time.Microsecond)
+	if d.config.Tuning.DisableStreaming || !s.work.IsStreamed {
 		estimate.Tail = estimate.Total
 	}
 	return estimate

@@ -93,7 +93,7 @@ func (r *Requester) waitForChannel(job *openJob, s *specification, candidates []
 		*backoff = channelBackoff{now, now, senseInterval/2 + scaleDuration(backoffUnit, r.environment.Random.Float64()*utilization/(1.05-utilization))}
 	}
 	// Other traffic than uploads is not worth a wait, because it need not end.
-	speed := math.Pow(1.01-best.busyShare, idleExponent*min(1, best.load.uploadPressure/1))
+	speed := math.Pow(1.01-best.busyShare, idleExponent*min(1, best.load.uploadPressure))
 	backoff.remaining -= scaleDuration(now-backoff.countedAt, speed)
 	backoff.countedAt = now
 	if backoff.remaining <= 0 || max(now-backoff.startedAt, RefusalTimeout-s.uploadWithin) >= maxListenTime {

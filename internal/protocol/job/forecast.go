@@ -12,29 +12,17 @@ const (
 	unconfirmedDelay = 4 * RefusalTimeout
 	// storedCaution leaves a stored job only a small allowance for error, because a refusal wastes its upload.
 	storedCaution = 0.72
-	// abortCaution scales the lag for an upload in progress. Aborting some at the onset of an overload lets
-	// the others finish.
-	abortCaution = 0.5
 )
 
 // decideAdmission refuses a job that is not admitted by RefusalTimeout. Most are admitted when both drones
 // have stored them. Any other is admitted shortly before that time if the rule accepts its forecast.
 func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
-	refuseAt, s := job.submittedAt+min(RefusalTimeout, job.Deadline), specification{remaining: job.submittedAt + job.Deadline - now, isUrgent: job.Urgent}
+	refuseAt := job.submittedAt + min(RefusalTimeout, job.Deadline)
 	if r.isDue(refuseAt, now) {
 		r.refuseJob(job)
 		return
 	}
 	if job.phase != phaseUploading && job.phase != phaseWaiting {
-		return
-	}
-	unsentShare := float64(r.transfers.GetUnacknowledgedBytes(job.upload)) / float64(len(job.input))
-	link, _ := r.network.GetLink(job.ingress)
-	ingress, _ := decodeLoad(link.Status)
-	if lag := ingress.getLagDelay(r.environment.GetSustainedLag()); s.getExcess(delays{lag: lag}, abortCaution*r.getLagFactor(job.Ticket)*unsentShare) > 0 {
-		r.countEvent("job_uploads_shed")
-		job.Ticket.setReason(ReasonOverloaded, 0)
-		r.refuseJob(job)
 		return
 	}
 	if !r.isDue(refuseAt-min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2), now) {
@@ -44,7 +32,8 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 		job.forecasts = map[mesh.NodeID]time.Duration{}
 		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
 	}
-	if s.getExcess(r.forecastDelays(job, unsentShare, now), 1) <= 0 {
+	s := specification{remaining: job.submittedAt + job.Deadline - now}
+	if s.getExcess(r.forecastDelays(job, now), 1) <= 0 {
 		r.countEvent("job_long_uploads")
 		r.admitJob(job)
 		r.scheduleUpdate(job.submittedAt + job.Deadline)
@@ -53,7 +42,8 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 
 // forecastDelays returns the delays that remain for a placed job. A drone that gives no forecast is taken to
 // need at least RefusalTimeout, which only a long deadline tolerates.
-func (r *Requester) forecastDelays(job *openJob, unsentShare float64, now time.Duration) delays {
+func (r *Requester) forecastDelays(job *openJob, now time.Duration) delays {
+	unsentShare := float64(r.transfers.GetUnacknowledgedBytes(job.upload)) / float64(len(job.input))
 	var airtime time.Duration // the plan may predate the measurement of the link's rate
 	if link, isLinked := r.network.GetLink(job.ingress); isLinked {
 		airtime = scaleDuration(link.GetAirtime(len(job.input)), unsentShare)

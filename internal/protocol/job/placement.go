@@ -14,14 +14,10 @@ const (
 	// maxUnbidRoundTrips is the highest expected delay, from queues and the risk of a break, at which the
 	// requester uploads without asking for bids.
 	maxUnbidRoundTrips = 4
-	// minHeldWait is the planned wait from which an upload begins only once its drone has confirmed it.
-	minHeldWait = 200 * time.Millisecond
 	// maxOverloadRounds is how often an overloaded swarm is asked before the job is refused.
 	maxOverloadRounds = 3
 	minRoundDelay     = 100 * time.Millisecond
 	maxRoundDelay     = 2 * time.Second
-	// streamStatusPeriod is the longest period of a receiver's status.
-	streamStatusPeriod = 120 * time.Millisecond
 	// lateDeadline is the remaining time that an overdue job which allows a late result claims.
 	lateDeadline = 30 * time.Second
 )
@@ -86,7 +82,7 @@ type candidate struct {
 }
 
 // rankCandidates returns the drones that may get an offer, best first, without job.avoided if there is another.
-func (r *Requester) rankCandidates(job *openJob, s *specification, now time.Duration) (ranked []candidate) {
+func (r *Requester) rankCandidates(job *openJob, s *specification) (ranked []candidate) {
 	links, bestRate := r.network.GetDroneLinks(), 0.0
 	for index := range links {
 		bestRate = max(bestRate, links[index].BytesPerSecond)
@@ -104,12 +100,13 @@ func (r *Requester) rankCandidates(job *openJob, s *specification, now time.Dura
 			finish, cost := advertised.access.predictTransfer(s.sizeBytes, 1)
 			c.penalty += max(0, finish-airtime) + cost + advertised.getStall()
 		}
-		if c.load = advertised; link.IsSuspect || isValid && advertised.freeBytes == 0 {
+		c.load = advertised
+		if link.IsSuspect || isValid && advertised.freeBytes == 0 {
 			c.penalty += RefusalTimeout
 		}
 		channel := r.senseChannel(c.drone)
 		c.busyShare, c.isShared = channel.busyShare, channel.survey.ID != 0
-		c.penalty += scaleDuration(airtime+job.channelBackoff.predictWait(), 1*c.busyShare)
+		c.penalty += scaleDuration(airtime+job.channelBackoff.predictWait(), c.busyShare)
 		ranked = append(ranked, c)
 	}
 	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(a.penalty, b.penalty) })
@@ -136,7 +133,7 @@ func (r *Requester) repeatRound(job *openJob, now time.Duration) {
 // beginRound uploads at once to a drone that no bid is likely to beat, or asks the best ones for bids.
 func (r *Requester) beginRound(job *openJob, now time.Duration) {
 	s := r.describeAttempt(job, now)
-	candidates := r.rankCandidates(job, &s, now)
+	candidates := r.rankCandidates(job, &s)
 	if r.waitForChannel(job, &s, candidates, now) {
 		return
 	}
@@ -148,7 +145,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 	job.avoided, job.channelBackoff = 0, channelBackoff{}
 	for index := range candidates {
 		c := &candidates[index]
-		// The best drone's first offer is never shed, so that a passer-by reaches the capacity that a crowd may not use.
+		// The best drone's first offer is never shed, so that every job has one chance.
 		isFirst := index == 0 && job.roundCount == 1
 		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait, lagFactor)); {
 		case excess > 0, !isFirst && !s.isUrgent && !s.isAdmitted && r.environment.Random.Float64() < c.load.shedShare:
@@ -201,7 +198,8 @@ func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
 		grace := link.RoundTrip/2 + scaleDuration(breakPenalty/4, 1-received.survival) // a risky bid is worth a longer wait
 		job.best, job.ingress, job.timerAt = received, drone, min(job.timerAt, now+grace)
 	}
-	if job.awaitedBidders = slices.DeleteFunc(job.awaitedBidders, func(awaited mesh.NodeID) bool { return awaited == drone }); len(job.awaitedBidders) == 0 {
+	job.awaitedBidders = slices.DeleteFunc(job.awaitedBidders, func(awaited mesh.NodeID) bool { return awaited == drone })
+	if len(job.awaitedBidders) == 0 {
 		r.closeRound(job, now)
 	}
 }
@@ -237,93 +235,4 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 	if job.State == Pending {
 		job.published.Reason, job.published.Detail = refusal, reasonDetails[refusal]
 	}
-}
-
-func (r *Requester) startUpload(job *openJob, now time.Duration) {
-	s := r.describeAttempt(job, now)
-	job.blob = transfer.HoldBlob(job.input)
-	// Behind a queue the bytes could not leave at once anyway, and another job may have taken the last place in it.
-	link, _ := r.network.GetLink(job.ingress)
-	ingress, _ := decodeLoad(link.Status)
-	if ingress.shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
-		job.blob.Release()
-	}
-	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
-	candidates := r.rankCandidates(job, &s, now)
-	job.upload.IdleShare = getIdleShare(ingress.access.utilization, candidates)
-	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
-	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecasts = now, job.ingress, false, nil
-	job.Attempts++
-	job.addDrone(job.ingress)
-	job.Ticket.setReason(ReasonUploadTimeout, 0)
-	r.sendMessage(job.ingress, appendCandidates(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID)), candidates))
-}
-
-// handlePlacement takes the ingress drone's answer to the start of the current attempt.
-func (r *Requester) handlePlacement(job *openJob, plan bid) {
-	now := r.getNow()
-	if !job.isPlaced && job.phase == phaseWaiting && job.State == Pending {
-		job.phase = phaseUploading // the upload's confirmation overtook the placement
-	}
-	switch {
-	case job.phase != phaseUploading:
-	case plan.refusal != "":
-		r.countEvent("job_starts_declined")
-		job.refusedRounds++
-		job.closeUploads()
-		job.Ticket.setReason(plan.refusal, plan.finish)
-		job.best, job.phase, job.timerAt = plan, phaseBackoff, now
-	default:
-		job.blob.Release()
-		r.environment.RecordSuccess(job.roundCount > 1)
-		job.Timing.Placed = cmp.Or(job.Timing.Placed, now-job.submittedAt)
-		job.best, job.isPlaced = plan, true
-		if plan.isDirect && job.secondUpload == nil {
-			job.secondUpload = r.transfers.SendAgain(job.upload, plan.standby)
-			r.countEvent("job_direct_copies")
-		}
-		job.Placement = Placement{job.ingress, plan.holder, plan.standby, now - job.submittedAt + plan.finish, plan.survival}
-		job.expectedAt, job.published.Placement = now+plan.finish, job.Placement
-		job.addDrone(plan.holder)
-		job.addDrone(plan.standby)
-		job.recordToken(token{attempt: plan.attempt, drone: plan.holder}, now)
-		r.writeHint(job)
-	}
-}
-
-// getStreamDeadline returns when a stream to drone counts as dead if its receiver stays silent. A drone
-// that the link layer still hears is more likely busy than gone.
-func (r *Requester) getStreamDeadline(job *openJob, stream *transfer.Outgoing, drone mesh.NodeID) time.Duration {
-	timeout := r.getUsualDelay(drone) + streamStatusPeriod
-	if r.isPresent(drone, stream.GetHeardAt(), timeout) {
-		r.scheduleUpdate(max(stream.GetHeardAt()+timeout, r.getNow()+minTimeout/2)) // the link may fall silent first
-		timeout = presenceFactor * (r.getTimeout(drone) + streamStatusPeriod)
-	}
-	// A new attempt repeats the whole upload, so a long one is worth a longer wait.
-	return stream.GetHeardAt() + max(timeout, (stream.GetHeardAt()-job.startedAt)/8)
-}
-
-func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
-	job.timerAt = mesh.Never
-	if !job.blob.IsComplete() && r.isDue(job.startedAt+r.getTimeout(job.ingress), now) {
-		job.blob.Release() // the placement may be lost
-	}
-	switch {
-	case job.upload.IsDelivered():
-		job.Timing.Uploaded = cmp.Or(job.Timing.Uploaded, now-job.submittedAt)
-		// If the standby has failed, the holder finds another. Its stream stays open in case it is only slow.
-		if second := job.secondUpload; second == nil || second.IsDelivered() || r.isDue(r.getStreamDeadline(job, second, job.Placement.Standby), now) {
-			job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
-		}
-	case r.isDue(r.getStreamDeadline(job, job.upload, job.ingress), now):
-		r.abandonAttempt(job, now)
-	}
-}
-
-// abandonAttempt places the job again because no drone answers for it.
-func (r *Requester) abandonAttempt(job *openJob, now time.Duration) {
-	r.countEvent("job_attempts_abandoned")
-	job.closeUploads()
-	job.avoided = job.ingress
-	r.repeatRound(job, now)
 }

@@ -14,8 +14,6 @@ const (
 	// minSurvival is the lowest probability of an unbroken path at which a job is admitted. It is low
 	// because a break costs a reroute, not the job.
 	minSurvival = 0.15
-	// utilizationWeight turns a holder's recent utilization into the delay that a job causes to later ones.
-	utilizationWeight = 0.15
 	// deviceAirtimeWeight does the same for the airtime of the handheld's second upload.
 	deviceAirtimeWeight = 0.4
 	// sharedMeshWeight multiplies the cost of a mesh copy on a shared channel. A drone's carrier reaches further
@@ -78,7 +76,7 @@ type planner struct {
 	meshBusyShare  float64
 	roundTrip      time.Duration // to the requester
 	upload         transferPlan
-	slowdown       float64 // of uploads, as measured against their plans
+	radioFactor    float64 // see getRadioFactor
 	best           bid
 	second         transferPlan // to the other drone of best
 }
@@ -169,7 +167,8 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 // spares the mesh, at the price of a second transmission by the handheld.
 func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan, meshSurvival float64) {
 	second := p.predictUpload(&n.load, link, 0)
-	if second.finish = max(second.finish, p.upload.finish+second.airtime); second.finish > RefusalTimeout {
+	second.finish = max(second.finish, p.upload.finish+second.airtime)
+	if second.finish > RefusalTimeout {
 		return
 	}
 	second.cost += scaleDuration(second.airtime, deviceAirtimeWeight)
@@ -209,8 +208,7 @@ func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) 
 	plan.attempt, plan.survival = p.attempt, p.upload.survival*second.survival
 	plan.ready = second.finish + max(p.own.getStall(), n.getStall()) + n.link.RoundTrip/2
 	plan.finish = max(executed, plan.ready) + p.roundTrip + holder.getStall()
-	plan.cost = plan.finish + p.upload.cost + second.cost + scaleDuration(breakPenalty, 2-p.upload.survival-second.survival) +
-		scaleDuration(work, holder.utilization*utilizationWeight)
+	plan.cost = plan.finish + p.upload.cost + second.cost + scaleDuration(breakPenalty, 2-p.upload.survival-second.survival)
 	if p.half.Total > 0 && hasSpareTime(p.own.utilization, n.utilization) { // a split lowers the cost, but admission does not rely on one
 		ownHalf, _ := p.predictExecution(&p.own, &p.upload, p.half)
 		otherHalf, _ := p.predictExecution(&n.load, second, p.half)
@@ -232,15 +230,16 @@ func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) 
 // predictDelays divides the time of a plan by cause. Its execution takes work on holder and ends at executed.
 func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, executed, work time.Duration) delays {
 	// An idle drone has no overrun, so that it takes the job that measures its stretch again.
-	queued := min(p.predictStart(holder, 0, work), holder.allWork)
-	overrun := scaleDuration(queued+min(queued, work), stretchWeight*(holder.stretch-1))
+	var overrun time.Duration
+	if holder.allWork > 0 {
+		overrun = scaleDuration(min(p.predictStart(holder, 0, work), holder.allWork)+work, stretchWeight*(holder.stretch-1))
+	}
 	tail := scaleDuration(work, p.estimate.getLeadShare())
 	unqueued := max(second.airtime+tail, scaleDuration(second.airtime, p.estimate.getLeadShare())+work)
 	radioWait := max(0, second.finish-second.airtime)
 	executionWait := max(0, executed-unqueued-radioWait) + overrun
-	radioWait -= scaleDuration(min(radioWait, scaleDuration(p.upload.airtime, float64(p.queuedBytes)/float64(p.sizeBytes))), 1-ownQueueShare)
 	return delays{
-		service: unqueued + p.roundTrip, airtime: second.airtime, radio: scaleDuration(radioWait, p.slowdown),
+		service: unqueued + p.roundTrip, airtime: second.airtime, radio: scaleDuration(radioWait, p.radioFactor),
 		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),
 	}
 }

@@ -137,7 +137,8 @@ func (s *scheduler) answerPartRequest(t *task, isRequested bool, now time.Durati
 	if canHelp && !t.isHelping {
 		canHelp = t.half.Total <= s.getSlack(now, func(other *task) bool { return other.rank > t.rank })
 	}
-	if t.isHelping = canHelp && isRequested; !t.isHelping && t.execution != nil && !t.execution.part.IsWhole() {
+	t.isHelping = canHelp && isRequested
+	if !t.isHelping && t.execution != nil && !t.execution.part.IsWhole() {
 		s.stopExecution(t)
 	}
 	switch {

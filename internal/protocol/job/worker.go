@@ -132,7 +132,8 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, readyAt: now + h.ready, airtime: h.airtime}
 	t.whole, t.half, t.retryAt = w.estimateWork(&t.specification, Part{}), w.estimateHalf(&t.specification), now
 	t.scheduleReport(now, idleReportDelay)
-	if t.crashCount = w.scheduler.crashes.takeCount(t.id); t.crashCount > 0 {
+	t.crashCount = w.scheduler.crashes.takeCount(t.id)
+	if t.crashCount > 0 {
 		t.retryAt = now + 2*crashRetryDelay // the links of a restarted drone are not up yet
 		t.scheduleReport(now, minQueryTimeout)
 	}
@@ -160,7 +161,7 @@ func (w *Worker) HandleCopy(c *custody.Copy) {
 	case t == nil || t.role == roleFinished:
 	case c.Revision == 0:
 		w.scheduler.handleInput(t, w.getNow())
-		t.reportAt = min(t.reportAt, w.getNow()+2*t.expectedSyncDelay+maxSyncOverrun+statusLag) // if a disk stalls
+		t.reportAt = min(t.reportAt, w.getNow()+2*t.expectedSyncDelay+maxSyncOverrun+2*statusAge+loadInterval) // if a disk stalls
 	default:
 		reader := wire.NewReader(c.Body)
 		if finished := readResult(reader); reader.Err() == nil {

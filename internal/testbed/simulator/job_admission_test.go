@@ -214,3 +214,19 @@ func TestOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
 	}
 	require.Greater(t, usefulTime, loadDuration/2)
 }
+
+func TestSaturatingSendersLeaveCapacityForTheirNeighbor(t *testing.T) {
+	const cameraCount, interval = 12, 100 * time.Millisecond
+	f := newReferenceFixture(t, cameraCount+1, "radio.handheld.rate_mbit=12")
+	var records []*history.Job
+	for step := range 80 {
+		for index := range cameraCount {
+			f.SubmitJob(mesh.HandheldID(1+index), standardJobBytes, standardDeadline, false)
+		}
+		if step%16 == 15 {
+			records = append(records, f.SubmitJob(sender, standardJobBytes, standardDeadline, false))
+		}
+		f.Run(interval)
+	}
+	f.requireSuccesses(records)
+}

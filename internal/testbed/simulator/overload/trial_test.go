@@ -13,8 +13,8 @@ import (
 )
 
 func TestRandomOverloadTrials(t *testing.T) {
-	// One quick seed for each bottleneck: the mesh, the access radios, and slow cores.
-	for _, seed := range []uint64{4, 28, 18} {
+	// The first seeds, and four that once failed: three on goodput with shared cores, one on admitted jobs.
+	for _, seed := range []uint64{1, 2, 3, 13, 17, 21, 25} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var log strings.Builder

@@ -1,0 +1,105 @@
+package job
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/transfer"
+)
+
+const (
+	// minHeldWait is the planned wait from which an upload begins only once its drone has confirmed it.
+	minHeldWait = 200 * time.Millisecond
+	// streamStatusPeriod is the longest period of a receiver's status.
+	streamStatusPeriod = 120 * time.Millisecond
+)
+
+func (r *Requester) startUpload(job *openJob, now time.Duration) {
+	s := r.describeAttempt(job, now)
+	job.blob = transfer.HoldBlob(job.input)
+	// Behind a queue the bytes could not leave at once anyway, and another job may have taken its last slot.
+	link, _ := r.network.GetLink(job.ingress)
+	ingress, _ := decodeLoad(link.Status)
+	if ingress.shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
+		job.blob.Release()
+	}
+	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
+	candidates := r.rankCandidates(job, &s)
+	job.upload.IdleShare = getIdleShare(ingress.access.utilization, candidates)
+	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
+	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecasts = now, job.ingress, false, nil
+	job.Attempts++
+	job.addDrone(job.ingress)
+	job.Ticket.setReason(ReasonUploadTimeout, 0)
+	r.sendMessage(job.ingress, appendCandidates(s.appendTo(r.beginMessage(typeStart, job.ID)).Uint(uint64(job.upload.ID)), candidates))
+}
+
+// handlePlacement takes the ingress drone's answer to the start of the current attempt.
+func (r *Requester) handlePlacement(job *openJob, plan bid) {
+	now := r.getNow()
+	if !job.isPlaced && job.phase == phaseWaiting && job.State == Pending {
+		job.phase = phaseUploading // the upload's confirmation overtook the placement
+	}
+	switch {
+	case job.phase != phaseUploading:
+	case plan.refusal != "":
+		r.countEvent("job_starts_declined")
+		job.refusedRounds++
+		job.closeUploads()
+		job.Ticket.setReason(plan.refusal, plan.finish)
+		job.best, job.phase, job.timerAt = plan, phaseBackoff, now
+	default:
+		job.blob.Release()
+		r.environment.RecordSuccess(job.roundCount > 1)
+		job.Timing.Placed = cmp.Or(job.Timing.Placed, now-job.submittedAt)
+		job.best, job.isPlaced = plan, true
+		if plan.isDirect && job.secondUpload == nil {
+			job.secondUpload = r.transfers.SendAgain(job.upload, plan.standby)
+			r.countEvent("job_direct_copies")
+		}
+		job.Placement = Placement{job.ingress, plan.holder, plan.standby, now - job.submittedAt + plan.finish, plan.survival}
+		job.expectedAt, job.published.Placement = now+plan.finish, job.Placement
+		job.addDrone(plan.holder)
+		job.addDrone(plan.standby)
+		job.recordToken(token{attempt: plan.attempt, drone: plan.holder}, now)
+		r.writeHint(job)
+	}
+}
+
+// getStreamDeadline returns when a stream to drone counts as dead if its receiver stays silent. A drone
+// that the link layer still hears is more likely busy than gone.
+func (r *Requester) getStreamDeadline(job *openJob, stream *transfer.Outgoing, drone mesh.NodeID) time.Duration {
+	timeout := r.getUsualDelay(drone) + streamStatusPeriod
+	if r.isPresent(drone, stream.GetHeardAt(), timeout) {
+		r.scheduleUpdate(max(stream.GetHeardAt()+timeout, r.getNow()+minTimeout/2)) // the link may fall silent first
+		timeout = presenceFactor * (r.getTimeout(drone) + streamStatusPeriod)
+	}
+	// A new attempt repeats the whole upload, so a long one is worth a longer wait.
+	return stream.GetHeardAt() + max(timeout, (stream.GetHeardAt()-job.startedAt)/8)
+}
+
+func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
+	job.timerAt = mesh.Never
+	if !job.blob.IsComplete() && r.isDue(job.startedAt+r.getTimeout(job.ingress), now) {
+		job.blob.Release() // the placement may be lost
+	}
+	switch {
+	case job.upload.IsDelivered():
+		job.Timing.Uploaded = cmp.Or(job.Timing.Uploaded, now-job.submittedAt)
+		// If the standby has failed, the holder finds another. Its stream stays open in case it is only slow.
+		if second := job.secondUpload; second == nil || second.IsDelivered() || r.isDue(r.getStreamDeadline(job, second, job.Placement.Standby), now) {
+			job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
+		}
+	case r.isDue(r.getStreamDeadline(job, job.upload, job.ingress), now):
+		r.abandonAttempt(job, now)
+	}
+}
+
+// abandonAttempt places the job again because no drone answers for it.
+func (r *Requester) abandonAttempt(job *openJob, now time.Duration) {
+	r.countEvent("job_attempts_abandoned")
+	job.closeUploads()
+	job.avoided = job.ingress
+	r.repeatRound(job, now)
+}
