@@ -14,6 +14,8 @@ const (
 	// excessDelayWeight is below 1 because transferWeight allows for some excess.
 	excessDelayWeight = 0.8
 	repeatFactor      = 1.5
+	// overdueMargin covers the syncs and the confirmation, and the usual error of a plan.
+	overdueMargin = 100 * time.Millisecond
 	// maxHorizon bounds the time for which links are asked to last; longer jobs rely on rerouting.
 	maxHorizon = 3 * time.Second
 )
@@ -51,7 +53,7 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 			p.nearbyRadios = append(p.nearbyRadios, neighbor.mesh, neighbor.access)
 		}
 	}
-	p.meshBusyShare = b.mesh.busyShare
+	p.meshBusyShare, p.overdueTime = b.mesh.busyShare, b.measureOverdueTime(id, now)
 	b.planUpload(p, id, &access)
 	for index := range links {
 		link := links[index]
@@ -85,6 +87,18 @@ func (b *bidder) getRadioFactor(requester mesh.NodeID, s *specification) float64
 		return factor * repeatFactor
 	}
 	return factor * ownQueueShare
+}
+
+// measureOverdueTime returns how far the inputs of other jobs are behind their plans, which shows waits that no
+// backlog explains. It ignores the worst, since one broken link says nothing about the others.
+func (b *bidder) measureOverdueTime(id ID, now time.Duration) time.Duration {
+	var worst, second time.Duration
+	for _, t := range b.tasks.All() {
+		if overdue := now - t.createdAt - t.plannedStorage; t.id != id && !t.isStored() && !t.copy.IsRecovered() {
+			worst, second = max(worst, overdue), max(second, min(worst, overdue))
+		}
+	}
+	return max(0, second-overdueMargin)
 }
 
 // planUpload predicts the requester's upload to this drone. The requester knows its own rate best.

@@ -32,12 +32,23 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 		job.forecasts = map[mesh.NodeID]time.Duration{}
 		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
 	}
-	s := specification{remaining: job.submittedAt + job.Deadline - now}
-	if s.getExcess(r.forecastDelays(job, now), 1) <= 0 {
+	if r.isForecastInTime(job, now) {
 		r.countEvent("job_long_uploads")
 		r.admitJob(job)
 		r.scheduleUpdate(job.submittedAt + job.Deadline)
 	}
+}
+
+// isForecastInTime applies the rule to an unfinished upload. One that is behind its plan among other uploads
+// shows congestion, and then needs both forecasts and a bounded wait, however long its deadline.
+func (r *Requester) isForecastInTime(job *openJob, now time.Duration) bool {
+	s, predicted := specification{remaining: job.submittedAt + job.Deadline - now}, r.forecastDelays(job, now)
+	link, _ := r.network.GetLink(job.ingress)
+	ingress, _ := decodeLoad(link.Status)
+	if ingress.uploadPressure < 1 || job.isPlaced && now < job.startedAt+job.best.ready {
+		return s.getExcess(predicted, 1) <= 0
+	}
+	return len(job.forecasts) > 1 && s.getPlacementExcess(predicted) <= 0
 }
 
 // forecastDelays returns the delays that remain for a placed job. A drone that gives no forecast is taken to
@@ -57,7 +68,7 @@ func (r *Requester) forecastDelays(job *openJob, now time.Duration) delays {
 		remaining = max(remaining, cmp.Or(job.forecasts[drone], fallback)-now)
 	}
 	service := min(remaining, max(job.best.service, airtime))
-	return delays{service: service, radio: remaining - service, lag: r.environment.GetSustainedLag() / 2}
+	return delays{service: service, airtime: service, radio: remaining - service, lag: r.environment.GetSustainedLag() / 2}
 }
 
 // isStoredInTime applies the rule a last time, to a job that two drones have and expect to end after finish.

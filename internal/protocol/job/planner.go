@@ -14,6 +14,8 @@ const (
 	// minSurvival is the lowest probability of an unbroken path at which a job is admitted. It is low
 	// because a break costs a reroute, not the job.
 	minSurvival = 0.15
+	// utilizationWeight turns a holder's recent utilization into the delay that a job causes to later ones.
+	utilizationWeight = 0.15
 	// deviceAirtimeWeight does the same for the airtime of the handheld's second upload.
 	deviceAirtimeWeight = 0.4
 	// sharedMeshWeight multiplies the cost of a mesh copy on a shared channel. A drone's carrier reaches further
@@ -76,7 +78,8 @@ type planner struct {
 	meshBusyShare  float64
 	roundTrip      time.Duration // to the requester
 	upload         transferPlan
-	radioFactor    float64 // see getRadioFactor
+	radioFactor    float64       // see getRadioFactor
+	overdueTime    time.Duration // see measureOverdueTime
 	best           bid
 	second         transferPlan // to the other drone of best
 }
@@ -208,7 +211,8 @@ func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) 
 	plan.attempt, plan.survival = p.attempt, p.upload.survival*second.survival
 	plan.ready = second.finish + max(p.own.getStall(), n.getStall()) + n.link.RoundTrip/2
 	plan.finish = max(executed, plan.ready) + p.roundTrip + holder.getStall()
-	plan.cost = plan.finish + p.upload.cost + second.cost + scaleDuration(breakPenalty, 2-p.upload.survival-second.survival)
+	plan.cost = plan.finish + p.upload.cost + second.cost + scaleDuration(breakPenalty, 2-p.upload.survival-second.survival) +
+		scaleDuration(work, holder.utilization*utilizationWeight)
 	if p.half.Total > 0 && hasSpareTime(p.own.utilization, n.utilization) { // a split lowers the cost, but admission does not rely on one
 		ownHalf, _ := p.predictExecution(&p.own, &p.upload, p.half)
 		otherHalf, _ := p.predictExecution(&n.load, second, p.half)
@@ -239,7 +243,7 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	radioWait := max(0, second.finish-second.airtime)
 	executionWait := max(0, executed-unqueued-radioWait) + overrun
 	return delays{
-		service: unqueued + p.roundTrip, airtime: second.airtime, radio: scaleDuration(radioWait, p.radioFactor),
+		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.overdueTime,
 		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),
 	}
 }

@@ -46,6 +46,7 @@ type task struct {
 	inflow    inflowMeter
 	// predictedStorage is the time from createdAt to two synced copies that this drone planned as ingress.
 	predictedStorage  time.Duration
+	plannedStorage    time.Duration // the same by the header, on either drone
 	expectedSyncDelay time.Duration // at createdAt
 
 	lease

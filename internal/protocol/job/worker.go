@@ -129,7 +129,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 		return existing
 	}
 	now := w.getNow()
-	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, readyAt: now + h.ready, airtime: h.airtime}
+	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, readyAt: now + h.ready, airtime: h.airtime, plannedStorage: h.ready}
 	t.whole, t.half, t.retryAt = w.estimateWork(&t.specification, Part{}), w.estimateHalf(&t.specification), now
 	t.scheduleReport(now, idleReportDelay)
 	t.crashCount = w.scheduler.crashes.takeCount(t.id)

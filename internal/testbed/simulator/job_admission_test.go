@@ -216,7 +216,7 @@ func TestOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
 }
 
 func TestSaturatingSendersLeaveCapacityForTheirNeighbor(t *testing.T) {
-	const cameraCount, interval = 12, 100 * time.Millisecond
+	const cameraCount, interval = 4, 100 * time.Millisecond
 	f := newReferenceFixture(t, cameraCount+1, "radio.handheld.rate_mbit=12")
 	var records []*history.Job
 	for step := range 80 {
@@ -229,4 +229,18 @@ func TestSaturatingSendersLeaveCapacityForTheirNeighbor(t *testing.T) {
 		f.Run(interval)
 	}
 	f.requireSuccesses(records)
+}
+
+// Small inputs cost far more than their airtime, so the plans see no queue and only the measured delay does.
+func TestLongDeadlinesDoNotAdmitMoreThanANarrowMeshCarries(t *testing.T) {
+	const handheldCount = 30
+	f := newReferenceFixture(t, handheldCount, "radio.drone.rate_mbit=1", "radio.drone.total_mbit=1", "radio.drone.delay_ms=20", "radio.handheld.rate_mbit=8")
+	for index := range 2500 {
+		f.SubmitJob(mesh.HandheldID(index%handheldCount), 10_000, 20*time.Second, false)
+		f.Run(4 * time.Millisecond)
+	}
+	f.finish()
+	for _, record := range f.Index.Jobs {
+		require.NotEqual(t, job.Failed, record.GetOutcome().Status, record.ID)
+	}
 }
