@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,10 +18,10 @@ const (
 	// executionWeight applies to waits in a run queue, whose content is known.
 	executionWeight = 1.5
 	// lagWeight is about how many turns of an event loop a job waits for, including a margin.
-	lagWeight = 40
+	lagWeight = 36
 	// lagSpread is the range of a random factor on the lag of each job. Without it, all requesters would stop
 	// and start together.
-	lagSpread = 0.6
+	lagSpread = 0.8
 	// Waiting streams cost airtime, so even a job with a long deadline waits for a radio no longer than
 	// maxRadioWait, or than maxQueuedUploads of its own size.
 	maxRadioWait, maxQueuedUploads = 1200 * time.Millisecond, 6
@@ -37,7 +38,7 @@ type delays struct {
 	radio     time.Duration // behind other transfers
 	disk      time.Duration
 	execution time.Duration // behind other executions
-	lag       time.Duration // of each turn of an event loop, as far as uploads cause it
+	lag       time.Duration // of each turn of an event loop, as far as jobs cause it
 }
 
 // getExcess returns by how much d is too long for the job, or at most zero to admit it. caution scales the waits.
@@ -61,10 +62,11 @@ func (s *specification) getPlacementExcess(d delays) time.Duration {
 }
 
 // getLagFactor returns the job's random factor on the lag. A new draw in each round would admit nearly all.
+// Low factors are rare, so that the admitted rate changes gently with the lag in a heavy overload too.
 func (r *Requester) getLagFactor(ticket *Ticket) float64 {
 	ticket = cmp.Or(ticket, &Ticket{})
 	if ticket.lagFactor == 0 {
-		ticket.lagFactor = 1 + lagSpread*r.environment.Random.Float64()
+		ticket.lagFactor = 1 + lagSpread*math.Sqrt(r.environment.Random.Float64())
 	}
 	return ticket.lagFactor
 }

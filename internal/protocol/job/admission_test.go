@@ -18,18 +18,19 @@ func TestRuleAdmitsServiceTimeButNotTheSameWait(t *testing.T) {
 	}
 }
 
-func TestOnlySustainedLagWithUploadsRefusesAJob(t *testing.T) {
-	isRefused := func(lag time.Duration, tickCount int, uploadPressure float64) bool {
+func TestOnlySustainedLagUnderLoadRefusesAJob(t *testing.T) {
+	isRefused := func(lag time.Duration, tickCount int, advertised load) bool {
 		s := newTestSwarm(t, 2)
 		s.handheld.Environment.Processor = &mesh.ProcessorLoad{}
 		for range tickCount {
 			s.handheld.Environment.Processor.RecordTick(lag, lag)
 		}
 		standard := specification{sizeBytes: standardInputBytes, remaining: 3 * time.Second}
-		drone := candidate{accessLink: accessLink{bytesPerSecond: 2e6}, load: load{uploadPressure: uploadPressure}}
+		drone := candidate{accessLink: accessLink{bytesPerSecond: 2e6}, load: advertised}
 		return standard.getPlacementExcess(s.requester.predictDelays(&standard, &drone, 0, 1)) > 0
 	}
-	require.True(t, isRefused(100*time.Millisecond, 20, 4))
-	require.False(t, isRefused(100*time.Millisecond, 20, 0), "no refusal could reduce this lag")
-	require.False(t, isRefused(time.Second, 3, 100), "a few stalls are no overload")
+	require.True(t, isRefused(100*time.Millisecond, 20, load{uploadPressure: 1}))
+	require.True(t, isRefused(100*time.Millisecond, 20, load{utilization: 0.9}), "small inputs leave the radios idle")
+	require.False(t, isRefused(100*time.Millisecond, 20, load{utilization: 0.2}), "no refusal could reduce this lag")
+	require.False(t, isRefused(time.Second, 3, load{uploadPressure: 1}), "a few stalls are no overload")
 }

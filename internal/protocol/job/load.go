@@ -122,10 +122,10 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 // getStall returns the time that the disk and the event loop add to a job.
 func (l *load) getStall() time.Duration { return l.syncDelay + 2*l.lag }
 
-// getLagDelay returns delays.lag for a job that also needs a node with otherLag. Lag counts in full from two
-// concurrent uploads on. With one it counts for nothing, because no refusal could reduce it.
+// getLagDelay returns delays.lag for a job that also needs a node with otherLag. Lag counts only with
+// concurrent uploads or a processor that scans over half of the time, because no refusal reduces any other.
 func (l *load) getLagDelay(otherLag time.Duration) time.Duration {
-	return scaleDuration(max(l.lag, otherLag), min(1, l.uploadPressure))
+	return scaleDuration(max(l.lag, otherLag), min(1, max(l.uploadPressure, 4*l.utilization-2)))
 }
 
 // isIdle reports that a new upload would meet no queue, and is unlikely to meet one by the time it ends.
