@@ -114,6 +114,10 @@ func (d directory) GetFreeBytes() (int64, error) {
 	return int64(status.Bavail * uint64(status.Bsize)), os.NewSyscallError("statfs", err)
 }
 
+func (directory) IsNoSpaceError(err error) bool {
+	return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
+}
+
 type storeFile struct{ *os.File }
 
 func (f storeFile) Sync() error { return syncData(f.File) }

@@ -31,6 +31,8 @@ type System interface {
 	Sync() error
 	// GetFreeBytes returns the space that the disk has left for this process.
 	GetFreeBytes() (int64, error)
+	// IsNoSpaceError reports whether err, from the directory or one of its files, means that the disk or the quota is full.
+	IsNoSpaceError(err error) bool
 	// Close releases the directory.
 	Close() error
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"syscall"
 
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
@@ -222,7 +221,7 @@ func (s *segmentSet) planGrowth(requiredBytes int64) *Job {
 		return added.createFile(s.config.FileSystem)
 	}
 	return &Job{Run: run, Complete: func(err error) {
-		s.hasGrowthFailed = err != nil && !errors.Is(err, files.ErrNoSpace) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
+		s.hasGrowthFailed = err != nil && !errors.Is(err, files.ErrNoSpace) && !s.config.FileSystem.IsNoSpaceError(err)
 		if err == nil {
 			s.config.Counters["store_segments_created"]++
 			s.addSpare(added)

@@ -190,6 +190,9 @@ func (d *Disk) GetFreeBytes() (int64, error) {
 	return max(0, d.LimitBytes-d.GetSizeBytes()), nil
 }
 
+// IsNoSpaceError implements files.System.
+func (*Disk) IsNoSpaceError(err error) bool { return errors.Is(err, syscall.ENOSPC) }
+
 // Remove implements files.System.
 func (d *Disk) Remove(name string) error {
 	err := d.beginMutation()
