@@ -2,8 +2,6 @@ package executor
 
 import (
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
@@ -20,29 +18,6 @@ type Footprint struct {
 	Frame int `json:"frame,omitempty"`
 	// Outline is a counterclockwise polygon whose first vertex is not repeated.
 	Outline []thermal.Position `json:"outline"`
-}
-
-// ApplyCapture completes a result with a camera and a time that are known from outside its file. Either
-// may be zero. Positions, footprints and a time that the file gave are kept.
-func (r *Result) ApplyCapture(camera *thermal.Camera, capturedAt time.Time) {
-	if r.CapturedAt.IsZero() && !capturedAt.IsZero() {
-		r.CaptureTime = thermal.NewCaptureTime(capturedAt)
-	}
-	if camera == nil {
-		return
-	}
-	if r.Position == nil {
-		r.Position = new(camera.Position)
-	}
-	frame := frameInfo{Width: r.Width, Height: r.Height, Camera: camera}
-	if r.Verdict == VerdictNotThermal || r.Verdict == VerdictBlank {
-		frame.Skipped = r.Verdict
-	}
-	r.Warnings = slices.DeleteFunc(slices.Clone(r.Warnings), func(warning string) bool { return strings.HasPrefix(warning, unlocatedWarningPrefix) })
-	r.locateDetections(func(int) frameInfo { return frame })
-	if len(r.Footprints) == 0 {
-		r.Footprints = listFootprints([]frameInfo{frame})
-	}
 }
 
 // locateDetections gives each detection a ground position, or the result a warning with the reason. A file

@@ -40,18 +40,15 @@ func TestCameraFilesGiveAPositionOrTheReason(t *testing.T) {
 	require.Contains(t, fmt.Sprint(belowTakeoff.Warnings), "no ground position: the camera was below its takeoff point")
 }
 
-func TestSuppliedCameraLocatesDetectionsBeforeOrAfterTheScan(t *testing.T) {
+func TestSuppliedCameraLocatesDetections(t *testing.T) {
 	camera := &thermal.Camera{Position: cameraPosition, Pose: &thermal.Pose{Pitch: -45}, HeightM: 100, FocalLength: thermal.ComputeFocalLength(45)}
 	capturedAt := time.Date(2026, 5, 4, 3, 2, 1, 0, time.FixedZone("", 7200))
 	for _, file := range [][]byte{sampledata.PersonImage, encodePicture(t, "png", loadPersonPicture(t)), readTestFile(t, "below-takeoff.jpg")} {
-		completed := scanLocalAndPrepared(t, file)
-		completed.ApplyCapture(camera, capturedAt)
-		for _, result := range []Result{completed, scanPrepared(t, file, PrepareOptions{Camera: camera, CapturedAt: capturedAt})} {
-			require.Less(t, measureErrorM(result.Detections[0].Position), 1.0)
-			require.Equal(t, capturedAt.UTC(), result.CapturedAt)
-			require.Len(t, result.Footprints, 1)
-			require.NotContains(t, fmt.Sprint(result.Warnings), unlocatedWarningPrefix)
-		}
+		result := scanPrepared(t, file, PrepareOptions{Camera: camera, CapturedAt: capturedAt})
+		require.Less(t, measureErrorM(result.Detections[0].Position), 1.0)
+		require.Equal(t, capturedAt.UTC(), result.CapturedAt)
+		require.Len(t, result.Footprints, 1)
+		require.NotContains(t, fmt.Sprint(result.Warnings), unlocatedWarningPrefix)
 	}
 	camera.HeightM = math.NaN()
 	prepared, err := Prepare(t.Context(), KindPerson, sampledata.PersonImage, PrepareOptions{Camera: camera})

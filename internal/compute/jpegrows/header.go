@@ -22,7 +22,6 @@ const (
 	MarkerStartOfScan      = 0xda
 	MarkerAPP0             = 0xe0
 	MarkerAPP14            = 0xee
-	MarkerComment          = 0xfe
 
 	markerHuffmanTables      = 0xc4
 	markerRestart0           = 0xd0
