@@ -11,32 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/ui/cli"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
-
-// switchedOutbox refuses messages until isOpen.
-type switchedOutbox struct {
-	service.Messages
-	isOpen *atomic.Bool
-}
-
-func (o switchedOutbox) Send(request message.Request) (message.Status, error) {
-	if !o.isOpen.Load() {
-		return message.Status{}, message.ErrOutboxFull
-	}
-	return o.Messages.Send(request)
-}
 
 func TestSubmitFailsIfItsReportsAreBlockedAndFormsABatch(t *testing.T) {
 	t.Setenv(client.ProfileVariable, filepath.Join(t.TempDir(), "profile.json"))
 	t.Setenv("SWARMNET_API", "")
 	t.Setenv("SWARMNET_HANDHELD", "")
 	var isOpen atomic.Bool
-	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) { member.Messages = switchedOutbox{member.Messages, &isOpen} }})
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: inprocess.RefuseMessagesUntil(&isOpen)})
 	_, err := client.SaveProfile(client.Profile{Endpoints: []client.Endpoint{swarm.Endpoint}})
 	require.NoError(t, err)
 	directory := t.TempDir()

@@ -13,21 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
-
-// switchedOutbox refuses messages until isOpen.
-type switchedOutbox struct {
-	service.Messages
-	isOpen *atomic.Bool
-}
-
-func (o switchedOutbox) Send(request message.Request) (message.Status, error) {
-	if !o.isOpen.Load() {
-		return message.Status{}, message.ErrOutboxFull
-	}
-	return o.Messages.Send(request)
-}
 
 func waitForReportState(t *testing.T, handheld *client.Handheld, jobID string, expected client.ReportState) {
 	require.Eventually(t, func() bool {
@@ -39,7 +25,7 @@ func waitForReportState(t *testing.T, handheld *client.Handheld, jobID string, e
 func TestJobAndHealthShowWhereAReportIs(t *testing.T) {
 	t.Parallel()
 	var isOpen atomic.Bool
-	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) { member.Messages = switchedOutbox{member.Messages, &isOpen} }})
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: inprocess.RefuseMessagesUntil(&isOpen)})
 	sender, final := swarm.Connect(inprocess.Alpha1), runScan(t, swarm, newScanRequest())
 	getFault := func() string {
 		status, err := sender.GetStatus(t.Context())
