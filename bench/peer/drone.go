@@ -27,7 +27,7 @@ func (p *process) startDrone() error {
 	if err != nil {
 		return err
 	}
-	p.loop.Add(radios)
+	p.loop.BeforeTick(radios.Tick)
 	if err := p.startDaemon("babeld", fmt.Sprintf(babelConfiguration, filepath.Join(p.directory, "babeld.state"),
 		p.SmoothingHalfLifeS, tunnel.MeshDevice, p.HelloInterval.Seconds(), p.UpdateInterval.Seconds()), "babeld", "-c"); err != nil {
 		return err

@@ -47,7 +47,7 @@ func (p *process) startHandhelds() error {
 	if err != nil {
 		return err
 	}
-	p.loop.Add(radios)
+	p.loop.BeforeTick(radios.Tick)
 	plan := p.newPlan()
 	for _, id := range p.nodes {
 		h := &handheld{process: p, id: id, radios: radios}

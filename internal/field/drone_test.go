@@ -21,11 +21,12 @@ import (
 // storeUndeliverableMessage runs a handheld until two drones have its message to the absent handheld h1.
 func storeUndeliverableMessage(config Config, logger *slog.Logger) error {
 	return runProcess(config, false, logger, func(p *process) error {
-		node, err := assembly.NewHandheld(p.newStackConfig(config, p.newFixNavigator(nil)))
+		stackConfig := p.newStackConfig(config, p.newFixNavigator(nil))
+		node, err := assembly.NewHandheld(stackConfig)
 		if err != nil {
 			return err
 		}
-		p.loop.Add(node)
+		p.addNode(node, stackConfig.Environment)
 		p.loop.After(testTimeout, func() { p.stop(fmt.Errorf("message is not stored after %v", testTimeout)) })
 		node.Messages.Observe(func(status message.Status) {
 			if status.State == message.Stored {

@@ -39,7 +39,7 @@ func TestTickOrder(t *testing.T) {
 	loop.AfterTick(newRecorder("after"))
 	loop.After(0, newRecorder("timer"))
 	loop.After(time.Hour, newRecorder("distant timer"))
-	loop.Add(tickFunc(newRecorder("node")))
+	loop.AddOnDemand(tickFunc(newRecorder("node")), loop.NewEnvironment(mesh.DroneID(0), nil), func() bool { return true })
 	loop.BeforeTick(newRecorder("before"))
 	loop.Post(newRecorder("posted"))
 	loop.runTick(time.Now())

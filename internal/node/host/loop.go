@@ -56,7 +56,6 @@ type Loop struct {
 	clock                   *Clock
 	counters                mesh.Counters
 	processor               mesh.ProcessorLoad
-	polledNodes             []mesh.Node
 	onDemandNodes           []onDemandNode
 	sockets                 []int
 	wakeDelay               time.Duration // the shortest WakeWithin of the current tick
@@ -93,9 +92,6 @@ func (l *Loop) NewEnvironment(id mesh.NodeID, logger *slog.Logger) *mesh.Environ
 		Entropy: cryptorand.Reader, Logger: logger, Counters: l.counters, Processor: &l.processor,
 	}
 }
-
-// Add makes the loop tick node every mesh.TickInterval.
-func (l *Loop) Add(node mesh.Node) { l.polledNodes = append(l.polledNodes, node) }
 
 // AddOnDemand makes the loop tick node when hasPackets holds or environment asks for it. The loop learns
 // of packets from WatchSocket and WakeWithin.
@@ -204,7 +200,7 @@ func (l *Loop) Call(ctx context.Context, callback func()) (err error) {
 // Run ticks until ctx ends. It may be called once.
 func (l *Loop) Run(ctx context.Context) {
 	defer close(l.stopped)
-	if ownsProcessor.Load() && len(l.polledNodes) == 0 {
+	if ownsProcessor.Load() {
 		// A loop without a waiter polls, which costs only processor time.
 		if w, err := newWaiter(l.sockets); err == nil {
 			l.waiter.Store(w)
@@ -260,9 +256,6 @@ func (l *Loop) runTick(now time.Time) {
 	runAll(l.running)
 	clear(l.running)
 	runAll(l.beforeHooks)
-	for _, node := range l.polledNodes {
-		node.Tick()
-	}
 	// A callback cannot say which node it concerns, but that is no question for a lone node.
 	hasCallback := len(l.running) > 0 && len(l.onDemandNodes) == 1
 	for _, node := range l.onDemandNodes {

@@ -94,7 +94,7 @@ func (a *announcer) addToBacklog(recipient mesh.NodeID, added descriptor) {
 	backlog.undelivered[added.priority].Set(added.id, added)
 	backlog.unannounced[added.priority].Set(added.id, added)
 	if len(backlog.inFlight) == 0 {
-		a.scheduleWithin(&backlog.timer, announcementDelay)
+		a.timers.ScheduleWithin(&backlog.timer, announcementDelay)
 	}
 }
 
@@ -132,7 +132,7 @@ func (a *announcer) sendAnnouncement(recipient mesh.NodeID, backlog *recipientBa
 	}
 	a.Counters["attachment_announcements"]++
 	a.queueRecord(recipient, record, 0)
-	a.scheduleTimer(&backlog.timer, a.ComputeBackoff(minRetryInterval, backlog.timeoutCount, maxRetryInterval))
+	a.timers.ScheduleAfter(&backlog.timer, a.ComputeBackoff(minRetryInterval, backlog.timeoutCount, maxRetryInterval))
 }
 
 func (a *announcer) handleAcknowledgement(recipient mesh.NodeID, _ ID, reader *wire.Reader) {
@@ -155,8 +155,8 @@ func (a *announcer) handleAcknowledgement(recipient mesh.NodeID, _ ID, reader *w
 	}
 	backlog.inFlight, backlog.timeoutCount = backlog.inFlight[:0], 0
 	if backlog.unannounced.getLength() > 0 {
-		a.scheduleTimer(&backlog.timer, 0)
+		a.timers.ScheduleAfter(&backlog.timer, 0)
 	} else {
-		a.scheduleTimer(&backlog.timer, a.ComputeBackoff(refreshInterval, backlog.idleRefreshCount, maxRefreshInterval))
+		a.timers.ScheduleAfter(&backlog.timer, a.ComputeBackoff(refreshInterval, backlog.idleRefreshCount, maxRefreshInterval))
 	}
 }

@@ -50,7 +50,7 @@ func newArchive(p *port, disk store.Store, retentionBytes int64) *archive {
 		}
 		reader := wire.NewReader(record.Value)
 		a.firstSequence, a.nextSequence, a.totalBytes = reader.Uint(), reader.Uint(), reader.Int()
-		a.scheduleTimer(&a.evictionTimer, evictionInterval)
+		a.timers.ScheduleAfter(&a.evictionTimer, evictionInterval)
 	}
 	return a
 }
@@ -98,7 +98,7 @@ func (a *archive) isOverLimit() bool {
 }
 
 func (a *archive) evictOldest() {
-	a.scheduleWithin(&a.evictionTimer, evictionInterval)
+	a.timers.ScheduleWithin(&a.evictionTimer, evictionInterval)
 	a.updateLimit()
 	if a.isEvicting || !a.isOverLimit() {
 		return
@@ -122,7 +122,7 @@ func (a *archive) evictOldest() {
 		if len(deletions) > 0 {
 			a.store.Write(nil, deletions...)
 			a.store.Write(nil, a.encodeUsage())
-			a.scheduleTimer(&a.evictionTimer, 0)
+			a.timers.ScheduleAfter(&a.evictionTimer, 0)
 		}
 	})
 }

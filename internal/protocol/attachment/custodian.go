@@ -54,13 +54,13 @@ func NewCustodian(config CustodianConfig) *Custodian {
 }
 
 // Tick runs the timers.
-func (c *Custodian) Tick() { c.runTimers() }
+func (c *Custodian) Tick() { c.timers.Tick() }
 
 // HandleReachable ends the backoff toward a recipient that has returned.
 func (c *Custodian) HandleReachable(recipient mesh.NodeID) {
 	if backlog := c.backlogs[recipient]; backlog != nil && backlog.timeoutCount > 0 {
 		backlog.timeoutCount = 0
-		c.scheduleWithin(&backlog.timer, sharingDelay)
+		c.timers.ScheduleWithin(&backlog.timer, sharingDelay)
 	}
 }
 
@@ -100,7 +100,7 @@ func (c *Custodian) HandleCopy(added *custody.Copy) {
 		descriptor: descriptor{computeID(added.Body), len(added.Body), addressing.Priority}, recipients: addressing.Recipients,
 	}}
 	c.held.Set(added.ID, held)
-	c.scheduleWithin(&c.reviewTimer, reviewInterval)
+	c.timers.ScheduleWithin(&c.reviewTimer, reviewInterval)
 	if !c.config.Tuning.Delivery.isPushed(held.priority) {
 		c.setAnnounced(&held.obligation, added.IsPrimary())
 	} else if added.IsPrimary() {
@@ -170,6 +170,6 @@ func (c *Custodian) reviewAttachments() {
 		c.finishRecipients(held, c.config.IsRevoked)
 	}
 	if c.held.Len() > 0 {
-		c.scheduleTimer(&c.reviewTimer, reviewInterval)
+		c.timers.ScheduleAfter(&c.reviewTimer, reviewInterval)
 	}
 }

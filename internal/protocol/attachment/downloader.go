@@ -110,7 +110,7 @@ func (d *downloader) createDownload(described descriptor) *download {
 	created := &download{descriptor: described}
 	created.timer.Fire = func() { d.handleTimer(created) }
 	d.downloads[described.id] = created
-	d.scheduleTimer(&created.timer, 0)
+	d.timers.ScheduleAfter(&created.timer, 0)
 	return created
 }
 
@@ -188,7 +188,7 @@ func (d *downloader) setState(current *download, state downloadState) {
 	case state == downloadWaiting:
 		d.waiting[current.priority].Set(current.id, current)
 	}
-	d.scheduleWithin(&d.requestTimer, 0)
+	d.timers.ScheduleWithin(&d.requestTimer, 0)
 }
 
 func (d *downloader) chargeRequest(charged request, sign int) {
@@ -219,7 +219,7 @@ func (d *downloader) requestWaiting() {
 		case d.openedBytes+d.backgroundBytes >= d.window.getLimitBytes(), d.delivery == DeliveryOnDemand && next.priority > PriorityHigh:
 			return
 		case d.Clock.Now() < d.pacedUntil:
-			d.scheduleWithin(&d.requestTimer, d.pacedUntil-d.Clock.Now())
+			d.timers.ScheduleWithin(&d.requestTimer, d.pacedUntil-d.Clock.Now())
 			return
 		default:
 			d.pacedUntil = max(d.pacedUntil, d.Clock.Now()-burstTime) + time.Duration(float64(d.getAirtime(next.sizeBytes))/radioShares[next.priority])
@@ -239,7 +239,7 @@ func (d *downloader) sendRequest(current *download, source mesh.NodeID) {
 	d.setState(current, downloadRequested)
 	current.request = request{source, d.Clock.Now(), current.sizeBytes, d.isOpened(current)}
 	d.chargeRequest(current.request, 1)
-	d.scheduleTimer(&current.timer, d.ComputeBackoff(d.getTimeout(current.request.isOpened), current.requestCount/len(current.sources), maxRetryInterval))
+	d.timers.ScheduleAfter(&current.timer, d.ComputeBackoff(d.getTimeout(current.request.isOpened), current.requestCount/len(current.sources), maxRetryInterval))
 	current.requestCount++
 	d.Counters["attachment_requests"]++
 	d.queueRecord(source, beginRecord(kindRequest, current.id).Bool(current.request.isOpened), 0)
@@ -251,7 +251,7 @@ func (d *downloader) handleTimer(current *download) {
 		return
 	}
 	if current.stream.checkProgress() {
-		d.scheduleTimer(&current.timer, d.getStallTimeout())
+		d.timers.ScheduleAfter(&current.timer, d.getStallTimeout())
 		return
 	}
 	if !current.request.isOpened {
@@ -301,7 +301,7 @@ func (d *downloader) handleAbsence(source mesh.NodeID, id ID, reader *wire.Reade
 	// Every source has been asked, so the next round waits for the timer, outside the window.
 	d.chargeRequest(current.request, -1)
 	current.request.chargeBytes = 0
-	d.scheduleWithin(&d.requestTimer, 0)
+	d.timers.ScheduleWithin(&d.requestTimer, 0)
 }
 
 func (d *downloader) handleContent(source mesh.NodeID, id ID, reader *wire.Reader) {

@@ -65,7 +65,7 @@ func (e *Endpoint) notifyObservers(id ID, event Event) {
 }
 
 // Tick runs the timers.
-func (e *Endpoint) Tick() { e.archive.runTimers() }
+func (e *Endpoint) Tick() { e.archive.timers.Tick() }
 
 // Send writes sealed to the store, ahead of the message that will name it, and delivers it to its recipients
 // across restarts and lost coverage. It returns ErrQueueFull, or store.ErrFull while the disk takes nothing.

@@ -40,7 +40,7 @@ type port struct {
 	network     mesh.Network
 	transfers   *transfer.Manager
 	streamCount int
-	timers      timer.Queue
+	timers      mesh.Timers
 	handlers    map[recordKind]recordHandler
 	batches     map[mesh.NodeID]*recordBatch
 }
@@ -52,7 +52,7 @@ type recordBatch struct {
 }
 
 func newPort(environment *mesh.Environment, network mesh.Network, transfers *transfer.Manager) *port {
-	p := &port{Environment: environment, network: network, transfers: transfers, handlers: map[recordKind]recordHandler{}, batches: map[mesh.NodeID]*recordBatch{}}
+	p := &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, transfers: transfers, handlers: map[recordKind]recordHandler{}, batches: map[mesh.NodeID]*recordBatch{}}
 	network.Handle(mesh.ProtocolAttachment, p.handleDatagram)
 	return p
 }
@@ -101,7 +101,7 @@ func (p *port) queueRecord(destination mesh.NodeID, record wire.Buffer, delay ti
 		p.batches[destination] = batch
 	}
 	batch.records = append(batch.records, record...)
-	p.scheduleWithin(&batch.timer, delay)
+	p.timers.ScheduleWithin(&batch.timer, delay)
 }
 
 func (p *port) flushRecords(destination mesh.NodeID) {
@@ -127,25 +127,6 @@ func (p *port) answerRequest(requester mesh.NodeID, id ID, isOpened bool, cipher
 		p.streamContent(requester, id, ciphertext)
 	}
 	p.WakeBy(0)
-}
-
-func (p *port) scheduleTimer(t *timer.Timer, delay time.Duration) {
-	p.timers.Schedule(t, p.Clock.Now()+delay)
-	p.WakeBy(p.Clock.Now() + delay)
-}
-
-// scheduleWithin is scheduleTimer, but never postpones t.
-func (p *port) scheduleWithin(t *timer.Timer, delay time.Duration) {
-	if !t.IsScheduled() || p.timers.GetDueTime(t) > p.Clock.Now()+delay {
-		p.scheduleTimer(t, delay)
-	}
-}
-
-func (p *port) runTimers() {
-	if p.timers.Len() > 0 {
-		p.timers.RunDue(p.Clock.Now())
-		p.WakeBy(p.timers.GetNextDueTime())
-	}
 }
 
 // getAirtime returns the time that sizeBytes take on the node's fastest link, or 0 without coverage.

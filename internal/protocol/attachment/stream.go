@@ -50,7 +50,7 @@ func (d *downloader) handleStream(source mesh.NodeID, id ID, reader *wire.Reader
 	var blob *transfer.Blob
 	blob = transfer.NewBlob(sizeBytes, func() { d.receiveContent(source, id, blob.GetData()) })
 	current.stream = &incomingStream{d.transfers.Accept(source, stream, blob), blob, blob.GetMissingBytes()}
-	d.scheduleTimer(&current.timer, d.getStallTimeout())
+	d.timers.ScheduleAfter(&current.timer, d.getStallTimeout())
 }
 
 // getStallTimeout leaves a stream the time to repair a lost chunk over a long path.

@@ -123,7 +123,7 @@ func (u *uploader) createUpload(id ID, sizeBytes int, addressing Addressing) *up
 
 func (u *uploader) queueUpload(current *upload) {
 	u.waiting[current.priority].Set(current.id, current)
-	u.scheduleWithin(&u.submitTimer, 0)
+	u.timers.ScheduleWithin(&u.submitTimer, 0)
 }
 
 func (u *uploader) submitWaiting() {
@@ -138,12 +138,12 @@ func (u *uploader) submitWaiting() {
 		}
 		next.custodian = u.chooseCustodian(next.lastCustodian)
 		if next.custodian == 0 {
-			u.scheduleTimer(&u.submitTimer, sharingDelay)
+			u.timers.ScheduleAfter(&u.submitTimer, sharingDelay)
 			return
 		}
 		u.waiting.removeEntry(id)
 		u.inFlightBytes += next.sizeBytes
-		u.scheduleTimer(&next.timer, u.ComputeBackoff(minRetryInterval+8*u.getAirtime(u.inFlightBytes), next.failureCount, maxRetryInterval))
+		u.timers.ScheduleAfter(&next.timer, u.ComputeBackoff(minRetryInterval+8*u.getAirtime(u.inFlightBytes), next.failureCount, maxRetryInterval))
 		if next.ciphertext != nil {
 			u.sendSubmission(next, next.ciphertext, nil)
 		} else {
@@ -204,7 +204,7 @@ func (u *uploader) endSubmission(current *upload) {
 	if current.custodian != 0 {
 		current.lastCustodian, current.custodian = current.custodian, 0
 		u.inFlightBytes -= current.sizeBytes
-		u.scheduleWithin(&u.submitTimer, 0)
+		u.timers.ScheduleWithin(&u.submitTimer, 0)
 	}
 }
 
@@ -214,7 +214,7 @@ func (u *uploader) failSubmission(current *upload, cause string) {
 	u.setAnnounced(&current.obligation, true)
 	// The delay grows with the backlog, so that a handheld repeats about one refused submission a second.
 	limit := max(maxRetryInterval, time.Duration(u.uploads.Len())*minRetryInterval)
-	u.scheduleTimer(&current.timer, u.ComputeBackoff(sharingDelay, 2*current.failureCount, limit))
+	u.timers.ScheduleAfter(&current.timer, u.ComputeBackoff(sharingDelay, 2*current.failureCount, limit))
 	current.failureCount++
 }
 

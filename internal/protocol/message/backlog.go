@@ -88,7 +88,7 @@ func (d *deferredMessage) getEnvelope(p *port) *envelope {
 func (s *sender) resumeBacklog(key streamKey) {
 	if queue := s.outbox.backlogs.Get(key); queue.isActive() && queue.taskCount == 0 && !s.outbox.hasOpenMessages(key) && !s.keyring.IsRevoked(key.recipient) {
 		queue.timer.Fire = func() { s.loadPage(queue) }
-		s.schedule(&queue.timer, mesh.TickInterval)
+		s.timers.ScheduleAfter(&queue.timer, mesh.TickInterval)
 	}
 }
 
@@ -99,7 +99,7 @@ func (s *sender) loadPage(queue *backlog) {
 	for record, err := range s.outbox.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, queue.deliveredSequence+1)}) {
 		if errors.Is(err, store.ErrUnreadable) {
 			if queue.taskCount == 0 {
-				s.schedule(&queue.timer, storeRetryDelay)
+				s.timers.ScheduleAfter(&queue.timer, storeRetryDelay)
 			}
 			return
 		}

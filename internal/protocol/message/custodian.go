@@ -101,7 +101,7 @@ func (c *Custodian) Tick() {
 	if c.pollRevocations() {
 		c.dispatcher.abandonRevoked()
 	}
-	c.runTimers()
+	c.timers.Tick()
 	c.loader.poll.sampleMotion()
 	c.marks.rewriteAfterFault(c.marks.store.GetFault())
 	c.marks.writeDirtyPages()
@@ -214,7 +214,7 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 	if state := c.states[e.id]; state != nil { // nil if the existing copy is undecodable
 		state.isSenderWaiting = true
 		if state.copy.IsConfirmed() {
-			c.schedule(&state.reportTimer, 0)
+			c.timers.ScheduleAfter(&state.reportTimer, 0)
 		}
 	}
 }
@@ -297,7 +297,7 @@ func (c *Custodian) recordReceipt(t *task) {
 func (c *Custodian) abandonTask(t *task) {
 	if state, isInCustody := t.payload.(*deliveryState); isInCustody {
 		state.cancelTask(t.index)
-		c.scheduleWithin(&state.reportTimer, progressInterval)
+		c.timers.ScheduleWithin(&state.reportTimer, progressInterval)
 		return
 	}
 	c.ferry.removeTask(t)
@@ -320,7 +320,7 @@ func (c *Custodian) HandleConfirmed(held *custody.Copy) {
 		state.copy = held
 		c.assignTasks(state)
 		if state.isSenderWaiting {
-			c.schedule(&state.reportTimer, 0)
+			c.timers.ScheduleAfter(&state.reportTimer, 0)
 		} else if state.undeliveredCount > 0 && state.undeliveredCount < state.recipients.countIDs() {
 			c.sendProgress(state.copy.GetPartner(), false, state.id, 0, state.delivered, c.throttle.interval)
 		}
@@ -377,9 +377,9 @@ func (c *Custodian) recordDelivery(state *deliveryState, index int, recipient me
 	state.undeliveredCount--
 	c.deliveryCount--
 	if state.undeliveredCount > 0 {
-		c.scheduleWithin(&state.reportTimer, progressInterval)
+		c.timers.ScheduleWithin(&state.reportTimer, progressInterval)
 	} else {
-		c.schedule(&state.reportTimer, 0)
+		c.timers.ScheduleAfter(&state.reportTimer, 0)
 	}
 }
 
@@ -395,7 +395,7 @@ func (c *Custodian) reportProgress(state *deliveryState) {
 	}
 	if state.undeliveredCount == 0 && state.isSenderWaiting && !state.isReleaseDeferred {
 		state.isReleaseDeferred = true
-		c.schedule(&state.reportTimer, confirmationTimeout)
+		c.timers.ScheduleAfter(&state.reportTimer, confirmationTimeout)
 		return
 	}
 	c.sendProgress(e.id.Sender.ID, e.urgent, e.id, partner, state.delivered, c.throttle.interval)

@@ -93,7 +93,7 @@ func (d *dispatcher) add(recipient mesh.NodeID, delay time.Duration, t *task) *t
 	}
 	index, _ := target.findTask(t.id)
 	t.destination, t.dueAt, target.tasks = target, d.Clock.Now()+delay, slices.Insert(target.tasks, index, t)
-	d.scheduleWithin(&target.timer, delay)
+	d.timers.ScheduleWithin(&target.timer, delay)
 	target.outdateCarriers()
 	if !t.isFlooded && index+1 < len(target.tasks) && !target.isFirstOfStream(index+1) && target.tasks[index+1].isUrgent {
 		t.isUrgent = true
@@ -184,7 +184,7 @@ func (t *destination) serveTasks(hasToken bool) {
 		}
 	}
 	if nextAt != mesh.Never {
-		t.schedule(&t.timer, nextAt-now)
+		t.timers.ScheduleAfter(&t.timer, nextAt-now)
 	}
 }
 
@@ -211,7 +211,7 @@ func (t *destination) repeatTasks(countPerStream int) {
 			current.attemptCount, current.dueAt = 1, t.Clock.Now()
 		}
 	}
-	t.scheduleWithin(&t.timer, 0)
+	t.timers.ScheduleWithin(&t.timer, 0)
 }
 
 // handleRequest transmits the messages that recipient asks for. A backup that is asked takes over the stream.
@@ -234,7 +234,7 @@ func (d *dispatcher) handleRequest(recipient mesh.NodeID, reader *wire.Reader) {
 		}
 		requested.attemptCount = 1
 		requested.transmit(isUrgent)
-		d.scheduleWithin(&target.timer, requested.dueAt-d.Clock.Now())
+		d.timers.ScheduleWithin(&target.timer, requested.dueAt-d.Clock.Now())
 	}
 }
 

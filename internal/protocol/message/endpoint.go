@@ -68,7 +68,7 @@ func (e *Endpoint) Tick() {
 		e.inbox.reclaimSpace(e.receiver.arrivals.arrivalCount > 0)
 		e.receiver.retryBuffered()
 	}
-	e.port.runTimers()
+	e.port.timers.Tick()
 }
 
 func (e *Endpoint) isRevoked() bool { return e.port.keyring.IsRevoked(e.port.Self.ID) }

@@ -44,7 +44,7 @@ func newFerry(d *dispatcher, marks *markTable) *ferry {
 	f.expiryTimer.Fire = func() {
 		f.removeTasks(func(carried *ferriedCopy, _ *task) bool { return f.Clock.Now() > carried.expiresAt })
 		if f.copies.Len() > 0 {
-			f.schedule(&f.expiryTimer, refreshInterval)
+			f.timers.ScheduleAfter(&f.expiryTimer, refreshInterval)
 		}
 	}
 	return f
@@ -129,7 +129,7 @@ func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.Nod
 	// The recipient is silent, so a push would be wasted: the first attempt counts as made.
 	added := f.add(recipient, 0, &task{id: carried.id, payload: carried, index: index, isUrgent: carried.urgent, attemptCount: urgentPushCount})
 	carried.tasks.setValue(index, added)
-	f.scheduleWithin(&f.expiryTimer, refreshInterval)
+	f.timers.ScheduleWithin(&f.expiryTimer, refreshInterval)
 }
 
 // removeTask cancels t, and drops its copy with the last task.

@@ -141,7 +141,7 @@ func (b *inbox) contains(id ID) bool {
 func (b *inbox) getQueuedBatch() *inboxBatch {
 	if b.queued == nil {
 		b.queued = &inboxBatch{}
-		b.scheduleWithin(&b.flushTimer, 0)
+		b.timers.ScheduleWithin(&b.flushTimer, 0)
 	}
 	return b.queued
 }

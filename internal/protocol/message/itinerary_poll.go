@@ -115,7 +115,7 @@ func (c *itineraryPoll) startIfDue() time.Duration {
 		c.Counters["message_itinerary_polls"]++
 		c.nextAt, c.answers = now+interval, map[mesh.NodeID]itinerary{}
 		c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, c.beginDatagram(kindItineraryQuery))
-		c.schedule(&c.resultTimer, interval/4+2*c.getPath().timeout)
+		c.timers.ScheduleAfter(&c.resultTimer, interval/4+2*c.getPath().timeout)
 	}
 	return c.nextAt - now
 }
@@ -129,7 +129,7 @@ func (c *itineraryPoll) handleQuery(initiator mesh.NodeID) {
 	interval := c.getInterval()
 	c.timers.Cancel(&c.resultTimer)
 	c.nextAt, c.initiator = c.Clock.Now()+interval*5/4+c.drawDelay(interval), initiator
-	c.schedule(&c.answerTimer, interval/16+c.drawDelay(interval*3/16))
+	c.timers.ScheduleAfter(&c.answerTimer, interval/16+c.drawDelay(interval*3/16))
 }
 
 // sampleMotion is called in every tick.

@@ -94,7 +94,7 @@ func (t *destination) getSilence() time.Duration {
 // handleSilence starts watching, unless that is going on.
 func (l *loader) handleSilence() {
 	if !l.timer.IsScheduled() {
-		l.schedule(&l.timer, ferryDelay+l.drawDelay(time.Second))
+		l.timers.ScheduleAfter(&l.timer, ferryDelay+l.drawDelay(time.Second))
 	}
 }
 
@@ -113,7 +113,7 @@ func (l *loader) watchSilentDestinations() {
 		}
 	}
 	if isWaiting {
-		l.schedule(&l.timer, min(l.poll.startIfDue(), minPollInterval))
+		l.timers.ScheduleAfter(&l.timer, min(l.poll.startIfDue(), minPollInterval))
 	}
 }
 
@@ -215,7 +215,7 @@ func (l *loader) queueLoading(c *carrier) {
 	c.cursor, c.loadedAt, c.isCurrent, c.hasRequests = ID{}, l.Clock.Now(), true, false
 	l.queue.Set(c, struct{}{})
 	if l.current == nil {
-		l.scheduleWithin(&l.stepTimer, 0)
+		l.timers.ScheduleWithin(&l.stepTimer, 0)
 	}
 }
 
@@ -235,12 +235,12 @@ func (l *loader) startStep() {
 			continue
 		}
 		if !l.TryRetry(mesh.ClassMessage) {
-			l.schedule(&l.stepTimer, l.GetRetryDelay(mesh.ClassMessage))
+			l.timers.ScheduleAfter(&l.stepTimer, l.GetRetryDelay(mesh.ClassMessage))
 			return
 		}
 		l.current = c
 		c.target.announce(c.drone, step)
-		l.schedule(&l.stepTimer, 4*(l.getTimeout()+l.getPath().GetAirtime(maxBytesPerStep+MaxBodyBytes)))
+		l.timers.ScheduleAfter(&l.stepTimer, 4*(l.getTimeout()+l.getPath().GetAirtime(maxBytesPerStep+MaxBodyBytes)))
 		return
 	}
 }
@@ -285,5 +285,5 @@ func (l *loader) handleRequest(drone, recipient mesh.NodeID, reader *wire.Reader
 		l.queue.Delete(c)
 		l.queue.Set(c, struct{}{})
 	}
-	l.schedule(&l.stepTimer, 0)
+	l.timers.ScheduleAfter(&l.stepTimer, 0)
 }

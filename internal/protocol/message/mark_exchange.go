@@ -55,9 +55,9 @@ func (c *Custodian) handleBlocked(recipient mesh.NodeID, id, predecessor ID, has
 		c.queries.Set(markQuery{recipient, predecessor}, struct{}{})
 		c.queries.Trim(maxMarkQueries, nil)
 		if hasRestarted {
-			c.scheduleWithin(&c.queryTimer, markQueryDelay)
+			c.timers.ScheduleWithin(&c.queryTimer, markQueryDelay)
 		} else if !c.queryTimer.IsScheduled() {
-			c.schedule(&c.queryTimer, slowMarkQueryDelay/2+c.drawDelay(slowMarkQueryDelay))
+			c.timers.ScheduleAfter(&c.queryTimer, slowMarkQueryDelay/2+c.drawDelay(slowMarkQueryDelay))
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (b *inbox) migrateEntries(records []store.Record) {
 	}
 	b.store.Write(func(err error) {
 		if err != nil {
-			b.schedule(&timer.Timer{Fire: func() { b.migrateEntries(records) }}, storeRetryDelay)
+			b.timers.ScheduleAfter(&timer.Timer{Fire: func() { b.migrateEntries(records) }}, storeRetryDelay)
 			return
 		}
 		b.migrateEntries(records[count:])

@@ -178,7 +178,7 @@ func (b *outbox) archiveMessage(m *outgoing) {
 	}
 	b.store.Write(func(err error) {
 		if err != nil {
-			b.schedule(&timer.Timer{Fire: func() { b.archiveMessage(m) }}, storeRetryDelay)
+			b.timers.ScheduleAfter(&timer.Timer{Fire: func() { b.archiveMessage(m) }}, storeRetryDelay)
 			return
 		}
 		b.finished.Delete(m.id.Sequence)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 )
@@ -34,7 +33,7 @@ type Network interface {
 // so that none fires within a handler or a store callback.
 type port struct {
 	*mesh.Environment
-	timers          timer.Queue
+	timers          mesh.Timers
 	network         Network
 	keyring         *identity.Keyring
 	buffer          wire.Buffer
@@ -52,7 +51,7 @@ type pathEstimate struct {
 func newPort(environment *mesh.Environment, network Network, keyring *identity.Keyring) *port {
 	const initialBytesPerSecond = 1e6
 	path := pathEstimate{mesh.Link{BytesPerSecond: initialBytesPerSecond}, minPathTimeout, environment.Clock.Now()}
-	return &port{Environment: environment, network: network, keyring: keyring, path: path}
+	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path}
 }
 
 func (p *port) getPath() *pathEstimate {
@@ -80,27 +79,6 @@ func (p *port) pollRevocations() bool {
 	previousCount := p.revocationCount
 	p.revocationCount = p.keyring.GetRevocationCount()
 	return p.revocationCount != previousCount
-}
-
-// schedule sets or moves the due time of t.
-func (p *port) schedule(t *timer.Timer, delay time.Duration) {
-	due := p.Clock.Now() + delay
-	p.timers.Schedule(t, due)
-	p.WakeBy(due)
-}
-
-// scheduleWithin schedules t after delay unless it is due earlier.
-func (p *port) scheduleWithin(t *timer.Timer, delay time.Duration) {
-	if !t.IsScheduled() || p.timers.GetDueTime(t) > p.Clock.Now()+delay {
-		p.schedule(t, delay)
-	}
-}
-
-func (p *port) runTimers() {
-	if p.timers.Len() > 0 {
-		p.timers.RunDue(p.Clock.Now())
-		p.WakeBy(p.timers.GetNextDueTime())
-	}
 }
 
 // drawDelay returns a uniformly random duration in [0, limit].

@@ -119,14 +119,14 @@ func (r *receiver) bufferMessage(described summary, delivery Delivery, origin re
 }
 
 func (r *receiver) recordArrival(described summary, origin replyTarget) *arrival {
-	r.scheduleWithin(&r.expiryTimer, arrivalTimeout/4)
+	r.timers.ScheduleWithin(&r.expiryTimer, arrivalTimeout/4)
 	return r.arrivals.record(described, origin, r.Clock.Now())
 }
 
 func (r *receiver) expireArrivals() {
 	r.arrivals.expire(r.Clock.Now())
 	if r.arrivals.arrivalCount > 0 {
-		r.schedule(&r.expiryTimer, arrivalTimeout/4)
+		r.timers.ScheduleAfter(&r.expiryTimer, arrivalTimeout/4)
 	}
 }
 
@@ -236,7 +236,7 @@ func (r *receiver) sendReceipt(target replyTarget, id ID, isUrgent bool) {
 		r.queueReply(reply{holder: target.id, kind: kindReceipt, id: id, isUrgent: isUrgent && !target.isFlood})
 	}
 	if target.isFlood {
-		r.inbox.callWhenDurable(id, func() { r.schedule(&timer.Timer{Fire: send}, r.drawDelay(floodReceiptSpread)) })
+		r.inbox.callWhenDurable(id, func() { r.timers.ScheduleAfter(&timer.Timer{Fire: send}, r.drawDelay(floodReceiptSpread)) })
 	} else {
 		r.inbox.callWhenDurable(id, send)
 	}
@@ -244,7 +244,7 @@ func (r *receiver) sendReceipt(target replyTarget, id ID, isUrgent bool) {
 
 func (r *receiver) queueReply(queued reply) {
 	r.replies = append(r.replies, queued)
-	r.scheduleWithin(&r.replyTimer, 0)
+	r.timers.ScheduleWithin(&r.replyTimer, 0)
 }
 
 // sendReplies sends the replies of each kind to each holder together.

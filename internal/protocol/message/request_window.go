@@ -26,7 +26,7 @@ type requestWindow struct {
 
 func (r *receiver) scheduleRequests(sender mesh.Peer) {
 	r.requests.senders.Set(sender, struct{}{})
-	r.scheduleWithin(&r.requests.timer, 0)
+	r.timers.ScheduleWithin(&r.requests.timer, 0)
 }
 
 // completeRequest adapts the window to the arrival of message id, if that was requested.
@@ -48,7 +48,7 @@ func (r *receiver) beginRequest(announced *arrival) {
 	if announced.isUrgent {
 		w.urgentBytes += announced.request.sizeBytes
 	}
-	r.scheduleWithin(&w.expiryTimer, w.getTargetLatency(announced.request))
+	r.timers.ScheduleWithin(&w.expiryTimer, w.getTargetLatency(announced.request))
 }
 
 func (r *receiver) endRequest(requested *arrival) {
@@ -60,7 +60,7 @@ func (r *receiver) endRequest(requested *arrival) {
 	if requested.state == arrivalRequested {
 		requested.state = arrivalAnnounced
 	}
-	r.scheduleWithin(&r.requests.timer, 0)
+	r.timers.ScheduleWithin(&r.requests.timer, 0)
 }
 
 // expireUrgentRequest lets a small urgent message be requested again as soon as its holder retries. The
@@ -85,7 +85,7 @@ func (r *receiver) expireRequests() {
 	w := &r.requests
 	for _, requested := range w.requested.All() {
 		if remaining := requested.request.startedAt + r.getRequestTimeout(requested) - r.Clock.Now(); remaining > 0 {
-			r.scheduleWithin(&w.expiryTimer, min(remaining, minPathTimeout))
+			r.timers.ScheduleWithin(&w.expiryTimer, min(remaining, minPathTimeout))
 			continue
 		}
 		r.Counters["message_requests_expired"]++

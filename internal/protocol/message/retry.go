@@ -74,7 +74,7 @@ func (t *destination) awaitReply(isSent bool) {
 	}
 	if !isSent && !t.retries.isOffline && !t.hasCoverage() {
 		t.retries.isOffline = true
-		t.scheduleWithin(&t.retries.timer, coveragePollInterval)
+		t.timers.ScheduleWithin(&t.retries.timer, coveragePollInterval)
 	}
 }
 
@@ -85,7 +85,7 @@ func (t *destination) takeRetryToken() bool {
 		return true
 	}
 	t.retries.answering.Set(t, struct{}{})
-	t.scheduleWithin(&t.retries.timer, t.GetRetryDelay(mesh.ClassMessage))
+	t.timers.ScheduleWithin(&t.retries.timer, t.GetRetryDelay(mesh.ClassMessage))
 	return false
 }
 
@@ -103,7 +103,7 @@ func (t *destination) scheduleProbe(due []*task) time.Duration {
 		}
 	}
 	t.retries.silent[rank].waiting.Set(t, struct{}{})
-	t.scheduleWithin(&t.retries.timer, 0)
+	t.timers.ScheduleWithin(&t.retries.timer, 0)
 	t.owner.handleSilence()
 	return mesh.Never
 }
@@ -116,7 +116,7 @@ func (t *destination) probe() {
 	t.probeAt = now + interval - t.drawDelay(interval/4)
 	t.Counters["message_probes"]++
 	t.awaitReply(t.announce(t.id, t.tasks[:1]))
-	t.scheduleWithin(&t.timer, t.probeAt-now)
+	t.timers.ScheduleWithin(&t.timer, t.probeAt-now)
 	t.owner.handleProbe(t.tasks[0])
 }
 
@@ -136,7 +136,7 @@ func (d *dispatcher) serveRetries() {
 	q := &d.retries
 	if q.isOffline {
 		if !d.hasCoverage() {
-			d.schedule(&q.timer, coveragePollInterval)
+			d.timers.ScheduleAfter(&q.timer, coveragePollInterval)
 			return
 		}
 		q.isOffline = false
@@ -144,7 +144,7 @@ func (d *dispatcher) serveRetries() {
 	}
 	for target := range q.answering.All() {
 		if !d.TryRetry(mesh.ClassMessage) {
-			d.scheduleWithin(&q.timer, d.GetRetryDelay(mesh.ClassMessage))
+			d.timers.ScheduleWithin(&q.timer, d.GetRetryDelay(mesh.ClassMessage))
 			break
 		}
 		q.answering.Delete(target)
@@ -165,7 +165,7 @@ func (d *dispatcher) serveRetries() {
 			d.probeNext(rank)
 		}
 		if queue.waiting.Len() > 0 {
-			d.scheduleWithin(&q.timer, queue.pausedUntil-now)
+			d.timers.ScheduleWithin(&q.timer, queue.pausedUntil-now)
 		}
 	}
 }
@@ -181,7 +181,7 @@ func (d *dispatcher) handleReply(id mesh.NodeID) {
 	if wasRetried {
 		d.RecordSuccess(true)
 		if d.retries.answering.Len() > 0 {
-			d.scheduleWithin(&d.retries.timer, 0)
+			d.timers.ScheduleWithin(&d.retries.timer, 0)
 		}
 	}
 	if !wasSilent {
@@ -202,7 +202,7 @@ func (d *dispatcher) handleReply(id mesh.NodeID) {
 // first may be ahead of the routes.
 func (t *destination) restartBackoff() {
 	t.awaitedSince, t.probeAt = t.Clock.Now()-t.getSilenceLimit(), t.Clock.Now()
-	t.scheduleWithin(&t.timer, 0)
+	t.timers.ScheduleWithin(&t.timer, 0)
 }
 
 func (d *dispatcher) resumeProbes() {

@@ -133,7 +133,7 @@ func (s *sender) start(m *outgoing) {
 	}
 	if m.isAllHands() && m.state == Queued && len(m.recipients) > 0 {
 		m.floodTimer.Fire = func() { s.flood(m) }
-		s.schedule(&m.floodTimer, 0)
+		s.timers.ScheduleAfter(&m.floodTimer, 0)
 	}
 	if m.Urgent && m.state == Queued {
 		s.escalateSubmissions(m)
@@ -147,7 +147,7 @@ func (s *sender) start(m *outgoing) {
 		s.deliverAheadOfCustody(m)
 	}
 	if m.links.valueCount == 0 {
-		s.schedule(&m.progressTimer, 0)
+		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}
 }
 
@@ -209,7 +209,7 @@ func (s *sender) flood(m *outgoing) {
 		m.floodCount++
 	}
 	if m.floodCount < maxFloodCount {
-		s.schedule(&m.floodTimer, refloodInterval)
+		s.timers.ScheduleAfter(&m.floodTimer, refloodInterval)
 	}
 }
 
@@ -330,9 +330,9 @@ func (s *sender) unblock(l *link) {
 
 func (s *sender) scheduleReport(m *outgoing) {
 	if m.links.valueCount > 0 {
-		s.scheduleWithin(&m.progressTimer, progressInterval)
+		s.timers.ScheduleWithin(&m.progressTimer, progressInterval)
 	} else {
-		s.schedule(&m.progressTimer, 0)
+		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}
 }
 
@@ -385,7 +385,7 @@ func (s *sender) reportProgress(m *outgoing) {
 		// Custody for a backlog that is already delivered would only prolong the congestion.
 		s.finish(m)
 	default:
-		s.schedule(&m.progressTimer, progressInterval)
+		s.timers.ScheduleAfter(&m.progressTimer, progressInterval)
 	}
 }
 

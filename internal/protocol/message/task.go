@@ -25,7 +25,7 @@ type task struct {
 func (t *task) promote(delay time.Duration) {
 	if target := t.destination; t.isBackup {
 		t.isBackup, t.isSuspended, t.attemptCount, t.dueAt = false, false, 0, min(t.dueAt, target.Clock.Now()+delay)
-		target.scheduleWithin(&target.timer, delay)
+		target.timers.ScheduleWithin(&target.timer, delay)
 		target.outdateCarriers()
 	}
 }
@@ -34,7 +34,7 @@ func (t *task) promote(delay time.Duration) {
 func (t *task) resumeBackup(delay time.Duration) {
 	if target := t.destination; t.isSuspended {
 		t.isSuspended, t.dueAt = false, target.Clock.Now()+delay
-		target.scheduleWithin(&target.timer, delay)
+		target.timers.ScheduleWithin(&target.timer, delay)
 	}
 }
 
@@ -72,7 +72,7 @@ func (t *task) cancel() {
 		target.tasks[index].restartTimeout()
 	}
 	if target.hasBacklog {
-		target.scheduleWithin(&target.timer, target.getTimeout()/4) // the next summaries go out together
+		target.timers.ScheduleWithin(&target.timer, target.getTimeout()/4) // the next summaries go out together
 	}
 }
 
@@ -85,7 +85,7 @@ func (t *task) restartTimeout() {
 	} else if t.attemptCount > 0 {
 		t.attemptCount, t.dueAt = 1, now+t.getTimeout()
 	}
-	target.scheduleWithin(&target.timer, t.dueAt-now)
+	target.timers.ScheduleWithin(&target.timer, t.dueAt-now)
 }
 
 func (t *task) endPush() {

@@ -78,7 +78,7 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 	case submissionInFlight:
 		m.queue.endFlight(m.flight)
 		if m.queue.waiting.Len() > 0 {
-			s.scheduleWithin(&s.uplink.timer, 0)
+			s.timers.ScheduleWithin(&s.uplink.timer, 0)
 		}
 	}
 	s.timers.Cancel(&m.submitTimer)
@@ -95,7 +95,7 @@ func (s *sender) queueSubmission(m *outgoing) {
 		m.queue = &s.uplink.urgent
 	}
 	m.element = m.queue.waiting.PushBack(m)
-	s.scheduleWithin(&s.uplink.timer, 0)
+	s.timers.ScheduleWithin(&s.uplink.timer, 0)
 }
 
 func (m *outgoing) isSmallAndUrgent() bool { return m.Urgent && fitsUrgentClass(len(m.Body)) }
@@ -103,7 +103,7 @@ func (m *outgoing) isSmallAndUrgent() bool { return m.Urgent && fitsUrgentClass(
 // submitWaiting sends the waiting messages that the window has capacity for.
 func (s *sender) submitWaiting() {
 	if !s.hasCoverage() {
-		s.schedule(&s.uplink.timer, coveragePollInterval)
+		s.timers.ScheduleAfter(&s.uplink.timer, coveragePollInterval)
 		return
 	}
 	for _, queue := range []*submissionQueue{&s.uplink.urgent, &s.uplink.ordinary} {
@@ -116,7 +116,7 @@ func (s *sender) submitWaiting() {
 				break
 			}
 			if !s.submitMessage(m) {
-				s.scheduleWithin(&s.uplink.timer, maxBurstAirtime)
+				s.timers.ScheduleWithin(&s.uplink.timer, maxBurstAirtime)
 				break
 			}
 		}
@@ -128,7 +128,7 @@ func (s *sender) acquireToken() bool {
 	delay := s.uplink.pacer.acquireToken(s.Clock.Now())
 	if delay > 0 {
 		s.Counters["message_throttled"]++
-		s.scheduleWithin(&s.uplink.timer, delay)
+		s.timers.ScheduleWithin(&s.uplink.timer, delay)
 	}
 	return delay == 0
 }
@@ -193,7 +193,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 func (s *sender) startSubmitTimer(m *outgoing) {
 	m.timedFrom = s.Clock.Now()
 	if m.blockedCount == 0 {
-		s.schedule(&m.submitTimer, s.getPath().timeout/2)
+		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
 	}
 }
 
@@ -212,7 +212,7 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 		timeout += 2*link.QueueDelay + 3*link.GetAirtime(m.getChargeBytes())
 	}
 	if s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/unavailableAttempts, 4), max(timeout, maxRetryInterval)) {
-		s.schedule(&m.submitTimer, s.getPath().timeout/2)
+		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
 		return
 	}
 	s.Counters["message_submission_timeouts"]++
@@ -242,7 +242,7 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	m.queue.shrink(m.queue.maxLoad / 2)
 	m.triedDrones, m.failureCount = append(m.triedDrones, m.custodian), m.failureCount+1
 	s.setSubmissionState(m, submissionFailed)
-	s.schedule(&m.submitTimer, delay)
+	s.timers.ScheduleAfter(&m.submitTimer, delay)
 	m.visitSuccessors(func(later *outgoing) bool {
 		wasInFlight := later.submissionState == submissionInFlight
 		if wasInFlight {
@@ -258,7 +258,7 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 
 func (s *sender) retrySubmission(m *outgoing) {
 	if class := selectClass(m.isUrgent); !m.isSmallAndUrgent() && !s.TryRetry(class) {
-		s.schedule(&m.submitTimer, s.ComputeBackoff(s.GetRetryDelay(class), m.failureCount, maxRetryInterval))
+		s.timers.ScheduleAfter(&m.submitTimer, s.ComputeBackoff(s.GetRetryDelay(class), m.failureCount, maxRetryInterval))
 		return
 	}
 	s.setSubmissionState(m, submissionBlocked)
@@ -289,7 +289,7 @@ func (s *sender) deliverWithoutCustody(m *outgoing) bool {
 		}
 	}
 	if m.links.valueCount == 0 {
-		s.schedule(&m.progressTimer, 0)
+		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}
 	return true
 }

@@ -69,7 +69,7 @@ func (w *window) getDelay() time.Duration {
 func (w *window) isOpen(resume *timer.Timer) bool {
 	delay := w.getDelay()
 	if delay > 0 && delay != mesh.Never {
-		w.scheduleWithin(resume, delay)
+		w.timers.ScheduleWithin(resume, delay)
 	}
 	return delay == 0
 }

@@ -171,7 +171,7 @@ func (s *Swarm) addNodes() (closers []func()) {
 		}
 		node, err := assembly.NewHandheld(nodeConfig)
 		require.NoError(s.t, err)
-		s.loop.Add(node)
+		s.addNode(node, nodeConfig.Environment)
 		member := service.Member{ID: device.ID, Environment: nodeConfig.Environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router, Presence: node.Presence, Navigator: nodeConfig.Navigator, Store: nodeConfig.Store}
 		if s.Options.Adapt != nil {
 			s.Options.Adapt(&member)
@@ -187,8 +187,13 @@ func (s *Swarm) addDrone(nodeConfig assembly.Config) (closeRunner func()) {
 	require.NoError(s.t, err)
 	node, err := assembly.NewDrone(nodeConfig, runner)
 	require.NoError(s.t, err)
-	s.loop.Add(node)
+	s.addNode(node, nodeConfig.Environment)
 	return runner.Close
+}
+
+// addNode makes the loop tick node every time, because the medium does not announce packets.
+func (s *Swarm) addNode(node mesh.Node, environment *mesh.Environment) {
+	s.loop.AddOnDemand(node, environment, func() bool { return true })
 }
 
 // GetHandheld returns the service's handle of the handheld with callsign.
