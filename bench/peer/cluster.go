@@ -80,7 +80,7 @@ func (p *process) startServer(c cluster) error {
 		strings.Join(tags, ", "), filepath.Join(p.directory, dataDirectoryName, c.name), c.name, c.routePort, strings.Join(routes, ", ")), p.NATSServer, "-c")
 }
 
-func (p *process) connect(c cluster, source, drone mesh.NodeID, options ...nats.Option) (*nats.Conn, error) {
+func (p *process) connectToServer(c cluster, source, drone mesh.NodeID, options ...nats.Option) (*nats.Conn, error) {
 	return nats.Connect(fmt.Sprintf("nats://%s:%d", tunnel.GetAddress(drone), c.clientPort), append([]nats.Option{
 		nats.SetCustomDialer(p.newDialer(source)), nats.Timeout(2 * dialTimeout),
 		nats.ErrorHandler(func(*nats.Conn, *nats.Subscription, error) {}),
@@ -90,7 +90,7 @@ func (p *process) connect(c cluster, source, drone mesh.NodeID, options ...nats.
 // createStream creates this drone's stream of c and keeps its leader here.
 func (p *process) createStream(c cluster, config jetstream.StreamConfig) (client jetstream.JetStream, stream jetstream.Stream) {
 	p.completeSetup("connection", func() error {
-		connection, err := p.connect(c, p.nodes[0], p.nodes[0], nats.MaxReconnects(-1))
+		connection, err := p.connectToServer(c, p.nodes[0], p.nodes[0], nats.MaxReconnects(-1))
 		if err == nil {
 			client, err = jetstream.New(connection, jetstream.WithDefaultTimeout(requestTimeout))
 		}

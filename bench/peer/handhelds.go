@@ -136,11 +136,11 @@ func (h *handheld) offerJob(operation workload.Operation) {
 
 func (h *handheld) attemptJob(ctx context.Context, image []byte, deadline time.Duration) ([]byte, error) {
 	drone := h.radios.GetDrone(h.id)
-	connection, err := h.connections.acquire(ctx, drone)
+	connection, err := h.connections.acquireConnection(ctx, drone)
 	if err != nil {
 		return nil, err
 	}
 	output, err := connection.submitJob(ctx, image, deadline)
-	h.connections.release(drone, connection, err)
+	h.connections.releaseConnection(drone, connection, err)
 	return output, err
 }

@@ -74,7 +74,7 @@ func (m *messageClient) followDrone() {
 		if drone == 0 || drone == current && connection.IsConnected() {
 			continue
 		}
-		next, err := m.connect(messageCluster, m.id, drone, nats.NoReconnect())
+		next, err := m.connectToServer(messageCluster, m.id, drone, nats.NoReconnect())
 		if err != nil {
 			continue
 		}

@@ -34,8 +34,8 @@ func newConnectionPool[T pooledConnection](maxAge time.Duration, dial func(conte
 	return &connectionPool[T]{maxAge: maxAge, dial: dial, idle: map[mesh.NodeID][]T{}, dialTimes: map[T]time.Time{}}
 }
 
-// acquire returns the most recently used idle connection, or a new one.
-func (p *connectionPool[T]) acquire(ctx context.Context, drone mesh.NodeID) (T, error) {
+// acquireConnection returns the most recently used idle connection, or a new one.
+func (p *connectionPool[T]) acquireConnection(ctx context.Context, drone mesh.NodeID) (T, error) {
 	p.mutex.Lock()
 	if idle := p.idle[drone]; len(idle) > 0 {
 		defer p.mutex.Unlock()
@@ -52,8 +52,8 @@ func (p *connectionPool[T]) acquire(ctx context.Context, drone mesh.NodeID) (T, 
 	return connection, err
 }
 
-// release keeps connection if its last use ended without err, and otherwise closes it.
-func (p *connectionPool[T]) release(drone mesh.NodeID, connection T, err error) {
+// releaseConnection keeps connection if its last use ended without err, and otherwise closes it.
+func (p *connectionPool[T]) releaseConnection(drone mesh.NodeID, connection T, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil && len(p.idle[drone]) < maxIdleConnections {
@@ -85,8 +85,8 @@ func (p *connectionPool[T]) keepWarm(ctx context.Context, getDrones func() []mes
 		drones = slices.DeleteFunc(drones, func(drone mesh.NodeID) bool { return drone == 0 || len(p.idle[drone]) > 0 })
 		p.mutex.Unlock()
 		for _, drone := range drones {
-			if connection, err := p.acquire(ctx, drone); err == nil {
-				p.release(drone, connection, nil)
+			if connection, err := p.acquireConnection(ctx, drone); err == nil {
+				p.releaseConnection(drone, connection, nil)
 			}
 		}
 	}

@@ -23,15 +23,15 @@ func TestPoolReusesAConnectionUntilItFails(t *testing.T) {
 		return &fakeConnection{make(chan struct{})}, nil
 	})
 	acquireConnection := func(droneIndex int) *fakeConnection {
-		connection, err := pool.acquire(t.Context(), mesh.DroneID(droneIndex))
+		connection, err := pool.acquireConnection(t.Context(), mesh.DroneID(droneIndex))
 		require.NoError(t, err)
 		return connection
 	}
 	first := acquireConnection(0)
-	pool.release(mesh.DroneID(0), first, nil)
+	pool.releaseConnection(mesh.DroneID(0), first, nil)
 	require.NotSame(t, first, acquireConnection(1))
 	require.Same(t, first, acquireConnection(0))
-	pool.release(mesh.DroneID(0), first, io.EOF)
+	pool.releaseConnection(mesh.DroneID(0), first, io.EOF)
 	<-first.closed
 	require.NotSame(t, first, acquireConnection(0))
 }

@@ -180,7 +180,7 @@ func (s *jobServer) startCopy(header jobHeader, rank int) *imageCopy {
 		return cmp.Compare(s.copyCounts[a.Index()].Load(), s.copyCounts[b.Index()].Load())
 	})
 	c := &imageCopy{neighbor: neighbors[rank%len(neighbors)]}
-	if c.connection, c.err = s.connections.acquire(s.ctx, c.neighbor); c.err == nil {
+	if c.connection, c.err = s.connections.acquireConnection(s.ctx, c.neighbor); c.err == nil {
 		s.copyCounts[c.neighbor.Index()].Add(1)
 		header.IsCopy = true
 		c.err = errors.Join(c.connection.SetDeadline(s.LoadStart.Add(header.Deadline)), c.connection.writeValue(header))
@@ -191,7 +191,7 @@ func (s *jobServer) startCopy(header jobHeader, rank int) *imageCopy {
 func (s *jobServer) closeCopy(c *imageCopy, err error) {
 	if c.connection.TCPConn != nil {
 		s.copyCounts[c.neighbor.Index()].Add(-1)
-		s.connections.release(c.neighbor, c.connection, err)
+		s.connections.releaseConnection(c.neighbor, c.connection, err)
 	}
 }
 

@@ -43,7 +43,7 @@ func (n *udpNode) findNextHop(id mesh.NodeID, step trace.Step) mesh.NodeID {
 	return drones[0]
 }
 
-func (n *udpNode) tick(loadTime time.Duration) {
+func (n *udpNode) runTick(loadTime time.Duration) {
 	duration, jobs := n.scenario.DurationS.Duration(), &n.scenario.Jobs
 	step := n.trace.GetStep(n.toTraceTime(loadTime))
 	nextHop := radio.Address(n.findNextHop(n.id, step))
@@ -66,7 +66,7 @@ func (n *udpNode) tick(loadTime time.Duration) {
 
 func (p *process) startUDP() error {
 	node := &udpNode{process: p, id: p.nodes[0], radio: p.getRadio(p.nodes[0])}
-	p.loop.BeforeTick(func() { node.tick(p.getLoadTime()) })
+	p.loop.BeforeTick(func() { node.runTick(p.getLoadTime()) })
 	return nil
 }
 
@@ -80,7 +80,7 @@ func (p *process) simulateUDP() processRecord {
 	}
 	for ; loadTime < p.scenario.DurationS.Duration(); loadTime += mesh.TickInterval {
 		for _, node := range nodes {
-			node.tick(loadTime)
+			node.runTick(loadTime)
 		}
 	}
 	return p.recorder.record

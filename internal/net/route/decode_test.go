@@ -13,8 +13,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/link"
 )
 
-// gossip copies all records of one directory to another, at each one's local time.
-func gossip(from, to *directory, fromTime, toTime time.Duration) {
+// copyRecords copies all records of one directory to another, at each one's local time.
+func copyRecords(from, to *directory, fromTime, toTime time.Duration) {
 	writer := recordWriter{limit: math.MaxInt}
 	from.writeRefresh(&writer, math.MaxInt, fromTime)
 	to.readRecords(wire.NewReader(writer.buffer), 1, toTime)
@@ -34,8 +34,8 @@ func TestNewerLocationWinsWhateverTheClockOffset(t *testing.T) {
 	old, restarted := newTestDirectory(t), newTestDirectory(t)
 	old.observeLocation(id, newLocation(1, geo.Point{}, ahead-time.Minute), 0)
 	restarted.observeLocation(id, newLocation(2, moved, behind), 0)
-	gossip(old, restarted, ahead, behind)
-	gossip(restarted, old, behind, ahead)
+	copyRecords(old, restarted, ahead, behind)
+	copyRecords(restarted, old, behind, ahead)
 	for _, d := range []*directory{old, restarted} {
 		known, _ := d.getLocation(id)
 		require.Equal(t, moved, known.cell.getPoint())
@@ -48,8 +48,8 @@ func TestCirculatingRecordNeverBecomesNewer(t *testing.T) {
 	id, a, b := mesh.HandheldID(0), newTestDirectory(t), newTestDirectory(t)
 	a.observeLocation(id, newLocation(1, geo.Point{}, 0), 0)
 	for now := time.Duration(0); now < time.Minute; now += 70 * time.Millisecond {
-		gossip(a, b, now, now+offset+5*time.Millisecond)
-		gossip(b, a, now+offset+10*time.Millisecond, now+15*time.Millisecond)
+		copyRecords(a, b, now, now+offset+5*time.Millisecond)
+		copyRecords(b, a, now+offset+10*time.Millisecond, now+15*time.Millisecond)
 	}
 	known, isKnown := a.getLocation(id)
 	require.True(t, isKnown)
@@ -61,7 +61,7 @@ func TestSimultaneousObservationsDoNotCorrectEachOtherForEver(t *testing.T) {
 	a.observeLocation(id, newLocation(1, geo.Point{}, 0), 0)
 	b.observeLocation(id, newLocation(2, geo.Point{}, 0), 0)
 	a.writeChanges(&recordWriter{limit: math.MaxInt}, 1, 0)
-	gossip(b, a, 0, 0)
+	copyRecords(b, a, 0, 0)
 	require.Empty(t, a.queues[priorityHigh])
 }
 

@@ -158,7 +158,7 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location, informed 
 	}
 	known := d.getRecord(id)
 	if known == nil {
-		d.insert(id, observed, informed)
+		d.insertLocation(id, observed, informed)
 		return
 	}
 	previous := known.location
@@ -176,9 +176,9 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location, informed 
 		if !d.isUsable(previous) && d.isUsable(observed) {
 			d.reportReturn(id)
 		}
-		d.announce(id, known, ^informed, d.getPriority(previous, observed))
+		d.announceLocation(id, known, ^informed, d.getPriority(previous, observed))
 	case informed != 0 && observed.time+minCorrectionAge < known.time:
-		d.announce(id, known, known.uninformed|informed, d.getPriority(observed, previous))
+		d.announceLocation(id, known, known.uninformed|informed, d.getPriority(observed, previous))
 	}
 }
 
@@ -191,18 +191,18 @@ func (d *directory) getPriority(older, newer location) priority {
 	return priorityHigh
 }
 
-func (d *directory) insert(id mesh.NodeID, observed location, informed neighborSet) {
+func (d *directory) insertLocation(id mesh.NodeID, observed location, informed neighborSet) {
 	if !id.IsHandheld() || id > maxDirectoryID || !d.routes.isMember(id) {
 		return
 	}
 	d.records, d.count = growSlice(d.records, id.Index()+1), d.count+1
 	added := &d.records[id.Index()]
 	added.location = observed
-	d.announce(id, added, ^informed, priorityHigh)
+	d.announceLocation(id, added, ^informed, priorityHigh)
 	d.reportReturn(id)
 }
 
-func (d *directory) announce(id mesh.NodeID, known *record, uninformed neighborSet, p priority) {
+func (d *directory) announceLocation(id mesh.NodeID, known *record, uninformed neighborSet, p priority) {
 	known.uninformed = uninformed
 	if !known.isQueued[p] {
 		d.queues[p], known.isQueued[p] = append(d.queues[p], id), true

@@ -76,7 +76,7 @@ func (s scriptedRole) appendBeacon(buffer wire.Buffer, radioInterface link.Inter
 	}
 	writer := recordWriter{buffer: buffer.Node(0).Node(0).Size(0).Node(0)}
 	for _, id := range slices.Sorted(maps.Keys(advert.Anchors)) {
-		writer.write(id, location{time: toLocationTime(now), anchor: uint16(advert.Anchors[id])}, now)
+		writer.writeRecord(id, location{time: toLocationTime(now), anchor: uint16(advert.Anchors[id])}, now)
 	}
 	return writer.buffer
 }

@@ -96,7 +96,7 @@ func TestWrongAdvertsCauseNoStormAndLeaveNoTrace(t *testing.T) {
 		})
 		const datagramCount = 100
 		for range datagramCount {
-			w.send(handheld(0), handheld(1), "meanwhile")
+			w.sendDatagram(handheld(0), handheld(1), "meanwhile")
 			w.Run(100 * time.Millisecond)
 		}
 		require.Zero(t, w.GetCounters()["route_malformed"])
@@ -147,7 +147,7 @@ func TestDatagramInARoutingLoopIsDropped(t *testing.T) {
 		require.Contains(t, loop, w.getRouter(id).GetNextHop(dead))
 	}
 	before := w.GetCounters()
-	require.True(t, w.send(loop[0], dead, "circling"))
+	require.True(t, w.sendDatagram(loop[0], dead, "circling"))
 	w.Run(2 * time.Second)
 	require.EqualValues(t, route.MaxDetourCount+1, w.GetCounters()["route_forwarded"]-before["route_forwarded"])
 	require.EqualValues(t, 1, w.GetCounters()["route_dropped_no_progress"]-before["route_dropped_no_progress"])
@@ -156,5 +156,5 @@ func TestDatagramInARoutingLoopIsDropped(t *testing.T) {
 		restore()
 	}
 	w.Run(2 * time.Second)
-	require.False(t, w.send(loop[0], dead, "the loop has dissolved"))
+	require.False(t, w.sendDatagram(loop[0], dead, "the loop has dissolved"))
 }

@@ -27,7 +27,7 @@ type recordWriter struct {
 
 func (w *recordWriter) isFull() bool { return len(w.buffer)+maxRecordBytes > w.limit }
 
-func (w *recordWriter) write(id mesh.NodeID, l location, now time.Duration) {
+func (w *recordWriter) writeRecord(id mesh.NodeID, l location, now time.Duration) {
 	w.buffer, w.id = appendLocation(w.buffer.Int(int64(id)-int64(w.id)), l, w.cell, now), id
 	if l.hasPosition {
 		w.cell = l.cell
@@ -42,7 +42,7 @@ func (d *directory) writeChanges(writer *recordWriter, neighbors neighborSet, no
 			known := &d.records[queue[0].Index()]
 			if l := known.location; known.uninformed&neighbors != 0 {
 				l.hasPosition = l.hasPosition && len(queue) <= maxPositionBacklog
-				writer.write(queue[0], l, now)
+				writer.writeRecord(queue[0], l, now)
 			}
 			known.isQueued[p], known.uninformed = false, 0
 		}
@@ -55,7 +55,7 @@ func (d *directory) writeRefresh(writer *recordWriter, count int, now time.Durat
 	for remaining := len(d.records); remaining > 0 && count > 0 && !writer.isFull(); remaining-- {
 		d.refreshCursor++
 		if index := d.refreshCursor % len(d.records); d.records[index].anchor != 0 {
-			writer.write(mesh.HandheldID(index), d.records[index].location, now)
+			writer.writeRecord(mesh.HandheldID(index), d.records[index].location, now)
 			count--
 		}
 	}

@@ -46,7 +46,7 @@ func (d *droneRole) registerHandhelds(now time.Duration) {
 			continue
 		}
 		var writer recordWriter
-		writer.write(n.id, known, now)
+		writer.writeRecord(n.id, known, now)
 		d.forwarder.Send(d.getRendezvous(n.id), protocolRegistration, mesh.ClassControl, writer.buffer)
 		n.isRegistered = true
 		d.environment.Counters["route_registrations"]++

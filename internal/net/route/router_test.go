@@ -32,7 +32,7 @@ func TestPayloadSizeLimit(t *testing.T) {
 	w := newTestSwarm(t, newLine(6), []geo.Point{{Y: 0.3}})
 	w.requireDelivery(handheld(0), drone(5), "")
 	w.requireDelivery(handheld(0), drone(5), strings.Repeat("x", mesh.MaxPayloadBytes))
-	require.False(t, w.send(handheld(0), drone(5), strings.Repeat("x", mesh.MaxPayloadBytes+1)))
+	require.False(t, w.sendDatagram(handheld(0), drone(5), strings.Repeat("x", mesh.MaxPayloadBytes+1)))
 }
 
 func TestFullPacketPayloadReachesANeighborInOnePacket(t *testing.T) {
@@ -52,7 +52,7 @@ func TestHandheldsDoNotRelay(t *testing.T) {
 	w := newTestSwarm(t, []geo.Point{{}, {X: 2.1}}, []geo.Point{{X: 1.05}})
 	w.requireDelivery(handheld(0), drone(0), "left")
 	w.requireDelivery(handheld(0), drone(1), "right")
-	require.False(t, w.send(drone(0), drone(1), "across"))
+	require.False(t, w.sendDatagram(drone(0), drone(1), "across"))
 }
 
 func TestDatagramsInFlightAreReroutedAroundABreak(t *testing.T) {
@@ -64,7 +64,7 @@ func TestDatagramsInFlightAreReroutedAroundABreak(t *testing.T) {
 			w.cutLine(geo.Point{X: 0.45, Y: -0.5}, geo.Point{X: 0.45, Y: 0.3})
 			const count = 20
 			for index := range count {
-				require.True(t, w.send(ends[0], ends[1], fmt.Sprint(index)))
+				require.True(t, w.sendDatagram(ends[0], ends[1], fmt.Sprint(index)))
 				w.Run(10 * time.Millisecond)
 			}
 			w.Run(50 * time.Millisecond)
@@ -80,7 +80,7 @@ func TestBackloggedLinkIsAvoided(t *testing.T) {
 	w := newTestSwarm(t, triangle, []geo.Point{{}})
 	const count = 200
 	for range count {
-		require.True(t, w.send(drone(0), drone(1), strings.Repeat("x", 1000)))
+		require.True(t, w.sendDatagram(drone(0), drone(1), strings.Repeat("x", 1000)))
 	}
 	require.True(t, w.RunUntil(time.Second, func() bool { return len(w.received[drone(1)]) == count }))
 	require.Greater(t, w.GetCounters()["route_forwarded"], uint64(count/4))
@@ -116,14 +116,14 @@ func TestAbsentHandheldIsReportedAndItsDatagramsAreDroppedNearby(t *testing.T) {
 
 	w.Kill(handheld(0))
 	require.True(t, w.RunUntil(10*time.Second, func() bool { return !isReachable() }))
-	w.send(drone(0), handheld(0), "lost")
+	w.sendDatagram(drone(0), handheld(0), "lost")
 	w.Run(time.Second)
 	require.LessOrEqual(t, w.GetCounters()["route_forwarded"], uint64(6))
 	position, _ := source.GetLastPosition(handheld(0))
 	require.Less(t, position.Distance(w.GetPosition(handheld(0))), 50.0)
 	require.Empty(t, returned)
 
-	w.restart(handheld(0))
+	w.restartNodes(handheld(0))
 	require.True(t, w.RunUntil(3*time.Second, func() bool { return len(returned) > 0 }))
 	require.Equal(t, []mesh.NodeID{handheld(0)}, returned)
 	w.requireDelivery(drone(0), handheld(0), "found")
@@ -132,7 +132,7 @@ func TestAbsentHandheldIsReportedAndItsDatagramsAreDroppedNearby(t *testing.T) {
 func TestRestartedDronesRelearnTheDirectory(t *testing.T) {
 	w := newTestSwarm(t, newLine(10), []geo.Point{{Y: 0.3}, {X: 9, Y: 0.3}})
 	w.Run(20 * time.Second) // a restarted clock is now far behind the others
-	w.restart(drone(0), drone(4), handheld(1))
+	w.restartNodes(drone(0), drone(4), handheld(1))
 	require.True(t, w.RunUntil(5*time.Second, w.IsReady))
 	droneCount, handheldCount := w.getRouter(drone(0)).GetDirectorySize()
 	require.Equal(t, []int{10, 2}, []int{droneCount, handheldCount})
@@ -147,7 +147,7 @@ func TestBothSidesOfAPartitionWorkAndRejoin(t *testing.T) {
 	w.requireDelivery(handheld(0), drone(6), "west")
 	w.requireDelivery(drone(7), handheld(1), "east")
 	before := w.GetCounters()["route_forwarded"]
-	w.send(handheld(0), handheld(1), "across")
+	w.sendDatagram(handheld(0), handheld(1), "across")
 	w.Run(time.Second)
 	require.LessOrEqual(t, w.GetCounters()["route_forwarded"]-before, uint64(1), "the first drone drops it")
 
@@ -193,7 +193,7 @@ func TestDatagramsAndFloodsCrossThreeHundredHops(t *testing.T) {
 	const droneCount = 300
 	w := newTestSwarm(t, newLine(droneCount), []geo.Point{{X: -0.5}, {X: droneCount - 0.5}})
 	require.True(t, w.RunUntil(time.Minute, func() bool { return w.getRouter(drone(0)).IsReachable(handheld(1)) }))
-	require.True(t, w.send(handheld(0), handheld(1), "datagram"))
+	require.True(t, w.sendDatagram(handheld(0), handheld(1), "datagram"))
 	require.True(t, w.getRouter(handheld(0)).Flood(testProtocol, mesh.ClassMessage, []byte("flood")))
 	require.True(t, w.RunUntil(5*time.Second, func() bool { return len(w.received[handheld(1)]) == 2 }))
 	require.Less(t, w.GetTraffic().MaxControlFraction, 0.03)

@@ -81,14 +81,14 @@ func newLine(count int) (points []geo.Point) {
 
 func (w *testSwarm) getRouter(id mesh.NodeID) *route.Router { return w.GetStack(id).Router }
 
-func (w *testSwarm) send(origin, destination mesh.NodeID, payload string) bool {
+func (w *testSwarm) sendDatagram(origin, destination mesh.NodeID, payload string) bool {
 	return w.getRouter(origin).Send(destination, testProtocol, mesh.ClassMessage, []byte(payload))
 }
 
 func (w *testSwarm) requireDelivery(origin, destination mesh.NodeID, payload string) {
 	w.t.Helper()
 	w.received[destination] = nil
-	require.True(w.t, w.send(origin, destination, payload), "%s has no route to %s", origin, destination)
+	require.True(w.t, w.sendDatagram(origin, destination, payload), "%s has no route to %s", origin, destination)
 	w.RunUntil(time.Second, func() bool { return len(w.received[destination]) > 0 })
 	require.Equal(w.t, []reception{{w.GetEnvironment(origin).Self, payload}}, w.received[destination], "%s to %s", origin, destination)
 }
@@ -99,7 +99,7 @@ func (w *testSwarm) cutLine(from, to geo.Point) {
 	w.Apply(scenario.Event{Kind: scenario.EventPartition, Line: [2]scenario.Position{toPosition(from), toPosition(to)}})
 }
 
-func (w *testSwarm) restart(ids ...mesh.NodeID) {
+func (w *testSwarm) restartNodes(ids ...mesh.NodeID) {
 	for _, id := range ids {
 		w.Restart(scenario.DiskSame, id)
 	}

@@ -68,8 +68,8 @@ type deferredMessage struct {
 	previous ID // in its page
 }
 
-// describe implements payload.
-func (d *deferredMessage) describe(int, mesh.NodeID) (predecessor ID, sizeBytes int) {
+// getSummary implements payload.
+func (d *deferredMessage) getSummary(int, mesh.NodeID) (predecessor ID, sizeBytes int) {
 	if d.previous.Sequence > d.backlog.deliveredSequence {
 		predecessor = d.previous
 	}
@@ -78,9 +78,9 @@ func (d *deferredMessage) describe(int, mesh.NodeID) (predecessor ID, sizeBytes 
 
 // getEnvelope implements payload.
 func (d *deferredMessage) getEnvelope(p *port) *envelope {
-	predecessor, _ := d.describe(0, d.backlog.recipient)
+	predecessor, _ := d.getSummary(0, d.backlog.recipient)
 	e := &envelope{id: d.message.id, urgent: d.message.Urgent, slots: []slot{{recipient: d.backlog.recipient, predecessor: predecessor}}}
-	p.seal(e, d.message)
+	p.sealEnvelope(e, d.message)
 	return e
 }
 
@@ -104,13 +104,13 @@ func (s *sender) loadPage(queue *backlog) {
 			return
 		}
 		sequence := parseKeyNumber(record.Key)
-		if sequence > end || !budget.spend(record) {
+		if sequence > end || !budget.chargeRecord(record) {
 			end = min(end, sequence-1)
 			break
 		}
 		m := cmp.Or(s.outbox.open.Get(sequence), s.outbox.finished.Get(sequence), decodeSent(record.Value))
 		if m != nil && m.lane == queue.lane && containsID(m.deferred, queue.recipient) {
-			s.dispatcher.add(queue.recipient, 0, &task{id: m.id, payload: &deferredMessage{m, queue, previous}, isUrgent: m.Urgent})
+			s.dispatcher.addTask(queue.recipient, 0, &task{id: m.id, payload: &deferredMessage{m, queue, previous}, isUrgent: m.Urgent})
 			previous, queue.taskCount = m.id, queue.taskCount+1
 		}
 	}

@@ -221,7 +221,7 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 
 func (c *Custodian) sendRefusal(e *envelope, cause string) {
 	c.Counters["message_refusals"]++
-	c.send(e.id.Sender.ID, e.urgent, appendID(c.beginDatagram(kindRefusal), e.id).Text(cause))
+	c.sendDatagram(e.id.Sender.ID, e.urgent, appendID(c.beginDatagram(kindRefusal), e.id).Text(cause))
 }
 
 // HandleCopy implements custody.Owner.
@@ -265,7 +265,7 @@ func (c *Custodian) assignTasks(state *deliveryState) {
 		case existing != nil && isBackup:
 			existing.isBackup = true
 		case existing != nil:
-			existing.promote(delay)
+			existing.takeResponsibility(delay)
 		case c.marks.isDelivered(state.id, recipient):
 			c.recordDelivery(state, index, recipient)
 		default:
@@ -273,7 +273,7 @@ func (c *Custodian) assignTasks(state *deliveryState) {
 			if added.isFlooded {
 				spread = c.drawDelay(time.Duration(state.undeliveredCount) * spreadPerRecipient)
 			}
-			state.tasks.setValue(index, c.dispatcher.add(recipient, delay+spread, added))
+			state.tasks.setValue(index, c.dispatcher.addTask(recipient, delay+spread, added))
 		}
 	}
 }
@@ -289,7 +289,7 @@ func (c *Custodian) recordReceipt(t *task) {
 		c.recordDelivery(state, t.index, t.destination.id)
 		return
 	}
-	c.marks.raise(t.id, t.destination.id)
+	c.marks.raiseMark(t.id, t.destination.id)
 	c.ferry.removeTask(t)
 }
 
@@ -371,7 +371,7 @@ func (c *Custodian) recordDelivery(state *deliveryState, index int, recipient me
 	if state.delivered.Has(index) {
 		return
 	}
-	c.marks.raise(state.id, recipient)
+	c.marks.raiseMark(state.id, recipient)
 	state.delivered.Add(index)
 	state.cancelTask(index)
 	state.undeliveredCount--
@@ -400,7 +400,7 @@ func (c *Custodian) reportProgress(state *deliveryState) {
 	}
 	c.sendProgress(e.id.Sender.ID, e.urgent, e.id, partner, state.delivered, c.throttle.interval)
 	if state.undeliveredCount == 0 {
-		c.release(state, receiptDelivered)
+		c.releaseCopy(state, receiptDelivered)
 		return
 	}
 	if partner != 0 && state.undeliveredCount < state.recipients.countIDs() && state.copy.IsPrimary() {
@@ -412,10 +412,10 @@ func (c *Custodian) reportProgress(state *deliveryState) {
 		}
 	}
 	c.Counters["message_released_for_revocation"]++
-	c.release(state, receiptRevoked)
+	c.releaseCopy(state, receiptRevoked)
 }
 
-func (c *Custodian) release(state *deliveryState, receipt byte) {
+func (c *Custodian) releaseCopy(state *deliveryState, receipt byte) {
 	c.dropState(state)
 	c.custody.Release(state.copy.ID, []byte{receipt})
 }

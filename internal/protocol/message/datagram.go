@@ -40,20 +40,20 @@ type summary struct {
 }
 
 func (s *summary) appendTo(buffer wire.Buffer, ids *idList) wire.Buffer {
-	return appendPredecessor(ids.append(buffer, s.id), s.id, s.predecessor).Size(s.sizeBytes).Bool(s.isUrgent).Bool(s.isRetry)
+	return appendPredecessor(ids.appendID(buffer, s.id), s.id, s.predecessor).Size(s.sizeBytes).Bool(s.isUrgent).Bool(s.isRetry)
 }
 
 func readSummary(reader *wire.Reader, ids *idList) summary {
-	id := ids.read(reader)
+	id := ids.readID(reader)
 	return summary{id, readPredecessor(reader, id), reader.Count(mesh.MaxPayloadBytes), reader.Bool(), reader.Bool()}
 }
 
 func (p *port) sendMark(recipient mesh.NodeID, delivered ID) {
-	p.send(recipient, false, appendID(p.beginDatagram(kindMark), delivered))
+	p.sendDatagram(recipient, false, appendID(p.beginDatagram(kindMark), delivered))
 }
 
 func (p *port) sendProgress(destination mesh.NodeID, isUrgent bool, id ID, partner mesh.NodeID, delivered wire.Bitmap, interval time.Duration) {
-	p.send(destination, isUrgent, appendID(p.beginDatagram(kindProgress), id).Node(partner).Bytes(delivered).Duration(interval))
+	p.sendDatagram(destination, isUrgent, appendID(p.beginDatagram(kindProgress), id).Node(partner).Bytes(delivered).Duration(interval))
 }
 
 // compareIDs orders IDs by stream, and then by sequence number.
@@ -77,7 +77,7 @@ func readID(reader *wire.Reader) ID {
 // idList encodes the IDs of one datagram, and omits a sender that equals the previous one.
 type idList struct{ sender mesh.Peer }
 
-func (l *idList) append(buffer wire.Buffer, id ID) wire.Buffer {
+func (l *idList) appendID(buffer wire.Buffer, id ID) wire.Buffer {
 	if id.Sender == l.sender {
 		return buffer.Uint(id.Sequence)
 	}
@@ -85,7 +85,7 @@ func (l *idList) append(buffer wire.Buffer, id ID) wire.Buffer {
 	return appendID(buffer.Uint(0), id)
 }
 
-func (l *idList) read(reader *wire.Reader) ID {
+func (l *idList) readID(reader *wire.Reader) ID {
 	if sequence := reader.Uint(); sequence != 0 && l.sender.ID != 0 {
 		return ID{l.sender, sequence}
 	}

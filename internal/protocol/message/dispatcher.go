@@ -36,7 +36,7 @@ type payload interface {
 	// getEnvelope returns the sealed message, or nil if this node lacks the content.
 	getEnvelope(p *port) *envelope
 	// describe returns the predecessor for the recipient at index, and the size of the content.
-	describe(index int, recipient mesh.NodeID) (predecessor ID, sizeBytes int)
+	getSummary(index int, recipient mesh.NodeID) (predecessor ID, sizeBytes int)
 }
 
 // dispatcherOwner is the role that a dispatcher works for. Its methods may cancel tasks.
@@ -82,9 +82,9 @@ func newDispatcher(p *port, owner dispatcherOwner) *dispatcher {
 	return d
 }
 
-// add registers t, whose first attempt is due after delay. An urgent task escalates the earlier ones of its
+// addTask registers t, whose first attempt is due after delay. An urgent task escalates the earlier ones of its
 // stream, in whichever order they are added.
-func (d *dispatcher) add(recipient mesh.NodeID, delay time.Duration, t *task) *task {
+func (d *dispatcher) addTask(recipient mesh.NodeID, delay time.Duration, t *task) *task {
 	target := d.destinations.Get(recipient)
 	if target == nil {
 		target = &destination{dispatcher: d, id: recipient}
@@ -112,8 +112,8 @@ func (t *destination) findTask(id ID) (index int, found bool) {
 	return slices.BinarySearchFunc(t.tasks, id, func(a *task, id ID) int { return compareIDs(a.id, id) })
 }
 
-// find returns the task of message id to recipient, or nil.
-func (d *dispatcher) find(recipient mesh.NodeID, id ID) *task {
+// findTask returns the task of message id to recipient, or nil.
+func (d *dispatcher) findTask(recipient mesh.NodeID, id ID) *task {
 	if target := d.destinations.Get(recipient); target != nil {
 		if index, found := target.findTask(id); found {
 			return target.tasks[index]
@@ -178,7 +178,7 @@ func (t *destination) serveTasks(hasToken bool) {
 	case isSilent:
 		nextAt = min(nextAt, t.scheduleProbe(due))
 	case hasToken || t.takeRetryToken():
-		t.awaitReply(t.announce(t.id, due))
+		t.awaitReply(t.announceTasks(t.id, due))
 		for _, current := range due {
 			nextAt = min(nextAt, current.recordAttempt())
 		}
@@ -188,18 +188,18 @@ func (t *destination) serveTasks(hasToken bool) {
 	}
 }
 
-// announce sends the summaries of tasks to receiver, which is the destination or a drone that stands in for it.
-func (t *destination) announce(receiver mesh.NodeID, tasks []*task) (isSent bool) {
+// announceTasks sends the summaries of tasks to receiver, which is the destination or a drone that stands in for it.
+func (t *destination) announceTasks(receiver mesh.NodeID, tasks []*task) (isSent bool) {
 	for len(tasks) > 0 {
 		datagram, isUrgent := t.beginDatagram(kindAnnouncement).Node(t.id), false
 		var ids idList
 		for ; len(tasks) > 0 && len(datagram) < maxAnnouncementBytes; tasks = tasks[1:] {
 			described := summary{id: tasks[0].id, isUrgent: tasks[0].isUrgent, isRetry: tasks[0].attemptCount > 0}
-			described.predecessor, described.sizeBytes = tasks[0].payload.describe(tasks[0].index, t.id)
+			described.predecessor, described.sizeBytes = tasks[0].payload.getSummary(tasks[0].index, t.id)
 			datagram, isUrgent = described.appendTo(datagram, &ids), isUrgent || described.isUrgent
 		}
 		t.Counters["message_announcements"]++
-		isSent = t.send(receiver, isUrgent, datagram)
+		isSent = t.sendDatagram(receiver, isUrgent, datagram)
 	}
 	return isSent
 }
@@ -221,19 +221,19 @@ func (d *dispatcher) handleRequest(recipient mesh.NodeID, reader *wire.Reader) {
 	}
 	var ids idList
 	for reader.More() {
-		id, isUrgent := ids.read(reader), reader.Bool()
-		requested := d.find(recipient, id)
+		id, isUrgent := ids.readID(reader), reader.Bool()
+		requested := d.findTask(recipient, id)
 		if requested == nil || reader.Err() != nil {
 			continue
 		}
 		target := requested.destination
 		if requested.isBackup {
 			for index, _ := target.findTask(id); index < len(target.tasks) && target.tasks[index].id.Sender == id.Sender && !target.tasks[index].isSuspended; index++ {
-				target.tasks[index].promote(0)
+				target.tasks[index].takeResponsibility(0)
 			}
 		}
 		requested.attemptCount = 1
-		requested.transmit(isUrgent)
+		requested.transmitMessage(isUrgent)
 		d.timers.ScheduleWithin(&target.timer, requested.dueAt-d.Clock.Now())
 	}
 }
@@ -246,7 +246,7 @@ func (d *dispatcher) handleReceipts(origin mesh.NodeID, reader *wire.Reader) {
 	}
 	for reader.More() {
 		id := readID(reader)
-		if last := d.find(recipient, id); last != nil && last.pushedAt != 0 && origin == recipient {
+		if last := d.findTask(recipient, id); last != nil && last.pushedAt != 0 && origin == recipient {
 			d.recordRoundTrip(d.Clock.Now() - last.pushedAt)
 		}
 		for target := d.destinations.Get(recipient); target != nil && reader.Err() == nil; {

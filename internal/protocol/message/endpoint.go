@@ -94,7 +94,7 @@ func (e *Endpoint) Send(request Request) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	m, err := e.outbox.add(request, recipients, e.sender.handleWritten)
+	m, err := e.outbox.addMessage(request, recipients, e.sender.handleWritten)
 	if err != nil {
 		return Status{}, err
 	}
@@ -104,7 +104,7 @@ func (e *Endpoint) Send(request Request) (Status, error) {
 // ReadStatus returns the status of a message of this handheld, or an error of store.Store.Get.
 func (e *Endpoint) ReadStatus(id string) (Status, error) {
 	parsed, _ := ParseID(id) // no message has the zero ID
-	m, err := e.outbox.find(parsed.Sequence)
+	m, err := e.outbox.findMessage(parsed.Sequence)
 	if err != nil || m.id != parsed {
 		return Status{}, cmp.Or(err, store.ErrNotFound)
 	}
@@ -196,7 +196,7 @@ func (e *Endpoint) SetReaders(listReaders func(Delivery) []string) {
 
 // Acknowledge records that reader has had its entries up to cursor. It ignores a cursor beyond the newest entry.
 func (e *Endpoint) Acknowledge(reader string, cursor uint64) {
-	e.inbox.acknowledge(reader, cursor)
+	e.inbox.acknowledgeCursor(reader, cursor)
 	e.receiver.retryBuffered()
 }
 

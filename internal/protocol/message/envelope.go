@@ -73,8 +73,8 @@ func (e *envelope) findSlot(recipient mesh.NodeID) (slot, bool) {
 // getEnvelope implements payload.
 func (e *envelope) getEnvelope(*port) *envelope { return e }
 
-// describe implements payload.
-func (e *envelope) describe(_ int, recipient mesh.NodeID) (predecessor ID, sizeBytes int) {
+// getSummary implements payload.
+func (e *envelope) getSummary(_ int, recipient mesh.NodeID) (predecessor ID, sizeBytes int) {
 	own, _ := e.findSlot(recipient)
 	return own.predecessor, len(own.sealed) + len(e.shared)
 }
@@ -85,16 +85,16 @@ func (e *envelope) appendForRecipient(buffer wire.Buffer, index int) wire.Buffer
 	if !e.hasAudience() {
 		reduced.slots = e.slots[index : index+1]
 	}
-	return reduced.append(buffer)
+	return reduced.appendTo(buffer)
 }
 
-func (e *envelope) append(buffer wire.Buffer) wire.Buffer {
+func (e *envelope) appendTo(buffer wire.Buffer) wire.Buffer {
 	return e.appendHeader(buffer).Bytes(e.shared)
 }
 
 func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
 	flags := encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast)
-	buffer = e.audience.append(appendID(buffer.Byte(formatVersion), e.id).Byte(flags))
+	buffer = e.audience.appendTo(appendID(buffer.Byte(formatVersion), e.id).Byte(flags))
 	if e.hasAudience() {
 		buffer = appendPredecessor(buffer, e.id, e.predecessor)
 	}

@@ -79,14 +79,14 @@ func (f *ferry) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 		for _, id := range slices.Compact(receipts) {
 			datagram = appendID(datagram, id)
 		}
-		f.send(holder, false, datagram)
+		f.sendDatagram(holder, false, datagram)
 	}
 	if holder.IsDrone() {
 		datagram, requested := f.beginDatagram(kindFerryRequest).Node(recipient), idList{}
 		for _, id := range missing {
-			datagram = requested.append(datagram, id)
+			datagram = requested.appendID(datagram, id)
 		}
-		f.send(holder, false, datagram)
+		f.sendDatagram(holder, false, datagram)
 	}
 }
 
@@ -127,7 +127,7 @@ func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.Nod
 	f.totalBytes += ferriedTaskBytes
 	f.byRecipient[recipient] += carried.sizeBytes + ferriedTaskBytes
 	// The recipient is silent, so a push would be wasted: the first attempt counts as made.
-	added := f.add(recipient, 0, &task{id: carried.id, payload: carried, index: index, isUrgent: carried.urgent, attemptCount: urgentPushCount})
+	added := f.addTask(recipient, 0, &task{id: carried.id, payload: carried, index: index, isUrgent: carried.urgent, attemptCount: urgentPushCount})
 	carried.tasks.setValue(index, added)
 	f.timers.ScheduleWithin(&f.expiryTimer, refreshInterval)
 }

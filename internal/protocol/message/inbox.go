@@ -59,7 +59,7 @@ type inboxBatch struct {
 
 func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	b := &inbox{port: p, store: disk, tuning: tuning, durable: map[mesh.Peer]uint64{}, accepted: map[mesh.Peer]uint64{}}
-	b.flushTimer.Fire = b.flush
+	b.flushTimer.Fire = b.flushWrites
 	for record := range readResident(disk, streamPrefix) {
 		b.raiseDurable(readID(openRecord(record.Value)))
 	}
@@ -146,8 +146,8 @@ func (b *inbox) getQueuedBatch() *inboxBatch {
 	return b.queued
 }
 
-// advance moves the cursor of a stream to id, which must not be below it.
-func (b *inbox) advance(id ID) {
+// advanceStream moves the cursor of a stream to id, which must not be below it.
+func (b *inbox) advanceStream(id ID) {
 	batch := b.getQueuedBatch()
 	b.accepted[id.Sender] = id.Sequence
 	batch.advances = append(batch.advances, id)
@@ -155,12 +155,12 @@ func (b *inbox) advance(id ID) {
 	batch.operations = append(batch.operations, store.Operation{Key: key, Value: appendID(beginRecord(), id)})
 }
 
-// append adds a message whose predecessor the inbox contains. With isUrgent it may use the store's urgent reserve.
-func (b *inbox) append(delivery Delivery, isUrgent bool) {
+// appendDelivery adds a message whose predecessor the inbox contains. With isUrgent it may use the store's urgent reserve.
+func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool) {
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
 	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
 	b.nextCursor++
-	b.advance(delivery.ID)
+	b.advanceStream(delivery.ID)
 	b.queued.deliveries = append(b.queued.deliveries, delivery)
 	b.queued.operations = append(b.queued.operations, encodeDelivery(delivery, isUrgent))
 	b.queued.added, b.queued.isUrgent = b.queued.added.add(1, len(delivery.Body)), b.queued.isUrgent || isUrgent
@@ -177,7 +177,7 @@ func (b *inbox) callWhenDurable(id ID, callback func()) {
 	batch.callbacks = append(batch.callbacks, callback)
 }
 
-func (b *inbox) flush() {
+func (b *inbox) flushWrites() {
 	if b.writing == nil && b.queued != nil {
 		b.writing, b.queued = b.queued, nil
 		totals := encodeTotals(b.retained.add(b.writing.added.messageCount, b.writing.added.sizeBytes), b.appendedCursor)
@@ -197,7 +197,7 @@ func (b *inbox) handleWritten(err error) {
 		return
 	}
 	b.retained = b.retained.add(batch.added.messageCount, batch.added.sizeBytes)
-	b.flush()
+	b.flushWrites()
 	for _, id := range batch.advances {
 		b.raiseDurable(id)
 		if b.accepted[id.Sender] == id.Sequence {

@@ -170,7 +170,7 @@ func (c *itineraryPoll) getItinerary() (itinerary, bool) {
 
 func (c *itineraryPoll) sendAnswer() {
 	if own, isKnown := c.getItinerary(); isKnown {
-		c.send(c.initiator, false, own.appendTo(c.beginDatagram(kindItinerary)))
+		c.sendDatagram(c.initiator, false, own.appendTo(c.beginDatagram(kindItinerary)))
 	}
 }
 

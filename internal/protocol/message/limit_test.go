@@ -85,7 +85,7 @@ func TestFullReorderBufferKeepsTheEarliestMessagesAndAdmitsOtherSenders(t *testi
 	buffer := newReorderBuffer()
 	record := func(senderIndex, sequence int) *arrival {
 		id := ID{mesh.Peer{ID: mesh.HandheldID(senderIndex), Incarnation: 1}, uint64(sequence)}
-		return buffer.record(summary{id: id}, replyTarget{}, 0)
+		return buffer.recordArrival(summary{id: id}, replyTarget{}, 0)
 	}
 	for senderIndex := range maxArrivals / maxArrivalsPerSender {
 		for index := range maxArrivalsPerSender + 10 {

@@ -197,7 +197,7 @@ func (l *loader) addCarrier(target *destination, drone mesh.NodeID, chosen []mes
 			if index < 0 {
 				return
 			}
-			l.send(target.carriers[index].drone, false, l.beginDatagram(kindRecall).Node(target.id))
+			l.sendDatagram(target.carriers[index].drone, false, l.beginDatagram(kindRecall).Node(target.id))
 			l.queue.Delete(target.carriers[index])
 			target.carriers = slices.Delete(target.carriers, index, index+1)
 		}
@@ -239,7 +239,7 @@ func (l *loader) startStep() {
 			return
 		}
 		l.current = c
-		c.target.announce(c.drone, step)
+		c.target.announceTasks(c.drone, step)
 		l.timers.ScheduleAfter(&l.stepTimer, 4*(l.getTimeout()+l.getPath().GetAirtime(maxBytesPerStep+MaxBodyBytes)))
 		return
 	}
@@ -269,15 +269,15 @@ func (l *loader) handleRequest(drone, recipient mesh.NodeID, reader *wire.Reader
 	l.current, c.cursor = nil, c.stepEnd
 	var ids idList
 	for sentBytes := 0; reader.More(); {
-		id := ids.read(reader)
+		id := ids.readID(reader)
 		if sentBytes >= maxBytesPerStep {
 			c.cursor = ID{id.Sender, id.Sequence - 1}
 			break
 		}
-		if requested := l.find(recipient, id); requested != nil {
-			datagram := requested.payload.getEnvelope(l.port).append(l.beginDatagram(kindFerryCopy).Node(recipient))
+		if requested := l.findTask(recipient, id); requested != nil {
+			datagram := requested.payload.getEnvelope(l.port).appendTo(l.beginDatagram(kindFerryCopy).Node(recipient))
 			c.hasRequests, sentBytes = true, sentBytes+len(datagram)
-			l.send(drone, false, datagram)
+			l.sendDatagram(drone, false, datagram)
 		}
 	}
 	// The other loadings take their turn, so that a large backlog delays no mayday.

@@ -38,14 +38,14 @@ func (c *Custodian) sendMarksToPartner(state *deliveryState) {
 		}
 	}
 	if markCount > 0 {
-		c.send(state.copy.GetPartner(), false, datagram)
+		c.sendDatagram(state.copy.GetPartner(), false, datagram)
 	}
 }
 
 // handleBlocked looks for the predecessor that a recipient lacks. It is normally on its way from another
 // drone. If a mark shows that it was delivered, the recipient has lost its disk.
 func (c *Custodian) handleBlocked(recipient mesh.NodeID, id, predecessor ID, hasRestarted bool) {
-	blocked := c.dispatcher.find(recipient, id)
+	blocked := c.dispatcher.findTask(recipient, id)
 	if blocked == nil {
 		return
 	}
@@ -83,7 +83,7 @@ func (c *Custodian) handleMarkQueries(reader *wire.Reader) {
 func (c *Custodian) handlePartnerMarks(origin mesh.NodeID, reader *wire.Reader) {
 	for reader.More() {
 		if recipient, id := reader.Node(), readID(reader); reader.Err() == nil && origin.IsDrone() {
-			c.marks.raise(id, recipient)
+			c.marks.raiseMark(id, recipient)
 		}
 	}
 }

@@ -110,8 +110,8 @@ func (t *markTable) isDelivered(id ID, recipient mesh.NodeID) bool {
 	return t.getSequence(id.Sender, recipient) >= id.Sequence
 }
 
-// raise records a receipt in memory. The caller calls writeDirtyPages before it deletes the copy.
-func (t *markTable) raise(id ID, recipient mesh.NodeID) {
+// raiseMark records a receipt in memory. The caller calls writeDirtyPages before it deletes the copy.
+func (t *markTable) raiseMark(id ID, recipient mesh.NodeID) {
 	if t.isDelivered(id, recipient) {
 		return
 	}

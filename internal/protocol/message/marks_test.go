@@ -62,7 +62,7 @@ func TestMostRecentMarksAreKeptAcrossRestarts(t *testing.T) {
 	for range 4 {
 		for range maxMarks / 2 {
 			streamNumber, sequence := random.IntN(streamCount), 1+random.Uint64N(1000)
-			f.raise(buildReceipt(streamNumber, sequence))
+			f.raiseMark(buildReceipt(streamNumber, sequence))
 			if sequence > expected.Get(streamNumber) {
 				expected.Delete(streamNumber)
 				expected.Set(streamNumber, sequence)
@@ -82,7 +82,7 @@ func TestFullMarkTableTakesLessThan48BytesPerMark(t *testing.T) {
 	f := newMarkFixture()
 	initialBytes := measureHeapBytes()
 	for streamNumber := range maxMarks + 1000 {
-		f.raise(buildReceipt(streamNumber, 1))
+		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
 	require.Less(t, measureHeapBytes()-initialBytes, 48*maxMarks)
 	runtime.KeepAlive(f)
@@ -107,13 +107,13 @@ func TestSingleMarkRecordsAreConvertedToPages(t *testing.T) {
 func TestLostMarkPageCostsOnlyItsMarksAndItsSlotsAreReused(t *testing.T) {
 	f := newMarkFixture()
 	for streamNumber := range 3 * marksPerPage {
-		f.raise(buildReceipt(streamNumber, 1))
+		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
 	f.writeDirtyPages()
 	f.node.Store.Write(nil, store.Operation{Key: formatKey(markPagePrefix, 1), Delete: true})
 	f.syncAndRestart()
 	for streamNumber := range marksPerPage {
-		f.raise(buildReceipt(3*marksPerPage+streamNumber, 1))
+		f.raiseMark(buildReceipt(3*marksPerPage+streamNumber, 1))
 	}
 	f.syncAndRestart()
 	for streamNumber := range 4 * marksPerPage {
@@ -130,7 +130,7 @@ func TestStreamInTwoPagesKeepsItsHigherMark(t *testing.T) {
 	for stalePage := range uint64(2) {
 		f := newMarkFixture()
 		for index, page := range []uint64{stalePage, 1 - stalePage} {
-			f.raise(buildReceipt(0, uint64(5+index)))
+			f.raiseMark(buildReceipt(0, uint64(5+index)))
 			f.node.Store.Write(nil, store.Operation{Key: formatKey(markPagePrefix, page), Value: f.encodePage(0)})
 		}
 		f.dirtyPages = nil
@@ -143,10 +143,10 @@ func TestStreamInTwoPagesKeepsItsHigherMark(t *testing.T) {
 func BenchmarkRaiseInFullMarkTable(b *testing.B) {
 	f, streamNumber := newMarkFixture(), 0
 	for ; streamNumber < maxMarks; streamNumber++ {
-		f.raise(buildReceipt(streamNumber, 1))
+		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
 	for ; b.Loop(); streamNumber++ {
-		f.raise(buildReceipt(streamNumber, 1))
+		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
 }
 

@@ -51,7 +51,7 @@ func (b *inbox) migrateEntries(records []store.Record) {
 	var operations []store.Operation
 	var budget scanBudget
 	count := 0
-	for ; count < len(records) && budget.spend(records[count]); count++ {
+	for ; count < len(records) && budget.chargeRecord(records[count]); count++ {
 		key := formatKey(deliveryPrefix, parseKeyNumber(records[count].Key))
 		operations = append(operations, store.Operation{Key: key, Value: records[count].Value, Archive: true, UseReserve: true}, store.Operation{Key: records[count].Key, Delete: true})
 	}
@@ -78,7 +78,7 @@ func (t *markTable) migrateMarks() {
 	}
 	slices.SortStableFunc(marks, func(a, b mark) int { return cmp.Compare(a.raiseCount, b.raiseCount) })
 	for _, m := range marks {
-		t.raise(ID{mesh.Peer{ID: m.sender, Incarnation: m.incarnation}, m.sequence}, m.recipient)
+		t.raiseMark(ID{mesh.Peer{ID: m.sender, Incarnation: m.incarnation}, m.sequence}, m.recipient)
 	}
 	t.writeDirtyPages(deletions...)
 }

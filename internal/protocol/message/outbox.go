@@ -75,9 +75,9 @@ func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
 	}
 	for _, b.lastSequence = range slices.Sorted(maps.Keys(recovered)) {
 		m := recovered[b.lastSequence]
-		b.register(m)
+		b.registerMessage(m)
 		if m.state.IsFinal() {
-			b.retire(m)
+			b.retireMessage(m)
 		} else if m.lane != m.SenderPhone {
 			b.ownerLanePhones[m.SenderPhone] = true
 		}
@@ -105,8 +105,8 @@ func (b *outbox) getLaneSender(lane string) mesh.Peer {
 	return sender
 }
 
-// add creates a Pending message. done is called when it has become Queued or Rejected.
-func (b *outbox) add(request Request, recipients []mesh.NodeID, done func(*outgoing)) (*outgoing, error) {
+// addMessage creates a Pending message. done is called when it has become Queued or Rejected.
+func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func(*outgoing)) (*outgoing, error) {
 	m := &outgoing{Request: request, sentAt: time.UnixMilli(b.Clock.WallTime().UnixMilli())}
 	if !b.ownerLanePhones[request.SenderPhone] {
 		m.lane = request.SenderPhone
@@ -121,18 +121,18 @@ func (b *outbox) add(request Request, recipients []mesh.NodeID, done func(*outgo
 	m.setRecipients(recipients, deferred)
 	operations := append(m.encodeCreation(), b.extendBacklogs(m)...)
 	m.state = Pending
-	b.register(m)
+	b.registerMessage(m)
 	b.store.Write(func(err error) {
 		m.state, b.writtenSequence = Queued, m.id.Sequence
 		if err != nil {
-			b.reject(m, err)
+			b.rejectMessage(m, err)
 		}
 		done(m)
 	}, operations...)
 	return m, nil
 }
 
-func (b *outbox) register(m *outgoing) {
+func (b *outbox) registerMessage(m *outgoing) {
 	if m.isAllHands() {
 		if !slices.Equal(b.audience, m.recipients) {
 			b.audience = m.recipients
@@ -149,7 +149,7 @@ func (b *outbox) recordDelivery(m *outgoing, index int) {
 	b.chargeRecipient(m, index, -1)
 }
 
-func (b *outbox) reject(m *outgoing, cause error) {
+func (b *outbox) rejectMessage(m *outgoing, cause error) {
 	b.Counters["message_rejected"]++
 	m.state, m.detail = Rejected, cause.Error()
 	b.open.Delete(m.id.Sequence)
@@ -163,8 +163,8 @@ func (b *outbox) saveProgress(m *outgoing) {
 	b.store.Write(nil, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Value: m.encodeProgress()})
 }
 
-// retire takes a finished message out of the quotas. It leaves memory once the archive has it.
-func (b *outbox) retire(m *outgoing) {
+// retireMessage takes a finished message out of the quotas. It leaves memory once the archive has it.
+func (b *outbox) retireMessage(m *outgoing) {
 	b.open.Delete(m.id.Sequence)
 	b.chargeQuota(m, -1)
 	b.finished.Set(m.id.Sequence, m)
@@ -194,7 +194,7 @@ func (b *outbox) deleteOldest() {
 	}
 	var budget scanBudget
 	for record, err := range b.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, b.trimSequence)}) {
-		if errors.Is(err, store.ErrUnreadable) || !budget.spend(record) {
+		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) {
 			return
 		}
 		b.trimSequence = parseKeyNumber(record.Key)
@@ -216,8 +216,8 @@ func (b *outbox) deleteOldest() {
 	b.trimSequence = 0 // the skipped messages may finish
 }
 
-// find returns the message with the sequence number, or an error of the store.
-func (b *outbox) find(sequence uint64) (*outgoing, error) {
+// findMessage returns the message with the sequence number, or an error of the store.
+func (b *outbox) findMessage(sequence uint64) (*outgoing, error) {
 	if m := cmp.Or(b.open.Get(sequence), b.finished.Get(sequence), b.rejected.Get(sequence)); m != nil {
 		return m, nil
 	}
@@ -238,7 +238,7 @@ func (b *outbox) findByKey(key string) (m *outgoing, err error) {
 		return nil, nil
 	}
 	if err == nil {
-		m, err = b.find(openRecord(record).Uint())
+		m, err = b.findMessage(openRecord(record).Uint())
 	}
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
 		return nil, fmt.Errorf("%w: its message was sent, and the record is deleted or damaged", ErrKeyConflict)

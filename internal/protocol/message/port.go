@@ -89,7 +89,7 @@ func (p *port) drawDelay(limit time.Duration) time.Duration {
 // beginDatagram starts a datagram in the shared buffer, which is valid until the next call.
 func (p *port) beginDatagram(kind byte) wire.Buffer { return p.buffer[:0].Byte(kind) }
 
-func (p *port) send(destination mesh.NodeID, isUrgent bool, datagram wire.Buffer) bool {
+func (p *port) sendDatagram(destination mesh.NodeID, isUrgent bool, datagram wire.Buffer) bool {
 	p.buffer = datagram
 	isSent := p.network.Send(destination, mesh.ProtocolMessage, selectClass(isUrgent), datagram)
 	if !isSent {

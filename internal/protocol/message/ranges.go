@@ -42,7 +42,7 @@ func (r idRanges) iterateIDs() iter.Seq2[int, mesh.NodeID] {
 	}
 }
 
-func (r idRanges) expand() []mesh.NodeID {
+func (r idRanges) listIDs() []mesh.NodeID {
 	var ids []mesh.NodeID
 	for _, id := range r.iterateIDs() {
 		ids = append(ids, id)
@@ -67,7 +67,7 @@ func (r idRanges) findIndex(id mesh.NodeID) (index int, found bool) {
 	return 0, false
 }
 
-func (r idRanges) append(buffer wire.Buffer) wire.Buffer {
+func (r idRanges) appendTo(buffer wire.Buffer) wire.Buffer {
 	buffer = buffer.Size(len(r))
 	previous := mesh.HandheldID(0)
 	for _, run := range r {

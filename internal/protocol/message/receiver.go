@@ -68,7 +68,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 		}
 		return nil
 	}
-	plaintext, err := r.unseal(e, own)
+	plaintext, err := r.unsealEnvelope(e, own)
 	if err != nil {
 		return err
 	}
@@ -77,10 +77,10 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	if reader.Err() != nil {
 		return reader.Err()
 	}
-	described, known := summary{id: e.id, predecessor: own.predecessor, sizeBytes: len(plaintext), isUrgent: e.urgent}, r.arrivals.find(e.id)
+	described, known := summary{id: e.id, predecessor: own.predecessor, sizeBytes: len(plaintext), isUrgent: e.urgent}, r.arrivals.findArrival(e.id)
 	described.isUrgent = described.isUrgent || known != nil && known.isUrgent
 	if r.canAccept(&described) {
-		r.inbox.append(delivery, r.canUseReserve(&described))
+		r.inbox.appendDelivery(delivery, r.canUseReserve(&described))
 		if known == nil || !slices.Contains(known.replyTargets, origin) {
 			r.sendReceipt(origin, e.id, e.urgent)
 		}
@@ -120,11 +120,11 @@ func (r *receiver) bufferMessage(described summary, delivery Delivery, origin re
 
 func (r *receiver) recordArrival(described summary, origin replyTarget) *arrival {
 	r.timers.ScheduleWithin(&r.expiryTimer, arrivalTimeout/4)
-	return r.arrivals.record(described, origin, r.Clock.Now())
+	return r.arrivals.recordArrival(described, origin, r.Clock.Now())
 }
 
 func (r *receiver) expireArrivals() {
-	r.arrivals.expire(r.Clock.Now())
+	r.arrivals.expireArrivals(r.Clock.Now())
 	if r.arrivals.arrivalCount > 0 {
 		r.timers.ScheduleAfter(&r.expiryTimer, arrivalTimeout/4)
 	}
@@ -149,14 +149,14 @@ func (r *receiver) acceptStream(sender mesh.Peer) {
 	arrivals := r.arrivals.bySender[sender]
 	for _, current := range arrivals {
 		if current.state == arrivalReceived && !r.inbox.contains(current.id) && r.canAccept(&current.summary) {
-			r.inbox.append(current.delivery, r.canUseReserve(&current.summary))
+			r.inbox.appendDelivery(current.delivery, r.canUseReserve(&current.summary))
 		}
 	}
 	for ; len(arrivals) > 0 && r.inbox.contains(arrivals[0].id); arrivals = arrivals[1:] {
 		for _, target := range arrivals[0].replyTargets {
 			r.sendReceipt(target, arrivals[0].id, arrivals[0].isUrgent)
 		}
-		r.arrivals.release(arrivals[0])
+		r.arrivals.releaseArrival(arrivals[0])
 		arrivals[0] = nil
 	}
 	r.arrivals.setArrivals(sender, arrivals)
@@ -192,7 +192,7 @@ func (r *receiver) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 			r.sendReceipt(replyTarget{id: holder}, described.id, described.isUrgent)
 			continue
 		}
-		isUnknown := r.arrivals.find(described.id) == nil
+		isUnknown := r.arrivals.findArrival(described.id) == nil
 		recorded := r.recordArrival(described, replyTarget{id: holder})
 		if recorded == nil {
 			continue
@@ -203,7 +203,7 @@ func (r *receiver) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 		if recorded.state != arrivalReceived && (holder.IsDrone() || recorded.holder == 0) {
 			recorded.holder, recorded.predecessor, recorded.requestCount = holder, described.predecessor, 0
 		}
-		if blockedCount < maxBlockedReplies && !r.inbox.contains(recorded.predecessor) && r.arrivals.find(recorded.predecessor) == nil {
+		if blockedCount < maxBlockedReplies && !r.inbox.contains(recorded.predecessor) && r.arrivals.findArrival(recorded.predecessor) == nil {
 			r.sendBlocked(holder, recorded)
 			blockedCount++
 		}
@@ -219,14 +219,14 @@ func (r *receiver) sendBlocked(holder mesh.NodeID, blocked *arrival) {
 	// hasRestarted is a hint, so wrong clocks only cost time.
 	uptime := r.Clock.Now() - r.startedAt
 	hasRestarted := uptime < recentStartPeriod || blocked.state == arrivalReceived && uptime < r.Clock.WallTime().Sub(blocked.delivery.SentAt)
-	r.send(holder, blocked.isUrgent, appendID(appendID(r.beginDatagram(kindBlocked), blocked.id), blocked.predecessor).Bool(hasRestarted))
+	r.sendDatagram(holder, blocked.isUrgent, appendID(appendID(r.beginDatagram(kindBlocked), blocked.id), blocked.predecessor).Bool(hasRestarted))
 }
 
 // handleMark skips messages that an earlier incarnation of this handheld gave a receipt for.
 func (r *receiver) handleMark(id ID) {
 	if !r.inbox.contains(id) {
 		r.Counters["message_marks_adopted"]++
-		r.inbox.advance(id)
+		r.inbox.advanceStream(id)
 		r.acceptBuffered(id.Sender.ID)
 	}
 }
@@ -258,7 +258,7 @@ func (r *receiver) sendReplies() {
 			count++
 		}
 		isUrgent := slices.ContainsFunc(remaining[:count], func(current reply) bool { return current.isUrgent })
-		r.send(remaining[0].holder, isUrgent, r.encodeReplies(remaining[:count]))
+		r.sendDatagram(remaining[0].holder, isUrgent, r.encodeReplies(remaining[:count]))
 		remaining = remaining[count:]
 	}
 	r.replies = r.replies[:0]
@@ -273,7 +273,7 @@ func (r *receiver) encodeReplies(replies []reply) wire.Buffer {
 		switch {
 		case current.id == ID{}:
 		case current.kind == kindRequest:
-			datagram = ids.append(datagram, current.id).Bool(current.isUrgent)
+			datagram = ids.appendID(datagram, current.id).Bool(current.isUrgent)
 		case index == len(replies)-1 || replies[index+1].id.Sender != current.id.Sender:
 			datagram = appendID(datagram, current.id) // the last receipt of a stream covers the others
 		}

@@ -52,8 +52,8 @@ func readResident(disk store.Store, prefix string) iter.Seq[store.Record] {
 // scanBudget counts the records that one turn of the event loop has read.
 type scanBudget struct{ spentBytes int }
 
-// spend reports whether record is still within maxScanBytes. The first one always is.
-func (b *scanBudget) spend(record store.Record) bool {
+// chargeRecord reports whether record is still within maxScanBytes. The first one always is.
+func (b *scanBudget) chargeRecord(record store.Record) bool {
 	b.spentBytes += len(record.Value) + scanOverheadBytes
 	return b.spentBytes <= maxScanBytes
 }

@@ -66,16 +66,16 @@ func (b *reorderBuffer) findIndex(id ID) (index int, found bool) {
 	return slices.BinarySearchFunc(b.bySender[id.Sender], id.Sequence, func(a *arrival, sequence uint64) int { return cmp.Compare(a.id.Sequence, sequence) })
 }
 
-// find returns the arrival of id, or nil.
-func (b *reorderBuffer) find(id ID) *arrival {
+// findArrival returns the arrival of id, or nil.
+func (b *reorderBuffer) findArrival(id ID) *arrival {
 	if index, found := b.findIndex(id); found {
 		return b.bySender[id.Sender][index]
 	}
 	return nil
 }
 
-// record returns the arrival of described, which it adds if necessary, or nil if the buffer is full.
-func (b *reorderBuffer) record(described summary, origin replyTarget, now time.Duration) *arrival {
+// recordArrival returns the arrival of described, which it adds if necessary, or nil if the buffer is full.
+func (b *reorderBuffer) recordArrival(described summary, origin replyTarget, now time.Duration) *arrival {
 	sender := described.id.Sender
 	index, found := b.findIndex(described.id)
 	arrivals := b.bySender[sender]
@@ -85,7 +85,7 @@ func (b *reorderBuffer) record(described summary, origin replyTarget, now time.D
 				return nil
 			}
 			// Keep the messages that are due first, or a buffer full of later ones stalls the stream.
-			b.release(arrivals[count-1])
+			b.releaseArrival(arrivals[count-1])
 			arrivals = arrivals[:count-1]
 		} else if count == 0 {
 			b.senders[sender.ID] = append(b.senders[sender.ID], sender)
@@ -117,7 +117,7 @@ func (b *reorderBuffer) escalateThrough(id ID) {
 	b.escalateThrough(arrivals[0].predecessor)
 }
 
-func (b *reorderBuffer) release(removed *arrival) {
+func (b *reorderBuffer) releaseArrival(removed *arrival) {
 	b.arrivalCount--
 	b.bufferedBytes -= len(removed.delivery.Body)
 }
@@ -136,13 +136,13 @@ func (b *reorderBuffer) setArrivals(sender mesh.Peer, arrivals []*arrival) {
 	}
 }
 
-// expire removes the arrivals that no holder has mentioned lately. The order of senders does not matter.
-func (b *reorderBuffer) expire(now time.Duration) {
+// expireArrivals removes the arrivals that no holder has mentioned lately. The order of senders does not matter.
+func (b *reorderBuffer) expireArrivals(now time.Duration) {
 	for sender, arrivals := range b.bySender {
 		b.setArrivals(sender, slices.DeleteFunc(arrivals, func(current *arrival) bool {
 			isExpired := now-current.heardAt > arrivalTimeout
 			if isExpired {
-				b.release(current)
+				b.releaseArrival(current)
 			}
 			return isExpired
 		}))

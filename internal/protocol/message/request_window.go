@@ -89,7 +89,7 @@ func (r *receiver) expireRequests() {
 			continue
 		}
 		r.Counters["message_requests_expired"]++
-		w.shrink(requested.request.load / 2)
+		w.reduceLimit(requested.request.load / 2)
 		r.endRequest(requested)
 		if requested.requestCount >= maxRequestCount {
 			requested.holder = 0
@@ -151,6 +151,6 @@ func (r *receiver) canBuffer(announced *arrival) bool {
 	if r.inbox.contains(announced.predecessor) {
 		return true
 	}
-	previous := r.arrivals.find(announced.predecessor)
+	previous := r.arrivals.findArrival(announced.predecessor)
 	return previous != nil && previous.state != arrivalAnnounced && r.arrivals.bufferedBytes+r.requests.usedBytes+announced.sizeBytes <= maxBufferedBytes
 }

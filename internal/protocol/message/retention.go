@@ -53,8 +53,8 @@ func encodeTotals(retained usage, lastCursor uint64) store.Operation {
 	return store.Operation{Key: totalsKey, Value: beginRecord().Int(int64(retained.messageCount)).Int(int64(retained.sizeBytes)).Uint(lastCursor)}
 }
 
-// acknowledge implements Endpoint.Acknowledge.
-func (b *inbox) acknowledge(reader string, cursor uint64) {
+// acknowledgeCursor implements Endpoint.Acknowledge.
+func (b *inbox) acknowledgeCursor(reader string, cursor uint64) {
 	if previous := b.readCursors[reader]; previous < cursor && cursor <= b.lastCursor {
 		b.readCursors[reader], b.scannedCursor = cursor, min(b.scannedCursor, previous)
 		b.store.Write(nil, store.Operation{Key: readPrefix + reader, Value: beginRecord().Uint(cursor), UseReserve: true})
@@ -133,7 +133,7 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 	var deletions []store.Operation
 	var budget scanBudget
 	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, b.scannedCursor+1)}) {
-		if errors.Is(err, store.ErrUnreadable) || !budget.spend(record) || parseKeyNumber(record.Key) > lastRead || b.hasSpace(incoming, unusedBytes, false) {
+		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) || parseKeyNumber(record.Key) > lastRead || b.hasSpace(incoming, unusedBytes, false) {
 			break
 		}
 		entry, _ := decodeDelivery(record) // a lost entry has only its cursor, and waits for every reader

@@ -108,14 +108,14 @@ func (t *destination) scheduleProbe(due []*task) time.Duration {
 	return mesh.Never
 }
 
-// probe announces one message, in place of all that are due.
-func (t *destination) probe() {
+// sendProbe announces one message, in place of all that are due.
+func (t *destination) sendProbe() {
 	now := t.Clock.Now()
 	interval := min(max((now-t.awaitedSince)/probeDivisor, minProbeInterval, t.getTimeout()), maxProbeInterval)
 	t.retries.remove(t)
 	t.probeAt = now + interval - t.drawDelay(interval/4)
 	t.Counters["message_probes"]++
-	t.awaitReply(t.announce(t.id, t.tasks[:1]))
+	t.awaitReply(t.announceTasks(t.id, t.tasks[:1]))
 	t.timers.ScheduleWithin(&t.timer, t.probeAt-now)
 	t.owner.handleProbe(t.tasks[0])
 }
@@ -125,7 +125,7 @@ func (d *dispatcher) probeNext(rank int) bool {
 	for target := range d.retries.silent[rank].waiting.All() {
 		target.isRetried = d.TryRetry(selectClass(rank == probeUrgent))
 		if target.isRetried {
-			target.probe()
+			target.sendProbe()
 		}
 		return target.isRetried
 	}
@@ -225,6 +225,6 @@ func (d *dispatcher) restartProbes() {
 func (d *dispatcher) handleReachable(id mesh.NodeID) {
 	if target := d.destinations.Get(id); target != nil && target.isSilent() {
 		target.restartBackoff()
-		target.probe()
+		target.sendProbe()
 	}
 }

@@ -15,17 +15,17 @@ const (
 	contentKeyBytes = 32
 )
 
-// seal fills in the sealed fields of e with the content of m, encrypted and authenticated for its recipients.
+// sealEnvelope fills in the sealed fields of e with the content of m, encrypted and authenticated for its recipients.
 //
 // With one recipient, the slot holds the content under the pair's key. With several, the content is
 // encrypted once under a fresh key, and each slot holds that key bound to a digest of the ciphertext,
 // so that one recipient cannot forge content for another. A message with an audience is encrypted under
 // the latest key that all handhelds share, and signed.
-func (p *port) seal(e *envelope, m *outgoing) {
+func (p *port) sealEnvelope(e *envelope, m *outgoing) {
 	plaintext := appendContent(make([]byte, 0, len(m.Body)+32), m.Content, m.sentAt)
 	if e.hasAudience() {
 		for latest := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
-			ciphertext := p.encrypt(latest, plaintext, nil)
+			ciphertext := p.encryptPayload(latest, plaintext, nil)
 			e.shared = append(ciphertext, p.keyring.Sign(buildSignedData(e, ciphertext))...)
 			break
 		}
@@ -33,26 +33,26 @@ func (p *port) seal(e *envelope, m *outgoing) {
 	}
 	if len(e.slots) > 1 {
 		key := p.drawBytes(contentKeyBytes)
-		e.shared = p.encrypt(identity.NewCipher([contentKeyBytes]byte(key)), plaintext, nil)
+		e.shared = p.encryptPayload(identity.NewCipher([contentKeyBytes]byte(key)), plaintext, nil)
 		plaintext = key
 	}
 	for index, own := range e.slots {
 		// The slot of a recipient that was revoked after Send stays empty.
 		if aead, err := p.keyring.GetSealer(own.recipient, identity.PurposeMessage); err == nil {
-			e.slots[index].sealed = p.encrypt(aead, plaintext, buildAssociatedData(e, own))
+			e.slots[index].sealed = p.encryptPayload(aead, plaintext, buildAssociatedData(e, own))
 		}
 	}
 }
 
-// unseal returns the plaintext of e in a new slice.
-func (p *port) unseal(e *envelope, own slot) ([]byte, error) {
+// unsealEnvelope returns the plaintext of e in a new slice.
+func (p *port) unsealEnvelope(e *envelope, own slot) ([]byte, error) {
 	if e.hasAudience() {
 		length := len(e.shared) - ed25519.SignatureSize
 		if length < 0 || !p.keyring.Verify(e.id.Sender.ID, buildSignedData(e, e.shared[:length]), e.shared[length:]) {
 			return nil, wire.ErrMalformed
 		}
 		for aead := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
-			if plaintext, err := decrypt(aead, e.shared[:length], nil); err == nil {
+			if plaintext, err := decryptPayload(aead, e.shared[:length], nil); err == nil {
 				return plaintext, nil
 			}
 		}
@@ -62,14 +62,14 @@ func (p *port) unseal(e *envelope, own slot) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := decrypt(aead, own.sealed, buildAssociatedData(e, own))
+	plaintext, err := decryptPayload(aead, own.sealed, buildAssociatedData(e, own))
 	if err != nil || len(e.shared) == 0 {
 		return plaintext, err
 	}
 	if len(plaintext) != contentKeyBytes {
 		return nil, wire.ErrMalformed
 	}
-	return decrypt(identity.NewCipher([contentKeyBytes]byte(plaintext)), e.shared, nil)
+	return decryptPayload(identity.NewCipher([contentKeyBytes]byte(plaintext)), e.shared, nil)
 }
 
 func buildSignedData(e *envelope, ciphertext []byte) []byte {
@@ -93,13 +93,13 @@ func (p *port) drawBytes(count int) []byte {
 	return random
 }
 
-// encrypt returns a random nonce followed by the ciphertext.
-func (p *port) encrypt(aead cipher.AEAD, plaintext, associatedData []byte) []byte {
+// encryptPayload returns a random nonce followed by the ciphertext.
+func (p *port) encryptPayload(aead cipher.AEAD, plaintext, associatedData []byte) []byte {
 	nonce := p.drawBytes(nonceBytes)
 	return aead.Seal(nonce, nonce, plaintext, associatedData)
 }
 
-func decrypt(aead cipher.AEAD, sealed, associatedData []byte) ([]byte, error) {
+func decryptPayload(aead cipher.AEAD, sealed, associatedData []byte) ([]byte, error) {
 	if len(sealed) < nonceBytes {
 		return nil, wire.ErrMalformed
 	}

@@ -74,7 +74,7 @@ func newSender(p *port, box *outbox) *sender {
 	s.uplink.timer.Fire = s.submitWaiting
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	for _, m := range box.open.All() {
-		s.start(m)
+		s.startMessage(m)
 	}
 	for key := range box.backlogs.All() {
 		s.resumeBacklog(key)
@@ -94,7 +94,7 @@ func (s *sender) notifyObservers(m *outgoing) {
 func (s *sender) handleWritten(m *outgoing) {
 	if m.state == Queued {
 		s.Counters["message_queued"]++
-		s.start(m)
+		s.startMessage(m)
 	}
 	for _, recipient := range m.listAllRecipients() {
 		s.resumeBacklog(streamKey{m.lane, recipient})
@@ -105,8 +105,8 @@ func (s *sender) handleWritten(m *outgoing) {
 	}
 }
 
-// start appends a durable message to its recipients' streams and begins to transmit it.
-func (s *sender) start(m *outgoing) {
+// startMessage appends a durable message to its recipients' streams and begins to transmit it.
+func (s *sender) startMessage(m *outgoing) {
 	m.isUrgent, m.queuedAt, m.isCustodyUnavailable = m.Urgent, s.Clock.Now(), len(m.recipients) == 0
 	m.progressTimer.Fire, m.submitTimer.Fire = func() { s.reportProgress(m) }, func() { s.handleSubmitTimer(m) }
 	isBehindRefusal := false
@@ -132,7 +132,7 @@ func (s *sender) start(m *outgoing) {
 		}
 	}
 	if m.isAllHands() && m.state == Queued && len(m.recipients) > 0 {
-		m.floodTimer.Fire = func() { s.flood(m) }
+		m.floodTimer.Fire = func() { s.floodMessage(m) }
 		s.timers.ScheduleAfter(&m.floodTimer, 0)
 	}
 	if m.Urgent && m.state == Queued {
@@ -162,13 +162,13 @@ func (s *sender) addTask(l *link) {
 	case !m.Urgent || m.isContentLost:
 		added.isBackup, added.isSuspended, delay = true, m.state == Queued, s.getBackupDelay()
 	}
-	l.task = s.dispatcher.add(l.getRecipient(), delay, added)
+	l.task = s.dispatcher.addTask(l.getRecipient(), delay, added)
 }
 
 func (s *sender) getBackupDelay() time.Duration { return senderDelay + 3*s.getPath().timeout }
 
-// describe implements payload.
-func (m *outgoing) describe(index int, _ mesh.NodeID) (predecessor ID, sizeBytes int) {
+// getSummary implements payload.
+func (m *outgoing) getSummary(index int, _ mesh.NodeID) (predecessor ID, sizeBytes int) {
 	return m.links.getValue(index).getPredecessor(), len(m.Body)
 }
 
@@ -194,17 +194,17 @@ func (m *outgoing) getEnvelope(p *port) *envelope {
 		}
 		e.slots = append(e.slots, slot{recipient: recipient, predecessor: predecessor})
 	}
-	p.seal(e, m)
+	p.sealEnvelope(e, m)
 	m.envelope = e
 	return e
 }
 
-// flood broadcasts an all-hands message: twice if it is urgent, and again while no receipt has come.
-func (s *sender) flood(m *outgoing) {
+// floodMessage broadcasts an all-hands message: twice if it is urgent, and again while no receipt has come.
+func (s *sender) floodMessage(m *outgoing) {
 	if m.links.valueCount < len(m.recipients) && (!m.Urgent || m.floodCount >= 2) {
 		return
 	}
-	if s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), m.getEnvelope(s.port).append(s.beginDatagram(kindFlood))) {
+	if s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), m.getEnvelope(s.port).appendTo(s.beginDatagram(kindFlood))) {
 		s.Counters["message_floods"]++
 		m.floodCount++
 	}
@@ -257,18 +257,18 @@ func (s *sender) handleSilence() {}
 // a recipient which has left or is beyond a partition cannot repeat.
 func (s *sender) handleProbe(t *task) {
 	if m, isOpen := t.payload.(*outgoing); isOpen && m.state == Stored {
-		t.destination.announce(m.drones[s.Random.IntN(len(m.drones))], []*task{t})
+		t.destination.announceTasks(m.drones[s.Random.IntN(len(m.drones))], []*task{t})
 	}
 }
 
 // handleBlocked tells a recipient that has lost its disk not to wait for predecessor, if every earlier
 // message is known to be delivered.
 func (s *sender) handleBlocked(recipient mesh.NodeID, id, predecessor ID) {
-	blocked := s.dispatcher.find(recipient, id)
+	blocked := s.dispatcher.findTask(recipient, id)
 	if blocked == nil {
 		return
 	}
-	if awaited, _ := blocked.payload.describe(blocked.index, recipient); awaited == (ID{}) && predecessor.Sender.ID == s.Self.ID && predecessor.Sequence < id.Sequence {
+	if awaited, _ := blocked.payload.getSummary(blocked.index, recipient); awaited == (ID{}) && predecessor.Sender.ID == s.Self.ID && predecessor.Sequence < id.Sequence {
 		s.sendMark(recipient, predecessor)
 	}
 }
@@ -286,7 +286,7 @@ func (s *sender) handleProgress(drone mesh.NodeID, id ID, partner mesh.NodeID, d
 		s.setSubmissionState(m, submissionHeld)
 		m.custodian, m.heldBy = drone, [2]mesh.NodeID{drone, partner}
 		if m.blockedCount == 0 {
-			s.acknowledge(m)
+			s.markStored(m)
 		}
 	}
 	for index := range m.recipients {
@@ -296,8 +296,8 @@ func (s *sender) handleProgress(drone mesh.NodeID, id ID, partner mesh.NodeID, d
 	}
 }
 
-// acknowledge makes m Stored. Two drones hold it, and its predecessors are stored or delivered.
-func (s *sender) acknowledge(m *outgoing) {
+// markStored makes m Stored. Two drones hold it, and its predecessors are stored or delivered.
+func (s *sender) markStored(m *outgoing) {
 	s.Counters["message_acknowledged"]++
 	m.state, m.drones, m.detail = Stored, m.heldBy, ""
 	if !m.isAllHands() {
@@ -305,13 +305,13 @@ func (s *sender) acknowledge(m *outgoing) {
 	}
 	s.notifyObservers(m)
 	for l := range m.links.iterateValues() {
-		s.unblock(l.next)
+		s.unblockSuccessor(l.next)
 	}
 	s.scheduleReport(m)
 }
 
-// unblock records that the predecessor of l, which may be nil, is no longer merely queued.
-func (s *sender) unblock(l *link) {
+// unblockSuccessor records that the predecessor of l, which may be nil, is no longer merely queued.
+func (s *sender) unblockSuccessor(l *link) {
 	if l == nil {
 		return
 	}
@@ -320,7 +320,7 @@ func (s *sender) unblock(l *link) {
 	switch {
 	case m.state != Queued:
 	case m.submissionState == submissionHeld && m.blockedCount == 0:
-		s.acknowledge(m)
+		s.markStored(m)
 	case m.submissionState == submissionInFlight:
 		s.startSubmitTimer(m)
 	default:
@@ -363,7 +363,7 @@ func (s *sender) recordDelivery(head *link) {
 	} else {
 		next.previous, next.message.envelope = nil, nil
 		if m.state == Queued {
-			s.unblock(next)
+			s.unblockSuccessor(next)
 		}
 	}
 	s.scheduleReport(m)
@@ -383,13 +383,13 @@ func (s *sender) reportProgress(m *outgoing) {
 		s.outbox.saveProgress(m)
 	case m.state == Stored || m.isCustodyUnavailable || s.Clock.Now()-m.queuedAt > max(backlogAge, 4*s.getPath().timeout):
 		// Custody for a backlog that is already delivered would only prolong the congestion.
-		s.finish(m)
+		s.finishMessage(m)
 	default:
 		s.timers.ScheduleAfter(&m.progressTimer, progressInterval)
 	}
 }
 
-func (s *sender) finish(m *outgoing) {
+func (s *sender) finishMessage(m *outgoing) {
 	s.setSubmissionState(m, submissionBlocked)
 	s.timers.Cancel(&m.floodTimer)
 	s.timers.Cancel(&m.progressTimer)
@@ -401,7 +401,7 @@ func (s *sender) finish(m *outgoing) {
 	if m.revokedCount > 0 && m.revokedCount >= otherCount {
 		m.state = Rejected
 	}
-	s.outbox.retire(m)
+	s.outbox.retireMessage(m)
 	s.notifyObservers(m)
 }
 
@@ -421,7 +421,7 @@ func (s *sender) handleOwnRevocation() {
 		m.transmission = (transmission{})
 		if m.state == Queued {
 			m.state, m.isSenderRevoked = Rejected, true
-			s.outbox.retire(m)
+			s.outbox.retireMessage(m)
 			s.notifyObservers(m)
 		}
 	}

@@ -21,8 +21,8 @@ type task struct {
 	pushedBytes  int // of a first attempt that is within its timeout
 }
 
-// promote makes this node responsible for t, with the first attempt within delay.
-func (t *task) promote(delay time.Duration) {
+// takeResponsibility makes this node responsible for t, with the first attempt within delay.
+func (t *task) takeResponsibility(delay time.Duration) {
 	if target := t.destination; t.isBackup {
 		t.isBackup, t.isSuspended, t.attemptCount, t.dueAt = false, false, 0, min(t.dueAt, target.Clock.Now()+delay)
 		target.timers.ScheduleWithin(&target.timer, delay)
@@ -45,7 +45,7 @@ func (t *task) escalatePriority() {
 		return
 	}
 	t.isUrgent, t.isBackup = true, true // isBackup makes promote restart the attempts
-	t.promote(0)
+	t.takeResponsibility(0)
 }
 
 // cancel ends the task. It must be called once; a nil task is ignored.
@@ -99,7 +99,7 @@ func (t *task) tryPush(rank int, isSilent bool) bool {
 	if t.isBackup || t.attemptCount >= urgentPushCount || t.attemptCount > 0 && (!t.isUrgent || rank > 0) {
 		return false
 	}
-	_, sizeBytes := t.payload.describe(t.index, target.id)
+	_, sizeBytes := t.payload.getSummary(t.index, target.id)
 	isWindowFull := target.pushedBytes+sizeBytes > pushWindowBytes
 	if sizeBytes > maxPushBytes || isWindowFull || isSilent && (!t.isUrgent || t.attemptCount > 0 || rank >= urgentPushRank) {
 		return false
@@ -110,18 +110,18 @@ func (t *task) tryPush(rank int, isSilent bool) bool {
 	t.endPush()
 	t.pushedBytes = sizeBytes + summaryBytes
 	target.pushedBytes += t.pushedBytes
-	t.transmit(t.isUrgent)
+	t.transmitMessage(t.isUrgent)
 	return true
 }
 
 // summaryBytes approximates what a message costs besides its content.
 const summaryBytes = 100
 
-func (t *task) transmit(isUrgent bool) {
+func (t *task) transmitMessage(isUrgent bool) {
 	target := t.destination
 	if e := t.payload.getEnvelope(target.port); e != nil {
 		target.Counters["message_transmissions"]++
-		target.awaitReply(target.send(target.id, isUrgent, e.appendForRecipient(target.beginDatagram(kindDeliver), t.index)))
+		target.awaitReply(target.sendDatagram(target.id, isUrgent, e.appendForRecipient(target.beginDatagram(kindDeliver), t.index)))
 	}
 	t.recordAttempt()
 }
@@ -129,7 +129,7 @@ func (t *task) transmit(isUrgent bool) {
 // getTimeout returns the time that t should take to its recipient and its receipt back.
 func (t *task) getTimeout() time.Duration {
 	d := t.destination.dispatcher
-	_, sizeBytes := t.payload.describe(t.index, t.destination.id)
+	_, sizeBytes := t.payload.getSummary(t.index, t.destination.id)
 	timeout := d.getTimeout()
 	if t.isUrgent {
 		timeout /= 2

@@ -173,7 +173,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 		datagram = appendID(datagram, earlier.id)
 	}
 	isUrgent := m.isUrgent && fitsUrgentClass(len(m.Body))
-	if !s.send(m.custodian, isUrgent, e.append(datagram)) && s.hasQueue(m.custodian, isUrgent) {
+	if !s.sendDatagram(m.custodian, isUrgent, e.appendTo(datagram)) && s.hasQueue(m.custodian, isUrgent) {
 		return false
 	}
 	s.Counters["message_submissions"]++
@@ -239,7 +239,7 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	if slices.Contains(m.triedDrones, m.custodian) {
 		m.triedDrones = m.triedDrones[:0]
 	}
-	m.queue.shrink(m.queue.maxLoad / 2)
+	m.queue.reduceLimit(m.queue.maxLoad / 2)
 	m.triedDrones, m.failureCount = append(m.triedDrones, m.custodian), m.failureCount+1
 	s.setSubmissionState(m, submissionFailed)
 	s.timers.ScheduleAfter(&m.submitTimer, delay)
@@ -285,7 +285,7 @@ func (s *sender) deliverWithoutCustody(m *outgoing) bool {
 	m.isCustodyUnavailable = true
 	for l := range m.links.iterateValues() {
 		if !m.isAllHands() {
-			l.task.promote(0)
+			l.task.takeResponsibility(0)
 		}
 	}
 	if m.links.valueCount == 0 {
@@ -298,7 +298,7 @@ func (s *sender) deliverWithoutCustody(m *outgoing) bool {
 func (s *sender) deliverAheadOfCustody(m *outgoing) {
 	for l := range m.links.iterateValues() {
 		if l.previous == nil && !m.isAllHands() {
-			l.task.promote(0)
+			l.task.takeResponsibility(0)
 		}
 	}
 }

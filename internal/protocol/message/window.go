@@ -124,8 +124,8 @@ func (w *window) recordLatency(f flight, wasLimiting bool) {
 			w.maxLoad = min(w.maxLoad+f.load, 1)
 		}
 	case now-w.timelyAt > 2*target:
-		w.shrink(f.load / 2)
+		w.reduceLimit(f.load / 2)
 	}
 }
 
-func (w *window) shrink(load float64) { w.maxLoad = max(w.maxLoad-load, 0) }
+func (w *window) reduceLimit(load float64) { w.maxLoad = max(w.maxLoad-load, 0) }

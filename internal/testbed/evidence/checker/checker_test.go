@@ -105,7 +105,7 @@ func (r *run) crashHandheld(handheld mesh.NodeID, at history.Micros, disk string
 	}
 }
 
-func (r *run) check() []checker.Violation {
+func (r *run) checkHistory() []checker.Violation {
 	index := history.NewIndex()
 	for _, record := range r.records[:len(r.records)/2] { // the sources may come in any order
 		index.AddAudit(record)
@@ -265,7 +265,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		t.Run(test.promise+" "+test.detail, func(t *testing.T) {
 			r := newCorrectRun()
 			test.modify(r)
-			violations := r.check()
+			violations := r.checkHistory()
 			require.Len(t, violations, 1)
 			assert.Equal(t, test.promise, violations[0].Promise)
 			assert.Contains(t, violations[0].Detail, test.detail)
@@ -331,7 +331,7 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newCorrectRun()
 			modify(r)
-			assert.Empty(t, r.check())
+			assert.Empty(t, r.checkHistory())
 		})
 	}
 }
@@ -339,7 +339,7 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 func TestCheckBoundsTheListedViolations(t *testing.T) {
 	r := newCorrectRun()
 	applyToJobs(jobCount, func(r *run, id string) { r.getEvent(history.JobFinished, id).Correct = new(false) })(r)
-	violations := r.check()
+	violations := r.checkHistory()
 	require.Len(t, violations, 51)
 	assert.Equal(t, "150 further violations are not listed", violations[50].Detail)
 }

@@ -24,7 +24,7 @@ func TestEachPositiveScanHasOneReport(t *testing.T) {
 		for _, id := range test.reports {
 			r.getEvent(history.MessageSubmitted, id).Job = "j0"
 		}
-		violations := r.check()
+		violations := r.checkHistory()
 		if test.expected == "" {
 			require.Empty(t, violations)
 		} else {

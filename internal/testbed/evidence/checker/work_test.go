@@ -62,8 +62,8 @@ func newPacedRun(t *testing.T, firstUploadTime time.Duration) *run {
 }
 
 func TestDishonestPacingIsFound(t *testing.T) {
-	require.Empty(t, newPacedRun(t, 170*time.Millisecond).check())
-	require.Contains(t, newPacedRun(t, 80*time.Millisecond).check()[0].Detail, "before they had arrived")
+	require.Empty(t, newPacedRun(t, 170*time.Millisecond).checkHistory())
+	require.Contains(t, newPacedRun(t, 80*time.Millisecond).checkHistory()[0].Detail, "before they had arrived")
 	for name, variant := range map[string]struct {
 		modify   func(r *run, work *audit.Work)
 		expected string
@@ -86,7 +86,7 @@ func TestDishonestPacingIsFound(t *testing.T) {
 	} {
 		r := newPacedRun(t, 170*time.Millisecond)
 		variant.modify(r, r.getRecord(audit.Stopped, "j0").Work)
-		violations := r.check()
+		violations := r.checkHistory()
 		require.NotEmpty(t, violations, name)
 		require.Contains(t, violations[0].Detail, variant.expected, name)
 	}
