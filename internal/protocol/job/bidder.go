@@ -13,7 +13,8 @@ import (
 const (
 	// excessDelayWeight is below 1 because transferWeight allows for some excess.
 	excessDelayWeight = 0.8
-	repeatFactor      = 1.5
+	// repeatFactor lengthens the wait of a handheld that has other uploads; see getRadioFactor.
+	repeatFactor = 1.5
 	// overdueMargin covers the syncs and the confirmation, and the usual error of a plan.
 	overdueMargin = 100 * time.Millisecond
 	// maxHorizon bounds the time for which links are asked to last; longer jobs rely on rerouting.

@@ -23,7 +23,7 @@ const (
 	backoffUnit = 18 * time.Millisecond
 	// idleExponent slows the backoff on a partly busy channel, which may carry a transfer that others starve.
 	idleExponent = 10
-	// maxListenTime is the age at which a job stops waiting. Only a long deadline is admitted after that.
+	// maxListenTime is the age at which a job stops waiting. A later upload could not be judged by RefusalTimeout.
 	maxListenTime = 1150 * time.Millisecond
 )
 

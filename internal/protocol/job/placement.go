@@ -138,7 +138,10 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		return
 	}
 	lagFactor := r.getLagFactor(job.Ticket)
-	channelWait := job.channelBackoff.predictWait()
+	var channelWait time.Duration
+	if job.channelBackoff.remaining > 0 {
+		channelWait = s.remaining // the channel has not become idle, and an upload now would slow all others
+	}
 	job.roundCount++
 	job.phase, job.timerAt, job.awaitedBidders = phaseOffering, now, job.awaitedBidders[:0]
 	job.best = bid{refusal: ReasonNoCoverage, finish: time.Second}
