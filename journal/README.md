@@ -108,6 +108,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Review of the testbed, the tools and the peers](testbed-review.md)
 - [Review of the store, messages, attachments and custody](review-store-and-messages.md)
 - [New-user trial and review of the interfaces](new-user-trial.md)
+- [Reading the docs back without the code](docs-read-back.md)
 - [The code against its specifications, and the TAK credential](specifications.md)
 - [Running on many machines](many-machines.md)
 - [Measuring the final code: two hosts, and what failed](final-measurements.md)
