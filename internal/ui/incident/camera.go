@@ -46,6 +46,7 @@ func (l *Log) askCameras(ctx context.Context) error {
 func (l *Log) announceCamera(ctx context.Context) {
 	var previous message.Status
 	for ok := true; ok; ok = sleep(ctx, announcementInterval) {
+		_ = l.applyPending(ctx) // after a restart, the latest findings are only in the outbox; Progress.Faults names a failure
 		newest, _, err := l.handheld.ListAllMessages(ctx, "", 1)
 		isIdle := err == nil && getLast(newest).State != message.Queued && (previous.ID.Sequence == 0 || previous.ID == getLast(newest).ID)
 		previous = getLast(newest)
