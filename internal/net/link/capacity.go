@@ -30,7 +30,7 @@ const (
 	// A capacity that is not measured for capacityLifetime doubles once per capacityLifetime, up to its
 	// hint. Otherwise a link that is avoided for being slow would never be measured again.
 	capacityLifetime = 2 * time.Second
-	minRate          = 20e3 // bytes per second
+	minRate          = 8e3 // bytes per second
 )
 
 // rateSample describes the traffic of a link or a radio during one span.

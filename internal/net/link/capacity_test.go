@@ -107,3 +107,17 @@ func TestUnknownRadioCapacityIsMeasuredAndShared(t *testing.T) {
 		assert.Equal(t, breakCount, f.counters["link_breaks"])
 	}
 }
+
+func TestNarrowRadioIsMeasuredBehindALongDelay(t *testing.T) {
+	const uploadCount, mbit = 8, 3
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 1, handheldCount: uploadCount + 10, loss: 0.02, radioKeys: fmt.Sprint("delay_ms: 100, rate_mbit: ", mbit), hasNoHints: true})
+	for end := f.now + 12*time.Second; f.now < end; f.runTick() {
+		for index := range uploadCount {
+			if n := f.getNode(h(index)); len(n.uploads) == 0 {
+				n.startUpload(d(0), 60_000)
+			}
+		}
+	}
+	// The default hint is 17 times the rate, and the jitter hides all but the drops of the queue.
+	require.Less(t, f.getNode(d(0)).GetNeighbors()[0].Describe(f.now).RadioBytesPerSecond, 5*getPayloadRate(mbit, 0.02))
+}

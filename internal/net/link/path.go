@@ -99,7 +99,7 @@ func (p *path) isChannelShared() bool {
 
 // recordLoss updates the loss estimate with missingCount lost packets followed by the latest one.
 func (p *path) recordLoss(missingCount uint32, weight float64) {
-	if missingCount > maxLossGap || p.excessDelay > busyDelay+p.roundTrip.getJitter() || p.window.excess > minTargetDelay {
+	if missingCount > maxLossGap || p.excessDelay > busyDelay+p.roundTrip.getJitter() || p.window.excess > minTargetDelay && p.local.now-p.window.ackTime < maxPause {
 		return
 	}
 	// The first observations weigh more, because initialLoss is only a guess.

@@ -21,10 +21,11 @@ type radioSampler struct {
 	lostBytes                 float64       // beyond the expected radio loss
 	previousExcess            time.Duration // common to the previous span
 	queueDelay                time.Duration // previousExcess, if that was a queue
+	hadDrops                  bool          // in the previous span
 }
 
 func (s *radioSampler) startSpan(now, excess, queueDelay time.Duration) {
-	*s = radioSampler{startTime: now, previousExcess: excess, queueDelay: queueDelay}
+	*s = radioSampler{startTime: now, previousExcess: excess, queueDelay: queueDelay, hadDrops: s.hasDrops()}
 }
 
 func (s *radioSampler) hasDrops() bool { return s.lostBytes > s.servedBytes/4+2*fullPacketAirBytes }
@@ -43,9 +44,12 @@ func (s *radioSampler) recordDelivery(airBytes int, loss float64) {
 }
 
 // recordDelay takes the excess one-way delay of a packet from a neighbor whose previous one arrived at heardTime.
-func (s *radioSampler) recordDelay(heardTime, excess time.Duration) {
+func (s *radioSampler) recordDelay(heardTime, excess, jitter time.Duration) {
+	if s.hadDrops || s.hasDrops() {
+		jitter = min(jitter, drainTime) // that of a long delay would hide the whole queue
+	}
 	if heardTime <= s.startTime && s.witnessCount < maxWitnessCount {
-		s.excesses[s.witnessCount] = excess
+		s.excesses[s.witnessCount] = excess - jitter
 		s.witnessCount++
 	}
 }

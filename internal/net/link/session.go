@@ -165,6 +165,7 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 	}
 	if content.getClass() < mesh.ClassBulk && content.flags&flagRate == 0 {
 		n.radio.otherRate.addBytes(now, airBytes)
+		n.radio.receivedRate.addBytes(now, airBytes)
 	}
 	if content.flags&flagRate != 0 {
 		n.radio.recordFlow(&n.incoming, airBytes, flowReport{content.rate, content.flags&flagGrantLimited != 0, content.flags&flagEnding != 0})
