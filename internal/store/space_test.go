@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 // fillStore commits copies of template under numbered keys until one is refused, and returns their count.
@@ -56,6 +58,34 @@ func TestFullStoreTakesAMaydayAndGetsItsSpaceBack(t *testing.T) {
 				require.Greater(t, f.fillStore(ordinary), count/deletionStep*2/3)
 			})
 		}
+	}
+}
+
+// The log must move the wholly live segments of the inputs before it reaches any garbage.
+func TestOverwritesBehindLongLivedRecordsDoNotDeadlockAFullDisk(t *testing.T) {
+	const segmentBytes, inputsBytes = 256 << 10, 4 << 20
+	for _, inputBytes := range []int{5000, 50_000, 100_000, 120_000, 240_000} {
+		t.Run(fmt.Sprint(inputBytes), func(t *testing.T) {
+			f := &fixture{t: t, disk: virtual.NewDisk(), config: store.Config{SegmentBytes: segmentBytes, BlockBytes: 512, Counters: mesh.Counters{}}}
+			f.disk.LimitBytes = 2 * inputsBytes
+			require.NoError(t, f.open())
+			inputCount, message := inputsBytes/inputBytes, make([]byte, 5500)
+			for index := range inputCount {
+				require.NoError(t, f.commit(store.Operation{Key: fmt.Sprint("input/", index), Value: make([]byte, inputBytes)}))
+			}
+			messageCount, openCount := f.fillStore(store.Operation{Key: "message/", Value: message}), 0
+			for index := range 3 * messageCount {
+				openCount++
+				f.Write(func(error) { openCount-- }, store.Operation{Key: fmt.Sprintf("message/%06d", index%messageCount), Value: message})
+			}
+			f.Advance(time.Minute)
+			require.Zero(t, openCount)
+			for index := range inputCount {
+				require.NoError(t, f.commit(newDelete(fmt.Sprint("input/", index))))
+			}
+			f.Advance(time.Minute)
+			require.Empty(t, f.GetFault())
+		})
 	}
 }
 

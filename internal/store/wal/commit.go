@@ -35,7 +35,10 @@ func (l *Log) PlanCommit(items []*Item, done func()) *Job {
 	relocations, relocationBytes := l.selectRelocations()
 	combined := slices.Concat(relocations, items)
 	requiredBytes := l.getRequiredBytes(combined)
-	if target := l.findSegment(requiredBytes); target != nil {
+	// Moving a wholly live segment frees nothing. Items must not join such moves while they draw on the reserve,
+	// or it is gone before compaction reaches any garbage.
+	isRestoringReserve := l.isDiskFull && len(relocations) > 0 && len(l.spares) < ReserveSegmentCount
+	if target := l.findSegment(requiredBytes); target != nil && !isRestoringReserve {
 		l.relocationDebtBytes = max(0, max(l.relocationDebtBytes, relocationBytes)-l.getBackgroundRateBytes())
 		return l.planFrame(target, combined, len(relocations), done)
 	}
