@@ -1,4 +1,4 @@
-"""The field trials of handhelds that are damaged, full or shared by several persons."""
+"""The field trials of damaged and full disks, and of handhelds that several persons share."""
 
 import os
 import pathlib
@@ -7,7 +7,7 @@ import time
 from field_client import Exchange, list_deliveries, run_concurrently
 from field_swarm import wait_until
 from field_trial import DELIVERY_TIMEOUT_S, Trial
-from field_trials import MAYDAY_LIMIT_S, require_message_state, require_success
+from field_trials import MAYDAY_LIMIT_S, REPAIR_S, require_message_state, require_success, wait_for_quiet_inboxes
 
 PAGE_BYTES = 4096
 ARCHIVE_DELAY_S = 35  # above the longest interval between two batches of the archive
@@ -30,6 +30,10 @@ DAMAGE_FUNCTIONS = {
 STORE_SUFFIXES = (".segment", ".data", ".index", ".manifest")
 
 
+def list_store_files(trial: Trial, node: str, suffixes: tuple[str, ...]) -> list[pathlib.Path]:
+    return [path for path in trial.swarm.get_data_directory(node).rglob("*") if path.suffix in suffixes]
+
+
 def run_damaged_store(trial: Trial) -> None:
     """Damages each kind of store file in each way, on one handheld each, and then exchanges maydays with them."""
     cases = [(damage, (suffix,)) for damage in DAMAGE_FUNCTIONS for suffix in STORE_SUFFIXES] + [("truncate", STORE_SUFFIXES), ("empty", STORE_SUFFIXES)]
@@ -37,6 +41,7 @@ def run_damaged_store(trial: Trial) -> None:
     for count, delay_s in ((300, ARCHIVE_DELAY_S), (30, 0)):  # the first batch is archived, and the second is in the log
         messages = [client.send_message("h0", "all", size_bytes) for _ in range(count)]
         require_message_state(trial, "setup", client.wait_for_message(messages[-1], "delivered", 60), "delivered")
+        run_concurrently(lambda handheld: [client.send_message(handheld, "h0", query="wait=60s") for _ in range(3)], swarm.handhelds[1:])  # a reused ID would hide a mayday
         old_ids += [message.body["id"] for message in messages]
         time.sleep(delay_s)
     trial.faults.damaged_ids.update(old_ids)
@@ -45,7 +50,7 @@ def run_damaged_store(trial: Trial) -> None:
     for handheld, (damage, suffixes) in zip(swarm.handhelds[1:], cases):
         old_cursors[handheld] = client.get_status(handheld)["inbox_cursor"]
         swarm.kill_node(handheld)
-        paths = [path for path in swarm.get_data_directory(handheld).rglob("*") if path.suffix in suffixes]
+        paths = list_store_files(trial, handheld, suffixes)
         trial.require("setup", paths, "%s has no %s file", handheld, suffixes)
         for path in paths:
             DAMAGE_FUNCTIONS[damage](path)
@@ -69,6 +74,24 @@ def run_damaged_store(trial: Trial) -> None:
             trial.require("damage-contained", lost_count <= limit, "%s, %s: %d entries are lost, expected at most %d", handheld, case, lost_count, limit)
     for handheld in swarm.handhelds[1:]:
         require_message_state(trial, "mayday-after-damage", client.send_message(handheld, "h0", query="wait=30s", is_mayday=True), "delivered")
+
+
+def run_damaged_drones(trial: Trial) -> None:
+    """Damages the store files of one drone after the other, in each way, while they hold the only copies of 400 messages."""
+    swarm, client = trial.start_swarm(2, 2, absent=("h1",))
+    messages = [client.send_message("h0", "h1", trial.generator.choice([100, 3000, 48_000])) for _ in range(400)]
+    require_message_state(trial, "backlog-stored", client.wait_for_message(messages[-1], "stored", 60), "stored")
+    swarm.kill_node("h0")
+    trial.faults.destroyed.add("h0")
+    for index, damage in enumerate(trial.generator.sample(list(DAMAGE_FUNCTIONS), len(DAMAGE_FUNCTIONS))):
+        drone = swarm.drones[index % 2]
+        swarm.kill_node(drone)
+        for path in list_store_files(trial, drone, STORE_SUFFIXES):
+            DAMAGE_FUNCTIONS[damage](path)
+        swarm.start_node(drone)
+        time.sleep(REPAIR_S)
+    swarm.start_node("h1")
+    wait_for_quiet_inboxes(trial, ["h1"])
 
 
 def start_with_small_disk(trial: Trial, handheld: str) -> None:
@@ -120,6 +143,26 @@ def run_full_sender(trial: Trial) -> None:
     is_sent = all(wait_until(lambda: client.send_message("h0", "h1", 44_000).status == 202, 60) for _ in range(2000))
     trial.require("full-disk-recovers", is_sent, "h0 refused messages for 60 s")
     require_message_state(trial, "mayday-fits", client.send_message("h0", "h2", query="wait=20s", is_mayday=True), "delivered")
+    wait_until(lambda: not client.get_status("h0")["open_message_count"], DELIVERY_TIMEOUT_S)
+    require_recovery(trial, "h0")
+
+
+def run_full_offline(trial: Trial) -> None:
+    """A handheld without coverage fills its 64 MiB disk with jobs and messages, sends a mayday, restarts, and regains coverage."""
+    (swarm, client), image = trial.start_swarm(3, 3, absent=("h0",)), trial.write_image()
+    start_with_small_disk(trial, "h0")
+    swarm.set_links("d0-d1 d1-d2 d0-d2 h1-d1 h2-d2")
+    jobs = [client.post_job("h0", image, kind="hotspot", allow_late=True) for _ in range(80)]
+    for size_bytes in (44_000, 1000):
+        while (last := client.send_message("h0", "team", size_bytes)).status == 202:
+            pass
+    trial.require("setup", last.status == 507, "the disk is not full: %s", last.body)
+    for _ in range(2):
+        require_message_state(trial, "mayday-fits", client.send_message("h0", "all", is_mayday=True), "queued")
+        swarm.kill_node("h0")
+        swarm.start_node("h0")
+    swarm.set_links(None)
+    require_success(trial, "P1-restart", run_concurrently(client.wait_for_job, [job for job in jobs if job.status == 202]))
     wait_until(lambda: not client.get_status("h0")["open_message_count"], DELIVERY_TIMEOUT_S)
     require_recovery(trial, "h0")
 

@@ -323,6 +323,27 @@ def run_full_outbox(trial: Trial) -> None:
     wait_for_quiet_inboxes(trial, ["h2"])
 
 
+def run_overfull_outbox(trial: Trial) -> None:
+    """A mayday behind more team messages than the drones keep for an absent team mate. Its sender is destroyed before another handheld returns."""
+    swarm, client = trial.start_swarm(3, 4, absent=("h2", "h3"))
+    for _ in range(900):
+        require_message_state(trial, "backlog-accepted", client.send_message("h0", "team", 48_000), "queued", "stored")
+    mayday = client.send_message("h0", "all", is_mayday=True)
+
+    def require_mayday(handheld: str) -> None:
+        has_arrived = wait_until(lambda: any(delivery["id"] == mayday.body.get("id") for delivery in client.follow_inbox(handheld)), 60)
+        trial.require("absent-recipient-isolated", has_arrived, "the mayday has not reached %s after 60 s", handheld)
+
+    require_mayday("h1")
+    time.sleep(MAYDAY_LIMIT_S)
+    swarm.kill_node("h0")
+    trial.faults.destroyed.add("h0")
+    swarm.wipe_drone(trial.generator.choice(swarm.drones))
+    run_concurrently(swarm.start_node, ["h2", "h3"])
+    require_mayday("h3")
+    wait_for_quiet_inboxes(trial, ["h2"])
+
+
 def run_lost_custodians(trial: Trial) -> None:
     """Wipes one drone after the other while backlogs for two absent handhelds enter custody, and destroys each sender midway."""
     (swarm, client), generator = trial.start_swarm(4, 8, absent=("h0", "h1")), trial.generator

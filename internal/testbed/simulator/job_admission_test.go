@@ -212,7 +212,7 @@ func TestOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
 			usefulTime += jobAirtime
 		}
 	}
-	require.Greater(t, usefulTime, loadDuration/2)
+	require.Greater(t, usefulTime, loadDuration*2/3)
 }
 
 func TestSaturatingSendersLeaveCapacityForTheirNeighbor(t *testing.T) {
