@@ -13,7 +13,7 @@ import (
 var ErrInvalidBulletin = errors.New("invalid bulletin")
 
 // PublishBulletins applies the authority's bulletins, which the handheld then passes to the drones. It
-// returns the number of new ones once all are on its disk.
+// returns the number of new ones once all are in its roster and on its disk.
 func (h *Handheld) PublishBulletins(ctx context.Context, bulletins [][]byte) (newCount int, err error) {
 	config := h.service.config
 	var operations []store.Operation
@@ -36,7 +36,11 @@ func (h *Handheld) PublishBulletins(ctx context.Context, bulletins [][]byte) (ne
 		return 0, nil
 	}
 	written := make(chan error, 1)
-	if err := config.Loop.Call(ctx, func() { h.member.Store.Write(func(err error) { written <- err }, operations...) }); err != nil {
+	err = config.Loop.Call(ctx, func() {
+		h.service.refreshRoster()
+		h.member.Store.Write(func(err error) { written <- err }, operations...)
+	})
+	if err != nil {
 		return 0, err
 	}
 	select {

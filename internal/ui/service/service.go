@@ -145,7 +145,7 @@ func New(config Config) *Service {
 	service.timedSlots, service.lateSlots = semaphore.NewWeighted(maxPreparingCount), semaphore.NewWeighted(maxPreparingCount)
 	service.config.Imaging = cmp.Or(config.Imaging, &DefaultImaging)
 	service.previews.config = &service.config
-	service.refreshRoster()
+	service.pollRoster()
 	for _, member := range config.Members {
 		service.handhelds = append(service.handhelds, newHandheld(service, member))
 	}
@@ -156,9 +156,13 @@ func New(config Config) *Service {
 // GetRoster returns the mission's callsigns and teams. It may be called on the loop.
 func (s *Service) GetRoster() *Roster { return s.roster.Load() }
 
-// refreshRoster rebuilds the roster after an enrollment, a revocation or a change of phones, and schedules the next check.
+func (s *Service) pollRoster() {
+	s.config.Loop.After(rosterRefreshInterval, s.pollRoster)
+	s.refreshRoster()
+}
+
+// refreshRoster rebuilds the roster after an enrollment, a revocation or a change of phones.
 func (s *Service) refreshRoster() {
-	s.config.Loop.After(rosterRefreshInterval, s.refreshRoster)
 	keyring, phoneChangeCount := s.config.Keyring, 0
 	for _, member := range s.config.Members {
 		if member.Presence != nil {
