@@ -1,4 +1,4 @@
-// Command mutate removes one safeguard at a time from the source, and lists the tests that notice. It
+// Command mutate removes one safeguard at a time from the source, and names a test that notices. It
 // uses a build overlay and changes no file. Run it in the repository root: go run ./tools/mutate
 package main
 
@@ -15,44 +15,7 @@ import (
 	"strings"
 )
 
-// edit replaces the only occurrence of original in the file at path.
-type edit struct{ path, original, replacement string }
-
-type mutation struct {
-	name  string
-	edits []edit
-}
-
-var mutations = []mutation{
-	{"acknowledge-before-sync", []edit{{
-		"internal/protocol/custody/storage.go",
-		"revisions[index] = c.Revision",
-		"c.bodyState = bodySynced\ns.sendState(c.partner.ID, c, 0)\nrevisions[index] = c.Revision",
-	}}},
-	{"no-fencing", []edit{{"internal/protocol/job/fencing.go", "!finished.token.isBelow(job.token)", "true"}}},
-	{"no-write-once-check", []edit{
-		{"internal/protocol/job/ledger.go", "if job.State.IsFinal() {\n\t\treturn\n\t}", ""},
-		{"internal/protocol/job/requester.go", "case job.State.IsFinal():", "case job.published.State.IsFinal():"},
-		{"internal/protocol/job/fencing.go", "job.State != Accepted", "job.State == Pending"},
-	}},
-	{"no-ticket-check", []edit{{"internal/protocol/job/ledger.go", "if !job.Ticket.admit() {", "if job.Ticket.admit(); false {"}}},
-	{"result-before-syncs", []edit{{
-		"internal/protocol/job/execution.go", "if t.isStored() {",
-		"if true {\nt.storedOn[0], t.storedOn[1] = s.self, t.copy.GetPartner()",
-	}}},
-	{"grant-before-sync", []edit{{"internal/protocol/job/fencing.go", "job.syncedToken.isBelow(job.token)", "false"}}},
-	{"no-duplicate-cursor", []edit{
-		{"internal/protocol/message/receiver.go", "if r.inbox.contains(e.id) {", "if false {"},
-		{"internal/protocol/message/receiver.go", "arrivalReceived && !r.inbox.contains(current.id)", "arrivalReceived"},
-	}},
-	{"no-reconciliation", []edit{{"internal/protocol/custody/partner.go", "p.Incarnation != 0 && p.Incarnation != origin.Incarnation", "false"}}},
-}
-
-var (
-	packages       = []string{"./internal/protocol/custody", "./internal/protocol/job", "./internal/protocol/message", "./internal/testbed/simulator"}
-	failurePattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
-	seedPattern    = regexp.MustCompile(`replay: swarmnet simulate`)
-)
+var failurePattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 
 func main() {
 	for _, name := range os.Args[1:] {
@@ -60,42 +23,56 @@ func main() {
 			log.Fatalf("no mutation is named %q", name)
 		}
 	}
+	exitStatus := 0
 	for _, current := range mutations {
 		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], current.name) {
 			continue
 		}
-		if err := current.runTests(); err != nil {
-			log.Fatalf("%s: %v", current.name, err)
+		testName, err := current.findFailingTest()
+		if err != nil {
+			fmt.Printf("%s: FAIL: %v\n", current.name, err)
+			exitStatus = 1
+			continue
 		}
+		fmt.Printf("%s: caught by %s\n", current.name, testName)
 	}
+	os.Exit(exitStatus)
 }
 
-func (m mutation) runTests() (err error) {
+// findFailingTest returns the first test that fails with m and passes without it.
+func (m mutation) findFailingTest() (name string, err error) {
 	directory, err := os.MkdirTemp("", "mutate")
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	overlayPath, err := m.writeOverlay(directory)
 	if err != nil {
-		return err
+		return "", err
 	}
-	output, _ := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlayPath}, packages...)...).CombinedOutput() // It is expected to fail.
-	failures := failurePattern.FindAllSubmatch(output, -1)
-	if len(failures) == 0 {
-		return fmt.Errorf("no test failed:\n%s", output)
+	for _, packagePath := range m.packages {
+		output, err := exec.Command("go", "test", "-vet=off", "-failfast", "-overlay", overlayPath, packagePath).CombinedOutput()
+		if err == nil {
+			continue
+		}
+		failure := failurePattern.FindStringSubmatch(string(output))
+		if failure == nil {
+			return "", fmt.Errorf("go test %s names no failed test: %w\n%s", packagePath, err, output)
+		}
+		output, err = exec.Command("go", "test", "-run", "^"+failure[1]+"$", packagePath).CombinedOutput()
+		if err != nil {
+			return "", fmt.Errorf("%s also fails without the mutation:\n%s", failure[1], output)
+		}
+		return filepath.Base(packagePath) + "." + failure[1], nil
 	}
-	fmt.Printf("%s is caught by %d tests and %d random trials:\n", m.name, len(failures), len(seedPattern.FindAll(output, -1)))
-	for _, failure := range failures {
-		fmt.Printf("  %s\n", failure[1])
-	}
-	return nil
+	return "", fmt.Errorf("every test of %v passes", m.packages)
 }
 
 // writeOverlay writes the edited files to directory and returns the path of their overlay file.
 func (m mutation) writeOverlay(directory string) (string, error) {
 	replacements := map[string]string{}
 	for index, change := range m.edits {
+		change.path = filepath.Join("internal", change.path)
 		source, isEdited := replacements[change.path]
 		if !isEdited {
 			source = change.path
@@ -108,7 +85,8 @@ func (m mutation) writeOverlay(directory string) (string, error) {
 			return "", fmt.Errorf("%s has %d occurrences of %q; expected 1", change.path, count, change.original)
 		}
 		replacements[change.path] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		if err := os.WriteFile(replacements[change.path], []byte(strings.Replace(string(content), change.original, change.replacement, 1)), 0o600); err != nil {
+		err = os.WriteFile(replacements[change.path], []byte(strings.Replace(string(content), change.original, change.replacement, 1)), 0o600)
+		if err != nil {
 			return "", err
 		}
 	}

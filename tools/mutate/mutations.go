@@ -1,0 +1,78 @@
+package main
+
+// edit replaces the only occurrence of original in the file at path, which is relative to internal.
+type edit struct{ path, original, replacement string }
+
+// mutation removes one safeguard. Its packages are tested in order, until one fails.
+type mutation struct {
+	name     string
+	packages []string
+	edits    []edit
+}
+
+const simulatorPackage = "./internal/testbed/simulator"
+
+var (
+	custodyTests    = []string{"./internal/protocol/custody", simulatorPackage}
+	jobTests        = []string{"./internal/protocol/job", simulatorPackage}
+	messageTests    = []string{"./internal/protocol/message"}
+	attachmentTests = []string{"./internal/protocol/attachment"}
+	storeTests      = []string{"./internal/store"}
+	apiTests        = []string{"./internal/ui/api"}
+)
+
+var mutations = []mutation{
+	{"acknowledge-before-sync", custodyTests, []edit{{
+		"protocol/custody/storage.go", "revisions[index] = c.Revision",
+		"c.bodyState = bodySynced\ns.sendState(c.partner.ID, c, 0)\nrevisions[index] = c.Revision",
+	}}},
+	{"refused-piece-ignored", custodyTests, []edit{{"protocol/custody/storage.go", "reliesOnStream[index] && c.pieces.isRefused", "false"}}},
+	{"no-reconciliation", custodyTests, []edit{{"protocol/custody/partner.go", "p.Incarnation != 0 && p.Incarnation != origin.Incarnation", "false"}}},
+
+	{"no-fencing", jobTests, []edit{{"protocol/job/fencing.go", "!finished.token.isBelow(job.token)", "true"}}},
+	{"no-write-once-check", jobTests, []edit{
+		{"protocol/job/ledger.go", "if job.State.IsFinal() {\n\t\treturn\n\t}", ""},
+		{"protocol/job/requester.go", "case job.State.IsFinal():", "case job.published.State.IsFinal():"},
+		{"protocol/job/fencing.go", "job.State != Accepted", "job.State == Pending"},
+	}},
+	{"no-ticket-check", jobTests, []edit{{"protocol/job/ledger.go", "if !job.Ticket.admit() {", "if job.Ticket.admit(); false {"}}},
+	{"result-before-syncs", jobTests, []edit{{
+		"protocol/job/execution.go", "if t.isStored() {",
+		"if true {\nt.storedOn[0], t.storedOn[1] = s.self, t.copy.GetPartner()",
+	}}},
+	{"grant-before-sync", jobTests, []edit{{"protocol/job/fencing.go", "job.syncedToken.isBelow(job.token)", "false"}}},
+	{"refusal-forgotten-in-crash", jobTests, []edit{{"protocol/job/recovery.go", "s.IsRecovering && s.State == Pending && !s.AllowLate", "false"}}},
+	{"lease-without-progress", jobTests, []edit{{"protocol/job/progress.go", "canStall && reporter.IsStalled()", "canStall && reporter == nil"}}},
+	{"no-outcome-backup", jobTests, []edit{{"protocol/job/archive.go", "{Key: getOrderedKey(backupPrefix, job.position), Value: value, Archive: true},", ""}}},
+	{"unreadable-job-key-is-unused", jobTests, []edit{{"protocol/job/archive.go", "l.store.Get(indexKey)\n\tif err != nil {", "l.store.Get(indexKey)\nif err != nil {\nerr = store.ErrNotFound"}}},
+	{"unreadable-ledger-is-empty", jobTests, []edit{{"protocol/job/archive.go", "return 0, err", "return 0, nil"}}},
+
+	{"no-duplicate-cursor", messageTests, []edit{
+		{"protocol/message/receiver.go", "if r.inbox.contains(e.id) {", "if false {"},
+		{"protocol/message/receiver.go", "arrivalReceived && !r.inbox.contains(current.id)", "arrivalReceived"},
+	}},
+	{"receipt-before-sync", messageTests, []edit{{"protocol/message/inbox.go", "b.durable[id.Sender] >= id.Sequence", "true"}}},
+	{"refused-delivery-counts", messageTests, []edit{{"protocol/message/inbox.go", "clear(b.accepted)", ""}}},
+	{"lost-entries-unreported", messageTests, []edit{{"protocol/message/inbox.go", "isDescending || cursor <= reached", "true || cursor <= reached"}}},
+	{"lost-writes-unreported", messageTests, []edit{{"protocol/message/inbox.go", "disk.HasLostWrites()", "false"}}},
+	{"shared-read-cursor", messageTests, []edit{{"protocol/message/retention.go", "b.readCursors[reader] < entry.Cursor", "false"}}},
+	{"unreadable-message-key-is-unused", messageTests, []edit{{
+		"protocol/message/outbox.go", "(idempotencyPrefix + key)\n\tif errors.Is(err, store.ErrNotFound) {", "(idempotencyPrefix + key)\nif err != nil {",
+	}}},
+	{"backlog-overtaken", messageTests, []edit{{"protocol/message/quota.go", "case b.backlogs.Get(key).isActive():", "case false:"}}},
+	{"unreadable-backlog-skipped", messageTests, []edit{{"protocol/message/backlog.go", "errors.Is(err, store.ErrUnreadable) {", "errors.Is(err, store.ErrUnreadable) {\nbreak"}}},
+	{"private-message-shared", apiTests, []edit{{"ui/service/visibility.go", "slices.Contains(addressees, u.Phone)", "true"}}},
+
+	{"attachment-receipt-without-write", attachmentTests, []edit{{"protocol/attachment/downloader.go", "d.removeDownload(current)\n\tif err != nil {", "d.removeDownload(current)\nif false {"}}},
+	{"queued-attachment-evicted", attachmentTests, []edit{{"protocol/attachment/uploader.go", "disk.isPinned = u.uploads.Has", "disk.isPinned = func(ID) bool { return false }"}}},
+
+	{"no-file-sync", storeTests, []edit{{"store/files/files.go", "return file.Sync()", "return nil"}}},
+	{"failed-commit-counts", storeTests, []edit{{"store/commit.go", "c.isFailing = job.IsCommit && err != nil", "c.isFailing = false"}}},
+	{"read-error-is-damage", storeTests, []edit{{"store/files/files.go", `return fmt.Errorf("%w: %w", ErrUnreadable, err)`, "count = 0"}}},
+	{"read-error-ends-range", storeTests, []edit{{"store/read.go", "r.yield(Record{}, r.err)", ""}}},
+	{"no-log-checksum", storeTests, []edit{{"store/wal/format.go", "computeChecksum(segment[start:f.end]) == checksum", "checksum == checksum"}}},
+	{"no-archive-checksum", storeTests, []edit{{"store/archive/data.go", " || binary.LittleEndian.Uint32(data[4:]) != files.UpdateChecksum(0, data[recordHeaderBytes:end])", ""}}},
+	{"no-log-repair", storeTests, []edit{{"store/wal/scrub.go", "target.isDamaged = true", ""}}},
+	{"release-after-failed-move", storeTests, []edit{{"store/archiver.go", "return deletions, err", "return a.listArchived(), err"}}},
+	{"no-urgent-reserve", storeTests, []edit{{"store/space.go", "reserveCount = 2", "reserveCount = 1"}}},
+}
