@@ -1,9 +1,7 @@
 package job
 
 import (
-	"bytes"
 	"errors"
-	"io"
 	"iter"
 	"slices"
 	"strings"
@@ -131,22 +129,6 @@ func TestJobIsPlacedAfreshWhenItsRemainingDronesLackItsKind(t *testing.T) {
 	}
 }
 
-// damageBytes overwrites the first byte of each occurrence of pattern on the handheld's disk.
-func (s *testSwarm) damageBytes(pattern []byte) {
-	names, err := s.handheld.Disk.List()
-	require.NoError(s.t, err)
-	count := 0
-	for _, name := range names {
-		file, err := s.handheld.Disk.Open(name)
-		require.NoError(s.t, err)
-		content, _ := io.ReadAll(io.NewSectionReader(file, 0, s.handheld.Disk.GetSizeBytes()))
-		count += bytes.Count(content, pattern)
-		_, err = file.WriteAt(bytes.ReplaceAll(content, pattern, append([]byte{^pattern[0]}, pattern[1:]...)), 0)
-		require.NoError(s.t, errors.Join(err, file.Sync()))
-	}
-	require.Positive(s.t, count)
-}
-
 func TestDamagedLedgerIsRepairedFromMemory(t *testing.T) {
 	s, request := newTestSwarm(t, 2), newRequest()
 	request.AllowLate = true
@@ -154,8 +136,8 @@ func TestDamagedLedgerIsRepairedFromMemory(t *testing.T) {
 	request.Annotation = []byte("north field")
 	openID := s.submitJob(request)
 	s.Run(time.Second)
-	s.damageBytes(request.Annotation)
-	s.damageBytes(request.Input[:512])
+	require.Positive(t, s.handheld.Disk.DamageBytes(request.Annotation))
+	require.Positive(t, s.handheld.Disk.DamageBytes(request.Input[:512]))
 	s.Run(time.Second)
 	s.startHandheld(s.handheld.Restart())
 	s.ConnectAll()

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 // The restarted sender must neither let a successor overtake the message nor transmit it without content.
@@ -88,10 +90,74 @@ func TestReaderIsToldOfEntriesThatAnEmptiedLogHasLost(t *testing.T) {
 	}
 }
 
-// unreadableStore fails every Get.
+// unreadableStore fails every read.
 type unreadableStore struct{ store.Store }
 
 func (unreadableStore) Get(string) ([]byte, error) { return nil, store.ErrUnreadable }
+
+func (unreadableStore) Read(store.KeyRange) iter.Seq2[store.Record, error] {
+	return func(yield func(store.Record, error) bool) { yield(store.Record{}, store.ErrUnreadable) }
+}
+
+func TestFailedReadOfABacklogSkipsNoMessage(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3, func(s *swarm) { s.tuning.MaxOutboxMessages = 20 })
+	s.Isolate(mesh.HandheldID(1))
+	var bodies []string
+	for number := range 30 {
+		bodies = append(bodies, fmt.Sprint(number))
+		s.sendText(0, bodies[number], 1, 2)
+		s.Run(300 * time.Millisecond)
+	}
+	s.handhelds[0].outbox.store = unreadableStore{s.handhelds[0].Store}
+	s.ConnectAll()
+	s.Run(time.Minute)
+	require.Less(t, len(s.readBodies(1)), len(bodies))
+	s.handhelds[0].outbox.store = s.handhelds[0].Store
+	s.waitUntilIdle()
+	require.Equal(t, bodies, s.readBodies(1))
+}
+
+// The outbox record is the only copy of the first message. The inbox has deleted it by the time of the second
+// damage, so only its stream cursor keeps a stale sender from delivering it again.
+func TestDamagedOutboxRecordAndStreamCursorAreRewrittenFromMemory(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3, func(s *swarm) { s.tuning.InboxRetentionMessages = 1 })
+	damageAndRestart := func(index int, pattern []byte) {
+		require.Positive(t, s.handhelds[index].Disk.DamageBytes(pattern))
+		s.Run(3 * time.Second)
+		s.restartHandheld(index, nil)
+	}
+	s.Isolate(mesh.HandheldID(0))
+	id := s.sendText(0, "only copy", 1)
+	s.waitForState(id, Queued)
+	staleDisk := s.handhelds[0].Disk.Clone()
+	damageAndRestart(0, []byte("only copy"))
+	s.ConnectAll()
+	s.waitForState(id, Delivered)
+	require.Equal(t, []string{"only copy"}, s.readBodies(1))
+
+	_, newest := s.handhelds[1].GetInboxRange()
+	s.handhelds[1].Acknowledge("", newest)
+	s.waitForState(s.sendText(2, "other sender", 1), Delivered)
+	damageAndRestart(1, appendID(beginRecord(), id))
+	_, newest = s.handhelds[1].GetInboxRange()
+	s.handhelds[1].Acknowledge("", newest)
+	for index := range s.drones {
+		s.restartDrone(index, virtual.NewDisk())
+	}
+	s.restartHandheld(0, staleDisk)
+	s.waitForState(id, Delivered)
+	require.Equal(t, []string{"other sender"}, s.readBodies(1))
+}
+
+func TestDamagedMarkPageIsRewrittenFromMemory(t *testing.T) {
+	f := newMarkFixture()
+	f.raiseMark(buildReceipt(0, 7))
+	f.syncAndRestart()
+	require.Positive(t, f.node.Disk.DamageBytes(f.encodePage(0)))
+	f.world.Run(3 * time.Second)
+	f.syncAndRestart()
+	f.requireSequence(t, 0, 7)
+}
 
 func TestFailedReadOfAnIdempotencyKeySendsNoDuplicate(t *testing.T) {
 	s, request := newSwarm(t, 1, 2, 2), buildRequest("once", 1)

@@ -42,3 +42,22 @@ func TestRefusedMarksAreWrittenAgainWhileALossIsStillShown(t *testing.T) {
 type refusingStore struct{ store.Store }
 
 func (refusingStore) Write(func(error), ...store.Operation) {}
+
+// fullStore reports free space, and then refuses every write.
+type fullStore struct{ store.Store }
+
+func (f fullStore) Write(done func(error), _ ...store.Operation) {
+	f.Store.Write(func(error) { done(store.ErrFull) })
+}
+
+func TestMessagesOfARefusedInboxWriteAreDeliveredLater(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	recipient := s.handhelds[1]
+	recipient.inbox.store = fullStore{recipient.Store}
+	bodies, _ := s.sendNumbered(0, 1, 3)
+	s.waitUntil("a write is refused", func() bool { return recipient.Environment.Counters["message_inbox_write_failures"] > 0 })
+	recipient.inbox.store = recipient.Store
+	s.sendText(0, "later", 1)
+	s.waitUntilIdle()
+	require.Equal(t, append(bodies, "later"), s.readBodies(1))
+}

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"maps"
@@ -64,6 +65,15 @@ func (d *Disk) GetSizeBytes() (sizeBytes int64) {
 		sizeBytes += current.sizeBytes
 	}
 	return sizeBytes
+}
+
+// DamageBytes inverts the first byte of each occurrence of pattern, and returns their count.
+func (d *Disk) DamageBytes(pattern []byte) (count int) {
+	for _, current := range d.files {
+		count += bytes.Count(current.data, pattern)
+		current.data = bytes.ReplaceAll(current.data, pattern, append([]byte{^pattern[0]}, pattern[1:]...))
+	}
+	return count
 }
 
 // FlipBit inverts one random bit among the bytes that were ever written with non-zero data.
