@@ -18,7 +18,7 @@ type Item struct {
 	Revision            uint64 // a higher revision replaces a lower one
 	Header, Body        []byte
 
-	// The remaining fields matter only until the first confirmation, and are not stored.
+	// The remaining fields matter only until the first confirmation.
 
 	// IsUrgent admits the item beyond the quotas of its origin and destination.
 	IsUrgent bool
@@ -27,7 +27,7 @@ type Item struct {
 	Predecessors []string
 }
 
-// appendEnvelope appends every stored field but the body.
+// appendEnvelope appends the fields from ID to Header.
 func (i *Item) appendEnvelope(buffer wire.Buffer) wire.Buffer {
 	return buffer.Text(i.ID).Byte(byte(i.Protocol)).Node(i.Origin).Node(i.Destination).
 		Byte(byte(i.Class)).Uint(i.Revision).Bytes(i.Header)
@@ -114,7 +114,6 @@ type Copy struct {
 	partnerState    partnerState
 	wasConfirmed    bool // the item may have been acknowledged, so its repair overrides quotas
 	isRecovered     bool // read from disk and not confirmed since, so it may never have been
-	followsLostCopy bool // the record of a predecessor was damaged
 	pairing         pairing
 	partner         *partner
 	previousPartner mesh.NodeID   // is told to drop its copy once the new pairing is confirmed
@@ -182,4 +181,11 @@ type Owner interface {
 type StreamOwner interface {
 	Owner
 	HandleReserved(*Copy)
+}
+
+// SequenceOwner is an Owner whose items have Predecessors.
+type SequenceOwner interface {
+	Owner
+	// IsPredecessorAwaited reports whether a destination of successor is not known to have the item id.
+	IsPredecessorAwaited(successor *Copy, id string) bool
 }

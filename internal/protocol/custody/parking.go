@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
 // A parked item that is dropped is sent again, so these limits cost only time.
@@ -79,26 +80,32 @@ func (c *Copy) isProvisional() bool {
 // IsRecovered reports whether c was read from disk and has not been confirmed since.
 func (c *Copy) IsRecovered() bool { return c.isRecovered }
 
-// AddPredecessor makes c follow the item id in offers and repairs, if that one is provisional here. The
-// owner calls it for a recovered copy, whose Item.Predecessors are lost.
-func (t *copyTable) AddPredecessor(c *Copy, id string) {
-	c.followsLostCopy = c.followsLostCopy || t.lostIDs.Has(id)
-	if predecessor := t.copies.Get(id); predecessor.isProvisional() && len(c.predecessors) < MaxPredecessors && !slices.Contains(c.predecessors, predecessor) {
-		c.predecessors = append(c.predecessors, predecessor)
+// linkPredecessors makes c follow, in offers and repairs, those of its Predecessors that are provisional here.
+func (t *copyTable) linkPredecessors(c *Copy) {
+	c.predecessors = nil
+	for _, id := range c.Predecessors {
+		if predecessor := t.copies.Get(id); predecessor.isProvisional() {
+			c.predecessors = append(c.predecessors, predecessor)
+		}
 	}
 }
 
-// isOrphan reports whether c was recovered without an earlier item of its sequence. If its partner lacks c
-// too, it was never acknowledged, and its destination could wait for that item forever. Its origin still has both.
-func (t *copyTable) isOrphan(c *Copy) bool {
-	if t.lostIDs.Len() == 0 {
-		return false
-	}
-	isVisited := map[*Copy]bool{}
-	for pending := []*Copy{c}; len(pending) > 0 && !c.followsLostCopy; pending = pending[1:] {
-		if earlier := pending[0]; earlier.isRecovered && !isVisited[earlier] {
-			isVisited[earlier], c.followsLostCopy, pending = true, earlier.followsLostCopy, append(pending, earlier.predecessors...)
+// appendPredecessors appends the IDs of the predecessors that are still provisional, and an empty one.
+func (c *Copy) appendPredecessors(buffer wire.Buffer) wire.Buffer {
+	for _, predecessor := range c.predecessors {
+		if predecessor.isProvisional() {
+			buffer = buffer.Text(predecessor.ID)
 		}
 	}
-	return c.isRecovered && c.followsLostCopy
+	return buffer.Text("")
+}
+
+func readPredecessors(reader *wire.Reader) (ids []string) {
+	for id := reader.Text(); id != ""; id = reader.Text() {
+		ids = append(ids, id)
+	}
+	if len(ids) > MaxPredecessors {
+		reader.Fail()
+	}
+	return ids
 }

@@ -70,13 +70,7 @@ type state struct {
 
 func readOffer(reader *wire.Reader) offer {
 	o := offer{Item: readEnvelope(reader), pairing: pairing(reader.Uint()), isRepair: reader.Bool(), isSynced: reader.Bool(), source: bodySource(reader.Byte())}
-	o.Header, o.IsUrgent = bytes.Clone(o.Header), reader.Bool()
-	for id := reader.Text(); id != ""; id = reader.Text() {
-		o.Predecessors = append(o.Predecessors, id)
-		if len(o.Predecessors) > MaxPredecessors {
-			reader.Fail()
-		}
-	}
+	o.Header, o.IsUrgent, o.Predecessors = bytes.Clone(o.Header), reader.Bool(), readPredecessors(reader)
 	if o.source == bodyInline {
 		o.Body = bytes.Clone(reader.Rest())
 		o.sizeBytes = len(o.Body)

@@ -16,7 +16,8 @@ import (
 // The store syncs writes in order, so a synced record implies its pieces. Pieces without a record are garbage.
 const (
 	// keyPrefix precedes the item ID. The value is the pairing, the partner, the envelope and the rest of the
-	// body. If there are pieces, it starts with a zero, which no pairing is, and their count.
+	// body. If there are pieces or predecessors, it starts with a zero, which no pairing is, the count of the
+	// pieces and the IDs of the predecessors.
 	// A later pairing is not written: after a restart the recorded partner is only the first to be asked.
 	keyPrefix = "custody/"
 	// piecePrefix precedes the index of the piece and the item ID.
@@ -71,8 +72,8 @@ func (c *Copy) appendWrites(operations []store.Operation) (_ []store.Operation, 
 
 	rest := c.Body[pieceCount*pieceBytes:]
 	record := make(wire.Buffer, 0, 48+len(c.ID)+len(c.Header)+len(rest))
-	if pieceCount > 0 {
-		record = record.Uint(0).Size(pieceCount)
+	if pieceCount > 0 || len(c.predecessors) > 0 {
+		record = c.appendPredecessors(record.Uint(0).Size(pieceCount))
 	}
 	record = append(c.appendEnvelope(record.Uint(uint64(c.pairing)).Node(c.partner.ID)), rest...)
 	return append(operations, store.Operation{Key: keyPrefix + c.ID, Value: record}), firstIndex > 0
@@ -99,14 +100,14 @@ func (s *copyStore) recoverCopies() {
 		}
 		unusedPieces[piece.Key] = piece.Value
 	}
+	var lostRecords []store.Operation
 	for record, err := range s.config.Store.Read(store.KeyRange{Prefix: keyPrefix, IsResidentOnly: true}) {
 		if err == nil {
 			err = s.recoverCopy(record.Value, unusedPieces)
 		}
 		if errors.Is(err, store.ErrCorrupt) {
 			s.countEvent("custody_lost_copies")
-			s.lostIDs.Set(record.Key[len(keyPrefix):], struct{}{})
-			s.config.Store.Write(nil, store.Operation{Key: record.Key, Delete: true})
+			lostRecords = append(lostRecords, store.Operation{Key: record.Key, Delete: true})
 		} else if err != nil {
 			s.config.Environment.Logger.Error("custody record is unreadable and stays on disk", "key", record.Key, "error", err)
 		}
@@ -114,8 +115,43 @@ func (s *copyStore) recoverCopies() {
 	for _, key := range slices.Sorted(maps.Keys(unusedPieces)) {
 		s.config.Store.Write(nil, store.Operation{Key: key, Delete: true})
 	}
+	if len(lostRecords) > 0 || s.config.Store.HasLostWrites() {
+		s.removeOrphans()
+		s.config.Store.Write(func(error) {}, lostRecords...) // the callback starts a sync
+	}
+	for _, c := range s.copies.All() {
+		c.isOnDisk = true
+		s.linkPredecessors(c)
+		s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
+	}
 	for _, c := range s.copies.All() {
 		s.owners[c.Protocol].HandleCopy(c)
+	}
+}
+
+// removeOrphans removes the recovered copies that depend on one that a damaged disk has lost, since their
+// destination could wait for that one forever. If they were acknowledged, the partner sends them all again.
+func (s *copyStore) removeOrphans() {
+	var orphans []*Copy
+	successors := map[string][]*Copy{}
+	for _, c := range s.copies.All() {
+		owner, isSequenceOwner := s.owners[c.Protocol].(SequenceOwner)
+		for _, id := range c.Predecessors {
+			switch {
+			case !isSequenceOwner || !owner.IsPredecessorAwaited(c, id):
+			case s.copies.Has(id):
+				successors[id] = append(successors[id], c)
+			default:
+				orphans = append(orphans, c)
+			}
+		}
+	}
+	for ; len(orphans) > 0; orphans = orphans[1:] {
+		if c := orphans[0]; !c.isRemoved() {
+			s.countEvent("custody_orphans_dropped")
+			s.removeCopy(c)
+			orphans = append(orphans, successors[c.ID]...)
+		}
 	}
 }
 
@@ -123,8 +159,9 @@ func (s *copyStore) recoverCopies() {
 func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) error {
 	reader, pieceCount := wire.NewReader(record), 0
 	storedPairing := pairing(reader.Uint())
+	var predecessors []string
 	if storedPairing == 0 {
-		pieceCount, storedPairing = reader.Size(), pairing(reader.Uint())
+		pieceCount, predecessors, storedPairing = reader.Size(), readPredecessors(reader), pairing(reader.Uint())
 	}
 	partnerID, item := reader.Node(), readEnvelope(reader)
 	var parts [][]byte
@@ -137,7 +174,7 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 	for index := range pieceCount {
 		delete(unusedPieces, formatPieceKey(item.ID, index))
 	}
-	item.Body = reader.Rest()
+	item.Body, item.Predecessors = reader.Rest(), predecessors
 	if pieceCount > 0 {
 		item.Body = slices.Concat(append(parts, item.Body)...)
 	}
@@ -145,9 +182,8 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 		return errors.New("the envelope is malformed or its protocol has no owner")
 	}
 	c := s.createCopy(item, len(item.Body))
-	c.bodyState, c.isOnDisk, c.wasConfirmed, c.isRecovered = bodySynced, true, true, true
+	c.bodyState, c.wasConfirmed, c.isRecovered = bodySynced, true, true
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
 	s.setPartner(c, partnerID, storedPairing)
-	s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
 	return nil
 }

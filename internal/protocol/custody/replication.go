@@ -142,9 +142,6 @@ func (r *replicator) handlePartnerState(c *Copy, received state) {
 	r.recordAnswer(c)
 	isAnswer := received.flags&flagAnswer != 0
 	switch {
-	case received.flags&(flagAbsent|flagRefused) == flagAbsent && received.pairing == c.pairing && r.isOrphan(c):
-		r.countEvent("custody_orphans_dropped")
-		r.dropCopy(c, nil)
 	case received.flags&flagAbsent != 0:
 		if received.pairing == c.pairing {
 			r.requestPartner(c, received.flags&flagRefused != 0)

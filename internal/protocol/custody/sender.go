@@ -58,12 +58,7 @@ func (s *sender) sendOffer(c *Copy) {
 
 func (s *sender) sendOfferDatagram(c *Copy, source bodySource, stream transfer.StreamID) {
 	message := c.appendEnvelope(s.scratch[:0].Byte(typeOffer)).Uint(uint64(c.pairing)).Bool(c.wasConfirmed).Bool(c.isSynced()).Byte(byte(source)).Bool(c.IsUrgent)
-	for _, predecessor := range c.predecessors {
-		if predecessor.isProvisional() {
-			message = message.Text(predecessor.ID)
-		}
-	}
-	message = message.Text("")
+	message = c.appendPredecessors(message)
 	if source == bodyInline {
 		message = append(message, c.Body...)
 	} else {

@@ -35,9 +35,7 @@ type copyStore struct {
 func (s *copyStore) createCopy(item Item, bodyBytes int) *Copy {
 	now := s.getNow()
 	c := &Copy{Item: item, self: s.config.Environment.Self.ID, createdAt: now, dueAt: now + repairDueTime}
-	for _, id := range item.Predecessors {
-		s.AddPredecessor(c, id)
-	}
+	s.linkPredecessors(c)
 	s.getUsage(&c.Item).setCharge(c, getChargeBytes(&item, bodyBytes))
 	s.copies.Set(item.ID, c)
 	s.receipts.Delete(item.ID)

@@ -16,7 +16,6 @@ type copyTable struct {
 	copies    ordered.Map[string, *Copy]
 	unsettled ordered.Map[string, *Copy] // the copies that are unconfirmed or being handed over
 	receipts  ordered.Map[string, []byte]
-	lostIDs   ordered.Map[string, struct{}] // of the copies whose records were damaged at start
 	quotas
 }
 

@@ -236,11 +236,6 @@ func (c *Custodian) HandleCopy(held *custody.Copy) {
 		state.copy = held
 		return
 	}
-	if held.IsRecovered() {
-		for _, own := range append([]slot{{predecessor: e.predecessor}}, e.slots...) {
-			c.custody.AddPredecessor(held, own.predecessor.String()) // no copy has the zero ID
-		}
-	}
 	recipients := e.getRecipients()
 	recipientCount := recipients.countIDs()
 	state := &deliveryState{copy: held, envelope: e, recipients: recipients, delivered: wire.NewBitmap(recipientCount), undeliveredCount: recipientCount}

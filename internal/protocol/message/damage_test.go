@@ -185,8 +185,14 @@ func (d damagedStore) Read(keys store.KeyRange) iter.Seq2[store.Record, error] {
 	}
 }
 
+// truncatedStore has lost records together with their keys.
+type truncatedStore struct{ store.Store }
+
+func (truncatedStore) HasLostWrites() bool { return true }
+
 func TestDamagedCopyLeavesNoUndeliverableSuccessorAndLosesNothingAcknowledged(t *testing.T) {
-	for _, isAcknowledged := range []bool{false, true} {
+	for variant := range 8 {
+		isAcknowledged, isKeyLost, restartsAlone := variant&1 != 0, variant&2 != 0, variant&4 != 0
 		s := newSwarm(t, 1, 3, 2)
 		s.Isolate(mesh.HandheldID(1))
 		s.Filter = func(d harness.Datagram) bool { return isAcknowledged || d.Protocol != mesh.ProtocolCustody }
@@ -200,10 +206,21 @@ func TestDamagedCopyLeavesNoUndeliverableSuccessorAndLosesNothingAcknowledged(t 
 			bodies = bodies[:2]
 		}
 		s.handhelds[0].Crash()
-		index := s.listHolders(last)[0]
+		index, key := s.listHolders(last)[0], "custody/"+ID{last.Sender, 3}.String()
 		node := restartNode(s.drones[index].Node, nil)
-		node.Store = damagedStore{node.Store, "custody/" + ID{last.Sender, 3}.String()}
-		s.drones[index], s.Filter = s.startDrone(node), nil
+		if isKeyLost {
+			node.Store.Write(nil, store.Operation{Key: key, Delete: true})
+			node.Store = truncatedStore{node.Store}
+		} else {
+			node.Store = damagedStore{node.Store, key}
+		}
+		s.drones[index] = s.startDrone(node)
+		if restartsAlone {
+			s.Filter = func(d harness.Datagram) bool { return d.Origin.ID != mesh.DroneID(index) }
+			s.Run(2 * time.Second)
+			s.restartDrone(index, nil)
+		}
+		s.Filter = nil
 		s.Run(5 * time.Second)
 		s.ConnectAll()
 		s.waitUntilIdle()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/protocol/custody"
 )
 
 const (
@@ -40,6 +41,17 @@ func (c *Custodian) sendMarksToPartner(state *deliveryState) {
 	if markCount > 0 {
 		c.sendDatagram(state.copy.GetPartner(), false, datagram)
 	}
+}
+
+// IsPredecessorAwaited implements custody.SequenceOwner.
+func (c *Custodian) IsPredecessorAwaited(successor *custody.Copy, id string) bool {
+	e, err := decodeEnvelope(successor.Body)
+	for _, recipient := range e.getRecipients().iterateIDs() {
+		if own, _ := e.findSlot(recipient); err == nil && own.predecessor.String() == id && !c.marks.isDelivered(own.predecessor, recipient) {
+			return true
+		}
+	}
+	return false
 }
 
 // handleBlocked looks for the predecessor that a recipient lacks. It is normally on its way from another
