@@ -64,6 +64,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 		b.raiseDurable(readID(openRecord(record.Value)))
 	}
 	b.loadRetention()
+	b.loadAllowances()
 	hasTotals, entryCount := b.retained != usage{}, 0
 	recoverEntry := func(record store.Record) {
 		entry, _ := decodeDelivery(record) // a lost entry still has its cursor

@@ -135,3 +135,53 @@ func TestLargeTeamGetsItsMessagesInOrderWithoutTheSender(t *testing.T) {
 		require.Empty(t, s.readBodies(teamSize+1))
 	}
 }
+
+func TestUnreadMessagesOfOnePersonLeaveTheInboxOpenToTheOthers(t *testing.T) {
+	const limitBytes = 2 << 20
+	s := newSwarm(t, 1, 2, 3, func(s *swarm) { s.tuning.InboxRetentionBytes = limitBytes })
+	restartRecipient := func() {
+		s.restartHandheld(1, nil)
+		s.handhelds[1].SetReaders(func(entry Delivery) []string {
+			if len(entry.RecipientPhones) == 0 {
+				return []string{"Anna", "Ben"}
+			}
+			return []string{entry.RecipientPhones[0].Callsign}
+		})
+	}
+	sendTo := func(senderIndex int, callsign string, sizeBytes int) ID {
+		request := buildRequest(strings.Repeat("x", sizeBytes), 1)
+		request.RecipientPhones = []Phone{{mesh.HandheldID(1), callsign}}
+		return s.sendRequest(senderIndex, request)
+	}
+	restartRecipient()
+	for range 400 {
+		sendTo(0, "Anna", 30_000)
+	}
+	s.Run(30 * time.Second)
+	retained := s.handhelds[1].inbox.retained
+	require.InDelta(t, limitBytes, retained.sizeBytes, limitBytes/32)
+	restartRecipient()
+	s.Run(30 * time.Second)
+	s.Filter = func(d harness.Datagram) bool {
+		require.NotEqual(t, kindDeliver, getKind(d), "a message that does not fit is requested again")
+		return true
+	}
+	s.Run(time.Minute)
+	s.Filter = nil
+	require.Equal(t, retained, s.handhelds[1].inbox.retained)
+
+	acknowledgeAll := func(reader string) {
+		_, newest := s.handhelds[1].GetInboxRange()
+		s.handhelds[1].Acknowledge(reader, newest)
+	}
+	for number := range 200 {
+		id := sendTo(2, "Ben", 100+number%2*30_000)
+		require.True(t, s.RunUntil(time.Second, func() bool { return s.getStatus(id).State == Delivered }), "message %d", number)
+		acknowledgeAll("Ben")
+	}
+	require.Contains(t, s.handhelds[1].Environment.Faults[inboxFault], "Anna")
+	s.waitUntil("Anna has all her messages", func() bool {
+		acknowledgeAll("Anna")
+		return s.handhelds[0].GetOpenCount() == 0
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -31,6 +32,8 @@ type receiver struct {
 	replyTimer  timer.Timer
 	expiryTimer timer.Timer
 	startedAt   time.Duration
+
+	backlogWaits ordered.Map[mesh.Peer, *backlogWait] // by the ID.Sender of the waiting messages
 }
 
 // reply is one entry of a kindReceipt or kindRequest datagram. With a zero id it only shows that the
@@ -74,13 +77,13 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	}
 	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
 	delivery.Content, delivery.SentAt = readContent(reader)
+	delivery.backlogLast = readBypasses(reader).findLast(r.Self.ID)
 	if reader.Err() != nil {
 		return reader.Err()
 	}
 	described, known := summary{id: e.id, predecessor: own.predecessor, sizeBytes: len(plaintext), isUrgent: e.urgent}, r.arrivals.findArrival(e.id)
 	described.isUrgent = described.isUrgent || known != nil && known.isUrgent
-	if r.canAccept(&described) {
-		r.inbox.appendDelivery(delivery, r.canUseReserve(&described))
+	if r.acceptMessage(&described, &delivery) {
 		if known == nil || !slices.Contains(known.replyTargets, origin) {
 			r.sendReceipt(origin, e.id, e.urgent)
 		}
@@ -91,8 +94,14 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	return nil
 }
 
-func (r *receiver) canAccept(described *summary) bool {
-	return r.inbox.contains(described.predecessor) && r.reserveSpace(described, 0)
+// acceptMessage appends delivery to the inbox if it is next in its stream and fits. It reports whether it did.
+func (r *receiver) acceptMessage(described *summary, delivery *Delivery) bool {
+	if !r.inbox.contains(described.predecessor) || r.awaitBacklog(delivery) || !r.reserveSpace(described, 0) && !r.inbox.chargeAllowances(delivery, described.sizeBytes) {
+		return false
+	}
+	r.inbox.appendDelivery(*delivery, r.canUseReserve(described))
+	r.recordBacklogProgress(delivery.ID)
+	return true
 }
 
 // reserveSpace reports whether the inbox would take described after aheadBytes of other messages.
@@ -111,7 +120,8 @@ func (r *receiver) bufferMessage(described summary, delivery Delivery, origin re
 	case recorded == nil || recorded.state == arrivalReceived:
 	case r.arrivals.bufferedBytes+len(delivery.Body) > maxBufferedBytes:
 		r.Counters["message_reorder_overflows"]++
-		recorded.predecessor, recorded.holder = described.predecessor, origin.id
+		delivery.Body = nil
+		recorded.predecessor, recorded.holder, recorded.delivery = described.predecessor, origin.id, delivery
 	default:
 		recorded.state, recorded.predecessor, recorded.delivery = arrivalReceived, described.predecessor, delivery
 		r.arrivals.bufferedBytes += len(delivery.Body)
@@ -148,8 +158,8 @@ func (r *receiver) acceptBuffered(handheld mesh.NodeID) {
 func (r *receiver) acceptStream(sender mesh.Peer) {
 	arrivals := r.arrivals.bySender[sender]
 	for _, current := range arrivals {
-		if current.state == arrivalReceived && !r.inbox.contains(current.id) && r.canAccept(&current.summary) {
-			r.inbox.appendDelivery(current.delivery, r.canUseReserve(&current.summary))
+		if current.state == arrivalReceived && !r.inbox.contains(current.id) {
+			r.acceptMessage(&current.summary, &current.delivery)
 		}
 	}
 	for ; len(arrivals) > 0 && r.inbox.contains(arrivals[0].id); arrivals = arrivals[1:] {

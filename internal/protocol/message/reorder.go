@@ -34,7 +34,7 @@ const (
 type arrival struct {
 	summary
 	state           arrivalState
-	delivery        Delivery    // authenticated; set in arrivalReceived
+	delivery        Delivery    // authenticated; it has its body only in arrivalReceived
 	holder          mesh.NodeID // is asked for the message; 0 if none is known
 	requestCount    int         // since the latest announcement
 	replyTargets    []replyTarget

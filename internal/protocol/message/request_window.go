@@ -132,13 +132,16 @@ func (r *receiver) requestFrom(arrivals []*arrival) bool {
 		if current.state == arrivalRequested && current.isUrgent && !current.isRequestUrgent && current.holder != 0 {
 			r.endRequest(current) // the answer to an ordinary request may wait behind any number of messages
 		}
+		if current.state == arrivalReceived && r.inbox.isFull && r.inbox.contains(current.predecessor) {
+			return true // its successors would only fill the reorder buffer
+		}
 		if current.state != arrivalAnnounced || current.holder == 0 || w.requested.Has(current.id) || !r.canBuffer(current) {
 			continue
 		}
 		if (!current.isUrgent || w.urgentBytes >= minWindowBytes) && !w.isOpen(&w.timer) {
 			return false
 		}
-		if !r.reserveSpace(&current.summary, w.usedBytes) {
+		if !r.reserveSpace(&current.summary, w.usedBytes) && !r.inbox.hasAllowances(&current.delivery, w.usedBytes+current.sizeBytes) {
 			return true // it stays in custody, and the next announcement asks again
 		}
 		r.beginRequest(current)

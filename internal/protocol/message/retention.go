@@ -18,8 +18,8 @@ const (
 	// inboxFault is the name of the fault of a full inbox.
 	inboxFault = "inbox"
 	// The inbox may hold this many times the store's free space, and so takes at most three quarters of the
-	// store, or 15/16 for the sake of an urgent message.
-	maxInboxToFreeRatio, maxUrgentToFreeRatio = 3, 15
+	// store, 7/8 with the allowances, or 15/16 for the sake of an urgent message.
+	maxInboxToFreeRatio, maxAllowanceToFreeRatio, maxUrgentToFreeRatio = 3, 7, 15
 	// reclaimInterval is how often space is reclaimed without a new message. A deletion takes about as long to free it.
 	reclaimInterval = time.Second
 )
@@ -27,9 +27,10 @@ const (
 // retention is the size of an inbox, and how much of it has been acknowledged or deleted.
 type retention struct {
 	retained      usage
-	evictedCursor uint64            // the highest cursor that was deleted
-	scannedCursor uint64            // no entry up to it is deletable
-	readCursors   map[string]uint64 // by reader
+	evictedCursor uint64               // the highest cursor that was deleted
+	scannedCursor uint64               // no entry up to it is deletable
+	readCursors   map[string]uint64    // by reader
+	allowances    map[string]allowance // by reader
 	listReaders   func(Delivery) []string
 	slowestReader string // has not acknowledged the oldest entry that could not be deleted
 	isFull        bool   // the latest ordinary message did not fit
@@ -62,17 +63,17 @@ func (b *inbox) acknowledgeCursor(reader string, cursor uint64) {
 }
 
 // hasSpace reports whether the inbox and incoming are within the limits, given freeBytes in the store. Only
-// that space limits an urgent message and those that it waits for.
-func (b *inbox) hasSpace(incoming usage, freeBytes int, isUrgent bool) bool {
+// that space counts if maxRatio exceeds maxInboxToFreeRatio.
+func (b *inbox) hasSpace(incoming usage, freeBytes, maxRatio int) bool {
 	for _, batch := range []*inboxBatch{b.writing, b.queued} {
 		if batch != nil {
 			incoming = incoming.add(batch.added.messageCount, batch.added.sizeBytes)
 		}
 	}
 	total := b.retained.add(incoming.messageCount, incoming.sizeBytes)
-	limit := usage{b.tuning.InboxRetentionMessages, min(b.tuning.InboxRetentionBytes, maxInboxToFreeRatio*freeBytes)}
-	if isUrgent {
-		limit = usage{math.MaxInt, maxUrgentToFreeRatio * freeBytes}
+	limit := usage{math.MaxInt, maxRatio * freeBytes}
+	if maxRatio == maxInboxToFreeRatio {
+		limit = usage{b.tuning.InboxRetentionMessages, min(b.tuning.InboxRetentionBytes, limit.sizeBytes)}
 	}
 	return incoming.sizeBytes+incoming.messageCount*summaryBytes <= freeBytes && (total.messageCount <= 1 || !total.exceeds(limit))
 }
@@ -81,7 +82,7 @@ func (b *inbox) hasSpace(incoming usage, freeBytes int, isUrgent bool) bool {
 func (b *inbox) reserveSpace(sizeBytes int, isUrgent bool) bool {
 	incoming := usage{1, sizeBytes}
 	isWithinLimits, freeBytes := b.evictAcknowledged(incoming), int(b.store.GetFreeBytes())
-	b.isFull = !isWithinLimits || !b.hasSpace(incoming, freeBytes, false)
+	b.isFull = !isWithinLimits || !b.hasSpace(incoming, freeBytes, maxInboxToFreeRatio)
 	if isWithinLimits {
 		b.SetFault(inboxFault, "") // the store names the fault of a failing or stalled disk
 		return !b.isFull
@@ -93,7 +94,7 @@ func (b *inbox) reserveSpace(sizeBytes int, isUrgent bool) bool {
 	}
 	b.SetFault(inboxFault, fmt.Sprintf("the inbox is full with %d messages of %d bytes: ordinary messages wait on the drones until %s acknowledges older ones",
 		b.retained.messageCount, b.retained.sizeBytes, reader))
-	return isUrgent && b.hasSpace(incoming, freeBytes, true)
+	return isUrgent && b.hasSpace(incoming, freeBytes, maxUrgentToFreeRatio)
 }
 
 // reclaimSpace shrinks the inbox when other data have taken the store's space. The fault of a full inbox
@@ -120,7 +121,7 @@ func (b *inbox) hasRecords() bool {
 // It reports whether it does.
 func (b *inbox) evictAcknowledged(incoming usage) bool {
 	unusedBytes := int(b.store.GetUnusedBytes())
-	if b.hasSpace(incoming, unusedBytes, false) {
+	if b.hasSpace(incoming, unusedBytes, maxInboxToFreeRatio) {
 		return true
 	}
 	var lastRead uint64
@@ -133,7 +134,7 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 	var deletions []store.Operation
 	var budget scanBudget
 	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, b.scannedCursor+1)}) {
-		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) || parseKeyNumber(record.Key) > lastRead || b.hasSpace(incoming, unusedBytes, false) {
+		if errors.Is(err, store.ErrUnreadable) || !budget.chargeRecord(record) || parseKeyNumber(record.Key) > lastRead || b.hasSpace(incoming, unusedBytes, maxInboxToFreeRatio) {
 			break
 		}
 		entry, _ := decodeDelivery(record) // a lost entry has only its cursor, and waits for every reader
@@ -152,5 +153,5 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 		b.store.Write(nil, encodeTotals(b.retained, b.lastCursor), store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true})
 		b.store.Write(nil, deletions...)
 	}
-	return b.hasSpace(incoming, unusedBytes, false)
+	return b.hasSpace(incoming, unusedBytes, maxInboxToFreeRatio)
 }
