@@ -111,5 +111,6 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Reading the docs back without the code](docs-read-back.md)
 - [The code against its specifications, and the TAK credential](specifications.md)
 - [Running on many machines](many-machines.md)
+- [Towns, 1,000 machines and two hours](large-and-long-runs.md)
 - [Measuring the final code: two hosts, and what failed](final-measurements.md)
 - [Measuring the streamed scan on one host](measurements-streaming.md)

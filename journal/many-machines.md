@@ -226,3 +226,5 @@ A 10 s trial on 6 machines of 8 cores (seed 7110) gave 170, 248 against 83, 143.
 The gain is 2.2 to 2.3 times at the median, and it is not evidence for streaming: these JPEG files upload in 30 ms, and the neural network was replaced too. The two were not separated.
 Placement is 12 ms longer, and the handhelds use twice the CPU. The new load also sends a survivor report for about four jobs in five. With seed 7232
 their deliveries had a p99 of 348 ms, and the other messages 160.
+
+The runs of the next release are in [towns, 1,000 machines and two hours](large-and-long-runs.md).
