@@ -149,12 +149,13 @@ def run_full_sender(trial: Trial) -> None:
 
 def run_full_offline(trial: Trial) -> None:
     """A handheld without coverage fills its 64 MiB disk with jobs and messages, sends a mayday, restarts, and regains coverage."""
-    (swarm, client), image = trial.start_swarm(3, 3, absent=("h0",)), trial.write_image()
+    (swarm, client), image = trial.start_swarm(3, 3, absent=("h0",)), trial.write_image(512, 400)
     start_with_small_disk(trial, "h0")
     swarm.set_links("d0-d1 d1-d2 d0-d2 h1-d1 h2-d2")
+    phone = client.pair_phone("h0", "Ana")
     jobs = [client.post_job("h0", image, kind="hotspot", allow_late=True) for _ in range(80)]
-    for size_bytes in (44_000, 1000):
-        while (last := client.send_message("h0", "team", size_bytes)).status == 202:
+    for sender, size_bytes in (("h0", 44_000), (phone, 44_000), (phone, 1000)):  # one sender's backlog stops before the disk is full
+        while (last := client.send_message(sender, "team", size_bytes)).status == 202:
             pass
     trial.require("setup", last.status == 507, "the disk is not full: %s", last.body)
     for _ in range(2):
