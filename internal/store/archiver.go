@@ -114,7 +114,7 @@ func (a *archiver) startMove() {
 
 func (a *archiver) handleError(moveErr, compactionErr error) {
 	e := a.engine
-	if errors.Is(compactionErr, files.ErrNoSpace) {
+	if errors.Is(errors.Join(moveErr, compactionErr), files.ErrNoSpace) {
 		e.log.ReleaseSpare()
 	}
 	if err := cmp.Or(moveErr, compactionErr); err != nil && a.err == nil {

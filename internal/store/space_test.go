@@ -106,3 +106,18 @@ func TestWriteErrorDuringTheCreationOfASegmentLeavesTheSpaceUnused(t *testing.T)
 	require.Equal(t, []int64{0, unusedBytes}, []int64{f.GetFreeBytes(), f.GetUnusedBytes()})
 	require.Contains(t, f.GetFault(), "I/O error")
 }
+
+func TestArchiveGetsTheSpaceOfTheLogsSpareSegments(t *testing.T) {
+	f := newRealFixture(t, 1, store.Config{SegmentBytes: 256 << 10})
+	f.directory.limitBytes = 4 << 20
+	f.Advance(2 * time.Second)
+	for index := range f.fillStore(store.Operation{Key: "input/", Value: make([]byte, 50_000)}) {
+		require.NoError(t, f.commit(newDelete(fmt.Sprintf("input/%06d", index))))
+	}
+	for index := range 36 {
+		f.Advance(time.Second)
+		require.NoError(t, f.commit(store.Operation{Key: fmt.Sprint("message/", index), Value: make([]byte, 50_000), Archive: true}))
+	}
+	f.Advance(time.Minute)
+	require.Empty(t, f.GetFault())
+}

@@ -157,7 +157,7 @@ def run_full_offline(trial: Trial) -> None:
     for sender, size_bytes in (("h0", 44_000), (phone, 44_000), (phone, 1000)):  # one sender's backlog stops before the disk is full
         while (last := client.send_message(sender, "team", size_bytes)).status == 202:
             pass
-    trial.require("setup", last.status == 507, "the disk is not full: %s", last.body)
+    trial.require("setup", "disk refused" in last.body.get("detail", ""), "the disk is not full: %s", last.body)
     for _ in range(2):
         require_message_state(trial, "mayday-fits", client.send_message("h0", "all", is_mayday=True), "queued")
         swarm.kill_node("h0")

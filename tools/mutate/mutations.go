@@ -73,6 +73,6 @@ var mutations = []mutation{
 	{"no-log-checksum", storeTests, []edit{{"store/wal/format.go", "computeChecksum(segment[start:f.end]) == checksum", "checksum == checksum"}}},
 	{"no-archive-checksum", storeTests, []edit{{"store/archive/data.go", " || binary.LittleEndian.Uint32(data[4:]) != files.UpdateChecksum(0, data[recordHeaderBytes:end])", ""}}},
 	{"no-log-repair", storeTests, []edit{{"store/wal/scrub.go", "target.isDamaged = true", ""}}},
-	{"release-after-failed-move", storeTests, []edit{{"store/archiver.go", "return deletions, err", "return a.listArchived(), err"}}},
+	{"release-after-failed-move", storeTests, []edit{{"store/archiver.go", "if err == nil {\n\t\treturn items, nil", "if true {\nreturn items, err"}}},
 	{"no-urgent-reserve", storeTests, []edit{{"store/space.go", "reserveCount = 2", "reserveCount = 1"}}},
 }
