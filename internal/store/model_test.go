@@ -66,8 +66,7 @@ func TestAcknowledgedRecordsSurvivePowerCutsOnFullAndFailingDisks(t *testing.T) 
 					f.process.CutPower()
 					f.disk.IsFailing = false
 					require.NoError(t, f.open())
-					// A power cut that tears both headers and the first frame of a segment cannot be told from damage.
-					require.Regexp(t, "^(the disk is full(; )?)?(.* has no intact header)?$", f.GetFault())
+					require.Regexp(t, "^(the disk is full)?$", f.GetFault())
 					model.adoptRecovered(t, f.readRecords())
 				case draw < 5:
 					f.disk.LimitBytes = random.Int64N(2) * (f.disk.GetSizeBytes() + random.Int64N(3*segmentBytes))

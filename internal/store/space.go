@@ -12,6 +12,9 @@ const (
 	// of the records that wait for a failing archive.
 	maxQueuedBytes     = 64 << 20
 	maxUnarchivedBytes = 32 << 20
+	// Overwrites and deletions take no capacity. They are refused once maxQueuedCount writes, or twice
+	// maxQueuedBytes, wait for a stalled disk. Deletions and writes with a reserve may go twice as far.
+	maxQueuedCount = 1 << 15
 	// The completion reserve and the urgent reserve are each 1/capacityReserveDivisor of the capacity, and on
 	// a full disk 1/diskReserveDivisor of a segment.
 	capacityReserveDivisor = 32
@@ -91,7 +94,16 @@ func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
 		b.exhaustedAtBytes+reserveCount*(config.SegmentBytes/diskReserveDivisor))
 	// An overwrite adds nothing, but needs space in the log.
 	isTooLarge := b.isBlocked() && valueBytes > config.SegmentBytes/8 || b.engine.log.IsDiskFull() && next.commitBytes > config.SegmentBytes
-	return !isTooLarge && (next.growthBytes <= 0 || usedBytes+next.growthBytes <= limitBytes)
+	return !isTooLarge && !b.isQueueFull(next.usesReserve || next.urgentCount > 0 || valueBytes == 0) && (next.growthBytes <= 0 || usedBytes+next.growthBytes <= limitBytes)
+}
+
+func (b *spaceBudget) isQueueFull(hasPriority bool) bool {
+	e, factor := b.engine, 1
+	if hasPriority {
+		factor = 2
+	}
+	return (len(e.queue.writes) >= factor*maxQueuedCount || e.queue.commitBytes >= int64(factor)*2*maxQueuedBytes) &&
+		(b.isBlocked() || e.GetSyncDelay() > stallThreshold)
 }
 
 // isScarce reports whether dead space should be reclaimed without delay.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"strings"
@@ -15,51 +16,124 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
-const badSectorOffset = 4096
-
-// badSectorSystem fails every read of badSectorOffset in the file name.
-type badSectorSystem struct {
+// failingReadSystem fails the reads that isFailing selects.
+type failingReadSystem struct {
 	files.System
-	name string
+	isFailing func(name string, start, end int64) bool
 }
 
-func (s badSectorSystem) Open(name string) (files.File, error) {
+func (s failingReadSystem) Open(name string) (files.File, error) {
 	file, err := s.System.Open(name)
-	if err == nil && name == s.name {
-		file = badSectorFile{file}
-	}
-	return file, err
+	return failingReadFile{file, s, name}, err
 }
 
-type badSectorFile struct{ files.File }
+type failingReadFile struct {
+	files.File
+	system failingReadSystem
+	name   string
+}
 
-func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if offset <= badSectorOffset && badSectorOffset < offset+int64(len(buffer)) {
+func (f failingReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.system.isFailing(f.name, offset, offset+int64(len(buffer))) {
 		return 0, syscall.EIO
 	}
 	return f.File.ReadAt(buffer, offset)
 }
 
-func TestBadSectorPreventsAStartOnlyInAFileThatIsNeeded(t *testing.T) {
-	f := newFixture(t, 1, 0)
-	for index := range 300 {
-		require.NoError(t, f.commit(newPut(fmt.Sprint(index%10), fmt.Sprint(index, strings.Repeat("v", 500))), newArchivePut(fmt.Sprint("inbox/", index), "value")))
+// openWithFailingReads opens a copy of original.
+func (f *fixture) openWithFailingReads(original *virtual.Disk, isFailing func(name string, start, end int64) bool) (err error) {
+	f.process.Kill()
+	f.disk = original.Clone()
+	f.process = virtual.NewProcess(&f.Scheduler, f.disk, 1)
+	config := f.config
+	config.FileSystem, config.Scheduler, config.Entropy = failingReadSystem{f.disk, isFailing}, f.process, rand.Reader
+	f.Engine, err = store.Open(config)
+	return err
+}
+
+// newPagedFixture returns a store with segments of several pages, and with records in the log and in the archive.
+func newPagedFixture(t *testing.T) (f *fixture, fileNames []string) {
+	f = &fixture{t: t, disk: virtual.NewDisk(), config: store.Config{SegmentBytes: 8 * pageBytes}}
+	require.NoError(t, f.open())
+	for index := range 100 {
+		value := fmt.Sprintf("%s<%d>", strings.Repeat("v", 500), index)
+		require.NoError(t, f.commit(newPut(fmt.Sprint(index%10), "r"+value), newArchivePut(fmt.Sprint("inbox/", index), "a"+value)))
 	}
 	f.Advance(time.Minute)
-	expected, original := f.readRecords(), f.disk
-	names, err := original.List()
+	fileNames, err := f.disk.List()
 	require.NoError(t, err)
-	startCounts := map[string]int{}
-	for _, name := range names {
-		f.process.Kill()
-		f.disk = original.Clone()
-		f.process = virtual.NewProcess(&f.Scheduler, f.disk, 1)
-		config := f.config
-		config.FileSystem, config.Scheduler, config.Entropy = badSectorSystem{f.disk, name}, f.process, rand.Reader
-		f.Engine, err = store.Open(config)
+	return f, fileNames
+}
+
+func TestUnreadablePageCostsOnlyItsRecords(t *testing.T) {
+	f, names := newPagedFixture(t)
+	expected, original, lostCounts := f.readRecords(), f.disk, map[string]int{}
+	for _, badName := range names {
+		file, err := original.Open(badName)
+		require.NoError(t, err)
+		data, _, err := files.ReadAll(file)
+		require.NoError(t, err)
+		for page := int64(0); page < int64(len(data)); page += pageBytes {
+			require.NoError(t, f.openWithFailingReads(original, func(name string, start, end int64) bool {
+				return name == badName && start < page+pageBytes && page < end
+			}), "%s at %d", badName, page)
+			actual := f.readRecords()
+			require.Len(t, actual, len(expected))
+			for key, value := range expected {
+				if actual[key] != value {
+					require.Equal(t, lostValue, actual[key])
+					surroundings := data[max(0, page-600):min(page+pageBytes+600, int64(len(data)))]
+					require.True(t, bytes.Contains(surroundings, []byte(value)), "%s is not in %s at %d", key, badName, page)
+					require.Contains(t, f.GetFault(), "were lost")
+					lostCounts[badName[strings.IndexByte(badName, '.'):]]++
+				}
+			}
+			require.NoError(t, f.commit(newArchivePut("inbox/next", "value")))
+			actual["inbox/next"] = "value"
+			f.Advance(time.Minute)
+			require.Equal(t, actual, f.readRecords())
+		}
+	}
+	require.Positive(t, lostCounts[".segment"])
+	require.Positive(t, lostCounts[".data"])
+}
+
+func TestUnreadableLastCommitIsReportedAsALoss(t *testing.T) {
+	f, _ := newPagedFixture(t)
+	require.NoError(t, f.commit(newPut("last", "last value")))
+	var badName string
+	var badOffset int64
+	f.editSegments(func(name string, data []byte) {
+		if index := bytes.Index(data, []byte("last value")); index >= 0 {
+			badName, badOffset = name, int64(index)
+		}
+	})
+	require.NoError(t, f.openWithFailingReads(f.disk, func(name string, start, end int64) bool {
+		return name == badName && start <= badOffset && badOffset < end
+	}))
+	require.True(t, f.HasLostWrites())
+}
+
+func TestTemporaryReadFailuresCondemnNothing(t *testing.T) {
+	f, names := newPagedFixture(t)
+	expected, original, readCount := f.readRecords(), f.disk, 0
+	failures := map[string]func(string, int64, int64) bool{"every page of the disk": func(_ string, start, end int64) bool { return end-start > 1 }}
+	for _, badName := range names {
+		failures[badName] = func(name string, _, _ int64) bool { return name == badName }
+	}
+	for period := 2; period < 9; period++ {
+		for failureCount := 1; failureCount < period; failureCount++ {
+			failures[fmt.Sprint(failureCount, " of ", period)] = func(string, int64, int64) bool {
+				readCount++
+				return readCount%period < failureCount
+			}
+		}
+	}
+	for name, isFailing := range failures {
+		readCount = 0
+		err := f.openWithFailingReads(original, isFailing)
 		if err == nil {
-			_, extension, _ := strings.Cut(name, ".")
-			startCounts[extension]++
+			require.NotContains(t, fmt.Sprint(f.readRecords()), lostValue, name)
 			f.Advance(time.Minute)
 		} else {
 			require.ErrorIs(t, err, store.ErrUnreadable, name)
@@ -68,6 +142,21 @@ func TestBadSectorPreventsAStartOnlyInAFileThatIsNeeded(t *testing.T) {
 		require.Equal(t, expected, f.readRecords(), name)
 		require.Empty(t, f.GetFault(), name)
 	}
-	require.Equal(t, 2, startCounts["manifest"])
-	require.GreaterOrEqual(t, startCounts["segment"], 2)
+}
+
+func TestFailingDiskBoundsQueuedOverwritesButTakesAMayday(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	require.NoError(t, f.commit(newPut("mark", "00000"), newPut("copy", "value")))
+	f.disk.IsFailing = true
+	for index := range 50_000 {
+		f.Write(nil, newPut("mark", fmt.Sprintf("%05d", index)))
+		f.Advance(time.Millisecond)
+	}
+	require.EqualValues(t, 50_000-1<<15, f.config.Counters["store_refused_writes"])
+	f.Write(nil, store.Operation{Key: "mayday", Value: []byte("help"), IsUrgent: true})
+	f.Write(nil, newDelete("copy"))
+	f.disk.IsFailing = false
+	f.Advance(time.Minute)
+	f.cutPowerAndReopen()
+	require.Equal(t, map[string]string{"mark": "32767", "mayday": "help"}, f.readRecords())
 }

@@ -99,6 +99,9 @@ func (d directory) Open(name string) (files.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if name == files.ProbeName {
+		bypassPageCache(handle)
+	}
 	return storeFile{handle}, nil
 }
 

@@ -31,3 +31,6 @@ func readSuspendedTime() time.Duration {
 func syncData(file *os.File) error {
 	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
 }
+
+// bypassPageCache has no effect on a file system without direct I/O.
+func bypassPageCache(file *os.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) }

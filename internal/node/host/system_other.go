@@ -17,3 +17,5 @@ func pollOnProcessor(descriptors []unix.PollFd, timeout time.Duration) bool {
 func readSuspendedTime() time.Duration { return 0 }
 
 func syncData(file *os.File) error { return file.Sync() }
+
+func bypassPageCache(*os.File) {}

@@ -44,15 +44,33 @@ type archive struct {
 func newArchive(p *port, disk store.Store, retentionBytes int64) *archive {
 	a := &archive{port: p, store: disk, retentionBytes: retentionBytes, limitExpiresAt: p.Clock.Now()}
 	a.evictionTimer.Fire = a.evictOldest
-	for record, err := range disk.Read(store.KeyRange{Prefix: usageKey, IsResidentOnly: true}) {
-		if err != nil {
-			p.Logger.Warn("the earlier attachments will not be deleted", "error", err)
-		}
-		reader := wire.NewReader(record.Value)
+	usage, err := disk.Get(usageKey)
+	if err == nil && !disk.HasLostWrites() {
+		reader := wire.NewReader(usage)
 		a.firstSequence, a.nextSequence, a.totalBytes = reader.Uint(), reader.Uint(), reader.Int()
+	} else {
+		a.rebuildUsage()
+	}
+	if a.firstSequence < a.nextSequence {
 		a.timers.ScheduleAfter(&a.evictionTimer, evictionInterval)
 	}
 	return a
+}
+
+// rebuildUsage derives the value of usageKey from the order records.
+func (a *archive) rebuildUsage() {
+	for record, err := range a.store.Read(store.KeyRange{Prefix: orderPrefix}) {
+		if errors.Is(err, store.ErrUnreadable) {
+			a.Logger.Warn("some earlier attachments will not be deleted", "error", err)
+			return
+		}
+		sequence, reader := binary.BigEndian.Uint64([]byte(record.Key[len(orderPrefix):])), wire.NewReader(record.Value)
+		if a.nextSequence == 0 {
+			a.firstSequence = sequence
+		}
+		readID(reader)
+		a.nextSequence, a.totalBytes = sequence+1, a.totalBytes+int64(reader.Size())
+	}
 }
 
 func getContentKey(id ID) string { return contentPrefix + string(id[:]) }

@@ -186,6 +186,23 @@ func TestOldestAttachmentsAreDeletedButNoQueuedOne(t *testing.T) {
 	}
 }
 
+func TestAttachmentsAreDeletedAfterTheUsageRecordIsLost(t *testing.T) {
+	f := newFixture(t, 1, func(f *fixture) { f.tuning.RetentionBytes = 200_000 })
+	var references []Reference
+	for index := range 30 {
+		references = append(references, f.sendPicture(index, 20_000, PriorityNormal, recipient))
+		f.waitForAttachment(recipient, references[index], 5*time.Second)
+		if index == 15 {
+			f.Run(time.Second)
+			f.nodes[recipient].Store.Write(nil, store.Operation{Key: usageKey, Delete: true})
+			f.Run(time.Second)
+			f.restartNode(recipient)
+		}
+	}
+	require.False(t, slices.ContainsFunc(references[:19], func(old Reference) bool { return f.hasAttachment(recipient, old) }))
+	require.True(t, f.hasAttachment(recipient, references[22]))
+}
+
 func TestQueuedAttachmentsNeverFillTheStore(t *testing.T) {
 	f := newFixture(t, 1, func(f *fixture) { f.CapacityBytes = 1 << 20 })
 	f.Isolate(sender)

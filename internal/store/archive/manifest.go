@@ -83,7 +83,7 @@ func (m *manifest) loadNewest(names []string) (newest *version, err error) {
 		if err != nil {
 			return nil, err
 		}
-		data, readErr := files.ReadAll(file)
+		data, _, readErr := files.ReadAll(file)
 		readErrors = errors.Join(readErrors, readErr)
 		// What a killed process left in the page cache is about to be treated as durable.
 		err = errors.Join(file.Sync(), file.Close())

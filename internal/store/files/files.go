@@ -48,25 +48,34 @@ type File interface {
 	Sync() error
 }
 
-// ReadPadded fills buffer from offset, with zeros for the bytes beyond the end of the file. A truncation
-// thus shows as a checksum mismatch, and the only error is ErrUnreadable.
+// ReadPadded fills buffer from offset, with zeros for bad pages and beyond the end of the file. Both
+// thus show as a checksum mismatch, and the only error is ErrUnreadable.
 func ReadPadded(file io.ReaderAt, buffer []byte, offset int64) error {
-	count, err := file.ReadAt(buffer, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("%w: %w", ErrUnreadable, err)
-	}
-	clear(buffer[count:])
-	return nil
+	_, err := readPadded(file, buffer, offset)
+	return err
 }
 
-// ReadAll returns the contents of file.
-func ReadAll(file File) ([]byte, error) {
+func readPadded(file io.ReaderAt, buffer []byte, offset int64) (badPageOffsets []int64, err error) {
+	count, err := file.ReadAt(buffer, offset)
+	clear(buffer[count:])
+	if badPages, isPermanent := errors.AsType[*BadPagesError](err); isPermanent {
+		return badPages.Offsets, nil
+	}
+	if isReadFailure(err) {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return nil, nil
+}
+
+// ReadAll returns the contents of file as ReadPadded does, and the offsets of its bad pages.
+func ReadAll(file File) (data []byte, badPageOffsets []int64, err error) {
 	sizeBytes, err := file.GetSize()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	data := make([]byte, sizeBytes)
-	return data, ReadPadded(file, data, 0)
+	data = make([]byte, sizeBytes)
+	badPageOffsets, err = readPadded(file, data, 0)
+	return data, badPageOffsets, err
 }
 
 // WriteAndSync writes data at offset and makes it durable.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/store/files"
@@ -62,22 +63,28 @@ func (l *Log) newFrame(target *segment, items []*Item) *frame {
 // planFrame returns a job that appends one frame of items to target, of which the first relocationCount are
 // in the table already. If target is a spare, it becomes the head.
 func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, done func()) *Job {
-	isActivation := target != l.getHead()
-	if isActivation {
+	previousHead := l.getHead()
+	if target != previousHead {
 		l.activateSegment(target)
 	}
-	next := l.newFrame(target, items)
+	next, hasStaleHeaders, maxBytes := l.newFrame(target, items), l.hasStaleHeaders, l.getRequiredBytes(items)
 	var checksum uint32
-	run := func() error {
-		data, offset := l.encodeFrame(target, next, isActivation)
-		next.end, checksum = offset+int64(len(data)), files.UpdateChecksum(target.checksum, data)
-		return files.WriteAndSync(target.file, data, offset)
+	run := func() (err error) {
+		data := l.encodeFrame(target, next, maxBytes)
+		next.end, checksum = next.offset+int64(len(data)), files.UpdateChecksum(target.checksum, data)
+		if hasStaleHeaders && target == previousHead {
+			_, err = target.file.WriteAt(target.encodeHeaders(), 0)
+		} else if hasStaleHeaders {
+			err = previousHead.writeHeaders()
+		}
+		return errors.Join(err, files.WriteAndSync(target.file, data, next.offset))
 	}
 	return &Job{Run: run, IsCommit: true, Complete: func(error) {
 		l.config.Counters["store_commits"]++
 		l.config.Counters["store_relocated_records"] += uint64(relocationCount)
 		target.tail, target.checksum, target.frameCount = next.end, checksum, next.index+1
-		l.lastFrameNumber, l.lastInventory, l.isSealed = next.number, next.inventory, len(items) == 0
+		l.lastFrameNumber, l.lastInventory, l.isSealed = next.number, next.inventory, len(items) == 0 && target == previousHead
+		l.hasStaleHeaders = target != previousHead
 		for _, moved := range items[:relocationCount] {
 			if moved.segment != nil { // it may have been released meanwhile
 				moved.segment.removeItem(moved)
@@ -93,19 +100,14 @@ func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, don
 	}}
 }
 
-// encodeFrame returns the bytes to write for next and their offset. It runs within a job.
-func (l *Log) encodeFrame(target *segment, next *frame, withSegmentHeader bool) (data []byte, offset int64) {
-	data, offset = l.buffer[:0], next.offset
-	if withSegmentHeader {
-		data, offset = append(data, make([]byte, next.offset)...), 0
-		target.encodeTo(data)
-	}
-	data = next.appendTo(data, target.salt)
+// encodeFrame returns the bytes to write for next, which are at most maxBytes. It runs within a job.
+func (l *Log) encodeFrame(target *segment, next *frame, maxBytes int64) []byte {
+	data := next.appendTo(slices.Grow(l.buffer[:0], int(maxBytes)), target.salt)
 	data = append(data, make([]byte, l.alignToBlock(int64(len(data)))-int64(len(data)))...)
 	if int64(cap(data)) <= l.config.SegmentBytes {
 		l.buffer = data
 	}
-	return data, offset
+	return data
 }
 
 // PlanSeal returns a job that writes an empty frame after the latest one, or nil if that is unnecessary. The
@@ -115,9 +117,12 @@ func (l *Log) PlanSeal(shouldSync bool) *Job {
 	if l.isSealed || head == nil || l.findSegment(l.getRequiredBytes(nil)) != head {
 		return nil
 	}
-	seal := l.newFrame(head, nil)
+	seal, hasStaleHeaders, maxBytes := l.newFrame(head, nil), l.hasStaleHeaders, l.getRequiredBytes(nil)
 	return &Job{Complete: func(error) { l.isSealed = true }, Run: func() error {
-		_, err := head.file.WriteAt(l.encodeFrame(head, seal, false))
+		_, err := head.file.WriteAt(l.encodeFrame(head, seal, maxBytes), seal.offset)
+		if err == nil && hasStaleHeaders {
+			_, err = head.file.WriteAt(head.encodeHeaders(), 0)
+		}
 		if err != nil || !shouldSync {
 			return err
 		}

@@ -62,6 +62,9 @@ type Log struct {
 	lastInventory   []byte // of the latest frame
 	isSealed        bool
 	buffer          []byte // frame encoding, owned by the running job
+	// hasStaleHeaders is set while the head has only its first frame. The headers follow with the next write,
+	// so that no crash tears them together with that frame.
+	hasStaleHeaders bool
 	// sweepSequence is the head's sequence at the latest committed write. On a full disk, compaction
 	// stops after that segment, because a second pass would free nothing.
 	sweepSequence uint64

@@ -16,8 +16,8 @@ type Recovery struct {
 	log    *Log
 	data   map[*segment][]byte
 	frames map[*segment][]frame
-	// readErrors holds the segments of which only the header is readable. They matter only if they are needed.
-	readErrors map[*segment]error
+	// badPageOffsets holds the pages that are permanently unreadable, and are zeros in data.
+	badPageOffsets map[*segment][]int64
 	// headerless files are damaged, or were never used by an earlier format.
 	headerless []*segment
 	// lostItems holds the items that damage has cost, of which later writes may have replaced some.
@@ -28,7 +28,7 @@ type Recovery struct {
 
 // Read decodes the segments of config.FileSystem. It writes nothing.
 func Read(config Config) (*Recovery, error) {
-	r := &Recovery{log: &Log{segmentSet: segmentSet{config: config, nextSequence: 1}}, data: map[*segment][]byte{}, frames: map[*segment][]frame{}, readErrors: map[*segment]error{}}
+	r := &Recovery{log: &Log{segmentSet: segmentSet{config: config, nextSequence: 1}}, data: map[*segment][]byte{}, frames: map[*segment][]frame{}, badPageOffsets: map[*segment][]int64{}}
 	names, err := config.FileSystem.List()
 	for _, name := range names {
 		if number, isSegment := files.ParseName(name, segmentExtension); isSegment && err == nil {
@@ -55,21 +55,18 @@ func (r *Recovery) readSegment(name string) error {
 	if err != nil {
 		return err
 	}
-	data, readErr := files.ReadAll(file)
-	if readErr != nil {
-		data = make([]byte, bothHeadersBytes)
-		_ = files.ReadPadded(file, data, 0) // A failure leaves no intact header.
-	}
+	data, badPageOffsets, readErr := files.ReadAll(file)
 	header, versionErr := decodeSegmentHeader(data)
-	if versionErr != nil || readErr != nil && header.version == 0 {
+	if versionErr != nil || readErr != nil {
 		return errors.Join(fmt.Errorf("segment %s: %w", name, cmp.Or(versionErr, readErr)), file.Close())
 	}
-	// No value can lie at the offset of the first frame, so that frame is a third copy of the header.
+	// No value can lie at the offset of the first frame, so that frame is a third copy of the header. Until
+	// the next write it is the only one with the new salt.
 	offset := l.getFirstFrameOffset()
-	if first, isIntact := decodeFrame(data, offset, formatVersion); isIntact && header.version == 0 && first.index == 0 {
+	if first, isIntact := decodeFrame(data, offset, formatVersion); isIntact && first.index == 0 && first.sequence > header.sequence && [8]byte(data[offset:]) != header.salt {
 		header = segmentHeader{formatVersion, first.sequence, [8]byte(data[offset:])}
 	}
-	current := &segment{segmentHeader: header, name: name, file: file, sizeBytes: int64(len(data)), isDamaged: int64(len(data)) < l.config.SegmentBytes}
+	current := &segment{segmentHeader: header, name: name, file: file, sizeBytes: int64(len(data)), isDamaged: int64(len(data)) < l.config.SegmentBytes || len(badPageOffsets) > 0}
 	r.hasCurrentFormat = r.hasCurrentFormat || header.version == formatVersion
 	if header.version == 0 {
 		r.headerless = append(r.headerless, current)
@@ -78,7 +75,7 @@ func (r *Recovery) readSegment(name string) error {
 		l.addSpare(current)
 		return nil
 	}
-	r.data[current], r.frames[current], r.readErrors[current] = data, decodeFrames(data, header), readErr
+	r.data[current], r.frames[current], r.badPageOffsets[current] = data, decodeFrames(data, header), badPageOffsets
 	l.active, l.nextSequence = append(l.active, current), max(l.nextSequence, header.sequence+1)
 	return nil
 }
@@ -92,9 +89,6 @@ func (r *Recovery) Replay(checkpoint uint64) (l *Log, loss string, err error) {
 	l = r.log
 	r.retireUnneeded()
 	for _, current := range l.active {
-		if readErr := r.readErrors[current]; readErr != nil {
-			return nil, "", fmt.Errorf("segment %s: %w", current.name, readErr)
-		}
 		r.replaySegment(current, checkpoint)
 	}
 	r.checkCompleteness(checkpoint)
@@ -131,7 +125,7 @@ func (r *Recovery) retireUnneeded() {
 // replaySegment applies the frames of current and sets its tail.
 func (r *Recovery) replaySegment(current *segment, checkpoint uint64) {
 	l, frames, data := r.log, r.frames[current], r.data[current]
-	if count := len(frames); count > 0 && frames[count-1].isDamaged && current == l.getHead() && !current.isDamaged {
+	if count := len(frames); count > 0 && current == l.getHead() && r.mayBeTorn(current, frames[count-1]) {
 		l.config.Counters["store_torn_frames"]++
 		frames, r.isTorn = frames[:count-1], true
 	}
@@ -147,6 +141,16 @@ func (r *Recovery) replaySegment(current *segment, checkpoint uint64) {
 		current.encodeTo(data)
 	}
 	current.checksum, l.sweepSequence = computeChecksum(data[:min(current.tail, current.sizeBytes)]), current.sequence
+}
+
+// mayBeTorn reports whether a crash is the only known cause of damage to last, the last frame of head.
+func (r *Recovery) mayBeTorn(head *segment, last frame) bool {
+	return last.isDamaged && head.sizeBytes >= r.log.config.SegmentBytes && !r.hasBadPage(head, last.offset, last.end)
+}
+
+// hasBadPage reports whether a byte of current from start to before end is unreadable.
+func (r *Recovery) hasBadPage(current *segment, start, end int64) bool {
+	return slices.ContainsFunc(r.badPageOffsets[current], func(offset int64) bool { return offset < end && start < offset+files.PageBytes })
 }
 
 // replayMissing handles the frames before next whose directories are damaged.
@@ -196,6 +200,9 @@ func (r *Recovery) checkCompleteness(checkpoint uint64) {
 	if head != nil && head.sizeBytes < l.config.SegmentBytes {
 		r.reportLoss("the log file %s is truncated", head.name)
 	}
+	if head != nil && r.hasBadPage(head, head.tail, head.tail+frameOverheadBytes) {
+		r.reportLoss("the end of the log file %s is unreadable", head.name)
+	}
 	// A log whose files are all empty shows no format. The unused files of an earlier format have their full size.
 	isEmptied := head == nil && len(l.spares) == 0
 	if len(r.headerless) > 0 && (isEmptied || r.hasCurrentFormat && (head == nil || head.version == formatVersion)) {
@@ -221,8 +228,11 @@ func (r *Recovery) repairFiles() (err error) {
 			err = errors.Join(err, spare.writeHeaders())
 		}
 	}
-	if head != nil && !head.isDamaged {
-		err = errors.Join(err, head.repairHeaders())
+	// The headers of a segment are written with the frame after its first, which may be in the next segment.
+	for _, current := range l.active {
+		if !current.isDamaged && (current == head || current.frameCount == 1) {
+			err = errors.Join(err, current.repairHeaders())
+		}
 	}
 	if r.isTorn {
 		_, eraseErr := head.file.WriteAt(zeroPage[:framePrefixBytes], r.frames[head][len(r.frames[head])-1].offset)

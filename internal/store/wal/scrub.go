@@ -35,7 +35,7 @@ func (l *Log) selectScrubTargets() (targets []*segment) {
 	}
 	next := l.active[max(0, slices.IndexFunc(l.active, func(candidate *segment) bool { return candidate.sequence > l.scrubbedSequence }))]
 	l.scrubbedSequence = next.sequence
-	if next.frameCount > 0 {
+	if next.frameCount > 0 && (next.frameCount > 1 || !l.hasStaleHeaders || l.isSealed) {
 		targets = append(targets, next)
 	}
 	return targets

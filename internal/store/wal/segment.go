@@ -165,12 +165,14 @@ func (s *segmentSet) activateSegment(spare *segment) {
 	s.spares = slices.DeleteFunc(s.spares, func(candidate *segment) bool { return candidate == spare })
 	s.active = append(s.active, spare)
 	spare.version, spare.sequence = formatVersion, s.nextSequence
-	spare.tail, spare.checksum, spare.frameCount = s.getFirstFrameOffset(), 0, 0
 	s.nextSequence++
 	_, err := io.ReadFull(s.config.Entropy, spare.salt[:])
 	if err != nil {
 		panic("store: Config.Entropy failed: " + err.Error())
 	}
+	headerBlock := make([]byte, s.getFirstFrameOffset())
+	spare.encodeTo(headerBlock)
+	spare.tail, spare.checksum, spare.frameCount = int64(len(headerBlock)), computeChecksum(headerBlock), 0
 }
 
 // getOldestNeeded returns the oldest segment with a live item, or else the head. Earlier segments
