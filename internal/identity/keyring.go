@@ -38,7 +38,7 @@ const (
 	// maxCachedSecrets bounds the shared secrets. A miss costs one X25519 operation.
 	maxCachedSecrets = 8192
 	// maxCachedCiphers bounds the ciphers, which take about 1 KB each. A miss costs one key derivation.
-	maxCachedCiphers = 512
+	maxCachedCiphers = 128
 )
 
 // Keyring is one device's private key and its view of the membership. It is not safe for concurrent use.

@@ -111,7 +111,9 @@ func (e durationEstimator) estimatePixelNanoseconds(class workClass, now time.Ti
 
 // getQuantile rounds down, so it returns the greatest of values only if there is no other.
 func getQuantile(values []float64, fraction float64) float64 {
-	return slices.Sorted(slices.Values(values))[int(fraction*float64(len(values)-1))]
+	sorted := append(make([]float64, 0, maxSampleCount), values...)
+	slices.Sort(sorted)
+	return sorted[int(fraction*float64(len(values)-1))]
 }
 
 // estimateCommand returns the median duration of the latest executions whose input size is within a

@@ -66,9 +66,17 @@ func (b *background) getResidual(x, y int) float32 {
 		vertical.interpolateValues(upper[horizontal.first], lower[horizontal.first]), vertical.interpolateValues(upper[horizontal.second], lower[horizontal.second]))
 }
 
-// getMinLevel returns a lower bound of the background in row y.
-func (b *background) getMinLevel(y int) float32 {
-	return min(slices.Min(b.medians[b.vertical[y].first]), slices.Min(b.medians[b.vertical[y].second]))
+// fillBounds sets each column's bound to margin plus a lower bound of its background, for all rows that lie
+// between the same tile centers as row y.
+func (b *background) fillBounds(bounds []uint16, y int, margin float32) {
+	upper, lower := b.medians[b.vertical[y].first], b.medians[b.vertical[y].second]
+	var bound uint16
+	for x, blend := range b.horizontal {
+		if x == 0 || blend.first != b.horizontal[x-1].first {
+			bound = uint16(min(min(upper[blend.first], upper[blend.second], lower[blend.first], lower[blend.second])+margin, math.MaxUint16))
+		}
+		bounds[x] = bound
+	}
 }
 
 // estimateSigma derives a standard deviation from the median absolute value of a sample of residuals.

@@ -9,7 +9,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
@@ -50,14 +49,17 @@ func ScanPart(ctx context.Context, frame *thermal.Frame, minConfidence float64, 
 	}
 	s.sigma = max(s.estimateSigma(), quantizationStep)
 	var spots []spot
+	bounds := make([]uint16, frame.Width)
 	for y := range frame.Height {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		// Most pixels are below this bound, and need no interpolation.
-		bound := uint16(min(s.getMinLevel(y)+regionSigmas*s.sigma-1, math.MaxUint16))
+		// Most pixels are below their bound, and need no interpolation.
+		if y == 0 || s.vertical[y].first != s.vertical[y-1].first {
+			s.fillBounds(bounds, y, regionSigmas*s.sigma-1)
+		}
 		row := frame.Pixels[y*frame.Width:][:frame.Width]
-		for x := findSample(row, 0, bound); x < len(row); x = findSample(row, x+1, bound) {
+		for x := findSample(row, bounds, 0); x < len(row); x = findSample(row, bounds, x+1) {
 			if !s.visitPixel(x, y) {
 				continue
 			}
@@ -72,16 +74,17 @@ func ScanPart(ctx context.Context, frame *thermal.Frame, minConfidence float64, 
 	return binary.Append(nil, binary.LittleEndian, selectBestSpots(spots))
 }
 
-// findSample returns the first index from start on whose sample is at least bound, or len(row).
-func findSample(row []uint16, start int, bound uint16) int {
-	rest := row[start:]
-	for len(rest) >= 4 && rest[0] < bound && rest[1] < bound && rest[2] < bound && rest[3] < bound {
-		rest = rest[4:]
+// findSample returns the first index from start on whose sample is at least its bound, or len(row).
+func findSample(row, bounds []uint16, start int) int {
+	for ; start+4 <= len(row); start += 4 {
+		if r, b := (*[4]uint16)(row[start:start+4]), (*[4]uint16)(bounds[start:start+4]); r[0] >= b[0] || r[1] >= b[1] || r[2] >= b[2] || r[3] >= b[3] {
+			break
+		}
 	}
-	for len(rest) > 0 && rest[0] < bound {
-		rest = rest[1:]
+	for start < len(row) && row[start] < bounds[start] {
+		start++
 	}
-	return len(row) - len(rest)
+	return start
 }
 
 // Merge returns the detections of a frame from the outputs of all its parts, the most confident first.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"sync"
@@ -21,7 +22,9 @@ const (
 	// Niceness leaves the parent three quarters of a core that both want. A higher value starves scans on a busy computer.
 	Niceness = 5
 	// idleDelay is the time without a step after which the child returns its free memory to the system.
-	idleDelay = 2 * time.Second
+	idleDelay = 10 * time.Second
+	// ballastBytes of untouched heap make the collector run after every ten standard frames instead of every two.
+	ballastBytes = 6 << 20
 )
 
 // WaitFunc returns once the input's first neededBytes are final and the execution may reach share of its work, from 0 to 1.
@@ -43,7 +46,9 @@ func ServeIfChild(role string, handler Handler) {
 	debug.SetMemoryLimit(int64(memoryBytes / 3))
 	if err = errors.Join(restrictProcess(uint64(memoryBytes)), syscall.SetNonblock(syscall.Stdin, true)); err == nil {
 		s := &server{handler: handler, connection: os.NewFile(uintptr(syscall.Stdin), "parent"), idleTimer: time.AfterFunc(idleDelay, debug.FreeOSMemory)}
+		ballast := make([]byte, ballastBytes)
 		err = s.serveRequests()
+		runtime.KeepAlive(ballast)
 	}
 	fmt.Fprintln(os.Stderr, err)
 	os.Exit(1)

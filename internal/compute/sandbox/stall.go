@@ -52,9 +52,9 @@ func WatchProcess(processID int, isStalled func(Activity) bool, onStall func()) 
 // readThreads returns each thread's state letter, and a text that changes when one runs or reads a page from disk.
 func readThreads(processID int) (states, usage []byte) {
 	const firstUsageField, usageFieldCount = 7, 6 // minflt to stime of proc_pid_stat(5), counted from the state
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", processID))
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", processID))
 	for _, path := range paths {
-		stat, _ := os.ReadFile(path) // empty if the thread has ended
+		stat, _ := os.ReadFile(path + "/stat") // empty if the thread has ended
 		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) >= firstUsageField+usageFieldCount {
 			states = append(states, fields[0]...)
 			usage = fmt.Appendf(usage, "%s", fields[firstUsageField:][:usageFieldCount])

@@ -2,6 +2,8 @@
 package assembly
 
 import (
+	"time"
+
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
@@ -14,6 +16,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
 )
+
+// diskCheckInterval is how often the store's fault is copied to the environment.
+const diskCheckInterval = 200 * time.Millisecond
 
 // Config holds the dependencies of a drone or a handheld.
 type Config struct {
@@ -38,6 +43,8 @@ type Stack struct {
 	duplicates  *duplicate.Detector
 	environment *mesh.Environment
 	store       store.Store
+
+	nextDiskCheckAt time.Duration
 }
 
 // NewStack builds the layers.
@@ -64,14 +71,17 @@ func NewStack(config Config) (*Stack, error) {
 	transfers.DisableParity = config.Tuning.Link.DisableParity
 	return &Stack{
 		Keyring: config.Keyring, bulletins: bulletins, Link: links, Router: router, Transfers: transfers,
-		environment: config.Environment, store: config.Store,
+		environment: config.Environment, store: config.Store, nextDiskCheckAt: config.Environment.Clock.Now(),
 		duplicates: duplicate.NewDetector(duplicate.Config{Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: links}),
 	}, nil
 }
 
 // BeginTick delivers the packets that have arrived.
 func (s *Stack) BeginTick() {
-	s.environment.SetFault("disk", s.store.GetFault())
+	if now := s.environment.Clock.Now(); now >= s.nextDiskCheckAt {
+		s.nextDiskCheckAt = now + diskCheckInterval
+		s.environment.SetFault("disk", s.store.GetFault())
+	}
 	s.Link.Receive()
 	s.Router.Tick()
 	s.bulletins.Tick()

@@ -53,18 +53,19 @@ type onDemandNode struct {
 // Loop runs nodes, timers and posted functions, about once per mesh.TickInterval at most. Post and Call
 // are safe on any goroutine. The other methods are called before Run or on the loop.
 type Loop struct {
-	clock                   *Clock
-	counters                mesh.Counters
-	processor               mesh.ProcessorLoad
-	onDemandNodes           []onDemandNode
-	sockets                 []int
-	wakeDelay               time.Duration // the shortest WakeWithin of the current tick
-	wakeLag                 time.Duration
-	waiter                  atomic.Pointer[waiter]
-	beforeHooks, afterHooks []func()
-	timers                  timer.Queue
-	workers                 *workerPool
-	stopped                 chan struct{}
+	clock                    *Clock
+	counters                 mesh.Counters
+	processor                mesh.ProcessorLoad
+	onDemandNodes            []onDemandNode
+	sockets                  []int
+	wakeDelay                time.Duration // the shortest WakeWithin of the current tick
+	wakeLag                  time.Duration
+	tickCount, lateTickCount uint64
+	waiter                   atomic.Pointer[waiter]
+	beforeHooks, afterHooks  []func()
+	timers                   timer.Queue
+	workers                  *workerPool
+	stopped                  chan struct{}
 
 	mutex   sync.Mutex
 	posted  []func() // guarded by mutex
@@ -212,14 +213,22 @@ func (l *Loop) Run(ctx context.Context) {
 		// A late tick is not made up for.
 		start = time.Now()
 		l.wakeLag = start.Sub(due)
-		if l.wakeLag > mesh.TickInterval {
-			l.counters["host_late_ticks"]++
-		}
-		l.counters["host_ticks"]++
+		l.countTick()
 		l.runTick(start)
 		previousEnd := end
 		end = time.Now()
 		l.processor.RecordTick(max(end.Sub(due), end.Sub(start)), end.Sub(previousEnd))
+	}
+}
+
+// countTick updates the counters in batches, because a map that left the cache during the sleep is slow.
+func (l *Loop) countTick() {
+	l.tickCount++
+	if l.wakeLag > mesh.TickInterval {
+		l.lateTickCount++
+	}
+	if l.tickCount%32 == 0 {
+		l.counters["host_ticks"], l.counters["host_late_ticks"] = l.tickCount, l.lateTickCount
 	}
 }
 

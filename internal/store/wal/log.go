@@ -73,6 +73,7 @@ type Log struct {
 	relocationDebtBytes int64
 	scrubCount          int
 	scrubbedSequence    uint64
+	bytesSinceScrub     int64
 }
 
 // GetTable returns the live items. The caller may read and copy the table, but not change it.

@@ -8,7 +8,12 @@ import (
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
-const scrubChunkBytes = 64 << 10
+const (
+	scrubChunkBytes = 64 << 10
+	// A log that commits busyScrubBytes between two scrubs soon replaces most records anyway, so only every
+	// busyScrubPeriod-th scrub reads an active segment of it.
+	busyScrubBytes, busyScrubPeriod = 256 << 10, 8
+)
 
 var (
 	errChecksumMismatch = errors.New("checksum mismatch")
@@ -30,7 +35,9 @@ func (l *Log) selectScrubTargets() (targets []*segment) {
 	if len(l.spares) > 0 {
 		targets = append(targets, l.spares[l.scrubCount%len(l.spares)])
 	}
-	if len(l.active) == 0 {
+	isBusy := l.bytesSinceScrub >= busyScrubBytes
+	l.bytesSinceScrub = 0
+	if len(l.active) == 0 || isBusy && l.scrubCount%busyScrubPeriod != 0 {
 		return targets
 	}
 	next := l.active[max(0, slices.IndexFunc(l.active, func(candidate *segment) bool { return candidate.sequence > l.scrubbedSequence }))]

@@ -14,6 +14,9 @@ import (
 // maxPinnedWakeLag is the wait for its core after which the event loop lets the kernel choose another.
 const maxPinnedWakeLag = 2000 * time.Microsecond
 
+// threadCheckInterval bounds how long a move of the loop to another thread stays unnoticed.
+const threadCheckInterval = 20 * time.Millisecond
+
 // loopAffinity keeps the thread of an event loop on the core that has its data in cache. All loops of a host
 // wake together, and the kernel would otherwise move most of them in every tick. Other threads stay free.
 // See journal/processor-time.md.
@@ -22,6 +25,7 @@ type loopAffinity struct {
 	allowed      unix.CPUSet
 	pinnedThread int // 0 if none is
 	threadCount  int
+	nextCheckAt  time.Duration
 }
 
 // keepLoopOnItsCore has no effect if the kernel refuses, which costs only processor time.
@@ -33,8 +37,13 @@ func keepLoopOnItsCore(loop *host.Loop) {
 }
 
 func (a *loopAffinity) updateAffinity() {
+	isLate := a.loop.GetWakeLag() > maxPinnedWakeLag
+	if a.loop.Now() < a.nextCheckAt && (!isLate || a.pinnedThread == 0) {
+		return
+	}
+	a.nextCheckAt = a.loop.Now() + threadCheckInterval
 	a.releaseNewThreads()
-	thread, isLate := unix.Gettid(), a.loop.GetWakeLag() > maxPinnedWakeLag
+	thread := unix.Gettid()
 	switch {
 	case a.pinnedThread != 0 && (isLate || thread != a.pinnedThread):
 		_ = unix.SchedSetaffinity(a.pinnedThread, &a.allowed)

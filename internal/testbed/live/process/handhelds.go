@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"encoding/gob"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,10 +25,12 @@ type handheldRole struct {
 	nodes   []*assembly.Handheld
 	drivers []*workload.Driver
 	service *service.Service
+	// nextOperationAt is the load time before which no driver has anything to offer.
+	nextOperationAt time.Duration
 }
 
 func newHandheldRole(p *process) (role, error) {
-	h := &handheldRole{process: p}
+	h := &handheldRole{process: p, nextOperationAt: math.MinInt64}
 	config := service.Config{Loop: p.loop, Origin: p.scenario.Origin, Logger: p.logger}
 	for _, id := range p.Self.GetNodes() {
 		nodeConfig, err := p.newStackConfig(id, p.newHandheldStore(id))
@@ -149,10 +152,14 @@ func (h *handheldRole) startLoad() {
 	}
 	h.process.loop.BeforeTick(func() {
 		now := h.process.getLoadTime()
-		for _, driver := range h.drivers {
-			driver.Tick(now)
-			h.process.loop.WakeWithin(min(driver.Schedule.GetNextTime(), now+mesh.IdleTickInterval) - now)
+		if now >= h.nextOperationAt {
+			h.nextOperationAt = now + mesh.IdleTickInterval
+			for _, driver := range h.drivers {
+				driver.Tick(now)
+				h.nextOperationAt = min(h.nextOperationAt, driver.Schedule.GetNextTime())
+			}
 		}
+		h.process.loop.WakeWithin(h.nextOperationAt - now)
 		// The store starts its writes later in this tick. A request must be on record before it can
 		// survive a SIGKILL on the handheld's disk.
 		h.process.flushEvidence()
@@ -161,6 +168,7 @@ func (h *handheldRole) startLoad() {
 
 func (h *handheldRole) addSurge(surge Surge) {
 	now := h.process.getLoadTime()
+	h.nextOperationAt = now
 	for _, driver := range h.drivers {
 		if slices.Contains(surge.Handhelds, driver.Handheld) {
 			driver.Schedule.AddJobPhase(surge.PerS, now, now+surge.Duration)

@@ -50,7 +50,7 @@ type trackedJob struct {
 	asksForReport bool
 	refusedAt     *atomic.Pointer[time.Duration] // see offeredJob
 	reportID      string                         // of the latest survivor report
-	outcome       *history.Event
+	outcomeDigest *string                        // nil until the job has finished
 	// finishedInStart is the value of Driver.startCount when the outcome was recorded.
 	finishedInStart int
 	// unseenRefusal is a committed refusal that a waiting client does not have yet; see runJobClient.
@@ -87,7 +87,7 @@ func (d *Driver) Restore(event history.Event) {
 	case event.Kind == history.JobAccepted && tracked != nil:
 		tracked.isAccepted = true
 	case event.Kind == history.JobFinished && tracked != nil:
-		tracked.outcome = &history.Event{Digest: event.Digest}
+		tracked.outcomeDigest = new(event.Digest)
 		tracked.finishedInStart = d.startCount
 	case event.Kind == history.MessageSubmitted:
 		d.unacknowledged.Set(event.Message, struct{}{})
@@ -208,7 +208,7 @@ func (d *Driver) ObserveJob(status job.Status) {
 		return
 	}
 	digest := getDigest(fmt.Appendf(nil, "%s %s %s", status.State, status.Reason, status.Output))
-	if tracked.outcome != nil && tracked.finishedInStart != d.startCount && tracked.outcome.Digest == digest {
+	if tracked.outcomeDigest != nil && tracked.finishedInStart != d.startCount && *tracked.outcomeDigest == digest {
 		return
 	}
 	event := history.Event{
