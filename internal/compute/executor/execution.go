@@ -59,14 +59,10 @@ func (e *execution) GetProgress() *workmodel.Progress { return &e.progress }
 func (e *execution) Advance(availableBytes int) {
 	r, rowCount := e.runner, e.getArrivedRows(availableBytes)
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	e.availableBytes = max(e.availableBytes, availableBytes)
-	canProceed := e.progress.SetArrivedRows(rowCount, r.getNow())
-	r.mutex.Unlock()
-	if canProceed {
-		select {
-		case r.wake <- struct{}{}:
-		default:
-		}
+	if e.progress.SetArrivedRows(rowCount, r.getNow()) {
+		r.startIfIdle()
 	}
 }
 
@@ -109,12 +105,20 @@ func (e *execution) Stop() {
 	e.runner.mutex.Lock()
 	defer e.runner.mutex.Unlock()
 	e.runner.schedule.Remove(e)
+	if piece := e.runner.timedPiece; piece != nil && piece.Execution == e {
+		e.runner.endTimedPiece()
+	}
+}
+
+// needsComputing is false for all but the last piece of a kind that needs the whole input.
+func needsComputing(piece workmodel.Piece[*execution]) bool {
+	return piece.IsLast || detectors[piece.Execution.progress.Task.Kind].isIncremental
 }
 
 // runPiece runs on the runner's goroutine. After an early error the remaining pieces only follow the input.
 func (e *execution) runPiece(piece workmodel.Piece[*execution]) {
 	r, task := e.runner, e.progress.Task
-	for !e.isComputed && (piece.IsLast || detectors[task.Kind].isIncremental) {
+	for !e.isComputed && needsComputing(piece) {
 		startTime := time.Now()
 		e.output, e.isComputed, e.err = e.computeUpToShare(float64(piece.EndRow) / float64(workmodel.GetRowCount(task.Work)))
 		e.busyTime += time.Since(startTime)

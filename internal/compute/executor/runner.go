@@ -33,7 +33,10 @@ var scanLimits = sandbox.Limits{MemoryBytes: 448 << 20, StepTimeout: 30 * time.S
 type RunnerConfig struct {
 	// Post schedules a function on the event loop. It is called from another goroutine.
 	Post func(func())
-	Mode Mode
+	// After, if not nil, is the event loop's timer. In ModePaced it ends the pieces that compute nothing, which
+	// saves several thread wake-ups for each.
+	After func(time.Duration, func())
+	Mode  Mode
 	// Pace applies in ModePaced and ModeBusy. A zero ComputeFactor means 1.
 	Pace workmodel.Pace
 	// Commands lists the job kinds that are offered in addition to the built-in ones.
@@ -51,11 +54,14 @@ type Runner struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	goroutine sync.WaitGroup
-	wake      chan struct{}
+	pieces    chan workmodel.Piece[*execution] // for the goroutine, when it is idle
 
-	// mutex guards schedule, and each execution's progress and availableBytes.
+	// mutex guards the fields below, and each execution's progress and availableBytes.
 	mutex    sync.Mutex
 	schedule workmodel.Schedule[*execution]
+	// isOccupied is set while a piece runs. timedPiece is that piece if it waits for config.After.
+	isOccupied bool
+	timedPiece *workmodel.Piece[*execution]
 }
 
 var _ job.Runner = (*Runner)(nil)
@@ -72,7 +78,7 @@ func NewRunner(config RunnerConfig) (*Runner, error) {
 	otherKinds := slices.DeleteFunc(GetBuiltInKinds(), func(kind string) bool { return kind == DefaultKind })
 	r := &Runner{
 		config: config, kinds: append([]string{DefaultKind}, otherKinds...), estimator: durationEstimator{}, startTime: time.Now(),
-		process: sandbox.Process{Limits: scanLimits}, wake: make(chan struct{}, 1),
+		process: sandbox.Process{Limits: scanLimits}, pieces: make(chan workmodel.Piece[*execution], 1),
 	}
 	for _, command := range config.Commands {
 		if err := command.Validate(); err != nil {
@@ -145,19 +151,56 @@ func (r *Runner) getNow() time.Duration { return time.Since(r.startTime) }
 
 func (r *Runner) runPieces() {
 	defer r.process.Close()
-	for r.ctx.Err() == nil {
-		r.mutex.Lock()
-		piece, isFound := r.schedule.StartPiece(r.getNow())
-		r.mutex.Unlock()
-		if isFound {
-			piece.Execution.runPiece(piece)
-			continue
-		}
+	for {
 		select {
-		case <-r.wake:
+		case piece := <-r.pieces:
+			for isFound := true; isFound && r.ctx.Err() == nil; {
+				piece.Execution.runPiece(piece)
+				r.mutex.Lock()
+				piece, isFound = r.schedule.StartPiece(r.getNow())
+				r.isOccupied = isFound
+				r.mutex.Unlock()
+			}
 		case <-r.ctx.Done():
+			return
 		}
 	}
+}
+
+// startIfIdle starts the next piece unless one is running. It runs on the event loop, with mutex held.
+func (r *Runner) startIfIdle() {
+	if r.isOccupied {
+		return
+	}
+	piece, isFound := r.schedule.StartPiece(r.getNow())
+	r.isOccupied = isFound
+	switch {
+	case !isFound:
+	case r.config.Mode != ModePaced || r.config.After == nil || needsComputing(piece):
+		r.pieces <- piece
+	default:
+		r.timedPiece = &piece
+		r.scheduleEnd(&piece)
+	}
+}
+
+func (r *Runner) scheduleEnd(piece *workmodel.Piece[*execution]) {
+	r.config.After(piece.EndTime-r.getNow(), func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		switch {
+		case r.timedPiece != piece:
+		case r.getNow() < piece.EndTime: // the timer counts from the start of a tick
+			r.scheduleEnd(piece)
+		default:
+			r.endTimedPiece()
+		}
+	})
+}
+
+func (r *Runner) endTimedPiece() {
+	r.timedPiece, r.isOccupied = nil, false
+	r.startIfIdle()
 }
 
 // occupyUntil returns at endTime or when ctx is canceled.

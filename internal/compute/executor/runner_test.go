@@ -32,6 +32,7 @@ type testExecution struct {
 func newTestRunner(t *testing.T, config RunnerConfig) testRunner {
 	posted := make(chan func(), 64)
 	config.Post = func(callback func()) { posted <- callback }
+	config.After = func(delay time.Duration, callback func()) { time.AfterFunc(delay, func() { config.Post(callback) }) }
 	runner, err := NewRunner(config)
 	require.NoError(t, err)
 	t.Cleanup(runner.Close)

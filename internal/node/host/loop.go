@@ -63,6 +63,7 @@ type Loop struct {
 	tickCount, lateTickCount uint64
 	waiter                   atomic.Pointer[waiter]
 	beforeHooks, afterHooks  []func()
+	beforeTimerHooks         []func()
 	timers                   timer.Queue
 	workers                  *workerPool
 	stopped                  chan struct{}
@@ -125,6 +126,9 @@ func (l *Loop) GetWakeLag() time.Duration { return l.wakeLag }
 
 // BeforeTick runs hook before the nodes in every tick.
 func (l *Loop) BeforeTick(hook func()) { l.beforeHooks = append(l.beforeHooks, hook) }
+
+// BeforeTimers runs hook between the nodes and the timers in every tick.
+func (l *Loop) BeforeTimers(hook func()) { l.beforeTimerHooks = append(l.beforeTimerHooks, hook) }
 
 // AfterTick runs hook at the end of every tick.
 func (l *Loop) AfterTick(hook func()) { l.afterHooks = append(l.afterHooks, hook) }
@@ -270,6 +274,7 @@ func (l *Loop) runTick(now time.Time) {
 	for _, node := range l.onDemandNodes {
 		node.environment.TickIfDue(node.Node, hasCallback || node.hasPackets())
 	}
+	runAll(l.beforeTimerHooks)
 	l.timers.RunDue(l.clock.getUptime())
 	runAll(l.afterHooks)
 }

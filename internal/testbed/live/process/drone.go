@@ -30,7 +30,7 @@ func newDroneRole(p *process) (role, error) {
 			p.evidence.Append(history.AuditRecord{Event: event, Drone: id, Time: history.ToMicros(p.getLoadTime())})
 		}
 	}
-	runner, err := executor.NewRunner(executor.RunnerConfig{Post: p.loop.Post, Mode: p.ComputeMode, Pace: p.scenario.GetPace(id)})
+	runner, err := executor.NewRunner(executor.RunnerConfig{Post: p.loop.Post, After: p.loop.After, Mode: p.ComputeMode, Pace: p.scenario.GetPace(id)})
 	if err != nil {
 		return nil, err
 	}

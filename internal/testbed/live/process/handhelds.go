@@ -60,7 +60,7 @@ func newHandheldRole(p *process) (role, error) {
 	config.Observer, config.Imaging = observer, h.drivers[0].Imaging
 	config.Observer.OnReport = func(id mesh.NodeID, sent service.SentReport) {
 		observer.OnReport(id, sent)
-		p.flushEvidence() // a retry runs after the hook of startLoad
+		p.flushEvidence() // a retry runs from a timer
 	}
 	h.service = service.New(config)
 	return h, h.resumeHistory()
@@ -160,10 +160,10 @@ func (h *handheldRole) startLoad() {
 			}
 		}
 		h.process.loop.WakeWithin(h.nextOperationAt - now)
-		// The store starts its writes later in this tick. A request must be on record before it can
-		// survive a SIGKILL on the handheld's disk.
-		h.process.flushEvidence()
 	})
+	// The store starts its writes from timers. A request must be on record before it can survive a SIGKILL on
+	// the handheld's disk.
+	h.process.loop.BeforeTimers(h.process.flushEvidence)
 }
 
 func (h *handheldRole) addSurge(surge Surge) {
