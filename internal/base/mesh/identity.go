@@ -6,6 +6,8 @@
 package mesh
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"strconv"
 	"strings"
@@ -57,16 +59,18 @@ func (id NodeID) Index() int {
 }
 
 // String returns "d" or "h" followed by the index, a form such as "d7cam" for a camera, or "" for the zero ID.
-func (id NodeID) String() string {
+func (id NodeID) String() string { return string(id.appendText(make([]byte, 0, 16))) }
+
+func (id NodeID) appendText(text []byte) []byte {
 	switch {
 	case id.IsDrone():
-		return "d" + strconv.Itoa(id.Index())
+		return strconv.AppendInt(append(text, 'd'), int64(id.Index()), 10)
 	case id.IsCamera():
-		return id.GetDevice().String() + cameraSuffix
+		return append(strconv.AppendInt(append(text, 'd'), int64(id.GetDevice().Index()), 10), cameraSuffix...)
 	case id.IsHandheld():
-		return "h" + strconv.Itoa(id.Index())
+		return strconv.AppendInt(append(text, 'h'), int64(id.Index()), 10)
 	}
-	return ""
+	return text
 }
 
 // ParseNodeID is the inverse of String for a non-zero ID. It ignores letter case.
@@ -88,7 +92,7 @@ func ParseNodeID(text string) (NodeID, error) {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (id NodeID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+func (id NodeID) MarshalText() ([]byte, error) { return id.appendText(make([]byte, 0, 8)), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler. Empty text is the zero ID.
 func (id *NodeID) UnmarshalText(text []byte) (err error) {
@@ -110,7 +114,11 @@ type Peer struct {
 
 // FormatItemID returns the text form of the ID of a job or a message, such as "j-h12-9f86d081884c7d65-3".
 func FormatItemID(prefix string, origin Peer, sequence uint64) string {
-	return fmt.Sprintf("%s-%s-%016x-%d", prefix, origin.ID, uint64(origin.Incarnation), sequence)
+	var incarnation [8]byte
+	binary.BigEndian.PutUint64(incarnation[:], uint64(origin.Incarnation))
+	text := append(append(make([]byte, 0, 64), prefix...), '-')
+	text = hex.AppendEncode(append(origin.ID.appendText(text), '-'), incarnation[:])
+	return string(strconv.AppendUint(append(text, '-'), sequence, 10))
 }
 
 // ParseItemID is the inverse of FormatItemID. It returns zero values for an invalid text.
