@@ -104,6 +104,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Peers: tuning the stack that swarmnet is compared with](peers.md)
 - [Independent check of the promises](independent-check.md)
 - [Independent check in field mode](independent-check-field.md)
+- [Changed tests, and the third independent check](test-changes.md)
 - [Review of the assembled system](review.md)
 - [Review of the testbed, the tools and the peers](testbed-review.md)
 - [Review of the store, messages, attachments and custody](review-store-and-messages.md)

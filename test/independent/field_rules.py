@@ -94,7 +94,9 @@ def check_outcomes(evidence: Evidence, named: list[Exchange], finals: list[Excha
         if job["state"] in ("accepted", "succeeded"):
             evidence.require("two-drones", len(set(job.get("drones", ()))) == 2, "%s is %s with the drones %s", job["id"], job["state"], job.get("drones"))
             evidence.require("P2-refused-or-accepted", first.body["state"] != "refused", "%s was accepted and refused", job["id"])
-        if first.key in faults.untraceable_keys and (job["state"] in ("pending", "accepted", "refused") or job.get("reason") == "deadline_exceeded"):
+        is_reopened = job["state"] not in FINAL_JOB_STATES and exchange is not named[-1]
+        is_timeout = not job["allow_late"] and (job["state"] == "refused" or job.get("reason") == "deadline_exceeded")
+        if first.key in faults.untraceable_keys and (is_reopened or is_timeout):
             continue  # nothing tells this rollback from a crash
         if exchange.sent_s > first.answered_s and not (first.node in faults.rolled_back and job.get("recovering")):
             is_same = all(job.get(name) == first.body.get(name) for name in compared_fields)

@@ -57,6 +57,8 @@ VIOLATIONS = [
     ("P2-one-outcome", lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="unknown"))),
     ("P2-one-outcome", lambda r: (r.faults.interrupted_keys.add("job"), r.jobs[0].body.update(state="pending"), r.jobs[1].body.update(state="refused"), r.jobs[2].body.update(state="unknown"))),
     ("P2-one-outcome", lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(result={}))),
+    ("P2-one-outcome", lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(state="pending"))),
+    ("P2-one-outcome", lambda r: (r.faults.untraceable_keys.add("job"), r.jobs[2].body.update(state="refused", allow_late=True))),
     ("P2-refused-or-accepted", lambda r: r.jobs[1].body.update(state="refused")),
     ("P3-content", lambda r: r.deliveries[0].update(digest="other")),
     ("P3-content", lambda r: r.messages.append(Exchange("inbox", "Ana@h1", "inbox", status=200, body=r.page.body))),
