@@ -36,6 +36,7 @@ for architecture in "${architectures[@]}"; do
 		Maintainer: The swarmnet project
 		Installed-Size: $(du -sk --apparent-size "$root" | cut -f1)
 		Depends: passwd, iproute2
+		Recommends: ffmpeg
 		Suggests: gpsd
 		Section: net
 		Priority: optional

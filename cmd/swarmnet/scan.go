@@ -19,9 +19,10 @@ func init() {
 	var isJSON bool
 	var minConfidence float64
 	command := &cobra.Command{
-		Use:   "scan IMAGE|DIRECTORY...",
-		Short: "Find people in thermal images on this computer",
+		Use:   "scan FILE|DIRECTORY|URL...",
+		Short: "Find people in thermal images and videos on this computer",
 		Long: "Scan runs the same detector as the drones on TIFF, PNG, JPEG, radiometric JPEG, FLIR FFF and SEQ files.\n" +
+			"With ffmpeg, it also scans videos, and RTSP and MJPEG streams.\n" +
 			"It lists the files of a directory that it skips. It continues after an unreadable file and then exits with status 1.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {

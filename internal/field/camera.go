@@ -11,6 +11,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/field/camera"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
@@ -36,13 +37,21 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	}
 	submitter := &camera.Submitter{Requester: service.User{Handheld: handhelds.GetHandheld(id)}, Poses: p.recordPoses(config.CameraMount, stackConfig.Navigator, vehicle)}
 	directory := &camera.Directory{Path: config.Camera, Submit: submitter.SubmitImage, Logger: p.logger}
-	p.startPolling("camera", camera.PollInterval, func() error {
-		err := directory.SubmitFiles(p.ctx)
+	addMissionFault := func(err error) error {
 		if !slices.ContainsFunc(handhelds.GetRoster().Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }) {
 			err = errors.Join(err, errors.New("the mission has no command post to send findings to"))
 		}
 		return err
-	})
+	}
+	submit, interval := directory.SubmitFiles, camera.PollInterval
+	if video.IsStream(config.Camera) {
+		stream := &camera.Stream{URL: config.Camera, Submit: submitter.SubmitImage, Poses: submitter.Poses, Logger: p.logger, SetFault: func(err error) {
+			fault := addMissionFault(err)
+			p.loop.Post(func() { p.setFault("camera", fault) })
+		}}
+		submit, interval = stream.SubmitFrames, camera.ReconnectInterval
+	}
+	p.startPolling("camera", interval, func() error { return addMissionFault(submit(p.ctx)) })
 	p.loop.Every(time.Second, func() {
 		p.environment.SetFault("camera_jobs", strings.Join(slices.Sorted(maps.Values(stackConfig.Environment.Faults)), "; "))
 	})

@@ -51,9 +51,13 @@ func (s cameraSwarm) startProcess(config Config, isDrone bool, assemble func(*pr
 }
 
 func (s cameraSwarm) startDrone(index int) (stop func()) {
+	return s.startDroneWithCamera(index, "DCIM")
+}
+
+func (s cameraSwarm) startDroneWithCamera(index int, source string) (stop func()) {
 	text := fmt.Sprintf("id: d%d\nradio: {listen: %s, mesh_peers: [%s]", index, s.addresses[index], strings.Join(s.addresses[:3], ", "))
 	if index == 0 {
-		text += "}\ncamera: DCIM\ncamera_mount: {horizontal_fov_degrees: 10, pitch_degrees: -45}\nautopilot: {endpoint: 'udpin:" + s.addresses[4] + "'}"
+		text += "}\ncamera: " + source + "\ncamera_mount: {horizontal_fov_degrees: 10, pitch_degrees: -45}\nautopilot: {endpoint: 'udpin:" + s.addresses[4] + "'}"
 	} else {
 		text += ", access_peers: [" + s.addresses[3] + "]}"
 	}

@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"net/netip"
 	"path/filepath"
+	"strings"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/yamlfile"
 	"github.com/vuhara/swarmnet/internal/compute/external"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/field/camera"
 	"github.com/vuhara/swarmnet/internal/net/radio"
@@ -67,7 +69,7 @@ type DroneConfig struct {
 	Autopilot AutopilotConfig   `yaml:"autopilot"`
 	JobKinds  []external.Config `yaml:"job_kinds"`
 	Monitor   string            `yaml:"monitor"` // HOST:PORT of /metrics and /healthz; off by default
-	// Camera names the directory into which the drone's camera writes its images.
+	// Camera names the directory into which the drone's camera writes its images, or the URL of its stream.
 	Camera      string       `yaml:"camera"`
 	CameraMount camera.Mount `yaml:"camera_mount"`
 	API         APIConfig    `yaml:"api"` // of the camera's jobs
@@ -124,8 +126,14 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 	if err != nil {
 		return c, err
 	}
-	resolvePaths(path, &c.Autopilot.PlanFile, &c.Autopilot.SigningKeyFile, &c.Camera, &c.API.TokenFile)
+	resolvePaths(path, &c.Autopilot.PlanFile, &c.Autopilot.SigningKeyFile, &c.API.TokenFile)
+	isURL := strings.Contains(c.Camera, "://")
+	if !isURL {
+		resolvePaths(path, &c.Camera)
+	}
 	switch {
+	case isURL && video.ValidateStream(c.Camera) != nil:
+		err = fmt.Errorf("camera: %w", video.ValidateStream(c.Camera))
 	case c.Camera == "" && (c.API.Address != "" || c.CameraMount != camera.Mount{}):
 		err = errors.New("api and camera_mount need camera")
 	case c.CameraMount.Validate() != nil:

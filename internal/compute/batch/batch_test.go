@@ -19,7 +19,7 @@ import (
 
 func TestEveryEntryIsListedOrSkippedWithAReason(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for _, path := range []string{"card/B/IMG_0002.RJPG", "card/A_T.JPG", "card/._A_T.JPG", "card/.Trashes/old.jpg", "card/video.MP4", "notes/list.txt"} {
+	for _, path := range []string{"card/B/IMG_0002.RJPG", "card/A_T.JPG", "card/._A_T.JPG", "card/.Trashes/old.jpg", "card/video.MP4", "card/video.SRT", "notes/list.txt"} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 		require.NoError(t, os.WriteFile(path, nil, 0o644))
 	}
@@ -27,10 +27,10 @@ func TestEveryEntryIsListedOrSkippedWithAReason(t *testing.T) {
 	require.NoError(t, os.Symlink("card", "link"))
 	paths, skipped, err := ListFiles([]string{"link", "notes", "missing.txt"})
 	require.NoError(t, err)
-	require.Equal(t, []string{"link/A_T.JPG", "link/B/IMG_0002.RJPG", "missing.txt"}, paths)
+	require.Equal(t, []string{"link/A_T.JPG", "link/B/IMG_0002.RJPG", "link/video.MP4", "missing.txt"}, paths)
 	require.Equal(t, []Row{
 		{File: "link/.Trashes", SkipReason: "hidden"}, {File: "link/._A_T.JPG", SkipReason: "hidden"}, {File: "link/pipe.jpg", SkipReason: "not a regular file"},
-		{File: "link/video.MP4", SkipReason: "not an image extension"}, {File: "notes/list.txt", SkipReason: "not an image extension"},
+		{File: "notes/list.txt", SkipReason: "not an image extension"},
 	}, skipped)
 	_, _, err = ListFiles([]string{"notes"})
 	require.ErrorIs(t, err, ErrNoImages)

@@ -110,6 +110,14 @@ func newDetectionFeature(detection thermal.Detection, verdict executor.Verdict, 
 	if detection.Probability > 0 {
 		result.Properties["probability"] = detection.Probability
 	}
+	if track := detection.Track; track != nil {
+		maps.Copy(result.Properties, map[string]any{"best_s": track.BestS, "first_s": track.FirstS, "last_s": track.LastS, "sighting_count": track.SightingCount})
+		camera = nil // the camera of a video moves
+		if track.Camera != nil {
+			camera = &geometry{"Point", [2]float64{track.Camera.Longitude, track.Camera.Latitude}}
+		}
+		result.Geometry = camera
+	}
 	if ground := detection.Position; ground != nil {
 		result.Geometry = &geometry{"Point", [2]float64{ground.Longitude, ground.Latitude}}
 		maps.Copy(result.Properties, map[string]any{"position_source": "ground", "uncertainty_m": ground.UncertaintyM})

@@ -11,12 +11,13 @@ import (
 	"strings"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 )
 
 // ErrNoImages is wrapped by the error for directories that hold no image.
 var ErrNoImages = errors.New("no image found")
 
-// ListFiles replaces each directory among arguments by the images below it, in lexical order. It returns a
+// ListFiles replaces each directory among arguments by the images and videos below it, in lexical order. It returns a
 // row for every other entry, so that none is passed over in silence. A row has an Error if the entry could not be read.
 func ListFiles(arguments []string) (paths []string, skipped []Row, err error) {
 	for _, argument := range arguments {
@@ -37,7 +38,7 @@ func ListFiles(arguments []string) (paths []string, skipped []Row, err error) {
 					return fs.SkipDir
 				}
 			case entry.IsDir():
-			case !slices.Contains(thermal.FileExtensions, strings.ToLower(filepath.Ext(path))):
+			case !slices.Contains(thermal.FileExtensions, strings.ToLower(filepath.Ext(path))) && !video.IsVideo(path):
 				skipped = append(skipped, Row{File: path, SkipReason: "not an image extension"})
 			default:
 				if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
@@ -50,7 +51,20 @@ func ListFiles(arguments []string) (paths []string, skipped []Row, err error) {
 		})
 	}
 	if len(paths) == 0 && len(arguments) > 0 {
-		err = fmt.Errorf("%w in %s: expected one of the extensions %s", ErrNoImages, strings.Join(arguments, ", "), strings.Join(thermal.FileExtensions, " "))
+		err = fmt.Errorf("%w in %s: expected one of the extensions %s", ErrNoImages, strings.Join(arguments, ", "), strings.Join(slices.Concat(thermal.FileExtensions, video.FileExtensions), " "))
 	}
-	return paths, skipped, err
+	return paths, removeSidecars(skipped, paths), err
+}
+
+// removeSidecars removes the rows of the subtitle files that are read with a video of paths.
+func removeSidecars(skipped []Row, paths []string) []Row {
+	isSidecar := map[string]bool{}
+	for _, path := range paths {
+		if video.IsVideo(path) {
+			for _, sidecar := range video.ListSidecarPaths(path) {
+				isSidecar[sidecar] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(skipped, func(row Row) bool { return isSidecar[row.File] })
 }

@@ -86,6 +86,11 @@ func getVerdict(kind string, detectionCount int, mayHaveMissed bool) Verdict {
 	return VerdictNobodyFound
 }
 
+// hasDistinctDetections reports whether each detection stands for all sightings of one person in a video.
+func (r Result) hasDistinctDetections() bool {
+	return !slices.ContainsFunc(r.Detections, func(detection thermal.Detection) bool { return detection.Track == nil || detection.Position == nil })
+}
+
 // GetSummary returns the verdict as a phrase for a rescuer.
 func (r Result) GetSummary() string {
 	countNoun := func(noun string) string {
@@ -96,7 +101,7 @@ func (r Result) GetSummary() string {
 	}
 	switch r.Verdict {
 	case VerdictPeopleFound:
-		if r.FrameCount > 1 { // one person may be in every frame
+		if r.FrameCount > 1 && !r.hasDistinctDetections() { // one person may be in every frame
 			return countNoun("sighting") + " of possible survivors"
 		}
 		return countNoun("possible survivor")

@@ -18,6 +18,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
@@ -34,7 +35,9 @@ type Options struct {
 // outcome is the scan of one file.
 type outcome struct {
 	batch.Row
-	err error
+	source   string          // File without redaction
+	coverage *video.Coverage // nil for an image
+	err      error
 	// annotations are written in the order of the files, so that their numbering is repeatable.
 	annotations    []annotation
 	annotatedFiles []string
@@ -77,6 +80,9 @@ func ScanFiles(ctx context.Context, arguments []string, options Options, output 
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if video.IsVideo(o.source) {
+			o.err = o.scanVideo(ctx, options, printer.print)
+		}
 		o.writeAnnotations(options.OutputDirectory)
 		if err := report(o); err != nil {
 			return err
@@ -106,8 +112,10 @@ func startScans(ctx context.Context, paths []string, options Options) <-chan cha
 			pending := make(chan outcome, 1)
 			outcomes <- pending
 			workers.Go(func() error {
-				o := outcome{Row: batch.Row{File: paths[index]}}
-				o.err = o.scan(ctx, options, max(coreCount/len(paths), 1))
+				o := outcome{Row: batch.Row{File: video.RedactSource(paths[index])}, source: paths[index]}
+				if !video.IsVideo(o.source) { // the reader scans videos, one at a time
+					o.err = o.scan(ctx, options, max(coreCount/len(paths), 1))
+				}
 				pending <- o
 				return nil
 			})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 )
 
 // The formats that are no table.
@@ -25,6 +26,7 @@ var ErrUnknownFormat = errors.New("unknown format")
 type fileReport struct {
 	File string `json:"file"`
 	*executor.Result
+	*video.Coverage
 	// AnnotatedFile is the first of the files that --annotate wrote.
 	AnnotatedFile string `json:"annotated_file,omitempty"`
 	Error         string `json:"error,omitempty"`
@@ -46,7 +48,7 @@ func newPrinter(output io.Writer, format string) (printer, error) {
 		}
 	case FormatJSON:
 		p.print = func(o outcome) error {
-			return json.NewEncoder(output).Encode(fileReport{o.File, o.Result, append(o.annotatedFiles, "")[0], o.Error, o.SkipReason})
+			return json.NewEncoder(output).Encode(fileReport{o.File, o.Result, o.coverage, append(o.annotatedFiles, "")[0], o.Error, o.SkipReason})
 		}
 	case batch.FormatCSV, batch.FormatGeoJSON:
 		table, err := batch.NewWriter(output, format)
@@ -58,37 +60,7 @@ func newPrinter(output io.Writer, format string) (printer, error) {
 }
 
 func formatText(o outcome) string {
-	if o.SkipReason != "" {
-		return fmt.Sprintf("%s: skipped (%s)\n", o.File, o.SkipReason)
-	}
-	result := o.Result
-	if result == nil {
-		return o.File + ": not scanned\n"
-	}
-	size := fmt.Sprintf("%dx%d pixels", result.Width, result.Height)
-	if result.FrameCount > 0 {
-		size = fmt.Sprintf("%d frames of %s", result.FrameCount, size)
-	}
-	lines := []string{fmt.Sprintf("%s: %s (%s)", o.File, result.GetSummary(), size)}
-	for _, warning := range result.Warnings {
-		lines = append(lines, "warning: "+warning)
-	}
-	if result.Position != nil {
-		lines = append(lines, fmt.Sprintf("camera position: %.6f, %.6f", result.Position.Latitude, result.Position.Longitude))
-	}
-	for _, box := range result.Detections {
-		line := fmt.Sprintf("confidence %.2f at x %.0f-%.0f, y %.0f-%.0f", box.Confidence, box.XMin, box.XMax, box.YMin, box.YMax)
-		if result.FrameCount > 0 {
-			line += fmt.Sprintf(" in frame %d", box.Frame+1)
-		}
-		if box.Probability > 0 {
-			line += fmt.Sprintf(", probability %.2f", box.Probability)
-		}
-		if ground := box.Position; ground != nil {
-			line += fmt.Sprintf(", on the ground within %.0f m of %.6f, %.6f", ground.UncertaintyM, ground.Latitude, ground.Longitude)
-		}
-		lines = append(lines, line)
-	}
+	lines := o.FormatLines()
 	for _, path := range o.annotatedFiles {
 		lines = append(lines, "annotated: "+path)
 	}

@@ -71,6 +71,11 @@ func ComputeFocalLength(fieldOfViewDegrees float64) float64 {
 	return 0.5 / math.Tan(fieldOfViewDegrees*math.Pi/360)
 }
 
+// ConvertEquivalentFocalLength converts a 35 mm equivalent focal length to a Camera's FocalLength.
+func ConvertEquivalentFocalLength(equivalentMM float64, width, height int) float64 {
+	return equivalentMM / fullFrameDiagonalMM * math.Hypot(1, float64(height)/float64(width))
+}
+
 // Validate checks a camera that does not come from a file. A nil camera is valid.
 func (c *Camera) Validate() error {
 	switch {
@@ -155,7 +160,7 @@ func (m *metadata) getFocalLength(frame *Frame) float64 {
 		zoom = 1
 	}
 	if equivalentMM := m.getNumber("FocalLengthIn35mmFormat"); equivalentMM > 0 {
-		return zoom * equivalentMM / fullFrameDiagonalMM * math.Hypot(1, float64(frame.Height)/float64(frame.Width))
+		return ConvertEquivalentFocalLength(zoom*equivalentMM, frame.Width, frame.Height)
 	}
 	if m.values["Make"] == "DJI" && (model == "FLIR" || strings.HasPrefix(model, "XT")) && (frame.IsRaw || frame.Width == sensorColumns) {
 		return zoom * focalLengthMM / (flirPixelPitchMM * float64(frame.Width))

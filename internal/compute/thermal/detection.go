@@ -18,6 +18,18 @@ type Detection struct {
 	Frame int `json:"frame,omitempty"`
 	// Position is nil unless the file gives the camera's pose and optics, or a laser-ranged target.
 	Position *GroundPosition `json:"position,omitempty"`
+	// Track is set only in the result of a whole video.
+	Track *Track `json:"track,omitempty"`
+}
+
+// Track describes the sightings of one object in a video. Its times are seconds from the video's start.
+type Track struct {
+	FirstS        float64 `json:"first_s"`
+	LastS         float64 `json:"last_s"`
+	SightingCount int     `json:"sighting_count"`
+	// BestS and Camera are those of the most confident sighting.
+	BestS  float64   `json:"best_s"`
+	Camera *Position `json:"camera,omitempty"`
 }
 
 // GroundPosition is where a detected object lies, in WGS 84 degrees.

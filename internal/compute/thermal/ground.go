@@ -147,3 +147,12 @@ func (c *Camera) castRay(right, down float64) ray {
 	north, east := rotate(forward, right, c.Pose.Yaw)
 	return ray{geo.Point{X: east, Y: north}, down}
 }
+
+// MaxMatchDistanceM bounds GetMatchDistance. It prefers a duplicate finding to hiding a second person behind a vague position.
+const MaxMatchDistanceM = 25.0
+
+// GetMatchDistance returns the distance in meters within which detections in two images are one person.
+func GetMatchDistance(uncertaintyM, otherUncertaintyM float64) float64 {
+	const minMatchDistanceM = 3
+	return min(max(minMatchDistanceM, math.Hypot(uncertaintyM, otherUncertaintyM)), MaxMatchDistanceM)
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
@@ -86,6 +87,10 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 		files[row.File] = &watchedFile{isDone: true}
 	}
 	for _, path := range paths {
+		if video.IsVideo(path) {
+			listingError = fmt.Errorf("the video %s is not scanned: pass it to swarmnet submit, or set camera to the URL of a stream", path)
+			continue
+		}
 		info, err := os.Stat(path)
 		if err != nil || info.Size() == 0 {
 			continue // it was deleted, or has just been created

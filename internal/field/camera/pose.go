@@ -51,6 +51,10 @@ func (m Mount) Validate() error {
 	return nil
 }
 
+func (m Mount) getCaptureTime(deliveredAt time.Time) time.Time {
+	return deliveredAt.Add(-time.Duration(m.DelayMS) * time.Millisecond)
+}
+
 // computePose returns the camera's angles, or nil if they would be a guess.
 func (m Mount) computePose(vehicle autopilot.Pose) *thermal.Pose {
 	rotation := vehicle.Gimbal

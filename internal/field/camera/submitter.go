@@ -19,6 +19,8 @@ type Image struct {
 	File []byte
 	// WrittenAt is when the camera delivered it.
 	WrittenAt time.Time
+	// Batch is the label under which the pages group its finding, or empty.
+	Batch string
 }
 
 // Requester is the part of service.User that a Submitter uses.
@@ -40,11 +42,11 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 	if isKnown, err := s.Requester.HasJob(ctx, key); err != nil || isKnown {
 		return err
 	}
-	capturedAt := image.WrittenAt.Add(-time.Duration(s.Poses.Mount.DelayMS) * time.Millisecond)
+	capturedAt := s.Poses.Mount.getCaptureTime(image.WrittenAt)
 	options := executor.PrepareOptions{Camera: s.Poses.FindCamera(capturedAt), CapturedAt: capturedAt.UTC().Truncate(time.Millisecond)}
 	_, err := s.Requester.SubmitJob(ctx, service.JobRequest{
 		Request: job.Request{Kind: executor.KindPerson, Input: image.File, AllowLate: true, IdempotencyKey: key},
-		Labels:  service.Labels{Name: strings.ToValidUTF8(image.Name[max(0, len(image.Name)-service.MaxNameBytes):], ""), ShouldReport: true},
+		Labels:  service.Labels{Name: strings.ToValidUTF8(image.Name[max(0, len(image.Name)-service.MaxNameBytes):], ""), Batch: image.Batch, ShouldReport: true},
 		Prepare: func(ctx context.Context, kind string, file []byte) (executor.Prepared, error) {
 			return executor.Prepare(ctx, kind, file, options)
 		},

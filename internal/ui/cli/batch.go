@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 )
 
 // batchSummary counts the results of one command.
@@ -19,6 +21,13 @@ func (s *batchSummary) add(result submitResult) {
 	case result.err != nil:
 		if s.firstErr == nil {
 			s.firstErr = fmt.Errorf("%s: %w", escapeText(result.File), result.err)
+		}
+	case result.Video != nil:
+		s.succeededCount, s.lastReported = s.succeededCount+1, cmp.Or(result.lastReported, s.lastReported)
+		if len(result.Video.Detections) > 0 {
+			s.positiveCount++
+		} else if result.Video.Verdict != executor.VerdictNobodyFound && result.Video.Verdict != executor.VerdictNoHotSpots {
+			s.unscannedCount++
 		}
 	case result.State == client.JobSucceeded:
 		s.succeededCount++

@@ -62,6 +62,9 @@ func (o *batchOutput) writeResult(result submitResult) error {
 
 func newRow(result submitResult) batch.Row {
 	row := batch.Row{File: result.File, Error: result.Error}
+	if result.Video != nil {
+		row.Result = &result.Video.Result
+	}
 	if result.Job == nil {
 		return row
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -37,23 +38,36 @@ type submitOptions struct {
 	watchedDirectory, format string
 	parallelCount            int
 	retryCount               int
+	// jobSlots is a semaphore of parallelCount, which images and the frames of all videos share.
+	jobSlots chan struct{}
 }
 
 // submitResult is the outcome for one file, and a line of the JSON output.
 type submitResult struct {
 	File string `json:"file"`
 	*client.Job
-	Error string `json:"error,omitempty"`
+	// Video replaces Job for a clip or a stream. It comes with an Error if a part was not scanned.
+	Video *video.Report `json:"video,omitempty"`
+	Error string        `json:"error,omitempty"`
 
-	err error
+	err          error
+	lastReported *client.Job // the latest job of a video that has a survivor report
+	frameJobID   string      // of any frame of a video
+}
+
+func (r *submitResult) setError(err error) {
+	if err != nil {
+		r.err, r.Error = err, err.Error()
+	}
 }
 
 func newSubmitCommand() *cobra.Command {
 	options := &submitOptions{}
 	command := &cobra.Command{
-		Use:   "submit FILE|DIRECTORY...",
-		Short: "Have the swarm scan images for survivors",
-		Long: `Submits one job per file and waits for the outcomes. A directory stands for the images below it, and "-" for standard input.
+		Use:   "submit FILE|DIRECTORY|URL...",
+		Short: "Have the swarm scan images and videos for survivors",
+		Long: `Submits one job per file and waits for the outcomes. A directory stands for the images and videos below it, and "-" for standard input.
+A video, or the URL of an RTSP or MJPEG stream, needs ffmpeg and becomes one job per selected frame.
 
 Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no API.`,
 		Example: `  swarmnet submit thermal.jpg
@@ -71,10 +85,10 @@ Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no
 	flags.BoolVar(&options.request.NoReport, "no-report", false, "send no survivor report to the team and the command post")
 	flags.StringVar(&options.request.IdempotencyKey, "idempotency-key", "", "repeating the command with this `KEY` returns the same jobs instead of creating new ones")
 	flags.StringVar(&options.request.Batch, "batch", "", "`LABEL` under which these jobs are listed, shown and withdrawn together (default for several files: their directory and the time)")
-	flags.StringVar(&options.watchedDirectory, "watch", "", "scan each image that appears below `DIRECTORY` once, also across restarts, until interrupted; implies --allow-late")
+	flags.StringVar(&options.watchedDirectory, "watch", "", "scan each image or video that appears below `DIRECTORY` once, also across restarts, until interrupted; implies --allow-late")
 	flags.BoolVar(&options.isDetached, "no-wait", false, "print the job IDs once the handheld has recorded the jobs")
 	flags.IntVar(&options.parallelCount, "parallel", 4, "number of jobs in progress at one time")
-	flags.IntVar(&options.retryCount, "retries", 0, fmt.Sprintf("how often to resubmit a refused job after its retry hint (default 0 for one file, %d for several)", batchRetryCount))
+	flags.IntVar(&options.retryCount, "retries", 0, fmt.Sprintf("how often to resubmit a refused job after its retry hint (default 0 for one image, otherwise %d)", batchRetryCount))
 	flags.StringVar(&options.format, "format", formatText, "output: text, json (one object per line), csv (one row per file) or geojson")
 	registerCompletion(command, "format", cobra.FixedCompletions(outputFormats, cobra.ShellCompDirectiveNoFileComp))
 	registerCompletion(command, "kind", cobra.FixedCompletions([]string{executor.KindPerson, executor.KindHotspot}, cobra.ShellCompDirectiveNoFileComp))
@@ -91,13 +105,15 @@ func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
 	if !slices.Contains(outputFormats, o.format) || o.isJSON && o.format != formatText && o.format != formatJSON {
 		return WrapUsageError(command, fmt.Errorf("--format is %q, expected one of %v, and no other beside --json", o.format, outputFormats))
 	}
+	o.jobSlots = make(chan struct{}, o.parallelCount)
 	o.isJSON = o.isJSON || o.format == formatJSON
 	paths, skipped, listErr := batch.ListFiles(arguments)
-	if len(paths) != 1 && !command.Flags().Changed("retries") {
+	if (len(paths) != 1 || video.IsVideo(paths[0])) && !command.Flags().Changed("retries") {
 		o.retryCount = batchRetryCount
 	}
 	if len(paths) > 1 && o.request.Batch == "" {
-		o.request.Batch = formatBatchLabel(paths[0])
+		path, _ := filepath.Abs(video.RedactSource(paths[0])) // without a working directory the label has no name
+		o.request.Batch = formatBatchLabel(filepath.Base(filepath.Dir(path)))
 	}
 	handheld, err := o.connect(command.Context())
 	if err != nil {
@@ -151,10 +167,13 @@ func checkReport(command *cobra.Command, handheld *client.Handheld, reported *cl
 }
 
 // formatBatchLabel returns the label under which recipients see the files of one command as one item.
-func formatBatchLabel(firstPath string) string {
-	path, _ := filepath.Abs(firstPath) // without a working directory the label has no name
-	name := filepath.Base(filepath.Dir(path))
-	return strings.ToValidUTF8(name[:min(len(name), service.MaxNameBytes/2)], "") + " " + time.Now().Format(time.DateTime)
+func formatBatchLabel(name string) string {
+	return shortenName(name) + " " + time.Now().Format(time.DateTime)
+}
+
+// shortenName leaves room for a suffix within service.MaxNameBytes.
+func shortenName(name string) string {
+	return strings.ToValidUTF8(name[:min(len(name), service.MaxNameBytes/2)], "")
 }
 
 func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Handheld, paths []string, output *batchOutput) error {
@@ -165,7 +184,7 @@ func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Han
 			break
 		}
 		group.Go(func() error {
-			result := o.submitFile(ctx, command, handheld, path)
+			result := o.submitFile(ctx, handheld, output, path)
 			err := output.writeResult(result)
 			if err == nil && result.err != nil && GetExitCode(result.err) == ExitUnreachable {
 				return result.err
@@ -176,20 +195,25 @@ func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Han
 	return errors.Join(group.Wait(), command.Context().Err())
 }
 
-func (o *submitOptions) submitFile(ctx context.Context, command *cobra.Command, handheld *client.Handheld, path string) submitResult {
-	content, err := readInput(command, path, job.MaxInputBytes)
-	if err != nil {
-		return submitResult{File: path, Error: err.Error(), err: err}
-	}
+func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, path string) submitResult {
 	key := ""
 	if o.request.IdempotencyKey != "" {
 		key = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", o.request.IdempotencyKey, path)))
+	}
+	if video.IsVideo(path) {
+		return o.submitVideo(ctx, handheld, output, path, key)
+	}
+	content, err := readInput(output.command, path, job.MaxInputBytes)
+	if err != nil {
+		return submitResult{File: path, Error: err.Error(), err: err}
 	}
 	return o.submitContent(ctx, handheld, path, content, key)
 }
 
 // submitContent runs the job of one file, with retries. key is the idempotency key of its first request.
 func (o *submitOptions) submitContent(ctx context.Context, handheld *client.Handheld, path string, content []byte, key string) submitResult {
+	o.jobSlots <- struct{}{}
+	defer func() { <-o.jobSlots }()
 	request, result := o.request, submitResult{File: path}
 	request.Name = filepath.Base(path)
 	request.Name = strings.ToValidUTF8(request.Name[:min(len(request.Name), service.MaxNameBytes)], "")
@@ -225,13 +249,15 @@ func (o *submitOptions) submitContent(ctx context.Context, handheld *client.Hand
 			result.err = ctx.Err()
 		}
 	}
-	if result.err != nil {
-		result.Error = result.err.Error()
-	}
+	result.setError(result.err)
 	return result
 }
 
 func formatSubmitResult(result submitResult) string {
+	if result.Video != nil {
+		lines := newRow(result).FormatLines()
+		return formatBlock(lines[0], lines[1:])
+	}
 	if result.err == nil {
 		named := *result.Job
 		named.Name = result.File

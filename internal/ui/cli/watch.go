@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -17,6 +19,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
@@ -147,21 +150,33 @@ func (w *watcher) releaseContent(digest string, isFinished bool) {
 	}
 }
 
+// inspectFile returns the content of any file but a video, the SHA-256, and whether the file decodes.
+func (w *watcher) inspectFile(ctx context.Context, path string) (content []byte, digest string, isDecodable bool, err error) {
+	if video.IsVideo(path) {
+		if err := video.CheckPrograms(); err != nil {
+			return nil, "", false, err
+		}
+		digest, err = computeFileDigest(path)
+		return nil, digest, video.IsReadable(ctx, path), err
+	}
+	content, err = readInput(w.command, path, job.MaxInputBytes)
+	isDecodable = !slices.Contains(executor.GetBuiltInKinds(), w.request.Kind) || batch.IsDecodable(ctx, content)
+	return content, fmt.Sprintf("%x", sha256.Sum256(content)), isDecodable, err
+}
+
 // submitVersion finishes a claimed file, or releases it for the next listing.
 func (w *watcher) submitVersion(ctx context.Context, path string, version fileVersion) error {
 	isComplete := !batch.IsOpenForWriting(path)
-	content, err := readInput(w.command, path, job.MaxInputBytes)
+	content, digest, isDecodable, err := w.inspectFile(ctx, path)
 	if err != nil {
 		return w.recordResult(ctx, submitResult{File: path, Error: err.Error(), err: err}, journalEntry{version: version})
 	}
-	if slices.Contains(executor.GetBuiltInKinds(), w.request.Kind) {
-		isComplete = isComplete && batch.IsDecodable(ctx, content)
-	}
+	isComplete = isComplete && isDecodable
 	if w.readVersion(path) != version || !isComplete && w.shouldAwaitRest(path, version) {
 		w.setClaimed(version, false)
 		return nil
 	}
-	entry := journalEntry{version: version, Digest: fmt.Sprintf("%x", sha256.Sum256(content))}
+	entry := journalEntry{version: version, Digest: digest}
 	isNew, isFinished := w.claimContent(entry.Digest)
 	if isFinished {
 		w.output.printNotice(path + ": already scanned, under this or another name")
@@ -172,13 +187,17 @@ func (w *watcher) submitVersion(ctx context.Context, path string, version fileVe
 		return nil
 	}
 	options := sha256.Sum256(fmt.Appendf(nil, "%q %q %v %v %v", w.request.IdempotencyKey, w.request.Kind, w.request.Deadline, w.request.Urgent, w.request.NoReport))
-	return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, fmt.Sprintf("watch/%x/%s", options, entry.Digest)), entry)
+	key := fmt.Sprintf("watch/%x/%s", options, entry.Digest)
+	if video.IsVideo(path) {
+		return w.recordResult(ctx, w.submitVideo(ctx, w.handheld, w.output, path, key), entry)
+	}
+	return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, key), entry)
 }
 
 func (w *watcher) recordResult(ctx context.Context, result submitResult, entry journalEntry) error {
 	problem, isProblem := errors.AsType[*client.Problem](result.err)
 	_, isUnreadable := errors.AsType[*os.PathError](result.err)
-	isTransient := isProblem && problem.RetryAfter > 0 || isUnreadable || errors.Is(result.err, client.ErrUnreachable)
+	isTransient := isProblem && problem.RetryAfter > 0 || isUnreadable || errors.Is(result.err, client.ErrUnreachable) || errors.Is(result.err, exec.ErrNotFound)
 	switch {
 	case ctx.Err() != nil:
 		return nil
@@ -187,14 +206,14 @@ func (w *watcher) recordResult(ctx context.Context, result submitResult, entry j
 		w.releaseContent(entry.Digest, false)
 		w.setClaimed(entry.version, false)
 		return nil
-	case result.err != nil && GetExitCode(result.err) != ExitUsage:
+	case result.err != nil && GetExitCode(result.err) != ExitUsage, errors.Is(result.err, errUsage):
 		return result.err
 	}
 	if err := w.output.writeResult(result); err != nil {
 		return err
 	}
 	row := newRow(result)
-	entry.jobID, entry.Row = row.JobID, &row
+	entry.jobID, entry.Row = cmp.Or(row.JobID, result.frameJobID), &row
 	defer w.releaseContent(entry.Digest, true) // the entry of a copy must follow this one
 	return w.appendToJournal(entry)
 }

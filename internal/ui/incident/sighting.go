@@ -9,12 +9,10 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
 const (
-	// Two detections are one person if their distance is within their combined uncertainty, clamped to these
-	// bounds. The upper bound prefers a duplicate incident to hiding a second person behind a vague position.
-	minMatchDistanceM, maxMatchDistanceM = 3.0, 25.0
 	// AlarmProbability is the probability from which a survivor incident is announced.
 	AlarmProbability = executor.AlarmProbability
 	// independenceInterval is the time between two images of one handheld from which they are separate views.
@@ -73,11 +71,13 @@ func newGroundPoint(origin geo.Origin, position *client.Position) groundPoint {
 }
 
 func (p groundPoint) canMatch(other groundPoint) bool {
-	return p.Distance(other.Point) <= min(max(minMatchDistanceM, math.Hypot(p.uncertaintyM, other.uncertaintyM)), maxMatchDistanceM)
+	return p.Distance(other.Point) <= thermal.GetMatchDistance(p.uncertaintyM, other.uncertaintyM)
 }
 
-// getMatchCell returns a cell as wide as maxMatchDistanceM, so a match lies in the same cell or an adjacent one.
-func getMatchCell(point groundPoint) gridCell { return getGridCell(point.Point, maxMatchDistanceM) }
+// getMatchCell returns a cell as wide as thermal.MaxMatchDistanceM, so a match lies in the same cell or an adjacent one.
+func getMatchCell(point groundPoint) gridCell {
+	return getGridCell(point.Point, thermal.MaxMatchDistanceM)
+}
 
 // Detection is a person in one sighting.
 type Detection struct {

@@ -1,0 +1,147 @@
+package video
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"image"
+	"image/jpeg"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
+)
+
+const (
+	jpegQuality = 95
+	// streamQueueLength is the number of selected frames of a stream that may wait for Reader.OnFrame.
+	streamQueueLength = 64
+	// damageDuration is the assumed time from a decoding error to the next key frame.
+	damageDuration = 2 * time.Second
+)
+
+// ErrStreamEnded is returned when a camera closes its stream.
+var ErrStreamEnded = errors.New("the stream has ended")
+
+// Frame is a selected frame.
+type Frame struct {
+	// Offset is the time since the start of the video. PreviousOffset is that of the previous selected frame.
+	Offset, PreviousOffset time.Duration
+	// ReceivedAt is zero for a clip.
+	ReceivedAt time.Time
+	// JPEG has a clip's telemetry as XMP.
+	JPEG []byte
+}
+
+// FormatName appends the frame's offset to name as a media fragment, as in "clip.mp4#t=12.3".
+func (f Frame) FormatName(name string) string {
+	return fmt.Sprintf("%s#t=%.1f", name, f.Offset.Seconds())
+}
+
+// Reader selects the frames of one clip or of one connection to a stream.
+type Reader struct {
+	Source string
+	// OnFrame gets the frames in order. While it blocks, a clip waits, and a stream loses the frames beyond streamQueueLength.
+	OnFrame func(Frame)
+	// OnGap gets the parts that could not be read. It may run concurrently with OnFrame.
+	OnGap func(Gap)
+	// FindCamera, if set, returns the camera of a stream's frame, or nil.
+	FindCamera func(receivedAt time.Time) *thermal.Camera
+
+	clip             clipInfo
+	isStream         bool
+	queue            chan Frame
+	receivedAt       time.Time // of a stream's latest sample
+	latest, selected view
+	latestPicture    *image.YCbCr
+}
+
+// ReadFrames returns the video's duration after the last call of OnFrame. The error of a stream is never nil.
+func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err error) {
+	r.isStream, r.queue = IsStream(r.Source), make(chan Frame, streamQueueLength)
+	if !r.isStream {
+		r.queue = make(chan Frame)
+		if r.clip, err = probeClip(ctx, r.Source); err != nil {
+			return 0, err
+		}
+	}
+	var consumer sync.WaitGroup
+	consumer.Go(func() {
+		for frame := range r.queue {
+			r.OnFrame(frame)
+		}
+	})
+	defer consumer.Wait()
+	defer close(r.queue)
+	err = decodeSamples(ctx, r.Source, r.addSample)
+	if r.latest != r.selected && ctx.Err() == nil {
+		r.selectLatest()
+	}
+	duration = max(r.clip.duration, r.latest.offset)
+	switch {
+	case r.isStream && err == nil:
+		err = ErrStreamEnded
+	case r.isStream:
+	case ctx.Err() != nil:
+		r.OnGap(newGap(r.latest.offset, duration, reasonInterrupted))
+	case err != nil || duration-r.latest.offset > maxFrameInterval:
+		r.OnGap(newGap(r.latest.offset, duration, "the rest of the file is missing or unreadable"))
+	}
+	return duration, err
+}
+
+func (r *Reader) addSample(next sample) {
+	offset := next.timestamp
+	if r.isStream {
+		offset = r.advanceStreamClock(next.timestamp)
+		next.followsError = next.followsError && r.latestPicture != nil // a stream is joined between two key frames
+	}
+	if next.followsError {
+		r.OnGap(newGap(r.latest.offset, offset+damageDuration, "damaged video data"))
+	} else if offset-r.latest.offset > maxFrameInterval {
+		r.OnGap(newGap(r.latest.offset, offset, "the video has no frames"))
+	}
+	camera := r.clip.telemetry.findCapture(offset).getCamera(next.picture.Rect)
+	if r.FindCamera != nil {
+		camera = r.FindCamera(r.receivedAt)
+	}
+	r.latest, r.latestPicture = view{offset, computeDetail(next.picture), camera}, next.picture
+	if r.latest.needsScan(r.selected) {
+		r.selectLatest()
+	}
+}
+
+// advanceStreamClock returns the offset of the next sample, which does not decrease if the clock is set back.
+func (r *Reader) advanceStreamClock(timestamp time.Duration) time.Duration {
+	previous := r.receivedAt
+	r.receivedAt = time.Unix(0, int64(timestamp))
+	if time.Since(r.receivedAt).Abs() > streamTimeout { // the first frame of an RTSP stream has the timestamp 0
+		r.receivedAt = time.Now()
+	}
+	if previous.IsZero() {
+		return 0
+	}
+	return r.latest.offset + max(r.receivedAt.Sub(previous), 0)
+}
+
+func (r *Reader) selectLatest() {
+	frame := Frame{Offset: r.latest.offset, PreviousOffset: r.selected.offset, ReceivedAt: r.receivedAt}
+	frame.JPEG, r.selected = encodeJPEG(r.latestPicture, r.clip.telemetry.findCapture(frame.Offset)), r.latest
+	if r.isStream && len(r.queue) == cap(r.queue) {
+		r.OnGap(newGap(frame.PreviousOffset, frame.Offset, "the scans are slower than the stream"))
+		return
+	}
+	r.queue <- frame
+}
+
+func encodeJPEG(picture image.Image, captured capture) []byte {
+	var encoded bytes.Buffer
+	_ = jpeg.Encode(&encoded, picture, &jpeg.Options{Quality: jpegQuality}) // an oversized picture yields no data, which fails its scan
+	const startOfImage, app1Marker = "\xff\xd8", "\xff\xe1"
+	segment := "http://ns.adobe.com/xap/1.0/\x00" + captured.formatXMP()
+	header := binary.BigEndian.AppendUint16([]byte(startOfImage+app1Marker), uint16(len(segment)+2))
+	return slices.Concat(header, []byte(segment), bytes.TrimPrefix(encoded.Bytes(), []byte(startOfImage)))
+}

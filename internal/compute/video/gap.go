@@ -1,0 +1,50 @@
+package video
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const reasonInterrupted = "the scan was interrupted"
+
+// Gap is a part of a video that was not scanned, in seconds from its start.
+type Gap struct {
+	StartS float64 `json:"start_s"`
+	EndS   float64 `json:"end_s"`
+	Reason string  `json:"reason"`
+}
+
+func newGap(start, end time.Duration, reason string) Gap {
+	return Gap{convertToSeconds(start), convertToSeconds(max(start, end)), reason}
+}
+
+func convertToSeconds(offset time.Duration) float64 { return float64(offset.Milliseconds()) / 1000 }
+
+func (g Gap) String() string {
+	return fmt.Sprintf("not scanned from %s to %s: %s", FormatOffset(g.StartS), FormatOffset(g.EndS), g.Reason)
+}
+
+// FormatOffset returns minutes and seconds, as in "61:05.3".
+func FormatOffset(seconds float64) string {
+	tenths := int(math.Round(max(seconds, 0) * 10))
+	return fmt.Sprintf("%d:%02d.%d", tenths/600, tenths/10%60, tenths%10)
+}
+
+// mergeGaps sorts gaps, ends them at durationS, and joins those that touch and have the same reason.
+func mergeGaps(gaps []Gap, durationS float64) []Gap {
+	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Or(cmp.Compare(a.StartS, b.StartS), cmp.Compare(a.Reason, b.Reason)) })
+	merged, latestIndexes := []Gap{}, map[string]int{}
+	for _, gap := range gaps {
+		gap.EndS = min(gap.EndS, durationS)
+		if index, exists := latestIndexes[gap.Reason]; exists && gap.StartS <= merged[index].EndS {
+			merged[index].EndS = max(merged[index].EndS, gap.EndS)
+			continue
+		}
+		latestIndexes[gap.Reason] = len(merged)
+		merged = append(merged, gap)
+	}
+	return merged
+}

@@ -1,0 +1,100 @@
+package video
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/input"
+)
+
+// maxSidecarBytes holds about seven hours of telemetry at 30 cues a second.
+const maxSidecarBytes = 256 << 20
+
+// clipInfo is what is known of a clip before it is decoded.
+type clipInfo struct {
+	duration  time.Duration // zero if unknown
+	telemetry telemetry
+}
+
+func readOutput(ctx context.Context, program, path string, arguments ...string) ([]byte, error) {
+	command, release, err := newCommand(ctx, program, path, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	output, err := command.Output()
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		err = fmt.Errorf("unreadable video: %s", cmp.Or(cleanMessage(string(exit.Stderr)), exit.Error()))
+	}
+	return output, cmp.Or(ctx.Err(), err)
+}
+
+// probeClip prefers the telemetry of a sidecar file to that of a subtitle track.
+func probeClip(ctx context.Context, path string) (info clipInfo, err error) {
+	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "stream=index,codec_type,codec_name,duration")
+	if err != nil {
+		return info, err
+	}
+	var probed struct {
+		Streams []struct {
+			Index     int     `json:"index"`
+			Type      string  `json:"codec_type"`
+			Codec     string  `json:"codec_name"`
+			DurationS float64 `json:"duration,string"`
+		} `json:"streams"`
+	}
+	if err := json.Unmarshal(output, &probed); err != nil {
+		return info, fmt.Errorf("parse the output of ffprobe: %w", err)
+	}
+	info.telemetry, err = readSidecar(path)
+	hasVideo := false
+	for _, stream := range probed.Streams {
+		switch {
+		case stream.Type == "video" && !hasVideo:
+			hasVideo, info.duration = true, time.Duration(stream.DurationS*1000)*time.Millisecond
+		case (stream.Codec == "mov_text" || stream.Codec == "subrip") && len(info.telemetry) == 0:
+			// A damaged track must not prevent the scan. The report counts the frames that have no telemetry.
+			subtitles, _ := readOutput(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", stream.Index), "-fs", fmt.Sprint(maxSidecarBytes), "-f", "srt", "pipe:1")
+			info.telemetry = parseSubtitles(subtitles)
+		}
+	}
+	if !hasVideo {
+		return info, errors.New("unreadable video: the file has no video track")
+	}
+	return info, err
+}
+
+// ListSidecarPaths returns the paths at which a clip's telemetry may be.
+func ListSidecarPaths(clipPath string) []string {
+	stem := strings.TrimSuffix(clipPath, filepath.Ext(clipPath))
+	return []string{stem + ".SRT", stem + ".srt"}
+}
+
+func readSidecar(clipPath string) (telemetry, error) {
+	for _, path := range ListSidecarPaths(clipPath) {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		content, err := input.ReadFile(path, maxSidecarBytes)
+		if err != nil {
+			return nil, fmt.Errorf("read the telemetry in %s: %w", path, err)
+		}
+		return parseSubtitles(bytes.ReplaceAll(content, []byte{0}, nil)), nil // UTF-16 becomes ASCII
+	}
+	return nil, nil
+}
+
+// IsReadable reports whether ffprobe can open a clip. An MP4 file that is still being written has no index yet.
+func IsReadable(ctx context.Context, path string) bool {
+	_, err := readOutput(ctx, "ffprobe", path)
+	return err == nil
+}

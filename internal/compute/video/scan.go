@@ -1,0 +1,153 @@
+package video
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+)
+
+// Coverage says which parts of a video were scanned.
+type Coverage struct {
+	DurationS float64 `json:"duration_s"`
+	Gaps      []Gap   `json:"gaps"`
+}
+
+// Report is the result of a whole video. Its FrameCount and frame indexes refer to the selected frames, each of
+// its detections has a Track, and its warnings repeat the gaps.
+type Report struct {
+	executor.Result
+	Coverage
+}
+
+// FrameScanner scans one frame. The text of its error becomes the reason of a gap.
+type FrameScanner func(context.Context, Frame) (executor.Result, error)
+
+type scannedFrame struct {
+	Frame
+	result executor.Result
+	err    error
+}
+
+// Scan runs scanFrame on the selected frames of source, parallelCount at a time. It returns an error if any part
+// could not be read or scanned. The report is nil only if there was no frame.
+func Scan(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner) (*Report, error) {
+	var (
+		workers  errgroup.Group
+		readGaps []Gap
+		duration time.Duration
+		readErr  error
+	)
+	workers.SetLimit(parallelCount)
+	ordered := make(chan chan scannedFrame, 4*parallelCount)
+	reader := Reader{Source: source, OnGap: func(gap Gap) { readGaps = append(readGaps, gap) }, OnFrame: func(frame Frame) {
+		pending := make(chan scannedFrame, 1)
+		ordered <- pending
+		workers.Go(func() error {
+			result, err := scanFrame(ctx, frame)
+			if err != nil && ctx.Err() != nil {
+				err = errors.New(reasonInterrupted)
+			}
+			pending <- scannedFrame{frame, result, err}
+			return nil
+		})
+	}}
+	go func() {
+		defer close(ordered)
+		duration, readErr = reader.ReadFrames(ctx)
+	}()
+	m := merger{hasVerdict: map[executor.Verdict]bool{}}
+	for pending := range ordered {
+		m.addFrame(<-pending)
+	}
+	if m.report.FrameCount == 0 {
+		return nil, cmp.Or(readErr, errors.New("the video has no frame"))
+	}
+	err := cmp.Or(readErr, m.firstErr)
+	if err == nil && len(readGaps) > 0 {
+		err = fmt.Errorf("a part of the video was not scanned: %s", readGaps[0].Reason)
+	}
+	return m.finishReport(duration, readGaps), err
+}
+
+// merger builds a report from the results of the frames, in their order.
+type merger struct {
+	report         Report
+	tracker        tracker
+	hasVerdict     map[executor.Verdict]bool
+	unlocatedCount int
+	bestConfidence float64
+	firstErr       error
+	// gapReason is empty unless the latest frame, at gapStart, was not scanned.
+	gapReason string
+	gapStart  time.Duration
+}
+
+func (m *merger) closeGap(end time.Duration) {
+	if m.gapReason != "" {
+		m.report.Gaps, m.gapReason = append(m.report.Gaps, newGap(m.gapStart, end, m.gapReason)), ""
+	}
+}
+
+func (m *merger) addFrame(frame scannedFrame) {
+	report, result, index := &m.report, frame.result, m.report.FrameCount
+	report.FrameCount++
+	m.closeGap(frame.Offset)
+	if frame.err != nil {
+		m.firstErr = cmp.Or(m.firstErr, fmt.Errorf("a part of the video was not scanned: %w", frame.err))
+		m.gapStart, m.gapReason = frame.Offset, frame.err.Error()
+		return
+	}
+	m.hasVerdict[result.Verdict], report.Width, report.Height = true, result.Width, result.Height
+	if result.Verdict == executor.VerdictBlank || result.Verdict == executor.VerdictNotThermal {
+		m.gapStart, m.gapReason = frame.Offset, result.GetSummary()
+		return
+	}
+	if result.Position == nil {
+		m.unlocatedCount++
+	}
+	report.Position, report.CaptureTime = cmp.Or(report.Position, result.Position), cmp.Or(report.CaptureTime, result.CaptureTime)
+	if len(result.Detections) > 0 && result.Detections[0].Confidence > m.bestConfidence {
+		m.bestConfidence, report.Position, report.CaptureTime = result.Detections[0].Confidence, result.Position, result.CaptureTime
+	}
+	m.tracker.addDetections(result.Detections, index, convertToSeconds(frame.Offset), result.Position)
+	for _, footprint := range result.Footprints {
+		report.Footprints = append(report.Footprints, executor.Footprint{Frame: index, Outline: footprint.Outline})
+	}
+	for _, warning := range result.Warnings {
+		if !slices.Contains(report.Warnings, warning) {
+			report.Warnings = append(report.Warnings, warning)
+		}
+	}
+}
+
+func (m *merger) finishReport(duration time.Duration, readGaps []Gap) *Report {
+	m.closeGap(duration)
+	report := &m.report
+	report.DurationS, report.Detections = convertToSeconds(duration), m.tracker.listDetections()
+	report.Gaps = mergeGaps(append(report.Gaps, readGaps...), report.DurationS)
+	for _, gap := range report.Gaps {
+		report.Warnings = append(report.Warnings, gap.String())
+	}
+	if m.unlocatedCount > 0 && len(report.Detections) > 0 {
+		report.Warnings = append(report.Warnings, fmt.Sprintf("no ground position: %d of %d frames have no telemetry, so one person may be listed once for each frame", m.unlocatedCount, report.FrameCount))
+	}
+	report.Verdict = m.getVerdict(m.firstErr != nil || len(readGaps) > 0)
+	return report
+}
+
+// getVerdict never clears a video on a part of it.
+func (m *merger) getVerdict(hasFailure bool) executor.Verdict {
+	for verdict := range m.hasVerdict {
+		if verdict == executor.VerdictPeopleFound || verdict == executor.VerdictHotSpotsFound || len(m.hasVerdict) == 1 && !hasFailure {
+			return verdict
+		}
+	}
+	return executor.VerdictInconclusive
+}

@@ -1,0 +1,122 @@
+// Package video selects the frames of a clip or a live stream that need a scan, and merges their results. The
+// external programs ffmpeg and ffprobe do the decoding.
+package video
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	// streamTimeout is how long a stream may deliver no frame.
+	streamTimeout = 15 * time.Second
+	// maxPixelCount admits 8K video.
+	maxPixelCount = 8192 * 4320
+	// fileFormats lists demuxers that open no other file or address, unlike hls, dash or concat. That of mov
+	// follows references only with its option enable_drefs.
+	fileFormats = "mov,matroska,avi,mpegts,mpeg,asf,flv"
+	// inputURL names standard input as a seekable file, so that a file's name never reaches ffmpeg.
+	inputURL = "file:/dev/fd/0"
+)
+
+// FileExtensions lists the lower-case extensions of clips.
+var FileExtensions = []string{".mp4", ".mov", ".m4v", ".mkv", ".webm", ".avi", ".ts", ".mts", ".m2ts", ".mpg", ".mpeg", ".wmv", ".flv", ".3gp"}
+
+var (
+	streamScheme = regexp.MustCompile(`^(?i)(rtsps?|https?)://`)
+	// messagePrefix matches the component or the input with which ffmpeg starts a message, and any URL, which may hold a password.
+	messagePrefix = regexp.MustCompile(`\[[^\]]* @ \w+\] |` + inputURL + `:? ?|\w+://\S+ ?`)
+)
+
+// IsStream reports whether source is the URL of an RTSP stream, or of an MJPEG stream over HTTP.
+func IsStream(source string) bool { return streamScheme.MatchString(source) }
+
+// IsVideo reports whether source is a stream or has one of FileExtensions.
+func IsVideo(source string) bool {
+	return IsStream(source) || slices.Contains(FileExtensions, strings.ToLower(filepath.Ext(source)))
+}
+
+// RedactSource removes the user information and the query from a stream's URL. It returns a path unchanged.
+func RedactSource(source string) string {
+	scheme := streamScheme.FindString(source)
+	if scheme == "" {
+		return source
+	}
+	parsed, err := url.Parse(source)
+	if err != nil {
+		return scheme
+	}
+	return scheme + parsed.Host + parsed.EscapedPath()
+}
+
+// ValidateStream checks the URL of a stream. Its error does not repeat the URL.
+func ValidateStream(source string) error {
+	if parsed, err := url.Parse(source); err != nil || !IsStream(source) || parsed.Hostname() == "" || strings.Contains(source, " ") {
+		return errors.New("invalid stream URL: expected rtsp[s] or http[s]://[USER:PASSWORD@]HOST[:PORT]/PATH with special characters percent-encoded")
+	}
+	return nil
+}
+
+func listInputArguments(source string) []string {
+	scheme := strings.ToLower(streamScheme.FindString(source))
+	if scheme == "" {
+		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-i", inputURL}
+	}
+	arguments := []string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "mpjpeg"}
+	if strings.HasPrefix(scheme, "rtsp") {
+		arguments = []string{"-protocol_whitelist", "tcp,tls", "-f", "rtsp", "-rtsp_transport", "tcp", "-allowed_media_types", "video"}
+	}
+	// A frame's timestamp is the Unix time of its arrival. Each further decoder thread would delay it by one frame.
+	return append(arguments, "-timeout", strconv.FormatInt(streamTimeout.Microseconds(), 10), "-threads", "1", "-fpsprobesize", "0",
+		"-analyzeduration", "500000", "-use_wallclock_as_timestamps", "1", "-copyts", "-i", scheme+source[len(scheme):])
+}
+
+// CheckPrograms returns an error that wraps exec.ErrNotFound if ffmpeg or ffprobe is not installed.
+func CheckPrograms() error {
+	for _, program := range []string{"ffmpeg", "ffprobe"} {
+		if _, err := exec.LookPath(program); err != nil {
+			return fmt.Errorf("video needs ffmpeg 5.1 or later (on Debian: apt install ffmpeg): %w", err)
+		}
+	}
+	return nil
+}
+
+// newCommand returns a command in which program reads source. The caller must call release after it has ended.
+func newCommand(ctx context.Context, program, source string, outputArguments ...string) (command *exec.Cmd, release func(), err error) {
+	arguments := slices.Concat([]string{"-loglevel", "repeat+error", "-max_pixels", strconv.Itoa(maxPixelCount)}, listInputArguments(source), outputArguments)
+	if program == "ffmpeg" {
+		arguments = slices.Insert(arguments, 0, "-nostdin", "-nostats")
+	}
+	command = exec.CommandContext(ctx, program, arguments...)
+	if err := CheckPrograms(); err != nil {
+		return nil, nil, err
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // an interrupt must not look like the end of the input
+	if IsStream(source) {
+		return command, func() {}, ValidateStream(source)
+	}
+	if info, err := os.Stat(source); err == nil && !info.Mode().IsRegular() {
+		return nil, nil, errors.New("a clip must be a regular file")
+	}
+	file, err := os.Open(source)
+	command.Stdin = file
+	return command, func() { _ = file.Close() }, err // it was only read
+}
+
+// cleanMessage returns ffmpeg's diagnostics as one short line.
+func cleanMessage(text string) string {
+	const maxMessageBytes = 200
+	text = strings.ReplaceAll(strings.TrimSpace(messagePrefix.ReplaceAllString(text, "")), "\n", "; ")
+	return strings.ToValidUTF8(text[:min(len(text), maxMessageBytes)], "")
+}

@@ -1,0 +1,137 @@
+package video
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"image"
+	"regexp"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
+)
+
+// maxCueAge is how long after its end a cue still describes a frame.
+const maxCueAge = 100 * time.Millisecond
+
+var (
+	timingPattern = regexp.MustCompile(`(\d+):(\d+):(\d+)[,.](\d+)\s*-->\s*(\d+):(\d+):(\d+)[,.](\d+)`)
+	valuePattern  = regexp.MustCompile(`([a-z_]+) ?: ?([-+]?\d+(?:\.\d+)?)[\s,\]]`)
+	clockPattern  = regexp.MustCompile(`(\d{4})[-.](\d\d)[-.](\d\d) (\d\d:\d\d:\d\d)`)
+	// The Matrice series writes GPS(latitude,longitude,0.0M). Other models omit the unit and start with the longitude.
+	tuplePattern = regexp.MustCompile(`(?:GPS|RTK) ?\((-?[\d.]+), ?(-?[\d.]+), ?-?[\d.]+(M?)\)`)
+)
+
+// cue is one subtitle. Its text is parsed only if a sampled frame needs it.
+type cue struct {
+	start, end time.Duration
+	text       []byte
+}
+
+// telemetry holds a clip's cues in ascending order of start.
+type telemetry []cue
+
+// parseSubtitles splits SubRip text at its timing lines, because DJI's cues may contain blank lines.
+func parseSubtitles(content []byte) (cues telemetry) {
+	parseTime := func(fields [][]byte) time.Duration {
+		parsed, _ := time.ParseDuration(fmt.Sprintf("%sh%sm%s.%ss", fields[0], fields[1], fields[2], fields[3])) // zero on overflow
+		return parsed
+	}
+	textStart, lineEnd := 0, 0
+	for line := range bytes.Lines(content) {
+		lineEnd += len(line)
+		var timing [][]byte
+		if bytes.Contains(line, []byte("-->")) {
+			timing = timingPattern.FindSubmatch(line)
+		}
+		if timing != nil {
+			cues, textStart = append(cues, cue{start: parseTime(timing[1:]), end: parseTime(timing[5:])}), lineEnd
+		} else if len(cues) > 0 {
+			cues[len(cues)-1].text = content[textStart:lineEnd]
+		}
+	}
+	slices.SortStableFunc(cues, func(a, b cue) int { return cmp.Compare(a.start, b.start) })
+	return cues
+}
+
+// capture is what a cue says about a frame.
+type capture struct {
+	camera                        *thermal.Camera // nil without a position; it has no FocalLength
+	equivalentFocalLengthMM, zoom float64
+	cameraTime                    string
+}
+
+func (t telemetry) findCapture(offset time.Duration) capture {
+	index := sort.Search(len(t), func(index int) bool { return t[index].start > offset }) - 1
+	if index < 0 || offset > t[index].end+maxCueAge {
+		return capture{}
+	}
+	return parseCapture(string(t[index].text))
+}
+
+func parseCapture(text string) (c capture) {
+	// Some models write these values as scaled integers.
+	integerScales := map[string]float64{"focal_len": 10, "dzoom_ratio": 10_000}
+	values := map[string]float64{}
+	for _, match := range valuePattern.FindAllStringSubmatch(text, -1) {
+		values[match[1]] = parseNumber(match[2])
+		if scale := integerScales[match[1]]; scale != 0 && !strings.Contains(match[2], ".") && values[match[1]] >= 100 {
+			values[match[1]] /= scale
+		}
+	}
+	c.equivalentFocalLengthMM, c.zoom = values["focal_len"], max(values["dzoom_ratio"], values["dzoom"], 1)
+	if match := clockPattern.FindStringSubmatch(text); match != nil {
+		c.cameraTime = strings.Join(match[1:4], "-") + "T" + match[4]
+	}
+	position := thermal.Position{Latitude: values["latitude"], Longitude: cmp.Or(values["longitude"], values["longtitude"])}
+	if match := tuplePattern.FindStringSubmatch(text); match != nil {
+		position = thermal.Position{Latitude: parseNumber(match[2]), Longitude: parseNumber(match[1])}
+		if match[3] != "" {
+			position.Latitude, position.Longitude = position.Longitude, position.Latitude
+		}
+	}
+	camera := &thermal.Camera{Position: position, HeightM: values["rel_alt"]}
+	yaw, hasYaw := values["gb_yaw"]
+	if pitch, hasPitch := values["gb_pitch"]; hasYaw && hasPitch {
+		camera.Pose = &thermal.Pose{Yaw: yaw, Pitch: pitch, Roll: values["gb_roll"]}
+	}
+	if position.Latitude != 0 && position.Longitude != 0 && camera.Validate() == nil {
+		c.camera = camera
+	}
+	return c
+}
+
+// formatXMP returns the properties of a DJI photo, so that a frame is an ordinary image to every interface.
+func (c capture) formatXMP() string {
+	properties := fmt.Sprintf(`d:DateTimeOriginal="%s" d:FocalLengthIn35mmFormat="%v" d:DigitalZoomRatio="%v"`, c.cameraTime, c.equivalentFocalLengthMM, c.zoom)
+	if camera := c.camera; camera != nil {
+		properties += fmt.Sprintf(` d:GpsLatitude="%v" d:GpsLongitude="%v" d:RelativeAltitude="%v"`, camera.Latitude, camera.Longitude, camera.HeightM)
+		if pose := camera.Pose; pose != nil {
+			properties += fmt.Sprintf(` d:GimbalYawDegree="%v" d:GimbalPitchDegree="%v" d:GimbalRollDegree="%v"`, pose.Yaw, pose.Pitch, pose.Roll)
+		}
+	}
+	return `<rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#"><rdf:Description xmlns:d="http://www.dji.com/drone-dji/1.0/" ` + properties + `/></rdf:RDF>`
+}
+
+// getCamera returns the camera with its focal length for a frame of the given bounds, or nil.
+func (c capture) getCamera(bounds image.Rectangle) *thermal.Camera {
+	if c.camera == nil {
+		return nil
+	}
+	camera := *c.camera
+	camera.FocalLength = thermal.ConvertEquivalentFocalLength(c.zoom*c.equivalentFocalLengthMM, bounds.Dx(), bounds.Dy())
+	return &camera
+}
+
+// parseNumber returns zero, which stands for an unknown value, if text is no finite number.
+func parseNumber(text string) float64 {
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		return 0
+	}
+	return value
+}

@@ -1,0 +1,43 @@
+package field
+
+import (
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
+)
+
+func TestFramesOfACameraStreamFormOneFinding(t *testing.T) {
+	s := cameraSwarm{t, t.TempDir(), findFreeAddresses(t, 5)}
+	t.Setenv(client.ProfileVariable, filepath.Join(s.directory, "profile.json"))
+	devices := identity.ListDevices(3, 1)
+	devices[3].Role = identity.RoleCommandPost
+	mission, err := identity.NewMission(devices)
+	require.NoError(t, err)
+	require.NoError(t, mission.Save(filepath.Join(s.directory, "mission")))
+	s.startDrone(1)
+	s.startDrone(2)
+	s.startDroneWithCamera(0, samplevideo.ServeRTSP(t))
+	startAutopilot(t, s.addresses[4], &common.MessageGlobalPositionInt{Lat: 1e5, Lon: 1e5, RelativeAlt: 100_000}, &common.MessageAttitude{})
+	s.startCommandPost()
+	profile, err := client.LoadProfile()
+	require.NoError(t, err)
+	var located []*incident.Incident
+	for deadline := time.Now().Add(2 * testTimeout); len(located) == 0 || len(located[0].Sightings) < 2; time.Sleep(50 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "no finding has two sightings with a ground position")
+		var list incident.List
+		requestAPI(t, profile.Endpoints[0], http.MethodGet, "/v1/handhelds/default/incidents", "", &list)
+		located = slices.DeleteFunc(list.Incidents, func(found *incident.Incident) bool { return found.PositionSource != client.PositionSourceGround })
+	}
+	require.Len(t, located, 1)
+	require.Equal(t, 1, located[0].DetectionCount)
+}

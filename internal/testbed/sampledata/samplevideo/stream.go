@@ -1,0 +1,101 @@
+package samplevideo
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/textproto"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// ServeMJPEG returns the URL of a stream that sends each client the frames, five a second, and then ends.
+func ServeMJPEG(tb testing.TB, frames ...[]byte) string {
+	requireFFmpeg(tb)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "multipart/x-mixed-replace; boundary=frame")
+		for _, frame := range frames {
+			_, err := fmt.Fprintf(writer, "--frame\r\nContent-Type: image/jpeg\r\nContent-Length: %d\r\n\r\n%s\r\n", len(frame), frame)
+			if err != nil || http.NewResponseController(writer).Flush() != nil {
+				return
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	}))
+	tb.Cleanup(server.Close)
+	return server.URL + "/thermal"
+}
+
+// ServeRTSP returns the URL of an endless H.264 stream of sampledata.PersonImage, for one client.
+func ServeRTSP(tb testing.TB) string {
+	packets, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(tb, err)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(tb, err)
+	_, port, err := net.SplitHostPort(packets.LocalAddr().String())
+	require.NoError(tb, err)
+	encoder := newCommand(tb, "-re", "-loop", "1", "-framerate", "10", "-i", "person.jpg", "-vf", "format=yuv420p,noise=c0s=3:c0f=t", "-c:v", "libx264", "-preset", "superfast",
+		"-tune", "zerolatency", "-g", "10", "-threads", "1", "-f", "rtp", "-rtpflags", "skip_rtcp", "rtp://127.0.0.1:"+port+"?localaddr=127.0.0.1&rtcpport="+port)
+	var server sync.WaitGroup
+	tb.Cleanup(func() {
+		assert.NoError(tb, listener.Close())
+		assert.NoError(tb, packets.Close())
+		server.Wait()
+	})
+	server.Go(func() {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		if answerUntilPlay(connection) == nil && assert.NoError(tb, encoder.Start()) {
+			relayPackets(packets, connection)
+			_ = encoder.Wait() // the end of the test kills it
+		}
+		assert.NoError(tb, connection.Close())
+	})
+	return "rtsp://" + listener.Addr().String() + "/thermal"
+}
+
+func answerUntilPlay(connection net.Conn) error {
+	const description = "v=0\r\no=- 0 0 IN IP4 127.0.0.1\r\ns=thermal\r\nt=0 0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\na=fmtp:96 packetization-mode=1\r\n"
+	for reader := textproto.NewReader(bufio.NewReader(connection)); ; {
+		line, _ := reader.ReadLine() // the next read repeats an error
+		header, err := reader.ReadMIMEHeader()
+		if err != nil {
+			return err
+		}
+		method, _, _ := strings.Cut(line, " ")
+		rest := "\r\n"
+		switch method {
+		case "DESCRIBE":
+			rest = fmt.Sprintf("Content-Type: application/sdp\r\nContent-Length: %d\r\n\r\n%s", len(description), description)
+		case "SETUP":
+			rest = "Session: 1\r\nTransport: RTP/AVP/TCP;unicast;interleaved=0-1\r\n\r\n"
+		}
+		_, err = fmt.Fprintf(connection, "RTSP/1.0 200 OK\r\nCSeq: %s\r\n%s", header.Get("CSeq"), rest)
+		if err != nil || method == "PLAY" {
+			return err
+		}
+	}
+}
+
+// relayPackets interleaves RTP packets as in RFC 2326, section 10.12.
+func relayPackets(packets, connection net.Conn) {
+	for buffer := make([]byte, 2048); ; {
+		length, err := packets.Read(buffer)
+		if err == nil {
+			_, err = connection.Write(append(binary.BigEndian.AppendUint16([]byte{'$', 0}, uint16(length)), buffer[:length]...))
+		}
+		if err != nil {
+			return
+		}
+	}
+}
