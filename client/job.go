@@ -139,6 +139,7 @@ type Detection struct {
 	Probability float64   `json:"probability,omitempty"` // see Person.Probability
 	Frame       int       `json:"frame,omitempty"`
 	Position    *Position `json:"position,omitempty"` // on the ground; nil if the image has no camera pose
+	Track       *Track    `json:"track,omitempty"`    // set only in the result of a Video
 }
 
 // GetScan returns the job's scan. It returns false for a job that has not succeeded, whose result is no

@@ -43,13 +43,16 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 		}
 		return err
 	}
+	postFault := func(name string, err error) { p.loop.Post(func() { p.setFault(name, err) }) }
 	submit, interval := directory.SubmitFiles, camera.PollInterval
 	if video.IsStream(config.Camera) {
-		stream := &camera.Stream{URL: config.Camera, Submit: submitter.SubmitImage, Poses: submitter.Poses, Logger: p.logger, SetFault: func(err error) {
-			fault := addMissionFault(err)
-			p.loop.Post(func() { p.setFault("camera", fault) })
-		}}
+		stream := &camera.Stream{URL: config.Camera, Submit: submitter.SubmitImage, Poses: submitter.Poses, Logger: p.logger}
+		stream.SetFault = func(err error) { postFault("camera", addMissionFault(err)) }
 		submit, interval = stream.SubmitFrames, camera.ReconnectInterval
+	} else {
+		videos := *directory
+		videos.Clips, videos.SetFault = handhelds.GetHandheld(id), func(err error) { postFault("camera_video", err) }
+		p.startPolling("camera_video", time.Second, func() error { return videos.SubmitFiles(p.ctx) })
 	}
 	p.startPolling("camera", interval, func() error { return addMissionFault(submit(p.ctx)) })
 	p.loop.Every(time.Second, func() {

@@ -53,6 +53,7 @@ func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly
 	server, err := api.Listen(api.Config{
 		Service: handhelds, Address: config.Address, Token: token, AllowedHosts: config.AllowedHosts,
 		AuthorityFile: filepath.Join(dataDirectory, "https-authority.pem"), AllowPlainHTTP: config.AllowPlainHTTP, Logger: p.logger,
+		VideoPathPrefix: filepath.Join(dataDirectory, "videos-"+p.keyring.GetRoster().GetFingerprint()+"-"),
 	})
 	if err != nil {
 		return nil, err

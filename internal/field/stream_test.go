@@ -2,6 +2,7 @@ package field
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -17,6 +18,16 @@ import (
 )
 
 func TestFramesOfACameraStreamFormOneFinding(t *testing.T) {
+	requireOneFinding(t, samplevideo.ServeRTSP(t))
+}
+
+func TestFramesOfAVideoInTheCameraDirectoryFormOneFinding(t *testing.T) {
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "DJI_0001_T.MP4"), samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
+	requireOneFinding(t, card)
+}
+
+func requireOneFinding(t *testing.T, source string) {
 	s := cameraSwarm{t, t.TempDir(), findFreeAddresses(t, 5)}
 	t.Setenv(client.ProfileVariable, filepath.Join(s.directory, "profile.json"))
 	devices := identity.ListDevices(3, 1)
@@ -26,7 +37,7 @@ func TestFramesOfACameraStreamFormOneFinding(t *testing.T) {
 	require.NoError(t, mission.Save(filepath.Join(s.directory, "mission")))
 	s.startDrone(1)
 	s.startDrone(2)
-	s.startDroneWithCamera(0, samplevideo.ServeRTSP(t))
+	s.startDroneWithCamera(0, source)
 	startAutopilot(t, s.addresses[4], &common.MessageGlobalPositionInt{Lat: 1e5, Lon: 1e5, RelativeAlt: 100_000}, &common.MessageAttitude{})
 	s.startCommandPost()
 	profile, err := client.LoadProfile()

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
@@ -34,6 +35,10 @@ type Frame struct {
 	ReceivedAt time.Time
 	// JPEG has a clip's telemetry as XMP.
 	JPEG []byte
+	// ClipDuration is zero if it is unknown.
+	ClipDuration time.Duration
+
+	shift *geo.Point // of the picture since the previous selected frame, or nil if that is unknown
 }
 
 // FormatName appends the frame's offset to name as a media fragment, as in "clip.mp4#t=12.3".
@@ -81,6 +86,9 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 		r.selectLatest()
 	}
 	duration = max(r.clip.duration, r.latest.offset)
+	if r.clip.trackCount > 1 {
+		r.OnGap(newGap(0, duration, fmt.Sprintf("the file has %d video tracks, and only the first is read", r.clip.trackCount)))
+	}
 	switch {
 	case r.isStream && err == nil:
 		err = ErrStreamEnded
@@ -128,7 +136,10 @@ func (r *Reader) advanceStreamClock(timestamp time.Duration) time.Duration {
 }
 
 func (r *Reader) selectLatest() {
-	frame := Frame{Offset: r.latest.offset, PreviousOffset: r.selected.offset, ReceivedAt: r.receivedAt}
+	frame := Frame{Offset: r.latest.offset, PreviousOffset: r.selected.offset, ReceivedAt: r.receivedAt, ClipDuration: r.clip.duration}
+	if r.selected.detail != nil {
+		frame.shift = r.selected.detail.findShift(r.latest.detail, 2*maxShift, minTrackingCorrelation)
+	}
 	frame.JPEG, r.selected = encodeJPEG(r.latestPicture, r.clip.telemetry.findCapture(frame.Offset)), r.latest
 	if r.isStream && len(r.queue) == cap(r.queue) {
 		r.OnGap(newGap(frame.PreviousOffset, frame.Offset, "the scans are slower than the stream"))

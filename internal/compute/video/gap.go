@@ -18,10 +18,11 @@ type Gap struct {
 }
 
 func newGap(start, end time.Duration, reason string) Gap {
-	return Gap{convertToSeconds(start), convertToSeconds(max(start, end)), reason}
+	return Gap{ConvertToSeconds(start), ConvertToSeconds(max(start, end)), reason}
 }
 
-func convertToSeconds(offset time.Duration) float64 { return float64(offset.Milliseconds()) / 1000 }
+// ConvertToSeconds returns an offset as reports state it, in whole milliseconds.
+func ConvertToSeconds(offset time.Duration) float64 { return float64(offset.Milliseconds()) / 1000 }
 
 func (g Gap) String() string {
 	return fmt.Sprintf("not scanned from %s to %s: %s", FormatOffset(g.StartS), FormatOffset(g.EndS), g.Reason)

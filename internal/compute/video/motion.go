@@ -17,7 +17,9 @@ const (
 	maxFrameInterval = 2 * time.Second
 	// minCorrelation is the least correlation of two thumbnails that show the same ground.
 	minCorrelation = 0.8
-	thumbnailSide  = 32
+	// minTrackingCorrelation is lower, because a frame may have been selected for missing minCorrelation.
+	minTrackingCorrelation = 0.5
+	thumbnailSide          = 32
 )
 
 // thumbnail holds the mean luma of each cell of a grid.
@@ -74,17 +76,18 @@ func (t *thumbnail) computeCorrelation(other *thumbnail, right, down int) float6
 	return product / math.Sqrt(energy*otherEnergy)
 }
 
-// isSimilar reports whether other shows the content of t at a shift below maxShift.
-func (t *thumbnail) isSimilar(other *thumbnail) bool {
-	const maxCellShift = int(maxShift*thumbnailSide) - 1
+// findShift returns how far the content of t has moved in other, as a share of the view. It returns nil if no
+// shift below limit gives them leastCorrelation.
+func (t *thumbnail) findShift(other *thumbnail, limit, leastCorrelation float64) (shift *geo.Point) {
+	maxCellShift, bestCorrelation := int(limit*thumbnailSide)-1, leastCorrelation
 	for down := -maxCellShift; down <= maxCellShift; down++ {
 		for right := -maxCellShift; right <= maxCellShift; right++ {
-			if t.computeCorrelation(other, right, down) >= minCorrelation {
-				return true
+			if correlation := t.computeCorrelation(other, right, down); correlation >= bestCorrelation {
+				bestCorrelation, shift = correlation, &geo.Point{X: float64(right) / thumbnailSide, Y: float64(down) / thumbnailSide}
 			}
 		}
 	}
-	return *t == *other
+	return shift
 }
 
 // hasCameraMoved reports whether the ground at the center or the lower edge of the view has moved by maxShift.
@@ -104,5 +107,5 @@ func hasCameraMoved(from, to *thermal.Camera) bool {
 // needsScan reports whether v differs enough from the latest selected view, which may be the zero value.
 func (v view) needsScan(selected view) bool {
 	return selected.detail == nil || (v.offset-selected.offset).Abs() >= maxFrameInterval ||
-		hasCameraMoved(selected.camera, v.camera) || !selected.detail.isSimilar(v.detail)
+		hasCameraMoved(selected.camera, v.camera) || *selected.detail != *v.detail && selected.detail.findShift(v.detail, maxShift, minCorrelation) == nil
 }

@@ -1,7 +1,6 @@
 package video
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -16,13 +15,14 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/input"
 )
 
-// maxSidecarBytes holds about seven hours of telemetry at 30 cues a second.
-const maxSidecarBytes = 256 << 20
+// maxSidecarBytes holds about four hours of telemetry at 30 cues a second.
+const maxSidecarBytes = 128 << 20
 
 // clipInfo is what is known of a clip before it is decoded.
 type clipInfo struct {
-	duration  time.Duration // zero if unknown
-	telemetry telemetry
+	duration   time.Duration // zero if unknown
+	telemetry  telemetry
+	trackCount int // of video tracks, without cover pictures
 }
 
 func readOutput(ctx context.Context, program, path string, arguments ...string) ([]byte, error) {
@@ -40,34 +40,40 @@ func readOutput(ctx context.Context, program, path string, arguments ...string) 
 
 // probeClip prefers the telemetry of a sidecar file to that of a subtitle track.
 func probeClip(ctx context.Context, path string) (info clipInfo, err error) {
-	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "stream=index,codec_type,codec_name,duration")
+	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "stream=index,codec_type,codec_name,duration:stream_disposition=attached_pic:stream_tags=DURATION")
 	if err != nil {
 		return info, err
 	}
 	var probed struct {
 		Streams []struct {
-			Index     int     `json:"index"`
-			Type      string  `json:"codec_type"`
-			Codec     string  `json:"codec_name"`
-			DurationS float64 `json:"duration,string"`
+			Index       int     `json:"index"`
+			Type        string  `json:"codec_type"`
+			Codec       string  `json:"codec_name"`
+			DurationS   float64 `json:"duration,string"`
+			Disposition struct {
+				AttachedPicture int `json:"attached_pic"`
+			} `json:"disposition"`
+			Tags struct {
+				Duration string `json:"DURATION"` // Matroska has no other
+			} `json:"tags"`
 		} `json:"streams"`
 	}
 	if err := json.Unmarshal(output, &probed); err != nil {
 		return info, fmt.Errorf("parse the output of ffprobe: %w", err)
 	}
 	info.telemetry, err = readSidecar(path)
-	hasVideo := false
 	for _, stream := range probed.Streams {
 		switch {
-		case stream.Type == "video" && !hasVideo:
-			hasVideo, info.duration = true, time.Duration(stream.DurationS*1000)*time.Millisecond
+		case stream.Type == "video" && stream.Disposition.AttachedPicture == 0:
+			info.trackCount++
+			info.duration = cmp.Or(info.duration, time.Duration(stream.DurationS*1000)*time.Millisecond, parseTimecode(stream.Tags.Duration))
 		case (stream.Codec == "mov_text" || stream.Codec == "subrip") && len(info.telemetry) == 0:
 			// A damaged track must not prevent the scan. The report counts the frames that have no telemetry.
 			subtitles, _ := readOutput(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", stream.Index), "-fs", fmt.Sprint(maxSidecarBytes), "-f", "srt", "pipe:1")
 			info.telemetry = parseSubtitles(subtitles)
 		}
 	}
-	if !hasVideo {
+	if info.trackCount == 0 {
 		return info, errors.New("unreadable video: the file has no video track")
 	}
 	return info, err
@@ -88,7 +94,7 @@ func readSidecar(clipPath string) (telemetry, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read the telemetry in %s: %w", path, err)
 		}
-		return parseSubtitles(bytes.ReplaceAll(content, []byte{0}, nil)), nil // UTF-16 becomes ASCII
+		return parseSubtitles(content), nil
 	}
 	return nil, nil
 }

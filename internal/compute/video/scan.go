@@ -99,24 +99,25 @@ func (m *merger) addFrame(frame scannedFrame) {
 	report, result, index := &m.report, frame.result, m.report.FrameCount
 	report.FrameCount++
 	m.closeGap(frame.Offset)
+	m.tracker.shiftView(frame.shift)
 	if frame.err != nil {
 		m.firstErr = cmp.Or(m.firstErr, fmt.Errorf("a part of the video was not scanned: %w", frame.err))
 		m.gapStart, m.gapReason = frame.Offset, frame.err.Error()
 		return
 	}
 	m.hasVerdict[result.Verdict], report.Width, report.Height = true, result.Width, result.Height
+	if result.Position == nil {
+		m.unlocatedCount++
+	}
 	if result.Verdict == executor.VerdictBlank || result.Verdict == executor.VerdictNotThermal {
 		m.gapStart, m.gapReason = frame.Offset, result.GetSummary()
 		return
-	}
-	if result.Position == nil {
-		m.unlocatedCount++
 	}
 	report.Position, report.CaptureTime = cmp.Or(report.Position, result.Position), cmp.Or(report.CaptureTime, result.CaptureTime)
 	if len(result.Detections) > 0 && result.Detections[0].Confidence > m.bestConfidence {
 		m.bestConfidence, report.Position, report.CaptureTime = result.Detections[0].Confidence, result.Position, result.CaptureTime
 	}
-	m.tracker.addDetections(result.Detections, index, convertToSeconds(frame.Offset), result.Position)
+	m.tracker.addDetections(result, index, ConvertToSeconds(frame.Offset))
 	for _, footprint := range result.Footprints {
 		report.Footprints = append(report.Footprints, executor.Footprint{Frame: index, Outline: footprint.Outline})
 	}
@@ -130,13 +131,13 @@ func (m *merger) addFrame(frame scannedFrame) {
 func (m *merger) finishReport(duration time.Duration, readGaps []Gap) *Report {
 	m.closeGap(duration)
 	report := &m.report
-	report.DurationS, report.Detections = convertToSeconds(duration), m.tracker.listDetections()
+	report.DurationS, report.Detections = ConvertToSeconds(duration), m.tracker.listDetections()
 	report.Gaps = mergeGaps(append(report.Gaps, readGaps...), report.DurationS)
 	for _, gap := range report.Gaps {
 		report.Warnings = append(report.Warnings, gap.String())
 	}
-	if m.unlocatedCount > 0 && len(report.Detections) > 0 {
-		report.Warnings = append(report.Warnings, fmt.Sprintf("no ground position: %d of %d frames have no telemetry, so one person may be listed once for each frame", m.unlocatedCount, report.FrameCount))
+	if m.unlocatedCount > 0 {
+		report.Warnings = append(report.Warnings, fmt.Sprintf("no ground position: %d of %d frames have no position from a subtitle track or an .SRT file", m.unlocatedCount, report.FrameCount))
 	}
 	report.Verdict = m.getVerdict(m.firstErr != nil || len(readGaps) > 0)
 	return report

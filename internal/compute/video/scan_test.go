@@ -102,12 +102,30 @@ func TestClipIsNeverClearedOnAPart(t *testing.T) {
 	}
 }
 
+func TestPersonIsFollowedThroughTheViewWithoutTelemetry(t *testing.T) {
+	report, err := scanContent(t, samplevideo.EncodeFlight(t, "person.jpg", "-sn"), scanForPeople)
+	require.NoError(t, err)
+	require.Len(t, report.Detections, 1)
+	require.GreaterOrEqual(t, report.Detections[0].Track.SightingCount, 3)
+	require.Contains(t, report.Warnings[0], "no ground position")
+}
+
+func TestSecondVideoTrackIsAGap(t *testing.T) {
+	clip := samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "-i", "person.jpg", "-map", "0", "-map", "1", "-c", "copy", "two.mkv")
+	report, err := scanContent(t, clip, scanForPeople)
+	require.ErrorContains(t, err, "2 video tracks")
+	require.Equal(t, executor.VerdictInconclusive, report.Verdict)
+}
+
 func TestBlankPartIsAGap(t *testing.T) {
 	clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "10", "-i", "empty.jpg", "-t", "4", "-vf", "format=yuv420p,drawbox=t=fill:enable='gte(t,2)'", "-preset", "ultrafast", "-crf", "8", "blank.mkv")
 	report, err := scanContent(t, clip, scanForPeople)
 	require.NoError(t, err)
 	require.Equal(t, executor.VerdictInconclusive, report.Verdict)
-	require.Equal(t, []string{"not scanned from 0:02.0 to 0:03.9: blank image, not checked for people"}, report.Warnings)
+	require.Equal(t, []string{
+		"not scanned from 0:02.0 to 0:04.0: blank image, not checked for people",
+		"no ground position: 3 of 3 frames have no position from a subtitle track or an .SRT file",
+	}, report.Warnings)
 }
 
 func TestClipOpensNoOtherFileOrAddress(t *testing.T) {

@@ -1,7 +1,6 @@
 package video
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"image"
@@ -12,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
@@ -19,39 +19,44 @@ import (
 const maxCueAge = 100 * time.Millisecond
 
 var (
-	timingPattern = regexp.MustCompile(`(\d+):(\d+):(\d+)[,.](\d+)\s*-->\s*(\d+):(\d+):(\d+)[,.](\d+)`)
+	timingPattern = regexp.MustCompile(`(\d+:\d+:[\d,.]+)\s*-->\s*(\d+:\d+:[\d,.]+)`)
 	valuePattern  = regexp.MustCompile(`([a-z_]+) ?: ?([-+]?\d+(?:\.\d+)?)[\s,\]]`)
-	clockPattern  = regexp.MustCompile(`(\d{4})[-.](\d\d)[-.](\d\d) (\d\d:\d\d:\d\d)`)
+	clockPattern  = regexp.MustCompile(`(\d{4})[-.](\d\d?)[-.](\d\d?) (\d\d:\d\d:\d\d)`)
 	// The Matrice series writes GPS(latitude,longitude,0.0M). Other models omit the unit and start with the longitude.
 	tuplePattern = regexp.MustCompile(`(?:GPS|RTK) ?\((-?[\d.]+), ?(-?[\d.]+), ?-?[\d.]+(M?)\)`)
+	// The subtitle track of the Phantom 4 RTK has "H 85.80m", and the gimbal's pitch, roll and yaw.
+	gimbalPattern = regexp.MustCompile(`\bH (-?[\d.]+)m.*G\.PRY \((-?[\d.]+)[^,]*, (-?[\d.]+)[^,]*, (-?[\d.]+)[^,]*\)`)
 )
 
 // cue is one subtitle. Its text is parsed only if a sampled frame needs it.
 type cue struct {
 	start, end time.Duration
-	text       []byte
+	text       string
 }
 
 // telemetry holds a clip's cues in ascending order of start.
 type telemetry []cue
 
+// parseTimecode returns zero unless text is like "01:02:03,456" or "01:02:03.456".
+func parseTimecode(text string) time.Duration {
+	text = strings.Replace(strings.Replace(text, ":", "h", 1), ":", "m", 1)
+	parsed, _ := time.ParseDuration(strings.Replace(text, ",", ".", 1) + "s")
+	return parsed
+}
+
 // parseSubtitles splits SubRip text at its timing lines, because DJI's cues may contain blank lines.
 func parseSubtitles(content []byte) (cues telemetry) {
-	parseTime := func(fields [][]byte) time.Duration {
-		parsed, _ := time.ParseDuration(fmt.Sprintf("%sh%sm%s.%ss", fields[0], fields[1], fields[2], fields[3])) // zero on overflow
-		return parsed
-	}
-	textStart, lineEnd := 0, 0
-	for line := range bytes.Lines(content) {
+	text, textStart, lineEnd := input.DecodeText(content), 0, 0
+	for line := range strings.Lines(text) {
 		lineEnd += len(line)
-		var timing [][]byte
-		if bytes.Contains(line, []byte("-->")) {
-			timing = timingPattern.FindSubmatch(line)
+		var timing []string
+		if strings.Contains(line, "-->") {
+			timing = timingPattern.FindStringSubmatch(line)
 		}
 		if timing != nil {
-			cues, textStart = append(cues, cue{start: parseTime(timing[1:]), end: parseTime(timing[5:])}), lineEnd
+			cues, textStart = append(cues, cue{start: parseTimecode(timing[1]), end: parseTimecode(timing[2])}), lineEnd
 		} else if len(cues) > 0 {
-			cues[len(cues)-1].text = content[textStart:lineEnd]
+			cues[len(cues)-1].text = text[textStart:lineEnd]
 		}
 	}
 	slices.SortStableFunc(cues, func(a, b cue) int { return cmp.Compare(a.start, b.start) })
@@ -85,13 +90,18 @@ func parseCapture(text string) (c capture) {
 	}
 	c.equivalentFocalLengthMM, c.zoom = values["focal_len"], max(values["dzoom_ratio"], values["dzoom"], 1)
 	if match := clockPattern.FindStringSubmatch(text); match != nil {
-		c.cameraTime = strings.Join(match[1:4], "-") + "T" + match[4]
+		c.cameraTime = fmt.Sprintf("%s-%02s-%02sT%s", match[1], match[2], match[3], match[4])
 	}
 	position := thermal.Position{Latitude: values["latitude"], Longitude: cmp.Or(values["longitude"], values["longtitude"])}
 	if match := tuplePattern.FindStringSubmatch(text); match != nil {
 		position = thermal.Position{Latitude: parseNumber(match[2]), Longitude: parseNumber(match[1])}
 		if match[3] != "" {
 			position.Latitude, position.Longitude = position.Longitude, position.Latitude
+		}
+	}
+	if match := gimbalPattern.FindStringSubmatch(text); match != nil {
+		for index, name := range []string{"rel_alt", "gb_pitch", "gb_roll", "gb_yaw"} {
+			values[name] = parseNumber(match[index+1])
 		}
 	}
 	camera := &thermal.Camera{Position: position, HeightM: values["rel_alt"]}

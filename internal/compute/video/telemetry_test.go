@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
@@ -19,10 +20,14 @@ func TestTelemetryFormats(t *testing.T) {
 		"[focal_len : 240] [latitude : -41.5] [longtitude : 17.25] [altitude: 28.7] [Drone: Yaw:-146.0, Pitch:-0.6]": {&thermal.Camera{Position: position}, 24, 1, ""},
 		"2023.08.07 20:10:01\nGPS(-41.5,17.25,0.0M) BAROMETER:97.7M":                                                 {&thermal.Camera{Position: position}, 0, 1, "2023-08-07T20:10:01"},
 		"HOME(17.1,-41.1) GPS (17.25, -41.5, 16), D 24.2m":                                                           {&thermal.Camera{Position: position}, 0, 1, ""},
-		"[latitude: 0.000000] [longitude: 0.000000] [rel_alt: 5.0]":                                                  {zoom: 1},
-		"[latitude: -41.5] [longi":            {zoom: 1},
-		"[latitude: -41.5] [longitude: 1":     {zoom: 1},
-		"[latitude: 95.0] [longitude: 17.25]": {zoom: 1},
+		"HOME(17.1,-41.1) 2017.8.5 14:11:51\rGPS(17.25,-41.5,16) Hb:1.9":                                             {&thermal.Camera{Position: position}, 0, 1, "2017-08-05T14:11:51"},
+		"RTK (17.25, -41.5, 15), D 8.70m, H 55.5m, H.S 0.00m/s, F.PRY (2.0°, -7.0°, 10.1°), G.PRY (-44.0°, 1.0°, 12.0°)": {
+			&thermal.Camera{Position: position, HeightM: 55.5, Pose: &thermal.Pose{Yaw: 12, Pitch: -44, Roll: 1}}, 0, 1, "",
+		},
+		"[latitude: 0.000000] [longitude: 0.000000] [rel_alt: 5.0]": {zoom: 1},
+		"[latitude: -41.5] [longi":                                  {zoom: 1},
+		"[latitude: -41.5] [longitude: 1":                           {zoom: 1},
+		"[latitude: 95.0] [longitude: 17.25]":                       {zoom: 1},
 	} {
 		cues := parseSubtitles([]byte("\ufeff1\r\n00:00:01,000 --> 00:00:02,000\r\n" + text))
 		require.Equal(t, expected, cues.findCapture(1500*time.Millisecond), text)
@@ -46,9 +51,9 @@ func TestPeopleOfOneFrameNeverMerge(t *testing.T) {
 		return thermal.Detection{Confidence: confidence, Position: &thermal.GroundPosition{Latitude: northM / 111_000, UncertaintyM: 8}}
 	}
 	var people tracker
-	people.addDetections([]thermal.Detection{newDetection(0, 0.5)}, 0, 0, nil)
-	people.addDetections([]thermal.Detection{newDetection(2, 0.9), newDetection(0, 0.8)}, 1, 1, nil)
-	people.addDetections([]thermal.Detection{newDetection(30, 0.7)}, 2, 2, nil)
+	people.addDetections(executor.Result{Detections: []thermal.Detection{newDetection(0, 0.5)}}, 0, 0)
+	people.addDetections(executor.Result{Detections: []thermal.Detection{newDetection(2, 0.9), newDetection(0, 0.8)}}, 1, 1)
+	people.addDetections(executor.Result{Detections: []thermal.Detection{newDetection(30, 0.7)}}, 2, 2)
 	var tracks []thermal.Track
 	for _, detection := range people.listDetections() {
 		tracks = append(tracks, *detection.Track)

@@ -6,81 +6,114 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
-// tracker joins the detections of different frames by their ground positions, with the incident log's distance.
+// maxViewDistance is the share of the view by which a person may deviate from the shift of the whole picture.
+const maxViewDistance = 1.5 / thumbnailSide
+
+// tracker joins the detections of different frames: by their ground positions, with the incident log's distance, or
+// else by their positions in the view.
 type tracker struct {
 	origin *geo.Origin
-	// best holds the most confident detection of each person.
-	best []thermal.Detection
-	// anchors holds the first position of each located person, so that a chain of matches cannot drift.
-	anchors []anchor
+	people []*trackedPerson
 }
 
-type anchor struct {
-	geo.Point
+type trackedPerson struct {
+	best thermal.Detection
+	// ground is the first position, so that a chain of matches cannot drift. It is nil for a person without one.
+	ground       *geo.Point
 	uncertaintyM float64
-	personIndex  int
+	// view is the expected position in the latest frame, as a share of its size. It is nil if that is unknown.
+	view *geo.Point
 }
 
-// matchDetections maps the indexes of one frame's detections to distinct indexes of best, the nearest pairs first.
-func (t *tracker) matchDetections(detections []thermal.Detection) map[int]int {
+// computeMismatch returns the distance of two sightings as a share of the largest one at which they match.
+func (p *trackedPerson) computeMismatch(other *trackedPerson) float64 {
+	switch {
+	case p.ground != nil && other.ground != nil && math.Abs(p.ground.X-other.ground.X) <= thermal.MaxMatchDistanceM:
+		return p.ground.Distance(*other.ground) / thermal.GetMatchDistance(p.uncertaintyM, other.uncertaintyM)
+	case p.ground == nil && other.ground == nil && p.view != nil && other.view != nil:
+		return p.view.Distance(*other.view) / maxViewDistance
+	}
+	return math.Inf(1)
+}
+
+// matchSightings maps the sightings of one frame to distinct people, the nearest pairs first.
+func (t *tracker) matchSightings(sightings []*trackedPerson) map[*trackedPerson]*trackedPerson {
 	type pair struct {
-		detectionIndex, personIndex int
-		distanceM                   float64
+		sighting, person *trackedPerson
+		mismatch         float64
 	}
 	var pairs []pair
-	for index, detection := range detections {
-		if detection.Position == nil {
-			continue
-		}
-		point := t.projectPosition(detection.Position)
-		for _, known := range t.anchors {
-			if math.Abs(known.X-point.X) <= thermal.MaxMatchDistanceM && point.Distance(known.Point) <= thermal.GetMatchDistance(known.uncertaintyM, detection.Position.UncertaintyM) {
-				pairs = append(pairs, pair{index, known.personIndex, point.Distance(known.Point)})
+	for _, sighting := range sightings {
+		for _, person := range t.people {
+			if mismatch := person.computeMismatch(sighting); mismatch <= 1 {
+				pairs = append(pairs, pair{sighting, person, mismatch})
 			}
 		}
 	}
-	slices.SortStableFunc(pairs, func(a, b pair) int { return cmp.Compare(a.distanceM, b.distanceM) })
-	matches, isTaken := map[int]int{}, map[int]bool{}
+	slices.SortStableFunc(pairs, func(a, b pair) int { return cmp.Compare(a.mismatch, b.mismatch) })
+	matches, isTaken := map[*trackedPerson]*trackedPerson{}, map[*trackedPerson]bool{}
 	for _, candidate := range pairs {
-		if _, isMatched := matches[candidate.detectionIndex]; !isMatched && !isTaken[candidate.personIndex] {
-			matches[candidate.detectionIndex], isTaken[candidate.personIndex] = candidate.personIndex, true
+		if matches[candidate.sighting] == nil && !isTaken[candidate.person] {
+			matches[candidate.sighting], isTaken[candidate.person] = candidate.person, true
 		}
 	}
 	return matches
 }
 
-func (t *tracker) projectPosition(position *thermal.GroundPosition) geo.Point {
-	t.origin = cmp.Or(t.origin, &geo.Origin{Latitude: position.Latitude, Longitude: position.Longitude})
-	return t.origin.Project(position.Latitude, position.Longitude)
+func (t *tracker) newSighting(detection thermal.Detection, result executor.Result) *trackedPerson {
+	center := geo.Point{X: (detection.XMin + detection.XMax) / float64(2*result.Width), Y: (detection.YMin + detection.YMax) / float64(2*result.Height)}
+	sighting := &trackedPerson{best: detection, view: &center}
+	if position := detection.Position; position != nil {
+		t.origin = cmp.Or(t.origin, &geo.Origin{Latitude: position.Latitude, Longitude: position.Longitude})
+		sighting.ground, sighting.uncertaintyM = new(t.origin.Project(position.Latitude, position.Longitude)), position.UncertaintyM
+	}
+	return sighting
 }
 
-func (t *tracker) addDetections(detections []thermal.Detection, frameIndex int, offsetS float64, camera *thermal.Position) {
-	matches := t.matchDetections(detections)
-	for index, detection := range detections {
-		detection.Frame, detection.Track = frameIndex, &thermal.Track{FirstS: offsetS}
-		personIndex, isKnown := matches[index]
-		if !isKnown {
-			personIndex = len(t.best)
-			t.best = append(t.best, detection)
-		}
-		if !isKnown && detection.Position != nil {
-			t.anchors = append(t.anchors, anchor{t.projectPosition(detection.Position), detection.Position.UncertaintyM, personIndex})
-		}
-		track := t.best[personIndex].Track
-		track.LastS, track.SightingCount = offsetS, track.SightingCount+1
-		if !isKnown || detection.Confidence > t.best[personIndex].Confidence {
-			detection.Track, track.BestS, track.Camera = track, offsetS, camera
-			t.best[personIndex] = detection
+// shiftView must be called for each frame, before addDetections. A nil shift is an unknown one.
+func (t *tracker) shiftView(shift *geo.Point) {
+	for _, person := range t.people {
+		if view := person.view; shift == nil || view == nil || min(view.X, view.Y) < 0 || max(view.X, view.Y) > 1 {
+			person.view = nil
+		} else {
+			*view = view.Add(*shift)
 		}
 	}
 }
 
-// listDetections returns the most confident first, and never nil.
+func (t *tracker) addDetections(result executor.Result, frameIndex int, offsetS float64) {
+	var sightings []*trackedPerson
+	for _, detection := range result.Detections {
+		detection.Frame = frameIndex
+		detection.Track = &thermal.Track{FirstS: offsetS, LastS: offsetS, SightingCount: 1, BestS: offsetS, Camera: result.Position}
+		sightings = append(sightings, t.newSighting(detection, result))
+	}
+	matches := t.matchSightings(sightings)
+	for _, sighting := range sightings {
+		person := matches[sighting]
+		if person == nil {
+			t.people = append(t.people, sighting)
+			continue
+		}
+		earlier := *person.best.Track
+		if sighting.best.Confidence > person.best.Confidence {
+			person.best = sighting.best
+		}
+		track := person.best.Track
+		person.view, track.FirstS, track.LastS, track.SightingCount = sighting.view, earlier.FirstS, offsetS, earlier.SightingCount+1
+	}
+}
+
+// listDetections returns each person's most confident detection, the most confident first, and never nil.
 func (t *tracker) listDetections() []thermal.Detection {
-	detections := append([]thermal.Detection{}, t.best...)
+	detections := make([]thermal.Detection, len(t.people))
+	for index, person := range t.people {
+		detections[index] = person.best
+	}
 	slices.SortStableFunc(detections, func(a, b thermal.Detection) int { return cmp.Compare(b.Confidence, a.Confidence) })
 	return detections
 }

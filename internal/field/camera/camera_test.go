@@ -46,7 +46,7 @@ func TestDirectorySubmitsEachCompleteFileOnceAndTheNewestFirst(t *testing.T) {
 	writeImage("stalled.jpg", sampledata.PersonImage[:5000], 0)
 	writeImage("notes.txt", []byte("text"), 0)
 	refusal = errors.New("too many open jobs")
-	require.ErrorContains(t, pollDirectory(), "2 images wait")
+	require.ErrorContains(t, pollDirectory(), "2 files wait")
 	refusal = nil
 	require.NoError(t, pollDirectory())
 	require.Equal(t, []string{"b-new.JPG", "a-old.jpg"}, names)

@@ -25,11 +25,15 @@ const (
 	listingFactor = 10
 )
 
-// Directory submits each image that is or appears below Path once, the newest first. It never changes a file.
+// Directory submits each image, or else each video, that is or appears below Path once, the newest first. It never changes a file.
 type Directory struct {
 	Path   string
 	Submit func(context.Context, Image) error
 	Logger *slog.Logger
+	// Clips, if set, selects the videos. They have a Directory of their own, so that no image waits for a long one.
+	Clips StateStore
+	// SetFault is Stream.SetFault for the frames of videos.
+	SetFault func(error)
 
 	files        map[string]*watchedFile // those of the latest listing, by path
 	waiting      []*watchedFile          // oldest first
@@ -41,6 +45,8 @@ type watchedFile struct {
 	path       string
 	sizeBytes  int64
 	modifiedAt time.Time
+	listedAt   time.Time // when it first had this size and time
+	fault      error     // why a part of a video was not scanned
 	// retryAt is set once the file has failed to decode.
 	retryAt time.Time
 	isDone  bool
@@ -59,7 +65,7 @@ func (d *Directory) SubmitFiles(ctx context.Context) error {
 		if err := d.submitFile(ctx, newest); err != nil {
 			waitingCount := len(d.waiting) + 1
 			d.waiting, d.nextListing = nil, d.nextListing.Add(time.Second)
-			d.listingError = fmt.Errorf("%d images wait in %s: %w", waitingCount, d.Path, err)
+			d.listingError = fmt.Errorf("%d files wait in %s: %w", waitingCount, d.Path, err)
 		}
 		if time.Now().After(d.nextListing) {
 			break
@@ -81,14 +87,13 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 			listingError = errors.New(row.Error)
 			continue
 		}
-		if d.files[row.File] == nil {
+		if d.files[row.File] == nil && d.Clips == nil {
 			d.Logger.Info("camera file is not scanned", "file", row.File, "reason", row.SkipReason)
 		}
 		files[row.File] = &watchedFile{isDone: true}
 	}
 	for _, path := range paths {
-		if video.IsVideo(path) {
-			listingError = fmt.Errorf("the video %s is not scanned: pass it to swarmnet submit, or set camera to the URL of a stream", path)
+		if video.IsVideo(path) != (d.Clips != nil) {
 			continue
 		}
 		info, err := os.Stat(path)
@@ -97,11 +102,11 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 		}
 		file := d.files[path]
 		if file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()) {
-			file = &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime()}
+			file = &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now}
 		} else if !file.isDone && now.After(file.retryAt) {
 			d.waiting = append(d.waiting, file)
 		}
-		files[path] = file
+		files[path], listingError = file, cmp.Or(listingError, file.fault)
 	}
 	d.files = files
 	slices.SortStableFunc(d.waiting, func(a, b *watchedFile) int { return a.modifiedAt.Compare(b.modifiedAt) })
@@ -110,6 +115,9 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 
 // submitFile returns only the errors that would hit the next file too.
 func (d *Directory) submitFile(ctx context.Context, file *watchedFile) error {
+	if d.Clips != nil {
+		return d.submitClip(ctx, file)
+	}
 	content, err := input.ReadFile(file.path, job.MaxInputBytes)
 	if err != nil {
 		d.Logger.Warn("camera file cannot be read", "file", file.path, "error", err.Error())

@@ -42,16 +42,20 @@ func (s *Stream) findCamera(receivedAt time.Time) *thermal.Camera {
 	return s.Poses.FindCamera(s.Poses.Mount.getCaptureTime(receivedAt))
 }
 
-// submitFrame retries until ctx ends, because a frame exists only in memory.
 func (s *Stream) submitFrame(ctx context.Context, frame video.Frame) {
 	receivedAt := frame.ReceivedAt.UTC()
 	image := Image{Name: receivedAt.Format("stream 2006-01-02 15:04:05.0 UTC"), File: frame.JPEG, WrittenAt: receivedAt}
 	if s.findCamera(receivedAt).Locate(0, 0) == nil { // such sightings do not merge, so the pages list each minute as one item
 		image.Batch = receivedAt.Format("stream 2006-01-02 15:04 UTC")
 	}
+	submitUntilDone(ctx, s.Submit, image, s.SetFault)
+}
+
+// submitUntilDone retries until ctx ends, because a frame exists only in memory.
+func submitUntilDone(ctx context.Context, submit func(context.Context, Image) error, image Image, setFault func(error)) {
 	for ctx.Err() == nil {
-		err := s.Submit(ctx, image)
-		s.SetFault(err)
+		err := submit(ctx, image)
+		setFault(err)
 		if err == nil {
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -17,10 +18,12 @@ import (
 type Image struct {
 	Name string
 	File []byte
-	// WrittenAt is when the camera delivered it.
+	// WrittenAt is when the camera delivered it, or zero if that is unknown.
 	WrittenAt time.Time
 	// Batch is the label under which the pages group its finding, or empty.
 	Batch string
+	// IsTimeEstimated is set if WrittenAt may be seconds off, so that the camera's direction at that time says nothing.
+	IsTimeEstimated bool
 }
 
 // Requester is the part of service.User that a Submitter uses.
@@ -44,6 +47,12 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 	}
 	capturedAt := s.Poses.Mount.getCaptureTime(image.WrittenAt)
 	options := executor.PrepareOptions{Camera: s.Poses.FindCamera(capturedAt), CapturedAt: capturedAt.UTC().Truncate(time.Millisecond)}
+	if image.IsTimeEstimated && options.Camera != nil {
+		options.Camera = &thermal.Camera{Position: options.Camera.Position}
+	}
+	if image.WrittenAt.IsZero() {
+		options = executor.PrepareOptions{}
+	}
 	_, err := s.Requester.SubmitJob(ctx, service.JobRequest{
 		Request: job.Request{Kind: executor.KindPerson, Input: image.File, AllowLate: true, IdempotencyKey: key},
 		Labels:  service.Labels{Name: strings.ToValidUTF8(image.Name[max(0, len(image.Name)-service.MaxNameBytes):], ""), Batch: image.Batch, ShouldReport: true},

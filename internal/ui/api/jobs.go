@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -52,9 +53,13 @@ func (s *Server) submitJob(e *exchange) error {
 	return e.writeJob(http.StatusOK, submitted)
 }
 
+func isForm(request *http.Request) bool {
+	return strings.HasPrefix(strings.ToLower(request.Header.Get("Content-Type")), "multipart/")
+}
+
 // receiveJob reads the input within the server's memory budget and submits it.
 func (s *Server) receiveJob(e *exchange, request service.JobRequest) (_ service.Job, err error) {
-	if strings.HasPrefix(strings.ToLower(e.request.Header.Get("Content-Type")), "multipart/") {
+	if isForm(e.request) {
 		return service.Job{}, fmt.Errorf("%w: the body must be the input itself, not a form; with curl, use --data-binary @FILE", errMediaType)
 	}
 	release, err := s.reserveBody(e, job.MaxInputBytes)
@@ -62,7 +67,12 @@ func (s *Server) receiveJob(e *exchange, request service.JobRequest) (_ service.
 		return service.Job{}, err
 	}
 	defer release()
-	if request.Input, err = e.readBody(job.MaxInputBytes); err != nil {
+	const videoHint = "post a video to /v1/handhelds/{handheld}/videos"
+	request.Input, err = e.readBody(job.MaxInputBytes)
+	if errors.Is(err, errTooLarge) {
+		err = fmt.Errorf("%w; %s", err, videoHint)
+	}
+	if err != nil {
 		return service.Job{}, err
 	}
 	request.ReceivedAt = httpserver.GetArrivalTime(e.request)
@@ -77,6 +87,9 @@ func (s *Server) receiveJob(e *exchange, request service.JobRequest) (_ service.
 		request.Kind = retried.Kind
 	}
 	request.Kind = cmp.Or(request.Kind, executor.DefaultKind)
+	if slices.Contains(executor.GetBuiltInKinds(), request.Kind) && strings.HasPrefix(http.DetectContentType(request.Input), "video/") {
+		return service.Job{}, fmt.Errorf("%w: a job of the kind %s takes an image; %s, or name its file to swarmnet submit", errBadRequest, request.Kind, videoHint)
+	}
 	request.ShouldReport = request.ShouldReport && request.Kind != executor.KindHotspot
 	return e.user.SubmitJob(e.request.Context(), request)
 }
@@ -174,7 +187,7 @@ func withdrawReport(e *exchange) error {
 	return e.writeJob(http.StatusOK, withdrawn)
 }
 
-func withdrawBatch(e *exchange) error {
+func (s *Server) withdrawBatch(e *exchange) error {
 	batch := e.parseString("batch")
 	if batch == "" {
 		e.rejectParameter("batch", batch, "the label of the jobs")
@@ -182,7 +195,9 @@ func withdrawBatch(e *exchange) error {
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
+	videoErr := s.videos[e.user.Handheld].SuppressReports(e.user, batch)
 	withdrawnCount, err := e.user.WithdrawBatch(e.request.Context(), batch)
+	err = cmp.Or(err, videoErr)
 	if err != nil {
 		return err
 	}

@@ -207,6 +207,62 @@ paths:
           description: The number of jobs whose report is withdrawn.
           content: {application/json: {schema: {type: object, required: [withdrawn_count], properties: {withdrawn_count: {type: integer}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/videos:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    post:
+      operationId: submitVideo
+      summary: Submit a video
+      description: Answers once the video is on the handheld's disk. Each selected frame then becomes a job with allow_late. A handheld without ffmpeg answers 501.
+      parameters:
+        - {$ref: "#/components/parameters/idempotencyKey"}
+        - {$ref: "#/components/parameters/wait"}
+        - {name: kind, in: query, schema: {type: string, enum: [person, hotspot], default: person}}
+        - {name: name, in: query, schema: {type: string, maxLength: 255}, description: The default is the file name in the form.}
+        - {name: batch, in: query, schema: {type: string, maxLength: 255}, description: "The label of the frames' jobs. The default is the name and the time."}
+        - {name: urgent, in: query, schema: {type: boolean, default: false}}
+        - {name: report, in: query, schema: {type: boolean, default: true}, description: Send a survivor report for each frame with people.}
+      requestBody:
+        required: true
+        description: The video itself, or a form with the video and its subtitle file. At most 16 GiB.
+        content:
+          application/octet-stream: {schema: {type: string, format: binary}}
+          multipart/form-data:
+            schema: {type: object, required: [video], properties: {video: {type: string, format: binary}, telemetry: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        "202": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listVideos
+      summary: List videos, newest first
+      responses:
+        "200":
+          description: The videos, each without footprints and with only its first 12 detections, warnings and gaps.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VideoList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/videos/{id}:
+    parameters: [{$ref: "#/components/parameters/handheld"}, {$ref: "#/components/parameters/id"}]
+    get:
+      operationId: getVideo
+      summary: Get a video's progress or result
+      parameters: [{$ref: "#/components/parameters/wait"}]
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteVideo
+      summary: Delete the record of a finished video
+      responses:
+        "204": {description: The record is deleted. The video's jobs and their reports remain.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/videos/{id}/stop:
+    parameters: [{$ref: "#/components/parameters/handheld"}, {$ref: "#/components/parameters/id"}]
+    post:
+      operationId: stopVideo
+      summary: Finish a video now, with its rest as a gap
+      responses:
+        "200": {$ref: "#/components/responses/Video"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/attachments/{reference}:
     parameters: [{$ref: "#/components/parameters/handheld"}, {name: reference, in: path, required: true, schema: {type: string}}]
     get:
@@ -568,7 +624,7 @@ components:
       description: At most 255 bytes. A repeated request returns the same job or message, also after a restart. A different request with the same key gets 422.
   headers:
     Retry-After: {schema: {type: integer}, description: Seconds until a retry may succeed.}
-    Location: {schema: {type: string}, description: The path of the submitted job or sent message.}
+    Location: {schema: {type: string}, description: The path of the submitted job or video, or of the sent message.}
   responses:
     Problem:
       description: An error.
@@ -583,6 +639,10 @@ components:
       description: The job. A submission is answered with 202 while the job is not final.
       headers: {Retry-After: {$ref: "#/components/headers/Retry-After"}, Location: {$ref: "#/components/headers/Location"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+    Video:
+      description: The video. A submission is answered with 202 while the video is not finished.
+      headers: {Location: {$ref: "#/components/headers/Location"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Video"}}}
     Message:
       description: The sent message.
       headers: {Location: {$ref: "#/components/headers/Location"}}
@@ -599,7 +659,7 @@ components:
         code:
           type: string
           enum: [invalid_request, unauthorized, cross_site_request, not_found, method_not_allowed, too_large, unsupported_media_type, host_not_allowed,
-            unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, outbox_full, internal_error, unavailable, store_full, store_unreadable,
+            unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, outbox_full, internal_error, unavailable, store_full, store_unreadable, ffmpeg_missing,
             forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed]
     Position:
       type: object
@@ -795,6 +855,50 @@ components:
         position: {$ref: "#/components/schemas/Position"}
         confidence: {type: number}
         probability: {type: number, description: The calibrated chance that the detection is a person.}
+        track: {$ref: "#/components/schemas/Track"}
+    Track:
+      type: object
+      description: The sightings of one person in a video. best_s, camera and job_id are those of the most confident one.
+      required: [first_s, last_s, sighting_count, best_s]
+      properties:
+        first_s: {type: number}
+        last_s: {type: number}
+        sighting_count: {type: integer}
+        best_s: {type: number}
+        camera: {$ref: "#/components/schemas/Position"}
+        job_id: {type: string}
+    Video:
+      type: object
+      required: [id, state, kind, name, batch, submitted_at, urgent, duration_s, progress_s]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [scanning, finished]}
+        kind: {type: string}
+        name: {type: string}
+        batch: {type: string, description: "The label of the frames' jobs."}
+        submitted_by: {type: string, description: The callsign of the phone that uploaded it.}
+        submitted_at: {type: string, format: date-time}
+        urgent: {type: boolean}
+        duration_s: {type: number, description: 0 while it is unknown.}
+        progress_s: {type: number, description: The offset of the latest frame that has an outcome.}
+        finding: {type: string, enum: [people, nobody, hot_spots, no_hot_spots, not_scanned], description: Set once it is finished. A video with a gap is never nobody.}
+        summary: {type: string, description: The finding in English.}
+        result: {$ref: "#/components/schemas/Scan"}
+        gaps: {type: array, items: {$ref: "#/components/schemas/VideoGap"}}
+        error: {type: string, description: "Why a part, or all, of the video was not scanned."}
+    VideoGap:
+      type: object
+      description: A part of a video that was not scanned.
+      required: [start_s, end_s, reason]
+      properties:
+        start_s: {type: number}
+        end_s: {type: number}
+        reason: {type: string}
+    VideoList:
+      type: object
+      required: [videos]
+      properties:
+        videos: {type: array, items: {$ref: "#/components/schemas/Video"}}
     Content:
       type: object
       description: Exactly one of text, data and bytes is present.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os/exec"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
@@ -58,6 +59,7 @@ var problemKinds = []struct {
 	{message.ErrOutboxFull, http.StatusTooManyRequests, "outbox_full", 5 * time.Second},
 	{attachment.ErrQueueFull, http.StatusTooManyRequests, "outbox_full", 5 * time.Second},
 	{service.ErrAttachmentUnavailable, http.StatusServiceUnavailable, "attachment_unavailable", time.Second},
+	{exec.ErrNotFound, http.StatusNotImplemented, "ffmpeg_missing", 0},
 	{store.ErrUnreadable, http.StatusServiceUnavailable, "store_unreadable", time.Second},
 	{store.ErrFull, http.StatusInsufficientStorage, "store_full", 30 * time.Second},
 }

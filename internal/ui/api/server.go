@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/vuhara/swarmnet/internal/ui/clips"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
@@ -42,7 +43,9 @@ type Config struct {
 	// the certificate. It is off because tokens and messages then cross the network in the clear. Turn it
 	// on only for a cable or a tunnel with no other host (journal/phones.md).
 	AllowPlainHTTP bool
-	Logger         *slog.Logger
+	// VideoPathPrefix and a handheld's ID form the path of the directory for its uploaded videos.
+	VideoPathPrefix string
+	Logger          *slog.Logger
 }
 
 // Server is the HTTP server of one handheld process.
@@ -55,6 +58,7 @@ type Server struct {
 	bodyBudget bodyBudget
 
 	incidentLogs map[*service.Handheld]*incident.Log
+	videos       map[*service.Handheld]*clips.Library
 }
 
 // route is one operation of the API.
@@ -124,7 +128,12 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + handheld + "/jobs/{id}", handler: s.newHandler(getJob)},
 		{pattern: "GET " + handheld + "/jobs/{id}/preview", handler: s.newHandler(getPreview)},
 		{pattern: "POST " + handheld + "/jobs/{id}/withdraw", handler: s.newHandler(rejectParameters(withdrawReport))},
-		{pattern: "POST " + handheld + "/jobs/withdraw", handler: s.newHandler(withdrawBatch)},
+		{pattern: "POST " + handheld + "/jobs/withdraw", handler: s.newHandler(s.withdrawBatch)},
+		{pattern: "POST " + handheld + "/videos", handler: s.newHandler(rejectRevoked(s.submitVideo))},
+		{pattern: "GET " + handheld + "/videos", handler: s.newHandler(rejectParameters(s.listVideos))},
+		{pattern: "GET " + handheld + "/videos/{id}", handler: s.newHandler(s.getVideo)},
+		{pattern: "POST " + handheld + "/videos/{id}/stop", handler: s.newHandler(rejectParameters(s.stopVideo))},
+		{pattern: "DELETE " + handheld + "/videos/{id}", handler: s.newHandler(rejectParameters(s.deleteVideo))},
 		{pattern: "GET " + handheld + "/attachments/{reference}", handler: s.newHandler(getAttachment)},
 		{pattern: "POST " + handheld + "/messages", handler: s.newHandler(rejectRevoked(s.sendMessage))},
 		{pattern: "GET " + handheld + "/messages", handler: s.newHandler(listMessages)},
@@ -161,6 +170,7 @@ func (s *Server) GetURL() string {
 func (s *Server) Serve(ctx context.Context) error {
 	s.config.Logger.Info("serving HTTP API", "url", s.GetURL(), "https", s.authority != nil)
 	defer s.startIncidentLogs(ctx)()
+	defer s.openVideoLibraries(ctx)()
 	var tlsConfig *tls.Config
 	if s.authority != nil {
 		tlsConfig = s.authority.NewHTTPSConfig(s.config.AllowedHosts)

@@ -113,7 +113,7 @@ func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
 	}
 	if len(paths) > 1 && o.request.Batch == "" {
 		path, _ := filepath.Abs(video.RedactSource(paths[0])) // without a working directory the label has no name
-		o.request.Batch = formatBatchLabel(filepath.Base(filepath.Dir(path)))
+		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)))
 	}
 	handheld, err := o.connect(command.Context())
 	if err != nil {
@@ -164,16 +164,6 @@ func checkReport(command *cobra.Command, handheld *client.Handheld, reported *cl
 		command.PrintErrf("warning: %s See `swarmnet status %s`.\n", escapeText(current.Report.Explanation), current.ID)
 	}
 	return nil
-}
-
-// formatBatchLabel returns the label under which recipients see the files of one command as one item.
-func formatBatchLabel(name string) string {
-	return shortenName(name) + " " + time.Now().Format(time.DateTime)
-}
-
-// shortenName leaves room for a suffix within service.MaxNameBytes.
-func shortenName(name string) string {
-	return strings.ToValidUTF8(name[:min(len(name), service.MaxNameBytes/2)], "")
 }
 
 func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Handheld, paths []string, output *batchOutput) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // submitVideo runs one job for each selected frame of source. If key is not empty, the jobs' idempotency keys derive from it.
@@ -23,9 +24,9 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 		result.setError(fmt.Errorf("%w: a video needs one of the kinds %v, and no --no-wait", errUsage, executor.GetBuiltInKinds()))
 		return result
 	}
-	frameOptions, name := *o, shortenName(filepath.Base(result.File))
+	frameOptions, name := *o, service.ShortenName(filepath.Base(result.File))
 	if frameOptions.request.Batch == "" {
-		frameOptions.request.Batch = formatBatchLabel(name)
+		frameOptions.request.Batch = service.FormatBatchLabel(name)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -99,7 +99,15 @@ func (w *watcher) readVersion(path string) fileVersion {
 		return ""
 	}
 	name, _ := filepath.Rel(w.directory, path) // path is below the directory
-	return fileVersion(fmt.Sprintf("%q %d %d", name, info.Size(), info.ModTime().UnixNano()))
+	sizeBytes := info.Size()
+	if video.IsVideo(path) { // it also waits while its telemetry is being copied
+		for _, sidecarPath := range video.ListSidecarPaths(path) {
+			if sidecar, err := os.Stat(sidecarPath); err == nil {
+				sizeBytes += sidecar.Size()
+			}
+		}
+	}
+	return fileVersion(fmt.Sprintf("%q %d %d", name, sizeBytes, info.ModTime().UnixNano()))
 }
 
 // setClaimed reports whether it changed the state of version.

@@ -54,7 +54,7 @@ interface Message<Data = any> extends Content<Data> {
 }
 
 interface Mayday { cancel?: boolean; text?: string; position?: Position; position_source?: string }
-interface Person { confidence: number; probability?: number; frame?: number; position?: Position; picture?: string }
+interface Person { confidence: number; probability?: number; frame?: number; position?: Position; picture?: string; track?: { best_s: number; job_id?: string } }
 interface Point { x: number; y: number }
 interface Sender { sender: string; address: string; callsign: string; handheld?: string; team?: string }
 
@@ -111,6 +111,21 @@ interface Totals { open_survivor_count: number; unreviewed_count: number; likely
 interface Alerts extends Totals { maydays: Incident[]; answered: Incident[]; change_count: number; faults?: string[] }
 
 interface Detection extends Person { x_min: number; y_min: number; x_max: number; y_max: number }
+
+interface Video {
+  id: string;
+  state: "scanning" | "finished";
+  name: string;
+  submitted_by?: string;
+  submitted_at: string;
+  duration_s: number;
+  progress_s: number;
+  finding?: string;
+  summary?: string;
+  result?: Scan;
+  gaps?: { start_s: number; end_s: number; reason: string }[];
+  error?: string;
+}
 
 interface Scan {
   width: number;

@@ -173,7 +173,12 @@ func (j Job) GetFinding() client.Finding {
 	if !isScan {
 		return ""
 	}
-	switch result.Verdict {
+	return ConvertVerdict(result.Verdict)
+}
+
+// ConvertVerdict returns the finding that groups a detector's verdict.
+func ConvertVerdict(verdict executor.Verdict) client.Finding {
+	switch verdict {
 	case executor.VerdictPeopleFound:
 		return client.FindingPeople
 	case executor.VerdictNobodyFound:

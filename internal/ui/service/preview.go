@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -18,7 +19,8 @@ const (
 	// previewSidePixels is the longer side of a preview.
 	previewSidePixels = 1024
 	// previewPrefix is followed by a slot number. A preview replaces the one in its slot, which bounds
-	// their space without an index.
+	// their space without an index. A scan with people has a second slot above previewSlotCount, so that
+	// the empty frames of a long video do not replace its preview.
 	previewPrefix    = "service/preview-slot/"
 	previewSlotCount = 2048
 	// frameSlotStride spreads the frames of one job over the slots. It is coprime with previewSlotCount.
@@ -132,7 +134,7 @@ func (p *previewer) finishJob(status job.Status) {
 	if !status.AllowLate {
 		p.timedJobCount--
 	}
-	cached.status.State, p.finishedBytes = status.State, p.finishedBytes+getCacheCost(cached)
+	cached.status, cached.isTried, p.finishedBytes = status, cached.isTried && !hasPeople(status), p.finishedBytes+getCacheCost(cached)
 	if status.Reason == job.ReasonExecutionFailed || status.Reason == job.ReasonExecutorCrashed {
 		p.named.Delete(status.ID)
 	} else if !cached.isTried {
@@ -194,56 +196,72 @@ type previewSource struct {
 	id       job.ID
 	input    []byte // nil if it is no longer cached
 	migrated []byte
-	slots    map[int]iter.Seq2[store.Record, error] // by frame; each yields at most one record
+	slots    map[int][]previewSlot // by frame; a preview is written to the first
 	writes   []store.Operation
 }
 
-func getPreviewSlot(id job.ID, frame int) (key string, header []byte) {
-	slot := (id.Sequence + uint64(frame)*frameSlotStride) % previewSlotCount
-	return string(binary.BigEndian.AppendUint16([]byte(previewPrefix), uint16(slot))), fmt.Appendf(nil, "%s %d\n", id, frame)
+type previewSlot struct {
+	key     string
+	records iter.Seq2[store.Record, error] // at most one
 }
 
+func hasPeople(status job.Status) bool {
+	return bytes.Contains(status.Output, []byte(executor.VerdictPeopleFound))
+}
+
+func formatPreviewHeader(id job.ID, frame int) []byte { return fmt.Appendf(nil, "%s %d\n", id, frame) }
+
 func (h *Handheld) selectPreviews(status job.Status, frames ...int) *previewSource {
-	source := &previewSource{handheld: h, id: status.ID, slots: map[int]iter.Seq2[store.Record, error]{}}
+	source := &previewSource{handheld: h, id: status.ID, slots: map[int][]previewSlot{}}
 	if cached := h.service.previews.inputs.Get(status.ID); cached != nil {
 		source.input = cached.input
 	}
 	if len(status.Annotation) == 0 {
 		source.migrated, _ = h.member.Store.Get(migratedPreviewPrefix + status.IdempotencyKey) // only the latest jobs had one
 	}
+	firstSlots := []uint64{0}
+	if hasPeople(status) {
+		firstSlots = []uint64{previewSlotCount, 0}
+	}
 	for _, frame := range frames {
-		key, _ := getPreviewSlot(status.ID, frame)
-		source.slots[frame] = h.member.Store.Read(store.KeyRange{Prefix: key})
+		for _, firstSlot := range firstSlots {
+			slot := firstSlot + (status.ID.Sequence+uint64(frame)*frameSlotStride)%previewSlotCount
+			key := string(binary.BigEndian.AppendUint16([]byte(previewPrefix), uint16(slot)))
+			source.slots[frame] = append(source.slots[frame], previewSlot{key, h.member.Store.Read(store.KeyRange{Prefix: key})})
+		}
 	}
 	return source
 }
 
 // readPreview returns the stored preview of one of the selected frames, or nil.
-func (s *previewSource) readPreview(frame int) []byte {
-	_, header := getPreviewSlot(s.id, frame)
-	for record, err := range s.slots[frame] { // one that cannot be read is made again
-		if preview, isOwn := bytes.CutPrefix(record.Value, header); isOwn && err == nil {
-			return preview
+func (s *previewSource) readPreview(frame int) (preview []byte, slotIndex int) {
+	for index, slot := range s.slots[frame] {
+		for record, err := range slot.records { // one that cannot be read is made again
+			if preview, isOwn := bytes.CutPrefix(record.Value, formatPreviewHeader(s.id, frame)); isOwn && err == nil {
+				return preview, index
+			}
 		}
 	}
 	if frame == 0 {
-		return s.migrated
+		return s.migrated, 0
 	}
-	return nil
+	return nil, 0
 }
 
 // loadPreview returns the preview of one of the selected frames, or nil if the input is gone or is no image.
 // The job's own outcome tells the user what is wrong with an image.
 func (s *previewSource) loadPreview(ctx context.Context, frame int) []byte {
-	if preview := s.readPreview(frame); preview != nil || s.input == nil {
+	preview, slotIndex := s.readPreview(frame)
+	if preview == nil && s.input != nil {
+		var err error
+		preview, err = s.handheld.service.config.Imaging.EncodePreview(ctx, s.input, frame, previewSidePixels)
+		if err != nil {
+			return nil
+		}
+	} else if slotIndex == 0 {
 		return preview
 	}
-	preview, err := s.handheld.service.config.Imaging.EncodePreview(ctx, s.input, frame, previewSidePixels)
-	if err != nil {
-		return nil
-	}
-	key, header := getPreviewSlot(s.id, frame)
-	s.writes = append(s.writes, store.Operation{Key: key, Value: append(header, preview...), Archive: true})
+	s.writes = append(s.writes, store.Operation{Key: s.slots[frame][0].key, Value: append(formatPreviewHeader(s.id, frame), preview...), Archive: true})
 	return preview
 }
 
@@ -266,7 +284,7 @@ func (u User) GetPreview(ctx context.Context, id string, frame int) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	preview := source.readPreview(frame)
+	preview, _ := source.readPreview(frame)
 	if preview == nil && source.input != nil {
 		var loaded []byte
 		err := u.runUntilDone(ctx, func(done func(error)) {

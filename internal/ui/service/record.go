@@ -40,6 +40,26 @@ type Labels struct {
 	PositionSource string           `json:"position_source,omitempty"`
 }
 
+// ValidateLengths checks the lengths of Name and Batch.
+func (l Labels) ValidateLengths() error {
+	for field, text := range map[string]string{"name": l.Name, "batch": l.Batch} {
+		if len(text) > MaxNameBytes {
+			return fmt.Errorf("%w: %s has %d bytes, limit is %d", job.ErrInvalidRequest, field, len(text), MaxNameBytes)
+		}
+	}
+	return nil
+}
+
+// FormatBatchLabel returns the label under which recipients see the files of one command, or the frames of one video, as one item.
+func FormatBatchLabel(name string) string {
+	return ShortenName(name) + " " + time.Now().Format(time.DateTime)
+}
+
+// ShortenName leaves room for a suffix within MaxNameBytes.
+func ShortenName(name string) string {
+	return strings.ToValidUTF8(name[:min(len(name), MaxNameBytes/2)], "")
+}
+
 // Note is what happened to a job after its outcome.
 type Note struct {
 	ReportMessageID   string `json:"report_message_id,omitempty"`

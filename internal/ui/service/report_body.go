@@ -98,7 +98,8 @@ func (b reportBuilder) loadFrame(ctx context.Context, frame int) image.Image {
 			return rendered
 		}
 	}
-	decoded, _ := jpeg.Decode(bytes.NewReader(b.previews.readPreview(frame))) // a failure returns none
+	preview, _ := b.previews.readPreview(frame)
+	decoded, _ := jpeg.Decode(bytes.NewReader(preview)) // a failure returns none
 	return decoded
 }
 

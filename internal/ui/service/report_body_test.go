@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"image/jpeg"
-	"iter"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,13 +12,12 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
 func buildReport(t *testing.T, result executor.Result) (report client.SurvivorReport) {
 	result.Width, result.Height = 640, 512
-	previews := &previewSource{migrated: sampledata.PersonImage, slots: map[int]iter.Seq2[store.Record, error]{0: func(func(store.Record, error) bool) {}}}
+	previews := &previewSource{migrated: sampledata.PersonImage}
 	final := Job{Labels: Labels{Position: &client.Position{Latitude: 1}, PositionSource: client.PositionSourceHandheld}}
 	prepared := reportBuilder{Imaging: &DefaultImaging, final: final, result: result, previews: previews}.prepareReport(t.Context())
 	body := encodeRecord(prepared.summary)

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"bytes"
+	"cmp"
 	"image/jpeg"
 	"strings"
 	"sync/atomic"
@@ -218,4 +219,27 @@ func TestPreviewThatNobodyAskedForIsStored(t *testing.T) {
 		_, err = jpeg.Decode(bytes.NewReader(preview))
 		require.NoError(t, err)
 	}
+}
+
+func TestScansWithoutPeopleDoNotReplaceThePreviewOfAFinding(t *testing.T) {
+	t.Parallel()
+	var previewCount atomic.Int32
+	var disk store.Store
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) {
+		disk = cmp.Or(disk, member.Store)
+		member.Store = countingStore{member.Store, &previewCount}
+	}})
+	handheld := swarm.Connect(client.DefaultHandheld)
+	final, err := handheld.RunJob(t.Context(), client.JobRequest{Input: sampledata.PersonImage, AllowLate: true})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return previewCount.Load() == 1 }, inprocess.Timeout, 10*time.Millisecond)
+	overwrites, written := make([]store.Operation, 2048), make(chan error, 1)
+	for slot := range overwrites {
+		overwrites[slot] = store.Operation{Key: "service/preview-slot/" + string([]byte{byte(slot >> 8), byte(slot)}), Value: []byte("another"), Archive: true}
+	}
+	swarm.CallOnLoop(func() { disk.Write(func(err error) { written <- err }, overwrites...) })
+	require.NoError(t, <-written)
+	swarm.Restart()
+	_, err = swarm.Connect(client.DefaultHandheld).GetPreview(t.Context(), final.ID, 0)
+	require.NoError(t, err)
 }

@@ -167,10 +167,8 @@ func (h *Handheld) findRepeatedJob(request JobRequest) (job.Status, error) {
 // SubmitJob returns once the job is on the handheld's disk, or is refused. Unless the job allows a late
 // result, neither a slow disk nor a busy event loop delays a refusal beyond job.RefusalTimeout.
 func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
-	for field, text := range map[string]string{"name": request.Name, "batch": request.Batch} {
-		if len(text) > MaxNameBytes {
-			return Job{}, fmt.Errorf("%w: %s has %d bytes, limit is %d", job.ErrInvalidRequest, field, len(text), MaxNameBytes)
-		}
+	if err := request.ValidateLengths(); err != nil {
+		return Job{}, err
 	}
 	request.ReceivedAt = cmp.Or(request.ReceivedAt, time.Now())
 	request.Phone, request.IdempotencyKey = u.Phone, u.ScopeKey(request.IdempotencyKey)

@@ -116,7 +116,7 @@ func (s *Swarm) Restart() {
 	require.NoError(s.t, err)
 	server, err := api.Listen(api.Config{
 		Service: s.Service, Address: s.Options.Address, Token: token, AllowedHosts: []string{"handheld.test"},
-		AuthorityFile: filepath.Join(s.directory, "authority.pem"), Logger: Logger,
+		AuthorityFile: filepath.Join(s.directory, "authority.pem"), VideoPathPrefix: filepath.Join(s.directory, "videos-"), Logger: Logger,
 	})
 	require.NoError(s.t, err)
 	s.Server, s.Endpoint = server, client.Endpoint{URL: server.GetURL(), Token: token}

@@ -19,7 +19,8 @@ func (h *handheldRole) serveAPI() error {
 	p := h.process
 	server, err := api.Listen(api.Config{
 		Service: h.service, Address: p.APIAddress, Token: p.Interactive.Token, Logger: p.logger,
-		AuthorityFile: filepath.Join(p.OutputDirectory, p.Self.GetName()+"-https-authority.pem"),
+		AuthorityFile:   filepath.Join(p.OutputDirectory, p.Self.GetName()+"-https-authority.pem"),
+		VideoPathPrefix: filepath.Join(p.OutputDirectory, "videos-"),
 	})
 	if err != nil {
 		return err

@@ -97,6 +97,29 @@ export async function postUntilAnswered(path, key, body) {
   }
 }
 
+/**
+ * Posts a form of any size, and returns the JSON response. Unlike fetch, XMLHttpRequest reports an upload's progress.
+ * @param {string} path @param {string} key @param {FormData | undefined} form @param {AbortSignal} signal @param {(sentShare: number) => void} onProgress
+ * @returns {Promise<any>}
+ */
+export function uploadForm(path, key, form, signal, onProgress) {
+  return new Promise((resolve, reject) => {
+    const request = new XMLHttpRequest();
+    request.open("POST", path);
+    request.responseType = "json";
+    request.setRequestHeader("Authorization", `Bearer ${getToken()}`);
+    request.setRequestHeader("Idempotency-Key", key);
+    request.upload.onprogress = ({ loaded, total }) => onProgress(total ? loaded / total : 0);
+    request.onloadend = () => {
+      if (!request.response) reject(new Error("no answer"));
+      else if (request.status >= 400) reject(new Problem(request.response));
+      else resolve(request.response);
+    };
+    signal.onabort = () => request.abort();
+    request.send(form);
+  });
+}
+
 /** @param {Record<string, string | number | boolean | undefined>} parameters empty ones are omitted */
 export function formatQuery(parameters) {
   return new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== undefined && value !== "").map(([name, value]) => [name, String(value)])).toString();

@@ -113,3 +113,6 @@ export function formatBatch({ incident_count: count, open_count: openCount, like
   if (openCount === 0) return "All closed or withdrawn";
   return joinParts(`${likelyCount || "None"} likely`, openCount < count ? `${openCount} open` : `highest probability ${formatPercent(probability)}`);
 }
+
+/** Returns a time within a video, as in "61:05". @param {number} seconds */
+export const formatOffset = (seconds) => `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;

@@ -20,6 +20,7 @@ import { reportPoller } from "./reports.js";
 import { startSetup } from "./setup.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
+import { videoPoller } from "./videos.js";
 import { createLabel } from "./widgets.js";
 
 /** @returns {Label} */
@@ -61,7 +62,7 @@ followInbox(() => {
   alertPoller.wake();
 });
 flushUnsent();
-[alertPoller, maydayPoller, jobPoller, reportPoller, markerPoller, lookupPoller].forEach((poller) => poller.start());
+[alertPoller, maydayPoller, jobPoller, videoPoller, reportPoller, markerPoller, lookupPoller].forEach((poller) => poller.start());
 startLocation();
 startSetup();
 if (!state.status.phone) loadHandheldSelector().catch(() => {}); // the page works without it

@@ -12,10 +12,10 @@ import { createPictureButton, getPictureURL } from "./viewer.js";
 const MAX_SHOWN_FRAMES = 3;
 const MAX_HOT_SPOT_CROPS = 12;
 
-/** @param {Job} job */
+/** @param {{id: string}} job */
 const getPreviewURL = (job, frame = 0) => getPictureURL(`${state.basePath}/jobs/${job.id}/preview${frame ? `?frame=${frame}` : ""}`);
 
-/** Returns the part viewBox of a frame, with boxes. @param {Job} job @param {Scan} scan @param {Detection[]} boxes @param {number[]} viewBox */
+/** Returns the part viewBox of a frame, with boxes. @param {{id: string}} job @param {Scan} scan @param {Detection[]} boxes @param {number[]} viewBox */
 function createAnnotatedImage(job, { width, height }, boxes, viewBox = [0, 0, width, height]) {
   const url = getPreviewURL(job, boxes[0]?.frame);
   const margin = width / 200; // keeps the stroke off a person who is a few pixels wide
@@ -26,14 +26,22 @@ function createAnnotatedImage(job, { width, height }, boxes, viewBox = [0, 0, wi
     }))));
 }
 
+/** @param {{id: string}} job @param {Scan} scan @param {Detection} box */
+function createCroppedImage(job, scan, box) {
+  const side = Math.max(scan.width / 16, 2.5 * (box.x_max - box.x_min), 2.5 * (box.y_max - box.y_min));
+  return createAnnotatedImage(job, scan, [box], [(box.x_min + box.x_max - side) / 2, (box.y_min + box.y_max - side) / 2, side, side]);
+}
+
+/** Shows each person of a video from the job of their best frame. @param {Scan} scan @param {string} [noun] */
+export function createVideoPeople(scan, noun) {
+  const boxes = scan.detections.map((box) => ({ ...box, frame: undefined }));
+  return boxes.length > 0 && createPeople(boxes, (box) => createCroppedImage({ id: box.track?.job_id ?? "" }, scan, box), getDirection, noun);
+}
+
 /** @param {Job} job @param {Scan} scan */
 export function createScanPictures(job, scan) {
   const frames = scan.detections.length ? [...new Set(scan.detections.map(({ frame = 0 }) => frame))].slice(0, MAX_SHOWN_FRAMES) : [0];
-  /** @param {Detection} box */
-  const createCrop = (box) => {
-    const side = Math.max(scan.width / 16, 2.5 * (box.x_max - box.x_min), 2.5 * (box.y_max - box.y_min));
-    return createAnnotatedImage(job, scan, [box], [(box.x_min + box.x_max - side) / 2, (box.y_min + box.y_max - side) / 2, side, side]);
-  };
+  const createCrop = (/** @type {Detection} */ box) => createCroppedImage(job, scan, box);
   return [
     frames.map((shownFrame) => {
       const image = createAnnotatedImage(job, scan, scan.detections.filter(({ frame = 0 }) => frame === shownFrame));

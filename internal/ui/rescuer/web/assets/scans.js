@@ -9,6 +9,7 @@ import { createScanPictures, createUnscannedPicture } from "./picture.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
 import { canRetry, discardUpload, enqueueFiles, listUploads, retryAllJobs, retryJobs, supplyFile } from "./uploads.js";
+import { createVideoCards } from "./videos.js";
 import { createActionButton, createLabel, createPager, createWarnings } from "./widgets.js";
 
 /** @typedef {import("./uploads.js").Upload} Upload */
@@ -125,10 +126,11 @@ function renderScans() {
     list.scrollTop = 0;
   };
   render(getElement("scan-summary"), listing.summary && (countImages(listing.summary) > 1 || listing.group || listing.isLatestBatch) && createSummary(listing.summary));
-  list.dataset.empty = listing.group ? "No image has this outcome." : "Choose a thermal image. A drone scans it, and the boxes appear here.";
+  list.dataset.empty = listing.group ? "No image has this outcome." : "Choose a thermal image or video. A drone scans it, and the boxes appear here.";
   render(list,
     createQueueCard(uploads.filter(({ error }) => !error)),
     (!listing.group || listing.group === "no result") && listBatchUploads().filter(({ error }) => error).map(createUploadErrorCard),
+    !listing.group && !listing.before && createVideoCards(),
     listing.jobs.filter(({ id }) => !uploads.some(({ parameters }) => parameters.retry_of === id)).map(createJobCard),
     createPager(listing, showPage));
 }

@@ -6,6 +6,7 @@ import { deleteFile, hasUnsavedFiles, loadFile, saveFile } from "./files.js";
 import { isJobOpen, listing, loadJobs, showJob } from "./jobs.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
+import { enqueueVideos, isVideoOrTelemetry } from "./videos.js";
 
 const MAX_INPUT_BYTES = 16 << 20;
 // More parallel uploads than this would only share the handheld's radio and miss their deadlines.
@@ -56,7 +57,8 @@ function attachFile(upload, file) {
 export function enqueueFiles(files, options) {
   const batch = createKey();
   saveValue("batch", batch);
-  saveValue("uploads", [...listUploads(), ...files.map((file) => (
+  enqueueVideos(files.filter(isVideoOrTelemetry), { ...options, batch });
+  saveValue("uploads", [...listUploads(), ...files.filter((file) => !isVideoOrTelemetry(file)).map((file) => (
     attachFile({ key: createKey(), fileKey: createKey(), name: file.name, parameters: { ...options, batch, name: [...file.name].slice(0, 60).join("") } }, file)))]);
 }
 

@@ -1,0 +1,125 @@
+package clips
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+const (
+	parallelJobCount = 4
+	retryInterval    = time.Second
+)
+
+var errStopped = errors.New("the scan was stopped")
+
+// scanVideo reports whether the video's outcome is on disk, so that its files are no longer needed.
+func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted client.Video) (isSaved bool) {
+	jobIDs := map[float64]string{} // by the frame's offset in seconds
+	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
+		request := newFrameRequest(submitted, frame)
+		l.mutex.Lock()
+		scanning.DurationS, request.ShouldReport = video.ConvertToSeconds(frame.ClipDuration), scanning.ShouldReport
+		l.mutex.Unlock()
+		final, err := runJob(ctx, service.User{Handheld: l.handheld, Phone: submitted.SubmittedBy}, request)
+		if err != nil {
+			return executor.Result{}, err
+		}
+		offsetS := video.ConvertToSeconds(frame.Offset)
+		l.mutex.Lock()
+		scanning.ProgressS, jobIDs[offsetS] = max(scanning.ProgressS, offsetS), final.ID.String()
+		l.mutex.Unlock()
+		if final.State != job.Succeeded {
+			return executor.Result{}, fmt.Errorf("job %s: %s %s", final.State, final.Reason, final.Detail)
+		}
+		return executor.ParseResult(final.Kind, final.Output)
+	}
+	var report *video.Report
+	err := l.decoders.Acquire(ctx, 1)
+	if err == nil {
+		report, err = video.Scan(ctx, l.getPath(submitted.ID, clipName), parallelJobCount, scanFrame)
+		l.decoders.Release(1)
+	}
+	if l.ctx.Err() != nil {
+		return false
+	}
+	if err != nil && ctx.Err() != nil {
+		err = errStopped
+	}
+	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err))
+}
+
+func newFrameRequest(submitted client.Video, frame video.Frame) service.JobRequest {
+	return service.JobRequest{
+		Request: job.Request{
+			Kind: submitted.Kind, Input: frame.JPEG, AllowLate: true, Urgent: submitted.Urgent,
+			// The ID of a deleted video may be used again, and another version of ffmpeg may decode a frame differently.
+			IdempotencyKey: fmt.Sprintf("video/%x/%s/%09d/%.8x", submitted.SubmittedAt.UnixMilli(), submitted.ID, frame.Offset.Milliseconds(), sha256.Sum256(frame.JPEG)),
+		},
+		Labels: service.Labels{Name: frame.FormatName(service.ShortenName(submitted.Name)), Batch: submitted.Batch},
+	}
+}
+
+// runJob returns a final job. It repeats a request that fails for a passing cause.
+func runJob(ctx context.Context, user service.User, request service.JobRequest) (service.Job, error) {
+	for {
+		current, err := user.SubmitJob(ctx, request)
+		for err == nil && !current.State.IsFinal() {
+			current, err = user.AwaitJob(ctx, current.ID.String(), time.Minute)
+		}
+		if err == nil || errors.Is(err, job.ErrInvalidRequest) || errors.Is(err, job.ErrKeyConflict) || errors.Is(err, store.ErrCorrupt) {
+			return current, err
+		}
+		select {
+		case <-ctx.Done():
+			return current, ctx.Err()
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+// applyOutcome returns the finished video. The report is nil if no frame was read.
+func applyOutcome(finished client.Video, report *video.Report, jobIDs map[float64]string, scanErr error) client.Video {
+	finished.State, finished.Finding, finished.Summary = client.VideoFinished, client.FindingNotScanned, "not scanned"
+	if scanErr != nil {
+		finished.Error = scanErr.Error()
+	}
+	if report == nil {
+		return finished
+	}
+	encoded, _ := json.Marshal(report.Result)     // its numbers were decoded from JSON
+	_ = json.Unmarshal(encoded, &finished.Result) // client.Scan is the public form of executor.Result
+	for _, detection := range finished.Result.Detections {
+		detection.Track.JobID = jobIDs[detection.Track.BestS]
+	}
+	for _, gap := range report.Gaps {
+		finished.Gaps = append(finished.Gaps, client.VideoGap(gap))
+	}
+	finished.DurationS, finished.Finding, finished.Summary = report.DurationS, service.ConvertVerdict(report.Verdict), report.GetSummary()
+	return finished
+}
+
+func (l *Library) finishVideo(scanning *entry, finished client.Video) (isSaved bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if earlier := l.selectEntriesLocked(client.VideoFinished); len(earlier) >= maxFinishedCount {
+		l.removeEntryLocked(earlier[0])
+	}
+	finished.ProgressS = scanning.ProgressS
+	scanning.Video = finished
+	err := l.saveRecord(scanning.record)
+	if err != nil {
+		l.logger.Warn("the outcome of a video is not stored, so the next start repeats its scan", "video", finished.ID, "error", err)
+	}
+	return err == nil
+}

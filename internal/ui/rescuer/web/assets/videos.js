@@ -1,0 +1,137 @@
+// Videos: their uploads, and a card for each with the progress and the result of its scan. The handheld selects the
+// frames, so the scan continues while the page is closed.
+
+import { createKey, formatQuery, getErrorText, requestJSON, uploadForm } from "./api.js";
+import { createNode } from "./dom.js";
+import { formatOffset, formatTime, joinParts } from "./format.js";
+import { createVideoPeople } from "./picture.js";
+import { Poller, onChange, scheduleRender, state } from "./state.js";
+import { loadValue, saveValue } from "./storage.js";
+import { createActionButton, createLabel, createWarnings } from "./widgets.js";
+
+const VIDEO_NAME = /\.(mp4|mov|m4v|mkv|webm|avi|ts|mts|m2ts|mpe?g|wmv|flv|3gp)$/i;
+const TELEMETRY_NAME = /\.srt$/i;
+const MAX_SHOWN_GAPS = 5;
+/** @type {Record<string, string>} only the finding "nobody" may look like an all-clear */
+const FINDING_STYLES = { people: "found", nobody: "done", hot_spots: "stored", no_hot_spots: "stored", not_scanned: "problem" };
+
+/** @typedef {{key: string, name: string, parameters: Record<string, string | boolean>, error?: string}} VideoUpload */
+
+/** @type {Map<string, FormData>} the files of each waiting upload, which are too large for the browser's storage */
+const forms = new Map();
+/** @type {{key: string, sentShare: number, controller: AbortController} | null} */
+let activeUpload = null;
+/** @type {Video[]} newest first */
+let videos = [];
+
+/** @returns {VideoUpload[]} oldest first */
+const listUploads = () => loadValue("videoUploads", []);
+/** @param {File} file */
+const isVideo = (file) => VIDEO_NAME.test(file.name);
+/** @param {File} file */
+export const isVideoOrTelemetry = (file) => isVideo(file) || TELEMETRY_NAME.test(file.name);
+/** @param {File} file @param {File} other */
+const hasSameStem = (file, other) => new Set([file, other].map(({ name }) => name.replace(/\.\w+$/, "").toLowerCase())).size === 1;
+
+export const videoPoller = new Poller(() => requestJSON(`${state.basePath}/videos`), (list) => {
+  videos = list.videos;
+  return videos.some((video) => video.state === "scanning");
+});
+
+/** @param {File[]} files videos and their subtitle files @param {VideoUpload["parameters"]} parameters */
+export function enqueueVideos(files, parameters) {
+  const added = files.filter((file) => isVideo(file) || !files.some((other) => isVideo(other) && hasSameStem(file, other))).map((file) => {
+    const upload = { key: createKey(), name: file.name, parameters };
+    if (!isVideo(file)) return { ...upload, error: "Choose a subtitle file together with the video of the same name." };
+    const form = new FormData();
+    const telemetry = files.find((other) => !isVideo(other) && hasSameStem(file, other));
+    form.set("video", file);
+    if (telemetry) form.set("telemetry", telemetry);
+    forms.set(upload.key, form);
+    return upload;
+  });
+  saveValue("videoUploads", [...listUploads(), ...added]);
+}
+
+/** Removes an upload, or keeps it with its error. @param {string} key */
+function endUpload(key, error = "") {
+  forms.delete(key);
+  if (activeUpload?.key === key) activeUpload.controller.abort();
+  saveValue("videoUploads", listUploads().flatMap((upload) => (upload.key !== key ? upload : error ? { ...upload, error } : [])));
+}
+
+async function sendNextUpload() {
+  const upload = listUploads().find(({ key }) => forms.has(key));
+  if (!upload || activeUpload) return;
+  const { key, parameters } = upload;
+  const progress = (activeUpload = { key, sentShare: 0, controller: new AbortController() });
+  try {
+    const video = await uploadForm(`${state.basePath}/videos?${formatQuery(parameters)}`, key, forms.get(key), progress.controller.signal, (sentShare) => {
+      progress.sentShare = sentShare;
+      scheduleRender();
+    });
+    videos = [video, ...videos.filter(({ id }) => id !== video.id)];
+    endUpload(key);
+  } catch (error) {
+    endUpload(key, `The upload failed: ${getErrorText(error)}. Choose the video again.`);
+  }
+  activeUpload = null;
+  videoPoller.refresh();
+}
+
+/** @param {VideoUpload} upload */
+function createUploadCard({ key, name, error }) {
+  const isWaiting = forms.has(key);
+  const label = isWaiting ? { style: "waiting", text: "Video not yet on the handheld" } : { style: "problem", text: "Not scanned" };
+  return createNode(`article.card.video.${label.style}`, { key },
+    createLabel(label, "h3"),
+    createNode("p.muted", {}, name),
+    isWaiting && createNode("progress", { value: activeUpload?.key === key ? activeUpload.sentShare : 0, "aria-label": "Upload" }),
+    createNode("p", {}, isWaiting ? "Keep this page open until it is sent." : error ?? "The page was closed during the upload. Choose the video again."),
+    createNode("button", { click: () => endUpload(key) }, isWaiting ? "Cancel" : "Dismiss"));
+}
+
+/** @param {Video} video @param {string} method */
+async function changeVideo({ id }, method, suffix = "") {
+  await requestJSON(`${state.basePath}/videos/${id}${suffix}`, { method });
+  videoPoller.refresh();
+}
+
+/** @param {Video} video */
+function createProgress(video) {
+  const stopScan = async () => confirm("Stop, and leave the rest of the video unscanned?") && changeVideo(video, "POST", "/stop");
+  return [
+    video.duration_s > 0 && createNode("progress", { value: video.progress_s / video.duration_s, "aria-label": "Scan" }),
+    createNode("p", {}, `Scanned up to ${formatOffset(video.progress_s)}. Its frames appear below. The scan continues if you close this page.`),
+    createActionButton("Stop", stopScan, { key: `stop ${video.id}` }),
+  ];
+}
+
+/** @param {Video} video */
+function createOutcome(video) {
+  const { result, gaps = [], error } = video;
+  const gapTexts = gaps.slice(0, MAX_SHOWN_GAPS).map((gap) => `Not scanned from ${formatOffset(gap.start_s)} to ${formatOffset(Math.ceil(gap.end_s))}: ${gap.reason}`);
+  if (gaps.length > MAX_SHOWN_GAPS) gapTexts.push(`More parts after ${formatOffset(gaps[MAX_SHOWN_GAPS].start_s)} were not scanned.`);
+  return [
+    error && gaps.length === 0 && createNode("p", {}, error),
+    createWarnings([...gapTexts, ...(result?.warnings ?? []).filter((warning) => !warning.startsWith("not scanned from "))]),
+    result && createVideoPeople(result, video.finding === "hot_spots" ? "Hot spot" : undefined),
+    createActionButton("Dismiss", () => changeVideo(video, "DELETE"), { key: `dismiss ${video.id}` }),
+  ];
+}
+
+/** @param {Video} video */
+function createVideoCard(video) {
+  const label = { style: FINDING_STYLES[video.finding ?? ""] ?? "waiting", text: `Video: ${video.summary ?? "scanning"}` };
+  return createNode(`article.card.video.${label.style}`, { key: video.id, "data-state": video.state },
+    createLabel(label, "h3"),
+    createNode("p.muted", {}, joinParts(video.name, video.duration_s > 0 && `${formatOffset(video.duration_s)} long`, formatTime(video.submitted_at), video.submitted_by)),
+    video.state === "scanning" ? createProgress(video) : createOutcome(video));
+}
+
+export const createVideoCards = () => [listUploads().map(createUploadCard), videos.map(createVideoCard)];
+
+addEventListener("beforeunload", (event) => {
+  if (forms.size > 0) event.preventDefault();
+});
+onChange(sendNextUpload);
