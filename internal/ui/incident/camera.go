@@ -16,6 +16,8 @@ import (
 const (
 	contentTypeAnnouncement = client.ContentTypeInternalPrefix + "camera"
 	announcementInterval    = time.Minute
+	// cameraRequestBody marks a repeated request, which must not cause another.
+	cameraRequestBody = "camera"
 )
 
 // recordCamera is called with the sender of each message.
@@ -32,7 +34,7 @@ func (l *Log) askCameras(ctx context.Context) error {
 			continue
 		}
 		request := newCatchUpRequest(fmt.Sprint("incident/catch-up/", id, "/", l.summary.CatchUpSequence))
-		request.Channel, request.Recipients = "", []mesh.NodeID{id}
+		request.Channel, request.Recipients, request.Body = "", []mesh.NodeID{id}, []byte(cameraRequestBody)
 		_, err := l.handheld.SendMessage(ctx, request)
 		if err != nil && !errors.Is(err, message.ErrRecipientRevoked) {
 			return fmt.Errorf("ask %s for its open findings: %w", id, err)

@@ -29,7 +29,12 @@ const (
 
 // RequestCatchUp asks every handheld for the open incidents. A repeated idempotencyKey asks nobody again.
 func (l *Log) RequestCatchUp(ctx context.Context, idempotencyKey string) error {
-	_, err := l.handheld.SendMessage(ctx, newCatchUpRequest(idempotencyKey))
+	request := newCatchUpRequest(idempotencyKey)
+	_, err := l.handheld.SendMessage(ctx, request)
+	if errors.Is(err, message.ErrInvalidRequest) { // there is no other handheld, but askCameras needs the request
+		request.Channel, request.Recipients = "", []mesh.NodeID{l.handheld.GetContact().ID}
+		_, err = l.handheld.SendMessage(ctx, request)
+	}
 	return err
 }
 
@@ -52,7 +57,7 @@ func (t *transaction) applyCatchUpRequest(cause input) error {
 	t.log.updateSummary(func(s *summary) {
 		if cause.ID.Sender.ID != t.self.ID {
 			s.CatchUpIDs = getUnion(s.CatchUpIDs, []string{cause.ID.String()})
-		} else if cause.Channel == message.AllHands {
+		} else if string(cause.Body) != cameraRequestBody {
 			s.CatchUpSequence, s.HasLostMessages, s.lostRecordCount = cause.ID.Sequence, false, 0 // the answers replace what is lost
 			for id := range t.log.isCameraAsked {
 				t.log.isCameraAsked[id] = false
