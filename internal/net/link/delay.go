@@ -19,6 +19,8 @@ const (
 	// A baseline is the minimum of two windows, each of at least baselineWindow and baselineSampleCount.
 	baselineWindow      = 700 * time.Millisecond
 	baselineSampleCount = 3
+	// contendedBaselineWindow applies while flows compete for the radio, whose queue may then stand for seconds.
+	contendedBaselineWindow = 4 * baselineWindow
 	// baselineLifetime is the gap between two samples after which a baseline starts anew.
 	baselineLifetime = 8 * time.Second
 )
@@ -35,11 +37,11 @@ type delayBaseline struct {
 }
 
 // addSample returns the excess of offset over the baseline: queueing delay and jitter.
-func (b *delayBaseline) addSample(now time.Duration, offset uint16) time.Duration {
+func (b *delayBaseline) addSample(now time.Duration, offset uint16, window time.Duration) time.Duration {
 	switch {
 	case b.sampleCount == 0 || now-b.sampleTime > baselineLifetime:
 		*b = delayBaseline{minimum: offset, previousMinimum: offset, windowTime: now}
-	case b.sampleCount >= baselineSampleCount && now-b.windowTime >= baselineWindow:
+	case b.sampleCount >= baselineSampleCount && now-b.windowTime >= window:
 		*b = delayBaseline{minimum: offset, previousMinimum: b.minimum, windowTime: now}
 	case subtractTimestamps(offset, b.minimum) < 0:
 		b.minimum = offset
@@ -81,7 +83,7 @@ func (e *roundTripEstimator) addSample(now, sample time.Duration, wasEmpty bool,
 	}
 	if wasEmpty { // One long sample may be a stall of the neighbor, so the mean must agree.
 		rise := max(0, min(sample, e.smoothed)-e.base)
-		if rise > min(e.base*3/4, drainTime)+mesh.TickInterval {
+		if rise > min(e.base*3/4, drainTime+2*e.getJitter())+mesh.TickInterval {
 			e.base = sample
 		}
 		e.base += rise / 8
@@ -136,6 +138,9 @@ const (
 	// maxBridgedLateness is the most lateness that a longer radio queue makes up for.
 	maxBridgedLateness = 30 * time.Millisecond
 	stallHalfLife      = 3 * time.Second
+	// maxStallStep is the most that one stall adds to the announced one, so that a single long pause does
+	// not postpone the detection of a crash by seconds.
+	maxStallStep = 400 * time.Millisecond
 )
 
 // decayingMaximum is the maximum of its samples, which decays exponentially down to stallUnit.
@@ -162,5 +167,5 @@ func (m *latenessMeter) addSample(now, lateness time.Duration) {
 	const meanWeight = 8
 	lateness = max(0, lateness-mesh.TickInterval)
 	m.mean += (min(lateness, maxBridgedLateness) - m.mean) / meanWeight
-	m.stall.addSample(now, lateness, stallHalfLife)
+	m.stall.addSample(now, min(lateness, m.stall.value+maxStallStep), stallHalfLife)
 }

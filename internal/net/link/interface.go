@@ -125,5 +125,11 @@ func (r *radioInterface) getStartRate() float64 {
 	return r.queuedLinkRate * math.Exp2(float64(r.local.now-r.queuedLinkTime)/float64(2*capacityMemory))
 }
 
+// wasCongested reports whether packets have recently waited in a long queue that several links may have built.
+// A longer propagation delay would not have reduced a flow's share.
+func (r *radioInterface) wasCongested() bool {
+	return r.peakDelay.value > busyDelay && r.queuedLinkRate > 0 && r.queuedLinkRate < r.linkHint/2 && len(r.local.table.up) > 1
+}
+
 // isNarrow reports whether all links share about the capacity of one.
 func (r *radioInterface) isNarrow() bool { return r.getCapacity() <= 1.5*r.linkHint }

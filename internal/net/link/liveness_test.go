@@ -64,6 +64,14 @@ func TestIdleLinkBreaksWhenBeaconsStop(t *testing.T) {
 	require.Empty(t, f.getNode(h(0)).GetNeighbors())
 	f.run(1700 * millisecond)
 	require.Empty(t, f.getNode(d(0)).GetNeighbors())
+
+	clear(f.counters)
+	f.filter = func(_ mesh.NodeID, packet radio.Packet) bool {
+		require.Contains(t, []byte{packetMeshBeacon, packetAccessBeacon}, packet.Data[0])
+		return true
+	}
+	f.runUntil(1200*millisecond, f.isConnected)
+	require.Zero(t, f.counters["link_probes"])
 }
 
 func TestLossyIdleLinkExpiresAndRevivesWithoutAnyPacketButBeacons(t *testing.T) {

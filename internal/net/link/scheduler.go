@@ -183,7 +183,7 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 	default:
 		feedbackDelay += min(s.getStall(), 2*windowMargin)
 	}
-	if class == mesh.ClassMessage {
+	if class < s.getFlowClass() {
 		return inFlightBytes < s.window.getLimitBytes(feedbackDelay+getBulkAckDelay(flowReport{rate: rate}))+minWindowBytes
 	}
 	windowBytes := s.window.getLimitBytes(feedbackDelay + getBulkAckDelay(flowReport{rate: rate}) - ackDelay)
@@ -191,6 +191,9 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 	// new flow therefore sends for little more than one round trip, and beyond that as it is acknowledged.
 	if s.outgoing.isListed {
 		startBytes := rate * (s.roundTrip.getBase() + s.roundTrip.getJitter() + 2*s.lag + bulkQueueDelay + mesh.TickInterval).Seconds()
+		if s.radio.wasCongested() { // the base round trip may include other flows' queues
+			startBytes = min(startBytes, 2*minWindowBytes)
+		}
 		windowBytes = min(windowBytes, startBytes+float64(s.window.ackedBytes-s.startAckedBytes))
 	}
 	return inFlightBytes < max(windowBytes, minWindowBytes) && !s.detector.IsStalled()

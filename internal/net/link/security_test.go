@@ -104,7 +104,7 @@ func TestReplayedPacketsHaveNoEffect(t *testing.T) {
 func TestModifiedPacketsAreRejected(t *testing.T) {
 	f := newFixture(t, fixtureOptions{droneCount: 2})
 	f.nodes[0].beaconPayload = "original"
-	f.runUntil(time.Second, f.isConnected)
+	f.runUntil(time.Second, func() bool { return f.isConnected() && f.nodes[1].beacons[d(0)] != "" })
 	modifiedCount := 0
 	f.filter = func(_ mesh.NodeID, packet radio.Packet) bool {
 		if f.random.IntN(5) == 0 {

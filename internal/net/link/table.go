@@ -84,7 +84,9 @@ func (t *neighborTable) reportChanges() {
 	for _, n := range t.broken {
 		if n.isUp && n.isBroken() {
 			t.local.countEvent("link_breaks")
+			wasIdle := len(n.session.sender.window) == 0 && n.silentProbeCount == n.probeCount
 			t.setLinkDown(n)
+			n.isExpired = wasIdle
 			n.startResuming()
 		}
 	}
