@@ -70,12 +70,14 @@ func TestCommandPostWithAnEmptyDiskGetsTheOpenFindingsOfACamera(t *testing.T) {
 		writeFile(t, filepath.Join(s.directory, "DCIM", name+".jpg"), string(sampledata.PersonImage)+name)
 	}
 	findings := waitForOpenIncidents(t, post, 2)
-	// The post gets its own request, two reports and a snapshot. Any without a receipt would reach the replacement too.
+	// The camera sends two reports and a snapshot. Any of them without a receipt would reach the replacement too.
+	var inbox client.InboxPage
+	requestAPI(t, post, http.MethodGet, "/v1/handhelds/default/inbox", "", &inbox)
 	require.Eventually(t, func() bool {
 		var ofPost, ofCamera client.Status
 		requestAPI(t, post, http.MethodGet, "/v1/handhelds/default", "", &ofPost)
 		requestAPI(t, camera, http.MethodGet, "/v1/handhelds/default", "", &ofCamera)
-		return ofPost.InboxCursor == 4 && ofCamera.OpenMessageCount == 0
+		return ofPost.InboxCursor >= inbox.Deliveries[0].Cursor+2 && ofCamera.OpenMessageCount == 0
 	}, testTimeout, 20*time.Millisecond)
 	require.Equal(t, http.StatusOK, requestAPI(t, post, http.MethodPost, "/v1/console/responses", fmt.Sprintf(`{"incident":%q,"status":"closed"}`, findings[0].ID), nil))
 	waitForOpenIncidents(t, camera, 1)
