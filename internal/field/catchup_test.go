@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -61,9 +62,7 @@ func TestCommandPostWithAnEmptyDiskGetsTheOpenFindingsOfACamera(t *testing.T) {
 		stop := s.startProcess(config.Config, false, func(p *process) error { return assembleHandheld(p, config) })
 		return getLatestEndpoint(), stop
 	}
-	s.startDrone(1)
-	s.startDrone(2)
-	stopDrone := s.startDrone(0)
+	stopFunctions := []func(){s.startDrone(1), s.startDrone(2), s.startDrone(0)}
 	camera := getLatestEndpoint()
 	post, stopPost := startEmptyPost()
 	for _, name := range []string{"a", "b"} {
@@ -82,8 +81,19 @@ func TestCommandPostWithAnEmptyDiskGetsTheOpenFindingsOfACamera(t *testing.T) {
 	require.Equal(t, http.StatusOK, requestAPI(t, post, http.MethodPost, "/v1/console/responses", fmt.Sprintf(`{"incident":%q,"status":"closed"}`, findings[0].ID), nil))
 	waitForOpenIncidents(t, camera, 1)
 	stopPost()
-	stopDrone()
+	for _, stopDrone := range stopFunctions {
+		stopDrone()
+	}
+	// Only the camera's store remains. A drone may still have a copy of a delivered report, and deliver it again.
+	droneStores, err := filepath.Glob(filepath.Join(s.directory, "data", "*-d[012]"))
+	require.NoError(t, err)
+	require.Len(t, droneStores, 3)
+	for _, path := range droneStores {
+		require.NoError(t, os.RemoveAll(path))
+	}
 
+	s.startDrone(1)
+	s.startDrone(2)
 	replacement, _ := startEmptyPost()
 	s.startDrone(0)
 	require.Equal(t, findings[1].ID, waitForOpenIncidents(t, replacement, 1)[0].ID)
