@@ -94,17 +94,18 @@ func buildScenario(merge func(*Scenario) error) (*Scenario, error) {
 	return s, nil
 }
 
-// mergeReference overlays the scenario that containingFile, or the command line, names. A bare name such
-// as "peak" selects an embedded scenario unless such a file exists.
+// mergeReference overlays the scenario that containingFile, or the command line, names. A name such as
+// "peak" or "peak.yaml" selects an embedded scenario unless such a file exists. The command line needs the former,
+// so that a run in the wrong directory does not replace an edited copy.
 func (s *Scenario) mergeReference(open openFunc, containingFile, name string, chain []string) error {
 	path := yamlfile.ResolvePath(containingFile, name)
 	content, err := readFile(open, path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
-		names := listBuiltInNames()
-		if !slices.Contains(names, name) {
+		names, stem := listBuiltInNames(), strings.TrimSuffix(name, ".yaml")
+		if !slices.Contains(names, stem) || containingFile == "" && stem != name {
 			return fmt.Errorf("%w; the built-in scenarios are %s", err, strings.Join(names, ", "))
 		}
-		open, path = scenarios.Files.Open, name+".yaml"
+		open, path = scenarios.Files.Open, stem+".yaml"
 		content, err = readFile(open, path)
 	}
 	if err != nil {

@@ -171,3 +171,12 @@ func TestDroneAndHandheldGroupsMayShareAName(t *testing.T) {
 	require.Equal(t, []mesh.NodeID{mesh.DroneID(0), mesh.DroneID(1)}, s.GetDroneMembers("north"))
 	require.Equal(t, []mesh.NodeID{mesh.HandheldID(1)}, s.GetHandheldMembers("north"))
 }
+
+func TestCopyOfABuiltInScenarioLoadsInAnyDirectory(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("copy.yaml", []byte("extends: hotspot.yaml"), 0o600))
+	_, err := Load("copy.yaml")
+	require.NoError(t, err)
+	_, err = Load("hotspot.yaml")
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
