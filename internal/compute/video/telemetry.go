@@ -75,7 +75,7 @@ func (t telemetry) findCapture(offset time.Duration) capture {
 	if index < 0 || offset > t[index].end+maxCueAge {
 		return capture{}
 	}
-	return parseCapture(string(t[index].text))
+	return parseCapture(strings.ReplaceAll(t[index].text, "\u00a0", " "))
 }
 
 func parseCapture(text string) (c capture) {
