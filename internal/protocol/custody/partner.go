@@ -19,8 +19,6 @@ const (
 	// suspectPingCount replaces a partner that has not yet confirmed a copy (about 250 ms on fast links).
 	suspectPingCount = 4
 	slowPingInterval = 180 * time.Millisecond // the least time between further pings
-	// maxRelayedRoundTrip keeps a stale estimate from delaying a repair beyond its 5 s.
-	maxRelayedRoundTrip = 900 * time.Millisecond
 	// deadPingCount replaces a partner that holds confirmed copies (about 1.5 s on fast links).
 	deadPingCount = 10
 	// maxProofAge is how long after a proof of life a partner's confirmations count. Without this limit, a
@@ -110,10 +108,8 @@ func (m *partnerMonitor) checkLiveness(p *partner, now time.Duration) {
 	isAlive := m.config.Network.MonitorNeighbor(mesh.Peer{ID: p.ID}, idlePingDelay) == mesh.LivenessAlive
 	interval, idleDelay := link.Timeout, idlePingDelay
 	switch {
-	case !isLinked:
-		interval = m.getRelayedRoundTrip() / 3
 	// Congestion explains the silence, unless the link is so slow that a dead drone's late packets look the same.
-	case isAlive && link.IsBusy && link.Timeout < maxProofAge, link.Peer != p.Peer && p.Incarnation != 0:
+	case isAlive && link.IsBusy && link.Timeout < maxProofAge, isLinked && link.Peer != p.Peer && p.Incarnation != 0:
 		m.observePeer(link.Peer)
 		return
 	case isAlive && p.missedPings == 0:

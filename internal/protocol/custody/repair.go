@@ -164,17 +164,14 @@ func (c *Copy) isAwaitingRepair() bool {
 }
 
 func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
-	pingLimit, timeout := suspectPingCount, confirmTimeout
-	if c.wasConfirmed && !c.IsPrimary() {
-		// An established secondary gives its partner more time, so both rarely repair at once.
-		pingLimit, timeout = deadPingCount, 2*confirmTimeout
-	} else if c.outgoing != nil && !c.outgoing.IsDelivered() {
+	timeout := confirmTimeout
+	if c.outgoing != nil && !c.outgoing.IsDelivered() {
 		c.pairedAt = max(c.pairedAt, c.outgoing.GetHeardAt())
 	}
 	if c.answeredAt <= c.pairedAt {
 		timeout = busyFactor * confirmTimeout
 	}
-	return c.partner.missedPings >= pingLimit || c.IsComplete() && now-c.pairedAt > timeout
+	return c.partner.missedPings >= suspectPingCount || c.IsComplete() && now-c.pairedAt > timeout
 }
 
 func (r *repairer) verifyCopies(now time.Duration) {

@@ -20,16 +20,6 @@ func (s *sender) getNow() time.Duration { return s.config.Environment.Clock.Now(
 
 func (s *sender) countEvent(name string) { s.config.Environment.Counters[name]++ }
 
-// getRelayedRoundTrip estimates the round trip to a drone that is no longer a neighbor.
-func (s *sender) getRelayedRoundTrip() (roundTrip time.Duration) {
-	const hopCount = 3
-	links := s.config.Network.GetDroneLinks()
-	for _, link := range links {
-		roundTrip += hopCount * link.RoundTrip / time.Duration(len(links))
-	}
-	return min(roundTrip, maxRelayedRoundTrip)
-}
-
 func (s *sender) sendDatagram(destination mesh.NodeID, class mesh.Class, message wire.Buffer) bool {
 	s.scratch = message
 	if p := s.partners.Get(destination); p != nil && len(p.deferred) > 0 && class == mesh.ClassMessage && len(message) <= mesh.PacketPayloadBytes {

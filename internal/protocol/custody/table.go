@@ -119,8 +119,6 @@ func (t *copyTable) getConfirmationDelay(c *Copy) time.Duration {
 	delay := 2 * t.config.Store.GetSyncDelay()
 	if link, isLinked := t.config.Network.GetLink(c.partner.ID); isLinked {
 		delay += link.Timeout + 2*link.QueueDelay + link.GetAirtime(min(len(c.Body), maxInlineBytes))
-	} else {
-		delay += 2 * t.getRelayedRoundTrip()
 	}
 	if c.Class == mesh.ClassMessage {
 		delay += 2*maxDeferral + maxWriteInterval

@@ -121,12 +121,8 @@ func (c *Custodian) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindAnnouncement:
 		c.ferry.handleAnnouncement(origin.ID, reader)
 	case kindRequest:
-		if recipient := reader.Node(); recipient == origin.ID {
-			c.dispatcher.handleReply(origin.ID)
-			c.dispatcher.handleRequest(recipient, reader)
-		}
+		c.dispatcher.handleRequest(origin.ID, reader)
 	case kindReceipt:
-		c.dispatcher.handleReply(origin.ID)
 		c.dispatcher.handleReceipts(origin.ID, reader)
 	case kindBlocked:
 		if id, predecessor, hasRestarted := readID(reader), readID(reader), reader.Bool(); reader.Err() == nil {
@@ -298,11 +294,8 @@ func (c *Custodian) abandonTask(t *task) {
 	c.ferry.removeTask(t)
 }
 
-// handleSilence implements dispatcherOwner.
-func (c *Custodian) handleSilence() { c.loader.handleSilence() }
-
 // handleProbe implements dispatcherOwner.
-func (c *Custodian) handleProbe(*task) {}
+func (c *Custodian) handleProbe(*task) { c.loader.handleSilence() }
 
 func (c *Custodian) findState(held *custody.Copy) *deliveryState {
 	id, _ := ParseID(held.ID) // no deliveryState has the zero ID

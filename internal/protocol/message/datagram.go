@@ -17,7 +17,7 @@ const (
 	kindDeliver                        // holder to recipient: an envelope
 	kindFlood                          // sender to every handheld: an all-hands envelope
 	kindAnnouncement                   // holder to recipient or drone: the recipient, and summaries of messages for it
-	kindRequest                        // reply to a holder: the recipient, whether a retry named a message that it did not know, and any number of pairs of ID and urgency
+	kindRequest                        // reply to a holder: whether a retry named a message that it did not know, and any number of pairs of ID and urgency
 	kindReceipt                        // reply to a holder: the recipient, and IDs that it has on disk, with all earlier ones of their streams
 	kindBlocked                        // recipient's reply: ID, the predecessor that it lacks, whether it restarted since
 	kindMarkQuery                      // drone to every drone: pairs of recipient and missing predecessor

@@ -16,10 +16,8 @@ const (
 	// pushWindowBytes of those unanswered.
 	maxPushBytes    = 8 << 10
 	pushWindowBytes = 32 << 10
-	// A small urgent message among the first urgentPushRank of its stream is pushed even to a silent
-	// destination, and urgentPushCount times.
-	urgentPushRank  = 8
-	urgentPushCount = 2
+	// A small urgent message among the first urgentPushRank of its stream is pushed even to a silent destination.
+	urgentPushRank = 8
 	// When the first message of a stream is urgent and times out, the urgent ones among the first
 	// urgentRetryRank are announced with it, so that all their losses cost one timeout.
 	urgentRetryRank = 128
@@ -35,7 +33,7 @@ const (
 type payload interface {
 	// getEnvelope returns the sealed message, or nil if this node lacks the content.
 	getEnvelope(p *port) *envelope
-	// describe returns the predecessor for the recipient at index, and the size of the content.
+	// getSummary returns the predecessor for the recipient at index, and the size of the content.
 	getSummary(index int, recipient mesh.NodeID) (predecessor ID, sizeBytes int)
 }
 
@@ -45,8 +43,7 @@ type dispatcherOwner interface {
 	recordReceipt(t *task)
 	// abandonTask cancels t, whose recipient is revoked.
 	abandonTask(t *task)
-	// handleSilence is called when a destination is found silent, and handleProbe with each probe of one.
-	handleSilence()
+	// handleProbe is called with each probe of a silent destination.
 	handleProbe(t *task)
 }
 
@@ -57,7 +54,7 @@ type dispatcher struct {
 	*port
 	owner        dispatcherOwner
 	destinations ordered.Map[mesh.NodeID, *destination]
-	retries      retryQueue
+	probes       [probeRankCount]probeQueue
 	// One estimate covers all destinations, because most see too few messages for their own.
 	roundTrip, roundTripDeviation time.Duration
 }
@@ -77,8 +74,9 @@ type destination struct {
 
 func newDispatcher(p *port, owner dispatcherOwner) *dispatcher {
 	d := &dispatcher{port: p, owner: owner}
-	d.retries.timer.Fire = d.serveRetries
-	d.resumeProbes()
+	for rank := range d.probes {
+		d.probes[rank].timer.Fire = func() { d.serveProbes(rank) }
+	}
 	return d
 }
 
@@ -88,7 +86,7 @@ func (d *dispatcher) addTask(recipient mesh.NodeID, delay time.Duration, t *task
 	target := d.destinations.Get(recipient)
 	if target == nil {
 		target = &destination{dispatcher: d, id: recipient}
-		target.timer.Fire = func() { target.serveTasks(false) }
+		target.timer.Fire = target.serveTasks
 		d.destinations.Set(recipient, target)
 	}
 	index, _ := target.findTask(t.id)
@@ -148,17 +146,22 @@ func (t *destination) iterateAnnounced() iter.Seq2[int, *task] {
 	}
 }
 
-// serveTasks pushes or announces the tasks that are due. Retries need hasToken or a new task to go with.
-func (t *destination) serveTasks(hasToken bool) {
+// serveTasks pushes or announces the tasks that are due. Retries need a token, or a new or urgent task to go with.
+func (t *destination) serveTasks() {
 	if t.keyring.IsRevoked(t.id) {
 		for len(t.tasks) > 0 {
 			t.owner.abandonTask(t.tasks[0])
 		}
 		return
 	}
+	if t.Self.ID.IsHandheld() && t.id != t.Self.ID && !t.hasCoverage() {
+		t.endSilence() // it says nothing about the destination
+		t.timers.ScheduleAfter(&t.timer, minPathTimeout)
+		return
+	}
 	now, nextAt, isSilent := t.Clock.Now(), mesh.Never, t.isSilent()
 	var due []*task
-	isUrgentRetry := false
+	isUrgentRetry, isExempt := false, false
 	for rank, current := range t.iterateAnnounced() {
 		if isRepeat := current.isUrgent && !current.isFlooded && current.attemptCount > 0; rank == 0 {
 			isUrgentRetry = isRepeat && current.dueAt <= now
@@ -170,15 +173,18 @@ func (t *destination) serveTasks(hasToken bool) {
 			continue
 		}
 		current.endPush()
-		hasToken = hasToken || current.attemptCount == 0 && !current.isBackup || current.isUrgent && !current.isFlooded
+		isExempt = isExempt || current.attemptCount == 0 && !current.isBackup || current.isUrgent && !current.isFlooded
 		due = append(due, current)
 	}
 	switch {
 	case len(due) == 0:
 	case isSilent:
 		nextAt = min(nextAt, t.scheduleProbe(due))
-	case hasToken || t.takeRetryToken():
-		t.awaitReply(t.announceTasks(t.id, due))
+	case !isExempt && !t.takeRetryToken(false):
+		nextAt = min(nextAt, now+t.GetRetryDelay(mesh.ClassMessage)+t.drawDelay(t.getTimeout()))
+	default:
+		t.announceTasks(t.id, due)
+		t.awaitReply()
 		for _, current := range due {
 			nextAt = min(nextAt, current.recordAttempt())
 		}
@@ -189,7 +195,7 @@ func (t *destination) serveTasks(hasToken bool) {
 }
 
 // announceTasks sends the summaries of tasks to receiver, which is the destination or a drone that stands in for it.
-func (t *destination) announceTasks(receiver mesh.NodeID, tasks []*task) (isSent bool) {
+func (t *destination) announceTasks(receiver mesh.NodeID, tasks []*task) {
 	for len(tasks) > 0 {
 		datagram, isUrgent := t.beginDatagram(kindAnnouncement).Node(t.id), false
 		var ids idList
@@ -199,9 +205,8 @@ func (t *destination) announceTasks(receiver mesh.NodeID, tasks []*task) (isSent
 			datagram, isUrgent = described.appendTo(datagram, &ids), isUrgent || described.isUrgent
 		}
 		t.Counters["message_announcements"]++
-		isSent = t.sendDatagram(receiver, isUrgent, datagram)
+		t.sendDatagram(receiver, isUrgent, datagram)
 	}
-	return isSent
 }
 
 // repeatTasks makes the attempted ones among the first countPerStream tasks of each stream due now.
@@ -216,6 +221,7 @@ func (t *destination) repeatTasks(countPerStream int) {
 
 // handleRequest transmits the messages that recipient asks for. A backup that is asked takes over the stream.
 func (d *dispatcher) handleRequest(recipient mesh.NodeID, reader *wire.Reader) {
+	d.handleReply(recipient)
 	if target := d.destinations.Get(recipient); reader.Bool() && target != nil {
 		target.repeatTasks(announcedPerStream) // a datagram was lost or the recipient restarted
 	}
@@ -240,6 +246,7 @@ func (d *dispatcher) handleRequest(recipient mesh.NodeID, reader *wire.Reader) {
 
 // handleReceipts reads a kindReceipt datagram. Only a drone may pass on another node's receipts.
 func (d *dispatcher) handleReceipts(origin mesh.NodeID, reader *wire.Reader) {
+	d.handleReply(origin)
 	recipient := reader.Node()
 	if recipient != origin && !origin.IsDrone() {
 		reader.Fail()
@@ -274,7 +281,7 @@ func (d *dispatcher) recordRoundTrip(sample time.Duration) {
 func (d *dispatcher) abandonRevoked() {
 	for id, target := range d.destinations.All() {
 		if d.keyring.IsRevoked(id) {
-			target.serveTasks(false)
+			target.serveTasks()
 		}
 	}
 }

@@ -43,6 +43,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	}
 	tuning := config.Tuning.applyDefaults()
 	p := newPort(config.Environment, config.Network, config.Keyring)
+	migrateInbox(config.Store)
 	sent, outboxErr := loadOutbox(p, config.Store, tuning)
 	received, inboxErr := loadInbox(p, config.Store, tuning)
 	if err := errors.Join(outboxErr, inboxErr); err != nil {
@@ -229,15 +230,11 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 			e.sender.handleRefusal(origin.ID, id, cause)
 		}
 	case kindReceipt:
-		e.sender.dispatcher.handleReply(origin.ID)
 		e.sender.dispatcher.handleReceipts(origin.ID, reader)
 	case kindAnnouncement:
 		e.receiver.handleAnnouncement(origin.ID, reader)
 	case kindRequest:
-		e.sender.dispatcher.handleReply(origin.ID)
-		if reader.Node() == origin.ID {
-			e.sender.dispatcher.handleRequest(origin.ID, reader)
-		}
+		e.sender.dispatcher.handleRequest(origin.ID, reader)
 	case kindBlocked:
 		if id, predecessor := readID(reader), readID(reader); reader.Err() == nil {
 			e.sender.handleBlocked(origin.ID, id, predecessor)

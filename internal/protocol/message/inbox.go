@@ -42,7 +42,6 @@ type inbox struct {
 	lastCursor      uint64 // of the newest synced entry
 	nextCursor      uint64
 	appendedCursor  uint64 // of the newest entry, synced or not
-	isMigrating     bool
 
 	writing, queued *inboxBatch
 	flushTimer      timer.Timer
@@ -66,28 +65,19 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	b.loadRetention()
 	b.loadAllowances()
 	hasTotals, entryCount := b.retained != usage{}, 0
-	recoverEntry := func(record store.Record) {
+	for record, err := range disk.Read(store.KeyRange{Prefix: deliveryPrefix, IsDescending: true}) {
+		if errors.Is(err, store.ErrUnreadable) {
+			return nil, fmt.Errorf("read the newest inbox entries: %w", err)
+		}
 		entry, _ := decodeDelivery(record) // a lost entry still has its cursor
 		b.lastCursor, entryCount = max(b.lastCursor, entry.Cursor), entryCount+1
 		b.raiseDurable(entry.ID)
 		if !hasTotals {
 			b.retained = b.retained.add(1, len(entry.Body))
-		}
-	}
-	for record, err := range disk.Read(store.KeyRange{Prefix: deliveryPrefix, IsDescending: true}) {
-		if errors.Is(err, store.ErrUnreadable) {
-			return nil, fmt.Errorf("read the newest inbox entries: %w", err)
-		}
-		recoverEntry(record)
-		if hasTotals && entryCount == recentDeliveryCount {
+		} else if entryCount == recentDeliveryCount {
 			break
 		}
 	}
-	legacy := slices.Collect(readResident(disk, legacyDeliveryPrefix))
-	for _, record := range legacy {
-		recoverEntry(record)
-	}
-	b.migrateEntries(legacy)
 	b.lastCursor = max(b.lastCursor, b.evictedCursor)
 	b.recoveredCursor, b.appendedCursor = b.lastCursor, b.lastCursor
 	// Starting from the wall clock keeps a client's saved cursor valid after an empty disk.
@@ -221,13 +211,9 @@ func (b *inbox) handleWritten(err error) {
 // of entries whose keys are gone too.
 func (b *inbox) selectEntries(start uint64, isDescending bool) iter.Seq2[Delivery, error] {
 	records := b.store.Read(store.KeyRange{Prefix: deliveryPrefix, Start: formatKey(deliveryPrefix, start), IsDescending: isDescending})
-	lastCursor, isMigrating := b.lastCursor, b.isMigrating
+	lastCursor := b.lastCursor
 	reached := max(max(start, 1)-1, b.evictedCursor)
 	return func(yield func(Delivery, error) bool) {
-		if isMigrating {
-			yield(Delivery{}, fmt.Errorf("%w: the inbox of an earlier release is being converted", store.ErrUnreadable))
-			return
-		}
 		reportLoss := func(cursor uint64) bool {
 			return isDescending || cursor <= reached || yield(Delivery{Cursor: cursor}, store.ErrCorrupt)
 		}
@@ -252,7 +238,7 @@ func (b *inbox) selectEntries(start uint64, isDescending bool) iter.Seq2[Deliver
 // resolveCursor implements Endpoint.ResolveCursor.
 func (b *inbox) resolveCursor(reader string, after uint64) (cursor uint64, hasGap bool) {
 	switch {
-	case after == 0 || after == b.lastCursor || b.isMigrating:
+	case after == 0 || after == b.lastCursor:
 		return after, false
 	case after > b.lastCursor:
 		return b.recoveredCursor, true // the reader has had whatever the recovered disk shares with the lost one

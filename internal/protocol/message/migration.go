@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -41,27 +40,13 @@ func migrateOutbox(disk store.Store) (map[uint64]*outgoing, error) {
 	return messages, nil
 }
 
-// migrateEntries moves records under legacyDeliveryPrefix to the archive, a batch at a time, and then
-// opens the inbox for readers.
-func (b *inbox) migrateEntries(records []store.Record) {
-	b.isMigrating = len(records) > 0
-	if !b.isMigrating {
-		return
+// migrateInbox moves the records under legacyDeliveryPrefix to the archive. A move adds no bytes, so even a full
+// store takes it.
+func migrateInbox(disk store.Store) {
+	for _, record := range slices.Collect(readResident(disk, legacyDeliveryPrefix)) {
+		moved := store.Operation{Key: formatKey(deliveryPrefix, parseKeyNumber(record.Key)), Value: record.Value, Archive: true}
+		disk.Write(nil, moved, store.Operation{Key: record.Key, Delete: true})
 	}
-	var operations []store.Operation
-	var budget scanBudget
-	count := 0
-	for ; count < len(records) && budget.chargeRecord(records[count]); count++ {
-		key := formatKey(deliveryPrefix, parseKeyNumber(records[count].Key))
-		operations = append(operations, store.Operation{Key: key, Value: records[count].Value, Archive: true, UseReserve: true}, store.Operation{Key: records[count].Key, Delete: true})
-	}
-	b.store.Write(func(err error) {
-		if err != nil {
-			b.timers.ScheduleAfter(&timer.Timer{Fire: func() { b.migrateEntries(records) }}, storeRetryDelay)
-			return
-		}
-		b.migrateEntries(records[count:])
-	}, operations...)
 }
 
 // migrateMarks replaces the mark records of earlier releases with pages, in one atomic write.

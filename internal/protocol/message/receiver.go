@@ -208,7 +208,6 @@ func (r *receiver) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 			continue
 		}
 		wasUnknown = wasUnknown || isUnknown && described.isRetry
-		r.expireUrgentRequest(recorded)
 		// A drone is preferred to the sender, whose one link also carries its submissions.
 		if recorded.state != arrivalReceived && (holder.IsDrone() || recorded.holder == 0) {
 			recorded.holder, recorded.predecessor, recorded.requestCount = holder, described.predecessor, 0
@@ -275,9 +274,11 @@ func (r *receiver) sendReplies() {
 }
 
 func (r *receiver) encodeReplies(replies []reply) wire.Buffer {
-	datagram, ids := r.beginDatagram(replies[0].kind).Node(r.Self.ID), idList{}
+	datagram, ids := r.beginDatagram(replies[0].kind), idList{}
 	if replies[0].kind == kindRequest {
 		datagram = datagram.Bool(slices.ContainsFunc(replies, func(current reply) bool { return current.wasUnknown }))
+	} else {
+		datagram = datagram.Node(r.Self.ID)
 	}
 	for index, current := range replies {
 		switch {

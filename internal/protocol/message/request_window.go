@@ -1,8 +1,6 @@
 package message
 
 import (
-	"time"
-
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
@@ -63,28 +61,11 @@ func (r *receiver) endRequest(requested *arrival) {
 	r.timers.ScheduleWithin(&r.requests.timer, 0)
 }
 
-// expireUrgentRequest lets a small urgent message be requested again as soon as its holder retries. The
-// timeout of a request allows for queues that urgent messages do not wait in.
-func (r *receiver) expireUrgentRequest(announced *arrival) {
-	isOverdue := r.Clock.Now()-announced.request.startedAt > r.getPath().timeout/2+r.getPath().GetAirtime(r.requests.urgentBytes)
-	if announced.state == arrivalRequested && announced.isRequestUrgent && announced.sizeBytes <= maxPushBytes && isOverdue {
-		r.endRequest(announced)
-	}
-}
-
-// getRequestTimeout is shorter once a later request has been answered, which shows that no queue is the cause.
-func (r *receiver) getRequestTimeout(requested *arrival) time.Duration {
-	w, request := &r.requests, requested.request
-	if w.baselines[request.peer].newestStart > request.startedAt {
-		return w.getTargetLatency(request)
-	}
-	return requestTimeoutFactor*w.getTargetLatency(request) + r.getPath().GetAirtime(w.usedBytes)
-}
-
 func (r *receiver) expireRequests() {
 	w := &r.requests
 	for _, requested := range w.requested.All() {
-		if remaining := requested.request.startedAt + r.getRequestTimeout(requested) - r.Clock.Now(); remaining > 0 {
+		timeout := requestTimeoutFactor*w.getTargetLatency(requested.request) + r.getPath().GetAirtime(w.usedBytes)
+		if remaining := requested.request.startedAt + timeout - r.Clock.Now(); remaining > 0 {
 			r.timers.ScheduleWithin(&w.expiryTimer, min(remaining, minPathTimeout))
 			continue
 		}

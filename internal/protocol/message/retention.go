@@ -114,7 +114,7 @@ func (b *inbox) hasRecords() bool {
 	for record, err := range b.store.Read(store.KeyRange{Prefix: deliveryPrefix}) {
 		return record.Key != "" || err != nil
 	}
-	return b.isMigrating
+	return false
 }
 
 // evictAcknowledged deletes the oldest entries that all their readers have acknowledged, until incoming fits.
@@ -128,7 +128,7 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 	for _, cursor := range b.readCursors {
 		lastRead = max(lastRead, cursor)
 	}
-	if b.scannedCursor >= lastRead || b.isMigrating {
+	if b.scannedCursor >= lastRead {
 		return false
 	}
 	var deletions []store.Operation

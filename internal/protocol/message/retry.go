@@ -28,17 +28,9 @@ const (
 type reachability struct {
 	isAwaited    bool          // a transmission has had no reply of any kind
 	awaitedSince time.Duration // time of the first such transmission
-	silentSince  time.Duration // the same, but not moved by restartBackoff
+	silentSince  time.Duration // the same, but not moved by handleReachable
 	probeAt      time.Duration
 	isRetried    bool // retry budget was spent since the last reply
-}
-
-// retryQueue holds the destinations that wait for the node's retry budget, in arrival order.
-type retryQueue struct {
-	answering ordered.Map[*destination, struct{}]
-	silent    [probeRankCount]probeQueue
-	timer     timer.Timer
-	isOffline bool // a transmission failed for lack of coverage
 }
 
 // The ranks of silent destinations, by their most pressing task.
@@ -49,15 +41,15 @@ const (
 	probeRankCount
 )
 
+// probeQueue holds the silent destinations of one rank whose probe is due, in arrival order.
 type probeQueue struct {
-	waiting     ordered.Map[*destination, struct{}]
-	pausedUntil time.Duration
+	waiting ordered.Map[*destination, struct{}]
+	timer   timer.Timer // is scheduled during the pause after a probe
 }
 
-func (q *retryQueue) remove(target *destination) {
-	q.answering.Delete(target)
-	for rank := range q.silent {
-		q.silent[rank].waiting.Delete(target)
+func (t *destination) cancelProbe() {
+	for rank := range t.probes {
+		t.probes[rank].waiting.Delete(t)
 	}
 }
 
@@ -68,25 +60,17 @@ func (t *destination) isSilent() bool {
 }
 
 // awaitReply records a transmission.
-func (t *destination) awaitReply(isSent bool) {
+func (t *destination) awaitReply() {
 	if now := t.Clock.Now(); !t.isAwaited {
 		t.isAwaited, t.awaitedSince, t.silentSince, t.probeAt = true, now, now, now
 	}
-	if !isSent && !t.retries.isOffline && !t.hasCoverage() {
-		t.retries.isOffline = true
-		t.timers.ScheduleWithin(&t.retries.timer, coveragePollInterval)
-	}
 }
 
-// takeRetryToken reports whether t may retry now. If not, it is served again in its turn.
-func (t *destination) takeRetryToken() bool {
-	if t.retries.answering.Len() == 0 && t.TryRetry(mesh.ClassMessage) {
-		t.isRetried = true
-		return true
-	}
-	t.retries.answering.Set(t, struct{}{})
-	t.timers.ScheduleWithin(&t.retries.timer, t.GetRetryDelay(mesh.ClassMessage))
-	return false
+// takeRetryToken reports whether the node's retry budget allows a retry now. A reply returns the token.
+func (t *destination) takeRetryToken(isUrgent bool) bool {
+	isTaken := t.TryRetry(selectClass(isUrgent))
+	t.isRetried = t.isRetried || isTaken
+	return isTaken
 }
 
 // scheduleProbe queues a probe if one is due, and otherwise returns its time.
@@ -102,9 +86,10 @@ func (t *destination) scheduleProbe(due []*task) time.Duration {
 			rank = min(rank, probeResponsible)
 		}
 	}
-	t.retries.silent[rank].waiting.Set(t, struct{}{})
-	t.timers.ScheduleWithin(&t.retries.timer, 0)
-	t.owner.handleSilence()
+	t.probes[rank].waiting.Set(t, struct{}{})
+	if !t.probes[rank].timer.IsScheduled() {
+		t.timers.ScheduleAfter(&t.probes[rank].timer, 0)
+	}
 	return mesh.Never
 }
 
@@ -112,83 +97,57 @@ func (t *destination) scheduleProbe(due []*task) time.Duration {
 func (t *destination) sendProbe() {
 	now := t.Clock.Now()
 	interval := min(max((now-t.awaitedSince)/probeDivisor, minProbeInterval, t.getTimeout()), maxProbeInterval)
-	t.retries.remove(t)
+	t.cancelProbe()
 	t.probeAt = now + interval - t.drawDelay(interval/4)
 	t.Counters["message_probes"]++
-	t.awaitReply(t.announceTasks(t.id, t.tasks[:1]))
+	t.announceTasks(t.id, t.tasks[:1])
 	t.timers.ScheduleWithin(&t.timer, t.probeAt-now)
 	t.owner.handleProbe(t.tasks[0])
 }
 
-// probeNext probes the destination of rank that has waited longest, and reports whether it did.
+// probeNext probes the destination of rank that has waited longest, and reports whether there is one.
 func (d *dispatcher) probeNext(rank int) bool {
-	for target := range d.retries.silent[rank].waiting.All() {
-		target.isRetried = d.TryRetry(selectClass(rank == probeUrgent))
-		if target.isRetried {
+	for target := range d.probes[rank].waiting.All() {
+		if target.takeRetryToken(rank == probeUrgent) {
 			target.sendProbe()
 		}
-		return target.isRetried
+		return true
 	}
 	return false
 }
 
-func (d *dispatcher) serveRetries() {
-	q := &d.retries
-	if q.isOffline {
-		if !d.hasCoverage() {
-			d.timers.ScheduleAfter(&q.timer, coveragePollInterval)
-			return
-		}
-		q.isOffline = false
-		d.restartProbes()
-	}
-	for target := range q.answering.All() {
-		if !d.TryRetry(mesh.ClassMessage) {
-			d.timers.ScheduleWithin(&q.timer, d.GetRetryDelay(mesh.ClassMessage))
-			break
-		}
-		q.answering.Delete(target)
-		target.isRetried = true
-		target.serveTasks(true)
-	}
+func (d *dispatcher) serveProbes(rank int) {
 	spacing := handheldProbeSpacing
 	if d.Self.ID.IsDrone() {
 		spacing = droneProbeSpacing
 	}
-	for rank := range q.silent {
-		queue, now := &q.silent[rank], d.Clock.Now()
-		if rank == probeBackup {
-			spacing *= backupProbeFactor
-		}
-		if queue.waiting.Len() > 0 && now >= queue.pausedUntil {
-			queue.pausedUntil = now + spacing
-			d.probeNext(rank)
-		}
-		if queue.waiting.Len() > 0 {
-			d.timers.ScheduleWithin(&q.timer, queue.pausedUntil-now)
-		}
+	if rank == probeBackup {
+		spacing *= backupProbeFactor
 	}
+	if d.probeNext(rank) {
+		d.timers.ScheduleAfter(&d.probes[rank].timer, spacing)
+	}
+}
+
+// endSilence forgets the unanswered transmissions, and reports whether they had made t silent.
+func (t *destination) endSilence() (wasSilent bool) {
+	wasSilent, t.reachability = t.isSilent(), reachability{}
+	t.cancelProbe()
+	if wasSilent {
+		t.repeatTasks(1)
+	}
+	return wasSilent
 }
 
 // handleReply records that id is reachable.
 func (d *dispatcher) handleReply(id mesh.NodeID) {
 	target := d.destinations.Get(id)
-	if target == nil {
-		return
-	}
-	wasSilent, wasRetried := target.isSilent(), target.isRetried
-	target.reachability = reachability{}
-	if wasRetried {
+	if target != nil && target.isRetried {
 		d.RecordSuccess(true)
-		if d.retries.answering.Len() > 0 {
-			d.timers.ScheduleWithin(&d.retries.timer, 0)
-		}
 	}
-	if !wasSilent {
+	if target == nil || !target.endSilence() {
 		return
 	}
-	d.retries.remove(target)
-	target.repeatTasks(1)
 	for range probesPerAnswer {
 		for rank := range probeRankCount {
 			if d.probeNext(rank) {
@@ -198,33 +157,11 @@ func (d *dispatcher) handleReply(id mesh.NodeID) {
 	}
 }
 
-// restartBackoff makes the next probe of a silent destination due now, and the following ones soon: the
-// first may be ahead of the routes.
-func (t *destination) restartBackoff() {
-	t.awaitedSince, t.probeAt = t.Clock.Now()-t.getSilenceLimit(), t.Clock.Now()
-	t.timers.ScheduleWithin(&t.timer, 0)
-}
-
-func (d *dispatcher) resumeProbes() {
-	for rank := range d.retries.silent {
-		d.retries.silent[rank].pausedUntil = d.Clock.Now()
-	}
-}
-
-// restartProbes is called when any silent destination may have become reachable.
-func (d *dispatcher) restartProbes() {
-	d.resumeProbes()
-	for _, target := range d.destinations.All() {
-		if target.isAwaited {
-			target.restartBackoff()
-		}
-	}
-}
-
-// handleReachable probes id ahead of the other silent destinations.
+// handleReachable probes id ahead of the other silent destinations, and again soon: the first probe may be
+// ahead of the routes.
 func (d *dispatcher) handleReachable(id mesh.NodeID) {
 	if target := d.destinations.Get(id); target != nil && target.isSilent() {
-		target.restartBackoff()
+		target.awaitedSince = d.Clock.Now() - target.getSilenceLimit()
 		target.sendProbe()
 	}
 }

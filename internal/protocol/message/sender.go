@@ -109,7 +109,6 @@ func (s *sender) handleWritten(m *outgoing) {
 func (s *sender) startMessage(m *outgoing) {
 	m.isUrgent, m.queuedAt, m.isCustodyUnavailable = m.Urgent, s.Clock.Now(), len(m.recipients) == 0
 	m.progressTimer.Fire, m.submitTimer.Fire = func() { s.reportProgress(m) }, func() { s.handleSubmitTimer(m) }
-	isBehindRefusal := false
 	for index, recipient := range m.recipients {
 		if m.delivered.Has(index) {
 			continue
@@ -128,7 +127,6 @@ func (s *sender) startMessage(m *outgoing) {
 		l.previous.next = l
 		if l.previous.message.state == Queued {
 			m.blockedCount++
-			isBehindRefusal = isBehindRefusal || l.previous.message.isCustodyUnavailable
 		}
 	}
 	if m.isAllHands() && m.state == Queued && len(m.recipients) > 0 {
@@ -137,8 +135,6 @@ func (s *sender) startMessage(m *outgoing) {
 	}
 	if m.Urgent && m.state == Queued {
 		s.escalateSubmissions(m)
-	} else if isBehindRefusal {
-		s.deliverWithoutCustody(m)
 	}
 	// Only the next message of a stream waits in the queue, so the streams take turns.
 	if _, isOpen := s.listPipeline(m); isOpen {
@@ -249,9 +245,6 @@ func (s *sender) abandonTask(t *task) {
 		s.onAbandoned(s.outbox.getStatus(tail.message), recipient)
 	}
 }
-
-// handleSilence implements dispatcherOwner.
-func (s *sender) handleSilence() {}
 
 // handleProbe implements dispatcherOwner. A custodian may have a receipt whose report was lost, and that
 // a recipient which has left or is beyond a partition cannot repeat.

@@ -203,7 +203,7 @@ func (s *swarm) sendNumbered(senderIndex, recipientIndex, count int) (bodies []s
 }
 
 func (s *swarm) getStatus(id ID) Status {
-	status, _ := s.handhelds[id.Sender.ID.Index()].Get(id.String())
+	status, _ := s.handhelds[id.Sender.ID.Index()].ReadStatus(id.String())
 	return status
 }
 

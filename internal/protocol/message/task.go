@@ -44,7 +44,7 @@ func (t *task) escalatePriority() {
 	if t.isUrgent || t.isFlooded {
 		return
 	}
-	t.isUrgent, t.isBackup = true, true // isBackup makes promote restart the attempts
+	t.isUrgent, t.isBackup = true, true // isBackup makes takeResponsibility restart the attempts
 	t.takeResponsibility(0)
 }
 
@@ -64,7 +64,7 @@ func (t *task) cancel() {
 	}
 	if len(target.tasks) == 0 {
 		target.timers.Cancel(&target.timer)
-		target.retries.remove(target)
+		target.cancelProbe()
 		target.destinations.Delete(target.id)
 		return
 	}
@@ -93,22 +93,18 @@ func (t *task) endPush() {
 	t.pushedBytes = 0
 }
 
-// tryPush transmits t unasked if it is small, and new or urgent. It reports whether it did.
+// tryPush transmits t unasked if it is small and new. It reports whether it did.
 func (t *task) tryPush(rank int, isSilent bool) bool {
 	target := t.destination
-	if t.isBackup || t.attemptCount >= urgentPushCount || t.attemptCount > 0 && (!t.isUrgent || rank > 0) {
+	if t.isBackup || t.attemptCount > 0 {
 		return false
 	}
 	_, sizeBytes := t.payload.getSummary(t.index, target.id)
 	isWindowFull := target.pushedBytes+sizeBytes > pushWindowBytes
-	if sizeBytes > maxPushBytes || isWindowFull || isSilent && (!t.isUrgent || t.attemptCount > 0 || rank >= urgentPushRank) {
+	if sizeBytes > maxPushBytes || isWindowFull || isSilent && (!t.isUrgent || rank >= urgentPushRank) {
 		return false
 	}
-	if t.attemptCount == 0 {
-		t.pushedAt = target.Clock.Now()
-	}
-	t.endPush()
-	t.pushedBytes = sizeBytes + summaryBytes
+	t.pushedAt, t.pushedBytes = target.Clock.Now(), sizeBytes+summaryBytes
 	target.pushedBytes += t.pushedBytes
 	t.transmitMessage(t.isUrgent)
 	return true
@@ -121,7 +117,8 @@ func (t *task) transmitMessage(isUrgent bool) {
 	target := t.destination
 	if e := t.payload.getEnvelope(target.port); e != nil {
 		target.Counters["message_transmissions"]++
-		target.awaitReply(target.sendDatagram(target.id, isUrgent, e.appendForRecipient(target.beginDatagram(kindDeliver), t.index)))
+		target.sendDatagram(target.id, isUrgent, e.appendForRecipient(target.beginDatagram(kindDeliver), t.index))
+		target.awaitReply()
 	}
 	t.recordAttempt()
 }

@@ -36,10 +36,7 @@ type window struct {
 }
 
 // baseline is the minimum latency of the messages of one peer.
-type baseline struct {
-	latency, sampledAt time.Duration
-	newestStart        time.Duration // of the flights that have arrived
-}
+type baseline struct{ latency, sampledAt time.Duration }
 
 // flight is the share of a window that one message holds.
 type flight struct {
@@ -54,24 +51,18 @@ func newWindow(p *port) window {
 	return window{port: p, maxLoad: 1, baselines: map[mesh.NodeID]baseline{}}
 }
 
-// getDelay returns how long the next message must wait, or mesh.Never if another has to arrive first.
-func (w *window) getDelay() time.Duration {
-	switch {
-	case w.usedBytes < minWindowBytes:
-		return 0
-	case w.load >= w.maxLoad:
-		return mesh.Never
-	}
-	return max(w.pacedUntil-maxBurstAirtime-w.Clock.Now(), 0)
-}
-
 // isOpen reports whether a message may start now. If it must only be paced, resume is scheduled.
 func (w *window) isOpen(resume *timer.Timer) bool {
-	delay := w.getDelay()
-	if delay > 0 && delay != mesh.Never {
+	delay := w.pacedUntil - maxBurstAirtime - w.Clock.Now()
+	switch {
+	case w.usedBytes < minWindowBytes:
+		return true
+	case w.load >= w.maxLoad:
+		return false
+	case delay > 0:
 		w.timers.ScheduleWithin(resume, delay)
 	}
-	return delay == 0
+	return delay <= 0
 }
 
 // getBaseline returns 0 for a peer without a recent sample, whose path may have changed.
@@ -116,7 +107,7 @@ func (w *window) recordLatency(f flight, wasLimiting bool) {
 	if !f.isRepeated && (minLatency == 0 || latency < minLatency) || w.maxLoad == 0 && w.usedBytes < minWindowBytes+f.sizeBytes {
 		minLatency = latency
 	}
-	w.baselines[f.peer] = baseline{minLatency, now, max(w.baselines[f.peer].newestStart, f.startedAt)}
+	w.baselines[f.peer] = baseline{minLatency, now}
 	switch target := w.getTargetLatency(f); {
 	case latency <= target:
 		w.timelyAt = now
