@@ -39,6 +39,7 @@ const (
 	flagAbsent                           // the sender has no copy; the pairing is yours, echoed
 	flagRefused                          // with flagAbsent: choose another drone
 	flagLeaving                          // the sender is draining; choose another drone
+	flagDamaged                          // with flagAbsent: the sender's disk may have lost the copy
 )
 
 // bodySource says how an offered body reaches the partner.

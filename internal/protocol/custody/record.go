@@ -115,43 +115,12 @@ func (s *copyStore) recoverCopies() {
 	for _, key := range slices.Sorted(maps.Keys(unusedPieces)) {
 		s.config.Store.Write(nil, store.Operation{Key: key, Delete: true})
 	}
-	if len(lostRecords) > 0 || s.config.Store.HasLostWrites() {
-		s.removeOrphans()
-		s.config.Store.Write(func(error) {}, lostRecords...) // the callback starts a sync
-	}
+	s.findOrphans(lostRecords)
 	for _, c := range s.copies.All() {
-		c.isOnDisk = true
 		s.linkPredecessors(c)
-		s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
 	}
 	for _, c := range s.copies.All() {
 		s.owners[c.Protocol].HandleCopy(c)
-	}
-}
-
-// removeOrphans removes the recovered copies that depend on one that a damaged disk has lost, since their
-// destination could wait for that one forever. If they were acknowledged, the partner sends them all again.
-func (s *copyStore) removeOrphans() {
-	var orphans []*Copy
-	successors := map[string][]*Copy{}
-	for _, c := range s.copies.All() {
-		owner, isSequenceOwner := s.owners[c.Protocol].(SequenceOwner)
-		for _, id := range c.Predecessors {
-			switch {
-			case !isSequenceOwner || !owner.IsPredecessorAwaited(c, id):
-			case s.copies.Has(id):
-				successors[id] = append(successors[id], c)
-			default:
-				orphans = append(orphans, c)
-			}
-		}
-	}
-	for ; len(orphans) > 0; orphans = orphans[1:] {
-		if c := orphans[0]; !c.isRemoved() {
-			s.countEvent("custody_orphans_dropped")
-			s.removeCopy(c)
-			orphans = append(orphans, successors[c.ID]...)
-		}
 	}
 }
 
@@ -182,8 +151,9 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 		return errors.New("the envelope is malformed or its protocol has no owner")
 	}
 	c := s.createCopy(item, len(item.Body))
-	c.bodyState, c.wasConfirmed, c.isRecovered = bodySynced, true, true
+	c.bodyState, c.isOnDisk, c.wasConfirmed, c.isRecovered = bodySynced, true, true, true
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
 	s.setPartner(c, partnerID, storedPairing)
+	s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
 	return nil
 }

@@ -109,7 +109,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 		r.dropCopy(c, nil)
 		return false
 	}
-	if c.partnerState == partnerAwaited && r.isPartnerFailing(c, now) {
+	if c.partnerState == partnerAwaited && r.isPartnerFailing(c, now) && !r.orphans.Has(c) {
 		r.requestPartner(c, true)
 	}
 	if c.isOfferDue && c.partnerState == partnerAwaited && c.partner.missedPings < suspectPingCount {

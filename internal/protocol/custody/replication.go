@@ -120,6 +120,8 @@ func (r *replicator) handleState(origin mesh.NodeID, received state) {
 			r.sendState(origin, c, flagAnswer)
 		case r.receipts.Has(received.id):
 			r.sendRelease(origin, received.class, received.id, r.receipts.Get(received.id))
+		case r.isDamaged:
+			r.sendStateDatagram(origin, state{id: received.id, class: received.class, flags: flagAbsent | flagDamaged, pairing: received.pairing})
 		default:
 			r.sendStateDatagram(origin, state{id: received.id, class: received.class, flags: flagAbsent, pairing: received.pairing})
 		}
@@ -142,8 +144,13 @@ func (r *replicator) handlePartnerState(c *Copy, received state) {
 	r.recordAnswer(c)
 	isAnswer := received.flags&flagAnswer != 0
 	switch {
+	case received.flags == flagAbsent && r.orphans.Has(c):
+		if r.getNow()-c.createdAt > confirmTimeout { // until then, a later partner than the recorded one may claim it
+			r.dropOrphan(c)
+		}
 	case received.flags&flagAbsent != 0:
 		if received.pairing == c.pairing {
+			r.resolveOrphan(c)
 			r.requestPartner(c, received.flags&flagRefused != 0)
 		}
 	case received.pairing > c.pairing:

@@ -204,6 +204,7 @@ func (s *copyStore) removeCopy(c *Copy) {
 	s.unsettled.Delete(c.ID)
 	// A deletion that a crash loses revives a copy, which asks for its receipt again.
 	s.config.Store.Write(nil, c.appendPieceDeletions([]store.Operation{{Key: keyPrefix + c.ID, Delete: true}}, 0)...)
+	s.resolveOrphan(c)
 	if c.isOnDisk {
 		s.config.Environment.Record(audit.Event{Kind: audit.Released, Item: c.ID})
 	}

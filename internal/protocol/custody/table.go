@@ -16,6 +16,8 @@ type copyTable struct {
 	copies    ordered.Map[string, *Copy]
 	unsettled ordered.Map[string, *Copy] // the copies that are unconfirmed or being handed over
 	receipts  ordered.Map[string, []byte]
+	orphans   ordered.Map[*Copy, struct{}]
+	isDamaged bool // the disk had lost records at start
 	quotas
 }
 
@@ -88,6 +90,7 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 		return
 	}
 	t.getBudget(c).RecordSuccess(false)
+	t.resolveOrphan(c)
 	c.isDegraded = false
 	c.wasConfirmed, c.isRecovered, c.rejected, c.predecessors, c.Predecessors = true, false, nil, nil, nil
 	c.outgoing.Close()

@@ -254,3 +254,25 @@ func TestFullInboxWhoseEntriesAreLostAcceptsMessagesAgain(t *testing.T) {
 	s.waitForState(last, Delivered)
 	require.Equal(t, bodies[4:], s.readBodies(1))
 }
+
+// Every message keeps one intact copy.
+func TestDamageToDifferentCopiesOnBothDronesLosesNothing(t *testing.T) {
+	for _, droneCount := range []int{2, 4} {
+		for _, sequences := range [][]uint64{{3, 7}, {3, 4}, {4, 3}} {
+			s := newSwarm(t, 1, droneCount, 2)
+			s.Isolate(mesh.HandheldID(1))
+			bodies, last := s.sendNumbered(0, 1, 12)
+			s.waitForState(last, Stored)
+			s.handhelds[0].Crash()
+			for rank, index := range s.listHolders(last) {
+				node := restartNode(s.drones[index].Node, nil)
+				node.Store = damagedStore{node.Store, "custody/" + ID{last.Sender, sequences[rank]}.String()}
+				s.drones[index] = s.startDrone(node)
+			}
+			s.Run(10 * time.Second)
+			s.ConnectAll()
+			s.waitUntilIdle()
+			require.Equal(t, bodies, s.readBodies(1))
+		}
+	}
+}

@@ -513,3 +513,22 @@ func TestRestartedCustodianCopiesNoNewMessageBeforeItsRecoveredPredecessor(t *te
 	s.Run(50 * time.Millisecond)
 	require.Equal(t, custodian, s.listHolders(second))
 }
+
+func TestSenderThatLearnsOfCustodyAfterARestartStillCollectsTheReceipt(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.Isolate(mesh.HandheldID(1))
+	var acknowledgement harness.Datagram
+	s.Filter = func(d harness.Datagram) bool {
+		if getKind(d) == kindProgress {
+			acknowledgement = d
+		}
+		return getKind(d) != kindProgress
+	}
+	id := s.sendText(0, "text", 1)
+	s.waitUntil("the message is acknowledged", func() bool { return acknowledgement.Payload != nil })
+	s.restartHandheld(0, nil)
+	s.handhelds[0].handleDatagram(acknowledgement.Origin, acknowledgement.Payload)
+	require.Equal(t, Stored, s.getStatus(id).State)
+	s.ConnectAll()
+	s.waitForState(id, Delivered)
+}

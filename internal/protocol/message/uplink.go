@@ -83,6 +83,11 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 	}
 	s.timers.Cancel(&m.submitTimer)
 	m.submissionState, m.element = state, nil
+	if state == submissionInFlight || state == submissionHeld { // the submission may have been that of an earlier run
+		for l := range m.links.iterateValues() {
+			l.task.resumeBackup(s.getBackupDelay())
+		}
+	}
 }
 
 // queueSubmission lets a blocked message be considered again.
@@ -181,7 +186,6 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	m.queue.beginFlight(&m.flight, m.custodian, m.getChargeBytes())
 	s.startSubmitTimer(m)
 	for l := range m.links.iterateValues() {
-		l.task.resumeBackup(s.getBackupDelay())
 		if l.next != nil {
 			s.queueSubmission(l.next.message)
 		}
