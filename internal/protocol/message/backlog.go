@@ -10,40 +10,37 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// backlogPrefix precedes a streamKey. The value holds the deliveredSequence and the last ID of its backlog.
+// backlogPrefix precedes a streamKey. The value holds the two sequence numbers of its backlog.
 const backlogPrefix = "m/w/"
 
 // backlog is the part of a stream that exceeds its share of the outbox. Its messages go to their other
 // recipients as if this one were not addressed, and leave memory. Once the recipient has everything before
 // them, the sender reads them back from its disk, a page at a time, and delivers them itself.
-//
-// A small urgent message must survive its sender, so it bypasses a backlog: it goes into custody behind the
-// messages before the backlog. Its ID has an incarnation of its own, so it moves no cursor past the backlog.
 type backlog struct {
 	streamKey
 	deliveredSequence uint64 // the recipient has every deferred message up to it
-	last              ID     // the newest deferred message
+	lastSequence      uint64 // of the newest deferred message
 	taskCount         int    // of the page that is being delivered
 	timer             timer.Timer
 }
 
 // isActive reports whether new messages of the stream must be deferred too. q may be nil.
-func (q *backlog) isActive() bool { return q != nil && q.deliveredSequence < q.last.Sequence }
+func (q *backlog) isActive() bool { return q != nil && q.deliveredSequence < q.lastSequence }
 
 func (q *backlog) encode() store.Operation {
 	key := wire.Buffer(backlogPrefix).Text(q.lane).Node(q.recipient)
-	return store.Operation{Key: string(key), Value: appendID(beginRecord().Uint(q.deliveredSequence), q.last)}
+	return store.Operation{Key: string(key), Value: beginRecord().Uint(q.deliveredSequence).Uint(q.lastSequence)}
 }
 
 func (b *outbox) loadBacklogs() {
 	for record, err := range b.store.Read(store.KeyRange{Prefix: backlogPrefix, IsResidentOnly: true}) {
 		key, value := wire.NewReader([]byte(record.Key[len(backlogPrefix):])), openRecord(record.Value)
-		queue := &backlog{streamKey: streamKey{key.Text(), key.Node()}, deliveredSequence: value.Uint(), last: readID(value)}
-		if err != nil || value.Err() != nil {
-			queue.last = ID{b.Self, max(b.lastSequence, 1)} // everything is offered again, and the recipient drops what it has
+		queue := &backlog{streamKey: streamKey{key.Text(), key.Node()}, deliveredSequence: value.Uint(), lastSequence: value.Uint()}
+		if err != nil {
+			queue.lastSequence = b.lastSequence // everything is offered again, and the recipient drops what it has
 		}
 		b.backlogs.Set(queue.streamKey, queue)
-		b.lastSequence = max(b.lastSequence, queue.last.Sequence)
+		b.lastSequence = max(b.lastSequence, queue.lastSequence)
 	}
 }
 
@@ -55,7 +52,7 @@ func (b *outbox) extendBacklogs(m *outgoing) (operations []store.Operation) {
 		if !queue.isActive() {
 			queue.deliveredSequence = m.id.Sequence - 1
 		}
-		queue.last = m.id
+		queue.lastSequence = m.id.Sequence
 		b.backlogs.Set(key, queue)
 		operation := queue.encode()
 		operation.IsUrgent = m.Urgent
@@ -87,7 +84,7 @@ func (d *deferredMessage) getEnvelope(p *port) *envelope {
 	return e
 }
 
-// resumeBacklog loads the next page of the backlog of a stream that has nothing to deliver before it.
+// resumeBacklog loads the next page of the backlog of a stream that has nothing else to deliver.
 func (s *sender) resumeBacklog(key streamKey) {
 	if queue := s.outbox.backlogs.Get(key); queue.isActive() && queue.taskCount == 0 && !s.outbox.hasOpenMessages(key) && !s.keyring.IsRevoked(key.recipient) {
 		queue.timer.Fire = func() { s.loadPage(queue) }
@@ -98,10 +95,7 @@ func (s *sender) resumeBacklog(key streamKey) {
 func (s *sender) loadPage(queue *backlog) {
 	var previous ID
 	var budget scanBudget
-	end := min(queue.last.Sequence, s.outbox.writtenSequence)
-	for l := s.tails[queue.streamKey]; l != nil; l = l.previous {
-		end = min(end, l.message.id.Sequence-1) // nothing overtakes a message that bypasses the backlog
-	}
+	end := min(queue.lastSequence, s.outbox.writtenSequence)
 	for record, err := range s.outbox.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, queue.deliveredSequence+1)}) {
 		if errors.Is(err, store.ErrUnreadable) {
 			if queue.taskCount == 0 {

@@ -1,8 +1,6 @@
 package message
 
 import (
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,58 +152,4 @@ func TestMaydayRepeatsTheOrdinaryRequestForItsPredecessor(t *testing.T) {
 	s.sendMayday(0, 1)
 	s.Run(70 * time.Millisecond)
 	require.Len(t, s.readBodies(1), 2)
-}
-
-// storeMaydayBehindBacklog sends team messages far beyond the share of the absent handheld 1, and then a mayday.
-// It returns the bodies of the team messages, and how many of them are stored.
-func storeMaydayBehindBacklog(t *testing.T, recipients []int) (s *swarm, bodies []string, storedCount int) {
-	s = newSmallCapacitySwarm(t, 3)
-	for number := range 600 {
-		bodies = append(bodies, fmt.Sprint(number, strings.Repeat("x", 4000)))
-		s.waitForState(s.sendText(0, bodies[number], 1, 2), Queued)
-		s.Run(30 * time.Millisecond)
-		if number == 300 {
-			s.restartHandheld(0, nil)
-		}
-	}
-	s.waitForState(s.sendMayday(0, recipients...), Stored)
-	for _, status := range s.listSent(0)[1:] {
-		if status.State == Stored {
-			storedCount++
-		}
-	}
-	require.Less(t, storedCount, len(bodies)/4)
-	return s, bodies, storedCount
-}
-
-func TestMaydayBehindABacklogIsStoredAndKeepsItsOrderWhileItsSenderIsReachable(t *testing.T) {
-	for _, recipients := range [][]int{{1}, {1, 2}, nil} {
-		s, bodies, _ := storeMaydayBehindBacklog(t, recipients)
-		s.sendText(0, "between", 1, 2)
-		s.waitForState(s.sendMayday(0, recipients...), Stored)
-		s.restartHandheld(0, nil)
-		s.sendText(0, "after", 1, 2)
-		s.Run(3 * time.Minute)
-		s.ConnectAll()
-		s.waitUntilIdle()
-		for _, index := range []int{1, 2} {
-			expected := slices.Concat(bodies, []string{"mayday", "between", "mayday", "after"})
-			if index == 2 && len(recipients) == 1 {
-				expected = slices.Concat(bodies, []string{"between", "after"})
-			}
-			require.Equal(t, expected, s.readBodies(index))
-		}
-	}
-}
-
-func TestMaydayBehindABacklogOutlivesItsSenderAndLosesNoQueuedMessage(t *testing.T) {
-	for _, recipients := range [][]int{{1}, {1, 2}, nil} {
-		s, bodies, storedCount := storeMaydayBehindBacklog(t, recipients)
-		s.handhelds[0].Crash()
-		s.ConnectAll()
-		s.waitUntil("the mayday has arrived", func() bool { return s.handhelds[1].inbox.retained.messageCount > storedCount })
-		s.restartHandheld(0, nil)
-		s.waitUntilIdle()
-		require.Equal(t, slices.Insert(bodies, storedCount, "mayday"), s.readBodies(1))
-	}
 }

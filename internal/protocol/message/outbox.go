@@ -118,9 +118,6 @@ func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func
 	}
 	b.lastSequence++
 	m.id, m.state = ID{b.getLaneSender(m.lane), b.lastSequence}, Queued
-	if len(m.bypasses) > 0 {
-		m.id.Sender = b.getLaneSender(m.lane + "/bypass") // no callsign has a slash
-	}
 	m.setRecipients(recipients, deferred)
 	operations := append(m.encodeCreation(), b.extendBacklogs(m)...)
 	m.state = Pending

@@ -15,7 +15,6 @@ type outgoing struct {
 	Request
 	sentAt   time.Time
 	deferred []mesh.NodeID // the recipients that get it from a backlog, ascending
-	bypasses bypassList
 	progress
 	detail string
 	// isContentLost marks a stored message whose record was damaged. Only its custodians can deliver
@@ -109,7 +108,7 @@ func (m *outgoing) encode() []byte {
 	record := slices.Grow(beginRecord(), len(m.Body)+len(m.IdempotencyKey)+summaryBytes).Bytes(m.encodeProgress())
 	record = appendID(record.Byte(formatVersion), m.id).Text(m.IdempotencyKey)
 	record = appendContent(compressIDs(m.listAllRecipients()).appendTo(record), m.Content, m.sentAt)
-	return m.bypasses.appendTo(compressIDs(m.deferred).appendTo(record.Text(m.Address)))
+	return compressIDs(m.deferred).appendTo(record.Text(m.Address))
 }
 
 func (p *progress) encodeProgress() []byte {
@@ -138,7 +137,7 @@ func decodeRequest(record []byte) *outgoing {
 	all := readRanges(reader).listIDs()
 	m.Content, m.sentAt = readContent(reader)
 	if reader.More() {
-		m.Address, m.deferred, m.bypasses = reader.Text(), readRanges(reader).listIDs(), readBypasses(reader)
+		m.Address, m.deferred = reader.Text(), readRanges(reader).listIDs()
 	}
 	if reader.Err() != nil {
 		return nil

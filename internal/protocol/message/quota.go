@@ -34,7 +34,7 @@ type streamKey struct {
 }
 
 // account holds the direct or the shared messages of a stream. They count separately, so that direct messages
-// to an absent handheld start no backlog of its team's, which no drone would hold.
+// to an absent handheld start no backlog of its team's, behind which a mayday could not be stored.
 type account struct {
 	streamKey
 	isShared bool
@@ -50,7 +50,7 @@ type quota struct {
 
 func newQuota() quota { return quota{byLane: map[string]usage{}, byStream: map[account]usage{}} }
 
-// applyQuota sets m.bypasses and returns the recipients that must get m from a backlog, or an error that wraps ErrOutboxFull.
+// applyQuota returns the recipients that must get m from a backlog, or an error that wraps ErrOutboxFull.
 // A backlog starts only for the sake of another recipient, so a sender that floods is refused instead.
 func (b *outbox) applyQuota(m *outgoing, recipients []mesh.NodeID) (deferred []mesh.NodeID, err error) {
 	if !b.hasCapacity(m, len(recipients)) {
@@ -59,8 +59,6 @@ func (b *outbox) applyQuota(m *outgoing, recipients []mesh.NodeID) (deferred []m
 	hasOtherRecipient, startsBacklog := false, false
 	for _, recipient := range recipients {
 		switch key := (streamKey{m.lane, recipient}); {
-		case b.backlogs.Get(key).isActive() && m.isSmallAndUrgent() && len(m.bypasses) < maxSealedSlots:
-			m.bypasses = append(m.bypasses, bypass{recipient, b.backlogs.Get(key).last})
 		case b.backlogs.Get(key).isActive():
 			deferred = append(deferred, recipient)
 		case !m.Urgent && b.isOverShare(key, len(recipients)):
@@ -105,7 +103,7 @@ func (b *outbox) isOverShare(key streamKey, recipientCount int) bool {
 	return used.exceeds(limit.scale(1, 256)) && used.add(1, 1).exceeds(limit.scale(7, 8).subtract(b.total))
 }
 
-// hasOpenMessages includes those that are still Pending, but none that bypasses the backlog.
+// hasOpenMessages includes those that are still Pending.
 func (q *quota) hasOpenMessages(key streamKey) bool {
 	return q.byStream[account{key, false}].messageCount+q.byStream[account{key, true}].messageCount > 0
 }
@@ -123,9 +121,7 @@ func (q *quota) chargeQuota(m *outgoing, sign int) {
 
 func (q *quota) chargeRecipient(m *outgoing, index, sign int) {
 	q.deliveryCount += sign
-	if recipient := m.recipients[index]; m.bypasses.findLast(recipient) == (ID{}) {
-		chargeAccount(q.byStream, account{streamKey{m.lane, recipient}, len(m.recipients)+len(m.deferred) > 1}, m, sign)
-	}
+	chargeAccount(q.byStream, account{streamKey{m.lane, m.recipients[index]}, len(m.recipients)+len(m.deferred) > 1}, m, sign)
 }
 
 func chargeAccount[Key comparable](accounts map[Key]usage, key Key, m *outgoing, sign int) {

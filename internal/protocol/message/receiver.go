@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -32,8 +31,6 @@ type receiver struct {
 	replyTimer  timer.Timer
 	expiryTimer timer.Timer
 	startedAt   time.Duration
-
-	backlogWaits ordered.Map[mesh.Peer, *backlogWait] // by the ID.Sender of the waiting messages
 }
 
 // reply is one entry of a kindReceipt or kindRequest datagram. With a zero id it only shows that the
@@ -77,7 +74,6 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	}
 	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
 	delivery.Content, delivery.SentAt = readContent(reader)
-	delivery.backlogLast = readBypasses(reader).findLast(r.Self.ID)
 	if reader.Err() != nil {
 		return reader.Err()
 	}
@@ -96,11 +92,10 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 
 // acceptMessage appends delivery to the inbox if it is next in its stream and fits. It reports whether it did.
 func (r *receiver) acceptMessage(described *summary, delivery *Delivery) bool {
-	if !r.inbox.contains(described.predecessor) || r.awaitBacklog(delivery) || !r.reserveSpace(described, 0) && !r.inbox.chargeAllowances(delivery, described.sizeBytes) {
+	if !r.inbox.contains(described.predecessor) || !r.reserveSpace(described, 0) && !r.inbox.chargeAllowances(delivery, described.sizeBytes) {
 		return false
 	}
 	r.inbox.appendDelivery(*delivery, r.canUseReserve(described))
-	r.recordBacklogProgress(delivery.ID)
 	return true
 }
 

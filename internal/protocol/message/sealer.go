@@ -22,7 +22,7 @@ const (
 // so that one recipient cannot forge content for another. A message with an audience is encrypted under
 // the latest key that all handhelds share, and signed.
 func (p *port) sealEnvelope(e *envelope, m *outgoing) {
-	plaintext := m.bypasses.appendTo(appendContent(make([]byte, 0, len(m.Body)+summaryBytes), m.Content, m.sentAt))
+	plaintext := appendContent(make([]byte, 0, len(m.Body)+32), m.Content, m.sentAt)
 	if e.hasAudience() {
 		for latest := range p.keyring.IterateGroupCiphers(e.id.Sender.ID) {
 			ciphertext := p.encryptPayload(latest, plaintext, nil)

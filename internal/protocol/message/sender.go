@@ -352,13 +352,13 @@ func (s *sender) recordDelivery(head *link) {
 	head.task, head.next = nil, nil
 	if next == nil {
 		delete(s.tails, head.getStreamKey())
+		s.resumeBacklog(head.getStreamKey())
 	} else {
 		next.previous, next.message.envelope = nil, nil
 		if m.state == Queued {
 			s.unblockSuccessor(next)
 		}
 	}
-	s.resumeBacklog(head.getStreamKey())
 	s.scheduleReport(m)
 }
 

@@ -135,5 +135,4 @@ type Delivery struct {
 	ReceivedAt time.Time
 
 	previousCursor uint64 // of the entry before it; 0 if there is none or it is unknown
-	backlogLast    ID     // of the backlog that it has bypassed; not stored
 }
