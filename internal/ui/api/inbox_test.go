@@ -105,12 +105,11 @@ func TestPagesAreLimitedInBytes(t *testing.T) {
 func TestRepeatedPostFindsItsMessageAfterThePhoneIsRevoked(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	f.pairPhone("h0", "Maria")
-	f.pairPhone("h0", "Ngozi") // a handheld without known phones accepts any callsign
 	sender := f.Connect(inprocess.CommandPost)
-	first := deliverContent(t, sender, "Maria@h0", client.Content{Text: "once"})
+	first := deliverContent(t, sender, "Maria", client.Content{Text: "once"})
 	require.NoError(t, f.Connect(inprocess.Alpha1).RevokePhone(t.Context(), "Maria"))
-	require.Equal(t, first.ID, deliverContent(t, sender, "MARIA@H0", client.Content{Text: "once"}).ID)
-	for to, text := range map[string]string{"Maria@h0": "another text", "Mario@h0": "once"} {
+	require.Equal(t, first.ID, deliverContent(t, sender, "MARIA", client.Content{Text: "once"}).ID)
+	for to, text := range map[string]string{"Maria": "another text", "Mario": "once"} {
 		_, err := sender.SendMessage(t.Context(), client.MessageRequest{To: []string{to}, Content: client.Content{Text: text}, IdempotencyKey: "once"})
 		require.Error(t, err)
 	}

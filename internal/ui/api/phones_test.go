@@ -56,7 +56,7 @@ func TestPhonesSendAndReceiveUnderTheirOwnCallsigns(t *testing.T) {
 	deliverContent(t, jose, "team", client.Content{Text: "hello"}) // the same key, of another phone
 	deliverContent(t, maria, "all", client.Content{ContentType: client.ContentTypeMayday, Data: []byte("{}")})
 	require.Equal(t, "José", deliverContent(t, base, "JOSE\u0301@alpha-1", client.Content{Text: "private"}).Recipients[0].Callsign)
-	deliverContent(t, base, "maria@h0", client.Content{Text: "answer"})
+	deliverContent(t, base, "maria", client.Content{Text: "answer"})
 	deliverContent(t, base, inprocess.Alpha1, client.Content{Text: "for the owner"})
 
 	require.Equal(t, []string{"José@h0: hello", "h3: answer"}, listInbox(t, maria))

@@ -124,25 +124,28 @@ func (r *Roster) resolveTeam(sender Contact, members []mesh.NodeID) (team string
 	return team, contacts, nil
 }
 
-// findPhone resolves PHONE@HANDHELD. A handheld announces its phones only to its team and the command post, so
-// elsewhere any PHONE is accepted. A callsign alone is refused, because an unknown phone may have it too.
+// findPhone resolves PHONE@HANDHELD, or the callsign of a known phone. A handheld announces its phones
+// only to its team and the command post, so elsewhere any PHONE is accepted.
 func (r *Roster) findPhone(address string) (Contact, error) {
 	callsign, handheldName, isQualified := strings.Cut(canonicalizeName(address), phoneSeparator)
 	handheld, isHandheld := r.FindContact(handheldName)
-	var knownAddresses []string
+	var matches []Contact
+	var matchAddresses []string
 	for _, phone := range r.Phones {
-		if normalizeName(phone.Phone) != normalizeName(callsign) {
-			continue
+		if normalizeName(phone.Phone) == normalizeName(callsign) && (!isQualified || phone.ID == handheld.ID) {
+			matches, matchAddresses = append(matches, phone), append(matchAddresses, phone.Phone+phoneSeparator+phone.Handheld)
 		}
-		if isHandheld && phone.ID == handheld.ID {
-			return phone, nil
+	}
+	for _, phone := range r.correspondents.listPhones(callsign) {
+		if other := r.GetPhone(phone.Handheld, phone.Callsign); !isQualified && !other.IsRevoked && !r.hasPhones(other.ID) {
+			matchAddresses = append(matchAddresses, other.Phone+phoneSeparator+other.Handheld)
 		}
-		knownAddresses = append(knownAddresses, phone.Phone+phoneSeparator+phone.Handheld)
 	}
 	switch {
-	case !isQualified && len(knownAddresses) > 0:
-		return Contact{}, fmt.Errorf("%w %q: phones of different handhelds may share a callsign; expected PHONE@HANDHELD, such as %s",
-			ErrUnknownRecipient, address, strings.Join(knownAddresses, " or "))
+	case len(matches) == 1 && len(matchAddresses) == 1:
+		return matches[0], nil
+	case len(matchAddresses) > 1:
+		return Contact{}, fmt.Errorf("%w %q: several phones have that callsign; expected one of %q", ErrUnknownRecipient, address, matchAddresses)
 	case isHandheld && r.hasPhones(handheld.ID):
 		return Contact{}, fmt.Errorf("%w %q: %s has no phone with that callsign", ErrUnknownRecipient, address, handheld.Callsign)
 	case isHandheld && callsign != "" && len(callsign) <= MaxPhoneCallsignBytes:

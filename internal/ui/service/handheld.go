@@ -53,6 +53,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	}
 	h.recoverPhones()
 	h.recoverMaydays()
+	h.recoverCorrespondents()
 	member.Messages.ObserveAbandoned(h.notifyAbandoned)
 	observer := service.config.Observer
 	h.observeCoverage()
@@ -76,6 +77,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 			observer.OnDelivery(member.ID, delivery)
 		}
 		h.endClosedMaydays(delivery)
+		h.recordCorrespondent(delivery)
 		h.inboxWaiters.notifyWaiters("")
 	})
 	h.observeAttachments()

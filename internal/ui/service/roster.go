@@ -47,6 +47,8 @@ type Roster struct {
 	byCallsign   map[string]mesh.NodeID
 	teams        map[string][]mesh.NodeID // with revoked members
 	commandPosts []mesh.NodeID
+
+	correspondents *correspondentTable // shared with the other rosters of the process; may be nil
 }
 
 // NewRoster indexes handhelds.
@@ -77,9 +79,9 @@ func NewRoster(origin geo.Origin, handhelds []Contact) *Roster {
 }
 
 // withPhones returns a roster of the same handhelds with phones.
-func (r *Roster) withPhones(phones []message.Phone) *Roster {
+func (r *Roster) withPhones(phones []message.Phone, correspondents *correspondentTable) *Roster {
 	updated := *r
-	updated.Phones = nil
+	updated.Phones, updated.correspondents = nil, correspondents
 	for _, phone := range phones {
 		if contact := r.GetPhone(phone.Handheld, phone.Callsign); !contact.IsRevoked {
 			updated.Phones = append(updated.Phones, contact)

@@ -39,19 +39,3 @@ func TestAddressesSelectChannelAndRecipients(t *testing.T) {
 	}
 	require.Equal(t, []mesh.NodeID{id(1), id(3), id(0)}, roster.GetAudience(id(1)))
 }
-
-// A handheld knows only some phones, so the one that it knows may not be the one that the sender means.
-func TestPhoneIsAddressedOnlyTogetherWithItsHandheld(t *testing.T) {
-	id := mesh.HandheldID
-	roster := NewRoster(geo.Origin{}, []Contact{
-		{ID: id(0), Callsign: "One", Team: "Red"}, {ID: id(1), Callsign: "Two", Team: "Red"}, {ID: id(2), Callsign: "Three", Team: "Blue"},
-	}).withPhones([]message.Phone{{Handheld: id(1), Callsign: "Anna"}})
-	_, err := roster.AddressMessage(roster.GetContact(id(0)), []string{"anna"})
-	require.ErrorIs(t, err, ErrUnknownRecipient)
-	require.ErrorContains(t, err, "Anna@Two")
-	for address, expected := range map[string]mesh.NodeID{"anna@two": id(1), "Anna@Three": id(2)} {
-		request, err := roster.AddressMessage(roster.GetContact(id(0)), []string{address})
-		require.NoError(t, err)
-		require.Equal(t, []message.Phone{{Handheld: expected, Callsign: "Anna"}}, request.RecipientPhones)
-	}
-}

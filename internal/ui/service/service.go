@@ -136,6 +136,8 @@ type Service struct {
 	// isLagging is set if the event loop lagged at the latest submission.
 	isLagging atomic.Bool
 	previews  previewer
+
+	correspondents correspondentTable
 }
 
 // New registers the service as the observer of every member and resumes unsent survivor reports.
@@ -215,7 +217,7 @@ func (s *Service) storeRoster(roster *Roster) {
 			phones = append(phones, message.Phone{Handheld: id, Callsign: phone.Callsign})
 		}
 	}
-	s.roster.Store(roster.withPhones(phones))
+	s.roster.Store(roster.withPhones(phones, &s.correspondents))
 }
 
 // GetHandhelds returns the handhelds in the order of Config.Members. It may be called on the loop.
