@@ -22,6 +22,8 @@ const (
 	// often. So do drones and handhelds on a shared channel, where a broadcast is slow. Access beacons are
 	// already as rare as link prediction allows.
 	idleTimeout, idleBeaconFactor = 10 * time.Second, 3
+	// A handheld that hears more than denseDroneCount drones does so too, because each of them hears hundreds like it.
+	denseDroneCount = 10
 	// lateAnswerMemory is the time constant with which radioInterface.lateAnswerMargin decays.
 	lateAnswerMemory   = 2 * time.Second
 	enrollmentInterval = time.Second
@@ -92,7 +94,7 @@ func (r *radioInterface) sendBeacon() {
 	airBytes := beaconHeaderBytes + 2 + len(b.latest) - beaconCounterBytes + tagBytes + radio.PacketOverheadBytes
 	interval := b.interval
 	isIdle := l.now-l.dataTime > idleTimeout && !l.tuning.DisableIdleBeacons
-	if r.kind == InterfaceMesh && (isIdle || r.hasCarrierSense) || l.self.IsHandheld() && r.hasCarrierSense {
+	if r.kind == InterfaceMesh && (isIdle || r.hasCarrierSense) || l.self.IsHandheld() && (r.hasCarrierSense || len(l.table.up) > denseDroneCount) {
 		interval *= idleBeaconFactor
 	}
 	interval = min(max(interval, getAirtime(float64(airBytes), r.typicalLinkRate*linkControlShare*maxBeaconShare)), maxBeaconInterval)

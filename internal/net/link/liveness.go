@@ -77,7 +77,11 @@ func (d *failureDetector) getSilenceTimeout() time.Duration {
 func (d *failureDetector) getRequiredProbeCount() int {
 	delivery := 1 - d.getAssumedLoss() - min(d.loss, lossMargin)/2
 	lossCount := min(math.Log(falseBreakProbability)/math.Log(1-delivery*delivery), maxLossProbeCount)
-	return max(d.local.tuning.BreakProbeCount, int(lossCount)+1)
+	count := max(d.local.tuning.BreakProbeCount, int(lossCount)+1)
+	if d.survey.ID != 0 {
+		return count / 2 // 802.11 retries each for about 25 ms, while the radio's other links wait
+	}
+	return count
 }
 
 // endProbing notes an acknowledgement.
@@ -110,12 +114,12 @@ func (d *failureDetector) scheduleProbe() {
 	case !d.roundTrip.hasSample:
 		interval = min(handshakeRetryInterval*time.Duration(d.probeCount), maxProbeInterval)
 	case d.probeCount < segmentProbeCount:
-		interval = d.roundTrip.getMean() - ownQueue + mesh.TickInterval + 2*d.lag
+		interval = d.roundTrip.getMean() - ownQueue + mesh.TickInterval + 2*d.lag + d.getContentionMargin()
 	case d.hasToken && d.silentProbeCount < requiredCount && d.probeCount < 2*requiredCount:
 		// Probes that are closer than a few packets would share the fate of one full queue.
 		minInterval := max(mesh.TickInterval+d.lag/2, getAirtime(2*fullPacketAirBytes, d.window.rate))
 		spread := max((d.roundTrip.getBase()-initialRoundTripTime-2*bulkQueueDelay)/3, d.getTolerance()/time.Duration(requiredCount))
-		interval = max(spread, minInterval, d.radio.probes.getDelay(l.now)-mesh.TickInterval)
+		interval = max(spread+d.getContentionMargin()/2, minInterval, d.radio.probes.getDelay(l.now)-mesh.TickInterval)
 	default:
 		interval = min(max(interval, (l.now-d.seriesTime)/4), max(interval, maxProbeInterval))
 	}

@@ -140,6 +140,15 @@ func (p *path) getRetransmissionTimeout() time.Duration {
 	return max(p.roundTrip.getTimeout(), radioTimeout, p.getQueueTimeout())
 }
 
+// getContentionMargin returns how much longer a late answer is awaited on a shared channel, where it is
+// more often deferred than lost.
+func (p *path) getContentionMargin() time.Duration {
+	if p.survey.ID != 0 {
+		return busyDelay
+	}
+	return 0
+}
+
 // getQueueTimeout is the timeout of a packet that waits only behind those of other links. A queue that has just
 // formed shows in any packet on the radio, before it shows in this link's round trip.
 func (p *path) getQueueTimeout() time.Duration {

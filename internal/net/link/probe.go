@@ -53,7 +53,7 @@ func (n *Neighbor) runProbeTimer() time.Duration {
 		if s.getInFlightCount() == 0 {
 			return mesh.Never
 		}
-		if timeoutTime := s.ackDueTime + n.getRetransmissionTimeout(); now < timeoutTime {
+		if timeoutTime := s.ackDueTime + n.getRetransmissionTimeout() + n.getContentionMargin(); now < timeoutTime {
 			return timeoutTime
 		}
 		n.startProbing()

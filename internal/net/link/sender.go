@@ -155,8 +155,9 @@ func (n *Neighbor) sendSegment(content *segment, flags byte) {
 	n.sendPacket(flags, content, false)
 	s.ackDueTime = min(s.ackDueTime, content.getAckDueTime())
 	content.sentBytes = n.window.sentBytes
-	// A second copy of control frames would exceed the control budget.
-	if content.isRedundant && content.controlBytes == 0 && n.radio.redundancy.getDelay(l.now) < redundancyBurst && n.getWait(mesh.ClassMessage) < 0 {
+	// A second copy of control frames would exceed the control budget. On a shared channel it costs others' airtime.
+	needsCopy := content.isRedundant && content.controlBytes == 0 && (n.survey.ID == 0 || content.isUrgent())
+	if needsCopy && n.radio.redundancy.getDelay(l.now) < redundancyBurst && n.getWait(mesh.ClassMessage) < 0 {
 		l.countEvent("link_redundant_packets")
 		n.sendPacket(flags, content, false)
 		n.radio.redundancy.charge(l.now, content.getAirBytes(), n.radio.getCapacity()*redundancyShare)
