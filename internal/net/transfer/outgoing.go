@@ -68,6 +68,9 @@ func (m *Manager) SendAgain(first *Outgoing, destination mesh.NodeID) *Outgoing 
 	return second
 }
 
+// RemovePredecessor lets a stream of SendAgain run beside the first.
+func (o *Outgoing) RemovePredecessor() { o.predecessor = nil }
+
 // Close abandons the stream. It may be called on nil and more than once.
 func (o *Outgoing) Close() {
 	if o != nil {

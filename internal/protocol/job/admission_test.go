@@ -31,6 +31,7 @@ func TestOnlySustainedLagUnderLoadRefusesAJob(t *testing.T) {
 	}
 	require.True(t, isRefused(100*time.Millisecond, 20, load{uploadPressure: 1}))
 	require.True(t, isRefused(100*time.Millisecond, 20, load{utilization: 0.9}), "small inputs leave the radios idle")
+	require.True(t, isRefused(100*time.Millisecond, 20, load{access: radioLoad{utilization: 0.2}}), "the uploads need not overlap")
 	require.False(t, isRefused(100*time.Millisecond, 20, load{utilization: 0.2}), "no refusal could reduce this lag")
 	require.False(t, isRefused(time.Second, 3, load{uploadPressure: 1}), "a few stalls are no overload")
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// excessDelayWeight is below 1 because transferWeight allows for some excess.
 	excessDelayWeight = 0.8
-	// repeatFactor lengthens the wait of a handheld that has other uploads; see getRadioFactor.
-	repeatFactor = 1.5
+	// reservedUploadCount is how many standard uploads a frequent requester leaves free in a shared radio's queue.
+	reservedUploadCount = 2
 	// overdueMargin covers the syncs and the confirmation, and the usual error of a plan.
 	overdueMargin = 100 * time.Millisecond
 	// maxHorizon bounds the time for which links are asked to last; longer jobs rely on rerouting.
@@ -29,8 +29,9 @@ type bidder struct {
 // planJob finds the cheapest plan that the admission rule accepts.
 func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *planner {
 	now, requester := b.getNow(), id.Requester.ID
+	hasCompetitor := slices.ContainsFunc(b.queue, func(t *task) bool { return t.id.Requester.ID != requester && !t.copy.IsComplete() })
 	p := &planner{
-		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, radioFactor: b.getRadioFactor(requester, s),
+		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, radioFactor: b.getRadioFactor(s, hasCompetitor),
 		best: bid{attempt: s.attempt, refusal: ReasonUnstablePath, finish: time.Second},
 	}
 	access, isLinked := b.network.GetLink(requester)
@@ -56,6 +57,9 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	}
 	p.meshBusyShare, p.overdueTime = b.mesh.busyShare, b.measureOverdueTime(id, now)
 	b.planUpload(p, id, &access)
+	if s.isFrequent && hasCompetitor {
+		p.reservedTime = min(p.own.access.backlog, scaleDuration(p.own.access.airtime, reservedUploadCount))
+	}
 	for index := range links {
 		link := links[index]
 		neighbor, isValid := decodeLoad(link.Status)
@@ -75,19 +79,14 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	return p
 }
 
-// getRadioFactor scales a planned wait for radios by this drone's recent errors. A handheld with several
-// uploads may fill an otherwise idle radio, but leaves part of a shared one's queue to the others.
-func (b *bidder) getRadioFactor(requester mesh.NodeID, s *specification) float64 {
+// getRadioFactor scales a planned wait for radios by this drone's recent errors. hasCompetitor says that
+// another requester's input is arriving.
+func (b *bidder) getRadioFactor(s *specification, hasCompetitor bool) float64 {
 	factor := 1 + excessDelayWeight*b.excessDelay
-	switch {
-	case s.queuedBytes == 0:
-		return factor
-	case slices.ContainsFunc(b.queue, func(t *task) bool {
-		return t.id.Requester.ID != requester && !t.copy.IsComplete()
-	}):
-		return factor * repeatFactor
+	if s.queuedBytes > 0 && !hasCompetitor {
+		return factor * ownQueueShare
 	}
-	return factor * ownQueueShare
+	return factor
 }
 
 // measureOverdueTime returns how far the inputs of other jobs are behind their plans, which shows waits that no

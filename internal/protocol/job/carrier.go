@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
 // Where neighbors share a channel, a requester listens before it uploads. The job waits at the handheld,
@@ -14,15 +15,15 @@ import (
 const (
 	// senseInterval is the time between two surveys, and senseWindow the time constant of their average.
 	senseInterval, senseWindow = 4 * time.Millisecond, 10 * time.Millisecond
-	// An upload leaves idleWeight of the channel's utilization as gaps between its frames. Without
-	// gaps, two senders that do not hear each other starve the drones between them for seconds.
-	idleWeight = 0.45
+	// An upload leaves gaps between its frames: minIdleShare of the time, plus yieldWeight of what others use.
+	// Without gaps, two senders that do not hear each other starve the drones between them for seconds.
+	minIdleShare, yieldWeight, maxIdleShare = 0.3, 0.8, 0.8
 	// hiddenSpread is the difference between two radios' utilizations that proves such senders.
 	hiddenSpread = 0.1
 	// backoffUnit is the longest backoff on a channel that is half used. It grows with the utilization.
 	backoffUnit = 18 * time.Millisecond
 	// idleExponent slows the backoff on a partly busy channel, which may carry a transfer that others starve.
-	idleExponent = 10
+	idleExponent = 5
 	// maxListenTime is the age at which a job stops waiting. A later upload could not be judged by RefusalTimeout.
 	maxListenTime = 1150 * time.Millisecond
 )
@@ -58,14 +59,14 @@ func (r *Requester) senseChannel(drone mesh.NodeID) channelMeter {
 	return r.channels[index]
 }
 
-// getIdleShare returns transfer.Outgoing.IdleShare for an upload on a channel with that utilization. Radios
-// that report the same utilization of a channel sense the same senders, and then nobody needs gaps.
-func getIdleShare(utilization float64, candidates []candidate) float64 {
+// estimateHiddenLoad returns, from 0 to 1, how certain it is that senders who do not hear each other are
+// uploading nearby. Radios that report the same utilization of a channel sense the same senders.
+func estimateHiddenLoad(candidates []candidate) float64 {
 	var radios []radioLoad
+	spread, pressure := 0.0, 0.0
 	for _, c := range candidates {
-		radios = append(radios, c.load.access, c.load.mesh)
+		radios, pressure = append(radios, c.load.access, c.load.mesh), max(pressure, c.load.uploadPressure)
 	}
-	spread := 0.0
 	for _, first := range radios {
 		for _, second := range radios {
 			if first.channel != 0 && first.channel == second.channel {
@@ -73,7 +74,28 @@ func getIdleShare(utilization float64, candidates []candidate) float64 {
 			}
 		}
 	}
-	return idleWeight * utilization * min(1, spread/hiddenSpread)
+	return min(1, pressure, spread/hiddenSpread)
+}
+
+// paceUploads makes the job's uploads yield to the other senders on their channels. Two uploads on different
+// channels run at once, because each gets only a part of its channel.
+func (r *Requester) paceUploads(job *openJob) {
+	paceUpload := func(upload *transfer.Outgoing, drone mesh.NodeID) (channelID uint16) {
+		channel := r.senseChannel(drone)
+		upload.IdleShare = job.hiddenLoad * min(maxIdleShare, minIdleShare+yieldWeight*channel.busyShare)
+		return channel.survey.ID
+	}
+	if job.hiddenLoad == 0 {
+		return
+	}
+	channelID := paceUpload(job.upload, job.ingress)
+	if job.secondUpload == nil {
+		return
+	}
+	secondChannelID := paceUpload(job.secondUpload, job.Placement.Standby)
+	if secondChannelID != channelID {
+		job.secondUpload.RemovePredecessor()
+	}
 }
 
 // channelBackoff is a job's wait for a shared channel. It is zero while the job does not wait.

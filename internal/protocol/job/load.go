@@ -123,9 +123,9 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 func (l *load) getStall() time.Duration { return l.syncDelay + 2*l.lag }
 
 // getLagDelay returns delays.lag for a job that also needs a node with otherLag. Lag counts only with
-// concurrent uploads or a processor that scans over half of the time, because no refusal reduces any other.
+// many uploads or a processor that scans over half of the time, because no refusal reduces any other.
 func (l *load) getLagDelay(otherLag time.Duration) time.Duration {
-	return scaleDuration(max(l.lag, otherLag), min(1, max(l.uploadPressure, 4*l.utilization-2)))
+	return scaleDuration(max(l.lag, otherLag), min(1, max(l.uploadPressure, 5*l.access.utilization, 4*l.utilization-2)))
 }
 
 // isIdle reports that a new upload would meet no queue, and is unlikely to meet one by the time it ends.

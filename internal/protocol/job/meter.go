@@ -80,6 +80,20 @@ func (m *offerMeter) getShedShare() float64 {
 	return min(maxShedShare, max(0, 1-(offersPerBid*m.bidCount+minOfferCount)/(m.demand+1)))
 }
 
+// submissionMeter is a leaky bucket that tells a camera or a batch from a person who submits single jobs.
+type submissionMeter struct{ emptyAt time.Duration }
+
+// A requester is frequent once it is more than frequentBurstCount jobs ahead of one per frequentInterval.
+const frequentBurstCount, frequentInterval = 3, time.Second
+
+func (m *submissionMeter) addSubmission(now time.Duration) {
+	m.emptyAt = min(max(m.emptyAt, now)+frequentInterval, now+2*frequentBurstCount*frequentInterval)
+}
+
+func (m *submissionMeter) isFrequent(now time.Duration) bool {
+	return m.emptyAt-now > frequentBurstCount*frequentInterval
+}
+
 // loadMeter measures and advertises a drone's load.
 type loadMeter struct {
 	*taskTable

@@ -30,6 +30,7 @@ type placement struct {
 	roundCount     int
 	channelBackoff channelBackoff
 	refusedRounds  int
+	hiddenLoad     float64 // see estimateHiddenLoad
 	awaitedBidders []mesh.NodeID
 	best           bid         // of the current round
 	ingress        mesh.NodeID // the sender of best, and then the destination of upload
@@ -50,6 +51,7 @@ func (r *Requester) describeAttempt(job *openJob, now time.Duration) specificati
 	s := specification{
 		attempt: max(job.attempt, job.token.attempt) + 1, kind: job.Kind, sizeBytes: len(job.input), work: job.work,
 		remaining: job.Deadline - age, uploadWithin: RefusalTimeout, isUrgent: job.Urgent, allowsLate: job.AllowLate,
+		isFrequent: r.submissions.isFrequent(now),
 	}
 	if job.AllowLate && (job.refusedRounds > 0 || job.roundCount > 1 || s.remaining < RefusalTimeout) {
 		s.remaining = max(s.remaining, lateDeadline)
@@ -148,10 +150,11 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 	job.avoided, job.channelBackoff = 0, channelBackoff{}
 	for index := range candidates {
 		c := &candidates[index]
-		// The best drone's first offer is never shed, so that every job has one chance.
 		isFirst := index == 0 && job.roundCount == 1
+		// The best drone is asked at least once, and in every round for the capacity that frequent requesters leave.
+		isExempt := isFirst || index == 0 && !s.isFrequent || s.isUrgent || s.isAdmitted
 		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait, lagFactor)); {
-		case excess > 0, !isFirst && !s.isUrgent && !s.isAdmitted && r.environment.Random.Float64() < c.load.shedShare:
+		case excess > 0, !isExempt && r.environment.Random.Float64() < c.load.shedShare:
 			r.countEvent("job_offers_shed")
 			job.best.mergeRefusal(ReasonOverloaded, excess)
 		case isFirst && r.shouldSkipBids(c):

@@ -80,6 +80,7 @@ type planner struct {
 	upload         transferPlan
 	radioFactor    float64       // see getRadioFactor
 	overdueTime    time.Duration // see measureOverdueTime
+	reservedTime   time.Duration // see reservedUploadCount
 	best           bid
 	second         transferPlan // to the other drone of best
 }
@@ -171,7 +172,7 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan, meshSurvival float64) {
 	second := p.predictUpload(&n.load, link, 0)
 	second.finish = max(second.finish, p.upload.finish+second.airtime)
-	if second.finish > RefusalTimeout {
+	if second.finish > RefusalTimeout && p.own.mesh.channel == 0 {
 		return
 	}
 	second.cost += scaleDuration(second.airtime, deviceAirtimeWeight)
@@ -243,7 +244,7 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	radioWait := max(0, second.finish-second.airtime)
 	executionWait := max(0, executed-unqueued-radioWait) + overrun
 	return delays{
-		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.overdueTime,
+		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.overdueTime + p.reservedTime,
 		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),
 	}
 }

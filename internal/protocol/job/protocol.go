@@ -43,10 +43,11 @@ type specification struct {
 	isUrgent     bool
 	allowsLate   bool
 	isAdmitted   bool // it can no longer be refused, so any plan that meets the deadline is better than none
+	isFrequent   bool // see submissionMeter
 }
 
 func (s *specification) appendTo(buffer wire.Buffer) wire.Buffer {
-	return s.work.AppendTo(s.appendVersion1(buffer)).Bool(s.isAdmitted)
+	return s.work.AppendTo(s.appendVersion1(buffer)).Bool(s.isAdmitted).Bool(s.isFrequent)
 }
 
 // appendVersion1 appends the fields that every stored header has.
@@ -57,14 +58,14 @@ func (s *specification) appendVersion1(buffer wire.Buffer) wire.Buffer {
 
 func readSpecification(reader *wire.Reader) specification {
 	s := readVersion1Specification(reader)
-	s.work, s.isAdmitted = ReadWork(reader), reader.Bool()
+	s.work, s.isAdmitted, s.isFrequent = ReadWork(reader), reader.Bool(), reader.Bool()
 	return s
 }
 
 func readVersion1Specification(reader *wire.Reader) specification {
 	s := specification{
 		reader.Uint(), reader.Text(), reader.Size(), Work{Bytes: reader.Size()}, reader.Duration(), reader.Duration(),
-		reader.Size(), reader.Bool(), reader.Bool(), false,
+		reader.Size(), reader.Bool(), reader.Bool(), false, false,
 	}
 	if s.sizeBytes == 0 || max(s.sizeBytes, s.work.Bytes) > MaxInputBytes || len(s.kind) > MaxKindBytes || s.remaining > MaxDeadline {
 		reader.Fail()

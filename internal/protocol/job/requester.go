@@ -37,6 +37,7 @@ type Requester struct {
 	transfers   *transfer.Manager
 	tuning      Tuning
 	channels    []channelMeter
+	submissions submissionMeter
 	isUploading bool // some job polls its upload
 }
 
@@ -103,6 +104,7 @@ func (r *Requester) Submit(request Request) (Status, error) {
 		job.Ticket = cmp.Or(request.Ticket, &Ticket{})
 	}
 	r.addJob(job)
+	r.submissions.addSubmission(now)
 	if !r.enforceDeadlines(job, now) {
 		r.beginRound(job, now)
 	}

@@ -26,7 +26,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
 	candidates := r.rankCandidates(job, &s)
-	job.upload.IdleShare = getIdleShare(ingress.access.utilization, candidates)
+	job.hiddenLoad = estimateHiddenLoad(candidates)
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
 	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecasts = now, job.ingress, false, nil
 	job.Attempts++
@@ -81,6 +81,7 @@ func (r *Requester) getStreamDeadline(job *openJob, stream *transfer.Outgoing, d
 
 func (r *Requester) advanceUpload(job *openJob, now time.Duration) {
 	job.timerAt = mesh.Never
+	r.paceUploads(job)
 	if !job.blob.IsComplete() && r.isDue(job.startedAt+r.getTimeout(job.ingress), now) {
 		job.blob.Release() // the placement may be lost
 	}

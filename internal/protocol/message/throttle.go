@@ -9,9 +9,14 @@ import (
 const (
 	// A processor is congested beyond maxLag, where it sheds many jobs. A lower value delays normal traffic by seconds.
 	maxLag = 35 * time.Millisecond
+	// A throttle that has been active for minBacklogTime has caused a backlog. That drains only below
+	// maxBacklogLag, where no job is shed, so that an overload does not cost jobs after its end.
+	minBacklogTime, maxBacklogLag = 5 * time.Second, 15 * time.Millisecond
 	// A radio is congested when a new upload would get less than minGrantedShare of its link, and submissions
 	// take more than maxRadioShare. With their deliveries and receipts, messages take about three times that.
 	minGrantedShare, maxRadioShare = 0.25, 0.12
+	// From fairRadioShare on, a saturated radio asks for fairInterval, which slows only the fastest senders.
+	fairRadioShare, fairInterval = 0.03, 30 * time.Millisecond
 	// A drone adapts its interval once per throttlePeriod.
 	throttlePeriod = 100 * time.Millisecond
 	// minSubmissionsPerSecond is the share of a congested drone that ordinary messages keep.
@@ -27,6 +32,7 @@ const (
 // travels in each acknowledgement, and is 0 without congestion.
 type throttle struct {
 	interval                        time.Duration
+	activeTime                      time.Duration // for which interval has exceeded fairInterval
 	periodStart                     time.Duration
 	submissionCount, submittedBytes int
 	laggingCount, saturatedCount    int // submissions that met a congested processor, and a saturated radio
@@ -35,7 +41,7 @@ type throttle struct {
 // recordSubmission counts an ordinary submission over link. lag is the greater of its sender's and this drone's.
 func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.Duration, link *mesh.Link) {
 	t.submissionCount, t.submittedBytes = t.submissionCount+1, t.submittedBytes+sizeBytes
-	if lag > maxLag {
+	if lag > maxLag || lag > maxBacklogLag && t.activeTime > minBacklogTime {
 		t.laggingCount++
 	}
 	if link.GrantedBytesPerSecond < minGrantedShare*link.BytesPerSecond {
@@ -45,14 +51,23 @@ func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.D
 	if elapsed < throttlePeriod {
 		return
 	}
-	isRadioCongested := 2*t.saturatedCount > t.submissionCount && float64(t.submittedBytes) > maxRadioShare*link.RadioBytesPerSecond*elapsed.Seconds()
+	radioShare := 0.0
+	if 2*t.saturatedCount > t.submissionCount {
+		radioShare = float64(t.submittedBytes) / (link.RadioBytesPerSecond*elapsed.Seconds() + 1)
+	}
 	interval := t.interval - t.interval*min(elapsed/throttlePeriod, 16)/16
-	if (isRadioCongested || 2*t.laggingCount > t.submissionCount) && float64(t.submissionCount) > minSubmissionsPerSecond*elapsed.Seconds() {
+	if (radioShare > maxRadioShare || 2*t.laggingCount > t.submissionCount) && float64(t.submissionCount) > minSubmissionsPerSecond*elapsed.Seconds() {
 		interval = min(max(2*t.interval, minThrottleInterval), maxThrottleInterval)
+	} else if radioShare > fairRadioShare {
+		interval = max(interval, fairInterval)
 	} else if interval < minThrottleInterval {
 		interval = 0
 	}
-	*t = throttle{interval: interval, periodStart: now}
+	activeTime := t.activeTime + elapsed
+	if min(interval, t.interval) <= fairInterval {
+		activeTime = 0
+	}
+	*t = throttle{interval: interval, activeTime: activeTime, periodStart: now}
 }
 
 // pacer applies the interval of a throttle at the sender.

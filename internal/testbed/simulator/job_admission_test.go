@@ -216,7 +216,13 @@ func TestOverloadedSharedChannelCarriesAdmittedJobs(t *testing.T) {
 }
 
 func TestSaturatingSendersLeaveCapacityForTheirNeighbor(t *testing.T) {
-	const cameraCount, interval = 4, 100 * time.Millisecond
+	for _, cameraCount := range []int{4, 12, 24} {
+		t.Run(fmt.Sprint(cameraCount), func(t *testing.T) { testSaturatingSenders(t, cameraCount) })
+	}
+}
+
+func testSaturatingSenders(t *testing.T, cameraCount int) {
+	const interval = 100 * time.Millisecond
 	f := newReferenceFixture(t, cameraCount+1, "radio.handheld.rate_mbit=12")
 	var records []*history.Job
 	for step := range 80 {
