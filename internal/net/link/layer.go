@@ -74,8 +74,6 @@ type localNode struct {
 	active      []*Neighbor   // with a dueTime
 	serviceTime time.Duration // no dueTime is earlier
 
-	uploadCounter uint32
-
 	packet []byte // scratch for the packet under construction
 	nonce  [nonceBytes]byte
 }
@@ -235,8 +233,6 @@ func (l *Layer) receivePacket(packet radio.Packet) {
 		switch packet.Data[0] {
 		case packetData:
 			isValid = l.handshaker.receiveData(&packet)
-		case packetUpload:
-			isValid = l.receiveUploadPacket(&packet)
 		case packetMeshBeacon, packetAccessBeacon:
 			isValid = l.receiveBeacon(&packet)
 		default:

@@ -20,7 +20,6 @@ const (
 	packetResponse                   // sender (4), Noise message
 	packetSolicitation               // sender (4)
 	packetBulletin                   // a signed enrollment or revocation
-	packetUpload                     // as packetData, with a counter (4) after the header, and sealed under the beacon key
 )
 
 const (

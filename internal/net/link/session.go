@@ -87,10 +87,6 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 		packet, controlBytes = content.appendTo(packet), content.controlBytes
 	}
 	packet[dataHeaderBytes] = flags
-	if l.tuning.Upload != "" && l.self.IsHandheld() && content != nil && content.class == mesh.ClassBulk && len(packet)+uploadCounterBytes+tagBytes <= radio.MTU {
-		n.chargePacket(n.sendUploadPacket(packet), 0, content)
-		return
-	}
 	packet = s.sealer.Seal(packet[:dataHeaderBytes], l.makeNonce(s.packetNumber), packet[dataHeaderBytes:], packet[:dataHeaderBytes])
 	if isControl {
 		controlBytes = len(packet)
@@ -126,11 +122,9 @@ func (s *session) receivePacket(packet *radio.Packet) bool {
 	}
 	plaintext, err := s.opener.Open(data[dataHeaderBytes:dataHeaderBytes], n.local.makeNonce(number), data[dataHeaderBytes:], data[:dataHeaderBytes])
 	var content body
-	return err == nil && content.decode(plaintext) && s.applyPacket(packet, number, &content)
-}
-
-func (s *session) applyPacket(packet *radio.Packet, number uint32, content *body) bool {
-	n, data := s.neighbor, packet.Data
+	if err != nil || !content.decode(plaintext) {
+		return false
+	}
 	if s == n.candidate {
 		n.candidate, n.address = nil, packet.Source
 		n.installSession(s)
@@ -146,7 +140,7 @@ func (s *session) applyPacket(packet *radio.Packet, number uint32, content *body
 		n.loss, s.receiver.hasReordered = max(0, n.loss-packetLossWeight), true // it was counted as lost
 	}
 	s.replay.markSeen(number)
-	return n.processBody(content, getAirBytes(data))
+	return n.processBody(&content, getAirBytes(data))
 }
 
 func (n *Neighbor) processBody(content *body, airBytes int) bool {

@@ -34,9 +34,6 @@ type Tuning struct {
 	// is off because on one shared radio 75% of jobs are then on time instead of 99%. Turn it on only for
 	// comparison; see journal/link-transport.md.
 	DisableGrants bool `yaml:"disable_grants"`
-	// Upload lets the standby receive the upload to the first drone: UploadBroadcast or UploadOverheard. It is
-	// empty because 802.11 broadcasts slowly and passes no overheard frame to a socket; see journal/one-upload.md.
-	Upload string `yaml:"upload"`
 }
 
 func (t Tuning) applyDefaults() (Tuning, error) {

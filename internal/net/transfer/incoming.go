@@ -50,8 +50,8 @@ func (m *Manager) findIncoming(source mesh.NodeID, stream StreamID) *Incoming {
 }
 
 func (m *Manager) handleChunk(source mesh.NodeID, stream StreamID, index int, chunk []byte) {
+	m.countChunk(source)
 	if incoming := m.findIncoming(source, stream); incoming != nil {
-		m.countChunk(source)
 		incoming.heardAt = m.environment.Clock.Now()
 		incoming.chunkAt = incoming.heardAt
 		incoming.blob.putChunk(index, chunk)

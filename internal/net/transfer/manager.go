@@ -50,8 +50,6 @@ type Manager struct {
 	scratch     wire.Buffer
 	// DisableParity is link.Tuning.DisableParity.
 	DisableParity bool
-	// IsUploadShared says that a second destination receives most chunks of the first stream.
-	IsUploadShared bool
 	// DroneBytes and HandheldBytes count the chunks exchanged with drones and with handhelds.
 	DroneBytes, HandheldBytes int64
 }

@@ -65,9 +65,6 @@ func (m *Manager) Send(destination mesh.NodeID, blob *Blob, dueAt time.Duration)
 func (m *Manager) SendAgain(first *Outgoing, destination mesh.NodeID) *Outgoing {
 	second := m.Send(destination, first.blob, first.dueAt)
 	second.ID, second.IdleShare, second.predecessor = first.ID, first.IdleShare, first
-	if m.IsUploadShared {
-		second.cursor = first.blob.getChunkCount()
-	}
 	return second
 }
 
@@ -122,14 +119,6 @@ func (m *Manager) needsWholeRadio(o *Outgoing, now time.Duration) bool {
 func (m *Manager) pumpChunks(o *Outgoing, now time.Duration, isYielding bool) {
 	if !isYielding && o.hasSendableChunk() {
 		m.queueChunks(o, now)
-	}
-	if first := o.predecessor; m.IsUploadShared && first != nil && o.round == 1 {
-		if !first.isClosed {
-			o.queuedAt = now
-		} else if o.queuedAt > o.startedAt { // ask at once which chunks the destination has missed
-			o.queuedAt = o.startedAt - time.Minute
-			m.sendProbe(o, now)
-		}
 	}
 	if now-o.sentAt >= statusInterval && now-o.sentAt >= m.getStatusInterval(o.destination) {
 		m.sendProbe(o, now)
@@ -218,7 +207,7 @@ func (m *Manager) handleStatus(source mesh.NodeID, stream StreamID, round int, r
 		return
 	}
 	present := wire.Bitmap(reader.Rest())
-	if round != o.round || len(present) != len(o.blob.present) || (o.predecessor == nil || o.round > 1 || !m.IsUploadShared) && !m.environment.TryRetry(mesh.ClassUrgent) {
+	if round != o.round || len(present) != len(o.blob.present) || !m.environment.TryRetry(mesh.ClassUrgent) {
 		return
 	}
 	o.round++

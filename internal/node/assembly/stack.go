@@ -68,7 +68,6 @@ func NewStack(config Config) (*Stack, error) {
 		Environment: config.Environment, Keyring: config.Keyring, Network: router, Links: links, Store: config.Store,
 	})
 	transfers := transfer.NewManager(config.Environment, router)
-	transfers.IsUploadShared = config.Tuning.Link.Upload != ""
 	transfers.DisableParity = config.Tuning.Link.DisableParity
 	return &Stack{
 		Keyring: config.Keyring, bulletins: bulletins, Link: links, Router: router, Transfers: transfers,

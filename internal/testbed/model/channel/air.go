@@ -100,9 +100,6 @@ func (a *Air) Submit(transmission *Transmission) {
 	queued := copies[:0]
 	for _, receiver := range transmission.Receivers {
 		channel := a.getChannel(transmission.Source, receiver)
-		if !transmission.isBroadcast {
-			channel = a.getChannel(transmission.Source, transmission.Receivers[0])
-		}
 		index := slices.IndexFunc(queued, func(other *Transmission) bool { return a.getChannel(other.Source, other.Receivers[0]) == channel })
 		if index < 0 {
 			index, queued = len(queued), append(queued, a.enqueueTransmission(senderKey{transmission.Source, channel}, transmission))

@@ -197,14 +197,6 @@ func (p *Port) Send(destination radio.Address, data []byte, controlBytes int) {
 		queued.Receivers, queued.isBroadcast = append(queued.Receivers, link.history.Peer), isBroadcast
 		queued.Airtime = max(queued.Airtime, link.budget.getAirtime(len(data), link.slowdown))
 	}
-	const uploadPacketType = 0x37
-	if queued != nil && !isBroadcast && p.shaper.model.Scenario.Radio.Air.Overhearing && data[0] == uploadPacketType {
-		for _, link := range p.appendUpLinks(nil, false, now, step) {
-			if link.history.Peer != peer && link.slowdown <= slowdown {
-				queued.Receivers = append(queued.Receivers, link.history.Peer)
-			}
-		}
-	}
 }
 
 // appendUpLinks appends the mesh or the access links that are up.

@@ -224,8 +224,6 @@ type Air struct {
 	PHY string `yaml:"phy"`
 	// Plan selects how the drones' radios get their channels.
 	Plan string `yaml:"plan"`
-	// Overhearing delivers a handheld's large frames to every drone in its range, in one transmission.
-	Overhearing bool `yaml:"overhearing"`
 }
 
 // The values of Air.PHY and Air.Plan.
