@@ -68,7 +68,7 @@ var mutations = []mutation{
 
 	{"no-file-sync", storeTests, []edit{{"store/files/files.go", "return file.Sync()", "return nil"}}},
 	{"failed-commit-counts", storeTests, []edit{{"store/commit.go", "c.isFailing = job.IsCommit && err != nil", "c.isFailing = false"}}},
-	{"read-error-is-damage", storeTests, []edit{{"store/files/files.go", `return fmt.Errorf("%w: %w", ErrUnreadable, err)`, "count = 0"}}},
+	{"read-error-is-damage", storeTests, []edit{{"store/files/files.go", `return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)`, ""}}},
 	{"read-error-ends-range", storeTests, []edit{{"store/read.go", "r.yield(Record{}, r.err)", ""}}},
 	{"no-log-checksum", storeTests, []edit{{"store/wal/format.go", "computeChecksum(segment[start:f.end]) == checksum", "checksum == checksum"}}},
 	{"no-archive-checksum", storeTests, []edit{{"store/archive/data.go", " || binary.LittleEndian.Uint32(data[4:]) != files.UpdateChecksum(0, data[recordHeaderBytes:end])", ""}}},
