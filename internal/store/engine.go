@@ -30,8 +30,9 @@ type Engine struct {
 // Open recovers the store in config.FileSystem, converts an earlier format, or creates an empty store. It
 // blocks, and takes ownership of the file system. Damage does not make it fail; GetFault names it.
 func Open(config Config) (*Engine, error) {
-	e := &Engine{config: config.applyDefaults(), meter: &meteredFileSystem{System: files.WithSalvage(config.FileSystem)}, queue: writeQueue{latest: map[string]*wal.Item{}}}
+	e := &Engine{config: config.applyDefaults(), queue: writeQueue{latest: map[string]*wal.Item{}}}
 	e.space.engine, e.committer.engine, e.archiver.engine, e.prefetcher.engine, e.monitor.engine = e, e, e, e, e
+	e.meter = &meteredFileSystem{System: files.WithSalvage(config.FileSystem, &e.monitor.readFailureCount)}
 	err := e.recoverFiles()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), config.FileSystem.Close())

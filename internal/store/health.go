@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/store/files"
@@ -26,6 +27,7 @@ type monitor struct {
 	// logLoss comes from recovery. reportedLoss is the latest loss that was logged.
 	logLoss, reportedLoss string
 	archiveIncidentCount  uint64
+	readFailureCount      atomic.Uint64 // since the previous observeDamage
 	incidentEnd           time.Duration
 }
 
@@ -64,6 +66,10 @@ func (m *monitor) recordIncident() {
 // observeDamage takes note of what reads on other goroutines have found.
 func (m *monitor) observeDamage() {
 	e := m.engine
+	if m.readFailureCount.Load() > 0 {
+		m.readFailureCount.Store(0)
+		m.recordIncident()
+	}
 	if count := e.archive.GetIncidentCount(); count != m.archiveIncidentCount {
 		m.archiveIncidentCount, e.archiver.hasMoreWork = count, true
 		m.recordIncident()

@@ -3,14 +3,17 @@ package store_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/store/files"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
@@ -112,6 +115,35 @@ func TestUnreadableLastCommitIsReportedAsALoss(t *testing.T) {
 		return name == badName && start <= badOffset && badOffset < end
 	}))
 	require.True(t, f.HasLostWrites())
+}
+
+func TestUnreadablePageOfARealFileReadsAsZeros(t *testing.T) {
+	directory, err := host.OpenDirectory(t.TempDir())
+	require.NoError(t, err)
+	var failureCount atomic.Uint64
+	system := files.WithSalvage(failingReadSystem{directory, func(name string, start, end int64) bool {
+		return name == "file" && start <= pageBytes && pageBytes < end
+	}}, &failureCount)
+	file, err := system.Open("file")
+	require.NoError(t, err)
+	expected := bytes.Repeat([]byte{1}, 2*pageBytes+10)
+	require.NoError(t, files.WriteAndSync(file, expected, 0))
+	clear(expected[pageBytes : 2*pageBytes])
+	data, badPageOffsets, err := files.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close(), system.Close()))
+	require.Equal(t, expected, data)
+	require.Equal(t, []int64{pageBytes}, badPageOffsets)
+	require.EqualValues(t, 1, failureCount.Load())
+}
+
+func TestReadThatSucceedsOnARetryIsShownAsAFault(t *testing.T) {
+	f, _ := newPagedFixture(t)
+	readCount := 0
+	require.NoError(t, f.openWithFailingReads(f.disk, func(string, int64, int64) bool {
+		readCount++
+		return readCount == 1
+	}))
+	require.Contains(t, f.GetFault(), "failed a read")
 }
 
 func TestTemporaryReadFailuresCondemnNothing(t *testing.T) {

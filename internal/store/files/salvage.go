@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -33,12 +34,16 @@ func newAlignedPage() []byte {
 }
 
 // WithSalvage returns a view of system whose reads tell bad pages from a disk that fails for a while. The former
-// give a *BadPagesError, and the latter its own error. See journal/storage-engine.md.
-func WithSalvage(system System) System { return &salvagingSystem{System: system} }
+// give a *BadPagesError, and the latter its own error. A read that fails at first increments failureCount, even
+// if a retry succeeds. See journal/storage-engine.md.
+func WithSalvage(system System, failureCount *atomic.Uint64) System {
+	return &salvagingSystem{System: system, failureCount: failureCount}
+}
 
 type salvagingSystem struct {
 	System
-	probeMutex sync.Mutex
+	failureCount *atomic.Uint64
+	probeMutex   sync.Mutex
 }
 
 func (s *salvagingSystem) Open(name string) (File, error) {
@@ -75,6 +80,7 @@ func (f salvagingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if !isReadFailure(err) {
 		return count, err
 	}
+	f.system.failureCount.Add(1)
 	sizeBytes, sizeErr := f.GetSize()
 	if sizeErr != nil {
 		return count, err
