@@ -84,7 +84,7 @@ func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, don
 		l.config.Counters["store_relocated_records"] += uint64(relocationCount)
 		target.tail, target.checksum, target.frameCount = next.end, checksum, next.index+1
 		l.lastFrameNumber, l.lastInventory, l.isSealed = next.number, next.inventory, len(items) == 0 && target == previousHead
-		l.hasStaleHeaders, l.bytesSinceScrub = target != previousHead, l.bytesSinceScrub+next.end-next.offset
+		l.hasStaleHeaders, l.recentBytes = target != previousHead, l.recentBytes+next.end-next.offset
 		for _, moved := range items[:relocationCount] {
 			if moved.segment != nil { // it may have been released meanwhile
 				moved.segment.removeItem(moved)

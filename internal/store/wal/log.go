@@ -73,7 +73,7 @@ type Log struct {
 	relocationDebtBytes int64
 	scrubCount          int
 	scrubbedSequence    uint64
-	bytesSinceScrub     int64
+	recentBytes         int64 // of commits; each scrub decays it
 }
 
 // GetTable returns the live items. The caller may read and copy the table, but not change it.

@@ -10,9 +10,9 @@ import (
 
 const (
 	scrubChunkBytes = 64 << 10
-	// A log that commits busyScrubBytes between two scrubs soon replaces most records anyway, so only every
+	// A log whose recentBytes reach busyLogBytes soon replaces most records anyway, so only every
 	// busyScrubPeriod-th scrub reads an active segment of it.
-	busyScrubBytes, busyScrubPeriod = 256 << 10, 8
+	busyLogBytes, busyScrubPeriod = 2 << 20, 8
 )
 
 var (
@@ -22,11 +22,12 @@ var (
 
 // segmentCheck is the state of a segment at the start of its verification.
 type segmentCheck struct {
-	target   *segment
-	sequence uint64
-	tail     int64
-	checksum uint32
-	err      error
+	target           *segment
+	sequence         uint64
+	tail             int64
+	checksum         uint32
+	err              error
+	unwrittenHeaders []byte // replace those of the file
 }
 
 // selectScrubTargets returns the next active segment and the next spare in turn.
@@ -35,14 +36,14 @@ func (l *Log) selectScrubTargets() (targets []*segment) {
 	if len(l.spares) > 0 {
 		targets = append(targets, l.spares[l.scrubCount%len(l.spares)])
 	}
-	isBusy := l.bytesSinceScrub >= busyScrubBytes
-	l.bytesSinceScrub = 0
+	isBusy := l.recentBytes >= busyLogBytes
+	l.recentBytes = min(l.recentBytes, 2*busyLogBytes) * 3 / 4
 	if len(l.active) == 0 || isBusy && l.scrubCount%busyScrubPeriod != 0 {
 		return targets
 	}
 	next := l.active[max(0, slices.IndexFunc(l.active, func(candidate *segment) bool { return candidate.sequence > l.scrubbedSequence }))]
 	l.scrubbedSequence = next.sequence
-	if next.frameCount > 0 && (next.frameCount > 1 || !l.hasStaleHeaders || l.isSealed) {
+	if next.frameCount > 0 {
 		targets = append(targets, next)
 	}
 	return targets
@@ -54,7 +55,11 @@ func (l *Log) selectScrubTargets() (targets []*segment) {
 func (l *Log) PlanScrub(onDamage func()) *Job {
 	var checks []*segmentCheck
 	for _, target := range l.selectScrubTargets() {
-		checks = append(checks, &segmentCheck{target: target, sequence: target.sequence, tail: target.tail, checksum: target.checksum})
+		check := &segmentCheck{target: target, sequence: target.sequence, tail: target.tail, checksum: target.checksum}
+		if target.frameCount == 1 && l.hasStaleHeaders && !l.isSealed {
+			check.unwrittenHeaders = target.encodeHeaders()
+		}
+		checks = append(checks, check)
 	}
 	run := func() error {
 		for _, check := range checks {
@@ -91,6 +96,9 @@ func (c *segmentCheck) verifyFile() error {
 	for offset := int64(0); offset < c.tail && err == nil; offset += scrubChunkBytes {
 		chunk := buffer[:min(scrubChunkBytes, c.tail-offset)]
 		err = files.ReadPadded(c.target.file, chunk, offset)
+		if offset == 0 {
+			copy(chunk, c.unwrittenHeaders)
+		}
 		actual = files.UpdateChecksum(actual, chunk)
 	}
 	if err == nil && (actual != c.checksum || sizeBytes < c.target.sizeBytes) {
