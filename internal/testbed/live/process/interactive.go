@@ -3,7 +3,6 @@ package process
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
@@ -19,8 +18,8 @@ func (h *handheldRole) serveAPI() error {
 	p := h.process
 	server, err := api.Listen(api.Config{
 		Service: h.service, Address: p.APIAddress, Token: p.Interactive.Token, Logger: p.logger,
-		AuthorityFile:   filepath.Join(p.OutputDirectory, p.Self.GetName()+"-https-authority.pem"),
-		VideoPathPrefix: filepath.Join(p.OutputDirectory, "videos-"),
+		AuthorityFile:   p.DataDirectory + "-https-authority.pem",
+		VideoPathPrefix: p.DataDirectory + "-videos-",
 	})
 	if err != nil {
 		return err
