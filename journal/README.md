@@ -31,6 +31,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Sensor counts, and where a person is](ground-position.md)
 - [External job kinds: limits without a sandbox](external-commands.md)
 - [A drone's camera is a handheld inside the drone](drone-camera.md)
+- [Videos become jobs frame by frame](video.md)
 
 ## Network
 

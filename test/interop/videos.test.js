@@ -26,6 +26,9 @@ test("shows one card for a video and its subtitle file, with each person and eac
   await card.locator(".picture.crop").waitFor();
   assert.equal(await card.count(), 1);
   await checkLayout(page, "video");
+  await expectText(page.locator("#scan-list .card").first(), "Video: ");
+  await page.setInputFiles("#scan-files", getImagePath("person-24px.jpg"));
+  await expectText(page.locator("#scan-list .card[data-state]").first(), "person-24px.jpg");
   await pressButton(card, "Dismiss");
   await expectNoText(page, "Video: ");
 });

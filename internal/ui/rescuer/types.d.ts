@@ -113,6 +113,7 @@ interface Alerts extends Totals { maydays: Incident[]; answered: Incident[]; cha
 interface Detection extends Person { x_min: number; y_min: number; x_max: number; y_max: number }
 
 interface Video {
+  batch: string;
   id: string;
   state: "scanning" | "finished";
   name: string;
@@ -138,6 +139,7 @@ interface Scan {
 }
 
 interface Job {
+  batch?: string;
   id: string;
   state: "pending" | "accepted" | "succeeded" | "refused" | "failed" | "unknown";
   finding?: "people" | "nobody" | "hot_spots" | "no_hot_spots" | "not_scanned";

@@ -9,7 +9,7 @@ import { createScanPictures, createUnscannedPicture } from "./picture.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
 import { canRetry, discardUpload, enqueueFiles, listUploads, retryAllJobs, retryJobs, supplyFile } from "./uploads.js";
-import { createVideoCards } from "./videos.js";
+import { createVideoUploadCards, insertVideoCards } from "./videos.js";
 import { createActionButton, createLabel, createPager, createWarnings } from "./widgets.js";
 
 /** @typedef {import("./uploads.js").Upload} Upload */
@@ -120,6 +120,7 @@ function createSummary(summary) {
 
 function renderScans() {
   const uploads = listUploads();
+  const jobs = listing.jobs.filter(({ id }) => !uploads.some(({ parameters }) => parameters.retry_of === id));
   const list = getElement("scan-list");
   const showPage = (/** @type {string} */ before) => {
     selectJobs({ before });
@@ -130,8 +131,8 @@ function renderScans() {
   render(list,
     createQueueCard(uploads.filter(({ error }) => !error)),
     (!listing.group || listing.group === "no result") && listBatchUploads().filter(({ error }) => error).map(createUploadErrorCard),
-    !listing.group && !listing.before && createVideoCards(),
-    listing.jobs.filter(({ id }) => !uploads.some(({ parameters }) => parameters.retry_of === id)).map(createJobCard),
+    createVideoUploadCards(),
+    listing.group || listing.before ? jobs.map(createJobCard) : insertVideoCards(jobs, createJobCard),
     createPager(listing, showPage));
 }
 

@@ -12,6 +12,7 @@ import { createActionButton, createLabel, createWarnings } from "./widgets.js";
 const VIDEO_NAME = /\.(mp4|mov|m4v|mkv|webm|avi|ts|mts|m2ts|mpe?g|wmv|flv|3gp)$/i;
 const TELEMETRY_NAME = /\.srt$/i;
 const MAX_SHOWN_GAPS = 5;
+const MAX_LISTED_DETECTIONS = 12; // the API's limit
 /** @type {Record<string, string>} only the finding "nobody" may look like an all-clear */
 const FINDING_STYLES = { people: "found", nobody: "done", hot_spots: "stored", no_hot_spots: "stored", not_scanned: "problem" };
 
@@ -116,6 +117,7 @@ function createOutcome(video) {
     error && gaps.length === 0 && createNode("p", {}, error),
     createWarnings([...gapTexts, ...(result?.warnings ?? []).filter((warning) => !warning.startsWith("not scanned from "))]),
     result && createVideoPeople(result, video.finding === "hot_spots" ? "Hot spot" : undefined),
+    result?.detections.length === MAX_LISTED_DETECTIONS && createNode("p.muted", {}, `Only the ${MAX_LISTED_DETECTIONS} most probable are shown here.`),
     createActionButton("Dismiss", () => changeVideo(video, "DELETE"), { key: `dismiss ${video.id}` }),
   ];
 }
@@ -129,7 +131,17 @@ function createVideoCard(video) {
     video.state === "scanning" ? createProgress(video) : createOutcome(video));
 }
 
-export const createVideoCards = () => [listUploads().map(createUploadCard), videos.map(createVideoCard)];
+export const createVideoUploadCards = () => listUploads().map(createUploadCard);
+
+/** Returns the cards of the videos and of jobs, newest first, but each video above its frames. @param {Job[]} jobs @param {(job: Job) => VirtualNode} createJobCard */
+export function insertVideoCards(jobs, createJobCard) {
+  /** @param {Job} job */
+  const findVideo = ({ batch, name = "" }) => videos.find((video) => video.batch === batch && name.startsWith(`${video.name}#t=`));
+  return [
+    ...videos.map((video) => ({ time: video.state === "scanning" ? Number.MAX_VALUE : Date.parse(video.submitted_at), card: createVideoCard(video) })),
+    ...jobs.map((job) => ({ time: Date.parse((findVideo(job) ?? job).submitted_at), card: createJobCard(job) })),
+  ].sort((a, b) => (videos.length ? b.time - a.time : 0)).map(({ card }) => card);
+}
 
 addEventListener("beforeunload", (event) => {
   if (forms.size > 0) event.preventDefault();
