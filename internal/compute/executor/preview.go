@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/image/draw"
 
+	"github.com/vuhara/swarmnet/internal/compute/jpegrows"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
@@ -31,9 +32,7 @@ func EncodePreview(ctx context.Context, input []byte, frameIndex, maxSide int) (
 	if err != nil {
 		return nil, err
 	}
-	var encoded bytes.Buffer
-	err = jpeg.Encode(&encoded, picture, &jpeg.Options{Quality: previewQuality})
-	return encoded.Bytes(), err
+	return jpegrows.EncodeGray(picture, previewQuality), nil
 }
 
 // EncodeAnnotated returns a PNG of one frame at the result's size, with a red outline around each of its detections.

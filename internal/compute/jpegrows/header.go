@@ -1,5 +1,6 @@
 // Package jpegrows decodes a sequential JPEG file (ITU-T T.81) band by band, so that a scan can begin
-// before the file is complete. Package image/jpeg returns only finished pictures.
+// before the file is complete. Package image/jpeg returns only finished pictures. This package also has the fast encoder
+// of previews and crops.
 package jpegrows
 
 import (

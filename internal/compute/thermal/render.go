@@ -38,8 +38,13 @@ func (f *Frame) Render() *image.Gray {
 	black, span := int64(low), int64(high-low)
 	gain := 255 << 32 / span
 	picture := image.NewGray(image.Rect(0, 0, f.Width, f.Height))
+	var levels [1 << 16]uint8
+	for sample := black; sample < int64(len(levels)); sample++ {
+		levels[sample] = uint8((min(sample-black, span)*gain + 1<<31) >> 32)
+	}
+	pixels := picture.Pix[:len(f.Pixels)]
 	for index, sample := range f.Pixels {
-		picture.Pix[index] = uint8((min(max(int64(sample)-black, 0), span)*gain + 1<<31) >> 32)
+		pixels[index] = levels[sample]
 	}
 	return picture
 }
