@@ -76,6 +76,9 @@ func newHandheld(service *Service, member Member) *Handheld {
 		if observer.OnDelivery != nil {
 			observer.OnDelivery(member.ID, delivery)
 		}
+		if len(h.service.config.Keyring.GetBulletins()) != h.service.bulletinCount { // the roster must have a new sender before its message is read
+			h.service.refreshRoster()
+		}
 		h.endClosedMaydays(delivery)
 		h.recordCorrespondent(delivery)
 		h.inboxWaiters.notifyWaiters("")

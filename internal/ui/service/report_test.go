@@ -243,3 +243,14 @@ func TestScansWithoutPeopleDoNotReplaceThePreviewOfAFinding(t *testing.T) {
 	_, err = swarm.Connect(client.DefaultHandheld).GetPreview(t.Context(), final.ID, 0)
 	require.NoError(t, err)
 }
+
+func TestRosterIsCurrentWhenAMessageIsDelivered(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	swarm.ChangeTeam(inprocess.Alpha1, "Delta")
+	_, err := swarm.Connect(inprocess.Alpha1).SendMessage(t.Context(), client.MessageRequest{To: []string{inprocess.Bravo1}, Content: client.Content{Text: "moved"}})
+	require.NoError(t, err)
+	page, err := swarm.Connect(inprocess.Bravo1).ReadInbox(t.Context(), client.InboxQuery{Wait: inprocess.Timeout})
+	require.NoError(t, err)
+	require.Equal(t, "Delta", page.Deliveries[0].From.Team)
+}
