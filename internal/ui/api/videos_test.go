@@ -66,13 +66,14 @@ func TestVideoResumesAfterARestartAndScansEachFrameOnce(t *testing.T) {
 
 	require.Equal(t, finished, decodeResponse[client.Video](t, postForm(body), http.StatusOK))
 	require.Equal(t, http.StatusUnprocessableEntity, f.sendRequest("POST", videosPath, "another file", "Idempotency-Key", "a").status)
-	summary, err := handheld.SummarizeJobs(t.Context(), finished.Batch)
-	require.NoError(t, err)
-	require.Equal(t, finished.Result.FrameCount, summary.Total)
 	require.Len(t, decodeResponse[client.VideoList](t, f.sendRequest("GET", videosPath, ""), http.StatusOK).Videos, 1)
 	require.Equal(t, http.StatusNoContent, f.sendRequest("DELETE", videosPath+"/"+id, "").status)
 	f.Restart()
 	require.Empty(t, decodeResponse[client.VideoList](t, f.sendRequest("GET", videosPath, ""), http.StatusOK).Videos)
+	f.awaitVideo(decodeResponse[client.Video](t, postForm(body), http.StatusAccepted).ID, isFinished)
+	summary, err := f.Connect(inprocess.Alpha1).SummarizeJobs(t.Context(), "")
+	require.NoError(t, err)
+	require.Equal(t, finished.Result.FrameCount, summary.Total)
 }
 
 func TestUnscannedPartOfAVideoIsNeverCleared(t *testing.T) {

@@ -63,8 +63,8 @@ func newFrameRequest(submitted client.Video, frame video.Frame) service.JobReque
 	return service.JobRequest{
 		Request: job.Request{
 			Kind: submitted.Kind, Input: frame.JPEG, AllowLate: true, Urgent: submitted.Urgent,
-			// The ID of a deleted video may be used again, and another version of ffmpeg may decode a frame differently.
-			IdempotencyKey: fmt.Sprintf("video/%x/%s/%09d/%.8x", submitted.SubmittedAt.UnixMilli(), submitted.ID, frame.Offset.Milliseconds(), sha256.Sum256(frame.JPEG)),
+			// A request that is repeated after its record was deleted finds the same jobs. Another ffmpeg may decode a frame differently.
+			IdempotencyKey: fmt.Sprintf("video/%s/%s/%t/%09d/%.8x", submitted.ID, submitted.Kind, submitted.Urgent, frame.Offset.Milliseconds(), sha256.Sum256(frame.JPEG)),
 		},
 		Labels: service.Labels{Name: frame.FormatName(service.ShortenName(submitted.Name)), Batch: submitted.Batch},
 	}
