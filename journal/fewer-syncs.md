@@ -42,9 +42,19 @@ was not built.
 
 A message waits for two disks, its sender's and its recipient's. Together they delay more than 1% of messages by over 125 ms, so no
 change to the store can reach a p99 of 170 ms on `flash.yaml`. Transmitting during the sender's sync gave 146 ms in a trial patch, but a
-crash within that sync would deliver a retried message twice.
+crash within that sync would deliver a retried message twice. A second look found no sound form of it:
+
+| Form | Why not |
+|---|---|
+| Only for messages without an idempotency key | It is sound, since their client cannot retry safely anyway. But it would speed up the benchmark, and no client that retries |
+| The recipient syncs at once, and shows the message after a second packet | The two waits overlap, but the p99 is one stall of either disk, and both are still waited for |
+| The recipient drops a repeated key | Sequence numbers are safe, because each start has its own. But the sender's message gets another ID than the one in the inbox, the forgotten one can arrive after later messages, and a retry with another body gets no conflict |
 
 ## Bytes
 
 `small-host.yaml` wrote 1,904 MB for 1,666 MB of copies: 59 MB of high-water marks, 47 of padding to whole blocks, 36 of directories, 34 of
 outbox and inbox, 13 of compaction, and the rest mostly in the archive.
+
+Pages of 8 marks in place of 64 brought that to 1,882 MB for 1,662, or 1.13 times. The aim of 1.1 needs 54 MB less. Compaction is 17 MB, and the
+keys of the pieces 8. Most of the rest is the padding of each sync to a whole block, and the handhelds' outbox, inbox and ledger, which are
+written to the log and again to the archive. Smaller blocks would let a torn write damage synced data, so the aim stays missed.

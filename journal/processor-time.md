@@ -39,3 +39,37 @@ This gain belongs to the testbed. A real drone has its processor to itself, so f
 helps it is that the clock no longer makes two system calls a tick, which were 1.1% of the profile.
 
 Kernel AIO for commits was not tried. The write would have to run on the event loop, where a stalled card would block it.
+
+## A second pass
+
+Here variants ran at the same time on `small-host.yaml`, on a busy host. Repeats of a comparison differed by up to 4%. A tick starts
+with cold caches, so even a map increment costs a microsecond. The shares are those of `perf` before each change.
+
+| Change | Share removed | Helps a field device |
+|---|---|---|
+| The hot spot search bounds each tile instead of each row | 2% of a drone | Yes |
+| The scan process collects garbage after ten frames instead of two | 1% | Yes |
+| Tick counters and the disk's fault are not updated in every tick | 1.3% | Yes |
+| The scrub slows down while the log turns over anyway | 0.7% | Yes |
+| The watchdog of the scan process no longer lists each thread's directory | 1.3%, on a saturated host | Yes |
+| The check of the pinned thread runs every 20 ms | 1.5% | No |
+| Paced pieces that compute nothing end on the loop's timer. A Go timer cost up to three wake-ups for each | 5%: 0.082 against 0.086 core | No |
+| Previews have their own gray JPEG encoder | 2.2 ms for a real 640 x 512 image, against 4.7 | Yes |
+
+The first six together gave 0.096 and 0.092 core against 0.107 and 0.099. These gained nothing:
+
+| Trial | Cores per drone, with and without |
+|---|---|
+| Profile-guided optimization, from 200 profiles of `peak.yaml` | 0.108 and 0.104 against 0.107 and 0.099. It recompiles every package |
+| Huge pages for the program text and the heap | 0.081 against 0.081, and 14 MB more |
+| `O_DIRECT` for commits | 0.100 and 0.093 against 0.096 and 0.092 |
+| A tick of 4 ms while the loop lags, on two saturated cores | 0.111 against 0.111, although a third of the ticks went away |
+| No pinning, on two saturated cores | 0.113 against 0.115 |
+| A third Go processor for the handhelds | 0.54 against 0.53 cores for them |
+| The preview encoder for color crops | 0.53 against 0.54 ms each |
+
+I expected most from the first two, since they address the cold start of every tick.
+
+The handhelds' profile stays flat. Their syncs with the worker's wake-ups are 13%, `sendmmsg` 8%, the history and its JSON 5%, and generating the
+load 3%. Without any load, 547 handhelds take 0.54 core, a third of what they take at peak. A commit interval of 28 ms would save an
+estimated 5%, and add about 25 ms to the message p99.

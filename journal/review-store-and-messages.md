@@ -51,6 +51,8 @@ The last two follow from design changes in [message-persons.md](message-persons.
 
 ## Left
 
+All of these were fixed later; see [storage-engine.md](storage-engine.md#when-a-read-error-is-permanent).
+
 - A sector that returns EIO permanently still prevents a start if it lies in an active segment or in the newest inbox entries. Elsewhere in the inbox, the code stops a forward
   reader there. This follows from the rule that only a checksum mismatch condemns a record. It needs a decision on when a read error counts as permanent.
 - A power cut that tears both headers and the first frame of a new segment is reported as a loss, although nothing synced is lost (1 of the 1,000 seeds).

@@ -68,6 +68,26 @@ Other tests found three more. A refused write that was larger than a segment lef
 that `GetFreeBytes` returns during a write error for a full store, and deleted records; it now asks `GetUnusedBytes`. And after a
 truncated log only `/healthz` named the loss, while the inbox's reader was not told.
 
+## When a read error is permanent
+
+A [review](review-store-and-messages.md) found that one sector with a permanent EIO kept a handheld from starting, because only a
+checksum mismatch could condemn a record. These rules were compared on paper:
+
+| Rule | Verdict |
+|---|---|
+| A few failed retries | A card that drops off its bus for a second would lose every record that was read meanwhile |
+| Failures for a minute | A start would have to wait that long, and a longer outage would still destroy the data |
+| Retries fail while another page is readable | The page cache answers for a dead disk, and a small file has no other page |
+| Retries fail while a probe file is written, synced and read with direct I/O, and a read at the file's end succeeds | **Chosen.** The page then reads as zeros, so the existing handling of damage applies |
+
+The rounds have one to four attempts. With a constant number, a fault that hits every third read fails each attempt and spares each probe.
+A bad page at the end of the log is reported as a loss, and is not taken for a torn write. The tests inject the errors above the file
+system; no real bad sector was available.
+
+The same review saw a power cut tear both headers and the first frame of a new segment, which one write held. Recovery then reported a loss.
+Syncing the headers first would cost a sync per segment. Instead they are now written with the next frame, while the first frame
+stands in for them. The model test no longer tolerates that report, and passes 1,500 seeds.
+
 ## Tests whose expectation changed
 
 | Test | Before | Now |
@@ -77,4 +97,5 @@ truncated log only `/healthz` named the loss, while the inbox's reader was not t
 | `TestCorruptDirectoryLosesOneFrameAndRevivesNothing` | The commit was lost | Nothing is lost |
 | `TestScrubReportsLatentCorruption` | The owner repaired the record | The store does |
 | `TestArchivedRecordsLeaveTheLog` | Bounded the log's files | Bounds all files, and counts the moved records |
+| `TestBadSectorPreventsAStartOnlyInAFileThatIsNeeded` | A bad page could prevent a start | `TestUnreadablePageCostsOnlyItsRecords` requires a start for every page, and `TestTemporaryReadFailuresCondemnNothing` that other read errors lose nothing |
 | The three tests of the bbolt file | | Replaced by the property test and `migration_test.go` |

@@ -67,7 +67,8 @@ func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, don
 	if target != previousHead {
 		l.activateSegment(target)
 	}
-	next, hasStaleHeaders, maxBytes := l.newFrame(target, items), l.hasStaleHeaders, l.getRequiredBytes(items)
+	next, maxBytes := l.newFrame(target, items), l.getRequiredBytes(items)
+	hasStaleHeaders := l.hasStaleHeaders && !previousHead.isDamaged
 	var checksum uint32
 	run := func() (err error) {
 		data := l.encodeFrame(target, next, maxBytes)
