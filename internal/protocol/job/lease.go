@@ -353,7 +353,7 @@ func (k *leaseKeeper) readEntries(reader *wire.Reader) (entries []leaseEntry) {
 func (k *leaseKeeper) handleRenewal(origin mesh.NodeID, sentAt time.Duration, reader *wire.Reader) {
 	now, entries := k.getNow(), k.readEntries(reader)
 	answers, ownWork := make([]leaseEntry, len(entries)), time.Duration(0)
-	k.visitSchedule(now, func(_ *task, _, work time.Duration) { ownWork += work })
+	k.visitSchedule(now, func(_ *task, _ releaseTimes, work time.Duration) { ownWork += work })
 	for index, entry := range entries {
 		t := k.tasks.Get(entry.id)
 		answers[index] = leaseEntry{id: t.id, token: t.token, duration: entry.duration, crashCount: t.crashCount}
@@ -425,7 +425,7 @@ func (k *leaseKeeper) mayHandOver(t *task, roundTrip, now time.Duration) bool {
 	if roundTrip > maxHandOverRoundTrip && !t.allowsLate && t.crashCount == 0 && now+finish+getDeadlineMargin(t.remaining) < t.dueAt {
 		return false
 	}
-	isWaiting := finish > t.getRelease(work, now)+work.Total+handOverGain
+	isWaiting := finish > t.getRelease(work, now).continuous+work.Total+handOverGain
 	return work.Total > 0 && (isWaiting || t.copy.IsComplete())
 }
 

@@ -182,12 +182,12 @@ func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan, meshSurvival
 }
 
 // predictStart returns when the job would start on holder. It overtakes other jobs only if they can afford it.
-func (p *planner) predictStart(holder *load, release, work time.Duration) time.Duration {
+func (p *planner) predictStart(holder *load, release releaseTimes, work time.Duration) time.Duration {
 	switch {
 	case p.isUrgent && work <= holder.slack:
-		return max(release, holder.urgentWork)
+		return max(release.continuous, holder.urgentWork)
 	case p.isDeferred():
-		return max(release, holder.allWork)
+		return max(release.continuous, holder.allWork)
 	case p.remaining >= backgroundSlack || work > holder.laterSlack:
 		return max(holder.predictStart(release), holder.timedWork)
 	}
@@ -237,7 +237,7 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	// An idle drone has no overrun, so that it takes the job that measures its stretch again.
 	var overrun time.Duration
 	if holder.allWork > 0 {
-		overrun = scaleDuration(min(p.predictStart(holder, 0, work), holder.allWork)+work, stretchWeight*(holder.stretch-1))
+		overrun = scaleDuration(min(p.predictStart(holder, releaseTimes{}, work), holder.allWork)+work, stretchWeight*(holder.stretch-1))
 	}
 	tail := scaleDuration(work, p.estimate.getLeadShare())
 	unqueued := max(second.airtime+tail, scaleDuration(second.airtime, p.estimate.getLeadShare())+work)

@@ -41,31 +41,36 @@ type schedule struct {
 	work   time.Duration
 }
 
-// addJob appends work that can run without interruption from release on.
-func (s *schedule) addJob(release, work time.Duration) {
+// addJob appends work whose input arrives as release describes.
+func (s *schedule) addJob(release releaseTimes, work time.Duration) {
 	s.freeIn = max(s.freeIn, s.predictStart(release)+work)
 	s.work += work
 }
 
-// predictStart returns when a further job would start. It uses the gaps in which earlier ones wait for input.
-func (s *schedule) predictStart(release time.Duration) time.Duration {
-	return max(release, min(s.freeIn, release+s.work))
+// predictStart returns the finish of a further job less its work. It uses the gaps in which earlier ones wait for input.
+func (s *schedule) predictStart(release releaseTimes) time.Duration {
+	return max(release.continuous, min(s.freeIn, release.first+s.work))
 }
 
-// getRelease returns the earliest time from which an execution never waits for its input. The input
-// allows work from firstRowsIn on, and is complete after ready.
-func getRelease(estimate Estimate, firstRowsIn, ready time.Duration) time.Duration {
-	return max(0, firstRowsIn, ready+estimate.Tail-estimate.Total)
+// releaseTimes says when an arriving input lets an execution work.
+type releaseTimes struct {
+	first      time.Duration // until its first piece can start
+	continuous time.Duration // until it can run to its end without a wait for input
+}
+
+// getRelease returns the releaseTimes of an input that allows work from firstRowsIn on, and is complete after ready.
+func getRelease(estimate Estimate, firstRowsIn, ready time.Duration) releaseTimes {
+	return releaseTimes{max(0, firstRowsIn), max(0, firstRowsIn, ready+estimate.Tail-estimate.Total)}
 }
 
 // getLeadShare returns the share of an input that must arrive before any work is possible.
 func (e Estimate) getLeadShare() float64 { return float64(e.Tail+1) / float64(e.Total+1) }
 
 // getRelease is the function of the same name for an execution of t that costs estimate.
-func (t *task) getRelease(estimate Estimate, now time.Duration) time.Duration {
+func (t *task) getRelease(estimate Estimate, now time.Duration) releaseTimes {
 	ready, arrivedShare := t.predictInput(now)
 	if ready == 0 {
-		return 0
+		return releaseTimes{}
 	}
 	var firstRowsIn time.Duration
 	if arrivedShare < estimate.getLeadShare() { // a queued upload waits first, and then arrives at the full rate
@@ -83,12 +88,12 @@ func (t *task) isBackground(now time.Duration) bool {
 }
 
 // visitSchedule calls visit for each task that has work on this drone, in the order of execution.
-func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release, work time.Duration)) {
+func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release releaseTimes, work time.Duration)) {
 	d.visitScheduleBefore(math.MaxInt64, now, visit)
 }
 
 // visitScheduleBefore is visitSchedule for the tasks that run before one of endRank.
-func (d *taskTable) visitScheduleBefore(endRank int64, now time.Duration, visit func(t *task, release, work time.Duration)) {
+func (d *taskTable) visitScheduleBefore(endRank int64, now time.Duration, visit func(t *task, release releaseTimes, work time.Duration)) {
 	visitTask := func(t *task) {
 		if remaining := t.getAssignedWork(); remaining.Total > 0 && t.isRunnable(now) {
 			visit(t, t.getRelease(remaining, now), remaining.Total)
@@ -113,7 +118,7 @@ func (d *taskTable) visitScheduleBefore(endRank int64, now time.Duration, visit 
 func (d *taskTable) predictFinish(subject *task, work Estimate, now time.Duration) time.Duration {
 	var ahead schedule
 	if subject.execution == nil || !subject.isUninterruptible() {
-		d.visitScheduleBefore(subject.rank, now, func(t *task, release, work time.Duration) {
+		d.visitScheduleBefore(subject.rank, now, func(t *task, release releaseTimes, work time.Duration) {
 			if t != subject {
 				ahead.addJob(release, work)
 			}
@@ -126,7 +131,7 @@ func (d *taskTable) predictFinish(subject *task, work Estimate, now time.Duratio
 // it before it uses up its margin, and is negative if it already has.
 func (d *taskTable) visitSlacks(now time.Duration, visit func(t *task, slack time.Duration)) {
 	var all schedule
-	d.visitSchedule(now, func(t *task, release, work time.Duration) {
+	d.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {
 		finish := all.predictStart(release) + work
 		all.addJob(release, work)
 		if !t.allowsLate {
