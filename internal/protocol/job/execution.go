@@ -13,11 +13,9 @@ import (
 const (
 	// maxDetailRunes bounds the error text of a failed execution.
 	maxDetailRunes = 1024
-	// maxArrivingExecutions bounds the executions that wait for their inputs, and so their memory. One that
-	// outranks them is opened nevertheless.
-	maxArrivingExecutions = 3
-	// minInputWait is how long an execution must be expected to wait for input before the next one opens.
-	minInputWait = 15 * time.Millisecond
+	// maxOpenExecutions bounds the executions that wait for their inputs, and so their memory. One that
+	// outranks them, or has the first complete input, is opened nevertheless.
+	maxOpenExecutions = 3
 )
 
 // computation is the state of a task's work on this drone.
@@ -80,13 +78,14 @@ func (s *scheduler) handleInput(t *task, now time.Duration) {
 	t.tailWork = t.getAssignedWork().Total
 }
 
-// openExecutions starts tasks in the order of rank, as far as the processor would otherwise idle. The
-// first one with a complete input fills every gap, and so is the last.
+// openExecutions starts tasks in the order of rank. One with a complete input fills every gap, so a second
+// stays closed. An arriving one opens even if it must wait, so that its standby begins its part in time.
 func (s *scheduler) openExecutions(now time.Duration) {
-	arrivingCount, hasGaps := 0, true
+	openCount, hasCompleteInput := 0, false
 	for _, t := range s.queue {
+		isComplete := t.copy.IsComplete()
 		if t.execution == nil {
-			if !t.copy.IsComplete() && (!hasGaps || arrivingCount >= maxArrivingExecutions) {
+			if isComplete && hasCompleteInput || !isComplete && openCount >= maxOpenExecutions {
 				continue
 			}
 			part, isAssigned := s.selectPart(t, now)
@@ -96,11 +95,10 @@ func (s *scheduler) openExecutions(now time.Duration) {
 			}
 			s.startExecution(t, part, now)
 		}
-		if t.copy.IsComplete() || t.execution == nil { // in the second case its marker is being synced
-			return
+		if t.execution == nil {
+			return // its marker is being synced
 		}
-		arrivingCount++
-		hasGaps = hasGaps && t.getRelease(t.getAssignedWork(), now) > minInputWait+t.whole.Tail
+		openCount, hasCompleteInput = openCount+1, hasCompleteInput || isComplete
 	}
 }
 

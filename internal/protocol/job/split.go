@@ -12,7 +12,7 @@ const (
 	partCount  = 2
 	helperPart = 1
 	// maxSplitUtilization is the utilization from which the halos delay later jobs more than a split gains.
-	maxSplitUtilization = 0.6
+	maxSplitUtilization = 0.85
 	// minSplitGain is the least gain for which a part is taken from the standby.
 	minSplitGain = 10 * time.Millisecond
 	// partSent is the time until an output that the standby has already sent. Every prediction is longer.
