@@ -69,13 +69,21 @@ type inflowMeter struct {
 	sampledAt      time.Duration
 	missingBytes   int
 	sharePerSecond float64
+	hasSample      bool
+}
+
+// planInput records that the input should be complete after ready. It first waits for other transfers, which
+// says nothing about its rate, and then takes airtime.
+func (t *task) planInput(ready, airtime time.Duration) {
+	t.readyAt, t.airtime = t.createdAt+ready, min(ready, cmp.Or(airtime, ready))
+	t.inflow = inflowMeter{sampledAt: t.readyAt - t.airtime, missingBytes: t.sizeBytes}
 }
 
 func (t *task) sampleInflow(now time.Duration) {
 	const minSpan = 200 * time.Millisecond
 	if span := now - t.inflow.sampledAt; span >= minSpan && !t.copy.IsComplete() {
 		missingBytes := t.copy.GetMissingBytes()
-		t.inflow = inflowMeter{now, missingBytes, float64(t.inflow.missingBytes-missingBytes) / float64(t.sizeBytes) / span.Seconds()}
+		t.inflow = inflowMeter{now, missingBytes, float64(t.inflow.missingBytes-missingBytes) / float64(t.sizeBytes) / span.Seconds(), true}
 	}
 }
 
@@ -87,18 +95,20 @@ func (t *task) predictInput(now time.Duration) (ready time.Duration, arrivedShar
 	}
 	const minMeasuredShare = 0.05
 	missingShare := min(1, float64(t.copy.GetMissingBytes())/float64(t.sizeBytes))
-	elapsed, planned := now-t.createdAt, t.readyAt-t.createdAt
-	if elapsed > max(0, planned/2) {
-		sharePerSecond := max(1-missingShare, minMeasuredShare) / elapsed.Seconds()
-		if t.inflow.sampledAt > t.createdAt {
-			sharePerSecond = max(t.inflow.sharePerSecond, sharePerSecond/4)
-		}
-		planned = scaleDuration(time.Second, 1/sharePerSecond)
-		if t.inflow.sampledAt > t.createdAt && t.inflow.sharePerSecond == 0 { // even the last chunk may take long
-			planned = max(planned, scaleDuration(elapsed/2, 1/missingShare))
-		}
+	elapsed := now - (t.readyAt - t.airtime)
+	if elapsed <= t.airtime/2 {
+		planned := min(t.readyAt-now, scaleDuration(t.readyAt-t.createdAt, missingShare))
+		return max(planned, scaleDuration(t.airtime, missingShare)), 1 - missingShare
 	}
-	return scaleDuration(planned, missingShare), 1 - missingShare
+	sharePerSecond := max(1-missingShare, minMeasuredShare) / elapsed.Seconds()
+	if t.inflow.hasSample {
+		sharePerSecond = max(t.inflow.sharePerSecond, sharePerSecond/4)
+	}
+	ready = scaleDuration(time.Second, missingShare/sharePerSecond)
+	if t.inflow.hasSample && t.inflow.sharePerSecond == 0 { // even the last chunk may take long
+		ready = max(ready, (now-t.createdAt)/2)
+	}
+	return ready, 1 - missingShare
 }
 
 // taskTable holds a drone's tasks. It is the state that the parts of a Worker share.

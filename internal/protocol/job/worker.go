@@ -129,7 +129,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 		return existing
 	}
 	now := w.getNow()
-	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, readyAt: now + h.ready, airtime: h.airtime, plannedStorage: h.ready}
+	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, plannedStorage: h.ready}
 	t.whole, t.half, t.retryAt = w.estimateWork(&t.specification, Part{}), w.estimateHalf(&t.specification), now
 	t.scheduleReport(now, idleReportDelay)
 	t.crashCount = w.scheduler.crashes.takeCount(t.id)
@@ -137,7 +137,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 		t.retryAt = now + 2*crashRetryDelay // the links of a restarted drone are not up yet
 		t.scheduleReport(now, minQueryTimeout)
 	}
-	t.inflow = inflowMeter{sampledAt: now, missingBytes: t.sizeBytes}
+	t.planInput(h.ready, h.airtime)
 	t.expectedSyncDelay = w.reporter.getSyncDelay(t)
 	w.tasks.Set(h.id, t)
 	w.assignRank(t, now)
@@ -321,7 +321,8 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 			plan.refusal = getCustodyRefusal(err)
 		} else if existing == nil {
 			admitted := w.tasks.Get(id)
-			admitted.readyAt, admitted.airtime, admitted.predictedStorage = now+p.upload.finish, p.upload.airtime, plan.ready
+			admitted.planInput(p.upload.finish, p.upload.airtime)
+			admitted.predictedStorage = plan.ready
 		} else {
 			if c.GetPartner() != upload.Partner {
 				h.token.drone = w.self // the earlier pair is intact and keeps the job
