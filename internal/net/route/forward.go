@@ -108,7 +108,7 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 	}
 	if selected.next.id == destination {
 		f.header = f.header[:0].Byte(byte(protocol))
-		return f.enqueueDatagram(selected.next, class, f.header, payload, isUrgentMessage(protocol, class))
+		return f.enqueueDatagram(selected.next, class, f.header, payload, isUrgentMessage(protocol, class) || isJobSignal(selected.next, protocol, class, payload))
 	}
 	e, err := f.sealer.sealEnvelope(destination, protocol, payload)
 	if err != nil {
@@ -125,13 +125,21 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 
 func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, now time.Duration) bool {
 	f.header = e.appendHeader(f.header[:0], now)
-	return f.enqueueDatagram(next, class, f.header, e.body, isUrgentMessage(e.protocol, class) || isAtRiskOfTail(next, e, class))
+	return f.enqueueDatagram(next, class, f.header, e.body, isUrgentMessage(e.protocol, class) || isJobSignal(next, e.protocol, class, e.body) || isAtRiskOfTail(next, e, class))
 }
 
 // isUrgentMessage selects the datagrams that are transmitted twice on each hop. They cross up to a dozen
 // hops, and each lost packet costs about 20 ms. See journal/state-growth.md.
 func isUrgentMessage(protocol mesh.Protocol, class mesh.Class) bool {
 	return protocol == mesh.ProtocolMessage && class == mesh.ClassUrgent
+}
+
+// isJobSignal selects the short datagrams for which a job waits, such as its start and its result. They are also
+// transmitted twice, except on a narrow or shared link, where airtime is scarce. See journal/job-tail.md.
+func isJobSignal(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	const minBytesPerSecond = 1e6
+	return class == mesh.ClassUrgent && (protocol == mesh.ProtocolJob || protocol == mesh.ProtocolCustody) && len(payload) <= mesh.PacketPayloadBytes &&
+		next.getBacklog(class) < mesh.PacketPayloadBytes && next.link.GetBytesPerSecond() >= minBytesPerSecond && next.link.GetChannel().ID == 0
 }
 
 // isAtRiskOfTail selects the other datagrams that are transmitted twice: messages on a weak mesh link of a
