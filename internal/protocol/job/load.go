@@ -128,10 +128,13 @@ func (l *load) getLagDelay(otherLag time.Duration) time.Duration {
 	return scaleDuration(max(l.lag, otherLag), min(1, max(l.uploadPressure, 5*l.access.utilization, 4*l.utilization-2)))
 }
 
-// isIdle reports that a new upload would meet no queue, and is unlikely to meet one by the time it ends.
-func (l *load) isIdle() bool {
-	const maxUtilization = 0.35
-	return l.access.backlog == 0 && l.freeIn <= l.speed && l.freeBytes > 0 && max(l.mesh.utilization, l.access.utilization) < maxUtilization
+// isLightlyLoaded reports that the drone's queues are short and usually empty. It then offers about as good a
+// pair as any other drone, so bids would not be worth their round trip.
+func (l *load) isLightlyLoaded() bool {
+	const maxProcessorUtilization, maxRadioUtilization = 0.6, 0.4
+	hasShortQueues := l.access.backlog <= l.access.airtime && l.mesh.backlog <= 2*l.access.airtime && l.work <= l.speed
+	return hasShortQueues && l.freeBytes > 0 && l.shedShare == 0 && l.utilization < maxProcessorUtilization &&
+		max(l.mesh.utilization, l.access.utilization) < maxRadioUtilization
 }
 
 func getKindBits(kind string) uint64 {

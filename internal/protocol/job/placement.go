@@ -11,9 +11,6 @@ import (
 
 const (
 	defaultOfferCount = 4
-	// maxUnbidRoundTrips is the highest expected delay, from queues and the risk of a break, at which the
-	// requester uploads without asking for bids.
-	maxUnbidRoundTrips = 4
 	// maxOverloadRounds is how often an overloaded swarm is asked before the job is refused.
 	maxOverloadRounds = 3
 	minRoundDelay     = 100 * time.Millisecond
@@ -182,9 +179,7 @@ func (r *Requester) predictDelays(s *specification, c *candidate, channelWait ti
 }
 
 func (r *Requester) shouldSkipBids(best *candidate) bool {
-	link, _ := r.network.GetLink(best.drone)
-	isNearOptimal := best.load.isIdle() && best.penalty <= maxUnbidRoundTrips*link.RoundTrip
-	return !r.tuning.AlwaysOffer && (isNearOptimal || r.tuning.SkipBids || best.isShared)
+	return !r.tuning.AlwaysOffer && (best.load.isLightlyLoaded() && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
 }
 
 func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {

@@ -22,7 +22,7 @@ const (
 	// than a handheld's, so it blocks more senders, and waits for more.
 	sharedMeshWeight = 40
 	// splitGainWeight discounts the gain of a split, which needs both drones to be as free as advertised.
-	splitGainWeight = 0.6
+	splitGainWeight = 0.9
 	// stretchWeight allows for a processor that is about to be slower than it has been.
 	stretchWeight = 1.5
 	// repairRoundTrips is how many round trips a link takes to replace a lost packet.
@@ -150,6 +150,7 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 	}
 	forward.repairDelay = p.upload.repairDelay + n.link.RoundTrip
 	forward.cost, forward.survival = ownCost+neighborCost+(forward.finish-p.upload.finish)/2, n.predictSurvival(forward.finish+p.estimate.Total)
+	forward.cost += scaleDuration(forward.airtime, n.link.Loss) // each lost chunk holds back the scan
 	kindBits := getKindBits(p.kind)
 	canHold := p.own.kinds&kindBits == kindBits
 
@@ -214,6 +215,9 @@ func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) 
 	plan.finish = max(executed, plan.ready) + p.roundTrip + holder.getStall()
 	plan.cost = plan.finish + p.upload.cost + second.cost + scaleDuration(breakPenalty, 2-p.upload.survival-second.survival) +
 		scaleDuration(work, holder.utilization*utilizationWeight)
+	if plan.holder != p.self {
+		plan.cost += n.link.RoundTrip // its lease begins one hop later, and its result may need a relay
+	}
 	if p.half.Total > 0 && hasSpareTime(p.own.utilization, n.utilization) { // a split lowers the cost, but admission does not rely on one
 		ownHalf, _ := p.predictExecution(&p.own, &p.upload, p.half)
 		otherHalf, _ := p.predictExecution(&n.load, second, p.half)
