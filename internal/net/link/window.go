@@ -38,6 +38,7 @@ type congestionWindow struct {
 	excess                           time.Duration // of the latest queueing delay over the target
 	ackTime                          time.Duration
 	pauseStart, pauseTime            time.Duration // between which no bulk is sent
+	emptyDelay                       time.Duration // of the latest packet that waited behind none of this link's
 	pausedDelay                      time.Duration // of the last packet before the pause
 
 	// baseline is the one-way offset of a packet of baselineBytes that waited in no queue.
@@ -81,6 +82,9 @@ func (w *congestionWindow) measureDelay(d *delivery, jitter time.Duration, hasOt
 	if !wasEmpty {
 		w.pausedDelay = delay
 	} else {
+		// Other links drain their queue too, so a delay that has outlasted a pause unchanged is no queue.
+		isUnchanged := w.emptyTime == w.pauseTime && (delay-w.emptyDelay).Abs() < delay/3
+		hasOtherQueue, w.emptyDelay = hasOtherQueue && !isUnchanged, delay
 		w.baselineTime, w.baselineRate, w.emptyTime = d.sentTime, w.rate, mesh.Never
 	}
 	wasEmpty = wasEmpty && !hasOtherQueue && !isDraining
