@@ -58,7 +58,7 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	p.meshBusyShare, p.overdueTime = b.mesh.busyShare, b.measureOverdueTime(id, now)
 	b.planUpload(p, id, &access)
 	if s.isFrequent && hasCompetitor {
-		p.reservedTime = min(p.own.access.backlog, scaleDuration(p.own.access.airtime, reservedUploadCount))
+		p.reservedTime = reservedUploadCount * min(p.own.access.backlog, p.own.access.airtime)
 	}
 	for index := range links {
 		link := links[index]
