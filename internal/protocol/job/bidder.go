@@ -46,6 +46,9 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		return p
 	}
 	b.access.peer, b.access.bytesPerSecond, p.best.refusal = requester, access.RadioBytesPerSecond, ReasonNoStandby
+	if b.access.survey.ID != 0 {
+		b.access.bytesPerSecond = min(access.RadioBytesPerSecond, access.BytesPerSecond) // a channel carries one link at a time
+	}
 	p.own, p.estimate, p.half, p.roundTrip = b.measureLoad(now), b.estimateWork(s, Part{}), b.estimateHalf(s), access.RoundTrip
 	links, bestRate := b.network.GetDroneLinks(), 1.0
 	for index := range links {
@@ -53,6 +56,9 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		if p.own.mesh.channel|p.own.access.channel != 0 {
 			neighbor, _ := decodeLoad(links[index].Status)
 			p.nearbyRadios = append(p.nearbyRadios, neighbor.mesh, neighbor.access)
+			if neighbor.access.channel == p.own.mesh.channel {
+				p.accessOverlap += 1 / float64(len(links))
+			}
 		}
 	}
 	p.meshBusyShare, p.overdueTime = b.mesh.busyShare, b.measureOverdueTime(id, now)

@@ -98,6 +98,18 @@ func (r *Requester) paceUploads(job *openJob) {
 	}
 }
 
+// getImpact returns, from 0 to 1, how much an upload of that airtime delays others, and so must defer to them.
+func getImpact(airtime time.Duration) float64 {
+	const fullImpactAirtime = 160 * time.Millisecond
+	return min(1, float64(airtime)/float64(fullImpactAirtime))
+}
+
+// predictBusyTime returns the further wait of an upload of that airtime, whose channel has not been idle for
+// maxListenTime. Only a large input with a long deadline can afford it, and none on a saturated channel.
+func predictBusyTime(airtime time.Duration, utilization float64) time.Duration {
+	return max(2*maxListenTime, scaleDuration(airtime, max(4, 1/(1.01-utilization))))
+}
+
 // channelBackoff is a job's wait for a shared channel. It is zero while the job does not wait.
 type channelBackoff struct {
 	startedAt, countedAt time.Duration
@@ -110,12 +122,14 @@ func (r *Requester) waitForChannel(job *openJob, s *specification, candidates []
 		return false
 	}
 	best, backoff := &candidates[0], &job.channelBackoff
+	airtime := getTransferTime(s.sizeBytes, best.bytesPerSecond)
 	if backoff.startedAt == 0 {
 		utilization := best.load.access.utilization
-		*backoff = channelBackoff{now, now, senseInterval/2 + scaleDuration(backoffUnit, r.environment.Random.Float64()*utilization/(1.05-utilization))}
+		window := scaleDuration(backoffUnit, getImpact(airtime)*utilization/(1.05-utilization))
+		*backoff = channelBackoff{now, now, senseInterval/2 + scaleDuration(window, r.environment.Random.Float64())}
 	}
-	// Other traffic than uploads is not worth a wait, because it need not end.
-	speed := math.Pow(1.01-best.busyShare, idleExponent*min(1, best.load.uploadPressure))
+	// Other traffic than uploads need not end, so only a long upload waits before beacons have reported any.
+	speed := math.Pow(1.01-best.busyShare, idleExponent*min(getImpact(airtime), max(best.load.uploadPressure, airtime.Seconds())))
 	backoff.remaining -= scaleDuration(now-backoff.countedAt, speed)
 	backoff.countedAt = now
 	if backoff.remaining <= 0 || max(now-backoff.startedAt, RefusalTimeout-s.uploadWithin) >= maxListenTime {

@@ -25,14 +25,15 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 	if job.phase != phaseUploading && job.phase != phaseWaiting {
 		return
 	}
-	if !r.isDue(refuseAt-min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2), now) {
+	queryTime := min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2)
+	if !r.isDue(refuseAt-queryTime, now) {
 		return
 	}
 	if job.isPlaced && job.forecasts == nil {
 		job.forecasts = map[mesh.NodeID]time.Duration{}
 		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
 	}
-	if r.isForecastInTime(job, now) {
+	if (len(job.forecasts) > 1 || r.isDue(refuseAt-queryTime/2, now)) && r.isForecastInTime(job, now) {
 		r.countEvent("job_long_uploads")
 		r.admitJob(job)
 		r.scheduleUpdate(job.submittedAt + job.Deadline)

@@ -137,10 +137,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		return
 	}
 	lagFactor := r.getLagFactor(job.Ticket)
-	var channelWait time.Duration
-	if job.channelBackoff.remaining > 0 {
-		channelWait = s.remaining // the channel has not become idle, and an upload now would slow all others
-	}
+	isChannelBusy := job.channelBackoff.remaining > 0
 	job.roundCount++
 	job.phase, job.timerAt, job.awaitedBidders = phaseOffering, now, job.awaitedBidders[:0]
 	job.best = bid{refusal: ReasonNoCoverage, finish: time.Second}
@@ -150,7 +147,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		isFirst := index == 0 && job.roundCount == 1
 		// The best drone is asked at least once, and in every round for the capacity that frequent requesters leave.
 		isExempt := isFirst || index == 0 && !s.isFrequent || s.isUrgent || s.isAdmitted
-		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, channelWait, lagFactor)); {
+		switch excess := s.getPlacementExcess(r.predictDelays(&s, c, isChannelBusy, lagFactor)); {
 		case excess > 0, !isExempt && r.environment.Random.Float64() < c.load.shedShare:
 			r.countEvent("job_offers_shed")
 			job.best.mergeRefusal(ReasonOverloaded, excess)
@@ -171,11 +168,12 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 }
 
 // predictDelays returns the delays of an upload to c that the requester knows without a bid.
-func (r *Requester) predictDelays(s *specification, c *candidate, channelWait time.Duration, lagFactor float64) delays {
-	return delays{
-		airtime: getTransferTime(s.sizeBytes, c.bytesPerSecond), service: getTransferTime(s.sizeBytes, c.bytesPerSecond),
-		radio: max(channelWait, scaleDuration(getTransferTime(s.queuedBytes, c.bytesPerSecond), ownQueueShare)), lag: scaleDuration(c.load.getLagDelay(r.environment.GetSustainedLag()), lagFactor),
+func (r *Requester) predictDelays(s *specification, c *candidate, isChannelBusy bool, lagFactor float64) delays {
+	airtime, wait := getTransferTime(s.sizeBytes, c.bytesPerSecond), scaleDuration(getTransferTime(s.queuedBytes, c.bytesPerSecond), ownQueueShare)
+	if isChannelBusy {
+		wait = max(wait, predictBusyTime(airtime, c.load.access.utilization))
 	}
+	return delays{airtime: airtime, service: airtime, radio: wait, lag: scaleDuration(c.load.getLagDelay(r.environment.GetSustainedLag()), lagFactor)}
 }
 
 func (r *Requester) shouldSkipBids(best *candidate) bool {

@@ -18,9 +18,11 @@ const (
 	utilizationWeight = 0.15
 	// deviceAirtimeWeight does the same for the airtime of the handheld's second upload.
 	deviceAirtimeWeight = 0.4
-	// sharedMeshWeight multiplies the cost of a mesh copy on a shared channel. A drone's carrier reaches further
-	// than a handheld's, so it blocks more senders, and waits for more.
-	sharedMeshWeight = 40
+	// sharedMeshWeight multiplies the cost of a mesh copy on a channel that handhelds use too. A drone's carrier
+	// reaches further than a handheld's, so it blocks more senders, and waits for more.
+	sharedMeshWeight = 200
+	// unverifiedBacklogWeight allows for the transfers that no beacon has reported yet; see predictDelays.
+	unverifiedBacklogWeight = 2
 	// splitGainWeight discounts the gain of a split, which needs both drones to be as free as advertised.
 	splitGainWeight = 0.9
 	// stretchWeight allows for a processor that is about to be slower than it has been.
@@ -60,6 +62,7 @@ type transferPlan struct {
 	finish   time.Duration
 	airtime  time.Duration // of the slowest link, if nothing else used it
 	cost     time.Duration // the delay to later jobs
+	backlog  time.Duration // of the busiest radio or channel that it shares
 	survival float64
 	// repairDelay is how long a lost chunk holds back the rows behind it.
 	repairDelay time.Duration
@@ -75,6 +78,7 @@ type planner struct {
 	estimate, half Estimate // on this drone
 	accessLinks    []accessLink
 	nearbyRadios   []radioLoad // of the neighbors, if radios share channels
+	accessOverlap  float64     // the share of the nearby access radios that use this drone's mesh channel
 	meshBusyShare  float64
 	roundTrip      time.Duration // to the requester
 	upload         transferPlan
@@ -107,13 +111,17 @@ func (p *planner) predictRadio(radio *radioLoad, efficiency float64) (finish, co
 // predictChannelWait returns how long a transfer of that airtime waits for the other users of a shared
 // channel. busyShare is what its sender senses, which also shows transfers that no beacon reports.
 func (p *planner) predictChannelWait(channel byte, busyShare float64, airtime time.Duration) time.Duration {
-	var backlog time.Duration
+	return scaleDuration(max(p.getNearbyBacklog(channel)/2, airtime), busyShare*busyShare)
+}
+
+// getNearbyBacklog returns the airtime of the transfers that the neighbors have in progress on a shared channel.
+func (p *planner) getNearbyBacklog(channel byte) (backlog time.Duration) {
 	for _, radio := range p.nearbyRadios {
-		if radio.channel == channel {
+		if channel != 0 && radio.channel == channel {
 			backlog += radio.backlog
 		}
 	}
-	return scaleDuration(max(backlog/2, airtime), busyShare*busyShare)
+	return backlog
 }
 
 // predictUpload returns the requester's upload over link to a drone with that load, after precedingBytes.
@@ -125,7 +133,7 @@ func (p *planner) predictUpload(drone *load, link *accessLink, precedingBytes in
 	finish, cost := p.predictRadio(&drone.access, link.bytesPerSecond/max(bestRate, 1))
 	finish = max(finish, getTransferTime(precedingBytes+p.sizeBytes, link.bytesPerSecond))
 	airtime := getTransferTime(p.sizeBytes, link.bytesPerSecond)
-	return transferPlan{finish + p.predictChannelWait(drone.access.channel, link.busyShare, airtime), airtime, cost, link.survival, repairRoundTrips * p.roundTrip}
+	return transferPlan{finish + p.predictChannelWait(drone.access.channel, link.busyShare, airtime), airtime, cost, drone.access.backlog + p.getNearbyBacklog(drone.access.channel), link.survival, repairRoundTrips * p.roundTrip}
 }
 
 func (p *planner) planWithNeighbor(n *neighborPlan) {
@@ -140,13 +148,14 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 	forward := transferPlan{
 		finish:  max(p.upload.finish, ownFinish, neighborFinish, getTransferTime(n.pendingBytes+p.sizeBytes, n.link.BytesPerSecond)) + n.link.RoundTrip/2,
 		airtime: max(p.upload.airtime, getTransferTime(p.sizeBytes, n.link.BytesPerSecond)),
+		backlog: max(p.upload.backlog, n.mesh.backlog, p.own.mesh.backlog+p.getNearbyBacklog(p.own.mesh.channel)),
 	}
 	if channel := p.own.mesh.channel; channel != 0 {
 		if channel == p.own.access.channel {
 			forward.finish, forward.airtime = forward.finish+p.upload.airtime, forward.airtime+p.upload.airtime
 		}
 		forward.finish += p.predictChannelWait(channel, p.meshBusyShare, forward.airtime)
-		neighborCost = scaleDuration(ownCost, sharedMeshWeight)
+		neighborCost = scaleDuration(ownCost, 1+sharedMeshWeight*p.accessOverlap)
 	}
 	forward.repairDelay = p.upload.repairDelay + n.link.RoundTrip
 	forward.cost, forward.survival = ownCost+neighborCost+(forward.finish-p.upload.finish)/2, n.predictSurvival(forward.finish+p.estimate.Total)
@@ -177,7 +186,7 @@ func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan, meshSurvival
 		return
 	}
 	second.cost += scaleDuration(second.airtime, deviceAirtimeWeight)
-	second.airtime += p.upload.airtime
+	second.airtime, second.backlog = second.airtime+p.upload.airtime, max(second.backlog, p.upload.backlog)
 	second.survival *= (1 + meshSurvival) / 2 // a broken mesh link only reroutes the lease renewals
 	p.considerPlan(bid{holder: p.self, standby: link.drone, isDirect: true}, n, &second)
 }
@@ -247,6 +256,8 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	unqueued := max(second.airtime+tail, scaleDuration(second.airtime, p.estimate.getLeadShare())+work)
 	radioWait := max(0, second.finish-second.airtime)
 	executionWait := max(0, executed-unqueued-radioWait) + overrun
+	// No refusal can correct the plan after RefusalTimeout, so from then on it does not count on transfers overlapping.
+	radioWait = max(radioWait, scaleDuration(min(second.backlog, second.backlog+second.airtime-min(p.uploadWithin, RefusalTimeout)), unverifiedBacklogWeight))
 	return delays{
 		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.overdueTime + p.reservedTime,
 		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),

@@ -2,6 +2,8 @@ package job
 
 import (
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
 const (
@@ -63,6 +65,9 @@ func (r *reporter) sendReport(t *task) {
 		sent.result = t.result
 	} else if partner, isLinked := r.network.GetLink(t.copy.GetPartner()); !isLinked || partner.Silence > maxPartnerSilence {
 		sent.finish = 0 // the confirmation of the second copy may take any time
+	} else if sent.finish > 0 { // copies that were planned at the same moment may share the link
+		pendingBytes := r.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == partner.Peer.ID })
+		sent.finish = max(sent.finish, partner.GetAirtime(pendingBytes))
 	}
 	r.sendMessage(t.id.Requester.ID, sent.appendTo(r.beginMessage(typeReport, t.id)))
 }

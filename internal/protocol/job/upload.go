@@ -26,7 +26,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
 	candidates := r.rankCandidates(job, &s)
-	job.hiddenLoad = estimateHiddenLoad(candidates)
+	job.hiddenLoad = estimateHiddenLoad(candidates) * getImpact(link.GetAirtime(s.sizeBytes))
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
 	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecasts = now, job.ingress, false, nil
 	job.Attempts++

@@ -241,12 +241,52 @@ func testSaturatingSenders(t *testing.T, cameraCount int) {
 func TestLongDeadlinesDoNotAdmitMoreThanANarrowMeshCarries(t *testing.T) {
 	const handheldCount = 30
 	f := newReferenceFixture(t, handheldCount, "radio.drone.rate_mbit=1", "radio.drone.total_mbit=1", "radio.drone.delay_ms=20", "radio.handheld.rate_mbit=8")
-	for index := range 2500 {
-		f.SubmitJob(mesh.HandheldID(index%handheldCount), 10_000, 20*time.Second, false)
-		f.Run(4 * time.Millisecond)
+	f.offerJobs(handheldCount, jobClass{10_000, job.Request{Deadline: 20 * time.Second}}, 2500, 4*time.Millisecond)
+}
+
+// offerJobs submits count jobs from the handhelds in turn, interval apart. It requires that none fails, and
+// returns how many succeeded.
+func (f *fixture) offerJobs(handheldCount int, class jobClass, count int, interval time.Duration) (succeededCount int) {
+	for index := range count {
+		f.SubmitRequest(mesh.HandheldID(index%handheldCount), class.sizeBytes, class.Request)
+		f.Run(interval)
 	}
 	f.finish()
 	for _, record := range f.Index.Jobs {
-		require.NotEqual(t, job.Failed, record.GetOutcome().Status, record.ID)
+		require.NotEqual(f.t, job.Failed, record.GetOutcome().Status, record.ID)
+		if record.GetOutcome().Status == job.Succeeded {
+			succeededCount++
+		}
 	}
+	return succeededCount
+}
+
+// A copy takes 4 s here, so each job is admitted on its plan alone.
+func TestSlowCopiesAreNotPlannedToOverlap(t *testing.T) {
+	const handheldCount = 30
+	f := newReferenceFixture(t, handheldCount, "radio.drone.rate_mbit=1", "radio.drone.total_mbit=2", "radio.handheld.rate_mbit=4", "radio.handheld.device_mbit=2")
+	require.Greater(t, f.offerJobs(handheldCount, jobClass{standardJobBytes, job.Request{Deadline: 10 * time.Second}}, 150, 200*time.Millisecond), 12)
+}
+
+func TestLongDeadlinesDoNotLowerTheGoodputOfAnOverload(t *testing.T) {
+	const handheldCount = 40
+	for override, interval := range map[string]time.Duration{"radio.air.channels=1": 100 * time.Millisecond, "radio.handheld.rate_mbit=8": 40 * time.Millisecond} {
+		countSuccesses := func(deadline time.Duration) int {
+			return newReferenceFixture(t, handheldCount, override).offerJobs(handheldCount, jobClass{standardJobBytes, job.Request{Deadline: deadline}}, 200, interval)
+		}
+		require.Greater(t, countSuccesses(time.Minute), countSuccesses(standardDeadline)*9/10, override)
+	}
+}
+
+func TestSharedChannelCarriesFeasibleJobsOfAnySize(t *testing.T) {
+	const handheldCount = 20
+	small, large := jobClass{60_000, job.Request{Deadline: 2 * time.Second}}, jobClass{1_500_000, job.Request{Deadline: 40 * time.Second}}
+	require.Equal(t, 100, newReferenceFixture(t, handheldCount, "radio.air.channels=1").offerJobs(handheldCount, small, 100, 90*time.Millisecond))
+	require.Equal(t, 2, newReferenceFixture(t, handheldCount, "radio.air.channels=1").offerJobs(handheldCount, large, 2, 100*time.Millisecond))
+}
+
+func TestSecondCopyTakesAMeshChannelThatHandheldsDoNotUse(t *testing.T) {
+	const handheldCount, jobCount = 20, 40
+	f := newReferenceFixture(t, handheldCount, "radio.air.channels=2", "radio.air.plan=per_band")
+	require.Equal(t, jobCount, f.offerJobs(handheldCount, standardJob, jobCount, 280*time.Millisecond), "two uploads of each job would overload the access channel")
 }
