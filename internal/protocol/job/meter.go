@@ -147,6 +147,7 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 		m.publishAt = now + idleLoadInterval
 	}
 	own := m.measureLoad(now)
+	m.environment.JobShedShare = own.shedShare
 	m.network.SetStatus(own.encode())
 }
 

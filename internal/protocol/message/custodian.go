@@ -184,7 +184,7 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	}
 	if !e.urgent {
 		link, _ := c.network.GetLink(sender) // a rerouted submission has none
-		c.throttle.recordSubmission(c.Clock.Now(), len(item.Body), max(senderLag, c.GetSustainedLag()), &link)
+		c.throttle.recordSubmission(c.Clock.Now(), len(item.Body), max(senderLag, c.GetSustainedLag()), &link, c.JobShedShare)
 	}
 	c.takeCustody(e, &item)
 }

@@ -15,8 +15,8 @@ const (
 	// A radio is congested when a new upload would get less than minGrantedShare of its link, and submissions
 	// take more than maxRadioShare. With their deliveries and receipts, messages take about three times that.
 	minGrantedShare, maxRadioShare = 0.25, 0.12
-	// From fairRadioShare on, a saturated radio asks for fairInterval, which slows only the fastest senders.
-	fairRadioShare, fairInterval = 0.03, 30 * time.Millisecond
+	// A drone that sheds more than minJobShedShare asks for fairInterval from fairRadioShare on. That slows only the fastest senders.
+	minJobShedShare, fairRadioShare, fairInterval = 0.6, 0.03, 30 * time.Millisecond
 	// A drone adapts its interval once per throttlePeriod.
 	throttlePeriod = 100 * time.Millisecond
 	// minSubmissionsPerSecond is the share of a congested drone that ordinary messages keep.
@@ -39,7 +39,7 @@ type throttle struct {
 }
 
 // recordSubmission counts an ordinary submission over link. lag is the greater of its sender's and this drone's.
-func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.Duration, link *mesh.Link) {
+func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.Duration, link *mesh.Link, jobShedShare float64) {
 	t.submissionCount, t.submittedBytes = t.submissionCount+1, t.submittedBytes+sizeBytes
 	if lag > maxLag || lag > maxBacklogLag && t.activeTime > minBacklogTime {
 		t.laggingCount++
@@ -58,7 +58,7 @@ func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.D
 	interval := t.interval - t.interval*min(elapsed/throttlePeriod, 16)/16
 	if (radioShare > maxRadioShare || 2*t.laggingCount > t.submissionCount) && float64(t.submissionCount) > minSubmissionsPerSecond*elapsed.Seconds() {
 		interval = min(max(2*t.interval, minThrottleInterval), maxThrottleInterval)
-	} else if radioShare > fairRadioShare {
+	} else if radioShare > fairRadioShare && jobShedShare > minJobShedShare {
 		interval = max(interval, fairInterval)
 	} else if interval < minThrottleInterval {
 		interval = 0
