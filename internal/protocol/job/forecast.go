@@ -33,7 +33,12 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 		job.forecasts = map[mesh.NodeID]time.Duration{}
 		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
 	}
-	if (len(job.forecasts) > 1 || r.isDue(refuseAt-queryTime/2, now)) && r.isForecastInTime(job, now) {
+	link, _ := r.network.GetLink(job.ingress)
+	ingress, _ := decodeLoad(link.Status)
+	if ingress.uploadPressure > 0 && len(job.forecasts) < 2 && !r.isDue(refuseAt-queryTime/2, now) {
+		return // only the drones know of the uploads that began after the plan
+	}
+	if r.isForecastInTime(job, &ingress, now) {
 		r.countEvent("job_long_uploads")
 		r.admitJob(job)
 		r.scheduleUpdate(job.submittedAt + job.Deadline)
@@ -42,10 +47,8 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 
 // isForecastInTime applies the rule to an unfinished upload. One that is behind its plan among other uploads
 // shows congestion, and then needs both forecasts and a bounded wait, however long its deadline.
-func (r *Requester) isForecastInTime(job *openJob, now time.Duration) bool {
+func (r *Requester) isForecastInTime(job *openJob, ingress *load, now time.Duration) bool {
 	s, predicted := specification{remaining: job.submittedAt + job.Deadline - now}, r.forecastDelays(job, now)
-	link, _ := r.network.GetLink(job.ingress)
-	ingress, _ := decodeLoad(link.Status)
 	if ingress.uploadPressure < 1 || job.isPlaced && now < job.startedAt+job.best.ready {
 		return s.getExcess(predicted, 1) <= 0
 	}
