@@ -12,8 +12,8 @@ const damageKey = "custody-damage"
 // findOrphans is called at start with the deletions of the corrupt records, which it applies.
 func (s *copyStore) findOrphans(deletions []store.Operation) {
 	s.isDamaged = len(deletions) > 0 || s.config.Store.HasLostWrites()
-	for range s.config.Store.Read(store.KeyRange{Prefix: damageKey, IsResidentOnly: true}) {
-		s.isDamaged = true
+	for record, err := range s.config.Store.Read(store.KeyRange{Prefix: damageKey, IsResidentOnly: true}) {
+		s.isDamaged = s.isDamaged || err != nil || record.Key == damageKey
 	}
 	if !s.isDamaged {
 		return

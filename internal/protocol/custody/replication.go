@@ -31,15 +31,18 @@ func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
 	switch reader.Byte() {
 	case typeOffer:
-		if offered := readOffer(reader); reader.Err() == nil && r.owners[offered.Protocol] != nil {
+		offered := readOffer(reader)
+		if reader.Err() == nil && r.owners[offered.Protocol] != nil {
 			r.handleOffer(origin, &offered)
 		}
 	case typeState:
-		if received := readState(reader); reader.Err() == nil {
+		received := readState(reader)
+		if reader.Err() == nil {
 			r.handleState(origin.ID, received)
 		}
 	case typeRelease:
-		if id, receipt := reader.Text(), reader.Bytes(); reader.Err() == nil {
+		id, receipt := reader.Text(), reader.Bytes()
+		if reader.Err() == nil {
 			r.handleRelease(id, receipt)
 		}
 	case typePing:

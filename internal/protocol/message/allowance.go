@@ -29,7 +29,8 @@ func (b *inbox) loadAllowances() {
 }
 
 func (b *inbox) getUsedAllowance(reader string) usage {
-	if current := b.allowances[reader]; b.readCursors[reader] < current.lastCursor {
+	current := b.allowances[reader]
+	if b.readCursors[reader] < current.lastCursor {
 		return current.used
 	}
 	return usage{}

@@ -125,11 +125,13 @@ func (c *Custodian) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindReceipt:
 		c.dispatcher.handleReceipts(origin.ID, reader)
 	case kindBlocked:
-		if id, predecessor, hasRestarted := readID(reader), readID(reader), reader.Bool(); reader.Err() == nil {
+		id, predecessor, hasRestarted := readID(reader), readID(reader), reader.Bool()
+		if reader.Err() == nil {
 			c.handleBlocked(origin.ID, id, predecessor, hasRestarted)
 		}
 	case kindProgress:
-		if id, _, delivered := readID(reader), reader.Node(), reader.Bytes(); reader.Err() == nil {
+		id, _, delivered := readID(reader), reader.Node(), reader.Bytes()
+		if reader.Err() == nil {
 			c.handleProgress(origin.ID, id, delivered)
 		}
 	case kindMarkQuery:

@@ -86,7 +86,8 @@ func (l *idList) appendID(buffer wire.Buffer, id ID) wire.Buffer {
 }
 
 func (l *idList) readID(reader *wire.Reader) ID {
-	if sequence := reader.Uint(); sequence != 0 && l.sender.ID != 0 {
+	sequence := reader.Uint()
+	if sequence != 0 && l.sender.ID != 0 {
 		return ID{l.sender, sequence}
 	}
 	id := readID(reader)

@@ -222,7 +222,8 @@ func (t *destination) repeatTasks(countPerStream int) {
 // handleRequest transmits the messages that recipient asks for. A backup that is asked takes over the stream.
 func (d *dispatcher) handleRequest(recipient mesh.NodeID, reader *wire.Reader) {
 	d.handleReply(recipient)
-	if target := d.destinations.Get(recipient); reader.Bool() && target != nil {
+	target, wasUnknown := d.destinations.Get(recipient), reader.Bool()
+	if wasUnknown && target != nil {
 		target.repeatTasks(announcedPerStream) // a datagram was lost or the recipient restarted
 	}
 	var ids idList

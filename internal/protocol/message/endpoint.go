@@ -221,12 +221,14 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 			reader.Fail()
 		}
 	case kindProgress:
-		if id, partner, delivered := readID(reader), reader.Node(), reader.Bytes(); reader.Err() == nil && origin.ID.IsDrone() {
+		id, partner, delivered := readID(reader), reader.Node(), reader.Bytes()
+		if reader.Err() == nil && origin.ID.IsDrone() {
 			e.sender.uplink.pacer.setInterval(e.port.Clock.Now(), reader.Duration())
 			e.sender.handleProgress(origin.ID, id, partner, delivered)
 		}
 	case kindRefusal:
-		if id, cause := readID(reader), reader.Text(); reader.Err() == nil {
+		id, cause := readID(reader), reader.Text()
+		if reader.Err() == nil {
 			e.sender.handleRefusal(origin.ID, id, cause)
 		}
 	case kindReceipt:
@@ -236,11 +238,13 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 	case kindRequest:
 		e.sender.dispatcher.handleRequest(origin.ID, reader)
 	case kindBlocked:
-		if id, predecessor := readID(reader), readID(reader); reader.Err() == nil {
+		id, predecessor := readID(reader), readID(reader)
+		if reader.Err() == nil {
 			e.sender.handleBlocked(origin.ID, id, predecessor)
 		}
 	case kindMark:
-		if id := readID(reader); reader.Err() == nil && (origin.ID.IsDrone() || origin.ID == id.Sender.ID) {
+		id := readID(reader)
+		if reader.Err() == nil && (origin.ID.IsDrone() || origin.ID == id.Sender.ID) {
 			e.receiver.handleMark(id)
 		}
 	default:

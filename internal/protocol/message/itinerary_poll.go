@@ -175,7 +175,8 @@ func (c *itineraryPoll) sendAnswer() {
 }
 
 func (c *itineraryPoll) handleAnswer(origin mesh.NodeID, reader *wire.Reader) {
-	if answer := readItinerary(reader); reader.Err() == nil && answer.drone == origin && c.resultTimer.IsScheduled() {
+	answer := readItinerary(reader)
+	if reader.Err() == nil && answer.drone == origin && c.resultTimer.IsScheduled() {
 		c.answers[origin] = answer
 	}
 }

@@ -86,7 +86,8 @@ func (c *Custodian) floodMarkQueries() {
 
 func (c *Custodian) handleMarkQueries(reader *wire.Reader) {
 	for reader.More() {
-		if recipient, id := reader.Node(), readID(reader); reader.Err() == nil && c.marks.isDelivered(id, recipient) {
+		recipient, id := reader.Node(), readID(reader)
+		if reader.Err() == nil && c.marks.isDelivered(id, recipient) {
 			c.sendMark(recipient, id)
 		}
 	}
@@ -94,7 +95,8 @@ func (c *Custodian) handleMarkQueries(reader *wire.Reader) {
 
 func (c *Custodian) handlePartnerMarks(origin mesh.NodeID, reader *wire.Reader) {
 	for reader.More() {
-		if recipient, id := reader.Node(), readID(reader); reader.Err() == nil && origin.IsDrone() {
+		recipient, id := reader.Node(), readID(reader)
+		if reader.Err() == nil && origin.IsDrone() {
 			c.marks.raiseMark(id, recipient)
 		}
 	}

@@ -56,7 +56,8 @@ func encodeTotals(retained usage, lastCursor uint64) store.Operation {
 
 // acknowledgeCursor implements Endpoint.Acknowledge.
 func (b *inbox) acknowledgeCursor(reader string, cursor uint64) {
-	if previous := b.readCursors[reader]; previous < cursor && cursor <= b.lastCursor {
+	previous := b.readCursors[reader]
+	if previous < cursor && cursor <= b.lastCursor {
 		b.readCursors[reader], b.scannedCursor = cursor, min(b.scannedCursor, previous)
 		b.store.Write(nil, store.Operation{Key: readPrefix + reader, Value: beginRecord().Uint(cursor), UseReserve: true})
 	}
@@ -140,7 +141,8 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 		entry, _ := decodeDelivery(record) // a lost entry has only its cursor, and waits for every reader
 		b.scannedCursor = entry.Cursor
 		readers := b.listReaders(entry)
-		if index := slices.IndexFunc(readers, func(reader string) bool { return b.readCursors[reader] < entry.Cursor }); index >= 0 {
+		index := slices.IndexFunc(readers, func(reader string) bool { return b.readCursors[reader] < entry.Cursor })
+		if index >= 0 {
 			b.slowestReader = readers[index]
 			continue
 		}

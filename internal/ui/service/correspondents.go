@@ -60,7 +60,10 @@ func (h *Handheld) recordCorrespondent(delivery message.Delivery) {
 }
 
 func (h *Handheld) recoverCorrespondents() {
-	for record := range h.member.Store.Read(store.KeyRange{Prefix: correspondentPrefix, IsResidentOnly: true}) {
+	for record, readErr := range h.member.Store.Read(store.KeyRange{Prefix: correspondentPrefix, IsResidentOnly: true}) {
+		if readErr != nil {
+			h.member.Store.Write(nil, store.Operation{Key: record.Key}) // the key is all that it holds
+		}
 		callsign, handheld, _ := strings.Cut(strings.TrimPrefix(record.Key, correspondentPrefix), phoneSeparator)
 		if id, err := mesh.ParseNodeID(handheld); err == nil {
 			h.service.correspondents.addPhone(message.Phone{Handheld: id, Callsign: callsign})
