@@ -58,7 +58,7 @@ func (o *inboxOptions) run(command *cobra.Command, _ []string) error {
 	}
 	for delivery, err := range handheld.FollowInbox(command.Context(), cursor) {
 		if err == nil {
-			err = o.printDelivery(command.OutOrStdout(), delivery)
+			err = o.printDelivery(command, handheld, command.OutOrStdout(), delivery)
 		}
 		if errors.Is(err, client.ErrInboxGap) {
 			command.PrintErrln("warning:", err)
@@ -69,15 +69,30 @@ func (o *inboxOptions) run(command *cobra.Command, _ []string) error {
 	return nil
 }
 
-func (o *inboxOptions) printDelivery(output io.Writer, delivery client.Delivery) error {
-	// The extension comes from the bytes, because the sender chooses the content type.
-	if extension, isPhoto := strings.CutPrefix(http.DetectContentType(delivery.Bytes), "image/"); isPhoto && o.photoDirectory != "" {
-		path := filepath.Join(o.photoDirectory, filepath.Base(delivery.ID)+"."+extension)
-		if err := errors.Join(os.MkdirAll(o.photoDirectory, 0o700), os.WriteFile(path, delivery.Bytes, 0o600)); err != nil {
+func (o *inboxOptions) printDelivery(command *cobra.Command, handheld *client.Handheld, output io.Writer, delivery client.Delivery) error {
+	if o.photoDirectory != "" && strings.HasPrefix(http.DetectContentType(delivery.Bytes), "image/") {
+		err := o.savePhoto(command, handheld, delivery)
+		if err != nil {
 			return err
 		}
 	}
 	return printResult(&o.commonOptions, output, delivery, formatDelivery)
+}
+
+// savePhoto fetches the full picture of a large photo. If that fails, it saves the thumbnail under another name.
+func (o *inboxOptions) savePhoto(command *cobra.Command, handheld *client.Handheld, delivery client.Delivery) (err error) {
+	name, picture := filepath.Base(delivery.ID), delivery.Bytes
+	if delivery.Attachment != "" {
+		picture, err = handheld.GetAttachment(command.Context(), delivery.Attachment, 0)
+	}
+	if _, isProblem := errors.AsType[*client.Problem](err); isProblem {
+		command.PrintErrf("warning: only the thumbnail of %s is saved: %s\n", name, escapeText(err.Error()))
+		name, picture = name+".thumbnail", delivery.Bytes
+	} else if err != nil {
+		return err
+	}
+	extension := filepath.Base(http.DetectContentType(delivery.Bytes)) // not the content type, which the sender chooses
+	return errors.Join(os.MkdirAll(o.photoDirectory, 0o700), os.WriteFile(filepath.Join(o.photoDirectory, name+"."+extension), picture, 0o600))
 }
 
 func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Handheld) (cursor uint64, err error) {
@@ -94,7 +109,7 @@ func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Han
 			command.PrintErrln("No messages.")
 		}
 		for _, delivery := range page.Deliveries {
-			if err := o.printDelivery(output, delivery); err != nil {
+			if err := o.printDelivery(command, handheld, output, delivery); err != nil {
 				return 0, err
 			}
 		}
