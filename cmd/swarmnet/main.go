@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,7 @@ func main() {
 	err := rootCommand.ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "swarmnet:", err)
+		fmt.Fprintln(os.Stderr, "swarmnet:", strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted"))
 		os.Exit(cli.GetExitCode(err))
 	}
 }
