@@ -118,3 +118,36 @@ The previous release's configuration keys, flags, scenario files and Go examples
 **Left alone.** The 13 real camera files, which show no person, gave 10 false alarms in 5 files with the weights of that hour: buildings,
 cars, a valve and a bird. On a 360 × 700 screen the scan view's controls and filters take over a third of the height. An assignee
 who is overruled by a concurrent action on a survivor report learns of it only with the next action.
+
+## A third trial: video, the package and two upgrades
+
+A model followed the documents on a shared host with a load average of 25 to 75. It had written the video upload, and none of the rest.
+
+| Area | What was run |
+|---|---|
+| README | `up`, `go install` and the three client commands, in a fresh clone |
+| Package | `packaging/build.sh` (98 s), `dpkg -i` over both earlier packages, `swarmnet-install` with `DESTDIR`, `examples/namespaces.sh`, and `dpkg --purge` |
+| Deployment | `init`, templates and `export`; three drones and three handhelds in network namespaces with their exported addresses; a camera directory; `--watch` across a kill; `enroll`, `move`, `replace`, `publish` and `resend` |
+| Earlier clients | The curl examples of b029730's api.md, its Go examples (compiled only), and both earlier commands against new handhelds |
+| Pages | Both, in Chromium at 390 and 1,440 pixels, with 1,606 open findings |
+| Testbed, reduced | `bench demo`, `check`, `simulate` with trials and scenarios, `trace import` |
+
+Not run: systemd, the arm64 binary, the `iw` commands, TAK clients, detector training and runs on several hosts.
+
+**The upgrades** from ac29d00 and from b029730 each had four drones and four handhelds on loopback, and followed the changelog's order. Two jobs were running on the old drones, one with
+a deadline and one with `allow_late`. A mayday, a report and four messages waited for a handheld that was off, and one message went each way between the versions. Both jobs succeeded, and each message
+arrived once and in order. An old idempotency key and an old inbox cursor still worked, as did `enroll`, `export` and `move` in the old mission directory.
+
+| Finding | Cause and change |
+|---|---|
+| A replacement command post got 21 of 39 messages of open incidents, and never the rest, in three of four runs | The service copied the roster once a second. A handheld that got the new post's request within that second took it for a rescuer's and ignored it. The roster is now refreshed before a delivery. Two further runs had all 39 within 15 s |
+| A command post that is the only handheld never caught up on the cameras | Its request to all hands was refused for having no recipient, and the cameras are asked only after it. It now sends the request to itself. The test had passed when the drones happened to deliver a report again |
+| `inbox --save-photos` saved a 4 KB thumbnail in place of a large photo | It was not adapted to attachments, and its test used a small photo |
+| A copy of a built-in scenario failed on `extends: peak.yaml` | The first trial had corrected only the document. The built-in file is now used if there is no such neighbor |
+| `up` stored uploaded videos in the working directory | They now lie beside the nodes' disks |
+| A finished video's card stayed above all later scans | It is listed by its time |
+| Ctrl-C printed `context canceled` | It prints `interrupted` |
+| deployment.md gave `dpkg -i` without a file, and the start without systemd left the data in `/var/lib/swarmnet` | Rewritten |
+
+**Left alone.** While an inbox of format 1 is converted, the incident log writes one error with the words "disk read failed", and then recovers. Combined sightings can show
+"Probability 100%". A replacement post may group nearby sightings differently (13 findings for 14).
