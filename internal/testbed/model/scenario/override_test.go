@@ -41,7 +41,7 @@ func TestBareNameInExtendsSelectsABuiltInScenario(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 150, s.GetDroneCount())
 
-	require.NoError(t, os.WriteFile("mine.yaml", []byte("extends: storm.yaml"), 0o644))
+	require.NoError(t, os.WriteFile("mine.yaml", []byte("extends: base.yaml"), 0o644))
 	_, err = Load("mine.yaml")
-	require.ErrorContains(t, err, "open storm.yaml: no such file or directory; the built-in scenarios are capacity, city, corridor, crash, demo")
+	require.ErrorContains(t, err, "open base.yaml: no such file or directory; the built-in scenarios are capacity, city, corridor, crash, demo")
 }
