@@ -7,7 +7,7 @@ import time
 from field_client import Exchange, run_concurrently
 from field_swarm import wait_until
 from field_trial import DELIVERY_TIMEOUT_S, Trial
-from field_trials import REPAIR_S, SAMPLE_DIRECTORY, require_message_state, require_success, wait_for_acceptance
+from field_trials import REPAIR_S, SAMPLE_DIRECTORY, require_message_state, require_success, send_team_backlog, wait_for_acceptance
 from images import PERSON_IMAGE_PATH
 from transcript import SURVIVOR_REPORT_TYPE
 
@@ -58,9 +58,7 @@ def run_frames(trial: Trial) -> None:
 def run_absent_team_mate(trial: Trial) -> None:
     """2,000 survivor reports behind 34 MB of team messages, while one team mate is switched off."""
     swarm, client = trial.start_swarm(4, 4, absent=("h2",), has_command_post=True)
-    for _ in range(700):
-        last = client.send_message("h0", "team", 48_000)
-    require_message_state(trial, "backlog-accepted", last, "queued", "stored")
+    send_team_backlog(trial, 700)
     jobs = run_concurrently(lambda _: client.run_job("h0", PERSON_IMAGE_PATH, report=True, allow_late=True), range(2000), 12)
     for handheld in ("h3", "h1"):
         fetch_pictures(trial, handheld, require_reports(trial, handheld, jobs)[::-100])

@@ -72,6 +72,12 @@ def send_mayday(trial: Trial, handheld: str) -> Exchange:
     return mayday
 
 
+def send_team_backlog(trial: Trial, message_count: int) -> None:
+    """Sends team messages of 48 KB from h0. It outruns its link, so each may be refused until the present team mate has caught up."""
+    is_sent = all(wait_until(lambda: trial.client.send_message("h0", "team", 48_000).status == 202, 10) for _ in range(message_count))
+    trial.require("backlog-accepted", is_sent, "h0 refused a team message for 10 s")
+
+
 def wait_for_quiet_inboxes(trial: Trial, handhelds: list[str]) -> None:
     """Stands in for the receipts that a destroyed sender cannot report."""
     previous_cursors = None
@@ -326,8 +332,7 @@ def run_full_outbox(trial: Trial) -> None:
 def run_overfull_outbox(trial: Trial) -> None:
     """A mayday behind more team messages than the drones keep for an absent team mate. Its sender is destroyed before another handheld returns."""
     swarm, client = trial.start_swarm(3, 4, absent=("h2", "h3"))
-    for _ in range(900):
-        require_message_state(trial, "backlog-accepted", client.send_message("h0", "team", 48_000), "queued", "stored")
+    send_team_backlog(trial, 900)
     mayday = client.send_message("h0", "all", is_mayday=True)
 
     def require_mayday(handheld: str) -> None:
