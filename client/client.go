@@ -78,7 +78,8 @@ func (c *Client) openResponse(ctx context.Context, call call) (*http.Response, e
 	}
 	if call.value != nil {
 		var err error
-		if call.body, err = json.Marshal(call.value); err != nil {
+		call.body, err = json.Marshal(call.value)
+		if err != nil {
 			return nil, err
 		}
 	}

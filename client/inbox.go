@@ -127,7 +127,8 @@ func (h *Handheld) FollowInbox(ctx context.Context, after uint64) iter.Seq2[Deli
 		for hasReadEarlier := false; ; {
 			page, err := h.ReadInbox(ctx, InboxQuery{After: after, Wait: longPollDuration, HasReadEarlier: hasReadEarlier})
 			if problem, ok := errors.AsType[*Problem](err); errors.Is(err, ErrUnreachable) || ok && problem.RetryAfter > 0 {
-				if err = waitForDelay(ctx, retryInterval); err == nil {
+				err = waitForDelay(ctx, retryInterval)
+				if err == nil {
 					continue
 				}
 			}

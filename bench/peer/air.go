@@ -83,7 +83,8 @@ func (p *process) startAir(ctx context.Context, directory string) (socket *os.Fi
 	}
 	path := filepath.Join(directory, signalFileName)
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err = errors.Join(err, os.WriteFile(path, content, 0o644)); err != nil {
+	err = errors.Join(err, os.WriteFile(path, content, 0o644))
+	if err != nil {
 		return nil, nil, err
 	}
 	var output bytes.Buffer

@@ -111,7 +111,8 @@ func (p *process) runNodes(ctx context.Context, directory string) (*Summary, err
 			return nil, err
 		}
 		var socket *os.File
-		if socket, waitForLag, err = p.startAir(ctx, directory); err != nil {
+		socket, waitForLag, err = p.startAir(ctx, directory)
+		if err != nil {
 			return nil, err
 		}
 		defer func() { _ = socket.Close() }()

@@ -60,10 +60,12 @@ func RunProcess(directory string, index int) error {
 	if err := json.Unmarshal(content, &p.runConfig); err != nil {
 		return err
 	}
-	if p.scenario, err = scenario.Load(filepath.Join(directory, scenarioFileName)); err != nil {
+	p.scenario, err = scenario.Load(filepath.Join(directory, scenarioFileName))
+	if err != nil {
 		return err
 	}
-	if p.trace, err = trace.Open(directory, nil); err != nil {
+	p.trace, err = trace.Open(directory, nil)
+	if err != nil {
 		return err
 	}
 	p.LoadStart = time.Now().Add(time.Until(p.LoadStart)) // attaches the monotonic clock

@@ -180,7 +180,8 @@ func (s *jobServer) startCopy(header jobHeader, rank int) *imageCopy {
 		return cmp.Compare(s.copyCounts[a.Index()].Load(), s.copyCounts[b.Index()].Load())
 	})
 	c := &imageCopy{neighbor: neighbors[rank%len(neighbors)]}
-	if c.connection, c.err = s.connections.acquireConnection(s.ctx, c.neighbor); c.err == nil {
+	c.connection, c.err = s.connections.acquireConnection(s.ctx, c.neighbor)
+	if c.err == nil {
 		s.copyCounts[c.neighbor.Index()].Add(1)
 		header.IsCopy = true
 		c.err = errors.Join(c.connection.SetDeadline(s.LoadStart.Add(header.Deadline)), c.connection.writeValue(header))
@@ -235,7 +236,8 @@ func (s *jobServer) serveJob(client tcpConnection, header jobHeader) ([]byte, er
 		runLocally()
 	}
 	for rank := 1; s.getLoadTime() < header.Deadline; rank++ {
-		if output, isDelegated := s.finishCopy(c, !isRunningLocally, runLocally); c.err == nil && isDelegated {
+		output, isDelegated := s.finishCopy(c, !isRunningLocally, runLocally)
+		if c.err == nil && isDelegated {
 			s.storeAndRun(image, header.Deadline, false)
 			return output, nil
 		} else if c.err == nil {

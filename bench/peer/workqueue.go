@@ -92,7 +92,8 @@ type queueConnection struct {
 
 func (h *handheld) dialWorkQueue(_ context.Context, drone mesh.NodeID) (_ jobConnection, err error) {
 	c := &queueConnection{subject: "jobs." + drone.String()}
-	if c.connection, err = h.connectToServer(jobCluster, h.id, drone, nats.NoReconnect()); err != nil {
+	c.connection, err = h.connectToServer(jobCluster, h.id, drone, nats.NoReconnect())
+	if err != nil {
 		return nil, err
 	}
 	c.replies, err = c.connection.SubscribeSync(nats.NewInbox() + ".*")

@@ -41,10 +41,12 @@ func AppendHardwareAddress(buffer []byte, id mesh.NodeID) net.HardwareAddr {
 // NewDrone creates and configures the devices of drone id in a swarm of droneCount.
 func NewDrone(id mesh.NodeID, droneCount int, r radio.Radio, now func() time.Duration) (d *Drone, err error) {
 	d = &Drone{id: id, radio: r, now: now}
-	if d.meshDevice, err = openDevice(MeshDevice, unix.IFF_TAP); err != nil {
+	d.meshDevice, err = openDevice(MeshDevice, unix.IFF_TAP)
+	if err != nil {
 		return nil, err
 	}
-	if d.accessDevice, err = openDevice("access0", unix.IFF_TUN); err != nil {
+	d.accessDevice, err = openDevice("access0", unix.IFF_TUN)
+	if err != nil {
 		return nil, err
 	}
 	commands := []string{

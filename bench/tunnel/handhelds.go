@@ -39,7 +39,8 @@ type station struct {
 // NewHandhelds creates and configures the namespace's device.
 func NewHandhelds(config HandheldsConfig) (h *Handhelds, err error) {
 	h = &Handhelds{config: config, stations: map[mesh.NodeID]*station{}}
-	if h.device, err = openDevice("access0", unix.IFF_TUN); err != nil {
+	h.device, err = openDevice("access0", unix.IFF_TUN)
+	if err != nil {
 		return nil, err
 	}
 	commands := []string{"link set lo up", fmt.Sprintf("link set access0 mtu %d txqueuelen 10000 up", radio.MTU)}

@@ -90,7 +90,8 @@ func parseOrigin(text string) (geo.Origin, error) {
 
 func (o *initOptions) listDevices(log io.Writer) (devices []identity.Device, err error) {
 	if o.deviceListPath != "" {
-		if devices, err = readDeviceList(o.deviceListPath, log); err != nil {
+		devices, err = readDeviceList(o.deviceListPath, log)
+		if err != nil {
 			return nil, err
 		}
 	}

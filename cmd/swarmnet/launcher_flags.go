@@ -47,7 +47,8 @@ func (f *launcherFlags) getConfig(path string) (config launcher.Config, err erro
 	} else if config.Cluster.StartTime, err = time.Parse(time.RFC3339, f.startTime); err != nil && f.startTime != "" {
 		return config, fmt.Errorf("--start-time %q: expected Unix seconds or a time such as 2030-01-31T12:00:00Z", f.startTime)
 	}
-	if config.Scenario, err = f.loadScenario(path); err != nil {
+	config.Scenario, err = f.loadScenario(path)
+	if err != nil {
 		return config, err
 	}
 	config.Executable, err = os.Executable()

@@ -26,7 +26,8 @@ func init() {
 			"It lists the files of a directory that it skips. It continues after an unreadable file and then exits with status 1.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if options.Detector, err = executor.GetDetector(kind); err != nil {
+			options.Detector, err = executor.GetDetector(kind)
+			if err != nil {
 				return err
 			}
 			if command.Flags().Changed("min-confidence") {

@@ -40,7 +40,8 @@ fits a 2-core laptop. The swarm's keys and disks are temporary and are deleted w
 		if err != nil {
 			return err
 		}
-		if config.OutputDirectory, err = os.MkdirTemp("", "swarmnet-up-"); err != nil {
+		config.OutputDirectory, err = os.MkdirTemp("", "swarmnet-up-")
+		if err != nil {
 			return err
 		}
 		if takProtocol == tak.ProtocolTLS {

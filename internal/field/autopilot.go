@@ -25,7 +25,8 @@ func (p *process) startAutopilot(config AutopilotConfig) (*autopilot.Vehicle, er
 	}
 	connection := &autopilot.Connection{Endpoint: endpoint, Vehicle: vehicle, Call: p.loop.Call}
 	if config.SigningKeyFile != "" {
-		if connection.SigningKeys, err = autopilot.ReadSigningKeys(config.SigningKeyFile); err != nil {
+		connection.SigningKeys, err = autopilot.ReadSigningKeys(config.SigningKeyFile)
+		if err != nil {
 			return nil, fmt.Errorf("autopilot.signing_key_file: %w", err)
 		}
 	}

@@ -51,7 +51,8 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig) err
 	var navigator geo.Navigator = p.newFixNavigator(config.Position)
 	if config.Autopilot.Endpoint != "" {
 		var err error
-		if s.vehicle, err = p.startAutopilot(config.Autopilot); err != nil {
+		s.vehicle, err = p.startAutopilot(config.Autopilot)
+		if err != nil {
 			return err
 		}
 		navigator = s.vehicle

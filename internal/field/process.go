@@ -53,7 +53,8 @@ func runProcess(config Config, isDrone bool, logger *slog.Logger, assemble func(
 	}
 	p.stop(err)
 	p.tasks.Wait()
-	if err = context.Cause(p.ctx); errors.Is(err, context.Canceled) {
+	err = context.Cause(p.ctx)
+	if errors.Is(err, context.Canceled) {
 		err = nil
 	}
 	for _, closeResource := range slices.Backward(p.closers) {
@@ -63,7 +64,8 @@ func runProcess(config Config, isDrone bool, logger *slog.Logger, assemble func(
 }
 
 func (p *process) open(config Config, isDrone bool, logger *slog.Logger) (err error) {
-	if p.keyring, err = loadKeyring(config, isDrone); err != nil {
+	p.keyring, err = loadKeyring(config, isDrone)
+	if err != nil {
 		return err
 	}
 	id := p.keyring.GetSelf().ID
@@ -71,7 +73,8 @@ func (p *process) open(config Config, isDrone bool, logger *slog.Logger) (err er
 	p.environment = p.loop.NewEnvironment(id, p.logger)
 	// The stores of other missions and identities are left untouched.
 	storeDirectory := filepath.Join(config.DataDirectory, p.keyring.GetRoster().GetFingerprint()+"-"+id.String())
-	if p.store, err = p.loop.OpenStore(storeDirectory, config.StoreMB<<20, p.logger); err != nil {
+	p.store, err = p.loop.OpenStore(storeDirectory, config.StoreMB<<20, p.logger)
+	if err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.store.Close)

@@ -120,7 +120,8 @@ func readBulletinFile(path string) (bulletins [][]byte, err error) {
 	rest, err := os.ReadFile(path)
 	for err == nil && (len(bulletins) == 0 || bytes.Contains(rest, []byte("-----BEGIN"))) {
 		var bulletin []byte
-		if bulletin, err = decodeBlock(path, rest, bulletinBlockType); err == nil {
+		bulletin, err = decodeBlock(path, rest, bulletinBlockType)
+		if err == nil {
 			_, rest = pem.Decode(rest)
 			bulletins = append(bulletins, bulletin)
 		}
@@ -221,7 +222,8 @@ func createFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return errors.Join(err, os.Remove(path)) // a partial file would fail every retry
 	}
 	return nil

@@ -80,7 +80,8 @@ func (a *Authority) RotateGroupKey(epoch int, members []Certificate) (bulletins 
 func readKeyTable(reader *wire.Reader) keyTable {
 	table := keyTable{epoch: reader.Count(MaxBulletinCount), publicKey: reader.Raw(keyBytes)}
 	for reader.More() {
-		if id, wrapped := reader.Node(), reader.Raw(groupSecretBytes); reader.Err() == nil {
+		id, wrapped := reader.Node(), reader.Raw(groupSecretBytes)
+		if reader.Err() == nil {
 			table.handhelds, table.secrets = append(table.handhelds, id), append(table.secrets, groupSecret(wrapped))
 		}
 	}

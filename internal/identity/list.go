@@ -148,7 +148,8 @@ func readDeviceTable(reader *csv.Reader) (list DeviceList, err error) {
 func readDeviceRows(reader *csv.Reader, header []string, columns [3]int) (devices []Device, err error) {
 	for err == nil {
 		var row []string
-		if row, err = reader.Read(); err != nil {
+		row, err = reader.Read()
+		if err != nil {
 			break
 		}
 		var cells [len(columns)]string

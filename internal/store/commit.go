@@ -105,7 +105,8 @@ func (c *committer) planJob() *wal.Job {
 	e, isCheckDue := c.engine, c.isCheckDue
 	c.isCheckDue = false
 	if isCheckDue && e.log.IsDiskFull() {
-		if probe := e.log.PlanProbe(); probe != nil {
+		probe := e.log.PlanProbe()
+		if probe != nil {
 			return probe
 		}
 	}
@@ -191,7 +192,8 @@ func (c *committer) drainQueue() error {
 	if len(e.queue.writes) > 0 {
 		return ErrFull
 	}
-	if seal := e.log.PlanSeal(true); seal != nil {
+	seal := e.log.PlanSeal(true)
+	if seal != nil {
 		return seal.Run()
 	}
 	return nil

@@ -61,7 +61,8 @@ func runParent() (err error) {
 			var measured []time.Duration
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err = errors.Join(err, childErr, json.Unmarshal(output, &measured)); err == nil {
+			err = errors.Join(err, childErr, json.Unmarshal(output, &measured))
+			if err == nil {
 				latencies = append(latencies, measured...)
 				cpuTime += command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 			}

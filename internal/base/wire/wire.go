@@ -95,7 +95,8 @@ func (r *Reader) Rest() []byte { return r.Raw(len(r.data)) }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if value := r.Raw(1); len(value) == 1 {
+	value := r.Raw(1)
+	if len(value) == 1 {
 		return value[0]
 	}
 	return 0
@@ -141,7 +142,8 @@ func (r *Reader) Count(limit int) int {
 
 // Fixed64 reads eight little-endian bytes.
 func (r *Reader) Fixed64() uint64 {
-	if value := r.Raw(8); len(value) == 8 {
+	value := r.Raw(8)
+	if len(value) == 8 {
 		return binary.LittleEndian.Uint64(value)
 	}
 	return 0

@@ -196,7 +196,8 @@ func (w csvWriter) WriteRow(row Row) error {
 	var encoded []byte
 	for detections := row.getDetections(); detections != nil && (encoded == nil || len(encoded) > maxCellBytes); detections = detections[:len(detections)*9/10] {
 		var err error
-		if encoded, err = json.Marshal(detections); err != nil {
+		encoded, err = json.Marshal(detections)
+		if err != nil {
 			return err
 		}
 	}

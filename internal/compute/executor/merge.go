@@ -50,7 +50,8 @@ func Merge(kind string, partialOutputs [][]byte) (output []byte, err error) {
 	}
 	parts := make([]findings, len(partialOutputs))
 	for index, encoded := range partialOutputs {
-		if parts[index], err = decodeFindings(encoded); err != nil {
+		parts[index], err = decodeFindings(encoded)
+		if err != nil {
 			return nil, fmt.Errorf("partial output %d: %w", index, err)
 		}
 		if parts[index].part != (job.Part{Index: index, Count: len(parts)}) || !reflect.DeepEqual(parts[index].image, parts[0].image) {

@@ -154,7 +154,8 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 		case options.IsSentWhole && (source == nil || len(source.Data) != len(data) || len(file.Pages) > 1):
 			return errStreamTooLarge
 		case !options.IsSentWhole && (source == nil || source.Encoding != rowstream.JPEG):
-			if source, err = rowstream.Compress(ctx, frame.Pixels, frame.Width, frame.Height); err != nil {
+			source, err = rowstream.Compress(ctx, frame.Pixels, frame.Width, frame.Height)
+			if err != nil {
 				return err
 			}
 		}

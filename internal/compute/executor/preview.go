@@ -88,7 +88,8 @@ func RenderFrame(ctx context.Context, input []byte, frameIndex, maxSide int) (*i
 }
 
 func listFileFrames(input []byte) (frames []shownFrame, err error) {
-	if input, err = restoreInput(input); err != nil {
+	input, err = restoreInput(input)
+	if err != nil {
 		return nil, err
 	}
 	file, err := thermal.Open(input)
@@ -112,7 +113,8 @@ func listStreamFrames(input []byte) (frames []shownFrame, err error) {
 			frame := &thermal.Frame{Width: layout.Width, Height: layout.Height, IsRaw: info.Frames[index].IsRaw, Pixels: make([]uint16, 0, pixelCount)}
 			for reader := rowstream.NewReader(rowstream.Source{Layout: layout, Data: input}); len(frame.Pixels) < pixelCount; {
 				band, err := reader.ReadBand()
-				if err = errors.Join(err, ctx.Err()); err != nil {
+				err = errors.Join(err, ctx.Err())
+				if err != nil {
 					return nil, err
 				}
 				frame.Pixels = append(frame.Pixels, band...)

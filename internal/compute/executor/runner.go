@@ -108,7 +108,8 @@ func (r *Runner) calibrateEstimator() {
 		for attempt := 0; attempt < 2 && err == nil; attempt++ { // the first includes starting up
 			startTime := time.Now()
 			scan := &sandbox.Execution{Request: encodeRequest(kind, job.Part{}), Input: prepared.Input}
-			if _, _, err = r.process.Step(r.ctx, scan, len(prepared.Input), 1); err == nil && attempt > 0 {
+			_, _, err = r.process.Step(r.ctx, scan, len(prepared.Input), 1)
+			if err == nil && attempt > 0 {
 				r.estimator.recordSample(kind, prepared.Work, job.Part{}, time.Since(startTime), time.Now())
 			}
 		}

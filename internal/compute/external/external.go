@@ -97,7 +97,8 @@ func (c Config) Run(ctx context.Context, input []byte) (output []byte, err error
 
 	runtime.LockOSThread() // Pdeathsig is delivered when the parent thread exits
 	defer runtime.UnlockOSThread()
-	if err = command.Start(); err == nil {
+	err = command.Start()
+	if err == nil {
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, sandbox.Niceness) // fails if the priority is lower already
 		// A command may sleep while a device works for it, so only a stopped one counts as stalled.
 		stopWatching := sandbox.WatchProcess(command.Process.Pid, func(activity sandbox.Activity) bool { return activity.IsStopped && activity.IsIdle },

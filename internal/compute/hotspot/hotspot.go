@@ -63,7 +63,8 @@ func ScanPart(ctx context.Context, frame *thermal.Frame, minConfidence float64, 
 			if !s.visitPixel(x, y) {
 				continue
 			}
-			if found, isRegion := s.extractSpot(x, y); isRegion && float64(found.Confidence) >= minConfidence && int(found.XMin)*partCount/frame.Width == partIndex {
+			found, isRegion := s.extractSpot(x, y)
+			if isRegion && float64(found.Confidence) >= minConfidence && int(found.XMin)*partCount/frame.Width == partIndex {
 				spots = append(spots, found)
 			}
 		}

@@ -150,7 +150,8 @@ func (o *outcome) scan(ctx context.Context, options Options, coreCount int) erro
 		if result.FrameCount > 0 {
 			added.suffix = fmt.Sprintf(".frame-%d.annotated", index+1)
 		}
-		if added.png, err = executor.EncodeAnnotated(ctx, content, index, result); err != nil {
+		added.png, err = executor.EncodeAnnotated(ctx, content, index, result)
+		if err != nil {
 			return err
 		}
 		o.annotations = append(o.annotations, added)

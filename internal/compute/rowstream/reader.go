@@ -58,7 +58,8 @@ func (r *Reader) ReadBand() (pixels []uint16, err error) {
 func (r *Reader) readJPEGBand(pixels []uint16) (err error) {
 	s := &r.source
 	if r.jpeg == nil {
-		if r.jpeg, err = jpegrows.NewDecoder(s.Data[s.Start:s.BandEnds[len(s.BandEnds)-1]]); err != nil {
+		r.jpeg, err = jpegrows.NewDecoder(s.Data[s.Start:s.BandEnds[len(s.BandEnds)-1]])
+		if err != nil {
 			return err
 		}
 	}

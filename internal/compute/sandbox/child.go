@@ -44,7 +44,8 @@ func ServeIfChild(role string, handler Handler) {
 	// A terminal or a service manager signals the parent too, which may still have jobs to finish.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 	debug.SetMemoryLimit(int64(memoryBytes / 3))
-	if err = errors.Join(restrictProcess(uint64(memoryBytes)), syscall.SetNonblock(syscall.Stdin, true)); err == nil {
+	err = errors.Join(restrictProcess(uint64(memoryBytes)), syscall.SetNonblock(syscall.Stdin, true))
+	if err == nil {
 		s := &server{handler: handler, connection: os.NewFile(uintptr(syscall.Stdin), "parent"), idleTimer: time.AfterFunc(idleDelay, debug.FreeOSMemory)}
 		ballast := make([]byte, ballastBytes)
 		err = s.serveRequests()
@@ -68,7 +69,8 @@ func (s *server) serveRequests() error {
 			return err
 		}
 		if header.IsCancellation {
-			if execution, isOpen := s.executions.LoadAndDelete(header.ID); isOpen {
+			execution, isOpen := s.executions.LoadAndDelete(header.ID)
+			if isOpen {
 				execution.(*childExecution).abandonWork()
 			}
 		} else if err := s.startStep(header); err != nil {

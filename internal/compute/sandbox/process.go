@@ -114,7 +114,8 @@ func (p *Process) Start() error {
 	c.command.Args, c.command.Stdin = []string{"swarmnet-sandbox"}, childEnd
 	// Without a traceback, the message of a crash fits the pipe, which is read only afterwards.
 	c.command.Env = []string{memoryVariable + "=" + strconv.Itoa(p.Limits.MemoryBytes), roleVariable + "=" + p.Role, "GOMAXPROCS=1", "GOTRACEBACK=none", "GODEBUG=" + os.Getenv("GODEBUG")}
-	if c.stderr, err = c.command.StderrPipe(); err == nil {
+	c.stderr, err = c.command.StderrPipe()
+	if err == nil {
 		err = c.command.Start()
 	}
 	if err != nil {
@@ -215,7 +216,8 @@ func (p *Process) Step(ctx context.Context, execution *Execution, availableBytes
 			p.killChild()
 		}
 	}()
-	if err = c.sendRequest(ctx, step, timeout, request, data); errors.Is(err, context.Canceled) {
+	err = c.sendRequest(ctx, step, timeout, request, data)
+	if errors.Is(err, context.Canceled) {
 		return nil, true, err
 	}
 	var state replyState
@@ -273,7 +275,8 @@ func (c *child) receiveResponse(ctx context.Context, timeout time.Duration) (sta
 			remaining = min(remaining, cancelTimeout)
 		}
 		_ = c.connection.SetReadDeadline(time.Now().Add(min(remaining, pollInterval))) // the read reports a closed connection
-		if err = binary.Read(c.connection, binary.LittleEndian, &header); !errors.Is(err, os.ErrDeadlineExceeded) || remaining <= pollInterval {
+		err = binary.Read(c.connection, binary.LittleEndian, &header)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || remaining <= pollInterval {
 			break
 		}
 	}

@@ -174,7 +174,8 @@ func (f *jpegFile) decodePicture(ctx context.Context) (frame *Frame, err error) 
 	if len(f.data)-f.pictureBytes > maxUnstrippedBytes {
 		stripped = slices.Concat(slices.Concat([][]byte{f.data[:2]}, f.pictureSegments, [][]byte{{0xff, jpegrows.MarkerEndOfImage}})...)
 	}
-	if frame, err = decodeJPEG(ctx, stripped); err != nil {
+	frame, err = decodeJPEG(ctx, stripped)
+	if err != nil {
 		return nil, fmt.Errorf("truncated, corrupt or unsupported jpeg data: %w", err)
 	}
 	readMetadata(f.exif, f.data).describeFrame(frame)

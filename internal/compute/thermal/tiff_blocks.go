@@ -103,7 +103,8 @@ func (p *tiffPage) readRows(ctx context.Context, visit func(left, y int, samples
 		left, top := index%columnCount*p.blockWidth, index/columnCount*p.blockHeight
 		rowCount := min(p.blockHeight, p.height-top)
 		var err error
-		if reader, err = p.openBlock(p.file[offset:][:p.byteCounts[index]], rowCount, reader); err != nil {
+		reader, err = p.openBlock(p.file[offset:][:p.byteCounts[index]], rowCount, reader)
+		if err != nil {
 			return err
 		}
 		for y := top; y < top+rowCount; y++ {

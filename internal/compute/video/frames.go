@@ -69,7 +69,8 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 	r.isStream, r.queue = IsStream(r.Source), make(chan Frame, streamQueueLength)
 	if !r.isStream {
 		r.queue = make(chan Frame)
-		if r.clip, err = probeClip(ctx, r.Source); err != nil {
+		r.clip, err = probeClip(ctx, r.Source)
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -70,7 +70,8 @@ func (v *Vehicle) TakeMessages() (due []message.Message) {
 			})
 		}
 	}
-	if request := v.takeMissionRequest(); request != nil {
+	request := v.takeMissionRequest()
+	if request != nil {
 		due = append(due, request)
 	}
 	return due

@@ -132,7 +132,8 @@ func readFile(path string) (content []byte, extension string, err error) {
 	var reader io.Reader = file
 	name, isCompressed := strings.CutSuffix(strings.ToLower(path), ".gz")
 	if isCompressed {
-		if reader, err = gzip.NewReader(file); err != nil {
+		reader, err = gzip.NewReader(file)
+		if err != nil {
 			return nil, "", err
 		}
 	}
@@ -163,7 +164,8 @@ func parseNumbers(fields ...string) ([]float64, error) {
 	numbers := make([]float64, len(fields))
 	for index, field := range fields {
 		var err error
-		if numbers[index], err = strconv.ParseFloat(field, 64); err != nil || !(math.Abs(numbers[index]) < 1e11) {
+		numbers[index], err = strconv.ParseFloat(field, 64)
+		if err != nil || !(math.Abs(numbers[index]) < 1e11) {
 			return nil, fmt.Errorf("expected a number below 1e11 with no unit or digit grouping, found %.40q", field)
 		}
 	}

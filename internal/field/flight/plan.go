@@ -52,7 +52,8 @@ func newItem(command common.MAV_CMD, frame common.MAV_FRAME, parameters []float6
 	if !slices.Contains(destinationCommands, command) {
 		return item, nil
 	}
-	if item.HasPosition, err = checkCoordinate(item.Latitude, item.Longitude); !IsGlobalFrame(frame) && (item.HasPosition || err != nil) {
+	item.HasPosition, err = checkCoordinate(item.Latitude, item.Longitude)
+	if !IsGlobalFrame(frame) && (item.HasPosition || err != nil) {
 		return item, fmt.Errorf("unsupported coordinate frame %d: expected latitude and longitude", frame)
 	}
 	return item, err

@@ -91,7 +91,8 @@ func parsePlanJSON(text string) (*Plan, error) {
 		return nil, fmt.Errorf("expected a QGroundControl .plan or QGC WPL 110 file: %w", err)
 	}
 	mission, plan := document.Mission, &Plan{}
-	if plan.Home, err = newItem(common.MAV_CMD_NAV_WAYPOINT, common.MAV_FRAME_GLOBAL, append(make([]float64, 4), mission.PlannedHomePosition[:]...)); err != nil {
+	plan.Home, err = newItem(common.MAV_CMD_NAV_WAYPOINT, common.MAV_FRAME_GLOBAL, append(make([]float64, 4), mission.PlannedHomePosition[:]...))
+	if err != nil {
 		return nil, fmt.Errorf("plannedHomePosition: %w", err)
 	}
 	if common.MAV_AUTOPILOT(mission.FirmwareType) == common.MAV_AUTOPILOT_ARDUPILOTMEGA { // which stores home as item 0

@@ -185,7 +185,7 @@ func (n *Neighbor) queueLatestBeacon() {
 	if latest := n.radio.beacon.latest; latest != nil {
 		d := newDatagram(mesh.ClassControl, nil, latest)
 		d.isBeacon = true
-		n.queues[mesh.ClassControl].push(d)
+		n.queues[mesh.ClassControl].pushDatagram(d)
 		n.serveBy(n.local.now)
 	}
 }

@@ -204,7 +204,7 @@ func (l *Layer) Send(to *Neighbor, class mesh.Class, header, payload []byte) boo
 	l.recordData(class)
 	d := newDatagram(class, header, payload)
 	d.queueTime = l.now
-	q.push(d)
+	q.pushDatagram(d)
 	return true
 }
 

@@ -106,7 +106,8 @@ type body struct {
 }
 
 func readUint16(reader *wire.Reader) uint16 {
-	if value := reader.Raw(2); len(value) == 2 {
+	value := reader.Raw(2)
+	if len(value) == 2 {
 		return binary.LittleEndian.Uint16(value)
 	}
 	return 0

@@ -46,7 +46,7 @@ func (d *datagram) getNextFrameBytes() int {
 	return frameHeaderBytes + len(d.data)
 }
 
-func (d *datagram) release() {
+func (d *datagram) releaseReference() {
 	d.referenceCount--
 	if d.referenceCount == 0 && !d.isFragmented() {
 		datagramPool.Put(d)
@@ -64,7 +64,7 @@ func (q *queue) hasCapacity(class mesh.Class, length, minLimitBytes int) bool {
 	return q.head == nil || q.backlogBytes+q.length*queueEntryBytes+length <= max(queueLimitBytes[class], minLimitBytes)
 }
 
-func (q *queue) push(d *datagram) {
+func (q *queue) pushDatagram(d *datagram) {
 	d.next, d.sentBytes, d.referenceCount, d.isCollected = nil, 0, 1, false
 	if q.head == nil {
 		q.head = d

@@ -70,8 +70,8 @@ func (r *receiver) isReceived(sequence uint16) bool {
 	return r.received[sequence%windowSegments/64]>>(sequence%64)&1 != 0
 }
 
-// accept records sequence and reports whether it is new and within the window.
-func (r *receiver) accept(sequence uint16) bool {
+// acceptSequence records sequence and reports whether it is new and within the window.
+func (r *receiver) acceptSequence(sequence uint16) bool {
 	if sequence-r.next >= windowSegments || r.isReceived(sequence) {
 		return false
 	}
@@ -127,7 +127,7 @@ func (n *Neighbor) receiveSegment(sequence uint16, frames []byte, extraAckDelay 
 		}
 		n.scheduleAck(r.gapReportTime)
 	}
-	if !r.accept(sequence) {
+	if !r.acceptSequence(sequence) {
 		n.scheduleAck(now)
 		n.local.countEvent("link_duplicate_segments")
 		return true

@@ -223,7 +223,7 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 		}
 		n.window.ackedBytes += int64(sent.getAirBytes())
 		for _, f := range sent.frames {
-			f.datagram.release()
+			f.datagram.releaseReference()
 		}
 		clear(sent.frames)
 		segmentPool.Put(sent)

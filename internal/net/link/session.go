@@ -188,7 +188,7 @@ func (n *Neighbor) installSession(s *session) {
 		n.window.baselineBytes = 0
 	}
 	for _, d := range n.collectDatagrams() {
-		n.queues[d.class].push(d)
+		n.queues[d.class].pushDatagram(d)
 	}
 	l.handshaker.removeSession(n.session)
 	s.startTime, s.initiation, s.response, s.receiver.gapReportTime = l.now, nil, nil, l.now

@@ -53,7 +53,7 @@ type growthMeter struct {
 // isBehind reports whether a table of count entries lacks over 1% of one of otherCount.
 func isBehind(count, otherCount int) bool { return count*100 < otherCount*99 }
 
-func (m *growthMeter) add(count int, now time.Duration) {
+func (m *growthMeter) addSample(count int, now time.Duration) {
 	if isBehind(m.count, count) {
 		*m = growthMeter{now, count}
 	}
@@ -80,8 +80,8 @@ func (d *droneRole) runTimers(now time.Duration) {
 		return
 	}
 	d.nextMaintenance = now + maintenanceInterval
-	d.routeGrowth.add(d.routes.reachableCount, now)
-	d.directoryGrowth.add(d.directory.count, now)
+	d.routeGrowth.addSample(d.routes.reachableCount, now)
+	d.directoryGrowth.addSample(d.directory.count, now)
 	if d.handledFlipCount != d.routes.flipCount {
 		d.handledFlipCount = d.routes.flipCount
 		d.adoptHandhelds(now)

@@ -35,7 +35,7 @@ const (
 	audienceHandhelds
 )
 
-func (a floodAudience) includes(n *neighbor) bool {
+func (a floodAudience) includesNeighbor(n *neighbor) bool {
 	if n.id.IsDrone() {
 		return a&audienceDrones != 0
 	}
@@ -79,7 +79,7 @@ func (f *flooder) takeToken(limiter *rate.Limiter) bool {
 // enqueueToAudience sends a datagram to the neighbors in audience other than excluded.
 func (f *flooder) enqueueToAudience(audience floodAudience, excluded *link.Neighbor, class mesh.Class, header, payload []byte) (count int) {
 	for _, up := range f.forwarder.neighbors.layer.GetNeighbors() {
-		if n, ok := up.Context.(*neighbor); ok && up != excluded && audience.includes(n) && f.forwarder.enqueueDatagram(n, class, header, payload, false) {
+		if n, ok := up.Context.(*neighbor); ok && up != excluded && audience.includesNeighbor(n) && f.forwarder.enqueueDatagram(n, class, header, payload, false) {
 			count++
 		}
 	}

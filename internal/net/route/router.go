@@ -169,7 +169,8 @@ func (h *linkHandler) HandleBeacon(from *link.Neighbor, payload []byte) {
 	if reader.Byte() != beaconVersion {
 		reader.Fail()
 	}
-	if motion := readMotion(reader, now); reader.Err() == nil {
+	motion := readMotion(reader, now)
+	if reader.Err() == nil {
 		h.recordBeacon(n, motion, now)
 		h.role.readBeacon(reader, n, now)
 	}
@@ -192,7 +193,8 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 }
 
 func (h *linkHandler) HandleLinkUp(up *link.Neighbor) {
-	if n := h.addNeighbor(up); h.drone != nil {
+	n := h.addNeighbor(up)
+	if h.drone != nil {
 		h.drone.handleLinkUp(n)
 	}
 }

@@ -239,11 +239,13 @@ func (t *routeTable) appendChanges(buffer wire.Buffer, limit int) wire.Buffer {
 }
 
 func (t *routeTable) readChanges(reader *wire.Reader, n *neighbor) {
-	if sequence := reader.Byte(); reader.Err() == nil {
+	sequence := reader.Byte()
+	if reader.Err() == nil {
 		t.acceptRoute(n, n.id, 0, sequence)
 	}
 	for id := reader.Node(); id != 0; id = reader.Node() {
-		if distance, sequence := reader.Count(maxDistance), reader.Byte(); distance == 0 && reader.Err() == nil {
+		distance, sequence := reader.Count(maxDistance), reader.Byte()
+		if distance == 0 && reader.Err() == nil {
 			t.retractRoutes(n, id, id)
 		} else {
 			t.readRoute(reader, n, id, distance, sequence)

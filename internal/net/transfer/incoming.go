@@ -75,7 +75,8 @@ func (m *Manager) recoverChunks(i *Incoming) {
 	if i.parity.rows == nil || i.isClosed {
 		return
 	}
-	if count := i.parity.recoverChunks(i.blob); count > 0 {
+	count := i.parity.recoverChunks(i.blob)
+	if count > 0 {
 		m.environment.Counters["transfer_recovered_chunks"] += uint64(count)
 	}
 }

@@ -24,7 +24,8 @@ type waiter struct {
 
 func newWaiter(sockets []int) (w *waiter, err error) {
 	w = &waiter{}
-	if w.pipeReader, w.pipeWriter, err = os.Pipe(); err != nil {
+	w.pipeReader, w.pipeWriter, err = os.Pipe()
+	if err != nil {
 		return nil, err
 	}
 	for _, descriptor := range append([]int{int(w.pipeReader.Fd())}, sockets...) {

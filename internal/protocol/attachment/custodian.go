@@ -144,7 +144,8 @@ func (c *Custodian) handleRequest(requester mesh.NodeID, id ID, reader *wire.Rea
 	if held := c.held.Get(id.String()); held != nil {
 		ciphertext = held.copy.Body
 	}
-	if isOpened := reader.Bool(); reader.Err() == nil {
+	isOpened := reader.Bool()
+	if reader.Err() == nil {
 		c.answerRequest(requester, id, isOpened, ciphertext, 0)
 	}
 }

@@ -97,7 +97,8 @@ func readRecord(reader *wire.Reader, version int) (*record, error) {
 
 // readOptionalBytes returns a copy of a byte string, or nil if it is empty.
 func readOptionalBytes(reader *wire.Reader) []byte {
-	if value := reader.Bytes(); len(value) > 0 {
+	value := reader.Bytes()
+	if len(value) > 0 {
 		return bytes.Clone(value)
 	}
 	return nil

@@ -71,17 +71,20 @@ func (r *Reporter) handleDatagram(origin mesh.Peer, payload []byte) {
 	reader := wire.NewReader(payload)
 	switch reader.Byte() {
 	case kindOutcomes:
-		if totals := readJobTotals(reader); reader.Err() == nil {
+		totals := readJobTotals(reader)
+		if reader.Err() == nil {
 			r.jobs.addDifference(&totals, &JobTotals{})
 		}
 	case kindCondition:
-		if condition := (Condition{reader.Bool(), readFaults(reader)}); reader.Err() == nil {
+		condition := (Condition{reader.Bool(), readFaults(reader)})
+		if reader.Err() == nil {
 			r.conditions.Delete(origin.ID)
 			r.conditions.Set(origin.ID, conditionRecord{condition, r.config.Environment.Clock.Now() + conditionLifetime})
 			r.conditions.Trim(maxReportedHandhelds, func(mesh.NodeID, conditionRecord) {})
 		}
 	case kindSubscription:
-		if interval := reader.Duration(); reader.Err() == nil {
+		interval := reader.Duration()
+		if reader.Err() == nil {
 			r.addSubscriber(origin.ID, min(max(interval, minInterval), maxInterval))
 		}
 	default:

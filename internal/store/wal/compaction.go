@@ -22,7 +22,8 @@ func (l *Log) PlanMaintenance() *Job {
 			return l.planFrame(target, nil, 0, func() {})
 		}
 		if l.hasDamagedSegment() || l.getRelocationLimit() > 0 {
-			if job := l.PlanCommit(nil, func() {}); job != nil {
+			job := l.PlanCommit(nil, func() {})
+			if job != nil {
 				return job
 			}
 		}

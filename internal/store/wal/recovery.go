@@ -194,7 +194,8 @@ func (r *Recovery) replayFrame(current *segment, decoded frame, checkpoint uint6
 
 func (r *Recovery) checkCompleteness(checkpoint uint64) {
 	l, head := r.log, r.log.getHead()
-	if lost := slices.DeleteFunc(r.lostItems, func(item *Item) bool { return item.segment == nil }); len(lost) > 0 {
+	lost := slices.DeleteFunc(r.lostItems, func(item *Item) bool { return item.segment == nil })
+	if len(lost) > 0 {
 		r.reportLoss("%d records of the log fail their checksum", len(lost))
 	}
 	if head != nil && head.sizeBytes < l.config.SegmentBytes {
@@ -243,7 +244,8 @@ func (r *Recovery) repairFiles() (err error) {
 		err = errors.Join(err, current.file.Sync())
 	}
 	err = errors.Join(err, l.config.FileSystem.Sync())
-	if seal := l.PlanSeal(true); seal != nil && err == nil {
+	seal := l.PlanSeal(true)
+	if seal != nil && err == nil {
 		err = seal.Run()
 		seal.Complete(err)
 	}

@@ -79,7 +79,8 @@ func (m *machine) start() (err error) {
 	}
 	config := m.shard.swarm.Store
 	config.Counters = m.shard.counters
-	if m.log, err = m.process.OpenStore(config); err != nil {
+	m.log, err = m.process.OpenStore(config)
+	if err != nil {
 		return err
 	}
 	for _, current := range m.nodes {

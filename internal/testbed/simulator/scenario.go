@@ -35,7 +35,8 @@ func RunScenario(ctx context.Context, config Config, outputDirectory string, rep
 	if err != nil {
 		return nil, err
 	}
-	if result, err = swarm.runScenario(ctx, func() { reportProgress(swarm.Now()) }); err != nil || outputDirectory == "" {
+	result, err = swarm.runScenario(ctx, func() { reportProgress(swarm.Now()) })
+	if err != nil || outputDirectory == "" {
 		return result, err
 	}
 	return result, result.WriteFiles(outputDirectory)

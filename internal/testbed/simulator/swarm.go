@@ -89,7 +89,8 @@ func NewSwarm(config Config) (*Swarm, error) {
 	}
 	s.Model = channel.NewModel(s.Scenario, flights)
 	s.air = channel.NewAir(s.Model)
-	if s.mission, err = identity.GenerateMission(s.Scenario.Seed, workload.ListDevices(s.Scenario, flights.GetPosition)); err != nil {
+	s.mission, err = identity.GenerateMission(s.Scenario.Seed, workload.ListDevices(s.Scenario, flights.GetPosition))
+	if err != nil {
 		return nil, err
 	}
 	s.createShards(max(1, flights.DroneCount/dronesPerShard))

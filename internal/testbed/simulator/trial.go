@@ -158,7 +158,8 @@ func (t *trial) runEpisodes() []string {
 	if violations := t.CheckCompletion(); len(violations) > 0 {
 		return violations
 	}
-	if violations := t.probeService(); len(violations) > 0 || t.ladder.ColumnCount == 2 || t.random.IntN(5) > 0 {
+	violations := t.probeService()
+	if len(violations) > 0 || t.ladder.ColumnCount == 2 || t.random.IntN(5) > 0 {
 		return violations
 	}
 	return t.runPermanentPartition()

@@ -143,7 +143,8 @@ func (t *trial) crashFleet() {
 
 // killProcess leaves unsynced writes in the page cache, where a later power loss can still drop them.
 func (t *trial) killProcess() {
-	if id := t.drawNode(); t.isAlive(id) {
+	id := t.drawNode()
+	if t.isAlive(id) {
 		t.KillProcess(id)
 		t.scheduleRestart(id, scenario.DiskSame, t.drawFaultDuration())
 	}
@@ -172,7 +173,8 @@ func (t *trial) truncateFile() {
 }
 
 func (t *trial) drainDrone() {
-	if id := t.drawDrone(); t.isAlive(id) {
+	id := t.drawDrone()
+	if t.isAlive(id) {
 		t.Apply(scenario.Event{Kind: scenario.EventDrain}, id)
 		t.scheduleRestart(id, scenario.DiskSame, t.faultsEndAt-t.Now())
 	}

@@ -126,7 +126,8 @@ func (t *trial) disturbCrossing() {
 		case 1:
 			t.network.datagramDisorder = t.drawDisorder()
 		default:
-			if sender := t.drawHandheld(); t.IsRunning(sender) {
+			sender := t.drawHandheld()
+			if t.IsRunning(sender) {
 				t.SendMessage(sender, message.Request{Recipients: []mesh.NodeID{t.drawHandheld(), t.drawHandheld()}, Content: message.Content{Urgent: t.random.IntN(4) == 0}})
 			}
 		}

@@ -31,7 +31,8 @@ func (s *Server) newHandler(operation func(*exchange) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		e := &exchange{writer: writer, request: request}
 		var err error
-		if e.unparsed, err = url.ParseQuery(request.URL.RawQuery); err != nil {
+		e.unparsed, err = url.ParseQuery(request.URL.RawQuery)
+		if err != nil {
 			err = fmt.Errorf("%w: query: %w", errBadRequest, err)
 		} else if name := request.PathValue("handheld"); name != "" {
 			e.user, err = s.findUser(request, name)

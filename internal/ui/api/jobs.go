@@ -42,7 +42,8 @@ func (s *Server) submitJob(e *exchange) error {
 		return err
 	}
 	if wait > 0 && !submitted.State.IsFinal() || submitted.MayHaveBeenRefused() || submitted.State == job.Succeeded { // a repeated job may have a report
-		if submitted, err = awaitJob(e.request.Context(), submitted.ID.String(), wait); err != nil {
+		submitted, err = awaitJob(e.request.Context(), submitted.ID.String(), wait)
+		if err != nil {
 			return err
 		}
 	}

@@ -67,7 +67,8 @@ func (s *Server) receiveMessage(e *exchange, key string) (request message.Reques
 	if err != nil {
 		return request, err
 	}
-	if request.Content, err = parseContent(decoded.Content, request.Content); err != nil {
+	request.Content, err = parseContent(decoded.Content, request.Content)
+	if err != nil {
 		return request, err
 	}
 	return e.fitPhoto(request)

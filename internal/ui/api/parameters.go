@@ -39,7 +39,8 @@ func (e *exchange) parseBool(name string, value bool) bool {
 	if e.unparsed.Has(name) {
 		text := e.parseString(name)
 		var err error
-		if value, err = strconv.ParseBool(text); err != nil {
+		value, err = strconv.ParseBool(text)
+		if err != nil {
 			e.rejectParameter(name, text, "true or false")
 		}
 	}
@@ -49,7 +50,8 @@ func (e *exchange) parseBool(name string, value bool) bool {
 func (e *exchange) parseInteger(name string, value, low, high uint64) uint64 {
 	if text := e.parseString(name); text != "" {
 		var err error
-		if value, err = strconv.ParseUint(text, 10, 64); err != nil || value < low || value > high {
+		value, err = strconv.ParseUint(text, 10, 64)
+		if err != nil || value < low || value > high {
 			e.rejectParameter(name, text, fmt.Sprintf("an integer from %d to %d", low, high))
 		}
 	}

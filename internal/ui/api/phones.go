@@ -44,7 +44,8 @@ func (s *Server) pairPhone(e *exchange) error {
 		pairing.CertificateQRCode, certificateErr = encodeQRCode(pairing.CertificateURL)
 	}
 	pairing.URL = page.String()
-	if pairing.QRCode, err = encodeQRCode(pairing.URL); errors.Join(err, certificateErr) != nil {
+	pairing.QRCode, err = encodeQRCode(pairing.URL)
+	if errors.Join(err, certificateErr) != nil {
 		return errors.Join(err, certificateErr)
 	}
 	return e.writeJSON(http.StatusCreated, pairing)

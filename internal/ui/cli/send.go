@@ -132,7 +132,8 @@ func (o *sendOptions) buildMessages(command *cobra.Command, handheld *client.Han
 	}
 	if o.photoPath != "" {
 		request := o.request
-		if request.Bytes, err = readInput(command, o.photoPath, photo.MaxFileBytes); err != nil {
+		request.Bytes, err = readInput(command, o.photoPath, photo.MaxFileBytes)
+		if err != nil {
 			return nil, err
 		}
 		request.ContentType = http.DetectContentType(request.Bytes)
@@ -154,7 +155,8 @@ func (o *sendOptions) buildMessages(command *cobra.Command, handheld *client.Han
 func (o *sendOptions) setText(command *cobra.Command, text string) (err error) {
 	body := []byte(text)
 	if text == standardInput {
-		if body, err = readInput(command, standardInput, message.MaxBodyBytes); err != nil {
+		body, err = readInput(command, standardInput, message.MaxBodyBytes)
+		if err != nil {
 			return err
 		}
 	}

@@ -137,10 +137,12 @@ func (o *statusOptions) printOverview(command *cobra.Command) error {
 		return err
 	}
 	var current overview
-	if current.Status, err = handheld.GetStatus(command.Context()); err != nil {
+	current.Status, err = handheld.GetStatus(command.Context())
+	if err != nil {
 		return err
 	}
-	if current.Jobs, err = handheld.ListJobs(command.Context(), recentJobLimit); err != nil {
+	current.Jobs, err = handheld.ListJobs(command.Context(), recentJobLimit)
+	if err != nil {
 		return err
 	}
 	return printResult(&o.commonOptions, command.OutOrStdout(), current, formatOverview)

@@ -138,7 +138,8 @@ func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
 	unreadableCount := output.summary.fileCount
 	err = o.submitFiles(command, handheld, paths, output)
 	output.summary.fileCount = unreadableCount + len(paths) // an interruption leaves some without an outcome
-	if err = output.finish(err); err != nil {
+	err = output.finish(err)
+	if err != nil {
 		return err
 	}
 	return cmp.Or(output.summary.getError(), checkReport(command, handheld, output.summary.lastReported))

@@ -99,7 +99,8 @@ func (r *Roster) resolveAddress(sender Contact, address string) (team string, co
 		if members := r.teams[normalizeName(strings.TrimPrefix(name, client.AddressTeamPrefix))]; len(members) > 0 {
 			return r.resolveTeam(sender, members)
 		}
-		if contact, err = r.findPhone(address); err != nil {
+		contact, err = r.findPhone(address)
+		if err != nil {
 			return "", nil, err
 		}
 	}

@@ -240,7 +240,8 @@ func (u User) postJob(ctx context.Context, request JobRequest) (Job, <-chan sync
 			return
 		}
 		var err error
-		if submitted, err = u.startUserJob(request); err == nil {
+		submitted, err = u.startUserJob(request)
+		if err == nil {
 			u.syncJob(submitted, synced)
 		}
 		started <- err
@@ -262,7 +263,8 @@ func (u User) postJob(ctx context.Context, request JobRequest) (Job, <-chan sync
 		return submitted, synced, err
 	case <-time.After(submitGrace):
 	}
-	if _, isRefused := request.Ticket.Refuse(job.Status{}); isRefused { // the loop is stalled within the submission
+	_, isRefused := request.Ticket.Refuse(job.Status{})
+	if isRefused { // the loop is stalled within the submission
 		return Job{}, nil, context.Cause(ctx)
 	}
 	err := <-started

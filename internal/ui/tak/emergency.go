@@ -88,7 +88,8 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 	details := received.Detail.Emergency.value
 	changed := alert{received.UID, truncateText(strings.Trim(details.Type+": "+received.Detail.Remarks.value.Text, ": ")), received.getPosition()}
 	if changed.Position == nil {
-		if changed.Position, err = s.getOwnPosition(ctx); err != nil {
+		changed.Position, err = s.getOwnPosition(ctx)
+		if err != nil {
 			return err
 		}
 	}

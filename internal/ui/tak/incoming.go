@@ -163,7 +163,8 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 		}
 	}
 	if marker.Position == nil && received.Type == typeCasevac {
-		if marker.Position, err = s.getOwnPosition(ctx); err != nil {
+		marker.Position, err = s.getOwnPosition(ctx)
+		if err != nil {
 			return err
 		}
 		marker.Remarks += " The position is that of the sender."

@@ -34,7 +34,8 @@ func Check(directories []string) (*report.Report, error) {
 		return nil, err
 	}
 	input := report.Input{Index: history.NewIndex(), Hosts: hosts, LoadStart: hosts[0].LoadStart}
-	if input.Model, err = readModel(filepath.Join(firstHostDirectory, runDirectory)); err != nil {
+	input.Model, err = readModel(filepath.Join(firstHostDirectory, runDirectory))
+	if err != nil {
 		return nil, err
 	}
 	var runTuning assembly.Tuning

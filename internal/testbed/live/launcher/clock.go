@@ -54,7 +54,8 @@ func measureClock(ctx context.Context, server netip.AddrPort, timeout time.Durat
 	for probe := make([]byte, probeBytes); replyCount < probeCount && ctx.Err() == nil; {
 		binary.LittleEndian.PutUint64(probe, uint64(time.Now().UnixNano()))
 		_ = connection.SetDeadline(time.Now().Add(probeTimeout))
-		if _, err = connection.Write(probe); err == nil {
+		_, err = connection.Write(probe)
+		if err == nil {
 			_, err = connection.Read(probe)
 		}
 		if err != nil {

@@ -57,7 +57,8 @@ func (l *launcher) openOutput() error {
 		l.getHostFile(linkFaultDirectory, "jsonl"): &l.linkFaultLog,
 		l.getHostFile(sampleDirectory, "jsonl"):    &l.sampleLog,
 	} {
-		if *target, err = history.OpenWriter(path); err != nil {
+		*target, err = history.OpenWriter(path)
+		if err != nil {
 			return err
 		}
 		l.closers = append(l.closers, (*target).Close)

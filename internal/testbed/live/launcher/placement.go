@@ -56,7 +56,8 @@ func (l *launcher) placeProcesses(ctx context.Context) (err error) {
 	addresses := []netip.Addr{loopback}
 	if len(l.Cluster.Hosts) > 0 {
 		hostIndexes = l.Cluster.assignHosts(l.Scenario.GetDroneCount(), len(assignments))
-		if addresses, err = l.Cluster.resolveHosts(ctx); err != nil {
+		addresses, err = l.Cluster.resolveHosts(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -106,7 +107,8 @@ func (l *launcher) reservePorts(count int) (ports []uint16, err error) {
 	}
 	for block := firstAutomaticPort; block < endAutomaticPort && len(ports) < count; block += portsPerBlock {
 		var reservation *net.UDPConn
-		if reservation, err = bindPort(block); err != nil {
+		reservation, err = bindPort(block)
+		if err != nil {
 			continue
 		}
 		l.closers = append(l.closers, reservation.Close)

@@ -66,7 +66,8 @@ func (l *launcher) writeInputs(ctx context.Context) (err error) {
 		l.spec.TraceDirectory = filepath.Join(l.OutputDirectory, runDirectory, traceDirectoryName)
 	}
 	l.printf("generating traces for %d drones and %d handhelds", l.Scenario.GetDroneCount(), l.Scenario.GetHandheldCount())
-	if l.trace, err = trace.Generate(l.Scenario); err != nil {
+	l.trace, err = trace.Generate(l.Scenario)
+	if err != nil {
 		return err
 	}
 	if l.trace.Warning != "" && l.Cluster.Index == 0 {

@@ -105,25 +105,29 @@ func Run(signalContext context.Context, input io.Reader, output io.Writer) (err 
 
 func (p *process) assembleNodes() (err error) {
 	nodes := p.Self.GetNodes()
-	if p.scenario, err = scenario.Load(p.ScenarioFile); err != nil {
+	p.scenario, err = scenario.Load(p.ScenarioFile)
+	if err != nil {
 		return err
 	}
 	if err := p.scenario.DecodeTuning(&p.tuning); err != nil {
 		return err
 	}
-	if p.roster, err = identity.LoadRoster(p.MissionDirectory); err != nil {
+	p.roster, err = identity.LoadRoster(p.MissionDirectory)
+	if err != nil {
 		return err
 	}
 	flightTrace, err := trace.Open(p.TraceDirectory, nodes)
 	if err != nil {
 		return err
 	}
-	if p.store, err = p.openStore(); err != nil {
+	p.store, err = p.openStore()
+	if err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.store.Close)
 	p.model = channel.NewModel(p.scenario, flightTrace)
-	if p.emulator, err = emulator.New(emulator.Config{Model: p.model, Nodes: nodes, Locate: p.locateNode, Now: p.getTraceTime}); err != nil {
+	p.emulator, err = emulator.New(emulator.Config{Model: p.model, Nodes: nodes, Locate: p.locateNode, Now: p.getTraceTime})
+	if err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.emulator.Close)
@@ -176,7 +180,8 @@ func (p *process) getLoadTime() time.Duration {
 }
 
 func (p *process) openEvidence(path string) (err error) {
-	if p.evidence, err = history.OpenWriter(path); err == nil {
+	p.evidence, err = history.OpenWriter(path)
+	if err == nil {
 		p.closers = append(p.closers, p.evidence.Close)
 	}
 	return err

@@ -49,7 +49,8 @@ func (s sampler) drawInDisc(centre geo.Point, radiusM float64, region scenario.R
 	extent := geo.Point{X: radiusM, Y: radiusM}
 	low, high := region.Clamp(centre.Sub(extent)), region.Clamp(centre.Add(extent))
 	for {
-		if point := s.drawInRegion(scenario.Region{low.X, low.Y, high.X, high.Y}); point.Distance(centre) <= radiusM {
+		point := s.drawInRegion(scenario.Region{low.X, low.Y, high.X, high.Y})
+		if point.Distance(centre) <= radiusM {
 			return point
 		}
 	}

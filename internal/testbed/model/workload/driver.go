@@ -153,7 +153,8 @@ func (d *Driver) Start(handheld Client, runtime Runtime, ledger Ledger, from tim
 // Tick offers every operation that is scheduled at or before now, whatever is still outstanding.
 func (d *Driver) Tick(now time.Duration) {
 	for d.Schedule.GetNextTime() <= now {
-		if operation := d.Schedule.Next(); operation.IsJob {
+		operation := d.Schedule.Next()
+		if operation.IsJob {
 			d.submitScheduledJob(operation)
 		} else {
 			d.sendScheduledMessage(operation)

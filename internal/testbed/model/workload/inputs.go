@@ -94,7 +94,8 @@ func ScanImages(ctx context.Context, jobs scenario.Jobs) (*ImageInputs, error) {
 		group.Go(func() (err error) {
 			image := &inputs.Images[index]
 			image.Name = entries[index*len(entries)/len(inputs.Images)].Name()
-			if image.Input, err = os.ReadFile(filepath.Join(jobs.Images, image.Name)); err == nil {
+			image.Input, err = os.ReadFile(filepath.Join(jobs.Images, image.Name))
+			if err == nil {
 				image.Outcome, err = executor.Execute(ctx, inputs.Kind, image.Input)
 			}
 			if err != nil {

@@ -84,7 +84,8 @@ func (d *Driver) startRefusalTimer(offered *offeredJob) {
 	ticket, refusedAt := &job.Ticket{}, &atomic.Pointer[time.Duration]{}
 	offered.Ticket, offered.refusedAt = ticket, refusedAt
 	d.runtime.StartTimer(max(0, offered.scheduledAt+job.RefusalTimeout-d.Now()), func() {
-		if _, isRefused := ticket.Refuse(job.Status{}); isRefused {
+		_, isRefused := ticket.Refuse(job.Status{})
+		if isRefused {
 			refusedAt.CompareAndSwap(nil, new(d.Now()))
 		}
 	})

@@ -78,14 +78,16 @@ func (d *Disk) DamageBytes(pattern []byte) (count int) {
 
 // FlipBit inverts one random bit among the bytes that were ever written with non-zero data.
 func (d *Disk) FlipBit(random *rand.Rand) {
-	if target := d.drawWrittenFile(random); target != nil {
+	target := d.drawWrittenFile(random)
+	if target != nil {
 		target.data[random.IntN(len(target.data))] ^= 1 << random.IntN(8)
 	}
 }
 
 // TruncateFile cuts a random file within its written bytes. No process may be using the disk.
 func (d *Disk) TruncateFile(random *rand.Rand) {
-	if target := d.drawWrittenFile(random); target != nil {
+	target := d.drawWrittenFile(random)
+	if target != nil {
 		target.data = target.data[:random.IntN(len(target.data))]
 		target.sizeBytes = int64(len(target.data))
 		target.markSynced()
