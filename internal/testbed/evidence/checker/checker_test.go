@@ -144,6 +144,14 @@ func succeedAfterFailureAndRollback(r *run) *history.Event {
 	return second
 }
 
+// succeedAfterTwoRollbacks lets j0 succeed and time out, and returns its third outcome, which equals the first.
+func succeedAfterTwoRollbacks(r *run) *history.Event {
+	redecideAfterRollback(r)
+	r.events[len(r.events)-1].Status = job.Refused
+	r.crashHandheld(sender, 310*history.Second, history.DiskStale)
+	return r.repeatEvent(history.JobFinished, "j0", 312*history.Second)
+}
+
 func replayAfterLostDisk(r *run) {
 	r.crashHandheld(recipient, 5*history.Second, history.DiskStale)
 	r.repeatEvent(history.MessageDelivered, "m2", 9*history.Second)
@@ -227,6 +235,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.addRecord(holder, 302*history.Second, audit.Event{Kind: audit.Synced, Item: "j0"})
 			r.repeatEvent(history.JobFinished, "j0", 303*history.Second).Digest = "other"
 		}},
+		{checker.P2, "committed 3 outcomes", func(r *run) { succeedAfterTwoRollbacks(r).Digest = "other" }},
 		{checker.P1, "ended as unknown", func(r *run) { r.getEvent(history.JobFinished, "j0").Status = job.Unknown }},
 		{checker.P2, "then unknown", func(r *run) { succeedAfterFailureAndRollback(r).Status = job.Unknown }},
 		{checker.P2, "then succeeded", func(r *run) { // the drone with the result has the tombstone of the failure
@@ -310,7 +319,8 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 			r.config.ScheduledCounts = []int{203, 0, 1}
 			r.crashHandheld(thirdHandheld, history.Second, history.DiskSame)
 		},
-		"one replay after a lost disk": replayAfterLostDisk,
+		"one replay after a lost disk":          replayAfterLostDisk,
+		"first outcome after a second rollback": func(r *run) { succeedAfterTwoRollbacks(r) },
 		"result after a rollback from drones that never learned of the failure": func(r *run) {
 			succeedAfterFailureAndRollback(r)
 		},

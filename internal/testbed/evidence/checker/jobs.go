@@ -92,14 +92,17 @@ func (c *checker) checkOutcome(record *history.Job) {
 }
 
 // isConsistentAfterRollback reports whether the outcome at index follows a rollback of the ledger and
-// has the status and the bytes of every earlier one, or differs as isRollbackTakenForCrash allows.
+// has the status and the bytes of the first one, or differs from each earlier one only as isRollbackTakenForCrash allows.
 func (c *checker) isConsistentAfterRollback(record *history.Job, index int) bool {
 	later := &record.Outcomes[index]
+	isSame := func(earlier history.Event) bool {
+		return earlier.Status == later.Status && earlier.Digest == later.Digest
+	}
+	isContradicted := func(earlier history.Event) bool {
+		return !isSame(earlier) && !c.isRollbackTakenForCrash(record, &earlier, later)
+	}
 	return c.timeline.WasRolledBack(record.Submitted.Handheld, record.Outcomes[index-1].Time, later.Time) &&
-		!slices.ContainsFunc(record.Outcomes[:index], func(earlier history.Event) bool {
-			isDifferent := earlier.Status != later.Status || earlier.Digest != later.Digest
-			return isDifferent && !c.isRollbackTakenForCrash(record, &earlier, later)
-		})
+		(isSame(record.Outcomes[0]) || !slices.ContainsFunc(record.Outcomes[:index], isContradicted))
 }
 
 // checkOutcomeTime gives a handheld that was down when a limit passed refusalLimit from its restart.
