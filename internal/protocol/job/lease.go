@@ -110,6 +110,15 @@ func (d *taskTable) isTakeoverDue(t *task, now time.Duration) bool {
 	return d.isDue(t.takeoverAt, now) && isGraceOver
 }
 
+// isHolderSuspect reports whether a takeover is likely: a renewal is overdue, and the holder answers no probe.
+func (d *taskTable) isHolderSuspect(t *task, now time.Duration) bool {
+	if now < t.takeoverAt-probeLead || !t.copy.IsComplete() || t.copy.IsRecovered() || t.partnerCrashCount > 0 || t.token.drone != t.copy.GetPartner() {
+		return false
+	}
+	interval, _ := d.getLeaseTimes(t)
+	return d.offersKind(t.kind) && !d.isPresent(t.token.drone, t.partnerHeardAt, interval) && !d.isIsolated()
+}
+
 func (d *taskTable) needsRequesterLease(t *task, now time.Duration) bool {
 	if t.role != roleHolder {
 		return t.role != roleFinished && d.isTakeoverDue(t, now)
@@ -192,7 +201,10 @@ func (k *leaseKeeper) maintainLease(t *task, now time.Duration) {
 	case k.isTakeoverDue(t, now) && !k.isIsolated():
 		// An isolated standby is more likely cut off than its holder is dead, so it asks the requester instead.
 		k.takeOver(t, now)
+	default:
+		k.setHedging(t, k.isHolderSuspect(t, now))
 	}
+	k.mergeParts(t, now) // a new holder may have executed both as the standby
 	if k.failAfterCrashes(t, now) || !k.needsRequesterLease(t, now) || !k.isDue(t.requestAt, now) {
 		return
 	}

@@ -32,6 +32,7 @@ type split struct {
 	// Standby:
 	isHelping   bool
 	hasDeclined bool
+	isHedging   bool // the holder seems dead, so it executes both parts ahead of the takeover
 }
 
 // String returns "" for a whole job, and otherwise a text such as "1/2".
@@ -47,11 +48,16 @@ func (t *task) needsPart() bool {
 	return t.role == roleHolder && t.isSplit && t.ownPart != helperPart && t.outputs[helperPart] == nil && !t.isStealing
 }
 
+// canHelp reports whether a standby may execute a part.
+func (t *task) canHelp() bool { return t.half.Total > 0 && !t.hasDeclined && t.crashCount == 0 }
+
 // selectPart returns what this drone should execute next for t, if anything.
 func (s *scheduler) selectPart(t *task, now time.Duration) (part Part, isAssigned bool) {
 	switch {
+	case t.role != roleHolder && t.outputs[helperPart] == nil:
+		return Part{helperPart, partCount}, t.isHelping || t.isHedging && t.canHelp()
 	case t.role != roleHolder:
-		return Part{helperPart, partCount}, t.isHelping && t.outputs[helperPart] == nil
+		return Part{1 - helperPart, partCount}, t.isHedging && t.canHelp() && t.outputs[1-helperPart] == nil
 	case !t.isSplit && s.shouldSplit(t, now):
 		return Part{0, partCount}, true
 	case !t.isSplit:
@@ -108,19 +114,36 @@ func (s *scheduler) beginPart(t *task, part Part, now time.Duration) {
 // addPartOutput takes the output of one part. The holder merges them once it has both.
 func (s *scheduler) addPartOutput(t *task, index int, output []byte, now time.Duration) {
 	t.outputs[index] = append([]byte{}, output...)
-	switch {
-	case t.role != roleHolder:
+	if t.role != roleHolder && index == helperPart {
 		s.sendMessage(t.token.drone, append(s.beginMessage(typePart, t.id), output...))
-	case t.outputs[1-index] != nil && t.copy.IsComplete():
-		merged, err := s.config.Merge(t.kind, t.outputs[:])
-		if err != nil || len(merged) > MaxOutputBytes { // as when the drones have different versions of the kind
-			s.countEvent("job_merge_failures")
-			s.stopExecution(t)
-			t.split, t.half = split{}, Estimate{}
-			return
-		}
-		s.finishExecution(t, t.token, outcome{state: Succeeded, output: merged}, now)
 	}
+	s.mergeParts(t, now)
+}
+
+// mergeParts finishes a holder's job if it has the outputs of both parts.
+func (s *scheduler) mergeParts(t *task, now time.Duration) {
+	if t.role != roleHolder || t.outputs[0] == nil || t.outputs[1] == nil || !t.copy.IsComplete() {
+		return
+	}
+	merged, err := s.config.Merge(t.kind, t.outputs[:])
+	if err != nil || len(merged) > MaxOutputBytes { // as when the drones have different versions of the kind
+		s.countEvent("job_merge_failures")
+		s.stopExecution(t)
+		t.split, t.half = split{}, Estimate{}
+		return
+	}
+	s.finishExecution(t, t.token, outcome{state: Succeeded, output: merged}, now)
+}
+
+// setHedging lets a standby execute both parts, or stops the work that its holder has not asked for.
+func (s *scheduler) setHedging(t *task, isHedging bool) {
+	if t.isHedging && !isHedging && t.execution != nil && !(t.isHelping && t.execution.part.Index == helperPart) {
+		s.stopExecution(t)
+	}
+	if isHedging && !t.isHedging {
+		s.countEvent("job_hedges")
+	}
+	t.isHedging = isHedging
 }
 
 // handlePart takes the standby's output. It depends only on the input, so it is valid under any token.
@@ -133,7 +156,7 @@ func (s *scheduler) handlePart(t *task, output []byte, now time.Duration) {
 // answerPartRequest starts or stops the standby's part, and returns the time until its output, or zero
 // if it offers none.
 func (s *scheduler) answerPartRequest(t *task, isRequested bool, now time.Duration) time.Duration {
-	canHelp := t.half.Total > 0 && !t.hasDeclined && t.crashCount == 0
+	canHelp := t.canHelp()
 	if canHelp && !t.isHelping {
 		canHelp = t.half.Total <= s.getSlack(now, func(other *task) bool { return other.rank > t.rank })
 	}
@@ -167,7 +190,7 @@ func (t *task) expectPart(partFinish, now time.Duration) {
 // keepsPart reports whether a standby that becomes the holder should go on with its part.
 func (t *task) keepsPart() bool {
 	return t.outputs[helperPart] != nil ||
-		t.isHelping && t.execution != nil && t.execution.GetRemaining()+t.half.Total < t.whole.Total
+		(t.isHelping || t.isHedging) && t.execution != nil && t.execution.GetRemaining()+t.half.Total < t.whole.Total
 }
 
 // getTakeoverWork returns the work that a standby would have as the holder.

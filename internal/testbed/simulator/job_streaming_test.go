@@ -91,3 +91,27 @@ func TestTakeoverIsPromptSoonAfterAPauseOfTheHolder(t *testing.T) {
 	f.waitUntil(time.Second, "takeover", func() bool { return len(findRecords(record, audit.Takeover)) > 0 })
 	f.requireSuccesses([]*history.Job{record})
 }
+
+func TestStandbyWorksAheadOfItsTakeover(t *testing.T) {
+	f := newReferenceFixture(t, 1, "tuning.job.split=always", "radio.handheld.device_mbit=50", "radio.drone.rate_mbit=50")
+	record := f.SubmitJob(sender, standardJobBytes, standardDeadline, false)
+	f.waitUntil(time.Second, "acceptance", func() bool { return len(findRecords(record, audit.Holding)) > 0 })
+	f.Kill(findRecords(record, audit.Holding)[0].Drone)
+	f.requireSuccesses([]*history.Job{record})
+	takeovers, starts := findRecords(record, audit.Takeover), findRecords(record, audit.Started)
+	require.Len(t, takeovers, 1)
+	require.Len(t, starts, 3, "the holder's part, and both parts on the standby")
+	require.Less(t, starts[2].Time, takeovers[0].Time)
+}
+
+// Half a scan leaves the processor idle for almost half of the upload.
+func TestOverlappingUploadsAreBothScannedWhileTheyArrive(t *testing.T) {
+	f := newFixture(t, 1, "tuning: {job: {split: always}}\nradio: {drone: {rate_mbit: 60}}")
+	first := f.SubmitJob(sender, standardJobBytes, standardDeadline, false)
+	f.Run(20 * time.Millisecond)
+	second := f.SubmitJob(recipient, standardJobBytes, standardDeadline, false)
+	f.requireSuccesses([]*history.Job{first, second})
+	starts := findRecords(second, audit.Started)
+	require.Len(t, starts, 2)
+	require.Less(t, starts[1].Time.Duration(), findRecords(first, audit.Synced)[0].Time.Duration()-80*time.Millisecond)
+}
