@@ -104,14 +104,20 @@ func TestStandbyWorksAheadOfItsTakeover(t *testing.T) {
 	require.Less(t, starts[2].Time, takeovers[0].Time)
 }
 
-// Half a scan leaves the processor idle for almost half of the upload.
-func TestOverlappingUploadsAreBothScannedWhileTheyArrive(t *testing.T) {
-	f := newFixture(t, 1, "tuning: {job: {split: always}}\nradio: {drone: {rate_mbit: 60}}")
-	first := f.SubmitJob(sender, standardJobBytes, standardDeadline, false)
-	f.Run(20 * time.Millisecond)
-	second := f.SubmitJob(recipient, standardJobBytes, standardDeadline, false)
-	f.requireSuccesses([]*history.Job{first, second})
-	starts := findRecords(second, audit.Started)
-	require.Len(t, starts, 2)
-	require.Less(t, starts[1].Time.Duration(), findRecords(first, audit.Synced)[0].Time.Duration()-80*time.Millisecond)
+// Half a scan leaves the processor idle for almost half of the upload. Four jobs have eight parts for six drones.
+func TestOverlappingUploadsAreAllScannedWhileTheyArrive(t *testing.T) {
+	const jobCount = 4
+	f := newReferenceFixture(t, jobCount, "tuning.job.split=always", "tuning.job.disable_hand_over=true")
+	var records []*history.Job
+	for index := range jobCount {
+		records = append(records, f.SubmitJob(mesh.HandheldID(index), standardJobBytes, standardDeadline, false))
+		f.Run(30 * time.Millisecond)
+	}
+	f.Run(40 * time.Millisecond)
+	require.EqualValues(t, jobCount, f.GetCounters()["job_splits"])
+	require.Empty(t, findRecords(records[0], audit.Synced))
+	f.requireSuccesses(records)
+	for _, record := range records {
+		require.Less(t, findRecords(record, audit.Started)[1].Time, findRecords(records[0], audit.Synced)[0].Time)
+	}
 }
