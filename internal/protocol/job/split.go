@@ -137,7 +137,7 @@ func (s *scheduler) mergeParts(t *task, now time.Duration) {
 
 // setHedging lets a standby execute both parts, or stops the work that its holder has not asked for.
 func (s *scheduler) setHedging(t *task, isHedging bool) {
-	if t.isHedging && !isHedging && t.execution != nil && !(t.isHelping && t.execution.part.Index == helperPart) {
+	if t.isHedging && !isHedging && t.execution != nil && (!t.isHelping || t.execution.part.Index != helperPart) {
 		s.stopExecution(t)
 	}
 	if isHedging && !t.isHedging {
