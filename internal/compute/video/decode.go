@@ -19,7 +19,7 @@ import (
 const sampleFilter = `select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),0.09)',settb=1/1000,` +
 	`metadata=add:key=sampled:value=1,metadata=print:key=sampled:direct=1:file='pipe\:2',setpts=100*N/TB`
 
-var timestampPattern = regexp.MustCompile(`frame:\d+ +pts:(\S+) +pts_time:\S+\s*$`)
+var timestampPattern = regexp.MustCompile(`frame:(\d+) +pts:(\S+) +pts_time:\S+\s*$`)
 
 // sample is a decoded frame.
 type sample struct {
@@ -27,6 +27,9 @@ type sample struct {
 	timestamp time.Duration
 	// followsError is set if ffmpeg reported an error since the previous sample.
 	followsError bool
+	// isRescaled is set from the first change of the frame size or pixel format on. ffmpeg converts such frames to the
+	// size of the first, in which a person may be too small.
+	isRescaled bool
 }
 
 // decodeSamples calls visit with the samples of source. A picture is valid until the next call has returned. The
@@ -62,6 +65,9 @@ func decodeSamples(ctx context.Context, source string, visit func(sample)) error
 	readErr := readPictures(bufio.NewReader(pictures), func(picture *image.YCbCr) {
 		watchdog.Reset(streamTimeout)
 		next := <-announced
+		if next.isRescaled && IsStream(source) { // a new connection has the new size
+			cancel(errors.New(reasonRescaled))
+		}
 		next.picture = picture
 		visit(next)
 	})
@@ -83,11 +89,15 @@ func decodeSamples(ctx context.Context, source string, visit func(sample)) error
 
 // readLog sends a sample without a picture for each timestamp. It returns the first error message after the last one.
 func readLog(log io.Reader, announced chan<- sample) (message string) {
+	formatCount := 0
 	for reader := bufio.NewReader(log); ; {
 		line, err := reader.ReadString('\n')
 		if match := timestampPattern.FindStringSubmatch(line); match != nil {
-			milliseconds, parseErr := strconv.ParseInt(match[1], 10, 64)
-			announced <- sample{timestamp: time.Duration(milliseconds) * time.Millisecond, followsError: message != "" || parseErr != nil}
+			if match[1] == "0" { // the filters restart with each format
+				formatCount++
+			}
+			milliseconds, parseErr := strconv.ParseInt(match[2], 10, 64)
+			announced <- sample{timestamp: time.Duration(milliseconds) * time.Millisecond, followsError: message != "" || parseErr != nil, isRescaled: formatCount > 1}
 			message = ""
 		} else if !strings.HasSuffix(line, "sampled=1\n") {
 			message = cmp.Or(message, cleanMessage(line))

@@ -108,9 +108,12 @@ func (r *Reader) addSample(next sample) {
 		offset = r.advanceStreamClock(next.timestamp)
 		next.followsError = next.followsError && r.latestPicture != nil // a stream is joined between two key frames
 	}
-	if next.followsError {
+	switch {
+	case next.isRescaled:
+		r.OnGap(newGap(r.latest.offset, offset, reasonRescaled))
+	case next.followsError:
 		r.OnGap(newGap(r.latest.offset, offset+damageDuration, "damaged video data"))
-	} else if offset-r.latest.offset > maxFrameInterval {
+	case offset-r.latest.offset > maxFrameInterval:
 		r.OnGap(newGap(r.latest.offset, offset, "the video has no frames"))
 	}
 	camera := r.clip.telemetry.findCapture(offset).getCamera(next.picture.Rect)

@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-const reasonInterrupted = "the scan was interrupted"
+const (
+	reasonInterrupted = "the scan was interrupted"
+	reasonRescaled    = "the size or format of the frames has changed"
+)
 
 // Gap is a part of a video that was not scanned, in seconds from its start.
 type Gap struct {

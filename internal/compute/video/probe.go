@@ -15,14 +15,20 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/input"
 )
 
-// maxSidecarBytes holds about four hours of telemetry at 30 cues a second.
-const maxSidecarBytes = 128 << 20
+const (
+	// MaxSidecarBytes holds about four hours of telemetry at 30 cues a second.
+	MaxSidecarBytes = 128 << 20
+	// maxSubtitleIndex bounds the tracks that are tried for telemetry, since each costs a pass over the file.
+	maxSubtitleIndex = 8
+)
 
 // clipInfo is what is known of a clip before it is decoded.
 type clipInfo struct {
 	duration   time.Duration // zero if unknown
 	telemetry  telemetry
 	trackCount int // of video tracks, without cover pictures
+	// hasForeignSidecar is set if the sidecar file was ignored. That of a longer recording gives a trimmed clip wrong positions.
+	hasForeignSidecar bool
 }
 
 func readOutput(ctx context.Context, program, path string, arguments ...string) ([]byte, error) {
@@ -61,20 +67,30 @@ func probeClip(ctx context.Context, path string) (info clipInfo, err error) {
 	if err := json.Unmarshal(output, &probed); err != nil {
 		return info, fmt.Errorf("parse the output of ffprobe: %w", err)
 	}
-	info.telemetry, err = readSidecar(path)
+	var subtitleIndexes []int
 	for _, stream := range probed.Streams {
 		switch {
 		case stream.Type == "video" && stream.Disposition.AttachedPicture == 0:
 			info.trackCount++
 			info.duration = cmp.Or(info.duration, time.Duration(stream.DurationS*1000)*time.Millisecond, parseTimecode(stream.Tags.Duration))
-		case (stream.Codec == "mov_text" || stream.Codec == "subrip") && len(info.telemetry) == 0:
-			// A damaged track must not prevent the scan. The report counts the frames that have no telemetry.
-			subtitles, _ := readOutput(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", stream.Index), "-fs", fmt.Sprint(maxSidecarBytes), "-f", "srt", "pipe:1")
-			info.telemetry = parseSubtitles(subtitles)
+		case (stream.Codec == "mov_text" || stream.Codec == "subrip") && stream.Index <= maxSubtitleIndex:
+			subtitleIndexes = append(subtitleIndexes, stream.Index)
 		}
 	}
 	if info.trackCount == 0 {
 		return info, errors.New("unreadable video: the file has no video track")
+	}
+	info.telemetry, err = readSidecar(path)
+	if info.duration > 0 && info.telemetry.isLongerThan(info.duration) {
+		info.telemetry, info.hasForeignSidecar = nil, true
+	}
+	for _, index := range subtitleIndexes {
+		if len(info.telemetry) > 0 {
+			break
+		}
+		// A damaged track must not prevent the scan. The report counts the frames that have no telemetry.
+		subtitles, _ := readOutput(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", index), "-fs", fmt.Sprint(MaxSidecarBytes), "-f", "srt", "pipe:1")
+		info.telemetry = parseSubtitles(subtitles)
 	}
 	return info, err
 }
@@ -90,7 +106,7 @@ func readSidecar(clipPath string) (telemetry, error) {
 		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 			continue
 		}
-		content, err := input.ReadFile(path, maxSidecarBytes)
+		content, err := input.ReadFile(path, MaxSidecarBytes)
 		if err != nil {
 			return nil, fmt.Errorf("read the telemetry in %s: %w", path, err)
 		}

@@ -69,6 +69,9 @@ func Scan(ctx context.Context, source string, parallelCount int, scanFrame Frame
 	if m.report.FrameCount == 0 {
 		return nil, cmp.Or(readErr, errors.New("the video has no frame"))
 	}
+	if reader.clip.hasForeignSidecar {
+		m.report.Warnings = append(m.report.Warnings, "the .SRT file is ignored because it is longer than the video; scan the untrimmed recording")
+	}
 	err := cmp.Or(readErr, m.firstErr)
 	if err == nil && len(readGaps) > 0 {
 		err = fmt.Errorf("a part of the video was not scanned: %s", readGaps[0].Reason)

@@ -182,3 +182,32 @@ func TestStreamErrorsOmitCredentials(t *testing.T) {
 	require.NotContains(t, err.Error(), "secret")
 	require.Equal(t, server.URL+"/a", RedactSource(source))
 }
+
+func TestFramesAfterAChangeOfSizeAreAGap(t *testing.T) {
+	small := samplevideo.RunFFmpeg(t, "-loop", "1", "-i", "empty.jpg", "-t", "1", "-vf", "scale=80:64", "small.ts")
+	large := samplevideo.RunFFmpeg(t, "-loop", "1", "-i", "person.jpg", "-t", "1", "large.ts")
+	report, err := scanContent(t, slices.Concat(small, large), func(context.Context, Frame) (executor.Result, error) {
+		return executor.Result{Verdict: executor.VerdictNobodyFound}, nil
+	})
+	require.ErrorContains(t, err, reasonRescaled)
+	require.Equal(t, executor.VerdictInconclusive, report.Verdict)
+	require.Len(t, report.Gaps, 1)
+	require.InDelta(t, 1, report.Gaps[0].StartS, 0.2)
+	require.InDelta(t, 2, report.Gaps[0].EndS, 0.2)
+}
+
+func TestOversizedFramesAreNotDecoded(t *testing.T) {
+	report, err := scanContent(t, samplevideo.RunFFmpeg(t, "-f", "lavfi", "-i", "color=s=5120x2700", "-frames", "1", "-preset", "ultrafast", "large.mp4"), scanForPeople)
+	require.ErrorContains(t, err, "5120x2700")
+	require.Nil(t, report)
+}
+
+func TestTrimmedClipGetsNoPositionFromTheWholeSidecar(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "clip.mp4")
+	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-ss", "3"), 0o600))
+	require.NoError(t, os.WriteFile(ListSidecarPaths(path)[0], samplevideo.FormatTelemetry(), 0o600))
+	report, err := Scan(t.Context(), path, 2, scanForPeople)
+	require.NoError(t, err)
+	require.Nil(t, report.Detections[0].Position)
+	require.Contains(t, report.Warnings[0], "longer than the video")
+}

@@ -16,13 +16,20 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/compute/sandbox"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
 const (
 	// streamTimeout is how long a stream may deliver no frame.
 	streamTimeout = 15 * time.Second
-	// maxPixelCount admits 8K video.
-	maxPixelCount = 8192 * 4320
+	// Each decoder thread holds its own pictures, and ffmpeg would start one per core.
+	clipThreadCount = 4
+	// maxAllocationBytes bounds the tables whose sizes a file's header states.
+	maxAllocationBytes = 256 << 20
+	// launchScript runs a program at niceness $0, and on Linux as the OOM killer's first choice.
+	launchScript = `echo 1000 2>/dev/null >/proc/self/oom_score_adj; exec nice -n "$0" "$@"`
 	// fileFormats lists demuxers that open no other file or address, unlike hls, dash or concat. That of mov
 	// follows references only with its option enable_drefs.
 	fileFormats = "mov,matroska,avi,mpegts,mpeg,asf,flv"
@@ -71,7 +78,7 @@ func ValidateStream(source string) error {
 func listInputArguments(source string) []string {
 	scheme := strings.ToLower(streamScheme.FindString(source))
 	if scheme == "" {
-		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-i", inputURL}
+		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-threads", strconv.Itoa(clipThreadCount), "-i", inputURL}
 	}
 	arguments := []string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "mpjpeg"}
 	if strings.HasPrefix(scheme, "rtsp") {
@@ -94,11 +101,14 @@ func CheckPrograms() error {
 
 // newCommand returns a command in which program reads source. The caller must call release after it has ended.
 func newCommand(ctx context.Context, program, source string, outputArguments ...string) (command *exec.Cmd, release func(), err error) {
-	arguments := slices.Concat([]string{"-loglevel", "repeat+error", "-max_pixels", strconv.Itoa(maxPixelCount)}, listInputArguments(source), outputArguments)
-	if program == "ffmpeg" {
-		arguments = slices.Insert(arguments, 0, "-nostdin", "-nostats")
+	arguments := []string{
+		"-c", launchScript, strconv.Itoa(sandbox.Niceness), program,
+		"-loglevel", "repeat+error", "-max_alloc", strconv.Itoa(maxAllocationBytes), "-max_pixels", strconv.Itoa(thermal.MaxPixelCount),
 	}
-	command = exec.CommandContext(ctx, program, arguments...)
+	if program == "ffmpeg" {
+		arguments = append(arguments, "-nostdin", "-nostats")
+	}
+	command = exec.CommandContext(ctx, "/bin/sh", slices.Concat(arguments, listInputArguments(source), outputArguments)...)
 	if err := CheckPrograms(); err != nil {
 		return nil, nil, err
 	}

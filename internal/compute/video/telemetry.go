@@ -15,12 +15,18 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
-// maxCueAge is how long after its end a cue still describes a frame.
-const maxCueAge = 100 * time.Millisecond
+const (
+	// maxCueAge is how long after its end a cue still describes a frame.
+	maxCueAge = 100 * time.Millisecond
+	// A cue is parsed for each sample, so its lines beyond maxCueBytes are ignored. DJI's cues have less than 1 KiB.
+	maxCueBytes = 4 << 10
+	// maxCueCount is more than a file of MaxSidecarBytes has of DJI's cues. Later cues are ignored.
+	maxCueCount = 1 << 20
+)
 
 var (
 	timingPattern = regexp.MustCompile(`(\d+:\d+:[\d,.]+)\s*-->\s*(\d+:\d+:[\d,.]+)`)
-	valuePattern  = regexp.MustCompile(`([a-z_]+) ?: ?([-+]?\d+(?:\.\d+)?)[\s,\]]`)
+	valuePattern  = regexp.MustCompile(`([a-z_]+) ?: ?([-+]?\d+(?:[.,]\d+)?)[\s,\]]`)
 	clockPattern  = regexp.MustCompile(`(\d{4})[-.](\d\d?)[-.](\d\d?) (\d\d:\d\d:\d\d)`)
 	// The Matrice series writes GPS(latitude,longitude,0.0M). Other models omit the unit and start with the longitude.
 	tuplePattern = regexp.MustCompile(`(?:GPS|RTK) ?\((-?[\d.]+), ?(-?[\d.]+), ?-?[\d.]+(M?)\)`)
@@ -53,14 +59,22 @@ func parseSubtitles(content []byte) (cues telemetry) {
 		if strings.Contains(line, "-->") {
 			timing = timingPattern.FindStringSubmatch(line)
 		}
+		if timing != nil && len(cues) == maxCueCount {
+			break
+		}
 		if timing != nil {
 			cues, textStart = append(cues, cue{start: parseTimecode(timing[1]), end: parseTimecode(timing[2])}), lineEnd
-		} else if len(cues) > 0 {
+		} else if len(cues) > 0 && lineEnd-textStart <= maxCueBytes {
 			cues[len(cues)-1].text = text[textStart:lineEnd]
 		}
 	}
 	slices.SortStableFunc(cues, func(a, b cue) int { return cmp.Compare(a.start, b.start) })
 	return cues
+}
+
+// isLongerThan reports whether the cues span more than a clip's duration, beyond what the drift of two clocks explains.
+func (t telemetry) isLongerThan(duration time.Duration) bool {
+	return len(t) > 0 && t[len(t)-1].start-t[0].start > duration+duration/20+maxFrameInterval
 }
 
 // capture is what a cue says about a frame.
@@ -84,7 +98,7 @@ func parseCapture(text string) (c capture) {
 	values := map[string]float64{}
 	for _, match := range valuePattern.FindAllStringSubmatch(text, -1) {
 		values[match[1]] = parseNumber(match[2])
-		if scale := integerScales[match[1]]; scale != 0 && !strings.Contains(match[2], ".") && values[match[1]] >= 100 {
+		if scale := integerScales[match[1]]; scale != 0 && !strings.ContainsAny(match[2], ".,") && values[match[1]] >= 100 {
 			values[match[1]] /= scale
 		}
 	}
@@ -139,7 +153,7 @@ func (c capture) getCamera(bounds image.Rectangle) *thermal.Camera {
 
 // parseNumber returns zero, which stands for an unknown value, if text is no finite number.
 func parseNumber(text string) float64 {
-	value, err := strconv.ParseFloat(text, 64)
+	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
 	if err != nil {
 		return 0
 	}

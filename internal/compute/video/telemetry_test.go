@@ -1,6 +1,7 @@
 package video
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ func TestTelemetryFormats(t *testing.T) {
 		"RTK (17.25, -41.5, 15), D 8.70m, H 55.5m, H.S 0.00m/s, F.PRY (2.0°, -7.0°, 10.1°), G.PRY (-44.0°, 1.0°, 12.0°)": {
 			&thermal.Camera{Position: position, HeightM: 55.5, Pose: &thermal.Pose{Yaw: 12, Pitch: -44, Roll: 1}}, 0, 1, "",
 		},
+		"[latitude: -41,5] [longitude: 17,25]":                      {&thermal.Camera{Position: position}, 0, 1, ""},
 		"[latitude: 0.000000] [longitude: 0.000000] [rel_alt: 5.0]": {zoom: 1},
 		"[latitude: -41.5] [longi":                                  {zoom: 1},
 		"[latitude: -41.5] [longitude: 1":                           {zoom: 1},
@@ -34,6 +36,12 @@ func TestTelemetryFormats(t *testing.T) {
 		require.Zero(t, cues.findCapture(0))
 		require.Zero(t, cues.findCapture(3*time.Second))
 	}
+}
+
+func TestCueSizeAndCountAreBounded(t *testing.T) {
+	const timing = "0:0:0 --> 0:0:1\n"
+	require.Len(t, parseSubtitles([]byte(timing + strings.Repeat("a:1\n", maxCueBytes)))[0].text, maxCueBytes)
+	require.Equal(t, maxCueCount, len(parseSubtitles([]byte(strings.Repeat(timing, maxCueCount+1)))))
 }
 
 func TestTelemetrySelectsFramesOfUniformGround(t *testing.T) {

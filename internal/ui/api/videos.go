@@ -56,7 +56,7 @@ func (s *Server) submitVideo(e *exchange) error {
 	}
 	id, err := s.receiveVideo(e, request)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return fmt.Errorf("%w: the limit is %d GiB", errTooLarge, maxVideoBytes>>30)
+		return fmt.Errorf("%w: the limits are %d GiB in all and %d MiB of telemetry", errTooLarge, maxVideoBytes>>30, video.MaxSidecarBytes>>20)
 	}
 	if err != nil {
 		return err
@@ -109,7 +109,7 @@ func readVideoForm(request *http.Request, upload *clips.Upload) (fileName string
 		case part.FormName() == "video":
 			fileName, err = part.FileName(), upload.WriteClip(part)
 		case part.FormName() == "telemetry":
-			err = upload.WriteTelemetry(part)
+			err = upload.WriteTelemetry(http.MaxBytesReader(nil, part, video.MaxSidecarBytes))
 		default:
 			err = fmt.Errorf("%w: the form has the field %q, expected video or telemetry", errBadRequest, part.FormName())
 		}

@@ -70,7 +70,7 @@ func newFrameRequest(submitted client.Video, frame video.Frame) service.JobReque
 	}
 }
 
-// runJob returns a final job. It repeats a request that fails for a passing cause.
+// runJob returns a final job. It repeats a request that fails with a transient error.
 func runJob(ctx context.Context, user service.User, request service.JobRequest) (service.Job, error) {
 	for {
 		current, err := user.SubmitJob(ctx, request)
