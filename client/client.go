@@ -67,6 +67,7 @@ type call struct {
 	path           string
 	query          url.Values
 	body           []byte
+	form           *form  // replaces body if it is not nil
 	value          any    // encoded as a JSON body if it is not nil
 	idempotencyKey string // generated for a POST if empty
 }
@@ -115,16 +116,24 @@ func (c *Client) openResponse(ctx context.Context, call call) (*http.Response, e
 }
 
 func (c *Client) newRequest(ctx context.Context, call call) (*http.Request, error) {
-	request, err := http.NewRequestWithContext(ctx, call.method, c.endpoint.URL+call.path, bytes.NewReader(call.body))
+	var body io.Reader = bytes.NewReader(call.body)
+	if call.form != nil {
+		body = call.form.openBody()
+	}
+	request, err := http.NewRequestWithContext(ctx, call.method, c.endpoint.URL+call.path, body)
 	if err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(call.query, func(_ string, values []string) bool { return values[0] == "" })
 	request.URL.RawQuery = call.query.Encode()
 	request.Header.Set("Authorization", "Bearer "+c.endpoint.Token)
-	if call.value != nil {
+	switch {
+	case call.form != nil:
+		request.ContentLength = call.form.sizeBytes
+		request.Header.Set("Content-Type", call.form.contentType)
+	case call.value != nil:
 		request.Header.Set("Content-Type", "application/json")
-	} else if len(call.body) > 0 {
+	case len(call.body) > 0:
 		request.Header.Set("Content-Type", "application/octet-stream")
 	}
 	if call.idempotencyKey != "" {

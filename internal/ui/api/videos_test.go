@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"mime/multipart"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
@@ -101,4 +104,38 @@ func TestUnscannedPartOfAVideoIsNeverCleared(t *testing.T) {
 		require.Equal(t, client.FindingNotScanned, video.Finding)
 		require.NotEmpty(t, video.Error)
 	}
+}
+
+func TestClientScansAVideoFile(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	handheld, ctx, directory := f.Connect(inprocess.Alpha1), t.Context(), t.TempDir()
+	request := client.VideoRequest{Path: filepath.Join(directory, "a.mp4"), TelemetryPath: filepath.Join(directory, "b.srt")}
+	require.NoError(t, os.WriteFile(request.Path, samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	_, err := handheld.SubmitVideo(ctx, request)
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.NoError(t, os.WriteFile(request.TelemetryPath, samplevideo.FormatTelemetry(), 0o600))
+	submitted, err := handheld.SubmitVideo(ctx, request)
+	require.NoError(t, err)
+	finished, err := handheld.AwaitVideo(ctx, submitted.ID)
+	require.NoError(t, err)
+	require.Equal(t, "a.mp4", finished.Name)
+	require.NotNil(t, finished.Result.Detections[0].Position)
+	require.NoError(t, handheld.DeleteVideo(ctx, finished.ID))
+	_, err = handheld.GetVideo(ctx, finished.ID)
+	require.ErrorContains(t, err, "not found")
+
+	f.SetCoverage(inprocess.Alpha1, false)
+	submitted, err = handheld.SubmitVideo(ctx, request)
+	require.NoError(t, err)
+	stopped, err := handheld.StopVideo(ctx, submitted.ID)
+	require.NoError(t, err)
+	require.Equal(t, client.FindingNotScanned, stopped.Finding)
+
+	require.NoError(t, os.Truncate(request.TelemetryPath, video.MaxSidecarBytes+1))
+	_, err = handheld.SubmitVideo(ctx, request)
+	require.ErrorContains(t, err, "128 MiB of telemetry")
+	listed, err := handheld.ListVideos(ctx)
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+	require.Equal(t, stopped.ID, listed[0].ID)
 }
