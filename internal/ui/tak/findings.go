@@ -129,7 +129,7 @@ func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
 func convertFinding(record *incident.Incident, cluster incident.Cluster) client.Marker {
 	first := record.Sightings[0]
 	marker := client.Marker{
-		UID: "survivor-" + first.SenderID.String() + "-" + first.JobID, Name: fmt.Sprintf("Survivor? x%d %.0f%%", record.DetectionCount, 100*record.Probability),
+		UID: "survivor-" + first.SenderID.String() + "-" + first.JobID, Name: fmt.Sprintf("Survivor? x%d %s", record.DetectionCount, formatProbability(record.Probability)),
 		Position: record.Position, Color: yellowARGB, Remarks: describeFinding(record),
 	}
 	if cluster.Probability >= incident.AlarmProbability {
@@ -155,10 +155,15 @@ func describeFinding(record *incident.Incident) string {
 	if record.Position != nil && record.Position.UncertaintyM > 0 {
 		source += fmt.Sprintf(", within %.0f m", record.Position.UncertaintyM)
 	}
-	summary := fmt.Sprintf("Possible survivors: %d, probability %.0f%% from %s. %s. The position is %s.",
-		record.DetectionCount, 100*record.Probability, incident.FormatCount(len(record.ListValidSightings()), "sighting"), describeScan(record), source)
+	summary := fmt.Sprintf("Possible survivors: %d, probability %s from %s. %s. The position is %s.",
+		record.DetectionCount, formatProbability(record.Probability), incident.FormatCount(len(record.ListValidSightings()), "sighting"), describeScan(record), source)
 	if record.Assignee != "" {
 		summary += " Assigned to " + record.Assignee + "."
 	}
 	return strings.Join(append([]string{summary}, record.Warnings...), " ")
+}
+
+// formatProbability returns at most "99%", because no number of sightings makes a finding certain.
+func formatProbability(probability float64) string {
+	return fmt.Sprintf("%.0f%%", 100*min(probability, 0.99))
 }

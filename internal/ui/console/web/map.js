@@ -3,7 +3,7 @@
 import { formatQuery } from "/assets/api.js";
 import { getTitle } from "/assets/contacts.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { formatCount, formatPercent, formatPosition } from "/assets/format.js";
+import { formatCount, formatProbabilityPercent, formatPosition } from "/assets/format.js";
 import { createIncidentPoller } from "/assets/incidents.js";
 import { leaveRoute } from "/assets/navigation.js";
 import { memoize, onChange, scheduleRender } from "/assets/state.js";
@@ -175,7 +175,7 @@ class SwarmMap {
   #describeAt(view, pointer) {
     const { incident, cluster } = this.#findIncident(pointer);
     if (incident) return [formatTitle(incident), formatText(incident), formatPosition(incident.position), formatHandling(incident)];
-    if (cluster) return cluster.kind === "marker" ? [formatCount(cluster.count, "marker")] : [formatCount(cluster.count, "finding"), `Highest probability ${formatPercent(cluster.probability)}`];
+    if (cluster) return cluster.kind === "marker" ? [formatCount(cluster.count, "marker")] : [formatCount(cluster.count, "finding"), `Highest probability ${formatProbabilityPercent(cluster.probability)}`];
     const drone = this.#layers.drones && this.#findNearest(view.drones, pointer);
     if (drone) return [`Drone ${drone.id}`, ...describeDrone(drone)];
     const handheld = this.#layers.handhelds && this.#findNearest(view.handhelds.map((entry) => ({ entry, at: { x: entry[1], y: entry[2] } })), pointer);

@@ -3,7 +3,7 @@
 
 import { formatQuery, getErrorText, requestJSON } from "/assets/api.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { formatCount, formatPercent, formatStatus, joinParts } from "/assets/format.js";
+import { formatCount, formatProbabilityPercent, formatStatus, joinParts } from "/assets/format.js";
 import { createIncidentPoller } from "/assets/incidents.js";
 import { getRoute, leaveRoute, navigate } from "/assets/navigation.js";
 import { getCropPath, listSightings } from "/assets/people.js";
@@ -129,7 +129,7 @@ function createTile({ incident, verdict, error }, index) {
   return createNode(`article.tile.${verdict}`, { key: incident.id, "aria-current": String(index === review.index) },
     createNode("button.picture", { "aria-label": `Details of ${incident.name ?? "the finding"}`, click: showDetails, style: { "--column-count": String(Math.ceil(Math.sqrt(paths.length || 1))) } },
       paths.length ? paths.map((path) => createLazyImage(path, "Possible survivor")) : "No picture"),
-    createNode("p.single-line", {}, createNode("strong", {}, formatPercent(incident.probability ?? 0)), " ",
+    createNode("p.single-line", {}, createNode("strong", {}, formatProbabilityPercent(incident.probability ?? 0)), " ",
       createNode("span.muted", {}, joinParts(incident.assignee && formatStatus(incident), count > 1 && formatCount(count, "detection"), incident.name))),
     createNode("div.row", {}, Object.entries(VERDICT_LABELS).map(([value, label]) => (
       createNode(`button.small.guarded.${value}`, { "aria-pressed": String(verdict === value), click: () => judgeTile(index, value) }, label)))),

@@ -23,6 +23,8 @@ const POSITION_OWNERS = {
 export const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 /** @param {number} fraction */
 export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
+/** No number of sightings makes a finding certain. @param {number} probability */
+export const formatProbabilityPercent = (probability) => formatPercent(Math.min(probability, 0.99));
 /** @param {string | undefined} source */
 export const formatPositionOwner = (source) => POSITION_OWNERS[source ?? ""] ?? "";
 /** @param {string} team */
@@ -105,13 +107,13 @@ export const formatFinding = ({ detection_count: count = 0, verdict }) => (verdi
 /** @param {Incident} incident */
 export function formatProbability({ probability = 0, sightings = [] }) {
   const count = sightings.filter(({ withdrawn_at }) => !withdrawn_at).length;
-  return joinParts(`Probability ${formatPercent(probability)}`, count > 1 && `${count} sightings`);
+  return joinParts(`Probability ${formatProbabilityPercent(probability)}`, count > 1 && `${count} sightings`);
 }
 
 /** @param {Batch} batch */
 export function formatBatch({ incident_count: count, open_count: openCount, likely_count: likelyCount, probability }) {
   if (openCount === 0) return "All closed or withdrawn";
-  return joinParts(`${likelyCount || "None"} likely`, openCount < count ? `${openCount} open` : `highest probability ${formatPercent(probability)}`);
+  return joinParts(`${likelyCount || "None"} likely`, openCount < count ? `${openCount} open` : `highest probability ${formatProbabilityPercent(probability)}`);
 }
 
 /** Returns a time within a video, as in "61:05". @param {number} seconds */

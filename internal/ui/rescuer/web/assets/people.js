@@ -2,7 +2,7 @@
 
 import { formatQuery } from "./api.js";
 import { createNode } from "./dom.js";
-import { formatOffset, formatPercent, formatPosition, formatPositionOwner, isPosition, joinParts } from "./format.js";
+import { formatOffset, formatProbabilityPercent, formatPosition, formatPositionOwner, isPosition, joinParts } from "./format.js";
 import { state } from "./state.js";
 import { createLazyImage, createPictureButton, getAttachmentPath } from "./viewer.js";
 import { createCoordinates } from "./widgets.js";
@@ -22,7 +22,7 @@ export function createPeople(people, createCrop, getDirection = () => "", noun =
   const hasPositions = people.some(({ position }) => isPosition(position));
   return createNode(`div.people.${hasPositions ? "located" : ""}`, {}, people.map((person, index) => {
     const crop = createCrop(person, index);
-    const details = joinParts(formatPercent(getProbability(person)), hasFrames && `frame ${(person.frame ?? 0) + 1}`, person.track && `at ${formatOffset(person.track.best_s)}`);
+    const details = joinParts(formatProbabilityPercent(getProbability(person)), hasFrames && `frame ${(person.frame ?? 0) + 1}`, person.track && `at ${formatOffset(person.track.best_s)}`);
     return createNode("figure", {},
       crop && createPictureButton("crop", crop, joinParts(`${noun} ${index + 1} of ${people.length}`, details, person.position && formatPosition(person.position))),
       createNode("figcaption", {},
