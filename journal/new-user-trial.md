@@ -148,6 +148,7 @@ arrived once and in order. An old idempotency key and an old inbox cursor still 
 | A finished video's card stayed above all later scans | It is listed by its time |
 | Ctrl-C printed `context canceled` | It prints `interrupted` |
 | deployment.md gave `dpkg -i` without a file, and the start without systemd left the data in `/var/lib/swarmnet` | Rewritten |
+| Converting an inbox of format 1 logged "disk read failed" | Reads failed until a background conversion had ended. The inbox is now converted at the start |
+| Combined sightings showed "Probability 100%" | The pages and TAK show at most 99% |
 
-**Left alone.** While an inbox of format 1 is converted, the incident log writes one error with the words "disk read failed", and then recovers. Combined sightings can show
-"Probability 100%". A replacement post may group nearby sightings differently (13 findings for 14).
+**Left alone.** A replacement post may group nearby sightings differently (13 findings for 14).

@@ -50,3 +50,17 @@ no-break spaces lost the ground position. Not handled: Autel's format, and the r
 | A video in a drone's directory only raised a fault | It is scanned beside the images. Its frames' times are estimates, so the autopilot supplies only the drone's position and never a direction |
 
 Files of nine container layouts were cut in half, and each gave a gap or an error.
+
+## A later review
+
+| Input | Before | Change |
+|---|---|---|
+| A gray 8K clip of 99 KB, on 32 cores | ffmpeg took 2.4 GB, and the detector then refused every frame as too large | The decoder has the detector's pixel limit and 4 threads: 63 MB, and 419 MB for 4K. It runs at the scans' niceness, as the OOM killer's first choice |
+| Two joined recordings of different sizes | ffmpeg scaled the second to the size of the first, without a message | Such frames are still scanned, but count as a gap. A stream's connection ends, so that a drone reconnects with the new size |
+| A trimmed clip beside the whole flight's `.SRT` file | Each frame got the position of another time | The file is ignored if it is 5% and 2 s longer. That also costs the correct positions of a clip that was cut only at its end |
+| `[latitude: -41,5]` | Read as -41 | A decimal comma is read |
+| One cue of 100 MB, or hundreds of subtitle tracks | Parsed again for each sample; one pass over the file for each track (both found by reading) | 4 KiB per cue, a million cues, and the first nine tracks |
+| An uploaded subtitle file above 128 MiB | Accepted, and the video was then not scanned | The upload is refused |
+
+A QuickTime file whose media is an alias to another file is decoded by ffmpeg with `enable_drefs`, and is "unreadable" here. Of 45 generated variants of three subtitle formats,
+only the three empty files lost their positions.
