@@ -16,8 +16,10 @@ const (
 	// pushWindowBytes of those unanswered.
 	maxPushBytes    = 8 << 10
 	pushWindowBytes = 32 << 10
-	// A small urgent message among the first urgentPushRank of its stream is pushed even to a silent destination.
-	urgentPushRank = 8
+	// A small urgent message among the first urgentPushRank of its stream is pushed even to a silent
+	// destination, and urgentPushCount times.
+	urgentPushRank  = 8
+	urgentPushCount = 2
 	// When the first message of a stream is urgent and times out, the urgent ones among the first
 	// urgentRetryRank are announced with it, so that all their losses cost one timeout.
 	urgentRetryRank = 128

@@ -127,7 +127,7 @@ func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.Nod
 	f.totalBytes += ferriedTaskBytes
 	f.byRecipient[recipient] += carried.sizeBytes + ferriedTaskBytes
 	// The recipient is silent, so a push would be wasted: the first attempt counts as made.
-	added := f.addTask(recipient, 0, &task{id: carried.id, payload: carried, index: index, isUrgent: carried.urgent, attemptCount: 1})
+	added := f.addTask(recipient, 0, &task{id: carried.id, payload: carried, index: index, isUrgent: carried.urgent, attemptCount: urgentPushCount})
 	carried.tasks.setValue(index, added)
 	f.timers.ScheduleWithin(&f.expiryTimer, refreshInterval)
 }

@@ -93,18 +93,22 @@ func (t *task) endPush() {
 	t.pushedBytes = 0
 }
 
-// tryPush transmits t unasked if it is small and new. It reports whether it did.
+// tryPush transmits t unasked if it is small, and new or urgent. It reports whether it did.
 func (t *task) tryPush(rank int, isSilent bool) bool {
 	target := t.destination
-	if t.isBackup || t.attemptCount > 0 {
+	if t.isBackup || t.attemptCount >= urgentPushCount || t.attemptCount > 0 && (!t.isUrgent || rank > 0) {
 		return false
 	}
 	_, sizeBytes := t.payload.getSummary(t.index, target.id)
 	isWindowFull := target.pushedBytes+sizeBytes > pushWindowBytes
-	if sizeBytes > maxPushBytes || isWindowFull || isSilent && (!t.isUrgent || rank >= urgentPushRank) {
+	if sizeBytes > maxPushBytes || isWindowFull || isSilent && (!t.isUrgent || t.attemptCount > 0 || rank >= urgentPushRank) {
 		return false
 	}
-	t.pushedAt, t.pushedBytes = target.Clock.Now(), sizeBytes+summaryBytes
+	if t.attemptCount == 0 {
+		t.pushedAt = target.Clock.Now()
+	}
+	t.endPush()
+	t.pushedBytes = sizeBytes + summaryBytes
 	target.pushedBytes += t.pushedBytes
 	t.transmitMessage(t.isUrgent)
 	return true
