@@ -24,8 +24,8 @@ const (
 // copyStore creates, writes and removes the copies of a copyTable.
 type copyStore struct {
 	*copyTable
-	unwritten []*Copy // complete copies that wait until writeAt
-	writeAt   time.Duration
+	unwritten          []*Copy // complete copies that wait until writeAt
+	writeAt, writtenAt time.Duration
 	// budgetAt is when the rate of writes is back within its limit.
 	budgetAt    time.Duration
 	isRecovered bool
@@ -84,6 +84,9 @@ func (s *copyStore) announceReservation(c *Copy) {
 // completeCopy writes a complete body and passes it to the owner without waiting for the sync.
 func (s *copyStore) completeCopy(c *Copy) {
 	c.bodyState, s.unwritten = bodyWriting, append(s.unwritten, c)
+	if len(c.predecessors) > 0 {
+		s.writeAt = min(s.writeAt, s.writtenAt+minWriteInterval) // its acknowledgement paces its sender
+	}
 	if c.Class != mesh.ClassMessage && c.Class != mesh.ClassBackground || len(s.unwritten)%writeBatchCount == 0 {
 		s.writeAt = s.getNow()
 		s.writeIfDue()
@@ -96,7 +99,7 @@ func (s *copyStore) completeCopy(c *Copy) {
 func (s *copyStore) recordWrite() {
 	now := s.getNow()
 	s.budgetAt = min(max(s.budgetAt, now-writeBurstCount*maxWriteInterval), now) + maxWriteInterval
-	s.writeAt = max(s.budgetAt, now+minWriteInterval)
+	s.writtenAt, s.writeAt = now, max(s.budgetAt, now+minWriteInterval)
 }
 
 // writeIfDue writes the waiting copies in order, so that they share a sync.
