@@ -60,6 +60,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Slowing ordinary messages, and not transmitting during the sync](message-throttle.md)
 - [A finding travels ahead of its pictures](attachments.md)
 - [What a message costs](message-cost.md)
+- [Switching off the heuristics of messages, custody and routing](message-ablation.md)
 - [Delivery without a path: ferries](ferry.md)
 - [A new all-hands key at each revocation](key-rotation.md)
 - [Telemetry: one unicast report per drone, paced by the command post](telemetry.md)

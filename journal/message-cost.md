@@ -31,3 +31,13 @@ Tried or considered, and not taken:
 | Link acknowledgements of messages after 25 ms instead of 10 | 15.4 to 13.8 packets, but p99 at peak rose from 144 to 158 ms, past the target |
 | Another X25519 library (CIRCL) | 35 µs instead of 58, about 1.5% of all CPU, for a second cryptography dependency |
 | Deliver first, and replicate only what has no receipt after 100 ms | About a third of the cost by the counts above. But nine messages in ten would never be acknowledged, which changes what the benchmark counts |
+
+## With survivor reports
+
+With the load of `reports.yaml` on ten real drones, the message, custody and attachment packages took about a tenth of a drone's profile and 6% of the
+handhelds'. Encoding and scaling previews and crops took about half of the latter. In the full-size simulation, the largest single cost in these packages was the
+key agreement of a first contact. The only needless datagram that I found is the custodian's delivery of a report to its own sender, at most 4% of the deliveries. It
+stays, because its receipt releases the copy.
+
+Seed 41 has 99.4% of its jobs on time for another reason. In its first 12 s, drone d149 is 1.5 to 1.7 km from the nearest drone and has no mesh link, even
+without load. It is the only drone in range of a camera, whose jobs are refused with `no_standby`, as P1 demands. On stable links, 99.95% were on time.

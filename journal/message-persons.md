@@ -48,6 +48,33 @@ moved that point forward: direct messages alone then started the team's backlog.
 
 With an outbox of 20 messages, 1,500 team messages each reached the present member within 30 ms, and the absent one got all in order.
 
+### A mayday that bypasses the backlog: built and removed
+
+Commit b67c2cf stored such a mayday under an incarnation of its own, behind the last message before the backlog. The recipient held it while the backlog
+made progress, and took it first only after 20 s without any. That took about 150 lines, and the mayday outlived its sender behind any backlog.
+
+But a sender that was merely out of reach for 20 s then delivered its older messages after the mayday. They had never been acknowledged, which I took
+to be within P3. The review did not, and both checkers agree with it. Commit 2cb7277 removes the bypass. Storage, order and an unbounded backlog cannot all hold.
+
+## A full inbox that several persons share
+
+One phone's unread messages filled the inbox for everybody.
+
+| Option | Verdict |
+|---|---|
+| A fixed share for each person | A lone reader would get a 33rd of the space |
+| Totals for each set of addressees | Senders choose those sets, so the totals have no bound |
+| An allowance beyond the full inbox, which a reader's acknowledgement renews | Chosen. It costs nothing until the inbox is full |
+
+The addressee is sealed, so the recipient must fetch a message once to learn that it does not fit. It remembers that, and fetches no successor.
+A stream still runs from a person to a handheld, so a sender whose message to Anna waits also waits with a later one to Ben.
+
+## Phones with one callsign
+
+Only a phone's team and the command post know of it, so a reply to "Anna" of another team went to the own team's Anna. I first required
+`PHONE@HANDHELD` always. That is safe, but it broke a documented address. A handheld now remembers every phone that has written to it, and
+refuses a callsign that two known phones have. A namesake that has never written and is not announced remains unknown.
+
 ## Space
 
 The old inbox deleted nothing while the store was full, on the idea that the fault might be brief, and so never recovered. It also

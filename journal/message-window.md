@@ -55,5 +55,17 @@ That saved about 60 lines, while persons, backlogs and the throttle added 700.
 
 In about one trial of 4,000, damage took the only copy of an unacknowledged message, its sender lost its disk, and the successors
 stayed on the drones for ever. Letting the recipient skip would be a guess, and deleting after a timeout loses acknowledged messages in a
-partition. A drone now drops such a successor only if it knows that it lost the predecessor's record and its partner says that it never had the
-successor. If the partner is away at that moment, the copy is repaired and stays as before.
+partition. The first fix dropped a successor if the drone knew the lost key and its partner lacked the successor. It missed a truncated
+log, whose keys are gone, a second restart, and successors that arrived after the restart: about one trial in 3,000.
+
+Each record now names its unconfirmed predecessors. After damage, a copy whose predecessor is neither present nor delivered is an *orphan*.
+
+| Option | Verdict |
+|---|---|
+| Delete orphans and their successors at start; the partner sends acknowledged ones again | Built, and wrong. With one damaged record on each drone it lost 6 of 12 stored messages. I had dismissed that as a double failure |
+| Keep an orphan unrepaired until an undamaged partner says that it lacks it, and then drop it with its successors | Chosen. A marker on disk carries the state across restarts. If that partner never returns, the copy stays |
+
+## A sender that restarts before its acknowledgement
+
+In 2 trials of 4,000, a delivered message stayed `stored` for ever. Its sender had restarted, and learned of the custody before it submitted again.
+Only a submission started its own attempts, so after one lost report it never asked for the receipt. The acknowledgement now starts them too.
