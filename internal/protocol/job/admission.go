@@ -11,10 +11,10 @@ import (
 
 // One rule admits a job: its service time, plus each queueing delay times a weight for its uncertainty,
 // must end before the deadline's margin. The requester applies it to beacons, a drone to each plan, and the
-// requester again to a slow upload. journal/job-admission.md has the measurements behind the weights.
+// requester again to a slow upload. journal/one-admission-rule.md has the measurements behind the weights.
 const (
 	// transferWeight applies to waits for a radio or a disk, which depend on other nodes and programs.
-	transferWeight = 3
+	transferWeight = 3.5
 	// executionWeight applies to waits in a run queue, whose content is known.
 	executionWeight = 1.5
 	// lagWeight is about how many turns of an event loop a job waits for, including a margin.

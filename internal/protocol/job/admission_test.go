@@ -35,3 +35,31 @@ func TestOnlySustainedLagUnderLoadRefusesAJob(t *testing.T) {
 	require.False(t, isRefused(100*time.Millisecond, 20, load{utilization: 0.2}), "no refusal could reduce this lag")
 	require.False(t, isRefused(time.Second, 3, load{uploadPressure: 1}), "a few stalls are no overload")
 }
+
+func TestLaggingHandheldBeginsADeadlineFailureEarly(t *testing.T) {
+	const lag = 200 * time.Millisecond
+	s, request := newTestSwarm(t, 2), newRequest()
+	id := s.submitJob(request)
+	s.waitUntilAccepted(id)
+	s.Isolate(mesh.HandheldID(0))
+	s.handheld.Environment.Processor = &mesh.ProcessorLoad{}
+	for range 50 {
+		s.handheld.Environment.Processor.RecordTick(lag, lag)
+	}
+	status := s.waitForState(id, time.Minute, State.IsFinal)
+	require.Equal(t, ReasonDeadline, status.Reason)
+	require.Less(t, status.Timing.Committed, request.Deadline-lag)
+	require.Greater(t, status.Timing.Committed, request.Deadline-2*lag)
+}
+
+func TestStarvedProcessorTakesOneJobAtATime(t *testing.T) {
+	const work = 100 * time.Millisecond
+	p := planner{specification: &specification{remaining: 3 * time.Second}, estimate: Estimate{Total: work}}
+	getExcess := func(queued time.Duration, stretch float64) time.Duration {
+		holder := load{schedule: schedule{queued, queued}, timedWork: queued, allWork: queued, stretch: stretch}
+		return p.getPlacementExcess(p.predictDelays(&holder, &load{}, &transferPlan{}, queued+work, work))
+	}
+	require.Positive(t, getExcess(work, 5))
+	require.Negative(t, getExcess(0, 5))
+	require.Negative(t, getExcess(4*work, 2))
+}

@@ -138,11 +138,3 @@ func (r *Requester) waitForChannel(job *openJob, s *specification, candidates []
 	job.phase, job.timerAt = phaseBackoff, now+senseInterval
 	return true
 }
-
-// predictWait returns how much longer the channel stays busy: as long as it has been, if the backoff has not passed.
-func (b *channelBackoff) predictWait() time.Duration {
-	if b.remaining <= 0 {
-		return 0
-	}
-	return b.countedAt - b.startedAt
-}

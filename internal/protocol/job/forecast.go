@@ -10,6 +10,8 @@ import (
 const (
 	// unconfirmedDelay is assumed for an upload whose start has no answer yet, as behind a deep radio queue.
 	unconfirmedDelay = 4 * RefusalTimeout
+	// uncontendedCaution applies to the only upload nearby. Its delay comes from a slow link, whose rate is steady.
+	uncontendedCaution = 0.45
 	// storedCaution leaves a stored job only a small allowance for error, because a refusal wastes its upload.
 	storedCaution = 0.72
 )
@@ -35,24 +37,30 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 	}
 	link, _ := r.network.GetLink(job.ingress)
 	ingress, _ := decodeLoad(link.Status)
-	if ingress.uploadPressure > 0 && len(job.forecasts) < 2 && !r.isDue(refuseAt-queryTime/2, now) {
+	isContended := ingress.uploadPressure >= 1
+	if isContended && len(job.forecasts) < 2 && !r.isDue(refuseAt-queryTime/2, now) {
 		return // only the drones know of the uploads that began after the plan
 	}
-	if r.isForecastInTime(job, &ingress, now) {
+	if r.isForecastInTime(job, isContended, now) {
 		r.countEvent("job_long_uploads")
 		r.admitJob(job)
-		r.scheduleUpdate(job.submittedAt + job.Deadline)
+		r.requestUpdate() // for the deadline's timer
 	}
 }
 
 // isForecastInTime applies the rule to an unfinished upload. One that is behind its plan among other uploads
 // shows congestion, and then needs both forecasts and a bounded wait, however long its deadline.
-func (r *Requester) isForecastInTime(job *openJob, ingress *load, now time.Duration) bool {
+func (r *Requester) isForecastInTime(job *openJob, isContended bool, now time.Duration) bool {
 	s, predicted := specification{remaining: job.submittedAt + job.Deadline - now}, r.forecastDelays(job, now)
-	if ingress.uploadPressure < 1 || job.isPlaced && now < job.startedAt+job.best.ready {
+	if !isContended && len(job.forecasts) > 0 {
+		return s.getExcess(predicted, uncontendedCaution) <= 0
+	}
+	if !isContended || job.isPlaced && now < job.startedAt+job.best.ready {
 		return s.getExcess(predicted, 1) <= 0
 	}
-	return len(job.forecasts) > 1 && s.getPlacementExcess(predicted) <= 0
+	// A direct copy that follows the first has not begun, so its standby cannot give a forecast.
+	isForecast := len(job.forecasts) > 1 || len(job.forecasts) == 1 && job.best.isDirect && !job.upload.IsDelivered()
+	return isForecast && s.getPlacementExcess(predicted) <= 0
 }
 
 // forecastDelays returns the delays that remain for a placed job. A drone that gives no forecast is taken to

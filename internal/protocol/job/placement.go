@@ -75,9 +75,10 @@ func (r *Requester) describeAttempt(job *openJob, now time.Duration) specificati
 type candidate struct {
 	accessLink
 	// penalty is the expected delay beyond that of an idle drone on a perfect link of the best rate.
-	penalty  time.Duration
-	isShared bool // its channel has other users
-	load     load // zero if the drone has advertised none
+	penalty   time.Duration
+	isShared  bool    // its channel has other users
+	busyShare float64 // see channelMeter
+	load      load    // zero if the drone has advertised none
 }
 
 // rankCandidates returns the drones that may get an offer, best first, without job.avoided if there is another.
@@ -105,7 +106,7 @@ func (r *Requester) rankCandidates(job *openJob, s *specification) (ranked []can
 		}
 		channel := r.senseChannel(c.drone)
 		c.busyShare, c.isShared = channel.busyShare, channel.survey.ID != 0
-		c.penalty += scaleDuration(airtime+job.channelBackoff.predictWait(), c.busyShare)
+		c.penalty += scaleDuration(airtime, channel.busyShare*1)
 		ranked = append(ranked, c)
 	}
 	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(a.penalty, b.penalty) })
@@ -215,7 +216,7 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 		job.refusedRounds++
 	}
 	switch {
-	case job.State != Pending || job.Timing.Placed != 0 || job.refusedRounds < maxOverloadRounds:
+	case job.State != Pending || job.Timing.Placed != 0 || job.refusedRounds < int(3):
 	case job.Ticket != nil:
 		r.refuseJob(job)
 		return

@@ -25,7 +25,8 @@ const (
 	unverifiedBacklogWeight = 2
 	// splitGainWeight discounts the gain of a split, which needs both drones to be as free as advertised.
 	splitGainWeight = 0.9
-	// stretchWeight allows for a processor that is about to be slower than it has been.
+	// stretchWeight allows for a processor that is about to be slower than it has been. A large stretch is
+	// its own weight, because the execution that shows it has usually not ended.
 	stretchWeight = 1.5
 	// repairRoundTrips is how many round trips a link takes to replace a lost packet.
 	repairRoundTrips = 2
@@ -77,9 +78,8 @@ type planner struct {
 	own            load
 	estimate, half Estimate // on this drone
 	accessLinks    []accessLink
-	nearbyRadios   []radioLoad // of the neighbors, if radios share channels
-	accessOverlap  float64     // the share of the nearby access radios that use this drone's mesh channel
-	meshBusyShare  float64
+	nearbyRadios   []radioLoad   // of the neighbors, if radios share channels
+	accessOverlap  float64       // the share of the nearby access radios that use this drone's mesh channel
 	roundTrip      time.Duration // to the requester
 	upload         transferPlan
 	radioFactor    float64       // see getRadioFactor
@@ -108,12 +108,6 @@ func (p *planner) predictRadio(radio *radioLoad, efficiency float64) (finish, co
 	return finish, cost
 }
 
-// predictChannelWait returns how long a transfer of that airtime waits for the other users of a shared
-// channel. busyShare is what its sender senses, which also shows transfers that no beacon reports.
-func (p *planner) predictChannelWait(channel byte, busyShare float64, airtime time.Duration) time.Duration {
-	return scaleDuration(max(p.getNearbyBacklog(channel)/2, airtime), busyShare*busyShare)
-}
-
 // getNearbyBacklog returns the airtime of the transfers that the neighbors have in progress on a shared channel.
 func (p *planner) getNearbyBacklog(channel byte) (backlog time.Duration) {
 	for _, radio := range p.nearbyRadios {
@@ -133,7 +127,7 @@ func (p *planner) predictUpload(drone *load, link *accessLink, precedingBytes in
 	finish, cost := p.predictRadio(&drone.access, link.bytesPerSecond/max(bestRate, 1))
 	finish = max(finish, getTransferTime(precedingBytes+p.sizeBytes, link.bytesPerSecond))
 	airtime := getTransferTime(p.sizeBytes, link.bytesPerSecond)
-	return transferPlan{finish + p.predictChannelWait(drone.access.channel, link.busyShare, airtime), airtime, cost, drone.access.backlog + p.getNearbyBacklog(drone.access.channel), link.survival, repairRoundTrips * p.roundTrip}
+	return transferPlan{finish, airtime, cost, drone.access.backlog + p.getNearbyBacklog(drone.access.channel), link.survival, repairRoundTrips * p.roundTrip}
 }
 
 func (p *planner) planWithNeighbor(n *neighborPlan) {
@@ -154,7 +148,6 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 		if channel == p.own.access.channel {
 			forward.finish, forward.airtime = forward.finish+p.upload.airtime, forward.airtime+p.upload.airtime
 		}
-		forward.finish += p.predictChannelWait(channel, p.meshBusyShare, forward.airtime)
 		neighborCost = scaleDuration(ownCost, 1+sharedMeshWeight*p.accessOverlap)
 	}
 	forward.repairDelay = p.upload.repairDelay + n.link.RoundTrip
@@ -250,7 +243,7 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	// An idle drone has no overrun, so that it takes the job that measures its stretch again.
 	var overrun time.Duration
 	if holder.allWork > 0 {
-		overrun = scaleDuration(min(p.predictStart(holder, releaseTimes{}, work), holder.allWork)+work, stretchWeight*(holder.stretch-1))
+		overrun = scaleDuration(min(p.predictStart(holder, releaseTimes{}, work), holder.allWork)+work, max(stretchWeight, holder.stretch-1)*(holder.stretch-1))
 	}
 	tail := scaleDuration(work, p.estimate.getLeadShare())
 	unqueued := max(second.airtime+tail, scaleDuration(second.airtime, p.estimate.getLeadShare())+work)
@@ -259,7 +252,7 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	// No refusal can correct the plan after RefusalTimeout, so from then on it does not count on transfers overlapping.
 	radioWait = max(radioWait, scaleDuration(min(second.backlog, second.backlog+second.airtime-min(p.uploadWithin, RefusalTimeout)), unverifiedBacklogWeight))
 	return delays{
-		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.overdueTime + p.reservedTime,
+		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + scaleDuration(p.overdueTime, 1) + p.reservedTime,
 		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),
 	}
 }

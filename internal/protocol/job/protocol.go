@@ -103,7 +103,6 @@ type accessLink struct {
 	drone          mesh.NodeID
 	bytesPerSecond float64
 	survival       float64
-	busyShare      float64 // see channelMeter
 }
 
 // maxAccessLinks bounds the links in one offer.
@@ -111,14 +110,14 @@ const maxAccessLinks = 16
 
 func appendCandidates(buffer wire.Buffer, links []candidate) wire.Buffer {
 	for _, link := range links {
-		buffer = appendProbability(appendProbability(buffer.Node(link.drone).Size(int(link.bytesPerSecond)), link.survival), link.busyShare)
+		buffer = appendProbability(buffer.Node(link.drone).Size(int(link.bytesPerSecond)), link.survival)
 	}
 	return buffer
 }
 
 func readAccessLinks(reader *wire.Reader) (links []accessLink) {
 	for reader.More() && len(links) < maxAccessLinks {
-		links = append(links, accessLink{reader.Node(), float64(reader.Size()), readProbability(reader), readProbability(reader)})
+		links = append(links, accessLink{reader.Node(), float64(reader.Size()), readProbability(reader)})
 	}
 	return links
 }

@@ -188,10 +188,17 @@ func (r *Requester) enforceDeadlines(job *openJob, now time.Duration) bool {
 		job.published.Late = job.Late
 	case job.Ticket != nil:
 		r.decideAdmission(job, now)
-	case r.isDue(max(job.submittedAt+job.Deadline, job.resultDueAt), now):
+	case r.isDue(max(job.submittedAt+job.Deadline-r.getPublicationDelay(job), job.resultDueAt), now):
 		r.failJob(job, ReasonDeadline)
 	}
 	return job.State.IsFinal()
+}
+
+// getPublicationDelay returns how long before its deadline a job must fail for a client to know by then. The
+// timer and the sync each take a turn of the event loop.
+func (r *Requester) getPublicationDelay(job *openJob) time.Duration {
+	const toleratedDelay = 100 * time.Millisecond
+	return min(max(0, 2*r.environment.GetSustainedLag()-toleratedDelay), getDeadlineMargin(job.Deadline))
 }
 
 func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
