@@ -15,6 +15,9 @@ def format_counts: to_entries | map("\(.key) \(.value)") | join(",");
   (.phases // [] | select(length > 1) | .[]
     | "from \(.from_s)s \(.on_time_per_s | round)/s \(.on_time_fraction | format_percent)% settled \(.settled.on_time_fraction | format_percent)% msg \(.message_p99_ms | round_to(1))"),
   (.messages | "msg \(.p50_ms | round_to(1))/\(.p99_ms | round_to(1)) urgent \(.urgent_p99_ms | round_to(1))"),
+  (.findings // empty | select(.offered > 0)
+    | "findings \(.delivered) of \(.offered) \(.p50_ms | round_to(1))/\(.p99_ms | round_to(1)) thumbnail \(.thumbnail_p99_ms | round_to(1))"
+      + " opened crops \(.opened_crops_p99_ms | round_to(1)) other msg \(.other_messages_p99_ms | round_to(1))"),
   (.host
     | "cores \(.cores_per_drone | round_to(10000))/drone \(.handheld_cores | round_to(10)) handhelds, cpu \(.cpu_seconds | round)s",
       "rss \(.max_drone_rss_mb | round)",
