@@ -10,6 +10,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Custody: each copy looks after itself](custody.md)
 - [Placement and admission](placement.md)
 - [Admission that tells the truth](job-admission.md)
+- [One admission rule](one-admission-rule.md)
 - [The scan overlaps the upload](scan-during-upload.md)
 - [A drone that hears the handheld but no other drone](isolated-custodian.md)
 - [Restarts: incarnations, tombstones and the recovery of a handheld](restarts.md)
