@@ -30,6 +30,17 @@ type cameraSwarm struct {
 	addresses []string // of the drones, the post and the autopilot
 }
 
+func newCameraSwarm(t *testing.T) cameraSwarm {
+	s := cameraSwarm{t, t.TempDir(), findFreeAddresses(t, 5)}
+	t.Setenv(client.ProfileVariable, filepath.Join(s.directory, "profile.json"))
+	devices := identity.ListDevices(3, 1)
+	devices[0].Callsign, devices[3].Role = "Eagle", identity.RoleCommandPost
+	mission, err := identity.NewMission(devices)
+	require.NoError(t, err)
+	require.NoError(t, mission.Save(filepath.Join(s.directory, "mission")))
+	return s
+}
+
 // startProcess returns once the process runs. Its stop function ends it without a hand-over.
 func (s cameraSwarm) startProcess(config Config, isDrone bool, assemble func(*process) error) (stop func()) {
 	logs, started := &logBuffer{}, make(chan *process, 1)
@@ -89,13 +100,7 @@ func (s cameraSwarm) waitForJobs(camera *client.Handheld, count int) (jobs []cli
 }
 
 func TestAcknowledgedFindingOutlivesTheDroneThatSawIt(t *testing.T) {
-	s := cameraSwarm{t, t.TempDir(), findFreeAddresses(t, 5)}
-	t.Setenv(client.ProfileVariable, filepath.Join(s.directory, "profile.json"))
-	devices := identity.ListDevices(3, 1)
-	devices[0].Callsign, devices[3].Role = "Eagle", identity.RoleCommandPost
-	mission, err := identity.NewMission(devices)
-	require.NoError(t, err)
-	require.NoError(t, mission.Save(filepath.Join(s.directory, "mission")))
+	s := newCameraSwarm(t)
 	s.startDrone(1)
 	s.startDrone(2)
 	stopDrone := s.startDrone(0)

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
@@ -43,13 +42,7 @@ func waitForOpenIncidents(t *testing.T, endpoint client.Endpoint, expectedCount 
 }
 
 func TestCommandPostWithAnEmptyDiskGetsTheOpenFindingsOfACamera(t *testing.T) {
-	s := cameraSwarm{t, t.TempDir(), findFreeAddresses(t, 5)}
-	t.Setenv(client.ProfileVariable, filepath.Join(s.directory, "profile.json"))
-	devices := identity.ListDevices(3, 1)
-	devices[3].Role = identity.RoleCommandPost
-	mission, err := identity.NewMission(devices)
-	require.NoError(t, err)
-	require.NoError(t, mission.Save(filepath.Join(s.directory, "mission")))
+	s := newCameraSwarm(t)
 	getLatestEndpoint := func() client.Endpoint {
 		profile, err := client.LoadProfile()
 		require.NoError(t, err)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
@@ -28,13 +27,7 @@ func TestFramesOfAVideoInTheCameraDirectoryFormOneFinding(t *testing.T) {
 }
 
 func requireOneFinding(t *testing.T, source string) {
-	s := cameraSwarm{t, t.TempDir(), findFreeAddresses(t, 5)}
-	t.Setenv(client.ProfileVariable, filepath.Join(s.directory, "profile.json"))
-	devices := identity.ListDevices(3, 1)
-	devices[3].Role = identity.RoleCommandPost
-	mission, err := identity.NewMission(devices)
-	require.NoError(t, err)
-	require.NoError(t, mission.Save(filepath.Join(s.directory, "mission")))
+	s := newCameraSwarm(t)
 	s.startDrone(1)
 	s.startDrone(2)
 	s.startDroneWithCamera(0, source)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 )
@@ -59,9 +60,6 @@ func submitUntilDone(ctx context.Context, submit func(context.Context, Image) er
 		if err == nil {
 			return
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(time.Second):
-		}
+		timer.Sleep(ctx, time.Second)
 	}
 }

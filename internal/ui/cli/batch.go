@@ -6,6 +6,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 // batchSummary counts the results of one command.
@@ -51,7 +52,7 @@ func (s *batchSummary) add(result submitResult) {
 
 func (s *batchSummary) String() string {
 	text := fmt.Sprintf("%s: %d succeeded (%d with detections), %d refused, %d failed",
-		formatCount(s.fileCount, "file"), s.succeededCount, s.positiveCount, s.refusedCount, s.failedCount)
+		incident.FormatCount(s.fileCount, "file"), s.succeededCount, s.positiveCount, s.refusedCount, s.failedCount)
 	if s.unscannedCount > 0 {
 		text += fmt.Sprintf(", %d NOT CLEARED because the detector cannot work on them", s.unscannedCount)
 	}
@@ -72,9 +73,9 @@ func (s *batchSummary) getError() error {
 	case s.firstErr != nil:
 		return s.firstErr
 	case s.failedCount > 0:
-		return fmt.Errorf("%s %w", formatCount(s.failedCount, "job"), errFailed)
+		return fmt.Errorf("%s %w", incident.FormatCount(s.failedCount, "job"), errFailed)
 	case s.refusedCount > 0:
-		return fmt.Errorf("%s %w", formatCount(s.refusedCount, "job"), errRefused)
+		return fmt.Errorf("%s %w", incident.FormatCount(s.refusedCount, "job"), errRefused)
 	}
 	return nil
 }

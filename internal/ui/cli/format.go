@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 const timeLayout = "Jan _2 15:04:05"
@@ -34,13 +35,6 @@ func escapeText(text string) string {
 		}
 	}
 	return escaped.String()
-}
-
-func formatCount(count int, noun string) string {
-	if count != 1 {
-		noun += "s"
-	}
-	return strconv.Itoa(count) + " " + noun
 }
 
 // summarizeJob keeps a scan that found nobody distinct from an image that was not scanned.
@@ -177,7 +171,7 @@ func formatContent(delivery client.Delivery) string {
 		return fmt.Sprintf("Marker %q at %s. %s", decoded.Name, formatPosition(decoded.Position), decoded.Remarks)
 	}
 	if len(content.Bytes) > 0 {
-		return fmt.Sprintf("[%s of %s]", formatCount(len(content.Bytes), "byte"), content.ContentType)
+		return fmt.Sprintf("[%s of %s]", incident.FormatCount(len(content.Bytes), "byte"), content.ContentType)
 	}
 	return content.Text + string(content.Data)
 }
@@ -190,7 +184,7 @@ func formatReport(report *client.SurvivorReport) string {
 	if report.IsWithdrawn {
 		return "Survivor report WITHDRAWN: " + source
 	}
-	lines := []string{fmt.Sprintf("Survivor report: %s, best confidence %.0f%%, in %s", formatCount(report.DetectionCount, "possible survivor"), 100*report.Confidence, source)}
+	lines := []string{fmt.Sprintf("Survivor report: %s, best confidence %.0f%%, in %s", incident.FormatCount(report.DetectionCount, "possible survivor"), 100*report.Confidence, source)}
 	for _, person := range report.People {
 		if person.Position != nil {
 			lines = append(lines, fmt.Sprintf("%3.0f%% at %s", 100*person.Confidence, formatPosition(person.Position)))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 type publishOptions struct {
@@ -62,6 +63,6 @@ func (o *publishOptions) run(command *cobra.Command, _ []string) error {
 		command.PrintErrf("warning: %s has no link to a drone; the bulletins spread once it has one.\n", status.ID)
 	}
 	return printResult(&o.commonOptions, command.OutOrStdout(), result, func(result client.Publication) string {
-		return fmt.Sprintf("%s has stored %s (%d new) and passes them to the swarm.\n", status.ID, formatCount(len(bulletins), "bulletin"), result.NewCount)
+		return fmt.Sprintf("%s has stored %s (%d new) and passes them to the swarm.\n", status.ID, incident.FormatCount(len(bulletins), "bulletin"), result.NewCount)
 	})
 }

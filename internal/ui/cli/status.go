@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 const (
@@ -117,7 +118,7 @@ func formatJobDetails(job client.Job) string {
 		}
 	}
 	if job.FencedResults > 0 {
-		lines = append(lines, formatCount(job.FencedResults, "stale result")+" fenced")
+		lines = append(lines, incident.FormatCount(job.FencedResults, "stale result")+" fenced")
 	}
 	if job.ReportMessageID != "" {
 		lines = append(lines, "Survivor report "+job.ReportMessageID)
@@ -151,7 +152,7 @@ func (o *statusOptions) printOverview(command *cobra.Command) error {
 func formatOverview(current overview) string {
 	lines := []string{
 		"Drones in range: " + cmp.Or(strings.Join(current.Drones, ", "), "NONE"),
-		formatCount(current.OpenJobCount, "open job") + ", " + formatCount(current.OpenMessageCount, "undelivered message"),
+		incident.FormatCount(current.OpenJobCount, "open job") + ", " + incident.FormatCount(current.OpenMessageCount, "undelivered message"),
 	}
 	if current.IsRevoked {
 		lines[0] = "REVOKED: " + revokedAdvice

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
@@ -65,10 +66,7 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 	group.SetLimit(o.parallelCount)
 	for previous := map[string]fileVersion{}; ctx.Err() == nil; {
 		previous = w.submitWritten(ctx, group, previous)
-		select {
-		case <-time.After(watchInterval):
-		case <-ctx.Done():
-		}
+		timer.Sleep(ctx, watchInterval)
 	}
 	return group.Wait()
 }

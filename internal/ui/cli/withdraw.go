@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 func newWithdrawCommand() *cobra.Command {
@@ -23,7 +24,7 @@ func newWithdrawCommand() *cobra.Command {
 				return err
 			}
 			return printResult(options, command.OutOrStdout(), result, func(result client.BatchWithdrawal) string {
-				return "Withdrew " + formatCount(result.WithdrawnCount, "report") + ".\n"
+				return "Withdrew " + incident.FormatCount(result.WithdrawnCount, "report") + ".\n"
 			})
 		},
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -80,10 +81,8 @@ func runJob(ctx context.Context, user service.User, request service.JobRequest) 
 		if err == nil || errors.Is(err, job.ErrInvalidRequest) || errors.Is(err, job.ErrKeyConflict) || errors.Is(err, store.ErrCorrupt) {
 			return current, err
 		}
-		select {
-		case <-ctx.Done():
+		if !timer.Sleep(ctx, retryInterval) {
 			return current, ctx.Err()
-		case <-time.After(retryInterval):
 		}
 	}
 }

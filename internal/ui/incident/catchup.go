@@ -13,6 +13,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -45,7 +46,7 @@ func newCatchUpRequest(idempotencyKey string) message.Request {
 // RequestFirstCatchUp is RequestCatchUp once for each disk. It retries until ctx ends, and never fails.
 func (l *Log) RequestFirstCatchUp(ctx context.Context) error {
 	for ctx.Err() == nil && l.RequestCatchUp(ctx, "incident/first-catch-up") != nil {
-		sleep(ctx, retryDelay)
+		timer.Sleep(ctx, retryDelay)
 	}
 	return nil
 }
@@ -64,7 +65,7 @@ func (t *transaction) applyCatchUpRequest(cause input) error {
 			}
 		}
 	})
-	signal(t.log.catchUpWakeups)
+	signalChannel(t.log.catchUpWakeups)
 	t.log.requestSummaryWrite()
 	return nil
 }
@@ -73,7 +74,7 @@ func (l *Log) finishCatchUp(requestID string) {
 	l.updateSummary(func(s *summary) {
 		s.CatchUpIDs = slices.DeleteFunc(slices.Clone(s.CatchUpIDs), func(id string) bool { return id == requestID })
 	})
-	signal(l.catchUpWakeups)
+	signalChannel(l.catchUpWakeups)
 	l.requestSummaryWrite()
 }
 
@@ -97,7 +98,7 @@ func (l *Log) answerCatchUps(ctx context.Context) {
 			return l.sendSnapshot(ctx, requestID.Sender.ID, records)
 		})
 		if err != nil && !errors.Is(err, message.ErrRecipientRevoked) && !errors.Is(err, message.ErrRevoked) {
-			sleep(ctx, retryDelay)
+			timer.Sleep(ctx, retryDelay)
 			continue
 		}
 		answeredID = requestIDs[0]
@@ -121,7 +122,7 @@ func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, records []*Inc
 		return errors.Join(l.sendSnapshot(ctx, post, first), l.sendSnapshot(ctx, post, second))
 	}
 	request := message.Request{Content: message.Content{ContentType: contentTypeSnapshot, Body: body.Bytes()}, Recipients: []mesh.NodeID{post}}
-	for delay := snapshotInterval; sleep(ctx, delay); delay = retryDelay {
+	for delay := snapshotInterval; timer.Sleep(ctx, delay); delay = retryDelay {
 		_, err = l.handheld.SendMessage(ctx, request)
 		if !errors.Is(err, message.ErrOutboxFull) {
 			return err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/service"
@@ -96,20 +97,10 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 	}
 }
 
-func signal(channel chan struct{}) {
+func signalChannel(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:
-	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -117,14 +108,14 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 func (l *Log) Run(ctx context.Context) {
 	onSent := func() {
 		l.hasOutboxChanged.Store(true)
-		signal(l.wakeups)
+		signalChannel(l.wakeups)
 	}
-	if l.handheld.ObserveMessages(ctx, onSent, func() { signal(l.wakeups) }) != nil || l.handheld.RegisterLog(ctx) != nil {
+	if l.handheld.ObserveMessages(ctx, onSent, func() { signalChannel(l.wakeups) }) != nil || l.handheld.RegisterLog(ctx) != nil {
 		return // the process is stopping
 	}
 	for err := l.loadRecords(ctx); err != nil; err = l.loadRecords(ctx) {
 		l.setError(ctx, err)
-		if !sleep(ctx, retryDelay) {
+		if !timer.Sleep(ctx, retryDelay) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -30,7 +31,7 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 	var phones []message.Phone
 	isAllHands := false
 	for _, address := range addresses {
-		if normalizeName(address) == client.AddressAllHands {
+		if identity.FoldCallsign(address) == client.AddressAllHands {
 			isAllHands = true
 			continue
 		}
@@ -41,7 +42,7 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 		if team != "" && !slices.Contains(teams, team) {
 			teams = append(teams, team)
 		}
-		isGroup := team != "" || normalizeName(address) == client.AddressCommandPost
+		isGroup := team != "" || identity.FoldCallsign(address) == client.AddressCommandPost
 		for _, contact := range contacts {
 			if isGroup {
 				request.Recipients = append(request.Recipients, contact.ID)
@@ -70,7 +71,7 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 func digestAddresses(addresses []string) string {
 	names := make([]string, len(addresses))
 	for index, address := range addresses {
-		names[index] = normalizeName(address)
+		names[index] = identity.FoldCallsign(address)
 	}
 	slices.Sort(names)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q", names))
@@ -78,7 +79,7 @@ func digestAddresses(addresses []string) string {
 }
 
 func (r *Roster) resolveAddress(sender Contact, address string) (team string, contacts []Contact, err error) {
-	name := normalizeName(address)
+	name := identity.FoldCallsign(address)
 	switch name {
 	case client.AddressCommandPost:
 		if len(r.commandPosts) == 0 {
@@ -92,11 +93,11 @@ func (r *Roster) resolveAddress(sender Contact, address string) (team string, co
 		if sender.Team == "" {
 			return "", nil, fmt.Errorf("%w %q: %s is in no team", ErrUnknownRecipient, address, sender.Callsign)
 		}
-		return r.resolveTeam(sender, r.teams[normalizeName(sender.Team)])
+		return r.resolveTeam(sender, r.teams[identity.FoldCallsign(sender.Team)])
 	}
 	contact, isFound := r.FindContact(name)
 	if !isFound {
-		if members := r.teams[normalizeName(strings.TrimPrefix(name, client.AddressTeamPrefix))]; len(members) > 0 {
+		if members := r.teams[identity.FoldCallsign(strings.TrimPrefix(name, client.AddressTeamPrefix))]; len(members) > 0 {
 			return r.resolveTeam(sender, members)
 		}
 		contact, err = r.findPhone(address)
@@ -133,7 +134,7 @@ func (r *Roster) findPhone(address string) (Contact, error) {
 	var matches []Contact
 	var matchAddresses []string
 	for _, phone := range r.Phones {
-		if normalizeName(phone.Phone) == normalizeName(callsign) && (!isQualified || phone.ID == handheld.ID) {
+		if identity.FoldCallsign(phone.Phone) == identity.FoldCallsign(callsign) && (!isQualified || phone.ID == handheld.ID) {
 			matches, matchAddresses = append(matches, phone), append(matchAddresses, phone.Phone+phoneSeparator+phone.Handheld)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -28,7 +29,7 @@ type correspondentTable struct {
 func (t *correspondentTable) addPhone(phone message.Phone) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	name := normalizeName(phone.Callsign)
+	name := identity.FoldCallsign(phone.Callsign)
 	if t.byCallsign == nil {
 		t.byCallsign = map[string][]message.Phone{}
 	}
@@ -46,7 +47,7 @@ func (t *correspondentTable) listPhones(callsign string) []message.Phone {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Clone(t.byCallsign[normalizeName(callsign)])
+	return slices.Clone(t.byCallsign[identity.FoldCallsign(callsign)])
 }
 
 // recordCorrespondent is called with each delivery.

@@ -17,6 +17,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -78,11 +79,11 @@ func (h *Handheld) PairPhone(ctx context.Context, callsign string) (phone *Phone
 	if previous := h.findAddressee(callsign, 0); previous != nil {
 		phone.Callsign = previous.Callsign // its messages and jobs carry that spelling
 	}
-	return phone, token, h.writePhone(ctx, normalizeName(callsign), phone)
+	return phone, token, h.writePhone(ctx, identity.FoldCallsign(callsign), phone)
 }
 
 func (h *Handheld) validateCallsign(callsign string) error {
-	name, phones := normalizeName(callsign), *h.phones.Load()
+	name, phones := identity.FoldCallsign(callsign), *h.phones.Load()
 	similar := h.GetRoster().findSimilarName(callsign)
 	switch {
 	case name == "" || len(canonicalizeName(callsign)) > MaxPhoneCallsignBytes:
@@ -101,7 +102,7 @@ func (h *Handheld) validateCallsign(callsign string) error {
 // only in letter case, spaces and punctuation, or "".
 func (r *Roster) findSimilarName(callsign string) string {
 	reduceName := func(name string) string {
-		return strings.Join(strings.FieldsFunc(normalizeName(name), func(r rune) bool { return unicode.In(r, unicode.Z, unicode.P, unicode.Cf) }), "")
+		return strings.Join(strings.FieldsFunc(identity.FoldCallsign(name), func(r rune) bool { return unicode.In(r, unicode.Z, unicode.P, unicode.Cf) }), "")
 	}
 	reduced := reduceName(callsign)
 	for _, phone := range r.Phones {
@@ -121,16 +122,16 @@ func (r *Roster) findSimilarName(callsign string) string {
 
 // RevokePhone returns once the handheld's disk no longer has the token of callsign.
 func (h *Handheld) RevokePhone(ctx context.Context, callsign string) error {
-	paired := (*h.phones.Load())[normalizeName(callsign)]
+	paired := (*h.phones.Load())[identity.FoldCallsign(callsign)]
 	if paired == nil {
 		return fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, h.member.ID)
 	}
-	return h.writePhone(ctx, normalizeName(callsign), &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt})
+	return h.writePhone(ctx, identity.FoldCallsign(callsign), &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt})
 }
 
 // findAddressee returns the phone that had callsign when the delivery with cursor arrived, or has it now.
 func (h *Handheld) findAddressee(callsign string, cursor uint64) *Phone {
-	name := normalizeName(callsign)
+	name := identity.FoldCallsign(callsign)
 	if paired := (*h.phones.Load())[name]; paired != nil {
 		return paired
 	}

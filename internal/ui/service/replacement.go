@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -78,7 +79,7 @@ func (u User) ResendMessage(ctx context.Context, id string) (message.Status, err
 
 // findReplacement returns the handheld that now has the callsign of the revoked one.
 func (r *Roster) findReplacement(revoked mesh.NodeID) (mesh.NodeID, bool) {
-	id, isFound := r.byCallsign[normalizeName(r.GetContact(revoked).Callsign)]
+	id, isFound := r.byCallsign[identity.FoldCallsign(r.GetContact(revoked).Callsign)]
 	return id, isFound && id != revoked && !r.byID[id].IsRevoked
 }
 

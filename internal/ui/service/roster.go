@@ -61,10 +61,10 @@ func NewRoster(origin geo.Origin, handhelds []Contact) *Roster {
 			continue
 		}
 		r.byID[contact.ID] = contact
-		if callsign := normalizeName(contact.Callsign); !contact.IsRevoked || r.byCallsign[callsign] == 0 {
+		if callsign := identity.FoldCallsign(contact.Callsign); !contact.IsRevoked || r.byCallsign[callsign] == 0 {
 			r.byCallsign[callsign] = contact.ID // a replacement device may have a revoked one's callsign
 		}
-		if team := normalizeName(contact.Team); team != "" {
+		if team := identity.FoldCallsign(contact.Team); team != "" {
 			r.teams[team] = append(r.teams[team], contact.ID)
 		}
 		if contact.IsRevoked {
@@ -95,8 +95,6 @@ func canonicalizeName(name string) string {
 	return strings.Join(strings.Fields(norm.NFC.String(name)), " ")
 }
 
-func normalizeName(name string) string { return identity.FoldCallsign(name) }
-
 // GetContact returns the contact of id. A handheld that is not in the roster has
 // its ID as its callsign.
 func (r *Roster) GetContact(id mesh.NodeID) Contact {
@@ -122,7 +120,7 @@ func (r *Roster) GetSender(delivery message.Delivery) Contact {
 
 // FindContact returns the handheld that has name as its ID or callsign. It may be revoked.
 func (r *Roster) FindContact(name string) (Contact, bool) {
-	name = normalizeName(name)
+	name = identity.FoldCallsign(name)
 	id, isCallsign := r.byCallsign[name] // a callsign spells only its own ID, or that of the device that it replaces
 	if !isCallsign {
 		id, _ = mesh.ParseNodeID(name)
@@ -139,7 +137,7 @@ func (r *Roster) hasPhones(id mesh.NodeID) bool {
 // itself, the command post and its team, in that order.
 func (r *Roster) GetAudience(id mesh.NodeID) []mesh.NodeID {
 	audience := []mesh.NodeID{id}
-	for _, member := range slices.Concat(r.commandPosts, r.teams[normalizeName(r.GetContact(id).Team)]) {
+	for _, member := range slices.Concat(r.commandPosts, r.teams[identity.FoldCallsign(r.GetContact(id).Team)]) {
 		if !slices.Contains(audience, member) && !r.byID[member].IsRevoked {
 			audience = append(audience, member)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -73,9 +74,7 @@ func (s *session) forwardPositions(ctx context.Context) error {
 				return err
 			}
 		}
-		select {
-		case <-time.After(positionPollInterval):
-		case <-ctx.Done():
+		if !timer.Sleep(ctx, positionPollInterval) {
 			return nil
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/ui/pki"
 )
 
@@ -56,12 +57,7 @@ func (g *Gateway) refreshCredentials() error {
 
 // followInterfaces rewrites the data packages when the devices' interface comes up or changes its address.
 func (g *Gateway) followInterfaces(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(interfacePollInterval):
-		}
+	for timer.Sleep(ctx, interfacePollInterval) {
 		if err := g.refreshCredentials(); err != nil {
 			g.config.Logger.Warn("cannot update the TAK data packages", "error", err.Error())
 		}
