@@ -41,11 +41,11 @@ it holds the authority's key. "swarmnet export" writes the part that one device 
 	flags.Uint16Var(&options.droneCount, "drones", 0, "number of drones, besides those of --devices")
 	flags.Uint16Var(&options.handheldCount, "handhelds", 0, "number of handhelds, besides those of --devices")
 	flags.Uint16Var(&options.commandPostCount, "command-posts", 0, "number of command posts, besides those of --devices")
-	command.RunE = func(command *cobra.Command, _ []string) error { return options.run(command) }
+	command.RunE = func(command *cobra.Command, _ []string) error { return options.runCommand(command) }
 	rootCommand.AddCommand(command)
 }
 
-func (o *initOptions) run(command *cobra.Command) error {
+func (o *initOptions) runCommand(command *cobra.Command) error {
 	origin, err := parseOrigin(o.origin)
 	if err != nil {
 		return cli.WrapUsageError(command, fmt.Errorf("--origin: %w", err))

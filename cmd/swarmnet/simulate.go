@@ -61,11 +61,11 @@ It exits with status 1 if a promise is broken.`,
 	flags.BoolVar(&options.printsLog, "log", false, "print every fault, client event and audit record of one fault trial, or the scenario of one overload trial")
 	flags.BoolVar(&options.printsCounters, "counters", false, "print the sum of the nodes' counters")
 	flags.StringVar(&options.profilePath, "cpu-profile", "", "file for a pprof CPU profile")
-	command.RunE = func(_ *cobra.Command, arguments []string) error { return options.run(arguments) }
+	command.RunE = func(_ *cobra.Command, arguments []string) error { return options.runCommand(arguments) }
 	rootCommand.AddCommand(command)
 }
 
-func (o *simulateOptions) run(arguments []string) (err error) {
+func (o *simulateOptions) runCommand(arguments []string) (err error) {
 	if err := o.validate(len(arguments) == 1); err != nil {
 		return err
 	}

@@ -76,14 +76,14 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig) err
 		return err
 	}
 	p.addNode(s.node, p.environment)
-	p.loop.Every(supervisionInterval, s.supervise)
+	p.loop.Every(supervisionInterval, s.superviseDrone)
 	if config.Monitor != "" {
 		p.startTask(func(ctx context.Context) error { return monitor.Serve(ctx, config.Monitor, s.getSample, p.logger) })
 	}
 	return nil
 }
 
-func (s *droneSupervisor) supervise() {
+func (s *droneSupervisor) superviseDrone() {
 	now, reason := s.loop.Clock().Now(), ""
 	if s.vehicle != nil {
 		reason = s.vehicle.GetHandOverReason()

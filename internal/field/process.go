@@ -42,7 +42,7 @@ type process struct {
 func runProcess(config Config, isDrone bool, logger *slog.Logger, assemble func(*process) error) error {
 	p := &process{loop: host.NewLoop()}
 	p.ctx, p.stop = context.WithCancelCause(context.Background())
-	err := p.open(config, isDrone, logger)
+	err := p.openResources(config, isDrone, logger)
 	if err == nil {
 		err = assemble(p)
 	}
@@ -63,7 +63,7 @@ func runProcess(config Config, isDrone bool, logger *slog.Logger, assemble func(
 	return err
 }
 
-func (p *process) open(config Config, isDrone bool, logger *slog.Logger) (err error) {
+func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger) (err error) {
 	p.keyring, err = loadKeyring(config, isDrone)
 	if err != nil {
 		return err

@@ -37,9 +37,9 @@ type frameInfo struct {
 	thermal.CaptureTime
 	// Skipped is the verdict of a frame that is not scanned.
 	Skipped Verdict `json:"skipped,omitempty"`
-	// Doubts are warnings that people may be missed. Notes are other warnings.
-	Doubts []string `json:"doubts,omitempty"`
-	Notes  []string `json:"notes,omitempty"`
+	// MissWarnings say that people may be missed. Notes are other warnings.
+	MissWarnings []string `json:"doubts,omitempty"`
+	Notes        []string `json:"notes,omitempty"`
 }
 
 // getScanSize returns the resolution at which the person network scans the frame. It measures the work
@@ -66,7 +66,7 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, visit fun
 		case err != nil:
 			decodeErrors = append(decodeErrors, err)
 			frame = &thermal.Frame{Width: 1, Height: 1, Pixels: []uint16{0}}
-			info.Skipped, info.Doubts = VerdictInconclusive, []string{err.Error()}
+			info.Skipped, info.MissWarnings = VerdictInconclusive, []string{err.Error()}
 		default:
 			frame = d.prepareFrame(frame, &info)
 		}
@@ -86,15 +86,15 @@ func (d Detector) visitFrames(ctx context.Context, file *thermal.File, visit fun
 func (d Detector) prepareFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
 	switch {
 	case frame.IsBlank():
-		info.Skipped, info.Doubts = VerdictBlank, []string{"blank image: it has no contrast"}
+		info.Skipped, info.MissWarnings = VerdictBlank, []string{"blank image: it has no contrast"}
 	case frame.Class == modality.Document:
-		info.Skipped, info.Doubts = VerdictNotThermal, []string{"not a thermal image: it looks like a document or a screenshot"}
+		info.Skipped, info.MissWarnings = VerdictNotThermal, []string{"not a thermal image: it looks like a document or a screenshot"}
 	case !frame.Class.IsThermal():
-		info.Skipped, info.Doubts = VerdictNotThermal, []string{"not a thermal image: it looks like a visible-light photo; send the thermal camera's file"}
+		info.Skipped, info.MissWarnings = VerdictNotThermal, []string{"not a thermal image: it looks like a visible-light photo; send the thermal camera's file"}
 	case frame.Class == modality.FalseColor:
-		info.Doubts = []string{"false-color palette: its colors give only approximate intensities, so people may be missed; set the camera to white-hot or send the raw file"}
+		info.MissWarnings = []string{"false-color palette: its colors give only approximate intensities, so people may be missed; set the camera to white-hot or send the raw file"}
 	case frame.Class != modality.Thermal:
-		info.Doubts = []string{"this may be a gray visible-light photo, in which the detector cannot find people"}
+		info.MissWarnings = []string{"this may be a gray visible-light photo, in which the detector cannot find people"}
 	case frame.IsOffsetFromPicture:
 		info.Notes = []string{"the sensor data covers another view than the file's own picture: the boxes match the preview, not that picture"}
 	}

@@ -101,7 +101,7 @@ func mergePersonParts(encodedParts [][]byte) ([]thermal.Detection, error) {
 
 func prepareHotspotFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
 	if !frame.IsRaw {
-		info.Doubts = append(info.Doubts, "not a raw 16-bit image: the hotspot kind assumes white-hot and misses people in a black-hot image; use the person kind")
+		info.MissWarnings = append(info.MissWarnings, "not a raw 16-bit image: the hotspot kind assumes white-hot and misses people in a black-hot image; use the person kind")
 	}
 	return frame
 }

@@ -123,7 +123,7 @@ func (i imageInfo) decideVerdict(kind string, detectionCount int) Verdict {
 	if first != "" && !slices.ContainsFunc(i.Frames, func(frame frameInfo) bool { return frame.Skipped != first }) {
 		return first
 	}
-	return getVerdict(kind, detectionCount, slices.ContainsFunc(i.Frames, func(frame frameInfo) bool { return len(frame.Doubts) > 0 }))
+	return getVerdict(kind, detectionCount, slices.ContainsFunc(i.Frames, func(frame frameInfo) bool { return len(frame.MissWarnings) > 0 }))
 }
 
 // listWarnings returns each warning once, with the indexes of its frames unless it applies to all.
@@ -131,7 +131,7 @@ func (i imageInfo) listWarnings() (warnings []string) {
 	const maxWarningCount = 8
 	frameNumbers := map[string][]string{}
 	for index, frame := range i.Frames {
-		for _, warning := range slices.Concat(frame.Doubts, frame.Notes) {
+		for _, warning := range slices.Concat(frame.MissWarnings, frame.Notes) {
 			if frameNumbers[warning] == nil && len(warnings) < maxWarningCount {
 				warnings = append(warnings, warning)
 			}

@@ -114,7 +114,7 @@ func startScans(ctx context.Context, paths []string, options Options) <-chan cha
 			workers.Go(func() error {
 				o := outcome{Row: batch.Row{File: video.RedactSource(paths[index])}, source: paths[index]}
 				if !video.IsVideo(o.source) { // the reader scans videos, one at a time
-					o.err = o.scan(ctx, options, max(coreCount/len(paths), 1))
+					o.err = o.scanImage(ctx, options, max(coreCount/len(paths), 1))
 				}
 				pending <- o
 				return nil
@@ -124,7 +124,7 @@ func startScans(ctx context.Context, paths []string, options Options) <-chan cha
 	return outcomes
 }
 
-func (o *outcome) scan(ctx context.Context, options Options, coreCount int) error {
+func (o *outcome) scanImage(ctx context.Context, options Options, coreCount int) error {
 	content, err := input.ReadFile(o.File, job.MaxInputBytes)
 	if err != nil {
 		return err

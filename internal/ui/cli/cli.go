@@ -67,7 +67,7 @@ func (o *commonOptions) loadProfile() (client.Profile, error) {
 	return client.Profile{Endpoints: []client.Endpoint{endpoint}}, nil
 }
 
-func (o *commonOptions) connect(ctx context.Context) (*client.Handheld, error) {
+func (o *commonOptions) connectToHandheld(ctx context.Context) (*client.Handheld, error) {
 	profile, err := o.loadProfile()
 	if err != nil {
 		return nil, err

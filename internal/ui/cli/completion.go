@@ -21,11 +21,11 @@ func registerCompletion(command *cobra.Command, flag string, complete cobra.Comp
 	cobra.CheckErr(command.RegisterFlagCompletionFunc(flag, complete)) // fails only for a flag that was not defined
 }
 
-// complete offers the candidates that list returns, or none if no handheld answers quickly.
-func (o *commonOptions) complete(command *cobra.Command, prefix string, list func(context.Context, *client.Handheld) []cobra.Completion) ([]cobra.Completion, cobra.ShellCompDirective) {
+// listCompletions offers the candidates that list returns, or none if no handheld answers quickly.
+func (o *commonOptions) listCompletions(command *cobra.Command, prefix string, list func(context.Context, *client.Handheld) []cobra.Completion) ([]cobra.Completion, cobra.ShellCompDirective) {
 	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 	defer cancel()
-	handheld, err := o.connect(ctx)
+	handheld, err := o.connectToHandheld(ctx)
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
@@ -37,7 +37,7 @@ func (o *commonOptions) complete(command *cobra.Command, prefix string, list fun
 func (o *commonOptions) completeCallsigns(command *cobra.Command, _ []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
 	withoutHandheld := *o
 	withoutHandheld.handheld = ""
-	return withoutHandheld.complete(command, prefix, func(ctx context.Context, handheld *client.Handheld) []cobra.Completion {
+	return withoutHandheld.listCompletions(command, prefix, func(ctx context.Context, handheld *client.Handheld) []cobra.Completion {
 		callsigns, _ := listNames(ctx, handheld)
 		return callsigns
 	})
@@ -47,7 +47,7 @@ func (o *commonOptions) completeAddresses(command *cobra.Command, arguments []st
 	if len(arguments) > 0 {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
-	return o.complete(command, prefix, func(ctx context.Context, handheld *client.Handheld) []cobra.Completion {
+	return o.listCompletions(command, prefix, func(ctx context.Context, handheld *client.Handheld) []cobra.Completion {
 		callsigns, teams := listNames(ctx, handheld)
 		return slices.Concat([]string{client.AddressAllHands, client.AddressOwnTeam, client.AddressCommandPost}, teams, callsigns)
 	})
@@ -65,7 +65,7 @@ func listNames(ctx context.Context, handheld *client.Handheld) (callsigns, teams
 }
 
 func (o *commonOptions) completeIDs(command *cobra.Command, _ []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	return o.complete(command, prefix, func(ctx context.Context, handheld *client.Handheld) (ids []cobra.Completion) {
+	return o.listCompletions(command, prefix, func(ctx context.Context, handheld *client.Handheld) (ids []cobra.Completion) {
 		jobs, _ := handheld.ListJobs(ctx, completionIDLimit)
 		for _, job := range jobs {
 			ids = append(ids, cobra.CompletionWithDesc(job.ID, string(job.State)))

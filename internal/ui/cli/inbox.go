@@ -33,7 +33,7 @@ func newInboxCommand() *cobra.Command {
   swarmnet inbox --as h3 --json`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE:              options.run,
+		RunE:              options.runCommand,
 	}
 	options.addFlags(command)
 	flags := command.Flags()
@@ -44,11 +44,11 @@ func newInboxCommand() *cobra.Command {
 	return command
 }
 
-func (o *inboxOptions) run(command *cobra.Command, _ []string) error {
+func (o *inboxOptions) runCommand(command *cobra.Command, _ []string) error {
 	if o.query.Tail < 0 || o.query.Tail > 0 && o.query.After > 0 {
 		return WrapUsageError(command, fmt.Errorf("--tail is %d, expected a positive count and no --after", o.query.Tail))
 	}
-	handheld, err := o.connect(command.Context())
+	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
 		return err
 	}

@@ -110,8 +110,8 @@ func (o *batchOutput) writeSkipped(row batch.Row) error {
 	return o.table.WriteRow(row)
 }
 
-// finish completes the output, also after an interruption, and returns runErr with any error of that.
-func (o *batchOutput) finish(runErr error) error {
+// finishBatch completes the output, also after an interruption, and returns runErr with any error of that.
+func (o *batchOutput) finishBatch(runErr error) error {
 	_ = o.bar.Finish()
 	if o.summary.fileCount != 1 || o.summary.skippedCount > 0 {
 		o.command.PrintErrln(o.summary.String())

@@ -52,7 +52,7 @@ func newPhoneSubcommand(use, short string, argumentCount int, run func(*cobra.Co
 	command := &cobra.Command{
 		Use: use, Short: short, Args: cobra.ExactArgs(argumentCount), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			handheld, err := options.connect(command.Context())
+			handheld, err := options.connectToHandheld(command.Context())
 			if err != nil {
 				return err
 			}

@@ -30,11 +30,11 @@ func newPublishCommand() *cobra.Command {
 	}
 	options := &publishOptions{missionDirectory: AddMissionFlag(command)}
 	options.addFlags(command)
-	command.RunE = options.run
+	command.RunE = options.runCommand
 	return command
 }
 
-func (o *publishOptions) run(command *cobra.Command, _ []string) error {
+func (o *publishOptions) runCommand(command *cobra.Command, _ []string) error {
 	registry, err := identity.OpenRegistry(*o.missionDirectory)
 	if err != nil {
 		return err
@@ -44,7 +44,7 @@ func (o *publishOptions) run(command *cobra.Command, _ []string) error {
 	for _, keys := range keyBulletins {
 		bulletins = append(bulletins, keys.Signed)
 	}
-	handheld, err := o.connect(command.Context())
+	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
 		return err
 	}

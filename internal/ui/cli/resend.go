@@ -22,14 +22,14 @@ func newResendCommand() *cobra.Command {
 		Long: `Without a MESSAGE ID, resends every direct or team message that a revoked recipient missed, oldest first.
 Repeating the command sends nothing twice.`,
 		ValidArgsFunction: options.completeIDs,
-		RunE:              options.run,
+		RunE:              options.runCommand,
 	}
 	options.addFlags(command)
 	return command
 }
 
-func (o *resendOptions) run(command *cobra.Command, ids []string) error {
-	handheld, err := o.connect(command.Context())
+func (o *resendOptions) runCommand(command *cobra.Command, ids []string) error {
+	handheld, err := o.connectToHandheld(command.Context())
 	if err == nil && len(ids) == 0 {
 		ids, err = listMissedMessages(command.Context(), handheld)
 	}

@@ -44,7 +44,7 @@ Exit codes: 0 reached --until, 2 invalid usage or recipient, 3 outbox full or re
   swarmnet send --mayday "Trapped on the second floor"`,
 		Args:              cobra.ArbitraryArgs,
 		ValidArgsFunction: options.completeAddresses,
-		RunE:              options.run,
+		RunE:              options.runCommand,
 	}
 	options.addFlags(command)
 	flags := command.Flags()
@@ -60,11 +60,11 @@ Exit codes: 0 reached --until, 2 invalid usage or recipient, 3 outbox full or re
 	return command
 }
 
-func (o *sendOptions) run(command *cobra.Command, arguments []string) error {
+func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) error {
 	if err := o.checkUsage(arguments); err != nil {
 		return WrapUsageError(command, err)
 	}
-	handheld, err := o.connect(command.Context())
+	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ For a message, lists who has not received it.
 Exit codes: 0, or 2 unknown ID, 3 the job or message was refused, 4 the job failed, 5 no API.`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: options.completeIDs,
-		RunE:              options.run,
+		RunE:              options.runCommand,
 	}
 	options.addFlags(command)
 	command.Flags().BoolVar(&options.shouldWait, "wait", false, "wait until the job is final or the message is delivered")
@@ -50,7 +50,7 @@ Exit codes: 0, or 2 unknown ID, 3 the job or message was refused, 4 the job fail
 	return command
 }
 
-func (o *statusOptions) run(command *cobra.Command, arguments []string) error {
+func (o *statusOptions) runCommand(command *cobra.Command, arguments []string) error {
 	switch {
 	case len(arguments) == 0 && o.shouldWait, len(arguments) > 0 && o.shouldListAll:
 		return fmt.Errorf("%w: --wait needs an ID, and --all takes none", errUsage)
@@ -67,7 +67,7 @@ func (o *statusOptions) run(command *cobra.Command, arguments []string) error {
 		return fmt.Errorf("%w: %q is no job or message ID, such as j-h12-9f86d081884c7d65-3; --as selects a handheld", errUsage, id)
 	}
 	o.handheld = fields[1]
-	handheld, err := o.connect(command.Context())
+	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func formatJobDetails(job client.Job) string {
 }
 
 func (o *statusOptions) printOverview(command *cobra.Command) error {
-	handheld, err := o.connect(command.Context())
+	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no
   swarmnet submit --allow-late --format csv /media/card/DCIM > results.csv
   swarmnet submit --watch /media/card/DCIM`,
 		Args: cobra.ArbitraryArgs,
-		RunE: options.run,
+		RunE: options.runCommand,
 	}
 	options.addFlags(command)
 	flags := command.Flags()
@@ -95,7 +95,7 @@ Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no
 	return command
 }
 
-func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
+func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) error {
 	if o.parallelCount < 1 || o.retryCount < 0 {
 		return fmt.Errorf("%w: --parallel is %d and --retries is %d, expected at least 1 and 0", errUsage, o.parallelCount, o.retryCount)
 	}
@@ -115,7 +115,7 @@ func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
 		path, _ := filepath.Abs(video.RedactSource(paths[0])) // without a working directory the label has no name
 		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)))
 	}
-	handheld, err := o.connect(command.Context())
+	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
 	}
 	if o.watchedDirectory != "" {
 		o.request.AllowLate = true
-		return output.finish(o.watchDirectory(command, handheld, output))
+		return output.finishBatch(o.watchDirectory(command, handheld, output))
 	}
 	for _, row := range skipped {
 		if err := output.writeSkipped(row); err != nil {
@@ -133,12 +133,12 @@ func (o *submitOptions) run(command *cobra.Command, arguments []string) error {
 		}
 	}
 	if listErr != nil {
-		return output.finish(fmt.Errorf("%w: %w", errInput, listErr))
+		return output.finishBatch(fmt.Errorf("%w: %w", errInput, listErr))
 	}
 	unreadableCount := output.summary.fileCount
 	err = o.submitFiles(command, handheld, paths, output)
 	output.summary.fileCount = unreadableCount + len(paths) // an interruption leaves some without an outcome
-	err = output.finish(err)
+	err = output.finishBatch(err)
 	if err != nil {
 		return err
 	}

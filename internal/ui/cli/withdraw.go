@@ -15,7 +15,7 @@ func newWithdrawCommand() *cobra.Command {
 		Example: `  swarmnet withdraw "flight 3"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			handheld, err := options.connect(command.Context())
+			handheld, err := options.connectToHandheld(command.Context())
 			if err != nil {
 				return err
 			}

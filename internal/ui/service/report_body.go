@@ -23,7 +23,7 @@ const (
 	maxReportWarningBytes = 2 << 10
 	// maxSummaryBytes leaves room for a warning that the pictures are missing.
 	maxSummaryBytes = message.MaxBodyBytes - 256
-	// likelyProbability separates the reports whose crops travel first from the doubtful ones.
+	// likelyProbability separates the reports whose crops travel first from the unlikely ones.
 	likelyProbability = 0.5
 )
 
