@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ const (
 	minFlowInterval, minFlowsShare, minFlowCount = 25 * time.Millisecond, 0.1, 5
 	// grantedShare of a radio is granted, so that its queue stays empty for messages.
 	grantedShare = 0.98
+	// meshEqualPercent of a narrow mesh radio is shared equally. A flow needs the grants of two such radios, and
+	// is rarely the oldest on both.
+	meshEqualPercent = 50
 	// flowQuantumBytes is what a flow may move before it goes to the end of the order.
 	flowQuantumBytes = 640 << 10
 	// grantLifetime, plus two round trips, is how long a sender obeys a grant that is not renewed.
@@ -137,7 +141,11 @@ func (r *radioInterface) allocateRates() {
 	}
 
 	remainingRate := r.estimator.getSendingRate(max(r.getQueueDelay(), r.sampler.previousExcess), initialRoundTripTime)*grantedShare - reservedRate
-	equalShare, sharedRate := r.findEqualShare(remainingRate*float64(r.local.tuning.EqualSharePercent)/100, minFlowRate)
+	equalPercent := r.local.tuning.EqualSharePercent
+	if r.kind == InterfaceMesh && r.isNarrow() {
+		equalPercent = cmp.Or(equalPercent, meshEqualPercent)
+	}
+	equalShare, sharedRate := r.findEqualShare(remainingRate*float64(equalPercent)/100, minFlowRate)
 	minimumGrant := minFlowRate + equalShare
 	remainingRate -= sharedRate
 	for _, f := range r.flows {

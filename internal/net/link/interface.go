@@ -128,7 +128,7 @@ func (r *radioInterface) getStartRate() float64 {
 // wasCongested reports whether packets have recently waited in a long queue that several links may have built.
 // A longer propagation delay would not have reduced a flow's share.
 func (r *radioInterface) wasCongested() bool {
-	return r.peakDelay.value > busyDelay && r.queuedLinkRate > 0 && r.queuedLinkRate < r.linkHint/2 && len(r.local.table.up) > 1
+	return r.peakDelay.value > busyDelay && r.queuedLinkRate > 0 && r.queuedLinkRate < r.linkHint/5 && len(r.local.table.up) > 1
 }
 
 // isNarrow reports whether all links share about the capacity of one.

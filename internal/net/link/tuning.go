@@ -26,9 +26,8 @@ type Tuning struct {
 	// journal/link-transport.md.
 	DisableParity bool `yaml:"disable_parity"`
 	// EqualSharePercent is the part of a radio that its bulk flows share equally; the rest goes to the
-	// oldest first. On one saturated radio, 50 lowers the job p99 by about 9% and raises the median by
-	// 5%. It is 0 by default because it gains nothing at the reference rates. Set it where all links of
-	// a drone share one link's rate; see journal/link-transport.md.
+	// oldest first. The default is 50 on a mesh radio that is hardly faster than one link, and 0 elsewhere,
+	// where it only raises the median. Set it only for comparison; see journal/delay-window.md.
 	EqualSharePercent int `yaml:"equal_share_percent"`
 	// DisableGrants makes receivers advertise the full link rate to every bulk sender. It gains nothing, and
 	// is off because on one shared radio 75% of jobs are then on time instead of 99%. Turn it on only for
