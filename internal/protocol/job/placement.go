@@ -11,6 +11,8 @@ import (
 
 const (
 	defaultOfferCount = 4
+	// maxBidRoundTrip is the round trip from which bids take longer than they gain, unless the best drone has a queue.
+	maxBidRoundTrip = 60 * time.Millisecond
 	// maxOverloadRounds is how often an overloaded swarm is asked before the job is refused.
 	maxOverloadRounds = 3
 	minRoundDelay     = 100 * time.Millisecond
@@ -178,7 +180,9 @@ func (r *Requester) predictDelays(s *specification, c *candidate, isChannelBusy 
 }
 
 func (r *Requester) shouldSkipBids(best *candidate) bool {
-	return !r.tuning.AlwaysOffer && (best.load.isLightlyLoaded() && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
+	link, _ := r.network.GetLink(best.drone)
+	isDistant := link.RoundTrip > maxBidRoundTrip && best.load.shedShare == 0 && best.penalty < 2*link.RoundTrip
+	return !r.tuning.AlwaysOffer && ((best.load.isLightlyLoaded() || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
 }
 
 func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
