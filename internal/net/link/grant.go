@@ -84,6 +84,7 @@ func (r *radioInterface) recordFlow(f *flow, airBytes int, report flowReport) {
 		if len(r.flows) == 0 {
 			r.sampler.startSpan(now, 0, 0)
 			r.estimator.resetRate(now)
+			r.queuedRate, r.unqueuedCapacity = 0, r.getCapacity()
 			r.allocatedTime, r.drainStartTime, r.spareRate = now, now, r.getCapacity()
 		}
 		f.isListed, f.startTime, f.quantumBytes = true, now, 0

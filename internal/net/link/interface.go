@@ -28,12 +28,13 @@ type radioInterface struct {
 	kind            Interface
 	hasCarrierSense bool // as a channel survey shows
 
-	estimator      rateEstimator
-	sampler        radioSampler
-	drainStartTime time.Duration // since when a common delay has outlasted a lower load
-	queuedRate     float64       // the highest served rate since the present queue formed
-	rebaseTime     time.Duration // before which the neighbors' baselines are void
-	linkHint       float64       // the first estimate of a link's capacity
+	estimator        rateEstimator
+	sampler          radioSampler
+	drainStartTime   time.Duration // since when a common delay has outlasted a lower load
+	queuedRate       float64       // the highest served rate since the present queue formed
+	unqueuedCapacity float64       // before it formed
+	rebaseTime       time.Duration // before which the neighbors' baselines are void
+	linkHint         float64       // the first estimate of a link's capacity
 	// typicalLinkRate averages the links' measured capacities. Unlike them it is not forgotten while idle.
 	typicalLinkRate float64
 	// queuedLinkRate is the rate of the flow that last built a queue, at queuedLinkTime.

@@ -99,13 +99,14 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 			r.estimator.capacity = max(r.estimator.capacity, r.typicalLinkRate)
 		}
 	}
-	if queueDelay == 0 || isSteady {
+	switch {
+	case queueDelay == 0 && s.queueDelay == 0: // one short sample may be jitter
+		r.drainStartTime, r.queuedRate, r.unqueuedCapacity = now, 0, r.getCapacity()
+	case isSteady:
 		r.drainStartTime = now
-	} else if now-r.drainStartTime > 2*queueDelay+drainTime { // a queue would have drained by now
-		r.rebaseTime, excess, queueDelay = now, 0, 0
-	}
-	if queueDelay == 0 {
-		r.queuedRate = 0
+	case queueDelay > 0 && now-r.drainStartTime > 2*queueDelay+drainTime: // a queue would have drained by now
+		r.rebaseTime, r.queuedRate, excess, queueDelay = now, 0, 0, 0
+		r.estimator.capacity = max(r.estimator.capacity, r.unqueuedCapacity)
 	}
 	s.startSpan(now, excess, queueDelay)
 }

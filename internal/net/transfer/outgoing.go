@@ -173,7 +173,7 @@ func (m *Manager) sendParity(o *Outgoing, parity parityBlock) {
 func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
 	round, repairDelay := 0, defaultRepairDelay
 	if link, isLinked := m.network.GetLink(o.destination); isLinked {
-		repairDelay = link.Timeout
+		repairDelay = min(link.Timeout, defaultRepairDelay+2*link.RoundTrip)
 	}
 	isQueued := now-o.chunkAt < time.Second && m.network.GetBacklog(o.destination, mesh.ClassBulk) > 0
 	if isQueued || o.getUnsentBytes() > 0 {
