@@ -193,7 +193,8 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	if hasNewest {
 		var delay time.Duration
 		newest.arrival, newest.lostBytes = timestamp-uint16(ack.holdUnits), n.window.lostBytes
-		delay, wasEmpty = n.window.measureDelay(&newest, n.roundTrip.getJitter(), n.hasOtherQueue() && n.roundTrip.getBase() <= n.roundTrip.base)
+		hasOtherQueue := n.hasOtherQueue() || n.radio.isNarrow() && n.radio.wasCongested()
+		delay, wasEmpty = n.window.measureDelay(&newest, n.roundTrip.getJitter(), hasOtherQueue && n.roundTrip.getBase() <= n.roundTrip.base)
 		sample -= min(newest.departureTime-echoTime, delay, sample/2)
 		n.updateWindow(&newest, delay)
 		// On a short and narrow link, a packet's own airtime is no rise of the round trip.

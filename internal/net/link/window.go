@@ -175,9 +175,6 @@ func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 
 // hasOtherQueue reports whether other links have built a queue in the radio of either end.
 func (n *Neighbor) hasOtherQueue() bool {
-	if n.radio.isNarrow() && n.radio.wasCongested() {
-		return true
-	}
 	return max(n.radio.getQueueDelay(), n.peerRadioDelay) > 0 || slices.ContainsFunc(n.radio.flows, func(f *flow) bool {
 		return f.neighbor != n && f == &f.neighbor.outgoing && f.neighbor.session != nil &&
 			f.neighbor.session.sender.getInFlightCount() > 0 && (n.radio.isNarrow() || f.neighbor.window.excess > minTargetDelay)
