@@ -181,7 +181,8 @@ func (r *Requester) predictDelays(s *specification, c *candidate, isChannelBusy 
 
 func (r *Requester) shouldSkipBids(best *candidate) bool {
 	link, _ := r.network.GetLink(best.drone)
-	isDistant := link.RoundTrip > maxBidRoundTrip && best.load.shedShare == 0 && best.penalty < 2*link.RoundTrip
+	lag := best.load.lag + r.environment.GetLag() // a round trip that load lengthens is a reason for bids
+	isDistant := link.RoundTrip-2*lag > maxBidRoundTrip && best.load.shedShare == 0 && best.penalty < 2*link.RoundTrip
 	return !r.tuning.AlwaysOffer && ((best.load.isLightlyLoaded() || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
 }
 
