@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
 // ReconnectInterval is the least time between two connections to a stream.
@@ -60,6 +60,6 @@ func submitUntilDone(ctx context.Context, submit func(context.Context, Image) er
 		if err == nil {
 			return
 		}
-		timer.Sleep(ctx, time.Second)
+		realtime.Sleep(ctx, time.Second)
 	}
 }

@@ -17,11 +17,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
 // watchInterval is the time between two listings of a watched directory. A file is read once
@@ -66,7 +66,7 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 	group.SetLimit(o.parallelCount)
 	for previous := map[string]fileVersion{}; ctx.Err() == nil; {
 		previous = w.submitWritten(ctx, group, previous)
-		timer.Sleep(ctx, watchInterval)
+		realtime.Sleep(ctx, watchInterval)
 	}
 	return group.Wait()
 }

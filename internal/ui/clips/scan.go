@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -81,7 +81,7 @@ func runJob(ctx context.Context, user service.User, request service.JobRequest) 
 		if err == nil || errors.Is(err, job.ErrInvalidRequest) || errors.Is(err, job.ErrKeyConflict) || errors.Is(err, store.ErrCorrupt) {
 			return current, err
 		}
-		if !timer.Sleep(ctx, retryInterval) {
+		if !realtime.Sleep(ctx, retryInterval) {
 			return current, ctx.Err()
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
 // A drone's camera is not among all hands, and no roster says which drones have one. So a command post repeats
@@ -48,7 +48,7 @@ func (l *Log) askCameras(ctx context.Context) error {
 // announceCamera runs until ctx ends. It sends nothing while the camera sends other messages, or has no coverage.
 func (l *Log) announceCamera(ctx context.Context) {
 	var previous message.Status
-	for ok := true; ok; ok = timer.Sleep(ctx, announcementInterval) {
+	for ok := true; ok; ok = realtime.Sleep(ctx, announcementInterval) {
 		_ = l.applyPending(ctx) // after a restart, the latest findings are only in the outbox; Progress.Faults names a failure
 		newest, _, err := l.handheld.ListAllMessages(ctx, "", 1)
 		isIdle := err == nil && getLast(newest).State != message.Queued && (previous.ID.Sequence == 0 || previous.ID == getLast(newest).ID)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
 // A command post that lacks the mission's past asks all hands. Each handheld answers with its own part of the
@@ -46,7 +46,7 @@ func newCatchUpRequest(idempotencyKey string) message.Request {
 // RequestFirstCatchUp is RequestCatchUp once for each disk. It retries until ctx ends, and never fails.
 func (l *Log) RequestFirstCatchUp(ctx context.Context) error {
 	for ctx.Err() == nil && l.RequestCatchUp(ctx, "incident/first-catch-up") != nil {
-		timer.Sleep(ctx, retryDelay)
+		realtime.Sleep(ctx, retryDelay)
 	}
 	return nil
 }
@@ -98,7 +98,7 @@ func (l *Log) answerCatchUps(ctx context.Context) {
 			return l.sendSnapshot(ctx, requestID.Sender.ID, records)
 		})
 		if err != nil && !errors.Is(err, message.ErrRecipientRevoked) && !errors.Is(err, message.ErrRevoked) {
-			timer.Sleep(ctx, retryDelay)
+			realtime.Sleep(ctx, retryDelay)
 			continue
 		}
 		answeredID = requestIDs[0]
@@ -122,7 +122,7 @@ func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, records []*Inc
 		return errors.Join(l.sendSnapshot(ctx, post, first), l.sendSnapshot(ctx, post, second))
 	}
 	request := message.Request{Content: message.Content{ContentType: contentTypeSnapshot, Body: body.Bytes()}, Recipients: []mesh.NodeID{post}}
-	for delay := snapshotInterval; timer.Sleep(ctx, delay); delay = retryDelay {
+	for delay := snapshotInterval; realtime.Sleep(ctx, delay); delay = retryDelay {
 		_, err = l.handheld.SendMessage(ctx, request)
 		if !errors.Is(err, message.ErrOutboxFull) {
 			return err

@@ -15,9 +15,9 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -115,7 +115,7 @@ func (l *Log) Run(ctx context.Context) {
 	}
 	for err := l.loadRecords(ctx); err != nil; err = l.loadRecords(ctx) {
 		l.setError(ctx, err)
-		if !timer.Sleep(ctx, retryDelay) {
+		if !realtime.Sleep(ctx, retryDelay) {
 			return
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -74,7 +74,7 @@ func (s *session) forwardPositions(ctx context.Context) error {
 				return err
 			}
 		}
-		if !timer.Sleep(ctx, positionPollInterval) {
+		if !realtime.Sleep(ctx, positionPollInterval) {
 			return nil
 		}
 	}

@@ -10,8 +10,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/ui/pki"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
 // interfacePollInterval is how often the gateway checks at which address devices reach it.
@@ -57,7 +57,7 @@ func (g *Gateway) refreshCredentials() error {
 
 // followInterfaces rewrites the data packages when the devices' interface comes up or changes its address.
 func (g *Gateway) followInterfaces(ctx context.Context) {
-	for timer.Sleep(ctx, interfacePollInterval) {
+	for realtime.Sleep(ctx, interfacePollInterval) {
 		if err := g.refreshCredentials(); err != nil {
 			g.config.Logger.Warn("cannot update the TAK data packages", "error", err.Error())
 		}

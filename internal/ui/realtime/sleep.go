@@ -1,11 +1,12 @@
-package timer
+// Package realtime blocks goroutines outside the event loop. The protocols use package timer.
+package realtime
 
 import (
 	"context"
 	"time"
 )
 
-// Sleep blocks for duration of real time, so it is for goroutines outside the event loop. It returns false if ctx ends first.
+// Sleep blocks for duration. It returns false if ctx ends first.
 func Sleep(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
