@@ -103,6 +103,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Recovery as a checked property](overload-trials.md)
 - [The simulator's processor time](simulator-processor.md)
 - [Radios that share the air](shared-air.md)
+- [One upload for both copies: broadcast or overheard](one-upload.md)
 - [Benchmark evidence and the launcher](benchmark-evidence.md)
 - [Peers: tuning the stack that swarmnet is compared with](peers.md)
 - [Independent check of the promises](independent-check.md)
