@@ -216,19 +216,23 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 	case job.State.IsFinal():
 		job.addDrone(origin.ID) // it gets the receipt once the outcome is synced
 	case messageType == typeBid:
-		if received := readBid(reader); reader.Err() == nil {
+		received := readBid(reader)
+		if reader.Err() == nil {
 			r.handleBid(job, origin.ID, received)
 		}
 	case messageType == typePlacement:
-		if received := readBid(reader); reader.Err() == nil && received.attempt == job.attempt && origin.ID == job.ingress {
+		received := readBid(reader)
+		if reader.Err() == nil && received.attempt == job.attempt && origin.ID == job.ingress {
 			r.handlePlacement(job, received)
 		}
 	case messageType == typeReport:
-		if received := readReport(reader); reader.Err() == nil {
+		received := readReport(reader)
+		if reader.Err() == nil {
 			r.handleReport(job, origin.ID, &received)
 		}
 	case messageType == typeTombstone:
-		if committed, isLate := readOutcome(reader), reader.Bool(); reader.Err() == nil && job.isRecovered {
+		committed, isLate := readOutcome(reader), reader.Bool()
+		if reader.Err() == nil && job.isRecovered {
 			r.writeOutcome(job, committed, isLate)
 		}
 	}

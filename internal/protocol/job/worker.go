@@ -164,7 +164,8 @@ func (w *Worker) HandleCopy(c *custody.Copy) {
 		t.reportAt = min(t.reportAt, w.getNow()+2*t.expectedSyncDelay+maxSyncOverrun+2*statusAge+loadInterval) // if a disk stalls
 	default:
 		reader := wire.NewReader(c.Body)
-		if finished := readResult(reader); reader.Err() == nil {
+		finished := readResult(reader)
+		if reader.Err() == nil {
 			w.scheduler.setResult(t, finished)
 			t.storedOn = finished.drones
 			w.leases.adoptToken(t, finished.token)
@@ -226,7 +227,8 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 
 func (w *Worker) handleDatagram(origin mesh.Peer, payload []byte) {
 	reader := wire.NewReader(payload)
-	if messageType := reader.Byte(); origin.ID.IsDrone() {
+	messageType := reader.Byte()
+	if origin.ID.IsDrone() {
 		w.handleDroneMessage(origin.ID, messageType, reader)
 	} else if id := readID(reader); id.Requester.ID == origin.ID {
 		w.handleRequesterMessage(messageType, id, reader)
@@ -255,13 +257,15 @@ func (w *Worker) handleDroneMessage(origin mesh.NodeID, messageType byte, reader
 func (w *Worker) handleRequesterMessage(messageType byte, id ID, reader *wire.Reader) {
 	switch t := w.tasks.Get(id); {
 	case messageType == typeOffer:
-		if offered, links := readSpecification(reader), readAccessLinks(reader); reader.Err() == nil {
+		offered, links := readSpecification(reader), readAccessLinks(reader)
+		if reader.Err() == nil {
 			best := w.bidder.planJob(id, &offered, links).best
 			w.bidder.offers.addOffer(best.refusal != ReasonOverloaded)
 			w.sendMessage(id.Requester.ID, best.appendTo(w.beginMessage(typeBid, id)))
 		}
 	case messageType == typeStart:
-		if started, stream, links := readSpecification(reader), transfer.StreamID(reader.Uint()), readAccessLinks(reader); reader.Err() == nil {
+		started, stream, links := readSpecification(reader), transfer.StreamID(reader.Uint()), readAccessLinks(reader)
+		if reader.Err() == nil {
 			w.admitJob(id, &started, stream, links)
 		}
 	case t == nil:
@@ -271,7 +275,8 @@ func (w *Worker) handleRequesterMessage(messageType byte, id ID, reader *wire.Re
 	case messageType == typeQuery:
 		w.reporter.sendReport(t)
 	case messageType == typeGrant:
-		if granted, hasLease, echo, isHolderLost := readToken(reader), reader.Bool(), reader.Duration(), reader.Bool(); reader.Err() == nil {
+		granted, hasLease, echo, isHolderLost := readToken(reader), reader.Bool(), reader.Duration(), reader.Bool()
+		if reader.Err() == nil {
 			w.leases.handleGrant(t, granted, hasLease, echo, isHolderLost)
 			w.requestUpdate()
 		}
