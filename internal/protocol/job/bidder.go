@@ -64,7 +64,7 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	p.overdueTime = b.measureOverdueTime(id, now)
 	b.planUpload(p, id, &access)
 	if s.isFrequent && hasCompetitor {
-		p.reservedTime = time.Duration(2) * min(p.own.access.backlog, p.own.access.airtime)
+		p.reservedTime = reservedUploadCount * min(p.own.access.backlog, p.own.access.airtime)
 	}
 	for index := range links {
 		link := links[index]
