@@ -58,3 +58,9 @@ outbox and inbox, 13 of compaction, and the rest mostly in the archive.
 Pages of 8 marks in place of 64 brought that to 1,882 MB for 1,662, or 1.13 times. The aim of 1.1 needs 54 MB less. Compaction is 17 MB, and the
 keys of the pieces 8. Most of the rest is the padding of each sync to a whole block, and the handhelds' outbox, inbox and ledger, which are
 written to the log and again to the archive. Smaller blocks would let a torn write damage synced data, so the aim stays missed.
+
+## Result
+
+At 362d573, three seeds of `peak.yaml` with real processes had 0.79 times the syncs of b029730. They wrote 1.16 times the copies, which includes
+the previews that the handhelds make after the load. Three runs of `flash.yaml` for 60 s had a job p50 / p99 of 277 to 280 / 580 to 610 ms, and a
+message p99 of 212 to 245 ms.

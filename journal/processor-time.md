@@ -73,3 +73,13 @@ I expected most from the first two, since they address the cold start of every t
 The handhelds' profile stays flat. Their syncs with the worker's wake-ups are 13%, `sendmmsg` 8%, the history and its JSON 5%, and generating the
 load 3%. Without any load, 547 handhelds take 0.54 core, a third of what they take at peak. A commit interval of 28 ms would save an
 estimated 5%, and add about 25 ms to the message p99.
+
+The result at 362d573, on `peak.yaml` at full length, alternating with b029730 on a machine that ran nothing else. Each cell has b029730 first.
+
+| Seed | Cores per drone | Cores for handhelds | Job p99, ms | Message p99, ms | Job p99 of 362d573 on tmpfs |
+|---|---|---|---|---|---|
+| 5201 | 0.104, 0.071 | 8.7, 6.7 | 1,701, 473 | 748, 123 | 471 |
+| 5202 | 0.084, 0.067 | 7.3, 6.3 | 515, 473 | 174, 121 | 472 |
+| 5203 | 0.082, 0.064 | 7.1, 6.0 | 506, 471 | 162, 118 | 474 |
+
+The first run of b029730 waited for its host's cores, so that row overstates the gain. Drones take 21% less, and handhelds 14%, which misses the aim.
