@@ -5,7 +5,7 @@
 set -euo pipefail
 channels=$1 phy=$2 input=$3 job_rate=$4 seed=$5
 # Each run has at least 300 jobs, and peak.yaml's ratio of messages to jobs.
-flags=(--seed "$seed" --job-rate "$job_rate" --message-rate $((job_rate * 50 / 3)) --duration "$((job_rate < 17 ? 340 / job_rate : 20))s" --set "radio.air.phy=$phy")
+flags=(--seed "$seed" --job-rate "$job_rate" --message-rate $((job_rate * 50 / 3)) --duration "$((job_rate < 19 ? 380 / job_rate : 20))s" --set "radio.air.phy=$phy")
 case $channels in
 per_band) flags+=(--set radio.air.channels=2 --set radio.air.plan=per_band) ;;
 *) flags+=(--set "radio.air.channels=$channels") ;;
