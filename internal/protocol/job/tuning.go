@@ -16,11 +16,11 @@ type Tuning struct {
 	// SecondCopy is empty to choose per job, or SecondCopyMesh or SecondCopyDirect. Either fixed choice
 	// is slower on some radios (journal/second-copy.md); SecondCopyMesh saves the handhelds' batteries.
 	SecondCopy string `yaml:"second_copy"`
-	// AlwaysOffer asks for bids even if a strong drone advertises that it is idle. It gains fresher
+	// AlwaysOffer asks for bids even if the best drone is lightly loaded. It gains fresher
 	// estimates, and is off because it costs a round trip. Turn it on only for comparison (journal/placement.md).
 	AlwaysOffer bool `yaml:"always_offer"`
-	// SkipBids always uploads at once to the drone with the best beacon. It saves 5 ms at the median of a
-	// light load, and is off because it wastes uploads in a crowd (journal/scan-during-upload.md). Turn it
+	// SkipBids always uploads at once to the drone with the best beacon. It saves a round trip under
+	// heavy load, and is off because it wastes uploads in a crowd (journal/job-tail.md). Turn it
 	// on where a round trip is much longer than an upload.
 	SkipBids bool `yaml:"skip_bids"`
 	// Split is empty to split a scan between holder and standby when the gain outweighs the extra work.
