@@ -13,6 +13,8 @@ const (
 	defaultOfferCount = 4
 	// maxBidRoundTrip is the round trip from which bids take longer than they gain, unless the best drone has a queue.
 	maxBidRoundTrip = 60 * time.Millisecond
+	// maxUnbidBytes is the input above which a collision with another upload costs far more than the bids do.
+	maxUnbidBytes = 2 * standardInputBytes
 	// maxOverloadRounds is how often an overloaded swarm is asked before the job is refused.
 	maxOverloadRounds = 3
 	minRoundDelay     = 100 * time.Millisecond
@@ -154,7 +156,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		case excess > 0, !isExempt && r.environment.Random.Float64() < c.load.shedShare:
 			r.countEvent("job_offers_shed")
 			job.best.mergeRefusal(ReasonOverloaded, excess)
-		case isFirst && r.shouldSkipBids(c):
+		case isFirst && r.shouldSkipBids(&s, c):
 			job.ingress, job.best.ready = c.drone, 0
 			r.startUpload(job, now)
 			return
@@ -179,11 +181,12 @@ func (r *Requester) predictDelays(s *specification, c *candidate, isChannelBusy 
 	return delays{airtime: airtime, service: airtime, radio: wait, lag: scaleDuration(c.load.getLagDelay(r.environment.GetSustainedLag()), lagFactor)}
 }
 
-func (r *Requester) shouldSkipBids(best *candidate) bool {
+func (r *Requester) shouldSkipBids(s *specification, best *candidate) bool {
 	link, _ := r.network.GetLink(best.drone)
 	lag := best.load.lag + r.environment.GetLag() // a round trip that load lengthens is a reason for bids
 	isDistant := link.RoundTrip-2*lag > maxBidRoundTrip && best.load.shedShare == 0 && best.penalty < 2*link.RoundTrip
-	return !r.tuning.AlwaysOffer && ((best.load.isLightlyLoaded() || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
+	isLight := s.sizeBytes <= maxUnbidBytes && best.load.isLightlyLoaded()
+	return !r.tuning.AlwaysOffer && ((isLight || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
 }
 
 func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
