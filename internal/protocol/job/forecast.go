@@ -86,5 +86,9 @@ func (r *Requester) forecastDelays(job *openJob, now time.Duration) delays {
 // isStoredInTime applies the rule a last time, to a job that two drones have and expect to end after finish.
 func (r *Requester) isStoredInTime(job *openJob, finish, now time.Duration) bool {
 	s, service := specification{remaining: job.submittedAt + job.Deadline - now}, min(finish, job.best.service)
-	return s.getExcess(delays{service: service, execution: finish - service, lag: r.environment.GetSustainedLag() / 4}, storedCaution) <= 0
+	const maxStretch = 3 // a higher one would refuse even a lone job, which is needed to measure it again
+	link, _ := r.network.GetLink(job.token.drone)
+	holder, _ := decodeLoad(link.Status)
+	wait := scaleDuration(finish-service, min(holder.stretch, maxStretch))
+	return s.getExcess(delays{service: service, execution: wait, lag: r.environment.GetSustainedLag() / 4}, storedCaution) <= 0
 }

@@ -107,6 +107,9 @@ func (t *task) predictInput(now time.Duration) (ready time.Duration, arrivedShar
 	ready = scaleDuration(time.Second, missingShare/sharePerSecond)
 	if t.inflow.hasSample && t.inflow.sharePerSecond == 0 { // even the last chunk may take long
 		ready = max(ready, (now-t.createdAt)/2)
+		if t.isBulky() { // it pauses for other streams, which says nothing about its link
+			ready = min(ready, 2*max(t.airtime, now-t.createdAt))
+		}
 	}
 	return ready, 1 - missingShare
 }
