@@ -21,9 +21,10 @@ const (
 	// lossMargin covers a loss estimate that is noisy, and lags behind a fading link.
 	lossMargin                            = 0.1
 	maxLossProbeCount, maxLossBeaconCount = 60, 16
-	// maxChannelAccessDelay is how long a radio with carrier sense may defer and retry one frame. A radio without
-	// a survey learns it from answers that come after a link has seemed stalled.
-	maxChannelAccessDelay, accessDelayHalfLife = 150 * time.Millisecond, 10 * time.Second
+	// The bounds on how long a radio with carrier sense may defer and retry one frame. The radio learns the
+	// delay from answers that come after a link has seemed stalled.
+	minChannelAccessDelay, maxChannelAccessDelay = 50 * time.Millisecond, 150 * time.Millisecond
+	accessDelayHalfLife                          = 10 * time.Second
 	// maxCleanLoss is the loss up to which two missed beacons are worth a probe.
 	maxCleanLoss = 0.04
 	// oneWayTimeout is how long a neighbor that is heard may leave all probes unanswered.

@@ -128,10 +128,11 @@ func (p *path) getSpike() time.Duration { return min(p.getStall(), maxSpike) }
 
 // getTolerance returns the longest delay in one direction that does not indicate a break.
 func (p *path) getTolerance() time.Duration {
+	tolerance := max(p.getStall(), p.radio.accessDelay.value)
 	if p.survey.ID != 0 {
-		return max(p.getStall(), maxChannelAccessDelay)
+		return max(tolerance, minChannelAccessDelay)
 	}
-	return max(p.getStall(), p.radio.accessDelay.value)
+	return tolerance
 }
 
 // getRetransmissionTimeout returns the time after a packet's departure at which an immediate answer is overdue.

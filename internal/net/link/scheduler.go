@@ -132,6 +132,9 @@ func (s *scheduler) updateRates(isIdle bool) {
 		s.window.recordIdle(now, s.pace.idleTime, s.loss, s.radio.getStartRate())
 	}
 	s.linkRate = s.window.getSendingRate(s.window.excess, s.roundTrip.base+getAirtime(minSampleBytes, s.window.rate))
+	if s.survey.ID != 0 && s.window.excess <= 0 {
+		s.linkRate *= refillFactor
+	}
 	if s.queues[mesh.ClassBulk].head == nil && s.queues[mesh.ClassBackground].head == nil {
 		s.linkRate = max(s.linkRate, getMessageRate(s.window.getCapacity(now))) // against the bulk of other links
 	}

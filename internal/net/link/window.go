@@ -12,6 +12,9 @@ const (
 	// A link keeps a queue of minTargetDelay and targetPacketCount packets in its radio, which bridges a tick and a
 	// back-off. Counting packets gives a slower flow a longer target, so that the flows of one queue converge.
 	minTargetDelay, targetPacketCount, maxPacketDelay = 4 * time.Millisecond, 2, 12 * time.Millisecond
+	// A shared channel serves a sender in bursts. The link therefore keeps carrierSenseJitter more in the radio's
+	// queue, and refills it at refillFactor times its rate.
+	carrierSenseJitter, refillFactor = 6 * time.Millisecond, 1.25
 	// windowMargin is the time, beyond the round trip, that a link continues without acknowledgements.
 	windowMargin   = 35 * time.Millisecond
 	minWindowBytes = 4 * fullPacketAirBytes
@@ -152,7 +155,11 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 // updateWindow takes the newest segment of an acknowledgement and the result of measureDelay for it.
 func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 	w, now, jitter := &n.window, n.local.now, n.roundTrip.getJitter()
-	target := w.recordDelay(now, d, delay, jitter+n.lag+n.local.lateness.mean, &n.roundTrip)
+	noise := jitter + n.lag + n.local.lateness.mean
+	if n.survey.ID != 0 {
+		noise += carrierSenseJitter
+	}
+	target := w.recordDelay(now, d, delay, noise, &n.roundTrip)
 	sample, isValid := w.takeSample(d, target, jitter, min(n.loss, maxLoss))
 	if !isValid {
 		return
