@@ -252,7 +252,7 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	// No refusal can correct the plan after RefusalTimeout, so from then on it does not count on transfers overlapping.
 	radioWait = max(radioWait, scaleDuration(min(second.backlog, second.backlog+second.airtime-min(p.uploadWithin, RefusalTimeout)), unverifiedBacklogWeight))
 	return delays{
-		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + scaleDuration(p.overdueTime, 1) + p.reservedTime,
+		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.overdueTime + p.reservedTime,
 		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),
 	}
 }

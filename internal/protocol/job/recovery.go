@@ -80,7 +80,8 @@ func (r *Requester) advanceRecovery(job *openJob, now time.Duration) {
 	job.timerAt = max(job.timerAt+recoveryInterval, now+recoveryInterval/2) // the lags of the rounds must not add up
 }
 
-// sendRecoveryQueries asks those of the job's drones and of the drones in range that have not answered.
+// sendRecoveryQueries asks the job's drones and the drones in range. It also asks those that have reported,
+// because a report may have been under way since before the drone got its tombstone.
 func (r *Requester) sendRecoveryQueries(job *openJob, links []mesh.Link) {
 	drones := slices.Clone(job.involvedDrones)
 	for _, link := range links {
@@ -88,7 +89,7 @@ func (r *Requester) sendRecoveryQueries(job *openJob, links []mesh.Link) {
 			drones = append(drones, link.Peer.ID)
 		}
 	}
-	r.sendQueries(job, slices.DeleteFunc(drones, job.hasReportOf))
+	r.sendQueries(job, drones)
 }
 
 // holdReport keeps a report until the recovery ends. That is at once if both of an accepted job's drones
