@@ -62,6 +62,8 @@ The last row leaves too little of P4's 2 s to a starved handheld. I expected pri
 letting a job stop yielding after 45% or 36% of its deadline raised the failures from 5 of 2,261 to 10 and 16. Still larger gaps, or a further allowance in the
 forecast, left 6 and 5. So about 0.2% of admitted jobs fail in such an overload, all of them admitted on a forecast.
 
+On three fresh seeds, `shared-air.yaml` now has 96.8 to 98.9% on time outside the surge and 13.6 to 15.1 jobs/s in it, and no admitted job failed. The goal of 99% is missed.
+
 The first version was sized for 400 KB and 3 s. Other loads, on 14 drones with two channels, showed that:
 
 | On time | Previous release | First version | Now | Change |
@@ -77,7 +79,9 @@ Letting every job with a long deadline start on a busy channel brought the colla
 A copy that takes 4 s is admitted on its plan alone, and 30 of 99 such jobs failed on Narrow. Plans assumed that two 1 Mbit/s links fit into a 2 Mbit/s
 radio, but one of the two often stood still for seconds. Such a plan now waits for the whole backlog of each radio: counted once, 10 failed, and counted twice, 2.
 Requiring measured forecasts instead left 4, and wasted 61 uploads. Two drones can also choose each other in the same instant, so a forecast now includes
-everything that is queued on the link. Between 1 and 7% still failed on Narrow in later runs, and none with a deadline of 40 s.
+everything that is queued on the link. Between 1 and 10% still failed on Narrow in later runs, and 1 of 142 with a deadline of 40 s. That misses P4's 0.1%.
+
+A large input that paused for an earlier one on its link was forecast from its rate of zero, and 4 of 490 feasible jobs were refused. Such a pause now counts as a bounded wait, and none was. Eight fresh seeds still had 5 refusals after an upload in 1,037 jobs, whose cause I did not trace.
 
 ## Fairness
 
@@ -106,14 +110,19 @@ senders still leave 77 to 81% of the best goodput. A lower limit for all would a
 ## Starved processors
 
 In the field trial `starvation`, the one failure of 125 was admitted half a second after a cold start. No scan had ended yet, and the first took about ten times
-their estimate. A large measured slowdown is now squared, so such a drone takes one job at a time.
+their estimate. A large measured slowdown is now squared, so such a drone takes one job at a time. One of the next five trials still lost two jobs, again in its
+first second: four jobs were placed on one holder within 0.2 s. The last check of a stored job now counts the slowdown too. Six further trials passed, which is
+too few to prove the cure.
+
+With real processes of `small-host.yaml` on one core of a busy host, none of 3,931 admitted jobs failed. Three seeds of 25 s finished 15 to 19 jobs/s at the normal load,
+19 to 22 at twice that, and 9 to 22 at five times. Storing the throttled messages and generating the refused images use the same core.
 
 A deadline failure needs a timer and a sync, so a lagging handheld showed it late. It now begins the failure up to a tenth of the deadline early. Showing it without
 the sync, like a refusal, would be unsafe: after a crash the job could still collect its result.
 
 ## Where the city's capacity goes
 
-`city.yaml` at 850 jobs/s for 9 s, without its faults, carried 710 jobs/s. The access radios are the limit. The bound of 850 jobs/s is out of reach while other traffic takes this much:
+`city.yaml` at 850 jobs/s for 9 s, without its faults, carried 710 jobs/s once settled. The access radios are the limit. The bound of 850 jobs/s is out of reach while other traffic takes this much:
 
 | Mean of a drone's 21 Mbit/s | Share |
 |---|---|
@@ -123,4 +132,6 @@ the sync, like a refusal, would be unsafe: after a crash the job could still col
 | Beacons of about 800 handhelds | 4% |
 | Idle, partly on drones at the edge that few handhelds hear | 14% |
 
-Twelve evenly loaded drones with the same radios were 96% busy, so deeper queues would gain little.
+Twelve evenly loaded drones with the same radios were 96% busy, so deeper queues would gain little. After the link layer had thinned its beacons and probes,
+and with the other changes of this page, the same run carried 768 jobs/s instead of 723 over its whole length. Refusals after an upload fell from 0.39 to 0.08% of the jobs.
+The changes were not measured alone there.

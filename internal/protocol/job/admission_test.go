@@ -63,3 +63,17 @@ func TestStarvedProcessorTakesOneJobAtATime(t *testing.T) {
 	require.Negative(t, getExcess(0, 5))
 	require.Negative(t, getExcess(4*work, 2))
 }
+
+func TestPauseOfALargeInputIsForecastAsABoundedWait(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.Input, request.Deadline = make([]byte, 4*standardInputBytes), 15*time.Second
+	id, tasks := s.submitJob(request), &s.drones[mesh.DroneID(0)].worker.tasks
+	require.True(t, s.RunUntil(time.Second, func() bool { return tasks.Get(id) != nil }))
+	paused := *tasks.Get(id)
+	now := paused.createdAt + RefusalTimeout
+	paused.sampleInflow(now - RefusalTimeout/2)
+	paused.sampleInflow(now)
+	ready, _ := paused.predictInput(now)
+	require.Positive(t, ready)
+	require.Less(t, ready, request.Deadline/4)
+}

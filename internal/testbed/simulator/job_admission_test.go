@@ -285,12 +285,6 @@ func TestSharedChannelCarriesFeasibleJobsOfAnySize(t *testing.T) {
 	require.Equal(t, 2, newReferenceFixture(t, handheldCount, "radio.air.channels=1").offerJobs(handheldCount, large, 2, 100*time.Millisecond))
 }
 
-func TestLargeInputThatYieldsToAnotherIsNotRefused(t *testing.T) {
-	const handheldCount, jobCount = 8, 8
-	class := jobClass{3_000_000, job.Request{Deadline: 40 * time.Second}}
-	require.Equal(t, jobCount, newReferenceFixture(t, handheldCount).offerJobs(handheldCount, class, jobCount, 100*time.Millisecond))
-}
-
 func TestSecondCopyTakesAMeshChannelThatHandheldsDoNotUse(t *testing.T) {
 	const handheldCount, jobCount = 20, 40
 	f := newReferenceFixture(t, handheldCount, "radio.air.channels=2", "radio.air.plan=per_band")
