@@ -43,7 +43,7 @@ the seeds. A few failures, or 2% of the successes, are noise. Each table has its
 
 The weight of a radio's wait was 3. On a crowd that was limited by its scans, 2.3 gave 1,702 / 0 / 12, 3 gave 1,701 / 0 / 1, and 3.8 gave
 1,674 / 0 / 1. On Air, 3.6 gave 1,066 / 1 / 37. It is now 3.5. That has a cost where one upload takes a fifth of the deadline: the swarm of overload trial 7013, with
-6 Mbit/s access radios, has 87.6% of 4.5 jobs/s on time, against 90.7% with a weight of 3 and 92.6% in the previous release.
+6 Mbit/s access radios, has 87.6% of 4.5 jobs/s on time, against 90.7% with a weight of 3 and 92.6% in the previous release. With 3.5 and bids before every upload, it has 95%.
 
 ## Shared channels
 
