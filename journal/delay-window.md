@@ -74,7 +74,42 @@ The packages did not shrink. The survey, the monitor, the background class and t
 |---|---|---|
 | A break is detected in 100 ms after 0.1 s of rest; 20 stalls give exactly 20 or 1 breaks | Yes | A link's own queue no longer lengthens the probes or the margin for late answers |
 | An idle link ends within 0.4, 0.8 and 2.5 s | Yes | A link with under 4% loss is probed after two missed beacons, which added 35% to the probes on small. The test that expiry sends no packet now uses a lossy link |
-| Goodput 0.70 and median 60 ms on one channel; 0.80 of the capacity; the round trip within 12 ms | Yes | The changes above. Not every seed passes; see below |
+| Goodput 0.70 and median 60 ms on one channel; 0.80 of the capacity; the round trip within 12 ms | Yes | The changes above. See also "Other seeds" |
 | Four missed beacons halve the survival | Yes | My first fix, a higher prior for a break while the parameters are uncertain, took the error after boot from 4 to 23 points. Assuming edge loss only for up to three missed beacons leaves it at 4 |
 
 The test of messages against bulk now expects a fifth instead of half, because the share was changed on purpose.
+
+## Other seeds
+
+The restored tests passed on their own seed, but 21 of 32 seeds failed at least one test. Most failures were feedback loops.
+
+| Test | Failing seeds | Cause | Change |
+|---|---|---|---|
+| A change of rate or delay | 12 of 32, now 4 of 24 | At 100 ms, jitter alone raised the base round trip. That widened the jitter allowance until it hid the queue, whose drops then counted as radio loss, up to 50% | A rise must exceed the jitter |
+| Eight uploads into one radio | 3 of 32, now 1 of 24 | A queue that stood for 1.4 s became every neighbor's baseline | The baseline lasts four times as long while flows compete |
+| Urgent datagrams in a flood | 2 of 32, now none | Message flows resumed after a break at 20 Mbit/s | They obey the start window |
+| Twelve flows on one channel | 7 of 32, now 6 of 48 | A drone gets one station's share of the frames, so up to 90 acknowledgements queued there. New flows took that for a 400 ms path, and sent 100 packets at once | After congestion, a flow starts with 8 packets |
+
+For the last row I first tried to send fewer small frames. Rarer acknowledgements gave 6 to 12 failures in 32, and coalesced messages 18.
+The small start window after any long delay gave none in 48, but refused jobs when the delay really rose. Applying it once a flow's share
+had fallen to half cost 60 ms of job p99 on 40 ms links. It now needs a fall to a fifth, which gives up most of the gain.
+
+The transfer tests pass on 24 other seeds. Two statistical tests of the predictor miss their tolerance on 3 and 5 of them; the
+outage rate is then 22 to 32% too high.
+
+## Rough and single radios
+
+These runs have 25 drones at the reference density and about 1,750 jobs. The rough ones spend two thirds of their time in a spell of long delay.
+
+| Change | Effect | Verdict |
+|---|---|---|
+| No bids over a round trip above 60 ms | Rough: jobs over 900 ms fell from 197 to 123 on two seeds | Kept |
+| Jitter no longer restarts the test that tells a longer delay from a radio's queue, which took one radio from 60 to 3 Mbit/s. Measured together with it: a stream asks for missing chunks after two round trips and 100 ms | Rough: jobs over 1.2 s in the 4 s after the step fell from 5.6 to 2.9% | Kept |
+| A gentler drain, a larger start window, or no sample from before a flow | Within the noise at 40 ms | Dropped |
+| Half of a narrow mesh radio is shared equally | Single: p99 976 and 1,034 became 970 and 923, at the same median | Kept |
+| The same on the access radio too; nine tenths of both | 951 and 947 at a median 15 ms higher; 1,154 and 1,003 | Dropped |
+| A low rate of messages without a grant does not lower the capacity | Five senders of 48 KB to one handheld, mean of six seeds: goodput 0.71 became 0.76 of the link | Kept |
+| Grants for message backlogs from 16 KB instead | 0.65 | Dropped |
+
+I had expected the rough tail to be the window's fault, and spent the first attempts there. A whole round trip of bids mattered more.
+What remains is mostly a camera whose best link carries 5 Mbit/s, and blockages.
