@@ -112,6 +112,22 @@ their disks. One of those drones had held a later message of the stream, but it 
 
 All 100,000 seeds then passed. A mark on drones that hold no copy of the stream is still not repaired.
 
+## Growth in a long run
+
+In 33 minutes of `endurance.yaml`, the heap of a process with 50 handhelds grew from 69 to 90 MB. I suspected the attachments. Heap profiles of
+smaller fleets, one a minute, showed these instead:
+
+| What grew | Bound |
+|---|---|
+| The cipher cache, the largest part | It was 512 entries of 1 KB per handheld, so 25 MB per process. It is now 128 |
+| The shared secrets | About 150 bytes per member of the mission that a handheld has talked to |
+| The first key of each index block, 0.3 MB in 15 minutes | The capacity of the store |
+| The load generator's record of each job, 3.4 MB in 15 minutes | None. It detects a second outcome at any later time. It is now less than half the size, and no field device has it |
+| On a drone, the marks | 65,536 |
+
+Afterwards such a process still grew slowly. Its heap went from 65 to about 72 MB in the first 15 minutes. In another run, the mean private memory
+of five of them went from 196 to 206 MB between minutes 49 and 64. No run was long enough to show a plateau.
+
 ## Urgent messages
 
 The urgent p99 at peak was 122 to 171 ms against a goal of 150 ms. I expected queues or blocked predecessors, and traced every hop of

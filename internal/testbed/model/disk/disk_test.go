@@ -63,8 +63,10 @@ func TestWriteIsReportedAfterTheModelledSync(t *testing.T) {
 		} else {
 			process.ScheduleSync = model.ScheduleSync
 		}
-		target.Write(nil, store.Operation{Key: "first"}) // its commit includes the segment header
-		scheduler.Advance(time.Second)
+		for range 2 { // the second commit includes the segment header
+			target.Write(func(error) {}, store.Operation{Key: "first"})
+			scheduler.Advance(500 * time.Millisecond)
+		}
 		var reportedAt time.Duration
 		target.Write(func(error) { reportedAt = scheduler.Now() }, store.Operation{Key: "key", Value: make([]byte, 100_000)})
 		scheduler.Advance(time.Second)
