@@ -44,7 +44,9 @@ func (f *launcherFlags) getConfig(path string) (config launcher.Config, err erro
 	}
 	if seconds, err := strconv.ParseInt(f.startTime, 10, 64); err == nil {
 		config.Cluster.StartTime = time.Unix(seconds, 0)
-	} else if config.Cluster.StartTime, err = time.Parse(time.RFC3339, f.startTime); err != nil && f.startTime != "" {
+	} else if startTime, err := time.Parse(time.RFC3339, f.startTime); err == nil || f.startTime == "" {
+		config.Cluster.StartTime = startTime
+	} else {
 		return config, fmt.Errorf("--start-time %q: expected Unix seconds or a time such as 2030-01-31T12:00:00Z", f.startTime)
 	}
 	config.Scenario, err = f.loadScenario(path)

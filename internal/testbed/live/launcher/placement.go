@@ -63,8 +63,11 @@ func (l *launcher) placeProcesses(ctx context.Context) (err error) {
 	}
 	if basePort := l.Cluster.getBasePort(); basePort == 0 {
 		ports, err = l.reservePorts(len(assignments))
-	} else if ports, err = listPorts(basePort, len(assignments)); err == nil && l.Cluster.isMultiHost() {
-		l.clockAddress = netip.AddrPortFrom(addresses[0], basePort)
+	} else {
+		ports, err = listPorts(basePort, len(assignments))
+		if l.Cluster.isMultiHost() {
+			l.clockAddress = netip.AddrPortFrom(addresses[0], basePort)
+		}
 	}
 	if err != nil {
 		return err
