@@ -32,6 +32,7 @@ type fixtureOptions struct {
 	limits                    radio.Limits // the scenario's if zero, unless hasNoHints
 	isContended               bool         // all nodes share one 802.11 channel instead
 	hasNoHints                bool
+	hasSurvey                 bool // the radios report a shared channel
 	tuning                    Tuning
 }
 
@@ -174,6 +175,13 @@ func (r testRadio) Send(destination radio.Address, data []byte, controlBytes int
 		r.node.fixture.Fatalf("packet of %d bytes exceeds the MTU", len(data))
 	}
 	r.node.port.Send(destination, data, controlBytes)
+}
+
+func (r testRadio) SurveyChannel(radio.Address) mesh.Channel {
+	if r.node.fixture.options.hasSurvey {
+		return mesh.Channel{ID: 1}
+	}
+	return mesh.Channel{}
 }
 
 func (r testRadio) Poll(receive func(radio.Packet)) {

@@ -35,6 +35,9 @@ const (
 	messageWeight, backgroundWeight = 0.2, 1.0 / 16
 	// minMessageFlowBytes is the backlog of messages from which they need a grant.
 	minMessageFlowBytes = 64 << 10
+	// On a shared channel a small frame costs almost as much as a full one. While maxSmallSegmentCount segments
+	// of messages are unacknowledged, further messages therefore wait until they fill a packet.
+	maxSmallSegmentCount = 2
 	// messageBurst is the time by which messages may run ahead of their share.
 	messageBurst = 20 * time.Millisecond
 )
@@ -206,6 +209,9 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 // must wait for an acknowledgement.
 func (s *scheduler) getQueueWait(class mesh.Class, inFlight *sender) time.Duration {
 	if s.queues[class].head == nil || !inFlight.canAddSegment(class) || !s.isWindowOpen(class, inFlight) {
+		return mesh.Never
+	}
+	if class == mesh.ClassMessage && s.survey.ID != 0 && inFlight.messageCount >= maxSmallSegmentCount && s.GetBacklog(class) < PacketDatagramBytes {
 		return mesh.Never
 	}
 	if class == mesh.ClassControl {

@@ -65,6 +65,7 @@ type sender struct {
 	window        []*segment // unacknowledged, in ascending sequence order
 	nextSequence  uint16
 	lostCount     int
+	messageCount  int // of the segments of ClassMessage
 	datagramID    uint32
 	inFlightBytes int // airtime of the segments that are not lost
 	// hasFloor is set while the receiver may still wait for segments that were abandoned at a break.
@@ -93,6 +94,9 @@ func (s *sender) addSegment(class mesh.Class) *segment {
 	s.window = append(s.window, added)
 	s.nextSequence++
 	s.lostCount++
+	if class == mesh.ClassMessage {
+		s.messageCount++
+	}
 	return added
 }
 
@@ -119,7 +123,7 @@ func (s *sender) abandonSegments(collect func(*datagram)) {
 		}
 		s.hasFloor = true
 	}
-	s.window, s.lostCount, s.inFlightBytes = nil, 0, 0
+	s.window, s.lostCount, s.messageCount, s.inFlightBytes = nil, 0, 0, 0
 }
 
 // findEarliestTimeout returns the segment in flight whose acknowledgement is due first, or nil. An
@@ -213,6 +217,9 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 	s.window = slices.DeleteFunc(s.window, func(sent *segment) bool {
 		if !ack.contains(sent.sequence) {
 			return false
+		}
+		if sent.class == mesh.ClassMessage {
+			s.messageCount--
 		}
 		if sent.isLost {
 			s.lostCount--
