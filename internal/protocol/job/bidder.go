@@ -121,7 +121,7 @@ func (b *bidder) planUpload(p *planner, id ID, access *mesh.Link) {
 	p.upload = p.predictUpload(&p.own, &link, p.queuedBytes)
 	horizon := p.upload.finish + p.estimate.Total
 	p.upload.survival = b.predictSurvival(access.Peer.ID, horizon)
-	if index >= int(0) && b.config.Tuning.Placement != PlacementLoad {
+	if index >= 0 && b.config.Tuning.Placement != PlacementLoad {
 		// The requester predicts one second, from more beacons than this drone has. Average the two break rates.
 		p.upload.survival = math.Sqrt(p.upload.survival * math.Pow(link.survival, min(horizon, maxHorizon).Seconds()))
 	}

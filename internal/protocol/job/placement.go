@@ -13,8 +13,8 @@ const (
 	defaultOfferCount = 4
 	// maxBidRoundTrip is the round trip from which bids take longer than they gain, unless the best drone has a queue.
 	maxBidRoundTrip = 60 * time.Millisecond
-	// maxUnbidBytes is the input above which a collision with another upload costs far more than the bids do.
-	maxUnbidBytes = 2 * standardInputBytes
+	// maxUnbidAirtime is the airtime above which a collision with another upload costs far more than the bids do.
+	maxUnbidAirtime = 250 * time.Millisecond
 	// maxOverloadRounds is how often an overloaded swarm is asked before the job is refused.
 	maxOverloadRounds = 3
 	minRoundDelay     = 100 * time.Millisecond
@@ -110,7 +110,7 @@ func (r *Requester) rankCandidates(job *openJob, s *specification) (ranked []can
 		}
 		channel := r.senseChannel(c.drone)
 		c.busyShare, c.isShared = channel.busyShare, channel.survey.ID != 0
-		c.penalty += scaleDuration(airtime, channel.busyShare*1)
+		c.penalty += scaleDuration(airtime, channel.busyShare)
 		ranked = append(ranked, c)
 	}
 	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(a.penalty, b.penalty) })
@@ -185,8 +185,9 @@ func (r *Requester) shouldSkipBids(s *specification, best *candidate) bool {
 	link, _ := r.network.GetLink(best.drone)
 	lag := best.load.lag + r.environment.GetLag() // a round trip that load lengthens is a reason for bids
 	isDistant := link.RoundTrip-2*lag > maxBidRoundTrip && best.load.shedShare == 0 && best.penalty < 2*link.RoundTrip
-	isLight := s.sizeBytes <= maxUnbidBytes && best.load.isLightlyLoaded()
-	return !r.tuning.AlwaysOffer && ((isLight || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
+	radioTime, _ := best.load.access.predictTransfer(s.sizeBytes, 1)
+	isShort := max(link.GetAirtime(s.sizeBytes), radioTime) <= maxUnbidAirtime
+	return !r.tuning.AlwaysOffer && ((isShort && best.load.isLightlyLoaded() || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
 }
 
 func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
@@ -224,7 +225,7 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 		job.refusedRounds++
 	}
 	switch {
-	case job.State != Pending || job.Timing.Placed != 0 || job.refusedRounds < int(3):
+	case job.State != Pending || job.Timing.Placed != 0 || job.refusedRounds < maxOverloadRounds:
 	case job.Ticket != nil:
 		r.refuseJob(job)
 		return
