@@ -113,3 +113,6 @@ These runs have 25 drones at the reference density and about 1,750 jobs. The rou
 
 I had expected the rough tail to be the window's fault, and spent the first attempts there. A whole round trip of bids mattered more.
 What remains is mostly a camera whose best link carries 5 Mbit/s, and blockages.
+
+The final code, on 50 drones at the reference density and three new seeds, gave these job p99s. Rough, 120 s: 1,036, 1,441 and 1,145 ms, with at least 99.45% on time.
+Single, 40 s: 904 ms, none (99.0% on time) and 941 ms. On the second seed, 0.3 and 0.5% of the jobs had no coverage.

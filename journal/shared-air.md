@@ -54,3 +54,27 @@ Only seeds 2 and 8 have a valid lag, and seed 8 misses the goal of 15%: the mode
 At full size ([wifi.md](../docs/wifi.md)) the swarm carries a quarter to a third of the bounds, and on one channel tripling the load halves the
 goodput. Nearly all refusals are `upload_timeout`: a drone's own radio looks idle while its neighbors hold the channel, so it admits uploads that
 burn airtime and time out. Admission needs the channel's measured waiting time. One broadcast upload for both copies is not built.
+
+## After the delay-based window
+
+[The window](delay-window.md), [admission by the channel](one-admission-rule.md) and [one upload for both copies](one-upload.md) have since been built.
+
+**A faster ns-3.** Debian's build has logging and assertions, and lagged by up to 14 s on runs of 100 s. A release build of the same source with
+link-time optimization lagged by under 20 ms in every final run of swarmnet, and in most of TCP's. It aborted once, with "Invalid WifiPhy state RX".
+
+| Change | Measured | Verdict |
+|---|---|---|
+| A 10 ms target and a faster probe | ns-3, 1 job/s, seeds 201 and 202: the median fell from 329 and 316 ms to 316 and 307 (TCP: 315 and 300) | The target is kept |
+| That target, a quarter more pace below it, and no gaps in uploads | 308 and 291 | The pace is kept |
+| No gaps in uploads | Simulator: the median fell by 110 ms, but message p99 in the surge rose from 0.6 to 1.7 s | The gaps stay |
+| Late answers get 35 ms more, half the probes, and no second copies | A quarter of the probes and a third of the duplicates; 1 to 2 points more on time with 802.11a frames | Kept |
+| Rarer acknowledgements of bulk | Nothing | Dropped |
+| The verdict on a break after 100 to 300 ms, 300 ms or 700 ms | Message p99 310, 420 or 740 ms, with the same jobs on time | The first is kept |
+
+Before these changes, at 4 jobs/s and 100 messages/s on 24 drones, acknowledgements took 13% of the airtime with 802.11a's frame costs, beacons with their routes 4%, and probes 3%.
+With ideal frames they took 3, 1.5 and 0.6%. I had expected this overhead to explain the distance to the bounds, but removing a quarter of it hardly showed.
+
+**A collapse at full size.** With one 802.11a mesh channel and 166 messages/s, 237 messages were undelivered a minute after the load. Around the command post,
+announcements and custody's probes kept the channel full, and each frame carried one small datagram. The window counts bytes, so it never closed.
+Holding small messages while two segments are unacknowledged, as in Nagle's algorithm, took the retransmissions from 2,570,000 to 87,000, and all messages
+arrived within 2 s of the load's end. That load is still too high: message p99 is 19 s. At 266 messages/s everything arrives too, but urgent messages take up to 16 s.
