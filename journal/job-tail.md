@@ -78,7 +78,8 @@ A frequent requester could also join a short queue and fill it, which refused a 
 | `hotspot`, 20: the building's p99 | 700 | 683; 684; 592 |
 
 The first run of b029730 was also the machine's first, with no warm-up. Four of the 18 new runs listed violations of P3, whose details I did not keep.
-The drain was 4 s instead of 60, so a late message would count as one. The simulator shows no such message for `raw` on seed 5101, and the cause is unconfirmed.
+The drain was 4 s instead of 60, so a late message would count as one. On `peak` with seed 5102 the simulator too delivers the last messages,
+to two members of one team, 6 s after the load. It shows no late message for `raw` with seed 5101, and I did not check the other two runs.
 
 **What remains.** The slowest raw frames wait for processors that several drones chose from the same 100 ms old beacon. On `flash.yaml` the
 slowest percent spend about 230 ms between the scan and the result, mostly for a drone's stalled disk, and 80 ms in the handheld's commit. A third
