@@ -44,6 +44,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Which autopilot is ours, and what to send it](autopilot.md)
 - [Finding a handheld](directory.md)
 - [Rates and timers from the link](measured-rates.md)
+- [A link that follows its acknowledgements](delay-window.md)
 - [Overload loops in the link and transfer layers](overload-loops.md)
 - [A collapse that outlived its cause](congestion-collapse.md)
 - [Identities, handshakes and revocation](identity.md)
