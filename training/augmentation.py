@@ -33,23 +33,31 @@ def render_overlays(count: int, side: int) -> Tensor:
         return torch.as_tensor(np.stack(list(pool.map(partial(render_overlay, side), random.sample(range(10**6), count), chunksize=32))))
 
 
+def draw_views(count: int) -> Tensor:
+    """Returns rows of a scale, an angle in radians, and a polarity (1 for black-hot, otherwise 0)."""
+    scales = torch.where(draw_boolean(0.3, count), draw_log_uniform(0.45, 2.3, count), draw_log_uniform(0.85, 1.18, count))
+    scales = torch.where(draw_boolean(0.04, count), draw_log_uniform(2.2, 8, count), scales)
+    return torch.stack([scales, draw_uniform(-math.pi, math.pi, count) * draw_boolean(0.28, count), draw_boolean(0.18, count).float()], 1)
+
+
 class BatchSampler:
     """Draws crops with random content, geometry and intensity."""
 
     def __init__(self, labelled: Scenes, backgrounds: Scenes, batch_size: int, side: int) -> None:
         self.labelled, self.backgrounds, self.batch_size, self.side = labelled, backgrounds, batch_size, side
-        self.overlays = render_overlays(2000 + 32 * batch_size, side)
+        self.overlays = render_overlays(2000 + 16 * batch_size, side)
         self.scene_size = torch.tensor([SCENE_WIDTH, SCENE_HEIGHT])
         self.grid = create_grid(self.side)
-        # A ring of the scene index, position and sampling weight of the worst false alarm in each recent crop.
+        # A ring of the scene index, position, view and sampling weight of the worst false alarm in each recent crop.
         capacity = 400 * batch_size
         self.alarm_scene_indices, self.alarm_positions = torch.zeros(capacity, dtype=torch.long), torch.zeros(capacity, 2)
+        self.alarm_views = torch.tensor([1.0, 0.0, 0.0]).repeat(capacity, 1)
         self.alarm_weights, self.alarm_cursor = torch.full((capacity,), MIN_ALARM_WEIGHT), 0
         self.regenerate()
 
     def regenerate(self) -> None:
         """Replaces the synthetic scenes and sprites, so that the network cannot memorize them."""
-        count = max(4 * self.batch_size, 96)
+        count = max(2 * self.batch_size, 96)
         half = zoom_out(self.labelled, count)
         quarter, terrain = zoom_out(half, count), create_terrain(count)
         weighted_groups = [
@@ -63,16 +71,19 @@ class BatchSampler:
         ]
         self.scenes = join_scenes([group for group, _ in weighted_groups])
         self.scene_weights = torch.cat([torch.full((len(group.images),), weight / len(group.images)) for group, weight in weighted_groups])
+        # Most of the misplaced boxes are in crowds, so an image with many people is drawn more often.
+        crowd_weights = (4 + (self.labelled.boxes[..., 2] > 0).sum(1)).sqrt()
+        self.scene_weights[: len(crowd_weights)] *= crowd_weights / crowd_weights.mean()
         full_size = (self.labelled, self.backgrounds, terrain)
         self.is_zoomed_out = torch.cat([torch.full((len(group.images),), all(group is not other for other in full_size)) for group, _ in weighted_groups])
-        self.sprites = [render_sprites(self.batch_size * 2**19 // side**2, side, min_length) for side, min_length, _, _ in SPRITE_LAYERS]
+        self.sprites = [render_sprites(self.batch_size * 2**18 // side**2, side, min_length) for side, min_length, _, _ in SPRITE_LAYERS]
         reduced = [reduce_sprites(sprites, SPRITE_LAYERS[-1][0]) for sprites in self.sprites[:-1]]
         self.sprites[-1] = join_sprites([self.sprites[-1], *reduced, *reduced])
 
     def draw_batch(self) -> tuple[Tensor, Tensor]:
         """Returns crops (crop, 1, side, side) of integers up to MAX_ACTIVATION, and their unclipped boxes."""
         crops, boxes, is_inside = self.draw_crops()
-        occluded = torch.randperm(self.batch_size)[: math.ceil(self.batch_size / 8)]
+        occluded = torch.randperm(self.batch_size)[: math.ceil(self.batch_size / 6)]
         boxes = select_visible_boxes(boxes, self.side, self.side // 3)
         crops[occluded], boxes[occluded, :MAX_OCCLUDED_COUNT] = occlude_people(crops[occluded], boxes[occluded, :MAX_OCCLUDED_COUNT], self.grid)
         all_boxes = [boxes]
@@ -85,7 +96,7 @@ class BatchSampler:
             is_inside[indices] |= is_painted
             all_boxes.append(torch.zeros(self.batch_size, *sprite_boxes.shape[1:]).index_copy(0, indices, sprite_boxes))
         crops, boxes = self.paste_overlays(distort_intensity(crops), select_visible_boxes(torch.cat(all_boxes, 1), self.side, self.side // 3))
-        crops = torch.where(draw_boolean(0.18, self.batch_size, 1, 1), 1 - crops, crops)  # black-hot
+        crops = torch.where(self.views[:, 2, None, None] > 0, 1 - crops, crops)
         crops = crops * (is_inside | draw_boolean(0.5, self.batch_size, 1, 1))
         return (crops.clamp(0, 1) * MAX_ACTIVATION).round()[:, None], boxes
 
@@ -100,6 +111,7 @@ class BatchSampler:
         slots = slice(self.alarm_cursor, self.alarm_cursor + self.batch_size)
         self.alarm_scene_indices[slots], self.alarm_weights[slots] = self.scene_indices, worst.clamp(max=MAX_ALARM_CONFIDENCE) ** 4 + MIN_ALARM_WEIGHT
         self.alarm_positions[slots] = self.scene_positions[:, ::step, ::step].flatten(1, 2)[torch.arange(self.batch_size), cell_indices]
+        self.alarm_views[slots] = self.views
         self.alarm_cursor = slots.stop % len(self.alarm_weights)
 
     def draw_crops(self) -> tuple[Tensor, Tensor, Tensor]:
@@ -111,12 +123,13 @@ class BatchSampler:
         revisited = slice(count - len(alarm_indices), None)
         indices[revisited] = self.alarm_scene_indices[alarm_indices]
         boxes = self.scenes.boxes[indices]
-        scale = torch.where(draw_boolean(0.25, count, 1), draw_log_uniform(0.55, 2.2, count, 1), draw_log_uniform(0.85, 1.18, count, 1))
-        scale = torch.where(draw_boolean(0.04, count, 1), draw_log_uniform(2.2, 8, count, 1), scale) * draw_log_uniform(0.92, 1.08, count, 2)
+        self.views = draw_views(count)
+        self.views[revisited] = self.alarm_views[alarm_indices]  # the object may resemble a person only at that scale, angle and polarity
+        scale = self.views[:, :1] * draw_log_uniform(0.92, 1.08, count, 2)
         center = self.draw_center(boxes, scale)
         center[revisited] = self.alarm_positions[alarm_indices] + draw_uniform(-0.3, 0.3, len(alarm_indices), 2) * self.side / scale[revisited]
         scale[:, 0] *= torch.where(draw_boolean(0.5, count), -1, 1)
-        angles = draw_uniform(-math.pi, math.pi, count) * draw_boolean(0.3, count)
+        angles = self.views[:, 1] * scale[:, 0].sign()
         rotation = torch.stack([angles.cos(), -angles.sin(), angles.sin(), angles.cos()], 1).view(count, 2, 2)
 
         inverse = (rotation / scale[:, None])[:, None, None]
@@ -133,9 +146,9 @@ class BatchSampler:
         box_centers = (forward * ((boxes[..., :2] + boxes[..., 2:]) / 2 - center[:, None])[:, :, None]).sum(-1) + self.side / 2
         radii = (forward * ((boxes[..., 2:] - boxes[..., :2]) / 2)[:, :, None]).square().sum(-1).sqrt()
 
-        gain = torch.where(draw_boolean(0.15, count, 1, 1), draw_log_uniform(0.35, 1, count, 1, 1), 1)
+        gain = torch.where(draw_boolean(0.18, count, 1, 1), draw_log_uniform(0.22, 1, count, 1, 1), 1)
         is_empty = ~(radii > 0).any((1, 2))[:, None, None]
-        gain = torch.where(is_empty & draw_boolean(0.25, count, 1, 1), draw_log_uniform(0.03, 0.5, count, 1, 1), gain)
+        gain = torch.where(is_empty & draw_boolean(0.12, count, 1, 1), draw_log_uniform(0.03, 0.5, count, 1, 1), gain)
         crops = crops * gain + (1 - gain) * torch.rand(count, 1, 1).square()
         return crops, torch.cat([box_centers - radii, box_centers + radii], -1), is_inside
 
@@ -168,7 +181,7 @@ def select_visible_boxes(boxes: Tensor, crop_side: int, count: int) -> Tensor:
 
 
 def occlude_people(crops: Tensor, boxes: Tensor, grid: Tensor) -> tuple[Tensor, Tensor]:
-    """Hides 25% to 55% of every second person behind ground. Returns the crops and the boxes of what stays visible."""
+    """Hides 30% to 55% of every second person behind ground. Returns the crops and the boxes of what stays visible."""
     side = crops.shape[1]
     shape = (*boxes.shape[:2], 1, 1)
     centers, radii = (boxes[..., :2] + boxes[..., 2:] - side) / 2, (boxes[..., 2:] - boxes[..., :2]) / 2
@@ -176,7 +189,7 @@ def occlude_people(crops: Tensor, boxes: Tensor, grid: Tensor) -> tuple[Tensor, 
     box_distances = torch.maximum(x.abs(), y.abs())
     # The edge crosses the longer side of the box, at a slant.
     is_tall = (radii[..., 1] > radii[..., 0]).view(shape)
-    signs, edges = torch.where(draw_boolean(0.5, *shape), 1, -1), draw_uniform(-0.1, 0.5, *shape)
+    signs, edges = torch.where(draw_boolean(0.5, *shape), 1, -1), draw_uniform(-0.1, 0.4, *shape)
     is_selected = draw_boolean(0.5, *shape) & (radii.amax(-1) > 6).view(shape)
     slanted = torch.where(is_tall, y, x) * signs + torch.where(is_tall, x, y) * 0.2 * torch.randn(shape)
     is_occluded = (box_distances < 1.15) & (slanted > edges) & is_selected

@@ -6,15 +6,19 @@ import json
 from collections import defaultdict
 from pathlib import Path
 
-PERSON_CATEGORY_ID = 0
+PERSON_CATEGORY_ID, CAR_CATEGORY_ID = 0, 1
+# One sequence labels its people as cars. Only the training split is corrected, so that the scores stay comparable with published ones.
+MISLABELLED_PREFIX, MAX_MISLABELLED_LENGTH = "1_130_90_0_040", 22
 
 
 def convert_split(directory: Path, split: str) -> None:
     labels = json.loads((directory / "annotations" / f"{split}.json").read_text())
     boxes_by_image_id = defaultdict(list)
+    corrected_image_ids = {image["id"] for image in labels["images"] if split == "train" and image["filename"].startswith(MISLABELLED_PREFIX)}
     for annotation in labels["annotation"]:
-        if annotation["category_id"] == PERSON_CATEGORY_ID:
-            x, y, width, height = annotation["bbox"]
+        x, y, width, height = annotation["bbox"]
+        is_small_car = annotation["category_id"] == CAR_CATEGORY_ID and max(width, height) <= MAX_MISLABELLED_LENGTH
+        if annotation["category_id"] == PERSON_CATEGORY_ID or (is_small_car and annotation["image_id"] in corrected_image_ids):
             boxes_by_image_id[annotation["image_id"]].append([x, y, x + width, y + height])
     with open(directory / f"{split}.csv", "w", newline="") as labels_file:
         writer = csv.writer(labels_file)

@@ -8,10 +8,10 @@ from collections.abc import Callable
 import torch
 from torch import Tensor, distributed, nn
 
-from layers import Convolution
+from layers import Convolution, OutputLayer
 
 # Processes step independently and average their parameters at this interval, so that a slow one does not stall the rest.
-AVERAGING_INTERVAL_S = 2
+AVERAGING_INTERVAL_S = 3
 WARMUP_FRACTION = 0.02
 QUANTIZED_FRACTION = 0.06  # the end of the training, which runs with rounding and frozen normalization
 
@@ -45,8 +45,8 @@ def average_over_processes(tensors: list[Tensor]) -> None:
 def optimize_network(network: nn.Module, compute_batch_loss: Callable[[int], Tensor], duration_s: float, learning_rate: float) -> None:
     """Trains for duration_s seconds: Muon for the hidden layers' weights, AdamW for the other parameters."""
     layers = [module for module in network.modules() if isinstance(module, Convolution)]
-    hidden_weights = [layer.weight for layer in layers[:-1]]
-    other_parameters = [parameter for parameter in network.parameters() if parameter.ndim == 1] + [layers[-1].weight]
+    hidden_weights = [layer.weight for layer in layers if not isinstance(layer, OutputLayer)]
+    other_parameters = [parameter for parameter in network.parameters() if parameter.ndim == 1] + [layer.weight for layer in layers if isinstance(layer, OutputLayer)]
     optimizers = [
         torch.optim.Muon(hidden_weights, weight_decay=0.05, adjust_lr_fn="match_rms_adamw"),
         torch.optim.AdamW(other_parameters, betas=(0.9, 0.98), weight_decay=0, fused=True),
@@ -56,6 +56,7 @@ def optimize_network(network: nn.Module, compute_batch_loss: Callable[[int], Ten
         is_quantized = progress > 1 - QUANTIZED_FRACTION
         if is_quantized != layers[0].is_quantized:
             average_over_processes([buffer for buffer in network.buffers() if buffer.is_floating_point()])
+            torch.backends.cudnn.benchmark = False  # timing the float32 kernels would take much of the remaining time
             for layer in layers:
                 layer.is_quantized = is_quantized
         network.zero_grad()

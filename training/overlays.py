@@ -1,5 +1,6 @@
 """Draws what cameras burn into their pictures: timestamps, readouts, logos, icons and reticles."""
 
+import math
 import random
 import string
 from pathlib import Path
@@ -35,7 +36,7 @@ def draw_token(generator: random.Random) -> str:
 def draw_text(canvas: ImageDraw.ImageDraw, generator: random.Random, side: int, fill: tuple[int, int]) -> None:
     size = round(10 * 9 ** generator.random())
     font = ImageFont.truetype(generator.choice(FONT_PATHS), size) if generator.random() < 0.85 else ImageFont.load_default(size)
-    if generator.random() < 0.3:  # a logo or an icon
+    if generator.random() < 0.3:  # an icon with a caption
         font = ImageFont.truetype(generator.choice(FONT_PATHS[:4]), size + 12)
         text = generator.choice([*SYMBOLS, *[""] * 20]) + "".join(generator.choices(string.ascii_uppercase, k=generator.randint(0, 5)))
     else:
@@ -47,6 +48,26 @@ def draw_text(canvas: ImageDraw.ImageDraw, generator: random.Random, side: int, 
     stroke_width = generator.choice([0, 0, 0, 1, 2, 3])
     stroke_fill = fill if generator.random() < 0.2 else (255 - fill[0], fill[1])
     canvas.multiline_text(origin, text, fill, font, stroke_width=stroke_width, stroke_fill=stroke_fill)
+
+
+def draw_logo(canvas: ImageDraw.ImageDraw, generator: random.Random, side: int, fill: tuple[int, int]) -> None:
+    """Draws an emblem with rotational symmetry and a word in thick letters, stretched and sheared."""
+    mask = Image.new("L", (384, 64))
+    logo = ImageDraw.Draw(mask)
+    order = generator.randint(2, 6)
+    for radius, level in ((30, 255), (generator.uniform(10, 28), 0), (generator.uniform(0, 10), 255))[: generator.choice([0, 2, 2, 3])]:
+        radii = [radius * generator.uniform(0.5, 1) for _ in range(generator.randint(2, 4))] * order
+        angles = [2 * math.pi * index / len(radii) for index in range(len(radii))]
+        logo.polygon([(48 + length * math.cos(angle), 32 + length * math.sin(angle)) for length, angle in zip(radii, angles)], level)
+    font, stroke_width = ImageFont.truetype(generator.choice(FONT_PATHS), generator.randint(36, 56)), generator.randint(0, 3)
+    left, spacing = 86.0, 2 * stroke_width + generator.uniform(-3, 8)
+    for letter in generator.choices(generator.choice([string.ascii_uppercase, string.ascii_letters]), k=generator.randint(2, 6)):
+        logo.text((left, 32), letter, 255, font, "lm", stroke_width=stroke_width)
+        left += font.getlength(letter) + spacing
+    mask = mask.transform(mask.size, Image.Transform.AFFINE, (1, generator.choice([0, 0, 0.25]), 0, 0, 1, 0), Image.Resampling.BILINEAR)
+    height = round(14 * 7 ** generator.random())
+    mask = mask.resize((round(6 * height * generator.uniform(0.75, 1.5)), height))
+    canvas.bitmap((generator.randint(-side // 4, side // 2), generator.randint(-8, side - 16)), mask, fill)
 
 
 def draw_marker(canvas: ImageDraw.ImageDraw, generator: random.Random, side: int, fill: tuple[int, int]) -> None:
@@ -79,5 +100,5 @@ def render_overlay(side: int, seed: int) -> np.ndarray:
     fill = (generator.choice([255, 255, generator.randint(170, 255), 0]), generator.choice([255, 255, generator.randint(90, 255)]))
     picture = Image.new("LA", (canvas_side, canvas_side), (fill[0], 0))
     for _ in range(generator.randint(1, 4)):
-        generator.choice([draw_text, draw_text, draw_text, draw_marker])(ImageDraw.Draw(picture), generator, canvas_side, fill)
+        generator.choice([draw_text, draw_text, draw_text, draw_marker, draw_logo, draw_logo])(ImageDraw.Draw(picture), generator, canvas_side, fill)
     return np.array(picture.resize((side, side), Image.Resampling.BOX)).transpose(2, 0, 1)

@@ -1,10 +1,12 @@
 """The second network, which rates the boxes that the first proposes. internal/compute/person/verifier.go mirrors it."""
 
+from pathlib import Path
+
 import torch
 import torch.nn.functional as F
 from torch import Tensor, nn
 
-from layers import MAX_ACTIVATION, Convolution, OutputLayer
+from layers import ACTIVATION_STEP, MAX_ACTIVATION, Convolution, OutputLayer
 from model import MIN_COARSE_LENGTH, compute_iou, decode_cells
 from sampling import create_grid, draw_boolean, draw_log_uniform, draw_uniform
 
@@ -27,6 +29,12 @@ def create_verifier() -> nn.Sequential:
         Convolution(128, 128, 4, 4),
         OutputLayer(128, [0.0], [MIN_LOGIT], [LOGIT_STEP]),
     )
+
+
+def load_verifier(checkpoint_path: Path) -> nn.Sequential:
+    verifier = create_verifier()
+    verifier.load_state_dict(torch.load(checkpoint_path, map_location=torch.get_default_device()))
+    return verifier
 
 
 def extract_patches(images: Tensor, crop_indices: Tensor, centers: Tensor) -> Tensor:
@@ -83,3 +91,13 @@ class ProposalBuffer:
         # The mask has the scale of the coarser level, and its outline is antialiased.
         columns, rows = (box_sizes[:, :, None] / 4 + 0.5 - offsets[0, :, 0].abs()).clamp(0, 1).unbind(1)
         return slots, torch.cat([patches, (64 * rows[:, None, :, None] * columns[:, None, None, :]).round()], 1)
+
+
+def compute_verifier_loss(verifier: nn.Module, proposals: ProposalBuffer, batch_size: int) -> Tensor:
+    """Returns the cross-entropy of one batch, and updates the priorities of its proposals."""
+    slots, inputs = proposals.draw_batch(batch_size)
+    with torch.autocast(inputs.device.type, torch.bfloat16):
+        logits = verifier(inputs.contiguous(memory_format=torch.channels_last) * ACTIVATION_STEP).float().flatten()
+    weights = proposals.get_loss_weights(slots)
+    proposals.record_errors(slots, logits.detach())
+    return F.binary_cross_entropy_with_logits(logits, proposals.targets[slots], weights)

@@ -11,10 +11,10 @@ import (
 
 const coordinateScale = 4 // units of a candidate's coordinates per frame pixel
 
-// journal/verifier.md has the measurements behind these. Logits are in units of 1/logitScale.
+// journal/verifier.md and journal/joint-training.md have the measurements behind these. Logits are in units of 1/logitScale.
 const (
 	// minVerifiedLogit is the first network's logit below which a box is not worth the verifier's time.
-	minVerifiedLogit = -12
+	minVerifiedLogit = -16
 	// unverifiedRating stands in for the rating of such a box.
 	unverifiedRating = neutralRating - 2*ratingScale
 	// maxVerifiedLevel excludes the levels at which a patch is mostly padding. The first network decides alone there.
@@ -22,7 +22,7 @@ const (
 	// A detection's logit is a weighted mean of both networks' logits.
 	proposerWeight, verifierWeight = 4, 1
 	// coarseLogitPenalty applies above the finest level, where people are rarer and easier to recognize.
-	coarseLogitPenalty = 3
+	coarseLogitPenalty = 1
 
 	// Boxes of one level whose IoU exceeds duplicatePercent describe the same object.
 	duplicatePercent = 65
@@ -32,7 +32,7 @@ const (
 
 // The probability of a person is the logistic function of calibrationSlope times a detection's logit, plus calibrationOffset.
 const (
-	calibrationSlope, calibrationOffset = 2.5, -0.25
+	calibrationSlope, calibrationOffset = 2.35, 0.01
 	minProbability, maxProbability      = 0.01, 0.99
 )
 

@@ -13,7 +13,7 @@ import (
 //go:embed weights.bin
 var encodedWeights []byte
 
-// encodedVerifier is written by training/train_verifier.py.
+// encodedVerifier is written by the same script.
 //
 //go:embed verifier.bin
 var encodedVerifier []byte
