@@ -33,6 +33,7 @@ var mutations = []mutation{
 	{"no-write-once-check", jobTests, []edit{
 		{"protocol/job/ledger.go", "if job.State.IsFinal() {\n\t\treturn\n\t}", ""},
 		{"protocol/job/requester.go", "case job.State.IsFinal():", "case job.published.State.IsFinal():"},
+		{"protocol/job/supervision.go", "case job.State.IsFinal():", "case job.State == Refused:"},
 		{"protocol/job/fencing.go", "job.State != Accepted", "job.State == Pending"},
 	}},
 	{"no-ticket-check", jobTests, []edit{{"protocol/job/ledger.go", "if !job.Ticket.admit() {", "if job.Ticket.admit(); false {"}}},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -214,4 +215,19 @@ func TestFailedReadIsNotTakenForAnAbsentJob(t *testing.T) {
 	s.requireSuccess(s.submitJob(newRequest()))
 	require.Equal(t, first, s.getStatus(s.submitJob(request)))
 	require.Equal(t, 2, s.countEvents(audit.Started))
+}
+
+func TestResultDuringTheSyncOfAFailureDoesNotReplaceIt(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	id := s.submitJob(newRequest())
+	delayed := s.withholdReports(s.waitUntilAccepted(id).Placement.Holder)
+	s.Run(executionTime + 50*time.Millisecond)
+	reader := wire.NewReader(delayed.Payload[1:])
+	readID(reader)
+	require.NotNil(t, readReport(reader).result)
+	s.requester.failJob(s.requester.open.Get(id), ReasonDeadline)
+	s.requester.handleDatagram(delayed.Origin, delayed.Payload)
+	s.Run(time.Second)
+	s.startHandheld(s.handheld.Restart())
+	require.Equal(t, Failed, s.getStatus(id).State)
 }

@@ -254,26 +254,32 @@ func TestStandbyOfANewAttemptShowsItsTombstone(t *testing.T) {
 	require.Zero(t, s.requireSuccess(id).Timing.ResultReceived, "the outcome comes from a second execution")
 }
 
+// withholdReports drops every report, and keeps the latest one of drone in the result.
+func (s *testSwarm) withholdReports(drone mesh.NodeID) *harness.Datagram {
+	var delayed harness.Datagram
+	s.Filter = func(d harness.Datagram) bool {
+		if isJobMessage(d, typeReport) && d.Origin.ID == drone {
+			delayed = d
+		}
+		return !isJobMessage(d, typeReport)
+	}
+	return &delayed
+}
+
 // The holder's report with the result is delayed until after the failure and the rollback. The standby is gone by then.
 func TestDelayedReportDoesNotHideItsDronesTombstone(t *testing.T) {
 	s := newTestSwarm(t, 2)
 	id := s.submitJob(newRequest())
 	placement := s.waitUntilAccepted(id).Placement
 	staleDisk := s.handheld.Disk.Clone()
-	var delayed harness.Datagram
-	s.Filter = func(d harness.Datagram) bool {
-		if isJobMessage(d, typeReport) && d.Origin.ID == placement.Holder {
-			delayed = d
-		}
-		return !isJobMessage(d, typeReport)
-	}
+	delayed := s.withholdReports(placement.Holder)
 	require.Equal(t, Failed, s.waitForState(id, 4*time.Second, State.IsFinal).State)
 	s.Filter = nil
 	s.requireEmptyStores()
 	s.drones[placement.Standby].Crash()
 	s.rollBack(staleDisk)
 	s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeQuery) }
-	s.Deliver(delayed, 0)
+	s.Deliver(*delayed, 0)
 	s.Run(recoveryInterval / 2)
 	s.Filter = nil
 	require.Equal(t, Failed, s.waitForState(id, 5*recoveryInterval, State.IsFinal).State)
