@@ -24,8 +24,8 @@ No GPU could be had, so everything ran on eight shared cores. The first network'
 | Shipped, with the first network trained 19 more minutes | 0.879 | 0.71 | 30% |
 | Shipped, with the mean of both sets of first weights | 0.881 | 0.71 | 30% |
 
-The longer training raised the recall of half-covered people from 0.63 to 0.67 and lowered that of 12 px from 0.72 to 0.64, so it was not shipped. `train.py` holds its recipe.
-Its options `--width` and `--teacher` are for distilling a wider network on a GPU. Only `--teacher` has run, for seconds, and their gain is unknown.
+The longer training raised the recall of half-covered people from 0.63 to 0.67 and lowered that of 12 px from 0.72 to 0.64, so it was not shipped. [Joint training](joint-training.md) later replaced both sets of weights.
+The options `--width` and `--teacher` are for distilling a wider network on a GPU. Only `--teacher` has run, for seconds, and their gain is unknown.
 
 **The cost.** On the test split, the recall of real people of 40 to 200 px fell by 0.02 to 0.08, that of rotated people from 0.85 to 0.82, and that beside a fire or at 160×128 by 0.03.
 
