@@ -532,3 +532,32 @@ func TestSenderThatLearnsOfCustodyAfterARestartStillCollectsTheReceipt(t *testin
 	s.ConnectAll()
 	s.waitForState(id, Delivered)
 }
+
+// The sender's push names a predecessor that is delivered before the drones get their copy, which names none.
+// The push arrives after the recipient has lost its disk, and no drone has a mark.
+func TestDelayedPushWithAnObsoletePredecessorDoesNotBlockTheStoredCopy(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	first, second := s.sendMayday(0, 1), s.sendMayday(0, 1)
+	var delayed harness.Datagram
+	s.Filter = func(d harness.Datagram) bool {
+		isSecond := getKind(d) == kindDeliver && getEnvelopeID(d) == second
+		if isSecond && delayed.Payload == nil {
+			delayed = d
+		}
+		return delayed.Payload != nil && !isSecond && getKind(d) != kindSubmit
+	}
+	s.waitForState(first, Delivered)
+	s.Isolate(mesh.HandheldID(1))
+	s.Filter = nil
+	s.waitForState(second, Stored)
+	s.handhelds[0].Crash()
+
+	s.restartHandheld(1, virtual.NewDisk())
+	s.ConnectAll()
+	s.Deliver(delayed, 0)
+	s.Filter = func(d harness.Datagram) bool { return getKind(d) != kindDeliver } // the drones' pushes are lost
+	s.Run(2 * time.Second)
+	s.Filter = nil
+	s.waitUntilIdle()
+	require.Equal(t, []string{"mayday"}, s.readBodies(1))
+}

@@ -203,6 +203,10 @@ func (r *receiver) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
 			continue
 		}
 		wasUnknown = wasUnknown || isUnknown && described.isRetry
+		// The drone's copy was sealed after the buffered one's predecessor was delivered to a disk that is now lost.
+		if holder.IsDrone() && recorded.state == arrivalReceived && !r.inbox.contains(recorded.predecessor) && r.inbox.contains(described.predecessor) {
+			r.arrivals.discardBody(recorded)
+		}
 		// A drone is preferred to the sender, whose one link also carries its submissions.
 		if recorded.state != arrivalReceived && (holder.IsDrone() || recorded.holder == 0) {
 			recorded.holder, recorded.predecessor, recorded.requestCount = holder, described.predecessor, 0

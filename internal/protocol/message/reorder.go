@@ -117,6 +117,12 @@ func (b *reorderBuffer) escalateThrough(id ID) {
 	b.escalateThrough(arrivals[0].predecessor)
 }
 
+// discardBody returns received to arrivalAnnounced, so that it is requested again.
+func (b *reorderBuffer) discardBody(received *arrival) {
+	b.bufferedBytes -= len(received.delivery.Body)
+	received.state, received.delivery.Body = arrivalAnnounced, nil
+}
+
 func (b *reorderBuffer) releaseArrival(removed *arrival) {
 	b.arrivalCount--
 	b.bufferedBytes -= len(removed.delivery.Body)
