@@ -212,16 +212,33 @@ type report struct {
 	token         token
 	canFinish     bool // see taskTable.canFinish
 	requestsLease bool
-	sentAt        time.Duration  // the drone's clock, echoed in a grant
-	storedOn      [2]mesh.NodeID // both storage confirmations, or zeros
-	finish        time.Duration  // until the drone expects the result, or zero if it cannot tell
-	isStalled     bool           // the disk of one of the two drones has stalled before the input was synced
-	crashCount    int            // of executions on this drone
+	sentAt        time.Duration    // the drone's clock, echoed in a grant
+	storedOn      [2]mesh.NodeID   // both storage confirmations, or zeros
+	finish        time.Duration    // until the drone expects the result, or zero if it cannot tell
+	isStalled     bool             // the disk of one of the two drones has stalled before the input was synced
+	crashCount    int              // of executions on this drone
+	queriedBy     mesh.Incarnation // see task.queriedBy
 	result        *result
 }
 
+// The flags of an encoded report.
+const (
+	reportIsStalled byte = 1 << iota
+	reportHasQueriedBy
+)
+
 func (r *report) appendTo(buffer wire.Buffer) wire.Buffer {
-	buffer = appendPair(r.token.appendTo(buffer).Bool(r.canFinish).Bool(r.requestsLease).Duration(r.sentAt), r.storedOn).Duration(r.finish).Bool(r.isStalled).Size(r.crashCount)
+	var flags byte
+	if r.isStalled {
+		flags |= reportIsStalled
+	}
+	if r.queriedBy != 0 {
+		flags |= reportHasQueriedBy
+	}
+	buffer = appendPair(r.token.appendTo(buffer).Bool(r.canFinish).Bool(r.requestsLease).Duration(r.sentAt), r.storedOn).Duration(r.finish).Byte(flags).Size(r.crashCount)
+	if r.queriedBy != 0 {
+		buffer = buffer.Fixed64(uint64(r.queriedBy))
+	}
 	if r.result != nil {
 		buffer = r.result.appendTo(buffer)
 	}
@@ -229,7 +246,12 @@ func (r *report) appendTo(buffer wire.Buffer) wire.Buffer {
 }
 
 func readReport(reader *wire.Reader) report {
-	r := report{readToken(reader), reader.Bool(), reader.Bool(), reader.Duration(), readPair(reader), reader.Duration(), reader.Bool(), reader.Size(), nil}
+	r := report{token: readToken(reader), canFinish: reader.Bool(), requestsLease: reader.Bool(), sentAt: reader.Duration(), storedOn: readPair(reader), finish: reader.Duration()}
+	flags := reader.Byte()
+	r.isStalled, r.crashCount = flags&reportIsStalled != 0, reader.Size()
+	if flags&reportHasQueriedBy != 0 {
+		r.queriedBy = mesh.Incarnation(reader.Fixed64())
+	}
 	if reader.More() {
 		r.result = readResult(reader)
 	}

@@ -33,8 +33,9 @@ type heldReport struct {
 	*report
 }
 
-func (job *openJob) hasReportOf(drone mesh.NodeID) bool {
-	return slices.ContainsFunc(job.heldReports, func(held heldReport) bool { return held.drone == drone })
+// hasAnswerOf reports whether drone sent its held report after a query of incarnation.
+func (job *openJob) hasAnswerOf(drone mesh.NodeID, incarnation mesh.Incarnation) bool {
+	return slices.ContainsFunc(job.heldReports, func(held heldReport) bool { return held.drone == drone && held.queriedBy == incarnation })
 }
 
 // MayHaveBeenRefused reports whether a client may have seen a refusal that a crash kept from the disk; see
@@ -93,12 +94,14 @@ func (r *Requester) sendRecoveryQueries(job *openJob, links []mesh.Link) {
 }
 
 // holdReport keeps a report until the recovery ends. That is at once if both of an accepted job's drones
-// still have it, because a committed outcome would have released them.
+// still have it, because a committed outcome would have released them. Only an answer to this incarnation
+// shows that: any other report may be older than the drone's tombstone.
 func (r *Requester) holdReport(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
 	job.recordToken(received.token, now)
 	job.heldReports = slices.DeleteFunc(job.heldReports, func(held heldReport) bool { return held.drone == drone })
 	job.heldReports = append(job.heldReports, heldReport{drone, received})
-	if job.hasReportOf(job.Drones[0]) && job.hasReportOf(job.Drones[1]) {
+	incarnation := r.environment.Self.Incarnation
+	if job.hasAnswerOf(job.Drones[0], incarnation) && job.hasAnswerOf(job.Drones[1], incarnation) {
 		r.endRecovery(job, now)
 	}
 }

@@ -284,3 +284,30 @@ func TestDelayedReportDoesNotHideItsDronesTombstone(t *testing.T) {
 	s.Filter = nil
 	require.Equal(t, Failed, s.waitForState(id, 5*recoveryInterval, State.IsFinal).State)
 }
+
+// Both drones' reports are delayed until after the failure and the rollback, and arrive before any query is answered.
+func TestDelayedReportsOfBothDronesDoNotEndTheRecovery(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	id := s.submitJob(newRequest())
+	drones := s.waitUntilAccepted(id).Drones
+	staleDisk := s.handheld.Disk.Clone()
+	delayed := map[mesh.NodeID]harness.Datagram{}
+	s.Filter = func(d harness.Datagram) bool {
+		if isJobMessage(d, typeReport) {
+			delayed[d.Origin.ID] = d
+		}
+		return !isJobMessage(d, typeReport) && d.Origin.ID.IsDrone() // no new attempt starts
+	}
+	require.Equal(t, Failed, s.waitForState(id, 4*time.Second, State.IsFinal).State)
+	require.Len(t, delayed, 2)
+	s.Filter = nil
+	s.requireEmptyStores()
+	s.rollBack(staleDisk)
+	s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeQuery) }
+	for _, drone := range drones {
+		s.Deliver(delayed[drone], 0)
+	}
+	s.Run(recoveryInterval / 2)
+	s.Filter = nil
+	require.Equal(t, Failed, s.waitForState(id, 5*recoveryInterval, State.IsFinal).State)
+}

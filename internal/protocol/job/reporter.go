@@ -59,7 +59,7 @@ func (r *reporter) sendReport(t *task) {
 	sent := report{
 		token: t.token, canFinish: r.canFinish(t), requestsLease: r.needsRequesterLease(t, now), sentAt: now,
 		isStalled: !t.isStored() && r.getSyncDelay(t) > 2*t.expectedSyncDelay+maxSyncOverrun,
-		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount,
+		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount, queriedBy: t.queriedBy,
 	}
 	if t.isStored() {
 		sent.result = t.result

@@ -55,6 +55,7 @@ type task struct {
 	reportAt         time.Duration
 	reportDelay      time.Duration
 	isReportRepeated bool
+	queriedBy        mesh.Incarnation // of the restarted requester at its latest query, or zero
 }
 
 func (t *task) isStored() bool { return t.storedOn[0] != 0 }

@@ -231,7 +231,7 @@ func (w *Worker) handleDatagram(origin mesh.Peer, payload []byte) {
 	if origin.ID.IsDrone() {
 		w.handleDroneMessage(origin.ID, messageType, reader)
 	} else if id := readID(reader); id.Requester.ID == origin.ID {
-		w.handleRequesterMessage(messageType, id, reader)
+		w.handleRequesterMessage(origin.Incarnation, messageType, id, reader)
 	}
 	if reader.Err() != nil {
 		w.countEvent("job_malformed")
@@ -254,7 +254,7 @@ func (w *Worker) handleDroneMessage(origin mesh.NodeID, messageType byte, reader
 	}
 }
 
-func (w *Worker) handleRequesterMessage(messageType byte, id ID, reader *wire.Reader) {
+func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageType byte, id ID, reader *wire.Reader) {
 	switch t := w.tasks.Get(id); {
 	case messageType == typeOffer:
 		offered, links := readSpecification(reader), readAccessLinks(reader)
@@ -273,6 +273,9 @@ func (w *Worker) handleRequesterMessage(messageType byte, id ID, reader *wire.Re
 			w.sendTombstone(id)
 		}
 	case messageType == typeQuery:
+		if incarnation != id.Requester.Incarnation {
+			t.queriedBy = incarnation
+		}
 		w.reporter.sendReport(t)
 	case messageType == typeGrant:
 		granted, hasLease, echo, isHolderLost := readToken(reader), reader.Bool(), reader.Duration(), reader.Bool()
