@@ -2,7 +2,6 @@ package message
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -150,15 +149,7 @@ func TestInboxOfAnEarlierReleaseMovesToTheArchiveWholeDespiteACrash(t *testing.T
 		s.Run(2 * time.Second)
 		s.restartHandheld(1, nil)
 		s.Run(time.Duration(crashStep) * 3 * mesh.TickInterval)
-		readCount := 0
-		for _, err := range s.handhelds[1].SelectInbox(math.MaxUint64, true) {
-			readCount++
-			if err != nil {
-				require.ErrorIs(t, err, store.ErrUnreadable)
-				readCount = entryCount
-			}
-		}
-		require.Equal(t, entryCount, readCount, "a read during the move returns everything or fails")
+		require.Equal(t, bodies, s.readBodies(1))
 		s.restartHandheld(1, nil)
 		s.waitForState(s.sendText(0, "new", 1), Delivered)
 		s.Run(time.Second)
