@@ -14,6 +14,9 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | Test or rule | Change | Now |
 |---|---|---|
 | `TestOverloadedSharedChannelCarriesAdmittedJobs` | Useful airtime from 2/3 to 1/2 (c854b51) | 2/3 |
+| `TestSaturatingSendersLeaveCapacityForTheirNeighbor` | From 12 cameras to 4 (d420eb6). With 12, the neighbor's job was refused | 4, 12 and 24, after a fix to admission |
+| The migration of a format 1 inbox | A read during the move could fail | It must return everything, since the move now happens at the start |
+| The revival of an idle link | Tested only with loss, and in 5 s instead of 1.2 s | Also without loss |
 | `TestTeamWithAnAbsentMemberCannotFillTheOutbox` | It waited 0.5 s before its direct message | No wait, since direct and team messages have separate accounts again |
 | The repairs of an outbox record, a stream cursor and a mark page | Deleted, because the store now repairs records | Back. They damage bytes on the disk, and fail when the store's repair is removed |
 | `untraceable_keys` in `field_rules.py` | After a rollback without any tombstone, it let a job stay open for ever, and let an `allow_late` job time out | Neither |
@@ -24,7 +27,6 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 |---|---|---|
 | `checker/rollback.go`, `untraceable_keys`, and four recovery tests that expected `unknown` | After a rollback of the requester's own disk, a job may be decided again: as a timeout after 1 s of asking, or with the result of drones that never learned of a timeout. It used to become `unknown` | The old rule made every ordinary restart lose results ([crash-or-rollback.md](crash-or-rollback.md)), and such a rollback is outside the promises. Two different results, a wrong result and `unknown` are now violations. The checker cannot tell whether a drone with the tombstone was in reach of a timeout; `job.TestStaleLedgerAdoptsItsOutcomeAfterALongAbsence` and the trial `rollback` test that |
 | `TestSaturatingMessagesAndBulkShareALink` | Messages get a fifth of a saturated link instead of half, with the same tolerance | A changed weight, not a wider limit ([delay-window.md](delay-window.md)). With 350 messages/s of 6 KB on 10 Mbit/s links, message p99 was 267 ms against the release's 270 |
-| The migration of a format 1 inbox | A read during the move may fail, where it returned everything | The error is explicit and ends with the move. A partial read still fails the test |
 | `TestLocateGivesNoPositionWithoutGrounds` | The case without a focal length is gone | Such a file now gets a position, and a new test requires that its uncertainty covers every lens |
 | `TestOpenedAttachmentGoesFirstAndThenEachPriority` (new since the release) | One custodian instead of several, and a wait | A strict order across custodians that announce at different times is not promised |
 
@@ -34,10 +36,63 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 |---|---|
 | `stalled_keys` | Stricter. A refusal could become `unknown`; now only its reason may differ, and only after a stalled disk |
 | The trial `full_outbox` sends 306 team messages, not until a refusal | Team messages are no longer refused. The new trial `overfull_outbox` sends 900, and requires that a mayday behind them outlives its sender |
-| `TestLagShedsJobsOnlyIfRadiosOrProcessorsAreLoaded` | Its three cases are in `TestOnlySustainedLagUnderLoadRefusesAJob`. The one with busy processors was missing until 2d6a244 |
+| `TestLagShedsJobsOnlyIfRadiosOrProcessorsAreLoaded` | Its three cases are in `TestOnlySustainedLagUnderLoadRefusesAJob`. Two of them were missing for a while, until 2d6a244 and 62568ce |
 | `TestJobsAndKeysOutlastManyLaterJobs` | It waits for the report's delivery before it goes on, and lost no assertion |
-| The overload trials' seeds | 1 to 3 and the four that failed, instead of three that passed |
+| The overload trials' seeds | 1 to 3 and the four that failed, instead of three that passed. Those three still pass |
 | Detector: `TestStreamedPartsMergeToTheWholeScan` | It ignores the ratings of candidates that a better one suppresses. The merged detections must still be equal |
 | Detector: the share of work after the last row, and `verifierLagRows` | The exact figure of the new network, and a constant that makes the work model slower, not faster |
 | P5 by the scheduled rate; leases of at most 400 ms; the limits of backlogs, links, prediction, flood repair and custody | Stricter, or restored to ac29d00 |
 | The tests of bbolt, of implicit read marks, of GeoJSON, photos and CASEVAC text, and of "Show earlier reports" | Replaced together with their mechanisms |
+| Setup of `TestModifiedPacketsAreRejected`, `TestWriteIsReportedAfterTheModelledSync`, the camera's catch-up test and the test of a missing base scenario | The assertions are unchanged |
+
+## Changed by the reviewer
+
+| Test or rule | Change | Reason |
+|---|---|---|
+| The checker's P2 rule (ecd4acd) | After a further rollback, a job may return to its first outcome, byte for byte | Three trials had a result, a timeout after a rollback, and the same result from its tombstone after the next. That is the required behavior. A second model checked the change |
+| The trials `absent_team_mate` and `overfull_outbox` | A team message may be refused for up to 10 s, and every one must then be accepted | The client sent 23 Mbit/s and the present team mate fell behind, so a refusal was right. Nobody else has checked this change |
+
+## Faults found
+
+| Fault | Found by | Now |
+|---|---|---|
+| New writes used up a full log's reserve while compaction moved wholly live segments, and nothing was committed again | A test with long-lived inputs on a full disk | Fixed |
+| The log's spare segments kept the space that the archive needed, so "nearly full" never ended | The new trial `full_offline` | Fixed |
+| A change deleted intact copies at the start without asking the partner. One damaged record on each drone lost 6 of 12 stored messages | Reading 7c91859 | Fixed in c64650d |
+| A mayday overtook its sender's backlog after 20 s | Reading b67c2cf | Reverted, because P3 prefers delay to disorder |
+| A delayed report ended a recovery's queries to a drone with the tombstone, so a rollback turned a failure into a success | Trial 82158. The first guess was that the checker needed another allowance | Fixed; the checker is unchanged |
+| Admission on shared channels refused 6 to 18% of small or large jobs that the release had finished | Other sizes and deadlines | Fixed |
+| A throttle took message p99 from 0.13 to 8 or 12 s without an overload | Six senders of 83 messages/s | Fixed |
+| Four of 26 new removed safeguards survived: a refused inbox write, an unreadable backlog, a refused attachment write, and a queued attachment's eviction | `tools/mutate` | Each has a test |
+
+The removal of the write-once check survived too, but only because the mutation missed a fourth, redundant guard. I first blamed the timing of its test.
+
+## Other loads
+
+Twenty simulated loads on 12 to 20 drones, for 25 s each, compared dcb0a68 with b029730: inputs of 20 KB to 4 MB, deadlines of 0.7 to 40 s,
+links of 2 Mbit/s or 90 ms or 12% loss, crowds, faults and shared channels. With one seed, the median job was faster in 18. What is worse:
+
+| Load | b029730 | dcb0a68 |
+|---|---|---|
+| Message p99 on two lightly loaded shared channels, three loads | 103 to 156 ms | 234 to 276 ms |
+| Refused of 126 feasible jobs of 1.5 and 4 MB with a deadline of 15 s | 0 | 1. On earlier commits, about 1% on each of several seeds |
+| Job p99 with mixed sizes and urgent jobs | 2.7 s | 3.1 s, and one refusal |
+| Message p99 under kills, pauses and a storm | 1.5 s | 1.7 s |
+
+## Final runs
+
+The host had 32 cores and was shared. After dcb0a68, the only product code that changed was the detector's.
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| `field --seed 183` | 8ed6947 | 32 trials: 9,121 jobs, 53,414 deliveries, 2,670 pictures | Pass |
+| `field --seed 184` | dcb0a68 | 32 trials: 9,779 jobs, 54,519 deliveries, 2,818 pictures | Pass |
+| `field --seed 185` | 32c7f94 | 32 trials: 9,117 jobs, 53,864 deliveries, 2,702 pictures | Pass |
+| `record` | dcb0a68 | 712 jobs, 4,801 messages, a recorder lag of 9 ms | Pass |
+| `bench` with `scenario.yaml` | dcb0a68 | 2,042 jobs, 38,300 messages | Pass |
+| `tools/mutate` | 8ed6947, and the corrected write-once mutation on 32c7f94 | 34 safeguards | All caught |
+| Fault trials 600000 to 605999 | 32c7f94 | 234,606 jobs, 1,159,651 messages | Pass |
+| Overload trials 7301 to 7324 | 32c7f94 | 28,648 jobs | Pass |
+| The link's tests with seeds 2 to 13 | dcb0a68 | | **Seeds 4, 12 and 13 fail** the limits after a step in rate or delay, and 12 also those of an unknown radio's capacity |
+
+Before that, seed 181 of `field` failed `full_offline`, seed 182 failed `overfull_outbox`, and one `record` was invalid with a lag of 166 ms.
