@@ -103,6 +103,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 
 - [Emulator: link state without a relay, at 400,000 packets/s](emulator.md)
 - [Simulator: the production code on virtual time](simulator.md)
+- [100,000 random fault trials](hundred-thousand-trials.md)
 - [Recovery as a checked property](overload-trials.md)
 - [The simulator's processor time](simulator-processor.md)
 - [Radios that share the air](shared-air.md)

@@ -1,0 +1,42 @@
+# 100,000 random fault trials
+
+At commit 89a2c5b, seeds 1,000,000 to 1,099,999 gave 3.9 million succeeded jobs and 19.2 million acknowledged messages. Seven trials failed.
+None lost an acknowledged item, and none gave a second outcome to a requester whose disk was intact.
+
+## Two outcomes (P2)
+
+In all four, the requester's disk was rolled back between the outcomes, which is [beyond the conditions](../docs/guarantees.md#beyond-the-conditions).
+
+| Seed | Outcomes | Cause | State |
+|---|---|---|---|
+| 1009215 | Two results with different bytes | Both drones had a tombstone. Their older reports arrived after the rollback and before any answer to a query, and two reports ended the recovery | Fixed in 92a93c3: only reports that name the querying incarnation end it early (`job.TestDelayedReportsOfBothDronesDoNotEndTheRecovery`) |
+| 1006569 | `deadline_exceeded`, then a result | The requester was offline, so no drone had a tombstone. The checker takes one drone's release at a hand-over for a receipt | Documented behavior; still reported |
+| 1050029 | `deadline_exceeded`, then a result | Again no drone had a tombstone. The checker requires an audit record after the first outcome, and the drones only waited with their result | Documented behavior; still reported |
+| 1081013 | A result, then `executor_crashed` | A power loss of all drones took both unsynced tombstones. The job ran again, and further power losses raised its crash count to the limit. The checker permits only a timeout or a result after a result | Documented behavior; still reported |
+
+No checker rule was changed. The audit log does not say whether a release stored a tombstone, so the checker infers it. A record for a synced tombstone would make the rule exact.
+
+## Copies that stayed in custody
+
+Seeds 1003871 and 1048643 have one cause. A sender seals a message again once its predecessor is delivered, so its first push can name a predecessor while the drones' copy names none.
+The push was delayed until the recipient had lost its disk. The recipient buffered it, waited for the predecessor, and never requested the drones' copy of a message that it already had.
+
+Both messages were unacknowledged and addressed to their own sender, but `message.TestDelayedPushWithAnObsoletePredecessorDoesNotBlockTheStoredCopy` shows the same for a stored message to another handheld.
+Since 65232ea, the recipient discards a blocked body when a drone announces a copy that is not blocked.
+
+**Wrong guess.** This first looked like the documented loss of the sender, the recipient's disk and all marks. Printing each copy's predecessor showed that no mark was needed.
+
+## A late repair (open)
+
+In seed 1035518, four acknowledged items had one copy 6.4 s after the loss of a drone; the limit is 5 s. Packets of the dead drone, which the trial delays by up to 15 s, kept its link up.
+They twice reset the survivor's count of missed pings, the second time 4 s after the loss.
+
+A fix would accept only a recent pong as proof of life on a link whose timeout exceeds 2 s. Congested links and starved processors have such timeouts too,
+and a false verdict there starts the repair of every shared copy. The change needs measurements under overload, and was not made.
+
+## After the fixes
+
+With both fixes, 9,999 of the seeds 2,000,000 to 2,009,999 pass. Seed 2004993 is another rollback without a tombstone: both drones' disks were full when the receipt arrived, and the job gave a second result.
+
+A first form of 92a93c3 added a byte to every report. That changed the course of the trials: 1050029 and 1035518 passed by chance, and overload trial 17 failed with 257 of 261 jobs on time.
+The field is now sent only to a restarted requester.
