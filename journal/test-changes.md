@@ -81,13 +81,16 @@ links of 2 Mbit/s or 90 ms or 12% loss, crowds, faults and shared channels. With
 
 ## Final runs
 
-The host had 32 cores and was shared. After dcb0a68, the only product code that changed was the detector's.
+The host had 32 cores and was shared. The detector's weights changed after dcb0a68, and two protocol fixes (65232ea, 92a93c3) followed 32c7f94.
 
 | Check | Commit | Size | Result |
 |---|---|---|---|
 | `field --seed 183` | 8ed6947 | 32 trials: 9,121 jobs, 53,414 deliveries, 2,670 pictures | Pass |
 | `field --seed 184` | dcb0a68 | 32 trials: 9,779 jobs, 54,519 deliveries, 2,818 pictures | Pass |
 | `field --seed 185` | 32c7f94 | 32 trials: 9,117 jobs, 53,864 deliveries, 2,702 pictures | Pass |
+| `field --seed 186` | 9a47236 | 32 trials: 9,358 jobs, 53,538 deliveries, 2,750 pictures | Pass |
+| `record` | 9a47236 | 714 jobs, 4,807 messages, a recorder lag of 8 ms | Pass |
+| Fault trials 700000 to 700999 | 9a47236 | 38,113 jobs, 200,663 messages | Pass |
 | `record` | dcb0a68 | 712 jobs, 4,801 messages, a recorder lag of 9 ms | Pass |
 | `bench` with `scenario.yaml` | dcb0a68 | 2,042 jobs, 38,300 messages | Pass |
 | `tools/mutate` | 8ed6947, and the corrected write-once mutation on 32c7f94 | 34 safeguards | All caught |
