@@ -123,3 +123,4 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Towns, 1,000 machines and two hours](large-and-long-runs.md)
 - [Measuring the final code: two hosts, and what failed](final-measurements.md)
 - [Measuring the streamed scan on one host](measurements-streaming.md)
+- [Measuring against the previous release on one host](measurements-one-host.md)
