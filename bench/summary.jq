@@ -22,5 +22,5 @@ def format_counts: to_entries | map("\(.key) \(.value)") | join(",");
     | "cores \(.cores_per_drone | round_to(10000))/drone \(.handheld_cores | round_to(10)) handhelds, cpu \(.cpu_seconds | round)s",
       "rss \(.max_drone_rss_mb | round)",
       "lag \(.emulator_lag_p99_ms | round_to(10))"),
-  "violations \([.violations[].promise] | group_by(.) | map("\(.[0]) \(length)") | join(",") | if . == "" then "none" else . end)"
+  "listed violations \([.violations[].promise] | group_by(.) | map("\(.[0]) \(length)") | join(",") | if . == "" then "none" else . end)"
 ] | join("; ")

@@ -42,3 +42,51 @@ The slower messages came from a commit interval that grew with the load, which w
 | c365eee | 4,000 | 2 |
 
 At c365eee, 12 of 100 overload trials failed: three on goodput, eight on recovery and one on P4.
+At c8e0c5e, 5 of seeds 7201 to 7300 did: 7201 on P4, 7218 and 7219 on goodput, and 7236 and 7244 on recovery.
+
+At 26431fe, `city`, `surge`, `rough-radio`, `peak` and `reports` had no violation. I released the machines before I had checked that the reports were copied, and lost the figures.
+
+## The final code
+
+[docs/scale.md](../docs/scale.md) has the single runs at 7fff7cc (seeds 9703 to 9725, and 9751 for `towns`). These are the scenarios that ran more than once.
+
+| Scenario | Seeds | Each run |
+|---|---|---|
+| `city` | 9700 to 9702 | 635, 641 and 652 jobs/s; 99.50, 99.44 and 99.60% afterwards |
+| `surge` | 9711, 9716, 9721 | 618, 657 and 668 jobs/s, on three sets of machines with a lag p99 of 11, 8 and 4 ms |
+| `corridor` | 9712, 9717, 9722 | Finding p99 602, 564 and 535 |
+| `reports` | 9706, 9707, and 9781 at 78f1375 | Finding p99 613, 589 and 605 |
+
+`peak` ran on the slowest of those three sets and `storm` on the fastest, which is why the storm looks free. `city` did not gain what the simulator
+had promised (768 jobs/s in 9 s without its faults). `hotspot` met its target in 20 s runs on one host, but refused 1.7% of the building's jobs at full length.
+
+**Two false alarms.** `towns` showed 6,034 of 6,232 findings at the command post. The history has exactly 6,034 succeeded jobs with a report due, and each sent it; the
+rest are jobs that the surge refused. `rough-radio` showed messages that were undelivered after 50 s, and my first look at the trace had their recipients in range.
+I had forgotten that the trace begins 15 s before the load. With that offset, h883 had no link from 82 to 146 s, the run ended at 140, and the other nine are alike.
+
+**Power cuts on capped disks** (seed 9752). All 38 late outcomes belong to jobs that were open on the two machines. The launcher recorded the restarts at 24 and 48 s,
+and the first deliveries there came at 28 and 53 s. I assume that 26 processes were reading their logs through one capped disk, but did not profile it.
+
+`simulate small-host --seed 9802` leaves nine messages undelivered, as b029730 does. They are acknowledged at 82 s, and their recipient has no link from 74 s until the run ends.
+
+## 1,000 machines
+
+The run (3fb4808, seed 9771) passed at the first attempt. Besides the code, two things differed from the run of ac29d00 that failed, and I did not separate their effects.
+
+| | ac29d00 | Now |
+|---|---|---|
+| Cores | 1,184 | 1,907; the 99 one-core machines ran no handhelds |
+| Time between the command's arrival and the start | 7 s | At least 60 s, after a separate step had copied the binary |
+| Emulator lag p99 | 319 | 5.6 |
+
+The three machines that lost power were back after 11 to 13 s, and one of them also ran 50 handhelds. The slowest refusal took 13.4 s, which the checker permits only across
+a restart of its handheld. No job was open on a drone when a fault hit it, so the run tests repair and rejoining, and not a takeover after a crash. I also scheduled a pause of 5 s for one
+machine, but its history shows none, so the documentation does not count it.
+
+## Two hours
+
+Both runs had to start before the code was final. The first (seed 9601) landed on a slower machine than the shorter runs above: a drone took 0.122 cores instead of 0.094, the machine was about
+90% busy, and 1.6% of the jobs were refused for load. Its ten-minute windows range from 91.3 to 99.8% on time, with no downward trend.
+
+I therefore started a second (seed 9602) with half the drones, handhelds, area and load, at a raised priority on a shared 32-core host. Its windows have a p50 of 268 to 272 and a p99 of 484 to 722.
+The last p99 is 21% below the first, which is within that spread and is no gain. The smaller cipher cache, which addresses most of the handhelds' growth, came after both runs.

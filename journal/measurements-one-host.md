@@ -98,3 +98,15 @@ again during the load of `tcp`. The virtual CPUs waited 0.1 s per seed for b0297
 - Seeds 9801 and 9802 leave gaps in both fleets' coverage. On 9802, `no_coverage` accounts for 6% of the jobs of `small-host` and 0.6% of those of `peers`.
 - With its default drain, `swarmnet simulate` has no violation on the three seeds of `peers`, which suggests that their P3 entries result from the short drain. On `small-host` seed 9802 it
   still leaves nine messages from h96 to h97 undelivered, which were acknowledged at 82 s. Their cause was not examined.
+
+## One core, side by side
+
+The two versions above had unequal conditions. `small-host` therefore ran again at 78f1375, with both versions at the same time on separate cores of a slower host, and a 20 s drain.
+
+| Seeds 9811 to 9813 | On time, % | Admitted jobs that failed | Message p99, ms | Urgent p99, ms |
+|---|---|---|---|---|
+| b029730 | 65, 61, 51 | 1, 0, 2 | 631, 651, 714 | At most 454 |
+| 78f1375 | 68, 55, 69 | None | ∞, 37,555, 29,263 | At most 368 |
+
+Jobs did not regress here, but the [message throttle](message-throttle.md) is a poor trade at this load. It delays ordinary messages by half a minute, and the five
+points that jobs gain on average are within the spread of the seeds. This was found after the last protocol change, and is open.

@@ -4,7 +4,7 @@
 
 A comparison is worth only as much as the effort spent on the other side. The first working TCP setup finished 71% of its
 jobs on time, and publishing that would have made swarmnet look better than it is. The tuned one finishes 99%, and swarmnet
-misses two of its three 2× goals against it (`docs/peers.md`).
+then missed two of its three 2× goals against it.
 
 Tuning used seed 1 of `bench/peers.yaml`, 20 s, 946 jobs, one run per variant. The published figures use other seeds.
 
@@ -111,7 +111,7 @@ jobs, which favors them. The fleet's compute limit is 125 jobs/s.
 | Highest tested rate with 99% on time | 2.4× (120 against 50) | 1.6× (120 against 75): **goal missed** |
 | Message p99 | 31× | 19× and 22× |
 
-The second comparison, at 38f553b, is in [the documentation](../docs/peers.md). Its seed 86 shows that 25 drones leave holes in their coverage, which
+The second comparison, at 38f553b, is among [the previous release's figures](measurements-streaming.md#the-previous-releases-figures). Its seed 86 shows that 25 drones leave holes in their coverage, which
 set the p99 of every system. It did not repeat JetStream's jobs-only runs.
 
 ## The settings of the compared stack

@@ -50,7 +50,7 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | Test or rule | Change | Reason |
 |---|---|---|
 | The checker's P2 rule (ecd4acd) | After a further rollback, a job may return to its first outcome, byte for byte | Three trials had a result, a timeout after a rollback, and the same result from its tombstone after the next. That is the required behavior. A second model checked the change |
-| The trials `absent_team_mate` and `overfull_outbox` | A team message may be refused for up to 10 s, and every one must then be accepted | The client sent 23 Mbit/s and the present team mate fell behind, so a refusal was right. Nobody else has checked this change |
+| The trials `absent_team_mate` and `overfull_outbox` | A team message may be refused for up to 10 s, and every one must then be accepted | The client sent 23 Mbit/s and the present team mate fell behind, so a refusal was right. A second reader agreed: a refusal that the absent team mate causes never ends, and still fails. One that ends within 10 s would now pass |
 
 ## Faults found
 
