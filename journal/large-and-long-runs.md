@@ -89,4 +89,4 @@ Both runs had to start before the code was final. The first (seed 9601) landed o
 90% busy, and 1.6% of the jobs were refused for load. Its ten-minute windows range from 91.3 to 99.8% on time, with no downward trend.
 
 I therefore started a second (seed 9602) with half the drones, handhelds, area and load, at a raised priority on a shared 32-core host. Its windows have a p50 of 268 to 272 and a p99 of 484 to 722.
-The last p99 is 21% below the first, which is within that spread and is no gain. The smaller cipher cache, which addresses most of the handhelds' growth, came after both runs.
+The last p99 is 21% below the first, which is within that spread and is no gain. The smaller cipher cache, which addresses the largest part of the handhelds' growth, is only in the second run.

@@ -87,6 +87,16 @@ test("judges a crop with one tap, but dismisses none whose picture has not arriv
   }
 });
 
+test("requests a crop again when its request stalls", async () => {
+  const page = await openConsole(swarm);
+  let requestCount = 0;
+  await page.route("**/incidents/picture*", (route) => ++requestCount > 3 && route.continue());
+  await page.reload();
+  requestCount = 0;
+  await pressButton(page, "Review findings");
+  await expectDecoded(page.locator(".tile", { hasText: "27.jpg" }).getByRole("img"));
+});
+
 test("closes the rest of the batch as one, and keeps the confirmed findings", async () => {
   const [post, teammate] = [await openConsole(swarm), await openRescuerPage(swarm, "h3")];
   await pressButton(teammate, /^Alerts/);

@@ -10,6 +10,8 @@ const MAX_CACHED_PICTURES = 1000;
 const [FIRST_RETRY_DELAY_MS, MAX_ABSENT_ATTEMPTS] = [500, 6];
 // A browser opens six connections to an HTTP/1.1 server, and pictures must leave some for alarms.
 const PARALLEL_PICTURE_COUNT = 3;
+// A stalled request occupies one of those connections until this timeout.
+const PICTURE_TIMEOUT_MS = 10_000;
 const ATTACHMENT_WAIT = "1s";
 
 /** @type {Set<string>} */
@@ -71,7 +73,7 @@ function loadVisibleImages() {
   for (const path of paths.sort((a, b) => (retryTimes.get(a) ?? 0) - (retryTimes.get(b) ?? 0))) {
     if (!state.basePath || loadingPaths.size >= PARALLEL_PICTURE_COUNT || loadingPaths.has(path) || isPictureLoaded(path) || (retryTimes.get(path) ?? 0) > performance.now()) continue;
     loadingPaths.add(path);
-    requestBlob(path).then((blob) => pictureURLs.set(path, URL.createObjectURL(blob)), () => retryTimes.set(path, performance.now() + FIRST_RETRY_DELAY_MS)).finally(() => {
+    requestBlob(path, { timeoutMS: PICTURE_TIMEOUT_MS }).then((blob) => pictureURLs.set(path, URL.createObjectURL(blob)), () => retryTimes.set(path, performance.now() + FIRST_RETRY_DELAY_MS)).finally(() => {
       loadingPaths.delete(path);
       loadVisibleImages();
       scheduleRender();
