@@ -13,6 +13,7 @@ const HOST = "192.168.42.1";
 const [DRONES, HANDHELDS] = [["d0", "d1", "d2"], ["h0", "h1", "h2", "h3"]];
 const NETWORK_SCRIPT = `mkdir -p /run/netns && mount -t tmpfs none /run/netns && ip netns add swarm
   ip link add name wifi type veth peer name hotspot netns swarm
+  ip link set wifi addrgenmode none # a link-local address appears after 1 to 2 s, and Chromium then aborts its requests
   ip address add 192.168.42.2/24 dev wifi && ip link set wifi up && ip link set lo up
   ip -n swarm address add ${HOST}/24 dev hotspot && ip -n swarm link set hotspot up && ip -n swarm link set lo up`;
 // The mock sends the battery level that its first argument, a file, holds.
