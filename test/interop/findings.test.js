@@ -73,13 +73,16 @@ test("judges a page of crops with one key each, and undoes a verdict", async () 
 test("judges a crop with one tap, but dismisses none whose picture has not arrived", async () => {
   for (const [index, device] of [[25, TABLET], [26, PHONE]]) {
     const page = await openConsole(swarm, device);
-    await page.route("**/incidents/picture*", (route) => route.abort());
+    let isBlocked = true;
+    await page.route("**/incidents/picture*", (route) => (isBlocked ? route.abort() : route.continue()));
     await page.reload();
     await pressButton(page, "Review findings");
     const tile = page.locator(".tile", { hasText: `${index}.jpg` });
     await pressButton(tile, "Not a person");
     await expectText(tile, "Its pictures have not arrived yet");
-    await page.unrouteAll({ behavior: "ignoreErrors" });
+    isBlocked = false;
+    // A tap may scroll its button to the top, and only an image on the screen is requested.
+    await tile.evaluate((element) => element.scrollIntoView({ block: "center" }));
     await expectDecoded(tile.getByRole("img"));
     await pressButton(tile, "Not a person");
     await waitUntil("the finding is closed", async () => (await listNames("status=closed")).includes(`${index}.jpg`));
