@@ -40,3 +40,17 @@ With both fixes, 9,999 of the seeds 2,000,000 to 2,009,999 pass. Seed 2004993 is
 
 A first form of 92a93c3 added a byte to every report. That changed the course of the trials: 1050029 and 1035518 passed by chance, and overload trial 17 failed with 257 of 261 jobs on time.
 The field is now sent only to a restarted requester.
+
+## An exact rule for tombstones
+
+Drones now write the audit record `tombstoned` when a tombstone is synced, and the checker no longer takes a release for a receipt. The tombstone counts from
+the release that wrote it until the drone restarts with an empty or stale disk. The course of the four trials did not change before their second outcome.
+
+| Seed | Finding | Change |
+|---|---|---|
+| 2004993 | A fault of the system. A full disk refused the tombstone, although the deletion of the copy freed far more | Tombstones use the store's completion reserve, and the job keeps its first result (`job.TestDroneWithAFullDiskKeepsTheTombstoneOfItsJob`) |
+| 1006569, 1050029 | No receipt ever reached a drone | The checker now sees that |
+| 1081013 | The power loss came before the tombstones' sync | The checker accepts `executor_crashed` there if it counts four crashed executions |
+
+Only a tombstone that is synced before the outcome is shown would close the last three. That costs every job a round trip and a sync, and a handheld without coverage
+could not fail a job at its deadline. A sync right after the receipt would only shorten the window, for two more syncs a job. Neither was built.

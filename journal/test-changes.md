@@ -44,6 +44,7 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | P5 by the scheduled rate; leases of at most 400 ms; the limits of backlogs, links, prediction, flood repair and custody | Stricter, or restored to ac29d00 |
 | The tests of bbolt, of implicit read marks, of GeoJSON, photos and CASEVAC text, and of "Show earlier reports" | Replaced together with their mechanisms |
 | Setup of `TestModifiedPacketsAreRejected`, `TestWriteIsReportedAfterTheModelledSync`, the camera's catch-up test and the test of a missing base scenario | The assertions are unchanged |
+| `checker/rollback.go` reads `tombstoned` records instead of inferring a tombstone from a release | Awaits review. Stricter: a synced tombstone now counts after its drone's restart, and a second result needs a further completed execution. Newly accepted: a release that stored no tombstone, a result that waited without any further audit record, and `executor_crashed` after a result if the log shows four crashed executions. Each needs a rollback, and no tombstone on any drone that has the job ([reasons](hundred-thousand-trials.md#an-exact-rule-for-tombstones)) |
 
 ## Changed by the reviewer
 

@@ -16,6 +16,8 @@ const (
 	Stopped  Kind = "stopped"  // an execution ended; Completed tells whether it produced an outcome
 	Takeover Kind = "takeover" // this standby raised the term
 	Fenced   Kind = "fenced"   // this drone learned that a higher token replaced its own
+	// Tombstoned means that the outcome which released this drone's copy of a job is now on its disk.
+	Tombstoned Kind = "tombstoned"
 )
 
 // Event is one audit record. The log adds the drone and the time.

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -21,7 +23,7 @@ func TestOldestTombstonesYieldBeyondTheCapacity(t *testing.T) {
 			s.startDrone(s.drones[mesh.DroneID(0)].Restart())
 			s.drones[mesh.DroneID(0)].worker.tombstones.capacityBytes = capacityCount * uint64(tombstoneOverheadBytes+len(receipt))
 		}
-		s.drones[mesh.DroneID(0)].worker.tombstones.addTombstone(ID{requester, sequence}, receipt)
+		s.drones[mesh.DroneID(0)].worker.tombstones.addTombstone(ID{requester, sequence}, receipt, nil)
 	}
 	for sequence := range uint64(addedCount) {
 		kept, err := s.drones[mesh.DroneID(0)].worker.tombstones.findReceipt(ID{requester, sequence})
@@ -56,4 +58,17 @@ func TestLargestInputCrossesTheMesh(t *testing.T) {
 	require.Equal(t, Succeeded, status.State, status.Reason)
 	require.Equal(t, computeDigest(input), status.Output)
 	require.ElementsMatch(t, []mesh.NodeID{mesh.DroneID(0), mesh.DroneID(1)}, status.Drones[:])
+}
+
+func TestDroneWithAFullDiskKeepsTheTombstoneOfItsJob(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	id := s.submitJob(request)
+	s.waitUntilAccepted(id)
+	for _, drone := range s.drones {
+		drone.Disk.LimitBytes = 1
+		drone.Store.Write(func(error) {}, store.Operation{Key: "filler", Value: make([]byte, 1<<20)})
+	}
+	s.requireSuccess(id)
+	s.Run(3 * time.Second)
+	require.Equal(t, 2, s.countEvents(audit.Tombstoned))
 }

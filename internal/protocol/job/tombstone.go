@@ -46,16 +46,17 @@ func (s *tombstones) loadBounds() bool {
 func (s *tombstones) allocateTombstone(key string, receipt []byte) []store.Operation {
 	s.end += uint64(tombstoneOverheadBytes + len(receipt))
 	return []store.Operation{
-		{Key: key, Value: receipt, Archive: true},
+		{Key: key, Value: receipt, Archive: true, UseReserve: true, IsLazy: true},
 		{Key: getOrderedKey(tombstoneOrderPrefix, s.end), Value: []byte(key), Archive: true},
 	}
 }
 
-func (s *tombstones) addTombstone(id ID, receipt []byte) {
+// addTombstone stores receipt, and passes done to the store. It starts no sync of its own.
+func (s *tombstones) addTombstone(id ID, receipt []byte, done func(error)) {
 	if !s.loadBounds() {
 		return // the partner has one too
 	}
-	s.store.Write(nil, s.allocateTombstone(id.getKey(tombstonePrefix), bytes.Clone(receipt))...)
+	s.store.Write(done, s.allocateTombstone(id.getKey(tombstonePrefix), bytes.Clone(receipt))...)
 	const evictionCount = 64 // a batch keeps most additions from reading the disk
 	usedBytes := s.end - s.start
 	if usedBytes <= s.capacityBytes && (usedBytes <= s.capacityBytes/256 || s.store.GetUnusedBytes() >= minFreeBytes) {

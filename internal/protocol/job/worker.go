@@ -219,7 +219,12 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 	w.dequeueTask(t)
 	w.tasks.Delete(t.id)
 	if len(receipt) > 0 {
-		w.tombstones.addTombstone(t.id, receipt)
+		id := t.copy.ID // the callback must not keep the input in memory
+		w.tombstones.addTombstone(t.id, receipt, func(err error) {
+			if err == nil {
+				w.environment.Record(audit.Event{Kind: audit.Tombstoned, Item: id})
+			}
+		})
 	}
 	w.pastTokens.Set(t.id, t.token)
 	w.pastTokens.Trim(maxPastTokens, nil)

@@ -96,7 +96,7 @@ func (s *Swarm) CheckCompletion() []string {
 	timeline := s.Index.NewTimeline()
 	for _, record := range s.Index.Jobs {
 		if outcome := record.GetOutcome(); outcome != nil && outcome.Status == job.Failed && record.Submitted.AllowLate && !timeline.IsLedgerLost(record) &&
-			(*outcome.Reason != string(job.ReasonExecutorCrashed) || timeline.CountCrashedExecutions(record) < 4) {
+			(*outcome.Reason != string(job.ReasonExecutorCrashed) || timeline.CountCrashedExecutions(record, outcome.Time) < 4) {
 			s.addError("%s allows a late result but failed: %s", record.ID, *outcome.Reason)
 		}
 	}

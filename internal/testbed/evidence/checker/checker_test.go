@@ -144,6 +144,37 @@ func succeedAfterFailureAndRollback(r *run) *history.Event {
 	return second
 }
 
+// releaseWithTombstone releases drone's copy of j0, and syncs its tombstone half a second later.
+func (r *run) releaseWithTombstone(drone mesh.NodeID, at history.Micros) {
+	r.addRecord(drone, at, audit.Event{Kind: audit.Released, Item: "j0"})
+	r.addRecord(drone, at+500*millisecond, audit.Event{Kind: audit.Tombstoned, Item: "j0"})
+}
+
+func (r *run) restartDrone(drone mesh.NodeID, at history.Micros, disk string) {
+	r.events = append(r.events, history.Event{Kind: history.Fault, FaultKind: history.FaultRestart, Time: at, Drones: []mesh.NodeID{drone}, Disk: disk})
+}
+
+// succeedAgainAfterRollback completes executionCount executions of j0, and gives it a second result with other bytes.
+func succeedAgainAfterRollback(r *run, executionCount int) {
+	r.config.HasRandomOutputs = true
+	r.crashHandheld(sender, 300*history.Second, history.DiskStale)
+	r.addRecord(holder, 302*history.Second, audit.Event{Kind: audit.Synced, Item: "j0"})
+	for range executionCount {
+		r.addRecord(holder, 302*history.Second, audit.Event{Kind: audit.Stopped, Item: "j0", Completed: true})
+	}
+	r.repeatEvent(history.JobFinished, "j0", 303*history.Second).Digest = "other"
+}
+
+// crashAfterResultAndRollback ends crashCount executions of j0 with their drone, and then fails the job.
+func crashAfterResultAndRollback(r *run, crashCount history.Micros) {
+	for index := range crashCount {
+		r.addRecord(holder, (210+index)*history.Second, audit.Event{Kind: audit.Starting, Item: "j0"})
+		r.restartDrone(holder, (210+index)*history.Second+millisecond, history.DiskSame)
+	}
+	redecideAfterRollback(r)
+	r.events[len(r.events)-1].Reason = new(string(job.ReasonExecutorCrashed))
+}
+
 // succeedAfterTwoRollbacks lets j0 succeed and time out, and returns its third outcome, which equals the first.
 func succeedAfterTwoRollbacks(r *run) *history.Event {
 	redecideAfterRollback(r)
@@ -230,16 +261,32 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.repeatEvent(history.JobFinished, "j0", 302*history.Second).Correct = new(false)
 		}},
 		{checker.P2, "then succeeded", func(r *run) { // a drone with the tombstone takes the job again
-			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0"})
+			r.releaseWithTombstone(holder, history.Second)
 			r.crashHandheld(sender, 300*history.Second, history.DiskStale)
 			r.addRecord(holder, 302*history.Second, audit.Event{Kind: audit.Synced, Item: "j0"})
 			r.repeatEvent(history.JobFinished, "j0", 303*history.Second).Digest = "other"
+		}},
+		{checker.P2, "then succeeded", func(r *run) { succeedAgainAfterRollback(r, 1) }},
+		{checker.P2, "then succeeded", func(r *run) { // a synced tombstone survives a restart
+			r.releaseWithTombstone(holder, history.Second)
+			r.restartDrone(holder, 250*history.Second, history.DiskSame)
+			succeedAgainAfterRollback(r, 2)
+		}},
+		{checker.P2, "then succeeded", func(r *run) { // a tombstone counts before its sync
+			r.releaseWithTombstone(holder, 301*history.Second-millisecond)
+			succeedAgainAfterRollback(r, 2)
+		}},
+		{checker.P2, "then failed", func(r *run) { crashAfterResultAndRollback(r, 3) }},
+		{checker.P2, "then failed", func(r *run) {
+			r.releaseWithTombstone(holder, history.Second)
+			r.addRecord(holder, 209*history.Second, audit.Event{Kind: audit.Synced, Item: "j0"})
+			crashAfterResultAndRollback(r, 4)
 		}},
 		{checker.P2, "committed 3 outcomes", func(r *run) { succeedAfterTwoRollbacks(r).Digest = "other" }},
 		{checker.P1, "ended as unknown", func(r *run) { r.getEvent(history.JobFinished, "j0").Status = job.Unknown }},
 		{checker.P2, "then unknown", func(r *run) { succeedAfterFailureAndRollback(r).Status = job.Unknown }},
 		{checker.P2, "then succeeded", func(r *run) { // the drone with the result has the tombstone of the failure
-			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0"})
+			r.releaseWithTombstone(holder, history.Second)
 			succeedAfterFailureAndRollback(r)
 		}},
 		{checker.P2, "then unknown", func(r *run) {
@@ -324,6 +371,16 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 		"result after a rollback from drones that never learned of the failure": func(r *run) {
 			succeedAfterFailureAndRollback(r)
 		},
+		"second result from a drone whose release stored no tombstone": func(r *run) {
+			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0"})
+			succeedAgainAfterRollback(r, 2)
+		},
+		"second result from a drone that lost its tombstone with its disk": func(r *run) {
+			r.releaseWithTombstone(holder, history.Second)
+			r.restartDrone(holder, 250*history.Second, history.DiskEmpty)
+			succeedAgainAfterRollback(r, 2)
+		},
+		"four crashes after a rollback without a tombstone": func(r *run) { crashAfterResultAndRollback(r, 4) },
 		"refusal after a rollback and a recovery without a tombstone": func(r *run) {
 			redecideAfterRollback(r)
 			r.events[len(r.events)-1].Status = job.Refused

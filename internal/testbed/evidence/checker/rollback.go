@@ -1,59 +1,86 @@
 package checker
 
 import (
-	"slices"
-
 	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 )
 
-// minRecoveryTime is how long a restarted handheld must ask for a tombstone before it ends a job without a result.
-const minRecoveryTime = history.Second
+const (
+	// minRecoveryTime is how long a restarted handheld must ask for a tombstone before it ends a job without a result.
+	minRecoveryTime = history.Second
+	// minCrashedExecutions is how many executions must end with their drones before a job may fail for that.
+	minCrashedExecutions = 4
+)
+
+func hasFailed(outcome *history.Event, reason job.Reason) bool {
+	return outcome.Status == job.Failed && outcome.Reason != nil && *outcome.Reason == string(reason)
+}
 
 // isTimeout reports whether outcome is one that the requester decides alone, for lack of time.
 func isTimeout(outcome *history.Event) bool {
-	return outcome.Status == job.Refused || outcome.Status == job.Failed && outcome.Reason != nil && *outcome.Reason == string(job.ReasonDeadline)
+	return outcome.Status == job.Refused || hasFailed(outcome, job.ReasonDeadline)
 }
 
 // isRollbackTakenForCrash reports whether later is what a crash requires of a handheld whose disk was rolled
-// back to before the event earlier. It asked in vain and then timed the job out, or it found a result on
-// drones that never learned of the earlier outcome. Only an accepted job has a result.
+// back to before the event earlier. It asked in vain and then timed the job out, or it took the outcome from
+// drones without a tombstone. Only an accepted job has a result.
 func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *history.Event) bool {
 	requester := record.Submitted.Handheld
 	switch {
 	case later.Status == job.Unknown, !c.timeline.WasRolledBack(requester, earlier.Time, later.Time):
 		return false
-	case earlier.Status == job.Succeeded && later.Status == job.Succeeded:
-		return c.HasRandomOutputs && c.isHeldWithoutTombstone(record, earlier.Time, later.Time)
-	case record.Submitted.AllowLate:
-		return false
 	case isTimeout(later):
-		return c.timeline.WasRolledBack(requester, earlier.Time, later.Time-minRecoveryTime)
+		return !record.Submitted.AllowLate && c.timeline.WasRolledBack(requester, earlier.Time, later.Time-minRecoveryTime)
+	case !c.isHeldWithoutTombstone(record, later.Time):
+		return false
+	case earlier.Status == job.Succeeded && later.Status == job.Succeeded:
+		return c.HasRandomOutputs && wasExecutedAgain(record, later.Time)
+	case earlier.Status == job.Succeeded:
+		return hasFailed(later, job.ReasonExecutorCrashed) && c.timeline.CountCrashedExecutions(record, later.Time) >= minCrashedExecutions
 	}
-	return isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time && c.isHeldWithoutTombstone(record, earlier.Time, later.Time)
+	return !record.Submitted.AllowLate && isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time
 }
 
-// isHeldWithoutTombstone reports whether the audit log shows drones with a copy of the job at end, and none of them can be
-// shown to have kept the receipt of the outcome at start. A restart may lose a tombstone that was not yet synced.
-func (c *checker) isHeldWithoutTombstone(record *history.Job, start, end history.Micros) bool {
-	hasCopy, hasTombstone := map[mesh.NodeID]bool{}, map[mesh.NodeID]bool{}
+// wasExecutedAgain reports whether more executions had completed by end than one result needs.
+func wasExecutedAgain(record *history.Job, end history.Micros) bool {
+	halfCount := 0
 	for _, entry := range record.Audit {
 		switch {
-		case entry.Time > end:
-		case entry.Kind == audit.Synced:
-			hasCopy[entry.Drone] = true
-		case entry.Kind == audit.Released:
-			delete(hasCopy, entry.Drone)
-			hasTombstone[entry.Drone] = entry.Time >= start && c.timeline.WasRolledBack(record.Submitted.Handheld, entry.Time, end) &&
-				!c.timeline.WasDroneRestarted(entry.Drone, entry.Time, end)
+		case entry.Kind != audit.Stopped || !entry.Completed || entry.Time > end:
+		case entry.Part == "":
+			halfCount += 2
+		default:
+			halfCount++
 		}
 	}
-	for drone := range hasCopy {
-		if hasTombstone[drone] {
+	return halfCount > 2
+}
+
+// isHeldWithoutTombstone reports whether drones had a copy of the job at end, and none of them had a tombstone
+// from before the requester's rollback. A tombstone counts from the release that wrote it, even if its sync
+// came later, until the drone loses its disk.
+func (c *checker) isHeldWithoutTombstone(record *history.Job, end history.Micros) bool {
+	hasCopy, hasTombstone, releasedAt := map[mesh.NodeID]bool{}, map[mesh.NodeID]bool{}, map[mesh.NodeID]history.Micros{}
+	for _, entry := range record.Audit {
+		switch drone := entry.Drone; {
+		case entry.Kind == audit.Tombstoned:
+			isKept := c.timeline.WasRolledBack(record.Submitted.Handheld, releasedAt[drone], end) && !c.timeline.WasDroneDiskLost(drone, releasedAt[drone], end)
+			hasTombstone[drone] = hasTombstone[drone] || isKept
+		case entry.Kind == audit.Released:
+			releasedAt[drone] = entry.Time
+			hasCopy[drone] = hasCopy[drone] && entry.Time > end
+		case entry.Kind == audit.Synced && entry.Time <= end:
+			hasCopy[drone] = true
+		}
+	}
+	isHeld := false
+	for drone, isHolding := range hasCopy {
+		if isHolding && hasTombstone[drone] {
 			return false
 		}
+		isHeld = isHeld || isHolding
 	}
-	return len(hasCopy) > 0 && slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool { return entry.Time > start && hasCopy[entry.Drone] })
+	return isHeld
 }

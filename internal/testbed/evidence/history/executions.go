@@ -55,8 +55,8 @@ func (t *Timeline) GetExecutions(job *Job) []Execution {
 }
 
 // CountCrashedExecutions returns how often a drone was killed after it had begun to execute the job,
-// and before the outcome.
-func (t *Timeline) CountCrashedExecutions(job *Job) int {
+// and before end.
+func (t *Timeline) CountCrashedExecutions(job *Job, end Micros) int {
 	type crash struct {
 		drone mesh.NodeID
 		time  Micros
@@ -66,7 +66,7 @@ func (t *Timeline) CountCrashedExecutions(job *Job) int {
 		if record.Kind != audit.Started && record.Kind != audit.Starting {
 			continue
 		}
-		faults := t.getDroneFaults(record.Drone, record.Time, max(record.Time, job.GetFinishTime()))
+		faults := t.getDroneFaults(record.Drone, record.Time, max(record.Time, end))
 		if index := slices.IndexFunc(faults, func(fault *Event) bool { return fault.FaultKind == FaultKill || fault.FaultKind == FaultRestart }); index >= 0 {
 			crashes[crash{record.Drone, faults[index].Time}] = true
 		}

@@ -110,6 +110,11 @@ func (t *Timeline) WasDroneRestarted(drone mesh.NodeID, start, end Micros) bool 
 	return slices.ContainsFunc(t.getDroneFaults(drone, start, end), func(fault *Event) bool { return fault.FaultKind == FaultRestart })
 }
 
+// WasDroneDiskLost reports whether drone restarted with an empty or stale disk from start to end.
+func (t *Timeline) WasDroneDiskLost(drone mesh.NodeID, start, end Micros) bool {
+	return slices.ContainsFunc(t.getDroneFaults(drone, start, end), func(fault *Event) bool { return fault.Disk == DiskEmpty || fault.Disk == DiskStale })
+}
+
 // IsAffected reports whether a fault hit a drone on which the job was accepted and unfinished. The
 // job counts as accepted from the requester's job_accepted or from the holder's own record,
 // whichever is earlier.
