@@ -72,6 +72,9 @@ type Link struct {
 	Timeout time.Duration
 	// UpTime is the Clock time of the link-up. Datagrams that were sent before it may have been lost.
 	UpTime time.Duration
+	// AnsweredTime is the Clock time of the newest transmission that Peer has acknowledged. Peer was alive
+	// after it, which a received packet does not prove, because packets can be late.
+	AnsweredTime time.Duration
 	// IsBusy reports that the neighbor is alive, but that its link or processor is saturated.
 	IsBusy bool
 	// IsSuspect reports that the neighbor has stopped answering, so that a break is likely but not proven.

@@ -23,6 +23,8 @@ type Neighbor struct {
 	upTime  time.Duration
 	session *session // nil until the first handshake completes
 
+	answeredTime time.Duration // the latest createdTime of an acknowledged segment
+
 	candidate  *session    // answered by this node and not yet used by the initiator
 	initiation *initiation // sent by this node and not yet answered
 	expiry     timer.Timer
@@ -55,7 +57,7 @@ func (n *Neighbor) Describe(now time.Duration) mesh.Link {
 	queueDelay := max(0, n.pace.getDelay(now), n.radio.airtime.getDelay(now)) +
 		getAirtime(float64(n.GetBacklog(mesh.ClassUrgent)+n.GetBacklog(mesh.ClassMessage)), max(rate, minRate))
 	return mesh.Link{
-		Peer: n.Peer, Silence: silence, Loss: n.loss, UpTime: n.upTime,
+		Peer: n.Peer, Silence: silence, Loss: n.loss, UpTime: n.upTime, AnsweredTime: n.answeredTime,
 		BytesPerSecond: rate, GrantedBytesPerSecond: min(rate, grant*(1-n.loss)*payloadShare),
 		RadioBytesPerSecond: max(n.radio.getCapacity(), n.radio.trialRate) * payloadShare,
 		RoundTrip:           n.roundTrip.getMean(), QueueDelay: queueDelay,

@@ -25,6 +25,7 @@ type segment struct {
 	length       int        // of the encoded frames
 	controlBytes int
 	ackDelay     time.Duration // that the receiver may apply to the latest transmission
+	createdTime  time.Duration // precedes every transmission
 	// The latest transmission: when it was sent, when the pacing model had it leave, and congestionWindow.sentBytes after it.
 	sentTime, departureTime time.Duration
 	sentBytes               int64
@@ -88,9 +89,9 @@ func (s *sender) canAddSegment(class mesh.Class) bool {
 	return span < windowSegments*7/8 || class != mesh.ClassBulk && span < windowSegments
 }
 
-func (s *sender) addSegment(class mesh.Class) *segment {
+func (s *sender) addSegment(class mesh.Class, now time.Duration) *segment {
 	added := segmentPool.Get().(*segment)
-	*added = segment{frames: added.frames[:0], sequence: s.nextSequence, class: class, isLost: true, ackDelay: mesh.Never}
+	*added = segment{frames: added.frames[:0], sequence: s.nextSequence, class: class, isLost: true, ackDelay: mesh.Never, createdTime: now}
 	s.window = append(s.window, added)
 	s.nextSequence++
 	s.lostCount++
@@ -230,6 +231,7 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 			newest, hasNewest = delivery{sentTime: sent.sentTime, airBytes: sent.getAirBytes(), departureTime: sent.departureTime, sentBytes: sent.sentBytes}, true
 		}
 		n.window.ackedBytes += int64(sent.getAirBytes())
+		n.answeredTime = max(n.answeredTime, sent.createdTime)
 		for _, f := range sent.frames {
 			f.datagram.releaseReference()
 		}

@@ -69,7 +69,7 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 				continue
 			}
 			if content == nil {
-				content = s.addSegment(class)
+				content = s.addSegment(class, now)
 			}
 			switch length := s.fillSegment(content, &n.queues[class]); class {
 			case mesh.ClassControl:
@@ -90,7 +90,7 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 		n.sendSegment(content, flags)
 	}
 	for n.getQueueWait(mesh.ClassBackground, s) < 0 {
-		content, rate := s.addSegment(mesh.ClassBackground), n.linkRate*backgroundWeight
+		content, rate := s.addSegment(mesh.ClassBackground, now), n.linkRate*backgroundWeight
 		s.fillSegment(content, &n.queues[mesh.ClassBackground])
 		if !n.hasForeground() {
 			rate = max(rate, min(n.radio.getSpareRate(), n.getRemoteGrant()))
@@ -99,7 +99,7 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 		n.sendSegment(content, 0)
 	}
 	for n.getQueueWait(mesh.ClassBulk, s) < 0 {
-		content := s.addSegment(mesh.ClassBulk)
+		content := s.addSegment(mesh.ClassBulk, now)
 		s.fillSegment(content, &n.queues[mesh.ClassBulk])
 		var flags byte
 		if !n.outgoing.isListed || now-max(n.outgoing.startTime, n.window.pauseTime) <= mesh.TickInterval {
