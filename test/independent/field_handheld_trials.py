@@ -162,8 +162,10 @@ def run_full_offline(trial: Trial) -> None:
         require_message_state(trial, "mayday-fits", client.send_message("h0", "all", is_mayday=True), "queued")
         swarm.kill_node("h0")
         swarm.start_node("h0")
+    trial.require("recovery-shown", client.get_status("h0")["recovering"] and client.get_job(jobs[0]).body.get("recovering"), "h0 or its open job is not recovering")
     swarm.set_links(None)
     require_success(trial, "P1-restart", run_concurrently(client.wait_for_job, [job for job in jobs if job.status == 202]))
+    trial.require("recovery-shown", not client.get_status("h0")["recovering"], "h0 is recovering without an open job")
     wait_until(lambda: not client.get_status("h0")["open_message_count"], DELIVERY_TIMEOUT_S)
     require_recovery(trial, "h0")
 

@@ -13,6 +13,7 @@ import time
 RADIO_PORT, HTTP_BASE_PORT = 7447, 8000
 START_TIMEOUT_S, POLL_INTERVAL_S = 60, 0.05
 TEAM_SIZE = 3
+LINK_QUEUE_MS = 500
 ORIGIN = (-6.16, 35.75)  # latitude and longitude
 
 
@@ -124,6 +125,18 @@ class FieldSwarm:
             accepted = "".join(f"ip saddr {source} ip daddr {destination} accept; " for source, destination in pairs)
             rules += f"table ip air {{ chain input {{ type filter hook input priority 0; {accepted}udp dport {RADIO_PORT} drop; }}; }}\n"
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+    def limit_link_rate(self, rate_kbit: int | None) -> None:
+        """Gives each direction of each link rate_kbit, with a queue of LINK_QUEUE_MS. None removes the limit. HTTP is not limited."""
+        commands = ["qdisc delete dev lo root"] if rate_kbit is None else ["qdisc add dev lo root handle 1: htb"]
+        pairs = itertools.permutations(map(get_radio_address, self.drones + self.handhelds), 2) if rate_kbit else ()
+        for index, (source, destination) in enumerate(pairs, 1):
+            commands += [
+                f"class add dev lo parent 1: classid 1:{index:x} htb rate 10gbit quantum 1500",
+                f"qdisc add dev lo parent 1:{index:x} tbf rate {rate_kbit}kbit burst 3000 latency {LINK_QUEUE_MS}ms",  # tbf splits batches into packets
+                f"filter add dev lo parent 1: protocol ip prio 1 u32 match ip src {source} match ip dst {destination} flowid 1:{index:x}",
+            ]
+        subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
     def list_exited_nodes(self) -> list[str]:
         return [node for node, process in self.processes.items() if process.poll() is not None]
