@@ -40,3 +40,10 @@ Patching does not stop a button from moving under a finger, so rendering still p
 
 Before, headless Chromium showed a raw 400 KB image's boxes after 0.33 s, and the latest chat of a 99,000-message inbox after 0.2 s. These
 were not measured again.
+
+## A silent test that heard the chime
+
+The browser test "shows a batch as one silent item" failed in 2 of 40 runs on a busy host. It requires that the chime's position is 0.
+The first tap starts and at once pauses both sounds, because Safari needs that to play them later. I suspected a banner of a slow disk, and
+24 runs of the whole test did not fail. A loop of only the reload and the tap did: in 3 of 80 rounds the chime or the siren stood at 0.3 to 5.5 ms,
+since the audio thread had run between the two calls. The page now rewinds each sound after that pause, and the test is unchanged.

@@ -53,6 +53,7 @@ function unlockSounds() {
   for (const audio of Object.values(sounds).filter(({ paused }) => paused)) {
     startAudio(audio);
     audio.pause();
+    audio.currentTime = 0; // on a busy processor, the audio thread can advance between the two calls
   }
 }
 
