@@ -113,6 +113,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Independent check of the promises](independent-check.md)
 - [Independent check in field mode](independent-check-field.md)
 - [Changed tests, and the third independent check](test-changes.md)
+- [The test of each known fault](case-coverage.md)
 - [Review of the assembled system](review.md)
 - [Review of the testbed, the tools and the peers](testbed-review.md)
 - [Review of the store, messages, attachments and custody](review-store-and-messages.md)

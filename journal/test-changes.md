@@ -44,7 +44,18 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | P5 by the scheduled rate; leases of at most 400 ms; the limits of backlogs, links, prediction, flood repair and custody | Stricter, or restored to ac29d00 |
 | The tests of bbolt, of implicit read marks, of GeoJSON, photos and CASEVAC text, and of "Show earlier reports" | Replaced together with their mechanisms |
 | Setup of `TestModifiedPacketsAreRejected`, `TestWriteIsReportedAfterTheModelledSync`, the camera's catch-up test and the test of a missing base scenario | The assertions are unchanged |
-| `checker/rollback.go` reads `tombstoned` records instead of inferring a tombstone from a release | Awaits review. Stricter: a synced tombstone now counts after its drone's restart, and a second result needs a further completed execution. Newly accepted: a release that stored no tombstone, a result that waited without any further audit record, and `executor_crashed` after a result if the log shows four crashed executions. Each needs a rollback, and no tombstone on any drone that has the job ([reasons](hundred-thousand-trials.md#an-exact-rule-for-tombstones)) |
+| `checker/rollback.go` reads `tombstoned` records instead of inferring a tombstone from a release | Accepted, although not as strict in every case. The rule now trusts the drone's own record, so a drone that stored no tombstone at all would pass it; the mutation `no-tombstone` shows that a named test catches that. Stricter: a synced tombstone now counts after its drone's restart, and a second result needs a further completed execution. Newly accepted: a release that stored no tombstone, a result that waited without any further audit record, and `executor_crashed` after a result if the log shows four crashed executions. Each needs a rollback, and no tombstone on any drone that has the job ([reasons](hundred-thousand-trials.md#an-exact-rule-for-tombstones)) |
+
+## Five files that the first reading left out
+
+A further model read the whole diff from b029730 to 7d10bdd of these tests.
+
+| File | Verdict |
+|---|---|
+| `console/incident_test.go`, `console/action_test.go` | As strict. Helpers were renamed, and two assertions now wait, because the log is written outside the event loop. A closed incident keeps its assignee, and a phone's name has its handheld, as U6 and U10 ask. The failed write now also requires that the inbox keeps the mayday |
+| `store/recovery_test.go` | Stricter. A damaged value or directory must be repaired where it used to be lost, and a lost value must be reported. The fuzz test accepts that report where the record used to be skipped |
+| `host/archive_test.go` | Deleted with bbolt. `store.TestFaultsOfRealFilesCostOnlyTheDamagedRecords` and `TestLossOfEveryFileIsNamed` cover both of its cases |
+| `job/recovery_test.go` | Weaker in the four cases of `unknown` that are listed above. Not listed before: two assertions of the handheld's `recovering` flag were dropped, and no test replaced them; the field trial `full_offline` now has them. One more became an assertion of the state `accepted`, since a recovery now ends after 1.2 s. Every time limit is unchanged |
 
 ## Changed by the reviewer
 

@@ -44,6 +44,7 @@ var mutations = []mutation{
 	{"grant-before-sync", jobTests, []edit{{"protocol/job/fencing.go", "job.syncedToken.isBelow(job.token)", "false"}}},
 	{"refusal-forgotten-in-crash", jobTests, []edit{{"protocol/job/recovery.go", "s.IsRecovering && s.State == Pending && !s.AllowLate", "false"}}},
 	{"lease-without-progress", jobTests, []edit{{"protocol/job/progress.go", "canStall && reporter.IsStalled()", "canStall && reporter == nil"}}},
+	{"no-tombstone", jobTests, []edit{{"protocol/job/tombstone.go", "if !s.loadBounds() {\n\t\treturn // the partner", "if true {\nreturn // the partner"}}},
 	{"no-outcome-backup", jobTests, []edit{{"protocol/job/archive.go", "{Key: getOrderedKey(backupPrefix, job.position), Value: value, Archive: true},", ""}}},
 	{"unreadable-job-key-is-unused", jobTests, []edit{{"protocol/job/archive.go", "l.store.Get(indexKey)\n\tif err != nil {", "l.store.Get(indexKey)\nif err != nil {\nerr = store.ErrNotFound"}}},
 	{"unreadable-ledger-is-empty", jobTests, []edit{{"protocol/job/archive.go", "return 0, err", "return 0, nil"}}},
