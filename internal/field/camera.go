@@ -51,7 +51,7 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 		submit, interval = stream.SubmitFrames, camera.ReconnectInterval
 	} else {
 		videos := *directory
-		videos.Clips, videos.SetFault = handhelds.GetHandheld(id), func(err error) { postFault("camera_video", err) }
+		videos.Clips, videos.SetFault = handhelds.GetHandheld(id).Records, func(err error) { postFault("camera_video", err) }
 		p.startPolling("camera_video", time.Second, func() error { return videos.SubmitFiles(p.ctx) })
 	}
 	p.startPolling("camera", interval, func() error { return addMissionFault(submit(p.ctx)) })

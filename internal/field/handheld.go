@@ -60,7 +60,7 @@ func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly
 	}
 	if node.Telemetry != nil {
 		handheld := handhelds.GetHandhelds()[0]
-		console.Register(server, console.Config{Loop: p.loop, Telemetry: node.Telemetry, Handheld: handheld, Incidents: server.GetIncidentLog(handheld)})
+		console.Register(server, console.Config{Loop: p.loop, Telemetry: node.Telemetry, Handheld: handheld, Attachments: handheld.Attachments, Incidents: server.GetIncidentLog(handheld)})
 		p.startTask(server.GetIncidentLog(handheld).RequestFirstCatchUp)
 	}
 	p.startTask(server.Serve)
@@ -84,10 +84,7 @@ func (p *process) startService(config assembly.Config) (*assembly.Handheld, *ser
 	}
 	environment := config.Environment
 	p.addNode(node, environment)
-	member := service.Member{
-		ID: environment.Self.ID, Environment: environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router,
-		Navigator: config.Navigator, Store: config.Store,
-	}
+	member := service.NewMember(config, node)
 	if !member.ID.IsCamera() {
 		member.Presence = node.Presence
 	}

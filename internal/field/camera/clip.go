@@ -20,7 +20,7 @@ const (
 	clipStatePrefix = "camera-video/"
 )
 
-// StateStore is the part of service.Handheld that remembers the submitted videos, so that a restart does not decode them again.
+// StateStore is the part of service.RecordStore that remembers the submitted videos, so that a restart does not decode them again.
 type StateStore interface {
 	LoadState(ctx context.Context, name string) ([]byte, error)
 	SaveState(name string, value []byte)

@@ -200,10 +200,7 @@ func (n *node) start() error {
 		return err
 	}
 	n.interceptDatagrams(n.handheld.Router)
-	n.member = service.Member{
-		ID: n.id, Environment: config.Environment, Jobs: n.handheld.Jobs, Messages: n.handheld.Messages, Attachments: n.handheld.Attachments, Links: n.handheld.Router,
-		Navigator: config.Navigator, Store: config.Store,
-	}
+	n.member = service.NewMember(config, n.handheld)
 	return nil
 }
 
@@ -221,7 +218,7 @@ func (n *node) startDriver(handheld *service.Handheld) {
 	jobs, messages := n.handheld.Jobs, n.handheld.Messages
 	jobs.Observe(n.observeJob)
 	n.rewindInboxCursor()
-	n.driver.Start(handheld, n.machine.newRuntime(), workload.Ledger{GetJob: jobs.Find, GetMessage: messages.Get, ReadInbox: messages.ReadInbox}, owner.getLoadTime())
+	n.driver.Start(workload.NewClient(handheld), n.machine.newRuntime(), workload.Ledger{GetJob: jobs.Find, GetMessage: messages.Get, ReadInbox: messages.ReadInbox}, owner.getLoadTime())
 	n.checkRecoveredLedger()
 }
 

@@ -164,7 +164,7 @@ func TestHistoryPagesBackwardsAndFilters(t *testing.T) {
 		if index == maydayIndex {
 			content = message.Content{ContentType: client.ContentTypeMayday, Body: []byte("{}")}
 		}
-		last = f.GetHandheld(inprocess.Alpha1).PostMessage(message.Request{Content: content, Recipients: []mesh.NodeID{mesh.HandheldID(1)}})
+		last = f.GetHandheld(inprocess.Alpha1).Outbox.PostMessage(message.Request{Content: content, Recipients: []mesh.NodeID{mesh.HandheldID(1)}})
 	}
 	_, err := f.Connect(inprocess.Alpha1).AwaitMessage(ctx, (<-last).Status.ID.String(), client.MessageDelivered)
 	require.NoError(t, err)

@@ -28,7 +28,7 @@ func getAttachment(e *exchange) error {
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
-	picture, err := e.user.GetAttachment(e.request.Context(), e.request.PathValue("reference"), int(part), wait)
+	picture, err := e.user.Attachments.GetAttachment(e.request.Context(), e.request.PathValue("reference"), int(part), wait)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (e *exchange) fitPhoto(request message.Request) (message.Request, error) {
 		return request, err
 	}
 	request.Body = thumbnail
-	return e.user.AttachPhoto(e.request.Context(), request, picture)
+	return e.user.Attachments.AttachPhoto(e.request.Context(), request, picture)
 }
 
 // parseInlining reports whether the parameter attachments asks for pictures inside the deliveries. It returns
@@ -79,7 +79,7 @@ func (e *exchange) inlineAttachments(deliveries []client.Delivery) {
 func inlinePictures(ctx context.Context, handheld *service.Handheld, content *client.Content) {
 	deadline := time.Now().Add(defaultAttachmentWait)
 	loadParts := func(reference string) [][]byte {
-		parts, _ := handheld.GetAttachmentParts(ctx, reference, time.Until(deadline)) // an empty reference has none
+		parts, _ := handheld.Attachments.GetAttachmentParts(ctx, reference, time.Until(deadline)) // an empty reference has none
 		return parts
 	}
 	for _, picture := range loadParts(content.Attachment) {

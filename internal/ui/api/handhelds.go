@@ -38,7 +38,7 @@ func getHandheld(e *exchange) error {
 }
 
 func listPositions(e *exchange) error {
-	reports, err := e.user.ListPositions(e.request.Context())
+	reports, err := e.user.Positions.ListPositions(e.request.Context())
 	if err != nil {
 		return err
 	}

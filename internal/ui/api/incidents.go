@@ -15,7 +15,7 @@ import (
 func (s *Server) createIncidentLogs() {
 	s.incidentLogs = map[*service.Handheld]*incident.Log{}
 	for _, handheld := range s.config.Service.GetHandhelds() {
-		s.incidentLogs[handheld] = incident.New(handheld, s.config.Logger.With("handheld", handheld.GetContact().ID))
+		s.incidentLogs[handheld] = incident.New(incident.AdaptHandheld(handheld), s.config.Logger.With("handheld", handheld.GetContact().ID))
 	}
 }
 

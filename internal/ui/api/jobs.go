@@ -141,7 +141,7 @@ func listJobs(e *exchange) error {
 		return true
 	})
 	if err == nil {
-		err = e.user.AddReportStatuses(e.request.Context(), listed)
+		err = e.user.Reports.AddReportStatuses(e.request.Context(), listed)
 	}
 	if err != nil {
 		return err

@@ -35,7 +35,7 @@ func (s *Server) sendMessage(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	status, err := e.user.SendMessage(e.request.Context(), request)
+	status, err := e.user.Outbox.SendMessage(e.request.Context(), request)
 	if err == nil && wait > 0 {
 		status, err = e.user.AwaitMessage(e.request.Context(), status.ID.String(), until, wait)
 	}

@@ -30,7 +30,7 @@ func (s *Server) pairPhone(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	phone, token, err := e.user.PairPhone(e.request.Context(), request.Callsign)
+	phone, token, err := e.user.Phones.PairPhone(e.request.Context(), request.Callsign)
 	if err != nil {
 		return err
 	}
@@ -81,11 +81,11 @@ func encodeQRCode(text string) (string, error) {
 }
 
 func listPhones(e *exchange) error {
-	return e.writeJSON(http.StatusOK, client.PhoneList{Phones: convertAll(e.user.ListPhones(), e.convertPhone)})
+	return e.writeJSON(http.StatusOK, client.PhoneList{Phones: convertAll(e.user.Phones.ListPhones(), e.convertPhone)})
 }
 
 func revokePhone(e *exchange) error {
-	if err := e.user.RevokePhone(e.request.Context(), e.request.PathValue("callsign")); err != nil {
+	if err := e.user.Phones.RevokePhone(e.request.Context(), e.request.PathValue("callsign")); err != nil {
 		return err
 	}
 	e.writer.WriteHeader(http.StatusNoContent)

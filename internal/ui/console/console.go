@@ -39,6 +39,10 @@ type Loop interface {
 type Handheld interface {
 	GetContact() service.Contact
 	GetRoster() *service.Roster
+}
+
+// Attachments is the part of service.AttachmentStore that the console uses.
+type Attachments interface {
 	GetAttachment(ctx context.Context, reference string, part int, wait time.Duration) ([]byte, error)
 }
 
@@ -54,13 +58,14 @@ type Server interface {
 	HandleAPI(pattern string, handler http.Handler)
 }
 
-// Config holds the dependencies of a Console. Handheld, Telemetry and Incidents are those of one command post.
+// Config holds the dependencies of a Console. Handheld, Attachments, Telemetry and Incidents are those of one command post.
 type Config struct {
-	Loop      Loop
-	Telemetry Telemetry
-	Handheld  Handheld
-	Incidents *incident.Log
-	Controls  Controls // nil outside the testbed
+	Loop        Loop
+	Telemetry   Telemetry
+	Handheld    Handheld
+	Attachments Attachments
+	Incidents   *incident.Log
+	Controls    Controls // nil outside the testbed
 }
 
 // Console serves the page and its API.

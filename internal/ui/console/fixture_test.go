@@ -92,7 +92,7 @@ func newCommandPost(t *testing.T, hasControls bool) *commandPost {
 
 func (p *commandPost) startConsole(hasControls bool) {
 	p.ServeMux, p.patterns, p.log = http.NewServeMux(), nil, incident.New(p, slog.New(slog.DiscardHandler))
-	config := Config{Loop: p, Handheld: p, Telemetry: p, Incidents: p.log}
+	config := Config{Loop: p, Handheld: p, Attachments: p, Telemetry: p, Incidents: p.log}
 	if hasControls {
 		config.Controls = p
 	}

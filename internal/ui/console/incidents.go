@@ -153,7 +153,7 @@ func (c *Console) servePicture(writer http.ResponseWriter, request *http.Request
 func (c *Console) writePicture(writer http.ResponseWriter, request *http.Request, attachment, pictureID string) (err error) {
 	var picture []byte
 	if attachment != "" {
-		picture, err = c.config.Handheld.GetAttachment(request.Context(), attachment, 0, attachmentTimeout)
+		picture, err = c.config.Attachments.GetAttachment(request.Context(), attachment, 0, attachmentTimeout)
 	} else {
 		picture, err = c.config.Incidents.ReadPicture(request.Context(), pictureID)
 	}

@@ -31,7 +31,7 @@ const (
 	maxRefreshWait = 2 * time.Second
 )
 
-// Handheld is the part of service.Handheld that a Log uses.
+// Handheld is what a Log uses of a service.Handheld and its components.
 type Handheld interface {
 	GetContact() service.Contact
 	GetRoster() *service.Roster
@@ -48,6 +48,17 @@ type Handheld interface {
 	WriteRecords(ctx context.Context, operations []store.Operation) error
 	GetUnusedBytes(ctx context.Context) (int64, error)
 	PostRecords(operations []store.Operation)
+}
+
+// AdaptHandheld returns the Handheld that handheld and its components make up.
+func AdaptHandheld(handheld *service.Handheld) Handheld {
+	return struct {
+		*service.Handheld
+		*service.Inbox
+		*service.Outbox
+		*service.PositionTracker
+		*service.RecordStore
+	}{handheld, handheld.Inbox, handheld.Outbox, handheld.Positions, handheld.Records}
 }
 
 // Log is the incident log of one handheld. Its methods are safe on any goroutine but the event loop's.

@@ -22,18 +22,23 @@ const PhotoContentTypePrefix = "image/jpeg; attachment="
 // ErrAttachmentUnavailable reports an attachment that has not reached the handheld yet.
 var ErrAttachmentUnavailable = errors.New("the picture has not reached this handheld yet")
 
-func (h *Handheld) observeAttachments() {
-	h.attachmentWaiters = waiterSet{}
-	h.member.Attachments.Observe(func(id attachment.ID, event attachment.Event) {
-		if observe := h.service.config.Observer.OnAttachment; observe != nil {
-			observe(h.member.ID, id, event)
+// AttachmentStore sends and fetches the pictures that messages refer to.
+type AttachmentStore struct {
+	component
+	waiters waiterSet
+}
+
+func (a *AttachmentStore) observeAttachments() {
+	a.member.Attachments.Observe(func(id attachment.ID, event attachment.Event) {
+		if observe := a.service.config.Observer.OnAttachment; observe != nil {
+			observe(a.member.ID, id, event)
 		}
 		if event == attachment.Received {
-			h.attachmentWaiters.notifyWaiters(id.String())
+			a.waiters.notifyWaiters(id.String())
 			return
 		}
-		h.outboxWaiters.notifyAll()
-		h.jobWaiters.notifyAll()
+		a.handheld.Outbox.waiters.notifyAll()
+		a.handheld.Jobs.waiters.notifyAll()
 	})
 }
 
@@ -69,12 +74,12 @@ func (r *Roster) listPictureRecipients(sender mesh.NodeID) []mesh.NodeID {
 }
 
 // applyAttachmentState keeps a message queued, for its sender's clients, until its attachments are stored too.
-func (h *Handheld) applyAttachmentState(status message.Status) message.Status {
-	if h.member.Attachments.GetQueuedCount() == 0 || status.State != message.Stored && status.State != message.Delivered {
+func (a *AttachmentStore) applyAttachmentState(status message.Status) message.Status {
+	if a.member.Attachments.GetQueuedCount() == 0 || status.State != message.Stored && status.State != message.Delivered {
 		return status
 	}
 	for _, reference := range ListAttachments(status.Content) {
-		if isQueued, detail := h.member.Attachments.IsQueued(reference.ID); isQueued {
+		if isQueued, detail := a.member.Attachments.IsQueued(reference.ID); isQueued {
 			status.State, status.Detail = message.Queued, detail
 		}
 	}
@@ -83,20 +88,20 @@ func (h *Handheld) applyAttachmentState(status message.Status) message.Status {
 
 // AttachPhoto sends picture to the recipients of request, whose body is its thumbnail, and returns the request that
 // names it. Of all hands, only the command posts get the picture without asking.
-func (h *Handheld) AttachPhoto(ctx context.Context, request message.Request, picture []byte) (message.Request, error) {
+func (a *AttachmentStore) AttachPhoto(ctx context.Context, request message.Request, picture []byte) (message.Request, error) {
 	addressing := attachment.Addressing{Priority: attachment.PriorityNormal, Recipients: request.Recipients}
 	if request.Channel == message.AllHands {
-		addressing.Recipients = h.GetRoster().listPictureRecipients(h.member.ID)
+		addressing.Recipients = a.handheld.GetRoster().listPictureRecipients(a.member.ID)
 	}
 	if request.Urgent {
 		addressing.Priority = attachment.PriorityHigh
 	}
-	sealed, err := h.member.Attachments.SealParts(cmp.Or(request.IdempotencyKey, rand.Text()), addressing, picture)
+	sealed, err := a.member.Attachments.SealParts(cmp.Or(request.IdempotencyKey, rand.Text()), addressing, picture)
 	if err != nil {
 		return request, err
 	}
-	first, err := readOnLoop(ctx, h, func() (message.Status, error) {
-		first, _ := h.member.Messages.GetByKey(request.IdempotencyKey)
+	first, err := readOnLoop(ctx, a.handheld, func() (message.Status, error) {
+		first, _ := a.member.Messages.GetByKey(request.IdempotencyKey)
 		return first, nil
 	})
 	// The reference depends on the recipients, who may have changed since. The thumbnail identifies a repeated photo.
@@ -104,30 +109,30 @@ func (h *Handheld) AttachPhoto(ctx context.Context, request message.Request, pic
 	if err != nil || first.ID != (message.ID{}) {
 		return request, err
 	}
-	return request, h.runUntilDone(ctx, func(done func(error)) { done(h.member.Attachments.Send(sealed)) })
+	return request, a.handheld.runUntilDone(ctx, func(done func(error)) { done(a.member.Attachments.Send(sealed)) })
 }
 
 // StartFetch requests an attachment ahead of all others, for up to timeout. It must be called on the loop. It returns
 // at once, and Observer.OnAttachment reports the arrival.
-func (h *Handheld) StartFetch(reference attachment.Reference, timeout time.Duration) {
-	h.member.Attachments.Fetch(reference, h.GetRoster().listPictureRecipients(reference.Sender), timeout)
+func (a *AttachmentStore) StartFetch(reference attachment.Reference, timeout time.Duration) {
+	a.member.Attachments.Fetch(reference, a.handheld.GetRoster().listPictureRecipients(reference.Sender), timeout)
 }
 
 // GetAttachmentParts returns the parts of an attachment. It fetches one that the handheld lacks, for up to timeout.
 // The reference is the authorization, because it is secret and travels only in messages.
-func (h *Handheld) GetAttachmentParts(ctx context.Context, referenceText string, timeout time.Duration) ([][]byte, error) {
+func (a *AttachmentStore) GetAttachmentParts(ctx context.Context, referenceText string, timeout time.Duration) ([][]byte, error) {
 	reference, err := attachment.ParseReference(referenceText)
 	if err != nil {
 		return nil, fmt.Errorf("attachment %w: %w", ErrNotFound, err)
 	}
 	poll := func() ([]byte, bool, error) {
-		ciphertext, err := h.member.Attachments.GetCiphertext(reference.ID)
+		ciphertext, err := a.member.Attachments.GetCiphertext(reference.ID)
 		return ciphertext, err == nil, nil // a copy that cannot be read is fetched again
 	}
-	ciphertext, err := awaitCondition(ctx, h, h.attachmentWaiters, reference.ID.String(), 0, poll)
+	ciphertext, err := awaitCondition(ctx, a.handheld, a.waiters, reference.ID.String(), 0, poll)
 	if err == nil && ciphertext == nil && timeout > 0 {
-		h.service.config.Loop.Post(func() { h.StartFetch(reference, timeout) })
-		ciphertext, err = awaitCondition(ctx, h, h.attachmentWaiters, reference.ID.String(), timeout, poll)
+		a.service.config.Loop.Post(func() { a.StartFetch(reference, timeout) })
+		ciphertext, err = awaitCondition(ctx, a.handheld, a.waiters, reference.ID.String(), timeout, poll)
 	}
 	if err != nil || ciphertext == nil {
 		return nil, cmp.Or(err, ErrAttachmentUnavailable)
@@ -140,8 +145,8 @@ func (h *Handheld) GetAttachmentParts(ctx context.Context, referenceText string,
 }
 
 // GetAttachment is GetAttachmentParts for one part.
-func (h *Handheld) GetAttachment(ctx context.Context, reference string, part int, timeout time.Duration) ([]byte, error) {
-	parts, err := h.GetAttachmentParts(ctx, reference, timeout)
+func (a *AttachmentStore) GetAttachment(ctx context.Context, reference string, part int, timeout time.Duration) ([]byte, error) {
+	parts, err := a.GetAttachmentParts(ctx, reference, timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -13,23 +13,23 @@ import (
 
 // applyReportStatus sets current.Report. The ledger of a camera is lost with its drone, so its client sees a job as
 // pending until nothing depends on that drone: until the scan has found nobody, or its report is stored.
-func (h *Handheld) applyReportStatus(current Job, report *client.ReportStatus) Job {
+func (r *Reporter) applyReportStatus(current Job, report *client.ReportStatus) Job {
 	current.Report = report
 	isReportAtRisk := report != nil && !current.IsReported && !current.IsReportWithdrawn
-	if h.member.ID.IsCamera() && (current.State == job.Accepted || isReportAtRisk) {
+	if r.member.ID.IsCamera() && (current.State == job.Accepted || isReportAtRisk) {
 		current.State, current.Output, current.Drones = job.Pending, nil, [2]mesh.NodeID{}
 	}
 	return current
 }
 
 // awaitStored calls done on the loop once sent and its attachments no longer need this handheld.
-func (h *Handheld) awaitStored(sent message.Status, done func()) {
+func (o *Outbox) awaitStored(sent message.Status, done func()) {
 	id, isDone := sent.ID.String(), false
 	var remove func()
 	check := func() bool {
 		var status message.Status
-		h.member.Store.Prefetch(func() { status, _ = h.member.Messages.ReadStatus(id) }, func() {
-			if state := h.applyAttachmentState(status).State; !isDone && (state == message.Stored || state == message.Delivered) {
+		o.member.Store.Prefetch(func() { status, _ = o.member.Messages.ReadStatus(id) }, func() {
+			if state := o.handheld.Attachments.applyAttachmentState(status).State; !isDone && (state == message.Stored || state == message.Delivered) {
 				isDone = true
 				remove()
 				done()
@@ -37,7 +37,7 @@ func (h *Handheld) awaitStored(sent message.Status, done func()) {
 		})
 		return isDone
 	}
-	remove = h.outboxWaiters.add(id, check)
+	remove = o.waiters.add(id, check)
 	check()
 }
 

@@ -51,23 +51,23 @@ func (t *correspondentTable) listPhones(callsign string) []message.Phone {
 }
 
 // recordCorrespondent is called with each delivery.
-func (h *Handheld) recordCorrespondent(delivery message.Delivery) {
+func (i *Inbox) recordCorrespondent(delivery message.Delivery) {
 	if delivery.SenderPhone == "" {
 		return
 	}
-	if h.service.correspondents.addPhone(message.Phone{Handheld: delivery.ID.Sender.ID, Callsign: delivery.SenderPhone}) {
-		h.member.Store.Write(nil, store.Operation{Key: correspondentPrefix + h.GetRoster().GetSender(delivery).Address()})
+	if i.service.correspondents.addPhone(message.Phone{Handheld: delivery.ID.Sender.ID, Callsign: delivery.SenderPhone}) {
+		i.member.Store.Write(nil, store.Operation{Key: correspondentPrefix + i.handheld.GetRoster().GetSender(delivery).Address()})
 	}
 }
 
-func (h *Handheld) recoverCorrespondents() {
-	for record, readErr := range h.member.Store.Read(store.KeyRange{Prefix: correspondentPrefix, IsResidentOnly: true}) {
+func (i *Inbox) recoverCorrespondents() {
+	for record, readErr := range i.member.Store.Read(store.KeyRange{Prefix: correspondentPrefix, IsResidentOnly: true}) {
 		if readErr != nil {
-			h.member.Store.Write(nil, store.Operation{Key: record.Key}) // the key is all that it holds
+			i.member.Store.Write(nil, store.Operation{Key: record.Key}) // the key is all that it holds
 		}
 		callsign, handheld, _ := strings.Cut(strings.TrimPrefix(record.Key, correspondentPrefix), phoneSeparator)
 		if id, err := mesh.ParseNodeID(handheld); err == nil {
-			h.service.correspondents.addPhone(message.Phone{Handheld: id, Callsign: callsign})
+			i.service.correspondents.addPhone(message.Phone{Handheld: id, Callsign: callsign})
 		}
 	}
 }

@@ -19,12 +19,13 @@ func TestReplyByCallsignDoesNotReachATeamMateWithTheSameCallsign(t *testing.T) {
 		h.service.roster.Store(NewRoster(geo.Origin{}, []Contact{
 			{ID: id(0), Callsign: "One", Team: "Red"}, {ID: id(1), Callsign: "Two", Team: "Red"}, {ID: id(2), Callsign: "Three", Team: "Blue"},
 		}).withPhones([]message.Phone{teamMate}, &h.service.correspondents))
-		h.recoverCorrespondents()
+		h.Inbox = &Inbox{component: component{h, h.service, &h.member}}
+		h.Inbox.recoverCorrespondents()
 		return h
 	}
 	h := startHandheld()
 	receiveFrom := func(sender mesh.NodeID) {
-		h.recordCorrespondent(message.Delivery{ID: message.ID{Sender: mesh.Peer{ID: sender}}, Content: message.Content{SenderPhone: "Anna"}})
+		h.Inbox.recordCorrespondent(message.Delivery{ID: message.ID{Sender: mesh.Peer{ID: sender}}, Content: message.Content{SenderPhone: "Anna"}})
 	}
 	requireAddressee := func(address string, expected mesh.NodeID) {
 		request, err := h.GetRoster().AddressMessage(Contact{ID: id(0)}, []string{address})

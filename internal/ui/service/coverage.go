@@ -33,7 +33,7 @@ func (h *Handheld) observeCoverage() { h.member.Jobs.Observe((&coverageSender{ha
 // addJob takes only a conclusive search for people whose findings are reported.
 func (s *coverageSender) addJob(status job.Status) {
 	h := s.handheld
-	if status.State != job.Succeeded || !h.dueKeys[status.IdempotencyKey] || !bytes.Contains(status.Output, []byte(`"footprints"`)) {
+	if status.State != job.Succeeded || !h.Jobs.dueKeys[status.IdempotencyKey] || !bytes.Contains(status.Output, []byte(`"footprints"`)) {
 		return
 	}
 	result, err := h.service.config.Imaging.ParseResult(status.Kind, status.Output)
@@ -41,7 +41,7 @@ func (s *coverageSender) addJob(status job.Status) {
 		return
 	}
 	var final Job
-	h.member.Store.Prefetch(func() { final, _ = h.describeJob(status) }, func() { // a failed read costs only the image's name
+	h.member.Store.Prefetch(func() { final, _ = h.Jobs.describeJob(status) }, func() { // a failed read costs only the image's name
 		for _, footprint := range result.Footprints {
 			s.addScan(convertFootprint(client.CoveredScan{JobID: status.ID.String(), ImageName: final.Name, CapturedAt: result.CapturedAt}, result, footprint))
 		}
@@ -80,7 +80,7 @@ func (s *coverageSender) sendScans() {
 		return
 	}
 	content := message.Content{ContentType: client.ContentTypeCoverage, Body: encodeRecord(client.Coverage{Scans: scans})}
-	h.sendInOrder(message.Request{Content: content, Recipients: posts}, func(result SendResult) {
+	h.Outbox.sendInOrder(message.Request{Content: content, Recipients: posts}, func(result SendResult) {
 		if result.Err != nil {
 			h.service.config.Logger.Warn("footprints were not sent", "footprint_count", len(scans), "error", result.Err)
 		}

@@ -3,8 +3,6 @@ package service
 import (
 	"context"
 	"maps"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -13,24 +11,28 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-// Handheld is the goroutine-safe handle of one handheld.
+// Handheld is the goroutine-safe handle of one handheld. Each of its components has one job and owns its state.
 type Handheld struct {
 	service *Service
 	member  Member
 
-	// dueKeys holds the idempotency keys of the jobs that have the flag of duePrefix.
-	dueKeys                                 map[string]bool
-	posted                                  []postedMessage          // see sendInOrder
-	maydays                                 map[string]*activeMayday // by User.Phone
-	hasLog                                  bool                     // see RegisterLog
-	generatedKeyCount                       uint64
-	undecided                               sync.Map // of undecidedJob, by job ID
-	jobWaiters, outboxWaiters, inboxWaiters waiterSet
-	reports                                 reportState
-	attachmentWaiters                       waiterSet
-	deviceReport                            PositionReport            // see SetDeviceReport
-	devicePositions                         map[string]devicePosition // by User.Phone
-	phones, revokedPhones                   atomic.Pointer[phoneTable]
+	Submitter   *Submitter
+	Jobs        *JobTable
+	Reports     *Reporter
+	Outbox      *Outbox
+	Inbox       *Inbox
+	Attachments *AttachmentStore
+	Phones      *PhoneRegistry
+	Positions   *PositionTracker
+	Records     *RecordStore
+	maydays     *maydayTracker
+}
+
+// component holds the dependencies of each component of a Handheld.
+type component struct {
+	handheld *Handheld
+	service  *Service
+	member   *Member
 }
 
 // Status is a snapshot of a handheld.
@@ -47,29 +49,33 @@ type Status struct {
 }
 
 func newHandheld(service *Service, member Member) *Handheld {
-	h := &Handheld{
-		service: service, member: member, jobWaiters: waiterSet{}, outboxWaiters: waiterSet{}, inboxWaiters: waiterSet{},
-		devicePositions: map[string]devicePosition{}, dueKeys: map[string]bool{},
-	}
-	h.recoverPhones()
-	h.recoverMaydays()
-	h.recoverCorrespondents()
-	member.Messages.ObserveAbandoned(h.notifyAbandoned)
+	h := &Handheld{service: service, member: member}
+	base := component{h, service, &h.member}
+	h.Submitter, h.Reports, h.Records = &Submitter{component: base}, &Reporter{component: base}, &RecordStore{base}
+	h.Jobs = &JobTable{component: base, dueKeys: map[string]bool{}, waiters: waiterSet{}}
+	h.Outbox, h.Inbox = &Outbox{component: base, waiters: waiterSet{}}, &Inbox{component: base, waiters: waiterSet{}}
+	h.Attachments = &AttachmentStore{component: base, waiters: waiterSet{}}
+	h.Phones, h.maydays = &PhoneRegistry{component: base}, &maydayTracker{component: base}
+	h.Positions = &PositionTracker{component: base, devicePositions: map[string]devicePosition{}}
+	h.Phones.recoverPhones()
+	h.maydays.recoverMaydays()
+	h.Inbox.recoverCorrespondents()
+	member.Messages.ObserveAbandoned(h.Outbox.notifyAbandoned)
 	observer := service.config.Observer
 	h.observeCoverage()
 	member.Jobs.Observe(func(status job.Status) {
 		if observer.OnJob != nil {
 			observer.OnJob(member.ID, status)
 		}
-		h.handleJob(status)
+		h.Jobs.handleJob(status)
 	})
 	member.Messages.Observe(func(status message.Status) {
 		if observer.OnSent != nil {
 			observer.OnSent(member.ID, status)
 		}
-		h.recordMessageLatency(status)
-		if len(h.outboxWaiters) > 0 {
-			h.outboxWaiters.notifyWaiters(status.ID.String())
+		h.Outbox.recordMessageLatency(status)
+		if len(h.Outbox.waiters) > 0 {
+			h.Outbox.waiters.notifyWaiters(status.ID.String())
 		}
 	})
 	member.Messages.ObserveInbox(func(delivery message.Delivery) {
@@ -79,15 +85,15 @@ func newHandheld(service *Service, member Member) *Handheld {
 		if len(h.service.config.Keyring.GetBulletins()) != h.service.bulletinCount { // the roster must have a new sender before its message is read
 			h.service.refreshRoster()
 		}
-		h.endClosedMaydays(delivery)
-		h.recordCorrespondent(delivery)
-		h.inboxWaiters.notifyWaiters("")
+		h.maydays.endClosedMaydays(delivery)
+		h.Inbox.recordCorrespondent(delivery)
+		h.Inbox.waiters.notifyWaiters("")
 	})
-	h.observeAttachments()
-	h.observeReports()
-	h.recoverJobs()
+	h.Attachments.observeAttachments()
+	h.Reports.observeReports()
+	h.Jobs.recoverJobs()
 	if member.Presence != nil {
-		h.startPositionReports()
+		h.Positions.startPositionReports()
 	}
 	return h
 }
@@ -111,7 +117,7 @@ func (u User) getStatus() Status {
 		OpenJobCount:     h.member.Jobs.GetOpenCount(),
 		OpenMessageCount: h.member.Messages.GetOpenCount(),
 	}
-	status.Position, _ = h.getPosition(u.Phone)
+	status.Position, _ = h.Positions.getPosition(u.Phone)
 	_, status.InboxCursor = h.member.Messages.GetInboxRange()
 	status.InboxReadCursor = h.member.Messages.GetReadCursor(u.Phone)
 	for open := range h.member.Jobs.GetOpenJobs() {
@@ -139,18 +145,17 @@ func (h *Handheld) runUntilDone(ctx context.Context, start func(done func(error)
 	}
 }
 
-// StartMessage sends a message. It must be called on the loop. It returns at once, and
-// Observer.OnSent follows the message.
-func (h *Handheld) StartMessage(request message.Request) (message.Status, error) {
-	status, err := h.member.Messages.Send(request)
-	if status.State == message.Pending {
-		h.trackMayday(status)
-	}
-	return status, err
+// ObserveMessages calls onSent after each change of a sent message, and onReceived after each delivery. Both
+// run on the loop and must not block.
+func (h *Handheld) ObserveMessages(ctx context.Context, onSent, onReceived func()) error {
+	return h.service.config.Loop.Call(ctx, func() {
+		h.member.Messages.Observe(func(message.Status) { onSent() })
+		h.member.Messages.ObserveInbox(func(message.Delivery) { onReceived() })
+	})
 }
 
 // GetOpenCount returns the number of unfinished jobs, unsent reports, undelivered messages and open attachments. It must
 // be called on the loop.
 func (h *Handheld) GetOpenCount() int {
-	return max(h.member.Jobs.GetOpenCount(), len(h.dueKeys)) + h.member.Messages.GetOpenCount() + h.member.Attachments.GetOpenCount()
+	return max(h.member.Jobs.GetOpenCount(), len(h.Jobs.dueKeys)) + h.member.Messages.GetOpenCount() + h.member.Attachments.GetOpenCount()
 }

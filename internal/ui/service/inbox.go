@@ -17,6 +17,13 @@ const maxPageBytes = 1 << 20
 // pageLimit is what is left of a page.
 type pageLimit struct{ messageCount, sizeBytes int }
 
+// Inbox reads and acknowledges the deliveries of a handheld.
+type Inbox struct {
+	component
+	hasLog  bool // see RegisterLog
+	waiters waiterSet
+}
+
 func newPageLimit(messageCount int) pageLimit { return pageLimit{messageCount, maxPageBytes} }
 
 // addMessage reports whether the page is full after content.
@@ -40,24 +47,24 @@ type InboxPage struct {
 // ReadInbox returns up to limit of the user's deliveries with a cursor above after. If there are none, it
 // waits up to timeout for the first. It reads the disk outside the loop.
 func (u User) ReadInbox(ctx context.Context, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
-	return u.readPage(ctx, u.Phone, after, limit, timeout)
+	return u.Inbox.readPage(ctx, u.Phone, after, limit, timeout)
 }
 
 // ReadAllDeliveries is User.ReadInbox for the incident log, which gets the entries of every person.
-func (h *Handheld) ReadAllDeliveries(ctx context.Context, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
-	return h.readPage(ctx, logReader, after, limit, timeout)
+func (i *Inbox) ReadAllDeliveries(ctx context.Context, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
+	return i.readPage(ctx, logReader, after, limit, timeout)
 }
 
-func (h *Handheld) readPage(ctx context.Context, reader string, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
+func (i *Inbox) readPage(ctx context.Context, reader string, after uint64, limit int, timeout time.Duration) (InboxPage, error) {
 	type selection struct {
 		page    InboxPage
 		entries iter.Seq2[message.Delivery, error] // nil if none follows the cursor
 		last    uint64
 	}
-	inbox := h.member.Messages
+	inbox := i.member.Messages
 	for startedAt := time.Now(); ; {
 		cursor := after
-		selected, err := awaitCondition(ctx, h, h.inboxWaiters, "", timeout-time.Since(startedAt), func() (selected selection, _ bool, _ error) {
+		selected, err := awaitCondition(ctx, i.handheld, i.waiters, "", timeout-time.Since(startedAt), func() (selected selection, _ bool, _ error) {
 			selected.page.NextCursor, selected.page.HasGap = inbox.ResolveCursor(reader, cursor)
 			selected.page.ReadCursor = inbox.GetReadCursor(reader)
 			_, selected.last = inbox.GetInboxRange()
@@ -70,7 +77,7 @@ func (h *Handheld) readPage(ctx context.Context, reader string, after uint64, li
 		if err != nil || selected.entries == nil {
 			return page, err
 		}
-		if err := h.fillPage(&page, reader, selected.entries, newPageLimit(limit)); err != nil {
+		if err := i.fillPage(&page, reader, selected.entries, newPageLimit(limit)); err != nil {
 			return InboxPage{}, err
 		}
 		if !page.HasMore {
@@ -84,7 +91,7 @@ func (h *Handheld) readPage(ctx context.Context, reader string, after uint64, li
 }
 
 // fillPage ends page before a lost entry, so that a gap is always at the start of one.
-func (h *Handheld) fillPage(page *InboxPage, reader string, entries iter.Seq2[message.Delivery, error], limit pageLimit) error {
+func (i *Inbox) fillPage(page *InboxPage, reader string, entries iter.Seq2[message.Delivery, error], limit pageLimit) error {
 	for delivery, err := range entries {
 		switch isLost := errors.Is(err, store.ErrCorrupt); {
 		case isLost && len(page.Deliveries) > 0:
@@ -94,7 +101,7 @@ func (h *Handheld) fillPage(page *InboxPage, reader string, entries iter.Seq2[me
 			page.HasGap, page.HasDamage = true, true
 		case err != nil:
 			return err
-		case reader == logReader || (User{h, reader}).canSeeDelivery(delivery):
+		case reader == logReader || (User{i.handheld, reader}).canSeeDelivery(delivery):
 			page.Deliveries, page.HasMore = append(page.Deliveries, delivery), limit.addMessage(delivery.Content)
 		}
 		page.NextCursor = delivery.Cursor
@@ -107,21 +114,21 @@ func (h *Handheld) fillPage(page *InboxPage, reader string, entries iter.Seq2[me
 
 // AcknowledgeInbox records that the user has had its entries up to cursor, so that a full inbox may delete them.
 func (u User) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
-	return u.acknowledgeCursor(ctx, u.Phone, cursor)
+	return u.Inbox.acknowledgeCursor(ctx, u.Phone, cursor)
 }
 
 // AcknowledgeLog is User.AcknowledgeInbox for the incident log.
-func (h *Handheld) AcknowledgeLog(ctx context.Context, cursor uint64) error {
-	return h.acknowledgeCursor(ctx, logReader, cursor)
+func (i *Inbox) AcknowledgeLog(ctx context.Context, cursor uint64) error {
+	return i.acknowledgeCursor(ctx, logReader, cursor)
 }
 
 // acknowledgeCursor ignores the cursor of a disk that was rolled back.
-func (h *Handheld) acknowledgeCursor(ctx context.Context, reader string, cursor uint64) error {
-	return h.runUntilDone(ctx, func(done func(error)) {
+func (i *Inbox) acknowledgeCursor(ctx context.Context, reader string, cursor uint64) error {
+	return i.handheld.runUntilDone(ctx, func(done func(error)) {
 		hasGap := false
-		h.member.Store.Prefetch(func() { _, hasGap = h.member.Messages.ResolveCursor(reader, cursor) }, func() {
+		i.member.Store.Prefetch(func() { _, hasGap = i.member.Messages.ResolveCursor(reader, cursor) }, func() {
 			if !hasGap {
-				h.member.Messages.Acknowledge(reader, cursor)
+				i.member.Messages.Acknowledge(reader, cursor)
 			}
 			done(nil)
 		})

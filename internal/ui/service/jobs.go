@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -23,37 +24,46 @@ type undecidedJob struct {
 	refuseAt time.Time
 }
 
+// JobTable holds what the service adds to the ledger of a handheld: notes, previews and pending refusals.
+type JobTable struct {
+	component
+	// dueKeys holds the idempotency keys of the jobs that have the flag of duePrefix.
+	dueKeys   map[string]bool
+	undecided sync.Map // of undecidedJob, by job ID
+	waiters   waiterSet
+}
+
 // refuseJob refuses a job that is not admitted, on any goroutine.
 func refuseJob(current Job) (refused Job, isRefused bool) {
 	current.Status, isRefused = current.Ticket.Refuse(current.Status)
 	return current, isRefused
 }
 
-func (h *Handheld) findUndecided(id string) (undecidedJob, bool) {
-	value, _ := h.undecided.Load(id)
+func (t *JobTable) findUndecided(id string) (undecidedJob, bool) {
+	value, _ := t.undecided.Load(id)
 	undecided, isFound := value.(undecidedJob)
 	return undecided, isFound
 }
 
 // getRefusalTimer returns a channel that yields when the job id is due to be refused, or nil if it is decided.
-func (h *Handheld) getRefusalTimer(id string) <-chan time.Time {
-	if undecided, isFound := h.findUndecided(id); isFound {
+func (t *JobTable) getRefusalTimer(id string) <-chan time.Time {
+	if undecided, isFound := t.findUndecided(id); isFound {
 		return time.After(time.Until(undecided.refuseAt))
 	}
 	return nil
 }
 
 // handleJob acts on a durable change of a job.
-func (h *Handheld) handleJob(status job.Status) {
+func (t *JobTable) handleJob(status job.Status) {
 	id := status.ID.String()
-	h.jobWaiters.notifyWaiters(id)
+	t.waiters.notifyWaiters(id)
 	if status.State != job.Pending {
-		h.undecided.Delete(id)
+		t.undecided.Delete(id)
 	}
 	if status.State.IsFinal() {
-		h.recordJobLatency(status)
-		h.reportOutcome(status)
-		h.service.previews.finishJob(status)
+		t.recordJobLatency(status)
+		t.handheld.Reports.reportOutcome(status)
+		t.service.previews.finishJob(status)
 	}
 }
 
@@ -65,10 +75,10 @@ func (u User) AwaitJob(ctx context.Context, id string, timeout time.Duration) (J
 		current, err := u.getJob(id)
 		return current, current.State.IsFinal(), err
 	}
-	if undecided, isFound := u.findUndecided(id); isFound && u.CanSee(undecided.Phone) {
+	if undecided, isFound := u.Jobs.findUndecided(id); isFound && u.CanSee(undecided.Phone) {
 		limited, cancel := context.WithDeadline(ctx, undecided.refuseAt)
 		defer cancel()
-		current, err := awaitCondition(limited, u.Handheld, u.jobWaiters, id, timeout, poll)
+		current, err := awaitCondition(limited, u.Handheld, u.Jobs.waiters, id, timeout, poll)
 		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return current, err
 		}
@@ -76,9 +86,9 @@ func (u User) AwaitJob(ctx context.Context, id string, timeout time.Duration) (J
 			return refused, nil
 		}
 	}
-	current, err := awaitCondition(ctx, u.Handheld, u.jobWaiters, id, time.Until(deadline), poll)
+	current, err := awaitCondition(ctx, u.Handheld, u.Jobs.waiters, id, time.Until(deadline), poll)
 	if err == nil && current.MayHaveBeenRefused() {
-		return awaitCondition(ctx, u.Handheld, u.jobWaiters, id, syncTimeout, poll) // it must not appear as pending again
+		return awaitCondition(ctx, u.Handheld, u.Jobs.waiters, id, syncTimeout, poll) // it must not appear as pending again
 	}
 	return current, err
 }
@@ -89,20 +99,20 @@ func (u User) getJob(id string) (Job, error) {
 		return Job{}, fmt.Errorf("job %q: %w", id, err)
 	}
 	if err == nil {
-		current, err := u.describeJob(u.applyRefusal(status))
+		current, err := u.Jobs.describeJob(u.Jobs.applyRefusal(status))
 		if err != nil {
 			return Job{}, err
 		}
 		if u.CanSee(current.Phone) {
-			return u.applyReportStatus(current, u.getReportStatus(current)), nil
+			return u.Reports.applyReportStatus(current, u.Reports.getReportStatus(current)), nil
 		}
 	}
 	return Job{}, fmt.Errorf("job %q %w in the ledger of %s", id, ErrNotFound, u.member.ID)
 }
 
 // applyRefusal shows a refusal that a client may have had before the ledger has synced it.
-func (h *Handheld) applyRefusal(status job.Status) job.Status {
-	if undecided, isFound := h.findUndecided(status.ID.String()); isFound && !status.State.IsFinal() && time.Now().After(undecided.refuseAt) {
+func (t *JobTable) applyRefusal(status job.Status) job.Status {
+	if undecided, isFound := t.findUndecided(status.ID.String()); isFound && !status.State.IsFinal() && time.Now().After(undecided.refuseAt) {
 		status, _ = undecided.Ticket.Refuse(status)
 	}
 	return status
@@ -127,7 +137,7 @@ func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(J
 			if err != nil || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}
-			status = u.applyRefusal(status)
+			status = u.Jobs.applyRefusal(status)
 			if u.isSelected(query, status) {
 				chunk = append(chunk, status)
 			}
@@ -135,7 +145,7 @@ func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(J
 				break
 			}
 		}
-		jobs, err := u.describeJobs(ctx, chunk)
+		jobs, err := u.Jobs.describeJobs(ctx, chunk)
 		for _, current := range jobs {
 			if (current.RetriedAs == "" || !query.OmitsSuperseded) && !visit(current) {
 				return nil

@@ -20,11 +20,18 @@ type SendResult struct {
 	Err    error
 }
 
+// Outbox sends the messages of a handheld and reads their statuses.
+type Outbox struct {
+	component
+	posted  []postedMessage // see sendInOrder
+	waiters waiterSet
+}
+
 // PostMessage sends a message without blocking, and yields one result unless the loop stops first.
 // Messages keep the order of the calls, and those in flight together share a disk sync.
-func (h *Handheld) PostMessage(request message.Request) <-chan SendResult {
+func (o *Outbox) PostMessage(request message.Request) <-chan SendResult {
 	result := make(chan SendResult, 1)
-	h.service.config.Loop.Post(func() { h.sendInOrder(request, func(sent SendResult) { result <- sent }) })
+	o.service.config.Loop.Post(func() { o.sendInOrder(request, func(sent SendResult) { result <- sent }) })
 	return result
 }
 
@@ -36,41 +43,41 @@ type postedMessage struct {
 
 // sendInOrder sends request after those of earlier calls, and calls done as awaitQueued does. It looks up
 // the idempotency key outside the loop.
-func (h *Handheld) sendInOrder(request message.Request, done func(SendResult)) {
-	h.posted = append(h.posted, postedMessage{request, done})
-	if len(h.posted) == 1 {
-		h.sendPosted()
+func (o *Outbox) sendInOrder(request message.Request, done func(SendResult)) {
+	o.posted = append(o.posted, postedMessage{request, done})
+	if len(o.posted) == 1 {
+		o.sendPosted()
 	}
 }
 
-func (h *Handheld) sendPosted() {
-	batch := h.posted
-	h.member.Store.Prefetch(func() {
+func (o *Outbox) sendPosted() {
+	batch := o.posted
+	o.member.Store.Prefetch(func() {
 		for _, posted := range batch {
-			h.member.Messages.GetByKey(posted.request.IdempotencyKey)
+			o.member.Messages.GetByKey(posted.request.IdempotencyKey)
 		}
 	}, func() {
 		for _, posted := range batch {
-			status, err := h.StartMessage(posted.request)
-			h.awaitQueued(status, err, posted.done)
+			status, err := o.StartMessage(posted.request)
+			o.awaitQueued(status, err, posted.done)
 		}
-		h.posted = slices.Clone(h.posted[len(batch):])
-		if len(h.posted) > 0 {
-			h.sendPosted()
+		o.posted = slices.Clone(o.posted[len(batch):])
+		if len(o.posted) > 0 {
+			o.sendPosted()
 		}
 	})
 }
 
 // awaitQueued takes the results of StartMessage, and calls done on the loop once the message is on the
 // handheld's disk, or is refused.
-func (h *Handheld) awaitQueued(status message.Status, err error, done func(SendResult)) {
+func (o *Outbox) awaitQueued(status message.Status, err error, done func(SendResult)) {
 	if err != nil || status.State != message.Pending {
 		done(SendResult{status, err})
 		return
 	}
 	id := status.ID.String()
-	h.outboxWaiters.add(id, func() bool {
-		status, err = h.member.Messages.ReadStatus(id)
+	o.waiters.add(id, func() bool {
+		status, err = o.member.Messages.ReadStatus(id)
 		if status.State == message.Pending {
 			return false
 		}
@@ -83,9 +90,9 @@ func (h *Handheld) awaitQueued(status message.Status, err error, done func(SendR
 }
 
 // SendMessage sends a message and returns once it is on the handheld's disk.
-func (h *Handheld) SendMessage(ctx context.Context, request message.Request) (message.Status, error) {
+func (o *Outbox) SendMessage(ctx context.Context, request message.Request) (message.Status, error) {
 	select {
-	case result := <-h.PostMessage(request):
+	case result := <-o.PostMessage(request):
 		return result.Status, result.Err
 	case <-ctx.Done():
 		return message.Status{}, ctx.Err()
@@ -95,14 +102,14 @@ func (h *Handheld) SendMessage(ctx context.Context, request message.Request) (me
 // AwaitMessage returns the status of a sent message once it has reached the state until, which is
 // message.Stored or message.Delivered, or after timeout.
 func (u User) AwaitMessage(ctx context.Context, id string, until message.State, timeout time.Duration) (message.Status, error) {
-	return awaitCondition(ctx, u.Handheld, u.outboxWaiters, strings.ToLower(id), timeout, func() (message.Status, bool, error) {
+	return awaitCondition(ctx, u.Handheld, u.Outbox.waiters, strings.ToLower(id), timeout, func() (message.Status, bool, error) {
 		status, err := u.getMessage(id)
 		return status, status.State == until || status.State.IsFinal(), err
 	})
 }
 
 func (u User) getMessage(id string) (message.Status, error) {
-	status, err := u.readMessageStatus(id)
+	status, err := u.Outbox.readMessageStatus(id)
 	switch {
 	case errors.Is(err, store.ErrCorrupt):
 		return status, fmt.Errorf("message %q %w: %w", id, ErrNotFound, err)
@@ -112,9 +119,9 @@ func (u User) getMessage(id string) (message.Status, error) {
 	return status, err
 }
 
-func (h *Handheld) readMessageStatus(id string) (message.Status, error) {
-	status, err := h.member.Messages.ReadStatus(id)
-	return h.applyAttachmentState(status), err
+func (o *Outbox) readMessageStatus(id string) (message.Status, error) {
+	status, err := o.member.Messages.ReadStatus(id)
+	return o.handheld.Attachments.applyAttachmentState(status), err
 }
 
 // ResolveRequest returns a request of the user to addresses, with an idempotency key and no body. If the
@@ -136,15 +143,15 @@ func (u User) ResolveRequest(ctx context.Context, key string, addresses []string
 // ListMessages returns a page of up to limit of the user's sent messages, newest first. It starts after the
 // message beforeID, unless that is empty.
 func (u User) ListMessages(ctx context.Context, beforeID string, limit int) (selected []message.Status, hasMore bool, err error) {
-	return u.listSent(ctx, beforeID, limit, u.canSeeMessage)
+	return u.Outbox.listSent(ctx, beforeID, limit, u.canSeeMessage)
 }
 
 // ListAllMessages is User.ListMessages for the messages that any user of the handheld wrote.
-func (h *Handheld) ListAllMessages(ctx context.Context, beforeID string, limit int) (selected []message.Status, hasMore bool, err error) {
-	return h.listSent(ctx, beforeID, limit, func(status message.Status) bool { return !isAutomatic(status) })
+func (o *Outbox) ListAllMessages(ctx context.Context, beforeID string, limit int) (selected []message.Status, hasMore bool, err error) {
+	return o.listSent(ctx, beforeID, limit, func(status message.Status) bool { return !isAutomatic(status) })
 }
 
-func (h *Handheld) listSent(ctx context.Context, beforeID string, limit int, matches func(message.Status) bool) (selected []message.Status, hasMore bool, err error) {
+func (o *Outbox) listSent(ctx context.Context, beforeID string, limit int, matches func(message.Status) bool) (selected []message.Status, hasMore bool, err error) {
 	before := message.ID{Sequence: math.MaxUint64}
 	if beforeID != "" {
 		before, err = message.ParseID(beforeID)
@@ -152,8 +159,8 @@ func (h *Handheld) listSent(ctx context.Context, beforeID string, limit int, mat
 	if err != nil {
 		return nil, false, fmt.Errorf("%w: %w", message.ErrInvalidRequest, err)
 	}
-	statuses, err := callOnLoop(ctx, h.service, func() (iter.Seq2[message.Status, error], error) {
-		return h.member.Messages.SelectSent(before.Sequence), nil
+	statuses, err := callOnLoop(ctx, o.service, func() (iter.Seq2[message.Status, error], error) {
+		return o.member.Messages.SelectSent(before.Sequence), nil
 	})
 	if err != nil {
 		return nil, false, err
@@ -164,7 +171,7 @@ func (h *Handheld) listSent(ctx context.Context, beforeID string, limit int, mat
 			continue
 		}
 		if id := status.ID.String(); err == nil && (!status.State.IsFinal() || len(ListAttachments(status.Content)) > 0) {
-			status, err = readOnLoop(ctx, h, func() (message.Status, error) { return h.readMessageStatus(id) })
+			status, err = readOnLoop(ctx, o.handheld, func() (message.Status, error) { return o.readMessageStatus(id) })
 		}
 		if err != nil {
 			return nil, false, err
@@ -175,4 +182,14 @@ func (h *Handheld) listSent(ctx context.Context, beforeID string, limit int, mat
 		}
 	}
 	return selected, false, nil
+}
+
+// StartMessage sends a message. It must be called on the loop. It returns at once, and
+// Observer.OnSent follows the message.
+func (o *Outbox) StartMessage(request message.Request) (message.Status, error) {
+	status, err := o.member.Messages.Send(request)
+	if status.State == message.Pending {
+		o.handheld.maydays.trackMayday(status)
+	}
+	return status, err
 }

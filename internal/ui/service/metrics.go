@@ -28,13 +28,13 @@ func (s *Service) GetCollectors() []prometheus.Collector {
 	return []prometheus.Collector{s.latencies.jobs, s.latencies.messages}
 }
 
-func (h *Handheld) recordJobLatency(status job.Status) {
+func (t *JobTable) recordJobLatency(status job.Status) {
 	if status.State.IsFinal() {
-		h.service.latencies.jobs.WithLabelValues(string(status.State)).Observe(status.Timing.Committed.Seconds())
+		t.service.latencies.jobs.WithLabelValues(string(status.State)).Observe(status.Timing.Committed.Seconds())
 	}
 }
 
-func (h *Handheld) recordMessageLatency(status message.Status) {
-	elapsed := max(0, h.member.Environment.Clock.WallTime().Sub(status.SentAt))
-	h.service.latencies.messages.WithLabelValues(string(status.State)).Observe(elapsed.Seconds())
+func (o *Outbox) recordMessageLatency(status message.Status) {
+	elapsed := max(0, o.member.Environment.Clock.WallTime().Sub(status.SentAt))
+	o.service.latencies.messages.WithLabelValues(string(status.State)).Observe(elapsed.Seconds())
 }

@@ -12,6 +12,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -48,12 +49,18 @@ type Phone struct {
 // phoneTable maps normalized callsigns to phones. It is immutable.
 type phoneTable map[string]*Phone
 
+// PhoneRegistry holds the phones that are or were paired with a handheld.
+type PhoneRegistry struct {
+	component
+	phones, revokedPhones atomic.Pointer[phoneTable]
+}
+
 // FindPhone returns the user that token belongs to, and a context that ends with the token's validity.
 // It needs no turn of the loop.
 func (s *Service) FindPhone(token string) (user User, session context.Context, isFound bool) {
 	digest := sha256.Sum256([]byte(token))
 	for _, handheld := range s.handhelds {
-		for _, phone := range *handheld.phones.Load() {
+		for _, phone := range *handheld.Phones.phones.Load() {
 			if slices.Equal(phone.TokenDigest, digest[:]) { // the time of the comparison reveals nothing about a token
 				return User{handheld, phone.Callsign}, phone.session, true
 			}
@@ -63,32 +70,32 @@ func (s *Service) FindPhone(token string) (user User, session context.Context, i
 }
 
 // ListPhones returns the paired phones in the order of their callsigns. It may be called on the loop.
-func (h *Handheld) ListPhones() []*Phone {
-	return slices.SortedFunc(maps.Values(*h.phones.Load()), func(a, b *Phone) int { return strings.Compare(a.Callsign, b.Callsign) })
+func (r *PhoneRegistry) ListPhones() []*Phone {
+	return slices.SortedFunc(maps.Values(*r.phones.Load()), func(a, b *Phone) int { return strings.Compare(a.Callsign, b.Callsign) })
 }
 
 // PairPhone returns a new token for callsign once the handheld's disk has it. An earlier token of
 // that callsign becomes invalid.
-func (h *Handheld) PairPhone(ctx context.Context, callsign string) (phone *Phone, token string, err error) {
-	if err := h.validateCallsign(callsign); err != nil {
+func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string) (phone *Phone, token string, err error) {
+	if err := r.validateCallsign(callsign); err != nil {
 		return nil, "", err
 	}
 	token = rand.Text()
 	digest := sha256.Sum256([]byte(token))
 	phone = &Phone{Callsign: canonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:]}
-	if previous := h.findAddressee(callsign, 0); previous != nil {
+	if previous := r.findAddressee(callsign, 0); previous != nil {
 		phone.Callsign = previous.Callsign // its messages and jobs carry that spelling
 	}
-	return phone, token, h.writePhone(ctx, identity.FoldCallsign(callsign), phone)
+	return phone, token, r.writePhone(ctx, identity.FoldCallsign(callsign), phone)
 }
 
-func (h *Handheld) validateCallsign(callsign string) error {
-	name, phones := identity.FoldCallsign(callsign), *h.phones.Load()
-	similar := h.GetRoster().findSimilarName(callsign)
+func (r *PhoneRegistry) validateCallsign(callsign string) error {
+	name, phones := identity.FoldCallsign(callsign), *r.phones.Load()
+	similar := r.handheld.GetRoster().findSimilarName(callsign)
 	switch {
 	case name == "" || len(canonicalizeName(callsign)) > MaxPhoneCallsignBytes:
 		return fmt.Errorf("%w: callsign has %d bytes, expected 1 to %d", ErrInvalidPairing, len(canonicalizeName(callsign)), MaxPhoneCallsignBytes)
-	case !utf8.ValidString(name) || strings.ContainsAny(name, phoneSeparator+",:/") || strings.ContainsFunc(name, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control) }):
+	case !utf8.ValidString(name) || strings.ContainsAny(name, phoneSeparator+",:/") || strings.ContainsFunc(name, func(letter rune) bool { return unicode.In(letter, unicode.Cc, unicode.Bidi_Control) }):
 		return fmt.Errorf("%w: callsign %q has a control character or one of @ , : /", ErrInvalidPairing, callsign)
 	case phones[name] == nil && similar != "":
 		return fmt.Errorf("%w: callsign %q would be confused with %q; choose another", ErrInvalidPairing, callsign, similar)
@@ -102,7 +109,7 @@ func (h *Handheld) validateCallsign(callsign string) error {
 // only in letter case, spaces and punctuation, or "".
 func (r *Roster) findSimilarName(callsign string) string {
 	reduceName := func(name string) string {
-		return strings.Join(strings.FieldsFunc(identity.FoldCallsign(name), func(r rune) bool { return unicode.In(r, unicode.Z, unicode.P, unicode.Cf) }), "")
+		return strings.Join(strings.FieldsFunc(identity.FoldCallsign(name), func(letter rune) bool { return unicode.In(letter, unicode.Z, unicode.P, unicode.Cf) }), "")
 	}
 	reduced := reduceName(callsign)
 	for _, phone := range r.Phones {
@@ -121,74 +128,74 @@ func (r *Roster) findSimilarName(callsign string) string {
 }
 
 // RevokePhone returns once the handheld's disk no longer has the token of callsign.
-func (h *Handheld) RevokePhone(ctx context.Context, callsign string) error {
-	paired := (*h.phones.Load())[identity.FoldCallsign(callsign)]
+func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error {
+	paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]
 	if paired == nil {
-		return fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, h.member.ID)
+		return fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
 	}
-	return h.writePhone(ctx, identity.FoldCallsign(callsign), &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt})
+	return r.writePhone(ctx, identity.FoldCallsign(callsign), &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt})
 }
 
 // findAddressee returns the phone that had callsign when the delivery with cursor arrived, or has it now.
-func (h *Handheld) findAddressee(callsign string, cursor uint64) *Phone {
+func (r *PhoneRegistry) findAddressee(callsign string, cursor uint64) *Phone {
 	name := identity.FoldCallsign(callsign)
-	if paired := (*h.phones.Load())[name]; paired != nil {
+	if paired := (*r.phones.Load())[name]; paired != nil {
 		return paired
 	}
-	if revoked := (*h.revokedPhones.Load())[name]; revoked != nil && cursor <= revoked.LastCursor {
+	if revoked := (*r.revokedPhones.Load())[name]; revoked != nil && cursor <= revoked.LastCursor {
 		return revoked
 	}
 	return nil
 }
 
-func (h *Handheld) writePhone(ctx context.Context, name string, phone *Phone) error {
-	return h.runUntilDone(ctx, func(done func(error)) {
+func (r *PhoneRegistry) writePhone(ctx context.Context, name string, phone *Phone) error {
+	return r.handheld.runUntilDone(ctx, func(done func(error)) {
 		if phone.TokenDigest == nil {
-			_, phone.LastCursor = h.member.Messages.GetInboxRange()
+			_, phone.LastCursor = r.member.Messages.GetInboxRange()
 		}
 		operation := store.Operation{Key: phonePrefix + name, UseReserve: true}
 		operation.Value, _ = json.Marshal(phone) // strings and a present time always encode
-		h.member.Store.Write(func(err error) {
+		r.member.Store.Write(func(err error) {
 			if err == nil {
-				h.setPhone(name, phone)
-				h.member.Messages.SetReaders(h.listReaders)
-				h.service.refreshPhones()
-				h.publishPosition()
+				r.setPhone(name, phone)
+				r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
+				r.service.refreshPhones()
+				r.handheld.Positions.publishPosition()
 			}
 			done(err)
 		}, operation)
 	})
 }
 
-func (h *Handheld) setPhone(name string, phone *Phone) {
-	phones := maps.Clone(*h.phones.Load())
+func (r *PhoneRegistry) setPhone(name string, phone *Phone) {
+	phones := maps.Clone(*r.phones.Load())
 	if previous := phones[name]; previous != nil {
 		previous.endSession()
 		delete(phones, name)
-		delete(h.devicePositions, previous.Callsign)
+		delete(r.handheld.Positions.devicePositions, previous.Callsign)
 	}
 	if phone.TokenDigest != nil {
 		phone.session, phone.endSession = context.WithCancel(context.Background())
 		phones[name] = phone
 	} else {
-		revoked := maps.Clone(*h.revokedPhones.Load())
+		revoked := maps.Clone(*r.revokedPhones.Load())
 		revoked[name] = phone
-		h.revokedPhones.Store(&revoked)
+		r.revokedPhones.Store(&revoked)
 	}
-	h.phones.Store(&phones)
+	r.phones.Store(&phones)
 }
 
-func (h *Handheld) recoverPhones() {
-	h.phones.Store(&phoneTable{})
-	h.revokedPhones.Store(&phoneTable{})
-	for record, err := range h.member.Store.Read(store.KeyRange{Prefix: phonePrefix, IsResidentOnly: true}) {
+func (r *PhoneRegistry) recoverPhones() {
+	r.phones.Store(&phoneTable{})
+	r.revokedPhones.Store(&phoneTable{})
+	for record, err := range r.member.Store.Read(store.KeyRange{Prefix: phonePrefix, IsResidentOnly: true}) {
 		name, phone := strings.TrimPrefix(record.Key, phonePrefix), &Phone{}
 		if err := cmp.Or(err, json.Unmarshal(record.Value, phone)); err != nil {
 			// Its messages stay private until the callsign is paired again.
-			h.service.config.Logger.Warn("the record of a phone is lost; pair it again", "callsign", name, "error", err)
+			r.service.config.Logger.Warn("the record of a phone is lost; pair it again", "callsign", name, "error", err)
 			phone = &Phone{Callsign: name, LastCursor: math.MaxUint64}
 		}
-		h.setPhone(name, phone)
+		r.setPhone(name, phone)
 	}
-	h.member.Messages.SetReaders(h.listReaders)
+	r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
 }

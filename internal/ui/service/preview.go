@@ -168,7 +168,7 @@ func (p *previewer) makePreview(cached *cachedInput, then func()) {
 	cached.isTried = true
 	p.named.Delete(cached.status.ID)
 	p.unpreviewed.Delete(cached.status.ID)
-	source := cached.handheld.selectPreviews(cached.status, 0)
+	source := cached.handheld.Jobs.selectPreviews(cached.status, 0)
 	p.offloadWork(func(ctx context.Context) { source.loadPreview(ctx, 0) }, func() {
 		source.storePreviews()
 		then()
@@ -182,7 +182,7 @@ func (u User) GetPreview(ctx context.Context, id string, frame int) ([]byte, err
 		if err != nil {
 			return nil, err
 		}
-		return u.selectPreviews(current.Status, frame), nil
+		return u.Jobs.selectPreviews(current.Status, frame), nil
 	})
 	if err != nil {
 		return nil, err

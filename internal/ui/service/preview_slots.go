@@ -46,13 +46,13 @@ func hasPeople(status job.Status) bool {
 
 func formatPreviewHeader(id job.ID, frame int) []byte { return fmt.Appendf(nil, "%s %d\n", id, frame) }
 
-func (h *Handheld) selectPreviews(status job.Status, frames ...int) *previewSource {
-	source := &previewSource{handheld: h, id: status.ID, slots: map[int][]previewSlot{}}
-	if cached := h.service.previews.inputs.Get(status.ID); cached != nil {
+func (t *JobTable) selectPreviews(status job.Status, frames ...int) *previewSource {
+	source := &previewSource{handheld: t.handheld, id: status.ID, slots: map[int][]previewSlot{}}
+	if cached := t.service.previews.inputs.Get(status.ID); cached != nil {
 		source.input = cached.input
 	}
 	if len(status.Annotation) == 0 {
-		source.migrated, _ = h.member.Store.Get(migratedPreviewPrefix + status.IdempotencyKey) // only the latest jobs had one
+		source.migrated, _ = t.member.Store.Get(migratedPreviewPrefix + status.IdempotencyKey) // only the latest jobs had one
 	}
 	firstSlots := []uint64{0}
 	if hasPeople(status) {
@@ -62,7 +62,7 @@ func (h *Handheld) selectPreviews(status job.Status, frames ...int) *previewSour
 		for _, firstSlot := range firstSlots {
 			slot := firstSlot + (status.ID.Sequence+uint64(frame)*frameSlotStride)%previewSlotCount
 			key := string(binary.BigEndian.AppendUint16([]byte(previewPrefix), uint16(slot)))
-			source.slots[frame] = append(source.slots[frame], previewSlot{key, h.member.Store.Read(store.KeyRange{Prefix: key})})
+			source.slots[frame] = append(source.slots[frame], previewSlot{key, t.member.Store.Read(store.KeyRange{Prefix: key})})
 		}
 	}
 	return source

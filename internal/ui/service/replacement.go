@@ -31,17 +31,23 @@ type activeMayday struct {
 	NewestID mesh.NodeID `json:"newest_id"`
 }
 
+// maydayTracker repeats the active maydays of a handheld to devices that are enrolled later.
+type maydayTracker struct {
+	component
+	active map[string]*activeMayday // by User.Phone
+}
+
 func isAutomatic(status message.Status) bool {
 	return strings.HasPrefix(status.IdempotencyKey, automaticKeyPrefix)
 }
 
 // notifyAbandoned tells the author of last, once, that recipient will not get it or the messages before it.
-func (h *Handheld) notifyAbandoned(last message.Status, recipient mesh.NodeID) {
+func (o *Outbox) notifyAbandoned(last message.Status, recipient mesh.NodeID) {
 	text := fmt.Sprintf("%s (%s) was revoked before it received all of your messages, the latest being %s. You can send them again to its replacement.",
-		h.GetRoster().GetContact(recipient).Callsign, recipient, last.ID)
-	h.sendInOrder(message.Request{
-		Content:        message.Content{Body: []byte(text), RecipientPhones: []message.Phone{{Handheld: h.member.ID, Callsign: last.SenderPhone}}},
-		Recipients:     []mesh.NodeID{h.member.ID},
+		o.handheld.GetRoster().GetContact(recipient).Callsign, recipient, last.ID)
+	o.sendInOrder(message.Request{
+		Content:        message.Content{Body: []byte(text), RecipientPhones: []message.Phone{{Handheld: o.member.ID, Callsign: last.SenderPhone}}},
+		Recipients:     []mesh.NodeID{o.member.ID},
 		IdempotencyKey: fmt.Sprintf("%srevoked/%s/%s", automaticKeyPrefix, recipient, last.SenderPhone),
 	}, func(SendResult) {}) // the status of each message names the recipient too
 }
@@ -74,7 +80,7 @@ func (u User) ResendMessage(ctx context.Context, id string) (message.Status, err
 		return original, fmt.Errorf("%w: message %s has %d revoked recipients, and no handheld is enrolled under the callsign of one", ErrConflict, id, len(original.Revoked))
 	}
 	request.IdempotencyKey = fmt.Sprint("resend/", original.ID, "/", slices.Max(request.Recipients))
-	return u.SendMessage(ctx, request)
+	return u.Outbox.SendMessage(ctx, request)
 }
 
 // findReplacement returns the handheld that now has the callsign of the revoked one.
@@ -86,54 +92,54 @@ func (r *Roster) findReplacement(revoked mesh.NodeID) (mesh.NodeID, bool) {
 func (r *Roster) getNewestID() mesh.NodeID { return slices.Max(slices.Collect(maps.Keys(r.byID))) }
 
 // trackMayday is called with each new message of the handheld.
-func (h *Handheld) trackMayday(sent message.Status) {
+func (m *maydayTracker) trackMayday(sent message.Status) {
 	var mayday client.Mayday
 	if sent.ContentType != client.ContentTypeMayday || isAutomatic(sent) || json.Unmarshal(sent.Body, &mayday) != nil {
 		return
 	}
 	if mayday.Cancel {
-		h.setActiveMayday(sent.SenderPhone, nil)
+		m.setActiveMayday(sent.SenderPhone, nil)
 		return
 	}
-	h.setActiveMayday(sent.SenderPhone, &activeMayday{sent.ID.String(), sent.Content, sent.Recipients, max(h.GetRoster().getNewestID(), slices.Max(sent.Audience))})
+	m.setActiveMayday(sent.SenderPhone, &activeMayday{sent.ID.String(), sent.Content, sent.Recipients, max(m.handheld.GetRoster().getNewestID(), slices.Max(sent.Audience))})
 }
 
 // endClosedMaydays is called with each delivery.
-func (h *Handheld) endClosedMaydays(delivery message.Delivery) {
+func (m *maydayTracker) endClosedMaydays(delivery message.Delivery) {
 	var response client.Response
-	if len(h.maydays) == 0 || delivery.ContentType != client.ContentTypeResponse || json.Unmarshal(delivery.Body, &response) != nil {
+	if len(m.active) == 0 || delivery.ContentType != client.ContentTypeResponse || json.Unmarshal(delivery.Body, &response) != nil {
 		return
 	}
-	for phone, active := range h.maydays {
-		if response.Status == client.ResponseClosed && slices.Contains(response.MessageIDs, active.ID) && h.GetRoster().GetSender(delivery).IsCommandPost {
-			h.setActiveMayday(phone, nil)
+	for phone, active := range m.active {
+		if response.Status == client.ResponseClosed && slices.Contains(response.MessageIDs, active.ID) && m.handheld.GetRoster().GetSender(delivery).IsCommandPost {
+			m.setActiveMayday(phone, nil)
 		}
 	}
 }
 
-func (h *Handheld) setActiveMayday(phone string, active *activeMayday) {
+func (m *maydayTracker) setActiveMayday(phone string, active *activeMayday) {
 	operation := store.Operation{Key: maydayPrefix + phone, Delete: active == nil, UseReserve: true}
-	delete(h.maydays, phone)
+	delete(m.active, phone)
 	if active != nil {
-		h.maydays[phone], operation.Value = active, encodeRecord(active)
+		m.active[phone], operation.Value = active, encodeRecord(active)
 	}
-	h.member.Store.Write(nil, operation)
+	m.member.Store.Write(nil, operation)
 }
 
-func (h *Handheld) recoverMaydays() {
-	h.maydays = map[string]*activeMayday{}
-	for record, err := range h.member.Store.Read(store.KeyRange{Prefix: maydayPrefix, IsResidentOnly: true}) {
+func (m *maydayTracker) recoverMaydays() {
+	m.active = map[string]*activeMayday{}
+	for record, err := range m.member.Store.Read(store.KeyRange{Prefix: maydayPrefix, IsResidentOnly: true}) {
 		if active := (&activeMayday{}); err == nil && json.Unmarshal(record.Value, active) == nil {
-			h.maydays[strings.TrimPrefix(record.Key, maydayPrefix)] = active
+			m.active[strings.TrimPrefix(record.Key, maydayPrefix)] = active
 		}
 	}
 }
 
 // repeatMaydays sends each active mayday to the handhelds that were enrolled after it and would have got it.
-func (h *Handheld) repeatMaydays() {
-	roster := h.GetRoster()
-	for _, phone := range slices.Sorted(maps.Keys(h.maydays)) {
-		active := h.maydays[phone]
+func (m *maydayTracker) repeatMaydays() {
+	roster := m.handheld.GetRoster()
+	for _, phone := range slices.Sorted(maps.Keys(m.active)) {
+		active := m.active[phone]
 		request := message.Request{Content: active.Content}
 		for _, contact := range roster.Contacts {
 			isReplaced := func(id mesh.NodeID) bool {
@@ -152,9 +158,9 @@ func (h *Handheld) repeatMaydays() {
 		mayday.RepeatOf = active.ID
 		request.Body = encodeRecord(mayday)
 		request.Channel, request.IdempotencyKey = "", fmt.Sprint(automaticKeyPrefix, active.ID, "/", slices.Max(request.Recipients))
-		if _, err := h.StartMessage(request); err == nil {
+		if _, err := m.handheld.Outbox.StartMessage(request); err == nil {
 			active.NewestID = slices.Max(request.Recipients)
-			h.setActiveMayday(phone, active)
+			m.setActiveMayday(phone, active)
 		}
 	}
 }

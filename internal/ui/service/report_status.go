@@ -14,33 +14,33 @@ import (
 )
 
 // getReportStatus returns where the survivor report of a job is, or nil if its outcome warrants none. It reads the store.
-func (h *Handheld) getReportStatus(current Job) *client.ReportStatus {
+func (r *Reporter) getReportStatus(current Job) *client.ReportStatus {
 	if !current.IsReported {
-		if _, isReportable := h.getReportable(current); !isReportable {
+		if _, isReportable := r.getReportable(current); !isReportable {
 			return nil
 		}
 	}
-	switch sent, isSent := h.findReport(current.ID); {
+	switch sent, isSent := r.findReport(current.ID); {
 	case current.IsReportWithdrawn:
 		return &client.ReportStatus{State: client.ReportWithdrawn, Explanation: "The report was withdrawn."}
-	case isSent && (current.IsReported || h.member.ID.IsCamera()):
-		return h.describeSentReport(sent)
+	case isSent && (current.IsReported || r.member.ID.IsCamera()):
+		return r.describeSentReport(sent)
 	case current.IsReported: // the outbox forgets only finished messages
-		if _, err := h.member.Messages.ReadStatus(current.ReportMessageID); !errors.Is(err, store.ErrNotFound) {
+		if _, err := r.member.Messages.ReadStatus(current.ReportMessageID); !errors.Is(err, store.ErrNotFound) {
 			return &client.ReportStatus{State: client.ReportQueued, Explanation: "The handheld's disk cannot say where the report is."}
 		}
 		return &client.ReportStatus{State: client.ReportDelivered, Explanation: "The report was delivered.", CommandPostHasSummary: true}
-	case h.reports.blocked.Len() > 0:
-		explanation := fmt.Sprintf("The report has NOT been sent: %v. The handheld keeps trying.", h.reports.blockingError)
+	case r.blocked.Len() > 0:
+		explanation := fmt.Sprintf("The report has NOT been sent: %v. The handheld keeps trying.", r.blockingError)
 		return &client.ReportStatus{State: client.ReportBlocked, Explanation: explanation}
 	}
 	return &client.ReportStatus{State: client.ReportPreparing, Explanation: "The handheld is preparing the report."}
 }
 
-func (h *Handheld) describeSentReport(summary message.Status) *client.ReportStatus {
-	roster := h.GetRoster()
+func (r *Reporter) describeSentReport(summary message.Status) *client.ReportStatus {
+	roster := r.handheld.GetRoster()
 	isCommandPost := func(id mesh.NodeID) bool { return slices.Contains(roster.commandPosts, id) }
-	whole := h.applyAttachmentState(summary)
+	whole := r.handheld.Attachments.applyAttachmentState(summary)
 	status := &client.ReportStatus{CommandPostHasSummary: summary.State != message.Rejected &&
 		slices.ContainsFunc(summary.Recipients, isCommandPost) && !slices.ContainsFunc(summary.Undelivered, isCommandPost)}
 	switch {
@@ -64,13 +64,13 @@ func (h *Handheld) describeSentReport(summary message.Status) *client.ReportStat
 }
 
 // AddReportStatuses sets Job.Report in jobs of VisitJobs, which leaves it out because it costs disk reads.
-func (h *Handheld) AddReportStatuses(ctx context.Context, jobs []Job) error {
+func (r *Reporter) AddReportStatuses(ctx context.Context, jobs []Job) error {
 	const chunkLength = 32 // keeps each turn of the loop short
 	for chunk := range slices.Chunk(jobs, chunkLength) {
 		snapshot := slices.Clone(chunk)
-		statuses, err := readOnLoop(ctx, h, func() (statuses []*client.ReportStatus, _ error) {
+		statuses, err := readOnLoop(ctx, r.handheld, func() (statuses []*client.ReportStatus, _ error) {
 			for _, current := range snapshot {
-				statuses = append(statuses, h.getReportStatus(current))
+				statuses = append(statuses, r.getReportStatus(current))
 			}
 			return statuses, nil
 		})
@@ -78,7 +78,7 @@ func (h *Handheld) AddReportStatuses(ctx context.Context, jobs []Job) error {
 			return err
 		}
 		for index, status := range statuses {
-			chunk[index] = h.applyReportStatus(chunk[index], status)
+			chunk[index] = r.applyReportStatus(chunk[index], status)
 		}
 	}
 	return nil
@@ -91,7 +91,7 @@ func (u User) AwaitReport(ctx context.Context, id string, timeout time.Duration)
 	if err != nil || final.Report == nil {
 		return final, err
 	}
-	return awaitCondition(ctx, u.Handheld, u.jobWaiters, final.ID.String(), time.Until(deadline), func() (Job, bool, error) {
+	return awaitCondition(ctx, u.Handheld, u.Jobs.waiters, final.ID.String(), time.Until(deadline), func() (Job, bool, error) {
 		current, err := u.getJob(id)
 		return current, current.Report == nil || current.Report.State != client.ReportPreparing && current.Report.State != client.ReportQueued, err
 	})

@@ -46,7 +46,7 @@ func (u User) WithdrawBatch(ctx context.Context, batch string) (withdrawnCount i
 			return true
 		}
 		jobCount++
-		if _, isReportable := u.getReportable(current); isReportable || current.IsReported || current.ShouldReport && !current.State.IsFinal() {
+		if _, isReportable := u.Reports.getReportable(current); isReportable || current.IsReported || current.ShouldReport && !current.State.IsFinal() {
 			withdrawnCount++
 			group.Go(func() error { return u.withdrawJob(ctx, current.ID.String()) })
 		}
@@ -69,38 +69,38 @@ func (u User) withdrawJob(ctx context.Context, id string) error {
 			if err != nil || current.IsReportWithdrawn {
 				done(err)
 			} else {
-				u.sendWithdrawal(current, done)
+				u.Reports.sendWithdrawal(current, done)
 			}
 		})
 	})
 }
 
-func (h *Handheld) sendWithdrawal(current Job, done func(error)) {
+func (r *Reporter) sendWithdrawal(current Job, done func(error)) {
 	id := current.ID.String()
 	recordWithdrawal := func() {
-		h.updateNote(current.ID, func(note *Note) { note.IsReportWithdrawn = true }, func() {
-			h.jobWaiters.notifyWaiters(id)
+		r.handheld.Jobs.updateNote(current.ID, func(note *Note) { note.IsReportWithdrawn = true }, func() {
+			r.handheld.Jobs.waiters.notifyWaiters(id)
 			done(nil)
 		})
 	}
 	if current.Report == nil {
-		h.setDueFlag(current.IdempotencyKey, false)
+		r.handheld.Jobs.setDueFlag(current.IdempotencyKey, false)
 		recordWithdrawal()
 		return
 	}
 	withdrawal := client.SurvivorReport{JobID: id, IsWithdrawn: true, Kind: current.Kind, ImageName: current.Name, SubmittedBy: current.Phone, Batch: current.Batch}
-	request := h.newReportRequest(withdrawalKeyPrefix+id, encodeRecord(withdrawal))
-	report, _ := h.member.Messages.GetByKey(reportKeyPrefix + id)
+	request := r.newReportRequest(withdrawalKeyPrefix+id, encodeRecord(withdrawal))
+	report, _ := r.member.Messages.GetByKey(reportKeyPrefix + id)
 	for _, recipient := range report.Recipients { // the team may have changed since
-		if !slices.Contains(request.Recipients, recipient) && !h.GetRoster().GetContact(recipient).IsRevoked {
+		if !slices.Contains(request.Recipients, recipient) && !r.handheld.GetRoster().GetContact(recipient).IsRevoked {
 			request.Recipients = append(request.Recipients, recipient)
 		}
 	}
-	status, err := h.StartMessage(request)
+	status, err := r.handheld.Outbox.StartMessage(request)
 	if err == nil {
-		h.setDueFlag(current.IdempotencyKey, false)
+		r.handheld.Jobs.setDueFlag(current.IdempotencyKey, false)
 	}
-	h.awaitQueued(status, err, func(result SendResult) {
+	r.handheld.Outbox.awaitQueued(status, err, func(result SendResult) {
 		if result.Err != nil && !errors.Is(result.Err, message.ErrKeyConflict) {
 			done(result.Err)
 		} else {

@@ -23,6 +23,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -95,6 +96,14 @@ type Member struct {
 	// Store is the handheld's own store, so that the service's writes are ordered with those of Jobs
 	// and Messages. The service's keys start with "service/".
 	Store store.Store
+}
+
+// NewMember returns the Member of node, which was built from config. Its Presence is nil.
+func NewMember(config assembly.Config, node *assembly.Handheld) Member {
+	return Member{
+		ID: config.Environment.Self.ID, Environment: config.Environment, Jobs: node.Jobs, Messages: node.Messages,
+		Attachments: node.Attachments, Links: node.Router, Navigator: config.Navigator, Store: config.Store,
+	}
 }
 
 // Observer receives the events of every handheld on the event loop. Nil fields are skipped.
@@ -192,7 +201,7 @@ func (s *Service) refreshRoster() {
 	}
 	s.phoneChangeCount = phoneChangeCount
 	for _, handheld := range s.handhelds {
-		handheld.repeatMaydays()
+		handheld.maydays.repeatMaydays()
 	}
 }
 
@@ -209,7 +218,7 @@ func (s *Service) storeRoster(roster *Roster) {
 		}
 	}
 	for _, handheld := range s.handhelds {
-		reports[handheld.member.ID] = handheld.listOwnPhones()
+		reports[handheld.member.ID] = handheld.Positions.listOwnPhones()
 	}
 	var phones []message.Phone
 	for _, id := range slices.Sorted(maps.Keys(reports)) {

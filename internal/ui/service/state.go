@@ -10,16 +10,16 @@ import (
 const statePrefix = "service/cursor/"
 
 // LoadState returns the value that was saved under name, or nil.
-func (h *Handheld) LoadState(ctx context.Context, name string) ([]byte, error) {
-	return readOnLoop(ctx, h, func() ([]byte, error) {
-		value, _ := h.member.Store.Get(statePrefix + name) // a gateway can start without its state
+func (s *RecordStore) LoadState(ctx context.Context, name string) ([]byte, error) {
+	return readOnLoop(ctx, s.handheld, func() ([]byte, error) {
+		value, _ := s.member.Store.Get(statePrefix + name) // a gateway can start without its state
 		return value, nil
 	})
 }
 
 // SaveState stores a small value under name. It is durable with the next message, or within about a second.
-func (h *Handheld) SaveState(name string, value []byte) {
-	h.service.config.Loop.Post(func() {
-		h.member.Store.Write(nil, store.Operation{Key: statePrefix + name, Value: value, UseReserve: true})
+func (s *RecordStore) SaveState(name string, value []byte) {
+	s.service.config.Loop.Post(func() {
+		s.member.Store.Write(nil, store.Operation{Key: statePrefix + name, Value: value, UseReserve: true})
 	})
 }

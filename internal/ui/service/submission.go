@@ -62,6 +62,12 @@ type JobRequest struct {
 // PrepareFunc converts a user's file to the input of a job, as executor.Prepare does.
 type PrepareFunc func(ctx context.Context, kind string, file []byte) (executor.Prepared, error)
 
+// Submitter prepares and starts the jobs of a handheld.
+type Submitter struct {
+	component
+	generatedKeyCount uint64
+}
+
 // PrepareJob does the part of a submission that takes time in proportion to the file. It returns the
 // request for StartJob, and must not be called on the loop.
 func PrepareJob(ctx context.Context, request JobRequest, prepare PrepareFunc) (JobRequest, error) {
@@ -100,44 +106,44 @@ func prepareUntil(deadline time.Time, prepare PrepareFunc) PrepareFunc {
 
 // StartJob submits the result of PrepareJob. It must be called on the loop. It returns at once, and
 // Observer.OnJob follows the job.
-func (h *Handheld) StartJob(request JobRequest) (job.Status, error) {
+func (s *Submitter) StartJob(request JobRequest) (job.Status, error) {
 	if request.Deadline == 0 {
 		request.Deadline, request.isDefaultDeadline = getDefaultDeadline(request.Request), true
 	}
 	// A retry keeps the position of the first submission. A drone may be far from where it took the image.
-	if request.ShouldReport && request.Position == nil && !h.member.ID.IsCamera() {
-		request.Position, request.PositionSource = h.getPosition(request.Phone)
+	if request.ShouldReport && request.Position == nil && !s.member.ID.IsCamera() {
+		request.Position, request.PositionSource = s.handheld.Positions.getPosition(request.Phone)
 	}
-	h.service.isLagging.Store(h.member.Environment.GetSustainedLag() > minCheckedLag)
-	h.generateKey(&request)
+	s.service.isLagging.Store(s.member.Environment.GetSustainedLag() > minCheckedLag)
+	s.generateKey(&request)
 	request.InputSHA256 = request.InputDigest[:]
 	request.Annotation = encodeRecord(request.Labels)
-	wasDue, openCount := h.dueKeys[request.IdempotencyKey], h.member.Jobs.GetOpenCount()
-	h.setDueFlag(request.IdempotencyKey, wasDue || request.ShouldReport)
-	status, err := h.member.Jobs.Submit(request.Request)
+	wasDue, openCount := s.handheld.Jobs.dueKeys[request.IdempotencyKey], s.member.Jobs.GetOpenCount()
+	s.handheld.Jobs.setDueFlag(request.IdempotencyKey, wasDue || request.ShouldReport)
+	status, err := s.member.Jobs.Submit(request.Request)
 	if errors.Is(err, job.ErrKeyConflict) {
-		status, err = h.findRepeatedJob(request)
+		status, err = s.findRepeatedJob(request)
 	}
-	if isNew := h.member.Jobs.GetOpenCount() > openCount; isNew {
-		h.service.previews.addInput(h, status, request.Request, request.Name != "")
+	if isNew := s.member.Jobs.GetOpenCount() > openCount; isNew {
+		s.service.previews.addInput(s.handheld, status, request.Request, request.Name != "")
 	} else {
-		h.setDueFlag(request.IdempotencyKey, wasDue)
+		s.handheld.Jobs.setDueFlag(request.IdempotencyKey, wasDue)
 	}
 	if err == nil && request.OnStart != nil {
 		request.OnStart(status)
 	}
 	if err == nil && request.RetryOf != "" {
 		retried, _ := job.ParseID(request.RetryOf) // inheritRequest has found it
-		h.updateNote(retried, func(note *Note) { note.RetriedAs = status.ID.String() }, nil)
+		s.handheld.Jobs.updateNote(retried, func(note *Note) { note.RetriedAs = status.ID.String() }, nil)
 	}
 	return status, err
 }
 
 // generateKey gives a job that may be reported the idempotency key that its flag of duePrefix needs.
-func (h *Handheld) generateKey(request *JobRequest) {
+func (s *Submitter) generateKey(request *JobRequest) {
 	if request.ShouldReport && request.IdempotencyKey == "" {
-		h.generatedKeyCount++
-		request.IdempotencyKey = fmt.Sprintf("generated/%016x/%08x", uint64(h.member.Environment.Self.Incarnation), h.generatedKeyCount)
+		s.generatedKeyCount++
+		request.IdempotencyKey = fmt.Sprintf("generated/%016x/%08x", uint64(s.member.Environment.Self.Incarnation), s.generatedKeyCount)
 	}
 }
 
@@ -150,8 +156,8 @@ func getDefaultDeadline(request job.Request) time.Duration {
 
 // findRepeatedJob returns the job of a request that the ledger takes for a different one. The default
 // deadline depends on how the file was prepared, and a job has one retry whatever its options.
-func (h *Handheld) findRepeatedJob(request JobRequest) (job.Status, error) {
-	existing, err := h.member.Jobs.FindByKey(request.IdempotencyKey)
+func (s *Submitter) findRepeatedJob(request JobRequest) (job.Status, error) {
+	existing, err := s.member.Jobs.FindByKey(request.IdempotencyKey)
 	switch {
 	case err != nil:
 		return job.Status{}, err
@@ -159,7 +165,7 @@ func (h *Handheld) findRepeatedJob(request JobRequest) (job.Status, error) {
 		return existing, nil
 	case request.isDefaultDeadline:
 		request.Deadline = existing.Deadline
-		return h.member.Jobs.Submit(request.Request)
+		return s.member.Jobs.Submit(request.Request)
 	}
 	return job.Status{}, job.ErrKeyConflict
 }
@@ -184,7 +190,7 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	}
 	var err error
 	if len(request.Input) > 0 {
-		request, err = u.prepareInTurn(limited, request, prepare)
+		request, err = u.Submitter.prepareInTurn(limited, request, prepare)
 	}
 	if err != nil {
 		return Job{}, err
@@ -193,15 +199,15 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	if err != nil {
 		return Job{}, err
 	}
-	return u.awaitSync(ctx, submitted, synced)
+	return u.Submitter.awaitSync(ctx, submitted, synced)
 }
 
 // prepareInTurn is PrepareJob in the order of arrival. A saturated handheld prepares no job that it would refuse.
-func (h *Handheld) prepareInTurn(ctx context.Context, request JobRequest, prepare PrepareFunc) (JobRequest, error) {
-	slots := h.service.timedSlots
+func (s *Submitter) prepareInTurn(ctx context.Context, request JobRequest, prepare PrepareFunc) (JobRequest, error) {
+	slots := s.service.timedSlots
 	if request.AllowLate {
-		slots = h.service.lateSlots
-	} else if h.service.isLagging.Load() && h.isShedByLag(ctx, request) {
+		slots = s.service.lateSlots
+	} else if s.service.isLagging.Load() && s.isShedByLag(ctx, request) {
 		return request, ErrOverloaded
 	}
 	if slots.Acquire(ctx, 1) != nil {
@@ -211,11 +217,11 @@ func (h *Handheld) prepareInTurn(ctx context.Context, request JobRequest, prepar
 	return PrepareJob(ctx, request, prepare)
 }
 
-func (h *Handheld) isShedByLag(ctx context.Context, request JobRequest) bool {
+func (s *Submitter) isShedByLag(ctx context.Context, request JobRequest) bool {
 	request.Work = job.Work{Bytes: len(request.Input)}
 	request.Deadline, request.Age = cmp.Or(request.Deadline, getDefaultDeadline(request.Request)), time.Since(request.ReceivedAt)
 	verdicts := make(chan bool, 1)
-	h.service.config.Loop.Post(func() { verdicts <- h.member.Jobs.IsShedByLag(request.Request) })
+	s.service.config.Loop.Post(func() { verdicts <- s.member.Jobs.IsShedByLag(request.Request) })
 	select {
 	case isShed := <-verdicts:
 		return isShed
@@ -242,12 +248,12 @@ func (u User) postJob(ctx context.Context, request JobRequest) (Job, <-chan sync
 		var err error
 		submitted, err = u.startUserJob(request)
 		if err == nil {
-			u.syncJob(submitted, synced)
+			u.Submitter.syncJob(submitted, synced)
 		}
 		started <- err
 	}
 	u.service.config.Loop.Post(func() {
-		u.generateKey(&request)
+		u.Submitter.generateKey(&request)
 		u.member.Store.Prefetch(func() { u.probeSubmission(request) }, start)
 	})
 	select {
@@ -282,7 +288,7 @@ func (u User) probeSubmission(request JobRequest) {
 		return
 	}
 	if existing, err := u.member.Jobs.FindByKey(request.IdempotencyKey); err == nil {
-		_, _ = u.describeJob(existing)
+		_, _ = u.Jobs.describeJob(existing)
 	}
 }
 
@@ -293,23 +299,23 @@ func (u User) startUserJob(request JobRequest) (Job, error) {
 			return u.getJob(retried.RetriedAs)
 		}
 		if err == nil {
-			err = u.inheritRequest(&request, retried)
+			err = u.Submitter.inheritRequest(&request, retried)
 		}
 		if err != nil {
 			return Job{}, err
 		}
 	}
 	request.Age = time.Since(request.ReceivedAt)
-	status, err := u.StartJob(request)
+	status, err := u.Submitter.StartJob(request)
 	if err != nil {
 		return Job{}, err
 	}
-	submitted, err := u.describeJob(status)
+	submitted, err := u.Jobs.describeJob(status)
 	if err != nil {
 		return Job{}, err
 	}
 	if status.Ticket != nil {
-		u.undecided.LoadOrStore(status.ID.String(), undecidedJob{submitted, request.ReceivedAt.Add(job.RefusalTimeout)})
+		u.Jobs.undecided.LoadOrStore(status.ID.String(), undecidedJob{submitted, request.ReceivedAt.Add(job.RefusalTimeout)})
 	}
 	return submitted, nil
 }
@@ -320,7 +326,7 @@ func isSameInput(request JobRequest, retried Job) bool {
 }
 
 // inheritRequest makes request the retry of retried.
-func (h *Handheld) inheritRequest(request *JobRequest, retried Job) error {
+func (s *Submitter) inheritRequest(request *JobRequest, retried Job) error {
 	if !retried.State.IsFinal() || retried.State == job.Succeeded {
 		return fmt.Errorf("%w: job %s is %s, expected refused, failed or unknown", ErrConflict, retried.ID, retried.State)
 	}
@@ -328,7 +334,7 @@ func (h *Handheld) inheritRequest(request *JobRequest, retried Job) error {
 		return ErrInputMismatch
 	}
 	if len(request.Input) == 0 {
-		cached := h.service.previews.inputs.Get(retried.ID)
+		cached := s.service.previews.inputs.Get(retried.ID)
 		if cached == nil || cached.work.Bytes == 0 {
 			return ErrInputGone
 		}
@@ -343,21 +349,21 @@ func (h *Handheld) inheritRequest(request *JobRequest, retried Job) error {
 	return nil
 }
 
-func (h *Handheld) syncJob(submitted Job, synced chan<- syncResult) {
+func (s *Submitter) syncJob(submitted Job, synced chan<- syncResult) {
 	if submitted.State.IsFinal() {
 		synced <- syncResult{submitted, true}
 		return
 	}
-	h.syncDueFlag(submitted.IdempotencyKey, func(err error) {
-		if current, findErr := h.member.Jobs.Find(submitted.ID.String()); findErr == nil {
+	s.handheld.Jobs.syncDueFlag(submitted.IdempotencyKey, func(err error) {
+		if current, findErr := s.member.Jobs.Find(submitted.ID.String()); findErr == nil {
 			submitted.Status = current
 		}
-		synced <- syncResult{submitted, err == nil && h.member.Jobs.IsDurable(submitted.ID)}
+		synced <- syncResult{submitted, err == nil && s.member.Jobs.IsDurable(submitted.ID)}
 	})
 }
 
-func (h *Handheld) awaitSync(ctx context.Context, submitted Job, synced <-chan syncResult) (Job, error) {
-	refusal, timeout := h.getRefusalTimer(submitted.ID.String()), time.After(syncTimeout)
+func (s *Submitter) awaitSync(ctx context.Context, submitted Job, synced <-chan syncResult) (Job, error) {
+	refusal, timeout := s.handheld.Jobs.getRefusalTimer(submitted.ID.String()), time.After(syncTimeout)
 	for {
 		select {
 		case result := <-synced:

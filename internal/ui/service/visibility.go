@@ -19,13 +19,13 @@ func isInternal(content message.Content) bool {
 // ListAddressees returns the persons of this handheld to whom delivery is addressed, as values of
 // User.Phone, or nil if it is for everybody. The owner stands in for a callsign that is not paired, because
 // the sender was told that the message is delivered. It may be called on the loop.
-func (h *Handheld) ListAddressees(delivery message.Delivery) (phones []string) {
+func (i *Inbox) ListAddressees(delivery message.Delivery) (phones []string) {
 	for _, addressed := range delivery.RecipientPhones {
-		if addressed.Handheld != h.member.ID {
+		if addressed.Handheld != i.member.ID {
 			continue
 		}
 		phone := ""
-		if paired := h.findAddressee(addressed.Callsign, delivery.Cursor); paired != nil {
+		if paired := i.handheld.Phones.findAddressee(addressed.Callsign, delivery.Cursor); paired != nil {
 			phone = paired.Callsign
 		}
 		phones = append(phones, phone)
@@ -37,7 +37,7 @@ func (u User) canSeeDelivery(delivery message.Delivery) bool {
 	if isInternal(delivery.Content) {
 		return false
 	}
-	if addressees := u.ListAddressees(delivery); addressees != nil {
+	if addressees := u.Inbox.ListAddressees(delivery); addressees != nil {
 		return slices.Contains(addressees, u.Phone)
 	}
 	// What a user writes to a group reaches the own handheld only for its other users.
@@ -52,16 +52,16 @@ func (u User) canSeeMessage(status message.Status) bool {
 }
 
 // listReaders returns who must acknowledge delivery before a full inbox may delete it. It runs on the loop.
-func (h *Handheld) listReaders(delivery message.Delivery) (readers []string) {
-	if h.hasLog {
+func (i *Inbox) listReaders(delivery message.Delivery) (readers []string) {
+	if i.hasLog {
 		readers = append(readers, logReader)
 		if slices.Contains([]string{client.ContentTypeSurvivor, client.ContentTypeResponse, client.ContentTypeMarker}, delivery.ContentType) {
 			return readers // the log keeps these for every user
 		}
 	}
-	users := []User{{h, ""}}
-	for _, phone := range h.ListPhones() {
-		users = append(users, User{h, phone.Callsign})
+	users := []User{{i.handheld, ""}}
+	for _, phone := range i.handheld.Phones.ListPhones() {
+		users = append(users, User{i.handheld, phone.Callsign})
 	}
 	for _, user := range users {
 		if user.canSeeDelivery(delivery) {
@@ -72,9 +72,9 @@ func (h *Handheld) listReaders(delivery message.Delivery) (readers []string) {
 }
 
 // RegisterLog makes the incident log a reader of every inbox entry.
-func (h *Handheld) RegisterLog(ctx context.Context) error {
-	return h.service.config.Loop.Call(ctx, func() {
-		h.hasLog = true
-		h.member.Messages.SetReaders(h.listReaders)
+func (i *Inbox) RegisterLog(ctx context.Context) error {
+	return i.service.config.Loop.Call(ctx, func() {
+		i.hasLog = true
+		i.member.Messages.SetReaders(i.listReaders)
 	})
 }

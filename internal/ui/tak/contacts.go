@@ -58,7 +58,7 @@ func (s *session) findContact(uid string) (service.Contact, bool) {
 // handheld whose position is known.
 func (s *session) forwardPositions(ctx context.Context) error {
 	for {
-		reports, err := s.handheld.ListPositions(ctx)
+		reports, err := s.handheld.Positions.ListPositions(ctx)
 		if err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (s *session) resolveAddress(ctx context.Context, name string) string {
 	if known, ok := s.handheld.GetRoster().FindContact(name); ok {
 		return known.ID.String()
 	}
-	reports, _ := s.handheld.ListPositions(ctx) // fails only when the session ends
+	reports, _ := s.handheld.Positions.ListPositions(ctx) // fails only when the session ends
 	var matches []string
 	for _, report := range reports {
 		if name != "" && strings.EqualFold(report.DeviceCallsign, name) || formatName(report.Contact) == name {

@@ -41,7 +41,7 @@ type alertSet struct {
 // cancellation names no alert. The caller holds the mutex.
 func (a *alertSet) applyAlert(ctx context.Context, handheld service.User, changed alert, isCancel bool) (*client.Mayday, error) {
 	if !a.isLoaded {
-		saved, err := handheld.LoadState(ctx, alertStateName)
+		saved, err := handheld.Records.LoadState(ctx, alertStateName)
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +63,7 @@ func (a *alertSet) applyAlert(ctx context.Context, handheld service.User, change
 		a.alerts[maxAlertCount-1] = changed
 	}
 	saved, err := json.Marshal(a.alerts)
-	handheld.SaveState(alertStateName, saved)
+	handheld.Records.SaveState(alertStateName, saved)
 	if len(a.alerts) == 0 {
 		return &client.Mayday{Cancel: true, Text: changed.Text, Position: changed.Position}, err
 	}

@@ -42,7 +42,7 @@ func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.uids == nil {
-		saved, err := handheld.LoadState(ctx, findingStateName)
+		saved, err := handheld.Records.LoadState(ctx, findingStateName)
 		if err != nil {
 			return nil, err
 		}
@@ -53,7 +53,7 @@ func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current
 	if len(others)+len(current) > len(h.uids) {
 		h.uids = slices.AppendSeq(others[max(0, len(others)+len(current)-maxRememberedCount):], maps.Keys(current))
 		saved, _ := json.Marshal(h.uids) // strings always encode
-		handheld.SaveState(findingStateName, saved)
+		handheld.Records.SaveState(findingStateName, saved)
 	}
 	return h.uids, nil
 }

@@ -25,7 +25,7 @@ func sendFindings(t *testing.T, swarm *inprocess.Swarm, count int, newReport fun
 	for index := range count {
 		content, err := client.NewContent(newReport(index))
 		require.NoError(t, err)
-		swarm.GetHandheld(inprocess.Bravo1).PostMessage(message.Request{
+		swarm.GetHandheld(inprocess.Bravo1).Outbox.PostMessage(message.Request{
 			Content: message.Content{ContentType: content.ContentType, Body: content.Data}, Recipients: []mesh.NodeID{mesh.HandheldID(0)},
 		})
 	}

@@ -84,7 +84,7 @@ func (s *session) updateDevice(received *event) {
 	if callsign := received.Detail.Contact.value.Callsign; len(callsign) <= presence.MaxNameBytes {
 		report.DeviceCallsign = callsign
 	}
-	s.handheld.SetDeviceReport(report)
+	s.handheld.Positions.SetDeviceReport(report)
 }
 
 func (s *session) relayChat(ctx context.Context, received *event) error {

@@ -28,7 +28,7 @@ var pointMarkerType = regexp.MustCompile(`^((a|b-m-p)(-\w+)+|` + typeCasevac + `
 
 // forwardMessages first sends what is open, and the chat that no device has had yet. Then it sends each change.
 func (s *session) forwardMessages(ctx context.Context) error {
-	saved, err := s.handheld.LoadState(ctx, cursorName)
+	saved, err := s.handheld.Records.LoadState(ctx, cursorName)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ type pendingSend struct {
 // one sync for each.
 func (s *session) postMessage(ctx context.Context, request message.Request, chatID string) {
 	select {
-	case s.sends <- pendingSend{s.handheld.PostMessage(request), chatID}:
+	case s.sends <- pendingSend{s.handheld.Outbox.PostMessage(request), chatID}:
 	case <-ctx.Done():
 	}
 }

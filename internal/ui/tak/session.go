@@ -98,7 +98,7 @@ func (s *session) serveConnection(ctx context.Context, recordActivity func()) er
 	err := tasks.Wait()
 	_ = s.receiptWaiters.Wait() // they fail only because the session has ended
 	if s.device.Load().uid != "" {
-		s.handheld.SetDeviceReport(service.PositionReport{})
+		s.handheld.Positions.SetDeviceReport(service.PositionReport{})
 	}
 	return err
 }
@@ -132,7 +132,7 @@ func (s *session) reportFailure(cause error) error {
 func (s *session) saveCursor(ctx context.Context) {
 	if cursor := s.writtenCursor.Load(); cursor != 0 && cursor != s.savedCursor {
 		s.savedCursor = cursor
-		s.handheld.SaveState(cursorName, binary.AppendUvarint(nil, cursor))
+		s.handheld.Records.SaveState(cursorName, binary.AppendUvarint(nil, cursor))
 		_ = s.handheld.AcknowledgeInbox(ctx, cursor) // it fails only when the session ends, and the next one repeats it
 	}
 }

@@ -172,7 +172,8 @@ func (s *Swarm) addNodes() (closers []func()) {
 		node, err := assembly.NewHandheld(nodeConfig)
 		require.NoError(s.t, err)
 		s.addNode(node, nodeConfig.Environment)
-		member := service.Member{ID: device.ID, Environment: nodeConfig.Environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router, Presence: node.Presence, Navigator: nodeConfig.Navigator, Store: nodeConfig.Store}
+		member := service.NewMember(nodeConfig, node)
+		member.Presence = node.Presence
 		if s.Options.Adapt != nil {
 			s.Options.Adapt(&member)
 		}

@@ -44,7 +44,7 @@ func newHandheldRole(p *process) (role, error) {
 		p.loop.AddOnDemand(node, nodeConfig.Environment, p.emulator.GetPacketCheck(id))
 		h.nodes = append(h.nodes, node)
 		config.Keyring, config.Counters = nodeConfig.Keyring, nodeConfig.Environment.Counters
-		config.Members = append(config.Members, service.Member{ID: id, Environment: nodeConfig.Environment, Jobs: node.Jobs, Messages: node.Messages, Attachments: node.Attachments, Links: node.Router, Navigator: nodeConfig.Navigator, Store: nodeConfig.Store})
+		config.Members = append(config.Members, service.NewMember(nodeConfig, node))
 	}
 	if err := h.createDrivers(); err != nil {
 		return nil, err
@@ -148,7 +148,7 @@ func (h *handheldRole) startLoad() {
 	for index, driver := range h.drivers {
 		node := h.nodes[index]
 		runtime := workload.Runtime{API: service.User{Handheld: h.service.GetHandhelds()[index]}, Post: h.process.loop.Post}
-		driver.Start(h.service.GetHandhelds()[index], runtime, workload.Ledger{GetJob: node.Jobs.Find, GetMessage: node.Messages.Get, ReadInbox: node.Messages.ReadInbox}, from)
+		driver.Start(workload.NewClient(h.service.GetHandhelds()[index]), runtime, workload.Ledger{GetJob: node.Jobs.Find, GetMessage: node.Messages.Get, ReadInbox: node.Messages.ReadInbox}, from)
 	}
 	h.process.loop.BeforeTick(func() {
 		now := h.process.getLoadTime()

@@ -27,7 +27,7 @@ func (h *handheldRole) serveAPI() error {
 	for index, node := range h.nodes {
 		if node.Telemetry != nil {
 			handheld := h.service.GetHandhelds()[index]
-			console.Register(server, console.Config{Loop: p.loop, Telemetry: node.Telemetry, Handheld: handheld, Incidents: server.GetIncidentLog(handheld), Controls: Controls{p}})
+			console.Register(server, console.Config{Loop: p.loop, Telemetry: node.Telemetry, Handheld: handheld, Attachments: handheld.Attachments, Incidents: server.GetIncidentLog(handheld), Controls: Controls{p}})
 		}
 	}
 	p.apiURL = server.GetURL()

@@ -20,13 +20,23 @@ import (
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
-// Client is the entry of one handheld, on its event loop. *service.Handheld implements it.
+// Client is the entry of one handheld, on its event loop.
 type Client interface {
 	GetContact() service.Contact
 	GetOpenCount() int
 	StartFetch(attachment.Reference, time.Duration)
 	StartJob(service.JobRequest) (job.Status, error)
 	StartMessage(message.Request) (message.Status, error)
+}
+
+// NewClient returns the Client of handheld.
+func NewClient(handheld *service.Handheld) Client {
+	return struct {
+		*service.Handheld
+		*service.Submitter
+		*service.Outbox
+		*service.AttachmentStore
+	}{handheld, handheld.Submitter, handheld.Outbox, handheld.Attachments}
 }
 
 // DriverConfig configures a Driver.

@@ -101,8 +101,8 @@ func newJob(status job.Status, note []byte) Job {
 }
 
 // readNote returns nil for a job without a note, or whose note is lost.
-func (h *Handheld) readNote(id job.ID) ([]byte, error) {
-	note, err := h.member.Store.Get(getNoteKey(id))
+func (t *JobTable) readNote(id job.ID) ([]byte, error) {
+	note, err := t.member.Store.Get(getNoteKey(id))
 	if errors.Is(err, store.ErrUnreadable) {
 		return nil, err
 	}
@@ -110,21 +110,21 @@ func (h *Handheld) readNote(id job.ID) ([]byte, error) {
 }
 
 // describeJob reads the job's note on the loop. An open job has none, unless it was migrated.
-func (h *Handheld) describeJob(status job.Status) (_ Job, err error) {
+func (t *JobTable) describeJob(status job.Status) (_ Job, err error) {
 	var note []byte
 	if status.State.IsFinal() || len(status.Annotation) == 0 {
-		note, err = h.readNote(status.ID)
+		note, err = t.readNote(status.ID)
 	}
 	return newJob(status, note), err
 }
 
 // updateNote applies change to the note of a job. It repeats a read or a write that the disk refuses, and calls
 // then, which may be nil, after the first write that succeeds.
-func (h *Handheld) updateNote(id job.ID, change func(*Note), then func()) {
+func (t *JobTable) updateNote(id job.ID, change func(*Note), then func()) {
 	var stored []byte
 	var readErr error
-	retry := func() { h.service.config.Loop.After(rewriteInterval, func() { h.updateNote(id, change, then) }) }
-	h.member.Store.Prefetch(func() { stored, readErr = h.readNote(id) }, func() {
+	retry := func() { t.service.config.Loop.After(rewriteInterval, func() { t.updateNote(id, change, then) }) }
+	t.member.Store.Prefetch(func() { stored, readErr = t.readNote(id) }, func() {
 		if readErr != nil {
 			retry()
 			return
@@ -132,7 +132,7 @@ func (h *Handheld) updateNote(id job.ID, change func(*Note), then func()) {
 		var note Note
 		_ = json.Unmarshal(stored, &note) // most jobs have none
 		change(&note)
-		h.member.Store.Write(func(err error) {
+		t.member.Store.Write(func(err error) {
 			if err != nil {
 				retry()
 			} else if then != nil {
@@ -143,7 +143,7 @@ func (h *Handheld) updateNote(id job.ID, change func(*Note), then func()) {
 }
 
 // describeJobs is describeJob for the jobs of a listing. It reads the disk outside the loop.
-func (h *Handheld) describeJobs(ctx context.Context, statuses []job.Status) ([]Job, error) {
+func (t *JobTable) describeJobs(ctx context.Context, statuses []job.Status) ([]Job, error) {
 	if len(statuses) == 0 {
 		return nil, nil
 	}
@@ -153,8 +153,8 @@ func (h *Handheld) describeJobs(ctx context.Context, statuses []job.Status) ([]J
 		key := getNoteKey(status.ID)
 		jobs[index], indexByKey[key], firstKey, lastKey = newJob(status, nil), index, min(firstKey, key), max(lastKey, key)
 	}
-	notes, err := callOnLoop(ctx, h.service, func() (iter.Seq2[store.Record, error], error) {
-		return h.member.Store.Read(store.KeyRange{Prefix: notePrefix, Start: firstKey}), nil
+	notes, err := callOnLoop(ctx, t.service, func() (iter.Seq2[store.Record, error], error) {
+		return t.member.Store.Read(store.KeyRange{Prefix: notePrefix, Start: firstKey}), nil
 	})
 	if err != nil {
 		return nil, err
@@ -175,32 +175,32 @@ func (h *Handheld) describeJobs(ctx context.Context, statuses []job.Status) ([]J
 
 // syncDueFlag calls done once all earlier writes are synced, with the flag of key if its report is due.
 // If the disk refuses the flag, done gets the error and the write is repeated, because the job still runs.
-func (h *Handheld) syncDueFlag(key string, done func(error)) {
-	isDue := h.dueKeys[key]
-	h.member.Store.Write(func(err error) {
+func (t *JobTable) syncDueFlag(key string, done func(error)) {
+	isDue := t.dueKeys[key]
+	t.member.Store.Write(func(err error) {
 		if err != nil && isDue {
-			h.service.config.Loop.After(rewriteInterval, func() { h.syncDueFlag(key, func(error) {}) })
+			t.service.config.Loop.After(rewriteInterval, func() { t.syncDueFlag(key, func(error) {}) })
 		}
 		done(err)
 	}, store.Operation{Key: duePrefix + key, Delete: !isDue, UseReserve: true})
 }
 
-func (h *Handheld) setDueFlag(key string, isDue bool) {
-	if h.dueKeys[key] == isDue {
+func (t *JobTable) setDueFlag(key string, isDue bool) {
+	if t.dueKeys[key] == isDue {
 		return
 	}
-	delete(h.dueKeys, key)
+	delete(t.dueKeys, key)
 	if isDue {
-		h.dueKeys[key] = true
+		t.dueKeys[key] = true
 	}
-	h.member.Store.Write(nil, store.Operation{Key: duePrefix + key, Delete: !isDue, UseReserve: true})
+	t.member.Store.Write(nil, store.Operation{Key: duePrefix + key, Delete: !isDue, UseReserve: true})
 }
 
 // recoverJobs resumes the unsent reports, and makes the previews of the open jobs whose input the ledger has.
-func (h *Handheld) recoverJobs() {
+func (t *JobTable) recoverJobs() {
 	var keys []string
 	records := map[string][]byte{}
-	for record, err := range h.member.Store.Read(store.KeyRange{Prefix: duePrefix, IsResidentOnly: true}) {
+	for record, err := range t.member.Store.Read(store.KeyRange{Prefix: duePrefix, IsResidentOnly: true}) {
 		if err != nil { // the flag's key suffices
 			record.Value = nil
 		}
@@ -208,45 +208,45 @@ func (h *Handheld) recoverJobs() {
 		keys, records[key] = append(keys, key), record.Value
 	}
 	for _, key := range keys {
-		h.dueKeys[key] = true
-		status, err := h.member.Jobs.FindByKey(key)
+		t.dueKeys[key] = true
+		status, err := t.member.Jobs.FindByKey(key)
 		if err != nil {
-			h.setDueFlag(key, errors.Is(err, store.ErrUnreadable)) // the next start reads it again
+			t.setDueFlag(key, errors.Is(err, store.ErrUnreadable)) // the next start reads it again
 			continue
 		}
 		if len(records[key]) > 0 {
-			h.migrateRecord(status, records[key])
+			t.migrateRecord(status, records[key])
 		} else if status.State.IsFinal() {
-			h.reportOutcome(status)
+			t.handheld.Reports.reportOutcome(status)
 		}
 	}
-	for status, input := range h.member.Jobs.GetOpenJobs() {
+	for status, input := range t.member.Jobs.GetOpenJobs() {
 		if input != nil {
-			h.service.previews.addInput(h, status, job.Request{Input: input}, true)
+			t.service.previews.addInput(t.handheld, status, job.Request{Input: input}, true)
 		}
 	}
 }
 
 // migrateRecord converts the record of format 1 to a note. After a crash, the next start repeats that.
-func (h *Handheld) migrateRecord(status job.Status, value []byte) {
+func (t *JobTable) migrateRecord(status job.Status, value []byte) {
 	var record struct {
 		Labels
 		IsReportDue     bool   `json:"is_report_due"`
 		ReportMessageID string `json:"report_message_id"`
 	}
 	if err := json.Unmarshal(value, &record); err != nil {
-		h.service.config.Logger.Warn("ignoring undecodable job record", "job", status.ID.String(), "error", err)
+		t.service.config.Logger.Warn("ignoring undecodable job record", "job", status.ID.String(), "error", err)
 	}
 	record.ShouldReport, record.PositionSource = record.IsReportDue || record.ReportMessageID != "", client.PositionSourceHandheld
-	h.updateNote(status.ID, func(note *Note) {
+	t.updateNote(status.ID, func(note *Note) {
 		note.MigratedLabels = &record.Labels
 		if record.ReportMessageID != "" {
 			note.ReportMessageID, note.IsReported = record.ReportMessageID, true
 		}
 	}, func() {
-		h.syncDueFlag(status.IdempotencyKey, func(error) {})
+		t.syncDueFlag(status.IdempotencyKey, func(error) {})
 		if status.State.IsFinal() {
-			h.reportOutcome(status)
+			t.handheld.Reports.reportOutcome(status)
 		}
 	})
 }

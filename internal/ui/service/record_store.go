@@ -1,0 +1,69 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"iter"
+
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// Record is the result of reading one key of the handheld's store.
+type Record struct {
+	Key   string
+	Value []byte // must not be modified
+	Err   error
+}
+
+// RecordStore gives the incident log and the gateways access to the store of a handheld.
+type RecordStore struct{ component }
+
+// ReadRecords returns one Record for each of keys. It reads the disk outside the loop.
+func (s *RecordStore) ReadRecords(ctx context.Context, keys []string) ([]Record, error) {
+	return readOnLoop(ctx, s.handheld, func() ([]Record, error) {
+		records := make([]Record, len(keys))
+		for index, key := range keys {
+			value, err := s.member.Store.Get(key)
+			records[index] = Record{key, value, err}
+		}
+		return records, nil
+	})
+}
+
+// VisitRecords calls visit with each record under prefix, in key order, until it returns an error.
+func (s *RecordStore) VisitRecords(ctx context.Context, prefix string, visit func(Record) error) error {
+	records, err := callOnLoop(ctx, s.service, func() (iter.Seq2[store.Record, error], error) {
+		return s.member.Store.Read(store.KeyRange{Prefix: prefix}), nil
+	})
+	if err != nil {
+		return err
+	}
+	for record, readErr := range records {
+		err = cmp.Or(ctx.Err(), visit(Record{record.Key, record.Value, readErr}))
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// GetUnusedBytes returns the space that is left in the handheld's store, also while its disk fails or stalls.
+func (s *RecordStore) GetUnusedBytes(ctx context.Context) (int64, error) {
+	return readOnLoop(ctx, s.handheld, func() (int64, error) { return s.member.Store.GetUnusedBytes(), nil })
+}
+
+// WriteRecords applies operations atomically, and returns once they are on disk.
+func (s *RecordStore) WriteRecords(ctx context.Context, operations []store.Operation) error {
+	return s.handheld.runUntilDone(ctx, func(done func(error)) { s.member.Store.Write(done, operations...) })
+}
+
+// PostRecords is WriteRecords for records whose loss is tolerable. It does not wait, and only logs a failure.
+func (s *RecordStore) PostRecords(operations []store.Operation) {
+	s.service.config.Loop.Post(func() {
+		s.member.Store.Write(func(err error) {
+			if err != nil {
+				s.service.config.Logger.Warn("records were not stored", "first_key", operations[0].Key, "error", err)
+			}
+		}, operations...)
+	})
+}
