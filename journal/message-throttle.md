@@ -57,6 +57,38 @@ In the simulator, each threshold was then varied between a load that needs the t
 | Raising the interval by half in each period | The slowest mayday of six seeds took 1.1 s, in the first second of the flood. Doubling gives 0.8 s, and 3% more jobs |
 | A floor of 25 submissions a second | 7% more jobs, but it is below the normal 33, so a weak host never catches up: message p50 4 s against 0.24 |
 
+## A guaranteed share replaces the controller
+
+**Problem.** On one real core, `small-host.yaml` had a message p99 of 20 to 29 s where b029730 had 0.7 s. The controller doubled its interval until the
+lag fell, but jobs fill whatever messages leave, so the lag never fell and messages sank to the floor of 45 a second. That floor was below the normal load of a drone with a busy
+sender. Its rule for backlogs then held them there. Each of its 13 constants had been added for one scenario.
+
+**Choice.** A virtual queue on each drone. A submission that meets congestion adds the time that it would take at the guaranteed rate, the queue drains
+with the clock, and its length is the interval. With *n* slowed senders it settles at *n* divided by the rate, so nothing has to be searched for. It has 6 constants.
+
+The runs are 12 to 14 s of `small-host.yaml` on one simulated core, seeds 11 and 12. Each cell is jobs on time; message p50 / p99 in seconds.
+
+| Guaranteed submissions a second | Normal load | 3 times both loads | 5 times |
+|---|---|---|---|
+| The previous controller | 234; 0.22 / 13.2 | 262; 11.4 / 23.9 | 218; 14.0 / 30.1 |
+| 50 | 227; 0.19 / 0.8 | 226; 4.5 / 14.4 | 184; 7.2 / 18.9 |
+| 66 | 227; 0.19 / 0.8 | 211; 2.7 / 12.5 | 164; 5.3 / 17.8 |
+| **80** | 227; 0.19 / 0.8 | 193; 1.5 / 10.9 | 157; 4.6 / 16.6 |
+| 100 | 227; 0.19 / 0.8 | 184; 0.6 / 9.8 | 135; 3.2 / 18.4 |
+| No throttle | 227; 0.19 / 0.8 | 164; 0.3 / 1.0 | 75; 0.4 / 1.5 |
+
+The two classes trade directly, and 80 is the highest rate that leaves jobs about 85% of their 16.2 a second at 3 times the load; at 5 times they keep 81%.
+The slowest mayday took 0.9 s with or without a throttle. In a 20-fold flood on 8 Mbit/s access radios (seeds 11 to 13, 64 jobs):
+
+| Share of the radio | Jobs on time | Message p50 / p99, s | Urgent p99, s: mean, worst |
+|---|---|---|---|
+| The previous controller | 55 | 5.2 / 15.8 | 0.91, 1.04 |
+| **6%** | 60 | 4.4 / 14.1 | 0.83, 1.15 |
+| 10% | 50 | 2.7 / 11.9 | 1.01, 1.20 |
+| No throttle (two seeds) | 15 | 1.7 / 8.5 | 3.9, 4.7 |
+
+I did not build a pause after which a sender releases its whole window. It would batch better, but gives a heavy sender 80 messages for each one of a light sender.
+
 ## Transmitting during the sender's sync
 
 A message waits for two disks, and a microSD card stalls 1% of the time. A throw-away patch that transmits at once moved p50 / p99 on

@@ -87,7 +87,6 @@ func NewCustodian(config CustodianConfig) *Custodian {
 		marks:   loadMarks(config.Store),
 		states:  map[ID]*deliveryState{},
 	}
-	c.throttle.periodStart = p.Clock.Now()
 	c.dispatcher, c.queryTimer.Fire = newDispatcher(p, c), c.floodMarkQueries
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks)
 	config.Custody.Register(mesh.ProtocolMessage, c)
@@ -186,7 +185,7 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	}
 	if !e.urgent {
 		link, _ := c.network.GetLink(sender) // a rerouted submission has none
-		c.throttle.recordSubmission(c.Clock.Now(), len(item.Body), max(senderLag, c.GetSustainedLag()), &link, c.JobShedShare)
+		c.throttle.recordSubmission(c.Clock.Now(), len(item.Body), max(senderLag, c.GetSustainedLag()), &link)
 	}
 	c.takeCustody(e, &item)
 }
@@ -312,7 +311,7 @@ func (c *Custodian) HandleConfirmed(held *custody.Copy) {
 		if state.isSenderWaiting {
 			c.timers.ScheduleAfter(&state.reportTimer, 0)
 		} else if state.undeliveredCount > 0 && state.undeliveredCount < state.recipients.countIDs() {
-			c.sendProgress(state.copy.GetPartner(), false, state.id, 0, state.delivered, c.throttle.interval)
+			c.sendProgress(state.copy.GetPartner(), false, state.id, 0, state.delivered, c.throttle.getInterval(c.Clock.Now()))
 		}
 		c.sendMarksToPartner(state)
 	}
@@ -329,7 +328,7 @@ func (c *Custodian) HandleRemoved(held *custody.Copy, receipt []byte) {
 			c.recordDelivery(state, index, recipient)
 		}
 		if state.isSenderWaiting {
-			c.sendProgress(state.id.Sender.ID, state.urgent, state.id, 0, state.delivered, c.throttle.interval)
+			c.sendProgress(state.id.Sender.ID, state.urgent, state.id, 0, state.delivered, c.throttle.getInterval(c.Clock.Now()))
 		}
 	} else if state.isSenderWaiting {
 		c.sendRefusal(state.envelope, "the drone could not keep the copy")
@@ -388,13 +387,13 @@ func (c *Custodian) reportProgress(state *deliveryState) {
 		c.timers.ScheduleAfter(&state.reportTimer, confirmationTimeout)
 		return
 	}
-	c.sendProgress(e.id.Sender.ID, e.urgent, e.id, partner, state.delivered, c.throttle.interval)
+	c.sendProgress(e.id.Sender.ID, e.urgent, e.id, partner, state.delivered, c.throttle.getInterval(c.Clock.Now()))
 	if state.undeliveredCount == 0 {
 		c.releaseCopy(state, receiptDelivered)
 		return
 	}
 	if partner != 0 && state.undeliveredCount < state.recipients.countIDs() && state.copy.IsPrimary() {
-		c.sendProgress(partner, false, e.id, 0, state.delivered, c.throttle.interval)
+		c.sendProgress(partner, false, e.id, 0, state.delivered, c.throttle.getInterval(c.Clock.Now()))
 	}
 	for index, recipient := range state.recipients.iterateIDs() {
 		if !state.delivered.Has(index) && !c.keyring.IsRevoked(recipient) {

@@ -7,67 +7,48 @@ import (
 )
 
 const (
-	// A processor is congested beyond maxLag, where it sheds many jobs. A lower value delays normal traffic by seconds.
-	maxLag = 35 * time.Millisecond
-	// A throttle that has been active for minBacklogTime has caused a backlog. That drains only below
-	// maxBacklogLag, where no job is shed, so that an overload does not cost jobs after its end.
-	minBacklogTime, maxBacklogLag = 5 * time.Second, 15 * time.Millisecond
-	// A radio is congested when a new upload would get less than minGrantedShare of its link, and submissions
-	// take more than maxRadioShare. With their deliveries and receipts, messages take about three times that.
-	minGrantedShare, maxRadioShare = 0.25, 0.12
-	// A drone that sheds more than minJobShedShare asks for fairInterval from fairRadioShare on. That slows only the fastest senders.
-	minJobShedShare, fairRadioShare, fairInterval = 0.6, 0.03, 30 * time.Millisecond
-	// A drone adapts its interval once per throttlePeriod.
-	throttlePeriod = 100 * time.Millisecond
-	// minSubmissionsPerSecond is the share of a congested drone that ordinary messages keep.
-	minSubmissionsPerSecond = 45
-	// The bounds of an interval that is not 0.
-	minThrottleInterval, maxThrottleInterval = 4 * time.Millisecond, 2 * time.Second
+	// A processor is congested beyond maxLag, where it begins to shed jobs. Ordinary messages then keep
+	// guaranteedSubmissionsPerSecond on each drone, which is 2.4 times their peak load.
+	maxLag                         = 40 * time.Millisecond
+	guaranteedSubmissionsPerSecond = 80
+	// A radio is congested when a new upload would get less than minGrantedShare of its link. Submissions then
+	// keep guaranteedRadioShare of it. With their deliveries and receipts, messages take about four times that.
+	minGrantedShare      = 0.25
+	guaranteedRadioShare = 0.06
+	maxThrottleInterval  = 2 * time.Second
 	// throttleBurstCount messages are not slowed, so a person who types never notices the interval.
 	throttleBurstCount = 4
 )
 
-// throttle is a drone's control of the least interval between the ordinary submissions of each sender. The
-// excess then waits on the senders' disks, where it costs neither airtime nor processor time. The interval
-// travels in each acknowledgement, and is 0 without congestion.
-type throttle struct {
-	interval                        time.Duration
-	activeTime                      time.Duration // for which interval has exceeded fairInterval
-	periodStart                     time.Duration
-	submissionCount, submittedBytes int
-	laggingCount, saturatedCount    int // submissions that met a congested processor, and a saturated radio
+// leakyBucket holds work, measured in time, that drains as the clock advances.
+type leakyBucket struct{ level, updatedAt time.Duration }
+
+// addWork adds cost, which may be 0 or negative, and returns the new level.
+func (b *leakyBucket) addWork(now, cost time.Duration) time.Duration {
+	b.level, b.updatedAt = max(max(b.level-max(now-b.updatedAt, 0), 0)+cost, 0), now
+	return b.level
 }
 
+// throttle is a drone's virtual queue of the ordinary submissions that meet congestion. It drains at their
+// guaranteed rate, and its length is the interval that the drone asks of each sender. The senders together
+// thus converge on that rate, in equal shares, and the excess waits on their disks.
+type throttle struct{ queue leakyBucket }
+
 // recordSubmission counts an ordinary submission over link. lag is the greater of its sender's and this drone's.
-func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.Duration, link *mesh.Link, jobShedShare float64) {
-	t.submissionCount, t.submittedBytes = t.submissionCount+1, t.submittedBytes+sizeBytes
-	if lag > maxLag || lag > maxBacklogLag && t.activeTime > minBacklogTime {
-		t.laggingCount++
+func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.Duration, link *mesh.Link) {
+	var costSeconds float64
+	if lag > maxLag {
+		costSeconds = 1.0 / guaranteedSubmissionsPerSecond
 	}
 	if link.GrantedBytesPerSecond < minGrantedShare*link.BytesPerSecond {
-		t.saturatedCount++
+		costSeconds = max(costSeconds, float64(sizeBytes)/(guaranteedRadioShare*link.RadioBytesPerSecond+1))
 	}
-	elapsed := now - t.periodStart
-	if elapsed < throttlePeriod {
-		return
-	}
-	radioShare := 0.0
-	if 2*t.saturatedCount > t.submissionCount {
-		radioShare = float64(t.submittedBytes) / (link.RadioBytesPerSecond*elapsed.Seconds() + 1)
-	}
-	interval := t.interval - t.interval*min(elapsed/throttlePeriod, 16)/16
-	if (radioShare > maxRadioShare || 2*t.laggingCount > t.submissionCount) && float64(t.submissionCount) > minSubmissionsPerSecond*elapsed.Seconds() {
-		interval = min(max(2*t.interval, minThrottleInterval), maxThrottleInterval)
-	} else if radioShare > fairRadioShare && jobShedShare > minJobShedShare {
-		interval = max(interval, fairInterval)
-	} else if interval < minThrottleInterval {
-		interval = 0
-	}
-	activeTime := t.activeTime + elapsed
-	if min(interval, t.interval) <= fairInterval {
-		activeTime = 0
-	}
-	*t = throttle{interval: interval, activeTime: activeTime, periodStart: now}
+	t.queue.level = min(t.queue.addWork(now, time.Duration(costSeconds*float64(time.Second))), maxThrottleInterval)
+}
+
+// getInterval returns 0 for a queue that a burst of throttleBurstCount explains.
+func (t *throttle) getInterval(now time.Duration) time.Duration {
+	return max(t.queue.addWork(now, 0)-throttleBurstCount*time.Second/guaranteedSubmissionsPerSecond, 0)
 }
 
 // pacer applies the interval of a throttle at the sender.

@@ -9,28 +9,40 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-func TestBacklogDrainsOnlyBelowTheLagThatShedsJobs(t *testing.T) {
+// measureThrottledRates returns the submissions per second that a drone takes from each sender.
+func measureThrottledRates(offeredRates []float64, lag time.Duration, link mesh.Link) []float64 {
+	const warmUp, duration, sizeBytes = 10 * time.Second, 20 * time.Second, 300
 	var control throttle
-	var now time.Duration
-	measureInterval := func(lag time.Duration) time.Duration {
-		for end := now + 4*minBacklogTime; now < end; now += 10 * time.Millisecond {
-			control.recordSubmission(now, 200, lag, &mesh.Link{}, 0)
+	pacers, sentCounts, rates := make([]pacer, len(offeredRates)), make([]float64, len(offeredRates)), make([]float64, len(offeredRates))
+	for now := time.Duration(0); now < warmUp+duration; now += time.Millisecond {
+		for index, offeredRate := range offeredRates {
+			if sentCounts[index] >= offeredRate*now.Seconds() || pacers[index].acquireToken(now) > 0 {
+				continue
+			}
+			control.recordSubmission(now, sizeBytes, lag, &link)
+			pacers[index].setInterval(now, control.getInterval(now))
+			sentCounts[index]++
+			if now >= warmUp {
+				rates[index] += 1 / duration.Seconds()
+			}
 		}
-		return control.interval
 	}
-	const moderateLag = (maxBacklogLag + maxLag) / 2
-	require.Zero(t, measureInterval(moderateLag))
-	require.Positive(t, measureInterval(2*maxLag))
-	require.Positive(t, measureInterval(moderateLag))
-	require.Zero(t, measureInterval(maxBacklogLag))
+	return rates
 }
 
-func TestFastSendersAreSlowedOnlyWhileJobsAreShed(t *testing.T) {
-	for jobShedShare, expected := range map[float64]time.Duration{0: 0, 0.9: fairInterval} {
-		var control throttle
-		for now := time.Duration(0); now < time.Second; now += 4 * time.Millisecond {
-			control.recordSubmission(now, 200, 0, &mesh.Link{BytesPerSecond: 1e6, RadioBytesPerSecond: 1e6}, jobShedShare)
-		}
-		require.Equal(t, expected, control.interval)
+func TestCongestedDroneGivesMessagesTheirShareAndSlowsOnlyTheFastestSenders(t *testing.T) {
+	const radioBytesPerSecond = 1e6
+	saturatedLink := mesh.Link{BytesPerSecond: radioBytesPerSecond, RadioBytesPerSecond: radioBytesPerSecond}
+	for name, test := range map[string]struct {
+		lag               time.Duration
+		link              mesh.Link
+		offered, expected []float64
+	}{
+		"no congestion":   {maxLag, mesh.Link{}, []float64{5, 400, 400}, []float64{5, 400, 400}},
+		"within share":    {10 * maxLag, mesh.Link{}, []float64{5, 10, 55}, []float64{5, 10, 55}},
+		"lag":             {10 * maxLag, mesh.Link{}, []float64{10, 400, 400}, []float64{10, 35, 35}},
+		"saturated radio": {0, saturatedLink, []float64{10, 400, 400}, []float64{10, 95, 95}},
+	} {
+		require.InEpsilonSlice(t, test.expected, measureThrottledRates(test.offered, test.lag, test.link), 0.1, name)
 	}
 }
