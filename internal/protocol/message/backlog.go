@@ -61,27 +61,39 @@ func (b *outbox) extendBacklogs(m *outgoing) (operations []store.Operation) {
 	return operations
 }
 
-// deferredMessage is the payload of a task that delivers from a backlog.
-type deferredMessage struct {
+// deferredTask is the payload of a message that is delivered from a backlog.
+type deferredTask struct {
+	task
+	sender   *sender
 	message  *outgoing
 	backlog  *backlog
 	previous ID // in its page
 }
 
-// getSummary implements payload.
-func (d *deferredMessage) getSummary(int, mesh.NodeID) (predecessor ID, sizeBytes int) {
+func (d *deferredTask) getPredecessor() ID {
 	if d.previous.Sequence > d.backlog.deliveredSequence {
-		predecessor = d.previous
+		return d.previous
 	}
-	return predecessor, len(d.message.Body)
+	return ID{}
 }
 
-// getEnvelope implements payload.
-func (d *deferredMessage) getEnvelope(p *port) *envelope {
-	predecessor, _ := d.getSummary(0, d.backlog.recipient)
-	e := &envelope{id: d.message.id, urgent: d.message.Urgent, slots: []slot{{recipient: d.backlog.recipient, predecessor: predecessor}}}
-	p.sealEnvelope(e, d.message)
+func (d *deferredTask) getEnvelope() *envelope {
+	e := &envelope{id: d.id, urgent: d.message.Urgent, slots: []slot{{recipient: d.recipient, predecessor: d.getPredecessor()}}}
+	d.sender.sealEnvelope(e, d.message)
 	return e
+}
+
+func (d *deferredTask) finish(isDelivered bool) {
+	d.cancel()
+	d.backlog.taskCount--
+	if isDelivered {
+		d.sender.advanceBacklog(d.backlog, d.id.Sequence)
+	} else {
+		d.sender.onAbandoned(d.sender.outbox.getStatus(d.message), d.recipient)
+	}
+	if d.message.state.IsFinal() {
+		d.sender.notifyObservers(d.message)
+	}
 }
 
 // resumeBacklog loads the next page of the backlog of a stream that has nothing else to deliver.
@@ -110,7 +122,8 @@ func (s *sender) loadPage(queue *backlog) {
 		}
 		m := cmp.Or(s.outbox.open.Get(sequence), s.outbox.finished.Get(sequence), decodeSent(record.Value))
 		if m != nil && m.lane == queue.lane && containsID(m.deferred, queue.recipient) {
-			s.dispatcher.addTask(queue.recipient, 0, &task{id: m.id, payload: &deferredMessage{m, queue, previous}, isUrgent: m.Urgent})
+			added := &deferredTask{task{id: m.id, recipient: queue.recipient, sizeBytes: len(m.Body), isUrgent: m.Urgent}, s, m, queue, previous}
+			s.dispatcher.addTask(&added.task, added, s.Clock.Now())
 			previous, queue.taskCount = m.id, queue.taskCount+1
 		}
 	}
@@ -124,17 +137,5 @@ func (s *sender) advanceBacklog(queue *backlog, sequence uint64) {
 	if queue.taskCount == 0 {
 		s.outbox.store.Write(nil, queue.encode())
 		s.resumeBacklog(queue.streamKey)
-	}
-}
-
-// finishDeferred ends a task of a backlog, whose recipient has the message or is revoked.
-func (s *sender) finishDeferred(t *task, deferred *deferredMessage, isDelivered bool) {
-	t.cancel()
-	deferred.backlog.taskCount--
-	if isDelivered {
-		s.advanceBacklog(deferred.backlog, t.id.Sequence)
-	}
-	if deferred.message.state.IsFinal() {
-		s.notifyObservers(deferred.message)
 	}
 }

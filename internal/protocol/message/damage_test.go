@@ -153,7 +153,7 @@ func TestDamagedMarkPageIsRewrittenFromMemory(t *testing.T) {
 	f := newMarkFixture()
 	f.raiseMark(buildReceipt(0, 7))
 	f.syncAndRestart()
-	require.Positive(t, f.node.Disk.DamageBytes(f.encodePage(0)))
+	require.Positive(t, f.node.Disk.DamageBytes(f.encodePage(getPageNumber(0))))
 	f.world.Run(3 * time.Second)
 	f.syncAndRestart()
 	f.requireSequence(t, 0, 7)

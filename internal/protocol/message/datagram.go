@@ -2,6 +2,8 @@ package message
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -16,44 +18,110 @@ const (
 	kindProgress                       // among sender and custodians: ID, partner (0 unless confirmed), bitmap of delivered recipients, throttle interval
 	kindDeliver                        // holder to recipient: an envelope
 	kindFlood                          // sender to every handheld: an all-hands envelope
-	kindAnnouncement                   // holder to recipient or drone: the recipient, and summaries of messages for it
-	kindRequest                        // reply to a holder: whether a retry named a message that it did not know, and any number of pairs of ID and urgency
-	kindReceipt                        // reply to a holder: the recipient, and IDs that it has on disk, with all earlier ones of their streams
-	kindBlocked                        // recipient's reply: ID, the predecessor that it lacks, whether it restarted since
-	kindMarkQuery                      // drone to every drone: pairs of recipient and missing predecessor
-	kindMark                           // to a recipient: ID that one of its incarnations has given a receipt for
-	kindPartnerMarks                   // drone to its partner: pairs of recipient and an ID that it gave a receipt for
+	kindAnnouncement                   // holder to recipient or ferry: summaries
+	kindReply                          // recipient or drone to a holder: summaries with a verdict
+	kindMarkQuery                      // holder to drones: summaries, of which they answer only the delivered ones
 	kindItineraryQuery                 // custodian to every drone: no fields
 	kindItinerary                      // the reply: an itinerary
 	kindFerries                        // custodian to every drone: the itineraries that lead away
-	kindFerryRequest                   // ferry's reply to an announcement: the recipient, and any number of IDs
 	kindFerryCopy                      // custodian to ferry: a recipient, and a whole envelope
 	kindRecall                         // custodian to ferry: a recipient whose copies are not needed
 )
 
-// summary describes a message to a recipient that has not been sent its content.
+// verdict is what a reply says of a message.
+type verdict byte
+
+const (
+	verdictNoted               verdict = iota // it shows only that an announcement has arrived
+	verdictDelivered                          // a receipt: the recipient has it on disk, with all earlier ones of its stream
+	verdictRequested                          // the holder should transmit it
+	verdictBlocked                            // no holder has announced its predecessor
+	verdictBlockedAfterRestart                // the same, and the recipient may have lost that with its disk
+)
+
+// maxSummaryCount summaries take about 4 KB, and go into one datagram.
+const maxSummaryCount = 512
+
+// summary describes a message to one recipient, without its content.
 type summary struct {
+	recipient       mesh.NodeID
 	id, predecessor ID
 	sizeBytes       int
 	isUrgent        bool // urgent itself, or escalated by a later urgent message
-	isRetry         bool
+	verdict         verdict
 }
 
-func (s *summary) appendTo(buffer wire.Buffer, ids *idList) wire.Buffer {
-	return appendPredecessor(ids.appendID(buffer, s.id), s.id, s.predecessor).Size(s.sizeBytes).Bool(s.isUrgent).Bool(s.isRetry)
+// The flags of an encoded summary. The verdict is in the bits above them.
+const (
+	summaryIsUrgent = 1 << iota
+	summaryStartsStream
+	summaryVerdictUnit
+)
+
+func (s *summary) hasSameStream(other *summary) bool {
+	return s.recipient == other.recipient && s.id.Sender == other.id.Sender
 }
 
-func readSummary(reader *wire.Reader, ids *idList) summary {
-	id := ids.readID(reader)
-	return summary{id, readPredecessor(reader, id), reader.Count(mesh.MaxPayloadBytes), reader.Bool(), reader.Bool()}
+func (s *summary) buildReply(answer verdict) summary {
+	return summary{recipient: s.recipient, id: s.id, isUrgent: s.isUrgent, verdict: answer}
 }
 
-func (p *port) sendMark(recipient mesh.NodeID, delivered ID) {
-	p.sendDatagram(recipient, false, appendID(p.beginDatagram(kindMark), delivered))
+// appendSummaries omits the recipient and the sender of a summary in the stream of the previous one.
+func appendSummaries(buffer wire.Buffer, summaries []summary) wire.Buffer {
+	for index, s := range summaries {
+		startsStream := index == 0 || !s.hasSameStream(&summaries[index-1])
+		buffer = buffer.Byte(encodeFlag(s.isUrgent, summaryIsUrgent) | encodeFlag(startsStream, summaryStartsStream) | byte(s.verdict)*summaryVerdictUnit)
+		if startsStream {
+			buffer = buffer.Node(s.recipient).Peer(s.id.Sender)
+		}
+		buffer = appendPredecessor(buffer.Uint(s.id.Sequence), s.id, s.predecessor).Size(s.sizeBytes)
+	}
+	return buffer
 }
 
-func (p *port) sendProgress(destination mesh.NodeID, isUrgent bool, id ID, partner mesh.NodeID, delivered wire.Bitmap, interval time.Duration) {
-	p.sendDatagram(destination, isUrgent, appendID(p.beginDatagram(kindProgress), id).Node(partner).Bytes(delivered).Duration(interval))
+// readSummaries reads to the end, and returns nil if any summary is malformed.
+func readSummaries(reader *wire.Reader) (summaries []summary) {
+	for s := (summary{}); reader.More(); summaries = append(summaries, s) {
+		flags := reader.Byte()
+		if flags&summaryStartsStream != 0 {
+			s.recipient, s.id.Sender = reader.Node(), reader.Peer()
+		}
+		s.id = readSequence(reader, s.id.Sender)
+		s.predecessor, s.sizeBytes = readPredecessor(reader, s.id), reader.Count(mesh.MaxPayloadBytes)
+		s.isUrgent, s.verdict = flags&summaryIsUrgent != 0, verdict(flags/summaryVerdictUnit)
+		if reader.Err() != nil {
+			return nil
+		}
+	}
+	return summaries
+}
+
+func (p *port) sendSummaries(destination mesh.NodeID, kind byte, summaries []summary) {
+	for part := range slices.Chunk(summaries, maxSummaryCount) {
+		isUrgent := slices.ContainsFunc(part, func(s summary) bool { return s.isUrgent })
+		p.sendDatagram(destination, isUrgent, appendSummaries(p.beginDatagram(kind), part))
+	}
+}
+
+// report is the content of a kindProgress datagram.
+type report struct {
+	id        ID
+	partner   mesh.NodeID
+	delivered wire.Bitmap
+	interval  time.Duration
+}
+
+func (p *port) sendReport(destination mesh.NodeID, isUrgent bool, r report) {
+	p.sendDatagram(destination, isUrgent, appendID(p.beginDatagram(kindProgress), r.id).Node(r.partner).Bytes(r.delivered).Duration(r.interval))
+}
+
+// readReport returns the zero report, whose ID no message has, if the datagram is malformed.
+func readReport(reader *wire.Reader) report {
+	r := report{readID(reader), reader.Node(), reader.Bytes(), reader.Duration()}
+	if reader.Err() != nil {
+		return report{}
+	}
+	return r
 }
 
 // compareIDs orders IDs by stream, and then by sequence number.
@@ -66,32 +134,13 @@ func compareIDs(a, b ID) int {
 
 func appendID(buffer wire.Buffer, id ID) wire.Buffer { return buffer.Peer(id.Sender).Uint(id.Sequence) }
 
-func readID(reader *wire.Reader) ID {
-	id := ID{Sender: reader.Peer(), Sequence: reader.Uint()}
-	if !id.Sender.ID.IsHandheld() || id.Sequence == 0 {
+func readID(reader *wire.Reader) ID { return readSequence(reader, reader.Peer()) }
+
+func readSequence(reader *wire.Reader, sender mesh.Peer) ID {
+	id := ID{sender, reader.Uint()}
+	if !sender.ID.IsHandheld() || id.Sequence == 0 || id.Sequence > math.MaxInt64 {
 		reader.Fail()
 	}
-	return id
-}
-
-// idList encodes the IDs of one datagram, and omits a sender that equals the previous one.
-type idList struct{ sender mesh.Peer }
-
-func (l *idList) appendID(buffer wire.Buffer, id ID) wire.Buffer {
-	if id.Sender == l.sender {
-		return buffer.Uint(id.Sequence)
-	}
-	l.sender = id.Sender
-	return appendID(buffer.Uint(0), id)
-}
-
-func (l *idList) readID(reader *wire.Reader) ID {
-	sequence := reader.Uint()
-	if sequence != 0 && l.sender.ID != 0 {
-		return ID{l.sender, sequence}
-	}
-	id := readID(reader)
-	l.sender = id.Sender
 	return id
 }
 

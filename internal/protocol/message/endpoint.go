@@ -67,6 +67,7 @@ func (e *Endpoint) Tick() {
 		e.reclaimedAt = now
 		e.outbox.deleteOldest()
 		e.inbox.reclaimSpace(e.receiver.arrivals.arrivalCount > 0)
+		e.receiver.arrivals.expireArrivals(now)
 		e.receiver.retryBuffered()
 	}
 	e.port.timers.Tick()
@@ -110,12 +111,6 @@ func (e *Endpoint) ReadStatus(id string) (Status, error) {
 		return Status{}, cmp.Or(err, store.ErrNotFound)
 	}
 	return e.outbox.getStatus(m), nil
-}
-
-// Get is ReadStatus for a caller that needs no cause.
-func (e *Endpoint) Get(id string) (Status, bool) {
-	status, err := e.ReadStatus(id)
-	return status, err == nil
 }
 
 // GetByKey returns the status of the message with an idempotency key, if it is readable. Only Send tells
@@ -221,32 +216,16 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 			reader.Fail()
 		}
 	case kindProgress:
-		id, partner, delivered := readID(reader), reader.Node(), reader.Bytes()
-		if reader.Err() == nil && origin.ID.IsDrone() {
-			e.sender.uplink.pacer.setInterval(e.port.Clock.Now(), reader.Duration())
-			e.sender.handleProgress(origin.ID, id, partner, delivered)
-		}
+		e.sender.handleProgress(origin.ID, readReport(reader))
 	case kindRefusal:
 		id, cause := readID(reader), reader.Text()
 		if reader.Err() == nil {
 			e.sender.handleRefusal(origin.ID, id, cause)
 		}
-	case kindReceipt:
-		e.sender.dispatcher.handleReceipts(origin.ID, reader)
+	case kindReply:
+		e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader))
 	case kindAnnouncement:
-		e.receiver.handleAnnouncement(origin.ID, reader)
-	case kindRequest:
-		e.sender.dispatcher.handleRequest(origin.ID, reader)
-	case kindBlocked:
-		id, predecessor := readID(reader), readID(reader)
-		if reader.Err() == nil {
-			e.sender.handleBlocked(origin.ID, id, predecessor)
-		}
-	case kindMark:
-		id := readID(reader)
-		if reader.Err() == nil && (origin.ID.IsDrone() || origin.ID == id.Sender.ID) {
-			e.receiver.handleMark(id)
-		}
+		e.receiver.handleAnnouncement(origin.ID, readSummaries(reader))
 	default:
 		reader.Fail()
 	}

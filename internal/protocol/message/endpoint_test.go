@@ -38,7 +38,7 @@ func TestMessagePassesThroughEveryStateWithFewDatagrams(t *testing.T) {
 	require.Len(t, inbox, 1)
 	require.Equal(t, id, inbox[0].ID)
 	require.Equal(t, request.Content, inbox[0].Content)
-	require.Equal(t, []byte{kindSubmit, kindDeliver, kindReceipt, kindProgress}, slices.Compact(kinds))
+	require.Equal(t, []byte{kindSubmit, kindDeliver, kindReply, kindProgress}, slices.Compact(kinds))
 }
 
 func TestLargestMessageReachesItsOwnSender(t *testing.T) {
@@ -139,7 +139,7 @@ func TestChannelMessageIsStoredOnceAndOutlivesItsSender(t *testing.T) {
 			body := strings.Repeat("x", 4000)
 			id := s.sendText(0, body, recipients...)
 			s.Run(3 * time.Second)
-			progress, _ := s.handhelds[0].Get(id.String())
+			progress := s.getStatus(id)
 			require.Equal(t, Stored, progress.State)
 			require.Equal(t, []mesh.NodeID{mesh.HandheldID(5)}, progress.Undelivered)
 			holders := s.listHolders(id)

@@ -27,8 +27,8 @@ const (
 type envelope struct {
 	id     ID
 	urgent bool
-	// audience holds the recipients of a message to all hands or to more than maxSealedSlots, and is otherwise empty.
-	audience  idRanges
+	// audience holds, in the form of appendRanges, the recipients of a message to all hands or to more than maxSealedSlots, and is otherwise empty.
+	audience  []byte
 	isUnicast bool // it has an audience, but its sender does not flood it
 	// predecessor applies to the recipients in audience that have no slot.
 	predecessor ID
@@ -49,41 +49,35 @@ func (e *envelope) hasAudience() bool { return len(e.audience) > 0 }
 
 func (e *envelope) isAllHands() bool { return e.hasAudience() && !e.isUnicast }
 
-func (e *envelope) getRecipients() idRanges {
+// listRecipients returns them in ascending order.
+func (e *envelope) listRecipients() (recipients []mesh.NodeID) {
 	if e.hasAudience() {
-		return e.audience
+		return readRanges(wire.NewReader(e.audience))
 	}
-	recipients := make([]mesh.NodeID, len(e.slots))
-	for index := range e.slots {
-		recipients[index] = e.slots[index].recipient
+	for _, own := range e.slots {
+		recipients = append(recipients, own.recipient)
 	}
-	return compressIDs(recipients)
+	return recipients
 }
 
-// findSlot returns the slot that applies to recipient, or false if it is not addressed.
-func (e *envelope) findSlot(recipient mesh.NodeID) (slot, bool) {
+// getSlot returns the slot that applies to one of the recipients.
+func (e *envelope) getSlot(recipient mesh.NodeID) slot {
 	index, found := slices.BinarySearchFunc(e.slots, recipient, func(s slot, id mesh.NodeID) int { return cmp.Compare(s.recipient, id) })
 	if found {
-		return e.slots[index], true
+		return e.slots[index]
 	}
-	_, found = e.audience.findIndex(recipient)
-	return slot{recipient: recipient, predecessor: e.predecessor}, found
+	return slot{recipient: recipient, predecessor: e.predecessor}
 }
 
-// getEnvelope implements payload.
-func (e *envelope) getEnvelope(*port) *envelope { return e }
-
-// getSummary implements payload.
-func (e *envelope) getSummary(_ int, recipient mesh.NodeID) (predecessor ID, sizeBytes int) {
-	own, _ := e.findSlot(recipient)
-	return own.predecessor, len(own.sealed) + len(e.shared)
+func (e *envelope) newTask(recipient mesh.NodeID) task {
+	return task{id: e.id, recipient: recipient, sizeBytes: len(e.getSlot(recipient).sealed) + len(e.shared), isUrgent: e.urgent}
 }
 
-// appendForRecipient appends the envelope with only what the recipient at index needs.
-func (e *envelope) appendForRecipient(buffer wire.Buffer, index int) wire.Buffer {
+// appendForRecipient appends the envelope with only what recipient needs.
+func (e *envelope) appendForRecipient(buffer wire.Buffer, recipient mesh.NodeID) wire.Buffer {
 	reduced := *e
 	if !e.hasAudience() {
-		reduced.slots = e.slots[index : index+1]
+		reduced.slots = []slot{e.getSlot(recipient)}
 	}
 	return reduced.appendTo(buffer)
 }
@@ -94,9 +88,11 @@ func (e *envelope) appendTo(buffer wire.Buffer) wire.Buffer {
 
 func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
 	flags := encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast)
-	buffer = e.audience.appendTo(appendID(buffer.Byte(formatVersion), e.id).Byte(flags))
+	buffer = appendID(buffer.Byte(formatVersion), e.id).Byte(flags)
 	if e.hasAudience() {
-		buffer = appendPredecessor(buffer, e.id, e.predecessor)
+		buffer = appendPredecessor(append(buffer, e.audience...), e.id, e.predecessor)
+	} else {
+		buffer = appendRanges(buffer, nil)
 	}
 	buffer = buffer.Size(len(e.slots))
 	for _, s := range e.slots {
@@ -109,9 +105,10 @@ func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
 func decodeEnvelope(data []byte) (*envelope, error) {
 	reader := openRecord(data)
 	id, flags := readID(reader), reader.Byte()
-	e := &envelope{id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0, audience: readRanges(reader)}
-	if e.hasAudience() {
-		e.predecessor = readPredecessor(reader, e.id)
+	e := &envelope{id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0}
+	audience := readRanges(reader)
+	if len(audience) > 0 {
+		e.audience, e.predecessor = appendRanges(nil, audience), readPredecessor(reader, e.id)
 	}
 	slotCount := reader.Size()
 	if !e.hasAudience() && (slotCount == 0 || slotCount > maxSealedSlots) {

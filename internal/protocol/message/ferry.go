@@ -17,7 +17,7 @@ const (
 	// ferriedCopyLifetime is how long a ferry keeps a copy after its custodian last announced it.
 	ferriedCopyLifetime = time.Hour
 	// ferriedTaskBytes approximates the memory of one recipient of a copy.
-	ferriedTaskBytes = 400
+	ferriedTaskBytes = 4 * summaryBytes
 )
 
 // ferry carries copies of messages that other drones have in custody, in memory, and delivers them like
@@ -25,7 +25,8 @@ const (
 type ferry struct {
 	*dispatcher
 	marks       *markTable
-	copies      ordered.Map[ID, *ferriedCopy]
+	copies      map[ID]*ferriedCopy
+	tasks       ordered.Map[mark, *ferriedTask]
 	totalBytes  int
 	byRecipient map[mesh.NodeID]int // each recipient counts the whole of its messages
 	expiryTimer timer.Timer
@@ -33,61 +34,38 @@ type ferry struct {
 
 type ferriedCopy struct {
 	*envelope
-	tasks     sparseSlice[task] // by recipient index
-	sizeBytes int
-	custodian mesh.NodeID
-	expiresAt time.Duration
+	ferry                *ferry
+	sizeBytes, taskCount int
+	custodian            mesh.NodeID
+	expiresAt            time.Duration
+}
+
+// ferriedTask is the payload of a ferriedCopy for one recipient.
+type ferriedTask struct {
+	task
+	copy *ferriedCopy
 }
 
 func newFerry(d *dispatcher, marks *markTable) *ferry {
-	f := &ferry{dispatcher: d, marks: marks, byRecipient: map[mesh.NodeID]int{}}
-	f.expiryTimer.Fire = func() {
-		f.removeTasks(func(carried *ferriedCopy, _ *task) bool { return f.Clock.Now() > carried.expiresAt })
-		if f.copies.Len() > 0 {
-			f.timers.ScheduleAfter(&f.expiryTimer, refreshInterval)
-		}
-	}
+	f := &ferry{dispatcher: d, marks: marks, copies: map[ID]*ferriedCopy{}, byRecipient: map[mesh.NodeID]int{}}
+	f.expiryTimer.Fire = func() { f.removeTasks(func(t *ferriedTask) bool { return f.Clock.Now() > t.copy.expiresAt }) }
 	return f
 }
 
-// handleAnnouncement answers in place of a recipient, with the receipts that this drone has seen. It asks
-// a custodian for the other messages.
-func (f *ferry) handleAnnouncement(holder mesh.NodeID, reader *wire.Reader) {
-	recipient := reader.Node()
-	var receipts, missing []ID
-	var ids idList
-	for requestedBytes := 0; reader.More(); {
-		described := readSummary(reader, &ids)
-		mark := ID{described.id.Sender, f.marks.getSequence(described.id.Sender, recipient)}
-		switch carried := f.copies.Get(described.id); {
-		case reader.Err() != nil:
-			return
-		case mark.Sequence >= described.id.Sequence:
-			receipts = append(receipts, mark)
-		case !holder.IsDrone():
-		case carried != nil:
-			f.addRecipient(carried, holder, recipient)
-		default:
-			requestedBytes += described.sizeBytes + ferriedTaskBytes
-			if f.hasCapacity(recipient, min(requestedBytes, maxBytesPerStep+MaxBodyBytes), described.isUrgent) {
-				missing = append(missing, described.id)
-			}
+// handleAnnouncement answers a step of a loading with the receipts that this drone has seen, and requests the other messages.
+func (f *ferry) handleAnnouncement(custodian mesh.NodeID, summaries []summary) {
+	replies := f.marks.listMarks(summaries)
+	for index, s := range summaries {
+		if carried := f.copies[s.id]; carried != nil {
+			f.addRecipient(carried, custodian, s.recipient)
+		} else if !f.marks.isDelivered(s.id, s.recipient) && f.hasCapacity(s.recipient, s.sizeBytes, s.isUrgent) {
+			replies = append(replies, s.buildReply(verdictRequested))
+		}
+		if index == len(summaries)-1 {
+			replies = append(replies, s.buildReply(verdictNoted))
 		}
 	}
-	if len(receipts) > 0 {
-		datagram := f.beginDatagram(kindReceipt).Node(recipient)
-		for _, id := range slices.Compact(receipts) {
-			datagram = appendID(datagram, id)
-		}
-		f.sendDatagram(holder, false, datagram)
-	}
-	if holder.IsDrone() {
-		datagram, requested := f.beginDatagram(kindFerryRequest).Node(recipient), idList{}
-		for _, id := range missing {
-			datagram = requested.appendID(datagram, id)
-		}
-		f.sendDatagram(holder, false, datagram)
-	}
+	f.sendSummaries(custodian, kindReply, replies)
 }
 
 // hasCapacity lets one recipient's ordinary messages take as much as is left, so that they never fill the ferry.
@@ -98,73 +76,73 @@ func (f *ferry) hasCapacity(recipient mesh.NodeID, sizeBytes int, isUrgent bool)
 	return f.byRecipient[recipient]+sizeBytes <= maxFerriedBytes-f.totalBytes
 }
 
-func (f *ferry) handleFerryCopy(custodian mesh.NodeID, reader *wire.Reader) {
+func (f *ferry) handleCopy(custodian mesh.NodeID, reader *wire.Reader) {
 	recipient, data := reader.Node(), bytes.Clone(reader.Rest())
-	e, err := decodeEnvelope(data)
-	if err != nil {
+	switch e, err := decodeEnvelope(data); {
+	case err != nil:
 		reader.Fail()
-		return
+	case f.copies[e.id] != nil:
+		f.addRecipient(f.copies[e.id], custodian, recipient)
+	default:
+		f.addRecipient(&ferriedCopy{envelope: e, ferry: f, sizeBytes: len(data)}, custodian, recipient)
 	}
-	carried := f.copies.Get(e.id)
-	if carried == nil {
-		carried = &ferriedCopy{envelope: e, sizeBytes: len(data)}
-	}
-	f.addRecipient(carried, custodian, recipient)
 }
 
 // addRecipient makes this drone deliver carried to recipient.
 func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.NodeID) {
 	carried.custodian, carried.expiresAt = custodian, f.Clock.Now()+ferriedCopyLifetime
-	index, isAddressed := carried.getRecipients().findIndex(recipient)
-	if !isAddressed || carried.tasks.getValue(index) != nil || f.marks.isDelivered(carried.id, recipient) || !f.hasCapacity(recipient, carried.sizeBytes, true) {
+	key := mark{carried.id, recipient}
+	if f.tasks.Has(key) || f.marks.isDelivered(carried.id, recipient) || !f.hasCapacity(recipient, carried.sizeBytes, true) || !slices.Contains(carried.listRecipients(), recipient) {
 		return
 	}
-	if carried.tasks.valueCount == 0 {
+	if carried.taskCount == 0 {
 		f.Counters["message_ferried"]++
-		f.copies.Set(carried.id, carried)
-		f.totalBytes += carried.sizeBytes
+		f.copies[carried.id], f.totalBytes = carried, f.totalBytes+carried.sizeBytes
 	}
-	f.totalBytes += ferriedTaskBytes
-	f.byRecipient[recipient] += carried.sizeBytes + ferriedTaskBytes
-	// The recipient is silent, so a push would be wasted: the first attempt counts as made.
-	added := f.addTask(recipient, 0, &task{id: carried.id, payload: carried, index: index, isUrgent: carried.urgent, attemptCount: urgentPushCount})
-	carried.tasks.setValue(index, added)
+	added := &ferriedTask{carried.newTask(recipient), carried}
+	added.attemptCount = 2 // the recipient is silent, so both pushes would be wasted
+	added.chargeFerry(1)
+	f.tasks.Set(key, added)
+	f.addTask(&added.task, added, f.Clock.Now())
 	f.timers.ScheduleWithin(&f.expiryTimer, refreshInterval)
 }
 
-// removeTask cancels t, and drops its copy with the last task.
-func (f *ferry) removeTask(t *task) {
-	carried, recipient := t.payload.(*ferriedCopy), t.destination.id
+// chargeFerry adds t to the ferry's usage with sign 1, and removes it with sign -1.
+func (t *ferriedTask) chargeFerry(sign int) {
+	f := t.copy.ferry
+	t.copy.taskCount, f.totalBytes = t.copy.taskCount+sign, f.totalBytes+sign*ferriedTaskBytes
+	f.byRecipient[t.recipient] += sign * (t.copy.sizeBytes + ferriedTaskBytes)
+}
+
+func (t *ferriedTask) getEnvelope() *envelope { return t.copy.envelope }
+
+func (t *ferriedTask) getPredecessor() ID {
+	return t.copy.ferry.marks.findPredecessor(t.copy.envelope, t.recipient)
+}
+
+// finish drops the copy with its last task.
+func (t *ferriedTask) finish(bool) {
+	f := t.copy.ferry
 	t.cancel()
-	f.totalBytes -= ferriedTaskBytes
-	f.byRecipient[recipient] -= carried.sizeBytes + ferriedTaskBytes
-	if f.byRecipient[recipient] == 0 {
-		delete(f.byRecipient, recipient)
-	}
-	carried.tasks.deleteValue(t.index)
-	if carried.tasks.valueCount == 0 {
-		f.copies.Delete(carried.id)
-		f.totalBytes -= carried.sizeBytes
+	t.chargeFerry(-1)
+	f.tasks.Delete(mark{t.id, t.recipient})
+	if t.copy.taskCount == 0 {
+		delete(f.copies, t.id)
+		f.totalBytes -= t.copy.sizeBytes
 	}
 }
 
 // handleRecall drops the copies for recipient that custodian has loaded.
 func (f *ferry) handleRecall(custodian, recipient mesh.NodeID) {
-	f.removeTasks(func(carried *ferriedCopy, t *task) bool {
-		return carried.custodian == custodian && t.destination.id == recipient
-	})
+	f.removeTasks(func(t *ferriedTask) bool { return t.copy.custodian == custodian && t.recipient == recipient })
 }
 
-func (f *ferry) removeTasks(shouldRemove func(*ferriedCopy, *task) bool) {
-	var removed []*task
-	for _, carried := range f.copies.All() {
-		for t := range carried.tasks.iterateValues() {
-			if shouldRemove(carried, t) {
-				removed = append(removed, t)
-			}
+func (f *ferry) removeTasks(shouldRemove func(*ferriedTask) bool) {
+	for _, t := range f.tasks.All() {
+		if shouldRemove(t) {
+			t.finish(false)
+		} else {
+			f.timers.ScheduleWithin(&f.expiryTimer, refreshInterval)
 		}
-	}
-	for _, t := range removed {
-		f.removeTask(t)
 	}
 }

@@ -49,7 +49,6 @@ type inbox struct {
 
 type inboxBatch struct {
 	operations []store.Operation
-	advances   []ID
 	deliveries []Delivery
 	added      usage
 	callbacks  []func()
@@ -119,14 +118,9 @@ func decodeDelivery(record store.Record) (Delivery, error) {
 
 func (b *inbox) raiseDurable(id ID) { b.durable[id.Sender] = max(b.durable[id.Sender], id.Sequence) }
 
-// getStreamCursor returns the latest message of sender that the inbox contains.
-func (b *inbox) getStreamCursor(sender mesh.Peer) ID {
-	return ID{sender, max(b.durable[sender], b.accepted[sender])}
-}
-
 // contains reports whether id is at or below its stream's cursor, synced or not. The zero ID always is.
 func (b *inbox) contains(id ID) bool {
-	return id.Sequence == 0 || b.getStreamCursor(id.Sender).Sequence >= id.Sequence
+	return id.Sequence == 0 || max(b.durable[id.Sender], b.accepted[id.Sender]) >= id.Sequence
 }
 
 func (b *inbox) getQueuedBatch() *inboxBatch {
@@ -137,24 +131,16 @@ func (b *inbox) getQueuedBatch() *inboxBatch {
 	return b.queued
 }
 
-// advanceStream moves the cursor of a stream to id, which must not be below it.
-func (b *inbox) advanceStream(id ID) {
-	batch := b.getQueuedBatch()
-	b.accepted[id.Sender] = id.Sequence
-	batch.advances = append(batch.advances, id)
-	key := string(wire.Buffer(streamPrefix).Peer(id.Sender))
-	batch.operations = append(batch.operations, store.Operation{Key: key, Value: appendID(beginRecord(), id)})
-}
-
 // appendDelivery adds a message whose predecessor the inbox contains. With isUrgent it may use the store's urgent reserve.
 func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool) {
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
 	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
 	b.nextCursor++
-	b.advanceStream(delivery.ID)
-	b.queued.deliveries = append(b.queued.deliveries, delivery)
-	b.queued.operations = append(b.queued.operations, encodeDelivery(delivery, isUrgent))
-	b.queued.added, b.queued.isUrgent = b.queued.added.add(1, len(delivery.Body)), b.queued.isUrgent || isUrgent
+	b.accepted[delivery.ID.Sender] = delivery.ID.Sequence
+	batch := b.getQueuedBatch()
+	streamCursor := store.Operation{Key: string(wire.Buffer(streamPrefix).Peer(delivery.ID.Sender)), Value: appendID(beginRecord(), delivery.ID)}
+	batch.deliveries, batch.operations = append(batch.deliveries, delivery), append(batch.operations, streamCursor, encodeDelivery(delivery, isUrgent))
+	batch.added, batch.isUrgent = batch.added.add(1, len(delivery.Body)), batch.isUrgent || isUrgent
 }
 
 // callWhenDurable calls callback once id, which the inbox must contain, is synced. If the write is
@@ -189,13 +175,11 @@ func (b *inbox) handleWritten(err error) {
 	}
 	b.retained = b.retained.add(batch.added.messageCount, batch.added.sizeBytes)
 	b.flushWrites()
-	for _, id := range batch.advances {
-		b.raiseDurable(id)
-		if b.accepted[id.Sender] == id.Sequence {
-			delete(b.accepted, id.Sender)
-		}
-	}
 	for _, delivery := range batch.deliveries {
+		b.raiseDurable(delivery.ID)
+		if b.accepted[delivery.ID.Sender] == delivery.ID.Sequence {
+			delete(b.accepted, delivery.ID.Sender)
+		}
 		b.Counters["message_delivered"]++
 		b.lastCursor = delivery.Cursor
 		for _, observer := range b.observers {

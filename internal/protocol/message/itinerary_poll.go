@@ -120,6 +120,24 @@ func (c *itineraryPoll) startIfDue() time.Duration {
 	return c.nextAt - now
 }
 
+func (c *itineraryPoll) handleDatagram(origin mesh.NodeID, kind byte, reader *wire.Reader) {
+	var itineraries []itinerary
+	for reader.More() && len(itineraries) < maxFerryCount {
+		itineraries = append(itineraries, readItinerary(reader))
+	}
+	switch {
+	case reader.Err() != nil:
+	case kind == kindItineraryQuery:
+		c.handleQuery(origin)
+	case kind == kindFerries:
+		c.onResult(itineraries)
+	case kind != kindItinerary || len(itineraries) != 1 || itineraries[0].drone != origin:
+		reader.Fail()
+	case c.resultTimer.IsScheduled():
+		c.answers[origin] = itineraries[0]
+	}
+}
+
 // handleQuery yields to the initiator, so that one drone goes on asking for as long as it has a reason. Of
 // two that asked at once, the one with the higher ID yields.
 func (c *itineraryPoll) handleQuery(initiator mesh.NodeID) {
@@ -174,13 +192,6 @@ func (c *itineraryPoll) sendAnswer() {
 	}
 }
 
-func (c *itineraryPoll) handleAnswer(origin mesh.NodeID, reader *wire.Reader) {
-	answer := readItinerary(reader)
-	if reader.Err() == nil && answer.drone == origin && c.resultTimer.IsScheduled() {
-		c.answers[origin] = answer
-	}
-}
-
 func (c *itineraryPoll) publishResult() {
 	if own, isKnown := c.getItinerary(); isKnown {
 		c.answers[c.Self.ID] = own
@@ -193,16 +204,6 @@ func (c *itineraryPoll) publishResult() {
 			datagram = ferries[index].appendTo(datagram)
 		}
 		c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, datagram)
-		c.onResult(ferries)
-	}
-}
-
-func (c *itineraryPoll) handleResult(reader *wire.Reader) {
-	var ferries []itinerary
-	for reader.More() && len(ferries) < maxFerryCount {
-		ferries = append(ferries, readItinerary(reader))
-	}
-	if reader.Err() == nil {
 		c.onResult(ferries)
 	}
 }

@@ -40,9 +40,9 @@ func TestAllHandsMessagesThatOneHandheldLacksTakeLittleQuotaAndMemory(t *testing
 	for index := range messageCount {
 		id := s.sendText(0, "all hands")
 		s.waitForState(id, Stored)
-		s.handhelds[0].sender.handleProgress(mesh.DroneID(0), id, 0, delivered)
+		s.handhelds[0].sender.handleProgress(mesh.DroneID(0), report{id: id, delivered: delivered})
 		for _, drone := range s.drones {
-			drone.handleProgress(id.Sender.ID, id, delivered)
+			drone.handleProgress(id.Sender.ID, report{id: id, delivered: delivered})
 		}
 		if index == messageCount/3 {
 			initialBytes = measureHeapBytes()
@@ -82,7 +82,7 @@ func TestTeamWithAnAbsentMemberCannotFillTheOutbox(t *testing.T) {
 }
 
 func TestFullReorderBufferKeepsTheEarliestMessagesAndAdmitsOtherSenders(t *testing.T) {
-	buffer := newReorderBuffer()
+	var buffer reorderBuffer
 	record := func(senderIndex, sequence int) *arrival {
 		id := ID{mesh.Peer{ID: mesh.HandheldID(senderIndex), Incarnation: 1}, uint64(sequence)}
 		return buffer.recordArrival(summary{id: id}, replyTarget{}, 0)
@@ -94,7 +94,7 @@ func TestFullReorderBufferKeepsTheEarliestMessagesAndAdmitsOtherSenders(t *testi
 	}
 	require.NotNil(t, record(0, 2))
 	require.Equal(t, maxArrivals, buffer.arrivalCount)
-	require.EqualValues(t, maxArrivalsPerSender+1, buffer.bySender[mesh.Peer{ID: mesh.HandheldID(0), Incarnation: 1}][maxArrivalsPerSender-1].id.Sequence)
+	require.EqualValues(t, maxArrivalsPerSender+1, buffer.bySender.Get(mesh.Peer{ID: mesh.HandheldID(0), Incarnation: 1})[maxArrivalsPerSender-1].id.Sequence)
 	require.NotNil(t, record(100, 1))
 }
 

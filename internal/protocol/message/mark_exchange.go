@@ -4,100 +4,69 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/wire"
-	"github.com/vuhara/swarmnet/internal/protocol/custody"
 )
 
-const (
-	// A mark query goes out within markQueryDelay if the recipient has restarted, because the marks are not
-	// repaired and must be found before their drones are lost.
-	// Otherwise a partition is the likelier cause, and every drone would be asking.
-	markQueryDelay     = time.Second
-	slowMarkQueryDelay = 20 * time.Second
-	maxMarkQueries     = 256
-	// markQueryAttempt is the delivery attempt from which a blocked message prompts a mark query.
-	markQueryAttempt = 2
-)
+// A mark query goes out within markQueryDelay if the recipient has restarted, because the marks are not
+// repaired and must be found before their drones are lost. Otherwise a partition is the likelier cause, and
+// every drone would be asking.
+const markQueryDelay, slowMarkQueryDelay = time.Second, 20 * time.Second
 
-// markQuery asks whether recipient ever gave a receipt for predecessor.
-type markQuery struct {
-	recipient   mesh.NodeID
-	predecessor ID
+// listMarks appends a receipt with the mark of the stream of each of summaries, if that mark is at least its ID.
+func (t *markTable) listMarks(summaries []summary) (receipts []summary) {
+	for _, s := range summaries {
+		receipt := summary{recipient: s.recipient, id: t.getMark(s.id.Sender, s.recipient), verdict: verdictDelivered}
+		if receipt.id.Sequence >= s.id.Sequence && (len(receipts) == 0 || receipts[len(receipts)-1] != receipt) {
+			receipts = append(receipts, receipt)
+		}
+	}
+	return receipts
 }
 
 // sendMarksToPartner sends, for each recipient that lacks the message, the mark of its predecessor's stream.
 // Even a mark below the predecessor is sent: an earlier message on other drones may depend on it.
-func (c *Custodian) sendMarksToPartner(state *deliveryState) {
-	datagram, markCount := c.beginDatagram(kindPartnerMarks), 0
-	for index, recipient := range state.recipients.iterateIDs() {
-		own, _ := state.findSlot(recipient)
-		if markCount == maxSealedSlots || state.delivered.Has(index) || own.predecessor == (ID{}) {
-			continue
-		}
-		if sequence := c.marks.getSequence(own.predecessor.Sender, recipient); sequence > 0 {
-			datagram, markCount = appendID(datagram.Node(recipient), ID{own.predecessor.Sender, sequence}), markCount+1
+func (h *heldMessage) sendMarksToPartner() {
+	var streams []summary
+	for _, t := range h.tasks {
+		if predecessor := h.getSlot(t.recipient).predecessor; predecessor != (ID{}) && len(streams) < maxSealedSlots {
+			streams = append(streams, summary{recipient: t.recipient, id: ID{predecessor.Sender, 1}})
 		}
 	}
-	if markCount > 0 {
-		c.sendDatagram(state.copy.GetPartner(), false, datagram)
+	h.custodian.sendSummaries(h.copy.GetPartner(), kindReply, h.custodian.marks.listMarks(streams))
+}
+
+// handleBlocked prepares a query for the predecessor that a recipient lacks. That is normally on its way from
+// another drone. If a mark shows that it was delivered, the recipient has lost its disk.
+func (c *Custodian) handleBlocked(reply summary) {
+	c.blocked.Set(mark{reply.id, reply.recipient}, struct{}{})
+	c.blocked.Trim(maxSummaryCount, nil)
+	if reply.verdict == verdictBlockedAfterRestart {
+		c.timers.ScheduleWithin(&c.queryTimer, markQueryDelay)
+	} else if !c.queryTimer.IsScheduled() {
+		c.timers.ScheduleAfter(&c.queryTimer, slowMarkQueryDelay/2+c.drawDelay(slowMarkQueryDelay))
 	}
 }
 
-// IsPredecessorAwaited implements custody.SequenceOwner.
-func (c *Custodian) IsPredecessorAwaited(successor *custody.Copy, id string) bool {
-	e, err := decodeEnvelope(successor.Body)
-	for _, recipient := range e.getRecipients().iterateIDs() {
-		if own, _ := e.findSlot(recipient); err == nil && own.predecessor.String() == id && !c.marks.isDelivered(own.predecessor, recipient) {
-			return true
+// floodMarkQuery asks every drone about the predecessors of the blocked messages that are still undelivered.
+func (c *Custodian) floodMarkQuery() {
+	var queries []summary
+	for blocked := range c.blocked.All() {
+		c.blocked.Delete(blocked)
+		if t := c.dispatcher.findTask(blocked.recipient, blocked.ID); t != nil {
+			if predecessor := t.payload.getPredecessor(); predecessor != (ID{}) && c.held[predecessor] == nil {
+				queries = append(queries, summary{recipient: t.recipient, id: predecessor})
+			}
 		}
 	}
-	return false
-}
-
-// handleBlocked looks for the predecessor that a recipient lacks. It is normally on its way from another
-// drone. If a mark shows that it was delivered, the recipient has lost its disk.
-func (c *Custodian) handleBlocked(recipient mesh.NodeID, id, predecessor ID, hasRestarted bool) {
-	blocked := c.dispatcher.findTask(recipient, id)
-	if blocked == nil {
-		return
-	}
-	if c.marks.isDelivered(predecessor, recipient) {
-		c.sendMark(recipient, predecessor)
-	} else if blocked.attemptCount >= markQueryAttempt && c.states[predecessor] == nil {
-		c.queries.Set(markQuery{recipient, predecessor}, struct{}{})
-		c.queries.Trim(maxMarkQueries, nil)
-		if hasRestarted {
-			c.timers.ScheduleWithin(&c.queryTimer, markQueryDelay)
-		} else if !c.queryTimer.IsScheduled() {
-			c.timers.ScheduleAfter(&c.queryTimer, slowMarkQueryDelay/2+c.drawDelay(slowMarkQueryDelay))
-		}
+	if len(queries) > 0 {
+		c.Counters["message_mark_queries"]++
+		c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(c.beginDatagram(kindMarkQuery), queries))
 	}
 }
 
-func (c *Custodian) floodMarkQueries() {
-	datagram := c.beginDatagram(kindMarkQuery)
-	for query := range c.queries.All() {
-		datagram = appendID(datagram.Node(query.recipient), query.predecessor)
-		c.queries.Delete(query)
+// findPredecessor returns the predecessor of e for recipient, or the zero ID if that is known to be delivered.
+func (t *markTable) findPredecessor(e *envelope, recipient mesh.NodeID) ID {
+	if predecessor := e.getSlot(recipient).predecessor; !t.isDelivered(predecessor, recipient) {
+		return predecessor
 	}
-	c.Counters["message_mark_queries"]++
-	c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, datagram)
-}
-
-func (c *Custodian) handleMarkQueries(reader *wire.Reader) {
-	for reader.More() {
-		recipient, id := reader.Node(), readID(reader)
-		if reader.Err() == nil && c.marks.isDelivered(id, recipient) {
-			c.sendMark(recipient, id)
-		}
-	}
-}
-
-func (c *Custodian) handlePartnerMarks(origin mesh.NodeID, reader *wire.Reader) {
-	for reader.More() {
-		recipient, id := reader.Node(), readID(reader)
-		if reader.Err() == nil && origin.IsDrone() {
-			c.marks.raiseMark(id, recipient)
-		}
-	}
+	return ID{}
 }

@@ -23,6 +23,14 @@ func buildReceipt(streamNumber int, sequence uint64) (ID, mesh.NodeID) {
 	return ID{sender, sequence}, mesh.HandheldID(streamNumber % 300)
 }
 
+// keptMarkCount is the size of the mark table of earlier releases, and half of the present one.
+const keptMarkCount = 1 << 16
+
+func getPageNumber(streamNumber int) uint64 {
+	id, recipient := buildReceipt(streamNumber, 1)
+	return mark{id, recipient}.getPageNumber()
+}
+
 // markFixture is a markTable on the virtual disk of one drone.
 type markFixture struct {
 	*markTable
@@ -56,35 +64,47 @@ func (f *markFixture) requireSequence(t *testing.T, streamNumber int, expected u
 }
 
 func TestMostRecentMarksAreKeptAcrossRestarts(t *testing.T) {
-	const streamCount = 2 * maxMarks
+	const streamCount = 4 * keptMarkCount
 	f, random := newMarkFixture(), rand.New(rand.NewPCG(1, 1))
-	var expected ordered.Map[int, uint64]
+	var pages [markPageCount]ordered.Map[int, uint64]
+	var recent ordered.Map[int, uint64]
 	for range 4 {
-		for range maxMarks / 2 {
+		for range keptMarkCount {
 			streamNumber, sequence := random.IntN(streamCount), 1+random.Uint64N(1000)
 			f.raiseMark(buildReceipt(streamNumber, sequence))
-			if sequence > expected.Get(streamNumber) {
+			page := &pages[getPageNumber(streamNumber)]
+			if sequence <= page.Get(streamNumber) {
+				continue
+			}
+			for expected, limit := range map[*ordered.Map[int, uint64]]int{page: marksPerPage, &recent: keptMarkCount} {
 				expected.Delete(streamNumber)
 				expected.Set(streamNumber, sequence)
-				expected.Trim(maxMarks, nil)
+				expected.Trim(limit, nil)
 			}
 		}
 		f.syncAndRestart()
 		for streamNumber := range streamCount {
-			f.requireSequence(t, streamNumber, expected.Get(streamNumber))
+			f.requireSequence(t, streamNumber, pages[getPageNumber(streamNumber)].Get(streamNumber))
 		}
 	}
-	require.Equal(t, maxMarks, expected.Len())
-	require.Equal(t, maxMarks/marksPerPage, f.countRecords(""))
+	lostCount := 0
+	for streamNumber, sequence := range recent.All() {
+		if !f.isDelivered(buildReceipt(streamNumber, sequence)) {
+			lostCount++
+		}
+	}
+	t.Logf("%d of the latest %d marks are lost", lostCount, recent.Len())
+	require.Less(t, lostCount, keptMarkCount/1000)
+	require.Equal(t, markPageCount, f.countRecords(""))
 }
 
 func TestFullMarkTableTakesLessThan48BytesPerMark(t *testing.T) {
 	f := newMarkFixture()
 	initialBytes := measureHeapBytes()
-	for streamNumber := range maxMarks + 1000 {
+	for streamNumber := range keptMarkCount + 1000 {
 		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
-	require.Less(t, measureHeapBytes()-initialBytes, 48*maxMarks)
+	require.Less(t, measureHeapBytes()-initialBytes, 48*keptMarkCount)
 	runtime.KeepAlive(f)
 }
 
@@ -100,49 +120,32 @@ func TestSingleMarkRecordsAreConvertedToPages(t *testing.T) {
 		for streamNumber := range streamCount {
 			f.requireSequence(t, streamNumber, uint64(streamNumber+1))
 		}
-		require.Equal(t, 4, f.countRecords(""))
+		require.Zero(t, f.countRecords(legacyMarkPrefix))
 	}
 }
 
-func TestLostMarkPageCostsOnlyItsMarksAndItsSlotsAreReused(t *testing.T) {
+func TestLostMarkPageCostsOnlyItsMarks(t *testing.T) {
+	const streamCount = 3 * markPageCount
 	f := newMarkFixture()
-	for streamNumber := range 3 * marksPerPage {
+	for streamNumber := range streamCount {
 		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
 	f.writeDirtyPages()
-	f.node.Store.Write(nil, store.Operation{Key: formatKey(markPagePrefix, 1), Delete: true})
+	f.node.Store.Write(nil, store.Operation{Key: formatKey(markPagePrefix, getPageNumber(1)), Delete: true})
 	f.syncAndRestart()
-	for streamNumber := range marksPerPage {
-		f.raiseMark(buildReceipt(3*marksPerPage+streamNumber, 1))
-	}
-	f.syncAndRestart()
-	for streamNumber := range 4 * marksPerPage {
-		if streamNumber/marksPerPage == 1 {
+	for streamNumber := range streamCount {
+		if getPageNumber(streamNumber) == getPageNumber(1) {
 			f.requireSequence(t, streamNumber, 0)
 		} else {
 			f.requireSequence(t, streamNumber, 1)
 		}
-	}
-	require.Equal(t, 3, f.countRecords(""))
-}
-
-func TestStreamInTwoPagesKeepsItsHigherMark(t *testing.T) {
-	for stalePage := range uint64(2) {
-		f := newMarkFixture()
-		for index, page := range []uint64{stalePage, 1 - stalePage} {
-			f.raiseMark(buildReceipt(0, uint64(5+index)))
-			f.node.Store.Write(nil, store.Operation{Key: formatKey(markPagePrefix, page), Value: f.encodePage(0)})
-		}
-		f.dirtyPages = nil
-		f.syncAndRestart()
-		f.requireSequence(t, 0, 6)
 	}
 }
 
 // BenchmarkRaiseInFullMarkTable raises new streams, each of which replaces the oldest mark.
 func BenchmarkRaiseInFullMarkTable(b *testing.B) {
 	f, streamNumber := newMarkFixture(), 0
-	for ; streamNumber < maxMarks; streamNumber++ {
+	for ; streamNumber < keptMarkCount; streamNumber++ {
 		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
 	for ; b.Loop(); streamNumber++ {
@@ -150,18 +153,23 @@ func BenchmarkRaiseInFullMarkTable(b *testing.B) {
 	}
 }
 
-func TestLargePagesOfAnEarlierReleaseAreConverted(t *testing.T) {
-	f, page := newMarkFixture(), beginRecord()
-	for streamNumber := range 64 {
-		id, recipient := buildReceipt(streamNumber, 5)
-		page = page.Peer(id.Sender).Node(recipient).Uint(id.Sequence).Size(streamNumber)
-	}
-	f.node.Store.Write(nil, store.Operation{Key: formatKey(legacyMarkPagePrefix, 3), Value: page})
-	for range 2 {
-		f.syncAndRestart()
-		for streamNumber := range 64 {
-			f.requireSequence(t, streamNumber, 5)
+func TestPagesOfEarlierReleasesAreConverted(t *testing.T) {
+	for prefix, streamCount := range map[string]int{legacyMarkPagePrefix: 64, legacyMarkSlotPrefix: 8} {
+		f := newMarkFixture()
+		for pageNumber, sequence := range []uint64{4, 5, 3} { // a lost write could leave a stream in several pages
+			page := beginRecord()
+			for streamNumber := range streamCount {
+				id, recipient := buildReceipt(streamNumber, sequence)
+				page = page.Peer(id.Sender).Node(recipient).Uint(id.Sequence).Size(streamNumber)
+			}
+			f.node.Store.Write(nil, store.Operation{Key: formatKey(prefix, uint64(pageNumber)), Value: page})
 		}
-		require.Zero(t, f.countRecords(legacyMarkPagePrefix))
+		for range 2 {
+			f.syncAndRestart()
+			for streamNumber := range streamCount {
+				f.requireSequence(t, streamNumber, 5)
+			}
+			require.Zero(t, f.countRecords(prefix))
+		}
 	}
 }

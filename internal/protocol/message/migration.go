@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -16,7 +15,8 @@ const (
 	legacyRequestPrefix  = "m/o/" // precedes a sequence number; the value is the request part of a record under sentPrefix
 	legacyDeliveryPrefix = "m/i/" // precedes a cursor; the value is that of a record under deliveryPrefix
 	legacyMarkPrefix     = "m/k/" // precedes a stream; the value is its mark
-	legacyMarkPagePrefix = "m/h/" // pages of 64 marks
+	legacyMarkPagePrefix = "m/h/" // pages of 64 marks, each with a number that ascends with its time
+	legacyMarkSlotPrefix = "m/g/" // the same with 8
 )
 
 // migrateOutbox moves the records under legacyRequestPrefix to sentPrefix, and returns their messages by
@@ -51,19 +51,28 @@ func migrateInbox(disk store.Store) {
 
 // migrateMarks replaces the mark records of earlier releases with pages, in one atomic write.
 func (t *markTable) migrateMarks() {
-	var marks []mark
+	type numberedMark struct {
+		mark
+		number uint64
+	}
+	var marks []numberedMark
 	var deletions []store.Operation
-	for record := range readResident(t.store, legacyMarkPrefix) {
-		key := wire.NewReader([]byte(record.Key[len(legacyMarkPrefix):]))
-		marks = append(marks, mark{stream: newStream(key.Peer(), key.Node()), sequence: openRecord(record.Value).Uint()})
-		deletions = append(deletions, store.Operation{Key: record.Key, Delete: true})
+	for _, prefix := range []string{legacyMarkPrefix, legacyMarkPagePrefix, legacyMarkSlotPrefix} {
+		for record := range readResident(t.store, prefix) {
+			reader := openRecord(record.Value)
+			if prefix == legacyMarkPrefix {
+				reader = wire.NewReader(wire.Buffer(record.Key[len(prefix):]).Uint(reader.Uint()).Uint(0))
+			}
+			for reader.More() {
+				sender, recipient := reader.Peer(), reader.Node()
+				marks = append(marks, numberedMark{mark{ID{sender, reader.Uint()}, recipient}, reader.Uint()})
+			}
+			deletions = append(deletions, store.Operation{Key: record.Key, Delete: true})
+		}
 	}
-	for record := range readResident(t.store, legacyMarkPagePrefix) {
-		marks, deletions = append(marks, decodeMarks(record.Value)...), append(deletions, store.Operation{Key: record.Key, Delete: true})
-	}
-	slices.SortStableFunc(marks, func(a, b mark) int { return cmp.Compare(a.raiseCount, b.raiseCount) })
+	slices.SortStableFunc(marks, func(a, b numberedMark) int { return cmp.Compare(a.number, b.number) })
 	for _, m := range marks {
-		t.raiseMark(ID{mesh.Peer{ID: m.sender, Incarnation: m.incarnation}, m.sequence}, m.recipient)
+		t.raiseMark(m.ID, m.recipient)
 	}
 	t.writeDirtyPages(deletions...)
 }

@@ -107,14 +107,14 @@ func (m *outgoing) encodeCreation() []store.Operation {
 func (m *outgoing) encode() []byte {
 	record := slices.Grow(beginRecord(), len(m.Body)+len(m.IdempotencyKey)+summaryBytes).Bytes(m.encodeProgress())
 	record = appendID(record.Byte(formatVersion), m.id).Text(m.IdempotencyKey)
-	record = appendContent(compressIDs(m.listAllRecipients()).appendTo(record), m.Content, m.sentAt)
-	return compressIDs(m.deferred).appendTo(record.Text(m.Address))
+	record = appendContent(appendRanges(record, m.listAllRecipients()), m.Content, m.sentAt)
+	return appendRanges(record.Text(m.Address), m.deferred)
 }
 
 func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
-	record = compressIDs(p.recipients).appendTo(record).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
-	return compressIDs(p.revoked).appendTo(record).Text(p.lane)
+	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
+	return appendRanges(record, p.revoked).Text(p.lane)
 }
 
 // decodeSent returns the message of a record under sentPrefix, or nil if it is malformed.
@@ -134,10 +134,10 @@ func decodeRequest(record []byte) *outgoing {
 	reader := openRecord(record)
 	m := &outgoing{progress: progress{id: readID(reader), state: Queued}}
 	m.IdempotencyKey = reader.Text()
-	all := readRanges(reader).listIDs()
+	all := readRanges(reader)
 	m.Content, m.sentAt = readContent(reader)
 	if reader.More() {
-		m.Address, m.deferred = reader.Text(), readRanges(reader).listIDs()
+		m.Address, m.deferred = reader.Text(), readRanges(reader)
 	}
 	if reader.Err() != nil {
 		return nil
@@ -151,13 +151,13 @@ func decodeRequest(record []byte) *outgoing {
 
 func decodeProgress(record []byte) (_ progress, isValid bool) {
 	reader := openRecord(record)
-	p := progress{id: readID(reader), state: State(reader.Text()), drones: [2]mesh.NodeID{reader.Node(), reader.Node()}, recipients: readRanges(reader).listIDs()}
+	p := progress{id: readID(reader), state: State(reader.Text()), drones: [2]mesh.NodeID{reader.Node(), reader.Node()}, recipients: readRanges(reader)}
 	p.delivered = wire.NewBitmap(len(p.recipients))
 	copy(p.delivered, reader.Bytes())
 	p.revokedCount = reader.Size()
 	p.isSenderRevoked = reader.More() && reader.Bool()
 	if reader.More() {
-		p.revoked, p.lane = readRanges(reader).listIDs(), reader.Text()
+		p.revoked, p.lane = readRanges(reader), reader.Text()
 	}
 	return p, reader.Err() == nil
 }

@@ -55,7 +55,7 @@ func TestOpenMessagesOfAnEarlierReleaseKeepTheirSharedOrder(t *testing.T) {
 	var ids []ID
 	for index, phone := range []string{"Anna", "", "Ben"} {
 		ids = append(ids, ID{mesh.Peer{ID: mesh.HandheldID(0), Incarnation: 7}, uint64(index + 1)})
-		record := compressIDs([]mesh.NodeID{mesh.HandheldID(1)}).appendTo(appendID(beginRecord(), ids[index]).Text("key " + phone))
+		record := appendRanges(appendID(beginRecord(), ids[index]).Text("key "+phone), []mesh.NodeID{mesh.HandheldID(1)})
 		record = appendContent(record, Content{SenderPhone: phone, Body: []byte("old " + phone)}, time.UnixMilli(1))
 		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(legacyRequestPrefix, ids[index].Sequence), Value: record})
 	}

@@ -15,8 +15,6 @@ const (
 	maxPathTimeout = 2500 * time.Millisecond
 	// pathLifetime is how long one pathEstimate is used.
 	pathLifetime = 250 * time.Millisecond
-	// coveragePollInterval is how often a node without a link to a drone looks for one.
-	coveragePollInterval = 50 * time.Millisecond
 )
 
 // Network is the part of the routing layer that this package uses.
@@ -49,8 +47,7 @@ type pathEstimate struct {
 }
 
 func newPort(environment *mesh.Environment, network Network, keyring *identity.Keyring) *port {
-	const initialBytesPerSecond = 1e6
-	path := pathEstimate{mesh.Link{BytesPerSecond: initialBytesPerSecond}, minPathTimeout, environment.Clock.Now()}
+	path := pathEstimate{mesh.Link{BytesPerSecond: 1e6}, minPathTimeout, environment.Clock.Now()}
 	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path}
 }
 

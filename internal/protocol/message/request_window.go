@@ -6,19 +6,11 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/timer"
 )
 
-const (
-	// requestTimeoutFactor times the target latency ends a request.
-	requestTimeoutFactor = 2
-	// maxRequestCount unanswered requests wait for another announcement.
-	maxRequestCount = 2
-)
-
 // requestWindow paces what a recipient requests, from all holders together.
 type requestWindow struct {
 	senders   ordered.Map[mesh.Peer, struct{}] // those that may have a message to request, in turn
 	requested ordered.Map[ID, *arrival]
 	window
-	urgentBytes        int // the part of usedBytes that urgent requests take
 	timer, expiryTimer timer.Timer
 }
 
@@ -36,35 +28,26 @@ func (r *receiver) completeRequest(id ID) {
 }
 
 func (r *receiver) beginRequest(announced *arrival) {
-	w := &r.requests
-	isUrgent := announced.isUrgent && (fitsUrgentClass(announced.sizeBytes) || w.urgentBytes < minWindowBytes)
-	r.queueReply(reply{holder: announced.holder, kind: kindRequest, id: announced.id, isUrgent: isUrgent})
-	announced.state, announced.requestCount = arrivalRequested, announced.requestCount+1
-	announced.isRequestUrgent = announced.isUrgent
-	w.beginFlight(&announced.request, announced.holder, announced.sizeBytes+summaryBytes)
+	w, request := &r.requests, announced.buildReply(verdictRequested)
+	request.isUrgent = announced.isUrgent && (fitsUrgentClass(announced.sizeBytes) || w.urgentBytes < minWindowBytes)
+	r.queueReply(announced.holder, request)
+	announced.requestCount++
+	w.beginFlight(&announced.request, announced.holder, announced.sizeBytes+summaryBytes, announced.isUrgent)
 	w.requested.Set(announced.id, announced)
-	if announced.isUrgent {
-		w.urgentBytes += announced.request.sizeBytes
-	}
 	r.timers.ScheduleWithin(&w.expiryTimer, w.getTargetLatency(announced.request))
 }
 
 func (r *receiver) endRequest(requested *arrival) {
 	r.requests.requested.Delete(requested.id)
 	r.requests.endFlight(requested.request)
-	if requested.isRequestUrgent {
-		r.requests.urgentBytes -= requested.request.sizeBytes
-	}
-	if requested.state == arrivalRequested {
-		requested.state = arrivalAnnounced
-	}
 	r.timers.ScheduleWithin(&r.requests.timer, 0)
 }
 
+// expireRequests ends those that have taken twice their target latency. After two, a message waits for another announcement.
 func (r *receiver) expireRequests() {
 	w := &r.requests
 	for _, requested := range w.requested.All() {
-		timeout := requestTimeoutFactor*w.getTargetLatency(requested.request) + r.getPath().GetAirtime(w.usedBytes)
+		timeout := 2*w.getTargetLatency(requested.request) + r.getPath().GetAirtime(w.usedBytes)
 		if remaining := requested.request.startedAt + timeout - r.Clock.Now(); remaining > 0 {
 			r.timers.ScheduleWithin(&w.expiryTimer, min(remaining, minPathTimeout))
 			continue
@@ -72,7 +55,7 @@ func (r *receiver) expireRequests() {
 		r.Counters["message_requests_expired"]++
 		w.reduceLimit(requested.request.load / 2)
 		r.endRequest(requested)
-		if requested.requestCount >= maxRequestCount {
+		if requested.requestCount > 1 {
 			requested.holder = 0
 		}
 		r.scheduleRequests(requested.id.Sender)
@@ -88,7 +71,7 @@ func (r *receiver) requestMessages() {
 func (r *receiver) requestInTurn(isUrgent bool) {
 	w := &r.requests
 	for sender := range w.senders.All() {
-		arrivals := r.arrivals.bySender[sender]
+		arrivals := r.arrivals.bySender.Get(sender)
 		if isUrgent && (len(arrivals) == 0 || !arrivals[0].isUrgent) {
 			continue
 		}
@@ -110,19 +93,19 @@ func (r *receiver) requestInTurn(isUrgent bool) {
 func (r *receiver) requestFrom(arrivals []*arrival) bool {
 	w := &r.requests
 	for _, current := range arrivals {
-		if current.state == arrivalRequested && current.isUrgent && !current.isRequestUrgent && current.holder != 0 {
+		if current.isUrgent && !current.request.isUrgent && current.holder != 0 && w.requested.Get(current.id) == current {
 			r.endRequest(current) // the answer to an ordinary request may wait behind any number of messages
 		}
-		if current.state == arrivalReceived && r.inbox.isFull && r.inbox.contains(current.predecessor) {
+		if current.isReceived && r.inbox.isFull && r.inbox.contains(current.predecessor) {
 			return true // its successors would only fill the reorder buffer
 		}
-		if current.state != arrivalAnnounced || current.holder == 0 || w.requested.Has(current.id) || !r.canBuffer(current) {
+		if current.isReceived || current.holder == 0 || w.requested.Has(current.id) || !r.canBuffer(current) {
 			continue
 		}
 		if (!current.isUrgent || w.urgentBytes >= minWindowBytes) && !w.isOpen(&w.timer) {
 			return false
 		}
-		if !r.reserveSpace(&current.summary, w.usedBytes) && !r.inbox.hasAllowances(&current.delivery, w.usedBytes+current.sizeBytes) {
+		if !r.reserveSpace(current, w.usedBytes) && !r.inbox.hasAllowances(&current.delivery, w.usedBytes+current.sizeBytes) {
 			return true // it stays in custody, and the next announcement asks again
 		}
 		r.beginRequest(current)
@@ -136,5 +119,6 @@ func (r *receiver) canBuffer(announced *arrival) bool {
 		return true
 	}
 	previous := r.arrivals.findArrival(announced.predecessor)
-	return previous != nil && previous.state != arrivalAnnounced && r.arrivals.bufferedBytes+r.requests.usedBytes+announced.sizeBytes <= maxBufferedBytes
+	isExpected := previous != nil && (previous.isReceived || r.requests.requested.Has(previous.id))
+	return isExpected && r.arrivals.bufferedBytes+r.requests.usedBytes+announced.sizeBytes <= maxBufferedBytes
 }

@@ -3,89 +3,110 @@ package message
 import (
 	"slices"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// task is one message on its way to one recipient.
+// summaryBytes approximates what a message costs besides its content.
+const summaryBytes = 100
+
+// payload is what the holder of a task knows of its message.
+type payload interface {
+	// getEnvelope returns the sealed message, or nil if this node lacks the content.
+	getEnvelope() *envelope
+	// getPredecessor returns the zero ID if the recipient is known to have every earlier message.
+	getPredecessor() ID
+	// finish cancels the task. If it is not delivered, its recipient is revoked.
+	finish(isDelivered bool)
+}
+
+// task is one message on its way to one recipient. Each kind of holder embeds it in a payload.
 type task struct {
-	id           ID
 	payload      payload
-	index        int // of the recipient among those of the message
+	destination  *destination // nil once it is cancelled
+	recipient    mesh.NodeID
 	isUrgent     bool
 	isBackup     bool // another node is responsible, so even the first attempt is repeated work
-	isSuspended  bool // a backup whose message has not been submitted yet, and must not bypass the throttle
 	isFlooded    bool // an all-hands message, which is never escalated: that would cost a unicast to every handheld
-	destination  *destination
+	id           ID
+	sizeBytes    int
 	attemptCount int
-	dueAt        time.Duration
+	dueAt        time.Duration // mesh.Never suspends a backup
 	pushedAt     time.Duration
-	pushedBytes  int // of a first attempt that is within its timeout
+	pushedBytes  int // of a push that is within its timeout
+}
+
+func (t *task) getSummary() summary {
+	return summary{recipient: t.recipient, id: t.id, predecessor: t.payload.getPredecessor(), sizeBytes: t.sizeBytes, isUrgent: t.isUrgent}
+}
+
+// hasPriority reports whether the retries of t go before others.
+func (t *task) hasPriority() bool { return t.isUrgent && !t.isFlooded }
+
+func (t *task) setDueTime(dueAt time.Duration) {
+	t.dueAt = dueAt
+	if target := t.destination; dueAt != mesh.Never {
+		target.timers.ScheduleWithin(&target.timer, max(dueAt-target.Clock.Now(), 0))
+	}
 }
 
 // takeResponsibility makes this node responsible for t, with the first attempt within delay.
 func (t *task) takeResponsibility(delay time.Duration) {
-	if target := t.destination; t.isBackup {
-		t.isBackup, t.isSuspended, t.attemptCount, t.dueAt = false, false, 0, min(t.dueAt, target.Clock.Now()+delay)
-		target.timers.ScheduleWithin(&target.timer, delay)
-		target.outdateCarriers()
-	}
-}
-
-// resumeBackup makes the first attempt of a suspended task due after delay.
-func (t *task) resumeBackup(delay time.Duration) {
-	if target := t.destination; t.isSuspended {
-		t.isSuspended, t.dueAt = false, target.Clock.Now()+delay
-		target.timers.ScheduleWithin(&target.timer, delay)
+	if t.isBackup {
+		t.isBackup, t.attemptCount = false, 0
+		t.setDueTime(min(t.dueAt, t.destination.Clock.Now()+delay))
+		t.destination.outdateCarriers()
 	}
 }
 
 // escalatePriority makes t urgent, because an urgent message waits for it. A backup also starts to deliver, because
 // the responsible node may not know of the urgent message. The push window bounds what is sent twice.
 func (t *task) escalatePriority() {
-	if t.isUrgent || t.isFlooded {
-		return
+	if !t.isUrgent && !t.isFlooded {
+		t.isUrgent, t.isBackup = true, true // isBackup makes takeResponsibility restart the attempts
+		t.takeResponsibility(0)
 	}
-	t.isUrgent, t.isBackup = true, true // isBackup makes takeResponsibility restart the attempts
-	t.takeResponsibility(0)
 }
 
-// cancel ends the task. It must be called once; a nil task is ignored.
+// cancel ends the task. It must be called once.
 func (t *task) cancel() {
-	if t == nil {
-		return
-	}
 	target := t.destination
 	t.endPush()
-	index, _ := target.findTask(t.id)
-	index += slices.Index(target.tasks[index:], t)
-	if index == 0 {
-		target.tasks[0], target.tasks = nil, target.tasks[1:] // a backlog's usual case, which must not shift every element
-	} else {
-		target.tasks = slices.Delete(target.tasks, index, index+1)
-	}
-	if len(target.tasks) == 0 {
+	t.destination, target.tasks = nil, deleteElement(target.tasks, target.findIndex(t.id), t)
+	switch stream := target.listStream(t.id.Sender); {
+	case len(target.tasks) == 0:
 		target.timers.Cancel(&target.timer)
-		target.cancelProbe()
 		target.destinations.Delete(target.id)
-		return
+	case len(stream) > 0 && stream[0].id.Sequence > t.id.Sequence:
+		stream[0].restartTimeout()
+		if len(stream) >= announcedPerStream {
+			target.timers.ScheduleWithin(&target.timer, target.getTimeout()/4) // the next summaries go out together
+		}
 	}
-	if index < len(target.tasks) && target.tasks[index].id.Sender == t.id.Sender && target.isFirstOfStream(index) {
-		target.tasks[index].restartTimeout()
+}
+
+// deleteElement removes element, which is at or after start. It releases the memory of a slice that has
+// shrunk, because one absent handheld keeps an all-hands message open indefinitely.
+func deleteElement[T any](elements []*T, start int, element *T) []*T {
+	index := start + slices.Index(elements[start:], element)
+	copy(elements[1:], elements[:index]) // elements mostly leave from the front
+	elements[0], elements = nil, elements[1:]
+	if len(elements)&(len(elements)-1) == 0 { // a power of two
+		return slices.Clone(elements)
 	}
-	if target.hasBacklog {
-		target.timers.ScheduleWithin(&target.timer, target.getTimeout()/4) // the next summaries go out together
-	}
+	return elements
 }
 
 // restartTimeout is called when t has become the first of its stream, which is thus making progress.
 func (t *task) restartTimeout() {
-	target := t.destination
-	now := target.Clock.Now()
-	if t.isBackup {
-		t.dueAt = max(t.dueAt, now+partnerDelay+t.getTimeout())
-	} else if t.attemptCount > 0 {
-		t.attemptCount, t.dueAt = 1, now+t.getTimeout()
+	dueAt := t.destination.Clock.Now() + t.getTimeout()
+	switch {
+	case t.isBackup:
+		t.setDueTime(max(t.dueAt, dueAt+partnerDelay))
+	case t.attemptCount > 0:
+		t.attemptCount = 1
+		t.setDueTime(dueAt)
 	}
-	target.timers.ScheduleWithin(&target.timer, t.dueAt-now)
 }
 
 func (t *task) endPush() {
@@ -93,59 +114,55 @@ func (t *task) endPush() {
 	t.pushedBytes = 0
 }
 
-// tryPush transmits t unasked if it is small, and new or urgent. It reports whether it did.
+// tryPush transmits a small message unasked, and reports whether it did. It does so once, and twice for
+// an urgent one that is first in its stream. A silent destination gets only a few urgent ones.
 func (t *task) tryPush(rank int, isSilent bool) bool {
 	target := t.destination
-	if t.isBackup || t.attemptCount >= urgentPushCount || t.attemptCount > 0 && (!t.isUrgent || rank > 0) {
-		return false
+	isEligible := t.attemptCount == 0 || t.attemptCount == 1 && t.isUrgent && rank == 0
+	if isSilent {
+		isEligible = t.attemptCount == 0 && t.isUrgent && rank < urgentPushRank
 	}
-	_, sizeBytes := t.payload.getSummary(t.index, target.id)
-	isWindowFull := target.pushedBytes+sizeBytes > pushWindowBytes
-	if sizeBytes > maxPushBytes || isWindowFull || isSilent && (!t.isUrgent || t.attemptCount > 0 || rank >= urgentPushRank) {
+	t.endPush()
+	if !isEligible || t.isBackup || t.sizeBytes > maxPushBytes || target.pushedBytes+t.sizeBytes > pushWindowBytes {
 		return false
 	}
 	if t.attemptCount == 0 {
 		t.pushedAt = target.Clock.Now()
 	}
-	t.endPush()
-	t.pushedBytes = sizeBytes + summaryBytes
+	t.pushedBytes = t.sizeBytes + summaryBytes
 	target.pushedBytes += t.pushedBytes
 	t.transmitMessage(t.isUrgent)
 	return true
 }
 
-// summaryBytes approximates what a message costs besides its content.
-const summaryBytes = 100
-
 func (t *task) transmitMessage(isUrgent bool) {
-	target := t.destination
-	if e := t.payload.getEnvelope(target.port); e != nil {
+	target, e := t.destination, t.payload.getEnvelope()
+	if e != nil {
 		target.Counters["message_transmissions"]++
-		target.sendDatagram(target.id, isUrgent, e.appendForRecipient(target.beginDatagram(kindDeliver), t.index))
-		target.awaitReply()
+		target.sendDatagram(target.id, isUrgent, e.appendForRecipient(target.beginDatagram(kindDeliver), target.id))
 	}
 	t.recordAttempt()
 }
 
 // getTimeout returns the time that t should take to its recipient and its receipt back.
 func (t *task) getTimeout() time.Duration {
-	d := t.destination.dispatcher
-	_, sizeBytes := t.payload.getSummary(t.index, t.destination.id)
-	timeout := d.getTimeout()
+	timeout := t.destination.getTimeout()
 	if t.isUrgent {
 		timeout /= 2
 	}
-	return timeout + (typicalHopCount+1)*d.getPath().GetAirtime(sizeBytes)
+	return timeout + (typicalHopCount+1)*t.destination.getPath().GetAirtime(t.sizeBytes)
 }
 
-// recordAttempt sets and returns the time of the next attempt.
-func (t *task) recordAttempt() time.Duration {
+// recordAttempt sets the time of the next attempt. Only the first message of a stream times out, since the
+// recipient takes no other before it. The rest are only refreshed, at a shared time so that they go out together.
+func (t *task) recordAttempt() {
 	target := t.destination
-	if index, _ := target.findTask(t.id); target.isFirstOfStream(index) {
-		t.dueAt = target.Clock.Now() + target.ComputeBackoff(t.getTimeout(), t.attemptCount-1, maxRetryInterval)
+	now := target.Clock.Now()
+	if target.listStream(t.id.Sender)[0] == t {
+		t.setDueTime(now + target.ComputeBackoff(t.getTimeout(), t.attemptCount-1, maxRetryInterval))
 	} else {
-		t.dueAt = (target.Clock.Now() + 2*maxRetryInterval).Truncate(maxRetryInterval) // shared, so that they go out together
+		t.setDueTime((now + 2*maxRetryInterval).Truncate(maxRetryInterval))
 	}
 	t.attemptCount++
-	return t.dueAt
+	target.awaitReply()
 }

@@ -12,13 +12,8 @@ import (
 )
 
 const (
-	// custodianHorizon is how long the link to a custodian should last: until the receipt returns.
-	custodianHorizon = time.Second
 	// scoreJitter spreads messages over the drones whose links are about equally good.
-	scoreJitter     = 0.02
-	refusalInterval = 250 * time.Millisecond
-	// unavailableAttempts is the number of failed submissions after which the sender delivers by itself.
-	unavailableAttempts = 2
+	scoreJitter = 0.02
 	// linkedTimeoutFactor lengthens the timeout while the link that took a submission is up. The link layer
 	// then retransmits it, so a second copy would only add load.
 	linkedTimeoutFactor = 6
@@ -38,8 +33,8 @@ type submissionQueue struct {
 
 // submissionState is the step of a queued message on its way into custody:
 //
-//	blocked  → waiting   a predecessor is sent, stored or delivered
-//	waiting  → inFlight  every predecessor is stored, delivered, or in flight to one drone; else → blocked
+//	blocked  → waiting   every predecessor is stored, delivered, or in flight to one drone
+//	waiting  → inFlight  the window has capacity, and that still holds; else → blocked
 //	inFlight → held      two drones have it, but a predecessor is not yet stored
 //	inFlight → failed    it is refused or times out, and its successors in flight → blocked
 //	failed   → waiting   after a backoff
@@ -83,24 +78,45 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 	}
 	s.timers.Cancel(&m.submitTimer)
 	m.submissionState, m.element = state, nil
-	if state == submissionInFlight || state == submissionHeld { // the submission may have been that of an earlier run
-		for l := range m.links.iterateValues() {
-			l.task.resumeBackup(s.getBackupDelay())
+}
+
+// advanceSubmission is called for a new message, and when one of its predecessors is sent, stored or delivered.
+// Only the next message of a stream waits in the queue, so the streams take turns.
+func (s *sender) advanceSubmission(m *outgoing) {
+	switch {
+	case m.state != Queued || len(m.recipients) == 0:
+	case m.submissionState == submissionInFlight:
+		s.startSubmitTimer(m)
+	case m.submissionState == submissionHeld && len(m.listPredecessors()) == 0:
+		s.markStored(m)
+	case m.submissionState != submissionBlocked:
+	case s.canPipeline(m.listPredecessors()):
+		m.submissionState, m.queue = submissionWaiting, &s.uplink.ordinary
+		if m.isUrgent {
+			m.queue = &s.uplink.urgent
+		}
+		m.element = m.queue.waiting.PushBack(m)
+		s.timers.ScheduleWithin(&s.uplink.timer, 0)
+	default:
+		// The recipients that are not the cause of the wait get the message from the sender.
+		for _, l := range m.links {
+			if l.previous == nil {
+				l.takeResponsibility(0)
+			}
 		}
 	}
 }
 
-// queueSubmission lets a blocked message be considered again.
-func (s *sender) queueSubmission(m *outgoing) {
-	if m.state != Queued || m.submissionState != submissionBlocked || len(m.recipients) == 0 {
-		return
+func (s *sender) advanceSuccessors(m *outgoing) {
+	for _, later := range m.listSuccessors() {
+		s.advanceSubmission(later)
 	}
-	m.submissionState, m.queue = submissionWaiting, &s.uplink.ordinary
-	if m.isUrgent {
-		m.queue = &s.uplink.urgent
-	}
-	m.element = m.queue.waiting.PushBack(m)
-	s.timers.ScheduleWithin(&s.uplink.timer, 0)
+}
+
+// restartSubmission takes m out of its present state, and lets it be considered again.
+func (s *sender) restartSubmission(m *outgoing) {
+	s.setSubmissionState(m, submissionBlocked)
+	s.advanceSubmission(m)
 }
 
 func (m *outgoing) isSmallAndUrgent() bool { return m.Urgent && fitsUrgentClass(len(m.Body)) }
@@ -108,7 +124,7 @@ func (m *outgoing) isSmallAndUrgent() bool { return m.Urgent && fitsUrgentClass(
 // submitWaiting sends the waiting messages that the window has capacity for.
 func (s *sender) submitWaiting() {
 	if !s.hasCoverage() {
-		s.timers.ScheduleAfter(&s.uplink.timer, coveragePollInterval)
+		s.timers.ScheduleAfter(&s.uplink.timer, mesh.IdleTickInterval)
 		return
 	}
 	for _, queue := range []*submissionQueue{&s.uplink.urgent, &s.uplink.ordinary} {
@@ -138,72 +154,75 @@ func (s *sender) acquireToken() bool {
 	return delay == 0
 }
 
-// listPipeline returns the predecessors of m that are not stored. It reports false unless one drone has
-// just been sent all of them, which is then the only drone that would take m.
-func (s *sender) listPipeline(m *outgoing) (predecessors []*outgoing, isOpen bool) {
-	if m.blockedCount == 0 {
-		return nil, true
-	}
-	for l := range m.links.iterateValues() {
-		if l.previous == nil || l.previous.message.state != Queued || slices.Contains(predecessors, l.previous.message) {
-			continue
-		}
-		earlier := l.previous.message
-		predecessors = append(predecessors, earlier)
+// canPipeline reports whether one drone has just been sent all of predecessors. It is then the only one that
+// would take their successor.
+func (s *sender) canPipeline(predecessors []*outgoing) bool {
+	for _, earlier := range predecessors {
 		isSent := earlier.submissionState == submissionInFlight && earlier.failureCount == 0 || earlier.submissionState == submissionHeld
-		if !isSent || earlier.custodian != predecessors[0].custodian || len(predecessors) > custody.MaxPredecessors {
-			return nil, false
+		_, isLinked := s.network.GetLink(earlier.custodian)
+		if !isSent || !isLinked || earlier.custodian != predecessors[0].custodian {
+			return false
 		}
 	}
-	_, isLinked := s.network.GetLink(predecessors[0].custodian)
-	return predecessors, isLinked
+	return len(predecessors) <= custody.MaxPredecessors
 }
 
 // submitMessage sends a waiting message, or blocks it. It reports false if the link's queue is full.
 func (s *sender) submitMessage(m *outgoing) bool {
-	predecessors, isOpen := s.listPipeline(m)
-	if !isOpen {
-		s.setSubmissionState(m, submissionBlocked)
-		s.deliverAheadOfCustody(m)
+	predecessors := m.listPredecessors()
+	switch {
+	case !s.canPipeline(predecessors):
+		s.restartSubmission(m)
 		return true
-	}
-	if len(predecessors) > 0 {
+	case len(predecessors) > 0:
 		m.custodian = predecessors[0].custodian
-	} else {
+	default:
 		m.custodian = s.chooseDrone(m.triedDrones)
 	}
-	e := m.getEnvelope(s.port)
 	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
 	isUrgent := m.isUrgent && fitsUrgentClass(len(m.Body))
-	if !s.sendDatagram(m.custodian, isUrgent, e.appendTo(datagram)) && s.hasQueue(m.custodian, isUrgent) {
+	if !s.sendDatagram(m.custodian, isUrgent, s.getEnvelope(m).appendTo(datagram)) && s.hasQueue(m.custodian, isUrgent) {
 		return false
 	}
 	s.Counters["message_submissions"]++
 	s.setSubmissionState(m, submissionInFlight)
-	m.queue.beginFlight(&m.flight, m.custodian, m.getChargeBytes())
+	m.queue.beginFlight(&m.flight, m.custodian, m.getChargeBytes(), m.isUrgent)
 	s.startSubmitTimer(m)
-	for l := range m.links.iterateValues() {
-		if l.next != nil {
-			s.queueSubmission(l.next.message)
-		}
-	}
+	s.resumeBackups(m)
+	s.advanceSuccessors(m)
 	return true
 }
 
 // startSubmitTimer starts the timeout of a message in flight, unless it waits for a predecessor's.
 func (s *sender) startSubmitTimer(m *outgoing) {
 	m.timedFrom = s.Clock.Now()
-	if m.blockedCount == 0 {
+	if len(m.listPredecessors()) == 0 {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
 	}
 }
 
+// handleAcknowledgement records that drone and partner have m. The submission may have been that of an earlier run.
+func (s *sender) handleAcknowledgement(m *outgoing, drone, partner mesh.NodeID) {
+	s.RecordSuccess(m.failureCount > 0)
+	if m.submissionState == submissionInFlight && m.failureCount == 0 {
+		m.queue.recordLatency(m.flight, m.queue.waiting.Len() > 0)
+	}
+	s.setSubmissionState(m, submissionHeld)
+	m.custodian, m.heldBy = drone, [2]mesh.NodeID{drone, partner}
+	s.resumeBackups(m)
+	s.advanceSubmission(m)
+}
+
 func (s *sender) handleSubmitTimer(m *outgoing) {
-	if m.submissionState == submissionFailed {
-		s.retrySubmission(m)
+	if class := selectClass(m.isUrgent); m.submissionState == submissionFailed {
+		if m.isSmallAndUrgent() || s.TryRetry(class) {
+			s.restartSubmission(m)
+		} else {
+			s.timers.ScheduleAfter(&m.submitTimer, s.ComputeBackoff(s.GetRetryDelay(class), m.failureCount, maxRetryInterval))
+		}
 		return
 	}
 	// A datagram whose link broke has been rerouted, and may still arrive.
@@ -215,7 +234,7 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 		}
 		timeout += 2*link.QueueDelay + 3*link.GetAirtime(m.getChargeBytes())
 	}
-	if s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/unavailableAttempts, 4), max(timeout, maxRetryInterval)) {
+	if s.Clock.Now()-m.timedFrom < min(timeout<<min(m.failureCount/2, 4), max(timeout, maxRetryInterval)) {
 		s.timers.ScheduleAfter(&m.submitTimer, s.getPath().timeout/2)
 		return
 	}
@@ -233,13 +252,12 @@ func (s *sender) handleRefusal(drone mesh.NodeID, id ID, cause string) {
 	if m.failureCount == 0 && len(s.network.GetDroneLinks()) > 1 || m.isUrgent && m.queue != &s.uplink.urgent {
 		s.failSubmission(m, 0)
 	} else {
-		s.failSubmission(m, s.ComputeBackoff(refusalInterval, m.failureCount-1, maxRetryInterval))
+		s.failSubmission(m, s.ComputeBackoff(progressInterval, m.failureCount-1, maxRetryInterval))
 	}
 }
 
 // failSubmission submits m again after delay.
 func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
-	now := s.Clock.Now()
 	if slices.Contains(m.triedDrones, m.custodian) {
 		m.triedDrones = m.triedDrones[:0]
 	}
@@ -247,80 +265,50 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	m.triedDrones, m.failureCount = append(m.triedDrones, m.custodian), m.failureCount+1
 	s.setSubmissionState(m, submissionFailed)
 	s.timers.ScheduleAfter(&m.submitTimer, delay)
-	m.visitSuccessors(func(later *outgoing) bool {
-		wasInFlight := later.submissionState == submissionInFlight
-		if wasInFlight {
-			s.setSubmissionState(later, submissionBlocked)
-		}
-		return wasInFlight
-	})
+	s.blockSuccessors(m)
 	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
-	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && s.uplink.pacer.getInterval(now) == 0 && m.failureCount >= min(unavailableAttempts, linkCount) && s.deliverWithoutCustody(m) {
-		m.visitSuccessors(s.deliverWithoutCustody)
+	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && s.uplink.pacer.getInterval(s.Clock.Now()) == 0 {
+		s.deliverWithoutCustody(m)
 	}
 }
 
-func (s *sender) retrySubmission(m *outgoing) {
-	if class := selectClass(m.isUrgent); !m.isSmallAndUrgent() && !s.TryRetry(class) {
-		s.timers.ScheduleAfter(&m.submitTimer, s.ComputeBackoff(s.GetRetryDelay(class), m.failureCount, maxRetryInterval))
+func (s *sender) blockSuccessors(m *outgoing) {
+	for _, later := range m.listSuccessors() {
+		if later.submissionState == submissionInFlight {
+			s.setSubmissionState(later, submissionBlocked)
+			s.blockSuccessors(later)
+		}
+	}
+}
+
+// deliverWithoutCustody makes the sender responsible for m and its successors, while their submission goes on.
+func (s *sender) deliverWithoutCustody(m *outgoing) {
+	if m.isCustodyUnavailable {
 		return
 	}
-	s.setSubmissionState(m, submissionBlocked)
-	s.queueSubmission(m)
-}
-
-// visitSuccessors calls visit with each direct successor of m, and goes on from those for which it returns true.
-func (m *outgoing) visitSuccessors(visit func(*outgoing) bool) {
-	for pending := []*outgoing{m}; len(pending) > 0; pending = pending[1:] {
-		for l := range pending[0].links.iterateValues() {
-			if l.next != nil && visit(l.next.message) {
-				pending = append(pending, l.next.message)
-			}
-		}
-	}
-}
-
-// deliverWithoutCustody makes the sender responsible for m while its submission goes on. It reports
-// whether that is new.
-func (s *sender) deliverWithoutCustody(m *outgoing) bool {
-	if m.isCustodyUnavailable || m.state != Queued {
-		return false
-	}
 	m.isCustodyUnavailable = true
-	for l := range m.links.iterateValues() {
-		if !m.isAllHands() {
-			l.task.takeResponsibility(0)
-		}
+	for _, l := range m.links {
+		l.takeResponsibility(0)
 	}
-	if m.links.valueCount == 0 {
+	if len(m.links) == 0 {
 		s.timers.ScheduleAfter(&m.progressTimer, 0)
 	}
-	return true
-}
-
-// deliverAheadOfCustody serves the recipients of a blocked message that are not the cause of its wait.
-func (s *sender) deliverAheadOfCustody(m *outgoing) {
-	for l := range m.links.iterateValues() {
-		if l.previous == nil && !m.isAllHands() {
-			l.task.takeResponsibility(0)
-		}
+	for _, later := range m.listSuccessors() {
+		s.deliverWithoutCustody(later)
 	}
 }
 
-// escalateSubmissions gives the urgent reserves to every message that must be stored before m can be.
-func (s *sender) escalateSubmissions(m *outgoing) {
-	for pending := []*outgoing{m}; len(pending) > 0; pending = pending[1:] {
-		for l := range pending[0].links.iterateValues() {
-			if l.previous == nil || l.previous.message.state != Queued || l.previous.message.isUrgent {
-				continue
-			}
-			earlier := l.previous.message
-			earlier.isUrgent, earlier.envelope, pending = true, nil, append(pending, earlier)
-			if earlier.submissionState == submissionWaiting || earlier.submissionState == submissionFailed {
-				earlier.failureCount = 0
-				s.setSubmissionState(earlier, submissionBlocked)
-				s.queueSubmission(earlier)
-			}
+// escalatePredecessors gives the urgent reserves to every message that must be stored before m can be.
+func (s *sender) escalatePredecessors(m *outgoing) {
+	for _, earlier := range m.listPredecessors() {
+		if earlier.isUrgent {
+			continue
+		}
+		earlier.isUrgent, earlier.envelope = true, nil
+		s.escalatePredecessors(earlier)
+		if earlier.submissionState == submissionWaiting || earlier.submissionState == submissionFailed {
+			earlier.failureCount = 0
+			s.restartSubmission(earlier)
 		}
 	}
 }
@@ -342,7 +330,7 @@ func (s *sender) chooseDrone(tried []mesh.NodeID) mesh.NodeID {
 		if score+1 <= bestScore {
 			continue // even a certain survival would not win
 		}
-		score += s.network.PredictSurvival(id, custodianHorizon)
+		score += s.network.PredictSurvival(id, time.Second) // until the receipt returns
 		if score > bestScore {
 			best, bestScore = id, score
 		}

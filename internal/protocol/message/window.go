@@ -30,6 +30,7 @@ type window struct {
 	*port
 	load, maxLoad float64
 	usedBytes     int
+	urgentBytes   int           // the part of usedBytes that urgent messages take
 	pacedUntil    time.Duration // when the link will have carried what was started
 	baselines     map[mesh.NodeID]baseline
 	timelyAt      time.Duration // of the latest sample within its target
@@ -44,6 +45,7 @@ type flight struct {
 	sizeBytes  int
 	load       float64
 	startedAt  time.Duration
+	isUrgent   bool
 	isRepeated bool // its answer may be that of an earlier transmission
 }
 
@@ -74,19 +76,26 @@ func (w *window) getBaseline(peer mesh.NodeID) time.Duration {
 }
 
 // beginFlight replaces f, which has ended or is zero.
-func (w *window) beginFlight(f *flight, peer mesh.NodeID, sizeBytes int) {
+func (w *window) beginFlight(f *flight, peer mesh.NodeID, sizeBytes int, isUrgent bool) {
 	path, now := w.getPath(), w.Clock.Now()
 	if w.usedBytes == 0 && now-w.timelyAt > baselineLifetime {
 		w.maxLoad, w.timelyAt = 1, now
 	}
 	roundTrip := cmp.Or(w.getBaseline(peer), typicalHopCount*path.RoundTrip)
 	load := float64(path.GetAirtime(sizeBytes)) / float64(roundTrip+max(roundTrip/3, maxQueueDelay))
-	w.load, w.usedBytes = w.load+load, w.usedBytes+sizeBytes
 	w.pacedUntil = max(w.pacedUntil, now) + path.GetAirtime(sizeBytes)
-	*f = flight{peer, sizeBytes, load, now, f.sizeBytes > 0}
+	*f = flight{peer, sizeBytes, load, now, isUrgent, f.sizeBytes > 0}
+	w.chargeFlight(*f, 1)
 }
 
-func (w *window) endFlight(f flight) { w.load, w.usedBytes = w.load-f.load, w.usedBytes-f.sizeBytes }
+func (w *window) endFlight(f flight) { w.chargeFlight(f, -1) }
+
+func (w *window) chargeFlight(f flight, sign int) {
+	w.load, w.usedBytes = w.load+float64(sign)*f.load, w.usedBytes+sign*f.sizeBytes
+	if f.isUrgent {
+		w.urgentBytes += sign * f.sizeBytes
+	}
+}
 
 // getTargetLatency returns how long f may take on a path with short queues.
 func (w *window) getTargetLatency(f flight) time.Duration {

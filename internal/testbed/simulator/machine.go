@@ -218,7 +218,7 @@ func (n *node) startDriver(handheld *service.Handheld) {
 	jobs, messages := n.handheld.Jobs, n.handheld.Messages
 	jobs.Observe(n.observeJob)
 	n.rewindInboxCursor()
-	n.driver.Start(workload.NewClient(handheld), n.machine.newRuntime(), workload.Ledger{GetJob: jobs.Find, GetMessage: messages.Get, ReadInbox: messages.ReadInbox}, owner.getLoadTime())
+	n.driver.Start(workload.NewClient(handheld), n.machine.newRuntime(), workload.Ledger{GetJob: jobs.Find, GetMessage: messages.ReadStatus, ReadInbox: messages.ReadInbox}, owner.getLoadTime())
 	n.checkRecoveredLedger()
 }
 

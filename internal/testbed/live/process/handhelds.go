@@ -148,7 +148,7 @@ func (h *handheldRole) startLoad() {
 	for index, driver := range h.drivers {
 		node := h.nodes[index]
 		runtime := workload.Runtime{API: service.User{Handheld: h.service.GetHandhelds()[index]}, Post: h.process.loop.Post}
-		driver.Start(workload.NewClient(h.service.GetHandhelds()[index]), runtime, workload.Ledger{GetJob: node.Jobs.Find, GetMessage: node.Messages.Get, ReadInbox: node.Messages.ReadInbox}, from)
+		driver.Start(workload.NewClient(h.service.GetHandhelds()[index]), runtime, workload.Ledger{GetJob: node.Jobs.Find, GetMessage: node.Messages.ReadStatus, ReadInbox: node.Messages.ReadInbox}, from)
 	}
 	h.process.loop.BeforeTick(func() {
 		now := h.process.getLoadTime()

@@ -123,7 +123,7 @@ func (d *Driver) recordEvent(event history.Event, at time.Duration) {
 // Ledger is the durable state of a handheld that has just started.
 type Ledger struct {
 	GetJob     func(id string) (job.Status, error)
-	GetMessage func(id string) (message.Status, bool)
+	GetMessage func(id string) (message.Status, error)
 	ReadInbox  func(after uint64, limit int) []message.Delivery
 }
 
@@ -145,7 +145,8 @@ func (d *Driver) Start(handheld Client, runtime Runtime, ledger Ledger, from tim
 		}
 	}
 	for id := range d.unacknowledged.All() {
-		if status, exists := ledger.GetMessage(id); exists {
+		status, err := ledger.GetMessage(id)
+		if err == nil {
 			d.ObserveSent(status)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
@@ -61,7 +62,7 @@ func (h *fakeHandheld) startDriver(t *testing.T) *workload.Driver {
 		StartTimer: func(_ time.Duration, callback func()) { h.timers = append(h.timers, callback) },
 	}, workload.Ledger{
 		GetJob:     func(string) (job.Status, error) { return h.status, nil },
-		GetMessage: func(string) (message.Status, bool) { return message.Status{}, false },
+		GetMessage: func(string) (message.Status, error) { return message.Status{}, store.ErrNotFound },
 		ReadInbox:  func(after uint64, _ int) []message.Delivery { return h.inbox[after:] },
 	}, 0)
 	return driver

@@ -1,0 +1,185 @@
+package message
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/protocol/custody"
+)
+
+const (
+	// partnerDelay plus two timeouts is how long the second custodian waits for the first one's receipt.
+	partnerDelay = 700 * time.Millisecond
+	// spreadPerRecipient spreads the first transmissions of an all-hands message over time.
+	spreadPerRecipient = time.Millisecond
+	// progressInterval limits the reports about a partly delivered message.
+	progressInterval = 250 * time.Millisecond
+)
+
+// The receipts that release a partner's copy.
+const (
+	receiptDelivered byte = iota + 1 // every recipient has the message
+	receiptRevoked                   // those that lack it are revoked
+)
+
+// heldMessage is the progress of a copy in custody toward its recipients. After a restart it is rebuilt from the copy and the marks.
+type heldMessage struct {
+	*envelope
+	custodian         *Custodian
+	copy              *custody.Copy
+	tasks             []*heldTask // of the recipients that neither have the message nor are revoked
+	delivered         wire.Bitmap // by recipient index
+	hasDeliveries     bool
+	hasRevocations    bool
+	isSenderWaiting   bool // the sender submitted the message here and has not been acknowledged
+	isReleaseDeferred bool // for the sake of that acknowledgement
+	reportTimer       timer.Timer
+}
+
+// heldTask is the payload of a heldMessage for its recipient at index.
+type heldTask struct {
+	task
+	message *heldMessage
+	index   int
+}
+
+func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) {
+	recipients := e.listRecipients()
+	h := &heldMessage{envelope: e, custodian: c, copy: added, delivered: wire.NewBitmap(len(recipients))}
+	c.held[e.id], h.reportTimer.Fire = h, h.reportProgress
+	firstDueAt := c.Clock.Now() + h.getDelay()
+	for index, recipient := range recipients {
+		t, dueAt := &heldTask{e.newTask(recipient), h, index}, firstDueAt
+		t.isBackup, t.isFlooded = !added.IsPrimary(), e.isAllHands()
+		if t.isFlooded {
+			dueAt += c.drawDelay(time.Duration(len(recipients)) * spreadPerRecipient)
+		}
+		c.dispatcher.addTask(&t.task, t, dueAt)
+		h.tasks, c.deliveryCount = append(h.tasks, t), c.deliveryCount+1
+	}
+	h.recordDeliveries(func(index int) bool { return c.marks.isDelivered(e.id, recipients[index]) })
+}
+
+// getDelay returns how long this drone leaves the delivery to its partner, and an all-hands message to its sender.
+func (h *heldMessage) getDelay() (delay time.Duration) {
+	if !h.copy.IsPrimary() {
+		delay = partnerDelay + 2*h.custodian.dispatcher.getTimeout()
+	}
+	if h.isAllHands() {
+		delay = maxRetryInterval + 5*delay
+	}
+	return delay
+}
+
+func (t *heldTask) getEnvelope() *envelope { return t.message.envelope }
+
+func (t *heldTask) getPredecessor() ID {
+	return t.message.custodian.marks.findPredecessor(t.message.envelope, t.recipient)
+}
+
+func (t *heldTask) finish(isDelivered bool) {
+	h, c := t.message, t.message.custodian
+	t.cancel()
+	h.tasks, c.deliveryCount = deleteElement(h.tasks, 0, t), c.deliveryCount-1
+	h.hasDeliveries, h.hasRevocations = h.hasDeliveries || isDelivered, h.hasRevocations || !isDelivered
+	if isDelivered {
+		c.marks.raiseMark(t.id, t.recipient)
+		h.delivered.Add(t.index)
+	}
+	c.scheduleReport(&h.reportTimer, len(h.tasks))
+}
+
+// scheduleReport starts the timer of the report about a message that undeliveredCount recipients lack.
+func (p *port) scheduleReport(reportTimer *timer.Timer, undeliveredCount int) {
+	if undeliveredCount > 0 {
+		p.timers.ScheduleWithin(reportTimer, progressInterval)
+	} else {
+		p.timers.ScheduleAfter(reportTimer, 0)
+	}
+}
+
+func (h *heldMessage) recordDeliveries(isDelivered func(index int) bool) {
+	for _, t := range slices.Clone(h.tasks) {
+		if isDelivered(t.index) {
+			t.finish(true)
+		}
+	}
+}
+
+// handleConfirmed fits the tasks to this drone's role in the new pair, and brings the partner up to date.
+func (h *heldMessage) handleConfirmed(confirmed *custody.Copy) {
+	h.copy = confirmed
+	for _, t := range h.tasks {
+		if confirmed.IsPrimary() {
+			t.takeResponsibility(h.getDelay())
+		} else {
+			t.isBackup = true
+		}
+	}
+	if h.isSenderWaiting {
+		h.custodian.timers.ScheduleAfter(&h.reportTimer, 0)
+	} else if h.hasDeliveries && len(h.tasks) > 0 {
+		h.sendReport(confirmed.GetPartner(), 0)
+	}
+	h.sendMarksToPartner()
+}
+
+func (h *heldMessage) handleRemoved(isDelivered bool) {
+	h.recordDeliveries(func(int) bool { return isDelivered })
+	if h.isSenderWaiting && isDelivered {
+		h.sendReport(h.id.Sender.ID, 0)
+	} else if h.isSenderWaiting {
+		h.custodian.sendRefusal(h.envelope, "the drone could not keep the copy")
+	}
+	h.dropMessage()
+}
+
+func (h *heldMessage) dropMessage() {
+	c := h.custodian
+	c.marks.writeDirtyPages()
+	for _, t := range h.tasks {
+		t.cancel()
+	}
+	c.timers.Cancel(&h.reportTimer)
+	delete(c.held, h.id)
+	c.deliveryCount -= len(h.tasks)
+}
+
+func (h *heldMessage) sendReport(destination, partner mesh.NodeID) {
+	c := h.custodian
+	c.sendReport(destination, h.urgent && destination.IsHandheld(), report{h.id, partner, h.delivered, c.throttle.getInterval(c.Clock.Now())})
+}
+
+// reportProgress tells the sender what is stored and delivered, and releases a copy that no recipient waits for.
+func (h *heldMessage) reportProgress() {
+	c := h.custodian
+	var partner mesh.NodeID
+	if h.copy.IsConfirmed() {
+		if h.isSenderWaiting {
+			c.acknowledgedCount++
+		}
+		partner, h.isSenderWaiting = h.copy.GetPartner(), false
+	}
+	if len(h.tasks) == 0 && h.isSenderWaiting && !h.isReleaseDeferred {
+		h.isReleaseDeferred = true
+		c.timers.ScheduleAfter(&h.reportTimer, maxPathTimeout)
+		return
+	}
+	h.sendReport(h.id.Sender.ID, partner)
+	if len(h.tasks) > 0 {
+		if partner != 0 && h.hasDeliveries && h.copy.IsPrimary() {
+			h.sendReport(partner, 0)
+		}
+		return
+	}
+	receipt := receiptDelivered
+	if h.hasRevocations {
+		c.Counters["message_released_for_revocation"]++
+		receipt = receiptRevoked
+	}
+	h.dropMessage()
+	c.custody.Release(h.copy.ID, []byte{receipt})
+}

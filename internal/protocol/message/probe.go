@@ -1,0 +1,127 @@
+package message
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+const (
+	// A silent destination is probed at intervals of an eighth of its silence, within these limits.
+	minProbeInterval, maxProbeInterval = 400 * time.Millisecond, 3 * maxRetryInterval
+	// The probes of one drone and rank are droneProbeSpacing apart on average, and those of a handheld
+	// minProbeInterval, so that absent recipients leave most of the retry budget to present ones.
+	droneProbeSpacing = 50 * time.Millisecond
+)
+
+// The ranks of silent destinations, by their most pressing task.
+const (
+	probeUrgent = iota
+	probeResponsible
+	probeBackup
+	probeRankCount
+)
+
+// reachability is what a holder knows of whether a destination answers.
+type reachability struct {
+	isAwaited    bool          // a transmission has had no reply of any kind
+	awaitedSince time.Duration // time of the first such transmission
+	silentSince  time.Duration // the same, but not moved by handleReachable
+	probeAt      time.Duration
+	isRetried    bool // retry budget was spent since the last reply
+}
+
+// getSilenceLimit returns how long a destination may leave a transmission unanswered before it is silent.
+func (t *destination) getSilenceLimit() time.Duration { return max(partnerDelay, 2*t.getTimeout()) }
+
+func (t *destination) isSilent() bool {
+	return t.isAwaited && t.Clock.Now()-t.awaitedSince >= t.getSilenceLimit()
+}
+
+// awaitReply records a transmission.
+func (t *destination) awaitReply() {
+	if now := t.Clock.Now(); !t.isAwaited {
+		t.isAwaited, t.awaitedSince, t.silentSince, t.probeAt = true, now, now, now
+	}
+}
+
+// takeRetryToken reports whether the node's retry budget allows a retry now. A reply returns the token.
+func (t *destination) takeRetryToken(isUrgent bool) bool {
+	isTaken := t.TryRetry(selectClass(isUrgent))
+	t.isRetried = t.isRetried || isTaken
+	return isTaken
+}
+
+// probeIfDue probes a silent destination in place of announcing due. It skips a probe that exceeds the budget of its rank.
+func (t *destination) probeIfDue(due []*task) {
+	now := t.Clock.Now()
+	if now < t.probeAt {
+		t.timers.ScheduleWithin(&t.timer, t.probeAt-now)
+		return
+	}
+	rank, spacing := probeBackup, minProbeInterval
+	for _, current := range due {
+		if current.hasPriority() && !current.isBackup {
+			rank = probeUrgent
+		} else if !current.isBackup {
+			rank = min(rank, probeResponsible)
+		}
+	}
+	if t.Self.ID.IsDrone() {
+		spacing = droneProbeSpacing
+	}
+	if rank == probeBackup {
+		spacing *= 10
+	}
+	if budget := &t.probeBudgets[rank]; budget.addWork(now, 0) < 4*spacing && t.takeRetryToken(rank == probeUrgent) {
+		budget.addWork(now, spacing)
+		t.sendProbe()
+	}
+	t.scheduleProbe()
+}
+
+func (t *destination) sendProbe() {
+	t.Counters["message_probes"]++
+	t.announceTasks(t.id, t.tasks[:1])
+	t.onProbe(t.tasks[0])
+}
+
+func (t *destination) scheduleProbe() {
+	interval := min(max((t.Clock.Now()-t.awaitedSince)/8, minProbeInterval, t.getTimeout()), maxProbeInterval)
+	interval -= t.drawDelay(interval / 4)
+	t.probeAt = t.Clock.Now() + interval
+	t.timers.ScheduleWithin(&t.timer, interval)
+}
+
+// endSilence forgets the unanswered transmissions. If they had made t silent, it repeats them and renews the probe budgets.
+func (t *destination) endSilence() {
+	if t.isSilent() {
+		clear(t.probeBudgets[:])
+		for _, current := range t.tasks {
+			if current.attemptCount > 0 {
+				current.attemptCount, current.dueAt = 1, t.Clock.Now()
+			}
+		}
+		t.timers.ScheduleWithin(&t.timer, 0)
+	}
+	t.reachability = reachability{}
+}
+
+// recordAnswer records that id is reachable.
+func (d *dispatcher) recordAnswer(id mesh.NodeID) {
+	if target := d.destinations.Get(id); target != nil {
+		if target.isRetried {
+			d.RecordSuccess(true)
+		}
+		target.endSilence()
+	}
+}
+
+// handleReachable probes id whatever the budget, and again soon: the first probe may be ahead of the routes.
+func (d *dispatcher) handleReachable(id mesh.NodeID) {
+	if target := d.destinations.Get(id); target != nil && target.isSilent() {
+		target.awaitedSince = d.Clock.Now() - target.getSilenceLimit()
+		target.sendProbe()
+		target.scheduleProbe()
+	}
+}
