@@ -43,7 +43,8 @@ type Mayday struct {
 	Position *Position `json:"position,omitempty"` // nil if the sender has no fix
 	// PositionSource is empty, or PositionSourcePairedHandheld.
 	PositionSource string `json:"position_source,omitempty"`
-	// RepeatOf is the message ID of the original, if the handheld has sent this copy to one that was enrolled later.
+	// RepeatOf is the message ID of the original, if the handheld has sent this copy to one that was enrolled
+	// later or is far behind. The original may then arrive after it.
 	RepeatOf string `json:"repeat_of,omitempty"`
 }
 

@@ -56,6 +56,27 @@ made progress, and took it first only after 20 s without any. That took about 15
 But a sender that was merely out of reach for 20 s then delivered its older messages after the mayday. They had never been acknowledged, which I took
 to be within P3. The review did not, and both checkers agree with it. Commit 2cb7277 removes the bypass. Storage, order and an unbounded backlog cannot all hold.
 
+### A repeat in a stream of its own
+
+The conflict is only about one message. Two messages can have all three properties.
+
+| Option | Verdict |
+|---|---|
+| Put backlogs into custody under a second ID | It moves the limit from 28 to 78 MiB, and the mayday still waits 30 s for their airtime |
+| Let the mayday overtake, and drop the backlog for that recipient | It loses queued messages of a living sender |
+| The original keeps its position, and a *repeat* goes to the lagging recipients in the person's second lane | Chosen, in about 60 lines. Repeats already existed for handhelds that are enrolled during a mayday, and the incident log merges them |
+
+Both are written atomically, so a retry after a crash gives one of each. In the test, the repeat behind a backlog is stored within 100 ms. The threshold is 256 KiB and not only a
+backlog, since 28 MiB of stored predecessors also cost 12 s. The price is a second inbox entry.
+
+My first incident rule compared a late cancellation with the incident's latest message. Across a restart of the sender, a late original had just become that latest
+message, so the cancellation ended the newer mayday. A test of the arrival orders found it; the rule now looks at all messages of the incident.
+
+### A present team mate that lags
+
+A client that sent 23 Mbit/s over a 20 Mbit/s link was refused, although the absent member's backlog took every message anyway: the present member had exceeded its share, which the absent one
+had halved. Two field trials were changed to retry. Now a message is refused only if none of its recipients has a backlog, so the lagging member gets one too, and the retry is gone.
+
 ## A full inbox that several persons share
 
 One phone's unread messages filled the inbox for everybody.

@@ -45,6 +45,9 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | The tests of bbolt, of implicit read marks, of GeoJSON, photos and CASEVAC text, and of "Show earlier reports" | Replaced together with their mechanisms |
 | Setup of `TestModifiedPacketsAreRejected`, `TestWriteIsReportedAfterTheModelledSync`, the camera's catch-up test and the test of a missing base scenario | The assertions are unchanged |
 | `checker/rollback.go` reads `tombstoned` records instead of inferring a tombstone from a release | Accepted, although not as strict in every case. The rule now trusts the drone's own record, so a drone that stored no tombstone at all would pass it; the mutation `no-tombstone` shows that a named test catches that. Stricter: a synced tombstone now counts after its drone's restart, and a second result needs a further completed execution. Newly accepted: a release that stored no tombstone, a result that waited without any further audit record, and `executor_crashed` after a result if the log shows four crashed executions. Each needs a rollback, and no tombstone on any drone that has the job ([reasons](hundred-thousand-trials.md#an-exact-rule-for-tombstones)) |
+| The tests of the message throttle's controller | Replaced with it, by a test of the guaranteed rates |
+| The tests of the marks' slots, and `TestMostRecentMarksAreKeptAcrossRestarts` | The table is now set-associative and twice as large. The test compares every stream exactly with a model of that table. It no longer requires all of the latest 65,536 streams, but 99.9% of them. A stream can no longer be in two pages, so that case moved to the test of the conversion |
+| `send_team_backlog` of the field trials | Restored: no team message may be refused |
 
 ## Five files that the first reading left out
 

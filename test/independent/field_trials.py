@@ -73,9 +73,9 @@ def send_mayday(trial: Trial, handheld: str) -> Exchange:
 
 
 def send_team_backlog(trial: Trial, message_count: int) -> None:
-    """Sends team messages of 48 KB from h0. It outruns its link, so each may be refused until the present team mate has caught up."""
-    is_sent = all(wait_until(lambda: trial.client.send_message("h0", "team", 48_000).status == 202, 10) for _ in range(message_count))
-    trial.require("backlog-accepted", is_sent, "h0 refused a team message for 10 s")
+    """Sends team messages of 48 KB from h0, faster than its link carries them. None may be refused."""
+    is_sent = all(trial.client.send_message("h0", "team", 48_000).status == 202 for _ in range(message_count))
+    trial.require("backlog-accepted", is_sent, "h0 refused a team message")
 
 
 def wait_for_quiet_inboxes(trial: Trial, handhelds: list[str]) -> None:

@@ -51,7 +51,7 @@ var mutations = []mutation{
 
 	{"no-duplicate-cursor", messageTests, []edit{
 		{"protocol/message/receiver.go", "if r.inbox.contains(e.id) {", "if false {"},
-		{"protocol/message/receiver.go", "arrivalReceived && !r.inbox.contains(current.id)", "arrivalReceived"},
+		{"protocol/message/receiver.go", "current.isReceived && !r.inbox.contains(current.id)", "current.isReceived"},
 	}},
 	{"receipt-before-sync", messageTests, []edit{{"protocol/message/inbox.go", "b.durable[id.Sender] >= id.Sequence", "true"}}},
 	{"refused-delivery-counts", messageTests, []edit{{"protocol/message/inbox.go", "clear(b.accepted)", ""}}},

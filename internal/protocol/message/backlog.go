@@ -98,7 +98,7 @@ func (d *deferredTask) finish(isDelivered bool) {
 
 // resumeBacklog loads the next page of the backlog of a stream that has nothing else to deliver.
 func (s *sender) resumeBacklog(key streamKey) {
-	if queue := s.outbox.backlogs.Get(key); queue.isActive() && queue.taskCount == 0 && !s.outbox.hasOpenMessages(key) && !s.keyring.IsRevoked(key.recipient) {
+	if queue := s.outbox.backlogs.Get(key); queue.isActive() && queue.taskCount == 0 && s.outbox.getStreamUsage(key).messageCount == 0 && !s.keyring.IsRevoked(key.recipient) {
 		queue.timer.Fire = func() { s.loadPage(queue) }
 		s.timers.ScheduleAfter(&queue.timer, mesh.TickInterval)
 	}

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -152,4 +154,69 @@ func TestMaydayRepeatsTheOrdinaryRequestForItsPredecessor(t *testing.T) {
 	s.sendMayday(0, 1)
 	s.Run(70 * time.Millisecond)
 	require.Len(t, s.readBodies(1), 2)
+}
+
+// startBacklog sends team messages until the absent handheld 1 has a backlog, and returns their bodies.
+func startBacklog(s *swarm) (bodies []string) {
+	for number := range 120 {
+		bodies = append(bodies, fmt.Sprintf("%05000d", number))
+		s.sendText(0, bodies[number], 1, 2)
+		s.Run(50 * time.Millisecond)
+	}
+	return bodies
+}
+
+func buildRepeatedMayday(recipientIndices ...int) Request {
+	request := buildRequest("mayday", recipientIndices...)
+	request.Urgent, request.IdempotencyKey = true, "key"
+	request.BuildRepeatBody = func(original ID) []byte { return []byte("repeat of " + original.String()) }
+	return request
+}
+
+func TestRepeatOfAMaydayBehindABacklogOutlivesItsSender(t *testing.T) {
+	for _, recipientIndices := range [][]int{{1, 2}, nil} {
+		s := newSmallCapacitySwarm(t, 3)
+		bodies := startBacklog(s)
+		id := s.sendRequest(0, buildRepeatedMayday(recipientIndices...))
+		require.True(t, s.RunUntil(100*time.Millisecond, func() bool { return s.getStatus(id).RepeatState == Stored }))
+		require.Equal(t, Queued, s.getStatus(id).State)
+		s.Run(time.Second)
+		require.Equal(t, append(bodies, "mayday"), s.readBodies(2))
+
+		s.handhelds[0].Crash()
+		s.drones[0].Crash()
+		s.ConnectAll()
+		s.waitUntil("the repeat is delivered", func() bool { return slices.Contains(s.readBodies(1), "repeat of "+id.String()) })
+		s.restartHandheld(0, nil)
+		s.waitForState(id, Delivered)
+		require.Equal(t, append(bodies, "mayday"), slices.DeleteFunc(s.readBodies(1), func(body string) bool { return body == "repeat of "+id.String() }))
+	}
+}
+
+func TestRetryAfterACrashAtAnyStepGivesOneMaydayAndOneRepeat(t *testing.T) {
+	for step := range 12 {
+		s := newSmallCapacitySwarm(t, 3)
+		bodies := startBacklog(s)
+		s.sendRequest(0, buildRepeatedMayday(1, 2))
+		s.Run(time.Duration(step) * mesh.TickInterval)
+		s.restartHandheld(0, nil)
+		id := s.sendRequest(0, buildRepeatedMayday(1, 2))
+		s.ConnectAll()
+		s.waitUntilIdle()
+		require.ElementsMatch(t, append(bodies, "mayday", "repeat of "+id.String()), s.readBodies(1), "step %d", step)
+	}
+}
+
+func TestTeamMessageIsNotRefusedForAPresentMemberThatLagsBehindAnAbsentOne(t *testing.T) {
+	s := newSmallCapacitySwarm(t, 3)
+	bodies := startBacklog(s)
+	s.Delay = 2 * time.Second
+	for number := range 200 {
+		bodies = append(bodies, fmt.Sprintf("burst %05000d", number))
+		s.sendText(0, bodies[len(bodies)-1], 1, 2)
+		s.Run(10 * time.Millisecond)
+	}
+	s.Delay = time.Millisecond
+	s.waitUntil("the present member has all", func() bool { return s.handhelds[2].Environment.Counters["message_delivered"] == uint64(len(bodies)) })
+	require.Equal(t, bodies, s.readBodies(2))
 }

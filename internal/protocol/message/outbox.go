@@ -78,7 +78,7 @@ func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
 		b.registerMessage(m)
 		if m.state.IsFinal() {
 			b.retireMessage(m)
-		} else if m.lane != m.SenderPhone {
+		} else if m.lane == "" {
 			b.ownerLanePhones[m.SenderPhone] = true
 		}
 	}
@@ -105,7 +105,8 @@ func (b *outbox) getLaneSender(lane string) mesh.Peer {
 	return sender
 }
 
-// addMessage creates a Pending message. done is called when it has become Queued or Rejected.
+// addMessage creates a Pending message, and its repeat in the same atomic write. done is called with each
+// when it has become Queued or Rejected.
 func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func(*outgoing)) (*outgoing, error) {
 	m := &outgoing{Request: request, sentAt: time.UnixMilli(b.Clock.WallTime().UnixMilli())}
 	if !b.ownerLanePhones[request.SenderPhone] {
@@ -116,20 +117,34 @@ func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func
 		b.Counters["message_rejected"]++
 		return nil, err
 	}
+	lagging := b.listLagging(m, recipients)
+	added, operations := []*outgoing{m}, b.createMessage(m, recipients, deferred)
+	if len(lagging) > 0 {
+		repeat := &outgoing{Request: Request{Content: m.Content}, sentAt: m.sentAt}
+		repeat.Body, repeat.lane = m.BuildRepeatBody(m.id), repeatLanePrefix+m.SenderPhone
+		added, operations = append(added, repeat), append(operations, b.createMessage(repeat, lagging, nil)...)
+	}
+	b.store.Write(func(err error) {
+		for _, written := range added {
+			written.state, b.writtenSequence = Queued, written.id.Sequence
+			if err != nil {
+				b.rejectMessage(written, err)
+			}
+			done(written)
+		}
+	}, operations...)
+	return m, nil
+}
+
+// createMessage gives m the next ID, and returns the operations that store it.
+func (b *outbox) createMessage(m *outgoing, recipients, deferred []mesh.NodeID) []store.Operation {
 	b.lastSequence++
 	m.id, m.state = ID{b.getLaneSender(m.lane), b.lastSequence}, Queued
 	m.setRecipients(recipients, deferred)
 	operations := append(m.encodeCreation(), b.extendBacklogs(m)...)
 	m.state = Pending
 	b.registerMessage(m)
-	b.store.Write(func(err error) {
-		m.state, b.writtenSequence = Queued, m.id.Sequence
-		if err != nil {
-			b.rejectMessage(m, err)
-		}
-		done(m)
-	}, operations...)
-	return m, nil
+	return operations
 }
 
 func (b *outbox) registerMessage(m *outgoing) {
@@ -262,7 +277,7 @@ func (b *outbox) selectSent(before uint64) iter.Seq2[Status, error] {
 	}
 }
 
-// getStatus returns the status of m with the progress of its backlogs.
+// getStatus returns the status of m with the progress of its backlogs and its repeat.
 func (b *outbox) getStatus(m *outgoing) Status {
 	var waiting, revoked []mesh.NodeID
 	for _, recipient := range m.deferred {
@@ -274,5 +289,9 @@ func (b *outbox) getStatus(m *outgoing) Status {
 			waiting = append(waiting, recipient)
 		}
 	}
-	return m.getStatus(waiting, revoked)
+	status := m.getStatus(waiting, revoked)
+	if next := b.open.Get(m.id.Sequence + 1); next != nil && next.isRepeat() {
+		status.RepeatState = next.state
+	}
+	return status
 }

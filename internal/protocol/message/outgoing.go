@@ -3,6 +3,7 @@ package message
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -36,12 +37,17 @@ type progress struct {
 	revoked         []mesh.NodeID
 	revokedCount    int // the records of earlier releases have only the count
 	isSenderRevoked bool
-	// lane names the person in whose order the message is. It differs from SenderPhone only after an upgrade
-	// from a release in which the phones shared the owner's order.
+	// lane names the person in whose order the message is. Except in a repeat, it differs from SenderPhone
+	// only after an upgrade from a release in which the phones shared the owner's order.
 	lane string
 }
 
-func (m *outgoing) isAllHands() bool { return m.Channel == AllHands }
+// repeatLanePrefix precedes the callsign in the lane of a person's repeats.
+const repeatLanePrefix = "\x00"
+
+func (m *outgoing) isRepeat() bool { return strings.HasPrefix(m.lane, repeatLanePrefix) }
+
+func (m *outgoing) isAllHands() bool { return m.Channel == AllHands && !m.isRepeat() }
 
 // hasAudience reports whether the envelope of m is sealed once for all recipients.
 func (m *outgoing) hasAudience() bool { return m.isAllHands() || len(m.recipients) > maxSealedSlots }
@@ -74,7 +80,7 @@ func (m *outgoing) listAllRecipients() []mesh.NodeID {
 func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	all, revokedCount := m.listAllRecipients(), m.revokedCount+len(revoked)
 	status := Status{
-		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: m.state, Drones: m.drones, Detail: m.detail, Audience: all,
+		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: m.state, Drones: m.drones, Detail: m.detail, Audience: all, IsRepeat: m.isRepeat(),
 		RecipientCount: len(all) - revokedCount, Undelivered: slices.Clone(waiting), Revoked: slices.Concat(m.revoked, revoked),
 	}
 	if m.state == Stored && len(m.deferred) > 0 || m.state == Delivered && len(waiting) > 0 {

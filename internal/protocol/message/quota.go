@@ -10,6 +10,9 @@ import (
 // outbox's memory. One drone can then hold them all when an urgent message escalates them.
 const maxOpenDeliveries = maxCustodyDeliveries
 
+// A recipient is far behind when it lacks more than maxLagBytes of a stream, which take 0.1 s on a link of 20 Mbit/s.
+const maxLagBytes = 256 << 10
+
 // usage counts messages and the bytes of their bodies.
 type usage struct{ messageCount, sizeBytes int }
 
@@ -51,26 +54,37 @@ type quota struct {
 func newQuota() quota { return quota{byLane: map[string]usage{}, byStream: map[account]usage{}} }
 
 // applyQuota returns the recipients that must get m from a backlog, or an error that wraps ErrOutboxFull.
-// A backlog starts only for the sake of another recipient, so a sender that floods is refused instead.
+// A message that no recipient has capacity for is refused, unless one of them already has a backlog.
 func (b *outbox) applyQuota(m *outgoing, recipients []mesh.NodeID) (deferred []mesh.NodeID, err error) {
 	if !b.hasCapacity(m, len(recipients)) {
 		return nil, fmt.Errorf("%w: %d messages of %d bytes await %d deliveries", ErrOutboxFull, b.total.messageCount, b.total.sizeBytes, b.deliveryCount)
 	}
-	hasOtherRecipient, startsBacklog := false, false
+	hasOtherRecipient, hasBacklog := false, false
 	for _, recipient := range recipients {
 		switch key := (streamKey{m.lane, recipient}); {
 		case b.backlogs.Get(key).isActive():
-			deferred = append(deferred, recipient)
+			deferred, hasBacklog = append(deferred, recipient), true
 		case !m.Urgent && b.isOverShare(key, len(recipients)):
-			deferred, startsBacklog = append(deferred, recipient), true
+			deferred = append(deferred, recipient)
 		case recipient != b.Self.ID || len(recipients) == 1:
 			hasOtherRecipient = true
 		}
 	}
-	if !m.Urgent && !hasOtherRecipient && (startsBacklog || b.store.GetFreeBytes() < minFreeBytes) {
+	if !m.Urgent && !hasOtherRecipient && (!hasBacklog || b.store.GetFreeBytes() < minFreeBytes) {
 		return nil, fmt.Errorf("%w: too many messages await delivery to %s", ErrOutboxFull, deferred[0])
 	}
 	return deferred, nil
+}
+
+// listLagging returns the recipients that should get a repeat of the new message m.
+func (b *outbox) listLagging(m *outgoing, recipients []mesh.NodeID) (lagging []mesh.NodeID) {
+	for index := 0; m.BuildRepeatBody != nil && index < len(recipients); index++ {
+		key := streamKey{m.lane, recipients[index]}
+		if used := b.getStreamUsage(key); b.backlogs.Get(key).isActive() || used.sizeBytes+used.messageCount*summaryBytes > maxLagBytes {
+			lagging = append(lagging, key.recipient)
+		}
+	}
+	return lagging
 }
 
 func (b *outbox) getLimit() usage { return usage{b.tuning.MaxOutboxMessages, b.tuning.MaxOutboxBytes} }
@@ -103,9 +117,10 @@ func (b *outbox) isOverShare(key streamKey, recipientCount int) bool {
 	return used.exceeds(limit.scale(1, 256)) && used.add(1, 1).exceeds(limit.scale(7, 8).subtract(b.total))
 }
 
-// hasOpenMessages includes those that are still Pending.
-func (q *quota) hasOpenMessages(key streamKey) bool {
-	return q.byStream[account{key, false}].messageCount+q.byStream[account{key, true}].messageCount > 0
+// getStreamUsage includes the messages that are still Pending.
+func (q *quota) getStreamUsage(key streamKey) usage {
+	shared := q.byStream[account{key, true}]
+	return q.byStream[account{key, false}].add(shared.messageCount, shared.sizeBytes)
 }
 
 // chargeQuota adds m to the usage with sign 1, and removes it with sign -1.

@@ -92,6 +92,9 @@ type Request struct {
 	Address string
 	// IncludesSender makes the sender a recipient of an AllHands message, for its paired phones.
 	IncludesSender bool
+	// BuildRepeatBody, if set, returns the body of a repeat: a second message, to the recipients that are far behind
+	// in the sender's stream. Repeats have a stream of their own, so they wait for no backlog.
+	BuildRepeatBody func(original ID) []byte
 }
 
 // State is a message's position in pending → rejected, or pending → queued → stored → delivered.
@@ -123,6 +126,8 @@ type Status struct {
 	Revoked        []mesh.NodeID  // the recipients that were
 	Undelivered    []mesh.NodeID  // the recipients whose receipt has not arrived, ascending
 	Detail         string         // the cause of Rejected, or of the latest refusal by a drone
+	IsRepeat       bool           // see Request.BuildRepeatBody
+	RepeatState    State          // of this message's repeat while that is undelivered, and otherwise empty
 }
 
 // Delivery is a message in the recipient's inbox.

@@ -82,6 +82,9 @@ func explainMessage(status message.Status) string {
 			text += " Latest refusal: " + status.Detail + "."
 		}
 	}
+	if status.RepeatState == message.Stored {
+		text += " A repeat for the recipients that are far behind is stored on two drones."
+	}
 	return text + fmt.Sprintf(" Received by %d of %d.", status.RecipientCount-len(status.Undelivered), status.RecipientCount)
 }
 

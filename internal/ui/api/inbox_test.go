@@ -157,3 +157,35 @@ func TestReplacementOfARevokedHandheldGetsTheActiveMaydayAndResentOrders(t *test
 	require.Equal(t, resent.ID, repeated.ID)
 	require.Empty(t, maydays)
 }
+
+func TestRecipientThatIsFarBehindAlsoGetsARepeatOfAMayday(t *testing.T) {
+	const backlogCount = 8
+	f := newFixture(t, inprocess.Options{})
+	ctx, sender := inprocess.NewContext(t), f.Connect(inprocess.Alpha1)
+	f.SetCoverage(inprocess.Bravo1, false)
+	for range backlogCount {
+		_, err := sender.SendMessage(ctx, client.MessageRequest{To: []string{inprocess.Bravo1}, Content: client.Content{Text: strings.Repeat("x", 40_000)}})
+		require.NoError(t, err)
+	}
+	mayday, err := sender.SendMessage(ctx, client.MessageRequest{To: []string{"all"}, Content: client.Content{ContentType: client.ContentTypeMayday, Data: []byte(`{"text":"help"}`)}})
+	for err == nil && !strings.Contains(mayday.Explanation, "A repeat for the recipients that are far behind is stored") {
+		mayday, err = sender.GetMessage(ctx, mayday.ID)
+	}
+	require.NoError(t, err)
+	sent, err := sender.ListMessages(ctx, 2*backlogCount)
+	require.NoError(t, err)
+	require.Len(t, sent, backlogCount+1)
+
+	f.SetCoverage(inprocess.Bravo1, true)
+	var bodies []string
+	for page := (client.InboxPage{}); len(bodies) < 2; {
+		page, err = f.Connect(inprocess.Bravo1).ReadInbox(ctx, client.InboxQuery{After: page.NextCursor, Wait: inprocess.Timeout})
+		require.NoError(t, err)
+		for _, delivery := range page.Deliveries {
+			if delivery.ContentType == client.ContentTypeMayday {
+				bodies = append(bodies, string(delivery.Data))
+			}
+		}
+	}
+	require.ElementsMatch(t, []string{`{"text":"help"}`, `{"text":"help","repeat_of":"` + mayday.ID + `"}`}, bodies)
+}

@@ -986,7 +986,7 @@ components:
         text: {type: string}
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, description: "`paired_handheld` if a phone without a fix gives its handheld's position."}
-        repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later."}
+        repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later or is far behind. The original may arrive after it."}
     SurvivorReport:
       type: object
       description: The data of application/vnd.swarmnet.survivor+json.
@@ -1066,6 +1066,7 @@ components:
         address: {type: string, description: The sender's address.}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}
+        repeated_at: {type: string, format: date-time, description: "When the latest repeat of a mayday was sent, by the sender's clock."}
         message_ids: {type: array, items: {type: string}}
         all_hands: {type: boolean}
         sightings: {type: array, items: {$ref: "#/components/schemas/ConsoleSighting"}}

@@ -196,20 +196,24 @@ func (l *Log) CancelPhoneMayday(ctx context.Context, callsign string) error {
 // adds its text and position, and needs a new acknowledgement. After a closure it starts a new incident.
 func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
 	key := getMaydayKey(t.getSender(cause).Address)
+	originalID, err := message.ParseID(mayday.RepeatOf)
+	isRepeat := err == nil && originalID.Sender.ID == cause.ID.Sender.ID
+	if isRepeat {
+		cause.ID = originalID // the responses name the original
+	}
+	record := t.getIncident(key)
+	if t.hasKey(cause.ID.String()) || record != nil && record.supersedesMayday(cause, mayday.Cancel, isRepeat) {
+		return
+	}
 	if mayday.Cancel {
 		t.endIncident(key, StateCancelled, cause)
 		return
 	}
-	originalID, err := message.ParseID(mayday.RepeatOf)
-	if err == nil && originalID.Sender.ID == cause.ID.Sender.ID {
-		cause.ID = originalID // the responses name the original
-	}
-	if t.hasKey(cause.ID.String()) {
-		return
-	}
-	record := t.getIncident(key)
 	if record == nil || !record.IsOpen() {
 		record = t.newIncident(KindMayday, cause)
+	}
+	if isRepeat {
+		record.RepeatedAt = cause.SentAt.UTC()
 	}
 	hasOwnPosition := record.Position != nil && record.PositionSource != client.PositionSourcePairedHandheld
 	switch position := getValidPosition(mayday.Position); {
@@ -230,6 +234,17 @@ func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
 	record.LatestText = cmp.Or(mayday.Text, record.LatestText)
 	t.locateSender(record)
 	t.saveWithMessage(record, cause)
+}
+
+// supersedesMayday reports whether the incident has a later mayday than cause, since repeats and originals
+// travel in separate streams. Across a restart of the sender, sequence numbers may have started anew. A
+// cancellation is then judged by its time too, and a mayday always counts.
+func (i *Incident) supersedesMayday(cause input, isCancel, isRepeat bool) bool {
+	isEarlier := cause.SentAt.Before(i.RepeatedAt) || isRepeat && cause.SentAt.Before(i.SentAt)
+	return slices.ContainsFunc(i.MessageIDs, func(text string) bool {
+		known, _ := message.ParseID(text)
+		return known.Sequence > cause.ID.Sequence && (known.Sender == cause.ID.Sender || isCancel && isEarlier)
+	})
 }
 
 // truncateMiddle keeps the beginning and the end of a text of more than limit bytes.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -187,6 +188,9 @@ func (o *Outbox) listSent(ctx context.Context, beforeID string, limit int, match
 // StartMessage sends a message. It must be called on the loop. It returns at once, and
 // Observer.OnSent follows the message.
 func (o *Outbox) StartMessage(request message.Request) (message.Status, error) {
+	if request.ContentType == client.ContentTypeMayday {
+		request.BuildRepeatBody = func(original message.ID) []byte { return buildMaydayRepeat(request.Body, original.String()) }
+	}
 	status, err := o.member.Messages.Send(request)
 	if status.State == message.Pending {
 		o.handheld.maydays.trackMayday(status)

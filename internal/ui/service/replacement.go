@@ -38,7 +38,7 @@ type maydayTracker struct {
 }
 
 func isAutomatic(status message.Status) bool {
-	return strings.HasPrefix(status.IdempotencyKey, automaticKeyPrefix)
+	return status.IsRepeat || strings.HasPrefix(status.IdempotencyKey, automaticKeyPrefix)
 }
 
 // notifyAbandoned tells the author of last, once, that recipient will not get it or the messages before it.
@@ -135,6 +135,18 @@ func (m *maydayTracker) recoverMaydays() {
 	}
 }
 
+// buildMaydayRepeat returns the mayday or cancellation in body as a repeat of the message originalID. A body
+// that is no client.Mayday raises no incident, and is returned as it is.
+func buildMaydayRepeat(body []byte, originalID string) []byte {
+	var mayday client.Mayday
+	err := json.Unmarshal(body, &mayday)
+	if err != nil {
+		return body
+	}
+	mayday.RepeatOf = originalID
+	return encodeRecord(mayday)
+}
+
 // repeatMaydays sends each active mayday to the handhelds that were enrolled after it and would have got it.
 func (m *maydayTracker) repeatMaydays() {
 	roster := m.handheld.GetRoster()
@@ -153,10 +165,7 @@ func (m *maydayTracker) repeatMaydays() {
 		if len(request.Recipients) == 0 {
 			continue
 		}
-		var mayday client.Mayday
-		_ = json.Unmarshal(request.Body, &mayday) // trackMayday has decoded it
-		mayday.RepeatOf = active.ID
-		request.Body = encodeRecord(mayday)
+		request.Body = buildMaydayRepeat(request.Body, active.ID)
 		request.Channel, request.IdempotencyKey = "", fmt.Sprint(automaticKeyPrefix, active.ID, "/", slices.Max(request.Recipients))
 		if _, err := m.handheld.Outbox.StartMessage(request); err == nil {
 			active.NewestID = slices.Max(request.Recipients)
