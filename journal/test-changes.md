@@ -45,8 +45,8 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | The tests of bbolt, of implicit read marks, of GeoJSON, photos and CASEVAC text, and of "Show earlier reports" | Replaced together with their mechanisms |
 | Setup of `TestModifiedPacketsAreRejected`, `TestWriteIsReportedAfterTheModelledSync`, the camera's catch-up test and the test of a missing base scenario | The assertions are unchanged |
 | `checker/rollback.go` reads `tombstoned` records instead of inferring a tombstone from a release | Accepted, although not as strict in every case. The rule now trusts the drone's own record, so a drone that stored no tombstone at all would pass it; the mutation `no-tombstone` shows that a named test catches that. Stricter: a synced tombstone now counts after its drone's restart, and a second result needs a further completed execution. Newly accepted: a release that stored no tombstone, a result that waited without any further audit record, and `executor_crashed` after a result if the log shows four crashed executions. Each needs a rollback, and no tombstone on any drone that has the job ([reasons](hundred-thousand-trials.md#an-exact-rule-for-tombstones)) |
-| The tests of the message throttle's controller | Replaced with it, by a test of the guaranteed rates |
-| The tests of the marks' slots, and `TestMostRecentMarksAreKeptAcrossRestarts` | The table is now set-associative and twice as large. The test compares every stream exactly with a model of that table. It no longer requires all of the latest 65,536 streams, but 99.9% of them. A stream can no longer be in two pages, so that case moved to the test of the conversion |
+| The tests of the message throttle's controller | Replaced with it, by a test of the guaranteed rates. Accepted |
+| The tests of the marks' slots, and `TestMostRecentMarksAreKeptAcrossRestarts` | The table is now set-associative and twice as large. The test compares every stream exactly with a model of that table. It no longer requires all of the latest 65,536 streams, but 99.9% of them. A stream can no longer be in two pages, so that case moved to the test of the conversion. Accepted as slightly weaker: a mark matters only when a recipient's disk and the sender are both lost, and the table keeps more of them in all |
 | `send_team_backlog` of the field trials | Restored: no team message may be refused |
 
 ## Five files that the first reading left out
@@ -65,7 +65,8 @@ A further model read the whole diff from b029730 to 7d10bdd of these tests.
 | Test or rule | Change | Reason |
 |---|---|---|
 | The checker's P2 rule (ecd4acd) | After a further rollback, a job may return to its first outcome, byte for byte | Three trials had a result, a timeout after a rollback, and the same result from its tombstone after the next. That is the required behavior. A second model checked the change |
-| The trials `absent_team_mate` and `overfull_outbox` | A team message may be refused for up to 10 s, and every one must then be accepted | The client sent 23 Mbit/s and the present team mate fell behind, so a refusal was right. A second reader agreed: a refusal that the absent team mate causes never ends, and still fails. One that ends within 10 s would now pass |
+| `P3-*` of `field_rules.py`, and the trial `lagging_team_mate` | A mayday may also arrive as one repeat, ahead of earlier messages. The trial requires that the repeat is stored within 3 s, where it first required the original within 37 s | The original cannot be stored before 43 MB that the drones do not take. The repeat must match a mayday that was sent to that person, comes at most once, keeps its order among the repeats, and does not excuse a missing original; each has a doctored record. The final state of the incident log was right in all 202 interleavings of up to four maydays and cancellations with their repeats |
+| The trials `absent_team_mate` and `overfull_outbox` (since restored) | A team message may be refused for up to 10 s, and every one must then be accepted | The client sent 23 Mbit/s and the present team mate fell behind, so a refusal was right. A second reader agreed: a refusal that the absent team mate causes never ends, and still fails. One that ends within 10 s would now pass |
 
 ## Faults found
 

@@ -59,6 +59,11 @@ def decode_body(content_type: str, data: bytes) -> dict:
     return {"is_jpeg": data.startswith(b"\xff\xd8\xff") and data.endswith(b"\xff\xd9"), "sha256": hashlib.sha256(data).hexdigest()}
 
 
+def get_original_id(delivery: dict) -> str:
+    """Returns the ID of the message that a delivery repeats, or else its own."""
+    return delivery.get("data", {}).get("repeat_of") or delivery["id"]
+
+
 def list_deliveries(pages: list[dict]) -> list[dict]:
     return [delivery for page in pages for delivery in page.get("deliveries", ())]
 
@@ -127,7 +132,7 @@ class FieldClient:
         text = f"{key} ".ljust(size_bytes, "x")
         content = {"content_type": MAYDAY_TYPE, "data": {"text": text}} if is_mayday else {"text": text}
         body = json.dumps({"to": [addressee], **content}).encode()
-        return self.call(Exchange("message", handheld, f"messages?{query}".rstrip("?"), key, {"to": addressee, **replace_text_with_digest(content)}), body)
+        return self.call(Exchange("message", handheld, f"messages?{query}".rstrip("?"), key, {"to": addressee, "is_mayday": is_mayday, **replace_text_with_digest(content)}), body)
 
     def wait_for_message(self, earlier: Exchange, state: str, timeout_s: int) -> Exchange:
         path = f"messages/{earlier.body.get('id')}?until={state}&wait={timeout_s}s"

@@ -6,7 +6,7 @@ import sys
 import threading
 import time
 
-from field_client import run_concurrently
+from field_client import get_original_id, run_concurrently
 from field_swarm import wait_until
 from field_trial import DISCOVERY_S, Trial
 from field_trials import MAYDAY_LIMIT_S, offer_jobs, pin_new_processes, require_message_state, require_success, send_team_backlog, wait_for_quiet_inboxes
@@ -98,17 +98,21 @@ def run_flooded_processor(trial: Trial) -> None:
 
 
 def run_lagging_team_mate(trial: Trial) -> None:
-    """A mayday to a team whose absent member is 43 MB behind. It must become stored, and reach that member without its sender."""
+    """A mayday to a team whose absent member is 43 MB behind. It must reach that member at once on its return, without its sender."""
     swarm, client = trial.start_swarm(3, 3, absent=("h2",))
-    message_count = 900
-    send_team_backlog(trial, message_count)
+    send_team_backlog(trial, 900)
     mayday = client.send_message("h0", "team", is_mayday=True)
-    airtime_s = message_count * 48_000 * 8 // 10_000_000  # at half the rate of a link
-    require_message_state(trial, "mayday-stored", client.wait_for_message(mayday, "stored", MAYDAY_LIMIT_S + airtime_s), "stored")
+
+    def has_mayday(handheld: str) -> bool:
+        return mayday.body.get("id") in map(get_original_id, client.follow_inbox(handheld))
+
+    is_stored = wait_until(lambda: "is stored on two drones" in client.wait_for_message(mayday, "stored", 0).body["explanation"], MAYDAY_LIMIT_S)
+    trial.require("mayday-stored", is_stored, "no repeat of the mayday is stored after %d s", MAYDAY_LIMIT_S)
     swarm.kill_node("h0")
     trial.faults.destroyed.add("h0")
     swarm.wipe_drone(trial.generator.choice(swarm.drones))
     swarm.start_node("h2")
-    has_arrived = wait_until(lambda: any(delivery["id"] == mayday.body.get("id") for delivery in client.follow_inbox("h2")), 90)
-    trial.require("mayday-behind-backlog", has_arrived, "the mayday has not reached h2 after 90 s")
+    trial.wait_for_coverage("h2")
+    for handheld in ("h2", "h1"):
+        trial.require("mayday-behind-backlog", wait_until(lambda: has_mayday(handheld), MAYDAY_LIMIT_S), "the mayday has not reached %s after %d s", handheld, MAYDAY_LIMIT_S)
     wait_for_quiet_inboxes(trial, ["h1", "h2"])

@@ -5,7 +5,7 @@ import collections.abc
 import dataclasses
 
 from evidence import Evidence
-from field_client import Exchange
+from field_client import Exchange, get_original_id
 from field_swarm import get_handheld
 from response_rules import FINAL_JOB_STATES
 
@@ -114,11 +114,14 @@ def list_recipients(post: Exchange, persons: list[str]) -> list[str]:
 def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: Faults, persons: list[str]) -> None:
     """Requires that each person reads each sender's messages once and in order, and nobody else's. A person's POSTs must not overlap.
 
-    Of a destroyed sender, only the messages up to the last one that it reported as stored must arrive.
+    Of a destroyed sender, only the messages up to the last one that it reported as stored must arrive. A mayday may
+    also arrive as one repeat. The repeats keep their order among themselves, and do not replace their originals.
     """
-    sent, acknowledged_counts = collections.defaultdict(list), collections.Counter()
+    sent, acknowledged_counts, mayday_ids = collections.defaultdict(list), collections.Counter(), set()
     for group in group_by_key(exchanges, "message"):
         if (named := check_answers(evidence, group, faults)) and named[0].node not in faults.revoked:
+            if named[0].request.get("is_mayday"):
+                mayday_ids.add(named[0].body["id"])
             for recipient in list_recipients(named[0], persons):
                 sent[named[0].node, recipient].append((named[0].body["id"], named[0].request["digest"]))
                 if named[0].node not in faults.destroyed or any(exchange.body["state"] in ("stored", "delivered") for exchange in named):
@@ -129,8 +132,10 @@ def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: 
         evidence.require("api-inbox", page.status == 200 and (not page.body["gap"] or may_have_gap), "%s of %s has status %d or a gap", page.path, page.node, page.status)
         for delivery in page.body.get("deliveries", ()):
             if "survivor" not in delivery.get("content_type", "") and delivery["from"]["address"] not in faults.revoked | {page.node}:
-                received[delivery["from"]["address"], page.node].append((delivery["id"], delivery["digest"]))
-    for (sender, recipient), deliveries in received.items():
+                original_id = get_original_id(delivery)
+                is_repeat = original_id != delivery["id"] and original_id in mayday_ids
+                received[delivery["from"]["address"], page.node, is_repeat].append((original_id if is_repeat else delivery["id"], delivery["digest"]))
+    for (sender, recipient, _), deliveries in received.items():
         indexes = {message: index for index, message in enumerate(sent[sender, recipient])}
         order = [indexes.get(delivery, -1) for delivery in deliveries]
         evidence.require("P3-content", -1 not in order, "%s received a message that %s did not send", recipient, sender)
@@ -138,7 +143,7 @@ def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: 
         evidence.require("P3-order", order == sorted(order), "%s received the messages of %s out of order", recipient, sender)
     for (sender, recipient), messages in sent.items():
         if sender != recipient and recipient not in faults.rolled_back | faults.revoked | faults.destroyed:
-            delivered = set(received[sender, recipient])
+            delivered = set(received[sender, recipient, False])
             for message in messages[:acknowledged_counts[sender, recipient]]:
                 is_damaged = recipient in faults.damaged and message[0] in faults.damaged_ids
                 evidence.require("P3-no-loss", message in delivered or is_damaged, "%s never reached %s", message[0], recipient)

@@ -27,6 +27,11 @@ class FieldRecord:
         del self.jobs[1:]
         self.jobs[0].answered_s, self.jobs[0].body["state"] = answered_s, state
 
+    def add_repeat(self, original_id: str, is_mayday: bool = True) -> None:
+        """Puts a repeat of the message original_id first in the inbox."""
+        self.messages["ab".index(original_id)].request["is_mayday"] = is_mayday
+        self.deliveries.insert(0, {"id": f"repeat-{len(self.deliveries)}", "digest": original_id, "from": {"address": "h0"}, "data": {"repeat_of": original_id}})
+
     def find_violated_rules(self) -> set[str]:
         evidence, exchanges = Evidence(), [*self.jobs, *self.messages, self.page]
         check_field_jobs(evidence, exchanges, self.faults, lambda image, kind: RESULT)
@@ -37,6 +42,7 @@ class FieldRecord:
 PERMITTED_EDITS = [
     lambda r: None,
     lambda r: r.finish_job("refused", 2),
+    lambda r: r.add_repeat("b"),
     lambda r: (r.faults.damaged.add("h1"), r.faults.damaged_ids.add("a"), r.deliveries.pop(0)),
     lambda r: (r.faults.destroyed.add("h0"), r.messages[0].body.update(state="stored"), r.deliveries.pop()),
     lambda r: (r.faults.rolled_back.add("h0"), r.jobs[2].body.update(state="pending", recovering=True)),
@@ -62,11 +68,16 @@ VIOLATIONS = [
     ("P2-refused-or-accepted", lambda r: r.jobs[1].body.update(state="refused")),
     ("P3-content", lambda r: r.deliveries[0].update(digest="other")),
     ("P3-content", lambda r: r.messages.append(Exchange("inbox", "Ana@h1", "inbox", status=200, body=r.page.body))),
+    ("P3-content", lambda r: r.add_repeat("b", is_mayday=False)),
+    ("P3-content", lambda r: (r.add_repeat("b"), r.deliveries[0].update(digest="other"))),
+    ("P3-no-duplicate", lambda r: (r.add_repeat("b"), r.add_repeat("b"))),
     ("P3-no-duplicate", lambda r: r.deliveries.append(r.deliveries[1])),
     ("P3-no-loss", lambda r: r.deliveries.pop()),
     ("P3-no-loss", lambda r: (r.faults.destroyed.add("h0"), r.messages[1].body.update(state="stored"), r.deliveries.pop(0))),
     ("P3-no-loss", lambda r: (r.faults.damaged.add("h1"), r.faults.damaged_ids.add("a"), r.deliveries.pop())),
     ("P3-no-loss", lambda r: r.messages[0].request.update(to="team")),
+    ("P3-no-loss", lambda r: (r.add_repeat("b"), r.deliveries.pop())),
+    ("P3-order", lambda r: (r.add_repeat("a"), r.add_repeat("b"))),
     ("P3-order", lambda r: r.deliveries.reverse()),
     ("P4-admission", lambda r: r.finish_job("failed", 3)),
     ("P4-deadline", lambda r: r.finish_job("failed", 3.6)),
