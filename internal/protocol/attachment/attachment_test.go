@@ -80,8 +80,6 @@ func TestAttachmentsArriveDespiteLossDisorderAndRestarts(t *testing.T) {
 func TestOpenedAttachmentGoesFirstAndThenEachPriority(t *testing.T) {
 	f := newFixture(t, 1, func(f *fixture) { f.Delay = 50 * time.Millisecond })
 	f.Isolate(recipient)
-	f.Isolate(sender)
-	f.Connect(sender, 1) // priorities order only what is announced, and two custodians would announce at different times
 	priorities, opened := map[ID]Priority{}, Reference{}
 	for index := range 150 {
 		priority := PriorityHigh + Priority(index%3)
@@ -89,7 +87,6 @@ func TestOpenedAttachmentGoesFirstAndThenEachPriority(t *testing.T) {
 		priorities[opened.ID] = priority
 	}
 	f.waitUntilStored()
-	f.Run(2 * reviewInterval)
 	f.ConnectAll()
 	require.True(t, f.RunUntil(time.Minute, func() bool { return len(f.received[recipient]) > 0 }))
 	f.endpoints[recipient].Fetch(opened, nil, time.Second)
