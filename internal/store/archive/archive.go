@@ -19,9 +19,6 @@ import (
 
 var errClosed = errors.New("the archive is closed")
 
-// verifiedAtOpenCount data files, the newest, are verified by Open. Verify reaches the others later.
-const verifiedAtOpenCount = 8
-
 // Config holds the dependencies and sizes of an Archive.
 type Config struct {
 	FileSystem files.System
@@ -63,10 +60,8 @@ func Open(config Config, mustExist bool) (*Archive, error) {
 		return nil, errors.Join(err, a.Close())
 	}
 	a.publishVersion(a.current)
-	_ = a.saveManifest() // On a full disk the archive is readable all the same, and Apply repeats this.
-	for _, file := range a.current.dataFiles[max(0, len(a.current.dataFiles)-verifiedAtOpenCount):] {
-		_, _, err := a.readLiveRecords(file)
-		a.countIncident(err)
+	if !a.manifest.hadEqualCopies {
+		_ = a.saveManifest() // On a full disk the archive is readable all the same, and Apply repeats this.
 	}
 	return a, nil
 }
@@ -122,7 +117,7 @@ func (a *Archive) countIncident(err error) {
 	}
 }
 
-// Verify reads the next file in turn, so that damage is found before a reader meets it.
+// Verify reads the next file in turn, the newest data file first, so that damage is found before a reader meets it.
 func (a *Archive) Verify() {
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
@@ -135,10 +130,11 @@ func (a *Archive) Verify() {
 	if len(dataFiles) == 0 {
 		return
 	}
+	position := a.verifyCount % (len(dataFiles) + len(indexes))
 	a.verifyCount++
 	var err error
-	if position := a.verifyCount % (len(dataFiles) + len(indexes)); position < len(dataFiles) {
-		_, _, err = a.readLiveRecords(dataFiles[position])
+	if position < len(dataFiles) {
+		_, _, err = a.readLiveRecords(dataFiles[len(dataFiles)-1-position])
 	} else {
 		err = a.visitReferences(indexes[position-len(dataFiles):][:1], "", false, func(reference) bool { return true })
 	}

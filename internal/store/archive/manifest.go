@@ -25,6 +25,10 @@ type manifest struct {
 	newestCopy int
 	// isCurrent is set while both copies hold the published version, and isListed once their names are durable.
 	isCurrent, isListed bool
+	// hadEqualCopies is set if both copies had one generation at the start. One of them was then synced.
+	hadEqualCopies bool
+	// isNewestUnsynced is set while newestCopy may exist only in the page cache, where a killed process left it.
+	isNewestUnsynced bool
 }
 
 func encodeVersion(v *version, generation uint64) []byte {
@@ -84,13 +88,9 @@ func (m *manifest) loadNewest(names []string) (newest *version, err error) {
 			return nil, err
 		}
 		data, _, readErr := files.ReadAll(file)
-		readErrors = errors.Join(readErrors, readErr)
-		// What a killed process left in the page cache is about to be treated as durable.
-		err = errors.Join(file.Sync(), file.Close())
-		if err != nil {
-			return nil, err
-		}
+		readErrors = errors.Join(readErrors, readErr, file.Close())
 		decoded, generation := decodeVersion(data)
+		m.hadEqualCopies = decoded != nil && generation == m.generation
 		if generation > m.generation {
 			newest, m.generation, m.newestCopy = decoded, generation, position
 		}
@@ -98,10 +98,30 @@ func (m *manifest) loadNewest(names []string) (newest *version, err error) {
 	if newest == nil {
 		return nil, readErrors
 	}
-	return newest, nil
+	m.isNewestUnsynced = true
+	if m.hadEqualCopies {
+		return newest, nil
+	}
+	return newest, m.syncNewest()
 }
 
-func (m *manifest) saveVersion(v *version) (err error) {
+func (m *manifest) syncNewest() error {
+	if !m.isNewestUnsynced {
+		return nil
+	}
+	file, err := m.config.FileSystem.Open(manifestNames[m.newestCopy])
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	m.isNewestUnsynced = err != nil
+	return err
+}
+
+func (m *manifest) saveVersion(v *version) error {
+	err := m.syncNewest()
+	if err != nil {
+		return err
+	}
 	m.generation++
 	data := encodeVersion(v, m.generation)
 	for range manifestNames {

@@ -73,6 +73,11 @@ func ReadAll(file File) (data []byte, badPageOffsets []int64, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	return ReadPrefix(file, sizeBytes)
+}
+
+// ReadPrefix is ReadAll for the first sizeBytes of file.
+func ReadPrefix(file File, sizeBytes int64) (data []byte, badPageOffsets []int64, err error) {
 	data = make([]byte, sizeBytes)
 	badPageOffsets, err = readPadded(file, data, 0)
 	return data, badPageOffsets, err

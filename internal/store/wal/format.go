@@ -175,6 +175,11 @@ func (f *frame) decodePrevious(segment []byte) frame {
 	return previous
 }
 
+// getDirectoryEnd returns the length of the frame at the start of data, without its values.
+func getDirectoryEnd(data []byte) int64 {
+	return framePrefixBytes + int64(binary.LittleEndian.Uint32(data[12:]))
+}
+
 // decodeFrame decodes the frame at offset, with values that point into segment. It returns false if the
 // directory is damaged.
 func decodeFrame(segment []byte, offset int64, version uint32) (frame, bool) {
@@ -182,7 +187,7 @@ func decodeFrame(segment []byte, offset int64, version uint32) (frame, bool) {
 	if len(data) < framePrefixBytes {
 		return frame{}, false
 	}
-	directoryEnd := framePrefixBytes + int64(binary.LittleEndian.Uint32(data[12:]))
+	directoryEnd := getDirectoryEnd(data)
 	if directoryEnd > int64(len(data)) || computeChecksum(data[framePrefixBytes:directoryEnd]) != binary.LittleEndian.Uint32(data[8:]) {
 		return frame{}, false
 	}

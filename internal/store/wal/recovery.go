@@ -26,20 +26,22 @@ type Recovery struct {
 	hasCurrentFormat, isTorn bool
 }
 
-// Read decodes the segments of config.FileSystem. It writes nothing.
+// Read decodes the segments of config.FileSystem that are still needed, and the headers of the others. It writes nothing.
 func Read(config Config) (*Recovery, error) {
 	r := &Recovery{log: &Log{segmentSet: segmentSet{config: config, nextSequence: 1}}, data: map[*segment][]byte{}, frames: map[*segment][]frame{}, badPageOffsets: map[*segment][]int64{}}
 	names, err := config.FileSystem.List()
 	for _, name := range names {
 		if number, isSegment := files.ParseName(name, segmentExtension); isSegment && err == nil {
 			r.log.nextFileNumber = number + 1
-			err = r.readSegment(name)
+			err = r.openSegment(name)
 		}
+	}
+	if err == nil {
+		err = r.readNeeded()
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	slices.SortStableFunc(r.log.active, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
 	return r, nil
 }
 
@@ -49,34 +51,77 @@ func (r *Recovery) HasCurrentFormat() bool { return r.hasCurrentFormat }
 // Close abandons the recovery.
 func (r *Recovery) Close() error { return r.log.Close() }
 
-func (r *Recovery) readSegment(name string) error {
+// readHeader sets the header and the size of s from its file, whose first frame is at offset.
+func (s *segment) readHeader(offset int64) (err error) {
+	s.sizeBytes, err = s.file.GetSize()
+	if err != nil {
+		return err
+	}
+	data, badPageOffsets, readErr := files.ReadPrefix(s.file, offset+framePrefixBytes)
+	s.isDamaged = len(badPageOffsets) > 0
+	s.segmentHeader, err = decodeSegmentHeader(data)
+	salt := [8]byte(data[offset:])
+	if err != nil || readErr != nil || salt == s.salt {
+		return cmp.Or(err, readErr)
+	}
+	// No value can lie at the offset of the first frame, so that frame is a third copy of the header. Until
+	// the next write it is the only one with the new salt.
+	data, _, err = files.ReadPrefix(s.file, min(s.sizeBytes, offset+getDirectoryEnd(data[offset:])))
+	first, isIntact := decodeFrame(data, offset, formatVersion)
+	if isIntact && first.index == 0 && first.sequence > s.sequence {
+		s.segmentHeader = segmentHeader{formatVersion, first.sequence, salt}
+	}
+	return err
+}
+
+func (r *Recovery) openSegment(name string) error {
 	l := r.log
 	file, err := l.config.FileSystem.Open(name)
 	if err != nil {
 		return err
 	}
-	data, badPageOffsets, readErr := files.ReadAll(file)
-	header, versionErr := decodeSegmentHeader(data)
-	if versionErr != nil || readErr != nil {
-		return errors.Join(fmt.Errorf("segment %s: %w", name, cmp.Or(versionErr, readErr)), file.Close())
+	current := &segment{name: name, file: file}
+	err = current.readHeader(l.getFirstFrameOffset())
+	if err != nil {
+		return errors.Join(fmt.Errorf("segment %s: %w", name, err), file.Close())
 	}
-	// No value can lie at the offset of the first frame, so that frame is a third copy of the header. Until
-	// the next write it is the only one with the new salt.
-	offset := l.getFirstFrameOffset()
-	if first, isIntact := decodeFrame(data, offset, formatVersion); isIntact && first.index == 0 && first.sequence > header.sequence && [8]byte(data[offset:]) != header.salt {
-		header = segmentHeader{formatVersion, first.sequence, [8]byte(data[offset:])}
-	}
-	current := &segment{segmentHeader: header, name: name, file: file, sizeBytes: int64(len(data)), isDamaged: int64(len(data)) < l.config.SegmentBytes || len(badPageOffsets) > 0}
+	header := current.segmentHeader
+	current.isDamaged = current.isDamaged || current.sizeBytes < l.config.SegmentBytes
 	r.hasCurrentFormat = r.hasCurrentFormat || header.version == formatVersion
 	if header.version == 0 {
 		r.headerless = append(r.headerless, current)
 	}
 	if header.sequence == 0 {
 		l.addSpare(current)
-		return nil
+	} else {
+		l.active, l.nextSequence = append(l.active, current), max(l.nextSequence, header.sequence+1)
 	}
-	r.data[current], r.frames[current], r.badPageOffsets[current] = data, decodeFrames(data, header), badPageOffsets
-	l.active, l.nextSequence = append(l.active, current), max(l.nextSequence, header.sequence+1)
+	return nil
+}
+
+// readNeeded reads the segments from the newest back to the oldest that a frame names as needed, and retires the rest.
+func (r *Recovery) readNeeded() error {
+	l := r.log
+	slices.SortStableFunc(l.active, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
+	var oldestSequence uint64
+	for _, current := range slices.Backward(l.active) {
+		if current.sequence < oldestSequence {
+			break
+		}
+		data, badPageOffsets, err := files.ReadAll(current.file)
+		if err != nil {
+			return fmt.Errorf("segment %s: %w", current.name, err)
+		}
+		r.data[current], r.frames[current], r.badPageOffsets[current] = data, decodeFrames(data, current.segmentHeader), badPageOffsets
+		current.isDamaged = current.isDamaged || len(badPageOffsets) > 0
+		for _, decoded := range r.frames[current] {
+			oldestSequence = max(oldestSequence, min(decoded.oldestSequence, current.sequence))
+		}
+	}
+	l.retireSegments(oldestSequence)
+	if oldestSequence > 0 && l.active[0].sequence > oldestSequence {
+		r.reportLoss("the log file before %s is missing or damaged", l.active[0].name)
+	}
 	return nil
 }
 
@@ -87,7 +132,6 @@ func (r *Recovery) readSegment(name string) error {
 // frame, a damaged value or directory makes its items entry.Lost.
 func (r *Recovery) Replay(checkpoint uint64) (l *Log, loss string, err error) {
 	l = r.log
-	r.retireUnneeded()
 	for _, current := range l.active {
 		r.replaySegment(current, checkpoint)
 	}
@@ -106,20 +150,6 @@ func (r *Recovery) Replay(checkpoint uint64) (l *Log, loss string, err error) {
 
 func (r *Recovery) reportLoss(format string, arguments ...any) {
 	r.loss = cmp.Or(r.loss, fmt.Sprintf(format, arguments...))
-}
-
-func (r *Recovery) retireUnneeded() {
-	l := r.log
-	var oldestSequence uint64
-	for _, current := range l.active {
-		for _, decoded := range r.frames[current] {
-			oldestSequence = max(oldestSequence, min(decoded.oldestSequence, current.sequence))
-		}
-	}
-	l.retireSegments(oldestSequence)
-	if oldestSequence > 0 && l.active[0].sequence > oldestSequence {
-		r.reportLoss("the log file before %s is missing or damaged", l.active[0].name)
-	}
 }
 
 // replaySegment applies the frames of current and sets its tail.
@@ -239,12 +269,13 @@ func (r *Recovery) repairFiles() (err error) {
 		_, eraseErr := head.file.WriteAt(zeroPage[:framePrefixBytes], r.frames[head][len(r.frames[head])-1].offset)
 		err = errors.Join(err, eraseErr)
 	}
-	// What a killed process left in the page cache is about to be treated as durable.
-	for _, current := range slices.Concat(l.active, l.spares) {
-		err = errors.Join(err, current.file.Sync())
+	// What a killed process left in the page cache is about to be treated as durable. Only the last
+	// frame can be unsynced, because each commit begins after the sync of the previous one.
+	if head != nil {
+		err = errors.Join(err, head.file.Sync())
 	}
 	err = errors.Join(err, l.config.FileSystem.Sync())
-	seal := l.PlanSeal(true)
+	seal := l.PlanSeal(false)
 	if seal != nil && err == nil {
 		err = seal.Run()
 		seal.Complete(err)
