@@ -8,6 +8,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [The baseline](baseline.md)
 - [The commit point, leases and fencing](commit-point-and-fencing.md)
 - [Custody: each copy looks after itself](custody.md)
+- [Proof of life, and fewer heuristics in custody](proof-of-life.md)
 - [Placement and admission](placement.md)
 - [Admission that tells the truth](job-admission.md)
 - [One admission rule](one-admission-rule.md)
@@ -75,6 +76,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Store: a log of recycled segments](store.md)
 - [Storage engine: damage costs only the damaged records](storage-engine.md)
 - [Fewer syncs, and a short last one](fewer-syncs.md)
+- [A fast start on a slow disk](fast-start.md)
 - [Growth of memory and disk under steady load](state-growth.md)
 - [Host CPU: a flat profile, and what one machine can carry](host-cpu.md)
 - [Processor time: the roofline, and why the swarm is far above it](cpu-roofline.md)

@@ -26,13 +26,13 @@ Since 65232ea, the recipient discards a blocked body when a drone announces a co
 
 **Wrong guess.** This first looked like the documented loss of the sender, the recipient's disk and all marks. Printing each copy's predecessor showed that no mark was needed.
 
-## A late repair (open)
+## A late repair
 
 In seed 1035518, four acknowledged items had one copy 6.4 s after the loss of a drone; the limit is 5 s. Packets of the dead drone, which the trial delays by up to 15 s, kept its link up.
 They twice reset the survivor's count of missed pings, the second time 4 s after the loss.
 
 A fix would accept only a recent pong as proof of life on a link whose timeout exceeds 2 s. Congested links and starved processors have such timeouts too,
-and a false verdict there starts the repair of every shared copy. The change needs measurements under overload, and was not made.
+and a false verdict there starts the repair of every shared copy. [proof-of-life.md](proof-of-life.md) has the fix that was made later.
 
 ## After the fixes
 

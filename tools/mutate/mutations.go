@@ -27,7 +27,7 @@ var mutations = []mutation{
 		"c.bodyState = bodySynced\ns.sendState(c.partner.ID, c, 0)\nrevisions[index] = c.Revision",
 	}}},
 	{"refused-piece-ignored", custodyTests, []edit{{"protocol/custody/storage.go", "reliesOnStream[index] && c.pieces.isRefused", "false"}}},
-	{"no-reconciliation", custodyTests, []edit{{"protocol/custody/partner.go", "p.Incarnation != 0 && p.Incarnation != origin.Incarnation", "false"}}},
+	{"no-reconciliation", custodyTests, []edit{{"protocol/custody/partner.go", "p.Incarnation != 0 && p.Incarnation != peer.Incarnation", "false"}}},
 
 	{"no-fencing", jobTests, []edit{{"protocol/job/fencing.go", "!finished.token.isBelow(job.token)", "true"}}},
 	{"no-write-once-check", jobTests, []edit{

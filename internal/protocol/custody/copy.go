@@ -121,9 +121,7 @@ type Copy struct {
 	pairedAt        time.Duration
 	answeredAt      time.Duration // of the partner's latest state
 	queryAt         time.Duration
-	isOfferDue      bool // the link's queue had no room for the offer
-	isRetried       bool // an unanswered query or repair has spent retry budget
-	isDegraded      bool // the item may be acknowledged, and its other copy may be lost
+	isRetried       bool // an unanswered query or repair has spent budget
 }
 
 // IsComplete reports whether the whole body is in memory.

@@ -55,9 +55,9 @@ type Manager struct {
 // NewManager registers a Manager for mesh.ProtocolCustody.
 func NewManager(config Config) *Manager {
 	capacityBytes := cmp.Or(config.Tuning.CapacityBytes, defaultCapacityBytes)
-	table := &copyTable{sender: sender{config: config}, quotas: quotas{store: config.Store, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}}
-	copies, monitor, chooser := &copyStore{copyTable: table}, &partnerMonitor{table}, &partnerChooser{copyTable: table}
-	m := &Manager{replicator{copyStore: copies, monitor: monitor, chooser: chooser}, repairer{copyStore: copies, monitor: monitor, chooser: chooser}}
+	table := &copyTable{sender: sender{config: config}, budget: config.Environment.GetRepairBudget(), quotas: quotas{store: config.Store, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}}
+	copies := &copyStore{copyTable: table}
+	m := &Manager{replicator{copyStore: copies}, repairer{copyStore: copies}}
 	config.Network.Handle(mesh.ProtocolCustody, m.handleDatagram)
 	return m
 }
@@ -77,7 +77,7 @@ func (m *Manager) Add(item Item) (*Copy, error) {
 	if err := m.CheckAdmission(&item, len(item.Body)); err != nil {
 		return nil, err
 	}
-	partnerID := m.chooser.chooseFirstPartner(&item)
+	partnerID := m.choosePartner(&item, nil)
 	if partnerID == 0 {
 		return nil, ErrNoPartner
 	}

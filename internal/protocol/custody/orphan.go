@@ -11,13 +11,14 @@ const damageKey = "custody-damage"
 
 // findOrphans is called at start with the deletions of the corrupt records, which it applies.
 func (s *copyStore) findOrphans(deletions []store.Operation) {
-	s.isDamaged = len(deletions) > 0 || s.config.Store.HasLostWrites()
+	isDamaged := len(deletions) > 0 || s.config.Store.HasLostWrites()
 	for record, err := range s.config.Store.Read(store.KeyRange{Prefix: damageKey, IsResidentOnly: true}) {
-		s.isDamaged = s.isDamaged || err != nil || record.Key == damageKey
+		isDamaged = isDamaged || err != nil || record.Key == damageKey
 	}
-	if !s.isDamaged {
+	if !isDamaged {
 		return
 	}
+	s.damageFlag = flagDamaged
 	for _, c := range s.copies.All() {
 		owner, isSequenceOwner := s.owners[c.Protocol].(SequenceOwner)
 		for _, id := range c.Predecessors {

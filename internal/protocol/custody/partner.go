@@ -1,25 +1,26 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// The link layer's failure detector says whether a partner is a live neighbor. Pings cover what it cannot
-// know: whether a lost neighbor is alive behind a relay, and whether a live one that has long been silent here
-// still answers. They are counted instead of timed, so a drone that was itself paused suspects nobody.
+// Only an answer proves that a partner is alive, and only at the time of the question, because any packet can
+// be older than its sender's death. The answer is a pong or, if the partner sends datagrams or its link is
+// congested, the link's latest acknowledgement. Pings are counted instead of timed, so a drone that was
+// itself paused suspects nobody. See journal/proof-of-life.md.
 const (
-	// When every copy is confirmed, the first ping follows a silence of idlePingDelay, or of alivePingDelay
-	// for a live neighbor.
-	idlePingDelay   = 400 * time.Millisecond
-	alivePingDelay  = 1200 * time.Millisecond
-	minPingInterval = 60 * time.Millisecond
-	// suspectPingCount replaces a partner that has not yet confirmed a copy (about 250 ms on fast links).
+	// idlePingDelay is the age of the latest proof at which pings begin if no copy awaits the partner.
+	idlePingDelay = time.Second
+	// The first suspectPingCount pings are one link timeout apart, within these limits.
+	minPingInterval, maxPingInterval = 60 * time.Millisecond, 400 * time.Millisecond
+	slowPingInterval                 = 200 * time.Millisecond
+	// suspectPingCount replaces a partner for the copies that it has not confirmed, unless its link is congested.
 	suspectPingCount = 4
-	slowPingInterval = 180 * time.Millisecond // the least time between further pings
-	// deadPingCount replaces a partner that holds confirmed copies (about 1.5 s on fast links).
+	// deadPingCount replaces any partner for all copies, at most 3.4 s after its death.
 	deadPingCount = 10
 	// maxProofAge is how long after a proof of life a partner's confirmations count. Without this limit, a
 	// late datagram of a long dead drone could make a live one drop its copy.
@@ -30,112 +31,98 @@ const (
 
 // partner is a drone that keeps the other copy of some items.
 type partner struct {
-	mesh.Peer   // Incarnation is zero until the drone is heard
-	copyCount   int
-	missedPings int
-	contactAt   time.Duration // when it was last heard or pinged
-	// trustedUntil is maxProofAge after Incarnation was last known to be alive.
-	trustedUntil time.Duration
-	isAwaited    bool          // an unsettled copy waited for it in this scan
+	mesh.Peer                 // Incarnation is that of the latest proof of life, or zero
+	aliveAt   time.Duration   // of that proof
+	pingTimes []time.Duration // of the first deadPingCount pings after aliveAt
+	pingedAt  time.Duration   // of the latest ping, or when it got its first copy
+	isSuspect bool
+	isAwaited bool // an unsettled copy waited for it in this scan
+
+	copyCount    int
 	refusedUntil time.Duration // new items avoid it until then
 	// deferred holds the records that wait, until flushAt, for another datagram to the partner.
 	deferred wire.Buffer
 	flushAt  time.Duration
 }
 
-// partnerMonitor finds the partners that have died or restarted.
-type partnerMonitor struct{ *copyTable }
+// isTrusted reports whether origin is the incarnation of p that was recently alive.
+func (p *partner) isTrusted(origin mesh.Peer, now time.Duration) bool {
+	return p.Peer == origin && now < p.aliveAt+maxProofAge && len(p.pingTimes) < deadPingCount
+}
 
-// observePeer notes a datagram from origin. A new incarnation voids every confirmation of the previous one.
-func (m *partnerMonitor) observePeer(origin mesh.Peer) {
-	p := m.partners.Get(origin.ID)
-	if p == nil {
+// recordProofOfLife notes that peer was alive at aliveAt. A new incarnation voids every confirmation of the previous one.
+func (t *copyTable) recordProofOfLife(peer mesh.Peer, aliveAt time.Duration) {
+	p := t.partners.Get(peer.ID)
+	if p == nil || aliveAt <= p.aliveAt || aliveAt > t.getNow() {
 		return
 	}
-	if p.Incarnation != 0 && p.Incarnation != origin.Incarnation {
-		m.countEvent("custody_reconciliations")
-		p.trustedUntil = 0
-		m.reconcilePartner(p)
+	if p.Incarnation != 0 && p.Incarnation != peer.Incarnation {
+		t.reconcilePartner(p, "custody_reconciliations")
 	}
-	p.Incarnation = origin.Incarnation
-	// A datagram may be older than its sender's death. Without a working link, only a pong shows life.
-	if link, isLinked := m.config.Network.GetLink(origin.ID); isLinked && link.Peer == origin {
-		m.recordProofOfLife(p, m.getNow())
-	}
+	p.Peer, p.aliveAt = peer, aliveAt
+	p.pingTimes = slices.DeleteFunc(p.pingTimes, func(pingedAt time.Duration) bool { return pingedAt <= aliveAt })
+	p.isSuspect = p.isSuspect && len(p.pingTimes) >= suspectPingCount
 }
 
-func (m *partnerMonitor) handlePong(origin mesh.NodeID, pingedAt time.Duration) {
-	if p, now := m.partners.Get(origin), m.getNow(); p != nil && pingedAt <= now && now-pingedAt < maxProofAge {
-		m.config.Environment.RecordSuccess(false)
-		m.config.Environment.GetRepairBudget().RecordSuccess(p.missedPings > 1)
-		m.recordProofOfLife(p, pingedAt)
+// observeLink records the proof of life that the link to the drone id gives, and returns that link.
+func (t *copyTable) observeLink(id mesh.NodeID) mesh.Link {
+	link, isLinked := t.config.Network.GetLink(id)
+	if isLinked {
+		t.recordProofOfLife(link.Peer, link.AnsweredTime)
 	}
-}
-
-func (m *partnerMonitor) recordProofOfLife(p *partner, aliveAt time.Duration) {
-	p.missedPings, p.contactAt, p.trustedUntil = 0, m.getNow(), max(p.trustedUntil, aliveAt+maxProofAge)
+	return link
 }
 
 // reconcilePartner withdraws all confirmations of p and asks it about each copy.
-func (m *partnerMonitor) reconcilePartner(p *partner) {
-	for _, c := range m.copies.All() {
+func (t *copyTable) reconcilePartner(p *partner, counterName string) {
+	t.countEvent(counterName)
+	for _, c := range t.copies.All() {
 		if c.partner == p {
-			m.markUnconfirmed(c, 0)
-			c.isDegraded = true
+			t.markUnconfirmed(c, 0)
 		}
 	}
 }
 
-func (m *partnerMonitor) monitorPartners(now time.Duration) {
-	for id, p := range m.partners.All() {
+func (t *copyTable) monitorPartners(now time.Duration) {
+	for id, p := range t.partners.All() {
 		if now >= p.flushAt {
-			m.flushDeferred(p)
+			t.flushDeferred(p)
 		}
-		if p.copyCount > 0 {
-			m.checkLiveness(p, now)
-		} else if now-p.contactAt > partnerRetention && len(p.deferred) == 0 {
-			m.partners.Delete(id)
+		if p.copyCount == 0 && now > max(p.aliveAt, p.pingedAt)+partnerRetention && len(p.deferred) == 0 {
+			t.partners.Delete(id)
+		} else if p.copyCount > 0 && now >= max(p.aliveAt, p.pingedAt)+minPingInterval {
+			t.pingIfDue(p, now)
 		}
 		p.isAwaited = false
 	}
 }
 
-func (m *partnerMonitor) checkLiveness(p *partner, now time.Duration) {
-	if now-p.contactAt < minPingInterval {
-		return
+func (t *copyTable) pingIfDue(p *partner, now time.Duration) {
+	link, isLinked := t.config.Network.GetLink(p.ID)
+	if link.IsBusy {
+		t.observeLink(p.ID) // congestion explains why the partner sends nothing
 	}
-	link, isLinked := m.config.Network.GetLink(p.ID)
-	isAlive := m.config.Network.MonitorNeighbor(mesh.Peer{ID: p.ID}, idlePingDelay) == mesh.LivenessAlive
-	interval, idleDelay := link.Timeout, idlePingDelay
+	missedCount, interval := len(p.pingTimes), slowPingInterval
 	switch {
-	// Congestion explains the silence, unless the link is so slow that a dead drone's late packets look the same.
-	case isAlive && link.IsBusy && link.Timeout < maxProofAge, isLinked && link.Peer != p.Peer && p.Incarnation != 0:
-		m.observePeer(link.Peer)
-		return
-	case isAlive && p.missedPings == 0:
-		interval, idleDelay = link.Timeout+queryMinInterval, alivePingDelay // most uploads end before that
+	case missedCount == 0 && !p.isAwaited, missedCount == deadPingCount:
+		interval = idlePingDelay
+	case missedCount == 0 && isLinked && !link.IsSuspect:
+		interval = maxPingInterval // most uploads end before that
+	case missedCount < suspectPingCount:
+		interval = min(max(link.Timeout, minPingInterval), maxPingInterval)
 	}
-	interval = min(max(interval, minPingInterval), idlePingDelay)
-	if p.missedPings >= deadPingCount || p.missedPings == 0 && !p.isAwaited {
-		interval = idleDelay
-	} else if p.missedPings >= suspectPingCount {
-		interval = max(interval*3/4, slowPingInterval)
-	}
-	if now < p.contactAt+interval {
-		m.config.Environment.WakeBy(p.contactAt + interval)
+	if dueAt := max(p.aliveAt, p.pingedAt) + interval; now < dueAt {
+		t.config.Environment.WakeBy(dueAt)
 		return
 	}
-	// A ping that the budget defers is not counted, so congestion delays the verdict instead of causing it.
-	if p.missedPings > 0 && !m.config.Environment.GetRepairBudget().TryRetry(mesh.ClassControl) && !m.config.Environment.TryRetry(mesh.ClassControl) {
-		return
+	t.countEvent("custody_pings")
+	t.sendDatagram(p.ID, mesh.ClassControl, t.scratch[:0].Byte(typePing).Duration(now))
+	p.pingedAt = now
+	if missedCount < deadPingCount {
+		p.pingTimes = append(p.pingTimes, now)
 	}
-	p.contactAt = now
-	m.countEvent("custody_pings")
-	m.sendDatagram(p.ID, mesh.ClassControl, m.scratch[:0].Byte(typePing).Duration(now))
-	p.missedPings++
-	if p.missedPings == deadPingCount {
-		m.countEvent("custody_partners_lost")
-		p.trustedUntil = 0 // This happens once, so a late confirmation would never be withdrawn.
-		m.reconcilePartner(p)
+	p.isSuspect = len(p.pingTimes) == deadPingCount || !link.IsBusy && len(p.pingTimes) >= suspectPingCount
+	if missedCount+1 == deadPingCount {
+		t.reconcilePartner(p, "custody_partners_lost")
 	}
 }

@@ -88,7 +88,7 @@ func (c *Copy) getState(destination mesh.NodeID, flags stateFlags) state {
 	if c.isSynced() {
 		flags |= flagSynced
 	}
-	if destination != c.partner.ID && c.IsConfirmed() && c.partner.missedPings <= 1 {
+	if destination != c.partner.ID && c.IsConfirmed() && len(c.partner.pingTimes) <= 1 {
 		flags |= flagElsewhere
 	}
 	return state{c.ID, c.Class, flags, c.pairing, c.Revision}

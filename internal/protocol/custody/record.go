@@ -3,7 +3,6 @@ package custody
 import (
 	"errors"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
@@ -92,7 +91,7 @@ func (s *copyStore) recoverCopies() {
 	if s.isRecovered {
 		return
 	}
-	s.isRecovered, s.writeAt, s.budgetAt = true, s.getNow(), math.MinInt64
+	s.isRecovered, s.writeAt = true, s.getNow()
 	unusedPieces := map[string][]byte{}
 	for piece, err := range s.config.Store.Read(store.KeyRange{Prefix: piecePrefix, IsResidentOnly: true}) {
 		if err != nil {

@@ -22,9 +22,8 @@ const (
 	// maxConfirmationDelay keeps an estimate from a stalled link from postponing a repair beyond its 5 s.
 	maxConfirmationDelay = 1500 * time.Millisecond
 	// confirmTimeout replaces a partner that answers but does not sync a delivered body. One that is alive
-	// and does not answer is busy, and a repair would only add load, so it gets busyFactor times as long.
-	confirmTimeout = 3 * time.Second
-	busyFactor     = 4
+	// and does not answer is busy, and a repair would only add load, so it gets busyTimeout.
+	confirmTimeout, busyTimeout = 3 * time.Second, 12 * time.Second
 	// reservationTimeout ends a copy whose body is incomplete and whose senders are silent.
 	reservationTimeout = 1500 * time.Millisecond
 	// stallTimeout ends it although a sender is heard, because two partners with partial bodies can be
@@ -44,8 +43,6 @@ const (
 // repairer queries partners, and replaces those that do not confirm their copies.
 type repairer struct {
 	*copyStore
-	monitor          *partnerMonitor
-	chooser          *partnerChooser
 	scanAt, verifyAt time.Duration
 }
 
@@ -72,26 +69,12 @@ func (r *repairer) scanCopies(now time.Duration) {
 	if actionCount > 0 {
 		r.config.Environment.WakeBy(r.scanAt)
 	}
-	r.monitor.monitorPartners(now)
+	r.monitorPartners(now)
 	if now >= r.verifyAt {
 		r.verifyAt = now + verifyMinInterval/4
 		r.verifyCopies(now)
 	}
 }
-
-// getRetryClass gives the reserve of the repair budget to the first copy of each sequence, whatever its class.
-// The retries of its successors are futile until it is repaired, so they must not take its tokens. Nor must attachments.
-func (c *Copy) getRetryClass() mesh.Class {
-	switch {
-	case !c.needsRepair():
-		return c.Class
-	case c.Protocol == mesh.ProtocolAttachment, slices.ContainsFunc(c.predecessors, (*Copy).isProvisional):
-		return mesh.ClassMessage
-	}
-	return mesh.ClassUrgent
-}
-
-func (c *Copy) needsRepair() bool { return c.isDegraded || c.isRecovered }
 
 // isAbandoned reports whether the incomplete body of c will not arrive.
 func (c *Copy) isAbandoned(now time.Duration) bool {
@@ -112,12 +95,6 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	if c.partnerState == partnerAwaited && r.isPartnerFailing(c, now) && !r.orphans.Has(c) {
 		r.requestPartner(c, true)
 	}
-	if c.isOfferDue && c.partnerState == partnerAwaited && c.partner.missedPings < suspectPingCount {
-		if _, isLinked := r.config.Network.GetLink(c.partner.ID); isLinked && r.config.Network.GetBacklog(c.partner.ID, c.Class) <= 2*maxRepairBacklogBytes {
-			r.sendOffer(c)
-			return true
-		}
-	}
 	// Only the first of a sequence times out, since the partner takes no other before it.
 	if index := slices.IndexFunc(c.predecessors, (*Copy).isProvisional); index >= 0 && c.partnerState == partnerAwaited && !c.isRecovered {
 		if c.predecessors[index].partner == c.partner {
@@ -130,7 +107,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	if c.partnerState == partnerNeeded && slices.ContainsFunc(c.predecessors, (*Copy).isAwaitingRepair) {
 		return false
 	}
-	if now < c.queryAt || r.getBudget(c).GetRetryDelay(c.getRetryClass()) > 0 {
+	if now < c.queryAt || r.budget.GetRetryDelay(c.Class) > 0 {
 		return false
 	}
 	c.queryAt = now + max(min((now-c.pairedAt)/2, queryMaxInterval), r.getConfirmationDelay(c))
@@ -138,17 +115,17 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 		r.writeCopies(c)
 	}
 	// A secondary with a partial body has no other source for the rest, so it waits or expires.
-	if c.partnerState == partnerNeeded && (c.IsComplete() || c.IsPrimary()) && r.chooser.replacePartner(c) {
-		c.isRetried = r.getBudget(c).TryRetry(c.getRetryClass())
+	if c.partnerState == partnerNeeded && (c.IsComplete() || c.IsPrimary()) && r.replacePartner(c) {
+		c.isRetried = r.budget.TryRetry(c.Class)
 		return true
 	}
-	if c.partner.missedPings >= suspectPingCount {
+	if c.partner.isSuspect {
 		return false // the pings will show when it answers again
 	}
 	if !c.IsComplete() && !r.isDraining && (!c.IsPrimary() || c.answeredAt > c.pairedAt) {
 		return false // the offer has arrived, and no confirmation can precede the body
 	}
-	c.isRetried = r.getBudget(c).TryRetry(c.getRetryClass())
+	c.isRetried = r.budget.TryRetry(c.Class)
 	r.countEvent("custody_queries")
 	flags := flagQuery
 	if r.isDraining {
@@ -160,18 +137,14 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 
 // isAwaitingRepair reports whether c is provisional and has no partner that its successors could follow it to.
 func (c *Copy) isAwaitingRepair() bool {
-	return c.isProvisional() && (c.partnerState == partnerNeeded || c.partner.missedPings >= suspectPingCount)
+	return c.isProvisional() && (c.partnerState == partnerNeeded || c.partner.isSuspect)
 }
 
 func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
-	timeout := confirmTimeout
 	if c.outgoing != nil && !c.outgoing.IsDelivered() {
 		c.pairedAt = max(c.pairedAt, c.outgoing.GetHeardAt())
 	}
-	if c.answeredAt <= c.pairedAt {
-		timeout = busyFactor * confirmTimeout
-	}
-	return c.partner.missedPings >= suspectPingCount || c.IsComplete() && now-c.pairedAt > timeout
+	return c.partner.isSuspect || c.IsComplete() && (now-c.pairedAt > busyTimeout || c.answeredAt > c.pairedAt && now-c.pairedAt > confirmTimeout)
 }
 
 func (r *repairer) verifyCopies(now time.Duration) {

@@ -8,8 +8,6 @@ import (
 // replicator answers the records of other drones.
 type replicator struct {
 	*copyStore
-	monitor *partnerMonitor
-	chooser *partnerChooser
 	parking parking
 }
 
@@ -18,7 +16,7 @@ func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 		return
 	}
 	r.recoverCopies()
-	r.monitor.observePeer(origin)
+	r.observeLink(origin.ID)
 	reader := wire.NewReader(payload)
 	for reader.More() {
 		r.handleRecord(origin, reader)
@@ -38,7 +36,7 @@ func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
 	case typeState:
 		received := readState(reader)
 		if reader.Err() == nil {
-			r.handleState(origin.ID, received)
+			r.handleState(origin, received)
 		}
 	case typeRelease:
 		id, receipt := reader.Text(), reader.Bytes()
@@ -48,7 +46,7 @@ func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
 	case typePing:
 		r.sendDatagram(origin.ID, mesh.ClassControl, r.scratch[:0].Byte(typePong).Duration(reader.Duration()))
 	case typePong:
-		r.monitor.handlePong(origin.ID, reader.Duration())
+		r.recordProofOfLife(origin, reader.Duration())
 	default:
 		reader.Fail()
 	}
@@ -65,7 +63,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 		return
 	case c == nil && !r.canAcceptOffer(offered), c != nil && r.isDraining && origin.ID != c.partner.ID:
 		r.countEvent("custody_offers_refused")
-		r.sendRefusal(origin.ID, &offered.Item, offered.pairing)
+		r.sendAbsence(origin.ID, offered.ID, offered.Class, offered.pairing, flagRefused)
 		return
 	case c == nil:
 		c = r.createCopy(offered.Item, offered.sizeBytes)
@@ -80,7 +78,6 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	}
 	if c.partner == nil || offered.pairing != c.pairing || origin.ID != c.partner.ID {
 		r.setPartner(c, origin.ID, offered.pairing)
-		r.monitor.observePeer(origin)
 	}
 	c.wasConfirmed = c.wasConfirmed || offered.isRepair
 	if isStreamed && hasNewBody {
@@ -93,7 +90,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 		}
 		r.acceptStream(c, source, offered.stream)
 	}
-	r.updatePartnerSync(c, offered.Revision, offered.isSynced)
+	r.updatePartnerSync(c, origin, offered.Revision, offered.isSynced)
 	switch {
 	case c.isRemoved():
 	case offered.Revision < c.Revision:
@@ -108,29 +105,27 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	r.parking.resumeSuccessors(c.ID)
 }
 
-func (r *replicator) updatePartnerSync(c *Copy, revision uint64, isSynced bool) {
-	if isSynced && revision >= c.Revision && c.partnerState != partnerSynced && r.getNow() < c.partner.trustedUntil {
+func (r *replicator) updatePartnerSync(c *Copy, origin mesh.Peer, revision uint64, isSynced bool) {
+	if isSynced && revision >= c.Revision && c.partnerState != partnerSynced && c.partner.isTrusted(origin, r.getNow()) {
 		c.partnerState = partnerSynced
 		r.announceConfirmation(c)
 	}
 }
 
-func (r *replicator) handleState(origin mesh.NodeID, received state) {
+func (r *replicator) handleState(origin mesh.Peer, received state) {
 	c := r.copies.Get(received.id)
 	if received.flags&flagQuery != 0 {
 		switch {
 		case c != nil:
-			r.sendState(origin, c, flagAnswer)
+			r.sendState(origin.ID, c, flagAnswer)
 		case r.receipts.Has(received.id):
-			r.sendRelease(origin, received.class, received.id, r.receipts.Get(received.id))
-		case r.isDamaged:
-			r.sendStateDatagram(origin, state{id: received.id, class: received.class, flags: flagAbsent | flagDamaged, pairing: received.pairing})
+			r.sendRelease(origin.ID, received.class, received.id, r.receipts.Get(received.id))
 		default:
-			r.sendStateDatagram(origin, state{id: received.id, class: received.class, flags: flagAbsent, pairing: received.pairing})
+			r.sendAbsence(origin.ID, received.id, received.class, received.pairing, r.damageFlag)
 		}
 	}
-	if c != nil && origin == c.partner.ID {
-		r.handlePartnerState(c, received)
+	if c != nil && origin.ID == c.partner.ID {
+		r.handlePartnerState(c, origin, received)
 	}
 }
 
@@ -139,11 +134,11 @@ func (r *replicator) recordAnswer(c *Copy) {
 	c.answeredAt = r.getNow()
 	if c.isRetried {
 		c.isRetried = false
-		r.getBudget(c).RecordSuccess(true)
+		r.budget.RecordSuccess(true)
 	}
 }
 
-func (r *replicator) handlePartnerState(c *Copy, received state) {
+func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received state) {
 	r.recordAnswer(c)
 	isAnswer := received.flags&flagAnswer != 0
 	switch {
@@ -157,7 +152,7 @@ func (r *replicator) handlePartnerState(c *Copy, received state) {
 			r.requestPartner(c, received.flags&flagRefused != 0)
 		}
 	case received.pairing > c.pairing:
-		r.handleHigherPairing(c, received)
+		r.handleHigherPairing(c, origin, received)
 	case received.pairing < c.pairing || received.revision < c.Revision:
 		// The partner missed an offer or recovered an older record.
 		if isAnswer {
@@ -166,20 +161,20 @@ func (r *replicator) handlePartnerState(c *Copy, received state) {
 		}
 	case received.flags&flagLeaving != 0 && c.IsConfirmed():
 		r.requestPartner(c, true)
-		r.chooser.replacePartner(c) // before another state from the leaving partner confirms it again
+		r.replacePartner(c) // before another state from the leaving partner confirms it again
 	case isAnswer && received.flags&flagSynced == 0 && c.isRecovered && c.outgoing == nil && c.partnerState == partnerAwaited:
 		r.sendOffer(c) // the restart ended the stream that was filling the partner's copy
 	default:
-		r.updatePartnerSync(c, received.revision, received.flags&flagSynced != 0)
+		r.updatePartnerSync(c, origin, received.revision, received.flags&flagSynced != 0)
 	}
 }
 
 // handleHigherPairing reacts to a partner that has paired with another drone.
-func (r *replicator) handleHigherPairing(c *Copy, received state) {
+func (r *replicator) handleHigherPairing(c *Copy, origin mesh.Peer, received state) {
 	switch {
 	// Pairings restart from the recorded one, so a late state of the partner's previous incarnation may have
 	// a higher pairing than the current pair. That incarnation is not trusted.
-	case received.flags&flagElsewhere != 0 && received.revision >= c.Revision && r.getNow() < c.partner.trustedUntil:
+	case received.flags&flagElsewhere != 0 && received.revision >= c.Revision && c.partner.isTrusted(origin, r.getNow()):
 		r.countEvent("custody_handed_over")
 		r.dropCopy(c, nil)
 	case received.revision < c.Revision:

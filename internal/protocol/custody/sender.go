@@ -20,13 +20,13 @@ func (s *sender) getNow() time.Duration { return s.config.Environment.Clock.Now(
 
 func (s *sender) countEvent(name string) { s.config.Environment.Counters[name]++ }
 
-func (s *sender) sendDatagram(destination mesh.NodeID, class mesh.Class, message wire.Buffer) bool {
+func (s *sender) sendDatagram(destination mesh.NodeID, class mesh.Class, message wire.Buffer) {
 	s.scratch = message
 	if p := s.partners.Get(destination); p != nil && len(p.deferred) > 0 && class == mesh.ClassMessage && len(message) <= mesh.PacketPayloadBytes {
 		message = append(p.deferred, message...)
 		p.deferred = message[:0]
 	}
-	return s.config.Network.Send(destination, mesh.ProtocolCustody, class, message)
+	s.config.Network.Send(destination, mesh.ProtocolCustody, class, message)
 }
 
 func (s *sender) flushDeferred(p *partner) {
@@ -54,20 +54,16 @@ func (s *sender) sendOfferDatagram(c *Copy, source bodySource, stream transfer.S
 	} else {
 		message = message.Size(len(c.getBlob().GetData())).Uint(uint64(stream))
 	}
-	c.isOfferDue = !s.sendDatagram(c.partner.ID, c.Class, message) && source == bodyInline
+	s.sendDatagram(c.partner.ID, c.Class, message)
 }
 
 // sendState describes c to destination. It travels in the item's class so that it rarely overtakes an offer.
 func (s *sender) sendState(destination mesh.NodeID, c *Copy, flags stateFlags) {
-	s.sendStateDatagram(destination, c.getState(destination, flags))
+	s.sendDatagram(destination, c.Class, c.getState(destination, flags).appendTo(s.scratch[:0]))
 }
 
-func (s *sender) sendRefusal(destination mesh.NodeID, item *Item, refused pairing) {
-	s.sendStateDatagram(destination, state{id: item.ID, class: item.Class, flags: flagAbsent | flagRefused, pairing: refused})
-}
-
-func (s *sender) sendStateDatagram(destination mesh.NodeID, sent state) {
-	s.sendDatagram(destination, sent.class, sent.appendTo(s.scratch[:0]))
+func (s *sender) sendAbsence(destination mesh.NodeID, id string, class mesh.Class, echoed pairing, flags stateFlags) {
+	s.sendDatagram(destination, class, state{id: id, class: class, flags: flagAbsent | flags, pairing: echoed}.appendTo(s.scratch[:0]))
 }
 
 func (s *sender) sendRelease(destination mesh.NodeID, class mesh.Class, id string, receipt []byte) {

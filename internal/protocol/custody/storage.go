@@ -11,12 +11,9 @@ import (
 )
 
 const (
-	// Ordinary messages and attachments wait to share a sync, which delays only their acknowledgement. They
-	// are written minWriteInterval after the previous write or, once the drone has exceeded one write per
-	// maxWriteInterval by writeBurstCount, up to maxWriteInterval after it. See journal/fewer-syncs.md.
-	minWriteInterval = 50 * time.Millisecond
-	maxWriteInterval = 150 * time.Millisecond
-	writeBurstCount  = 3
+	// Ordinary messages and attachments wait to share a sync, which delays only their acknowledgement. Each
+	// copy of a write delays the next by minWriteInterval, up to maxWriteInterval. See journal/fewer-syncs.md.
+	minWriteInterval, maxWriteInterval = 50 * time.Millisecond, 150 * time.Millisecond
 	// writeBatchCount messages are written at once.
 	writeBatchCount = 16
 )
@@ -26,9 +23,7 @@ type copyStore struct {
 	*copyTable
 	unwritten          []*Copy // complete copies that wait until writeAt
 	writeAt, writtenAt time.Duration
-	// budgetAt is when the rate of writes is back within its limit.
-	budgetAt    time.Duration
-	isRecovered bool
+	isRecovered        bool
 }
 
 // createCopy registers an item that has no partner yet.
@@ -96,12 +91,6 @@ func (s *copyStore) completeCopy(c *Copy) {
 	s.owners[c.Protocol].HandleCopy(c)
 }
 
-func (s *copyStore) recordWrite() {
-	now := s.getNow()
-	s.budgetAt = min(max(s.budgetAt, now-writeBurstCount*maxWriteInterval), now) + maxWriteInterval
-	s.writtenAt, s.writeAt = now, max(s.budgetAt, now+minWriteInterval)
-}
-
 // writeIfDue writes the waiting copies in order, so that they share a sync.
 func (s *copyStore) writeIfDue() {
 	if len(s.unwritten) == 0 {
@@ -113,7 +102,7 @@ func (s *copyStore) writeIfDue() {
 	}
 	var groups [][]*Copy
 	groupIndexes := map[*Copy]int{}
-	s.recordWrite()
+	s.writtenAt, s.writeAt = s.getNow(), s.getNow()+min(time.Duration(len(s.unwritten))*minWriteInterval, maxWriteInterval)
 	s.unwritten = slices.DeleteFunc(s.unwritten, func(c *Copy) bool {
 		if c.bodyState != bodyWriting {
 			return true
@@ -191,7 +180,7 @@ func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 		s.unsettled.Set(c.ID, c)
 	default:
 		s.countEvent("custody_write_failures")
-		s.sendRefusal(c.partner.ID, &c.Item, c.pairing)
+		s.sendAbsence(c.partner.ID, c.ID, c.Class, c.pairing, flagRefused)
 		s.dropCopy(c, nil)
 		c.bodyState = bodyRefused
 	}

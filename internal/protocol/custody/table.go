@@ -12,12 +12,14 @@ import (
 // copyTable holds a drone's copies and their pairings. It is the state that the parts of a Manager share.
 type copyTable struct {
 	sender
-	owners    [mesh.ProtocolCount]Owner
-	copies    ordered.Map[string, *Copy]
-	unsettled ordered.Map[string, *Copy] // the copies that are unconfirmed or being handed over
-	receipts  ordered.Map[string, []byte]
-	orphans   ordered.Map[*Copy, struct{}]
-	isDamaged bool // the disk had lost records at start
+	owners     [mesh.ProtocolCount]Owner
+	copies     ordered.Map[string, *Copy]
+	unsettled  ordered.Map[string, *Copy] // the copies that are unconfirmed or being handed over
+	receipts   ordered.Map[string, []byte]
+	orphans    ordered.Map[*Copy, struct{}]
+	damageFlag stateFlags // flagDamaged if the disk had lost records at start
+	// budget paces queries and repairs by their answers, so that a stalled swarm is not flooded.
+	budget mesh.RetryBudget
 	quotas
 }
 
@@ -46,11 +48,12 @@ func (t *copyTable) rememberReceipt(id string, receipt []byte) {
 func (t *copyTable) getPartner(id mesh.NodeID) *partner {
 	p := t.partners.Get(id)
 	if p == nil {
-		p = &partner{Peer: mesh.Peer{ID: id}, refusedUntil: t.getNow()}
+		p = &partner{Peer: mesh.Peer{ID: id}, aliveAt: -maxProofAge}
 		t.partners.Set(id, p)
+		t.observeLink(id)
 	}
 	if p.copyCount == 0 {
-		p.contactAt = t.getNow()
+		p.pingedAt = t.getNow()
 	}
 	return p
 }
@@ -89,9 +92,8 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 	if !c.IsConfirmed() {
 		return
 	}
-	t.getBudget(c).RecordSuccess(false)
+	t.budget.RecordSuccess(false)
 	t.resolveOrphan(c)
-	c.isDegraded = false
 	c.wasConfirmed, c.isRecovered, c.rejected, c.predecessors, c.Predecessors = true, false, nil, nil, nil
 	c.outgoing.Close()
 	c.outgoing = nil
@@ -113,8 +115,6 @@ func (t *copyTable) requestPartner(c *Copy, isRejected bool) {
 	}
 	t.markUnconfirmed(c, 0)
 	c.partnerState = partnerNeeded
-	// A secondary may learn of the confirmation after the primary has acknowledged the item, or never.
-	c.isDegraded = c.isDegraded || c.wasConfirmed || c.partner.missedPings >= suspectPingCount
 }
 
 // getConfirmationDelay returns the time within which a healthy partner confirms an offer of c.
@@ -127,14 +127,6 @@ func (t *copyTable) getConfirmationDelay(c *Copy) time.Duration {
 		delay += 2*maxDeferral + maxWriteInterval
 	}
 	return min(max(delay, queryMinInterval), maxConfirmationDelay)
-}
-
-// getBudget returns the budget that the queries and repairs of c spend.
-func (t *copyTable) getBudget(c *Copy) mesh.RetryBudget {
-	if c.needsRepair() {
-		return t.config.Environment.GetRepairBudget()
-	}
-	return t.config.Environment.GetRetryBudget()
 }
 
 // sendLazily sends record to the partner of c. For an ordinary message it waits for the next datagram to

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
@@ -203,4 +205,31 @@ func TestLateOfferOfDeadCustodianReleasesNoCopy(t *testing.T) {
 	f.Kill(lost)
 	require.False(t, f.RunUntil(3*RepairLimit, func() bool { return len(f.FindCopies(sent[0].ID)) < 2 }))
 	f.finish()
+}
+
+// The late packets keep the link up and make it look slow and busy, but none of them answers a recent question.
+func TestLatePacketsOfDeadCustodianDoNotDelayRepair(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f, random := newFixture(t, 2, ""), rand.New(rand.NewPCG(seed, 0))
+			f.isOffline[recipient] = true
+			lost, isReachable := f.storeMessages(1)[0].Drones[seed%2], f.FilterPacket
+			lateShare, maxDelay := random.Float64(), time.Second+time.Duration(random.Int64N(int64(2*RepairLimit)))
+			f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool {
+				isLate := mesh.NodeID(packet.Source) == lost && receiver.IsDrone() && random.Float64() < lateShare
+				if isLate {
+					f.InjectPacket(receiver, packet, time.Duration(random.Int64N(int64(maxDelay))))
+				}
+				return !isLate && isReachable(receiver, packet)
+			}
+			for end := f.Now() + 2*time.Second; f.Now() < end; f.Run(20 * time.Millisecond) {
+				f.sendText(100)
+			}
+			f.Kill(lost)
+			f.Run(RepairLimit)
+			f.CheckRedundancy()
+			f.finish()
+		})
+	}
 }

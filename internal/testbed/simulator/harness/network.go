@@ -119,15 +119,11 @@ func (n *network) GetLink(neighbor mesh.NodeID) (mesh.Link, bool) {
 	if found == nil {
 		return mesh.Link{}, false
 	}
-	var answeredTime time.Duration
-	if !peer.Paused {
-		answeredTime = n.node.Environment.Clock.Now()
-	}
 	return mesh.Link{
 		Peer: peer.Environment.Self, Position: peer.Position,
 		BytesPerSecond: linkBytesPerSecond, Status: peer.network.status,
 		GrantedBytesPerSecond: linkBytesPerSecond, RadioBytesPerSecond: 3 * linkBytesPerSecond, RoundTrip: 10 * time.Millisecond, Timeout: 60 * time.Millisecond, UpTime: -mesh.Never,
-		AnsweredTime: answeredTime,
+		AnsweredTime: n.node.Environment.Clock.Now(),
 	}, true
 }
 

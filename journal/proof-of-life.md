@@ -1,0 +1,48 @@
+# Proof of life, and fewer heuristics in custody
+
+**Problem.** In fault seed 1035518, a repair took 6.4 s where 5 are promised. Custody took any datagram over a working link for a proof of life, and
+any silence on a busy link too. Delayed packets of a dead drone kept its link up and made it look busy, and each reset the count of missed pings.
+
+The fault was much more common than that one seed suggests. `TestLatePacketsOfDeadCustodianDoNotDelayRepair` delays a random share of one drone's packets
+and then kills it. 15 of its 40 seeds failed, and none does now.
+
+## What counts as a proof
+
+| Option | Verdict |
+|---|---|
+| Only a recent pong | Pings are control traffic, which a congested link delays for seconds. A false verdict there repairs every shared copy. Not built |
+| Only the link's acknowledgements, and no pings while they arrive | Built first. Two tests failed in which a link works while the partner's custody datagrams are lost: a job was refused, and a copy was not repaired |
+| The timestamp that an acknowledgement echoes | It has 16 bits, so a very late one can pass for a recent one. Not built |
+| The creation time of the newest acknowledged segment (`Link.AnsweredTime`), read when the partner sends a datagram or its link is busy; otherwise a pong | **Chosen** |
+
+A proof now has the time of its question, and cancels only the pings that were sent before that time. A late answer therefore cannot restart the count, and
+the tenth ping leaves at most 3.4 s after the death. Only a proof sets the partner's incarnation, so late datagrams of an earlier one no longer cause reconciliations.
+Pings no longer spend a retry budget: a congested link answers without them, and a budget could only delay the verdict past its limit.
+
+**Wrong guess.** I first pinged a new partner at once if its latest proof was old, so that its first confirmation would be trusted. That tripled the pings on a
+shared channel, and was needless: with the first ping 400 ms later, no confirmation was distrusted in 40 such runs or in two runs with faults.
+
+## Each heuristic switched off
+
+Simulator, ten drones, means of seeds 11 to 13. *Calm* is `small-host.yaml` for 15 s. *Faults* adds kills, link storms and a third of the handhelds offline, on one
+saturated core for 24 s; the offline handhelds' jobs count as late. The same faults with enough cores, and with 2 Mbit/s links, showed no difference either.
+Repairs vary from 100 to 640 between the seeds of one variant.
+
+| Switched off | Calm: job p50, ms | Cores per drone | Faults: on time, % | Queries | Repairs | Decision |
+|---|---|---|---|---|---|---|
+| The code before this change | 256 | 0.0869 | 63.3 | 549 | 152 | |
+| Nothing | 253 | 0.0865 | 63.3 | 556 | 304 | |
+| The retry budgets | 253 | 0.0865 | 63.2 | 554 | 304 | One budget stays, for [a stalled swarm](congestion-collapse.md). The choice between two budgets and the three priorities went |
+| Reusing a choice of partner for 250 ms | 253 | 0.0866 | 63.1 | 541 | 184 | Deleted |
+| Penalties for busy, suspect and refusing partners | 253 | 0.0867 | 62.6 | 542 | 196 | That for a busy link deleted |
+| The token bucket of writes | 254 | 0.0867 | 63.9 | 542 | 158 | Replaced by an interval that follows the size of the previous write. A fixed 150 ms failed a test of a quiet drone's acknowledgement |
+| Offering a lost message to the same partner again | 253 | 0.0865 | 63.3 | 556 | 304 | Deleted |
+| Repeating an offer that the link's queue refused | 253 | 0.0865 | 63.3 | 556 | 304 | Deleted; the query finds it |
+| No repair toward a long queue | 253 | 0.0865 | 63.3 | 556 | 304 | Kept: it bounds the repair of a large backlog, which these runs lack |
+| A longer timeout for a silent, live partner | 253 | 0.0865 | 63.3 | 556 | 304 | Kept, for the same reason |
+| Successors wait for their predecessor's repair | 253 | 0.0865 | 63.3 | 556 | 304 | Kept: it now does the work of the deleted priorities |
+| Telling the previous partner at once | 253 | 0.0865 | 62.8 | 576 | 240 | Kept |
+| No queries while the body arrives | 252 | 0.0870 | 63.7 | 1,172 | 196 | Kept |
+| A query delay that follows the link | 255 | 0.0867 | 63.3 | 983 | 143 | Kept |
+| Deferring records to share a packet | 256 | 0.0870 | 62.7 | 546 | 136 | See below |
+| Writing an input while it arrives | 252 | 0.0860 | 64.0 | 546 | 157 | See below |
