@@ -42,19 +42,34 @@ func (c *committer) isCommitDue() bool {
 }
 
 // scheduleCommit follows each write.
-func (c *committer) scheduleCommit(isAwaited, syncsNow bool) {
-	scheduler := c.engine.config.Scheduler
+func (c *committer) scheduleCommit(syncsNow bool) {
 	c.isSyncRequested = c.isSyncRequested || syncsNow
 	if c.isCommitDue() {
 		c.scheduleStep()
 	}
-	if !isAwaited && !c.isLazyTimerSet {
-		c.isLazyTimerSet = true
-		scheduler.After(lazySyncDelay, func() {
-			c.isLazyTimerSet, c.isLazyDue = false, len(c.engine.queue.writes) > 0
-			c.scheduleStep()
-		})
+	if !c.isLazyTimerSet {
+		c.setLazyTimer(lazySyncDelay)
 	}
+}
+
+// setLazyTimer commits the queue once its oldest write has waited for lazySyncDelay. Under load that never
+// happens, because the commits of awaited writes take the others along.
+func (c *committer) setLazyTimer(delay time.Duration) {
+	e := c.engine
+	c.isLazyTimerSet = true
+	e.config.Scheduler.After(delay, func() {
+		c.isLazyTimerSet = false
+		if len(e.queue.writes) == 0 {
+			return
+		}
+		remaining := e.queue.writes[0].queuedAt + lazySyncDelay - e.config.Scheduler.Now()
+		if remaining > 0 {
+			c.setLazyTimer(remaining)
+			return
+		}
+		c.isLazyDue = true
+		c.scheduleStep()
+	})
 }
 
 func (c *committer) scheduleStep() {

@@ -208,3 +208,14 @@ func BenchmarkImagesAmongLongLivedRecords(b *testing.B) {
 	b.ReportMetric(float64(f.config.Counters["store_relocated_records"])/float64(b.N), "relocations/op")
 	require.NoError(b, f.Close())
 }
+
+func TestWritesWithoutCallbackCostNoSyncWhileOthersCommit(t *testing.T) {
+	const commitCount = 20
+	f := newFixture(t, 1, 0)
+	for range commitCount {
+		f.Write(nil, newPut("lazy", "value"))
+		f.Advance(300 * time.Millisecond)
+		require.NoError(t, f.commit(newPut("awaited", "value")))
+	}
+	require.EqualValues(t, commitCount, f.config.Counters["store_commits"])
+}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/vuhara/swarmnet/internal/store/entry"
 	"github.com/vuhara/swarmnet/internal/store/wal"
 )
@@ -15,6 +17,7 @@ type write struct {
 	urgentCount            int64
 	// commitBytes is the write's share of a commit, and growthBytes its change to the size of the live records.
 	commitBytes, growthBytes int64
+	queuedAt                 time.Duration
 }
 
 // writeQueue holds the writes that are not yet synced, in order.
@@ -72,7 +75,7 @@ func (q *writeQueue) selectBatch(limitBytes int64) (items []*wal.Item, writeCoun
 // Write implements Store. The only error that done receives is ErrFull: an I/O error is retried,
 // because the operations may have reached the disk.
 func (e *Engine) Write(done func(error), operations ...Operation) {
-	next, syncsNow := write{items: make([]*wal.Item, len(operations)), done: done, isAwaited: done != nil}, false
+	next, syncsNow := write{items: make([]*wal.Item, len(operations)), done: done, isAwaited: done != nil, queuedAt: e.config.Scheduler.Now()}, false
 	for index, operation := range operations {
 		item := &wal.Item{Entry: entry.Entry{Key: operation.Key, Value: operation.Value}, IsArchived: operation.Archive}
 		if operation.Delete {
@@ -85,7 +88,7 @@ func (e *Engine) Write(done func(error), operations ...Operation) {
 		next.usesReserve, syncsNow = next.usesReserve || operation.UseReserve, syncsNow || operation.SyncNow
 	}
 	e.enqueueWrite(next)
-	e.committer.scheduleCommit(next.isAwaited, syncsNow && next.isAwaited)
+	e.committer.scheduleCommit(syncsNow && next.isAwaited)
 }
 
 // enqueueWrite admits or refuses next. A refused write with a callback stays queued to keep the order of callbacks.
@@ -104,7 +107,7 @@ func (e *Engine) enqueueWrite(next write) {
 	}
 	if !e.space.admitsWrite(&next, valueBytes) {
 		e.config.Counters["store_refused_writes"]++
-		next = write{done: next.done, err: ErrFull, isAwaited: next.done != nil}
+		next = write{done: next.done, err: ErrFull, isAwaited: next.done != nil, queuedAt: next.queuedAt}
 	}
 	if next.done != nil || len(next.items) > 0 {
 		e.queue.pushWrite(next)
