@@ -147,7 +147,7 @@ func (m *Manager) Revise(id string, header, body []byte) {
 // the destination's durable receipt. HandleRemoved is not called on this drone.
 func (m *Manager) Release(id string, receipt []byte) {
 	if c := m.copies.Get(id); c != nil {
-		m.sendLazily(c, appendRelease(m.scratch[:0], id, receipt))
+		m.sendRelease(c.partner.ID, c.Class, id, receipt)
 		m.rememberReceipt(id, receipt)
 		m.removeCopy(c)
 	}
@@ -156,9 +156,6 @@ func (m *Manager) Release(id string, receipt []byte) {
 // Drain refuses new items and hands every copy over to other drones.
 func (m *Manager) Drain() {
 	m.isDraining = true
-	for _, p := range m.partners.All() {
-		m.flushDeferred(p)
-	}
 	for id, c := range m.copies.All() {
 		c.queryAt = max(m.getNow(), c.createdAt+handOverMinAge)
 		m.unsettled.Set(id, c)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
 // Only an answer proves that a partner is alive, and only at the time of the question, because any packet can
@@ -40,9 +39,6 @@ type partner struct {
 
 	copyCount    int
 	refusedUntil time.Duration // new items avoid it until then
-	// deferred holds the records that wait, until flushAt, for another datagram to the partner.
-	deferred wire.Buffer
-	flushAt  time.Duration
 }
 
 // isTrusted reports whether origin is the incarnation of p that was recently alive.
@@ -85,10 +81,7 @@ func (t *copyTable) reconcilePartner(p *partner, counterName string) {
 
 func (t *copyTable) monitorPartners(now time.Duration) {
 	for id, p := range t.partners.All() {
-		if now >= p.flushAt {
-			t.flushDeferred(p)
-		}
-		if p.copyCount == 0 && now > max(p.aliveAt, p.pingedAt)+partnerRetention && len(p.deferred) == 0 {
+		if p.copyCount == 0 && now > max(p.aliveAt, p.pingedAt)+partnerRetention {
 			t.partners.Delete(id)
 		} else if p.copyCount > 0 && now >= max(p.aliveAt, p.pingedAt)+minPingInterval {
 			t.pingIfDue(p, now)

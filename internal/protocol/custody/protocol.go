@@ -2,14 +2,13 @@ package custody
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
-// A datagram is a sequence of records. An offer can only be the last.
+// The first byte of a datagram is its type.
 const (
 	typeOffer   byte = iota + 1 // keep this item as my partner
 	typeState                   // what the sender knows of an item
@@ -25,8 +24,6 @@ const (
 	maxBodyBytes = 32 << 20
 	// MaxPredecessors bounds Item.Predecessors.
 	MaxPredecessors = 8
-	// maxDeferral is how long a record that nobody waits for may wait to share a packet.
-	maxDeferral = 100 * time.Millisecond
 )
 
 type stateFlags byte
@@ -104,8 +101,4 @@ func readState(reader *wire.Reader) state {
 		reader.Fail()
 	}
 	return s
-}
-
-func appendRelease(buffer wire.Buffer, id string, receipt []byte) wire.Buffer {
-	return buffer.Byte(typeRelease).Text(id).Bytes(receipt)
 }

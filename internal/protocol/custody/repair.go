@@ -56,7 +56,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 	actionCount := 0
 	for _, c := range r.unsettled.All() {
 		r.streamPieces(c)
-		if c.Class != mesh.ClassMessage || now-c.pairedAt > 2*maxDeferral {
+		if c.Class != mesh.ClassMessage || now-c.pairedAt > maxWriteInterval {
 			c.partner.isAwaited = true
 		}
 		if r.repairCopy(c, now) {
@@ -153,7 +153,7 @@ func (r *repairer) verifyCopies(now time.Duration) {
 		if c.IsConfirmed() && now >= c.queryAt && !r.isDraining {
 			c.queryAt = now + min(max(now-c.createdAt, verifyMinInterval), verifyMaxInterval)
 			c.closeIncoming()
-			r.sendLazily(c, c.getState(c.partner.ID, flagQuery).appendTo(r.scratch[:0]))
+			r.sendState(c.partner.ID, c, flagQuery)
 			budget--
 			if budget == 0 {
 				return

@@ -5,7 +5,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// replicator answers the records of other drones.
+// replicator answers the datagrams of other drones.
 type replicator struct {
 	*copyStore
 	parking parking
@@ -18,15 +18,6 @@ func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 	r.recoverCopies()
 	r.observeLink(origin.ID)
 	reader := wire.NewReader(payload)
-	for reader.More() {
-		r.handleRecord(origin, reader)
-	}
-	if reader.Err() != nil {
-		r.countEvent("custody_malformed")
-	}
-}
-
-func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
 	switch reader.Byte() {
 	case typeOffer:
 		offered := readOffer(reader)
@@ -49,6 +40,9 @@ func (r *replicator) handleRecord(origin mesh.Peer, reader *wire.Reader) {
 		r.recordProofOfLife(origin, reader.Duration())
 	default:
 		reader.Fail()
+	}
+	if reader.Err() != nil {
+		r.countEvent("custody_malformed")
 	}
 }
 

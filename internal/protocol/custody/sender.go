@@ -4,16 +4,14 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
-// sender encodes records and batches them by partner.
+// sender encodes and sends datagrams.
 type sender struct {
-	config   Config
-	partners ordered.Map[mesh.NodeID, *partner]
-	scratch  wire.Buffer
+	config  Config
+	scratch wire.Buffer
 }
 
 func (s *sender) getNow() time.Duration { return s.config.Environment.Clock.Now() }
@@ -22,17 +20,7 @@ func (s *sender) countEvent(name string) { s.config.Environment.Counters[name]++
 
 func (s *sender) sendDatagram(destination mesh.NodeID, class mesh.Class, message wire.Buffer) {
 	s.scratch = message
-	if p := s.partners.Get(destination); p != nil && len(p.deferred) > 0 && class == mesh.ClassMessage && len(message) <= mesh.PacketPayloadBytes {
-		message = append(p.deferred, message...)
-		p.deferred = message[:0]
-	}
 	s.config.Network.Send(destination, mesh.ProtocolCustody, class, message)
-}
-
-func (s *sender) flushDeferred(p *partner) {
-	if len(p.deferred) > 0 {
-		s.sendDatagram(p.ID, mesh.ClassMessage, s.scratch[:0])
-	}
 }
 
 // sendOffer sends the current revision to the partner.
@@ -67,5 +55,5 @@ func (s *sender) sendAbsence(destination mesh.NodeID, id string, class mesh.Clas
 }
 
 func (s *sender) sendRelease(destination mesh.NodeID, class mesh.Class, id string, receipt []byte) {
-	s.sendDatagram(destination, class, appendRelease(s.scratch[:0], id, receipt))
+	s.sendDatagram(destination, class, s.scratch[:0].Byte(typeRelease).Text(id).Bytes(receipt))
 }

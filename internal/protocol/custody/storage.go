@@ -168,11 +168,7 @@ func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 	case c.isRemoved() || revision != c.Revision:
 	case err == nil:
 		c.bodyState, c.pieces.count = bodySynced, len(c.Body)/pieceBytes
-		if c.IsPrimary() {
-			s.sendLazily(c, c.getState(c.partner.ID, 0).appendTo(s.scratch[:0])) // only the primary acknowledges a message
-		} else {
-			s.sendState(c.partner.ID, c, 0)
-		}
+		s.sendState(c.partner.ID, c, 0)
 		s.announceConfirmation(c)
 	case c.isOnDisk:
 		c.bodyState = bodyWriteFailed // the older revision stays valid until a retry succeeds

@@ -6,7 +6,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
-	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
 // copyTable holds a drone's copies and their pairings. It is the state that the parts of a Manager share.
@@ -19,7 +18,8 @@ type copyTable struct {
 	orphans    ordered.Map[*Copy, struct{}]
 	damageFlag stateFlags // flagDamaged if the disk had lost records at start
 	// budget paces queries and repairs by their answers, so that a stalled swarm is not flooded.
-	budget mesh.RetryBudget
+	budget   mesh.RetryBudget
+	partners ordered.Map[mesh.NodeID, *partner]
 	quotas
 }
 
@@ -124,21 +124,7 @@ func (t *copyTable) getConfirmationDelay(c *Copy) time.Duration {
 		delay += link.Timeout + 2*link.QueueDelay + link.GetAirtime(min(len(c.Body), maxInlineBytes))
 	}
 	if c.Class == mesh.ClassMessage {
-		delay += 2*maxDeferral + maxWriteInterval
+		delay += 2 * maxWriteInterval
 	}
 	return min(max(delay, queryMinInterval), maxConfirmationDelay)
-}
-
-// sendLazily sends record to the partner of c. For an ordinary message it waits for the next datagram to
-// that drone, which saves a packet and its acknowledgement.
-func (t *copyTable) sendLazily(c *Copy, record wire.Buffer) {
-	p := c.partner
-	if c.Class != mesh.ClassMessage || t.isDraining || len(p.deferred)+len(record) > mesh.PacketPayloadBytes {
-		t.sendDatagram(p.ID, c.Class, record)
-		return
-	}
-	if len(p.deferred) == 0 {
-		p.flushAt = t.getNow() + maxDeferral
-	}
-	t.scratch, p.deferred = record, append(p.deferred, record...)
 }
