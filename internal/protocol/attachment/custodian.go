@@ -113,6 +113,7 @@ func (c *Custodian) HandleCopy(added *custody.Copy) {
 // HandleConfirmed implements custody.Owner.
 func (c *Custodian) HandleConfirmed(confirmed *custody.Copy) {
 	if held := c.held.Get(confirmed.ID); held != nil {
+		c.setAnnounced(&held.obligation, held.isAnnounced && confirmed.IsPrimary())
 		c.answerSubmission(held, beginRecord(kindStored, held.id))
 	}
 }
