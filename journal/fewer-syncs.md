@@ -64,3 +64,11 @@ written to the log and again to the archive. Smaller blocks would let a torn wri
 At 362d573, three seeds of `peak.yaml` with real processes had 0.79 times the syncs of b029730. They wrote 1.16 times the copies, which includes
 the previews that the handhelds make after the load. Three runs of `flash.yaml` for 60 s had a job p50 / p99 of 277 to 280 / 580 to 610 ms, and a
 message p99 of 212 to 245 ms.
+
+## The lazy timer
+
+A write that nobody awaits set a timer of 0.5 s, which then committed whatever was queued, although other commits had long taken that write. A busy drone thus made up to two
+needless syncs a second. The timer now follows the oldest queued write. On `small-host.yaml` (simulator, 15 s, four seeds, with the [smaller custody](proof-of-life.md) of the same day)
+the syncs went from 4,897 to 4,653, and the cores per drone from 0.0855 to 0.0843.
+
+Half the syncs of b029730 stay out of reach. More than half of the remaining ones are those of the testbed's shared handheld stores, which sync every 16 ms whatever the code does.

@@ -41,8 +41,27 @@ Repairs vary from 100 to 640 between the seeds of one variant.
 | No repair toward a long queue | 253 | 0.0865 | 63.3 | 556 | 304 | Kept: it bounds the repair of a large backlog, which these runs lack |
 | A longer timeout for a silent, live partner | 253 | 0.0865 | 63.3 | 556 | 304 | Kept, for the same reason |
 | Successors wait for their predecessor's repair | 253 | 0.0865 | 63.3 | 556 | 304 | Kept: it now does the work of the deleted priorities |
-| Telling the previous partner at once | 253 | 0.0865 | 62.8 | 576 | 240 | Kept |
+| Telling the previous partner at once | 253 | 0.0865 | 62.8 | 576 | 240 | Deleted; the periodic query finds a superseded copy |
 | No queries while the body arrives | 252 | 0.0870 | 63.7 | 1,172 | 196 | Kept |
 | A query delay that follows the link | 255 | 0.0867 | 63.3 | 983 | 143 | Kept |
-| Deferring records to share a packet | 256 | 0.0870 | 62.7 | 546 | 136 | See below |
-| Writing an input while it arrives | 252 | 0.0860 | 64.0 | 546 | 157 | See below |
+| Deferring records to share a packet | 256 | 0.0870 | 62.7 | 546 | 136 | Deleted; see below |
+| Writing an input while it arrives | 252 | 0.0860 | 64.0 | 546 | 157 | Kept; see below |
+
+The last two ran again on seeds 21 to 26. The columns are means: `shared-air.yaml` for 20 s, `small-host.yaml` with four times its messages, and `small-host.yaml` on the disk of `flash.yaml` for 100 s.
+
+| Switched off | Shared air: on time, % | Messages: p50, ms; cores | Flash: job p50 / p99, ms; cores; syncs |
+|---|---|---|---|
+| Nothing | 98.3 | 42.7; 0.118 | 256 / 519; 0.0863; 34,640 |
+| Deferring records | 98.7 | 42.7; 0.118 | 255 / 533; 0.0866; 34,630 |
+| Writing an input while it arrives | 99.0 | 42.5; 0.117 | 257 / 520; 0.0849; 33,320 |
+
+I expected deferral to matter on shared air and under many messages. It does not, because the link already packs the datagrams of one tick, and the states of one
+sync leave in one tick. Writing during the upload no longer gains anything for a standard input, but it stays: without it a 10 MB input would be one commit, with a new
+segment of its own, and would hold up every other write of a microSD card for a second. Its extra syncs came from a [fault of the store's timer](fewer-syncs.md#the-lazy-timer).
+A refused piece now ends the copy at once, in place of a second attempt to write the whole body.
+
+Two more changes were tried and withdrawn. One time of avoidance per partner in place of each copy's list of failed partners saved three lines, and let the refusals of one heavy sender
+steer all items. A slower confirmation also showed a fault of attachments: a secondary kept announcing a copy after its confirmation. It now stops at once.
+
+Custody went from 2,000 lines to about 1,830, and missed its budget of 1,700. About 265 of those lines keep a message from being stored without its predecessor (parking, orphans and
+grouped writes), and about 70 let a result replace its input. Both have tests of behavior that users see.

@@ -26,7 +26,7 @@ var mutations = []mutation{
 		"protocol/custody/storage.go", "revisions[index] = c.Revision",
 		"c.bodyState = bodySynced\ns.sendState(c.partner.ID, c, 0)\nrevisions[index] = c.Revision",
 	}}},
-	{"refused-piece-ignored", custodyTests, []edit{{"protocol/custody/storage.go", "reliesOnStream[index] && c.pieces.isRefused", "false"}}},
+	{"refused-piece-ignored", custodyTests, []edit{{"protocol/custody/record.go", "s.handleWrite(c, revision, err)", "_ = revision"}}},
 	{"no-reconciliation", custodyTests, []edit{{"protocol/custody/partner.go", "p.Incarnation != 0 && p.Incarnation != peer.Incarnation", "false"}}},
 
 	{"no-fencing", jobTests, []edit{{"protocol/job/fencing.go", "!finished.token.isBelow(job.token)", "true"}}},

@@ -31,8 +31,8 @@ type RetryBudget struct {
 // GetRetryBudget returns the budget that all layers of the node share.
 func (e *Environment) GetRetryBudget() RetryBudget { return RetryBudget{e, &e.retries} }
 
-// GetRepairBudget returns a second budget of the same size, which only the detection and replacement of
-// a lost copy may spend. They have a time limit, so they must not wait behind other retries.
+// GetRepairBudget returns a second budget of the same size, which only custody's queries and
+// repairs may spend. They have a time limit, so they must not wait behind other retries.
 func (e *Environment) GetRepairBudget() RetryBudget { return RetryBudget{e, &e.repairs} }
 
 // GetRetryDelay is RetryBudget.GetRetryDelay for the shared budget.

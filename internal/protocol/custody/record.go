@@ -30,7 +30,7 @@ type storedPieces struct {
 	// streamedCount pieces of the current revision were written ahead of the record.
 	streamedCount int
 	// hasRecord ends the streaming: the pieces of a record are only replaced together with it.
-	hasRecord, isRefused bool
+	hasRecord bool
 }
 
 func formatPieceKey(id string, index int) string {
@@ -42,28 +42,28 @@ func newPieceWrite(id string, body []byte, index int) store.Operation {
 }
 
 // streamPieces writes what has arrived of a job's input. The pieces share the syncs of other writes, so the
-// sync that a result waits for has few bytes left.
+// sync that a result waits for has few bytes left. A refused piece ends the copy before its record is reported.
 func (s *copyStore) streamPieces(c *Copy) {
-	pieces := &c.pieces
-	if c.IsComplete() || c.Protocol != mesh.ProtocolJob || pieces.hasRecord || pieces.isRefused {
+	pieces, revision := &c.pieces, c.Revision
+	if c.IsComplete() || c.Protocol != mesh.ProtocolJob || pieces.hasRecord {
 		return
 	}
 	for body, finalBytes := c.GetPrefix(); pieces.streamedCount < finalBytes/pieceBytes; pieces.streamedCount++ {
 		operation := newPieceWrite(c.ID, body, pieces.streamedCount)
 		operation.IsLazy = true
-		s.config.Store.Write(func(err error) { pieces.isRefused = pieces.isRefused || err != nil }, operation)
+		s.config.Store.Write(func(err error) {
+			if err != nil {
+				s.handleWrite(c, revision, err)
+			}
+		}, operation)
 	}
 	pieces.count = max(pieces.count, pieces.streamedCount)
 }
 
 // appendWrites appends the operations that store the current revision of c; the last one writes the record.
-// reliesOnStream reports that they are complete only if no streamed piece is refused.
-func (c *Copy) appendWrites(operations []store.Operation) (_ []store.Operation, reliesOnStream bool) {
-	pieceCount, firstIndex := len(c.Body)/pieceBytes, c.pieces.streamedCount
-	if c.pieces.isRefused {
-		firstIndex = 0
-	}
-	for index := firstIndex; index < pieceCount; index++ {
+func (c *Copy) appendWrites(operations []store.Operation) []store.Operation {
+	pieceCount := len(c.Body) / pieceBytes
+	for index := c.pieces.streamedCount; index < pieceCount; index++ {
 		operations = append(operations, newPieceWrite(c.ID, c.Body, index))
 	}
 	operations = c.appendPieceDeletions(operations, pieceCount)
@@ -75,7 +75,7 @@ func (c *Copy) appendWrites(operations []store.Operation) (_ []store.Operation, 
 		record = c.appendPredecessors(record.Uint(0).Size(pieceCount))
 	}
 	record = append(c.appendEnvelope(record.Uint(uint64(c.pairing)).Node(c.partner.ID)), rest...)
-	return append(operations, store.Operation{Key: keyPrefix + c.ID, Value: record}), firstIndex > 0
+	return append(operations, store.Operation{Key: keyPrefix + c.ID, Value: record})
 }
 
 func (c *Copy) appendPieceDeletions(operations []store.Operation, firstIndex int) []store.Operation {

@@ -113,7 +113,7 @@ func (s *pieceRefusingStore) Write(done func(error), operations ...store.Operati
 	}
 }
 
-func TestCopyWithARefusedPieceIsWrittenWholeOrNotReported(t *testing.T) {
+func TestCopyWithARefusedPieceIsNotReportedAndIsSentAgain(t *testing.T) {
 	for _, isRefusalEarly := range []bool{true, false} {
 		f := newStreamFixture(t, 1, func(disk store.Store) store.Store { return &pieceRefusingStore{Store: disk} })
 		if isRefusalEarly {
@@ -122,7 +122,7 @@ func TestCopyWithARefusedPieceIsWrittenWholeOrNotReported(t *testing.T) {
 			f.receiver.config.Store.Write(func(error) {}, store.Operation{Key: "other", Delete: true})
 		}
 		require.True(t, f.RunUntil(time.Minute, func() bool { return f.receiver.Get(itemID) != nil && f.receiver.Get(itemID).isSynced() }))
-		require.Equal(t, isRefusalEarly, f.receiver.Environment.Counters["custody_write_failures"] == 0)
+		require.EqualValues(t, 1, f.receiver.Environment.Counters["custody_write_failures"])
 		require.Equal(t, f.body, f.recoverBody())
 	}
 }

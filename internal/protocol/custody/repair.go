@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
@@ -56,7 +55,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 	actionCount := 0
 	for _, c := range r.unsettled.All() {
 		r.streamPieces(c)
-		if c.Class != mesh.ClassMessage || now-c.pairedAt > maxWriteInterval {
+		if !c.sharesSync() || now-c.pairedAt > maxWriteInterval {
 			c.partner.isAwaited = true
 		}
 		if r.repairCopy(c, now) {

@@ -76,13 +76,17 @@ func (s *copyStore) announceReservation(c *Copy) {
 	}
 }
 
+func (c *Copy) sharesSync() bool {
+	return c.Class == mesh.ClassMessage || c.Class == mesh.ClassBackground
+}
+
 // completeCopy writes a complete body and passes it to the owner without waiting for the sync.
 func (s *copyStore) completeCopy(c *Copy) {
 	c.bodyState, s.unwritten = bodyWriting, append(s.unwritten, c)
 	if len(c.predecessors) > 0 {
 		s.writeAt = min(s.writeAt, s.writtenAt+minWriteInterval) // its acknowledgement paces its sender
 	}
-	if c.Class != mesh.ClassMessage && c.Class != mesh.ClassBackground || len(s.unwritten)%writeBatchCount == 0 {
+	if !c.sharesSync() || len(s.unwritten)%writeBatchCount == 0 {
 		s.writeAt = s.getNow()
 		s.writeIfDue()
 	} else {
@@ -134,9 +138,9 @@ func (s *copyStore) writeIfDue() {
 // writeCopies writes copies atomically.
 func (s *copyStore) writeCopies(copies ...*Copy) {
 	var operations []store.Operation
-	revisions, reliesOnStream, isRefused := make([]uint64, len(copies)), make([]bool, len(copies)), false
+	revisions, isRefused := make([]uint64, len(copies)), false
 	for index, c := range copies {
-		operations, reliesOnStream[index] = c.appendWrites(operations)
+		operations = c.appendWrites(operations)
 		revisions[index] = c.Revision
 		if !c.isSynced() {
 			c.bodyState = bodyWriting
@@ -150,10 +154,10 @@ func (s *copyStore) writeCopies(copies ...*Copy) {
 		operations = nil // the callback still comes later, and in order
 	}
 	s.config.Store.Write(func(err error) {
+		if isRefused {
+			err = store.ErrFull
+		}
 		for index, c := range copies {
-			if isRefused || reliesOnStream[index] && c.pieces.isRefused {
-				err = store.ErrFull
-			}
 			s.handleWrite(c, revisions[index], err)
 		}
 	}, operations...)

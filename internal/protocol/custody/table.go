@@ -68,7 +68,6 @@ func (t *copyTable) setPartner(c *Copy, partnerID mesh.NodeID, newPairing pairin
 	if c.partner != nil {
 		c.partner.copyCount--
 		if c.partner.ID != partnerID {
-			c.previousPartner = c.partner.ID
 			c.outgoing.Close()
 		}
 	}
@@ -101,10 +100,6 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 		t.unsettled.Delete(c.ID)
 		c.queryAt = t.getNow() + verifyMinInterval
 	}
-	if c.previousPartner != 0 && c.previousPartner != c.partner.ID {
-		t.sendState(c.previousPartner, c, 0)
-	}
-	c.previousPartner = 0
 	t.owners[c.Protocol].HandleConfirmed(c)
 }
 
@@ -123,7 +118,7 @@ func (t *copyTable) getConfirmationDelay(c *Copy) time.Duration {
 	if link, isLinked := t.config.Network.GetLink(c.partner.ID); isLinked {
 		delay += link.Timeout + 2*link.QueueDelay + link.GetAirtime(min(len(c.Body), maxInlineBytes))
 	}
-	if c.Class == mesh.ClassMessage {
+	if c.sharesSync() {
 		delay += 2 * maxWriteInterval
 	}
 	return min(max(delay, queryMinInterval), maxConfirmationDelay)
