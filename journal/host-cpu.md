@@ -28,5 +28,22 @@ The run with 0.150 was the first on a freshly started virtual machine. It collap
 refusals), and the five after it passed. The 20,000 messages/s run was a first run too. We suspect the hypervisor's
 first touch of each memory page, and did not confirm it. Benchmarks on a fresh machine now start with an untimed run.
 
+## A second look
+
+`perf` on `small-host.yaml` (real processes, 30 s) again shows no part that a local change could remove.
+
+| Share of a process's samples, % | Drone | 50 handhelds |
+|---|---|---|
+| The nodes' ticks, with all protocols | 30 to 40 | 36 |
+| The emulator, with its system calls | 17 to 21 | 14 |
+| Sleeping between ticks | 12 to 18 | 7 |
+| The runtime's monitor thread and scheduler | 8 to 13 | 7 |
+| Writing and syncing the log | 5 | 7 |
+| Allocation and collection | 4 | 5 |
+
+The log's values are now in memory, so the old objection to direct I/O is gone, and I measured it again. A commit of 8 KB took 299 and 375 µs of processor time
+with `fdatasync`, and 220 and 385 µs with `O_DIRECT` and `O_DSYNC`; one of 128 KB took 279 and 405 against 268 and 305. That is at most 1% of a process, so it was not built.
+The only gain came from [fewer syncs](fewer-syncs.md#the-lazy-timer).
+
 To refresh `cmd/swarmnet/default.pgo`, build with `-trimpath`, run `swarmnet bench` with `--cpu-profile` on some drones
 and handhelds, and merge the files with `go tool pprof -proto`.

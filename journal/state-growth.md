@@ -128,6 +128,24 @@ smaller fleets, one a minute, showed these instead:
 Afterwards such a process still grew slowly. Its heap went from 65 to about 72 MB in the first 15 minutes. In another run, the mean private memory
 of five of them went from 196 to 206 MB between minutes 49 and 64. No run was long enough to show a plateau.
 
+## What was still growing after two hours
+
+In [the two-hour run](large-and-long-runs.md#two-hours), a process of 50 handhelds went from 185 to 207 MB. To see two hours of a handheld's work in less time, 12 handhelds in one
+real process got 10 jobs and 200 messages a second for 20 minutes, with a report for 5% of the jobs. A temporary hook wrote a heap profile after a collection every two minutes.
+
+| Part of the live heap | Growth from minute 4 to 20 (9,600 jobs, 192,000 messages) | Bound |
+|---|---|---|
+| The load generator's record of each job | 2,460 KB, or 257 bytes a job | None; no field device has it |
+| The first key of each block of the archive's indexes | 230 KB, or 1.2 bytes a message | The store's capacity. [Two million records](storage-engine.md) take 2.4 MB |
+| The inputs that are kept for previews | None; they fill their 48 MiB within the first minute | 48 MiB |
+| Everything else | No trend; 5.2 to 6.1 MB in six profiles, the indexes included | |
+
+Between the first and the last half hour, 50 handhelds of that run submitted about 33,000 jobs. Their records are 8.4 MB of heap, and the collector's headroom of 120% makes that
+18 MB of the 22. The indexes add about 1.5 MB. So the product's memory is bounded, and nearly all of the growth is the benchmark's own.
+
+I had suspected mapped archive pages. The store maps no file: it reads with `pread`, so the page cache does not count toward its resident memory.
+The generator keeps its records, because they are what detects a second outcome or a second report at any later time.
+
 ## Urgent messages
 
 The urgent p99 at peak was 122 to 171 ms against a goal of 150 ms. I expected queues or blocked predecessors, and traced every hop of
