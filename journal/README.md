@@ -14,6 +14,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [One admission rule](one-admission-rule.md)
 - [The scan overlaps the upload](scan-during-upload.md)
 - [The rest of the job tail](job-tail.md)
+- [One division of the work between two drones](one-work-division.md)
 - [A drone that hears the handheld but no other drone](isolated-custodian.md)
 - [Restarts: incarnations, tombstones and the recovery of a handheld](restarts.md)
 - [A restart is a crash unless a tombstone says otherwise](crash-or-rollback.md)

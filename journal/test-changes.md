@@ -60,6 +60,8 @@ A further model read the whole diff from b029730 to 7d10bdd of these tests.
 | `store/recovery_test.go` | Stricter. A damaged value or directory must be repaired where it used to be lost, and a lost value must be reported. The fuzz test accepts that report where the record used to be skipped |
 | `host/archive_test.go` | Deleted with bbolt. `store.TestFaultsOfRealFilesCostOnlyTheDamagedRecords` and `TestLossOfEveryFileIsNamed` cover both of its cases |
 | `job/recovery_test.go` | Weaker in the four cases of `unknown` that are listed above. Not listed before: two assertions of the handheld's `recovering` flag were dropped, and no test replaced them; the field trial `full_offline` now has them. One more became an assertion of the state `accepted`, since a recovery now ends after 1.2 s. Every time limit is unchanged |
+| `TestRenewalThatCrossesAClaimDoesNotWithdrawIt` and `TestSlowLinkHandsOverOnlyAJobThatWouldBeLate` | Awaits review. Replaced with their mechanisms (a claim timer, a round-trip limit) by `TestClaimReservesTheStandbysTimeUntilItIsWithdrawn` and `TestSlowLinkNeedsAGreaterGainForAHandOver` ([reasons](one-work-division.md)) |
+| The simulator fixture's `startJob`; the checker's paid share of a split | Awaits review. The fixture takes the holder from its `holding` record, because the standby now starts first. The checker requires that completed parts cover every column, instead of adding up halves, which is stricter |
 
 ## Changed by the reviewer
 

@@ -118,7 +118,7 @@ inline sendRenewals(d, needsPart) { sendMessage(Renewal, PARTNER(d), d, drones[d
 
 inline handleRenewal(d) {
 	adoptToken(d, message.token);
-	drones[d].isHelping = message.flag && HOLDER(drones[d].token) != d && drones[d].result == NONE; /* answerPartRequest */
+	drones[d].isHelping = message.flag && HOLDER(drones[d].token) != d && drones[d].result == NONE; /* divideWork */
 	sendMessage(Lease, PARTNER(d), d, drones[d].token, false, NONE, 0)
 }
 

@@ -13,6 +13,7 @@ type Work struct {
 	Rows      int `json:"rows,omitempty"`
 	PartIndex int `json:"part,omitempty"`
 	PartCount int `json:"parts,omitempty"`
+	PartShift int `json:"shift,omitempty"`
 	// ClockID tells the clocks of a drone's incarnations apart. ClockUS is that clock's reading at the event.
 	ClockID int64 `json:"clock_id"`
 	ClockUS int64 `json:"clock_us"`

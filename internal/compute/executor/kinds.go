@@ -73,7 +73,7 @@ func preparePersonFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
 type personScanner struct{ *person.Scanner }
 
 func newPersonScanner(info frameInfo, part job.Part, minConfidence float64) (frameScanner, error) {
-	task := person.Task{Width: info.Width, Height: info.Height, PartIndex: part.Index, PartCount: part.Count}
+	task := person.Task{Width: info.Width, Height: info.Height, PartIndex: part.Index, PartCount: part.Count, PartShift: float64(part.Shift) / job.StripCount}
 	if info.Normalization != nil { // NewScanner refuses the zero value
 		task.Normalization = *info.Normalization
 	}
@@ -122,6 +122,7 @@ func (s *hotspotScanner) AddRows(_ context.Context, pixels []uint16) error {
 	return nil
 }
 
+// getOutput ignores Part.Shift, because every part searches the whole frame and so has the same cost.
 func (s *hotspotScanner) getOutput(ctx context.Context) ([]byte, error) {
 	return hotspot.ScanPart(ctx, &s.frame, s.minConfidence, s.part.Index, s.part.Count)
 }

@@ -24,7 +24,7 @@ type findings struct {
 
 func (f findings) encode() ([]byte, error) {
 	image, err := json.Marshal(f.image)
-	encoded := wire.Buffer(nil).Size(f.part.Index).Size(f.part.Count).Bytes(image)
+	encoded := appendPart(nil, f.part).Bytes(image)
 	for _, output := range f.frameOutputs {
 		encoded = encoded.Bytes(output)
 	}
@@ -33,7 +33,7 @@ func (f findings) encode() ([]byte, error) {
 
 func decodeFindings(encoded []byte) (f findings, err error) {
 	reader := wire.NewReader(encoded)
-	f.part = job.Part{Index: reader.Size(), Count: reader.Size()}
+	f.part = readPart(reader)
 	err = json.Unmarshal(reader.Bytes(), &f.image)
 	for range f.image.Frames {
 		f.frameOutputs = append(f.frameOutputs, reader.Bytes())
@@ -54,7 +54,7 @@ func Merge(kind string, partialOutputs [][]byte) (output []byte, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("partial output %d: %w", index, err)
 		}
-		if parts[index].part != (job.Part{Index: index, Count: len(parts)}) || !reflect.DeepEqual(parts[index].image, parts[0].image) {
+		if parts[index].part != (job.Part{Index: index, Count: len(parts), Shift: parts[0].part.Shift}) || !reflect.DeepEqual(parts[index].image, parts[0].image) {
 			return nil, fmt.Errorf("partial output %d of %d belongs to another part or image", index, len(parts))
 		}
 	}

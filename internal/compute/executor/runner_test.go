@@ -64,11 +64,11 @@ func (r testRunner) awaitEnd(execution *testExecution) ([]byte, error) {
 func (r testRunner) runTask(task job.Task) ([]byte, error) { return r.awaitEnd(r.startTask(task)) }
 
 // streamParts runs all parts at once on an input that arrives in pieces, and merges their outputs.
-func (r testRunner) streamParts(kind string, prepared Prepared, partCount int) []byte {
+func (r testRunner) streamParts(kind string, prepared Prepared, partCount, shift int) []byte {
 	growing := bytes.Repeat([]byte{0xa5}, len(prepared.Input))
 	executions := make([]*testExecution, partCount)
 	for index := range executions {
-		executions[index] = r.startTask(job.Task{Kind: kind, Work: prepared.Work, Part: job.Part{Index: index, Count: partCount}, Input: growing})
+		executions[index] = r.startTask(job.Task{Kind: kind, Work: prepared.Work, Part: job.Part{Index: index, Count: partCount, Shift: shift}, Input: growing})
 	}
 	availableBytes := 0
 	for chunk := range slices.Chunk(prepared.Input, len(growing)/23+1) {
@@ -104,7 +104,11 @@ func TestStreamedAndSplitScansEqualTheLocalScan(t *testing.T) {
 			for _, options := range []PrepareOptions{{}, {IsSentWhole: true}} {
 				prepared := prepareFile(t, kind, file, options)
 				for _, partCount := range slices.Compact([]int{1, min(prepared.Work.MaxPartCount, 3)}) {
-					require.Equal(t, string(expected), string(runner.streamParts(kind, prepared, partCount)), "%s, %s, %+v, %d parts", name, kind, options, partCount)
+					require.Equal(t, string(expected), string(runner.streamParts(kind, prepared, partCount, 0)), "%s, %s, %+v, %d parts", name, kind, options, partCount)
+				}
+				if prepared.Work.MaxPartCount > 1 {
+					shift := len(name)%(job.StripCount-1) - job.StripCount/2 + 1
+					require.Equal(t, string(expected), string(runner.streamParts(kind, prepared, 2, shift)), "%s, %s, %+v, shift %d", name, kind, options, shift)
 				}
 			}
 		}
@@ -292,7 +296,7 @@ func TestRunnerOffersCommandsAndSurvivesTheirCrash(t *testing.T) {
 	require.Less(t, len(prepared.Input), 1000)
 	_, err := runner.runTask(newTask("crash", prepared))
 	require.ErrorContains(t, err, "segmentation fault")
-	require.Equal(t, bytes.Repeat([]byte("IMAGE"), 1000), runner.streamParts("uppercase", prepared, 1))
+	require.Equal(t, bytes.Repeat([]byte("IMAGE"), 1000), runner.streamParts("uppercase", prepared, 1, 0))
 }
 
 func TestNewRunnerRejectsInvalidConfig(t *testing.T) {

@@ -19,12 +19,20 @@ import (
 func init() { sandbox.ServeIfChild("", serveRequest) }
 
 func encodeRequest(kind string, part job.Part) []byte {
-	return wire.Buffer(nil).Text(kind).Size(part.Index).Size(part.Count)
+	return appendPart(wire.Buffer(nil).Text(kind), part)
+}
+
+func appendPart(buffer wire.Buffer, part job.Part) wire.Buffer {
+	return buffer.Size(part.Index).Size(part.Count).Int(int64(part.Shift))
+}
+
+func readPart(reader *wire.Reader) job.Part {
+	return job.Part{Index: reader.Size(), Count: reader.Size(), Shift: int(reader.Int())}
 }
 
 func serveRequest(ctx context.Context, request, input []byte, wait sandbox.WaitFunc) ([]byte, error) {
 	reader := wire.NewReader(request)
-	return executePart(ctx, reader.Text(), job.Part{Index: reader.Size(), Count: reader.Size()}, input, wait)
+	return executePart(ctx, reader.Text(), readPart(reader), input, wait)
 }
 
 func skipWait(int, float64) error { return nil }

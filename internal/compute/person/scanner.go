@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"image"
+	"math"
 	"runtime"
 	"slices"
 
@@ -23,13 +24,27 @@ type Task struct {
 	Normalization Normalization
 	// PartIndex is in [0, PartCount). A whole scan has a PartCount of 1.
 	PartIndex, PartCount int
+	// PartShift moves the edges between the parts to the right, by that share of the width. All parts need the same.
+	PartShift float64
 }
 
 func (t Task) validate() error {
 	if t.PartIndex < 0 || t.PartIndex >= t.PartCount || t.PartCount > MaxPartCount {
 		return fmt.Errorf("PartIndex %d and PartCount %d are out of range; the limit is %d parts", t.PartIndex, t.PartCount, MaxPartCount)
 	}
+	if !(math.Abs(t.PartShift)*float64(t.PartCount) < 1) {
+		return fmt.Errorf("PartShift %v moves an edge of %d parts out of the frame", t.PartShift, t.PartCount)
+	}
 	return t.Normalization.Validate(t.Width, t.Height)
+}
+
+// getPartEdge returns the first column of the part with that index, in a map of that width.
+func (t Task) getPartEdge(index, width int) int {
+	edge := width * index / t.PartCount
+	if index > 0 && index < t.PartCount {
+		edge = min(max(edge+int(t.PartShift*float64(width)), 0), width)
+	}
+	return edge
 }
 
 // Scanner scans the rows of a frame as they arrive. It holds a few rows of each layer, whatever the

@@ -103,7 +103,8 @@ func TestStreamedPartsMergeToTheWholeScan(t *testing.T) {
 		}
 		expected, err := Merge([]Part{whole})
 		require.NoError(t, err)
-		for _, task.PartCount = range []int{2, 3, 7} {
+		for _, split := range []Task{{PartCount: 2}, {PartCount: 3}, {PartCount: 7}, {PartCount: 2, PartShift: -0.375}, {PartCount: 2, PartShift: 0.375}} {
+			task.PartCount, task.PartShift = split.PartCount, split.PartShift
 			parts := make([]Part, task.PartCount)
 			candidates := []candidate{}
 			for index, partIndex := range random.Perm(task.PartCount) {
@@ -165,6 +166,7 @@ func TestScannerRejectsInvalidInput(t *testing.T) {
 	for name, change := range map[string]func(*Task){
 		"PartIndex":       func(task *Task) { task.PartIndex = 1 },
 		"PartCount":       func(task *Task) { task.PartCount = MaxPartCount + 1 },
+		"PartShift":       func(task *Task) { task.PartShift = 1 },
 		"dimensions":      func(task *Task) { task.Width = 0 },
 		"Low":             func(task *Task) { task.Normalization.Low = math.MaxUint16 },
 		"scan resolution": func(task *Task) { task.Normalization.ScanWidth = 641 },

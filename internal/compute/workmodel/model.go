@@ -34,7 +34,8 @@ func GetPartShare(work job.Work, part job.Part) float64 {
 		return 1
 	}
 	halo := HaloColumns / float64(work.Columns)
-	return min(float64(part.Index+1)/float64(part.Count)+halo, 1) - max(float64(part.Index)/float64(part.Count)-halo, 0)
+	left, right := part.GetBounds()
+	return min(right+halo, 1) - max(left-halo, 0)
 }
 
 // GetRowCount returns the steps of an execution's progress. An input that is no image has one.

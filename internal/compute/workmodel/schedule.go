@@ -67,7 +67,7 @@ func (p *Progress) GetRemaining(now time.Duration) time.Duration {
 func (p *Progress) GetRecord(clockID int64, now time.Duration) *audit.Work {
 	work, part := p.Task.Work, p.Task.Part
 	record := &audit.Work{
-		Columns: work.Columns, Rows: work.Rows, PartIndex: part.Index, PartCount: part.Count,
+		Columns: work.Columns, Rows: work.Rows, PartIndex: part.Index, PartCount: part.Count, PartShift: part.Shift,
 		ClockID: clockID, ClockUS: now.Microseconds(), Pieces: make([]audit.Piece, 0, len(p.pieces)),
 	}
 	for _, piece := range p.pieces {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -22,20 +23,12 @@ const (
 	maxOrphanedCounts = 64
 )
 
-type markerState uint8
-
-const (
-	markerAbsent markerState = iota
-	markerSyncing
-	markerWritten
-)
-
 // crashState counts a job's executions that ended with the death of their process, or of the whole drone.
 type crashState struct {
 	crashCount        int // on this drone
 	partnerCrashCount int
-	marker            markerState
-	markerDueAt       time.Duration // a stalled disk holds the execution back no longer
+	isMarked          bool          // the stored count includes the present execution
+	markerDueAt       time.Duration // until then the execution waits for that count's sync
 	retryAt           time.Duration
 }
 
@@ -70,31 +63,29 @@ func (l *crashLog) writeCount(id ID, count int, done func(error)) {
 	l.store.Write(done, store.Operation{Key: id.getKey(crashPrefix), Value: wire.Buffer(nil).Size(count), Delete: count == 0, SyncNow: done != nil})
 }
 
-// markRunning reports whether t may start, and otherwise calls onSynced later. The first execution of a
-// streamed input does not wait: its marker is synced with the input.
-func (l *crashLog) markRunning(t *task, now time.Duration, onSynced func()) bool {
-	switch {
-	case t.role != roleHolder:
-		return true // the two parts of a split are one try
-	case t.marker != markerAbsent:
-	case t.work.IsStreamed && !t.copy.IsComplete() && t.crashCount+t.partnerCrashCount == 0 && t.attempt == 1 && !t.hasTakenOver:
-		t.marker = markerWritten
-		l.writeCount(t.id, t.crashCount+1, nil)
-	default:
-		t.marker, t.markerDueAt = markerSyncing, now+maxSyncOverrun
-		l.writeCount(t.id, t.crashCount+1, func(error) { // a full disk is no reason to withhold a result
-			if t.marker == markerSyncing {
-				t.marker = markerWritten
-			}
-			onSynced()
-		})
+// markRunning stores the next crash count, and reports whether t may start. The two parts of a split are one
+// try. The first execution of an arriving input does not wait, because its count is synced with the input.
+func (s *scheduler) markRunning(t *task, now time.Duration) bool {
+	if t.role != roleHolder || t.isMarked {
+		return s.isDue(t.markerDueAt, now)
 	}
-	return t.marker == markerWritten
+	t.isMarked = true
+	if !t.copy.IsComplete() && t.crashCount+t.partnerCrashCount == 0 && t.attempt == 1 {
+		s.crashes.writeCount(t.id, t.crashCount+1, nil)
+		return true
+	}
+	s.recordEvent(t, audit.Event{Kind: audit.Starting})
+	t.markerDueAt = now + maxSyncOverrun // a full or stalled disk is no reason to withhold a result
+	s.crashes.writeCount(t.id, t.crashCount+1, func(error) {
+		t.markerDueAt = 0
+		s.requestUpdate()
+	})
+	return s.isDue(t.markerDueAt, now)
 }
 
 func (l *crashLog) clearRunning(t *task) {
-	if t.marker != markerAbsent {
-		t.marker = markerAbsent
+	if t.isMarked {
+		t.isMarked, t.markerDueAt = false, 0
 		l.writeCount(t.id, t.crashCount, nil)
 	}
 }
@@ -113,7 +104,7 @@ func (s *scheduler) handleCrash(t *task, err error, now time.Duration) {
 		s.reportStall(now)
 	}
 	s.countEvent("job_executor_crashes")
-	t.crashCount, t.marker, t.retryAt, t.isHelping = t.crashCount+weight, markerAbsent, now+crashRetryDelay, false
+	t.crashCount, t.isMarked, t.retryAt, t.split = t.crashCount+weight, false, now+crashRetryDelay, split{}
 	s.crashes.writeCount(t.id, t.crashCount, nil)
 	if !s.failAfterCrashes(t, now) {
 		s.sendReport(t)

@@ -38,22 +38,6 @@ type execution struct {
 	unbilled time.Duration // the remaining work at the last call of collectWork
 }
 
-// getAssignedWork returns the work that this drone is still expected to do for t.
-func (t *task) getAssignedWork() Estimate {
-	var work Estimate
-	switch {
-	case t.role == roleHolder && !t.isSplit, t.role == roleClaiming && !t.isHelping:
-		work = t.whole
-	case t.role == roleHolder && (t.outputs[t.ownPart] == nil || t.execution != nil), t.isHelping && t.outputs[helperPart] == nil:
-		work = t.half
-	}
-	if t.execution != nil {
-		work.Total = t.execution.GetRemaining()
-		work.Tail = min(work.Tail, work.Total)
-	}
-	return work
-}
-
 // scheduler opens and closes a drone's executions.
 type scheduler struct {
 	*reporter
@@ -89,6 +73,9 @@ func (s *scheduler) openExecutions(now time.Duration) {
 				continue
 			}
 			part, isAssigned := s.selectPart(t, now)
+			if isAssigned && t.isAnswered && now >= t.startUntil { // its turn has come sooner than predicted
+				t.renewAt = min(t.renewAt, t.renewedAt+maxLeaseDuration)
+			}
 			if !isAssigned || !s.canStart(t, now) {
 				s.crashes.clearRunning(t) // a crash while it waits is not its doing
 				continue
@@ -104,36 +91,24 @@ func (s *scheduler) openExecutions(now time.Duration) {
 
 // canStart reports whether t has the lease and the input to begin, and would block no earlier job for too long.
 func (s *scheduler) canStart(t *task, now time.Duration) bool {
-	if t.copy.Revision > 0 || !t.isRunnable(now) || s.getLeaseRemaining(t, now) <= 0 && !s.config.Tuning.DisableLeases || !s.isDue(t.retryAt, now) {
+	if t.copy.Revision > 0 || !t.isRunnable(now) || now >= t.startUntil && !s.config.Tuning.DisableLeases || !s.isDue(t.retryAt, now) {
 		return false
 	}
 	if !t.copy.IsComplete() && t.whole.Tail == t.whole.Total {
 		return false
 	}
-	return !t.isUninterruptible() || t.whole.Total <= s.getSlack(now, func(other *task) bool { return other.rank < t.rank })
-}
-
-// getLeaseRemaining returns how long t may still start work. A standby works within its holder's lease.
-func (d *taskTable) getLeaseRemaining(t *task, now time.Duration) time.Duration {
-	if t.role == roleHolder {
-		return t.startUntil - now
-	}
-	return min(t.takeoverAt, t.partnerHeardAt+maxLeaseDuration) - now
+	return !t.isUninterruptible() || t.whole.Total <= s.getSlack(now, 0, func(other *task) bool { return other.rank < t.rank })
 }
 
 func (s *scheduler) startExecution(t *task, part Part, now time.Duration) {
-	wasUnmarked := t.marker == markerAbsent
-	if !s.crashes.markRunning(t, now, s.requestUpdate) && !s.isDue(t.markerDueAt, now) {
-		if wasUnmarked {
-			s.recordEvent(t, audit.Event{Kind: audit.Starting})
-		}
+	if !s.markRunning(t, now) {
 		return
 	}
-	if !part.IsWhole() {
-		s.beginPart(t, part, now)
+	if !part.IsWhole() && part.Index == holderPart && !t.takesBoth {
+		s.countEvent("job_splits")
 	}
 	input, availableBytes := t.copy.GetPrefix()
-	s.recordEvent(t, audit.Event{Kind: audit.Started, LeaseRemaining: s.getLeaseRemaining(t, now)})
+	s.recordEvent(t, audit.Event{Kind: audit.Started, LeaseRemaining: t.startUntil - now})
 	started := &execution{part: part, input: input, token: t.token}
 	started.Execution = s.config.Runner.Start(
 		Task{JobID: t.copy.ID, Kind: t.kind, Work: t.work, Part: part, Input: input, AvailableBytes: availableBytes, Rank: t.rank},
@@ -182,7 +157,7 @@ func (s *scheduler) handleOutput(t *task, output []byte, err error) {
 	case closed.part.IsWhole() || err != nil && t.role == roleHolder:
 		s.finishExecution(t, closed.token, getExecutionOutcome(output, err), now)
 	case err != nil:
-		t.hasDeclined, t.isHelping = true, false // the holder will meet the error itself
+		s.forbidSplit(t) // the holder will meet the error itself
 	default:
 		s.addPartOutput(t, closed.part.Index, output, now)
 	}

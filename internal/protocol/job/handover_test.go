@@ -36,29 +36,30 @@ func acceptLongJob(t *testing.T, roundTrip time.Duration) (s *testSwarm, id ID, 
 	return s, id, s.drones[placement.Holder].worker, s.drones[placement.Standby].worker
 }
 
-func TestRenewalThatCrossesAClaimDoesNotWithdrawIt(t *testing.T) {
-	const roundTrip = 100 * time.Millisecond
-	s, id, holder, standby := acceptLongJob(t, roundTrip)
-	claimed := standby.tasks.Get(id)
-	renewLease := func(finish time.Duration) role {
-		entry := leaseEntry{id: id, token: claimed.token, duration: time.Second, finish: finish, mayHandOver: true}
-		standby.leases.handleRenewal(holder.self, 0, wire.NewReader(entry.appendTo(nil)))
-		return claimed.role
-	}
-	require.Equal(t, roleClaiming, renewLease(time.Minute))
-	require.Equal(t, roleClaiming, renewLease(time.Millisecond))
-	s.Isolate(holder.self)
-	s.Run(2 * roundTrip)
-	require.Equal(t, roleStandby, renewLease(time.Millisecond))
+// renewLease passes the standby a renewal whose holder would finish after finish, and reports whether it claims the job.
+func renewLease(holder, standby *Worker, id ID, finish time.Duration) (isClaimed bool) {
+	renewed := standby.tasks.Get(id)
+	entry := leaseEntry{id: id, token: renewed.token, duration: time.Second, finish: finish, finishes: []time.Duration{finish}, mayHandOver: true}
+	standby.leases.handleRenewal(holder.self, 0, wire.NewReader(entry.appendTo(nil)))
+	return renewed.takesBoth
 }
 
-func TestSlowLinkHandsOverOnlyAJobThatWouldBeLate(t *testing.T) {
-	_, id, holder, _ := acceptLongJob(t, 100*time.Millisecond)
-	held, now := holder.tasks.Get(id), holder.getNow()
-	require.True(t, holder.leases.mayHandOver(held, 10*time.Millisecond, now))
-	require.False(t, holder.leases.mayHandOver(held, 100*time.Millisecond, now))
-	held.dueAt = now + held.getAssignedWork().Total
-	require.True(t, holder.leases.mayHandOver(held, 100*time.Millisecond, now))
+func TestClaimReservesTheStandbysTimeUntilItIsWithdrawn(t *testing.T) {
+	_, id, holder, standby := acceptLongJob(t, 100*time.Millisecond)
+	claimed := standby.tasks.Get(id)
+	for range 2 { // the second renewal has crossed the claim
+		require.True(t, renewLease(holder, standby, id, time.Minute))
+		require.Equal(t, claimed.whole, claimed.getAssignedWork())
+	}
+	require.False(t, renewLease(holder, standby, id, time.Millisecond))
+	require.Zero(t, claimed.getAssignedWork())
+}
+
+func TestSlowLinkNeedsAGreaterGainForAHandOver(t *testing.T) {
+	for roundTrip, isClaimed := range map[time.Duration]bool{10 * time.Millisecond: true, 100 * time.Millisecond: false} {
+		_, id, holder, standby := acceptLongJob(t, roundTrip)
+		require.Equal(t, isClaimed, renewLease(holder, standby, id, 750*time.Millisecond))
+	}
 }
 
 func TestDronesLeaveTimeForTheResultToReturn(t *testing.T) {

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
@@ -12,12 +13,12 @@ const (
 	maxLeaseDuration = 400 * time.Millisecond
 	// backgroundGrace is how long a live partner may be late with the renewal or lease of a background job.
 	backgroundGrace = backgroundSlack / 4
-	// maxIdleWork is the queued work up to which a standby helps with, or claims, a background job.
-	maxIdleWork = 200 * time.Millisecond
-	// probeLead is how long before a takeover the failure detector is asked, so that it has a verdict by then.
+	// probeLead is how long before a lease ends the failure detector is asked, so that it has a verdict by then.
 	probeLead = 110 * time.Millisecond
 	// driftGuard separates the end of a lease from a takeover.
 	driftGuard = 25 * time.Millisecond
+	// maxOverrun is the remaining work that a holder finishes after its lease, because a takeover would be slower.
+	maxOverrun = 100 * time.Millisecond
 	// takeoverLeaseDuration is the lease that a standby has after a takeover. Nobody can renew it until
 	// custody has found a new standby or the requester is in reach.
 	takeoverLeaseDuration = 2 * time.Second
@@ -28,98 +29,75 @@ const (
 
 // getRequesterLeaseDuration returns the length of a lease from the requester, over a path with that timeout.
 func getRequesterLeaseDuration(timeout time.Duration) time.Duration {
-	return max(400*time.Millisecond, 3*timeout)
+	return max(maxLeaseDuration, presenceFactor*timeout)
 }
 
-// lease is the timing state of a task. Leases limit duplicate work; they play no part in safety.
+// lease is the timing state of a task in its present role. Leases limit duplicate work; they play no part in safety.
 type lease struct {
-	roleSince      time.Duration
-	partnerHeardAt time.Duration // the latest renewal or answer, or roleSince
+	leaseUntil     time.Duration // the standby does not take over before then
+	startUntil     time.Duration // this drone may start work until then
+	partnerHeardAt time.Duration // the latest renewal or answer, or the change of role
+	isAnswered     bool          // the standby has answered a renewal in this role
 	requestAt      time.Duration // next request to the requester
 
-	// Holder:
-	leaseUntil         time.Duration // the standby does not take over before then
-	startUntil         time.Duration // it may start work until then
-	renewedAt, renewAt time.Duration
-	renewalInterval    time.Duration
-	isAnswered         bool // the standby has answered a renewal in this role
-	hasTakenOver       bool
-
-	// Standby:
-	takeoverAt     time.Duration // it may raise the term from then
-	holderFinishAt time.Duration // the holder's latest prediction
-	claimUntil     time.Duration // the holder may act on the latest claim until then
+	renewedAt, renewAt time.Duration // of the holder
+	holderFinishAt     time.Duration // its latest prediction, on the standby
 }
 
-// extendLease takes a lease that arrives at now and ends at until.
-func (l *lease) extendLease(until, now time.Duration) {
-	l.leaseUntil, l.startUntil = max(l.leaseUntil, until), max(l.startUntil, min(until, now+maxLeaseDuration))
+// setLease takes a lease that arrives at now and ends at until.
+func (l *lease) setLease(until, now time.Duration) {
+	l.leaseUntil, l.startUntil = until, min(until, now+maxLeaseDuration)
 }
 
 // getLeaseTimes returns the renewal period and the lease length that suit the link to t's partner. A pause
 // of either drone inflates the link's measurements for seconds, so t's deadline also bounds them: after a
 // crash, the standby must have time left.
 func (d *taskTable) getLeaseTimes(t *task) (interval, duration time.Duration) {
-	partner, limit := t.copy.GetPartner(), maxRenewalInterval
-	timeout := d.getUsualDelay(partner)
+	timeout := d.getUsualDelay(t.copy.GetPartner())
 	interval = max(minRenewalInterval, timeout/2)
-	if link, isLinked := d.network.GetLink(partner); isLinked {
+	if link, isLinked := d.network.GetLink(t.copy.GetPartner()); isLinked {
 		interval = max(interval, link.GetAirtime(renewalBudgetBytes))
 	}
+	limit := maxReportDelay
 	if !t.allowsLate {
-		limit = min(max(t.remaining/3, time.Second), limit)
+		limit = min(max(t.remaining/3, maxRenewalInterval), limit)
 	}
 	return min(interval, limit*2/5), min(2*interval+timeout, limit)
-}
-
-// getGraceDeadline extends the end of a lease while the failure detector holds the partner to be alive.
-func (d *taskTable) getGraceDeadline(t *task, leaseEnd time.Duration) time.Duration {
-	partner := t.copy.GetPartner()
-	interval, duration := d.getLeaseTimes(t)
-	if !d.isPresent(partner, t.partnerHeardAt, interval) {
-		return leaseEnd
-	}
-	grace := max((presenceFactor-1)*duration, presenceFactor*d.getTimeout(partner))
-	if t.isBackground(d.getNow()) {
-		grace = max(grace, backgroundGrace)
-	}
-	return leaseEnd + grace
-}
-
-// isTakeoverDue reports whether a standby should no longer wait for the holder.
-func (d *taskTable) isTakeoverDue(t *task, now time.Duration) bool {
-	if !d.isDue(t.takeoverAt-probeLead, now) || !t.copy.IsComplete() || !t.isRunnable(now) || !d.offersKind(t.kind) {
-		return false
-	}
-	d.scheduleUpdate(now + driftGuard) // the verdict may change before the grace ends
-	isGraceOver := t.token.drone != t.copy.GetPartner() || now >= d.getGraceDeadline(t, t.takeoverAt)
-	return d.isDue(t.takeoverAt, now) && isGraceOver
-}
-
-// isHolderSuspect reports whether a takeover is likely: a renewal is overdue, and the holder answers no probe.
-func (d *taskTable) isHolderSuspect(t *task, now time.Duration) bool {
-	if now < t.takeoverAt-probeLead || !t.copy.IsComplete() || t.copy.IsRecovered() || t.partnerCrashCount > 0 || t.token.drone != t.copy.GetPartner() {
-		return false
-	}
-	interval, _ := d.getLeaseTimes(t)
-	return d.offersKind(t.kind) && !d.isPresent(t.token.drone, t.partnerHeardAt, interval) && !d.isIsolated()
-}
-
-func (d *taskTable) needsRequesterLease(t *task, now time.Duration) bool {
-	if t.role != roleHolder {
-		return t.role != roleFinished && d.isTakeoverDue(t, now)
-	}
-	if d.isStalled || now < t.leaseUntil-maxLeaseDuration {
-		return false
-	}
-	interval, _ := d.getLeaseTimes(t)
-	lowWater := max(t.leaseUntil-interval, t.roleSince+2*interval)
-	return now >= lowWater && t.copy.IsComplete() && t.isRunnable(now) && !d.config.Tuning.DisableLeases && now >= d.getGraceDeadline(t, lowWater)
 }
 
 // leaseKeeper moves tasks between their roles.
 type leaseKeeper struct {
 	*scheduler
+	resumedAt time.Duration // the end of this drone's latest pause, during which a holder's silence said nothing
+}
+
+// getGrace returns how long a lease is extended because the failure detector holds the partner to be alive.
+func (d *taskTable) getGrace(t *task, now time.Duration) time.Duration {
+	partner := t.copy.GetPartner()
+	interval, duration := d.getLeaseTimes(t)
+	d.scheduleUpdate(now + driftGuard) // the verdict may change
+	if t.token.drone != partner && t.role != roleHolder || !d.isPresent(partner, t.partnerHeardAt, interval) {
+		return 0
+	}
+	grace := max((presenceFactor-1)*duration, presenceFactor*d.getTimeout(partner))
+	if t.isBackground(now) {
+		grace = max(grace, backgroundGrace)
+	}
+	return grace
+}
+
+// needsLease reports whether this drone could run t, and its partner has not renewed the lease in time.
+// A holder needs one an interval before its standby may take over.
+func (d *taskTable) needsLease(t *task, now time.Duration) bool {
+	if !d.isDue(t.leaseUntil-maxLeaseDuration, now) || !t.copy.IsComplete() || !t.isRunnable(now) || !d.offersKind(t.kind) {
+		return false
+	}
+	dueAt, leadTime := t.leaseUntil, probeLead
+	if t.role == roleHolder {
+		interval, _ := d.getLeaseTimes(t)
+		dueAt, leadTime = max(t.leaseUntil-interval, t.partnerHeardAt+2*interval), 0
+	}
+	return (t.role != roleHolder || !d.config.Tuning.DisableLeases) && d.isDue(dueAt-leadTime, now) && d.isDue(dueAt+d.getGrace(t, now), now)
 }
 
 // adoptToken records a token that is higher than t's, and changes this drone's role accordingly.
@@ -143,33 +121,25 @@ func (k *leaseKeeper) adoptToken(t *task, higher token) {
 }
 
 func (k *leaseKeeper) becomeStandby(t *task, now time.Duration) {
-	if t.role == roleHolder {
-		if !k.config.Tuning.DisableLeases || t.isSplit {
-			k.stopExecution(t)
-		}
-		t.split = split{}
+	wasHolder := t.role == roleHolder
+	t.role, t.lease = roleStandby, lease{partnerHeardAt: now, leaseUntil: now + nonPartnerTimeout}
+	if wasHolder && (!k.config.Tuning.DisableLeases || t.standbyStrips > 0) {
+		k.setDivision(t, division{})
 	}
-	t.role, t.lease = roleStandby, lease{roleSince: now, partnerHeardAt: now, takeoverAt: now + nonPartnerTimeout}
-	if partner := t.copy.GetPartner(); t.token.drone == partner {
+	if t.token.drone == t.copy.GetPartner() {
 		_, duration := k.getLeaseTimes(t)
-		t.takeoverAt = now + duration + driftGuard
+		t.setLease(now+duration+driftGuard, now)
 	}
 }
 
+// becomeHolder keeps the work that the drone has done as the standby, and then needs no other's.
 func (k *leaseKeeper) becomeHolder(t *task, now time.Duration) {
-	if t.keepsPart() {
-		t.split = split{outputs: t.outputs, isSplit: true, ownPart: helperPart}
-	} else {
-		if t.execution != nil && !t.execution.part.IsWhole() {
-			k.stopExecution(t)
-		}
-		t.split = split{}
-	}
-	if t.execution == nil && t.role != roleClaiming {
+	if t.division == (division{}) && t.execution == nil {
 		k.assignRank(t, now) // as a standby it took no time from the jobs that came later
 	}
 	// The first renewal would overtake the custody offer if it left in the same tick.
-	t.role, t.lease = roleHolder, lease{roleSince: now, partnerHeardAt: now, leaseUntil: now, startUntil: now, renewAt: now + mesh.TickInterval/2}
+	t.role, t.lease = roleHolder, lease{partnerHeardAt: now, leaseUntil: now, renewAt: now + mesh.TickInterval/2}
+	k.setDivision(t, t.getSoleDivision())
 	if t.isStored() {
 		k.recordEvent(t, audit.Event{Kind: audit.Holding})
 	}
@@ -177,62 +147,59 @@ func (k *leaseKeeper) becomeHolder(t *task, now time.Duration) {
 
 // maintainLease stops a holder whose lease has lapsed and promotes a standby whose holder is silent.
 func (k *leaseKeeper) maintainLease(t *task, now time.Duration) {
+	if interval, _ := k.getLeaseTimes(t); now == k.resumedAt && t.role != roleHolder {
+		t.leaseUntil = max(t.leaseUntil, now+2*interval)
+	}
 	switch {
-	case !t.isRunnable(now):
+	case !t.isRunnable(now) || t.role == roleHolder && k.hasLapsed(t, now):
 		k.stopExecution(t)
-	case t.role == roleHolder:
-		if t.execution != nil && !k.config.Tuning.DisableLeases && k.isDue(t.leaseUntil, now) && !k.mayContinue(t, now) {
-			k.stopExecution(t)
-		}
-	case k.isTakeoverDue(t, now) && !k.isIsolated():
+	case t.role == roleHolder || now < t.leaseUntil-probeLead || k.isIsolated():
 		// An isolated standby is more likely cut off than its holder is dead, so it asks the requester instead.
+	case k.needsLease(t, now):
 		k.takeOver(t, now)
-	default:
-		k.setHedging(t, k.isHolderSuspect(t, now))
+	case k.mayHedge(t) && k.getGrace(t, now) == 0:
+		k.countEvent("job_hedges")
+		k.setDivision(t, division{cmp.Or(t.standbyStrips, StripCount/partCount), true})
 	}
 	k.mergeParts(t, now) // a new holder may have executed both as the standby
-	if k.failAfterCrashes(t, now) || !k.needsRequesterLease(t, now) || !k.isDue(t.requestAt, now) {
+	if k.failAfterCrashes(t, now) || !k.needsLease(t, now) || !k.isDue(t.requestAt, now) {
 		return
 	}
-	timeout := k.getTimeout(t.id.Requester.ID)
-	t.requestAt = now + max(timeout, min((now-max(t.leaseUntil, t.takeoverAt, t.roleSince))/4, maxReportDelay))
+	t.requestAt = now + max(k.getTimeout(t.id.Requester.ID), min((now-t.leaseUntil)/4, maxReportDelay))
 	if k.environment.TryRetry(t.copy.Class) {
 		k.sendReport(t)
 	}
 }
 
-// mayContinue reports whether an execution may outlast its lease: the standby cannot be about to
-// repeat it, or it ends before the standby's does.
-func (k *leaseKeeper) mayContinue(t *task, now time.Duration) bool {
-	const maxOverrun = 100 * time.Millisecond
-	graceEnd := k.getGraceDeadline(t, t.leaseUntil)
-	k.scheduleUpdate(now + driftGuard)
-	return !t.copy.IsComplete() || now < graceEnd || now+t.execution.GetRemaining() < max(graceEnd, t.readyAt)+maxOverrun
+// hasLapsed reports whether the standby may be about to repeat the holder's execution, and would end first.
+func (k *leaseKeeper) hasLapsed(t *task, now time.Duration) bool {
+	if t.execution == nil || k.config.Tuning.DisableLeases || !k.isDue(t.leaseUntil, now) || !t.copy.IsComplete() {
+		return false
+	}
+	takeoverAt := t.leaseUntil + k.getGrace(t, now)
+	return now >= takeoverAt && now+t.execution.GetRemaining() >= max(takeoverAt, t.readyAt)+maxOverrun
 }
 
-// postponeTakeovers follows a pause of this drone, during which the holders' silence said nothing.
-func (k *leaseKeeper) postponeTakeovers(now time.Duration) {
-	for _, t := range k.queue {
-		if t.role != roleHolder {
-			interval, _ := k.getLeaseTimes(t)
-			t.takeoverAt, t.isHelping = max(t.takeoverAt, now+2*interval), t.isHelping && t.execution != nil
-		}
-	}
+// mayHedge reports whether a standby may begin both parts ahead of its takeover.
+func (k *leaseKeeper) mayHedge(t *task) bool {
+	isUntried := t.crashCount+t.partnerCrashCount == 0 && !t.copy.IsRecovered()
+	return isUntried && !t.takesBoth && t.half.Total > 0 && t.copy.IsComplete() && t.token.drone == t.copy.GetPartner() && k.offersKind(t.kind)
 }
 
 func (k *leaseKeeper) takeOver(t *task, now time.Duration) {
 	k.adoptToken(t, t.token.getNextTerm(k.self))
-	t.leaseUntil, t.startUntil, t.hasTakenOver = now+takeoverLeaseDuration, now+takeoverLeaseDuration, true
+	t.leaseUntil, t.startUntil = now+takeoverLeaseDuration, now+takeoverLeaseDuration
 	k.countEvent("job_takeovers")
 	k.recordEvent(t, audit.Event{Kind: audit.Takeover})
 	k.sendReport(t)
 }
 
-// handOver passes a job to its standby, which already has or is receiving the input.
+// handOver passes a job to its standby, which already has or is receiving the input. If the new token is lost,
+// neither drone renews, and one of them takes over.
 func (k *leaseKeeper) handOver(t *task, standby mesh.NodeID, now time.Duration) {
 	k.countEvent("job_hand_overs")
 	k.adoptToken(t, t.token.getNextTerm(standby))
-	t.role, t.renewAt = roleHandingOver, now
+	k.sendControlMessage(standby, k.renewLease(t, now).appendTo(k.scratch[:0].Byte(typeRenewal).Duration(now)))
 }
 
 func (k *leaseKeeper) handleGrant(t *task, granted token, hasLease bool, echo time.Duration, isHolderLost bool) {
@@ -248,17 +215,17 @@ func (k *leaseKeeper) handleGrant(t *task, granted token, hasLease bool, echo ti
 			k.sendReport(t)
 		}
 	case granted.drone == k.self:
-		if hasLease && echo <= now {
+		if hasLease && echo <= now && echo+duration > t.leaseUntil {
 			k.environment.RecordSuccess(true)
-			t.extendLease(echo+duration, now)
+			t.setLease(echo+duration, now)
 		}
 	case granted.drone == t.copy.GetPartner():
 		if hasLease {
-			t.takeoverAt = max(t.takeoverAt, now+duration+driftGuard)
+			t.leaseUntil = max(t.leaseUntil, now+duration+driftGuard)
 		}
 	case isHolderLost:
-		t.takeoverAt = min(t.takeoverAt, now)
+		t.leaseUntil = min(t.leaseUntil, now)
 	default:
-		t.takeoverAt = max(t.takeoverAt, now+nonPartnerTimeout)
+		t.leaseUntil = max(t.leaseUntil, now+nonPartnerTimeout)
 	}
 }

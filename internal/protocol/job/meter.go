@@ -165,8 +165,8 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 		shedShare: m.offers.getShedShare(), stretch: m.stretch.peak, utilization: m.utilization, freeBytes: int(m.config.Custody.GetFreeBytes()), syncDelay: m.config.Store.GetSyncDelay(), lag: m.environment.GetSustainedLag(),
 		mesh:       m.mesh.getLoad(m.config.Transfers.GetPendingBytes(mesh.NodeID.IsDrone)),
 		access:     m.access.getLoad(m.config.Transfers.GetPendingBytes(mesh.NodeID.IsHandheld)),
-		slack:      m.getUrgentSlack(now, func(t *task) bool { return !t.hasUrgentRank() }),
-		laterSlack: m.getSlack(now, func(t *task) bool { return t.dueAt-now >= backgroundSlack }),
+		slack:      m.getSlack(now, urgentKeptShare, func(t *task) bool { return !t.hasUrgentRank() }),
+		laterSlack: m.getSlack(now, 0, func(t *task) bool { return t.dueAt-now >= backgroundSlack }),
 	}
 	for index, kind := range m.config.Runner.GetKinds() {
 		if m.offersKind(kind) {

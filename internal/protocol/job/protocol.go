@@ -22,7 +22,7 @@ const (
 	typeTombstone                 // drone: the outcome that an earlier receipt named
 	typeRenewal                   // holder to standby: asks for a lease on the listed jobs
 	typeLease                     // standby to holder: answers a renewal
-	typePart                      // standby to holder: the job ID and the output of the standby's part
+	typePart                      // standby to holder: the job ID, the standby's number of strips and their output
 )
 
 func (id ID) appendTo(buffer wire.Buffer) wire.Buffer {
@@ -221,24 +221,9 @@ type report struct {
 	result        *result
 }
 
-// The flags of an encoded report.
-const (
-	reportIsStalled byte = 1 << iota
-	reportHasQueriedBy
-)
-
 func (r *report) appendTo(buffer wire.Buffer) wire.Buffer {
-	var flags byte
-	if r.isStalled {
-		flags |= reportIsStalled
-	}
-	if r.queriedBy != 0 {
-		flags |= reportHasQueriedBy
-	}
-	buffer = appendPair(r.token.appendTo(buffer).Bool(r.canFinish).Bool(r.requestsLease).Duration(r.sentAt), r.storedOn).Duration(r.finish).Byte(flags).Size(r.crashCount)
-	if r.queriedBy != 0 {
-		buffer = buffer.Fixed64(uint64(r.queriedBy))
-	}
+	buffer = appendPair(r.token.appendTo(buffer).Bool(r.canFinish).Bool(r.requestsLease).Duration(r.sentAt), r.storedOn)
+	buffer = buffer.Duration(r.finish).Bool(r.isStalled).Size(r.crashCount).Uint(uint64(r.queriedBy))
 	if r.result != nil {
 		buffer = r.result.appendTo(buffer)
 	}
@@ -246,11 +231,9 @@ func (r *report) appendTo(buffer wire.Buffer) wire.Buffer {
 }
 
 func readReport(reader *wire.Reader) report {
-	r := report{token: readToken(reader), canFinish: reader.Bool(), requestsLease: reader.Bool(), sentAt: reader.Duration(), storedOn: readPair(reader), finish: reader.Duration()}
-	flags := reader.Byte()
-	r.isStalled, r.crashCount = flags&reportIsStalled != 0, reader.Size()
-	if flags&reportHasQueriedBy != 0 {
-		r.queriedBy = mesh.Incarnation(reader.Fixed64())
+	r := report{
+		readToken(reader), reader.Bool(), reader.Bool(), reader.Duration(), readPair(reader),
+		reader.Duration(), reader.Bool(), reader.Size(), mesh.Incarnation(reader.Uint()), nil,
 	}
 	if reader.More() {
 		r.result = readResult(reader)
@@ -264,17 +247,30 @@ type leaseEntry struct {
 	token    token
 	duration time.Duration // until the next renewal is overdue, from the sending of this one
 	// finish is the time until the holder's result, in a renewal. In an answer it is the time until the
-	// output of the standby's part, or zero if it offers none.
-	finish      time.Duration
-	needsPart   bool // renewal: the holder asks for that output
-	mayHandOver bool // renewal: the standby may claim the job; answer: it does
-	crashCount  int  // of executions on the sender
+	// output of the standby's part, or zero if it has no work left.
+	finish time.Duration
+	division
+	crashCount  int             // of executions on the sender
+	mayHandOver bool            // renewal: the standby may claim the job
+	finishes    []time.Duration // renewal: see listFinishes; empty if the division is final
 }
 
 func (e *leaseEntry) appendTo(buffer wire.Buffer) wire.Buffer {
-	return e.token.appendTo(e.id.appendTo(buffer)).Duration(e.duration).Duration(e.finish).Bool(e.needsPart).Bool(e.mayHandOver).Size(e.crashCount)
+	buffer = e.token.appendTo(e.id.appendTo(buffer)).Duration(e.duration).Duration(e.finish).Size(e.standbyStrips).Bool(e.takesBoth)
+	buffer = buffer.Size(e.crashCount).Bool(e.mayHandOver).Size(len(e.finishes))
+	for _, finish := range e.finishes {
+		buffer = buffer.Duration(finish)
+	}
+	return buffer
 }
 
-func readLeaseEntry(reader *wire.Reader) leaseEntry {
-	return leaseEntry{readID(reader), readToken(reader), min(reader.Duration(), 2*maxRenewalInterval), reader.Duration(), reader.Bool(), reader.Bool(), reader.Size()}
+func readLeaseEntry(reader *wire.Reader) *leaseEntry {
+	e := &leaseEntry{
+		readID(reader), readToken(reader), min(reader.Duration(), nonPartnerTimeout), reader.Duration(),
+		division{reader.Count(StripCount - 1), reader.Bool()}, reader.Size(), reader.Bool(), make([]time.Duration, reader.Count(StripCount)),
+	}
+	for index := range e.finishes {
+		e.finishes[index] = reader.Duration()
+	}
+	return e
 }

@@ -1,15 +1,19 @@
 package job
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// backgroundSlack is the remaining time above which a job is left out of the advertised foreground queue.
-const backgroundSlack = 10 * time.Second
+const (
+	// backgroundSlack is the remaining time above which a job is left out of the advertised foreground queue.
+	backgroundSlack = 10 * time.Second
+	// urgentKeptShare is the share of an overtaken job's remaining time that urgent work leaves it. That work
+	// may come in any amount, and half covers a processor that becomes twice as slow.
+	urgentKeptShare = 0.5
+)
 
 // tier is the major order of the run queue. Within a tier the earliest deadline runs first.
 type tier int64
@@ -87,77 +91,63 @@ func (t *task) isBackground(now time.Duration) bool {
 	return !t.isUrgent && (t.isDeferred() || t.dueAt-now >= backgroundSlack)
 }
 
+// runsFirst reports whether t has an execution that nothing can overtake.
+func (t *task) runsFirst() bool { return t.execution != nil && t.isUninterruptible() }
+
 // visitSchedule calls visit for each task that has work on this drone, in the order of execution.
 func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release releaseTimes, work time.Duration)) {
-	d.visitScheduleBefore(math.MaxInt64, now, visit)
+	for pass, tasks := range [][]*task{d.open, d.queue} {
+		for _, t := range tasks {
+			if t.runsFirst() != (pass == 0) || !t.isRunnable(now) {
+				continue
+			}
+			if remaining := t.getAssignedWork(); remaining.Total > 0 {
+				visit(t, t.getRelease(remaining, now), remaining.Total)
+			}
+		}
+	}
 }
 
-// visitScheduleBefore is visitSchedule for the tasks that run before one of endRank.
-func (d *taskTable) visitScheduleBefore(endRank int64, now time.Duration, visit func(t *task, release releaseTimes, work time.Duration)) {
-	visitTask := func(t *task) {
-		if remaining := t.getAssignedWork(); remaining.Total > 0 && t.isRunnable(now) {
-			visit(t, t.getRelease(remaining, now), remaining.Total)
+// getScheduleBefore returns the work that runs before subject's.
+func (d *taskTable) getScheduleBefore(subject *task, now time.Duration) (ahead schedule) {
+	d.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {
+		if !subject.runsFirst() && (t.rank < subject.rank || t.runsFirst()) {
+			ahead.addJob(release, work)
 		}
-	}
-	for _, t := range d.open {
-		if t.isUninterruptible() {
-			visitTask(t)
-		}
-	}
-	for _, t := range d.queue {
-		if t.rank >= endRank {
-			return
-		}
-		if t.execution == nil || !t.isUninterruptible() {
-			visitTask(t)
-		}
-	}
+	})
+	return ahead
+}
+
+// predictFinish returns the time until work for subject would be done, after the jobs of s.
+func (s *schedule) predictFinish(subject *task, work Estimate, now time.Duration) time.Duration {
+	return max(time.Millisecond, s.predictStart(subject.getRelease(work, now))+work.Total)
 }
 
 // predictFinish returns the time until this drone would finish work for subject, at subject's rank.
 func (d *taskTable) predictFinish(subject *task, work Estimate, now time.Duration) time.Duration {
-	var ahead schedule
-	if subject.execution == nil || !subject.isUninterruptible() {
-		d.visitScheduleBefore(subject.rank, now, func(t *task, release releaseTimes, work time.Duration) {
-			if t != subject {
-				ahead.addJob(release, work)
-			}
-		})
-	}
-	return max(time.Millisecond, ahead.predictStart(subject.getRelease(work, now))+work.Total)
+	ahead := d.getScheduleBefore(subject, now)
+	return ahead.predictFinish(subject, work, now)
 }
 
-// visitSlacks calls visit for each job with a deadline to meet. Its slack is the work that may overtake
-// it before it uses up its margin, and is negative if it already has.
-func (d *taskTable) visitSlacks(now time.Duration, visit func(t *task, slack time.Duration)) {
+// visitSlacks calls visit for each job with a deadline to meet. Its slack is the work that may overtake it
+// before it uses up its margin, or keptShare of its remaining time. It is negative if the job already has.
+func (d *taskTable) visitSlacks(now time.Duration, keptShare float64, visit func(t *task, slack time.Duration)) {
 	var all schedule
 	d.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {
 		finish := all.predictStart(release) + work
 		all.addJob(release, work)
 		if !t.allowsLate {
-			visit(t, t.dueAt-now-getDeadlineMargin(t.remaining)-finish)
+			visit(t, t.dueAt-now-finish-max(getDeadlineMargin(t.remaining), scaleDuration(t.dueAt-now, keptShare)))
 		}
 	})
 }
 
 // getSlack returns the least slack of the jobs for which isOvertaken holds.
-func (d *taskTable) getSlack(now time.Duration, isOvertaken func(*task) bool) time.Duration {
+func (d *taskTable) getSlack(now time.Duration, keptShare float64, isOvertaken func(*task) bool) time.Duration {
 	least := mesh.Never
-	d.visitSlacks(now, func(t *task, slack time.Duration) {
+	d.visitSlacks(now, keptShare, func(t *task, slack time.Duration) {
 		if isOvertaken(t) {
 			least = min(least, slack)
-		}
-	})
-	return least
-}
-
-// getUrgentSlack is getSlack for urgent work. That may come in any amount, so it leaves each overtaken
-// job half of its remaining time, which covers a processor that becomes twice as slow.
-func (d *taskTable) getUrgentSlack(now time.Duration, isOvertaken func(*task) bool) time.Duration {
-	least := mesh.Never
-	d.visitSlacks(now, func(t *task, slack time.Duration) {
-		if isOvertaken(t) {
-			least = min(least, slack, slack+getDeadlineMargin(t.remaining)-(t.dueAt-now)/2)
 		}
 	})
 	return least
@@ -169,7 +159,7 @@ func getRank(jobTier tier, dueAt time.Duration) int64 { return int64(jobTier)<<6
 func (d *taskTable) assignRank(t *task, now time.Duration) {
 	d.dequeueTask(t)
 	switch urgentRank, normalRank := getRank(tierUrgent, t.dueAt), getRank(tierNormal, t.dueAt); {
-	case t.isUrgent && t.whole.Total <= d.getUrgentSlack(now, func(other *task) bool { return other.rank > urgentRank }):
+	case t.isUrgent && t.whole.Total <= d.getSlack(now, urgentKeptShare, func(other *task) bool { return other.rank > urgentRank }):
 		t.rank = urgentRank
 	case t.isDeferred() && t.isUrgent:
 		t.rank = getRank(tierDeferred, t.dueAt-2*MaxDeadline)
@@ -177,7 +167,7 @@ func (d *taskTable) assignRank(t *task, now time.Duration) {
 		t.rank = getRank(tierDeferred, t.dueAt)
 	default:
 		t.rank = normalRank
-		d.visitSlacks(now, func(other *task, slack time.Duration) {
+		d.visitSlacks(now, 0, func(other *task, slack time.Duration) {
 			if slack < t.whole.Total {
 				t.rank = max(t.rank, other.rank)
 			}

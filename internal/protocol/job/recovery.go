@@ -14,28 +14,15 @@ import (
 const (
 	recoveryRounds   = 12
 	recoveryInterval = 100 * time.Millisecond
-	// fencedResultTimeout lets a drone present the result of an overdue job again under a new token.
-	fencedResultTimeout = 3 * recoveryInterval
 )
 
 // recovery is the state of a job in phaseRecovering. A tombstone shows that the disk was rolled back, and
 // decides the job. Without one, the restart counts as a crash, and the disk as current.
 type recovery struct {
 	recoveryRoundCount int
-	coveredRoundCount  int // since the last round without coverage
-	// heldReports has the latest report of each drone that still has the job, and so has no tombstone.
-	heldReports []heldReport
-	resultDueAt time.Duration // the deadline does not end the job before then
-}
-
-type heldReport struct {
-	drone mesh.NodeID
-	*report
-}
-
-// hasAnswerOf reports whether drone sent its held report after a query of incarnation.
-func (job *openJob) hasAnswerOf(drone mesh.NodeID, incarnation mesh.Incarnation) bool {
-	return slices.ContainsFunc(job.heldReports, func(held heldReport) bool { return held.drone == drone && held.queriedBy == incarnation })
+	coveredRoundCount  int           // since the last round without coverage
+	answeredDrones     []mesh.NodeID // those that still have the job, and so have no tombstone
+	resultDueAt        time.Duration // the deadline does not end the job before then
 }
 
 // MayHaveBeenRefused reports whether a client may have seen a refusal that a crash kept from the disk; see
@@ -93,15 +80,15 @@ func (r *Requester) sendRecoveryQueries(job *openJob, links []mesh.Link) {
 	r.sendQueries(job, drones)
 }
 
-// holdReport keeps a report until the recovery ends. That is at once if both of an accepted job's drones
-// still have it, because a committed outcome would have released them. Only an answer to this incarnation
+// holdReport notes that a drone still has the job. The recovery ends at once if both of an accepted job's
+// drones do, because a committed outcome would have released them. Only an answer to this incarnation
 // shows that: any other report may be older than the drone's tombstone.
 func (r *Requester) holdReport(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
 	job.recordToken(received.token, now)
-	job.heldReports = slices.DeleteFunc(job.heldReports, func(held heldReport) bool { return held.drone == drone })
-	job.heldReports = append(job.heldReports, heldReport{drone, received})
-	incarnation := r.environment.Self.Incarnation
-	if job.hasAnswerOf(job.Drones[0], incarnation) && job.hasAnswerOf(job.Drones[1], incarnation) {
+	if received.queriedBy == r.environment.Self.Incarnation && !slices.Contains(job.answeredDrones, drone) {
+		job.answeredDrones = append(job.answeredDrones, drone)
+	}
+	if slices.Contains(job.answeredDrones, job.Drones[0]) && slices.Contains(job.answeredDrones, job.Drones[1]) {
 		r.endRecovery(job, now)
 	}
 }
@@ -112,7 +99,7 @@ func (r *Requester) endRecovery(job *openJob, now time.Duration) {
 		r.writeOutcome(job, newOutcome(Refused, cmp.Or(job.Reason, ReasonUploadTimeout)), false)
 		return
 	}
-	if job.State == Pending && job.input == nil && len(job.heldReports) == 0 {
+	if job.State == Pending && job.input == nil && len(job.answeredDrones) == 0 {
 		r.commitOutcome(job, newOutcome(Unknown, ReasonOutcomeUnknown))
 		return
 	}
@@ -120,14 +107,8 @@ func (r *Requester) endRecovery(job *openJob, now time.Duration) {
 	job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
 	// An early end leaves the rest of the rounds to the drones, which may have a result on its way.
 	job.resultDueAt = now + time.Duration(recoveryRounds-job.recoveryRoundCount)*recoveryInterval
-	for _, held := range job.heldReports {
-		if held.result != nil {
-			job.resultDueAt = max(job.resultDueAt, now+fencedResultTimeout)
-		}
-		if !job.State.IsFinal() {
-			r.handleReport(job, held.drone, held.report)
-		}
+	if r.sendQueries(job, job.answeredDrones) { // a fenced result needs further round trips
+		job.resultDueAt = max(job.resultDueAt, now+regrantQueryCount*r.getQueryTimeout(job))
 	}
-	job.heldReports = nil
 	r.requestUpdate()
 }

@@ -57,7 +57,7 @@ func (r *reporter) sendReport(t *task) {
 	t.scheduleReport(now, min(t.reportDelay*3/2, max(maxReportDelay, t.reportDelay)))
 	r.scheduleUpdate(t.reportAt)
 	sent := report{
-		token: t.token, canFinish: r.canFinish(t), requestsLease: r.needsRequesterLease(t, now), sentAt: now,
+		token: t.token, canFinish: r.canFinish(t), requestsLease: r.needsLease(t, now), sentAt: now,
 		isStalled: !t.isStored() && r.getSyncDelay(t) > 2*t.expectedSyncDelay+maxSyncOverrun,
 		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount, queriedBy: t.queriedBy,
 	}

@@ -43,9 +43,23 @@ func ReadWork(reader *wire.Reader) Work {
 	return w
 }
 
-// Part selects one of Count vertical strips of an image. Every part reads the whole input. A Count
-// of 0 or 1 selects the whole job.
-type Part struct{ Index, Count int }
+// StripCount is the number of equal vertical strips in which two drones divide an image.
+const StripCount = 8
+
+// Part selects one of Count vertical bands of an image. They are equal, except that Shift moves their inner
+// edges to the right by that many strips. Every part reads the whole input. A Count of 0 or 1 selects the whole job.
+type Part struct{ Index, Count, Shift int }
+
+// GetBounds returns the left and the right edge of p as shares of the image's width.
+func (p Part) GetBounds() (left, right float64) {
+	getEdge := func(index int) float64 {
+		if index == 0 || index >= p.Count {
+			return float64(min(index, 1))
+		}
+		return float64(index)/float64(p.Count) + float64(p.Shift)/StripCount
+	}
+	return getEdge(p.Index), getEdge(p.Index + 1)
+}
 
 // IsWhole reports whether an execution of p yields the job's output rather than a partial one.
 func (p Part) IsWhole() bool { return p.Count <= 1 }
@@ -56,6 +70,10 @@ type Estimate struct {
 	Total time.Duration
 	// Tail is the part of Total that cannot begin before the input is complete.
 	Tail time.Duration
+}
+
+func (e Estimate) scale(factor float64) Estimate {
+	return Estimate{scaleDuration(e.Total, factor), scaleDuration(e.Tail, factor)}
 }
 
 // Task describes one execution.

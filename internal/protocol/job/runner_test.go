@@ -19,7 +19,7 @@ const (
 	failingKind  = "failing"
 	crashingKind = "crashing"
 	// executionTime is that of an input without rows. An image takes rowTime a row, a tenth of it after the
-	// last one, and a part takes six tenths of the whole.
+	// last one, and a half takes six tenths of the whole.
 	executionTime = 200 * time.Millisecond
 	rowTime       = executionTime / 400
 )
@@ -54,7 +54,8 @@ func (r *digestRunner) GetKinds() []string {
 func (r *digestRunner) Estimate(_ string, work Work, part Part) Estimate {
 	total := cmp.Or(time.Duration(work.Rows)*rowTime, executionTime)
 	if !part.IsWhole() {
-		total = total * 6 / 10
+		left, right := part.GetBounds()
+		total = scaleDuration(total, right-left+0.1)
 	}
 	if !work.IsStreamed {
 		return Estimate{total, total}

@@ -3,36 +3,46 @@ package job
 import (
 	"fmt"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// A split job has two parts. The standby executes helperPart at the holder's request and sends it the
-// output. The holder executes any part that does not come in time, so a split changes neither who may
-// present a result nor what a crash costs.
+// A job has two parts: the holder's strips of the image, and the standby's, which may be none. Each renewal
+// lists when the holder would finish each possible part. The standby chooses, because only it knows what it
+// has promised to other holders. The holder executes a part that does not come in time, so a split changes
+// neither who may present a result nor what a crash costs. See journal/one-work-division.md.
 const (
-	partCount  = 2
-	helperPart = 1
+	holderPart, standbyPart, partCount = 0, 1, 2
 	// maxSplitUtilization is the utilization from which the halos delay later jobs more than a split gains.
 	maxSplitUtilization = 0.85
 	// minSplitGain is the least gain for which a part is taken from the standby.
 	minSplitGain = 10 * time.Millisecond
-	// partSent is the time until an output that the standby has already sent. Every prediction is longer.
-	partSent = time.Microsecond
+	// A division or a holder is replaced only for a gain of minChangeGain plus changeGainShare of the finish.
+	minChangeGain, changeGainShare = 25 * time.Millisecond, 0.2
+	// lossDelayShare charges for the work on an arriving input, because only a scan that outpaces the upload
+	// regains the wait for a lost chunk.
+	lossDelayShare = 0.1
+	// haloDelayShare turns the shorter of the two drones' queues into the delay that a halo causes to later jobs.
+	haloDelayShare = 0.2
+	// maxIdleWork is the queued work up to which a standby takes work of a background job.
+	maxIdleWork = 200 * time.Millisecond
+	// maxHandOverTerm stops a job from being passed back and forth.
+	maxHandOverTerm = 3
 )
+
+// division says which drone executes what.
+type division struct {
+	standbyStrips int // of StripCount
+	// takesBoth means that this drone executes the other's part too: a holder that no longer waits for its
+	// standby, or a standby that claims the job or expects to take it over.
+	takesBoth bool
+}
 
 // split is the state of a job that its two drones share.
 type split struct {
-	outputs [partCount][]byte
-
-	// Holder:
-	isSplit    bool
-	ownPart    int
-	isStealing bool          // it executes the other part too
-	partDueAt  time.Duration // when the standby expects its output, or zero if it offers none
-
-	// Standby:
-	isHelping   bool
-	hasDeclined bool
-	isHedging   bool // the holder seems dead, so it executes both parts ahead of the takeover
+	division
+	outputs   [partCount][]byte
+	partDueAt time.Duration // when the holder expects the standby's output, or zero if none is promised
 }
 
 // String returns "" for a whole job, and otherwise a text such as "1/2".
@@ -43,160 +53,206 @@ func (p Part) String() string {
 	return fmt.Sprintf("%d/%d", p.Index+1, p.Count)
 }
 
-// needsPart reports whether the holder awaits the standby's output.
-func (t *task) needsPart() bool {
-	return t.role == roleHolder && t.isSplit && t.ownPart != helperPart && t.outputs[helperPart] == nil && !t.isStealing
-}
-
-// canHelp reports whether a standby may execute a part.
-func (t *task) canHelp() bool { return t.half.Total > 0 && !t.hasDeclined && t.crashCount == 0 }
-
-// selectPart returns what this drone should execute next for t, if anything.
-func (s *scheduler) selectPart(t *task, now time.Duration) (part Part, isAssigned bool) {
-	switch {
-	case t.role != roleHolder && t.outputs[helperPart] == nil:
-		return Part{helperPart, partCount}, t.isHelping || t.isHedging && t.canHelp()
-	case t.role != roleHolder:
-		return Part{1 - helperPart, partCount}, t.isHedging && t.canHelp() && t.outputs[1-helperPart] == nil
-	case !t.isSplit && s.shouldSplit(t, now):
-		return Part{0, partCount}, true
-	case !t.isSplit:
-		return Part{}, true
-	case t.outputs[t.ownPart] == nil:
-		return Part{t.ownPart, partCount}, true
-	}
-	isWorthWaiting := t.needsPart() && t.partDueAt != 0 && t.partDueAt < now+s.predictFinish(t, t.half, now)+minSplitGain &&
-		!s.isDue(t.partDueAt+min(t.half.Total/2, s.getTimeout(t.copy.GetPartner())), now)
-	return Part{1 - t.ownPart, partCount}, !isWorthWaiting
-}
-
-// estimateHalf returns the cost of one part, or zero if the job cannot be split.
-func (d *taskTable) estimateHalf(s *specification) Estimate {
-	if s.work.MaxPartCount < partCount || d.config.Merge == nil || d.config.Tuning.Split == SplitNever {
-		return Estimate{}
-	}
-	return d.estimateWork(s, Part{helperPart, partCount})
-}
-
 // hasSpareTime reports whether two drones with these utilizations can afford the extra work of a split.
 func hasSpareTime(first, second float64) bool {
 	return (first+second)/2 < maxSplitUtilization
 }
 
-// shouldSplit weighs the time that a split saves against the queueing that its extra work causes.
-func (s *scheduler) shouldSplit(t *task, now time.Duration) bool {
-	if t.half.Total == 0 || t.partDueAt == 0 {
-		return false
+// estimateHalf returns the cost of half of the image, or zero if the job cannot be split.
+func (d *taskTable) estimateHalf(s *specification) Estimate {
+	if s.work.MaxPartCount < partCount || d.config.Merge == nil || d.config.Tuning.Split == SplitNever {
+		return Estimate{}
 	}
-	link, _ := s.network.GetLink(t.copy.GetPartner())
-	standby, isKnown := decodeLoad(link.Status)
-	// A tie favors the split, because only a scan that outpaces the upload regains the wait for a lost chunk.
-	gain := s.predictFinish(t, t.whole, now) - max(s.predictFinish(t, t.half, now), t.partDueAt-now+link.RoundTrip/2)
-	if !t.copy.IsComplete() {
-		gain += scaleDuration(link.RoundTrip, repairRoundTrips)
-	}
-	return s.config.Tuning.Split == SplitAlways || isKnown && gain > 0 && hasSpareTime(s.utilization, standby.utilization)
+	return d.estimateWork(s, Part{Count: partCount})
 }
 
-// beginPart records that this drone starts to execute part.
-func (s *scheduler) beginPart(t *task, part Part, now time.Duration) {
-	switch {
-	case t.role != roleHolder || t.isSplit && part.Index == t.ownPart:
-	case t.isSplit:
+// estimateStrips returns the cost of stripCount adjacent strips. Any part has the halo of a half.
+func (t *task) estimateStrips(stripCount int) Estimate {
+	if stripCount == 0 || stripCount == StripCount {
+		return t.whole.scale(float64(stripCount) / StripCount)
+	}
+	return t.whole.scale(float64(t.half.Total)/float64(t.whole.Total) + float64(stripCount)/StripCount - 1.0/partCount)
+}
+
+// getOwedParts reports for each part whether this drone has to execute it under d.
+func (t *task) getOwedParts(d division) (isOwed [partCount]bool) {
+	isOwed = [partCount]bool{t.role == roleHolder || d.takesBoth, d.standbyStrips > 0 && (t.role != roleHolder || d.takesBoth)}
+	for index, output := range t.outputs {
+		isOwed[index] = isOwed[index] && (output == nil || d.standbyStrips != t.standbyStrips)
+	}
+	return isOwed
+}
+
+// estimateRemaining returns the work that this drone would still have under d. Other strips start from the beginning.
+func (t *task) estimateRemaining(d division) (work Estimate) {
+	isOwed := t.getOwedParts(d)
+	for index, stripCount := range [partCount]int{StripCount - d.standbyStrips, d.standbyStrips} {
+		if !isOwed[index] {
+			continue
+		}
+		part := t.estimateStrips(stripCount)
+		if t.execution != nil && t.execution.part.Index == index && d.standbyStrips == t.standbyStrips {
+			part.Total = t.execution.GetRemaining()
+		}
+		work = Estimate{work.Total + part.Total, work.Tail + min(part.Tail, part.Total)}
+	}
+	return work
+}
+
+// getAssignedWork returns the work that this drone is still expected to do for t.
+func (t *task) getAssignedWork() Estimate { return t.estimateRemaining(t.division) }
+
+// getSoleDivision returns the cheapest division in which this drone executes everything. It keeps a part that is under way.
+func (t *task) getSoleDivision() division {
+	kept := division{t.standbyStrips, true}
+	if t.standbyStrips == 0 || t.estimateRemaining(kept).Total >= t.whole.Total {
+		return division{}
+	}
+	return kept
+}
+
+// isDivisionOpen reports whether the holder still follows its standby's choice.
+func (t *task) isDivisionOpen() bool {
+	return t.role == roleHolder && !t.takesBoth && t.outputs[holderPart] == nil
+}
+
+// setDivision discards the work that d makes useless.
+func (s *scheduler) setDivision(t *task, d division) {
+	if t.execution != nil && (d.standbyStrips != t.standbyStrips || !t.getOwedParts(d)[t.execution.part.Index]) {
+		s.stopExecution(t)
+	}
+	if d.standbyStrips != t.standbyStrips {
+		t.split = split{}
+	}
+	t.division = d
+}
+
+// selectPart returns what this drone should execute next for t, if anything. Only a holder executes a whole job.
+func (s *scheduler) selectPart(t *task, now time.Duration) (part Part, isAssigned bool) {
+	if t.standbyStrips == 0 {
+		return Part{}, t.role == roleHolder
+	}
+	if t.role == roleHolder && t.outputs[holderPart] != nil && !t.takesBoth && !s.isPartExpected(t, now) {
 		s.countEvent("job_parts_stolen")
-		t.isStealing, t.renewAt = true, now
-	default:
-		s.countEvent("job_splits")
-		t.isSplit, t.renewAt = true, now
+		t.takesBoth, t.renewAt = true, now
 	}
+	isOwed := t.getOwedParts(t.division)
+	part = Part{holderPart, partCount, StripCount/partCount - t.standbyStrips}
+	if isOwed[standbyPart] {
+		part.Index = standbyPart
+	}
+	return part, isOwed[part.Index]
 }
 
-// addPartOutput takes the output of one part. The holder merges them once it has both.
+// isPartExpected reports whether the standby's output should arrive before the holder could compute it.
+func (s *scheduler) isPartExpected(t *task, now time.Duration) bool {
+	work := t.estimateStrips(t.standbyStrips)
+	return t.partDueAt != 0 && t.partDueAt < now+s.predictFinish(t, work, now)+minSplitGain &&
+		!s.isDue(t.partDueAt+min(work.Total/2, s.getTimeout(t.copy.GetPartner())), now)
+}
+
+// addPartOutput takes the output of one part. It depends only on the input, so it is valid under any token.
 func (s *scheduler) addPartOutput(t *task, index int, output []byte, now time.Duration) {
 	t.outputs[index] = append([]byte{}, output...)
-	if t.role != roleHolder && index == helperPart {
-		s.sendMessage(t.token.drone, append(s.beginMessage(typePart, t.id), output...))
+	if t.role != roleHolder && index == standbyPart {
+		s.sendMessage(t.token.drone, append(s.beginMessage(typePart, t.id).Size(t.standbyStrips), output...))
 	}
 	s.mergeParts(t, now)
 }
 
 // mergeParts finishes a holder's job if it has the outputs of both parts.
 func (s *scheduler) mergeParts(t *task, now time.Duration) {
-	if t.role != roleHolder || t.outputs[0] == nil || t.outputs[1] == nil || !t.copy.IsComplete() {
+	if t.role != roleHolder || t.outputs[holderPart] == nil || t.outputs[standbyPart] == nil || !t.copy.IsComplete() {
 		return
 	}
 	merged, err := s.config.Merge(t.kind, t.outputs[:])
 	if err != nil || len(merged) > MaxOutputBytes { // as when the drones have different versions of the kind
 		s.countEvent("job_merge_failures")
-		s.stopExecution(t)
-		t.split, t.half = split{}, Estimate{}
+		s.forbidSplit(t)
 		return
 	}
 	s.finishExecution(t, t.token, outcome{state: Succeeded, output: merged}, now)
 }
 
-// setHedging lets a standby execute both parts, or stops the work that its holder has not asked for.
-func (s *scheduler) setHedging(t *task, isHedging bool) {
-	if t.isHedging && !isHedging && t.execution != nil && (!t.isHelping || t.execution.part.Index != helperPart) {
-		s.stopExecution(t)
-	}
-	if isHedging && !t.isHedging {
-		s.countEvent("job_hedges")
-	}
-	t.isHedging = isHedging
+func (s *scheduler) forbidSplit(t *task) {
+	s.setDivision(t, division{})
+	t.half = Estimate{}
 }
 
-// handlePart takes the standby's output. It depends only on the input, so it is valid under any token.
-func (s *scheduler) handlePart(t *task, output []byte, now time.Duration) {
-	if t.role == roleHolder && t.isSplit && t.ownPart != helperPart && t.outputs[helperPart] == nil {
-		s.addPartOutput(t, helperPart, output, now)
-	}
-}
-
-// answerPartRequest starts or stops the standby's part, and returns the time until its output, or zero
-// if it offers none.
-func (s *scheduler) answerPartRequest(t *task, isRequested bool, now time.Duration) time.Duration {
-	canHelp := t.canHelp()
-	if canHelp && !t.isHelping {
-		canHelp = t.half.Total <= s.getSlack(now, func(other *task) bool { return other.rank > t.rank })
-	}
-	t.isHelping = canHelp && isRequested
-	if !t.isHelping && t.execution != nil && !t.execution.part.IsWhole() {
-		s.stopExecution(t)
-	}
-	switch {
-	case !canHelp:
+// predictDivision returns when this drone would finish under d, behind the jobs ahead, or zero without work.
+func (t *task) predictDivision(ahead *schedule, d division, now time.Duration) time.Duration {
+	work := t.estimateRemaining(d)
+	if work.Total == 0 {
 		return 0
-	case t.outputs[helperPart] == nil && t.isHelping:
-		return s.predictFinish(t, t.getAssignedWork(), now)
-	case t.outputs[helperPart] == nil:
-		return s.predictFinish(t, t.half, now)
 	}
-	return partSent
+	if !t.copy.IsComplete() {
+		return ahead.predictFinish(t, work, now) + scaleDuration(work.Total, lossDelayShare)
+	}
+	return ahead.predictFinish(t, work, now)
 }
 
-// expectPart takes the standby's answer to answerPartRequest.
-func (t *task) expectPart(partFinish, now time.Duration) {
-	switch partFinish {
-	case 0:
-		t.partDueAt = 0
-	case partSent:
-		t.partDueAt = min(t.partDueAt, now) // if the output is lost, the holder executes the part
-	default:
-		t.partDueAt = now + partFinish
+// listFinishes returns the holder's finish for each number of strips that the standby may take.
+func (s *scheduler) listFinishes(t *task, now time.Duration) (finishes []time.Duration) {
+	link, _ := s.network.GetLink(t.copy.GetPartner())
+	standby, isKnown := decodeLoad(link.Status)
+	maySplit := t.half.Total > 0 && t.crashCount == 0 &&
+		(t.standbyStrips > 0 || s.config.Tuning.Split == SplitAlways || isKnown && hasSpareTime(s.utilization, standby.utilization))
+	ahead := s.getScheduleBefore(t, now)
+	finishes = append(finishes, t.predictDivision(&ahead, t.getSoleDivision(), now))
+	for stripCount := 1; maySplit && stripCount < StripCount; stripCount++ {
+		finishes = append(finishes, t.predictDivision(&ahead, division{standbyStrips: stripCount}, now))
 	}
+	return finishes
 }
 
-// keepsPart reports whether a standby that becomes the holder should go on with its part.
-func (t *task) keepsPart() bool {
-	return t.outputs[helperPart] != nil ||
-		(t.isHelping || t.isHedging) && t.execution != nil && t.execution.GetRemaining()+t.half.Total < t.whole.Total
+// chooseDivision returns the standby's division with the earliest result. ahead is the work that runs before t's.
+func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead *schedule, now time.Duration) (best division) {
+	finishes := renewal.finishes
+	switch {
+	case renewal.takesBoth || !s.canHelp(t, renewal, now) || len(finishes) != 1 && t.half.Total == 0:
+		return division{}
+	case len(finishes) == 0:
+		return renewal.division
+	case len(finishes) > 1 && s.config.Tuning.Split == SplitAlways:
+		return division{standbyStrips: StripCount / partCount}
+	}
+	link, _ := s.network.GetLink(t.token.drone)
+	bestCost, changeCost := mesh.Never, minChangeGain+scaleDuration(finishes[min(t.standbyStrips, len(finishes)-1)], changeGainShare)
+	for stripCount, holderFinish := range finishes {
+		option := division{standbyStrips: stripCount}
+		cost := max(holderFinish, t.predictDivision(ahead, option, now)+link.RoundTrip/2)
+		if stripCount > 0 {
+			cost += scaleDuration(min(max(0, finishes[0]-t.whole.Total), ahead.work), haloDelayShare)
+		}
+		if t.isAnswered && stripCount != t.standbyStrips {
+			cost += changeCost
+		}
+		if cost < bestCost {
+			best, bestCost = option, cost
+		}
+	}
+	claim := division{t.standbyStrips, true}
+	if renewal.mayHandOver && (renewal.crashCount > 0 || t.predictDivision(ahead, claim, now)+changeCost+link.RoundTrip < bestCost) {
+		return claim
+	}
+	return best
 }
 
-// getTakeoverWork returns the work that a standby would have as the holder.
-func (t *task) getTakeoverWork() Estimate {
-	if !t.keepsPart() {
-		return t.whole
+// divideWork adopts the standby's choice, and returns the time until its own output, or zero if it has no work.
+func (s *scheduler) divideWork(t *task, renewal *leaseEntry, now time.Duration) time.Duration {
+	if t.division == (division{}) {
+		s.assignRank(t, now) // behind the jobs that cannot afford to wait for it
 	}
-	return Estimate{t.half.Total + t.getAssignedWork().Total, t.whole.Tail}
+	ahead := s.getScheduleBefore(t, now)
+	s.setDivision(t, s.chooseDivision(t, renewal, &ahead, now))
+	return t.predictDivision(&ahead, t.division, now)
+}
+
+// canHelp reports whether a standby may take work. Moving a background job between two long queues would finish nothing sooner.
+func (s *scheduler) canHelp(t *task, renewal *leaseEntry, now time.Duration) bool {
+	var ownWork time.Duration
+	if t.isBackground(now+renewal.finish) && t.standbyStrips == 0 && renewal.crashCount == 0 {
+		s.visitSchedule(now, func(_ *task, _ releaseTimes, work time.Duration) { ownWork += work })
+	}
+	return ownWork < maxIdleWork && s.offersKind(t.kind) && s.config.Custody.GetFreeBytes() > 0 && t.crashCount == 0
 }

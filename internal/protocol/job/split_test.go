@@ -36,6 +36,32 @@ func TestIdleDronesShareAScan(t *testing.T) {
 	s.requireEmptyStores()
 }
 
+func TestDroneWithTheShorterQueueScansMore(t *testing.T) {
+	s, blocker := newTestSwarm(t, 2), newImageRequest()
+	s.setTuning(Tuning{DisableHandOver: true})
+	blocker.Work.Rows, blocker.Work.MaxPartCount = 240, 1
+	s.waitUntilAccepted(s.submitJob(blocker))
+	id := s.submitJob(newImageRequest())
+	placement := s.waitUntilAccepted(id).Placement
+	holder, standby := s.drones[placement.Holder].worker.tasks.Get(id), s.drones[placement.Standby].worker.tasks.Get(id)
+	require.Equal(t, holder.standbyStrips, standby.standbyStrips)
+	require.Positive(t, holder.standbyStrips)
+	require.Less(t, holder.standbyStrips, StripCount/2)
+	s.requireSuccess(id)
+}
+
+func TestPartOfAnotherDivisionIsIgnored(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	s.setTuning(Tuning{Split: SplitAlways})
+	id := s.submitJob(newImageRequest())
+	placement := s.waitUntilAccepted(id).Placement
+	standby := s.drones[placement.Standby].worker
+	standby.sendMessage(placement.Holder, append(standby.beginMessage(typePart, id).Size(1), "one strip"...))
+	s.Run(10 * time.Millisecond)
+	require.Nil(t, s.drones[placement.Holder].worker.tasks.Get(id).outputs[standbyPart])
+	s.requireSuccess(id)
+}
+
 func TestSplitJobSucceedsWhateverHappensToThePart(t *testing.T) {
 	for name, prepare := range map[string]func(*testSwarm){
 		"lost": func(s *testSwarm) {

@@ -14,19 +14,14 @@ import (
 // role is a drone's part in a job. The transitions have the names of model/job.pml:
 //
 //	standby → holder         takeOver, or adoptToken with a token that names this drone
-//	standby ⇄ claiming       handleRenewal, if the standby could finish sooner than the holder
-//	holder → handingOver     handOver, in answer to a claim
-//	handingOver → standby    handleRenewal from the new holder
-//	holder → standby         adoptToken with a token that names another drone
+//	holder → standby         handOver, or adoptToken with a token that names another drone
 //	any → finished           finishExecution, or handleCopy with the partner's result
 type role uint8
 
 const (
-	roleStandby     role = iota // watches the holder, and may execute one part for it
-	roleClaiming                // a standby that keeps processor time free for the job, until it withdraws the claim
-	roleHolder                  // executes the job under a lease
-	roleHandingOver             // a standby that repeats the new token until its holder renews
-	roleFinished                // has a result and awaits the receipt
+	roleStandby  role = iota // watches the holder, and may execute one part for it
+	roleHolder               // executes the job under a lease
+	roleFinished             // has a result and awaits the receipt
 )
 
 // task is a drone's state of one job. Only the custody copy is durable; a restarted drone relearns the token.

@@ -56,7 +56,7 @@ func NewWorker(config WorkerConfig) *Worker {
 		tombstones: tombstones{store: config.Store, capacityBytes: maxTombstoneBytes},
 	}
 	w.scheduler = &scheduler{reporter: w.reporter, crashes: crashLog{store: config.Store}}
-	w.leases = &leaseKeeper{w.scheduler}
+	w.leases = &leaseKeeper{scheduler: w.scheduler}
 	config.Network.Handle(mesh.ProtocolJob, w.handleDatagram)
 	config.Custody.Register(mesh.ProtocolJob, w)
 	w.tombstones.loadBounds()
@@ -68,7 +68,7 @@ func NewWorker(config WorkerConfig) *Worker {
 func (w *Worker) Tick() {
 	now := w.getNow()
 	if now-w.tickedAt > minPause {
-		w.leases.postponeTakeovers(now)
+		w.leases.resumedAt, w.updateAt = now, now
 	}
 	w.tickedAt = now
 	w.pollProgress(now)
@@ -246,8 +246,9 @@ func (w *Worker) handleDatagram(origin mesh.Peer, payload []byte) {
 func (w *Worker) handleDroneMessage(origin mesh.NodeID, messageType byte, reader *wire.Reader) {
 	w.requestUpdate()
 	if messageType == typePart {
-		if t, output := w.tasks.Get(readID(reader)), reader.Rest(); t != nil && len(output) <= MaxOutputBytes {
-			w.scheduler.handlePart(t, output, w.getNow())
+		t, stripCount, output := w.tasks.Get(readID(reader)), reader.Count(StripCount-1), reader.Rest()
+		if t != nil && t.role == roleHolder && stripCount > 0 && stripCount == t.standbyStrips && len(output) <= MaxOutputBytes {
+			w.scheduler.addPartOutput(t, standbyPart, output, w.getNow())
 		}
 		return
 	}

@@ -90,7 +90,7 @@ func (e *execution) finish() {
 	task := e.progress.Task
 	output := binary.LittleEndian.AppendUint64(computeDigest(task.Input), e.runner.random.Uint64())
 	if !task.Part.IsWhole() {
-		output = append(output, byte(task.Part.Index), byte(task.Part.Count))
+		output = append(output, byte(task.Part.Index), byte(task.Part.Count), byte(task.Part.Shift))
 	}
 	e.done(append(output, make([]byte, outputBytes-len(output))...), nil)
 }
@@ -127,7 +127,7 @@ func MergeOutputs(_ string, partialOutputs [][]byte) ([]byte, error) {
 	merged := make([]byte, outputBytes)
 	for index, partial := range partialOutputs {
 		if len(partial) != outputBytes || !bytes.HasPrefix(partial, partialOutputs[0][:crc32.Size]) ||
-			int(partial[partOffset]) != index || int(partial[partOffset+1]) != len(partialOutputs) {
+			int(partial[partOffset]) != index || int(partial[partOffset+1]) != len(partialOutputs) || partial[partOffset+2] != partialOutputs[0][partOffset+2] {
 			return nil, fmt.Errorf("partial output %d of %d belongs to another input or part", index, len(partialOutputs))
 		}
 		copy(merged, partial[:crc32.Size])

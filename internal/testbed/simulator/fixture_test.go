@@ -87,8 +87,10 @@ func (f *fixture) storeOrphanedMessages(count int) []*history.Message {
 func (f *fixture) startJob(duration, deadline time.Duration, allowLate bool) (record *history.Job, holder, standby mesh.NodeID) {
 	f.t.Helper()
 	record = f.SubmitJob(sender, int(duration.Seconds()*bytesPerSecondOfCompute), deadline, allowLate)
-	f.waitUntil(2*time.Second, "execution", func() bool { return record.Accepted != nil && len(findRecords(record, audit.Started)) > 0 })
-	holder = findRecords(record, audit.Started)[0].Drone
+	f.waitUntil(2*time.Second, "execution", func() bool {
+		return record.Accepted != nil && len(findRecords(record, audit.Started)) > 0 && len(findRecords(record, audit.Holding)) > 0
+	})
+	holder = findRecords(record, audit.Holding)[0].Drone
 	return record, holder, record.Accepted.Drones[0] + record.Accepted.Drones[1] - holder
 }
 

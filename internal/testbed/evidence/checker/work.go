@@ -40,13 +40,13 @@ func (c *checker) checkWork() {
 		if record.Submitted == nil {
 			continue
 		}
-		paidShare := 0.0
+		var paidParts []job.Part
 		for _, entry := range record.Audit {
 			if entry.Kind != audit.Stopped || entry.Work == nil {
 				continue
 			}
 			if c.checkPieces(record, entry) && entry.Completed {
-				paidShare += 1 / float64(max(entry.Work.PartCount, 1))
+				paidParts = append(paidParts, getPart(entry.Work))
 			}
 			key, clock := processor{entry.Drone, entry.Work.ClockID}, time.Duration(entry.Work.ClockUS)*time.Microsecond
 			if _, isKnown := occupancies[key]; !isKnown {
@@ -56,7 +56,8 @@ func (c *checker) checkWork() {
 				occupancies[key] = append(occupancies[key], occupancy{clock + piece.StartedAt, clock + piece.EndedAt, record.ID})
 			}
 		}
-		if outcome := record.GetOutcome(); outcome != nil && outcome.Status == job.Succeeded && paidShare < 0.999 && !c.isEvidenceLost(record) {
+		outcome, paidShare := record.GetOutcome(), measureCoverage(paidParts)
+		if outcome != nil && outcome.Status == job.Succeeded && paidShare < 0.999 && !c.isEvidenceLost(record) {
 			c.addViolation(Evidence, "%s succeeded, but the audit logs show complete work for only %.0f%% of it", record.ID, 100*paidShare)
 		}
 	}
@@ -69,6 +70,25 @@ func (c *checker) checkWork() {
 			}
 		}
 	}
+}
+
+func getPart(work *audit.Work) job.Part {
+	return job.Part{Index: work.PartIndex, Count: work.PartCount, Shift: work.PartShift}
+}
+
+// measureCoverage returns the share of an image's width that lies in any of parts.
+func measureCoverage(parts []job.Part) (share float64) {
+	slices.SortFunc(parts, func(a, b job.Part) int {
+		aLeft, _ := a.GetBounds()
+		bLeft, _ := b.GetBounds()
+		return cmp.Compare(aLeft, bLeft)
+	})
+	coveredUntil := 0.0
+	for _, part := range parts {
+		left, right := part.GetBounds()
+		share, coveredUntil = share+max(0, right-max(left, coveredUntil)), max(coveredUntil, right)
+	}
+	return share
 }
 
 // isEvidenceLost reports whether any drone's audit log of the time of the job was destroyed.
@@ -85,7 +105,7 @@ func (c *checker) isEvidenceLost(record *history.Job) bool {
 func (c *checker) checkPieces(record *history.Job, entry history.AuditRecord) (isComplete bool) {
 	recorded := entry.Work
 	work := job.Work{Bytes: record.Submitted.SizeBytes, Columns: recorded.Columns, Rows: recorded.Rows}
-	duration := c.Paced.GetPace(entry.Drone).GetDuration(record.ID, work, job.Part{Index: recorded.PartIndex, Count: recorded.PartCount})
+	duration := c.Paced.GetPace(entry.Drone).GetDuration(record.ID, work, getPart(recorded))
 	// The handheld's history, not the drone, bounds when a row can have arrived.
 	submittedAt, uploadTime := (record.Submitted.Time - entry.Time - c.ClockTolerance).Duration(), c.getMinUploadTime(work.Bytes)
 	consumedRows, rowCount := 0, workmodel.GetRowCount(work)

@@ -68,11 +68,12 @@ func TestDishonestPacingIsFound(t *testing.T) {
 		modify   func(r *run, work *audit.Work)
 		expected string
 	}{
-		"credit for idle time": {func(_ *run, work *audit.Work) { work.Pieces[2].StartedAt = work.Pieces[2].ArrivedAt - time.Millisecond }, "before they had arrived"},
-		"short piece":          {func(_ *run, work *audit.Work) { work.Pieces[2].EndedAt -= 20 * time.Microsecond }, "they take"},
-		"missing last rows":    {func(_ *run, work *audit.Work) { work.Pieces = work.Pieces[:len(work.Pieces)-1] }, "only 50%"},
-		"repeated rows":        {func(_ *run, work *audit.Work) { work.Pieces[2].EndRow = work.Pieces[1].EndRow }, "out of order"},
-		"half as the whole":    {func(_ *run, work *audit.Work) { work.PartCount = 1 }, "they take"},
+		"credit for idle time":  {func(_ *run, work *audit.Work) { work.Pieces[2].StartedAt = work.Pieces[2].ArrivedAt - time.Millisecond }, "before they had arrived"},
+		"short piece":           {func(_ *run, work *audit.Work) { work.Pieces[2].EndedAt -= 20 * time.Microsecond }, "they take"},
+		"missing last rows":     {func(_ *run, work *audit.Work) { work.Pieces = work.Pieces[:len(work.Pieces)-1] }, "only 50%"},
+		"repeated rows":         {func(_ *run, work *audit.Work) { work.Pieces[2].EndRow = work.Pieces[1].EndRow }, "out of order"},
+		"half as the whole":     {func(_ *run, work *audit.Work) { work.PartCount = 1 }, "they take"},
+		"gap between the parts": {func(_ *run, work *audit.Work) { work.PartShift = -2 }, "only 75%"},
 		"no halo": {func(_ *run, work *audit.Work) {
 			for index, piece := range work.Pieces {
 				share := workmodel.GetPartShare(job.ReferenceWork, job.Part{Count: 2})
