@@ -43,7 +43,7 @@ var problemKinds = []struct {
 	{service.ErrConflict, http.StatusConflict, "conflict", 0},
 	{service.ErrInputGone, http.StatusGone, "input_gone", 0},
 	{service.ErrInputMismatch, http.StatusUnprocessableEntity, "input_mismatch", 0},
-	{service.ErrOverloaded, http.StatusTooManyRequests, "too_many_jobs", time.Second},
+	{service.ErrOverloaded, http.StatusTooManyRequests, "overloaded", time.Second},
 	{message.ErrRevoked, http.StatusForbidden, "handheld_revoked", 0},
 	{errForbidden, http.StatusForbidden, "forbidden", 0},
 	{message.ErrRecipientRevoked, http.StatusGone, "recipient_revoked", 0},

@@ -86,7 +86,7 @@ func TestRefusalNeedsNoEventLoop(t *testing.T) {
 	go f.CallOnLoop(func() { close(isStalled); <-resume })
 	<-isStalled
 	require.Equal(t, client.JobRefused, decodeResponse[client.Job](t, f.sendRequest("GET", submitted.header.Get("Location")+"?wait=25s", ""), http.StatusOK).State)
-	require.Equal(t, "too_many_jobs", decodeResponse[client.Problem](t, f.sendRequest("POST", submitPath, image), http.StatusTooManyRequests).Code)
+	require.Equal(t, "overloaded", decodeResponse[client.Problem](t, f.sendRequest("POST", submitPath, image), http.StatusTooManyRequests).Code)
 	close(resume)
 	require.Len(t, decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs, 1, "the second request has no effect")
 }

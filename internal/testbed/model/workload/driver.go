@@ -265,7 +265,9 @@ func (d *Driver) ObserveDelivery(delivery message.Delivery) {
 // getReason returns the machine-readable cause of an immediate refusal.
 func getReason(err error) *string {
 	switch {
-	case errors.Is(err, job.ErrTooManyJobs), errors.Is(err, service.ErrOverloaded):
+	case errors.Is(err, service.ErrOverloaded):
+		return new(string(job.ReasonOverloaded))
+	case errors.Is(err, job.ErrTooManyJobs):
 		return new("too_many_jobs")
 	case errors.Is(err, message.ErrOutboxFull):
 		return new("outbox_full")

@@ -4,7 +4,7 @@
 const TOKEN_KEY = "swarmnet.token";
 const REQUEST_TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 1000;
-const TRANSIENT_CODES = ["unavailable", "store_unreadable", "too_many_uploads", "too_many_jobs"];
+const TRANSIENT_CODES = ["unavailable", "store_unreadable", "too_many_uploads", "too_many_jobs", "overloaded"];
 // The API's own text is for programmers.
 const UNAUTHORIZED_TEXT = "This phone is not paired with the handheld. Ask its owner for a new pairing code.";
 
