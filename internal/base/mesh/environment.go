@@ -29,8 +29,6 @@ type Environment struct {
 	Audit    func(audit.Event) // nil when no audit log is kept
 	// Processor is shared by the nodes of one event loop. It is nil where processor time is free.
 	Processor *ProcessorLoad
-	// JobShedShare is the share of job offers that an overloaded drone asks its requesters not to send.
-	JobShedShare float64
 	// Faults maps the name of each present fault of the node, such as "autopilot", to its description.
 	Faults map[string]string
 

@@ -14,7 +14,7 @@ import (
 // requester again to a slow upload. journal/one-admission-rule.md has the measurements behind the weights.
 const (
 	// transferWeight applies to waits for a radio or a disk, which depend on other nodes and programs.
-	transferWeight = 3.5
+	transferWeight = 4.4
 	// executionWeight applies to waits in a run queue, whose content is known.
 	executionWeight = 1.5
 	// lagWeight is about how many turns of an event loop a job waits for, including a margin.
@@ -24,9 +24,9 @@ const (
 	lagSpread = 0.8
 	// Waiting streams cost airtime, so even a job with a long deadline waits for a radio no longer than
 	// maxRadioWait, or than maxQueuedUploads of its own size.
-	maxRadioWait, maxQueuedUploads = 1200 * time.Millisecond, 6
+	maxRadioWait, maxQueuedUploads = time.Second, 8
 	// ownQueueShare discounts the wait for the handheld's own earlier uploads, which is better known.
-	ownQueueShare = 0.7
+	ownQueueShare = 0.55
 	// urgentCaution lets an urgent job in when the queues are full for others.
 	urgentCaution = 0.95
 )
@@ -41,24 +41,28 @@ type delays struct {
 	lag       time.Duration // of each turn of an event loop, as far as jobs cause it
 }
 
-// getExcess returns by how much d is too long for the job, or at most zero to admit it. caution scales the waits.
-func (s *specification) getExcess(d delays, caution float64) time.Duration {
+// getExcess returns by how much d is too long for the job, or at most zero to admit it.
+func (s *specification) getExcess(d delays) time.Duration {
 	if s.isAdmitted {
 		return d.service + d.radio + d.disk + d.execution - s.remaining
 	}
 	if s.isDeferred() {
 		d.service = 0 // it has no deadline, so only its wait is limited
 	}
+	wait, lagWait := scaleDuration(d.radio+d.disk, transferWeight)+scaleDuration(d.execution, executionWeight), scaleDuration(d.lag, lagWeight)
 	if s.isUrgent {
-		caution, d.lag = caution*urgentCaution, 0
+		wait, lagWait = scaleDuration(wait, urgentCaution), 0
 	}
-	wait := scaleDuration(d.radio+d.disk, transferWeight) + scaleDuration(d.execution, executionWeight) + scaleDuration(d.lag, lagWeight)
-	return d.service + scaleDuration(wait, caution) + getDeadlineMargin(s.remaining) - s.remaining
+	return d.service + wait + lagWait + getDeadlineMargin(s.remaining) - s.remaining
 }
 
 // getPlacementExcess is getExcess for a job that would join the radio's queue.
 func (s *specification) getPlacementExcess(d delays) time.Duration {
-	return max(s.getExcess(d, 1), d.radio-max(maxRadioWait, maxQueuedUploads*d.airtime))
+	return max(s.getExcess(d), d.radio-getMaxRadioWait(d.airtime))
+}
+
+func getMaxRadioWait(airtime time.Duration) time.Duration {
+	return max(maxRadioWait, maxQueuedUploads*airtime)
 }
 
 // getLagFactor returns the job's random factor on the lag. A new draw in each round would admit nearly all.
@@ -71,13 +75,15 @@ func (r *Requester) getLagFactor(ticket *Ticket) float64 {
 	return ticket.lagFactor
 }
 
-// IsShedByLag reports whether the lag of this handheld alone would refuse request. It ignores the input, so
-// a caller can ask before it spends processor time on that.
+// IsShedByLag reports whether a handheld whose processor is saturated should refuse request at once: its own lag
+// is too long, or every drone asks for fewer offers. It ignores the input, so a caller can ask before it spends
+// processor time on that.
 func (r *Requester) IsShedByLag(request Request) bool {
 	s, links := specification{remaining: request.Deadline - request.Age, isUrgent: request.Urgent}, r.network.GetDroneLinks()
-	return len(links) > 0 && s.remaining > 0 && !slices.ContainsFunc(links, func(link mesh.Link) bool {
+	lag, draw := scaleDuration(r.environment.GetLastingLag(), r.getLagFactor(request.Ticket)), r.environment.Random.Float64()
+	return len(links) > 0 && s.remaining > 0 && !s.isUrgent && !slices.ContainsFunc(links, func(link mesh.Link) bool {
 		drone, _ := decodeLoad(link.Status)
 		drone.lag = 0
-		return s.getExcess(delays{lag: drone.getLagDelay(r.environment.GetSustainedLag())}, r.getLagFactor(request.Ticket)) <= 0
+		return draw >= drone.shedShare && s.getExcess(delays{lag: drone.getLagDelay(lag)}) <= 0
 	})
 }

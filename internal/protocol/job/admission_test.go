@@ -21,10 +21,7 @@ func TestRuleAdmitsServiceTimeButNotTheSameWait(t *testing.T) {
 func TestOnlySustainedLagUnderLoadRefusesAJob(t *testing.T) {
 	isRefused := func(lag time.Duration, tickCount int, advertised load) bool {
 		s := newTestSwarm(t, 2)
-		s.handheld.Environment.Processor = &mesh.ProcessorLoad{}
-		for range tickCount {
-			s.handheld.Environment.Processor.RecordTick(lag, lag)
-		}
+		s.recordLag(lag, tickCount)
 		standard := specification{sizeBytes: standardInputBytes, remaining: 3 * time.Second}
 		drone := candidate{accessLink: accessLink{bytesPerSecond: 2e6}, load: advertised}
 		return standard.getPlacementExcess(s.requester.predictDelays(&standard, &drone, false, 1)) > 0
@@ -42,10 +39,7 @@ func TestLaggingHandheldBeginsADeadlineFailureEarly(t *testing.T) {
 	id := s.submitJob(request)
 	s.waitUntilAccepted(id)
 	s.Isolate(mesh.HandheldID(0))
-	s.handheld.Environment.Processor = &mesh.ProcessorLoad{}
-	for range 50 {
-		s.handheld.Environment.Processor.RecordTick(lag, lag)
-	}
+	s.recordLag(lag, 50)
 	status := s.waitForState(id, time.Minute, State.IsFinal)
 	require.Equal(t, ReasonDeadline, status.Reason)
 	require.Less(t, status.Timing.Committed, request.Deadline-lag)
@@ -76,4 +70,45 @@ func TestPauseOfALargeInputIsForecastAsABoundedWait(t *testing.T) {
 	ready, _ := paused.predictInput(now)
 	require.Positive(t, ready)
 	require.Less(t, ready, request.Deadline/4)
+}
+
+// recordLag makes the handheld's event loop report tickCount ticks that were each late by lag.
+func (s *testSwarm) recordLag(lag time.Duration, tickCount int) {
+	s.handheld.Environment.Processor = &mesh.ProcessorLoad{}
+	for range tickCount {
+		s.handheld.Environment.Processor.RecordTick(lag, lag)
+	}
+}
+
+// The scans slow down only after the job is stored, so no estimate can know it at that time.
+func TestJobOnAContendedProcessorStaysRefusableUntilItsScanShowsProgress(t *testing.T) {
+	for speed, expected := range map[float64]State{1: Succeeded, 0.3: Succeeded, 0.02: Refused} {
+		s := newTestSwarm(t, 2)
+		s.recordLag(15*time.Millisecond, 50)
+		id := s.submitJob(newRequest())
+		require.True(t, s.RunUntil(time.Second, func() bool { return s.requester.open.Get(id).Timing.Uploaded != 0 }))
+		for _, drone := range s.drones {
+			drone.runner.speed = speed
+		}
+		require.Equal(t, expected, s.waitForState(id, time.Minute, State.IsFinal).State, speed)
+	}
+}
+
+func TestShortBurstOfLagRefusesNoJob(t *testing.T) {
+	const lag = 100 * time.Millisecond
+	s := newTestSwarm(t, 2)
+	for _, drone := range s.drones {
+		drone.worker.utilization = 1
+	}
+	s.Run(idleLoadInterval)
+	s.recordLag(25*time.Millisecond, 8)
+	for range 5 {
+		s.handheld.Environment.Processor.RecordTick(lag, lag/4)
+	}
+	require.Greater(t, s.handheld.Environment.GetSustainedLag(), lag/2)
+	for range 20 {
+		require.False(t, s.requester.IsShedByLag(newRequest()))
+	}
+	s.recordLag(lag, 20)
+	require.True(t, s.requester.IsShedByLag(newRequest()))
 }

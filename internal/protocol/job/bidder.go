@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// excessDelayWeight is below 1 because transferWeight allows for some excess.
-	excessDelayWeight = 0.8
 	// reservedUploadCount is how many standard uploads a frequent requester leaves free in a shared radio's queue.
 	reservedUploadCount = 2
 	// overdueMargin covers the syncs and the confirmation, and the usual error of a plan.
@@ -31,7 +29,7 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	now, requester := b.getNow(), id.Requester.ID
 	hasCompetitor := slices.ContainsFunc(b.queue, func(t *task) bool { return t.id.Requester.ID != requester && !t.copy.IsComplete() })
 	p := &planner{
-		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, radioFactor: b.getRadioFactor(s, hasCompetitor),
+		specification: s, self: b.self, tuning: &b.config.Tuning, accessLinks: accessLinks, radioFactor: 1,
 		best: bid{attempt: s.attempt, refusal: ReasonUnstablePath, finish: time.Second},
 	}
 	access, isLinked := b.network.GetLink(requester)
@@ -50,9 +48,8 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		b.access.bytesPerSecond = min(access.RadioBytesPerSecond, access.BytesPerSecond) // a channel carries one link at a time
 	}
 	p.own, p.estimate, p.half, p.roundTrip = b.measureLoad(now), b.estimateWork(s, Part{}), b.estimateHalf(s), access.RoundTrip
-	links, bestRate := b.network.GetDroneLinks(), 1.0
+	links := b.network.GetDroneLinks()
 	for index := range links {
-		bestRate = max(bestRate, links[index].BytesPerSecond)
 		if p.own.mesh.channel|p.own.access.channel != 0 {
 			neighbor, _ := decodeLoad(links[index].Status)
 			p.nearbyRadios = append(p.nearbyRadios, neighbor.mesh, neighbor.access)
@@ -62,7 +59,10 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		}
 	}
 	p.overdueTime = b.measureOverdueTime(id, now)
-	b.planUpload(p, id, &access)
+	b.planUpload(p, &access)
+	if !hasCompetitor && (s.queuedBytes > 0 || b.tasks.Get(id) != nil) {
+		p.radioFactor = ownQueueShare
+	}
 	if s.isFrequent && hasCompetitor {
 		p.reservedTime = reservedUploadCount * min(p.own.access.backlog, p.own.access.airtime)
 	}
@@ -73,26 +73,13 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		if !isValid || link.IsSuspect {
 			continue
 		}
-		if b.config.Tuning.Placement == PlacementLoad {
-			link.BytesPerSecond = bestRate
-		}
 		p.planWithNeighbor(&neighborPlan{
-			link: &link, load: neighbor, efficiency: link.BytesPerSecond / bestRate,
+			link: &link, load: neighbor,
 			pendingBytes:    b.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == link.Peer.ID }),
 			predictSurvival: func(horizon time.Duration) float64 { return b.predictSurvival(link.Peer.ID, horizon) },
 		})
 	}
 	return p
-}
-
-// getRadioFactor scales a planned wait for radios by this drone's recent errors. hasCompetitor says that
-// another requester's input is arriving.
-func (b *bidder) getRadioFactor(s *specification, hasCompetitor bool) float64 {
-	factor := 1 + excessDelayWeight*b.excessDelay
-	if s.queuedBytes > 0 && !hasCompetitor {
-		return factor * ownQueueShare
-	}
-	return factor
 }
 
 // measureOverdueTime returns how far the inputs of other jobs are behind their plans, which shows waits that no
@@ -108,33 +95,19 @@ func (b *bidder) measureOverdueTime(id ID, now time.Duration) time.Duration {
 }
 
 // planUpload predicts the requester's upload to this drone. The requester knows its own rate best.
-func (b *bidder) planUpload(p *planner, id ID, access *mesh.Link) {
+func (b *bidder) planUpload(p *planner, access *mesh.Link) {
 	link := accessLink{drone: b.self, bytesPerSecond: access.BytesPerSecond}
 	index := slices.IndexFunc(p.accessLinks, func(l accessLink) bool { return l.drone == b.self })
 	if index >= 0 {
 		link = p.accessLinks[index]
 	}
-	if p.isBulky() {
-		missingBytes := b.getMissingBytes(id)
-		p.own.access.backlog, p.own.mesh.backlog = b.access.getAirtime(missingBytes), b.mesh.getAirtime(missingBytes)
-	}
 	p.upload = p.predictUpload(&p.own, &link, p.queuedBytes)
 	horizon := p.upload.finish + p.estimate.Total
 	p.upload.survival = b.predictSurvival(access.Peer.ID, horizon)
-	if index >= 0 && b.config.Tuning.Placement != PlacementLoad {
+	if index >= 0 {
 		// The requester predicts one second, from more beacons than this drone has. Average the two break rates.
 		p.upload.survival = math.Sqrt(p.upload.survival * math.Pow(link.survival, min(horizon, maxHorizon).Seconds()))
 	}
-}
-
-// getMissingBytes returns the input of other jobs that is still to arrive, which a bulky upload waits for in full.
-func (b *bidder) getMissingBytes(id ID) (total int) {
-	for _, t := range b.queue {
-		if t.id != id {
-			total += t.copy.GetMissingBytes()
-		}
-	}
-	return total
 }
 
 func (d *taskTable) estimateWork(s *specification, part Part) Estimate {
@@ -160,8 +133,5 @@ func getCustodyRefusal(err error) Reason {
 }
 
 func (b *bidder) predictSurvival(neighbor mesh.NodeID, horizon time.Duration) float64 {
-	if b.config.Tuning.Placement == PlacementLoad {
-		return 1
-	}
 	return b.network.PredictSurvival(neighbor, min(horizon, maxHorizon))
 }

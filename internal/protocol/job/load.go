@@ -21,8 +21,6 @@ const (
 	standardInputBytes = 400_000
 	// payloadShare is the part of a radio's rate that is left for input data after acknowledgements and other traffic.
 	payloadShare = 0.9
-	// contentionFactor is how much longer transfers take while several share a radio.
-	contentionFactor = 1.25
 	// airtimeWeight turns a radio's recent utilization into the delay that a transfer causes to later ones.
 	airtimeWeight = 0.3
 )
@@ -61,9 +59,9 @@ type radioLoad struct {
 func getChannelCode(id uint16) byte { return byte(min(id, 1) + id%251) }
 
 // predictTransfer returns when an input would have passed the radio, and the delay that its airtime
-// would cause to later jobs. efficiency is the share of the radio's best rate that the link achieves.
-func (r *radioLoad) predictTransfer(sizeBytes int, efficiency float64) (finish, cost time.Duration) {
-	airtime := scaleDuration(r.airtime, float64(sizeBytes)/standardInputBytes/min(1, max(efficiency, 0.01)))
+// would cause to later jobs.
+func (r *radioLoad) predictTransfer(sizeBytes int) (finish, cost time.Duration) {
+	airtime := scaleDuration(r.airtime, float64(sizeBytes)/standardInputBytes)
 	return r.backlog + airtime, scaleDuration(airtime, airtimeWeight*r.utilization/(1.15-r.utilization))
 }
 
@@ -101,7 +99,7 @@ func (l *load) encode() []byte {
 	for _, share := range []float64{l.shedShare, l.utilization, l.mesh.utilization, l.access.utilization} {
 		buffer = buffer.Byte(byte(share * 100))
 	}
-	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(100 * l.uploadPressure)).Byte(l.mesh.channel).Byte(l.access.channel)
+	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(10 * l.uploadPressure)).Byte(l.mesh.channel).Byte(l.access.channel)
 	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kinds)
 }
 
@@ -113,7 +111,7 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 	for _, share := range []*float64{&l.shedShare, &l.utilization, &l.mesh.utilization, &l.access.utilization} {
 		*share = min(1, float64(reader.Byte())/100)
 	}
-	l.uploadCount, l.uploadPressure, l.mesh.channel, l.access.channel = int(reader.Byte()), float64(reader.Byte())/100, reader.Byte(), reader.Byte()
+	l.uploadCount, l.uploadPressure, l.mesh.channel, l.access.channel = int(reader.Byte()), float64(reader.Byte())/10, reader.Byte(), reader.Byte()
 	l.stretch = max(1, float64(durationCodes[reader.Byte()])/float64(time.Millisecond))
 	l.freeBytes, l.kinds = reader.Size()<<18, reader.Fixed64()
 	return l, reader.Err() == nil

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,28 +31,28 @@ func (m *radioMeter) addSample(totalBytes int64, survey mesh.Channel, decay floa
 }
 
 func (m *radioMeter) getLoad(pendingBytes int) radioLoad {
-	return radioLoad{scaleDuration(m.getAirtime(pendingBytes), contentionFactor), m.getAirtime(standardInputBytes), m.utilization, getChannelCode(m.survey.ID)}
+	return radioLoad{m.getAirtime(pendingBytes), m.getAirtime(standardInputBytes), m.utilization, getChannelCode(m.survey.ID)}
 }
 
-// stretchMeter tracks how much longer than their estimates executions take, as on a processor that other
-// programs share. It follows a rise at once, and a fall only after seconds of faster work.
+// stretchMeter tracks how much longer than their estimates executions may take, as on a processor that other
+// programs share.
 type stretchMeter struct {
 	busyTime, doneWork time.Duration // decaying sums over the time in which an execution had all its input
-	peak               float64
+	speed, bestSpeed   time.Duration // the latest and the least load.speed
 }
 
-// initialStretch keeps the queue of a drone short until its estimates have proven right.
-const initialStretch = 1.2
-
 func (m *stretchMeter) addSample(busyTime, doneWork time.Duration) {
-	const sampleWindow, peakWindow, maxStretch = 400 * time.Millisecond, 10 * time.Second, 20
-	busyTime = min(busyTime, sampleWindow)
-	decay := 1 - float64(busyTime)/float64(sampleWindow)
+	const window = 400 * time.Millisecond
+	decay := max(0, 1-float64(busyTime)/float64(window))
 	m.busyTime, m.doneWork = scaleDuration(m.busyTime, decay)+busyTime, scaleDuration(m.doneWork, decay)+doneWork
-	m.peak = 1 + (m.peak-1)*(1-float64(busyTime)/float64(peakWindow))
-	if m.busyTime > sampleWindow/2 {
-		m.peak = max(m.peak, min(maxStretch, float64(m.busyTime)/float64(m.doneWork+1)))
-	}
+}
+
+// getStretch returns the measured ratio, and up to half as much again if the estimates already include a wait
+// for the processor, because that wait varies.
+func (m *stretchMeter) getStretch() float64 {
+	ratio := max(1, float64(m.busyTime+loadInterval)/float64(m.doneWork+loadInterval))
+	waitShare := 1 - float64(m.bestSpeed+1)/float64(m.speed+1)
+	return ratio * (1 + waitShare/2)
 }
 
 // offerMeter counts recent offers, so that requesters can be asked not to send those that would only
@@ -99,28 +100,9 @@ type loadMeter struct {
 	*taskTable
 	publishAt, sampledAt time.Duration
 	mesh, access         radioMeter
-	stretch              stretchMeter
 	offers               offerMeter
 	wasBusy              bool // at sampledAt
 	uploadPressure       float64
-	// excessDelay is a high expectile of how much longer than planned inputs took to reach two drones,
-	// as a share of the planned time.
-	excessDelay float64
-}
-
-// learnSlowdown compares t's upload with its plan. Errors in short uploads matter little to admission
-// and count for less.
-func (m *loadMeter) learnSlowdown(t *task) {
-	if t.predictedStorage == 0 {
-		return
-	}
-	excess := float64(m.getNow()-t.createdAt)/float64(t.predictedStorage) - 1
-	gain := 0.02
-	if excess > m.excessDelay {
-		gain = 0.4 * min(1, t.predictedStorage.Seconds())
-	}
-	m.excessDelay = max(0, m.excessDelay+gain*(min(excess, 2)-m.excessDelay))
-	t.predictedStorage = 0
 }
 
 // publishLoad updates the averages with the processor time doneWork, and replaces the drone's status.
@@ -136,18 +118,21 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 		neighbor, _ := decodeLoad(link.Status)
 		m.mesh.peer, m.mesh.bytesPerSecond, uploadCount = link.Peer.ID, link.RadioBytesPerSecond, uploadCount+neighbor.uploadCount
 	}
+	for _, t := range m.queue {
+		t.sampleInflow(now)
+		t.isContended = uploadCount > 2
+	}
 	m.utilization = min(1, m.utilization*decay+float64(doneWork)/float64(utilizationWindow))
 	m.mesh.addSample(m.config.Transfers.DroneBytes, m.network.GetChannel(m.mesh.peer), decay)
 	m.access.addSample(m.config.Transfers.HandheldBytes, m.network.GetChannel(m.access.peer), decay)
-	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/100.0) // both drones of a job count it
+	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/10.0) // both drones of a job count it
 	m.offers.decayCounts(now - m.sampledAt)
-	m.excessDelay *= 1 - (1-decay)/4 // without uploads, an old estimate would refuse them forever
 	m.publishAt, m.sampledAt = now+loadInterval, now
 	if len(m.queue) == 0 {
 		m.publishAt = now + idleLoadInterval
 	}
 	own := m.measureLoad(now)
-	m.environment.JobShedShare = own.shedShare
+	m.stretch.speed, m.stretch.bestSpeed = own.speed, min(own.speed, cmp.Or(m.stretch.bestSpeed, own.speed))
 	m.network.SetStatus(own.encode())
 }
 
@@ -162,7 +147,7 @@ func (m *loadMeter) countUploads() (count int) {
 
 func (m *loadMeter) measureLoad(now time.Duration) load {
 	l := load{
-		shedShare: m.offers.getShedShare(), stretch: m.stretch.peak, utilization: m.utilization, freeBytes: int(m.config.Custody.GetFreeBytes()), syncDelay: m.config.Store.GetSyncDelay(), lag: m.environment.GetSustainedLag(),
+		shedShare: m.offers.getShedShare(), stretch: m.stretch.getStretch(), utilization: m.utilization, freeBytes: int(m.config.Custody.GetFreeBytes()), syncDelay: m.config.Store.GetSyncDelay(), lag: m.environment.GetSustainedLag(),
 		mesh:       m.mesh.getLoad(m.config.Transfers.GetPendingBytes(mesh.NodeID.IsDrone)),
 		access:     m.access.getLoad(m.config.Transfers.GetPendingBytes(mesh.NodeID.IsHandheld)),
 		slack:      m.getSlack(now, urgentKeptShare, func(t *task) bool { return !t.hasUrgentRank() }),

@@ -28,6 +28,7 @@ type placement struct {
 	attempt        uint64        // of the latest upload
 	startedAt      time.Duration // of the latest upload
 	isPlaced       bool          // the ingress has confirmed the latest upload
+	isStored       bool          // two drones have reported the input of the latest upload
 	roundCount     int
 	channelBackoff channelBackoff
 	refusedRounds  int
@@ -101,7 +102,7 @@ func (r *Requester) rankCandidates(job *openJob, s *specification) (ranked []can
 		c.penalty = airtime - getTransferTime(s.sizeBytes, bestRate) + scaleDuration(breakPenalty/3, 1-c.survival)
 		advertised, isValid := decodeLoad(link.Status)
 		if r.tuning.Placement == "" && isValid {
-			finish, cost := advertised.access.predictTransfer(s.sizeBytes, 1)
+			finish, cost := advertised.access.predictTransfer(s.sizeBytes)
 			c.penalty += max(0, finish-airtime) + cost + advertised.getStall()
 		}
 		c.load = advertised
@@ -167,8 +168,9 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		}
 	}
 	job.Ticket.setReason(job.best.getRefusal(), job.best.finish)
-	if len(job.awaitedBidders) == 0 && job.best.refusal == ReasonOverloaded && job.Ticket != nil && job.Timing.Placed == 0 {
-		r.refuseJob(job) // it costs no packet and only one record, and does not return with a crowd of others
+	if len(job.awaitedBidders) == 0 && job.best.refusal == ReasonOverloaded && job.Ticket != nil && job.Timing.Placed == 0 &&
+		r.IsShedByLag(Request{Deadline: s.remaining, Urgent: job.Urgent, Ticket: job.Ticket}) {
+		r.refuseJob(job) // further rounds would cost the saturated processor another record
 	}
 }
 
@@ -185,7 +187,7 @@ func (r *Requester) shouldSkipBids(s *specification, best *candidate) bool {
 	link, _ := r.network.GetLink(best.drone)
 	lag := best.load.lag + r.environment.GetLag() // a round trip that load lengthens is a reason for bids
 	isDistant := link.RoundTrip-2*lag > maxBidRoundTrip && best.load.shedShare == 0 && best.penalty < 2*link.RoundTrip
-	radioTime, _ := best.load.access.predictTransfer(s.sizeBytes, 1)
+	radioTime, _ := best.load.access.predictTransfer(s.sizeBytes)
 	isShort := max(link.GetAirtime(s.sizeBytes), radioTime) <= maxUnbidAirtime
 	return !r.tuning.AlwaysOffer && ((isShort && best.load.isLightlyLoaded() || isDistant) && best.penalty < RefusalTimeout || r.tuning.SkipBids || best.isShared)
 }
@@ -204,8 +206,7 @@ func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
 		}
 	} else if job.best.refusal != "" || received.cost < job.best.cost {
 		link, _ := r.network.GetLink(drone)
-		grace := link.RoundTrip/2 + scaleDuration(breakPenalty/4, 1-received.survival) // a risky bid is worth a longer wait
-		job.best, job.ingress, job.timerAt = received, drone, min(job.timerAt, now+grace)
+		job.best, job.ingress, job.timerAt = received, drone, min(job.timerAt, now+link.RoundTrip/2)
 	}
 	job.awaitedBidders = slices.DeleteFunc(job.awaitedBidders, func(awaited mesh.NodeID) bool { return awaited == drone })
 	if len(job.awaitedBidders) == 0 {

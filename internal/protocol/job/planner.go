@@ -16,18 +16,15 @@ const (
 	minSurvival = 0.15
 	// utilizationWeight turns a holder's recent utilization into the delay that a job causes to later ones.
 	utilizationWeight = 0.15
-	// deviceAirtimeWeight does the same for the airtime of the handheld's second upload.
+	// deviceAirtimeWeight turns the airtime of the handheld's second upload into the delay that it causes to later jobs.
 	deviceAirtimeWeight = 0.4
 	// sharedMeshWeight multiplies the cost of a mesh copy on a channel that handhelds use too. A drone's carrier
 	// reaches further than a handheld's, so it blocks more senders, and waits for more.
 	sharedMeshWeight = 200
 	// unverifiedBacklogWeight allows for the transfers that no beacon has reported yet; see predictDelays.
 	unverifiedBacklogWeight = 2
-	// splitGainWeight discounts the gain of a split, which needs both drones to be as free as advertised.
-	splitGainWeight = 0.9
-	// stretchWeight allows for a processor that is about to be slower than it has been. A large stretch is
-	// its own weight, because the execution that shows it has usually not ended.
-	stretchWeight = 1.5
+	// stretchWeight allows for a processor that is about to be slower than it has been.
+	stretchWeight = 2.5
 	// repairRoundTrips is how many round trips a link takes to replace a lost packet.
 	repairRoundTrips = 2
 )
@@ -82,7 +79,7 @@ type planner struct {
 	accessOverlap  float64       // the share of the nearby access radios that use this drone's mesh channel
 	roundTrip      time.Duration // to the requester
 	upload         transferPlan
-	radioFactor    float64       // see getRadioFactor
+	radioFactor    float64       // see ownQueueShare
 	overdueTime    time.Duration // see measureOverdueTime
 	reservedTime   time.Duration // see reservedUploadCount
 	best           bid
@@ -93,19 +90,9 @@ type planner struct {
 type neighborPlan struct {
 	link *mesh.Link
 	load
-	efficiency   float64
 	pendingBytes int // on the link
 	// predictSurvival returns the probability that the link lasts for horizon.
 	predictSurvival func(horizon time.Duration) float64
-}
-
-// predictRadio is radioLoad.predictTransfer for this job. A bulky input gets only what others leave.
-func (p *planner) predictRadio(radio *radioLoad, efficiency float64) (finish, cost time.Duration) {
-	finish, cost = radio.predictTransfer(p.sizeBytes, efficiency)
-	if p.isBulky() {
-		finish = scaleDuration(finish, 1/(1.05-radio.utilization))
-	}
-	return finish, cost
 }
 
 // getNearbyBacklog returns the airtime of the transfers that the neighbors have in progress on a shared channel.
@@ -120,11 +107,7 @@ func (p *planner) getNearbyBacklog(channel byte) (backlog time.Duration) {
 
 // predictUpload returns the requester's upload over link to a drone with that load, after precedingBytes.
 func (p *planner) predictUpload(drone *load, link *accessLink, precedingBytes int) transferPlan {
-	bestRate := link.bytesPerSecond
-	for _, other := range p.accessLinks {
-		bestRate = max(bestRate, other.bytesPerSecond)
-	}
-	finish, cost := p.predictRadio(&drone.access, link.bytesPerSecond/max(bestRate, 1))
+	finish, cost := drone.access.predictTransfer(p.sizeBytes)
 	finish = max(finish, getTransferTime(precedingBytes+p.sizeBytes, link.bytesPerSecond))
 	airtime := getTransferTime(p.sizeBytes, link.bytesPerSecond)
 	return transferPlan{finish, airtime, cost, drone.access.backlog + p.getNearbyBacklog(drone.access.channel), link.survival, repairRoundTrips * p.roundTrip}
@@ -137,8 +120,8 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 		return
 	}
 	p.considerRefusal(ReasonUnknownKind, time.Minute)
-	ownFinish, ownCost := p.predictRadio(&p.own.mesh, n.efficiency)
-	neighborFinish, neighborCost := p.predictRadio(&n.mesh, n.efficiency)
+	ownFinish, ownCost := p.own.mesh.predictTransfer(p.sizeBytes)
+	neighborFinish, neighborCost := n.mesh.predictTransfer(p.sizeBytes)
 	forward := transferPlan{
 		finish:  max(p.upload.finish, ownFinish, neighborFinish, getTransferTime(n.pendingBytes+p.sizeBytes, n.link.BytesPerSecond)) + n.link.RoundTrip/2,
 		airtime: max(p.upload.airtime, getTransferTime(p.sizeBytes, n.link.BytesPerSecond)),
@@ -157,7 +140,7 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 	canHold := p.own.kinds&kindBits == kindBits
 
 	if index := slices.IndexFunc(p.accessLinks, func(l accessLink) bool { return l.drone == id }); index >= 0 && canHold && p.tuning.SecondCopy != SecondCopyMesh {
-		p.planDirectCopy(&p.accessLinks[index], n, forward.survival)
+		p.planDirectCopy(&p.accessLinks[index], n)
 	}
 	if p.tuning.SecondCopy == SecondCopyDirect {
 		forward.cost += p.remaining
@@ -172,7 +155,7 @@ func (p *planner) planWithNeighbor(n *neighborPlan) {
 
 // planDirectCopy considers that the requester uploads to the standby while this drone computes. That
 // spares the mesh, at the price of a second transmission by the handheld.
-func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan, meshSurvival float64) {
+func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan) {
 	second := p.predictUpload(&n.load, link, 0)
 	second.finish = max(second.finish, p.upload.finish+second.airtime)
 	if second.finish > RefusalTimeout && p.own.mesh.channel == 0 {
@@ -180,7 +163,6 @@ func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan, meshSurvival
 	}
 	second.cost += scaleDuration(second.airtime, deviceAirtimeWeight)
 	second.airtime, second.backlog = second.airtime+p.upload.airtime, max(second.backlog, p.upload.backlog)
-	second.survival *= (1 + meshSurvival) / 2 // a broken mesh link only reroutes the lease renewals
 	p.considerPlan(bid{holder: p.self, standby: link.drone, isDirect: true}, n, &second)
 }
 
@@ -224,7 +206,7 @@ func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) 
 		ownHalf, _ := p.predictExecution(&p.own, &p.upload, p.half)
 		otherHalf, _ := p.predictExecution(&n.load, second, p.half)
 		gain := executed - max(ownHalf, otherHalf, plan.ready) - (partCount*p.half.Total - p.estimate.Total) - minSplitGain
-		plan.cost -= scaleDuration(max(0, gain), splitGainWeight)
+		plan.cost -= max(0, gain)
 	}
 	predicted := p.predictDelays(holder, &n.load, second, executed, work)
 	plan.service = predicted.service
@@ -243,7 +225,7 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	// An idle drone has no overrun, so that it takes the job that measures its stretch again.
 	var overrun time.Duration
 	if holder.allWork > 0 {
-		overrun = scaleDuration(min(p.predictStart(holder, releaseTimes{}, work), holder.allWork)+work, max(stretchWeight, holder.stretch-1)*(holder.stretch-1))
+		overrun = scaleDuration(min(p.predictStart(holder, releaseTimes{}, work), holder.allWork)+work, stretchWeight*(holder.stretch-1))
 	}
 	tail := scaleDuration(work, p.estimate.getLeadShare())
 	unqueued := max(second.airtime+tail, scaleDuration(second.airtime, p.estimate.getLeadShare())+work)

@@ -40,13 +40,10 @@ func (r *reporter) getSyncDelay(t *task) time.Duration {
 	return max(partner.syncDelay, r.config.Store.GetSyncDelay())
 }
 
-// predictResult returns the time until the job's result as far as this drone can tell, or zero.
+// predictResult returns the time until the job's result as far as this drone can tell.
 func (r *reporter) predictResult(t *task, now time.Duration) time.Duration {
-	ready, arrivedShare := t.predictInput(now)
-	switch {
-	case arrivedShare == 0:
-		return 0
-	case t.role == roleHolder:
+	ready, _ := t.predictInput(now)
+	if t.role == roleHolder {
 		return max(r.predictFinish(t, t.getAssignedWork(), now), ready)
 	}
 	return max(time.Millisecond, ready, t.holderFinishAt-now)
@@ -62,10 +59,10 @@ func (r *reporter) sendReport(t *task) {
 		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount, queriedBy: t.queriedBy,
 	}
 	if t.isStored() {
-		sent.result = t.result
+		sent.result, sent.finish = t.result, scaleDuration(sent.finish, r.stretch.getStretch())
 	} else if partner, isLinked := r.network.GetLink(t.copy.GetPartner()); !isLinked || partner.Silence > maxPartnerSilence {
 		sent.finish = 0 // the confirmation of the second copy may take any time
-	} else if sent.finish > 0 { // copies that were planned at the same moment may share the link
+	} else { // copies that were planned at the same moment may share the link
 		pendingBytes := r.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == partner.Peer.ID })
 		sent.finish = max(sent.finish, partner.GetAirtime(pendingBytes))
 	}

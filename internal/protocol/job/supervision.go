@@ -121,34 +121,33 @@ func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *re
 	}
 	if drone == job.token.drone {
 		job.holderHeardAt, job.missedHolderQueries, job.expectedAt = now, 0, now+received.finish
-		if job.phase == phaseWaiting && job.State == Accepted {
+		if job.phase == phaseWaiting && received.storedOn[0] != 0 {
 			r.postponeQueries(job, now)
 		}
 	}
 }
 
-// acceptJob acknowledges a job whose input is on two drones, unless it would miss its deadline after all.
+// acceptJob acknowledges a job whose input is on two drones, once the holder's forecast leaves enough time.
 func (r *Requester) acceptJob(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
-	if job.Ticket != nil && received.result == nil && !r.isStoredInTime(job, received.finish, now) {
+	job.addDrone(received.storedOn[0])
+	job.addDrone(received.storedOn[1])
+	// The pair of an earlier attempt may report first. The upload then goes on, because its token fences that pair.
+	if job.phase == phaseWaiting || job.phase == phaseUploading && slices.Contains(received.storedOn[:], job.ingress) {
+		job.closeUploads()
+		job.phase, job.isStored, job.expectedAt = phaseWaiting, true, now+received.finish
+		job.Timing.Uploaded = cmp.Or(job.Timing.Uploaded, now-job.submittedAt)
+		r.postponeQueries(job, now)
+	}
+	// A standby only repeats the holder's forecast, which is too old for the last decision.
+	isStale := job.forecasts != nil && drone != job.token.drone
+	if job.Ticket != nil && received.result == nil && (isStale || !r.isInTime(job, received.finish, now)) {
 		job.Ticket.setReason(ReasonOverloaded, 0)
-		if drone == job.token.drone { // a standby only repeats a forecast from before the input was complete
-			r.countEvent("job_refused_when_stored")
-			r.refuseJob(job)
-		}
 		return
 	}
 	if !r.admitJob(job) {
 		return
 	}
 	job.State, job.Drones, job.Timing.Accepted = Accepted, received.storedOn, now-job.submittedAt
-	job.addDrone(job.Drones[0])
-	job.addDrone(job.Drones[1])
-	// The pair of an earlier attempt may report first. The upload then goes on, because its token fences that pair.
-	if job.phase == phaseWaiting || job.phase == phaseUploading && slices.Contains(job.Drones[:], job.ingress) {
-		job.closeUploads()
-		job.phase, job.Timing.Uploaded, job.expectedAt = phaseWaiting, cmp.Or(job.Timing.Uploaded, job.Timing.Accepted), now+received.finish
-		r.postponeQueries(job, now)
-	}
 	if received.result == nil || received.result.token.isBelow(job.token) { // otherwise the outcome's write follows at once
 		r.writeRecord(job, nil)
 	}

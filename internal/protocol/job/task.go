@@ -34,14 +34,14 @@ type task struct {
 	storedOn [2]mesh.NodeID
 	result   *result
 
-	createdAt time.Duration
-	dueAt     time.Duration
-	readyAt   time.Duration // when the input arrived or is planned to
-	airtime   time.Duration // the planned upload without its waits
-	inflow    inflowMeter
-	// predictedStorage is the time from createdAt to two synced copies that this drone planned as ingress.
-	predictedStorage  time.Duration
-	plannedStorage    time.Duration // the same by the header, on either drone
+	createdAt         time.Duration
+	dueAt             time.Duration
+	readyAt           time.Duration // when the input arrived or is planned to
+	airtime           time.Duration // the planned upload without its waits
+	missingBytes      int           // of the input, since progressAt
+	progressAt        time.Duration
+	isContended       bool          // another job is uploading nearby
+	plannedStorage    time.Duration // from createdAt to two synced copies
 	expectedSyncDelay time.Duration // at createdAt
 
 	lease
@@ -60,27 +60,18 @@ func (t *task) isRunnable(now time.Duration) bool {
 	return t.role != roleFinished && (t.allowsLate || now < t.dueAt)
 }
 
-// inflowMeter measures the recent rate of an upload, which differs from its mean rate after a wait or a stall.
-type inflowMeter struct {
-	sampledAt      time.Duration
-	missingBytes   int
-	sharePerSecond float64
-	hasSample      bool
+// sampleInflow notes whether more of the input has arrived.
+func (t *task) sampleInflow(now time.Duration) {
+	missingBytes := t.copy.GetMissingBytes()
+	if missingBytes != t.missingBytes {
+		t.missingBytes, t.progressAt = missingBytes, now
+	}
 }
 
 // planInput records that the input should be complete after ready. It first waits for other transfers, which
 // says nothing about its rate, and then takes airtime.
 func (t *task) planInput(ready, airtime time.Duration) {
 	t.readyAt, t.airtime = t.createdAt+ready, min(ready, cmp.Or(airtime, ready))
-	t.inflow = inflowMeter{sampledAt: t.readyAt - t.airtime, missingBytes: t.sizeBytes}
-}
-
-func (t *task) sampleInflow(now time.Duration) {
-	const minSpan = 200 * time.Millisecond
-	if span := now - t.inflow.sampledAt; span >= minSpan && !t.copy.IsComplete() {
-		missingBytes := t.copy.GetMissingBytes()
-		t.inflow = inflowMeter{now, missingBytes, float64(t.inflow.missingBytes-missingBytes) / float64(t.sizeBytes) / span.Seconds(), true}
-	}
 }
 
 // predictInput returns the time until the input is complete, and the share of it that has arrived. It
@@ -89,23 +80,16 @@ func (t *task) predictInput(now time.Duration) (ready time.Duration, arrivedShar
 	if t.copy.IsComplete() {
 		return 0, 1
 	}
-	const minMeasuredShare = 0.05
 	missingShare := min(1, float64(t.copy.GetMissingBytes())/float64(t.sizeBytes))
 	elapsed := now - (t.readyAt - t.airtime)
 	if elapsed <= t.airtime/2 {
 		planned := min(t.readyAt-now, scaleDuration(t.readyAt-t.createdAt, missingShare))
 		return max(planned, scaleDuration(t.airtime, missingShare)), 1 - missingShare
 	}
-	sharePerSecond := max(1-missingShare, minMeasuredShare) / elapsed.Seconds()
-	if t.inflow.hasSample {
-		sharePerSecond = max(t.inflow.sharePerSecond, sharePerSecond/4)
-	}
-	ready = scaleDuration(time.Second, missingShare/sharePerSecond)
-	if t.inflow.hasSample && t.inflow.sharePerSecond == 0 { // even the last chunk may take long
-		ready = max(ready, (now-t.createdAt)/2)
-		if t.isBulky() { // it pauses for other streams, which says nothing about its link
-			ready = min(ready, 2*max(t.airtime, now-t.createdAt))
-		}
+	const minArrivedShare, minInputPause = 0.05, 500 * time.Millisecond
+	ready = scaleDuration(elapsed, missingShare/max(1-missingShare, minArrivedShare))
+	if t.isContended || now-t.progressAt > minInputPause { // a wait for other streams says nothing about its link
+		ready = min(ready, scaleDuration(t.airtime, missingShare)+elapsed)
 	}
 	return ready, 1 - missingShare
 }
@@ -119,6 +103,7 @@ type taskTable struct {
 	stallState
 	// utilization is the recent share of time that the drone spent executing jobs.
 	utilization float64
+	stretch     stretchMeter
 	queue       []*task // the unfinished tasks in ascending rank; a change replaces the slice, so iteration is safe
 	open        []*task // those with an execution
 }

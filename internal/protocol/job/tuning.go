@@ -3,12 +3,13 @@ package job
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Tuning selects alternatives that the journal compares. The zero value is the default.
 type Tuning struct {
-	// Placement is empty for predictive placement. PlacementNearest and PlacementLoad are the references
-	// of journal/placement.md; they gain nothing and are only for comparison.
+	// Placement is empty for predictive placement. PlacementNearest is the reference
+	// of journal/placement.md; it gains nothing and is only for comparison.
 	Placement string `yaml:"placement"`
 	// OfferCount is how many drones receive each offer; the default is 4. One offer saves a few packets
 	// and lengthens the tail (journal/placement.md); lower it only on radios with very scarce airtime.
@@ -43,11 +44,8 @@ type Tuning struct {
 	DisableLeases bool `yaml:"disable_leases"`
 }
 
-// The reference placement policies.
-const (
-	PlacementNearest = "nearest" // the drone with the best link runs the job
-	PlacementLoad    = "load"    // the least loaded drone runs it, whatever the links' quality
-)
+// PlacementNearest runs each job on the drone with the best link.
+const PlacementNearest = "nearest"
 
 // The ways in which an input reaches the second drone.
 const (
@@ -67,14 +65,14 @@ func (t Tuning) Validate() error {
 		return fmt.Errorf("tuning.job.offer_count is %d: expected a positive number", t.OfferCount)
 	}
 	return errors.Join(
-		validateChoice("placement", t.Placement, PlacementNearest, PlacementLoad),
+		validateChoice("placement", t.Placement, PlacementNearest),
 		validateChoice("second_copy", t.SecondCopy, SecondCopyMesh, SecondCopyDirect),
 		validateChoice("split", t.Split, SplitAlways, SplitNever))
 }
 
-func validateChoice(key, value, first, second string) error {
-	if value != "" && value != first && value != second {
-		return fmt.Errorf("tuning.job.%s is %q: expected %q, %q or nothing", key, value, first, second)
+func validateChoice(key, value string, choices ...string) error {
+	if value != "" && !slices.Contains(choices, value) {
+		return fmt.Errorf("tuning.job.%s is %q: expected one of %q, or nothing", key, value, choices)
 	}
 	return nil
 }

@@ -29,6 +29,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	job.hiddenLoad = estimateHiddenLoad(candidates) * getImpact(link.GetAirtime(s.sizeBytes))
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
 	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecasts = now, job.ingress, false, nil
+	job.isStored = false
 	job.Attempts++
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)

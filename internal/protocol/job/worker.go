@@ -52,7 +52,7 @@ type Worker struct {
 func NewWorker(config WorkerConfig) *Worker {
 	table := &taskTable{port: port{environment: config.Environment, network: config.Network}, config: config, self: config.Environment.Self.ID}
 	w := &Worker{
-		taskTable: table, bidder: &bidder{&loadMeter{taskTable: table, stretch: stretchMeter{peak: initialStretch}}}, reporter: &reporter{table},
+		taskTable: table, bidder: &bidder{&loadMeter{taskTable: table}}, reporter: &reporter{table},
 		tombstones: tombstones{store: config.Store, capacityBytes: maxTombstoneBytes},
 	}
 	w.scheduler = &scheduler{reporter: w.reporter, crashes: crashLog{store: config.Store}}
@@ -86,7 +86,6 @@ func (w *Worker) updateTasks(now time.Duration) {
 	w.updateAt, w.bidder.publishAt = mesh.Never, min(w.bidder.publishAt, w.bidder.sampledAt+loadInterval/4)
 	w.scheduler.crashes.trimCounts()
 	for _, t := range w.queue {
-		t.sampleInflow(now)
 		w.leases.maintainLease(t, now)
 	}
 	for _, t := range w.tasks.All() {
@@ -183,7 +182,6 @@ func (w *Worker) HandleConfirmed(c *custody.Copy) {
 		return
 	}
 	t.storedOn = [2]mesh.NodeID{w.self, c.GetPartner()}
-	w.bidder.learnSlowdown(t)
 	if t.crashCount == 0 {
 		t.scheduleReport(w.getNow(), idleReportDelay)
 	}
@@ -211,9 +209,6 @@ func (w *Worker) releaseTask(t *task, receipt []byte) {
 }
 
 func (w *Worker) removeTask(t *task, receipt []byte) {
-	if w.getNow()-t.createdAt > t.predictedStorage {
-		w.bidder.learnSlowdown(t)
-	}
 	w.scheduler.stopExecution(t)
 	w.scheduler.crashes.forgetTask(t)
 	w.dequeueTask(t)
@@ -334,9 +329,7 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 		if c, err := w.config.Custody.AddUpload(upload); err != nil {
 			plan.refusal = getCustodyRefusal(err)
 		} else if existing == nil {
-			admitted := w.tasks.Get(id)
-			admitted.planInput(p.upload.finish, p.upload.airtime)
-			admitted.predictedStorage = plan.ready
+			w.tasks.Get(id).planInput(p.upload.finish, p.upload.airtime)
 		} else {
 			if c.GetPartner() != upload.Partner {
 				h.token.drone = w.self // the earlier pair is intact and keeps the job

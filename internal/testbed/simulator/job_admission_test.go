@@ -290,3 +290,35 @@ func TestSecondCopyTakesAMeshChannelThatHandheldsDoNotUse(t *testing.T) {
 	f := newReferenceFixture(t, handheldCount, "radio.air.channels=2", "radio.air.plan=per_band")
 	require.Equal(t, jobCount, f.offerJobs(handheldCount, standardJob, jobCount, 280*time.Millisecond), "two uploads of each job would overload the access channel")
 }
+
+// A copy that waits behind another has no rate of its own when its job must be admitted or refused.
+func TestLargeJobsThatWaitForEachOtherAreNotRefusedAfterTheirUploadsBegan(t *testing.T) {
+	const handheldCount, jobCount = 8, 120
+	f, random := newReferenceFixture(t, handheldCount), rand.New(rand.NewPCG(1, 0))
+	for index := range jobCount {
+		f.SubmitJob(mesh.HandheldID(index%handheldCount), drawChoice(random, 1_500_000, 4_000_000), 15*time.Second, false)
+		f.Run(time.Duration(random.ExpFloat64() * float64(280*time.Millisecond)))
+	}
+	f.finish()
+	for _, record := range f.Index.Jobs {
+		f.requireOutcome(record, job.Succeeded, "%s: %s", record.ID, *record.GetOutcome().Reason)
+	}
+}
+
+func TestInfeasibleJobOnAnIdleNarrowLinkIsRefused(t *testing.T) {
+	for _, rateMbit := range []float64{0.25, 0.5, 1} {
+		for _, links := range []string{scenario.LinksAccess, scenario.LinksMesh} {
+			t.Run(fmt.Sprint(rateMbit, "/", links), func(t *testing.T) {
+				t.Parallel()
+				const sizeBytes = 700_000
+				f, airtime := newReferenceFixture(t, 1), time.Duration(8*sizeBytes/rateMbit)*time.Microsecond
+				f.Apply(scenario.Event{Kind: scenario.EventLinkChange, Links: links, RateMbit: &rateMbit, ForS: 600})
+				for range 3 {
+					record := f.SubmitJob(sender, sizeBytes, airtime*9/10, false)
+					f.waitUntil(time.Minute, "outcome", func() bool { return record.GetOutcome() != nil })
+					require.NotEqual(t, job.Failed, record.GetOutcome().Status, record.ID)
+				}
+			})
+		}
+	}
+}
