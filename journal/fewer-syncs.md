@@ -72,3 +72,21 @@ needless syncs a second. The timer now follows the oldest queued write. On `smal
 the syncs went from 4,897 to 4,653, and the cores per drone from 0.0855 to 0.0843.
 
 Half the syncs of b029730 stay out of reach. More than half of the remaining ones are those of the testbed's shared handheld stores, which sync every 16 ms whatever the code does.
+
+## Replacing a partner whose disk stalls
+
+On `flash.yaml`, 40% of the jobs above 520 ms wait for one drone's stalled sync, 37% for the handheld's own commit, and the rest for radios. Any two of three drones would remove the first part.
+The cheapest form uses the existing repair: a drone whose sync of an input is late tells its synced partner to choose another drone. It took about 15 lines.
+
+Simulator, `small-host.yaml` with the flash disk and 100 messages a second, 200 s, seeds 41 to 47. Seed 48 refused 1% of its jobs in every variant.
+
+| Which drone gives up, and after how long | Job p99, ms: mean, worst | Repairs a run |
+|---|---|---|
+| None (chosen) | 602, 708 | 1 |
+| The secondary, 40 ms | 678, 901 | 99 |
+| Either, 100 ms | 776, 1,002 | 99 |
+| Either, 40 ms | 814, 1,040 | 168 |
+
+I expected a small gain, and it is a large loss. A new copy takes about 200 ms, which is longer than most stalls still last, and the drone that leaves takes its half of the scan along.
+Only a third copy that races the stalled one could gain, by an estimated 75 ms. A copy would then have two partners at once, which the argument
+about pairings does not cover, so it was not built, and the target of 520 ms stays missed.
