@@ -13,9 +13,8 @@ const (
 	unconfirmedMarginDB = 7.0
 	// settlingTime is the age from which a link's innovations no longer depend on its initial state.
 	settlingTime = 4 * time.Second
-	// overrelaxation lengthens the steps of the filter's parameters. They are correlated, so plain steps in
-	// each one alone need many minutes to converge.
-	overrelaxation = 3.0
+	// outageSeconds is the assumed mean length of a sudden outage.
+	outageSeconds = 1.5
 	// trendTime is the time constant of the slope in ModeTrend.
 	trendTime = 5.0
 )
@@ -102,7 +101,7 @@ func (p *Predictor) filterSignal(link *Link, seconds, distanceDB float64, observ
 	gain := variance / innovationVariance
 
 	p.learnNoise(link, observation, addedVariance*(1-decay)/(1+decay))
-	link.fadeOdds = 0
+	link.fadeOdds, link.intervalSeconds = 0, seconds
 	if link.level+change-p.getFailureLevel() < edgeDeviationCount*math.Sqrt(variance) {
 		p.learnFromSurvival(link, seconds, change, decay, addedVariance)
 	} else if seconds > 0 && link.updateTime-link.upTime > settlingTime {
@@ -134,13 +133,22 @@ func (p *Predictor) learnNoise(link *Link, observation *Observation, reversionTe
 	link.sample, link.sampleDifference, link.sampleCount = observation.SignalDBm, difference, observation.SignalCount
 }
 
+// getOverrelaxation returns the factor that lengthens the steps of the filter's parameters. They are correlated,
+// so plain steps in each one alone need many minutes to converge. Long steps also amplify noise, so the factor
+// falls to 1 as the memory grows.
+func (p *Predictor) getOverrelaxation() float64 {
+	const initialFactor = 3
+	shortfall := 1 - float64(p.getMemory())/float64(memoryTime)
+	return 1 + (initialFactor-1)*shortfall*shortfall
+}
+
 // learnDiffusion is recursive maximum likelihood for the diffusion rate, which shows in the size and the
 // autocorrelation of the innovations.
 func (p *Predictor) learnDiffusion(link *Link, innovation, innovationVariance float64) {
 	const maxExcess = 15 // an innovation of four standard deviations
 	excess := min(innovation*innovation/innovationVariance-1, maxExcess) / 2
 	share, sensitivity := link.varianceSensitivity/innovationVariance, link.levelSensitivity/innovationVariance
-	p.applyGradient(diffusionRate, overrelaxation*p.getValue(diffusionRate)*(innovation*sensitivity+excess*share),
+	p.applyGradient(diffusionRate, p.getOverrelaxation()*p.getValue(diffusionRate)*(innovation*sensitivity+excess*share),
 		sensitivity*link.levelSensitivity+share*share/2)
 }
 
@@ -152,7 +160,7 @@ func (p *Predictor) learnDrift(link *Link, gain, innovation, seconds float64) {
 	}
 	p.addSample(meanLevel, link.level, seconds)
 	p.addSample(meanDistance, link.distanceDB, seconds)
-	shadowing, correction := p.getShadowing(link), overrelaxation*gain*innovation
+	shadowing, correction := p.getShadowing(link), p.getOverrelaxation()*gain*innovation
 	// One step's change of distance is mostly GPS noise, so the regressor is the filter's accumulated sensitivity.
 	exponentDrift := link.exponentSensitivity * gain / seconds
 	p.applyGradient(levelDrift, correction, seconds)
@@ -181,7 +189,7 @@ func (p *Predictor) learnFromSurvival(link *Link, seconds, change, decay, addedV
 	survivalGain := 1.08
 	switch {
 	case seconds < 0.2:
-		survivalGain = 1.45
+		survivalGain = 1.65
 	case seconds < 0.5:
 		survivalGain = 1.25
 	case seconds > 1.5:
@@ -201,32 +209,32 @@ func (p *Predictor) isStrong(link *Link) bool {
 // The link layer reports no break for an outage that ends before an idle link expires.
 func (p *Predictor) learnOutages(link *Link, lostCount int, intervalSeconds float64) {
 	// Loss may cause maxFalseRate such gaps a second. An outage that is too short to cause one goes unseen, so the
-	// time counts only by the share of outages that are long enough, for a mean length of outageSeconds.
-	const lossMargin, maxFalseRate, outageSeconds = 0.03, 0.001, 1.5
+	// time counts only by the share of outages that are long enough.
+	const lossMargin, maxFalseRate = 0.03, 0.001
 	loss, minLostCount := min(link.loss+lossMargin, 0.9), 1
 	for probability := loss; probability > maxFalseRate*intervalSeconds; probability *= loss {
 		minLostCount++
 	}
-	outageCount := 0.0
+	// An outage could also have begun in the intervals of the beacons that were merely lost.
+	outageCount, exposedSeconds := 0.0, float64(1+lostCount)*intervalSeconds
 	if lostCount >= minLostCount {
-		outageCount = 1
+		outageCount, exposedSeconds = 1, intervalSeconds
 	}
-	p.addExposure(suddenRate, outageCount, intervalSeconds*math.Exp(-(float64(minLostCount)-0.5)*intervalSeconds/outageSeconds))
+	p.addExposure(suddenRate, outageCount, exposedSeconds*math.Exp(-(float64(minLostCount)-0.5)*intervalSeconds/outageSeconds))
 }
 
 // learnFromBreak attributes a break to fading or, if the level was high, to a sudden cause.
 func (p *Predictor) learnFromBreak(link *Link) {
-	const fadingLoss, rareSuddenRate = 0.08, 0.002
+	const fadingLoss, minFadeRate = 0.08, 0.002
 	deviation := math.Sqrt(link.variance)
 	switch {
 	case p.isStrong(link):
 		p.addExposure(suddenRate, 1, 0)
 	case p.hasEvidence(failureLevel):
-		// Where sudden breaks are common, one explains a break that fading does not.
-		share := 1.0
-		if link.fadeOdds == 0 {
-			share = rareSuddenRate / (rareSuddenRate + p.getValue(suddenRate))
-		}
+		// The two causes share the break by their rates. Fading gets minFadeRate more, since the failure level may
+		// be too low. A sudden outage is reported only if it outlasts about three updates.
+		fadeRate := link.fadeOdds/max(link.intervalSeconds, 1e-3) + minFadeRate
+		share := fadeRate / (fadeRate + p.getValue(suddenRate)*math.Exp(-3*link.intervalSeconds/outageSeconds))
 		// A break far above the failure level shows that the level is wrong, and by how much.
 		excess := link.level - edgeDeviationCount*deviation - p.getFailureLevel()
 		p.applyGradient(failureLevel, share*(deviation+max(excess, 0)/2), share/2)

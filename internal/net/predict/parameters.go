@@ -111,18 +111,22 @@ func (p *parameters) addExposure(index int, breakCount, seconds float64) {
 	p.applyGradient(index, breakCount-seconds*p.getValue(index), seconds)
 }
 
+// getMemory returns the current time constant with which evidence is forgotten.
+func (p *parameters) getMemory() time.Duration {
+	return min(max((p.decayTime-p.startTime)/2, minMemoryTime), memoryTime)
+}
+
 // decayWeights forgets old evidence, at most once a second.
 func (p *parameters) decayWeights(now time.Duration) {
 	if !p.isStarted {
 		p.isStarted, p.startTime, p.decayTime = true, now, now
 	}
 	if elapsed := now - p.decayTime; elapsed >= time.Second {
-		memory := min(max((now-p.startTime)/3, minMemoryTime), memoryTime)
-		factor := math.Exp(-min(float64(elapsed)/float64(memory), 1))
+		p.decayTime = now
+		factor := math.Exp(-min(float64(elapsed)/float64(p.getMemory()), 1))
 		for index := range p.all {
 			p.all[index].weight *= factor
 		}
-		p.decayTime = now
 	}
 }
 

@@ -34,6 +34,7 @@ type Link struct {
 
 	level, variance float64 // in dBm and dB²
 	fadeOdds        float64 // predicted odds that the link fades out within one update interval; 0 for a strong link
+	intervalSeconds float64 // that interval
 	slope           float64 // in dB per second; only in ModeTrend
 	// levelSensitivity and varianceSensitivity are the derivatives of level and variance with respect to
 	// the logarithm of the diffusion rate.

@@ -90,10 +90,19 @@ func TestLinksWithoutSignalLearnBreakRatesByDistance(t *testing.T) {
 	require.InDelta(t, math.Exp(-3/lifetime.Seconds()), predictOnce(*p, near), 0.03)
 }
 
+// seedCount is the number of consecutive seeds on which the statistical tests run.
+const seedCount = 40
+
 func TestFilterLearnsTheChannel(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		requireLearnedChannel(t, 1+seed)
+	}
+}
+
+func requireLearnedChannel(t *testing.T, seed uint64) {
 	for _, expected := range []struct{ noise, sigma, correlationS float64 }{{1, 1.5, 30}, {9, 4, 5}} {
 		const interval, linkCount = 250 * time.Millisecond, 60
-		p, random := newTestPredictor(t, ModeFused), rand.New(rand.NewPCG(1, 2))
+		p, random := newTestPredictor(t, ModeFused), rand.New(rand.NewPCG(seed, 2))
 		p.AddEstimate(Estimate{failureLevel, -120, 1})
 		decay := math.Exp(-interval.Seconds() / expected.correlationS)
 		var links [linkCount]Link
@@ -184,26 +193,39 @@ func BenchmarkRefresh(b *testing.B) {
 }
 
 func TestGapsInTheBeaconsOfAStrongLinkAreLearnedAsOutages(t *testing.T) {
-	const interval, loss = 250 * time.Millisecond, 0.02
 	for _, outageRate := range []float64{0, 0.01} {
-		p, random := newTrainedPredictor(t, ModeFused, -90), rand.New(rand.NewPCG(1, 2))
-		var link Link
-		lostCount, outageEnd := 0, time.Duration(0)
-		for now := time.Duration(0); now < 5*time.Hour; now += interval {
-			if random.Float64() < outageRate*interval.Seconds() {
-				outageEnd = now + time.Duration(random.ExpFloat64()*1.5*float64(time.Second))
-			}
-			if now < outageEnd || random.Float64() < loss {
-				lostCount++
-				continue
-			}
-			p.RecordBeacon(&link, lostCount, interval)
-			// A constant time keeps the evidence from being forgotten, so that the estimate is precise.
-			p.Update(&link, 0, Observation{Loss: loss, Local: &Motion{}, Remote: &Motion{}, SignalDBm: -70, SignalCount: 1})
-			lostCount = 0
+		learnedMean := 0.0
+		for seed := range uint64(seedCount) {
+			learnedRate, occurredRate := learnOutageRate(t, outageRate, 1+seed)
+			require.InDelta(t, occurredRate, learnedRate, 0.002, "seed %d", 1+seed)
+			learnedMean += learnedRate / seedCount
 		}
-		require.InDelta(t, outageRate, p.getValue(suddenRate), 0.002)
+		require.InDelta(t, outageRate, learnedMean, 0.0005)
 	}
+}
+
+// learnOutageRate runs a strong link whose outages begin at outageRate per second.
+func learnOutageRate(t *testing.T, outageRate float64, seed uint64) (learnedRate, occurredRate float64) {
+	const interval, loss, duration = 250 * time.Millisecond, 0.02, 5 * time.Hour
+	p, random := newTrainedPredictor(t, ModeFused, -90), rand.New(rand.NewPCG(seed, 2))
+	var link Link
+	lostCount, outageEnd := 0, time.Duration(0)
+	for now := time.Duration(0); now < duration; now += interval {
+		if random.Float64() < outageRate*interval.Seconds() {
+			start := now - time.Duration(random.Float64()*float64(interval))
+			outageEnd = start + time.Duration(random.ExpFloat64()*1.5*float64(time.Second))
+			occurredRate += 1 / duration.Seconds()
+		}
+		if now < outageEnd || random.Float64() < loss {
+			lostCount++
+			continue
+		}
+		p.RecordBeacon(&link, lostCount, interval)
+		// A constant time keeps the evidence from being forgotten, so that the estimate is precise.
+		p.Update(&link, 0, Observation{Loss: loss, Local: &Motion{}, Remote: &Motion{}, SignalDBm: -70, SignalCount: 1})
+		lostCount = 0
+	}
+	return p.getValue(suddenRate), occurredRate
 }
 
 func TestRateShareFollowsTheMeasuredRatesOfLinksWithTheSameMargin(t *testing.T) {
