@@ -49,6 +49,9 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | The tests of the marks' slots, and `TestMostRecentMarksAreKeptAcrossRestarts` | The table is now set-associative and twice as large. The test compares every stream exactly with a model of that table. It no longer requires all of the latest 65,536 streams, but 99.9% of them. A stream can no longer be in two pages, so that case moved to the test of the conversion. Accepted as slightly weaker: a mark matters only when a recipient's disk and the sender are both lost, and the table keeps more of them in all |
 | `send_team_backlog` of the field trials | Restored: no team message may be refused |
 | `custody.TestCopyWithARefusedPieceIsWrittenWholeOrNotReported`, now `…IsNotReportedAndIsSentAgain` | An early refusal of a piece now fails the copy like a late one, so both cases expect exactly one write failure. Both still require the whole body after a power cut. Accepted as equally strict |
+| `predict.TestGapsInTheBeaconsOfAStrongLinkAreLearnedAsOutages` | The test was wrong: its tolerance was 2.2 standard deviations of its own Poisson count, and its outages began exactly at beacons, which made 9% more of them visible. Outages now begin at any time. On each of 40 seeds the estimate must be within the same 0.002 of the outages that occurred, and the mean within 0.0005 of the rate. `TestFilterLearnsTheChannel` keeps its limits and runs on 40 seeds. Both fail with the earlier predictor |
+| `route.TestQualityPreservesSurvival`; the row `scope_hops` of `TestTuningOutOfRangeIsRefusedAndNamed` | Deleted with the quality byte and the gossip priorities ([route-ablation.md](route-ablation.md)) |
+| `route.TestCrowdLargerThanOneBeaconIsAdvertised` | The lists of handhelds are gone. It is now `…IsReached`, and requires a delivery to each of the same 300 |
 
 ## Five files that the first reading left out
 

@@ -15,9 +15,7 @@ import (
 
 // copyRecords copies all records of one directory to another, at each one's local time.
 func copyRecords(from, to *directory, fromTime, toTime time.Duration) {
-	writer := recordWriter{limit: math.MaxInt}
-	from.writeRefresh(&writer, math.MaxInt, fromTime)
-	to.readRecords(wire.NewReader(writer.buffer), 1, toTime)
+	to.readRecords(wire.NewReader(from.appendRecords(nil, math.MaxInt, math.MaxInt, fromTime)), toTime)
 }
 
 func newTestDirectory(t *testing.T) *directory {
@@ -32,12 +30,12 @@ func TestNewerLocationWinsWhateverTheClockOffset(t *testing.T) {
 	const ahead, behind = 100 * time.Hour, time.Second
 	id, moved := mesh.HandheldID(0), geo.Point{X: -8000, Y: 3200}
 	old, restarted := newTestDirectory(t), newTestDirectory(t)
-	old.observeLocation(id, newLocation(1, geo.Point{}, ahead-time.Minute), 0)
-	restarted.observeLocation(id, newLocation(2, moved, behind), 0)
+	old.observeLocation(id, newLocation(1, geo.Point{}, ahead-time.Minute))
+	restarted.observeLocation(id, newLocation(2, moved, behind))
 	copyRecords(old, restarted, ahead, behind)
 	copyRecords(restarted, old, behind, ahead)
 	for _, d := range []*directory{old, restarted} {
-		known, _ := d.getLocation(id)
+		known := d.getLocation(id)
 		require.Equal(t, moved, known.cell.getPoint())
 		require.EqualValues(t, 2, known.anchor)
 	}
@@ -46,29 +44,23 @@ func TestNewerLocationWinsWhateverTheClockOffset(t *testing.T) {
 func TestCirculatingRecordNeverBecomesNewer(t *testing.T) {
 	const offset = 37 * time.Millisecond
 	id, a, b := mesh.HandheldID(0), newTestDirectory(t), newTestDirectory(t)
-	a.observeLocation(id, newLocation(1, geo.Point{}, 0), 0)
+	a.observeLocation(id, newLocation(1, geo.Point{}, 0))
 	for now := time.Duration(0); now < time.Minute; now += 70 * time.Millisecond {
 		copyRecords(a, b, now, now+offset+5*time.Millisecond)
 		copyRecords(b, a, now+offset+10*time.Millisecond, now+15*time.Millisecond)
 	}
-	known, isKnown := a.getLocation(id)
-	require.True(t, isKnown)
+	known := a.getLocation(id)
+	require.NotZero(t, known.anchor)
 	require.Zero(t, known.time)
 }
 
 func TestSimultaneousObservationsDoNotCorrectEachOtherForEver(t *testing.T) {
 	id, a, b := mesh.HandheldID(0), newTestDirectory(t), newTestDirectory(t)
-	a.observeLocation(id, newLocation(1, geo.Point{}, 0), 0)
-	b.observeLocation(id, newLocation(2, geo.Point{}, 0), 0)
-	a.writeChanges(&recordWriter{limit: math.MaxInt}, 1, 0)
+	a.observeLocation(id, newLocation(1, geo.Point{}, 0))
+	b.observeLocation(id, newLocation(2, geo.Point{}, 0))
+	a.appendRecords(nil, math.MaxInt, 0, 0)
 	copyRecords(b, a, 0, 0)
-	require.Empty(t, a.queues[priorityHigh])
-}
-
-func TestQualityPreservesSurvival(t *testing.T) {
-	for survival := 0.0; survival <= 1; survival += 1.0 / 64 {
-		require.InDelta(t, survival, newQuality(0.1, survival).getSurvival(), 0.06)
-	}
+	require.Empty(t, a.changes)
 }
 
 func TestRelayCannotReadOrAlterABody(t *testing.T) {
@@ -110,7 +102,7 @@ func FuzzDecoders(f *testing.F) {
 		f.Add([]byte(append(sealed.appendHeader(nil, 0), sealed.body...)), true)
 	}
 	f.Add(makeBeacon(newOfflineRouter(f, mesh.HandheldID(0))), false)
-	f.Add([]byte(wire.Buffer{kindFlood, 9, 3}.Peer(sender.environment.Self).Uint(1).Byte(1)), true)
+	f.Add([]byte(wire.Buffer{kindFlood, 1}.Peer(sender.environment.Self).Uint(1).Byte(1)), true)
 	f.Fuzz(func(t *testing.T, data []byte, isFromDrone bool) {
 		receiver, senderID := newOfflineRouter(t, mesh.DroneID(1)), mesh.HandheldID(0)
 		if isFromDrone {
@@ -166,6 +158,6 @@ func makeBeacon(sender offlineRouter) []byte {
 // fillTables gives a drone a neighbor, a route and a record.
 func fillTables(t testing.TB, r offlineRouter) {
 	up := r.addLink(t, mesh.DroneID(2))
-	r.drone.routes.acceptRoute(up.Context.(*neighbor), up.Peer.ID, 0, 1)
-	r.drone.directory.observeLocation(mesh.HandheldID(0), newLocation(up.Peer.ID, geo.Point{X: 900}, 0), 0)
+	r.drone.routes.acceptMetric(up.Context.(*neighbor), up.Peer.ID, metric{0, 1, true})
+	r.drone.directory.observeLocation(mesh.HandheldID(0), newLocation(up.Peer.ID, geo.Point{X: 900}, 0))
 }

@@ -16,13 +16,11 @@ const (
 	locationTimeUnit = 100 * time.Millisecond
 	// maxLocationAge caps an age on the wire, in locationTimeUnit: about 19 days.
 	maxLocationAge = 1 << 24
-	// minCorrectionAge is by how much, in locationTimeUnit, a neighbor's record must be older to be corrected.
-	// Since each hop adds to an age, two drones could otherwise correct each other for ever.
-	minCorrectionAge = 10
-	// maxDirectoryID bounds the directory at 262,144 handhelds.
-	maxDirectoryID = mesh.MaxDroneID + 1<<18
-	// maxReturnedCount bounds the queued notifications of handhelds that are reachable again.
-	maxReturnedCount = 1 << 14
+	// maxHandheldCount bounds the directory.
+	maxHandheldCount = 1 << 18
+	// maxPositionBacklog is the number of queued changes above which they omit their position, which the
+	// rotation then supplies. It shortens the boot of a large swarm.
+	maxPositionBacklog = 1000
 )
 
 // cell is a position in units of cellMetres.
@@ -46,16 +44,12 @@ type location struct {
 	cell        cell
 	anchor      uint16 // ID of the drone to which its datagrams go; zero if the handheld is unknown
 	hasPosition bool
-	isAbsent    bool // the anchor has lost the handheld, and no drone nearby hears it
+	isAbsent    bool // the anchor has lost the handheld
 }
 
 func toLocationTime(t time.Duration) int32 { return int32(t / locationTimeUnit) }
 
 func (l location) getAnchor() mesh.NodeID { return mesh.NodeID(l.anchor) }
-
-func (l location) getAge(now time.Duration) time.Duration {
-	return time.Duration(max(toLocationTime(now)-l.time, 0)) * locationTimeUnit
-}
 
 // The flags beside an encoded age.
 const (
@@ -64,67 +58,52 @@ const (
 	locationFlagCount = iota
 )
 
-// appendLocation encodes l, which may be unknown, with its position relative to reference.
-func appendLocation(buffer wire.Buffer, l location, reference cell, now time.Duration) wire.Buffer {
+// appendLocation encodes l, which may be unknown.
+func appendLocation(buffer wire.Buffer, l location, now time.Duration) wire.Buffer {
 	buffer = buffer.Node(l.getAnchor())
 	if l.anchor == 0 {
 		return buffer
 	}
-	field := min(int(l.getAge(now)/locationTimeUnit), maxLocationAge) << locationFlagCount
+	field := int(min(max(toLocationTime(now)-l.time, 0), maxLocationAge)) << locationFlagCount
 	if l.isAbsent {
 		field |= flagAbsent
 	}
 	if !l.hasPosition {
 		return buffer.Size(field)
 	}
-	return buffer.Size(field | flagPosition).Int(int64(l.cell.x - reference.x)).Int(int64(l.cell.y - reference.y))
+	return buffer.Size(field | flagPosition).Int(int64(l.cell.x)).Int(int64(l.cell.y))
 }
 
-func readLocation(reader *wire.Reader, reference cell, now time.Duration) location {
-	l := location{anchor: uint16(reader.Count(int(mesh.MaxDroneID))), cell: reference}
+func readLocation(reader *wire.Reader, now time.Duration) location {
+	l := location{anchor: uint16(reader.Count(int(mesh.MaxDroneID)))}
 	if l.anchor == 0 {
 		return l
 	}
 	field := reader.Size()
-	l.time, l.isAbsent = toLocationTime(now)-int32(min(field>>locationFlagCount, maxLocationAge))-1, field&flagAbsent != 0
-	l.hasPosition = field&flagPosition != 0
+	l.time = toLocationTime(now) - int32(min(field>>locationFlagCount, maxLocationAge)) - 1
+	l.isAbsent, l.hasPosition = field&flagAbsent != 0, field&flagPosition != 0
 	if l.hasPosition {
-		l.cell = cell{reference.x + int16(reader.Int()), reference.y + int16(reader.Int())}
+		l.cell = cell{int16(reader.Int()), int16(reader.Int())}
 	}
 	return l
 }
 
-// neighborSet is a bit set of neighboring drones. Beyond 32 neighbors, several share a bit.
-type neighborSet uint32
-
-// priority selects the queue in which a changed record awaits a beacon.
-type priority int
-
-const (
-	// priorityHigh is for the changes without which datagrams are lost.
-	priorityHigh priority = iota
-	// priorityLow is for a move between two distant anchors. Datagrams learn of it on their way to the old one.
-	priorityLow
-	priorityCount
-)
-
 // record is the directory entry of one handheld.
 type record struct {
 	location
-	uninformed neighborSet // the neighbors that may lack the last announced change
-	isQueued   [priorityCount]bool
+	preferred preferences // as of the handheld's latest beacon that this drone received
+	isQueued  bool
+	wasUsable bool // at the latest review
 }
 
-// directory is a drone's record of every handheld's last known anchor and position.
+// directory is a drone's record of every handheld's last known anchor and position. Each drone announces a
+// change of anchor once in its beacons, and repeats all records in a slow rotation, which repairs losses.
 type directory struct {
-	routes        *routeTable
-	scopeDistance int // within which an anchor is not distant
-
-	records       []record // indexed by NodeID.Index
-	count         int      // of known records
-	queues        [priorityCount][]mesh.NodeID
-	refreshCursor int
-	returned      []mesh.NodeID
+	routes  *routeTable
+	records []record // indexed by NodeID.Index
+	count   int      // of known records
+	changes []int    // indexes of the records to announce, each at most once
+	cursor  int      // of the rotation
 }
 
 // getRecord returns the record of id, or nil if id is unknown.
@@ -135,82 +114,71 @@ func (d *directory) getRecord(id mesh.NodeID) *record {
 	return nil
 }
 
-func (d *directory) getLocation(id mesh.NodeID) (location, bool) {
+// getLocation returns the location of id, whose anchor is zero if id is unknown.
+func (d *directory) getLocation(id mesh.NodeID) location {
 	if id.IsCamera() { // it never leaves its drone, so it has no record
-		return location{anchor: uint16(id.GetDevice())}, true
+		return location{anchor: uint16(id.GetDevice())}
 	}
 	if known := d.getRecord(id); known != nil {
-		return known.location, true
+		return known.location
 	}
-	return location{}, false
+	return location{}
 }
 
 // isUsable reports whether datagrams can be expected to reach the handheld at l.
 func (d *directory) isUsable(l location) bool {
-	return l.anchor != 0 && !l.isAbsent && d.routes.isReachable(l.getAnchor())
+	return !l.isAbsent && d.routes.isReachable(l.getAnchor())
 }
 
-// observeLocation merges an observation of id. If it came by gossip, informed holds the neighbors that have
-// also received it; otherwise informed is empty.
-func (d *directory) observeLocation(id mesh.NodeID, observed location, informed neighborSet) {
+// observeLocation merges an observation of id, and queues the record if its anchor or absence changes.
+func (d *directory) observeLocation(id mesh.NodeID, observed location) {
 	if observed.anchor == 0 {
 		return
 	}
 	known := d.getRecord(id)
 	if known == nil {
-		d.insertLocation(id, observed, informed)
-		return
+		if !id.IsHandheld() || id.Index() >= maxHandheldCount || !d.routes.isMember(id) {
+			return
+		}
+		d.records, d.count = growSlice(d.records, id.Index()+1), d.count+1
+		known = &d.records[id.Index()]
 	}
-	previous := known.location
-	isNewer, isChanged := observed.time > known.time, observed.anchor != known.anchor || observed.isAbsent != known.isAbsent
-	if isNewer {
-		known.time, known.anchor, known.isAbsent = observed.time, observed.anchor, observed.isAbsent
-	}
+	isNewer := known.anchor == 0 || observed.time > known.time
 	if observed.hasPosition && (isNewer || !known.hasPosition) {
 		known.cell, known.hasPosition = observed.cell, true
 	}
-	switch {
-	case !isChanged:
-		known.uninformed &^= informed
-	case isNewer:
-		if !d.isUsable(previous) && d.isUsable(observed) {
-			d.reportReturn(id)
-		}
-		d.announceLocation(id, known, ^informed, d.getPriority(previous, observed))
-	case informed != 0 && observed.time+minCorrectionAge < known.time:
-		d.announceLocation(id, known, known.uninformed|informed, d.getPriority(observed, previous))
-	}
-}
-
-func (d *directory) getPriority(older, newer location) priority {
-	oldDistance, _ := d.routes.getDistance(older.getAnchor())
-	newDistance, _ := d.routes.getDistance(newer.getAnchor())
-	if min(oldDistance, newDistance) > d.scopeDistance && older.isAbsent == newer.isAbsent {
-		return priorityLow
-	}
-	return priorityHigh
-}
-
-func (d *directory) insertLocation(id mesh.NodeID, observed location, informed neighborSet) {
-	if !id.IsHandheld() || id > maxDirectoryID || !d.routes.isMember(id) {
+	if !isNewer {
 		return
 	}
-	d.records, d.count = growSlice(d.records, id.Index()+1), d.count+1
-	added := &d.records[id.Index()]
-	added.location = observed
-	d.announceLocation(id, added, ^informed, priorityHigh)
-	d.reportReturn(id)
-}
-
-func (d *directory) announceLocation(id mesh.NodeID, known *record, uninformed neighborSet, p priority) {
-	known.uninformed = uninformed
-	if !known.isQueued[p] {
-		d.queues[p], known.isQueued[p] = append(d.queues[p], id), true
+	if !known.isQueued && (observed.anchor != known.anchor || observed.isAbsent != known.isAbsent) {
+		d.changes, known.isQueued = append(d.changes, id.Index()), true
 	}
+	known.time, known.anchor, known.isAbsent = observed.time, observed.anchor, observed.isAbsent
 }
 
-func (d *directory) reportReturn(id mesh.NodeID) {
-	if len(d.returned) < maxReturnedCount {
-		d.returned = append(d.returned, id)
+// appendRecords appends the queued changes and then the next rotationCount records, until buffer has limit bytes.
+func (d *directory) appendRecords(buffer wire.Buffer, limit, rotationCount int, now time.Duration) wire.Buffer {
+	for ; len(d.changes) > 0 && len(buffer) < limit; d.changes = d.changes[1:] {
+		known := &d.records[d.changes[0]]
+		announced := known.location
+		known.isQueued, announced.hasPosition = false, known.hasPosition && len(d.changes) <= maxPositionBacklog
+		buffer = appendLocation(buffer.Size(d.changes[0]), announced, now)
+	}
+	for remaining := min(rotationCount, d.count); remaining > 0 && len(buffer) < limit; {
+		d.cursor = (d.cursor + 1) % len(d.records)
+		if known := d.records[d.cursor]; known.anchor != 0 {
+			buffer, remaining = appendLocation(buffer.Size(d.cursor), known.location, now), remaining-1
+		}
+	}
+	return buffer
+}
+
+// readRecords merges the records that fill the rest of reader.
+func (d *directory) readRecords(reader *wire.Reader, now time.Duration) {
+	for reader.More() {
+		index, observed := reader.Count(maxHandheldCount), readLocation(reader, now)
+		if reader.Err() == nil {
+			d.observeLocation(mesh.HandheldID(index), observed)
+		}
 	}
 }

@@ -1,28 +1,33 @@
 package route
 
 import (
+	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/net/link"
 )
 
 const (
-	// maintenanceInterval is the period of a drone's checks for absent and returning handhelds.
-	maintenanceInterval = 250 * time.Millisecond
-	// settlingTime is how long a table must not have grown to be complete.
-	settlingTime = time.Second
-
-	// lastHopCost is the assumed cost of the link from an anchor to its handheld.
-	lastHopCost = 1.5 * hopCost
-	// unlistedCost is added to it if the anchor is a neighbor that does not list the handheld.
-	unlistedCost = 4 * hopCost
+	// reviewInterval is the period of a drone's pass over its directory.
+	reviewInterval = 250 * time.Millisecond
 	// loopCost is added for a neighbor that the datagram has just passed, or whose route may lead back.
-	loopCost = 8 * hopCost
-	// listDistance is the distance to an anchor within which neighbors may hear its handhelds.
-	listDistance = 6 * hopDistance
+	loopCost = 8
+
+	// beaconBudgetSeconds of a link's control budget make one beacon. Ten beacons a second then leave half
+	// of the budget to packet headers and leases.
+	beaconBudgetSeconds = 0.05
+	// minBeaconBytes lets routing work on a radio whose control budget is smaller.
+	minBeaconBytes = 300
+	// beaconReserveBytes is room for the motion before the role's part of a beacon, and for the last entry in it.
+	beaconReserveBytes = 56
+	// maxAdvertisedLinks bounds the mesh links in a beacon to handhelds.
+	maxAdvertisedLinks = 16
+	// rotationRecordCount is the number of unchanged directory records in a beacon.
+	rotationRecordCount = 6
 )
 
 // droneRole relays datagrams and maintains the tables for that.
@@ -35,178 +40,119 @@ type droneRole struct {
 	status      []byte
 
 	routeGrowth, directoryGrowth growthMeter
-	nextMaintenance              time.Duration
-	handledFlipCount             int // routes.flipCount at the last maintenance
-
-	handheldCursor     mesh.NodeID
-	nextHandheldList   time.Duration
-	lostHandhelds      []lostHandheld
-	reachableObservers []func(mesh.NodeID)
+	nextReviewTime               time.Duration
+	reachableObservers           []func(mesh.NodeID)
 }
 
-// growthMeter records when a count last grew by more than 1%.
-type growthMeter struct {
-	time  time.Duration
-	count int
-}
-
-// isBehind reports whether a table of count entries lacks over 1% of one of otherCount.
-func isBehind(count, otherCount int) bool { return count*100 < otherCount*99 }
-
-func (m *growthMeter) addSample(count int, now time.Duration) {
-	if isBehind(m.count, count) {
-		*m = growthMeter{now, count}
-	}
-}
-
-func newDroneRole(config Config, tuning Tuning, neighbors *neighborTable, forwarder *forwarder) *droneRole {
+func newDroneRole(config Config, neighbors *neighborTable, forwarder *forwarder) *droneRole {
 	environment, now := config.Environment, config.Environment.Clock.Now()
 	d := &droneRole{
 		environment: environment, neighbors: neighbors, forwarder: forwarder,
-		routeGrowth: growthMeter{time: now}, directoryGrowth: growthMeter{time: now}, nextMaintenance: now,
+		routeGrowth: growthMeter{time: now}, directoryGrowth: growthMeter{time: now}, nextReviewTime: now,
 		routes: routeTable{
 			self: environment.Self.ID, neighbors: neighbors, isMember: config.Keyring.IsMember,
 			reachableCount: 1, sequence: uint8(environment.Random.Uint32()),
 		},
 	}
 	// Neighbors that start their rotations at different records fill an empty directory in parallel.
-	d.directory = directory{routes: &d.routes, scopeDistance: tuning.ScopeHops * 3 * hopDistance / 2, refreshCursor: environment.Random.IntN(int(maxDirectoryID))}
+	d.directory = directory{routes: &d.routes, cursor: environment.Random.IntN(maxHandheldCount)}
 	forwarder.Handle(protocolRegistration, d.handleRegistration)
 	return d
 }
 
 func (d *droneRole) runTimers(now time.Duration) {
-	if now < d.nextMaintenance {
+	if now >= d.nextReviewTime {
+		d.nextReviewTime = now + reviewInterval
+		d.reviewRecords(now)
+		d.advanceJoining(now)
+	}
+}
+
+// A drone's beacon has a header: one parameter of the access channel, its status, and the number of drones
+// that it reaches. Handhelds then get its best mesh links. Drones get one parameter of the mesh channel, the
+// size of its directory, routes and directory records.
+func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interface, now time.Duration) wire.Buffer {
+	budget := int(d.neighbors.layer.GetControlBytesPerSecond(radioInterface) * beaconBudgetSeconds)
+	limit := len(buffer) + min(max(budget, minBeaconBytes), link.MaxBeaconBytes) - beaconReserveBytes
+	buffer = appendEstimate(buffer, d.neighbors.accessPredictor.TakeEstimate()).Bytes(d.status).Size(d.routes.reachableCount)
+	if radioInterface != link.InterfaceMesh {
+		return d.appendMeshLinks(buffer, now)
+	}
+	buffer = appendEstimate(buffer, d.neighbors.meshPredictor.TakeEstimate()).Size(d.directory.count)
+	buffer = d.routes.appendRoutes(buffer, limit, now)
+	if len(d.neighbors.drones) == 0 {
+		return buffer
+	}
+	rotationCount := rotationRecordCount
+	if slices.ContainsFunc(d.neighbors.drones, func(n *neighbor) bool { return n.hasBeacon && isBehind(n.recordCount, d.directory.count) }) {
+		rotationCount = math.MaxInt
+	}
+	return d.directory.appendRecords(buffer, limit, rotationCount, now)
+}
+
+// appendMeshLinks appends the IDs and distances of the best mesh links, for findAdvertisedCost.
+func (d *droneRole) appendMeshLinks(buffer wire.Buffer, now time.Duration) wire.Buffer {
+	sorted := slices.SortedStableFunc(slices.Values(d.neighbors.drones), func(a, b *neighbor) int {
+		return cmp.Compare(d.neighbors.getLinkCost(a, now), d.neighbors.getLinkCost(b, now))
+	})
+	for _, n := range sorted[:min(len(sorted), maxAdvertisedLinks)] {
+		buffer = buffer.Node(n.id).Size(toDistance(d.neighbors.getLinkCost(n, now)))
+	}
+	return buffer
+}
+
+func (d *droneRole) readBeacon(reader *wire.Reader, n *neighbor, now time.Duration) {
+	if n.id.IsHandheld() {
+		estimate, preferred := readEstimate(reader), readPreferences(reader)
+		if reader.Err() == nil {
+			d.neighbors.accessPredictor.AddEstimate(estimate)
+			d.locateHandheld(n, preferred, now)
+		}
 		return
 	}
-	d.nextMaintenance = now + maintenanceInterval
-	d.routeGrowth.addSample(d.routes.reachableCount, now)
-	d.directoryGrowth.addSample(d.directory.count, now)
-	if d.handledFlipCount != d.routes.flipCount {
-		d.handledFlipCount = d.routes.flipCount
-		d.adoptHandhelds(now)
-		d.findReconnectedHandhelds()
-	}
-	d.detectAbsence(now)
-	d.registerHandhelds(now)
-	returned := d.directory.returned
-	d.directory.returned = nil
-	for _, id := range returned {
-		for _, observer := range d.reachableObservers {
-			observer(id)
-		}
-	}
-}
-
-func (d *droneRole) hasAllRoutes(now time.Duration) bool {
-	isAhead := func(n *neighbor) bool { return isBehind(d.routeGrowth.count, n.drone.reachableCount) }
-	return now-d.routeGrowth.time >= settlingTime && !slices.ContainsFunc(d.neighbors.drones, isAhead)
-}
-
-func (d *droneRole) isReady(now time.Duration) bool {
-	isAhead := func(n *neighbor) bool { return isBehind(d.directory.count, n.drone.recordCount) }
-	hasAllRecords := now-d.directoryGrowth.time >= settlingTime && !slices.ContainsFunc(d.neighbors.drones, isAhead)
-	// If gossip has not brought all handhelds after registrationTime, the rendezvous drones have them.
-	return d.hasAllRoutes(now) && (hasAllRecords || now-d.routeGrowth.time >= settlingTime+registrationTime)
-}
-
-func (d *droneRole) isReachable(id mesh.NodeID) bool {
-	if id.IsDrone() {
-		return d.routes.isReachable(id)
-	}
-	known, _ := d.directory.getLocation(id)
-	return d.directory.isUsable(known)
-}
-
-func (d *droneRole) getNeighborSet() (set neighborSet) {
-	for _, n := range d.neighbors.drones {
-		set |= n.drone.bit
-	}
-	return set
-}
-
-func (d *droneRole) handleLinkUp(n *neighbor) {
-	if n.drone == nil {
-		return
-	}
-	const setSize = 32
-	n.drone.bit = 1 << bits.TrailingZeros32(^uint32(d.getNeighborSet()))
-	if n.drone.bit == 0 {
-		n.drone.bit = 1 << (n.id % setSize)
-	}
-	// The link has no measurements until its first beacon.
-	n.drone.linkDistance, d.routes.hasNewLink = maxLinkDistance/2, true
-}
-
-func (d *droneRole) handleLinkDown(n *neighbor) {
-	if n.drone != nil {
-		d.routes.recomputeRoutesVia(n)
-	} else if n.isAnchor {
-		d.scheduleAbsenceCheck(n.id)
-	}
-}
-
-// findAnchor returns the drone toward which datagrams for handheld go, the cost from there, and whether it is
-// so near that a neighbor may serve the handheld.
-func (d *droneRole) findAnchor(handheld mesh.NodeID) (anchor mesh.NodeID, exitCost float64, isNear bool) {
-	known, isKnown := d.directory.getLocation(handheld)
-	if !isKnown {
-		return d.getRendezvous(handheld), lastHopCost, true
-	}
-	anchor = known.getAnchor()
-	if distance, _ := d.routes.getDistance(anchor); distance > listDistance {
-		return anchor, lastHopCost, false
-	}
-	if n := d.neighbors.getNeighbor(anchor); n != nil && n.drone.hasHandhelds {
-		if advertised, found := n.findHandheldEdge(handheld); found {
-			return anchor, advertised.getCost(), true
-		}
-		return anchor, lastHopCost + unlistedCost, true
-	}
-	return anchor, lastHopCost, true
+	d.neighbors.readDroneHeader(reader, n)
+	d.neighbors.meshPredictor.AddEstimate(readEstimate(reader))
+	n.recordCount = reader.Size()
+	d.routes.readRoutes(reader, n)
+	d.directory.readRecords(reader, now)
 }
 
 // findRelay compares the neighbors by the cost of the link and of the rest of the path, so that datagrams
-// spread over parallel paths as queues grow. A path to a handheld ends at any neighbor that serves it, or
-// else at its anchor.
+// spread over parallel paths as queues grow. A path to a handheld ends at its anchor. If the link from there,
+// or from this drone, is weak, queued or broken, any neighbor that the handheld prefers may deliver instead.
 func (d *droneRole) findRelay(q *query, maxCost float64, now time.Duration) (best hop) {
-	target, exitCost, mayBeListed := q.destination, 0.0, false
-	if q.destination.IsHandheld() {
-		target, exitCost, mayBeListed = d.findAnchor(q.destination)
-	}
-	evaluate := func(n *neighbor) {
-		remaining, penalty := math.Inf(1), 0.0
-		if m := n.drone.getMetric(target); m.isValid && n.id != q.destination {
-			remaining = float64(m.distance)*distanceUnit + exitCost
-			if d.routes.mayBeStaleOrLooping(target, n, m) {
-				penalty = loopCost
-			}
+	target, exitCost := q.destination, 0.0
+	var preferred []uint16
+	if target.IsHandheld() {
+		target, exitCost = d.directory.getLocation(target).getAnchor(), lastHopCost
+		if target == 0 {
+			target = d.getRendezvous(q.destination)
 		}
-		if mayBeListed && n.quality.getCost()+hopCost < maxCost {
-			if advertised, found := n.findHandheldEdge(q.destination); found {
-				remaining, penalty = advertised.getCost(), 0
-			}
+		// Each attempt is a detour, so the limit ends the search for a handheld that has vanished.
+		known := d.directory.getRecord(q.destination)
+		if known != nil && !known.isAbsent && q.detourCount < preferredCount && (target == d.routes.self || d.neighbors.getNeighbor(q.destination) != nil) {
+			preferred = known.preferred[:]
 		}
-		if remaining+penalty+hopCost >= maxCost {
-			return
-		}
-		cost := remaining + penalty + d.neighbors.getLinkCost(n, q, now)
-		if slices.Contains(q.trace, n.id) {
-			cost += loopCost
-		}
-		if cost < maxCost {
-			best, maxCost = hop{n, int(remaining / distanceUnit)}, cost
-		}
-	}
-	// The table's own choice goes first, because its cost rules out most others cheaply.
-	var via *neighbor
-	if d.routes.isReachable(target) && target != d.routes.self {
-		via = d.routes.routes[target].via
-		evaluate(via)
 	}
 	for _, n := range d.neighbors.drones {
-		if n != via {
-			evaluate(n)
+		m, penalty := n.getMetric(target), 0.0
+		switch {
+		case slices.Contains(preferred, uint16(n.id)):
+			m.distance = 0
+		case !m.isValid || n.id == q.destination:
+			continue
+		case d.routes.routes[target].mayLeadBack(n, m):
+			penalty = loopCost
+		}
+		if slices.Contains(q.trace, n.id) {
+			penalty += loopCost
+		}
+		remaining := float64(m.distance)/hopDistance + exitCost
+		if remaining+penalty+1 >= maxCost {
+			continue
+		}
+		if cost := remaining + penalty + d.neighbors.getSendingCost(n, q, now); cost < maxCost {
+			best, maxCost = hop{n, toDistance(remaining)}, cost
 		}
 	}
 	return best

@@ -2,7 +2,6 @@ package route
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -32,13 +31,6 @@ type progress struct {
 	detourCount int
 }
 
-func (p *progress) addToTrace(id mesh.NodeID) {
-	if len(p.trace) == maxTraceLength {
-		p.trace = slices.Delete(p.trace, 0, 1)
-	}
-	p.trace = append(p.trace, id)
-}
-
 // envelope is a relayed datagram. Each drone rewrites all of it but the body, under the link's
 // authentication. The body is sealed between the origin and the destination.
 type envelope struct {
@@ -64,8 +56,8 @@ func (e *envelope) appendHeader(buffer wire.Buffer, now time.Duration) wire.Buff
 	for _, id := range e.trace {
 		buffer = buffer.Node(id)
 	}
-	buffer = buffer.Size(min(e.remaining, maxDistance)).Size(e.detourCount)
-	return appendLocation(appendLocation(buffer, e.originLocation, cell{}, now), e.destinationLocation, cell{}, now)
+	buffer = buffer.Size(e.remaining).Size(e.detourCount)
+	return appendLocation(appendLocation(buffer, e.originLocation, now), e.destinationLocation, now)
 }
 
 // readEnvelope decodes the data after kindRelayed. The trace is appended to trace.
@@ -74,8 +66,8 @@ func readEnvelope(data []byte, trace []mesh.NodeID, now time.Duration) (envelope
 	for range reader.Count(maxTraceLength) {
 		trace = append(trace, reader.Node())
 	}
-	e := envelope{progress: progress{trace, reader.Count(maxDistance), reader.Count(maxDetourCount)}}
-	e.originLocation, e.destinationLocation = readLocation(reader, cell{}, now), readLocation(reader, cell{}, now)
+	e := envelope{progress: progress{trace, reader.Size(), reader.Count(maxDetourCount)}}
+	e.originLocation, e.destinationLocation = readLocation(reader, now), readLocation(reader, now)
 	e.body = reader.Rest() // empty after an error, so that the address fails too
 	reader = wire.NewReader(e.body)
 	e.address = readAddress(reader)

@@ -13,24 +13,9 @@ import (
 // MaxDetourCount bounds the laps of a routing loop.
 const MaxDetourCount = maxDetourCount
 
-// GetAdvertisedSurvival returns the highest survival probability that a neighbor advertises for its link
-// to destination, or 0 if none has such a link.
-func (r *Router) GetAdvertisedSurvival(destination mesh.NodeID) (survival float64) {
-	for _, n := range r.drones {
-		advertised, found := n.findHandheldEdge(destination)
-		if destination.IsDrone() {
-			advertised, found = findDroneEdge(n, destination)
-		}
-		if found {
-			survival = max(survival, advertised.getSurvival())
-		}
-	}
-	return survival
-}
-
 // GetNextHop returns the neighbor to which a message for destination would go, or zero.
 func (r *Router) GetNextHop(destination mesh.NodeID) mesh.NodeID {
-	if selected := r.computeNextHop(&query{destination, mesh.ClassMessage, progress{remaining: maxDistance}}, r.environment.Clock.Now()); selected.next != nil {
+	if selected := r.selectNextHop(query{destination: destination, class: mesh.ClassMessage}, r.environment.Clock.Now()); selected.next != nil {
 		return selected.next.id
 	}
 	return 0
@@ -70,15 +55,15 @@ func (s scriptedRole) appendBeacon(buffer wire.Buffer, radioInterface link.Inter
 	advert, estimate := s.getAdvert(), s.neighbors.meshPredictor.TakeEstimate()
 	buffer = appendEstimate(appendEstimate(buffer, estimate).Bytes(s.status).Size(s.routes.reachableCount), estimate).Size(s.directory.count)
 	s.routes.sequence++
-	buffer = buffer.Node(0).Byte(s.routes.sequence)
+	buffer = buffer.Byte(s.routes.sequence)
 	for _, id := range slices.Sorted(maps.Keys(advert.Distances)) {
-		buffer = buffer.Node(id).Size(advert.Distances[id] * hopDistance).Byte(advert.Sequence)
+		buffer = buffer.Size(2*advert.Distances[id]*hopDistance + 3).Node(id).Byte(advert.Sequence)
 	}
-	writer := recordWriter{buffer: buffer.Node(0).Node(0).Size(0).Node(0)}
+	buffer = buffer.Size(0)
 	for _, id := range slices.Sorted(maps.Keys(advert.Anchors)) {
-		writer.writeRecord(id, location{time: toLocationTime(now), anchor: uint16(advert.Anchors[id])}, now)
+		buffer = appendLocation(buffer.Size(id.Index()), location{time: toLocationTime(now), anchor: uint16(advert.Anchors[id])}, now)
 	}
-	return writer.buffer
+	return buffer
 }
 
 // ScriptAdverts makes a drone advertise what getAdvert returns, until it calls the returned function.

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,14 +14,23 @@ import (
 const (
 	// maxLoopbackCount bounds the datagrams that a node has sent to itself and not yet received.
 	maxLoopbackCount = 4096
-
-	// A datagram that a broken link hands back may also have arrived, so each reroute can duplicate it.
-	// After minRerouteLifetime on one link, or twice a slow link's timeout, the origin has probably sent a new copy.
-	minRerouteLifetime = 500 * time.Millisecond
-	// reroutesPerRetry datagrams cost one token of the node's retry budget, because most of a queue that
-	// is handed back has never been transmitted.
+	// A datagram that a broken link hands back may also have arrived, so a reroute is a retry. reroutesPerRetry
+	// of them cost one token of the node's retry budget, because most of such a queue has never been transmitted.
 	reroutesPerRetry = 4
 )
+
+// query describes the datagram for which a next hop is selected.
+type query struct {
+	destination mesh.NodeID
+	class       mesh.Class
+	progress
+}
+
+// hop is a neighbor, and the distance that is expected to remain from there. The zero value is no route.
+type hop struct {
+	next      *neighbor
+	remaining int
+}
 
 // forwarder sends, relays and delivers unicast datagrams.
 type forwarder struct {
@@ -31,12 +42,11 @@ type forwarder struct {
 
 	handlers      [mesh.ProtocolCount]mesh.Handler
 	loopback      []loopbackDatagram
-	cache         [cacheSize]cachedHop
 	rerouteCredit [mesh.ClassCount]int
 
 	// Scratch space, which spares each datagram an allocation.
 	header wire.Buffer
-	trace  [maxTraceLength]mesh.NodeID
+	trace  [maxTraceLength + 1]mesh.NodeID
 	query  query
 }
 
@@ -93,22 +103,40 @@ func (f *forwarder) GetBacklog(destination mesh.NodeID, class mesh.Class) int {
 	if destination == 0 || destination == f.environment.Self.ID {
 		return 0
 	}
-	if selected := f.selectNextHop(&query{destination, class, progress{remaining: maxDistance}}, f.environment.Clock.Now()); selected.next != nil {
+	if selected := f.selectNextHop(query{destination: destination, class: class}, f.environment.Clock.Now()); selected.next != nil {
 		return selected.next.link.GetBacklog(class)
 	}
 	return 0
 }
 
+// selectNextHop returns the hop that a datagram takes next.
+func (f *forwarder) selectNextHop(q query, now time.Duration) hop {
+	f.query = q
+	direct, directCost := f.neighbors.getNeighbor(q.destination), math.Inf(1)
+	if direct != nil {
+		// Bulk data stays on a direct link until it breaks. A relay would split each chunk into two packets,
+		// and a link that only seems stalled is usually saturated, like those around it.
+		if q.class != mesh.ClassBulk {
+			// Up to one hop of the link's weakness is disregarded, since a relay doubles the packets.
+			directCost = f.neighbors.getSendingCost(direct, &f.query, now) - min(f.neighbors.getLinkCost(direct, now)-1, 1)
+		}
+		if q.class == mesh.ClassBulk || directCost <= 2 { // no relay costs less
+			return hop{next: direct}
+		}
+	}
+	return cmp.Or(f.role.findRelay(&f.query, directCost, now), hop{next: direct})
+}
+
 func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte, detourCount int) bool {
-	now, q := f.environment.Clock.Now(), query{destination, class, progress{remaining: maxDistance, detourCount: detourCount}}
-	selected := f.selectNextHop(&q, now)
+	now := f.environment.Clock.Now()
+	selected := f.selectNextHop(query{destination, class, progress{detourCount: detourCount}}, now)
 	if selected.next == nil {
 		f.countEvent("route_dropped_no_route")
 		return false
 	}
 	if selected.next.id == destination {
 		f.header = f.header[:0].Byte(byte(protocol))
-		return f.enqueueDatagram(selected.next, class, f.header, payload, isUrgentMessage(protocol, class) || isJobSignal(selected.next, protocol, class, payload))
+		return f.enqueueDatagram(selected.next, class, f.header, payload, isRedundant(selected.next, protocol, class, payload, 0))
 	}
 	e, err := f.sealer.sealEnvelope(destination, protocol, payload)
 	if err != nil {
@@ -118,37 +146,31 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 	e.progress = progress{f.trace[:0], selected.remaining, detourCount}
 	if f.directory != nil {
 		f.exchangeLocations(&e)
-		e.addToTrace(f.environment.Self.ID)
+		e.trace = append(e.trace, f.environment.Self.ID)
 	}
 	return f.sendEnvelope(selected.next, &e, class, now)
 }
 
 func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, now time.Duration) bool {
 	f.header = e.appendHeader(f.header[:0], now)
-	return f.enqueueDatagram(next, class, f.header, e.body, isUrgentMessage(e.protocol, class) || isJobSignal(next, e.protocol, class, e.body) || isAtRiskOfTail(next, e, class))
+	pathDistance := 0
+	if len(e.trace) > 0 { // a handheld does not know it
+		pathDistance = len(e.trace)*hopDistance + e.remaining
+	}
+	return f.enqueueDatagram(next, class, f.header, e.body, isRedundant(next, e.protocol, class, e.body, pathDistance))
 }
 
-// isUrgentMessage selects the datagrams that are transmitted twice on each hop. They cross up to a dozen
-// hops, and each lost packet costs about 20 ms. See journal/state-growth.md.
-func isUrgentMessage(protocol mesh.Protocol, class mesh.Class) bool {
-	return protocol == mesh.ProtocolMessage && class == mesh.ClassUrgent
-}
-
-// isJobSignal selects the short datagrams for which a job waits, such as its start and its result. They are also
-// transmitted twice, except on a narrow or shared link, where airtime is scarce. See journal/job-tail.md.
-func isJobSignal(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
-	const minBytesPerSecond = 1e6
-	return class == mesh.ClassUrgent && (protocol == mesh.ProtocolJob || protocol == mesh.ProtocolCustody) && len(payload) <= mesh.PacketPayloadBytes &&
-		next.getBacklog(class) < mesh.PacketPayloadBytes && next.link.GetBytesPerSecond() >= minBytesPerSecond && next.link.GetChannel().ID == 0
-}
-
-// isAtRiskOfTail selects the other datagrams that are transmitted twice: messages on a weak mesh link of a
-// long path. They make up the slowest percent, and each loss adds to it. See journal/distance-vector.md.
-func isAtRiskOfTail(next *neighbor, e *envelope, class mesh.Class) bool {
-	const minPathDistance, maxStrongCost = maxTraceLength * hopDistance, 1.3 * hopCost
-	const maxBytes = 4 * mesh.PacketPayloadBytes // a second copy of more, or behind a queue, costs more time than it saves
-	isOnLongPath := len(e.trace) > 0 && len(e.trace)*hopDistance+e.remaining >= minPathDistance
-	return class == mesh.ClassMessage && isOnLongPath && next.quality.getCost() > maxStrongCost && len(e.body) <= maxBytes && next.getBacklog(class) == 0
+// isRedundant selects the datagrams that are transmitted twice, because each lost packet costs about 20 ms.
+// An urgent message always is. Where a second copy is cheap, so are the signals for which a job waits, and messages
+// on a weak link of a long path, which make up the slowest percent. See journal/job-tail.md and distance-vector.md.
+func isRedundant(next *neighbor, protocol mesh.Protocol, class mesh.Class, payload []byte, pathDistance int) bool {
+	const maxBytes, minBytesPerSecond, maxStrongCost = 4 * mesh.PacketPayloadBytes, 1e6, 1.35
+	if class == mesh.ClassUrgent && protocol == mesh.ProtocolMessage {
+		return true
+	}
+	isJobSignal := class == mesh.ClassUrgent && (protocol == mesh.ProtocolJob || protocol == mesh.ProtocolCustody) && next.link.GetBytesPerSecond() >= minBytesPerSecond
+	isInTail := class == mesh.ClassMessage && pathDistance >= maxTraceLength*hopDistance && next.cost > maxStrongCost
+	return (isJobSignal || isInTail) && len(payload) <= maxBytes && next.getBacklog(class) < mesh.PacketPayloadBytes && next.link.GetChannel().ID == 0
 }
 
 func (f *forwarder) enqueueDatagram(next *neighbor, class mesh.Class, header, payload []byte, isRedundant bool) (isQueued bool) {
@@ -179,29 +201,31 @@ func (f *forwarder) handleEnvelope(class mesh.Class, data []byte) {
 		} else {
 			f.countEvent("route_forwarded")
 		}
-		e.addToTrace(self)
+		e.trace = append(e.trace, self)[max(len(e.trace)+1-maxTraceLength, 0):]
 		f.forwardEnvelope(&e, class, now)
-	} else if payload, err := f.sealer.openEnvelope(&e); err != nil {
-		f.countEvent("route_dropped_unauthenticated")
-	} else {
-		f.deliverPayload(e.origin, e.protocol, payload)
+		return
 	}
+	payload, err := f.sealer.openEnvelope(&e)
+	if err != nil {
+		f.countEvent("route_dropped_unauthenticated")
+		return
+	}
+	f.deliverPayload(e.origin, e.protocol, payload)
 }
 
 // exchangeLocations leaves the newer location of each end in both the envelope and the directory.
 func (f *forwarder) exchangeLocations(e *envelope) {
-	f.directory.observeLocation(e.origin.ID, e.originLocation, 0)
-	f.directory.observeLocation(e.destination, e.destinationLocation, 0)
+	f.directory.observeLocation(e.origin.ID, e.originLocation)
+	f.directory.observeLocation(e.destination, e.destinationLocation)
 	previousAnchor := e.destinationLocation.anchor
-	e.originLocation, _ = f.directory.getLocation(e.origin.ID)
-	e.destinationLocation, _ = f.directory.getLocation(e.destination)
+	e.originLocation, e.destinationLocation = f.directory.getLocation(e.origin.ID), f.directory.getLocation(e.destination)
 	if e.destinationLocation.anchor != previousAnchor {
 		e.trace = e.trace[:0] // the way back may now be the best
 	}
 }
 
 func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Duration) {
-	selected := f.selectNextHop(&query{e.destination, class, e.progress}, now)
+	selected := f.selectNextHop(query{e.destination, class, e.progress}, now)
 	if selected.next == nil {
 		f.countEvent("route_dropped_no_route")
 		return
@@ -219,7 +243,7 @@ func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Dura
 }
 
 // rerouteDatagram sends a datagram that a broken link to lost did not deliver over another link.
-func (f *forwarder) rerouteDatagram(lost *link.Neighbor, class mesh.Class, data []byte, age time.Duration) {
+func (f *forwarder) rerouteDatagram(lost *link.Neighbor, class mesh.Class, data []byte) {
 	if len(data) == 0 || data[0] == kindFlood || len(f.neighbors.drones) == 0 {
 		return
 	}
@@ -228,8 +252,7 @@ func (f *forwarder) rerouteDatagram(lost *link.Neighbor, class mesh.Class, data 
 	if isRelayed {
 		e, _ = readEnvelope(data[1:], f.trace[:0], now) // this node encoded it
 	}
-	isOutdated := age > minRerouteLifetime && age > 2*lost.Describe(now).Timeout
-	if isOutdated || e.detourCount >= maxDetourCount || !f.takeRerouteCredit(class) {
+	if e.detourCount >= maxDetourCount || !f.takeRerouteCredit(class) {
 		f.countEvent("route_dropped_reroute_limit")
 		return
 	}

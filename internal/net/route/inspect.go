@@ -4,52 +4,37 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/net/link"
 )
-
-// linkCache holds the descriptions of a set of links as of one instant.
-type linkCache struct {
-	links   []mesh.Link
-	time    time.Duration
-	isValid bool
-}
-
-func (c *linkCache) getLinks(neighbors []*link.Neighbor, now time.Duration) []mesh.Link {
-	if !c.isValid || c.time != now {
-		c.links, c.time, c.isValid = c.links[:0], now, true
-		for _, up := range neighbors {
-			if n, ok := up.Context.(*neighbor); ok {
-				c.links = append(c.links, n.describeLink(now))
-			}
-		}
-	}
-	return c.links
-}
 
 func (n *neighbor) describeLink(now time.Duration) mesh.Link {
 	description := n.link.Describe(now)
-	description.Position = n.motion.Position
-	if n.drone != nil {
-		description.Status = n.drone.status
-	}
+	description.Position, description.Status = n.motion.Position, n.status
 	return description
 }
 
 // GetDroneLinks implements mesh.Network.
 func (t *neighborTable) GetDroneLinks() []mesh.Link {
-	links := t.layer.GetNeighbors()
-	return t.droneLinks.getLinks(links[:len(links)-len(t.getHandhelds(0))], t.clock.Now())
+	if now := t.environment.Clock.Now(); len(t.droneLinks) == 0 || t.droneLinksTime != now {
+		t.droneLinks, t.droneLinksTime = t.droneLinks[:0], now
+		for _, n := range t.drones {
+			t.droneLinks = append(t.droneLinks, n.describeLink(now))
+		}
+	}
+	return t.droneLinks
 }
 
-// GetHandheldLinks is GetDroneLinks for the handhelds that a drone hears.
-func (t *neighborTable) GetHandheldLinks() []mesh.Link {
-	return t.handheldLinks.getLinks(t.getHandhelds(0), t.clock.Now())
+// GetHandheldLinks returns a drone's working links to handhelds, in ascending ID order.
+func (t *neighborTable) GetHandheldLinks() (links []mesh.Link) {
+	for _, up := range t.getHandhelds() {
+		links = append(links, up.Context.(*neighbor).describeLink(t.environment.Clock.Now()))
+	}
+	return links
 }
 
 // GetLink implements mesh.Network.
 func (t *neighborTable) GetLink(id mesh.NodeID) (mesh.Link, bool) {
 	if n := t.getNeighbor(id); n != nil {
-		return n.describeLink(t.clock.Now()), true
+		return n.describeLink(t.environment.Clock.Now()), true
 	}
 	return mesh.Link{}, false
 }
@@ -57,7 +42,7 @@ func (t *neighborTable) GetLink(id mesh.NodeID) (mesh.Link, bool) {
 // PredictSurvival implements mesh.Network.
 func (t *neighborTable) PredictSurvival(id mesh.NodeID, horizon time.Duration) float64 {
 	if n := t.getNeighbor(id); n != nil {
-		return t.predictSurvival(n, horizon, t.clock.Now())
+		return t.predictSurvival(n, horizon, t.environment.Clock.Now())
 	}
 	return 0
 }

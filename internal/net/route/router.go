@@ -14,16 +14,18 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/link"
+	"github.com/vuhara/swarmnet/internal/net/predict"
 )
 
-const (
-	// isolationTimeout is the time after which a node without any link is ready.
-	isolationTimeout = 5 * time.Second
-	// beaconVersion and the sender's motion precede the role's part of a beacon.
-	beaconVersion = 2
-	// maxPrefixBytes is their longest encoding.
-	maxPrefixBytes = 40
-)
+// isolationTimeout is the time after which a node without any link is ready.
+const isolationTimeout = 5 * time.Second
+
+// Tuning selects the router's behavior. The zero value is the default.
+type Tuning struct {
+	// ScopeHops has no effect. It is accepted so that configurations that set it still load.
+	ScopeHops int            `yaml:"scope_hops"`
+	Predict   predict.Tuning `yaml:"predict"`
+}
 
 // Config holds the dependencies of a Router.
 type Config struct {
@@ -40,8 +42,6 @@ type role interface {
 	readBeacon(reader *wire.Reader, from *neighbor, now time.Duration)
 	// findRelay returns the best hop to a drone other than the destination, if it costs less than maxCost.
 	findRelay(q *query, maxCost float64, now time.Duration) hop
-	// isReady reports whether a node that has a link has finished joining.
-	isReady(now time.Duration) bool
 }
 
 // Router is the network layer of one drone or handheld. Only drones relay.
@@ -61,24 +61,20 @@ var _ mesh.Network = (*Router)(nil)
 
 // New returns a Router and registers it as the handler of config.Link.
 func New(config Config) (*Router, error) {
-	tuning, err := config.Tuning.applyDefaults()
-	if err != nil {
-		return nil, err
-	}
-	neighbors, err := newNeighborTable(config, tuning.Predict)
+	neighbors, err := newNeighborTable(config)
 	if err != nil {
 		return nil, err
 	}
 	r := &Router{neighborTable: neighbors, environment: config.Environment, startTime: config.Environment.Clock.Now()}
 	r.forwarder = &forwarder{environment: config.Environment, neighbors: neighbors, sealer: sealer{self: config.Environment.Self, keyring: config.Keyring}}
 	if config.Environment.Self.ID.IsDrone() {
-		r.drone = newDroneRole(config, tuning, neighbors, r.forwarder)
+		r.drone = newDroneRole(config, neighbors, r.forwarder)
 		r.role, r.directory = r.drone, &r.drone.directory
 	} else {
-		r.role = &handheldRole{neighbors: neighbors, random: config.Environment.Random}
+		r.role = &handheldRole{neighbors: neighbors}
 	}
 	r.forwarder.role = r.role
-	r.flooder = newFlooder(config, r.forwarder)
+	r.flooder = newFlooder(r.forwarder)
 	config.Link.SetHandler((*linkHandler)(r))
 	return r, nil
 }
@@ -108,7 +104,7 @@ func (r *Router) IsReady() bool {
 	if len(r.drones) == 0 {
 		return now-r.startTime >= isolationTimeout
 	}
-	return r.role.isReady(now)
+	return r.drone == nil || r.drone.hasJoined(now)
 }
 
 // IsReachable reports whether a drone knows a path to id now. A handheld knows only whether it has a link.
@@ -116,7 +112,7 @@ func (r *Router) IsReachable(id mesh.NodeID) bool {
 	if r.drone == nil {
 		return len(r.drones) > 0
 	}
-	return r.getNeighbor(id) != nil || r.drone.isReachable(id)
+	return r.getNeighbor(id) != nil || r.drone.routes.isReachable(id) || r.directory.isUsable(r.directory.getLocation(id))
 }
 
 // IsCutOff reports whether a drone's latest anchor of handheld is a drone to which it knows no path.
@@ -124,7 +120,7 @@ func (r *Router) IsCutOff(handheld mesh.NodeID) bool {
 	if r.drone == nil {
 		return false
 	}
-	known, _ := r.drone.directory.getLocation(handheld)
+	known := r.directory.getLocation(handheld)
 	return known.getAnchor() != 0 && !r.IsReachable(known.getAnchor())
 }
 
@@ -142,7 +138,7 @@ func (r *Router) GetLastPosition(handheld mesh.NodeID) (geo.Point, bool) {
 	if r.drone == nil {
 		return geo.Point{}, false
 	}
-	known, _ := r.drone.directory.getLocation(handheld)
+	known := r.directory.getLocation(handheld)
 	return known.cell.getPoint(), known.hasPosition
 }
 
@@ -159,16 +155,13 @@ type linkHandler Router
 
 func (h *linkHandler) AppendBeacon(buffer []byte, radioInterface link.Interface) []byte {
 	now := h.environment.Clock.Now()
-	return h.role.appendBeacon(appendMotion(wire.Buffer(buffer).Byte(beaconVersion), h.locator.getMotion(now)), radioInterface, now)
+	return h.role.appendBeacon(appendMotion(buffer, h.locator.getMotion(now)), radioInterface, now)
 }
 
 func (h *linkHandler) HandleBeacon(from *link.Neighbor, payload []byte) {
 	n, now := from.Context.(*neighbor), h.environment.Clock.Now()
 	reader := &h.beaconReader
 	*reader = *wire.NewReader(payload)
-	if reader.Byte() != beaconVersion {
-		reader.Fail()
-	}
 	motion := readMotion(reader, now)
 	if reader.Err() == nil {
 		h.recordBeacon(n, motion, now)
@@ -192,21 +185,16 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 	}
 }
 
-func (h *linkHandler) HandleLinkUp(up *link.Neighbor) {
-	n := h.addNeighbor(up)
-	if h.drone != nil {
-		h.drone.handleLinkUp(n)
-	}
-}
+func (h *linkHandler) HandleLinkUp(up *link.Neighbor) { h.addNeighbor(up) }
 
 func (h *linkHandler) HandleLinkDown(down *link.Neighbor) {
 	n := down.Context.(*neighbor)
 	h.removeNeighbor(n)
-	if h.drone != nil {
-		h.drone.handleLinkDown(n)
+	if h.drone != nil && n.id.IsDrone() {
+		h.drone.routes.recomputeRoutesVia(n)
 	}
 }
 
-func (h *linkHandler) HandleUndelivered(down *link.Neighbor, class mesh.Class, data []byte, age time.Duration) {
-	h.rerouteDatagram(down, class, data, age)
+func (h *linkHandler) HandleUndelivered(down *link.Neighbor, class mesh.Class, data []byte, _ time.Duration) {
+	h.rerouteDatagram(down, class, data)
 }

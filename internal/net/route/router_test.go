@@ -19,7 +19,7 @@ import (
 
 var triangle = []geo.Point{{}, {X: 0.9}, {X: 0.45, Y: 0.7}}
 
-func TestEveryNodeReachesEveryNodeBeyondTheAdvertScope(t *testing.T) {
+func TestEveryNodeReachesEveryNode(t *testing.T) {
 	w := newTestSwarm(t, newLine(12), []geo.Point{{Y: 0.3}, {X: 5.5, Y: 0.3}, {X: 11, Y: 0.3}})
 	for _, origin := range w.ListNodes() {
 		for _, destination := range w.ListNodes() {
@@ -97,7 +97,7 @@ func newHorseshoe(armLength int) []geo.Point {
 	return points
 }
 
-func TestDatagramsPassAVoidLargerThanTheAdvertScope(t *testing.T) {
+func TestDatagramsPassAVoid(t *testing.T) {
 	for _, armLength := range []int{4, 7, 30} {
 		w := newTestSwarm(t, newHorseshoe(armLength), []geo.Point{{Y: -0.3}, {Y: 3.3}})
 		w.requireDelivery(handheld(0), handheld(1), "north")
@@ -249,14 +249,14 @@ func TestDroneLinksShowAStatusThatArrivedEarlierInTheSameTick(t *testing.T) {
 	require.Equal(t, "queued", string(receiver.GetDroneLinks()[0].Status))
 }
 
-func TestCrowdLargerThanOneBeaconIsAdvertised(t *testing.T) {
+func TestCrowdLargerThanOneBeaconIsReached(t *testing.T) {
 	crowd := make([]geo.Point, 300)
 	for index := range crowd {
 		crowd[index] = geo.Point{X: -0.5}
 	}
 	w := newTestSwarm(t, newLine(2), crowd)
 	for index := range crowd {
-		require.Positive(t, w.getRouter(drone(1)).GetAdvertisedSurvival(handheld(index)), "handheld %d", index)
+		w.requireDelivery(drone(1), handheld(index), "hello")
 	}
 }
 

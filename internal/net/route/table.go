@@ -8,7 +8,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// Each drone advertises its distance to every drone that it can reach. Significant changes go into the
+// Each drone advertises its distance to every drone that it knows. Significant changes go into the
 // next beacon, and all distances are repeated in rotation.
 //
 // A distance to a drone that is dead or cut off would count to infinity. So each drone has a sequence
@@ -18,42 +18,38 @@ import (
 // retracts its own. No timer is involved, so the rule holds at any diameter, link rate and processor load.
 // Without the slack it is Babel's feasibility condition; see journal/distance-vector.md.
 const (
-	// distanceUnit is the cost of one unit of distance.
-	distanceUnit = hopCost / hopDistance
-	hopDistance  = 4
+	// hopDistance is the distance of a link whose cost is 1.
+	hopDistance = 4
 	// maxLinkDistance limits how far one bad link moves all the distances behind it.
 	maxLinkDistance = 5 * hopDistance
 	maxDistance     = math.MaxUint16
-	// The slack is minSlack plus 1/slackDivisor of the lowest distance.
-	minSlack, slackDivisor = 2 * hopDistance, 16
-	// A change is significant from minChange and 1/changeDivisor of the distance, so small ones stay local.
-	minChange, changeDivisor = 3 * hopDistance / 2, 8
 	// maxSequenceLag is how far a number may be behind and still count as outdated. For a retracted route,
 	// one that is further behind is new: the drone has restarted, or the number has wrapped.
 	maxSequenceLag = 8
-
-	// A rotation takes rotationBeaconCount beacons if they have room, each with at least minSegmentRoutes.
-	rotationBeaconCount, minSegmentRoutes = 4, 40
-	// maxRouteBytes is the longest encoding of one route, and maxTrailerBytes that of the end of a section.
-	maxRouteBytes, maxTrailerBytes = 6, 3
+	// A rotation takes rotationBeaconCount beacons if they have room, each with at least minRotationRoutes.
+	rotationBeaconCount, minRotationRoutes = 4, 40
 )
 
-// metric is the length of a route, with the destination's sequence number.
+// getTolerance returns the difference from distance that is insignificant: a hop, and more far from the
+// destination, so that small changes stay local. The slack is one hop more.
+func getTolerance(distance uint16) int {
+	const divisor = 16
+	return hopDistance + int(distance)/divisor
+}
+
+func toDistance(cost float64) int { return int(math.Round(cost * hopDistance)) }
+
+// metric is the length of a neighbor's route, with the destination's sequence number.
 type metric struct {
 	distance uint16
 	sequence uint8
 	isValid  bool
 }
 
-// vector is the routes that one neighbor advertises.
-type vector struct {
-	metrics      []metric // by drone ID
-	linkDistance int      // of the link to the neighbor
-}
-
-func (v *vector) getMetric(id mesh.NodeID) metric {
-	if int(id) < len(v.metrics) {
-		return v.metrics[id]
+// getMetric returns the route to the drone id that the drone n advertises.
+func (n *neighbor) getMetric(id mesh.NodeID) metric {
+	if int(id) < len(n.metrics) {
+		return n.metrics[id]
 	}
 	return metric{}
 }
@@ -68,8 +64,6 @@ type route struct {
 	sequence       uint8
 	isKnown        bool
 	isQueued       bool
-	// wasLost is set when the route is retracted, until the owner of the table has reacted.
-	wasLost bool
 }
 
 // routeTable is a drone's distance vector.
@@ -80,57 +74,19 @@ type routeTable struct {
 
 	routes         []route // by drone ID
 	reachableCount int     // this drone included
-	// flipCount counts the routes that have been gained or retracted.
-	flipCount int
-
-	sequence   uint8
-	hasNewLink bool          // the next beacon advances sequence, which revives retracted routes to this drone
-	changes    []mesh.NodeID // routes to announce, each at most once
-	cursor     mesh.NodeID   // the last ID of the previous segment
-}
-
-// getDistance returns the distance to the drone id, and whether there is a route.
-func (t *routeTable) getDistance(id mesh.NodeID) (int, bool) {
-	if int(id) < len(t.routes) && t.routes[id].via != nil {
-		return int(t.routes[id].distance), true
-	}
-	return 0, id == t.self
+	sequence       uint8
+	changes        []mesh.NodeID // routes to announce, each at most once
+	cursor         mesh.NodeID   // the next route of the rotation
 }
 
 func (t *routeTable) isReachable(id mesh.NodeID) bool {
-	_, isReachable := t.getDistance(id)
-	return isReachable
-}
-
-// mayBeStaleOrLooping reports whether the metric m of the neighbor n may lead back here, or is so much older than this
-// drone's route to id that it probably describes a path that no longer exists.
-func (t *routeTable) mayBeStaleOrLooping(id mesh.NodeID, n *neighbor, m metric) bool {
-	const maxForwardingLag = 2
-	r := &t.routes[id]
-	return r.mayLeadBack(n, m) || r.via != nil && int8(m.sequence-r.sequence) < -maxForwardingLag
-}
-
-// measureLink updates the distance of the link to n.
-func (t *routeTable) measureLink(n *neighbor, now time.Duration) {
-	previous := n.drone.linkDistance
-	n.drone.linkDistance = min(int(t.neighbors.getQuality(n, now).getCost()/distanceUnit+0.5), maxLinkDistance)
-	if previous != 0 && n.drone.linkDistance-previous >= minChange {
-		t.recomputeRoutesVia(n)
-	}
-}
-
-func (t *routeTable) recomputeRoutesVia(n *neighbor) {
-	for id := range t.routes {
-		if t.routes[id].via == n {
-			t.recomputeRoute(mesh.NodeID(id))
-		}
-	}
+	return id == t.self || int(id) < len(t.routes) && t.routes[id].via != nil
 }
 
 // isFeasible reports whether a neighbor's metric may become the route.
 func (r *route) isFeasible(m metric) bool {
 	lead := int8(m.sequence - r.sequence)
-	return m.isValid && (lead > 0 || lead == 0 && int(m.distance) < int(r.lowest)+minSlack+int(r.lowest)/slackDivisor || r.via == nil && lead < -maxSequenceLag)
+	return m.isValid && (lead > 0 || lead == 0 && int(m.distance) < int(r.lowest)+hopDistance+getTolerance(r.lowest) || r.via == nil && lead < -maxSequenceLag)
 }
 
 // mayLeadBack reports whether the metric m of the neighbor n could have been derived from this route.
@@ -147,8 +103,8 @@ func (t *routeTable) recomputeRoute(id mesh.NodeID) {
 	r, best, bestRank := &t.routes[id], 0, maxDistance
 	var via *neighbor
 	for _, n := range t.neighbors.drones {
-		m := n.drone.getMetric(id)
-		distance := int(m.distance) + n.drone.linkDistance
+		m := n.getMetric(id)
+		distance := int(m.distance) + n.linkDistance
 		if distance >= bestRank || !r.isFeasible(m) {
 			continue
 		}
@@ -160,151 +116,124 @@ func (t *routeTable) recomputeRoute(id mesh.NodeID) {
 			via, best, bestRank = n, distance, rank
 		}
 	}
-	switch {
-	case via == nil && r.via != nil:
-		t.reachableCount, t.flipCount, r.wasLost = t.reachableCount-1, t.flipCount+1, true
-	case via != nil && r.via == nil:
-		t.reachableCount, t.flipCount = t.reachableCount+1, t.flipCount+1
+	if r.via != nil {
+		t.reachableCount--
 	}
-	r.via, r.distance = via, 0
+	r.via, r.distance = via, uint16(best)
 	if via != nil {
-		if sequence := via.drone.metrics[id].sequence; sequence != r.sequence {
+		t.reachableCount++
+		if sequence := via.metrics[id].sequence; sequence != r.sequence {
 			r.sequence, r.previousLowest, r.lowest = sequence, r.lowest, maxDistance
 		}
-		r.distance, r.lowest = uint16(best), min(r.lowest, uint16(best))
+		r.lowest = min(r.lowest, r.distance)
 	}
 	if !r.isQueued && r.hasChanged() {
 		t.changes, r.isQueued = append(t.changes, id), true
 	}
 }
 
-func (r *route) hasChanged() bool {
-	change := max(r.distance, r.advertised) - min(r.distance, r.advertised)
-	// Growth may be a loop, which ends sooner if it counts at the full beacon rate.
-	mayBeLoop := r.distance >= r.advertised+hopDistance-1
-	return (r.distance == 0) != (r.advertised == 0) || mayBeLoop || change >= max(minChange, r.advertised/changeDivisor)
+func (t *routeTable) recomputeRoutesVia(n *neighbor) {
+	for id := range t.routes {
+		if t.routes[id].via == n {
+			t.recomputeRoute(mesh.NodeID(id))
+		}
+	}
 }
 
-// acceptRoute records that n has a route of distance to the drone id, which is zero only for n itself.
-func (t *routeTable) acceptRoute(n *neighbor, id mesh.NodeID, distance int, sequence uint8) {
+func (r *route) hasChanged() bool {
+	change := int(max(r.distance, r.advertised) - min(r.distance, r.advertised))
+	// Growth may be a loop, which ends sooner if it counts at the full beacon rate.
+	mayBeLoop := r.distance >= r.advertised+hopDistance-1
+	return (r.distance == 0) != (r.advertised == 0) || mayBeLoop || change > getTolerance(r.advertised)
+}
+
+// acceptMetric records the route of n to the drone id.
+func (t *routeTable) acceptMetric(n *neighbor, id mesh.NodeID, m metric) {
 	if id == t.self {
-		if int8(sequence-t.sequence) > 0 { // the number of an earlier incarnation
-			t.sequence = sequence + 1
+		if int8(m.sequence-t.sequence) > 0 && m.isValid { // the number of an earlier incarnation
+			t.sequence = m.sequence + 1
 		}
 		return
 	}
 	if int(id) >= len(t.routes) || !t.routes[id].isKnown {
-		if !t.isMember(id) {
+		if !m.isValid || !t.isMember(id) {
 			return
 		}
 		t.routes = growSlice(t.routes, int(id)+1)
-		t.routes[id].isKnown, t.routes[id].sequence = true, sequence-1
+		t.routes[id].isKnown, t.routes[id].sequence = true, m.sequence-1
 	}
-	n.drone.metrics = growSlice(n.drone.metrics, int(id)+1)
-	r, advertised := &t.routes[id], metric{uint16(distance), sequence, true}
-	isChanged := n.drone.metrics[id] != advertised
-	n.drone.metrics[id] = advertised
-	if r.via == nil || r.via == n && isChanged || distance+n.drone.linkDistance < int(r.distance) {
+	n.metrics = growSlice(n.metrics, int(id)+1)
+	r, isChanged := &t.routes[id], n.metrics[id] != m
+	n.metrics[id] = m
+	if r.via == n && isChanged || m.isValid && (r.via == nil || int(m.distance)+n.linkDistance < int(r.distance)) {
 		t.recomputeRoute(id)
 	}
 }
 
-// retractRoutes records that n has no route to the drones from first to last.
-func (t *routeTable) retractRoutes(n *neighbor, first, last mesh.NodeID) {
-	for id := first; id <= last && int(id) < len(n.drone.metrics); id++ {
-		if n.drone.metrics[id].isValid && id != n.id {
-			n.drone.metrics[id].isValid = false
-			if t.routes[id].via == n {
-				t.recomputeRoute(id)
-			}
-		}
+// appendRoutes appends this drone's sequence number, the queued changes and the next routes of the rotation.
+// The changes and the rotation may each take half of what is left until buffer has limit bytes.
+//
+// A route is a field, its ID unless that follows the previous one, and its sequence number. The field is
+// twice the distance plus 2, plus 1 if the ID is present. A zero field ends the list.
+func (t *routeTable) appendRoutes(buffer wire.Buffer, limit int, now time.Duration) wire.Buffer {
+	for _, n := range t.neighbors.drones {
+		n.linkDistance = min(toDistance(t.neighbors.getLinkCost(n, now)), maxLinkDistance)
 	}
-}
-
-// appendChanges appends this drone's sequence number and the queued changes, keeping buffer within limit.
-func (t *routeTable) appendChanges(buffer wire.Buffer, limit int) wire.Buffer {
-	if t.hasNewLink || t.cursor == 0 {
-		t.sequence, t.hasNewLink = t.sequence+1, false
+	if t.cursor == 0 {
+		t.sequence++
 	}
 	buffer = buffer.Byte(t.sequence)
-	for ; len(t.changes) > 0 && len(buffer)+maxRouteBytes+maxTrailerBytes <= limit; t.changes = t.changes[1:] {
+	var previous mesh.NodeID
+	appendRoute := func(id mesh.NodeID, r *route) {
+		if field := 2*int(r.distance) + 2; id == previous+1 {
+			buffer = buffer.Size(field)
+		} else {
+			buffer = buffer.Size(field + 1).Node(id)
+		}
+		buffer, previous, r.advertised = buffer.Byte(r.sequence), id, r.distance
+	}
+	for end := (len(buffer) + limit) / 2; len(t.changes) > 0 && len(buffer) < end; t.changes = t.changes[1:] {
 		r := &t.routes[t.changes[0]]
 		r.isQueued = false
 		if r.hasChanged() {
-			r.advertised = r.distance
-			buffer = buffer.Node(t.changes[0]).Size(int(r.distance)).Byte(r.sequence)
+			appendRoute(t.changes[0], r)
 		}
 	}
-	return buffer.Node(0)
-}
-
-func (t *routeTable) readChanges(reader *wire.Reader, n *neighbor) {
-	sequence := reader.Byte()
-	if reader.Err() == nil {
-		t.acceptRoute(n, n.id, 0, sequence)
-	}
-	for id := reader.Node(); id != 0; id = reader.Node() {
-		distance, sequence := reader.Count(maxDistance), reader.Byte()
-		if distance == 0 && reader.Err() == nil {
-			t.retractRoutes(n, id, id)
-		} else {
-			t.readRoute(reader, n, id, distance, sequence)
+	end := (len(buffer) + limit) / 2
+	for count := max(minRotationRoutes, len(t.routes)/rotationBeaconCount+1); int(t.cursor) < len(t.routes); t.cursor++ {
+		if count == 0 || len(buffer) >= end {
+			return buffer.Size(0)
 		}
-	}
-}
-
-// readRoute accepts a decoded route, or fails reader if the route is impossible.
-func (t *routeTable) readRoute(reader *wire.Reader, n *neighbor, id mesh.NodeID, distance int, sequence uint8) {
-	if !id.IsDrone() || id == n.id || distance < hopDistance {
-		reader.Fail()
-	} else if reader.Err() == nil {
-		t.acceptRoute(n, id, distance, sequence)
-	}
-}
-
-// appendSegment appends all routes in the next range of IDs, keeping buffer within limit. A drone of the
-// range that is omitted is unreachable. The low bit beside a distance says that a gap in the IDs follows.
-func (t *routeTable) appendSegment(buffer wire.Buffer, limit int) wire.Buffer {
-	buffer = buffer.Node(t.cursor)
-	previous, remainingCount := t.cursor, max(minSegmentRoutes, t.reachableCount/rotationBeaconCount+1)
-	for id := t.cursor + 1; int(id) < len(t.routes); id++ {
-		r := &t.routes[id]
-		if r.via != nil {
-			// At least one route is written, so that the rotation always advances.
-			if remainingCount == 0 || previous != t.cursor && len(buffer)+maxRouteBytes+maxTrailerBytes > limit {
-				t.cursor = id - 1
-				return buffer.Size(0).Node(t.cursor)
-			}
-			t.recomputeRoute(id)
+		if r := &t.routes[t.cursor]; r.isKnown {
+			t.recomputeRoute(t.cursor)
+			appendRoute(t.cursor, r)
+			count--
 		}
-		r.advertised = r.distance
-		if r.via == nil {
-			continue
-		}
-		if id == previous+1 {
-			buffer = buffer.Size(int(r.distance) << 1)
-		} else {
-			buffer = buffer.Size(int(r.distance)<<1 | 1).Node(id - previous - 1)
-		}
-		buffer, previous, remainingCount = buffer.Byte(r.sequence), id, remainingCount-1
 	}
 	t.cursor = 0
-	return buffer.Size(0).Node(mesh.MaxDroneID)
+	return buffer.Size(0)
 }
 
-func (t *routeTable) readSegment(reader *wire.Reader, n *neighbor) {
-	const maxID = int(mesh.MaxDroneID)
-	previous := mesh.NodeID(reader.Count(maxID))
-	for field := reader.Count(maxDistance<<1 | 1); field != 0; field = reader.Count(maxDistance<<1 | 1) {
-		id := previous + 1
-		if field&1 != 0 {
-			id += mesh.NodeID(reader.Count(maxID))
-			t.retractRoutes(n, previous+1, id-1)
-		}
-		t.readRoute(reader, n, id, field>>1, reader.Byte())
-		previous = id
+// readRoutes accepts the routes of n, and fails reader at an impossible one.
+func (t *routeTable) readRoutes(reader *wire.Reader, n *neighbor) {
+	const maxField = 2*maxDistance + 3
+	sequence := reader.Byte()
+	if reader.Err() == nil {
+		t.acceptMetric(n, n.id, metric{0, sequence, true})
 	}
-	t.retractRoutes(n, previous+1, mesh.NodeID(reader.Count(maxID)))
+	var id mesh.NodeID
+	for field := reader.Count(maxField); field != 0; field = reader.Count(maxField) {
+		id++
+		if field%2 == 1 {
+			id = reader.Node()
+		}
+		m := metric{uint16(field/2 - 1), reader.Byte(), field/2 > 1}
+		if !id.IsDrone() || id == n.id || field == 1 || m.isValid && m.distance < hopDistance {
+			reader.Fail()
+		} else if reader.Err() == nil {
+			t.acceptMetric(n, id, m)
+		}
+	}
 }
 
 // growSlice extends values with zero values to at least length.

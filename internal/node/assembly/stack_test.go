@@ -37,7 +37,6 @@ func TestTuningOutOfRangeIsRefusedAndNamed(t *testing.T) {
 		"tuning.link.break_probe_count":   {Link: link.Tuning{BreakProbeCount: -1}},
 		"tuning.link.equal_share_percent": {Link: link.Tuning{EqualSharePercent: 101}},
 		"message":                         {Message: message.Tuning{MaxOutboxBytes: -1}},
-		"tuning.route.scope_hops":         {Route: route.Tuning{ScopeHops: 65}},
 		"tuning.route.predict.mode":       {Route: route.Tuning{Predict: predict.Tuning{Mode: "oracle"}}},
 	} {
 		t.Run(key, func(t *testing.T) {
