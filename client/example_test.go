@@ -48,7 +48,8 @@ func ExampleHandheld_SendMessage() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	if sent, err = handheld.AwaitMessage(ctx, sent.ID, client.MessageStored); err != nil {
+	sent, err = handheld.AwaitMessage(ctx, sent.ID, client.MessageStored)
+	if err != nil {
 		log.Fatal(err)
 	}
 	fmt.Println("not yet received by", sent.Undelivered)

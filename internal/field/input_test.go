@@ -135,7 +135,8 @@ func TestGPSDReportsBecomeFixes(t *testing.T) {
 		if err != nil {
 			return
 		}
-		if command, _ := bufio.NewReader(connection).ReadString('\n'); strings.HasPrefix(command, "?WATCH=") {
+		command, _ := bufio.NewReader(connection).ReadString('\n')
+		if strings.HasPrefix(command, "?WATCH=") {
 			_, _ = io.WriteString(connection, `{"class":"VERSION"}`+"\r\n"+`{"class":"TPV","mode":1}`+"\r\n"+`{"class":"TPV","mode":3,"lat":10.001,"lon":20,"speed":2,"track":90}`+"\r\n")
 		}
 		_ = connection.Close()

@@ -15,7 +15,8 @@ import (
 func (f *fixture) collectRequests(duration time.Duration) (requests []message.Message) {
 	for end := f.now + duration; f.now < end; f.now += 100 * time.Millisecond {
 		f.receiveMessages(makeCopterHeartbeat(3))
-		if request := f.takeMissionRequest(); request != nil {
+		request := f.takeMissionRequest()
+		if request != nil {
 			requests = append(requests, request)
 		}
 	}

@@ -51,7 +51,8 @@ type arrivals struct {
 }
 
 func (a *arrivals) drawNextArrival() {
-	if gap := scenario.Seconds(a.random.ExpFloat64() / a.perS).Duration(); a.next+gap < a.end {
+	gap := scenario.Seconds(a.random.ExpFloat64() / a.perS).Duration()
+	if a.next+gap < a.end {
 		a.next += gap
 	} else {
 		a.next = Never
