@@ -54,3 +54,8 @@ the release that wrote it until the drone restarts with an empty or stale disk. 
 
 Only a tombstone that is synced before the outcome is shown would close the last three. That costs every job a round trip and a sync, and a handheld without coverage
 could not fail a job at its deadline. A sync right after the receipt would only shorten the window, for two more syncs a job. Neither was built.
+
+The exact rule then failed 3 of 12,000 new seeds (3115149, 3115521 and 3120366), which the old one had excused because their drones had restarted. They were a fault of the
+system. One drone lost its unsynced tombstone, got its copy back, and repaired it to the drone that still had a tombstone. That drone sent the tombstone once, to a requester that
+was down, and then served the job like any other. It now releases such a copy with the tombstone's receipt, which gives the partner the tombstone too
+(`job.TestTombstoneReleasesACopyThatARepairBringsBack`).

@@ -311,3 +311,25 @@ func TestDelayedReportsOfBothDronesDoNotEndTheRecovery(t *testing.T) {
 	s.Filter = nil
 	require.Equal(t, Failed, s.waitForState(id, 5*recoveryInterval, State.IsFinal).State)
 }
+
+// The requester is down, so a tombstone that is only sent to it is lost.
+func TestTombstoneReleasesACopyThatARepairBringsBack(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	id := s.submitJob(newRequest())
+	standby := s.drones[s.waitUntilAccepted(id).Placement.Standby]
+	staleDisk := standby.Disk.Clone()
+	s.requireSuccess(id)
+	s.requireEmptyStores()
+	s.handheld.Crash()
+	standby.Crash()
+	standby.Disk = staleDisk
+	for index := range 2 {
+		s.startDrone(s.drones[mesh.DroneID(index)].Restart())
+	}
+	s.requireEmptyStores()
+	for _, drone := range s.drones {
+		receipt, err := drone.worker.tombstones.findReceipt(id)
+		require.NoError(t, err)
+		require.NotNil(t, receipt)
+	}
+}

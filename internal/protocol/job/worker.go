@@ -90,6 +90,8 @@ func (w *Worker) updateTasks(now time.Duration) {
 	}
 	for _, t := range w.tasks.All() {
 		switch {
+		case t.receipt != nil:
+			w.releaseTask(t, t.receipt) // the partner gets the tombstone too, and presents no second result
 		case !t.copy.IsComplete() || !w.isDue(t.reportAt, now):
 		case w.config.IsRevoked(t.id.Requester.ID):
 			w.countEvent("job_released_for_revocation")
@@ -142,7 +144,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	w.assignRank(t, now)
 	w.leases.adoptToken(t, w.pastTokens.Get(h.id))
 	w.leases.adoptToken(t, h.token)
-	w.sendTombstone(h.id) // a rolled-back requester may have placed a finished job through another drone
+	t.receipt, _ = w.sendTombstone(h.id) // a repair or a rolled-back requester may bring a finished job back
 	return t
 }
 
@@ -291,14 +293,14 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 	}
 }
 
-// sendTombstone tells the requester the outcome that it once committed. It reports whether there may be
-// one, so that a failed read does not run a finished job again.
-func (w *Worker) sendTombstone(id ID) bool {
+// sendTombstone tells the requester the outcome that it once committed. It returns the receipt, and
+// whether there may be one, so that a failed read does not run a finished job again.
+func (w *Worker) sendTombstone(id ID) (receipt []byte, mayExist bool) {
 	receipt, err := w.tombstones.findReceipt(id)
 	if receipt != nil {
 		w.sendMessage(id.Requester.ID, append(w.beginMessage(typeTombstone, id), receipt...))
 	}
-	return receipt != nil || err != nil
+	return receipt, receipt != nil || err != nil
 }
 
 // getPathDelay returns the part of a deadline that the start and the result spend between requester and
@@ -312,7 +314,8 @@ func (w *Worker) getPathDelay(requester, holder mesh.NodeID) time.Duration {
 // admitJob plans the job again, now that the requester has chosen this drone, and reserves the plan.
 func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, accessLinks []accessLink) {
 	existing := w.tasks.Get(id)
-	if w.sendTombstone(id) || existing != nil && existing.token.attempt >= s.attempt {
+	_, mayBeFinished := w.sendTombstone(id)
+	if mayBeFinished || existing != nil && existing.token.attempt >= s.attempt {
 		return
 	}
 	now, requester := w.getNow(), id.Requester.ID
