@@ -49,9 +49,11 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | The tests of the marks' slots, and `TestMostRecentMarksAreKeptAcrossRestarts` | The table is now set-associative and twice as large. The test compares every stream exactly with a model of that table. It no longer requires all of the latest 65,536 streams, but 99.9% of them. A stream can no longer be in two pages, so that case moved to the test of the conversion. Accepted as slightly weaker: a mark matters only when a recipient's disk and the sender are both lost, and the table keeps more of them in all |
 | `send_team_backlog` of the field trials | Restored: no team message may be refused |
 | `custody.TestCopyWithARefusedPieceIsWrittenWholeOrNotReported`, now `…IsNotReportedAndIsSentAgain` | An early refusal of a piece now fails the copy like a late one, so both cases expect exactly one write failure. Both still require the whole body after a power cut. Accepted as equally strict |
-| `predict.TestGapsInTheBeaconsOfAStrongLinkAreLearnedAsOutages` | The test was wrong: its tolerance was 2.2 standard deviations of its own Poisson count, and its outages began exactly at beacons, which made 9% more of them visible. Outages now begin at any time. On each of 40 seeds the estimate must be within the same 0.002 of the outages that occurred, and the mean within 0.0005 of the rate. `TestFilterLearnsTheChannel` keeps its limits and runs on 40 seeds. Both fail with the earlier predictor |
-| `route.TestQualityPreservesSurvival`; the row `scope_hops` of `TestTuningOutOfRangeIsRefusedAndNamed` | Deleted with the quality byte and the gossip priorities ([route-ablation.md](route-ablation.md)) |
-| `route.TestCrowdLargerThanOneBeaconIsAdvertised` | The lists of handhelds are gone. It is now `…IsReached`, and requires a delivery to each of the same 300 |
+| `predict.TestGapsInTheBeaconsOfAStrongLinkAreLearnedAsOutages` | The test was wrong: its tolerance was 2.2 standard deviations of its own Poisson count, and its outages began exactly at beacons, which made 9% more of them visible. Outages now begin at any time. On each of 40 seeds the estimate must be within the same 0.002 of the outages that occurred, and the mean within 0.0005 of the rate. `TestFilterLearnsTheChannel` keeps its limits and runs on 40 seeds. Both fail with the earlier predictor. Accepted as stricter |
+| `route.TestQualityPreservesSurvival`; the row `scope_hops` of `TestTuningOutOfRangeIsRefusedAndNamed` | Deleted with the quality byte and the gossip priorities ([route-ablation.md](route-ablation.md)). Accepted |
+| `route.TestCrowdLargerThanOneBeaconIsAdvertised` | The lists of handhelds are gone. It is now `…IsReached`, and requires a delivery to each of the same 300. Accepted as stricter |
+| `TestRenewalThatCrossesAClaimDoesNotWithdrawIt` and `TestSlowLinkHandsOverOnlyAJobThatWouldBeLate` | Accepted, since both tested only internal state. Replaced with their mechanisms (a claim timer, a round-trip limit) by `TestClaimReservesTheStandbysTimeUntilItIsWithdrawn` and `TestSlowLinkNeedsAGreaterGainForAHandOver` ([reasons](one-work-division.md)) |
+| The simulator fixture's `startJob`; the checker's paid share of a split | Accepted. The fixture takes the holder from its `holding` record, because the standby now starts first. The checker requires that completed parts cover every column, instead of adding up halves, which is stricter |
 
 ## Five files that the first reading left out
 
@@ -63,14 +65,13 @@ A further model read the whole diff from b029730 to 7d10bdd of these tests.
 | `store/recovery_test.go` | Stricter. A damaged value or directory must be repaired where it used to be lost, and a lost value must be reported. The fuzz test accepts that report where the record used to be skipped |
 | `host/archive_test.go` | Deleted with bbolt. `store.TestFaultsOfRealFilesCostOnlyTheDamagedRecords` and `TestLossOfEveryFileIsNamed` cover both of its cases |
 | `job/recovery_test.go` | Weaker in the four cases of `unknown` that are listed above. Not listed before: two assertions of the handheld's `recovering` flag were dropped, and no test replaced them; the field trial `full_offline` now has them. One more became an assertion of the state `accepted`, since a recovery now ends after 1.2 s. Every time limit is unchanged |
-| `TestRenewalThatCrossesAClaimDoesNotWithdrawIt` and `TestSlowLinkHandsOverOnlyAJobThatWouldBeLate` | Awaits review. Replaced with their mechanisms (a claim timer, a round-trip limit) by `TestClaimReservesTheStandbysTimeUntilItIsWithdrawn` and `TestSlowLinkNeedsAGreaterGainForAHandOver` ([reasons](one-work-division.md)) |
-| The simulator fixture's `startJob`; the checker's paid share of a split | Awaits review. The fixture takes the holder from its `holding` record, because the standby now starts first. The checker requires that completed parts cover every column, instead of adding up halves, which is stricter |
 
 ## Changed by the reviewer
 
 | Test or rule | Change | Reason |
 |---|---|---|
 | The checker's P2 rule (ecd4acd) | After a further rollback, a job may return to its first outcome, byte for byte | Three trials had a result, a timeout after a rollback, and the same result from its tombstone after the next. That is the required behavior. A second model checked the change |
+| `P2-executed` of `job_rules.py` | The two parts of a split must have the same edge | Stricter. Parts are no longer always halves |
 | `P3-*` of `field_rules.py`, and the trial `lagging_team_mate` | A mayday may also arrive as one repeat, ahead of earlier messages. The trial requires that the repeat is stored within 3 s, where it first required the original within 37 s | The original cannot be stored before 43 MB that the drones do not take. The repeat must match a mayday that was sent to that person, comes at most once, keeps its order among the repeats, and does not excuse a missing original; each has a doctored record. The final state of the incident log was right in all 202 interleavings of up to four maydays and cancellations with their repeats |
 | The trials `absent_team_mate` and `overfull_outbox` (since restored) | A team message may be refused for up to 10 s, and every one must then be accepted | The client sent 23 Mbit/s and the present team mate fell behind, so a refusal was right. A second reader agreed: a refusal that the absent team mate causes never ends, and still fails. One that ends within 10 s would now pass |
 

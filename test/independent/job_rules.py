@@ -48,8 +48,10 @@ def check_outcome(evidence, job):
         evidence.require("P2-correct", outcome.get("correct") is True, "the result of %s does not match its image", job.id)
         evidence.require("P1-accepted-first", job.acknowledged_at <= outcome["time_us"], "%s succeeded before an acknowledgement", job.id)
         if evidence.has_audit and not evidence.audit_lost_until:
-            parts = {record.get("part") for record in job.executions if record.get("completed") and record["time_us"] <= outcome["time_us"] + evidence.clock_error}
-            evidence.require("P2-executed", None in parts or {"1/2", "2/2"} <= parts, "%s succeeded when only its parts %s were complete", job.id, parts)
+            completed = [record for record in job.executions if record.get("completed") and record["time_us"] <= outcome["time_us"] + evidence.clock_error]
+            parts = {(record.get("part"), record.get("work", {}).get("shift", 0)) for record in completed}  # the shift moves the edge between the two
+            is_covered = any(part is None or part == "1/2" and ("2/2", shift) in parts for part, shift in parts)
+            evidence.require("P2-executed", is_covered, "%s succeeded when only its parts %s were complete", job.id, parts)
         return
     evidence.require("explicit-reason", outcome.get("reason"), "%s is %s without a reason", job.id, outcome["status"])
     if outcome["status"] == "refused":

@@ -246,6 +246,7 @@ BENCH_VIOLATIONS = [
     ("one-job-at-a-time", lambda r: (r.remove_line("stopped", "j199"), r.repeat_line("started", "j199"))),
     ("one-job-at-a-time", lambda r: [r.edit_line("stopped", job, work={"clock_id": 1, "clock_us": 0, "pieces": [[-9, -9, 0, 16]]}) for job in ("j0", "j1")]),
     ("P2-executed", lambda r: r.edit_line("stopped", "j0", part="1/2")),
+    ("P2-executed", lambda r: (r.edit_line("stopped", "j0", part="2/2"), r.repeat_line("stopped", "j0", drone="d1", part="1/2", work={"shift": -1, "clock_id": 0, "clock_us": 0, "pieces": []}))),
     ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=0)),
     ("lease-valid", lambda r: r.edit_line("started", "j0", lease_remaining_ns=400_000_001)),
     ("lease-token", lambda r: r.edit_line("started", "j0", token="1.0.d1")),
