@@ -71,14 +71,24 @@ The runs are 12 to 14 s of `small-host.yaml` on one simulated core, seeds 11 and
 | Guaranteed submissions a second | Normal load | 3 times both loads | 5 times |
 |---|---|---|---|
 | The previous controller | 234; 0.22 / 13.2 | 262; 11.4 / 23.9 | 218; 14.0 / 30.1 |
-| 50 | 227; 0.19 / 0.8 | 226; 4.5 / 14.4 | 184; 7.2 / 18.9 |
+| **50** | 227; 0.19 / 0.8 | 226; 4.5 / 14.4 | 184; 7.2 / 18.9 |
 | 66 | 227; 0.19 / 0.8 | 211; 2.7 / 12.5 | 164; 5.3 / 17.8 |
-| **80** | 227; 0.19 / 0.8 | 193; 1.5 / 10.9 | 157; 4.6 / 16.6 |
+| 80 | 227; 0.19 / 0.8 | 193; 1.5 / 10.9 | 157; 4.6 / 16.6 |
 | 100 | 227; 0.19 / 0.8 | 184; 0.6 / 9.8 | 135; 3.2 / 18.4 |
 | No throttle | 227; 0.19 / 0.8 | 164; 0.3 / 1.0 | 75; 0.4 / 1.5 |
 
-The two classes trade directly, and 80 is the highest rate that leaves jobs about 85% of their 16.2 a second at 3 times the load; at 5 times they keep 81%.
-The slowest mayday took 0.9 s with or without a throttle. In a 20-fold flood on 8 Mbit/s access radios (seeds 11 to 13, 64 jobs):
+The two classes trade directly. I first chose 80, which leaves jobs 85% of their 16.2 a second at 3 times the load. That was fitted to one host: overload trial 17, with five
+drones on 0.62 cores, then kept only 79% of its best. It keeps 85% at 60 and 88% at 50, so the rate is 50, and a sustained threefold overload of the processor delays ordinary messages by seconds.
+
+On one real core (30 s, seeds 21 to 23), message p99 fell from 16 to 20 s to 0.48 to 0.56 s. Jobs on time were 62 to 70% before and 64 to 73% after, in separate runs on a host whose speed varied.
+
+| Also tried | Result |
+|---|---|
+| A cost of 0.3 or 0.4 times the lag, so that the share falls to 33 a second in a deep overload | 5% more jobs at 5 times the load, but one real run had a p99 of 3.6 s at normal load |
+| The sender's debt as a leaky bucket of intervals | Simpler, but debt from a long interval outlasts it: p50 7.7 s instead of 4.5 at 3 times the load |
+| Taking each interval as it comes, without the gradual fall | 43 jobs instead of 57 in the flood below, and urgent p99 2.1 s instead of 1.2 |
+
+The slowest mayday on the simulated core took 0.9 s with or without a throttle. In a 20-fold flood on 8 Mbit/s access radios (seeds 11 to 13, 64 jobs):
 
 | Share of the radio | Jobs on time | Message p50 / p99, s | Urgent p99, s: mean, worst |
 |---|---|---|---|

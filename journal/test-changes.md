@@ -47,6 +47,8 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | `checker/rollback.go` reads `tombstoned` records instead of inferring a tombstone from a release | Accepted, although not as strict in every case. The rule now trusts the drone's own record, so a drone that stored no tombstone at all would pass it; the mutation `no-tombstone` shows that a named test catches that. Stricter: a synced tombstone now counts after its drone's restart, and a second result needs a further completed execution. Newly accepted: a release that stored no tombstone, a result that waited without any further audit record, and `executor_crashed` after a result if the log shows four crashed executions. Each needs a rollback, and no tombstone on any drone that has the job ([reasons](hundred-thousand-trials.md#an-exact-rule-for-tombstones)) |
 | The tests of the message throttle's controller | Replaced with it, by a test of the guaranteed rates. Accepted |
 | The tests of the marks' slots, and `TestMostRecentMarksAreKeptAcrossRestarts` | The table is now set-associative and twice as large. The test compares every stream exactly with a model of that table. It no longer requires all of the latest 65,536 streams, but 99.9% of them. A stream can no longer be in two pages, so that case moved to the test of the conversion. Accepted as slightly weaker: a mark matters only when a recipient's disk and the sender are both lost, and the table keeps more of them in all |
+| `TestFullMarkTableTakesLessThan48BytesPerMark` | It fills the new table, with the same limit for each mark. That table has twice as many marks, so the total may be twice as large |
+| `TestOpenedAttachmentGoesFirstAndThenEachPriority` | Restored to its first form, without the wait and the fixed custodian. Its sender then happens to use one pair, so the order across custodians that learn of a return at different times is still untested |
 | `send_team_backlog` of the field trials | Restored: no team message may be refused |
 | `custody.TestCopyWithARefusedPieceIsWrittenWholeOrNotReported`, now `…IsNotReportedAndIsSentAgain` | An early refusal of a piece now fails the copy like a late one, so both cases expect exactly one write failure. Both still require the whole body after a power cut. Accepted as equally strict |
 | `predict.TestGapsInTheBeaconsOfAStrongLinkAreLearnedAsOutages` | The test was wrong: its tolerance was 2.2 standard deviations of its own Poisson count, and its outages began exactly at beacons, which made 9% more of them visible. Outages now begin at any time. On each of 40 seeds the estimate must be within the same 0.002 of the outages that occurred, and the mean within 0.0005 of the rate. `TestFilterLearnsTheChannel` keeps its limits and runs on 40 seeds. Both fail with the earlier predictor. Accepted as stricter |

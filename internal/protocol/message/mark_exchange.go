@@ -11,7 +11,7 @@ import (
 // every drone would be asking.
 const markQueryDelay, slowMarkQueryDelay = time.Second, 20 * time.Second
 
-// listMarks appends a receipt with the mark of the stream of each of summaries, if that mark is at least its ID.
+// listMarks returns a receipt with the mark of the stream of each of summaries, if that mark is at least its ID.
 func (t *markTable) listMarks(summaries []summary) (receipts []summary) {
 	for _, s := range summaries {
 		receipt := summary{recipient: s.recipient, id: t.getMark(s.id.Sender, s.recipient), verdict: verdictDelivered}

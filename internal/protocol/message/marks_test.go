@@ -99,12 +99,14 @@ func TestMostRecentMarksAreKeptAcrossRestarts(t *testing.T) {
 }
 
 func TestFullMarkTableTakesLessThan48BytesPerMark(t *testing.T) {
+	const fullCount = markPageCount * marksPerPage
 	f := newMarkFixture()
 	initialBytes := measureHeapBytes()
-	for streamNumber := range keptMarkCount + 1000 {
+	f.markTable = loadMarks(f.node.Store)
+	for streamNumber := range 4 * fullCount {
 		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
-	require.Less(t, measureHeapBytes()-initialBytes, 48*keptMarkCount)
+	require.Less(t, measureHeapBytes()-initialBytes, 48*fullCount)
 	runtime.KeepAlive(f)
 }
 

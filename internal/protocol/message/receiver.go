@@ -37,7 +37,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 		return wire.ErrMalformed
 	}
 	own := e.getSlot(r.Self.ID)
-	described := summary{recipient: r.Self.ID, id: e.id, predecessor: own.predecessor, sizeBytes: len(own.sealed) + len(e.shared), isUrgent: e.urgent}
+	described := summary{recipient: r.Self.ID, id: e.id, predecessor: own.predecessor, isUrgent: e.urgent}
 	r.completeRequest(e.id)
 	if r.inbox.contains(e.id) {
 		r.Counters["message_duplicates"]++
@@ -46,15 +46,17 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 		}
 		return nil
 	}
-	delivery, err := r.unsealDelivery(e, own)
-	if err != nil {
-		return err
+	plaintext, err := r.unsealEnvelope(e, own)
+	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
+	delivery.Content, delivery.SentAt = readContent(reader)
+	if err != nil || reader.Err() != nil {
+		return wire.ErrMalformed
 	}
 	recorded := r.arrivals.recordArrival(described, origin, r.Clock.Now())
 	if recorded == nil || recorded.isReceived {
 		return nil
 	}
-	recorded.isReceived, recorded.delivery, recorded.holder = true, delivery, origin.id
+	recorded.isReceived, recorded.delivery, recorded.holder, recorded.sizeBytes = true, delivery, origin.id, len(plaintext)
 	r.arrivals.bufferedBytes += len(delivery.Body)
 	r.acceptBuffered(e.id.Sender.ID)
 	if recorded.isReceived && r.arrivals.bufferedBytes > maxBufferedBytes {

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"cmp"
 	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -43,14 +42,6 @@ func (p *port) sealEnvelope(e *envelope, m *outgoing) {
 			e.slots[index].sealed = p.encryptPayload(aead, plaintext, buildAssociatedData(e, own))
 		}
 	}
-}
-
-// unsealDelivery returns the authenticated content of e.
-func (p *port) unsealDelivery(e *envelope, own slot) (Delivery, error) {
-	plaintext, err := p.unsealEnvelope(e, own)
-	reader, delivery := wire.NewReader(plaintext), Delivery{ID: e.id}
-	delivery.Content, delivery.SentAt = readContent(reader)
-	return delivery, cmp.Or(err, reader.Err())
 }
 
 // unsealEnvelope returns the plaintext of e in a new slice.

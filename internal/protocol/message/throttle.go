@@ -8,9 +8,9 @@ import (
 
 const (
 	// A processor is congested beyond maxLag, where it begins to shed jobs. Ordinary messages then keep
-	// guaranteedSubmissionsPerSecond on each drone, which is 2.4 times their peak load.
+	// guaranteedSubmissionsPerSecond on each drone, which is 1.5 times their peak load.
 	maxLag                         = 40 * time.Millisecond
-	guaranteedSubmissionsPerSecond = 80
+	guaranteedSubmissionsPerSecond = 50
 	// A radio is congested when a new upload would get less than minGrantedShare of its link. Submissions then
 	// keep guaranteedRadioShare of it. With their deliveries and receipts, messages take about four times that.
 	minGrantedShare      = 0.25
@@ -23,9 +23,9 @@ const (
 // leakyBucket holds work, measured in time, that drains as the clock advances.
 type leakyBucket struct{ level, updatedAt time.Duration }
 
-// addWork adds cost, which may be 0 or negative, and returns the new level.
+// addWork adds cost, which may be 0, and returns the new level.
 func (b *leakyBucket) addWork(now, cost time.Duration) time.Duration {
-	b.level, b.updatedAt = max(max(b.level-max(now-b.updatedAt, 0), 0)+cost, 0), now
+	b.level, b.updatedAt = max(b.level-max(now-b.updatedAt, 0), 0)+cost, now
 	return b.level
 }
 
@@ -59,17 +59,9 @@ type pacer struct {
 	heardAt   time.Duration
 }
 
-// getInterval returns 0 once no drone has confirmed the interval for a while.
-func (p *pacer) getInterval(now time.Duration) time.Duration {
-	if now-p.heardAt > 2*maxThrottleInterval {
-		p.interval = 0
-	}
-	return p.interval
-}
-
 // acquireToken counts a submission and returns 0, or returns how long it must wait.
 func (p *pacer) acquireToken(now time.Duration) time.Duration {
-	if p.getInterval(now) == 0 {
+	if p.interval == 0 {
 		p.debt, p.updatedAt = 0, now
 		return 0
 	}
@@ -81,8 +73,11 @@ func (p *pacer) acquireToken(now time.Duration) time.Duration {
 	return 0
 }
 
-// setInterval takes the interval of an acknowledgement. It falls only gradually, because the sender's drones
+// setInterval takes the interval of an acknowledgement. A recent one falls only gradually, because the sender's drones
 // may disagree, and each acknowledgement would otherwise release a whole window.
 func (p *pacer) setInterval(now, interval time.Duration) {
-	p.interval, p.heardAt = min(max(interval, (p.getInterval(now)*7/8).Truncate(time.Millisecond)), maxThrottleInterval), now
+	if now-p.heardAt < 2*maxThrottleInterval {
+		interval = max(interval, (p.interval * 7 / 8).Truncate(time.Millisecond))
+	}
+	p.interval, p.heardAt = min(interval, maxThrottleInterval), now
 }

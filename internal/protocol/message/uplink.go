@@ -3,7 +3,6 @@ package message
 import (
 	"container/list"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -58,7 +57,6 @@ type submission struct {
 	flight               flight // of the latest submission
 	timedFrom            time.Duration
 	submitTimer          timer.Timer
-	triedDrones          []mesh.NodeID
 	failureCount         int
 	isCustodyUnavailable bool
 }
@@ -158,7 +156,7 @@ func (s *sender) acquireToken() bool {
 // would take their successor.
 func (s *sender) canPipeline(predecessors []*outgoing) bool {
 	for _, earlier := range predecessors {
-		isSent := earlier.submissionState == submissionInFlight && earlier.failureCount == 0 || earlier.submissionState == submissionHeld
+		isSent := earlier.submissionState == submissionInFlight || earlier.submissionState == submissionHeld
 		_, isLinked := s.network.GetLink(earlier.custodian)
 		if !isSent || !isLinked || earlier.custodian != predecessors[0].custodian {
 			return false
@@ -177,7 +175,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	case len(predecessors) > 0:
 		m.custodian = predecessors[0].custodian
 	default:
-		m.custodian = s.chooseDrone(m.triedDrones)
+		m.custodian = s.chooseDrone(m.custodian, m.failureCount)
 	}
 	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Size(len(predecessors))
 	for _, earlier := range predecessors {
@@ -258,16 +256,13 @@ func (s *sender) handleRefusal(drone mesh.NodeID, id ID, cause string) {
 
 // failSubmission submits m again after delay.
 func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
-	if slices.Contains(m.triedDrones, m.custodian) {
-		m.triedDrones = m.triedDrones[:0]
-	}
 	m.queue.reduceLimit(m.queue.maxLoad / 2)
-	m.triedDrones, m.failureCount = append(m.triedDrones, m.custodian), m.failureCount+1
+	m.failureCount++
 	s.setSubmissionState(m, submissionFailed)
 	s.timers.ScheduleAfter(&m.submitTimer, delay)
 	s.blockSuccessors(m)
-	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
-	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && s.uplink.pacer.getInterval(s.Clock.Now()) == 0 {
+	// Failures for lack of coverage say nothing about the drones.
+	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) {
 		s.deliverWithoutCustody(m)
 	}
 }
@@ -313,19 +308,17 @@ func (s *sender) escalatePredecessors(m *outgoing) {
 	}
 }
 
-// chooseDrone returns the drone with the best link, preferring those not in tried. There must be coverage.
-func (s *sender) chooseDrone(tried []mesh.NodeID) mesh.NodeID {
-	best, bestScore := mesh.NodeID(0), math.Inf(-1)
+// chooseDrone returns the drone with the best link. There must be coverage. After a failure it avoids
+// previous, and chooses more at random with each further one, so that every drone is tried.
+func (s *sender) chooseDrone(previous mesh.NodeID, failureCount int) mesh.NodeID {
+	best, bestScore, jitter := mesh.NodeID(0), math.Inf(-1), scoreJitter+float64(max(failureCount-1, 0))
 	links := s.network.GetDroneLinks()
 	for index := range links {
 		candidate := &links[index]
 		id := candidate.Peer.ID
-		score := scoreJitter*s.Random.Float64() - candidate.Loss/4 - candidate.QueueDelay.Seconds()
-		switch {
-		case slices.Contains(tried, id):
-			score -= 4
-		case candidate.IsSuspect:
-			score -= 0.75
+		score := jitter*s.Random.Float64() - candidate.Loss/4 - candidate.QueueDelay.Seconds()
+		if candidate.IsSuspect || id == previous && failureCount > 0 {
+			score -= 1 + jitter
 		}
 		if score+1 <= bestScore {
 			continue // even a certain survival would not win

@@ -78,9 +78,6 @@ func (w *window) getBaseline(peer mesh.NodeID) time.Duration {
 // beginFlight replaces f, which has ended or is zero.
 func (w *window) beginFlight(f *flight, peer mesh.NodeID, sizeBytes int, isUrgent bool) {
 	path, now := w.getPath(), w.Clock.Now()
-	if w.usedBytes == 0 && now-w.timelyAt > baselineLifetime {
-		w.maxLoad, w.timelyAt = 1, now
-	}
 	roundTrip := cmp.Or(w.getBaseline(peer), typicalHopCount*path.RoundTrip)
 	load := float64(path.GetAirtime(sizeBytes)) / float64(roundTrip+max(roundTrip/3, maxQueueDelay))
 	w.pacedUntil = max(w.pacedUntil, now) + path.GetAirtime(sizeBytes)
