@@ -67,6 +67,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A finding travels ahead of its pictures](attachments.md)
 - [What a message costs](message-cost.md)
 - [Switching off the heuristics of messages, custody and routing](message-ablation.md)
+- [A smaller message core](message-core.md)
 - [Delivery without a path: ferries](ferry.md)
 - [A new all-hands key at each revocation](key-rotation.md)
 - [Telemetry: one unicast report per drone, paced by the command post](telemetry.md)

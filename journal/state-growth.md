@@ -29,6 +29,8 @@ Live heap of a drone, mean of 50, in MB. Resident memory grows by about 2.2 time
 
 ## Marks
 
+A set-associative table has since replaced this design ([message-core.md](message-core.md)). It is twice as large, and takes about 4.4 MB when full.
+
 | Option | Verdict |
 |---|---|
 | Keep fewer marks, or expire them | Rejected: it weakens the documented recovery of a recipient that lost its disk |
