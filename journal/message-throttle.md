@@ -93,9 +93,11 @@ The slowest mayday on the simulated core took 0.9 s with or without a throttle. 
 | Share of the radio | Jobs on time | Message p50 / p99, s | Urgent p99, s: mean, worst |
 |---|---|---|---|
 | The previous controller | 55 | 5.2 / 15.8 | 0.91, 1.04 |
-| **6%** | 60 | 4.4 / 14.1 | 0.83, 1.15 |
+| 6% | 60 | 4.4 / 14.1 | 0.83, 1.15 |
 | 10% | 50 | 2.7 / 11.9 | 1.01, 1.20 |
 | No throttle (two seeds) | 15 | 1.7 / 8.5 | 3.9, 4.7 |
+
+The share is 5%: at 6%, overload trial 13 kept 84% of its best goodput, and at 5% it keeps 91%, with a message p99 of 26 s instead of 1.7 in that overload.
 
 I did not build a pause after which a sender releases its whole window. It would batch better, but gives a heavy sender 80 messages for each one of a light sender.
 

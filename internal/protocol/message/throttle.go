@@ -14,7 +14,7 @@ const (
 	// A radio is congested when a new upload would get less than minGrantedShare of its link. Submissions then
 	// keep guaranteedRadioShare of it. With their deliveries and receipts, messages take about four times that.
 	minGrantedShare      = 0.25
-	guaranteedRadioShare = 0.06
+	guaranteedRadioShare = 0.05
 	maxThrottleInterval  = 2 * time.Second
 	// throttleBurstCount messages are not slowed, so a person who types never notices the interval.
 	throttleBurstCount = 4
