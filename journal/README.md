@@ -44,6 +44,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Link prediction](prediction.md)
 - [Link-state, position-based forwarding or flooding](routing.md)
 - [Routing without positions](distance-vector.md)
+- [A smaller router](route-ablation.md)
 - [Which autopilot is ours, and what to send it](autopilot.md)
 - [Finding a handheld](directory.md)
 - [Rates and timers from the link](measured-rates.md)
@@ -100,6 +101,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Findings: probability, batches and the review grid](finding-triage.md)
 - [A new command post catches up](command-post-catch-up.md)
 - [One report per watched image, and a table that stays whole](watched-directory.md)
+- [The service's components, and the ways to run a swarm](service-components.md)
 - [TAK gateway: translate or tunnel](tak-gateway.md)
 - [Replaying real flights](flight-import.md)
 

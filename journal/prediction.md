@@ -122,6 +122,34 @@ That 4 was the 3 s horizon on two seeds. On fresh seeds, access links are still 
 A fitted weight for each beacon interval is a weak design. Learning from beacon gaps alone, and not from reported breaks, would
 make the predictor independent of the link layer's timeouts; it was not tried.
 
+## Two tests that failed on other seeds, and the rough radio
+
+**The reversion rate.** The test allows 30%. Over many seeds of its calm channel:
+
+| Change, each added to the last | Bias | Standard deviation |
+|---|---|---|
+| Steps three times as long, always | 7.9% | 14.2% |
+| Their factor falls from 3 to 1 as the memory grows | 5.1% | 10.1% |
+| The memory is half of the time since the start, not a third | 4.5% | 8.8% |
+
+Noise-free samples without any forgetting would give 5.8%. A memory of three or four minutes and a weaker prior gained nothing. The second row still failed one of 40
+fresh seeds. The third passes 80, and its worst of 300 is 36%, so a rare seed still fails.
+
+**The outage rate** was 12% too high. Two points were the predictor's: it did not count the time of beacons that were merely lost. The rest was the test's
+([test-changes.md](test-changes.md)).
+
+**The rough radio** was 6 points too pessimistic on mesh links. Every break of a link near the edge was blamed on fading, so blockages raised the failure level.
+Worst decile, on four seeds except in the last row:
+
+| Attribution of such a break | Rough: mesh | Rough: access | Reference: mesh |
+|---|---|---|---|
+| All to fading | 6.3 | 4.1 | 3.9 |
+| By the rates of fading and of sudden breaks | 3.9 | 6.5 | 5.7 |
+| The same, and a gain of 1.65 for survived short intervals, not 1.45 | 3.8 | 6.3 | 5.3 |
+| The same, counting only outages that outlast three updates (chosen; eight other seeds) | 4.7 | 4.0 | 4.4 |
+
+Access links have few updates, so most blockages end before they are reported, and the second row gave those too large a share.
+
 ## Figures at ac29d00
 
 Brier scores by mode, and the worst decile by channel.

@@ -18,9 +18,6 @@ const (
 	maxLocationAge = 1 << 24
 	// maxHandheldCount bounds the directory.
 	maxHandheldCount = 1 << 18
-	// maxPositionBacklog is the number of queued changes above which they omit their position, which the
-	// rotation then supplies. It shortens the boot of a large swarm.
-	maxPositionBacklog = 1000
 )
 
 // cell is a position in units of cellMetres.
@@ -156,12 +153,19 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) {
 	known.time, known.anchor, known.isAbsent = observed.time, observed.anchor, observed.isAbsent
 }
 
+// hasBacklog reports whether changes need many beacons, as after the boot of a large swarm. They then get more of
+// each beacon and omit their positions, which the rotation supplies later.
+func (d *directory) hasBacklog() bool {
+	const minChangeCount = 1000
+	return len(d.changes) >= minChangeCount
+}
+
 // appendRecords appends the queued changes and then the next rotationCount records, until buffer has limit bytes.
 func (d *directory) appendRecords(buffer wire.Buffer, limit, rotationCount int, now time.Duration) wire.Buffer {
 	for ; len(d.changes) > 0 && len(buffer) < limit; d.changes = d.changes[1:] {
 		known := &d.records[d.changes[0]]
 		announced := known.location
-		known.isQueued, announced.hasPosition = false, known.hasPosition && len(d.changes) <= maxPositionBacklog
+		known.isQueued, announced.hasPosition = false, known.hasPosition && !d.hasBacklog()
 		buffer = appendLocation(buffer.Size(d.changes[0]), announced, now)
 	}
 	for remaining := min(rotationCount, d.count); remaining > 0 && len(buffer) < limit; {

@@ -79,7 +79,11 @@ func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interfa
 		return d.appendMeshLinks(buffer, now)
 	}
 	buffer = appendEstimate(buffer, d.neighbors.meshPredictor.TakeEstimate()).Size(d.directory.count)
-	buffer = d.routes.appendRoutes(buffer, limit, now)
+	routeLimit := limit
+	if d.directory.hasBacklog() {
+		routeLimit = (len(buffer) + limit) / 2
+	}
+	buffer = d.routes.appendRoutes(buffer, routeLimit, now)
 	if len(d.neighbors.drones) == 0 {
 		return buffer
 	}
