@@ -48,7 +48,7 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | The tests of the message throttle's controller | Replaced with it, by a test of the guaranteed rates. Accepted |
 | The tests of the marks' slots, and `TestMostRecentMarksAreKeptAcrossRestarts` | The table is now set-associative and twice as large. The test compares every stream exactly with a model of that table. It no longer requires all of the latest 65,536 streams, but 99.9% of them. A stream can no longer be in two pages, so that case moved to the test of the conversion. Accepted as slightly weaker: a mark matters only when a recipient's disk and the sender are both lost, and the table keeps more of them in all |
 | `TestFullMarkTableTakesLessThan48BytesPerMark` | It fills the new table, with the same limit for each mark. That table has twice as many marks, so the total may be twice as large |
-| `TestOpenedAttachmentGoesFirstAndThenEachPriority` | Restored to its first form, without the wait and the fixed custodian. Its sender then happens to use one pair, so the order across custodians that learn of a return at different times is still untested |
+| `TestOpenedAttachmentGoesFirstAndThenEachPriority` | Restored to its first form, without the wait and the fixed custodian. Its sender then happens to use one pair, so the new `TestPrioritiesHoldAcrossCustodiansAfterALongAbsence` requires the strict order with three custodians, which the router tells of the return |
 | `send_team_backlog` of the field trials | Restored: no team message may be refused |
 | `custody.TestCopyWithARefusedPieceIsWrittenWholeOrNotReported`, now `…IsNotReportedAndIsSentAgain` | An early refusal of a piece now fails the copy like a late one, so both cases expect exactly one write failure. Both still require the whole body after a power cut. Accepted as equally strict |
 | `predict.TestGapsInTheBeaconsOfAStrongLinkAreLearnedAsOutages` | The test was wrong: its tolerance was 2.2 standard deviations of its own Poisson count, and its outages began exactly at beacons, which made 9% more of them visible. Outages now begin at any time. On each of 40 seeds the estimate must be within the same 0.002 of the outages that occurred, and the mean within 0.0005 of the rate. `TestFilterLearnsTheChannel` keeps its limits and runs on 40 seeds. Both fail with the earlier predictor. Accepted as stricter |

@@ -102,6 +102,39 @@ func TestOpenedAttachmentGoesFirstAndThenEachPriority(t *testing.T) {
 	require.IsNonDecreasing(t, order, order)
 }
 
+// The router tells the custodians of the recipient's return, here 50 ms apart.
+func TestPrioritiesHoldAcrossCustodiansAfterALongAbsence(t *testing.T) {
+	const custodianCount, countPerCustodian = 3, 51
+	for seed := range uint64(10) {
+		f := newFixture(t, seed, func(f *fixture) { f.Delay = 50 * time.Millisecond })
+		f.Isolate(recipient)
+		priorities := map[ID]Priority{}
+		for index := range custodianCount * countPerCustodian {
+			if index%countPerCustodian == 0 {
+				f.waitUntilStored()
+				f.Isolate(sender)
+				f.Connect(sender, mesh.DroneID(index/countPerCustodian))
+			}
+			priority := PriorityHigh + Priority(index%3)
+			priorities[f.sendPicture(index, 8000, priority, recipient).ID] = priority
+		}
+		f.waitUntilStored()
+		f.Run(time.Minute)
+		f.ConnectAll()
+		for index := range custodianCount {
+			f.custodians[mesh.DroneID(index)].HandleReachable(recipient)
+			f.Run(50 * time.Millisecond)
+		}
+		f.waitUntilReleased()
+		var order []int
+		for _, id := range f.received[recipient] {
+			order = append(order, int(priorities[id]))
+		}
+		require.Len(t, order, len(priorities))
+		require.IsNonDecreasing(t, order, "seed %d: %v", seed, order)
+	}
+}
+
 func TestBystanderFetchesFromWhoeverStillHasTheAttachment(t *testing.T) {
 	for source, lose := range map[string]func(*fixture){
 		"sender":    func(f *fixture) { f.ConnectAll(); f.waitUntilReleased(); f.nodes[recipient].Crash() },

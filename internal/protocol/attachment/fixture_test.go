@@ -29,6 +29,7 @@ type fixture struct {
 	custodyTuning custody.Tuning
 	nodes         map[mesh.NodeID]*harness.Node
 	managers      map[mesh.NodeID]*custody.Manager
+	custodians    map[mesh.NodeID]*Custodian
 	endpoints     map[mesh.NodeID]*Endpoint
 	received      map[mesh.NodeID][]ID
 	revoked       mesh.NodeID
@@ -40,7 +41,7 @@ func newFixture(t *testing.T, seed uint64, configure func(*fixture)) *fixture {
 	require.NoError(t, err)
 	f := &fixture{
 		World: harness.NewWorld(seed), t: t, mission: mission, nodes: map[mesh.NodeID]*harness.Node{},
-		managers: map[mesh.NodeID]*custody.Manager{}, endpoints: map[mesh.NodeID]*Endpoint{}, received: map[mesh.NodeID][]ID{},
+		managers: map[mesh.NodeID]*custody.Manager{}, custodians: map[mesh.NodeID]*Custodian{}, endpoints: map[mesh.NodeID]*Endpoint{}, received: map[mesh.NodeID][]ID{},
 	}
 	if configure != nil {
 		configure(f)
@@ -61,6 +62,7 @@ func (f *fixture) startNode(node *harness.Node) {
 			Environment: node.Environment, Network: node.Network, Transfers: transfers, Custody: manager, Tuning: f.tuning,
 			IsRevoked: func(id mesh.NodeID) bool { return id == f.revoked },
 		})
+		f.custodians[id] = custodian
 		f.managers[id], node.OnTick = manager, func() { manager.Tick(); custodian.Tick(); transfers.Tick() }
 		return
 	}
