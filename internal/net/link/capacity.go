@@ -16,7 +16,7 @@ const (
 	// propagation delay looks like a queue, but leaves the ratio at 1.
 	saturationRatio = 0.95
 	// A sender that finds no queue exceeds its rate by a probe share that doubles with each sample.
-	minProbeShare, maxProbeShare = 0.004, 1
+	minProbeShare, maxProbeShare = 0.004, 0.8
 	// recoveryFactor is the growth per sample of a rate below the capacity, after other traffic has ended.
 	recoveryFactor = 1.25
 	// drainTime, plus one round trip, is the time in which a sender brings a queue to its target.
@@ -49,11 +49,12 @@ type rateEstimator struct {
 	hint          float64
 	expectedShare float64 // of the hint, by the signal level
 	probeShare    float64
+	queuedRate    float64 // the rate at the latest queue or restart
 	measureTime   time.Duration
 }
 
 func newRateEstimator(now time.Duration, hint float64) rateEstimator {
-	return rateEstimator{rate: hint, capacity: hint, hint: hint, expectedShare: 1, measureTime: now - capacityLifetime}
+	return rateEstimator{rate: hint, queuedRate: hint, capacity: hint, hint: hint, expectedShare: 1, measureTime: now - capacityLifetime}
 }
 
 func (e *rateEstimator) getCapacity(now time.Duration) float64 {
@@ -72,7 +73,9 @@ func (e *rateEstimator) setCapacity(now time.Duration, capacity float64) {
 }
 
 // resetRate forgets past contention, so that a new flow starts at the capacity.
-func (e *rateEstimator) resetRate(now time.Duration) { e.rate, e.probeShare = e.getCapacity(now), 0 }
+func (e *rateEstimator) resetRate(now time.Duration) {
+	e.rate, e.queuedRate, e.probeShare = e.getCapacity(now), e.getCapacity(now), 0
+}
 
 // getSendingRate returns the rate that brings a queue to its target, which it exceeds by excess. Only a
 // probe passes both the capacity and the hint, so a correct hint leaves no standing queue.
@@ -98,14 +101,19 @@ func (e *rateEstimator) addSample(now time.Duration, s rateSample) {
 			e.probeShare *= min(max(2, float64(s.span)/float64(minSampleSpan)-1), 4)
 		}
 		e.rate = max(recoveredRate, carriedRate)
-		e.probeShare = min(max(e.probeShare, minProbeShare*float64(s.span)/float64(minSampleSpan)), maxProbeShare)
+		// Near the rate that last built a queue, one span may add only a short one.
+		limit := min(max(float64(minTargetDelay)/float64(s.span), 5*(e.rate/e.queuedRate-1.02)), maxProbeShare)
+		e.probeShare = min(max(e.probeShare, minProbeShare*float64(s.span)/float64(minSampleSpan)), limit)
 	default:
 		weight := sampleWeight
 		// A small difference is mostly the noise of one sample, and a large one is a change.
 		if s.servedRate > e.rate || s.servedRate < s.offeredRate*saturationRatio {
 			weight = min(weight+math.Abs(s.servedRate/min(e.rate, max(s.offeredRate, s.servedRate))-1), 1)
 		}
-		e.rate, e.probeShare = max(e.rate+(s.servedRate-e.rate)*weight, minRate), 0
+		// With slow feedback a queue is noticed late, so the rate keeps a margin of up to 4%.
+		margin := min((s.span-minSampleSpan).Seconds()/2, 0.04)
+		e.rate, e.probeShare = max(e.rate+(s.servedRate*(1-margin)-e.rate)*weight, minRate), 0
+		e.queuedRate = e.rate
 	}
 	weight, target := float64(s.span)/float64(s.span+capacityMemory), e.rate
 	if s.isShared {

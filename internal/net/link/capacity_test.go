@@ -121,3 +121,29 @@ func TestNarrowRadioIsMeasuredBehindALongDelay(t *testing.T) {
 	// The default hint is 17 times the rate, and the jitter hides all but the drops of the queue.
 	require.Less(t, f.getNode(d(0)).GetNeighbors()[0].Describe(f.now).RadioBytesPerSecond, 5*getPayloadRate(mbit, 0.02))
 }
+
+func TestSmallRiseOfDelayCostsARadioNoCapacity(t *testing.T) {
+	const uploadCount, mbit, observation = 8, 50, 2 * time.Second
+	for _, delayMS := range []float64{8, 12, 15, 20, 30} {
+		f := newConnectedFixture(t, fixtureOptions{droneCount: 1, handheldCount: uploadCount, loss: 0.02})
+		drone, expectedRate := f.getNode(d(0)), getPayloadRate(mbit, 0.02)
+		for index := range uploadCount {
+			f.getNode(h(index)).startUpload(d(0), 1<<30)
+		}
+		f.run(2 * time.Second)
+		f.medium.Model.Inject(channel.Fault{Start: f.now, Event: scenario.Event{Kind: scenario.EventLinkChange, Links: scenario.LinksAccess, DelayMS: &delayMS, ForS: 60}})
+		lowestEstimate := expectedRate
+		for end := f.now + 3*time.Second; f.now < end; f.run(100 * millisecond) {
+			lowestEstimate = min(lowestEstimate, drone.GetNeighbors()[0].Describe(f.now).RadioBytesPerSecond)
+		}
+		clear(drone.bulkBytes)
+		f.run(observation)
+		rate := 0.0
+		for _, byteCount := range drone.bulkBytes {
+			rate += float64(byteCount) / observation.Seconds()
+		}
+		t.Logf("%v ms: lowest estimate %.2f, goodput %.2f", delayMS, lowestEstimate/expectedRate, rate/expectedRate)
+		assert.Greater(t, lowestEstimate, 0.7*expectedRate)
+		assert.Greater(t, rate, 0.8*expectedRate)
+	}
+}

@@ -19,8 +19,6 @@ const (
 	// A baseline is the minimum of two windows, each of at least baselineWindow and baselineSampleCount.
 	baselineWindow      = 700 * time.Millisecond
 	baselineSampleCount = 3
-	// contendedBaselineWindow applies while flows compete for the radio, whose queue may then stand for seconds.
-	contendedBaselineWindow = 4 * baselineWindow
 	// baselineLifetime is the gap between two samples after which a baseline starts anew.
 	baselineLifetime = 8 * time.Second
 )
@@ -37,11 +35,11 @@ type delayBaseline struct {
 }
 
 // addSample returns the excess of offset over the baseline: queueing delay and jitter.
-func (b *delayBaseline) addSample(now time.Duration, offset uint16, window time.Duration) time.Duration {
+func (b *delayBaseline) addSample(now time.Duration, offset uint16) time.Duration {
 	switch {
 	case b.sampleCount == 0 || now-b.sampleTime > baselineLifetime:
 		*b = delayBaseline{minimum: offset, previousMinimum: offset, windowTime: now}
-	case b.sampleCount >= baselineSampleCount && now-b.windowTime >= window:
+	case b.sampleCount >= baselineSampleCount && now-b.windowTime >= baselineWindow:
 		*b = delayBaseline{minimum: offset, previousMinimum: b.minimum, windowTime: now}
 	case subtractTimestamps(offset, b.minimum) < 0:
 		b.minimum = offset
@@ -68,8 +66,8 @@ func newRoundTripEstimator() roundTripEstimator {
 }
 
 // addSample takes a round trip. wasEmpty says that the packet waited behind none of this link's. offset is the
-// one-way offset of the acknowledgement, without queueing delay.
-func (e *roundTripEstimator) addSample(now, sample time.Duration, wasEmpty bool, offset uint16) {
+// one-way offset of the acknowledgement, and excess the part of it that exceeds the baseline.
+func (e *roundTripEstimator) addSample(now, sample time.Duration, wasEmpty bool, offset uint16, excess time.Duration) {
 	sample = min(max(sample, mesh.TickInterval/2), maxRoundTripTime)
 	if !e.hasSample {
 		e.smoothed, e.deviation, e.base = sample, sample/8, sample
@@ -89,7 +87,7 @@ func (e *roundTripEstimator) addSample(now, sample time.Duration, wasEmpty bool,
 		e.base += rise / 8
 	}
 	e.base = min(e.base, sample)
-	e.hasSample, e.sampleTime, e.sampleOffset, e.shift = true, now, offset, 0
+	e.hasSample, e.sampleTime, e.sampleOffset, e.shift = true, now, offset-encodeTimestamp(min(excess, (sample-e.base)/2)), 0
 }
 
 // forgetQueue drops the queueing delay of old samples. It reports whether they were old.

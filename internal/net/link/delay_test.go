@@ -16,7 +16,7 @@ func TestRoundTripStaysPositiveUnderAnySamplesAndOffsets(t *testing.T) {
 		offset := uint16(random.IntN(4000))
 		e.observeOffset(now, offset)
 		if random.IntN(2) == 0 {
-			e.addSample(now, time.Duration(random.ExpFloat64()*float64(50*millisecond)), random.IntN(2) == 0, offset)
+			e.addSample(now, time.Duration(random.ExpFloat64()*float64(50*millisecond)), random.IntN(2) == 0, offset, time.Duration(random.IntN(500))*millisecond)
 		}
 		require.Positive(t, min(e.getMean(), e.getBase()))
 	}

@@ -146,9 +146,11 @@ func (r *radioInterface) allocateRates() {
 	if r.kind == InterfaceMesh && r.isNarrow() {
 		equalPercent = cmp.Or(equalPercent, meshEqualPercent)
 	}
-	equalShare, sharedRate := r.findEqualShare(remainingRate*float64(equalPercent)/100, minFlowRate)
+	equalShare := max(0, remainingRate) * float64(equalPercent) / 100 / float64(max(activeCount, 1))
 	minimumGrant := minFlowRate + equalShare
-	remainingRate -= sharedRate
+	for _, f := range r.flows {
+		remainingRate -= min(equalShare, f.getDemand(now))
+	}
 	for _, f := range r.flows {
 		demand, grant := f.getDemand(now), float64(unlimitedGrant)
 		if isAlone := activeCount == 0 || activeCount == 1 && demand > 0; !isAlone && !r.local.tuning.DisableGrants {
@@ -192,25 +194,4 @@ func (f *flow) setGrant(grant, demand float64) {
 	case f.isGrantLimited:
 		n.serveBy(now)
 	}
-}
-
-// findEqualShare divides availableRate max-min fairly above minFlowRate. It returns the share of a flow that
-// can use any rate, and the sum over all flows.
-func (r *radioInterface) findEqualShare(availableRate, minFlowRate float64) (equalShare, totalRate float64) {
-	if availableRate <= 0 {
-		return 0, 0
-	}
-	low, high := 0.0, availableRate
-	for range 8 {
-		share, sum := (low+high)/2, 0.0
-		for _, f := range r.flows {
-			sum += min(share, max(0, f.getDemand(r.local.now)-minFlowRate))
-		}
-		if sum >= availableRate {
-			high = share
-		} else {
-			low, totalRate = share, sum
-		}
-	}
-	return low, totalRate
 }

@@ -135,7 +135,7 @@ func (h *handshaker) newHandshakeState(peer mesh.NodeID) (*noise.HandshakeState,
 		Random:       h.environment.Entropy,
 		Pattern:      noise.HandshakeNN,
 		Initiator:    h.isInitiator(peer),
-		Prologue:     wire.Buffer("swarmnet link 3").Node(max(h.self, peer)).Node(min(h.self, peer)),
+		Prologue:     wire.Buffer("swarmnet link 4").Node(max(h.self, peer)).Node(min(h.self, peer)),
 		PresharedKey: key[:],
 	})
 }

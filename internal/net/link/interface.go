@@ -49,8 +49,7 @@ type radioInterface struct {
 	lateAnswerMargin time.Duration
 	accessDelay      decayingMaximum
 
-	airtime, control, redundancy, probes shaper    // outgoing
-	receivedRate                         rateMeter // of packets that need no grant
+	airtime, control, redundancy, probes shaper // outgoing
 	grantAllocator
 	beacon             beaconWriter
 	peerBeaconInterval time.Duration // until a neighbor announces its own
@@ -87,8 +86,7 @@ func (r *radioInterface) getStall() time.Duration {
 // chargeTransmission accounts for a sent packet, of which controlBytes count as control traffic.
 func (r *radioInterface) chargeTransmission(airBytes, controlBytes int) {
 	now, rate := r.local.now, r.getCapacity()
-	// Received messages take the same airtime. Outgoing ones keep half, since they are work already accepted.
-	r.airtime.charge(now, airBytes, max(rate-r.receivedRate.getRate(now), rate/2))
+	r.airtime.charge(now, airBytes, rate)
 	if r.airtime.getDelay(now) > urgentQueueDelay && now-r.local.dataTime < urgentQueueDelay {
 		r.trialRate = 0 // the radio is in use, and so will be measured
 	}

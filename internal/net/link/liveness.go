@@ -43,12 +43,10 @@ const (
 // probeSeries is the state of the probes since the latest acknowledgement.
 type probeSeries struct {
 	isProbing        bool
-	hasToken         bool // of the retry budget, without which probes back off from the start
 	probeCount       int
 	silentProbeCount int           // since the latest packet of any type
 	seriesTime       time.Duration // of the first probe
 	probeTime        time.Duration // of the next probe
-	verdictTime      time.Duration // when the answer to the last required silent probe is overdue
 }
 
 // failureDetector decides when a link is probed, and when it is broken.
@@ -76,7 +74,7 @@ func (d *failureDetector) getSilenceTimeout() time.Duration {
 }
 
 func (d *failureDetector) getRequiredProbeCount() int {
-	delivery := 1 - d.getAssumedLoss() - min(d.loss, lossMargin)/2
+	delivery := 1 - d.getAssumedLoss() - min(d.loss, lossMargin)
 	lossCount := min(math.Log(falseBreakProbability)/math.Log(1-delivery*delivery), maxLossProbeCount)
 	count := max(d.local.tuning.BreakProbeCount, int(lossCount)+1)
 	if d.survey.ID != 0 {
@@ -85,56 +83,35 @@ func (d *failureDetector) getRequiredProbeCount() int {
 	return count
 }
 
-// endProbing notes an acknowledgement.
-func (d *failureDetector) endProbing() {
-	if d.hasToken {
-		d.local.environment.RecordSuccess(true)
-	}
-	d.probeSeries = probeSeries{}
-}
-
-// scheduleProbe sends the required probes quickly, but no more than three in a long round trip, and backs off after them.
+// scheduleProbe sends the required probes quickly, but no more than five in a long round trip, and backs off after them.
 func (d *failureDetector) scheduleProbe() {
-	l, timeout, requiredCount := d.local, d.getRetransmissionTimeout(), d.getRequiredProbeCount()
-	ownQueue := min(d.roundTrip.smoothed-d.roundTrip.base-d.roundTrip.getJitter(), 2*minTargetDelay) // it has drained by now
-	if d.probeCount == segmentProbeCount {
-		d.hasToken = l.environment.TryRetry(mesh.ClassControl)
-	}
-	if d.silentProbeCount < requiredCount {
-		d.verdictTime = mesh.Never
-	} else if d.verdictTime == mesh.Never {
-		tolerance := d.getTolerance()
-		if d.isRadioSaturated() { // its queue can fill faster than beacons announce it
-			tolerance = max(tolerance, 2*busyDelay)
-		}
-		d.verdictTime = max(l.now+min(timeout, d.getQueueTimeout()+d.roundTrip.getJitter()), d.seriesTime+2*tolerance)
-	}
-	d.radio.probes.charge(l.now, 1, maxProbesPerSecond)
-	interval := timeout
+	now, requiredCount := d.local.now, d.getRequiredProbeCount()
+	d.radio.probes.charge(now, 1, maxProbesPerSecond)
 	switch {
 	case !d.roundTrip.hasSample:
-		interval = min(handshakeRetryInterval*time.Duration(d.probeCount), maxProbeInterval)
+		d.probeTime = now + min(handshakeRetryInterval*time.Duration(d.probeCount), maxProbeInterval)
 	case d.probeCount < segmentProbeCount:
-		interval = d.roundTrip.getMean() - ownQueue + mesh.TickInterval + 2*d.lag + d.getContentionMargin()
-	case d.hasToken && d.silentProbeCount < requiredCount && d.probeCount < 2*requiredCount:
+		d.probeTime = now + d.roundTrip.getBase() + mesh.TickInterval + 2*d.lag + d.getContentionMargin()
+	case d.silentProbeCount < requiredCount && d.probeCount < 2*requiredCount:
 		// Probes that are closer than a few packets would share the fate of one full queue.
-		minInterval := max(mesh.TickInterval+d.lag/2, getAirtime(2*fullPacketAirBytes, d.window.rate))
-		spread := max((d.roundTrip.getBase()-initialRoundTripTime-2*bulkQueueDelay)/3, d.getTolerance()/time.Duration(requiredCount))
-		interval = max(spread+d.getContentionMargin()/2, minInterval, d.radio.probes.getDelay(l.now)-mesh.TickInterval)
+		spread := max((d.roundTrip.getBase()-2*initialRoundTripTime)/3, (d.getBreakTolerance()-busyDelay/2)/time.Duration(requiredCount), getAirtime(2*fullPacketAirBytes, d.window.rate))
+		d.probeTime = max(now+spread+(d.getContentionMargin()+d.lag)/2, d.radio.probes.idleTime-mesh.TickInterval)
 	default:
-		interval = min(max(interval, (l.now-d.seriesTime)/4), max(interval, maxProbeInterval))
-	}
-	d.probeTime = l.now + interval
-	if d.verdictTime > l.now {
-		d.probeTime = min(d.probeTime, d.verdictTime)
+		d.probeTime = now + max(d.getQueueTimeout()+d.roundTrip.getJitter(), min((now-d.seriesTime)/8, maxProbeInterval))
 	}
 }
 
-func (d *failureDetector) isBroken() bool {
-	now := d.local.now
-	if !d.isProbing || d.probeCount < stallProbeCount {
-		return false
+// getBreakTolerance is getTolerance for the verdict. A saturated radio's queue can fill faster than beacons announce it.
+func (d *failureDetector) getBreakTolerance() time.Duration {
+	if d.isRadioSaturated() {
+		return max(d.getTolerance(), maxSpike)
 	}
-	isSilent := now >= d.verdictTime && d.silentProbeCount >= d.getRequiredProbeCount() && now-d.seriesTime >= 2*d.getTolerance()
-	return isSilent || now-d.seriesTime >= oneWayTimeout+2*d.getTolerance() && d.probeCount >= 2*d.getRequiredProbeCount()
+	return d.getTolerance()
+}
+
+// isBroken reports that the answer to the last required probe is overdue.
+func (d *failureDetector) isBroken() bool {
+	elapsed, requiredCount := d.local.now-d.seriesTime-2*d.getBreakTolerance(), d.getRequiredProbeCount()
+	isSilent := d.silentProbeCount >= requiredCount && d.local.now >= d.probeTime && elapsed >= 0
+	return isSilent || d.probeCount >= 2*requiredCount && elapsed >= oneWayTimeout
 }

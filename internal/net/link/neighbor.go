@@ -74,11 +74,7 @@ func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 	if n.baseline.sampleTime <= r.rebaseTime {
 		n.baseline = delayBaseline{}
 	}
-	window := baselineWindow
-	if len(r.flows) > 1 {
-		window = contendedBaselineWindow
-	}
-	n.excessDelay = n.baseline.addSample(now, offset, window)
+	n.excessDelay = n.baseline.addSample(now, offset)
 	n.roundTrip.observeOffset(now, offset)
 	if spike := min(n.excessDelay-n.roundTrip.getJitter(), maxSpike); spike > max(r.peakDelay.value, busyDelay/2) {
 		r.peakDelay.addSample(now, spike, peakDelayHalfLife)

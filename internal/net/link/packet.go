@@ -13,7 +13,7 @@ import (
 // The first byte of a packet holds the protocol version in its high four bits and the packet type.
 // All integers are little-endian.
 const (
-	packetData         = 0x30 + iota // receiver index (3), packet number (4), sealed body
+	packetData         = 0x40 + iota // receiver index (3), packet number (4), sealed body
 	packetMeshBeacon                 // sender (4), key ID (4), counter (4), sealed timestamp (2), status (5) and payload
 	packetAccessBeacon               // as packetMeshBeacon
 	packetInitiation                 // sender (4), Noise message
@@ -35,15 +35,14 @@ const (
 // announce, in this order.
 const (
 	flagFloor        = 1 << iota // lowest sequence number that the sender has not abandoned (2)
-	flagAck                      // next expected sequence number (2), echo (2), hold time (1), grant (2), radio delay (1), bitmap length (2), bitmap
+	flagAck                      // next expected sequence number (2), echo (2), hold time (1), grant (2), radio delay (1), run count (2), runs
 	flagRate                     // the sender's bulk rate (2) and its estimate of the link's capacity (2)
-	flagSegment                  // sequence number (2), frames up to the end
+	flagSegment                  // acknowledgement delay in milliseconds (1), sequence number (2), frames up to the end
 	flagGrantLimited             // no part; the sender would use a larger grant
 	flagEnding                   // no part; the sender's bulk flow will end within a round trip
-	flagAckNow                   // no part; requests an acknowledgement without delay
-	flagAckLate                  // no part; lets the acknowledgement wait sharedAckDelay longer
+	flagAckNow                   // no part; a probe, which requests an acknowledgement without delay
 
-	ackHeaderBytes, rateBytes = 10, 4
+	ackHeaderBytes, rateBytes, segmentHeaderBytes = 10, 4, 3
 )
 
 // A frame starts with two bytes: the length of its content (11 bits), its class (3 bits) and two flags.
@@ -60,15 +59,15 @@ const (
 	maxSegmentBytes     = PacketDatagramBytes + frameHeaderBytes
 
 	// segmentOverheadBytes is the length of a data packet without its frames and acknowledgement.
-	segmentOverheadBytes = dataHeaderBytes + 3 + 2 + tagBytes
+	segmentOverheadBytes = dataHeaderBytes + 3 + segmentHeaderBytes + tagBytes
 	fullPacketAirBytes   = segmentOverheadBytes + rateBytes + maxSegmentBytes + radio.PacketOverheadBytes
 )
 
 // timestampUnit is the resolution of timestamps and hold times. A timestamp wraps after 8.6 s.
 const timestampUnit = 1 << 17 * time.Nanosecond
 
-// maxHoldUnits is the hold time of an acknowledgement that gives no round-trip sample.
-const maxHoldUnits = 255
+// maxHoldTime is the hold time of an acknowledgement that gives no round-trip sample.
+const maxHoldTime = math.MaxUint8 * timestampUnit
 
 // rateUnit is the resolution of rates, in bytes per second.
 const rateUnit = 2048
@@ -85,15 +84,20 @@ func encodeTimestamp(now time.Duration) uint16 { return uint16(now / timestampUn
 type acknowledgement struct {
 	next       uint16        // all earlier sequence numbers have arrived
 	echo       uint16        // timestamp of the newest packet received
-	holdUnits  uint8         // time since that packet was received
+	holdTime   time.Duration // since that packet was received
 	grant      float64       // bulk rate allowed
 	radioDelay time.Duration // standing queue of the receiver's whole radio, in whole milliseconds
-	bitmap     wire.Bitmap   // bit i: sequence number next + i has arrived
+	// runs holds the lengths of the alternately missing and received ranges of sequence numbers from next.
+	runs      []byte
+	isMissing bool // the range that ends at next, once contains has advanced it
 }
 
+// contains reports whether sequence has arrived. It consumes the runs, so its calls must be in ascending order.
 func (a *acknowledgement) contains(sequence uint16) bool {
-	offset := int(int16(sequence - a.next))
-	return offset < 0 || a.bitmap.Has(offset)
+	for len(a.runs) > 0 && int16(sequence-a.next) >= 0 {
+		a.next, a.runs, a.isMissing = a.next+uint16(a.runs[0]), a.runs[1:], !a.isMissing
+	}
+	return int16(sequence-a.next) < 0 && !a.isMissing
 }
 
 // body is the decrypted content of a data packet. Its slices alias the packet.
@@ -102,6 +106,7 @@ type body struct {
 	rate, capacity             float64
 	timestamp, floor, sequence uint16
 	ack                        acknowledgement
+	ackDelay                   time.Duration
 	frames                     []byte
 }
 
@@ -121,15 +126,15 @@ func (b *body) decode(data []byte) bool {
 	}
 	if b.flags&flagAck != 0 {
 		b.ack = acknowledgement{
-			readUint16(reader), readUint16(reader), reader.Byte(), readRate(reader),
-			time.Duration(reader.Byte()) * time.Millisecond, reader.Raw(int(readUint16(reader))),
+			readUint16(reader), readUint16(reader), time.Duration(reader.Byte()) * timestampUnit, readRate(reader),
+			time.Duration(reader.Byte()) * time.Millisecond, reader.Raw(int(readUint16(reader))), false,
 		}
 	}
 	if b.flags&flagRate != 0 {
 		b.rate, b.capacity = readRate(reader), readRate(reader)
 	}
 	if b.flags&flagSegment != 0 {
-		b.sequence, b.frames = readUint16(reader), reader.Rest()
+		b.ackDelay, b.sequence, b.frames = time.Duration(reader.Byte())*time.Millisecond, readUint16(reader), reader.Rest()
 	}
 	return reader.Err() == nil
 }

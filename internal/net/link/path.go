@@ -55,7 +55,7 @@ type path struct {
 func newPath(l *localNode, r *radioInterface) path {
 	return path{
 		local: l, radio: r, heardTime: l.now, loss: initialLoss, roundTrip: newRoundTripEstimator(), beaconInterval: r.peerBeaconInterval,
-		window:      congestionWindow{rateEstimator: newRateEstimator(l.now, r.linkHint), ackTime: l.now, pauseTime: l.now},
+		window:      congestionWindow{rateEstimator: newRateEstimator(l.now, r.linkHint), ackTime: l.now, queueDelayMeter: queueDelayMeter{pauseTime: l.now}},
 		remoteGrant: unlimitedGrant, remoteGrantTime: l.now, announcedGrant: unlimitedGrant,
 	}
 }

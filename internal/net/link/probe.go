@@ -33,7 +33,7 @@ func (n *Neighbor) probeSilence() time.Duration {
 
 func (n *Neighbor) startProbing() {
 	now := n.local.now
-	n.probeSeries = probeSeries{isProbing: true, seriesTime: now, probeTime: now, verdictTime: mesh.Never}
+	n.probeSeries = probeSeries{isProbing: true, seriesTime: now, probeTime: now}
 	n.serveBy(now)
 }
 
@@ -87,7 +87,7 @@ func (n *Neighbor) sendProbe() {
 	if overdue != nil && (n.probeCount < segmentProbeCount || overdue.isUrgent()) && (overdue.class != mesh.ClassBulk || !mayBeQueued) &&
 		l.now >= overdue.getAckDueTime()+n.roundTrip.getMean() && (overdue.controlBytes == 0 || n.hasControlBudget(controlRetransmitDelay)) {
 		l.countEvent("link_timeout_retransmissions")
-		n.sendSegment(overdue, flagAckNow)
+		n.sendSegment(overdue, 0)
 	} else if n.isUp || n.hasControlBudget(controlRetransmitDelay) {
 		l.countEvent("link_probes")
 		n.sendPacket(flagAckNow, nil, overdue == nil) // without data in flight it serves discovery, which is control traffic

@@ -85,6 +85,8 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 			// A queue is served at a steady rate however little is offered, unlike a longer propagation delay.
 			r.queuedRate = max(r.queuedRate, servedRate)
 			isSteady = s.hasDrops() || servedRate > r.queuedRate*0.6
+			// While the served rate follows the offered one down, the delay may be no queue, and the capacity stays.
+			sample.isShared = !s.hasDrops() && servedRate < r.queuedRate*0.85
 			sample.isLimited = isSteady && s.queueDelay > 0 && (isContended && isNearLimit || s.queueDelay > minTargetDelay*3/2)
 			sample.servedRate = min(servedRate, rate) * (1 + saturationRatio) / 2 // a queue that stood would become the baseline
 			if !s.hasDrops() {
@@ -100,7 +102,7 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 		}
 	}
 	switch {
-	case queueDelay == 0 && s.queueDelay == 0: // one short sample may be jitter
+	case len(r.flows) < 2 || s.witnessCount < 2 || max(excess, s.previousExcess) < mesh.TickInterval: // one short sample may be jitter
 		r.drainStartTime, r.queuedRate, r.unqueuedCapacity = now, 0, r.getCapacity()
 	case isSteady:
 		r.drainStartTime = now

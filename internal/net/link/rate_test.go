@@ -140,7 +140,7 @@ func TestSaturatingMessagesAndBulkShareALink(t *testing.T) {
 		}
 		f.runTick()
 	}
-	require.InEpsilon(t, 4*len(f.nodes[1].received)*650, f.nodes[1].bulkBytes[d(0)], 0.4)
+	require.InEpsilon(t, len(f.nodes[1].received)*650, f.nodes[1].bulkBytes[d(0)], 0.4)
 }
 
 func TestControlTrafficStaysWithinItsBudget(t *testing.T) {

@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 )
 
 const (
-	// windowSegments is the largest span of sequence numbers in flight: 950 ms at 50 Mbit/s.
-	windowSegments = 4096
-	ackDelay       = 10 * time.Millisecond
-	// sharedAckDelay is added on a shared channel, where a bare acknowledgement takes half the airtime of a full packet.
-	sharedAckDelay = 15 * time.Millisecond
+	// windowSegments is the largest span of sequence numbers in flight: 1.9 s at 50 Mbit/s.
+	windowSegments = 8192
+	maxRunCount    = radio.MTU - segmentOverheadBytes - ackHeaderBytes
 	// gapReportInterval is the least time between two acknowledgements that new gaps cause.
 	gapReportInterval = 4 * time.Millisecond
 
@@ -22,26 +21,6 @@ const (
 	maxReassemblyBytes = 4 << 20
 	reassemblyTimeout  = 10 * time.Second
 )
-
-// ackDelays is how long the acknowledgement of a segment may wait for others or for reverse traffic.
-var ackDelays = [mesh.ClassCount]time.Duration{ackDelay, mesh.TickInterval, ackDelay, ackDelay, ackDelay}
-
-// getBulkAckDelay returns the acknowledgement delay of a flow. On 802.11 an acknowledgement takes half the
-// airtime of a full packet, so a slow flow is acknowledged less often.
-func getBulkAckDelay(report flowReport) time.Duration {
-	const packetsPerAck, maxDelay = 16, 30 * time.Millisecond
-	if report.isEnding {
-		return ackDelays[mesh.ClassBulk]
-	}
-	return min(max(getAirtime(packetsPerAck*fullPacketAirBytes, report.rate), ackDelays[mesh.ClassBulk]), maxDelay)
-}
-
-func getExtraAckDelay(flags byte) time.Duration {
-	if flags&flagAckLate != 0 {
-		return sharedAckDelay
-	}
-	return 0
-}
 
 // receiver is the receiving half of selective repeat. Frames are delivered on arrival, so it buffers
 // only the fragments of incomplete datagrams.
@@ -101,25 +80,24 @@ func (n *Neighbor) scheduleAck(deadline time.Duration) {
 	}
 }
 
-func (r *receiver) getBitmapBytes() int { return (int(r.end-r.next) + 7) / 8 }
-
+// appendAck appends the acknowledgement. It omits the runs beyond maxRunCount, which only causes duplicates.
 func (r *receiver) appendAck(packet []byte, now time.Duration, grant float64, radioDelay time.Duration) []byte {
-	r.isAckPending = false
 	packet = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(packet, r.next), r.echo)
-	packet = appendRate(append(packet, byte(min((now-r.echoTime)/timestampUnit, maxHoldUnits))), grant)
-	packet = binary.LittleEndian.AppendUint16(append(packet, byte(min(radioDelay.Milliseconds(), math.MaxUint8))), uint16(r.getBitmapBytes()))
-	for offset := range r.end - r.next {
-		if offset%8 == 0 {
-			packet = append(packet, 0)
+	packet = appendRate(append(packet, byte(min(now-r.echoTime, maxHoldTime)/timestampUnit)), grant)
+	packet = append(packet, byte(min(radioDelay.Milliseconds(), math.MaxUint8)), 0, 0)
+	start := len(packet)
+	for sequence, isReceived := r.next, false; sequence != r.end && len(packet)-start < maxRunCount; isReceived = !isReceived {
+		var length byte
+		for ; sequence != r.end && length < math.MaxUint8 && r.isReceived(sequence) == isReceived; sequence++ {
+			length++
 		}
-		if r.isReceived(r.next + offset) {
-			packet[len(packet)-1] |= 1 << (offset % 8)
-		}
+		packet = append(packet, length)
 	}
+	binary.LittleEndian.PutUint16(packet[start-2:], uint16(len(packet)-start))
 	return packet
 }
 
-func (n *Neighbor) receiveSegment(sequence uint16, frames []byte, extraAckDelay time.Duration) bool {
+func (n *Neighbor) receiveSegment(sequence uint16, frames []byte) bool {
 	r, now := &n.session.receiver, n.local.now
 	if int16(sequence-r.end) > 0 {
 		if r.gapReportTime < now {
@@ -140,11 +118,6 @@ func (n *Neighbor) receiveSegment(sequence uint16, frames []byte, extraAckDelay 
 			return false
 		}
 		n.local.recordData(class)
-		if class == mesh.ClassBulk {
-			n.scheduleAck(now + getBulkAckDelay(n.incoming.flowReport))
-		} else {
-			n.scheduleAck(now + ackDelays[class] + extraAckDelay)
-		}
 		if !n.receiveFrame(header, frames[frameHeaderBytes:end:end]) {
 			return false
 		}

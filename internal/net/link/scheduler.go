@@ -32,23 +32,22 @@ const (
 	redundancyShare, redundancyBurst = 0.01, 250 * time.Millisecond
 	// messageWeight is the part of a link that messages may take while bulk waits, and backgroundWeight the
 	// part that ClassBackground keeps against all others.
-	messageWeight, backgroundWeight = 0.2, 1.0 / 16
+	messageWeight, backgroundWeight = 0.5, 1.0 / 16
 	// minMessageFlowBytes is the backlog of messages from which they need a grant.
 	minMessageFlowBytes = 64 << 10
 	// On a shared channel a small frame costs almost as much as a full one. While maxSmallSegmentCount segments
 	// of messages are unacknowledged, further messages therefore wait until they fill a packet.
 	maxSmallSegmentCount = 2
+	// On 802.11 a bare acknowledgement takes half the airtime of a full packet. It therefore waits for ackDelay, for
+	// sharedAckDelay on a shared channel, and for packetsPerAck of a flow up to maxAckDelay.
+	ackDelay, sharedAckDelay, maxAckDelay = 10 * time.Millisecond, 25 * time.Millisecond, 30 * time.Millisecond
+	packetsPerAck                         = 16
 	// messageBurst is the time by which messages may run ahead of their share.
 	messageBurst = 20 * time.Millisecond
 )
 
 func getControlRate(capacity, share float64) float64 {
 	return max(capacity*share, min(minControlRate, capacity*maxControlShare))
-}
-
-// getMessageRate returns the rate that messages keep against bulk. A narrow link gives them up to half.
-func getMessageRate(capacity float64) float64 {
-	return max(capacity*messageWeight, min(2*minControlRate, capacity/2))
 }
 
 // scheduler holds the queues of one link, and decides when each class may send.
@@ -128,6 +127,27 @@ func (s *scheduler) TakeMeasuredCapacity() float64 {
 	return s.window.capacity
 }
 
+// getFlowAckDelay returns the time in which a flow of rate sends the packets that one acknowledgement covers.
+func getFlowAckDelay(rate float64) time.Duration {
+	return min(max(getAirtime(packetsPerAck*fullPacketAirBytes, rate), ackDelay), maxAckDelay)
+}
+
+// getAckDelay returns how long the acknowledgement of content may wait for others or for reverse traffic.
+func (s *scheduler) getAckDelay(content *segment) time.Duration {
+	now := s.local.now
+	switch {
+	case content.class == mesh.ClassBulk && (!s.outgoing.isListed || now-max(s.outgoing.startTime, s.window.pauseTime) <= mesh.TickInterval):
+		return 0 // a new flow needs its grant, and the end of a pause its baseline
+	case content.class >= mesh.ClassMessage && !content.hasUrgentFrame && s.outgoing.getUsedRate(now) > 0 && !s.isEnding:
+		return getFlowAckDelay(s.bulkRate)
+	case s.survey.ID != 0 && content.class != mesh.ClassBulk && !content.isUrgent():
+		return sharedAckDelay
+	case content.hasUrgentFrame:
+		return mesh.TickInterval
+	}
+	return ackDelay
+}
+
 func (s *scheduler) updateRates(isIdle bool) {
 	now := s.local.now
 	if isIdle {
@@ -137,9 +157,6 @@ func (s *scheduler) updateRates(isIdle bool) {
 	s.linkRate = s.window.getSendingRate(s.window.excess, s.roundTrip.base+getAirtime(minSampleBytes, s.window.rate))
 	if s.survey.ID != 0 && s.window.excess <= 0 {
 		s.linkRate *= refillFactor
-	}
-	if s.queues[mesh.ClassBulk].head == nil && s.queues[mesh.ClassBackground].head == nil {
-		s.linkRate = max(s.linkRate, getMessageRate(s.window.getCapacity(now))) // against the bulk of other links
 	}
 	if s.queues[s.getFlowClass()].head != nil || s.outgoing.isListed {
 		rate := min(s.linkRate, s.radio.getGrant(&s.outgoing), s.getRemoteGrant())
@@ -190,9 +207,9 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 		feedbackDelay += min(s.getStall(), 2*windowMargin)
 	}
 	if class < s.getFlowClass() {
-		return inFlightBytes < s.window.getLimitBytes(feedbackDelay+getBulkAckDelay(flowReport{rate: rate}))+minWindowBytes
+		return inFlightBytes < s.window.getLimitBytes(feedbackDelay+getFlowAckDelay(rate))+minWindowBytes
 	}
-	windowBytes := s.window.getLimitBytes(feedbackDelay + getBulkAckDelay(flowReport{rate: rate}) - ackDelay)
+	windowBytes := s.window.getLimitBytes(feedbackDelay + getFlowAckDelay(rate) - ackDelay)
 	// When many flows start at once, the grants that would stop them wait in the queue that they build. A
 	// new flow therefore sends for little more than one round trip, and beyond that as it is acknowledged.
 	if s.outgoing.isListed {

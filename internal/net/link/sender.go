@@ -17,15 +17,16 @@ type frame struct {
 
 // segment is the unit of retransmission: the frames of one packet. Bulk is never mixed with other classes.
 type segment struct {
-	frames       []frame
-	sequence     uint16
-	class        mesh.Class // the highest priority among the frames
-	isLost       bool       // awaits retransmission
-	isRedundant  bool       // has a frame of a redundant datagram
-	length       int        // of the encoded frames
-	controlBytes int
-	ackDelay     time.Duration // that the receiver may apply to the latest transmission
-	createdTime  time.Duration // precedes every transmission
+	frames         []frame
+	sequence       uint16
+	class          mesh.Class // the highest priority among the frames
+	isLost         bool       // awaits retransmission
+	hasUrgentFrame bool
+	isRedundant    bool // has a frame of a redundant datagram
+	length         int  // of the encoded frames
+	controlBytes   int
+	ackDelay       time.Duration // that the receiver may apply to the latest transmission
+	createdTime    time.Duration // precedes every transmission
 	// The latest transmission: when it was sent, when the pacing model had it leave, and congestionWindow.sentBytes after it.
 	sentTime, departureTime time.Duration
 	sentBytes               int64
@@ -42,7 +43,7 @@ func (s *segment) isUrgent() bool { return s.isRedundant && s.class == mesh.Clas
 var segmentPool = sync.Pool{New: func() any { return new(segment) }}
 
 func (s *segment) appendTo(packet []byte) []byte {
-	packet = binary.LittleEndian.AppendUint16(packet, s.sequence)
+	packet = binary.LittleEndian.AppendUint16(append(packet, byte(s.ackDelay.Milliseconds())), s.sequence)
 	for _, f := range s.frames {
 		d := f.datagram
 		header := uint16(f.length) | uint16(d.class)<<frameClassShift
@@ -91,7 +92,7 @@ func (s *sender) canAddSegment(class mesh.Class) bool {
 
 func (s *sender) addSegment(class mesh.Class, now time.Duration) *segment {
 	added := segmentPool.Get().(*segment)
-	*added = segment{frames: added.frames[:0], sequence: s.nextSequence, class: class, isLost: true, ackDelay: mesh.Never, createdTime: now}
+	*added = segment{frames: added.frames[:0], sequence: s.nextSequence, class: class, isLost: true, createdTime: now}
 	s.window = append(s.window, added)
 	s.nextSequence++
 	s.lostCount++
@@ -110,7 +111,7 @@ func (s *sender) fillSegment(target *segment, q *queue) int {
 			q.head.id = s.datagramID
 		}
 		target.length += q.head.getNextFrameBytes()
-		target.ackDelay = min(target.ackDelay, ackDelays[q.head.class])
+		target.hasUrgentFrame = target.hasUrgentFrame || q.head.class == mesh.ClassUrgent
 		target.isRedundant = target.isRedundant || q.head.isRedundant
 		target.frames = append(target.frames, q.takeFrame())
 	}
@@ -143,11 +144,8 @@ func (s *sender) findEarliestTimeout() *segment {
 }
 
 // sendSegment transmits content for the first time or again.
-func (n *Neighbor) sendSegment(content *segment, flags byte) {
+func (n *Neighbor) sendSegment(content *segment, ackDelay time.Duration) {
 	l, s := n.local, &n.session.sender
-	if flags&flagAckNow != 0 {
-		content.ackDelay = 0
-	}
 	if s.getInFlightCount() == 0 {
 		s.ackDueTime = mesh.Never
 		n.roundTrip.forgetQueue(l.now)
@@ -157,14 +155,15 @@ func (n *Neighbor) sendSegment(content *segment, flags byte) {
 		s.inFlightBytes += content.getAirBytes()
 	}
 	content.isLost, content.sentTime, content.departureTime = false, l.now, max(l.now, n.pace.idleTime)
-	n.sendPacket(flags, content, false)
+	content.ackDelay = ackDelay
+	n.sendPacket(0, content, false)
 	s.ackDueTime = min(s.ackDueTime, content.getAckDueTime())
 	content.sentBytes = n.window.sentBytes
 	// A second copy of control frames would exceed the control budget. On a shared channel it costs others' airtime.
 	needsCopy := content.isRedundant && content.controlBytes == 0 && (n.survey.ID == 0 || content.isUrgent())
 	if needsCopy && n.radio.redundancy.getDelay(l.now) < redundancyBurst && n.getWait(mesh.ClassMessage) < 0 {
 		l.countEvent("link_redundant_packets")
-		n.sendPacket(flags, content, false)
+		n.sendPacket(0, content, false)
 		n.radio.redundancy.charge(l.now, content.getAirBytes(), n.radio.getCapacity()*redundancyShare)
 	}
 }
@@ -182,34 +181,31 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	n.markLostSegments(echoTime, newest.sentBytes)
 	if n.probeCount >= stallProbeCount || n.upTime == now {
 		n.window.hasSpan = false // an outage is no measure of the rate
-		if ack.holdUnits < maxHoldUnits && !n.local.tuning.DisableStallTolerance {
+		if ack.holdTime < maxHoldTime && !n.local.tuning.DisableStallTolerance {
 			n.radio.accessDelay.addSample(now, min(now-echoTime-n.roundTrip.getMean(), maxChannelAccessDelay), accessDelayHalfLife)
 		}
 	}
-	n.endProbing()
+	n.probeSeries = probeSeries{}
 	n.remoteGrant, n.peerRadioDelay, n.remoteGrantTime = ack.grant, ack.radioDelay, now
 	if len(s.window) > 0 || n.hasBacklog() {
 		n.serveBy(now)
 	}
-	if ack.holdUnits == maxHoldUnits {
+	if ack.holdTime == maxHoldTime {
 		return
 	}
-	sample, wasEmpty := max(0, now-echoTime-time.Duration(ack.holdUnits)*timestampUnit), false
+	sample, wasEmpty := max(0, now-echoTime-ack.holdTime), false
 	if hasNewest {
 		var delay time.Duration
-		newest.arrival, newest.lostBytes = timestamp-uint16(ack.holdUnits), n.window.lostBytes
+		newest.arrival, newest.lostBytes = timestamp-encodeTimestamp(ack.holdTime), n.window.lostBytes
 		hasOtherQueue := n.hasOtherQueue() || n.radio.isNarrow() && n.radio.wasCongested()
-		delay, wasEmpty = n.window.measureDelay(&newest, n.roundTrip.getJitter(), hasOtherQueue && n.roundTrip.getBase() <= n.roundTrip.base)
+		delay, wasEmpty = n.window.measureDelay(&newest, &n.roundTrip, hasOtherQueue && n.roundTrip.getBase() <= n.roundTrip.base)
 		sample -= min(newest.departureTime-echoTime, delay, sample/2)
 		n.updateWindow(&newest, delay)
-		// On a short and narrow link, a packet's own airtime is no rise of the round trip.
-		isOwnAirtime := sample-n.roundTrip.base <= getAirtime(4*float64(newest.airBytes), n.window.rate)
-		wasEmpty = wasEmpty && (!isOwnAirtime || sample < drainTime || n.roundTrip.base > 2*drainTime)
 	}
 	if wasEmpty {
 		n.radio.recordAnswer(sample - n.roundTrip.getMean())
 	}
-	n.roundTrip.addSample(now, sample, wasEmpty, encodeTimestamp(now)-timestamp-encodeTimestamp(n.excessDelay))
+	n.roundTrip.addSample(now, sample, wasEmpty, encodeTimestamp(now)-timestamp, n.excessDelay)
 }
 
 // releaseSegments frees the segments that ack contains. It describes the last of them that was sent at echoTime, if any.

@@ -66,20 +66,20 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 	}
 	freeBytes, controlBytes := radio.MTU-tagBytes-len(packet), 0
 	if content != nil {
-		freeBytes -= rateBytes + 2 + content.length
+		freeBytes -= rateBytes + segmentHeaderBytes + content.length
 	}
-	if s.receiver.isAckPending && ackHeaderBytes+s.receiver.getBitmapBytes() <= freeBytes {
-		flags |= flagAck
-		n.advertisedGrant, n.advertisedTime = n.radio.getGrant(&n.incoming), l.now
-		packet = s.receiver.appendAck(packet, l.now, n.advertisedGrant, n.radio.getQueueDelay())
+	if s.receiver.isAckPending && ackHeaderBytes <= freeBytes {
+		grant := n.radio.getGrant(&n.incoming)
+		extended := s.receiver.appendAck(packet, l.now, grant, n.radio.getQueueDelay())
+		if len(extended)-len(packet) <= freeBytes {
+			packet, flags, s.receiver.isAckPending = extended, flags|flagAck, false
+			n.advertisedGrant, n.advertisedTime = grant, l.now
+		}
 	}
 	isBulk := content != nil && (content.class == mesh.ClassBulk || content.class == n.getFlowClass())
 	if isBulk {
 		rate, flowFlags := n.chargeBulk(content.getAirBytes(), s.sender.lostCount > 0)
 		flags |= flagRate | flowFlags
-		if flags&flagAckNow == 0 {
-			content.ackDelay = getBulkAckDelay(flowReport{rate: rate, isEnding: n.isEnding}) + getExtraAckDelay(flags)
-		}
 		packet = appendRate(appendRate(packet, rate), n.window.getCapacity(l.now))
 	}
 	if content != nil {
@@ -148,8 +148,8 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 	if content.flags&flagFloor != 0 {
 		n.session.receiver.skipTo(content.floor)
 	}
-	if content.flags&flagAckNow != 0 {
-		n.scheduleAck(now)
+	if content.flags&(flagAckNow|flagSegment) != 0 {
+		n.scheduleAck(now + content.ackDelay)
 	}
 	// A peer sends acknowledgements and segments only if it has heard this node. A bare probe proves one direction only.
 	switch {
@@ -165,7 +165,6 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 	}
 	if content.getClass() < mesh.ClassBulk && content.flags&flagRate == 0 {
 		n.radio.otherRate.addBytes(now, airBytes)
-		n.radio.receivedRate.addBytes(now, airBytes)
 	}
 	if content.flags&flagRate != 0 {
 		n.radio.recordFlow(&n.incoming, airBytes, flowReport{content.rate, content.flags&flagGrantLimited != 0, content.flags&flagEnding != 0})
@@ -174,7 +173,7 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 			n.radio.recordLinkCapacity(content.capacity)
 		}
 	}
-	return content.flags&flagSegment == 0 || n.receiveSegment(content.sequence, content.frames, getExtraAckDelay(content.flags))
+	return content.flags&flagSegment == 0 || n.receiveSegment(content.sequence, content.frames)
 }
 
 // installSession makes s the session of n. Unacknowledged datagrams are sent again if the peer is
@@ -185,7 +184,7 @@ func (n *Neighbor) installSession(s *session) {
 		l.table.setLinkDown(n)
 		// The new process has another clock and no history of stalls.
 		n.baseline, n.roundTrip, n.stall = delayBaseline{}, newRoundTripEstimator(), 0
-		n.window.baselineBytes = 0
+		n.window.hasBaseline = false
 	}
 	for _, d := range n.collectDatagrams() {
 		n.queues[d.class].pushDatagram(d)

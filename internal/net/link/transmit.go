@@ -48,12 +48,12 @@ func (n *Neighbor) retransmitSegments() time.Duration {
 			dueTime = min(dueTime, n.local.now+wait+1)
 		} else if n.isWindowOpen(lost.class, s) {
 			// With more bulk behind it, a second loss shows as a gap. Otherwise only the acknowledgement reveals it.
-			var flags byte
-			if lost.class != mesh.ClassBulk || n.queues[mesh.ClassBulk].head == nil {
-				flags = flagAckNow
+			var ackDelay time.Duration
+			if lost.class == mesh.ClassBulk && n.queues[mesh.ClassBulk].head != nil {
+				ackDelay = n.getAckDelay(lost)
 			}
 			n.local.countEvent("link_retransmissions")
-			n.sendSegment(lost, flags)
+			n.sendSegment(lost, ackDelay)
 		}
 	}
 	return dueTime
@@ -75,19 +75,14 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 			case mesh.ClassControl:
 				content.controlBytes = length + segmentOverheadBytes
 			case mesh.ClassMessage:
-				n.messageShare.charge(now, length, getMessageRate(n.window.getCapacity(now)))
+				n.messageShare.charge(now, length, n.window.getCapacity(now)*messageWeight)
 				n.messageShare.limitDelay(now, 2*messageBurst)
 			}
 		}
 		if content == nil {
 			break
 		}
-		var flags byte
-		if n.survey.ID != 0 && !content.isUrgent() {
-			flags = flagAckLate
-		}
-		content.ackDelay += getExtraAckDelay(flags)
-		n.sendSegment(content, flags)
+		n.sendSegment(content, n.getAckDelay(content))
 	}
 	for n.getQueueWait(mesh.ClassBackground, s) < 0 {
 		content, rate := s.addSegment(mesh.ClassBackground, now), n.linkRate*backgroundWeight
@@ -96,16 +91,12 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 			rate = max(rate, min(n.radio.getSpareRate(), n.getRemoteGrant()))
 		}
 		n.background.charge(now, content.getAirBytes(), rate)
-		n.sendSegment(content, 0)
+		n.sendSegment(content, n.getAckDelay(content))
 	}
 	for n.getQueueWait(mesh.ClassBulk, s) < 0 {
 		content := s.addSegment(mesh.ClassBulk, now)
 		s.fillSegment(content, &n.queues[mesh.ClassBulk])
-		var flags byte
-		if !n.outgoing.isListed || now-max(n.outgoing.startTime, n.window.pauseTime) <= mesh.TickInterval {
-			flags = flagAckNow // a new flow needs its grant, and the end of a pause its baseline
-		}
-		n.sendSegment(content, flags)
+		n.sendSegment(content, n.getAckDelay(content))
 	}
 	if (n.hasBacklog() || s.lostCount > 0) && (n.pace.getDelay(now) >= bulkQueueDelay || !n.isWindowOpen(mesh.ClassBulk, s)) {
 		n.window.isLimited = true

@@ -20,9 +20,6 @@ const (
 	minWindowBytes = 4 * fullPacketAirBytes
 	// restartDelay is the idle time after which a link starts again at its capacity.
 	restartDelay = 100 * time.Millisecond
-	// A queue that formed while the delay fell is invisible, so a long flow pauses for a new baseline.
-	maxBaselineAge, maxBaselineRoundTrips = 1500 * time.Millisecond, 16
-	maxPause                              = 500 * time.Millisecond
 )
 
 // delivery is the state of a link when one segment arrived. Its byte counts are cumulative airtime.
@@ -37,20 +34,12 @@ type delivery struct {
 // delay that its acknowledgements show stays at a target.
 type congestionWindow struct {
 	rateEstimator
+	queueDelayMeter
 	sentBytes, ackedBytes, lostBytes int64
 	excess                           time.Duration // of the latest queueing delay over the target
 	ackTime                          time.Duration
-	pauseStart, pauseTime            time.Duration // between which no bulk is sent
-	emptyDelay                       time.Duration // of the latest packet that waited behind none of this link's
-	pausedDelay                      time.Duration // of the last packet before the pause
-
-	// baseline is the one-way offset of a packet of baselineBytes that waited in no queue.
-	baseline      uint16
-	baselineBytes int
-	baselineRate  float64
-	baselineTime  time.Duration
-	emptyTime     time.Duration // from which a packet meets an empty queue; mesh.Never once one is acknowledged
-	targetTime    time.Duration // when the queue was last near its target
+	targetTime                       time.Duration // when the queue was last near its target
+	baselineRate                     float64       // the rate at baselineTime
 
 	// The current rate sample.
 	spanStart          delivery
@@ -58,6 +47,7 @@ type congestionWindow struct {
 	minExcess          time.Duration
 	// startLoss is the radio's loss when the link was last idle. Later estimates may include the drops of a full queue.
 	startLoss float64
+	dropRate  float64 // offered in the latest sample with drops
 }
 
 // recordIdle notes that nothing is in flight.
@@ -76,35 +66,15 @@ func (w *congestionWindow) getLimitBytes(feedbackDelay time.Duration) float64 {
 	return max(w.rate*(1+w.probeShare)*(feedbackDelay+windowMargin).Seconds(), minWindowBytes)
 }
 
-// measureDelay returns by how much the one-way delay of d exceeds the baseline. Only a packet that
-// waited behind no other can tell a longer propagation delay from a queue, and raise the baseline.
-func (w *congestionWindow) measureDelay(d *delivery, jitter time.Duration, hasOtherQueue bool) (delay time.Duration, wasEmpty bool) {
-	offset := d.arrival - encodeTimestamp(d.sentTime)
-	delay, wasEmpty = subtractTimestamps(offset, w.baseline), d.sentTime >= w.emptyTime
-	isDraining := w.emptyTime == w.pauseTime && w.pausedDelay-delay > (w.pauseTime-w.pauseStart)/3
-	if !wasEmpty {
-		w.pausedDelay = delay
-	} else {
-		// Other links drain their queue too, so a delay that has outlasted a pause unchanged is no queue.
-		isUnchanged := w.emptyTime == w.pauseTime && (delay-w.emptyDelay).Abs() < delay/3
-		hasOtherQueue, w.emptyDelay = hasOtherQueue && !isUnchanged, delay
-		w.baselineTime, w.baselineRate, w.emptyTime = d.sentTime, w.rate, mesh.Never
-	}
-	wasEmpty = wasEmpty && !hasOtherQueue && !isDraining
-	if delay < 0 || wasEmpty && delay > jitter || w.baselineBytes == 0 {
-		w.baseline, w.baselineBytes = offset, d.airBytes
-		return 0, wasEmpty
-	}
-	return delay, wasEmpty
-}
-
 // recordDelay takes the result of measureDelay. It returns the part of the target that is a queue and not noise.
 func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, noise time.Duration, roundTrip *roundTripEstimator) time.Duration {
 	target := minTargetDelay + min(getAirtime(targetPacketCount*fullPacketAirBytes, w.rate), maxPacketDelay)
-	w.excess, w.ackTime = delay-max(target, minTargetDelay+noise)-getAirtime(float64(max(0, d.airBytes-w.baselineBytes)), w.rate), now
-	w.excess = max(w.excess, -target)
+	w.excess, w.ackTime = max(delay-max(target, minTargetDelay+noise), -target), now
 	w.minExcess = min(w.minExcess, w.excess)
-	if w.excess < target/2 {
+	if w.baselineTime == d.sentTime {
+		w.baselineRate = w.rate
+	}
+	if w.excess < target/2 || w.emptyTime != mesh.Never {
 		w.targetTime = now
 	}
 	switch {
@@ -117,14 +87,8 @@ func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, no
 	return target
 }
 
-// emptyQueue pauses the link for as long as a queue of delay needs to drain.
-func (w *congestionWindow) emptyQueue(now, delay time.Duration) {
-	w.pauseStart, w.pauseTime = now, now+min(delay, maxPause)
-	w.emptyTime, w.targetTime = w.pauseTime, w.pauseTime
-}
-
-// takeSample ends the current span at d, unless it is too short. loss is that of the radio.
-func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration, loss float64) (sample rateSample, isValid bool) {
+// takeSample ends the current span at d, unless it is too short. linkLoss is the link's loss estimate.
+func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration, linkLoss float64) (sample rateSample, isValid bool) {
 	start := &w.spanStart
 	span, sentBytes := subtractTimestamps(d.arrival, start.arrival), float64(d.sentBytes-start.sentBytes)
 	if w.hasSpan && (span < max(minSampleSpan, 2*jitter) || sentBytes < minSampleBytes || d.departureTime <= start.departureTime) {
@@ -132,20 +96,27 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 	}
 	if w.hasSpan {
 		// A packet that the radio loses takes airtime, and one that a full queue drops does not. Only a
-		// shortfall beyond three standard deviations of the link's loss is taken for drops.
+		// shortfall of several standard deviations of the radio's loss is taken for drops.
+		loss := min(linkLoss, w.startLoss+lossMargin/2)
 		ackedBytes, servedBytes := max(sentBytes-float64(d.lostBytes-start.lostBytes), float64(d.airBytes)), sentBytes
-		hasDrops := sentBytes-ackedBytes > sentBytes*loss+3*math.Sqrt((loss+initialLoss)*sentBytes*fullPacketAirBytes)+fullPacketAirBytes
+		hasDrops := sentBytes-ackedBytes > sentBytes*loss+2.5*math.Sqrt((loss+initialLoss)*sentBytes*fullPacketAirBytes)+fullPacketAirBytes
 		if hasDrops || w.excess > 0 {
 			servedBytes = min(ackedBytes/(1-loss), sentBytes)
 		}
 		provenBytes := ackedBytes / (1 - min(loss, w.startLoss) - initialLoss)
 		servedBytes = min(servedBytes, max(provenBytes, w.rate*span.Seconds()))
-		sample = rateSample{
-			span: span, offeredRate: sentBytes / (d.departureTime - start.departureTime).Seconds(), servedRate: servedBytes / span.Seconds(),
-			isQueued: hasDrops || w.minExcess > -target/2 || w.excess > 0, isLimited: w.isLimited,
+		offeredRate, wasBacklogged := sentBytes/(d.departureTime-start.departureTime).Seconds(), w.minExcess > -target/2
+		sample = rateSample{span: span, offeredRate: offeredRate, servedRate: servedBytes / span.Seconds(), isQueued: hasDrops || wasBacklogged || w.excess > 0}
+		// A sender that its grant or its source limits can still exceed its share. One that paused while the queue
+		// ran empty has measured only itself.
+		exceedsShare := (w.excess > target || hasDrops) && sample.servedRate < offeredRate*3/4
+		sample.isLimited = (w.isLimited || exceedsShare) && (!sample.isQueued || wasBacklogged || offeredRate > w.rate*0.7)
+		if hasDrops {
+			if offeredRate < w.dropRate*0.85 { // a loss that outlasts a lower rate is that of the radio
+				w.startLoss = linkLoss
+			}
+			w.dropRate = offeredRate
 		}
-		// A sender that its grant or its source limits can still exceed its share.
-		sample.isLimited = sample.isLimited || (w.excess > target || hasDrops && sample.offeredRate > w.rate/2) && sample.servedRate < sample.offeredRate*3/4
 	}
 	isValid = w.hasSpan && (start.sentTime >= w.pauseTime || d.sentTime < w.pauseTime)
 	w.spanStart, w.hasSpan, w.isLimited, w.minExcess = *d, true, false, w.excess
@@ -155,7 +126,7 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 // updateWindow takes the newest segment of an acknowledgement and the result of measureDelay for it.
 func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 	w, now, jitter := &n.window, n.local.now, n.roundTrip.getJitter()
-	noise := jitter + n.lag + n.local.lateness.mean
+	noise := min(jitter, w.jitterLimit) + n.lag + n.local.lateness.mean
 	if n.survey.ID != 0 {
 		noise += carrierSenseJitter
 	}
