@@ -157,6 +157,9 @@ func (p *path) getQueueTimeout() time.Duration {
 	return p.roundTrip.getBase() + 2*(queueDelay+p.lag+mesh.TickInterval+getAirtime(fullPacketAirBytes, p.window.rate))
 }
 
+// hasRadioQueue reports whether several links have built a queue in the radio of either end.
+func (p *path) hasRadioQueue() bool { return max(p.radio.getQueueDelay(), p.getPeerRadioDelay()) > 0 }
+
 func (p *path) getPeerRadioDelay() time.Duration {
 	if p.local.now-p.remoteGrantTime > grantLifetime {
 		return 0

@@ -83,7 +83,7 @@ func (n *Neighbor) runProbeTimer() time.Duration {
 func (n *Neighbor) sendProbe() {
 	l, overdue := n.local, n.session.sender.findEarliestTimeout()
 	// The delay may be a queue, to which a copy of a large segment would add. An empty probe reveals a loss too.
-	mayBeQueued := n.queues[mesh.ClassBulk].head != nil || max(n.radio.getQueueDelay(), n.getPeerRadioDelay(), n.lag) > 0
+	mayBeQueued := n.queues[mesh.ClassBulk].head != nil || n.hasRadioQueue() || n.lag > 0
 	if overdue != nil && (n.probeCount < segmentProbeCount || overdue.isUrgent()) && (overdue.class != mesh.ClassBulk || !mayBeQueued) &&
 		l.now >= overdue.getAckDueTime()+n.roundTrip.getMean() && (overdue.controlBytes == 0 || n.hasControlBudget(controlRetransmitDelay)) {
 		l.countEvent("link_timeout_retransmissions")

@@ -180,7 +180,8 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	n.radio.sampler.recordDelivery(int(n.window.ackedBytes-ackedBytes), n.loss)
 	n.markLostSegments(echoTime, newest.sentBytes)
 	if n.probeCount >= stallProbeCount || n.upTime == now {
-		n.window.hasSpan = false // an outage is no measure of the rate
+		// An outage is no measure of the rate, unless it is short against the pace.
+		n.window.hasSpan = n.window.hasSpan && n.upTime != now && now-n.seriesTime < getAirtime(minSampleBytes, n.window.rate)
 		if ack.holdTime < maxHoldTime && !n.local.tuning.DisableStallTolerance {
 			n.radio.accessDelay.addSample(now, min(now-echoTime-n.roundTrip.getMean(), maxChannelAccessDelay), accessDelayHalfLife)
 		}

@@ -137,7 +137,7 @@ func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 	}
 	// Messages need no grant, so they may meet those of a few other senders at the receiver without notice.
 	mayCollide := !n.outgoing.isListed && (len(n.radio.flows) > 0 || sample.servedRate > w.getCapacity(now)*2/maxSharingFactor)
-	sample.isShared = sample.isLimited && (n.isChannelShared() || n.hasOtherQueue() || n.incoming.isListed || mayCollide)
+	sample.isShared = sample.isLimited && (n.isChannelShared() || n.hasRadioQueue() || n.incoming.isListed || mayCollide)
 	w.addSample(now, sample)
 	if n.survey.ID != 0 && w.excess < -target/2 && !sample.isQueued {
 		// Carrier sense starves a sender in bursts, and gives no airtime to an empty queue.
@@ -153,7 +153,7 @@ func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 
 // hasOtherQueue reports whether other links have built a queue in the radio of either end.
 func (n *Neighbor) hasOtherQueue() bool {
-	return max(n.radio.getQueueDelay(), n.peerRadioDelay) > 0 || slices.ContainsFunc(n.radio.flows, func(f *flow) bool {
+	return n.hasRadioQueue() || slices.ContainsFunc(n.radio.flows, func(f *flow) bool {
 		return f.neighbor != n && f == &f.neighbor.outgoing && f.neighbor.session != nil &&
 			f.neighbor.session.sender.getInFlightCount() > 0 && (n.radio.isNarrow() || f.neighbor.window.excess > minTargetDelay)
 	})
