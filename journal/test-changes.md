@@ -34,6 +34,7 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 
 | Test or rule | Verdict |
 |---|---|
+| `api.TestRefusalNeedsNoEventLoop` expects the code `overloaded`, not `too_many_jobs` | Follows the changed code; the status 429 and all else are the same |
 | `stalled_keys` | Stricter. A refusal could become `unknown`; now only its reason may differ, and only after a stalled disk |
 | The trial `full_outbox` sends 306 team messages, not until a refusal | Team messages are no longer refused. The new trial `overfull_outbox` sends 900, and requires that a mayday behind them outlives its sender |
 | `TestLagShedsJobsOnlyIfRadiosOrProcessorsAreLoaded` | Its three cases are in `TestOnlySustainedLagUnderLoadRefusesAJob`. Two of them were missing for a while, until 2d6a244 and 62568ce |

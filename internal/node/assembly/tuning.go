@@ -47,7 +47,6 @@ func (t Tuning) ValidateForField() error {
 		"job.placement":                t.Job.Placement != "",
 		"job.always_offer":             t.Job.AlwaysOffer,
 		"job.split":                    t.Job.Split != "",
-		"job.disable_streaming":        t.Job.DisableStreaming,
 		"job.disable_hand_over":        t.Job.DisableHandOver,
 		"job.disable_leases":           t.Job.DisableLeases,
 	}

@@ -11,8 +11,9 @@ import (
 // to its plan. Any other job stays refusable until just before RefusalTimeout, when the requester asks both
 // drones for a last forecast.
 const (
-	// sharedSlipFactor multiplies the slip of an upload on a shared channel, where hidden senders cause long stalls.
-	sharedSlipFactor = 4
+	// sharedSlipFactor multiplies a slip on a channel or a processor that the drones share with others, whose
+	// load they can neither see nor limit. A load.stretch above contendedStretch shows such a processor.
+	sharedSlipFactor, contendedStretch = 4, 1.4
 	// congestedPressure is the load.uploadPressure from which a slow upload shows congestion, not a slow link.
 	congestedPressure = 10
 	// unansweredDelay is the forecast of a drone that gives none, as behind a deep radio queue.
@@ -64,19 +65,19 @@ func (r *Requester) forecastUpload(job *openJob, now time.Duration) (finish time
 // isInTime applies the rule to a started job that is expected to end after finish. Its further waits follow from
 // the lag, and from its slip: the time by which it is behind its plan.
 func (r *Requester) isInTime(job *openJob, finish, now time.Duration) bool {
-	link, _ := r.network.GetLink(job.ingress)
-	ingress, _ := decodeLoad(link.Status)
-	// A longer slip only corrects the plan's rates, which finish includes.
-	slip := min(max(0, now+finish-job.startedAt-job.best.finish), unansweredDelay)
-	lag, caution := max(ingress.lag, r.environment.GetSustainedLag()), lastCaution
-	switch {
-	case job.isStored && job.forecasts == nil:
-		caution = earlyCaution
-	case job.isStored:
-	case ingress.uploadPressure >= congestedPressure && slip > getMaxRadioWait(job.best.service):
+	ingress, holder := r.getLoad(job.ingress), r.getLoad(job.token.drone)
+	slip := max(0, now+finish-job.startedAt-job.best.finish)
+	isCongested := !job.isStored && ingress.uploadPressure >= congestedPressure
+	if isCongested && slip > getMaxRadioWait(job.best.service) {
 		return false
-	case ingress.access.channel != 0:
-		slip = scaleDuration(slip, sharedSlipFactor)
+	}
+	if isCongested || !job.isStored && ingress.access.channel != 0 || max(ingress.stretch, holder.stretch) > contendedStretch {
+		slip *= sharedSlipFactor
+	}
+	slip = min(slip, unansweredDelay) // the rest only corrects the plan's rates, which finish includes
+	lag, caution := max(ingress.lag, holder.lag, r.environment.GetSustainedLag()), lastCaution
+	if job.isStored && job.forecasts == nil {
+		lag, caution = max(lag, r.environment.GetLag()), earlyCaution
 	}
 	s := specification{remaining: job.submittedAt + job.Deadline - now}
 	return s.getExcess(delays{service: finish, execution: scaleDuration(slip, caution.slip), lag: scaleDuration(lag, caution.lag)}) <= 0

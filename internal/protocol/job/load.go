@@ -117,6 +117,13 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 	return l, reader.Err() == nil
 }
 
+// getLoad returns what drone advertises, or zero if it is no neighbor.
+func (p *port) getLoad(drone mesh.NodeID) load {
+	link, _ := p.network.GetLink(drone)
+	advertised, _ := decodeLoad(link.Status)
+	return advertised
+}
+
 // getStall returns the time that the disk and the event loop add to a job.
 func (l *load) getStall() time.Duration { return l.syncDelay + 2*l.lag }
 

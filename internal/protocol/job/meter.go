@@ -163,7 +163,7 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 	}
 	l.uploadCount, l.uploadPressure = m.countUploads(), m.uploadPressure
 	m.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {
-		isFirst := t.hasUrgentRank() || t.execution != nil && t.isUninterruptible()
+		isFirst := t.hasUrgentRank() || t.runsFirst()
 		l.allWork += max(work, time.Millisecond) // an execution that overruns its estimate seems to have none left
 		if isFirst {
 			l.urgentWork += work

@@ -48,6 +48,14 @@ func (p *placement) closeUploads() {
 	p.secondUpload = nil
 }
 
+// getRefusal returns why the round has no plan. A drone that is heard but does not answer is too busy.
+func (p *placement) getRefusal() Reason {
+	if p.best.refusal == ReasonNoCoverage && len(p.awaitedBidders) > 0 {
+		return ReasonOverloaded
+	}
+	return p.best.refusal
+}
+
 func (r *Requester) describeAttempt(job *openJob, now time.Duration) specification {
 	age := now - job.submittedAt
 	s := specification{
@@ -164,12 +172,11 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 		case r.sendMessage(c.drone, appendCandidates(s.appendTo(r.beginMessage(typeOffer, job.ID)), candidates)):
 			job.awaitedBidders = append(job.awaitedBidders, c.drone)
 			job.timerAt = max(job.timerAt, now+r.getTimeout(c.drone))
-			job.best.mergeRefusal(reasonNoAnswer, time.Second) // a drone that is heard but does not answer is too busy
 		}
 	}
-	job.Ticket.setReason(job.best.getRefusal(), job.best.finish)
+	job.Ticket.setReason(job.getRefusal(), job.best.finish)
 	if len(job.awaitedBidders) == 0 && job.best.refusal == ReasonOverloaded && job.Ticket != nil && job.Timing.Placed == 0 &&
-		r.IsShedByLag(Request{Deadline: s.remaining, Urgent: job.Urgent, Ticket: job.Ticket}) {
+		(s.isFrequent || r.IsShedByLag(Request{Deadline: s.remaining, Urgent: job.Urgent, Ticket: job.Ticket})) {
 		r.refuseJob(job) // further rounds would cost the saturated processor another record
 	}
 }
@@ -201,9 +208,7 @@ func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
 		return
 	}
 	if received.refusal != "" {
-		if job.best.refusal != "" {
-			job.best.mergeRefusal(received.refusal, received.finish)
-		}
+		job.best.mergeRefusal(received.refusal, received.finish)
 	} else if job.best.refusal != "" || received.cost < job.best.cost {
 		link, _ := r.network.GetLink(drone)
 		job.best, job.ingress, job.timerAt = received, drone, min(job.timerAt, now+link.RoundTrip/2)
@@ -220,7 +225,7 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 		r.startUpload(job, now)
 		return
 	}
-	refusal, age := job.best.getRefusal(), now-job.submittedAt
+	refusal, age := job.getRefusal(), now-job.submittedAt
 	job.Ticket.setReason(refusal, job.best.finish)
 	if job.best.refusal == ReasonUnknownKind || job.best.refusal == ReasonOverloaded {
 		job.refusedRounds++
@@ -238,7 +243,7 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 		return
 	}
 	delay := min(max(minRoundDelay, age/10), maxRoundDelay)
-	if job.best.refusal != ReasonNoCoverage {
+	if refusal != ReasonNoCoverage {
 		delay = r.environment.ComputeBackoff(minRoundDelay, job.roundCount-1, max(delay, 4*minRoundDelay))
 	}
 	job.phase, job.timerAt = phaseBackoff, now+delay

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -25,8 +27,8 @@ const (
 	unverifiedBacklogWeight = 2
 	// stretchWeight allows for a processor that is about to be slower than it has been.
 	stretchWeight = 2.5
-	// repairRoundTrips is how many round trips a link takes to replace a lost packet.
-	repairRoundTrips = 2
+	// maxHorizon bounds the time for which links are asked to last; longer jobs rely on rerouting.
+	maxHorizon = 3 * time.Second
 )
 
 func getTransferTime(sizeBytes int, bytesPerSecond float64) time.Duration {
@@ -37,22 +39,16 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 
-// isBulky reports whether the input is large and has time, so that its upload yields to others.
-func (s *specification) isBulky() bool {
-	return s.sizeBytes > 3*standardInputBytes && s.remaining > 2*RefusalTimeout
-}
-
-// getStreamDueTime ranks the job's upload among those that share a link.
+// getStreamDueTime ranks the job's upload among those that share a link. A large input that has time yields to others.
 func (s *specification) getStreamDueTime(now time.Duration) time.Duration {
-	switch {
-	case s.isBulky() && s.isUrgent:
-		return now + s.remaining/4 + RefusalTimeout/2
-	case s.isBulky():
-		return now + s.remaining/2
-	case s.isUrgent:
-		return now + min(s.uploadWithin, RefusalTimeout)/2
+	isBulky, window := s.sizeBytes > 3*standardInputBytes && s.remaining > 2*RefusalTimeout, min(s.uploadWithin, RefusalTimeout)
+	if isBulky {
+		window = s.remaining - RefusalTimeout
 	}
-	return now + min(s.uploadWithin, RefusalTimeout)
+	if s.isUrgent {
+		window /= 2
+	}
+	return now + window
 }
 
 // transferPlan is the predicted arrival of an input at one drone.
@@ -60,110 +56,126 @@ type transferPlan struct {
 	finish   time.Duration
 	airtime  time.Duration // of the slowest link, if nothing else used it
 	cost     time.Duration // the delay to later jobs
-	backlog  time.Duration // of the busiest radio or channel that it shares
+	backlog  time.Duration // of the busiest radio that it passes
 	survival float64
-	// repairDelay is how long a lost chunk holds back the rows behind it.
-	repairDelay time.Duration
 }
 
 // planner evaluates the placements of one job whose upload would enter the swarm at this drone. One of
 // holder and standby is this drone and the other is a neighbor, so the input crosses at most one mesh link.
 type planner struct {
+	*bidder
 	*specification
-	self           mesh.NodeID
-	tuning         *Tuning
 	own            load
 	estimate, half Estimate // on this drone
 	accessLinks    []accessLink
-	nearbyRadios   []radioLoad   // of the neighbors, if radios share channels
-	accessOverlap  float64       // the share of the nearby access radios that use this drone's mesh channel
+	accessOverlap  float64       // the share of the neighbors' access radios that use this drone's mesh channel
 	roundTrip      time.Duration // to the requester
-	upload         transferPlan
 	radioFactor    float64       // see ownQueueShare
-	overdueTime    time.Duration // see measureOverdueTime
-	reservedTime   time.Duration // see reservedUploadCount
+	extraWait      time.Duration // see measureOverdueTime and reservedUploadCount
 	best           bid
-	second         transferPlan // to the other drone of best
+	upload, second transferPlan // to this drone, and to the other drone of best
 }
 
-// neighborPlan holds what the planner needs to know of one neighbor.
-type neighborPlan struct {
+// neighbor is a drone that could keep the job's other copy.
+type neighbor struct {
 	link *mesh.Link
 	load
-	pendingBytes int // on the link
-	// predictSurvival returns the probability that the link lasts for horizon.
-	predictSurvival func(horizon time.Duration) float64
 }
 
-// getNearbyBacklog returns the airtime of the transfers that the neighbors have in progress on a shared channel.
-func (p *planner) getNearbyBacklog(channel byte) (backlog time.Duration) {
-	for _, radio := range p.nearbyRadios {
-		if channel != 0 && radio.channel == channel {
-			backlog += radio.backlog
+// planPairs predicts the upload over access, and considers each neighbor as the partner.
+func (p *planner) planPairs(access *mesh.Link) {
+	ownLink, _ := p.findAccessLink(p.self) // the requester knows its own rate best
+	ownLink.bytesPerSecond = cmp.Or(ownLink.bytesPerSecond, access.BytesPerSecond)
+	p.upload = p.predictUpload(&p.own, ownLink, p.queuedBytes)
+	horizon := min(p.upload.finish+p.estimate.Total, maxHorizon)
+	// The requester predicts one second, from more beacons than this drone has. Average the two break rates.
+	p.upload.survival = math.Sqrt(p.network.PredictSurvival(access.Peer.ID, horizon) * math.Pow(ownLink.survival, horizon.Seconds()))
+	links := p.network.GetDroneLinks()
+	for index := range links {
+		if p.own.mesh.channel != 0 && p.getLoad(links[index].Peer.ID).access.channel == p.own.mesh.channel {
+			p.accessOverlap += 1 / float64(len(links))
 		}
 	}
-	return backlog
+	for _, link := range links {
+		advertised, isValid := decodeLoad(link.Status)
+		advertised.freeIn, advertised.work = max(0, advertised.freeIn-statusAge), max(0, advertised.work-statusAge)
+		if isValid && !link.IsSuspect {
+			p.planWithNeighbor(&neighbor{&link, advertised})
+		}
+	}
+}
+
+func (p *planner) findAccessLink(drone mesh.NodeID) (link accessLink, isFound bool) {
+	for _, candidate := range p.accessLinks {
+		if candidate.drone == drone {
+			return candidate, true
+		}
+	}
+	return accessLink{survival: 1}, false
 }
 
 // predictUpload returns the requester's upload over link to a drone with that load, after precedingBytes.
-func (p *planner) predictUpload(drone *load, link *accessLink, precedingBytes int) transferPlan {
+func (p *planner) predictUpload(drone *load, link accessLink, precedingBytes int) transferPlan {
 	finish, cost := drone.access.predictTransfer(p.sizeBytes)
 	finish = max(finish, getTransferTime(precedingBytes+p.sizeBytes, link.bytesPerSecond))
-	airtime := getTransferTime(p.sizeBytes, link.bytesPerSecond)
-	return transferPlan{finish, airtime, cost, drone.access.backlog + p.getNearbyBacklog(drone.access.channel), link.survival, repairRoundTrips * p.roundTrip}
+	return transferPlan{finish, getTransferTime(p.sizeBytes, link.bytesPerSecond), cost, drone.access.backlog, link.survival}
 }
 
-func (p *planner) planWithNeighbor(n *neighborPlan) {
-	id := n.link.Peer.ID
-	if n.freeBytes < p.sizeBytes {
-		p.considerRefusal(ReasonStoreFull, time.Second)
-		return
-	}
-	p.considerRefusal(ReasonUnknownKind, time.Minute)
+// predictForward returns the copy that this drone would forward to n while the upload arrives.
+func (p *planner) predictForward(n *neighbor) transferPlan {
+	pendingBytes := p.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == n.link.Peer.ID })
 	ownFinish, ownCost := p.own.mesh.predictTransfer(p.sizeBytes)
 	neighborFinish, neighborCost := n.mesh.predictTransfer(p.sizeBytes)
 	forward := transferPlan{
-		finish:  max(p.upload.finish, ownFinish, neighborFinish, getTransferTime(n.pendingBytes+p.sizeBytes, n.link.BytesPerSecond)) + n.link.RoundTrip/2,
+		finish:  max(p.upload.finish, ownFinish, neighborFinish, getTransferTime(pendingBytes+p.sizeBytes, n.link.BytesPerSecond)) + n.link.RoundTrip/2,
 		airtime: max(p.upload.airtime, getTransferTime(p.sizeBytes, n.link.BytesPerSecond)),
-		backlog: max(p.upload.backlog, n.mesh.backlog, p.own.mesh.backlog+p.getNearbyBacklog(p.own.mesh.channel)),
+		backlog: max(p.upload.backlog, n.mesh.backlog, p.own.mesh.backlog),
 	}
-	if channel := p.own.mesh.channel; channel != 0 {
-		if channel == p.own.access.channel {
+	if p.own.mesh.channel != 0 {
+		if p.own.mesh.channel == p.own.access.channel {
 			forward.finish, forward.airtime = forward.finish+p.upload.airtime, forward.airtime+p.upload.airtime
 		}
 		neighborCost = scaleDuration(ownCost, 1+sharedMeshWeight*p.accessOverlap)
 	}
-	forward.repairDelay = p.upload.repairDelay + n.link.RoundTrip
-	forward.cost, forward.survival = ownCost+neighborCost+(forward.finish-p.upload.finish)/2, n.predictSurvival(forward.finish+p.estimate.Total)
-	forward.cost += scaleDuration(forward.airtime, n.link.Loss) // each lost chunk holds back the scan
-	kindBits := getKindBits(p.kind)
-	canHold := p.own.kinds&kindBits == kindBits
+	// A late copy delays the acceptance, and each lost chunk holds back the scan.
+	forward.cost = ownCost + neighborCost + (forward.finish-p.upload.finish)/2 + scaleDuration(forward.airtime, n.link.Loss)
+	forward.survival = p.network.PredictSurvival(n.link.Peer.ID, min(forward.finish+p.estimate.Total, maxHorizon))
+	return forward
+}
 
-	if index := slices.IndexFunc(p.accessLinks, func(l accessLink) bool { return l.drone == id }); index >= 0 && canHold && p.tuning.SecondCopy != SecondCopyMesh {
-		p.planDirectCopy(&p.accessLinks[index], n)
+func (p *planner) planWithNeighbor(n *neighbor) {
+	if n.freeBytes < p.sizeBytes {
+		p.best.mergeRefusal(ReasonStoreFull, time.Second)
+		return
 	}
-	if p.tuning.SecondCopy == SecondCopyDirect {
+	p.best.mergeRefusal(ReasonUnknownKind, time.Minute)
+	id, forward, kindBits, tuning := n.link.Peer.ID, p.predictForward(n), getKindBits(p.kind), &p.config.Tuning
+	canHold := p.own.kinds&kindBits == kindBits
+	link, isHeard := p.findAccessLink(id)
+	if isHeard && canHold && tuning.SecondCopy != SecondCopyMesh {
+		p.planDirectCopy(link, n)
+	}
+	if tuning.SecondCopy == SecondCopyDirect {
 		forward.cost += p.remaining
 	}
 	if canHold {
 		p.considerPlan(bid{holder: p.self, standby: id}, n, &forward)
 	}
-	if n.kinds&kindBits == kindBits && p.tuning.Placement != PlacementNearest {
+	if n.kinds&kindBits == kindBits && tuning.Placement != PlacementNearest {
 		p.considerPlan(bid{holder: id, standby: p.self}, n, &forward)
 	}
 }
 
 // planDirectCopy considers that the requester uploads to the standby while this drone computes. That
 // spares the mesh, at the price of a second transmission by the handheld.
-func (p *planner) planDirectCopy(link *accessLink, n *neighborPlan) {
+func (p *planner) planDirectCopy(link accessLink, n *neighbor) {
 	second := p.predictUpload(&n.load, link, 0)
 	second.finish = max(second.finish, p.upload.finish+second.airtime)
-	if second.finish > RefusalTimeout && p.own.mesh.channel == 0 {
-		return
-	}
 	second.cost += scaleDuration(second.airtime, deviceAirtimeWeight)
 	second.airtime, second.backlog = second.airtime+p.upload.airtime, max(second.backlog, p.upload.backlog)
-	p.considerPlan(bid{holder: p.self, standby: link.drone, isDirect: true}, n, &second)
+	if second.finish <= RefusalTimeout || p.own.mesh.channel != 0 {
+		p.considerPlan(bid{holder: p.self, standby: link.drone, isDirect: true}, n, &second)
+	}
 }
 
 // predictStart returns when the job would start on holder. It overtakes other jobs only if they can afford it.
@@ -183,12 +195,12 @@ func (p *planner) predictStart(holder *load, release releaseTimes, work time.Dur
 func (p *planner) predictExecution(drone *load, arrival *transferPlan, estimate Estimate) (finish, work time.Duration) {
 	speedRatio := float64(drone.speed+time.Millisecond) / float64(p.own.speed+time.Millisecond)
 	estimate = Estimate{scaleDuration(estimate.Total, speedRatio), scaleDuration(estimate.Tail, speedRatio)}
-	firstRowsIn := arrival.finish - scaleDuration(arrival.airtime, 1-estimate.getLeadShare()) + arrival.repairDelay
+	firstRowsIn := arrival.finish - scaleDuration(arrival.airtime, 1-estimate.getLeadShare()) + 2*p.roundTrip // a lost chunk holds back the rows behind it
 	return p.predictStart(drone, getRelease(estimate, firstRowsIn, arrival.finish), estimate.Total) + estimate.Total, estimate.Total
 }
 
 // considerPlan completes plan, whose second copy arrives as second describes, and keeps it if it is best.
-func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) {
+func (p *planner) considerPlan(plan bid, n *neighbor, second *transferPlan) {
 	holder, arrival := &p.own, &p.upload
 	if plan.holder != p.self {
 		holder, arrival = &n.load, second
@@ -212,16 +224,16 @@ func (p *planner) considerPlan(plan bid, n *neighborPlan, second *transferPlan) 
 	plan.service = predicted.service
 	switch excess := p.getPlacementExcess(predicted); {
 	case plan.survival < minSurvival:
-		p.considerRefusal(ReasonUnstablePath, time.Second)
+		p.best.mergeRefusal(ReasonUnstablePath, time.Second)
 	case excess > 0:
-		p.considerRefusal(ReasonOverloaded, excess)
+		p.best.mergeRefusal(ReasonOverloaded, excess)
 	case p.best.refusal != "" || plan.cost < p.best.cost:
 		p.best, p.second = plan, *second
 	}
 }
 
 // predictDelays divides the time of a plan by cause. Its execution takes work on holder and ends at executed.
-func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, executed, work time.Duration) delays {
+func (p *planner) predictDelays(holder, partner *load, second *transferPlan, executed, work time.Duration) delays {
 	// An idle drone has no overrun, so that it takes the job that measures its stretch again.
 	var overrun time.Duration
 	if holder.allWork > 0 {
@@ -234,35 +246,18 @@ func (p *planner) predictDelays(holder, neighbor *load, second *transferPlan, ex
 	// No refusal can correct the plan after RefusalTimeout, so from then on it does not count on transfers overlapping.
 	radioWait = max(radioWait, scaleDuration(min(second.backlog, second.backlog+second.airtime-min(p.uploadWithin, RefusalTimeout)), unverifiedBacklogWeight))
 	return delays{
-		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.overdueTime + p.reservedTime,
-		disk: max(p.own.syncDelay, neighbor.syncDelay), execution: executionWait, lag: p.own.getLagDelay(neighbor.lag),
+		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.extraWait,
+		disk: max(p.own.syncDelay, partner.syncDelay), execution: executionWait, lag: p.own.getLagDelay(partner.lag),
 	}
 }
 
-// reasonNoAnswer stands for drones that are heard but have not bid in time. Clients see ReasonOverloaded.
-const reasonNoAnswer Reason = "no_answer"
+// refusalOrder lists refusals by how close the job came to being admitted.
+var refusalOrder = []Reason{ReasonNoCoverage, ReasonNoStandby, ReasonUnknownKind, ReasonStoreFull, ReasonUnstablePath, ReasonOverloaded}
 
-// refusalRanks orders refusals by how close the job came to being admitted.
-var refusalRanks = map[Reason]int{
-	ReasonNoCoverage: 1, reasonNoAnswer: 2, ReasonNoStandby: 3, ReasonUnknownKind: 4, ReasonStoreFull: 5, ReasonUnstablePath: 6, ReasonOverloaded: 7,
-}
-
-// mergeRefusal keeps the more informative of two refusals, or the one with the earlier retry.
+// mergeRefusal keeps a plan, or else the more informative of two refusals, or the one with the earlier retry.
 func (b *bid) mergeRefusal(reason Reason, retryAfter time.Duration) {
-	if refusalRanks[reason] > refusalRanks[b.refusal] || reason == b.refusal && retryAfter < b.finish {
+	isCloser := slices.Index(refusalOrder, reason) > slices.Index(refusalOrder, b.refusal)
+	if b.refusal != "" && isCloser || reason == b.refusal && retryAfter < b.finish {
 		b.refusal, b.finish = reason, retryAfter
-	}
-}
-
-func (b *bid) getRefusal() Reason {
-	if b.refusal == reasonNoAnswer {
-		return ReasonOverloaded
-	}
-	return b.refusal
-}
-
-func (p *planner) considerRefusal(reason Reason, retryAfter time.Duration) {
-	if p.best.refusal != "" {
-		p.best.mergeRefusal(reason, retryAfter)
 	}
 }

@@ -89,8 +89,13 @@ func (t *task) predictInput(now time.Duration) (ready time.Duration, arrivedShar
 	}
 	const minArrivedShare, minInputPause = 0.05, 500 * time.Millisecond
 	ready = scaleDuration(elapsed, missingShare/max(1-missingShare, minArrivedShare))
-	if t.isContended || now-t.progressAt > minInputPause { // a wait for other streams says nothing about its link
-		ready = min(ready, scaleDuration(t.airtime, missingShare)+elapsed)
+	// A wait for other streams says nothing about the link, so it is bounded by the time that has passed.
+	unqueued, age := scaleDuration(t.airtime, missingShare), now-t.createdAt
+	switch {
+	case t.isContended:
+		ready = min(ready, unqueued+2*age)
+	case now-t.progressAt > minInputPause:
+		ready = min(ready, unqueued+age)
 	}
 	return ready, 1 - missingShare
 }

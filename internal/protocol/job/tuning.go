@@ -28,9 +28,6 @@ type Tuning struct {
 	// SplitNever saves the halo's work and is slower; SplitAlways lengthens the queues. Both are for
 	// comparison (journal/scan-during-upload.md).
 	Split string `yaml:"split"`
-	// DisableStreaming starts an execution only on a complete input. It gains nothing and exists to
-	// measure the overlap (journal/scan-during-upload.md).
-	DisableStreaming bool `yaml:"disable_streaming"`
 	// DisableHandOver keeps a job on its first holder even if the standby could start it sooner. It
 	// saves nothing and exists to measure the hand-over (journal/placement.md).
 	DisableHandOver bool `yaml:"disable_hand_over"`

@@ -20,8 +20,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	job.blob = transfer.HoldBlob(job.input)
 	// Behind a queue the bytes could not leave at once anyway, and another job may have taken its last slot.
 	link, _ := r.network.GetLink(job.ingress)
-	ingress, _ := decodeLoad(link.Status)
-	if ingress.shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
+	if r.getLoad(job.ingress).shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
 		job.blob.Release()
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))
