@@ -41,7 +41,7 @@ Repairs vary from 100 to 640 between the seeds of one variant.
 | No repair toward a long queue | 253 | 0.0865 | 63.3 | 556 | 304 | Kept: it bounds the repair of a large backlog, which these runs lack |
 | A longer timeout for a silent, live partner | 253 | 0.0865 | 63.3 | 556 | 304 | Kept, for the same reason |
 | Successors wait for their predecessor's repair | 253 | 0.0865 | 63.3 | 556 | 304 | Kept: it now does the work of the deleted priorities |
-| Telling the previous partner at once | 253 | 0.0865 | 62.8 | 576 | 240 | Deleted; the periodic query finds a superseded copy |
+| Telling the previous partner at once | 253 | 0.0865 | 62.8 | 576 | 240 | Deleted, then restored: the periodic query can take a minute to find a superseded copy |
 | No queries while the body arrives | 252 | 0.0870 | 63.7 | 1,172 | 196 | Kept |
 | A query delay that follows the link | 255 | 0.0867 | 63.3 | 983 | 143 | Kept |
 | Deferring records to share a packet | 256 | 0.0870 | 62.7 | 546 | 136 | Deleted; see below |
@@ -63,5 +63,15 @@ A refused piece now ends the copy at once, in place of a second attempt to write
 Two more changes were tried and withdrawn. One time of avoidance per partner in place of each copy's list of failed partners saved three lines, and let the refusals of one heavy sender
 steer all items. A slower confirmation also showed a fault of attachments: a secondary kept announcing a copy after its confirmation. It now stops at once.
 
-Custody went from 2,000 lines to about 1,830, and missed its budget of 1,700. About 265 of those lines keep a message from being stored without its predecessor (parking, orphans and
+Custody went from 2,000 lines to about 1,840, and missed its budget of 1,700. About 265 of those lines keep a message from being stored without its predecessor (parking, orphans and
 grouped writes), and about 70 let a result replace its input. Both have tests of behavior that users see.
+
+## Three older faults that 12,000 further trials found
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 3303015 | A message was acknowledged with one copy | A parked offer said that its sender had synced the item. The sender dropped it as an orphan's successor before the offer was resumed | A parked offer confirms nothing |
+| 3307263 | A third copy stayed for over a minute | After a restart, a drone chose the same pairing again for another partner. The first partner took its answers for confirmations | An equal pairing with another partner starts a new pairing |
+| 3311145 | Unacknowledged successors stayed for good | A recovered copy is offered as a repair, and the receiver concluded that it had been on two drones. It then offered the successors without naming it | Only a confirmation that a drone has seen itself ends the provisional state |
+
+Each has a unit test that failed before.

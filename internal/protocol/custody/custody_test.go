@@ -290,3 +290,49 @@ func TestLateHandOverFromThePartnersPreviousIncarnationKeepsTheCopy(t *testing.T
 	require.NotNil(t, pair[1].Get(itemID))
 	s.waitForPair(repairTimeout)
 }
+
+func TestParkedOfferConfirmsNoCopyThatItsSenderHasDropped(t *testing.T) {
+	s := newTestSwarm(t, 2, Tuning{})
+	sender, receiver := s.drones[0], s.drones[1]
+	parked := &offer{Item: s.newItem("successor", 0), pairing: pairing(0).getSuccessor(sender.Environment.Self.ID), isSynced: true, sizeBytes: len(s.body)}
+	parked.Predecessors = []string{itemID}
+	receiver.handleOffer(sender.Environment.Self, parked)
+	_, err := sender.Add(s.newItem(itemID, 0))
+	require.NoError(t, err)
+	require.True(t, s.RunUntil(repairTimeout, func() bool { return receiver.Get(parked.ID) != nil && receiver.Get(parked.ID).IsConfirmed() }))
+	require.NotNil(t, sender.Get(parked.ID))
+}
+
+// A restart returns to the recorded pairing, so a drone can choose one number twice.
+func TestPairingThatWasReusedForAnotherPartnerLeavesTwoCopies(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	primary := s.addItem()[0]
+	c := primary.Get(itemID)
+	primary.setPartner(c, mesh.DroneID(3-c.partner.ID.Index()), c.pairing)
+	primary.sendOffer(c)
+	s.Run(time.Second)
+	s.waitForPair(repairTimeout)
+}
+
+func TestReplacedPartnerOfAnOldCopyDropsItAtOnce(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	primary := s.addItem()[0]
+	s.Run(2 * verifyMaxInterval)
+	c := primary.Get(itemID)
+	primary.pairWith(c, mesh.DroneID(3-c.partner.ID.Index()))
+	s.Run(100 * time.Millisecond)
+	s.waitForPair(0)
+}
+
+// A recovered copy is offered as a repair although it may never have been on two drones.
+func TestSuccessorFollowsAPredecessorThatArrivedAsARepair(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	s.drones[1].handleOffer(s.drones[0].Environment.Self, &offer{Item: s.newItem(itemID, 0), pairing: 1, isRepair: true, sizeBytes: len(s.body)})
+	s.drones[0].Crash()
+	successor := s.newItem("successor", 0)
+	successor.Predecessors = []string{itemID}
+	_, err := s.drones[1].Add(successor)
+	require.NoError(t, err)
+	require.True(t, s.RunUntil(repairTimeout, func() bool { return s.drones[2].Get(successor.ID) != nil }))
+	require.NotNil(t, s.drones[2].Get(itemID))
+}

@@ -54,6 +54,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 		r.sendRelease(origin.ID, offered.Class, offered.ID, r.receipts.Get(offered.ID))
 		return
 	case c == nil && r.AwaitPredecessors(&offered.Item, func() { r.handleOffer(origin, offered) }):
+		offered.isSynced = false // its sender may drop the copy while the offer waits
 		return
 	case c == nil && !r.canAcceptOffer(offered), c != nil && r.isDraining && origin.ID != c.partner.ID:
 		r.countEvent("custody_offers_refused")
@@ -145,7 +146,7 @@ func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received stat
 			r.resolveOrphan(c)
 			r.requestPartner(c, received.flags&flagRefused != 0)
 		}
-	case received.pairing > c.pairing:
+	case received.pairing > c.pairing, received.pairing == c.pairing && received.flags&flagElsewhere != 0:
 		r.handleHigherPairing(c, origin, received)
 	case received.pairing < c.pairing || received.revision < c.Revision:
 		// The partner missed an offer or recovered an older record.
@@ -166,6 +167,8 @@ func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received stat
 // handleHigherPairing reacts to a partner that has paired with another drone.
 func (r *replicator) handleHigherPairing(c *Copy, origin mesh.Peer, received state) {
 	switch {
+	case received.pairing == c.pairing: // a restart has made it choose that pairing again
+		r.pairWith(c, c.partner.ID)
 	// Pairings restart from the recorded one, so a late state of the partner's previous incarnation may have
 	// a higher pairing than the current pair. That incarnation is not trusted.
 	case received.flags&flagElsewhere != 0 && received.revision >= c.Revision && c.partner.isTrusted(origin, r.getNow()):

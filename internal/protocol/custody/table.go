@@ -68,6 +68,7 @@ func (t *copyTable) setPartner(c *Copy, partnerID mesh.NodeID, newPairing pairin
 	if c.partner != nil {
 		c.partner.copyCount--
 		if c.partner.ID != partnerID {
+			c.previousPartner = c.partner.ID
 			c.outgoing.Close()
 		}
 	}
@@ -93,13 +94,18 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 	}
 	t.budget.RecordSuccess(false)
 	t.resolveOrphan(c)
-	c.wasConfirmed, c.isRecovered, c.rejected, c.predecessors, c.Predecessors = true, false, nil, nil, nil
+	c.wasConfirmed, c.hasConfirmation, c.isRecovered = true, true, false
+	c.rejected, c.predecessors, c.Predecessors = nil, nil, nil
 	c.outgoing.Close()
 	c.outgoing = nil
 	if !t.isDraining {
 		t.unsettled.Delete(c.ID)
 		c.queryAt = t.getNow() + verifyMinInterval
 	}
+	if c.previousPartner != 0 && c.previousPartner != c.partner.ID {
+		t.sendState(c.previousPartner, c, 0)
+	}
+	c.previousPartner = 0
 	t.owners[c.Protocol].HandleConfirmed(c)
 }
 
