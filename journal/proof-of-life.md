@@ -63,15 +63,16 @@ A refused piece now ends the copy at once, in place of a second attempt to write
 Two more changes were tried and withdrawn. One time of avoidance per partner in place of each copy's list of failed partners saved three lines, and let the refusals of one heavy sender
 steer all items. A slower confirmation also showed a fault of attachments: a secondary kept announcing a copy after its confirmation. It now stops at once.
 
-Custody went from 2,000 lines to about 1,840, and missed its budget of 1,700. About 265 of those lines keep a message from being stored without its predecessor (parking, orphans and
+Custody went from 2,000 lines to about 1,850, and missed its budget of 1,700. About 265 of those lines keep a message from being stored without its predecessor (parking, orphans and
 grouped writes), and about 70 let a result replace its input. Both have tests of behavior that users see.
 
-## Three older faults that 12,000 further trials found
+## Four older faults that 12,000 further trials found
 
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 3303015 | A message was acknowledged with one copy | A parked offer said that its sender had synced the item. The sender dropped it as an orphan's successor before the offer was resumed | A parked offer confirms nothing |
 | 3307263 | A third copy stayed for over a minute | After a restart, a drone chose the same pairing again for another partner. The first partner took its answers for confirmations | An equal pairing with another partner starts a new pairing |
 | 3311145 | Unacknowledged successors stayed for good | A recovered copy is offered as a repair, and the receiver concluded that it had been on two drones. It then offered the successors without naming it | Only a confirmation that a drone has seen itself ends the provisional state |
+| 3303015, after its first fix | The same as in 3311145 | A refused write ended its successors one sync at a time. Meanwhile one was offered without its predecessor | A refusal ends all successors at once |
 
 Each has a unit test that failed before.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -335,4 +336,36 @@ func TestSuccessorFollowsAPredecessorThatArrivedAsARepair(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, s.RunUntil(repairTimeout, func() bool { return s.drones[2].Get(successor.ID) != nil }))
 	require.NotNil(t, s.drones[2].Get(itemID))
+}
+
+func TestRefusedWriteEndsAllWaitingSuccessorsAtOnce(t *testing.T) {
+	s := newTestSwarm(t, 2, Tuning{})
+	s.Filter = func(harness.Datagram) bool { return false }
+	drone := s.drones[0]
+	refusing := &refusingStore{Store: drone.Store}
+	drone.config.Store = refusing
+	for index := range 5 {
+		item := s.newItem(fmt.Sprint(index), 0)
+		if index > 0 {
+			item.Predecessors = []string{fmt.Sprint(index - 1)}
+		}
+		_, err := drone.Add(item)
+		require.NoError(t, err)
+		s.Run(10 * time.Millisecond)
+	}
+	require.Equal(t, 5, drone.GetCopyCount())
+	refusing.callbacks[0](store.ErrFull)
+	require.Zero(t, drone.GetCopyCount(), "a successor could be offered without its predecessor")
+}
+
+// refusingStore applies no awaited write, and leaves its callback to the test.
+type refusingStore struct {
+	store.Store
+	callbacks []func(error)
+}
+
+func (s *refusingStore) Write(done func(error), _ ...store.Operation) {
+	if done != nil {
+		s.callbacks = append(s.callbacks, done)
+	}
 }

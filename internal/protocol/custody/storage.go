@@ -138,7 +138,7 @@ func (s *copyStore) writeIfDue() {
 // writeCopies writes copies atomically.
 func (s *copyStore) writeCopies(copies ...*Copy) {
 	var operations []store.Operation
-	revisions, isRefused := make([]uint64, len(copies)), false
+	revisions := make([]uint64, len(copies))
 	for index, c := range copies {
 		operations = c.appendWrites(operations)
 		revisions[index] = c.Revision
@@ -148,19 +148,24 @@ func (s *copyStore) writeCopies(copies ...*Copy) {
 		record := &operations[len(operations)-1]
 		record.IsUrgent, record.UseReserve = c.IsUrgent, c.wasConfirmed
 		record.SyncNow = c.IsUrgent && len(c.predecessors) == 0 || c.Protocol == mesh.ProtocolJob && !c.wasConfirmed // a result waits for its input
-		isRefused = isRefused || slices.ContainsFunc(c.predecessors, func(predecessor *Copy) bool { return predecessor.bodyState == bodyRefused })
-	}
-	if isRefused {
-		operations = nil // the callback still comes later, and in order
 	}
 	s.config.Store.Write(func(err error) {
-		if isRefused {
-			err = store.ErrFull
-		}
 		for index, c := range copies {
 			s.handleWrite(c, revisions[index], err)
 		}
+		if err != nil {
+			s.refuseSuccessors()
+		}
 	}, operations...)
+}
+
+// refuseSuccessors ends the copies that wait for a refused predecessor, before they are offered without it.
+func (s *copyStore) refuseSuccessors() {
+	for _, c := range s.unsettled.All() { // a successor was created after its predecessors
+		if !c.isOnDisk && slices.ContainsFunc(c.predecessors, func(predecessor *Copy) bool { return predecessor.bodyState == bodyRefused }) {
+			s.handleWrite(c, c.Revision, store.ErrFull)
+		}
+	}
 }
 
 func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
