@@ -64,5 +64,7 @@ The baseline loses 0.16% in *storm* and 0.91% in *faults*, with a p99 of 177 and
 
   The latencies are one seed. The measured loss of an idle link is mostly noise, and doubling its weight only added 4 to 8% of relays.
 - One condition for all second copies, a link of at least 8 Mbit/s, cost *slow* 15% of its p99. Only job signals have it.
+- The cache of next hops had a second job, which the study of single messages cannot see: it kept a relayed transfer on one path for 100 ms. Without it, the chunks spread over four narrow
+  links, and admission forecast from a rate that did not last. An infeasible job was admitted in 23 of 96 cases instead of 7. Bulk data now ignores queues, which gives 0.
 - Without a limit, a datagram for a vanished handheld went 17 times between its five drones. The search ends after five detours.
 - The rule that gives a directory backlog more of each beacon showed no effect below 1,000 drones. Without it, they had 52% of the directory after 11 s instead of 71%. It is back, and gives 67%.

@@ -36,10 +36,11 @@ func (t *neighborTable) getLinkCost(n *neighbor, now time.Duration) float64 {
 	return n.cost
 }
 
-// getSendingCost returns the cost of sending the datagram of q to n now, including its queueing delay.
+// getSendingCost returns the cost of sending the datagram of q to n now, including its queueing delay. Bulk data
+// ignores queues, so that a transfer keeps one path, its chunks stay in order, and its rate predicts the rest of it.
 func (t *neighborTable) getSendingCost(n *neighbor, q *query, now time.Duration) float64 {
 	cost, backlog := t.getLinkCost(n, now), n.getBacklog(q.class)
-	if backlog == 0 || q.detourCount > 0 {
+	if backlog == 0 || q.class == mesh.ClassBulk || q.detourCount > 0 {
 		return cost
 	}
 	// A detour takes one more hop, so a wait is priced in hops of this link. Beyond linearWaitHops its cost grows

@@ -86,6 +86,18 @@ func TestBackloggedLinkIsAvoided(t *testing.T) {
 	require.Greater(t, w.GetCounters()["route_forwarded"], uint64(count/4))
 }
 
+func TestRelayedBulkDataStaysOnOnePath(t *testing.T) {
+	w := newTestSwarm(t, []geo.Point{{}, {X: 1, Y: 0.3}, {X: 1, Y: -0.3}, {X: 2}}, []geo.Point{{}})
+	getSentBytes := func(id mesh.NodeID) uint64 { return w.GetNodeTraffic(id).SentBytes }
+	const count = 200
+	first, second := getSentBytes(drone(1)), getSentBytes(drone(2))
+	for range count {
+		require.True(t, w.getRouter(drone(0)).Send(drone(3), testProtocol, mesh.ClassBulk, make([]byte, 1000)))
+	}
+	require.True(t, w.RunUntil(time.Second, func() bool { return len(w.received[drone(3)]) == count }))
+	require.Less(t, min(getSentBytes(drone(1))-first, getSentBytes(drone(2))-second), uint64(count*1000/20))
+}
+
 // newHorseshoe returns two arms of armLength drones, 3 km apart and joined at the far end.
 func newHorseshoe(armLength int) []geo.Point {
 	points := newLine(armLength)
