@@ -76,3 +76,4 @@ grouped writes), and about 70 let a result replace its input. Both have tests of
 | 3303015, after its first fix | The same as in 3311145 | A refused write ended its successors one sync at a time. Meanwhile one was offered without its predecessor | A refusal ends all successors at once |
 
 Each has a unit test that failed before.
+With all four, seeds 3,500,000 to 3,514,399 pass.
