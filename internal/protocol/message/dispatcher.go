@@ -97,7 +97,7 @@ func (d *dispatcher) getTimeout() time.Duration {
 	return max(d.getPath().timeout, d.roundTrip+4*d.roundTripDeviation)
 }
 
-// serveTasks pushes or announces the tasks that are due. A silent destination gets only probes.
+// serveTasks pushes or announces the tasks that are due. Retries need a token, or a new or urgent task to go with.
 func (t *destination) serveTasks() {
 	if t.keyring.IsRevoked(t.id) {
 		for len(t.tasks) > 0 {
@@ -115,10 +115,15 @@ func (t *destination) serveTasks() {
 		stream := t.listStream(remaining[0].id.Sender)
 		due, remaining = t.serveStream(stream, due), remaining[len(stream):]
 	}
+	isExempt := func(current *task) bool {
+		return current.attemptCount == 0 && !current.isBackup || current.hasPriority()
+	}
 	switch {
 	case len(due) == 0:
 	case t.isSilent():
 		t.probeIfDue(due)
+	case !slices.ContainsFunc(due, isExempt) && !t.takeRetryToken(false):
+		t.timers.ScheduleWithin(&t.timer, t.GetRetryDelay(mesh.ClassMessage)+t.drawDelay(t.getTimeout()))
 	default:
 		t.announceTasks(t.id, due)
 		for _, current := range due {
@@ -158,9 +163,7 @@ func (d *dispatcher) announceTasks(receiver mesh.NodeID, tasks []*task) {
 // may send: only a drone speaks for another node.
 func (d *dispatcher) handleReply(origin mesh.NodeID, summaries []summary) []summary {
 	summaries = slices.DeleteFunc(summaries, func(s summary) bool { return s.recipient != origin && !origin.IsDrone() })
-	if target := d.destinations.Get(origin); target != nil {
-		target.endSilence()
-	}
+	d.recordAnswer(origin)
 	for _, s := range summaries {
 		answered := d.findTask(origin, s.id)
 		if s.verdict == verdictRequested && answered != nil {

@@ -100,7 +100,7 @@ func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.Nod
 		f.copies[carried.id], f.totalBytes = carried, f.totalBytes+carried.sizeBytes
 	}
 	added := &ferriedTask{carried.newTask(recipient), carried}
-	added.attemptCount = 1 // the recipient is silent, so a push would be wasted
+	added.attemptCount = 2 // the recipient is silent, so both pushes would be wasted
 	added.chargeFerry(1)
 	f.tasks.Set(key, added)
 	f.addTask(&added.task, added, f.Clock.Now())

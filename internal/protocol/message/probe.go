@@ -10,7 +10,7 @@ const (
 	// A silent destination is probed at intervals of an eighth of its silence, within these limits.
 	minProbeInterval, maxProbeInterval = 400 * time.Millisecond, 3 * maxRetryInterval
 	// The probes of one drone and rank are droneProbeSpacing apart on average, and those of a handheld
-	// minProbeInterval, however many recipients are absent.
+	// minProbeInterval, so that absent recipients leave most of the retry budget to present ones.
 	droneProbeSpacing = 50 * time.Millisecond
 )
 
@@ -28,6 +28,7 @@ type reachability struct {
 	awaitedSince time.Duration // time of the first such transmission
 	silentSince  time.Duration // the same, but not moved by handleReachable
 	probeAt      time.Duration
+	isRetried    bool // retry budget was spent since the last reply
 }
 
 // getSilenceLimit returns how long a destination may leave a transmission unanswered before it is silent.
@@ -44,6 +45,13 @@ func (t *destination) awaitReply() {
 	}
 }
 
+// takeRetryToken reports whether the node's retry budget allows a retry now. A reply returns the token.
+func (t *destination) takeRetryToken(isUrgent bool) bool {
+	isTaken := t.TryRetry(selectClass(isUrgent))
+	t.isRetried = t.isRetried || isTaken
+	return isTaken
+}
+
 // probeIfDue probes a silent destination in place of announcing due. It skips a probe that exceeds the budget of its rank.
 func (t *destination) probeIfDue(due []*task) {
 	now := t.Clock.Now()
@@ -53,7 +61,7 @@ func (t *destination) probeIfDue(due []*task) {
 	}
 	rank, spacing := probeBackup, minProbeInterval
 	for _, current := range due {
-		if current.isUrgent && !current.isFlooded && !current.isBackup {
+		if current.hasPriority() && !current.isBackup {
 			rank = probeUrgent
 		} else if !current.isBackup {
 			rank = min(rank, probeResponsible)
@@ -65,7 +73,7 @@ func (t *destination) probeIfDue(due []*task) {
 	if rank == probeBackup {
 		spacing *= 10
 	}
-	if budget := &t.probeBudgets[rank]; budget.addWork(now, 0) < 4*spacing {
+	if budget := &t.probeBudgets[rank]; budget.addWork(now, 0) < 4*spacing && t.takeRetryToken(rank == probeUrgent) {
 		budget.addWork(now, spacing)
 		t.sendProbe()
 	}
@@ -97,6 +105,16 @@ func (t *destination) endSilence() {
 		t.timers.ScheduleWithin(&t.timer, 0)
 	}
 	t.reachability = reachability{}
+}
+
+// recordAnswer records that id is reachable.
+func (d *dispatcher) recordAnswer(id mesh.NodeID) {
+	if target := d.destinations.Get(id); target != nil {
+		if target.isRetried {
+			d.RecordSuccess(true)
+		}
+		target.endSilence()
+	}
 }
 
 // handleReachable probes id whatever the budget, and again soon: the first probe may be ahead of the routes.

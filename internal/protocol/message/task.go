@@ -40,6 +40,9 @@ func (t *task) getSummary() summary {
 	return summary{recipient: t.recipient, id: t.id, predecessor: t.payload.getPredecessor(), sizeBytes: t.sizeBytes, isUrgent: t.isUrgent}
 }
 
+// hasPriority reports whether the retries of t go before others.
+func (t *task) hasPriority() bool { return t.isUrgent && !t.isFlooded }
+
 func (t *task) setDueTime(dueAt time.Duration) {
 	t.dueAt = dueAt
 	if target := t.destination; dueAt != mesh.Never {
@@ -111,15 +114,22 @@ func (t *task) endPush() {
 	t.pushedBytes = 0
 }
 
-// tryPush transmits a small new message unasked, and reports whether it did. A silent destination gets only a few urgent ones.
+// tryPush transmits a small message unasked, and reports whether it did. It does so once, and twice for
+// an urgent one that is first in its stream. A silent destination gets only a few urgent ones.
 func (t *task) tryPush(rank int, isSilent bool) bool {
 	target := t.destination
+	isEligible := t.attemptCount == 0 || t.attemptCount == 1 && t.isUrgent && rank == 0
+	if isSilent {
+		isEligible = t.attemptCount == 0 && t.isUrgent && rank < urgentPushRank
+	}
 	t.endPush()
-	isEligible := t.attemptCount == 0 && !t.isBackup && (!isSilent || t.isUrgent && rank < urgentPushRank)
-	if !isEligible || t.sizeBytes > maxPushBytes || target.pushedBytes+t.sizeBytes > pushWindowBytes {
+	if !isEligible || t.isBackup || t.sizeBytes > maxPushBytes || target.pushedBytes+t.sizeBytes > pushWindowBytes {
 		return false
 	}
-	t.pushedAt, t.pushedBytes = target.Clock.Now(), t.sizeBytes+summaryBytes
+	if t.attemptCount == 0 {
+		t.pushedAt = target.Clock.Now()
+	}
+	t.pushedBytes = t.sizeBytes + summaryBytes
 	target.pushedBytes += t.pushedBytes
 	t.transmitMessage(t.isUrgent)
 	return true
@@ -136,7 +146,11 @@ func (t *task) transmitMessage(isUrgent bool) {
 
 // getTimeout returns the time that t should take to its recipient and its receipt back.
 func (t *task) getTimeout() time.Duration {
-	return t.destination.getTimeout() + (typicalHopCount+1)*t.destination.getPath().GetAirtime(t.sizeBytes)
+	timeout := t.destination.getTimeout()
+	if t.isUrgent {
+		timeout /= 2
+	}
+	return timeout + (typicalHopCount+1)*t.destination.getPath().GetAirtime(t.sizeBytes)
 }
 
 // recordAttempt sets the time of the next attempt. Only the first message of a stream times out, since the

@@ -59,9 +59,14 @@ type pacer struct {
 	heardAt   time.Duration
 }
 
+// isActive reports whether a drone has lately asked for an interval.
+func (p *pacer) isActive(now time.Duration) bool {
+	return p.interval > 0 && now-p.heardAt < 2*maxThrottleInterval
+}
+
 // acquireToken counts a submission and returns 0, or returns how long it must wait.
 func (p *pacer) acquireToken(now time.Duration) time.Duration {
-	if p.interval == 0 {
+	if !p.isActive(now) {
 		p.debt, p.updatedAt = 0, now
 		return 0
 	}
@@ -76,7 +81,7 @@ func (p *pacer) acquireToken(now time.Duration) time.Duration {
 // setInterval takes the interval of an acknowledgement. A recent one falls only gradually, because the sender's drones
 // may disagree, and each acknowledgement would otherwise release a whole window.
 func (p *pacer) setInterval(now, interval time.Duration) {
-	if now-p.heardAt < 2*maxThrottleInterval {
+	if p.isActive(now) {
 		interval = max(interval, (p.interval * 7 / 8).Truncate(time.Millisecond))
 	}
 	p.interval, p.heardAt = min(interval, maxThrottleInterval), now

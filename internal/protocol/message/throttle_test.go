@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
 // measureThrottledRates returns the submissions per second that a drone takes from each sender.
@@ -45,4 +46,37 @@ func TestCongestedDroneGivesMessagesTheirShareAndSlowsOnlyTheFastestSenders(t *t
 	} {
 		require.InEpsilonSlice(t, test.expected, measureThrottledRates(test.offered, test.lag, test.link), 0.1, name)
 	}
+}
+
+func TestThrottledSenderDoesNotDeliverDirectlyWhenItsSubmissionsTimeOut(t *testing.T) {
+	s := newSwarm(t, 1, 1, 2)
+	s.Filter = func(datagram harness.Datagram) bool { return getKind(datagram) != kindSubmit }
+	sender := s.handhelds[0].sender
+	sender.uplink.pacer.setInterval(sender.Clock.Now(), time.Second)
+	bodies, _ := s.sendNumbered(0, 1, 20)
+	s.waitUntil("a submission times out", func() bool { return sender.Counters["message_submission_timeouts"] > 0 })
+	s.Run(100 * time.Millisecond)
+	require.Empty(t, s.readBodies(1))
+	s.waitUntilIdle()
+	require.Equal(t, bodies, s.readBodies(1))
+}
+
+func TestEmptyRetryBudgetDefersOrdinaryDeliveriesButNoMayday(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.Filter = func(datagram harness.Datagram) bool { return getKind(datagram) != kindDeliver }
+	s.sendMayday(0, 2)
+	s.waitForState(s.sendText(0, "ordinary", 1), Stored)
+	s.Filter = nil
+	s.RunUntil(600*time.Millisecond, func() bool {
+		for _, drone := range s.drones {
+			for drone.TryRetry(mesh.ClassUrgent) {
+				continue
+			}
+		}
+		return false
+	})
+	require.Empty(t, s.readBodies(1))
+	require.Equal(t, []string{"mayday"}, s.readBodies(2))
+	s.waitUntilIdle()
+	require.Equal(t, []string{"ordinary"}, s.readBodies(1))
 }

@@ -261,8 +261,8 @@ func (s *sender) failSubmission(m *outgoing, delay time.Duration) {
 	s.setSubmissionState(m, submissionFailed)
 	s.timers.ScheduleAfter(&m.submitTimer, delay)
 	s.blockSuccessors(m)
-	// Failures for lack of coverage say nothing about the drones.
-	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) {
+	// Failures for lack of coverage say nothing about the drones, and congestion is no reason to add traffic.
+	if linkCount := len(s.network.GetDroneLinks()); linkCount > 0 && m.failureCount >= min(2, linkCount) && !s.uplink.pacer.isActive(s.Clock.Now()) {
 		s.deliverWithoutCustody(m)
 	}
 }
