@@ -12,6 +12,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Placement and admission](placement.md)
 - [Admission that tells the truth](job-admission.md)
 - [One admission rule](one-admission-rule.md)
+- [Admitting a job on its progress](late-admission.md)
 - [The scan overlaps the upload](scan-during-upload.md)
 - [The rest of the job tail](job-tail.md)
 - [One division of the work between two drones](one-work-division.md)

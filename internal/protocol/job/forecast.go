@@ -11,7 +11,7 @@ import (
 // to its plan. Any other job stays refusable until just before RefusalTimeout, when the requester asks both
 // drones for a last forecast.
 const (
-	// sharedSlipFactor multiplies a slip on a channel or a processor that the drones share with others, whose
+	// sharedSlipFactor multiplies a slip on a radio or a processor that the drones share with others, whose
 	// load they can neither see nor limit. A load.stretch above contendedStretch shows such a processor.
 	sharedSlipFactor, contendedStretch = 4, 1.4
 	// congestedPressure is the load.uploadPressure from which a slow upload shows congestion, not a slow link.
@@ -27,7 +27,7 @@ var earlyCaution, lastCaution = caution{slip: 3, lag: 8}, caution{slip: 0.4, lag
 type caution struct{ slip, lag float64 }
 
 // decideAdmission refuses a job that is not admitted by RefusalTimeout. Shortly before, it asks for the
-// last forecast, and admits an unfinished upload that the rule accepts. acceptJob judges a stored job.
+// last forecast, and in its last turn it admits a job that the rule accepts. acceptJob judges a stored job earlier.
 func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 	refuseAt := job.submittedAt + min(RefusalTimeout, job.Deadline)
 	if r.isDue(refuseAt, now) {
@@ -38,26 +38,34 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 	if job.phase != phaseUploading && job.phase != phaseWaiting || !r.isDue(refuseAt-queryTime, now) {
 		return
 	}
-	if job.isPlaced && job.forecasts == nil {
-		job.forecasts = map[mesh.NodeID]time.Duration{}
+	// A congested link makes the first query early, so a second one follows.
+	if job.isPlaced && r.isDue(job.queriedAt+max(minQueryTimeout, queryTime/2), now) {
+		job.queriedAt = now
 		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
 	}
-	isAnswered := len(job.forecasts) > 1 || r.isDue(refuseAt-queryTime/2, now)
-	if isAnswered && !job.isStored && r.isInTime(job, r.forecastUpload(job, now), now) {
+	isLastTurn := r.isDue(refuseAt-minTimeout-2*r.environment.GetLag(), now)
+	if isLastTurn && r.isInTime(job, r.forecastResult(job, now), now) {
 		r.countEvent("job_long_uploads")
 		r.admitJob(job)
 		r.requestUpdate() // for the deadline's timer
 	}
 }
 
-// forecastUpload returns the time until the result of a job that is not yet stored. Only the sender of a
+// forecastResult returns the time until the job's result. Only the sender of a
 // stream knows its link's rate, so the requester adds its own view to the drones' forecasts.
-func (r *Requester) forecastUpload(job *openJob, now time.Duration) (finish time.Duration) {
+func (r *Requester) forecastResult(job *openJob, now time.Duration) (finish time.Duration) {
+	unsentBytes, totalBytes := r.transfers.GetUnacknowledgedBytes(job.upload), len(job.input)
 	if link, isLinked := r.network.GetLink(job.ingress); isLinked {
-		finish = link.GetAirtime(r.transfers.GetUnacknowledgedBytes(job.upload))
+		finish = link.GetAirtime(unsentBytes)
+	}
+	if job.secondUpload != nil {
+		unsentBytes, totalBytes = unsentBytes+r.transfers.GetUnacknowledgedBytes(job.secondUpload), 2*totalBytes
+	}
+	if r.getLoad(job.ingress).access.channel != 0 { // only the rate so far tells what the copies get of a shared channel
+		finish = max(finish, scaleDuration(now-job.startedAt, float64(unsentBytes)/float64(totalBytes-unsentBytes+len(job.input)/20+1)))
 	}
 	for _, drone := range []mesh.NodeID{job.Placement.Holder, job.Placement.Standby} {
-		finish = max(finish, cmp.Or(job.forecasts[drone], now+unansweredDelay)-now)
+		finish = max(finish, cmp.Or(job.forecasts[drone], unansweredDelay))
 	}
 	return finish
 }
@@ -71,12 +79,12 @@ func (r *Requester) isInTime(job *openJob, finish, now time.Duration) bool {
 	if isCongested && slip > getMaxRadioWait(job.best.service) {
 		return false
 	}
-	if isCongested || !job.isStored && ingress.access.channel != 0 || max(ingress.stretch, holder.stretch) > contendedStretch {
+	if isCongested || max(ingress.stretch, holder.stretch) > contendedStretch {
 		slip *= sharedSlipFactor
 	}
 	slip = min(slip, unansweredDelay) // the rest only corrects the plan's rates, which finish includes
 	lag, caution := max(ingress.lag, holder.lag, r.environment.GetSustainedLag()), lastCaution
-	if job.isStored && job.forecasts == nil {
+	if job.isStored && job.queriedAt == 0 {
 		lag, caution = max(lag, r.environment.GetLag()), earlyCaution
 	}
 	s := specification{remaining: job.submittedAt + job.Deadline - now}

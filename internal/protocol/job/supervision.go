@@ -24,8 +24,9 @@ type supervision struct {
 	// missedHolderQueries counts the queries since the holder's last report.
 	missedHolderQueries int
 	holderHeardAt       time.Duration
-	// forecasts holds when each drone expects the result. It is nil until they are asked.
+	// forecasts holds each drone's latest time until the result. queriedAt is zero until they are asked.
 	forecasts   map[mesh.NodeID]time.Duration
+	queriedAt   time.Duration
 	crashCounts map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant
@@ -105,8 +106,8 @@ func (s *supervision) addCrashCount(drone mesh.NodeID, crashCount int) (total in
 }
 
 func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
-	if job.forecasts != nil && received.finish > 0 {
-		job.forecasts[drone] = now + received.finish
+	if job.queriedAt != 0 && received.finish > 0 {
+		job.forecasts[drone] = received.finish
 	}
 	if !received.canFinish || received.isStalled {
 		return
@@ -139,7 +140,7 @@ func (r *Requester) acceptJob(job *openJob, drone mesh.NodeID, received *report,
 		r.postponeQueries(job, now)
 	}
 	// A standby only repeats the holder's forecast, which is too old for the last decision.
-	isStale := job.forecasts != nil && drone != job.token.drone
+	isStale := job.queriedAt != 0 && drone != job.token.drone
 	if job.Ticket != nil && received.result == nil && (isStale || !r.isInTime(job, received.finish, now)) {
 		job.Ticket.setReason(ReasonOverloaded, 0)
 		return

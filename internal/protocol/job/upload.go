@@ -27,8 +27,8 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	candidates := r.rankCandidates(job, &s)
 	job.hiddenLoad = estimateHiddenLoad(candidates) * getImpact(link.GetAirtime(s.sizeBytes))
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
-	job.startedAt, job.Placement.Ingress, job.isPlaced, job.forecasts = now, job.ingress, false, nil
-	job.isStored = false
+	job.startedAt, job.Placement.Ingress, job.isPlaced, job.isStored = now, job.ingress, false, false
+	job.queriedAt, job.forecasts = 0, map[mesh.NodeID]time.Duration{}
 	job.Attempts++
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
