@@ -19,6 +19,8 @@ const (
 	// A baseline is the minimum of two windows, each of at least baselineWindow and baselineSampleCount.
 	baselineWindow      = 700 * time.Millisecond
 	baselineSampleCount = 3
+	// contendedBaselineWindow applies while flows compete for the radio, whose queue may then stand for seconds.
+	contendedBaselineWindow = 4 * baselineWindow
 	// baselineLifetime is the gap between two samples after which a baseline starts anew.
 	baselineLifetime = 8 * time.Second
 )
@@ -35,11 +37,11 @@ type delayBaseline struct {
 }
 
 // addSample returns the excess of offset over the baseline: queueing delay and jitter.
-func (b *delayBaseline) addSample(now time.Duration, offset uint16) time.Duration {
+func (b *delayBaseline) addSample(now time.Duration, offset uint16, window time.Duration) time.Duration {
 	switch {
 	case b.sampleCount == 0 || now-b.sampleTime > baselineLifetime:
 		*b = delayBaseline{minimum: offset, previousMinimum: offset, windowTime: now}
-	case b.sampleCount >= baselineSampleCount && now-b.windowTime >= baselineWindow:
+	case b.sampleCount >= baselineSampleCount && now-b.windowTime >= window:
 		*b = delayBaseline{minimum: offset, previousMinimum: b.minimum, windowTime: now}
 	case subtractTimestamps(offset, b.minimum) < 0:
 		b.minimum = offset

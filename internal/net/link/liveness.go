@@ -101,12 +101,14 @@ func (d *failureDetector) scheduleProbe() {
 	}
 }
 
-// getBreakTolerance is getTolerance for the verdict. A saturated radio's queue can fill faster than beacons announce it.
+// getBreakTolerance is getTolerance for the verdict. A saturated radio's queue can fill faster than beacons
+// announce it. The narrower the radio, the lower its least grant, and the longer it stays full.
 func (d *failureDetector) getBreakTolerance() time.Duration {
-	if d.isRadioSaturated() {
-		return max(d.getTolerance(), maxSpike)
+	if !d.isRadioSaturated() {
+		return d.getTolerance()
 	}
-	return d.getTolerance()
+	grantTime := getAirtime(fullPacketAirBytes/2, min(d.announcedGrant, d.radio.getSpareRate()))
+	return max(d.getTolerance(), min(2*busyDelay+grantTime, 2*maxSpike))
 }
 
 // isBroken reports that the answer to the last required probe is overdue.

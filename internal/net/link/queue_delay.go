@@ -20,6 +20,7 @@ type queueDelayMeter struct {
 	baseline     uint16
 	hasBaseline  bool
 	baselineTime time.Duration
+	renewalTime  time.Duration // of the baseline, by a pause
 	pauseTime    time.Duration // until which no bulk is sent
 	emptyTime    time.Duration // from which a packet meets an empty queue; mesh.Never once one is acknowledged
 	emptyDelay   time.Duration // of the latest packet that waited behind none of this link's
@@ -39,6 +40,10 @@ func (m *queueDelayMeter) measureDelay(d *delivery, roundTrip *roundTripEstimato
 		// Other links drain their queue too, so a delay that has outlasted a pause unchanged is no queue.
 		wasEmpty = !hasOtherQueue || m.emptyTime == m.pauseTime && (delay-m.emptyDelay).Abs() < delay/3
 		m.baselineTime, m.emptyTime, m.emptyDelay = d.sentTime, mesh.Never, delay
+		m.renewalTime = d.sentTime + max(maxBaselineAge, maxBaselineRoundTrips*roundTrip.base)
+		if wasEmpty && delay > jitter { // one packet is a poor measure of a new delay
+			m.renewalTime = d.sentTime + max(maxPause, 4*max(roundTrip.base, delay))
+		}
 		m.jitterLimit, m.maxDelay, m.jitterStart = mesh.Never, 0, *d
 	}
 	if delay < 0 || wasEmpty && delay > jitter || !m.hasBaseline {

@@ -87,7 +87,8 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 			isSteady = s.hasDrops() || servedRate > r.queuedRate*0.6
 			// While the served rate follows the offered one down, the delay may be no queue, and the capacity stays.
 			sample.isShared = !s.hasDrops() && servedRate < r.queuedRate*0.85
-			sample.isLimited = isSteady && s.queueDelay > 0 && (isContended && isNearLimit || s.queueDelay > minTargetDelay*3/2)
+			isOverflowing := s.hadDrops && s.hasDrops() && offeredRate > 1.5*servedRate // its queue may hide in the baselines
+			sample.isLimited = isOverflowing || isSteady && s.queueDelay > 0 && (isContended && isNearLimit || s.queueDelay > minTargetDelay*3/2)
 			sample.servedRate = min(servedRate, rate) * (1 + saturationRatio) / 2 // a queue that stood would become the baseline
 			if !s.hasDrops() {
 				sample.servedRate = max(sample.servedRate, min(rate, offeredRate)/2)

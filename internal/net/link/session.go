@@ -97,7 +97,11 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 
 func (n *Neighbor) chargePacket(airBytes, controlBytes int, content *segment) {
 	now, r := n.local.now, n.radio
-	n.pace.charge(now, airBytes, n.linkRate)
+	if content == nil { // at a low share, the acknowledgements of the opposite flow would take all of it
+		n.pace.charge(now, airBytes, max(n.linkRate, n.window.capacity))
+	} else {
+		n.pace.charge(now, airBytes, n.linkRate)
+	}
 	if controlBytes > 0 {
 		controlBytes += radio.PacketOverheadBytes
 		n.chargeControl(controlBytes)

@@ -81,7 +81,7 @@ func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, no
 	case w.emptyTime != mesh.Never:
 	case d.sentTime > w.targetTime+2*drainTime+roundTrip.base, w.rate < w.baselineRate*2/3 && w.excess > 0: // a queue would have drained by now
 		w.emptyQueue(now, delay+target)
-	case now-w.baselineTime > max(maxBaselineAge, maxBaselineRoundTrips*roundTrip.base):
+	case now > w.renewalTime:
 		w.emptyQueue(now, max(roundTrip.getMean()/2, 2*(target+w.excess)))
 	}
 	return target
