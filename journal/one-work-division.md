@@ -41,7 +41,7 @@ It does not replace the limit of 85% utilization: with a charge of 50%, the mean
 | Hand-overs at 235 jobs/s: p99 | 913 | 1,065 | Kept |
 | Work ahead of a takeover, with a holder killed every 0.5 s: median of the affected jobs, by seed | 441 to 497 | 551 to 571 | Kept |
 
-The roles `claiming` and `handingOver`, the claim's timer, the round-trip limit of a hand-over, renewal intervals above 1 s, the early renewal of the next two jobs and the replay
+The roles `claiming` and `handingOver`, the claim's timer, the round-trip limit of a hand-over, the early renewal of the next two jobs and the replay
 of reports after a recovery are gone. A lease is now replaced by each answer instead of only extended, which also removed the special end of a takeover's lease.
 
 | Other loads, eighths without the charge | 7d10bdd | Now |
@@ -50,6 +50,29 @@ of reports after a recovery are gone. A lease is now replaced by each answer ins
 | The radios of `rough-radio.yaml`, with both spells of delay within 15 s | 466, 392, 1,435 | 459, 384, 1,426 |
 | The disks of `flash.yaml` | 282, 259, 592 | 276, 254, 582 |
 | A holder killed every 0.5 s | 293, 261, 716 | 287, 254, 717 |
+
+A division that is final once the holder opens its execution would be simpler. It gave 462, 443, 853 against 469, 455, 867 at 235 jobs/s, but a p99 of 1,507 against 1,403 on rough radios, so it stays open.
+
+**A wrong deletion.** I also deleted renewal intervals above 1 s, because no reference scenario and no test missed them. The backlog of [an earlier entry](progress-and-backlog.md) did:
+3,862 jobs on four drones with a deadline of an hour and without `allow_late`. Their renewals exhausted the control budget, and the takeovers and requests for leases added to the load.
+
+| | Jobs that finished | Takeovers | Leases from requesters |
+|---|---|---|---|
+| 7d10bdd | All | 0 | 0 |
+| Intervals of at most 1 s | 95% within the drain | 575 | 3,644 |
+| 5 s again | I stopped the run after three times the usual processor time | | |
+| And times in milliseconds, and a live holder keeps a background job for half of its predicted time | All | 0 | 0 |
+
+The last two changes were not measured apart. A job of a 256-job backlog now costs 1,157 bytes of renewals; it was 1,058 at 7d10bdd and 1,582 with intervals of 1 s. A test bounds that figure.
+
+## Real processes
+
+25 drones and 416 handhelds at the reference density, with 50 jobs/s and 200 messages/s for 40 s on one 8-core machine. Main just before the change and 11152f4 ran alternately on seeds 41 to 43. Cells give p50 / p99 in ms, of about 2,000 jobs each.
+
+| | Before | After |
+|---|---|---|
+| Images sent whole | 258 / 456; 263 / 505; 264 / 472 | 252 / 468; 258 / 500; 258 / 468 |
+| Raw frames | 189 / 342; 197 / 370; 200 / 352 | 185 / 314; 191 / 372; 190 / 334 |
 
 ## What the slowest jobs wait for now
 

@@ -115,7 +115,7 @@ func (s *scheduler) handleCrash(t *task, err error, now time.Duration) {
 func (s *scheduler) failAfterCrashes(t *task, now time.Duration) bool {
 	isExhausted := t.role == roleHolder && t.crashCount+t.partnerCrashCount >= maxCrashCount
 	if isExhausted && t.copy.IsComplete() {
-		s.finishExecution(t, t.token, newOutcome(Failed, ReasonExecutorCrashed), now)
+		s.finishExecution(t, newOutcome(Failed, ReasonExecutorCrashed), now)
 	} else if isExhausted {
 		t.retryAt = now + crashRetryDelay
 	}

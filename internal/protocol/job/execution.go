@@ -34,7 +34,6 @@ type execution struct {
 	Execution
 	part     Part
 	input    []byte
-	token    token         // at the start
 	unbilled time.Duration // the remaining work at the last call of collectWork
 }
 
@@ -65,7 +64,7 @@ func (s *scheduler) handleInput(t *task, now time.Duration) {
 // openExecutions starts tasks in the order of rank. One with a complete input fills every gap, so a second
 // stays closed. An arriving one opens even if it must wait, so that its standby begins its part in time.
 func (s *scheduler) openExecutions(now time.Duration) {
-	openCount, hasCompleteInput := 0, false
+	openCount, hasCompleteInput, isRenewing := 0, false, false
 	for _, t := range s.queue {
 		isComplete := t.copy.IsComplete()
 		if t.execution == nil {
@@ -73,8 +72,8 @@ func (s *scheduler) openExecutions(now time.Duration) {
 				continue
 			}
 			part, isAssigned := s.selectPart(t, now)
-			if isAssigned && t.isAnswered && now >= t.startUntil { // its turn has come sooner than predicted
-				t.renewAt = min(t.renewAt, t.renewedAt+maxLeaseDuration)
+			if isAssigned && t.isAnswered && now >= t.startUntil && !isRenewing { // its turn has come sooner than predicted
+				t.renewAt, isRenewing = min(t.renewAt, t.renewedAt+maxLeaseDuration), true
 			}
 			if !isAssigned || !s.canStart(t, now) {
 				s.crashes.clearRunning(t) // a crash while it waits is not its doing
@@ -109,7 +108,7 @@ func (s *scheduler) startExecution(t *task, part Part, now time.Duration) {
 	}
 	input, availableBytes := t.copy.GetPrefix()
 	s.recordEvent(t, audit.Event{Kind: audit.Started, LeaseRemaining: t.startUntil - now})
-	started := &execution{part: part, input: input, token: t.token}
+	started := &execution{part: part, input: input}
 	started.Execution = s.config.Runner.Start(
 		Task{JobID: t.copy.ID, Kind: t.kind, Work: t.work, Part: part, Input: input, AvailableBytes: availableBytes, Rank: t.rank},
 		func(output []byte, err error) { s.handleOutput(t, output, err) })
@@ -155,7 +154,7 @@ func (s *scheduler) handleOutput(t *task, output []byte, err error) {
 		s.environment.Logger.Warn("job crashed its executor", "job", t.copy.ID, "error", err)
 		s.handleCrash(t, err, now)
 	case closed.part.IsWhole() || err != nil && t.role == roleHolder:
-		s.finishExecution(t, closed.token, getExecutionOutcome(output, err), now)
+		s.finishExecution(t, getExecutionOutcome(output, err), now)
 	case err != nil:
 		s.forbidSplit(t) // the holder will meet the error itself
 	default:
@@ -171,10 +170,10 @@ func getExecutionOutcome(output []byte, err error) outcome {
 	return outcome{state: Failed, reason: ReasonExecutionFailed, detail: strings.ToValidUTF8(fmt.Sprintf("%.*s", maxDetailRunes, err.Error()), "")}
 }
 
-// finishExecution gives t the result that this drone has computed under startToken.
-func (s *scheduler) finishExecution(t *task, startToken token, computed outcome, now time.Duration) {
+// finishExecution gives t the result that this drone has computed. Unless it is the holder, the result is fenced.
+func (s *scheduler) finishExecution(t *task, computed outcome, now time.Duration) {
 	executed := min(t.tailWork, now-t.readyAt)
-	finished := &result{outcome: computed, token: startToken, queued: now - t.readyAt - executed, executed: executed}
+	finished := &result{outcome: computed, token: token{drone: s.self}, queued: now - t.readyAt - executed, executed: executed}
 	if t.token.drone == s.self {
 		finished.token = t.token
 	}

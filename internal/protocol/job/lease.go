@@ -41,7 +41,7 @@ type lease struct {
 	requestAt      time.Duration // next request to the requester
 
 	renewedAt, renewAt time.Duration // of the holder
-	holderFinishAt     time.Duration // its latest prediction, on the standby
+	holderFinishAt     time.Duration // its prediction in the latest renewal
 }
 
 // setLease takes a lease that arrives at now and ends at until.
@@ -60,7 +60,7 @@ func (d *taskTable) getLeaseTimes(t *task) (interval, duration time.Duration) {
 	}
 	limit := maxReportDelay
 	if !t.allowsLate {
-		limit = min(max(t.remaining/3, maxRenewalInterval), limit)
+		limit = min(max(t.remaining/3, maxUnansweredInterval), limit)
 	}
 	return min(interval, limit*2/5), min(2*interval+timeout, limit)
 }
@@ -81,7 +81,7 @@ func (d *taskTable) getGrace(t *task, now time.Duration) time.Duration {
 	}
 	grace := max((presenceFactor-1)*duration, presenceFactor*d.getTimeout(partner))
 	if t.isBackground(now) {
-		grace = max(grace, backgroundGrace)
+		grace = max(grace, backgroundGrace, (t.holderFinishAt-t.leaseUntil)/2) // its turn is far away
 	}
 	return grace
 }
@@ -147,7 +147,8 @@ func (k *leaseKeeper) becomeHolder(t *task, now time.Duration) {
 
 // maintainLease stops a holder whose lease has lapsed and promotes a standby whose holder is silent.
 func (k *leaseKeeper) maintainLease(t *task, now time.Duration) {
-	if interval, _ := k.getLeaseTimes(t); now == k.resumedAt && t.role != roleHolder {
+	if now == k.resumedAt && t.role != roleHolder {
+		interval, _ := k.getLeaseTimes(t)
 		t.leaseUntil = max(t.leaseUntil, now+2*interval)
 	}
 	switch {

@@ -125,6 +125,19 @@ func TestBacklogCausesNoTakeoverAndLinearLeaseTraffic(t *testing.T) {
 		require.Zero(t, s.countEvents(audit.Takeover))
 		return sizeBytes
 	}
-	measureRenewalBytes(MaxOpenJobs, false)
+	require.Less(t, measureRenewalBytes(MaxOpenJobs, false)/MaxOpenJobs, 1300, "bytes for each job that cannot wait on its handheld")
 	require.Less(t, measureRenewalBytes(MaxOpenJobs, true), measureRenewalBytes(MaxOpenJobs/2, true)*23/10)
+}
+
+// An exhausted control budget delays all renewals, and takeovers would add to its load.
+func TestLiveHolderKeepsABackgroundJobWhoseResultIsFarAway(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newImageRequest()
+	request.Work.Rows, request.Work.MaxPartCount, request.Deadline = 40_000, 1, time.Hour
+	id := s.submitJob(request)
+	s.waitUntilAccepted(id)
+	s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeRenewal) }
+	s.Run(5 * time.Second)
+	require.Zero(t, s.countEvents(audit.Takeover)+int(s.handheld.Environment.Counters["job_leases_granted"]))
+	s.Filter = nil
+	s.requireSuccess(id)
 }

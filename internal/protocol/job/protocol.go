@@ -255,22 +255,21 @@ type leaseEntry struct {
 	finishes    []time.Duration // renewal: see listFinishes; empty if the division is final
 }
 
+// appendTo uses milliseconds, because the size of an entry limits the queue that a link's control budget can renew.
 func (e *leaseEntry) appendTo(buffer wire.Buffer) wire.Buffer {
-	buffer = e.token.appendTo(e.id.appendTo(buffer)).Duration(e.duration).Duration(e.finish).Size(e.standbyStrips).Bool(e.takesBoth)
-	buffer = buffer.Size(e.crashCount).Bool(e.mayHandOver).Size(len(e.finishes))
-	for _, finish := range e.finishes {
-		buffer = buffer.Duration(finish)
+	buffer = e.token.appendTo(e.id.appendTo(buffer)).Size(e.standbyStrips).Bool(e.takesBoth).Size(e.crashCount).Bool(e.mayHandOver).Size(len(e.finishes))
+	for _, duration := range append([]time.Duration{e.duration, e.finish}, e.finishes...) {
+		buffer = buffer.Size(int(duration.Milliseconds()))
 	}
 	return buffer
 }
 
 func readLeaseEntry(reader *wire.Reader) *leaseEntry {
-	e := &leaseEntry{
-		readID(reader), readToken(reader), min(reader.Duration(), nonPartnerTimeout), reader.Duration(),
-		division{reader.Count(StripCount - 1), reader.Bool()}, reader.Size(), reader.Bool(), make([]time.Duration, reader.Count(StripCount)),
+	e := &leaseEntry{id: readID(reader), token: readToken(reader), division: division{reader.Count(StripCount - 1), reader.Bool()}, crashCount: reader.Size(), mayHandOver: reader.Bool()}
+	durations := make([]time.Duration, 2+reader.Count(StripCount))
+	for index := range durations {
+		durations[index] = time.Duration(reader.Size()) * time.Millisecond
 	}
-	for index := range e.finishes {
-		e.finishes[index] = reader.Duration()
-	}
+	e.duration, e.finish, e.finishes = min(durations[0], nonPartnerTimeout), durations[1], durations[2:]
 	return e
 }

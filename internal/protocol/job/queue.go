@@ -96,7 +96,12 @@ func (t *task) runsFirst() bool { return t.execution != nil && t.isUninterruptib
 
 // visitSchedule calls visit for each task that has work on this drone, in the order of execution.
 func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release releaseTimes, work time.Duration)) {
-	for pass, tasks := range [][]*task{d.open, d.queue} {
+	visitTasks(d.open, d.queue, now, visit)
+}
+
+// visitTasks visits those of open that run first, and then the others of queue.
+func visitTasks(open, queue []*task, now time.Duration, visit func(t *task, release releaseTimes, work time.Duration)) {
+	for pass, tasks := range [][]*task{open, queue} {
 		for _, t := range tasks {
 			if t.runsFirst() != (pass == 0) || !t.isRunnable(now) {
 				continue
@@ -108,13 +113,11 @@ func (d *taskTable) visitSchedule(now time.Duration, visit func(t *task, release
 	}
 }
 
-// getScheduleBefore returns the work that runs before subject's.
+// getScheduleBefore returns the work that runs before subject's, which must be queued.
 func (d *taskTable) getScheduleBefore(subject *task, now time.Duration) (ahead schedule) {
-	d.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {
-		if !subject.runsFirst() && (t.rank < subject.rank || t.runsFirst()) {
-			ahead.addJob(release, work)
-		}
-	})
+	if !subject.runsFirst() {
+		visitTasks(d.open, d.queue[:slices.Index(d.queue, subject)], now, func(_ *task, release releaseTimes, work time.Duration) { ahead.addJob(release, work) })
+	}
 	return ahead
 }
 

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// The renewals of a job are up to maxRenewalInterval apart while it is far back in the queue, or a long
-	// queue would exhaust the link's control budget.
-	minRenewalInterval, maxRenewalInterval = 60 * time.Millisecond, time.Second
+	// The renewals of a job are up to maxRenewalInterval apart while it is far back in the queue and far from its
+	// deadline, or a long queue would exhaust the link's control budget. One without an answer is repeated sooner.
+	minRenewalInterval, maxUnansweredInterval, maxRenewalInterval = 60 * time.Millisecond, time.Second, 5 * time.Second
 	// renewalsPerWait is how many renewal intervals fit into the job's predicted wait for the processor.
 	renewalsPerWait = 3
 	// renewalBudgetBytes makes the renewals of one pair take at most 0.5% of their link.
@@ -51,18 +51,23 @@ func (k *leaseKeeper) renewLease(t *task, now time.Duration) *leaseEntry {
 	entry := &leaseEntry{id: t.id, token: t.token, duration: duration, division: t.division, crashCount: t.crashCount}
 	if t.role == roleHolder {
 		entry.finish = k.predictResult(t, now)
+		t.holderFinishAt = now + entry.finish
 	}
 	if t.isDivisionOpen() {
 		entry.finishes, entry.mayHandOver = k.listFinishes(t, now), k.mayHandOver(t)
 	}
 	ready, _ := t.predictInput(now)
 	if t.isAnswered && t.execution == nil {
-		extension := max(0, min((entry.finish-t.whole.Total-ready)/renewalsPerWait, maxRenewalInterval)-interval)
+		limit := maxRenewalInterval
+		if !t.allowsLate {
+			limit = min(limit, max(maxUnansweredInterval, (t.dueAt-now-entry.finish)/(2*renewalsPerWait)))
+		}
+		extension := max(0, min((entry.finish-t.whole.Total-ready)/renewalsPerWait, limit)-interval)
 		interval, entry.duration = interval+extension, duration+extension*5/4
 	} else if !t.isAnswered && now-t.partnerHeardAt < interval {
 		interval /= 4 // the standby may not have known the job yet
 	}
-	t.renewedAt, t.renewAt = now, now+interval
+	t.renewedAt, t.renewAt = now, now+min(interval, maxUnansweredInterval)
 	k.scheduleUpdate(t.renewAt)
 	return entry
 }
@@ -113,7 +118,7 @@ func (k *leaseKeeper) handleLease(origin mesh.NodeID, echo time.Duration, reader
 			continue
 		}
 		t.setLease(echo+answer.duration, now)
-		t.partnerHeardAt, t.isAnswered = now, true
+		t.partnerHeardAt, t.isAnswered, t.renewAt = now, true, max(t.renewAt, t.leaseUntil-maxUnansweredInterval*5/4)
 		switch {
 		case !t.isDivisionOpen():
 		case answer.takesBoth:

@@ -68,8 +68,8 @@ func (d *taskTable) estimateHalf(s *specification) Estimate {
 
 // estimateStrips returns the cost of stripCount adjacent strips. Any part has the halo of a half.
 func (t *task) estimateStrips(stripCount int) Estimate {
-	if stripCount == 0 || stripCount == StripCount {
-		return t.whole.scale(float64(stripCount) / StripCount)
+	if stripCount == StripCount {
+		return t.whole
 	}
 	return t.whole.scale(float64(t.half.Total)/float64(t.whole.Total) + float64(stripCount)/StripCount - 1.0/partCount)
 }
@@ -171,7 +171,7 @@ func (s *scheduler) mergeParts(t *task, now time.Duration) {
 		s.forbidSplit(t)
 		return
 	}
-	s.finishExecution(t, t.token, outcome{state: Succeeded, output: merged}, now)
+	s.finishExecution(t, outcome{state: Succeeded, output: merged}, now)
 }
 
 func (s *scheduler) forbidSplit(t *task) {
@@ -209,8 +209,6 @@ func (s *scheduler) listFinishes(t *task, now time.Duration) (finishes []time.Du
 func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead *schedule, now time.Duration) (best division) {
 	finishes := renewal.finishes
 	switch {
-	case renewal.takesBoth || !s.canHelp(t, renewal, now) || len(finishes) != 1 && t.half.Total == 0:
-		return division{}
 	case len(finishes) == 0:
 		return renewal.division
 	case len(finishes) > 1 && s.config.Tuning.Split == SplitAlways:
@@ -240,6 +238,10 @@ func (s *scheduler) chooseDivision(t *task, renewal *leaseEntry, ahead *schedule
 
 // divideWork adopts the standby's choice, and returns the time until its own output, or zero if it has no work.
 func (s *scheduler) divideWork(t *task, renewal *leaseEntry, now time.Duration) time.Duration {
+	if !s.canHelp(t, renewal, now) {
+		s.setDivision(t, division{})
+		return 0
+	}
 	if t.division == (division{}) {
 		s.assignRank(t, now) // behind the jobs that cannot afford to wait for it
 	}
@@ -250,9 +252,13 @@ func (s *scheduler) divideWork(t *task, renewal *leaseEntry, now time.Duration) 
 
 // canHelp reports whether a standby may take work. Moving a background job between two long queues would finish nothing sooner.
 func (s *scheduler) canHelp(t *task, renewal *leaseEntry, now time.Duration) bool {
-	var ownWork time.Duration
-	if t.isBackground(now+renewal.finish) && t.standbyStrips == 0 && renewal.crashCount == 0 {
-		s.visitSchedule(now, func(_ *task, _ releaseTimes, work time.Duration) { ownWork += work })
+	if renewal.takesBoth || len(renewal.finishes) != 1 && t.half.Total == 0 || t.crashCount > 0 {
+		return false
 	}
-	return ownWork < maxIdleWork && s.offersKind(t.kind) && s.config.Custody.GetFreeBytes() > 0 && t.crashCount == 0
+	isMovable := !t.isBackground(now+renewal.finish) || t.standbyStrips > 0 || renewal.crashCount > 0
+	var ownWork time.Duration
+	for index := 0; !isMovable && ownWork < maxIdleWork && index < len(s.queue); index++ {
+		ownWork += s.queue[index].getAssignedWork().Total
+	}
+	return ownWork < maxIdleWork && s.offersKind(t.kind) && s.config.Custody.GetFreeBytes() > 0
 }
