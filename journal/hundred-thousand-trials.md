@@ -59,3 +59,7 @@ The exact rule then failed 3 of 12,000 new seeds (3115149, 3115521 and 3120366),
 system. One drone lost its unsynced tombstone, got its copy back, and repaired it to the drone that still had a tombstone. That drone sent the tombstone once, to a requester that
 was down, and then served the job like any other. It now releases such a copy with the tombstone's receipt, which gives the partner the tombstone too
 (`job.TestTombstoneReleasesACopyThatARepairBringsBack`).
+
+Seed 3405943 later gave a second result with a partner that had a tombstone. The seed does not reproduce it on any of the 34 commits around that time, so the cause is inferred from the code.
+The release came one tick after the copy was taken, so a short input could be synced and confirmed first, and a failed read of the tombstone counted as none. Custody now asks
+for the tombstone before it takes an offer, and refuses the offer if the read fails (`job.TestDroneThatCannotReadItsTombstoneStoresNoCopyOfTheJob`).

@@ -180,6 +180,9 @@ type Owner interface {
 type StreamOwner interface {
 	Owner
 	HandleReserved(*Copy)
+	// FindReceipt is called before an offered item is copied. A receipt answers the offer and releases the
+	// sender's copy. mayExist without a receipt, as after a failed read, refuses the offer.
+	FindReceipt(offered *Item) (receipt []byte, mayExist bool)
 }
 
 // SequenceOwner is an Owner whose items have Predecessors.

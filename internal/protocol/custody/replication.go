@@ -46,9 +46,21 @@ func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 	}
 }
 
+// loadReceipt remembers the receipt that the owner has stored for item, and reports whether there may be one.
+func (r *replicator) loadReceipt(item *Item) bool {
+	owner, isStreamOwner := r.owners[item.Protocol].(StreamOwner)
+	if !isStreamOwner {
+		return false
+	}
+	receipt, mayExist := owner.FindReceipt(item)
+	r.rememberReceipt(item.ID, receipt)
+	return mayExist
+}
+
 func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	c := r.copies.Get(offered.ID)
 	hasNewBody, isStreamed := c == nil || offered.Revision > c.Revision, offered.source != bodyInline
+	mayBeReleased := c == nil && r.loadReceipt(&offered.Item)
 	switch {
 	case c == nil && r.receipts.Has(offered.ID):
 		r.sendRelease(origin.ID, offered.Class, offered.ID, r.receipts.Get(offered.ID))
@@ -56,7 +68,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	case c == nil && r.AwaitPredecessors(&offered.Item, func() { r.handleOffer(origin, offered) }):
 		offered.isSynced = false // its sender may drop the copy while the offer waits
 		return
-	case c == nil && !r.canAcceptOffer(offered), c != nil && r.isDraining && origin.ID != c.partner.ID:
+	case mayBeReleased, c == nil && !r.canAcceptOffer(offered), c != nil && r.isDraining && origin.ID != c.partner.ID:
 		r.countEvent("custody_offers_refused")
 		r.sendAbsence(origin.ID, offered.ID, offered.Class, offered.pairing, flagRefused)
 		return

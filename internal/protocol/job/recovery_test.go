@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -332,4 +333,26 @@ func TestTombstoneReleasesACopyThatARepairBringsBack(t *testing.T) {
 		require.NoError(t, err)
 		require.NotNil(t, receipt)
 	}
+}
+
+func TestDroneThatCannotReadItsTombstoneStoresNoCopyOfTheJob(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	id := s.submitJob(newRequest())
+	placement := s.waitUntilAccepted(id).Placement
+	standby := s.drones[placement.Standby]
+	staleDisk := standby.Disk.Clone()
+	s.requireSuccess(id)
+	s.requireEmptyStores()
+	s.handheld.Crash()
+	standby.Crash()
+	standby.Disk = staleDisk
+	s.startDrone(standby.Restart())
+	holder := s.drones[placement.Holder].Restart()
+	disk := &failingStore{holder.Store, tombstonePrefix, store.ErrUnreadable}
+	holder.Store = disk
+	s.startDrone(holder)
+	require.False(t, s.RunUntil(5*time.Second, func() bool { return s.drones[placement.Holder].custody.GetCopyCount() > 0 }))
+	require.NotZero(t, holder.Environment.Counters["custody_offers_refused"])
+	disk.err = nil
+	s.requireEmptyStores()
 }

@@ -33,7 +33,6 @@ type task struct {
 	token    token
 	storedOn [2]mesh.NodeID
 	result   *result
-	receipt  []byte // of this drone's tombstone, if the job had an outcome before this copy came
 
 	createdAt         time.Duration
 	dueAt             time.Duration

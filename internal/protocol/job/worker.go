@@ -90,8 +90,6 @@ func (w *Worker) updateTasks(now time.Duration) {
 	}
 	for _, t := range w.tasks.All() {
 		switch {
-		case t.receipt != nil:
-			w.releaseTask(t, t.receipt) // the partner gets the tombstone too, and presents no second result
 		case !t.copy.IsComplete() || !w.isDue(t.reportAt, now):
 		case w.config.IsRevoked(t.id.Requester.ID):
 			w.countEvent("job_released_for_revocation")
@@ -144,8 +142,16 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 	w.assignRank(t, now)
 	w.leases.adoptToken(t, w.pastTokens.Get(h.id))
 	w.leases.adoptToken(t, h.token)
-	t.receipt, _ = w.sendTombstone(h.id) // a repair or a rolled-back requester may bring a finished job back
 	return t
+}
+
+// FindReceipt implements custody.StreamOwner. A repair or a rolled-back requester may offer a finished job again.
+func (w *Worker) FindReceipt(offered *custody.Item) (receipt []byte, mayExist bool) {
+	h, err := decodeHeader(offered.Header)
+	if err != nil {
+		return nil, false
+	}
+	return w.sendTombstone(h.id)
 }
 
 // HandleReserved implements custody.StreamOwner.
