@@ -124,7 +124,8 @@ func (c *Custodian) handleProgress(origin mesh.NodeID, progress report) {
 }
 
 func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
-	item, senderLag := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}, reader.Duration()
+	item := custody.Item{Protocol: mesh.ProtocolMessage, Origin: sender}
+	senderLag, waitTime := reader.Duration(), reader.Duration()
 	for range reader.Count(custody.MaxPredecessors) {
 		item.Predecessors = append(item.Predecessors, readID(reader).String())
 	}
@@ -140,7 +141,7 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 	}
 	if !e.urgent {
 		link, _ := c.network.GetLink(sender) // a rerouted submission has none
-		c.throttle.recordSubmission(c.Clock.Now(), len(item.Body), max(senderLag, c.GetSustainedLag()), &link)
+		c.throttle.recordSubmission(c.Clock.Now(), len(item.Body), max(senderLag, c.GetSustainedLag()), waitTime, &link)
 	}
 	c.takeCustody(e, &item)
 }

@@ -12,10 +12,13 @@ const (
 	maxLag                         = 40 * time.Millisecond
 	guaranteedSubmissionsPerSecond = 50
 	// A radio is congested when a new upload would get less than minGrantedShare of its link. Submissions then
-	// keep guaranteedRadioShare of it. With their deliveries and receipts, messages take about four times that.
-	minGrantedShare      = 0.25
-	guaranteedRadioShare = 0.05
-	maxThrottleInterval  = 2 * time.Second
+	// keep maxRadioShare of it, which a busy command post needs. With their deliveries and receipts they take about
+	// four times that. The share falls to minRadioShare as their wait at the sender rises to backlogAge,
+	// because a backlog is late at either share, and jobs need the rest.
+	minGrantedShare              = 0.25
+	minRadioShare, maxRadioShare = 0.05, 0.12
+	backlogAge                   = time.Second
+	maxThrottleInterval          = 2 * time.Second
 	// throttleBurstCount messages are not slowed, so a person who types never notices the interval.
 	throttleBurstCount = 4
 )
@@ -34,14 +37,16 @@ func (b *leakyBucket) addWork(now, cost time.Duration) time.Duration {
 // thus converge on that rate, in equal shares, and the excess waits on their disks.
 type throttle struct{ queue leakyBucket }
 
-// recordSubmission counts an ordinary submission over link. lag is the greater of its sender's and this drone's.
-func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag time.Duration, link *mesh.Link) {
+// recordSubmission counts an ordinary submission over link, which has waited for waitTime at its sender. lag is
+// the greater of its sender's and this drone's.
+func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag, waitTime time.Duration, link *mesh.Link) {
 	var costSeconds float64
 	if lag > maxLag {
 		costSeconds = 1.0 / guaranteedSubmissionsPerSecond
 	}
 	if link.GrantedBytesPerSecond < minGrantedShare*link.BytesPerSecond {
-		costSeconds = max(costSeconds, float64(sizeBytes)/(guaranteedRadioShare*link.RadioBytesPerSecond+1))
+		share := maxRadioShare - (maxRadioShare-minRadioShare)*min(max(waitTime.Seconds()/backlogAge.Seconds(), 0), 1)
+		costSeconds = max(costSeconds, float64(sizeBytes)/(share*link.RadioBytesPerSecond+1))
 	}
 	t.queue.level = min(t.queue.addWork(now, time.Duration(costSeconds*float64(time.Second))), maxThrottleInterval)
 }

@@ -20,7 +20,7 @@ func measureThrottledRates(offeredRates []float64, lag time.Duration, link mesh.
 			if sentCounts[index] >= offeredRate*now.Seconds() || pacers[index].acquireToken(now) > 0 {
 				continue
 			}
-			control.recordSubmission(now, sizeBytes, lag, &link)
+			control.recordSubmission(now, sizeBytes, lag, now-time.Duration(sentCounts[index]/offeredRate*float64(time.Second)), &link)
 			pacers[index].setInterval(now, control.getInterval(now))
 			sentCounts[index]++
 			if now >= warmUp {
@@ -42,6 +42,7 @@ func TestCongestedDroneGivesMessagesTheirShareAndSlowsOnlyTheFastestSenders(t *t
 		"no congestion":   {maxLag, mesh.Link{}, []float64{5, 400, 400}, []float64{5, 400, 400}},
 		"within share":    {10 * maxLag, mesh.Link{}, []float64{5, 10, 30}, []float64{5, 10, 30}},
 		"lag":             {10 * maxLag, mesh.Link{}, []float64{10, 400, 400}, []float64{10, 20, 20}},
+		"busy senders":    {0, saturatedLink, []float64{10, 180, 180}, []float64{10, 180, 180}},
 		"saturated radio": {0, saturatedLink, []float64{10, 400, 400}, []float64{10, 78, 78}},
 	} {
 		require.InEpsilonSlice(t, test.expected, measureThrottledRates(test.offered, test.lag, test.link), 0.1, name)

@@ -177,7 +177,7 @@ func (s *sender) submitMessage(m *outgoing) bool {
 	default:
 		m.custodian = s.chooseDrone(m.custodian, m.failureCount)
 	}
-	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Size(len(predecessors))
+	datagram := s.beginDatagram(kindSubmit).Duration(s.GetSustainedLag()).Duration(s.Clock.Now() - m.queuedAt).Size(len(predecessors))
 	for _, earlier := range predecessors {
 		datagram = appendID(datagram, earlier.id)
 	}
