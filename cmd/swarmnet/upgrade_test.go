@@ -148,6 +148,15 @@ func (m *recordedMission) waitForDelivery(handheld *client.Handheld, isMatch fun
 	return matches[0]
 }
 
+func (m *recordedMission) waitForAttachment(handheld *client.Handheld, reference string, part int) (content []byte) {
+	require.EventuallyWithT(m, func(c *assert.CollectT) {
+		var err error
+		content, err = handheld.GetAttachment(m.Context(), reference, part)
+		require.NoError(c, err)
+	}, upgradeTimeout, 50*time.Millisecond)
+	return content
+}
+
 // checkAlerts requires that handheld has the mayday, and the survivor report with its picture.
 func (m *recordedMission) checkAlerts(handheld *client.Handheld) {
 	maydayID := readRecord[client.Message](m, "mayday.json").ID
@@ -156,6 +165,12 @@ func (m *recordedMission) checkAlerts(handheld *client.Handheld) {
 	delivery := m.waitForDelivery(handheld, func(d client.Delivery) bool { return d.ContentType == client.ContentTypeSurvivor })
 	require.NoError(m, json.Unmarshal(delivery.Data, &report))
 	require.Equal(m, readRecord[client.Job](m, "finished-job.json").ID, report.JobID)
+	if report.ThumbnailAttachment != "" { // formats 1 and 2 have the pictures in the report
+		report.Thumbnail = m.waitForAttachment(handheld, report.ThumbnailAttachment, 0)
+		for index := range report.People {
+			report.People[index].Crop = m.waitForAttachment(handheld, report.CropsAttachment, index)
+		}
+	}
 	require.Equal(m, "image/jpeg", http.DetectContentType(report.Thumbnail))
 	for _, person := range report.People {
 		require.Equal(m, "image/jpeg", http.DetectContentType(person.Crop))
@@ -198,7 +213,7 @@ func (m *recordedMission) checkIncidents() {
 }
 
 func TestMissionStoredByAnEarlierVersionOpensWhole(t *testing.T) {
-	for _, format := range []int{1, 2} {
+	for _, format := range []int{1, 2, 3} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { checkRecordedMission(t, format) })
 	}
 }
