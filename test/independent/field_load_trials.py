@@ -1,6 +1,8 @@
 """The field trials of a saturated processor, narrow links, and maydays behind other messages."""
 
+import os
 import random
+import signal
 import subprocess
 import sys
 import threading
@@ -15,6 +17,7 @@ from recording import start_thread
 
 FLOOD_MAYDAY_LIMIT_S = 1
 NARROW_RATE_KBIT = 1000
+SHORT_STALL_S = 0.3  # fits between a handheld's refusal at 1.6 s and the limit of P4
 
 
 def require_overload(trial: Trial, min_success_count: int) -> None:
@@ -37,6 +40,38 @@ def run_saturated_processor(trial: Trial) -> None:
     require_overload(trial, 60)
     time.sleep(3)
     require_success(trial, "overload-ends", [client.run_job("h0", images[0])])
+
+
+def offer_surge_with_stalls(trial: Trial, min_stall_s: float, max_stall_s: float) -> list[tuple[float, float]]:
+    """Offers 80 jobs a second for 40 s to nodes on one core, and stops all of their processes together every 3 to 6 s. Returns each stall's start and end."""
+    with pin_new_processes(trial.generator):
+        (swarm, client), image = trial.start_swarm(4, 6), trial.write_image()
+    generator, stalls_s = random.Random(trial.generator.random()), []
+    submitter = start_thread(offer_jobs, trial, 40, 80, lambda job_generator: client.run_job(job_generator.choice(swarm.handhelds), image))
+    while not wait_until(lambda: not submitter.is_alive(), generator.uniform(3, 6)):
+        for handheld in swarm.handhelds:
+            client.send_message(handheld, "team")
+        process_ids, start_s = swarm.list_process_ids(), time.monotonic()
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        time.sleep(generator.uniform(min_stall_s, max_stall_s))
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+        stalls_s.append((start_s, time.monotonic()))
+    require_overload(trial, 40)
+    time.sleep(3)
+    require_success(trial, "overload-ends", [client.run_job("h0", image)])
+    return stalls_s
+
+
+def run_short_stalls(trial: Trial) -> None:
+    """A surge of jobs while all processes repeatedly stop for up to 0.3 s. Every time limit applies."""
+    offer_surge_with_stalls(trial, 0.1, SHORT_STALL_S)
+
+
+def run_long_stalls(trial: Trial) -> None:
+    """A surge of jobs while all processes repeatedly stop for up to 2 s. An overdue answer must follow at once."""
+    trial.faults.pauses_s = offer_surge_with_stalls(trial, SHORT_STALL_S, 2)
 
 
 def run_narrow_link(trial: Trial) -> None:

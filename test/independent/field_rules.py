@@ -10,6 +10,7 @@ from field_swarm import get_handheld
 from response_rules import FINAL_JOB_STATES
 
 REFUSAL_LIMIT_S, COMMIT_LIMIT_S = 2, 0.5
+RESPONSE_LIMIT_S = 0.4  # the part of REFUSAL_LIMIT_S that a handheld leaves for its response
 MAX_FAILED_FRACTION = 0.001
 
 Scanner = collections.abc.Callable[[str, str], dict | None]  # the result of `swarmnet scan` for an image and a kind; None if it fails
@@ -28,6 +29,17 @@ class Faults:
     interrupted_keys: set[str] = dataclasses.field(default_factory=set)  # of jobs that were open when their handheld was killed
     stalled_keys: set[str] = dataclasses.field(default_factory=set)  # of those among them whose disk was stalled until then
     untraceable_keys: set[str] = dataclasses.field(default_factory=set)  # of jobs whose outcome was erased from the handheld and from every drone
+    pauses_s: list[tuple[float, float]] = dataclasses.field(default_factory=list)  # the start and end of each stop of all processes, in order
+
+    def extend_limit(self, sent_s: float, limit_s: float) -> float:
+        """Returns the time limit of a request. A pause that began before limit_s extends it to RESPONSE_LIMIT_S after the pause."""
+        for start_s, end_s in self.pauses_s:
+            if start_s < sent_s + limit_s:
+                limit_s = max(limit_s, end_s + RESPONSE_LIMIT_S - sent_s)
+        return limit_s
+
+    def was_paused(self, sent_s: float, answered_s: float) -> bool:
+        return any(start_s < answered_s and sent_s < end_s for start_s, end_s in self.pauses_s)
 
 
 def group_by_key(exchanges: list[Exchange], kind: str) -> list[list[Exchange]]:
@@ -56,7 +68,7 @@ def check_field_jobs(evidence: Evidence, exchanges: list[Exchange], faults: Faul
     for group in group_by_key(exchanges, "job"):
         post, named = group[0], check_answers(evidence, group, faults)
         if post.status == 429:
-            evidence.require("P4-refusal-time", post.get_duration_s() <= REFUSAL_LIMIT_S, "%s got 429 after %.2f s", post.key, post.get_duration_s())
+            evidence.require("P4-refusal-time", post.get_duration_s() <= faults.extend_limit(post.sent_s, REFUSAL_LIMIT_S), "%s got 429 after %.2f s", post.key, post.get_duration_s())
         if not named:
             continue
         finals = [exchange for exchange in named if exchange.body["state"] in FINAL_JOB_STATES]
@@ -71,12 +83,14 @@ def check_field_jobs(evidence: Evidence, exchanges: list[Exchange], faults: Faul
             evidence.require("P1-allow-late", job["state"] == "succeeded", "%s has allow_late and is %s: %s", job["id"], job["state"], job.get("reason"))
         if post.key in faults.interrupted_keys:
             continue
-        elapsed_s = finals[0].answered_s - named[0].sent_s
+        sent_s = named[0].sent_s
+        elapsed_s = finals[0].answered_s - sent_s
         if job["state"] == "refused":
-            evidence.require("P4-refusal-time", elapsed_s <= REFUSAL_LIMIT_S, "%s was refused (%s) after %.2f s", job["id"], job.get("reason"), elapsed_s)
+            evidence.require("P4-refusal-time", elapsed_s <= faults.extend_limit(sent_s, REFUSAL_LIMIT_S), "%s was refused (%s) after %.2f s", job["id"], job.get("reason"), elapsed_s)
         elif not job["allow_late"]:
-            evidence.require("P4-deadline", elapsed_s <= job["deadline_ms"] / 1000 + COMMIT_LIMIT_S, "%s %s after %.2f s, deadline %d ms", job["id"], job["state"], elapsed_s, job["deadline_ms"])
-        if job["state"] != "refused" and expected is not None:
+            limit_s = faults.extend_limit(sent_s, job["deadline_ms"] / 1000 + COMMIT_LIMIT_S)
+            evidence.require("P4-deadline", elapsed_s <= limit_s, "%s %s after %.2f s, deadline %d ms", job["id"], job["state"], elapsed_s, job["deadline_ms"])
+        if job["state"] != "refused" and expected is not None and not faults.was_paused(sent_s, finals[0].answered_s):
             admitted_count += 1
             if job["state"] != "succeeded":
                 failures.append((job["id"], job.get("reason"), job.get("detail")))

@@ -138,6 +138,12 @@ class FieldSwarm:
             ]
         subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
+    def list_process_ids(self) -> list[int]:
+        """Returns the IDs of the nodes' processes and of their scan processes."""
+        node_ids = [process.pid for process in self.processes.values()]
+        paths = [path for node_id in node_ids for path in pathlib.Path(f"/proc/{node_id}/task").glob("*/children")]
+        return node_ids + [int(child_id) for path in paths for child_id in path.read_text().split()]
+
     def list_exited_nodes(self) -> list[str]:
         return [node for node, process in self.processes.items() if process.poll() is not None]
 

@@ -42,6 +42,8 @@ class FieldRecord:
 PERMITTED_EDITS = [
     lambda r: None,
     lambda r: r.finish_job("refused", 2),
+    lambda r: (r.faults.pauses_s.append((1, 3)), r.finish_job("refused", 3.3)),
+    lambda r: (r.faults.pauses_s.append((1, 4)), r.finish_job("failed", 4.3)),
     lambda r: r.add_repeat("b"),
     lambda r: (r.faults.damaged.add("h1"), r.faults.damaged_ids.add("a"), r.deliveries.pop(0)),
     lambda r: (r.faults.destroyed.add("h0"), r.messages[0].body.update(state="stored"), r.deliveries.pop()),
@@ -80,7 +82,12 @@ VIOLATIONS = [
     ("P3-order", lambda r: (r.add_repeat("a"), r.add_repeat("b"))),
     ("P3-order", lambda r: r.deliveries.reverse()),
     ("P4-admission", lambda r: r.finish_job("failed", 3)),
+    ("P4-admission", lambda r: (r.faults.pauses_s.append((-2, -0.1)), r.finish_job("failed", 3))),
     ("P4-deadline", lambda r: r.finish_job("failed", 3.6)),
+    ("P4-deadline", lambda r: (r.faults.pauses_s.append((1, 3)), r.finish_job("failed", 3.6))),
+    ("P4-refusal-time", lambda r: (r.faults.pauses_s.append((0.2, 1.5)), r.finish_job("refused", 2.1))),
+    ("P4-refusal-time", lambda r: (r.faults.pauses_s.append((1, 3)), r.finish_job("refused", 3.5))),
+    ("P4-refusal-time", lambda r: (r.faults.pauses_s.append((2.1, 3)), r.finish_job("refused", 3.1))),
     ("P4-refusal-time", lambda r: r.finish_job("refused", 2.1)),
     ("P4-refusal-time", lambda r: r.jobs.append(Exchange("job", "h0", "jobs", "rejected", answered_s=2.1, status=429))),
 ]
