@@ -16,7 +16,7 @@ const (
 	// four times that. The share falls to minRadioShare as their wait at the sender rises to backlogAge,
 	// because a backlog is late at either share, and jobs need the rest.
 	minGrantedShare              = 0.25
-	minRadioShare, maxRadioShare = 0.05, 0.12
+	minRadioShare, maxRadioShare = 0.05, 0.1
 	backlogAge                   = time.Second
 	maxThrottleInterval          = 2 * time.Second
 	// throttleBurstCount messages are not slowed, so a person who types never notices the interval.

@@ -42,7 +42,7 @@ func TestCongestedDroneGivesMessagesTheirShareAndSlowsOnlyTheFastestSenders(t *t
 		"no congestion":   {maxLag, mesh.Link{}, []float64{5, 400, 400}, []float64{5, 400, 400}},
 		"within share":    {10 * maxLag, mesh.Link{}, []float64{5, 10, 30}, []float64{5, 10, 30}},
 		"lag":             {10 * maxLag, mesh.Link{}, []float64{10, 400, 400}, []float64{10, 20, 20}},
-		"busy senders":    {0, saturatedLink, []float64{10, 180, 180}, []float64{10, 180, 180}},
+		"busy senders":    {0, saturatedLink, []float64{10, 150, 150}, []float64{10, 150, 150}},
 		"saturated radio": {0, saturatedLink, []float64{10, 400, 400}, []float64{10, 78, 78}},
 	} {
 		require.InEpsilonSlice(t, test.expected, measureThrottledRates(test.offered, test.lag, test.link), 0.1, name)
