@@ -136,7 +136,7 @@ type Network interface {
 	// about 100 ms later on a fast link. Call it at least once per maxSilence while work depends on peer.
 	MonitorNeighbor(peer Peer, maxSilence time.Duration) Liveness
 	// GetChannel returns the latest survey of the channel toward neighbor. While it is called every
-	// tick, the survey is at most about 5 ms old.
+	// tick, the survey is at most about 5 ms old. The ID of any handheld, linked or not, selects a drone's access channel.
 	GetChannel(neighbor NodeID) Channel
 	// PredictSurvival returns the probability that the link to neighbor works throughout the next
 	// horizon, or 0 if there is no such link.

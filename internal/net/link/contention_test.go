@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -137,4 +138,30 @@ func TestMessagesShareFramesOnASharedChannelWithLateAcknowledgements(t *testing.
 	f.run(300 * millisecond)
 	assert.Len(t, f.getNode(d(1)).received, messageCount)
 	assert.Less(t, frameCount, messageCount/4)
+}
+
+func TestFlowRegainsItsRateAsSoonAsOtherSendersLeaveTheChannel(t *testing.T) {
+	const freeShare, observation = 0.03, 200 * millisecond
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 2, hasSurvey: true})
+	sender, receiver := f.nodes[0], f.nodes[1]
+	sender.startUpload(d(1), 1<<30)
+	f.run(200 * millisecond)
+	f.filter = func(_ mesh.NodeID, packet radio.Packet) bool {
+		return len(packet.Data) < PacketDatagramBytes || f.random.Float64() < freeShare
+	}
+	for end := f.now + 600*millisecond; f.now < end; f.runTick() {
+		f.otherBusyTime += time.Duration(float64(mesh.TickInterval) * (1 - freeShare))
+	}
+	f.filter = nil
+	clear(receiver.bulkBytes)
+	f.run(observation)
+	assert.Greater(t, float64(receiver.bulkBytes[d(0)])/observation.Seconds(), getPayloadRate(20, 0)/2)
+}
+
+func TestSharedChannelThatIsSlowerThanItsHintIsMeasured(t *testing.T) {
+	const mbit = 2
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 2, hasSurvey: true, hasNoHints: true, radioKeys: fmt.Sprint("rate_mbit: ", mbit)})
+	f.nodes[0].startUpload(d(1), 1<<30)
+	f.run(2 * time.Second)
+	assert.InEpsilon(t, getPayloadRate(mbit, 0), f.nodes[0].GetNeighbor(d(1)).Describe(f.now).BytesPerSecond, 0.3)
 }

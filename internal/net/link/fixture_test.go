@@ -46,6 +46,8 @@ type fixture struct {
 	random   *rand.Rand
 	counters mesh.Counters
 	nodes    []*testNode
+	// otherBusyTime is the time for which the surveys report other senders.
+	otherBusyTime time.Duration
 	// filter sees each packet on arrival and returns false to drop it.
 	filter func(destination mesh.NodeID, packet radio.Packet) bool
 }
@@ -179,7 +181,7 @@ func (r testRadio) Send(destination radio.Address, data []byte, controlBytes int
 
 func (r testRadio) SurveyChannel(radio.Address) mesh.Channel {
 	if r.node.fixture.options.hasSurvey {
-		return mesh.Channel{ID: 1}
+		return mesh.Channel{ID: 1, SampledAt: r.node.fixture.now, BusyTime: r.node.fixture.otherBusyTime}
 	}
 	return mesh.Channel{}
 }

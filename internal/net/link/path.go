@@ -89,12 +89,12 @@ func (p *path) GetChannel() mesh.Channel {
 	return mesh.Channel{}
 }
 
-// isChannelShared reports whether other nodes have used much of the link's channel since the previous call.
-func (p *path) isChannelShared() bool {
+// measureFreeShare returns the share of the time since the previous call in which no other node held the link's channel.
+func (p *path) measureFreeShare() float64 {
 	previous := p.survey
 	p.survey = p.GetChannel()
-	ownTime := p.survey.TransmitTime - previous.TransmitTime
-	return p.survey.BusyTime-previous.BusyTime-ownTime > ownTime/2
+	otherTime := p.survey.BusyTime - previous.BusyTime - (p.survey.TransmitTime - previous.TransmitTime)
+	return 1 - min(1, float64(max(0, otherTime))/float64(max(1, p.survey.SampledAt-previous.SampledAt)))
 }
 
 // recordLoss updates the loss estimate with missingCount lost packets followed by the latest one.

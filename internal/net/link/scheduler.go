@@ -199,10 +199,10 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 	rate, inFlightBytes := s.window.rate, float64(inFlight.inFlightBytes)
 	feedbackDelay := s.roundTrip.getBase() + 3*s.roundTrip.getJitter()
 	switch {
+	case s.survey.ID != 0: // a stall is that of the channel, and more data only lengthens its queue
+		feedbackDelay += 2*s.lag - windowMargin/2
 	case s.window.excess > 0 && class != mesh.ClassMessage:
 		feedbackDelay -= windowMargin / 2 // the queue bridges a late acknowledgement
-	case s.survey.ID != 0:
-		feedbackDelay += 2 * s.lag // other stalls are those of the channel, and more data only lengthens its queue
 	default:
 		feedbackDelay += min(s.getStall(), 2*windowMargin)
 	}

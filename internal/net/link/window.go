@@ -74,7 +74,13 @@ func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, no
 	if w.baselineTime == d.sentTime {
 		w.baselineRate = w.rate
 	}
-	if w.excess < target/2 || w.emptyTime != mesh.Never {
+	return target
+}
+
+// schedulePause empties the queue if the baseline is old, or if an excess may be a longer propagation delay.
+// With carrier sense, a lasting excess is usually the wait for the channel.
+func (w *congestionWindow) schedulePause(now time.Duration, d *delivery, delay, target time.Duration, roundTrip *roundTripEstimator, hasCarrierSense bool) {
+	if w.excess < target/2 || w.emptyTime != mesh.Never || hasCarrierSense {
 		w.targetTime = now
 	}
 	switch {
@@ -84,7 +90,6 @@ func (w *congestionWindow) recordDelay(now time.Duration, d *delivery, delay, no
 	case now > w.renewalTime:
 		w.emptyQueue(now, max(roundTrip.getMean()/2, 2*(target+w.excess)))
 	}
-	return target
 }
 
 // takeSample ends the current span at d, unless it is too short. linkLoss is the link's loss estimate.
@@ -131,17 +136,22 @@ func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 		noise += carrierSenseJitter
 	}
 	target := w.recordDelay(now, d, delay, noise, &n.roundTrip)
+	w.schedulePause(now, d, delay, target, &n.roundTrip, n.survey.ID != 0)
 	sample, isValid := w.takeSample(d, target, jitter, min(n.loss, maxLoss))
+	if w.spanStart != *d {
+		return
+	}
+	freeShare := n.measureFreeShare()
 	if !isValid {
 		return
 	}
 	// Messages need no grant, so they may meet those of a few other senders at the receiver without notice.
 	mayCollide := !n.outgoing.isListed && (len(n.radio.flows) > 0 || sample.servedRate > w.getCapacity(now)*2/maxSharingFactor)
-	sample.isShared = sample.isLimited && (n.isChannelShared() || n.hasRadioQueue() || n.incoming.isListed || mayCollide)
-	w.addSample(now, sample)
-	if n.survey.ID != 0 && w.excess < -target/2 && !sample.isQueued {
-		// Carrier sense starves a sender in bursts, and gives no airtime to an empty queue.
-		w.rate = max(w.rate, min(2*w.rate, w.getCapacity(now)))
+	sample.isShared = sample.isLimited && (n.hasRadioQueue() || n.incoming.isListed || mayCollide)
+	if n.survey.ID != 0 && sample.isQueued && sample.isLimited {
+		w.addChannelSample(now, sample, freeShare/float64(max(1, len(n.radio.flows))))
+	} else {
+		w.addSample(now, sample)
 	}
 	if sample.isLimited {
 		n.radio.recordLinkCapacity(w.getCapacity(now))

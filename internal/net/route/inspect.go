@@ -58,6 +58,9 @@ func (t *neighborTable) MonitorNeighbor(peer mesh.Peer, maxSilence time.Duration
 
 // GetChannel implements mesh.Network.
 func (t *neighborTable) GetChannel(id mesh.NodeID) mesh.Channel {
+	if up := t.layer.GetNeighbors(); id.IsHandheld() && len(up) > 0 && up[len(up)-1].Peer.ID.IsHandheld() {
+		return up[len(up)-1].GetChannel()
+	}
 	if n := t.layer.GetNeighbor(id); n != nil {
 		return n.GetChannel()
 	}

@@ -35,7 +35,7 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	if p.best.refusal != "" {
 		return p
 	}
-	b.access.peer, b.access.bytesPerSecond, p.best.refusal = requester, access.RadioBytesPerSecond, ReasonNoStandby
+	b.access.bytesPerSecond, p.best.refusal = access.RadioBytesPerSecond, ReasonNoStandby
 	if b.access.survey.ID != 0 {
 		b.access.bytesPerSecond = min(access.RadioBytesPerSecond, access.BytesPerSecond) // a channel carries one link at a time
 	}

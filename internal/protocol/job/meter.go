@@ -11,8 +11,7 @@ import (
 
 // radioMeter averages the share of a radio's rate that chunks use.
 type radioMeter struct {
-	bytesPerSecond float64     // the latest measurement of any link of the radio, or zero
-	peer           mesh.NodeID // of that link
+	bytesPerSecond float64 // the latest measurement of any link of the radio, or zero
 	channelMeter
 	totalBytes  int64
 	utilization float64
@@ -113,18 +112,18 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 		doneWork = now - m.sampledAt // the processor was busy, however little it achieved
 	}
 	m.wasBusy = slices.ContainsFunc(m.queue, func(t *task) bool { return t.execution != nil && t.copy.IsComplete() })
-	uploadCount := m.countUploads()
+	uploadCount, meshPeer := m.countUploads(), mesh.NodeID(0)
 	for _, link := range m.network.GetDroneLinks() {
 		neighbor, _ := decodeLoad(link.Status)
-		m.mesh.peer, m.mesh.bytesPerSecond, uploadCount = link.Peer.ID, link.RadioBytesPerSecond, uploadCount+neighbor.uploadCount
+		meshPeer, m.mesh.bytesPerSecond, uploadCount = link.Peer.ID, link.RadioBytesPerSecond, uploadCount+neighbor.uploadCount
 	}
 	for _, t := range m.queue {
 		t.sampleInflow(now)
 		t.isContended = uploadCount > 2
 	}
 	m.utilization = min(1, m.utilization*decay+float64(doneWork)/float64(utilizationWindow))
-	m.mesh.addSample(m.config.Transfers.DroneBytes, m.network.GetChannel(m.mesh.peer), decay)
-	m.access.addSample(m.config.Transfers.HandheldBytes, m.network.GetChannel(m.access.peer), decay)
+	m.mesh.addSample(m.config.Transfers.DroneBytes, m.network.GetChannel(meshPeer), decay)
+	m.access.addSample(m.config.Transfers.HandheldBytes, m.network.GetChannel(mesh.HandheldID(0)), decay)
 	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/10.0) // both drones of a job count it
 	m.offers.decayCounts(now - m.sampledAt)
 	m.publishAt, m.sampledAt = now+loadInterval, now
