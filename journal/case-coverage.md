@@ -14,6 +14,8 @@ Go tests are named without their prefix `Test`. *Field* names a trial of `test/i
 | M2: `overfull_outbox` required the mayday for everybody except the team mate who was behind | Field `lagging_team_mate`, which failed on 7d10bdd |
 | Q2: the limit for a mayday in a flood was 3 s on real processes | Field `flooded_link`, `flooded_processor`, with 1 s |
 | J8: the assertion of a handheld's `recovering` flag had been dropped with the method that it called | Field `full_offline` |
+| O2: no test opened data of 7d10bdd, although the marks and the start of the store had changed since | The upgrade test has a mission of that commit. It passed at once |
+| J2: no trial stopped the processes while many started jobs were still refusable | Field `short_stalls`, `long_stalls` |
 
 ## Storage
 

@@ -26,9 +26,9 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | Test or rule | Change | Why it stays |
 |---|---|---|
 | `checker/rollback.go`, `untraceable_keys`, and four recovery tests that expected `unknown` | After a rollback of the requester's own disk, a job may be decided again: as a timeout after 1 s of asking, or with the result of drones that never learned of a timeout. It used to become `unknown` | The old rule made every ordinary restart lose results ([crash-or-rollback.md](crash-or-rollback.md)), and such a rollback is outside the promises. Two different results, a wrong result and `unknown` are now violations. The checker cannot tell whether a drone with the tombstone was in reach of a timeout; `job.TestStaleLedgerAdoptsItsOutcomeAfterALongAbsence` and the trial `rollback` test that |
-| `TestSaturatingMessagesAndBulkShareALink` | Messages get a fifth of a saturated link instead of half, with the same tolerance | A changed weight, not a wider limit ([delay-window.md](delay-window.md)). With 350 messages/s of 6 KB on 10 Mbit/s links, message p99 was 267 ms against the release's 270 |
+| `TestSaturatingMessagesAndBulkShareALink` (restored in 2b8ae67) | Messages get a fifth of a saturated link instead of half, with the same tolerance | A changed weight, not a wider limit ([delay-window.md](delay-window.md)). With 350 messages/s of 6 KB on 10 Mbit/s links, message p99 was 267 ms against the release's 270 |
 | `TestLocateGivesNoPositionWithoutGrounds` | The case without a focal length is gone | Such a file now gets a position, and a new test requires that its uncertainty covers every lens |
-| `TestOpenedAttachmentGoesFirstAndThenEachPriority` (new since the release) | One custodian instead of several, and a wait | A strict order across custodians that announce at different times is not promised |
+| `TestOpenedAttachmentGoesFirstAndThenEachPriority` (new since the release, and restored in af929a3) | One custodian instead of several, and a wait | A strict order across custodians that announce at different times is not promised |
 
 ## Changed, and as strict
 
@@ -57,6 +57,27 @@ A list of test names showed the deletions. Where a test had a seed, other seeds 
 | `route.TestCrowdLargerThanOneBeaconIsAdvertised` | The lists of handhelds are gone. It is now `…IsReached`, and requires a delivery to each of the same 300. Accepted as stricter |
 | `TestRenewalThatCrossesAClaimDoesNotWithdrawIt` and `TestSlowLinkHandsOverOnlyAJobThatWouldBeLate` | Accepted, since both tested only internal state. Replaced with their mechanisms (a claim timer, a round-trip limit) by `TestClaimReservesTheStandbysTimeUntilItIsWithdrawn` and `TestSlowLinkNeedsAGreaterGainForAHandOver` ([reasons](one-work-division.md)) |
 | The simulator fixture's `startJob`; the checker's paid share of a split | Accepted. The fixture takes the holder from its `holding` record, because the standby now starts first. The checker requires that completed parts cover every column, instead of adding up halves, which is stricter |
+
+## Every changed limit since 7d10bdd
+
+Some verdicts of the table above came in the same commit as their change (11152f4, acc8e50, 9e31b45, 744cb46, d567080). A model that wrote none of
+that code therefore read the whole diff of the tests from 7d10bdd again. These are all of its changed limits, workloads and seeds. Renames and new tests are left out.
+
+| Test or rule | Change | Verdict |
+|---|---|---|
+| `link.TestSaturatingMessagesAndBulkShareALink` | Messages get half of a link again, instead of a fifth | Restored |
+| `attachment.TestOpenedAttachmentGoesFirstAndThenEachPriority` | No wait, and no fixed custodian | Restored |
+| `send_team_backlog` of the field trials | No retry of a refused team message for 10 s | Restored |
+| `predict.TestFilterLearnsTheChannel`, `TestGapsInTheBeaconsOfAStrongLinkAreLearnedAsOutages` | 40 seeds instead of 1. The tolerance of 0.002 applies to the outages that occurred, and a new one of 0.0005 to the mean | Stricter |
+| `route.TestCrowdLargerThanOneBeaconIsReached` | 300 deliveries instead of 300 adverts | Stricter |
+| The checker's paid share; `P2-executed` | The parts must cover every column, and have the same edge | Stricter |
+| `custody.TestCopyWithARefusedPieceIsNotReportedAndIsSentAgain` | One write failure in both cases, instead of none after an early refusal | As strict |
+| `api.TestRefusalNeedsNoEventLoop`; the simulator's `startJob` | The code `overloaded`; the holder comes from its `holding` record | As strict |
+| The two hand-over tests of `job`; the two throttle tests of `message` | Replaced with their mechanisms | As strict. The new throttle test measures rates, where the old ones read the controller's state |
+| `route.TestQualityPreservesSurvival`, the row `scope_hops`, `message.TestStreamInTwoPagesKeepsItsHigherMark` | Deleted with their mechanisms | Accepted. The last case is now in the test of the conversion |
+| `message.TestMostRecentMarksAreKeptAcrossRestarts` | Up to 64 of the latest 65,536 marks may be lost, instead of none | **Weaker**, and accepted: a mark matters only after two handhelds are lost, and the table keeps twice as many |
+| `message.TestFullMarkTableTakesLessThan48BytesPerMark` | The total limit is 6 MiB instead of 3, with the same limit for each mark | **Weaker** in the total, and accepted |
+| `checker/rollback.go` | It reads `tombstoned` records, and accepts three more cases without one | **Weaker** in those cases and stricter in two. Accepted, since each needs a rollback of the requester's disk |
 
 ## Five files that the first reading left out
 
