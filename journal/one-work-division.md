@@ -96,3 +96,28 @@ The last two changes were not measured apart. A job of a 256-job backlog now cos
 
 On stalling disks, the handheld can upload the job again when a drone's sync is late. Doing so after 100 or 40 ms instead of 250 gave a p99 of 578 and 559 against 582, for 2.5 and 3.1 times
 the repeated uploads. On a disk that all drones share, every job would be uploaded twice, so the limit stays.
+
+## A second round without gain
+
+Traces of the slowest jobs showed two patterns. A second copy waits on the mesh while the handheld's radio is idle. And a standby changes the division because its own input
+is late, which discards work although no result can precede its copy. I expected a gain from each remedy, and none exceeds the noise, so none was kept.
+
+Simulator, `variants/third.yaml` with 10 messages/s for 15 s. Cells give p50 / p99 in ms, without and with the change.
+
+| Change | Load, seeds | Without | With |
+|---|---|---|---|
+| A backfill: after its upload, the handheld sends the input to the second drone from the last chunk backward | Single radios, 61 and 62 | 426 / 899 | 421 / 882 |
+| A backfill only if both access radios are idle | The same | 426 / 899 | 420 / 893 |
+| The same | Single radios, 63 to 66 | 433 / 936 | 430 / 969 |
+| The same | Peak, 61 to 64 | 244 / 435 | 244 / 449 |
+| A backfill, and the plan prefers a second drone that the handheld hears | Single radios, 61 and 62 | 426 / 899 | 421 / 941 |
+| A new division counts no gain before both copies are complete | Peak, 61 to 64 | 244 / 435 | 245 / 438 |
+| The same | Raw frames, 61 and 62 | 179 / 316 | 180 / 314 |
+| And it needs a larger gain while the input arrives, and a standby finishes a stolen part | Peak, 61 to 64 | 244 / 435 | 244 / 440 |
+| The plan adds its own latest jobs to a neighbor's advertised work, and charges for its utilization | Raw frames, 63 to 68 | 182 / 326 | 183 / 322 |
+| The same | Peak, 61 to 64 | 244 / 435 | 244 / 448 |
+
+A sixth of the jobs on single radios had a backfill. I did not find out why it shortens no tail; the slow second copies at peak were on few drones, whose partners the handhelds may not hear.
+
+**Real processes again.** One run on eight machines had a p99 of 503 ms with eighths against 470 at 7d10bdd. So 7d10bdd and 67b4750 ran alternately on `variants/third.yaml` with 400 messages/s for 25 s,
+on a busy host, seeds 71 to 73. They gave 258 / 426, 261 / 430 and 260 / 449 against 253 / 458, 254 / 436 and 250 / 438. Pooled over 7,518 jobs each, that is 260 / 435 against 252 / 442: the median gains, and the p99 does not.

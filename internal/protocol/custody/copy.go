@@ -111,18 +111,18 @@ type Copy struct {
 	isOnDisk     bool    // some revision is synced
 	predecessors []*Copy // the copies of Item.Predecessors, until the first confirmation
 
-	partnerState    partnerState
-	wasConfirmed    bool // the item may have been acknowledged, so its repair overrides quotas
-	hasConfirmation bool // this run has seen a confirmation, so the item has been on two drones
-	isRecovered     bool // read from disk and not confirmed since, so it may never have been
-	pairing         pairing
-	partner         *partner
-	previousPartner mesh.NodeID   // is told to drop its copy once the new pairing is confirmed
-	rejected        []mesh.NodeID // drones that failed as partner since the last confirmation
-	pairedAt        time.Duration
-	answeredAt      time.Duration // of the partner's latest state
-	queryAt         time.Duration
-	isRetried       bool // an unanswered query or repair has spent budget
+	partnerState      partnerState
+	mayBeAcknowledged bool // the item may have been acknowledged, so its repair overrides quotas
+	wasOnTwoDrones    bool // this run has seen a confirmation, so the item has been on two drones
+	isRecovered       bool // read from disk and not confirmed since, so it may never have been
+	pairing           pairing
+	partner           *partner
+	previousPartner   mesh.NodeID   // is told to drop its copy once the new pairing is confirmed
+	rejected          []mesh.NodeID // drones that failed as partner since the last confirmation
+	pairedAt          time.Duration
+	answeredAt        time.Duration // of the partner's latest state
+	queryAt           time.Duration
+	isRetried         bool // an unanswered query or repair has spent budget
 }
 
 // IsComplete reports whether the whole body is in memory.

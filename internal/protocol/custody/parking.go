@@ -74,7 +74,7 @@ func (p *parking) removeItems(id string, parked *parkedItems) {
 
 // isProvisional reports whether c is kept and may never have been on two drones.
 func (c *Copy) isProvisional() bool {
-	return c != nil && !c.hasConfirmation && !c.isRemoved()
+	return c != nil && !c.wasOnTwoDrones && !c.isRemoved()
 }
 
 // IsRecovered reports whether c was read from disk and has not been confirmed since.

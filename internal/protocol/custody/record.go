@@ -150,7 +150,7 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 		return errors.New("the envelope is malformed or its protocol has no owner")
 	}
 	c := s.createCopy(item, len(item.Body))
-	c.bodyState, c.isOnDisk, c.wasConfirmed, c.isRecovered = bodySynced, true, true, true
+	c.bodyState, c.isOnDisk, c.mayBeAcknowledged, c.isRecovered = bodySynced, true, true, true
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
 	s.setPartner(c, partnerID, storedPairing)
 	s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})

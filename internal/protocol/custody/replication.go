@@ -86,7 +86,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	if c.partner == nil || offered.pairing != c.pairing || origin.ID != c.partner.ID {
 		r.setPartner(c, origin.ID, offered.pairing)
 	}
-	c.wasConfirmed = c.wasConfirmed || offered.isRepair
+	c.mayBeAcknowledged = c.mayBeAcknowledged || offered.isRepair
 	if isStreamed && hasNewBody {
 		r.reserveBody(c, offered.sizeBytes)
 	}

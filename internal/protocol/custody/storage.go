@@ -146,8 +146,8 @@ func (s *copyStore) writeCopies(copies ...*Copy) {
 			c.bodyState = bodyWriting
 		}
 		record := &operations[len(operations)-1]
-		record.IsUrgent, record.UseReserve = c.IsUrgent, c.wasConfirmed
-		record.SyncNow = c.IsUrgent && len(c.predecessors) == 0 || c.Protocol == mesh.ProtocolJob && !c.wasConfirmed // a result waits for its input
+		record.IsUrgent, record.UseReserve = c.IsUrgent, c.mayBeAcknowledged
+		record.SyncNow = c.IsUrgent && len(c.predecessors) == 0 || c.Protocol == mesh.ProtocolJob && !c.mayBeAcknowledged // a result waits for its input
 	}
 	s.config.Store.Write(func(err error) {
 		for index, c := range copies {

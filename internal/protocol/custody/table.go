@@ -94,7 +94,7 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 	}
 	t.budget.RecordSuccess(false)
 	t.resolveOrphan(c)
-	c.wasConfirmed, c.hasConfirmation, c.isRecovered = true, true, false
+	c.mayBeAcknowledged, c.wasOnTwoDrones, c.isRecovered = true, true, false
 	c.rejected, c.predecessors, c.Predecessors = nil, nil, nil
 	c.outgoing.Close()
 	c.outgoing = nil

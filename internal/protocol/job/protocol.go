@@ -64,8 +64,9 @@ func readSpecification(reader *wire.Reader) specification {
 
 func readVersion1Specification(reader *wire.Reader) specification {
 	s := specification{
-		reader.Uint(), reader.Text(), reader.Size(), Work{Bytes: reader.Size()}, reader.Duration(), reader.Duration(),
-		reader.Size(), reader.Bool(), reader.Bool(), false, false,
+		attempt: reader.Uint(), kind: reader.Text(), sizeBytes: reader.Size(), work: Work{Bytes: reader.Size()},
+		remaining: reader.Duration(), uploadWithin: reader.Duration(), queuedBytes: reader.Size(),
+		isUrgent: reader.Bool(), allowsLate: reader.Bool(),
 	}
 	if s.sizeBytes == 0 || max(s.sizeBytes, s.work.Bytes) > MaxInputBytes || len(s.kind) > MaxKindBytes || s.remaining > MaxDeadline {
 		reader.Fail()
@@ -142,8 +143,9 @@ func (b *bid) appendTo(buffer wire.Buffer) wire.Buffer {
 
 func readBid(reader *wire.Reader) bid {
 	return bid{
-		reader.Uint(), Reason(reader.Text()), reader.Node(), reader.Node(),
-		reader.Duration(), reader.Duration(), reader.Duration(), reader.Duration(), readProbability(reader), reader.Bool(),
+		attempt: reader.Uint(), refusal: Reason(reader.Text()), holder: reader.Node(), standby: reader.Node(),
+		ready: reader.Duration(), finish: reader.Duration(), service: reader.Duration(), cost: reader.Duration(),
+		survival: readProbability(reader), isDirect: reader.Bool(),
 	}
 }
 
@@ -232,8 +234,9 @@ func (r *report) appendTo(buffer wire.Buffer) wire.Buffer {
 
 func readReport(reader *wire.Reader) report {
 	r := report{
-		readToken(reader), reader.Bool(), reader.Bool(), reader.Duration(), readPair(reader),
-		reader.Duration(), reader.Bool(), reader.Size(), mesh.Incarnation(reader.Uint()), nil,
+		token: readToken(reader), canFinish: reader.Bool(), requestsLease: reader.Bool(), sentAt: reader.Duration(),
+		storedOn: readPair(reader), finish: reader.Duration(), isStalled: reader.Bool(), crashCount: reader.Size(),
+		queriedBy: mesh.Incarnation(reader.Uint()),
 	}
 	if reader.More() {
 		r.result = readResult(reader)
@@ -265,7 +268,11 @@ func (e *leaseEntry) appendTo(buffer wire.Buffer) wire.Buffer {
 }
 
 func readLeaseEntry(reader *wire.Reader) *leaseEntry {
-	e := &leaseEntry{id: readID(reader), token: readToken(reader), division: division{reader.Count(StripCount - 1), reader.Bool()}, crashCount: reader.Size(), mayHandOver: reader.Bool()}
+	e := &leaseEntry{
+		id: readID(reader), token: readToken(reader),
+		division:   division{standbyStrips: reader.Count(StripCount - 1), takesBoth: reader.Bool()},
+		crashCount: reader.Size(), mayHandOver: reader.Bool(),
+	}
 	durations := make([]time.Duration, 2+reader.Count(StripCount))
 	for index := range durations {
 		durations[index] = time.Duration(reader.Size()) * time.Millisecond

@@ -113,10 +113,10 @@ func visitTasks(open, queue []*task, now time.Duration, visit func(t *task, rele
 	}
 }
 
-// getScheduleBefore returns the work that runs before subject's, which must be queued.
+// getScheduleBefore returns the work that runs before subject's.
 func (d *taskTable) getScheduleBefore(subject *task, now time.Duration) (ahead schedule) {
 	if !subject.runsFirst() {
-		visitTasks(d.open, d.queue[:slices.Index(d.queue, subject)], now, func(_ *task, release releaseTimes, work time.Duration) { ahead.addJob(release, work) })
+		visitTasks(d.open, d.queue[:d.findRankIndex(subject.rank)], now, func(_ *task, release releaseTimes, work time.Duration) { ahead.addJob(release, work) })
 	}
 	return ahead
 }

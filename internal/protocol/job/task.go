@@ -113,9 +113,15 @@ type taskTable struct {
 	open        []*task // those with an execution
 }
 
+// findRankIndex returns the number of queued tasks whose rank is below rank.
+func (d *taskTable) findRankIndex(rank int64) int {
+	index, _ := slices.BinarySearchFunc(d.queue, rank, func(other *task, rank int64) int { return cmp.Compare(other.rank, rank) })
+	return index
+}
+
 // enqueueTask inserts t after the tasks of the same rank, and makes its rank unique.
 func (d *taskTable) enqueueTask(t *task) {
-	index, _ := slices.BinarySearchFunc(d.queue, t.rank, func(other *task, rank int64) int { return cmp.Compare(other.rank, rank) })
+	index := d.findRankIndex(t.rank)
 	for ; index < len(d.queue) && d.queue[index].rank == t.rank; index++ {
 		t.rank++
 	}
