@@ -220,3 +220,15 @@ func TestTeamMessageIsNotRefusedForAPresentMemberThatLagsBehindAnAbsentOne(t *te
 	s.waitUntil("the present member has all", func() bool { return s.handhelds[2].Environment.Counters["message_delivered"] == uint64(len(bodies)) })
 	require.Equal(t, bodies, s.readBodies(2))
 }
+
+func TestMaydayIsRepeatedBehindFewerBytesOnANarrowLink(t *testing.T) {
+	for bytesPerSecond, expected := range map[float64]State{2.5e6: "", 125e3: Stored} {
+		s := newSmallCapacitySwarm(t, 2)
+		path := s.handhelds[0].port.getPath()
+		path.BytesPerSecond, path.expiresAt = bytesPerSecond, mesh.Never
+		s.sendText(0, strings.Repeat("x", MaxBodyBytes), 1)
+		id := s.sendRequest(0, buildRepeatedMayday(1))
+		s.Run(100 * time.Millisecond)
+		require.Equal(t, expected, s.getStatus(id).RepeatState)
+	}
+}

@@ -2,6 +2,7 @@ package message
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
@@ -10,8 +11,11 @@ import (
 // outbox's memory. One drone can then hold them all when an urgent message escalates them.
 const maxOpenDeliveries = maxCustodyDeliveries
 
-// A recipient is far behind when it lacks more than maxLagBytes of a stream, which take 0.1 s on a link of 20 Mbit/s.
-const maxLagBytes = 256 << 10
+// A recipient is far behind when it lacks more of a stream than maxLagBytes, or than the sender's link carries in maxLagAirtime.
+const (
+	maxLagBytes   = 256 << 10
+	maxLagAirtime = 100 * time.Millisecond
+)
 
 // usage counts messages and the bytes of their bodies.
 type usage struct{ messageCount, sizeBytes int }
@@ -80,7 +84,9 @@ func (b *outbox) applyQuota(m *outgoing, recipients []mesh.NodeID) (deferred []m
 func (b *outbox) listLagging(m *outgoing, recipients []mesh.NodeID) (lagging []mesh.NodeID) {
 	for index := 0; m.BuildRepeatBody != nil && index < len(recipients); index++ {
 		key := streamKey{m.lane, recipients[index]}
-		if used := b.getStreamUsage(key); b.backlogs.Get(key).isActive() || used.sizeBytes+used.messageCount*summaryBytes > maxLagBytes {
+		used := b.getStreamUsage(key)
+		lagBytes := used.sizeBytes + used.messageCount*summaryBytes
+		if b.backlogs.Get(key).isActive() || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
 			lagging = append(lagging, key.recipient)
 		}
 	}
