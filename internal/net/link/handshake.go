@@ -24,6 +24,9 @@ import (
 const (
 	handshakeRetryInterval = 25 * time.Millisecond
 	handshakeAttemptCount  = 4
+	// On a shared channel a hint causes one initiation, at most once per sharedInitiationInterval. The radio repeats
+	// a lost frame itself, and a crowd's retries would take the airtime of the responses. See journal/mayday-on-one-channel.md.
+	sharedInitiationInterval = time.Second
 	// handshakeLifetime is how long one ephemeral key is offered, or one candidate is retained.
 	handshakeLifetime = 2 * time.Second
 	// handshakeHoldoff is the minimum age of a session before an unauthenticated hint replaces it.
@@ -209,6 +212,9 @@ func (h *handshaker) sendInitiation(n *Neighbor) time.Duration {
 	if i.remainingCount > 0 && h.now >= i.dueTime {
 		i.dueTime = h.now + h.environment.ComputeBackoff(handshakeRetryInterval, handshakeAttemptCount-i.remainingCount, maxProbeInterval)
 		i.remainingCount--
+		if surveyor, hasSurvey := h.radio.(radio.Surveyor); hasSurvey && surveyor.SurveyChannel(i.address).ID != 0 {
+			i.dueTime, i.remainingCount = h.now+sharedInitiationInterval, 0
+		}
 		h.sendBulletin(i.address, h.keyring.GetEnrollment(h.self))
 		h.sendHandshakePacket(n, i.address, i.packet)
 	}
