@@ -15,6 +15,8 @@ import (
 // DrainTimeout is how long a departing drone waits for IsDrained. Copies that remain are kept on its disk.
 const DrainTimeout = 10 * time.Second
 
+const departurePollInterval = 20 * time.Millisecond
+
 // Drone is a drone. All its methods run on the event loop.
 type Drone struct {
 	*Stack
@@ -119,4 +121,24 @@ func (n *Drone) GetSnapshot() DroneSnapshot {
 		UnconfirmedCount: n.custody.GetUnconfirmedCount(), HeldJobCount: n.worker.GetHeldJobCount(),
 		StoredBytes: n.custody.GetStoredBytes(),
 	}
+}
+
+// StartDeparture calls Drain, and then onDone once IsDrained holds or DrainTimeout has passed. after schedules a
+// callback on the event loop.
+func (d *Drone) StartDeparture(after func(time.Duration, func()), onDone func()) {
+	d.Drain()
+	deadline := d.environment.Clock.Now() + DrainTimeout
+	var pollDrain func()
+	pollDrain = func() {
+		switch {
+		case d.IsDrained():
+			onDone()
+		case d.environment.Clock.Now() >= deadline:
+			d.environment.Logger.Warn("departing before the hand-over finished", "timeout", DrainTimeout, "copies", d.GetSnapshot().CopyCount)
+			onDone()
+		default:
+			after(departurePollInterval, pollDrain)
+		}
+	}
+	after(departurePollInterval, pollDrain)
 }

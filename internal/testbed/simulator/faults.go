@@ -7,14 +7,11 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
-
-const departurePollInterval = 20 * time.Millisecond
 
 // IsRunning implements scenario.Fleet.
 func (s *Swarm) IsRunning(id mesh.NodeID) bool { return s.getNode(id).machine.process.IsRunning() }
@@ -141,16 +138,8 @@ func (s *Swarm) restartMachine(target *machine, disk scenario.Disk) {
 
 // startDeparture hands the drone's copies over and then ends its process in an orderly way.
 func (m *machine) startDeparture() {
-	process, departing, deadline := m.process, m.nodes[0].drone, m.process.Now()+assembly.DrainTimeout
-	departing.Drain()
-	var poll func()
-	poll = func() {
-		if !departing.IsDrained() && process.Now() < deadline {
-			process.After(departurePollInterval, poll)
-			return
-		}
+	m.nodes[0].drone.StartDeparture(m.process.After, func() {
 		_ = m.log.Close() // It fails only on an injected disk fault, which makes this exit a crash.
 		m.stop()
-	}
-	poll()
+	})
 }

@@ -1,4 +1,4 @@
-// Package inprocess runs a small swarm on one real event loop, for the tests of the local interfaces.
+// Package inprocess is the fixture of the local interfaces' tests: a small swarm in one nodeset.Set, with an HTTP API.
 // Only the radio is a model; the protocol stack, stores, detector and service layer are the real ones.
 package inprocess
 
@@ -7,6 +7,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"testing"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/identity"
@@ -22,7 +22,11 @@ import (
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/live/emulator"
+	"github.com/vuhara/swarmnet/internal/testbed/live/nodeset"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
+	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
 	"github.com/vuhara/swarmnet/internal/ui/api"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -40,6 +44,7 @@ const Timeout = 30 * time.Second
 
 const scenarioText = `
 duration_s: 300
+origin: {latitude: 10, longitude: 20}
 area: {width_m: 300, height_m: 300}
 drones: [{name: fleet, count: 3, speed_mps: [0, 0]}]
 handhelds: [{name: rescuers, count: 4}]`
@@ -111,7 +116,7 @@ func Start(t testing.TB, options Options) *Swarm {
 func (s *Swarm) Restart() {
 	s.stop()
 	s.loop, s.radios = host.NewLoop(), map[mesh.NodeID]*switchedRadio{}
-	closers := s.addNodes()
+	closeNodes := s.addNodes()
 	token, err := api.LoadOrCreateToken(filepath.Join(s.directory, "token"))
 	require.NoError(s.t, err)
 	server, err := api.Listen(api.Config{
@@ -129,20 +134,14 @@ func (s *Swarm) Restart() {
 		s.stop = func() {}
 		cancel()
 		require.NoError(s.t, errors.Join(<-results, <-results))
-		for _, closeResource := range closers {
-			closeResource()
-		}
+		require.NoError(s.t, closeNodes())
 	}
 	for _, member := range s.Service.GetHandhelds() {
 		s.waitForDroneCount(member, 3)
 	}
 }
 
-func (s *Swarm) addNodes() (closers []func()) {
-	startedAt := s.loop.Clock().Now()
-	getRunTime := func() time.Duration { return s.loop.Clock().Now() - startedAt }
-	medium, err := channel.NewMediumFromText(scenarioText, getRunTime)
-	require.NoError(s.t, err)
+func (s *Swarm) addNodes() (closeNodes func() error) {
 	mission, err := identity.GenerateMission(1, devices)
 	require.NoError(s.t, err)
 	s.authority, s.keyrings = mission.Authority, nil
@@ -150,51 +149,58 @@ func (s *Swarm) addNodes() (closers []func()) {
 	require.NoError(s.t, err)
 	log, err := s.loop.OpenStoreWith(store.Config{FileSystem: fileSystem, Logger: Logger, ArchiveInterval: 5 * time.Second})
 	require.NoError(s.t, err)
-	closers = append(closers, func() { require.NoError(s.t, log.Close()) })
-
-	config := service.Config{Loop: s.loop, Origin: geo.Origin{Latitude: 10, Longitude: 20}, Logger: Logger}
+	nodes := s.newNodeSet()
 	for _, device := range devices {
 		keyring, err := mission.NewKeyring(device.ID)
 		require.NoError(s.t, err)
 		s.keyrings = append(s.keyrings, keyring)
-		s.radios[device.ID] = &switchedRadio{Radio: medium.Attach(device.ID)}
-		nodeConfig := assembly.Config{
-			Environment: s.loop.NewEnvironment(device.ID, Logger), Keyring: keyring, Radio: s.radios[device.ID], Limits: medium.Model.Scenario.GetLimits(),
-			Navigator: medium.Model.Trace.NewNavigator(device.ID, getRunTime), Store: store.WithPrefix(log, device.ID.String()+"/"), Tuning: s.Options.Tuning,
-		}
-		if s.Options.WrapStore != nil {
-			nodeConfig.Store = s.Options.WrapStore(nodeConfig.Store)
-		}
-		if device.ID.IsDrone() {
-			closers = append(closers, s.addDrone(nodeConfig))
-			continue
-		}
-		node, err := assembly.NewHandheld(nodeConfig)
-		require.NoError(s.t, err)
-		s.addNode(node, nodeConfig.Environment)
-		member := service.NewMember(nodeConfig, node)
-		member.Presence = node.Presence
-		if s.Options.Adapt != nil {
-			s.Options.Adapt(&member)
-		}
-		config.Members, config.Keyring, config.Counters = append(config.Members, member), keyring, nodeConfig.Environment.Counters
+		s.addNode(nodes, nodes.NewNodeConfig(device.ID, keyring, store.WithPrefix(log, device.ID.String()+"/")))
 	}
-	s.Service = service.New(config)
-	return closers
+	s.Service = service.New(nodes.ServiceConfig)
+	return func() error { return errors.Join(log.Close(), nodes.Close()) }
 }
 
-func (s *Swarm) addDrone(nodeConfig assembly.Config) (closeRunner func()) {
-	runner, err := executor.NewRunner(executor.RunnerConfig{Post: s.loop.Post})
+func (s *Swarm) newNodeSet() (nodes *nodeset.Set) {
+	parsed, err := scenario.Parse(scenarioText)
 	require.NoError(s.t, err)
-	node, err := assembly.NewDrone(nodeConfig, runner)
+	flights, err := trace.Generate(parsed)
 	require.NoError(s.t, err)
-	s.addNode(node, nodeConfig.Environment)
-	return runner.Close
+	startTime, address := time.Now(), netip.MustParseAddrPort("127.0.0.1:0")
+	config := emulator.Config{
+		Model:  channel.NewModel(parsed, flights),
+		Locate: func(mesh.NodeID) netip.AddrPort { return address },
+		Now:    func() time.Duration { return time.Since(startTime) },
+	}
+	for _, device := range devices {
+		config.Nodes = append(config.Nodes, device.ID)
+	}
+	nodes, err = nodeset.New(nodeset.Config{
+		Loop: s.loop, Logger: Logger, Emulator: config, Tuning: s.Options.Tuning, OnError: func(err error) { s.t.Error(err) },
+	})
+	require.NoError(s.t, err)
+	address = nodes.Emulator.GetAddress()
+	return nodes
 }
 
-// addNode makes the loop tick node every time, because the medium does not announce packets.
-func (s *Swarm) addNode(node mesh.Node, environment *mesh.Environment) {
-	s.loop.AddOnDemand(node, environment, func() bool { return true })
+func (s *Swarm) addNode(nodes *nodeset.Set, config assembly.Config) {
+	id := config.Environment.Self.ID
+	s.radios[id] = &switchedRadio{Radio: config.Radio}
+	config.Radio = s.radios[id]
+	if s.Options.WrapStore != nil {
+		config.Store = s.Options.WrapStore(config.Store)
+	}
+	if id.IsDrone() {
+		_, _, err := nodes.AddDrone(config, executor.ModeNative)
+		require.NoError(s.t, err)
+		return
+	}
+	node, err := nodes.AddHandheld(config)
+	require.NoError(s.t, err)
+	member := &nodes.ServiceConfig.Members[id.Index()]
+	member.Presence = node.Presence
+	if s.Options.Adapt != nil {
+		s.Options.Adapt(member)
+	}
 }
 
 // GetHandheld returns the service's handle of the handheld with callsign.

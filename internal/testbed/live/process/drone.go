@@ -2,7 +2,6 @@ package process
 
 import (
 	"path/filepath"
-	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
@@ -30,19 +29,10 @@ func newDroneRole(p *process) (role, error) {
 			p.evidence.Append(history.AuditRecord{Event: event, Drone: id, Time: history.ToMicros(p.getLoadTime())})
 		}
 	}
-	runner, err := executor.NewRunner(executor.RunnerConfig{Post: p.loop.Post, After: p.loop.After, Mode: p.ComputeMode, Pace: p.scenario.GetPace(id)})
+	node, runner, err := p.nodeSet.AddDrone(config, p.ComputeMode)
 	if err != nil {
 		return nil, err
 	}
-	p.closers = append(p.closers, func() error {
-		runner.Close()
-		return nil
-	})
-	node, err := assembly.NewDrone(config, runner)
-	if err != nil {
-		return nil, err
-	}
-	p.loop.AddOnDemand(node, config.Environment, p.emulator.GetPacketCheck(id))
 	return &droneRole{p, node, runner}, nil
 }
 
@@ -52,16 +42,7 @@ func (d *droneRole) getState() State {
 }
 
 func (d *droneRole) startDeparture() {
-	d.node.Drain()
-	d.process.loop.Every(20*time.Millisecond, func() {
-		if d.node.IsDrained() {
-			d.process.stop(nil)
-		}
-	})
-	d.process.loop.After(assembly.DrainTimeout, func() {
-		d.process.logger.Warn("departing before the hand-over finished", "timeout", assembly.DrainTimeout, "copies", d.getState().CopyCount)
-		d.process.stop(nil)
-	})
+	d.node.StartDeparture(d.process.loop.After, func() { d.process.stop(nil) })
 }
 
 func (*droneRole) startLoad()     {}

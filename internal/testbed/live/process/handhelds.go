@@ -31,24 +31,21 @@ type handheldRole struct {
 
 func newHandheldRole(p *process) (role, error) {
 	h := &handheldRole{process: p, nextOperationAt: math.MinInt64}
-	config := service.Config{Loop: p.loop, Origin: p.scenario.Origin, Logger: p.logger}
 	for _, id := range p.Self.GetNodes() {
 		nodeConfig, err := p.newStackConfig(id, p.newHandheldStore(id))
 		if err != nil {
 			return nil, err
 		}
-		node, err := assembly.NewHandheld(nodeConfig)
+		node, err := p.nodeSet.AddHandheld(nodeConfig)
 		if err != nil {
 			return nil, err
 		}
-		p.loop.AddOnDemand(node, nodeConfig.Environment, p.emulator.GetPacketCheck(id))
 		h.nodes = append(h.nodes, node)
-		config.Keyring, config.Counters = nodeConfig.Keyring, nodeConfig.Environment.Counters
-		config.Members = append(config.Members, service.NewMember(nodeConfig, node))
 	}
 	if err := h.createDrivers(); err != nil {
 		return nil, err
 	}
+	config := p.nodeSet.ServiceConfig
 	if p.Interactive != nil {
 		for index, node := range h.nodes {
 			config.Members[index].Presence = node.Presence

@@ -21,6 +21,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/live/emulator"
+	"github.com/vuhara/swarmnet/internal/testbed/live/nodeset"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
@@ -41,10 +42,9 @@ type process struct {
 	Spec
 	role     role
 	scenario *scenario.Scenario
-	tuning   assembly.Tuning
 	roster   *identity.Roster
 	model    *channel.Model
-	emulator *emulator.Emulator
+	nodeSet  *nodeset.Set
 	loop     *host.Loop
 	store    *store.Engine
 	logger   *slog.Logger
@@ -109,7 +109,8 @@ func (p *process) assembleNodes() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := p.scenario.DecodeTuning(&p.tuning); err != nil {
+	var tuning assembly.Tuning
+	if err := p.scenario.DecodeTuning(&tuning); err != nil {
 		return err
 	}
 	p.roster, err = identity.LoadRoster(p.MissionDirectory)
@@ -126,25 +127,23 @@ func (p *process) assembleNodes() (err error) {
 	}
 	p.closers = append(p.closers, p.store.Close)
 	p.model = channel.NewModel(p.scenario, flightTrace)
-	p.emulator, err = emulator.New(emulator.Config{Model: p.model, Nodes: nodes, Locate: p.locateNode, Now: p.getTraceTime})
+	p.nodeSet, err = nodeset.New(nodeset.Config{
+		Loop: p.loop, Logger: p.logger, Tuning: tuning, OnError: p.stopOnError,
+		Emulator: emulator.Config{Model: p.model, Nodes: nodes, Locate: p.locateNode, Now: p.getTraceTime},
+		BeforeTransmit: func() bool {
+			// The evidence of a tick reaches the kernel before its packets do, so no peer can have acted on
+			// something that a SIGKILL erases from the record.
+			p.flushEvidence()
+			return p.ctx.Err() == nil
+		},
+	})
 	if err != nil {
 		return err
 	}
-	p.closers = append(p.closers, p.emulator.Close)
-	p.loop.WatchSocket(p.emulator.GetSocket())
-	p.loop.BeforeTick(func() { p.stopOnError(p.emulator.Receive()) })
-	p.loop.AfterTick(func() {
-		// The evidence of a tick reaches the kernel before its packets do, so no peer can have acted on
-		// something that a SIGKILL erases from the record.
-		p.flushEvidence()
-		if p.ctx.Err() == nil {
-			p.stopOnError(p.emulator.Transmit())
-		}
-		p.loop.WakeWithin(p.emulator.GetWakeDelay())
-		p.reportStatus()
-	})
+	p.closers = append(p.closers, p.nodeSet.Close)
+	p.loop.AfterTick(p.reportStatus)
 	// Packets that arrived during recovery waited for the process, not for the emulator.
-	p.loop.After(5*mesh.TickInterval, p.emulator.ResetLag)
+	p.loop.After(5*mesh.TickInterval, p.nodeSet.Emulator.ResetLag)
 	if p.Self.First.IsDrone() {
 		p.role, err = newDroneRole(p)
 	} else {
@@ -154,13 +153,10 @@ func (p *process) assembleNodes() (err error) {
 }
 
 func (p *process) newStackConfig(id mesh.NodeID, nodeStore store.Store) (assembly.Config, error) {
-	environment := p.loop.NewEnvironment(id, p.logger.With("node", id))
-	p.counters = environment.Counters
 	keyring, err := identity.LoadKeyring(p.MissionDirectory, p.roster, id)
-	return assembly.Config{
-		Environment: environment, Keyring: keyring, Radio: p.emulator.GetRadio(id), Limits: p.scenario.GetLimits(),
-		Navigator: p.model.Trace.NewNavigator(id, p.getTraceTime), Store: nodeStore, Tuning: p.tuning,
-	}, err
+	config := p.nodeSet.NewNodeConfig(id, keyring, nodeStore)
+	p.counters = config.Environment.Counters
+	return config, err
 }
 
 func (p *process) locateNode(id mesh.NodeID) netip.AddrPort {
@@ -229,7 +225,7 @@ func (p *process) applyCommand(command Command) {
 }
 
 func (p *process) startMeasuring() {
-	p.emulator.ResetLag()
+	p.nodeSet.Emulator.ResetLag()
 	if p.ProfileFile == "" {
 		return
 	}

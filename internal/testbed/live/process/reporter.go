@@ -81,7 +81,7 @@ func (p *process) sendStatus(isFinal bool) {
 			addChildUsage(status.Sample, drone.runner.GetScanProcessID())
 		}
 		if isFinal || p.periodicCount%statusesPerTotals == 0 {
-			status.Sample.Counters, status.Sample.Emulator = maps.Clone(p.counters), new(p.emulator.GetStatistics())
+			status.Sample.Counters, status.Sample.Emulator = maps.Clone(p.counters), new(p.nodeSet.Emulator.GetStatistics())
 		}
 	}
 	p.enqueueStatus(status)
