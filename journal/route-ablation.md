@@ -68,3 +68,32 @@ The baseline loses 0.16% in *storm* and 0.91% in *faults*, with a p99 of 177 and
   links, and admission forecast from a rate that did not last. An infeasible job was admitted in 23 of 96 cases instead of 7. Bulk data now ignores queues, which gives 0.
 - Without a limit, a datagram for a vanished handheld went 17 times between its five drones. The search ends after five detours.
 - The rule that gives a directory backlog more of each beacon showed no effect below 1,000 drones. Without it, they had 52% of the directory after 11 s instead of 71%. It is back, and gives 67%.
+
+## A regression on one mesh channel
+
+The ablation used no shared air. With one mesh and one access channel (`bench/wifi/sizing.sh per_band 802.11a compressed 16 7001`), the smaller router
+relayed 3.7 times as many datagrams. Around the command post every access link has a queue, so drones passed each datagram to one another in search of a better last hop,
+and overloaded the mesh channel too. Each row is one run of that seed, whose share on time has a noise of about 2 points.
+
+| Router | Jobs on time | Message p99, s | Detours | Relayed | Absences |
+|---|---|---|---|---|---|
+| 7d10bdd, with its own link layer | 89.9% | 6.2 | 13,000 | 181,000 | 61 |
+| The smaller router | 82.3% | 27.8 | 126,000 | 671,000 | 487 |
+| Only one change of the last hop, and routes kept across a false break | 81.7% | 25.0 | 88,000 | 534,000 | 438 |
+| A direct link on a shared channel is always taken | 83.4% | 14.4 | 29,000 | 290,000 | 372 |
+| And queues on a shared channel are ignored | 85.8% | 12.1 | 14,000 | 237,000 | 355 |
+| And the absence timeout counts from the loss of the link | 88.2% | 11.4 | 13,000 | 228,000 | 214 |
+| Those three, with half the weight of the break probability | 86.7% | 9.8 | 8,000 | 181,000 | 190 |
+| Those three, with no cost for a stall, and routes kept across a false break | 86.1% | 9.2 | 15,000 | 202,000 | 208 |
+| Those three, and a handheld favors its preferred drones | 84.3% | 18.4 | 41,000 | 376,000 | 231 |
+
+A handheld on a shared channel sends a beacon every 3 s, so its record was often as old as the timeout, and any short break made it absent.
+
+**I took the detours for the cause, and they were a symptom.** The cause was a storm of handshakes, which commit 9455956 ended. After it, on seeds 7301 to 7303:
+
+| Router | Jobs on time | Message p99, ms | Link breaks | Absences |
+|---|---|---|---|---|
+| The smaller router | 97.4 to 100% | 414 to 548 | 334 to 661 | 48 to 64 |
+| With those three changes | 98.2 to 100% | 478 to 588 | 652 to 1,128 | 10 to 12 |
+
+Only the change of the absence timeout is kept. The two rules for shared channels had no effect on six seeds of `shared-air.yaml` either.

@@ -7,7 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// absenceTimeout is the age of its record at which an anchor without a link to a handheld declares it absent.
+// absenceTimeout is how long an anchor must have had neither a link to a handheld nor a newer record to declare it absent.
 const absenceTimeout = 3 * time.Second
 
 // locateHandheld enters the neighbor n into the directory. Its anchor is the drone that it prefers most. If that
@@ -43,7 +43,8 @@ func (d *droneRole) reviewRecords(now time.Duration) {
 		id, known := mesh.HandheldID(index), &d.directory.records[index]
 		isUsable := d.directory.isUsable(known.location)
 		switch {
-		case isUsable && known.getAnchor() == d.routes.self && toLocationTime(now)-known.time >= timeout && d.neighbors.getNeighbor(id) == nil:
+		case isUsable && known.getAnchor() == d.routes.self && toLocationTime(now)-known.time >= timeout &&
+			d.neighbors.getNeighbor(id) == nil && now-known.linkDownTime >= absenceTimeout:
 			// The mark is dated soon after the last observation here, so that any later one elsewhere overrides it.
 			d.directory.observeLocation(id, location{time: known.time + timeout/2, anchor: known.anchor, isAbsent: true})
 			d.environment.Counters["route_absences_declared"]++

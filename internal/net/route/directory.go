@@ -88,9 +88,10 @@ func readLocation(reader *wire.Reader, now time.Duration) location {
 // record is the directory entry of one handheld.
 type record struct {
 	location
-	preferred preferences // as of the handheld's latest beacon that this drone received
-	isQueued  bool
-	wasUsable bool // at the latest review
+	preferred    preferences   // as of the handheld's latest beacon that this drone received
+	linkDownTime time.Duration // when this drone last lost its link to the handheld
+	isQueued     bool
+	wasUsable    bool // at the latest review
 }
 
 // directory is a drone's record of every handheld's last known anchor and position. Each drone announces a

@@ -68,6 +68,14 @@ func (d *droneRole) runTimers(now time.Duration) {
 	}
 }
 
+func (d *droneRole) handleLinkDown(n *neighbor) {
+	if n.id.IsDrone() {
+		d.routes.recomputeRoutesVia(n)
+	} else if known := d.directory.getRecord(n.id); known != nil {
+		known.linkDownTime = d.environment.Clock.Now()
+	}
+}
+
 // A drone's beacon has a header: one parameter of the access channel, its status, and the number of drones
 // that it reaches. Handhelds then get its best mesh links. Drones get one parameter of the mesh channel, the
 // size of its directory, routes and directory records.

@@ -190,8 +190,8 @@ func (h *linkHandler) HandleLinkUp(up *link.Neighbor) { h.addNeighbor(up) }
 func (h *linkHandler) HandleLinkDown(down *link.Neighbor) {
 	n := down.Context.(*neighbor)
 	h.removeNeighbor(n)
-	if h.drone != nil && n.id.IsDrone() {
-		h.drone.routes.recomputeRoutesVia(n)
+	if h.drone != nil {
+		h.drone.handleLinkDown(n)
 	}
 }
 

@@ -141,6 +141,16 @@ func TestAbsentHandheldIsReportedAndItsDatagramsAreDroppedNearby(t *testing.T) {
 	w.requireDelivery(drone(0), handheld(0), "found")
 }
 
+func TestAbsenceTimeoutCountsFromTheLossOfTheLink(t *testing.T) {
+	w := newTestSwarm(t, newLine(3), []geo.Point{{Y: 0.3}})
+	anchor := w.GetStack(drone(0))
+	w.Kill(handheld(0))
+	require.True(t, w.RunUntil(10*time.Second, func() bool { return anchor.Link.GetNeighbor(handheld(0)) == nil }))
+	isAbsent := func() bool { return !anchor.Router.IsReachable(handheld(0)) }
+	require.False(t, w.RunUntil(2*time.Second, isAbsent))
+	require.True(t, w.RunUntil(2*time.Second, isAbsent))
+}
+
 func TestRestartedDronesRelearnTheDirectory(t *testing.T) {
 	w := newTestSwarm(t, newLine(10), []geo.Point{{Y: 0.3}, {X: 9, Y: 0.3}})
 	w.Run(20 * time.Second) // a restarted clock is now far behind the others
