@@ -18,6 +18,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/identity"
 )
 
+// leadingErrorCell matches a row that starts with a spreadsheet error, and would otherwise be skipped as a comment.
+var leadingErrorCell = regexp.MustCompile(`^#(N/A|DIV/0!|NAME\?|NULL!|NUM!|REF!|VALUE!)`)
+
 // columnPatterns match a lower-case column name whose punctuation is replaced by single spaces. They
 // list the accepted units, so that a column in minutes or feet is not misread.
 var columnPatterns = map[string]*regexp.Regexp{
@@ -84,6 +87,9 @@ func parseCSV(text string) (Recording, error) {
 	}
 	header := strings.TrimSpace(lines[headerIndex])
 	clear(lines[:headerIndex+1]) // empty lines keep the line numbers
+	if index := slices.IndexFunc(lines, leadingErrorCell.MatchString); index >= 0 {
+		return Recording{}, fmt.Errorf("line %d: the first column has the spreadsheet error %s", index+1, leadingErrorCell.FindString(lines[index]))
+	}
 	reader := csv.NewReader(strings.NewReader(strings.Join(lines, "\n")))
 	reader.Comma, reader.Comment, reader.FieldsPerRecord, reader.LazyQuotes = layout.separator, '#', -1, true
 	var table flightTable
