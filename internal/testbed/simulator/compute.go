@@ -79,13 +79,13 @@ func (r *runner) startPiece() {
 		}
 		r.running = nil
 		if piece.IsLast {
-			piece.Execution.finish()
+			piece.Execution.finishExecution()
 		}
 		r.startPiece()
 	})
 }
 
-func (e *execution) finish() {
+func (e *execution) finishExecution() {
 	e.runner.schedule.Remove(e)
 	task := e.progress.Task
 	output := binary.LittleEndian.AppendUint64(computeDigest(task.Input), e.runner.random.Uint64())

@@ -22,9 +22,9 @@ func (s *Swarm) ScheduleEvents() {
 		snapshots := diskSnapshots{}
 		for _, age := range scenario.ListStaleAges(events, index) {
 			// The targets are not known yet, so every candidate is copied.
-			s.After((event.AtS - age).Duration(), func() { snapshots[age] = s.cloneDisks(event.Kind == scenario.EventKillHandhelds) })
+			s.After((event.AtS - age).Duration(), func() { snapshots[age] = queue.cloneDisks(event.Kind == scenario.EventKillHandhelds) })
 		}
-		queue.schedule(event, func() {
+		queue.scheduleEvent(event, func() {
 			targets := selector.Select(event, s)
 			for _, target := range s.getMachines(targets) {
 				if len(snapshots) > 0 && !target.process.IsDead() {
@@ -51,7 +51,7 @@ type dueEvent struct {
 	apply       func()
 }
 
-func (q *eventQueue) schedule(event scenario.Event, apply func()) {
+func (q *eventQueue) scheduleEvent(event scenario.Event, apply func()) {
 	q.After(event.AtS.Duration(), func() {
 		q.due = append(q.due, dueEvent{event.Drone.HoldingJobs, apply})
 		if len(q.due) == 1 {
@@ -71,9 +71,9 @@ func (q *eventQueue) applyDueEvents(waitTime time.Duration) {
 	}
 }
 
-func (s *Swarm) countHolders() (count int) {
-	for _, current := range s.drones {
-		if s.IsRunning(current.id) && s.IsHoldingJobs(current.id) {
+func (q *eventQueue) countHolders() (count int) {
+	for _, current := range q.drones {
+		if q.IsRunning(current.id) && q.IsHoldingJobs(current.id) {
 			count++
 		}
 	}
@@ -88,9 +88,9 @@ func (d diskSnapshots) getDisks(target *machine) map[scenario.Seconds]*virtual.D
 	return disks
 }
 
-func (s *Swarm) cloneDisks(ofHandhelds bool) map[*machine]*virtual.Disk {
+func (q *eventQueue) cloneDisks(ofHandhelds bool) map[*machine]*virtual.Disk {
 	snapshots := map[*machine]*virtual.Disk{}
-	for _, current := range s.machines {
+	for _, current := range q.machines {
 		if current.nodes[0].id.IsHandheld() == ofHandhelds && !current.process.IsDead() {
 			snapshots[current] = current.disk.Clone()
 		}

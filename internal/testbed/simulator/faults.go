@@ -75,7 +75,7 @@ func (s *Swarm) applyToMachine(event scenario.Event, target *machine) {
 	process := target.process
 	switch event.Kind {
 	case scenario.EventKill, scenario.EventKillHandhelds:
-		target.stop()
+		target.stopProcess()
 		process.CutPower()
 	case scenario.EventRestart:
 		s.restartMachine(target, event.Disk)
@@ -98,7 +98,7 @@ func (s *Swarm) Kill(ids ...mesh.NodeID) {
 // KillProcess ends the process of a node that has a machine of its own, but keeps its unsynced writes.
 func (s *Swarm) KillProcess(id mesh.NodeID) {
 	s.recordFault(scenario.Event{Kind: scenario.GetKillKind(id)}, []mesh.NodeID{id})
-	s.getNode(id).machine.stop()
+	s.getNode(id).machine.stopProcess()
 }
 
 // Restart starts new incarnations of drones, or of handhelds. It first kills those that are alive.
@@ -130,9 +130,9 @@ func (s *Swarm) restartMachine(target *machine, disk scenario.Disk) {
 			}
 		}
 	}
-	if err := target.start(); err != nil {
+	if err := target.startProcess(); err != nil {
 		s.addError("%s did not restart: %v", target.nodes[0].id, err)
-		target.stop()
+		target.stopProcess()
 	}
 }
 
@@ -140,6 +140,6 @@ func (s *Swarm) restartMachine(target *machine, disk scenario.Disk) {
 func (m *machine) startDeparture() {
 	m.nodes[0].drone.StartDeparture(m.process.After, func() {
 		_ = m.log.Close() // It fails only on an injected disk fault, which makes this exit a crash.
-		m.stop()
+		m.stopProcess()
 	})
 }

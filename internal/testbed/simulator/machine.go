@@ -68,8 +68,8 @@ type node struct {
 	staleJobs   map[string]job.Status // durableJobs at the time of machine.staleDisk
 }
 
-// start runs a new process on the machine's disk.
-func (m *machine) start() (err error) {
+// startProcess runs a new process on the machine's disk.
+func (m *machine) startProcess() (err error) {
 	m.process = virtual.NewProcess(&m.shard.Scheduler, m.disk, m.random.Uint64())
 	m.process.SetSkew(m.wallOffset, m.driftPPM)
 	m.processor.debt, m.processor.load = 0, mesh.ProcessorLoad{}
@@ -84,7 +84,7 @@ func (m *machine) start() (err error) {
 		return err
 	}
 	for _, current := range m.nodes {
-		if err := current.start(); err != nil {
+		if err := current.startStack(); err != nil {
 			return err
 		}
 	}
@@ -112,8 +112,8 @@ func (n *node) newDiskModel() *disk.Model {
 	return disk.NewModel(*parsed.Disk, parsed.Seed, n.id)
 }
 
-// stop ends the process and turns its radios off.
-func (m *machine) stop() {
+// stopProcess ends the process and turns its radios off.
+func (m *machine) stopProcess() {
 	m.process.Kill()
 	for _, current := range m.nodes {
 		if current.port != nil {
@@ -124,7 +124,7 @@ func (m *machine) stop() {
 	}
 }
 
-func (m *machine) tick() {
+func (m *machine) runTick() {
 	if !m.process.IsRunning() || m.process.IsBusy {
 		return
 	}
@@ -163,7 +163,7 @@ func (n *node) getTraffic() channel.Statistics {
 	return traffic
 }
 
-func (n *node) start() error {
+func (n *node) startStack() error {
 	owner, process := n.machine.shard, n.machine.process
 	swarm := owner.swarm
 	keyring, err := swarm.mission.NewKeyring(n.id)

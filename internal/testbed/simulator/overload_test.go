@@ -50,7 +50,7 @@ func (h *sharedHost) getWork() (work float64) {
 
 // run ticks the machines in turn for duration. The host runs fewer of them per tick as its CPU deficit grows.
 func (h *sharedHost) run(duration time.Duration, getStall func() time.Duration) {
-	for end := h.Now() + duration; h.Now() < end; h.tick() {
+	for end := h.Now() + duration; h.Now() < end; h.runTick() {
 		work := h.getWork()
 		h.credit, h.pastWork = min(h.credit+h.workPerTick-(work-h.pastWork), 5*h.workPerTick), work
 		runCount := len(h.machines)

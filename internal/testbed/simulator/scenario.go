@@ -35,7 +35,7 @@ func RunScenario(ctx context.Context, config Config, outputDirectory string, rep
 	if err != nil {
 		return nil, err
 	}
-	result, err = swarm.runScenario(ctx, func() { reportProgress(swarm.Now()) })
+	result, err = scenarioRun{swarm}.runScenario(ctx, func() { reportProgress(swarm.Now()) })
 	if err != nil || outputDirectory == "" {
 		return result, err
 	}
@@ -74,7 +74,10 @@ func (c *Config) writeEvidenceTo(directory string) (closeFiles func() error, err
 	return closeFiles, nil
 }
 
-func (s *Swarm) runScenario(ctx context.Context, reportProgress func()) (*report.Report, error) {
+// scenarioRun drives a swarm through its scenario and samples it for the report.
+type scenarioRun struct{ *Swarm }
+
+func (s scenarioRun) runScenario(ctx context.Context, reportProgress func()) (*report.Report, error) {
 	s.StartLoad()
 	s.ScheduleEvents()
 	var samples []report.Sample
@@ -107,12 +110,12 @@ func (s *Swarm) runScenario(ctx context.Context, reportProgress func()) (*report
 	}), nil
 }
 
-func (s *Swarm) newSample(id mesh.NodeID) report.Sample {
+func (s scenarioRun) newSample(id mesh.NodeID) report.Sample {
 	return report.Sample{Node: id, StartedAt: history.ToMicros(-s.loadStart), Time: history.ToMicros(s.Now())}
 }
 
 // appendSamples adds the disk use of each live machine, and the copies of each live drone.
-func (s *Swarm) appendSamples(samples []report.Sample) []report.Sample {
+func (s scenarioRun) appendSamples(samples []report.Sample) []report.Sample {
 	for _, current := range s.machines {
 		if current.process.IsDead() {
 			continue
@@ -130,7 +133,7 @@ func (s *Swarm) appendSamples(samples []report.Sample) []report.Sample {
 }
 
 // appendFinalSamples adds each node's traffic. The first one carries the counters of the whole swarm.
-func (s *Swarm) appendFinalSamples(samples []report.Sample) []report.Sample {
+func (s scenarioRun) appendFinalSamples(samples []report.Sample) []report.Sample {
 	counters := s.GetCounters()
 	for _, current := range slices.Concat(s.drones, s.handhelds) {
 		sample := s.newSample(current.id)

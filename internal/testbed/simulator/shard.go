@@ -44,7 +44,7 @@ type queuedPacket struct {
 	start, end       int // range of mailbox.data
 }
 
-func (s *shard) tick() {
+func (s *shard) runTick() {
 	parity := s.swarm.tickCount % 2
 	for _, sender := range s.swarm.shards {
 		s.acceptPackets(&sender.outboxes[1-parity][s.index])
@@ -54,7 +54,7 @@ func (s *shard) tick() {
 	}
 	s.Advance(mesh.TickInterval)
 	for _, current := range s.machines {
-		current.tick()
+		current.runTick()
 	}
 	if s.swarm.air == nil {
 		s.shaper.Release(s.Now()+mesh.TickInterval, s.postTransmission)

@@ -103,7 +103,7 @@ func NewSwarm(config Config) (*Swarm, error) {
 		}
 	}
 	for _, current := range s.machines {
-		if err := current.start(); err != nil {
+		if err := current.startProcess(); err != nil {
 			return nil, err
 		}
 	}
@@ -179,7 +179,7 @@ func (s *Swarm) Run(duration time.Duration) { s.RunUntil(duration, func() bool {
 
 // RunUntil advances time until condition holds after a tick, and reports whether it did within timeout.
 func (s *Swarm) RunUntil(timeout time.Duration, condition func() bool) bool {
-	for end := s.Now() + timeout; !condition(); s.tick() {
+	for end := s.Now() + timeout; !condition(); s.runTick() {
 		if s.Now() >= end {
 			return false
 		}
@@ -192,12 +192,12 @@ func (s *Swarm) pollUntil(timeout time.Duration, condition func() bool) bool {
 	return s.RunUntil(timeout, func() bool { return s.tickCount%50 == 0 && condition() })
 }
 
-func (s *Swarm) tick() {
+func (s *Swarm) runTick() {
 	s.tickCount++
 	if len(s.shards) == 1 {
-		s.shards[0].tick()
+		s.shards[0].runTick()
 	} else {
-		parallel.Run(len(s.shards), s.WorkerCount, func(index int) { s.shards[index].tick() })
+		parallel.Run(len(s.shards), s.WorkerCount, func(index int) { s.shards[index].runTick() })
 	}
 	if s.air != nil {
 		s.shareAir()
@@ -261,7 +261,7 @@ func (s *Swarm) countOpenWork() (openCount, copyCount int) {
 // Settle advances time until no handheld has open work and no drone has a copy, and reports whether
 // that happened within timeout.
 func (s *Swarm) Settle(timeout time.Duration) bool {
-	s.tick() // A drone that has just restarted recovers its copies in its first tick.
+	s.runTick() // A drone that has just restarted recovers its copies in its first tick.
 	return s.pollUntil(timeout, func() bool {
 		openCount, copyCount := s.countOpenWork()
 		return openCount+copyCount == 0

@@ -16,7 +16,7 @@ type batchSummary struct {
 	lastReported                                                                                                 *client.Job // the latest job that has a survivor report
 }
 
-func (s *batchSummary) add(result submitResult) {
+func (s *batchSummary) addJob(result submitResult) {
 	s.fileCount++
 	switch {
 	case result.err != nil:

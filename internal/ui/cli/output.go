@@ -51,7 +51,7 @@ func newProgressBar(writer io.Writer, total int) *progressbar.ProgressBar {
 func (o *batchOutput) writeResult(result submitResult) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.summary.add(result)
+	o.summary.addJob(result)
 	_ = o.bar.Clear() // the bar is decoration, so its errors are ignored
 	defer func() { _ = o.bar.Add(1) }()
 	if o.table == nil {

@@ -97,7 +97,7 @@ func (o *statusOptions) printJob(command *cobra.Command, handheld *client.Handhe
 		return err
 	}
 	var summary batchSummary
-	summary.add(submitResult{Job: &job})
+	summary.addJob(submitResult{Job: &job})
 	return cmp.Or(printResult(&o.commonOptions, command.OutOrStdout(), job, formatJobDetails), summary.getError())
 }
 

@@ -109,13 +109,13 @@ func (p *commandPost) restartConsole() {
 	p.startConsole(false)
 }
 
-func (p *commandPost) lock() (unlock func()) {
+func (p *commandPost) lockState() (unlock func()) {
 	p.mutex.Lock()
 	return p.mutex.Unlock
 }
 
 func (p *commandPost) applyChange(change func()) {
-	defer p.lock()()
+	defer p.lockState()()
 	change()
 }
 
@@ -129,7 +129,7 @@ func (p *commandPost) waitUntil(description string, condition func() bool) {
 // deleteInbox deletes every inbox entry once the log has acknowledged it.
 func (p *commandPost) deleteInbox() {
 	p.waitUntil("the log acknowledges the inbox", func() bool {
-		defer p.lock()()
+		defer p.lockState()()
 		p.deletedCursor = p.acknowledged
 		return p.acknowledged == uint64(len(p.inbox))
 	})
@@ -141,19 +141,19 @@ func (p *commandPost) Call(_ context.Context, function func()) error {
 }
 
 func (p *commandPost) ObserveMessages(_ context.Context, onSent, onReceived func()) error {
-	defer p.lock()()
+	defer p.lockState()()
 	p.onSent, p.onReceived = onSent, onReceived
 	return nil
 }
 
 func (p *commandPost) AcknowledgeLog(_ context.Context, cursor uint64) error {
-	defer p.lock()()
+	defer p.lockState()()
 	p.acknowledged = cursor
 	return nil
 }
 
 func (p *commandPost) ReadAllDeliveries(_ context.Context, after uint64, limit int, _ time.Duration) (service.InboxPage, error) {
-	defer p.lock()()
+	defer p.lockState()()
 	start := min(int(max(after, p.deletedCursor)), len(p.inbox))
 	end := min(start+limit, len(p.inbox))
 	return service.InboxPage{Deliveries: p.inbox[start:end], NextCursor: uint64(end), HasMore: end < len(p.inbox)}, nil
@@ -170,12 +170,12 @@ func (p *commandPost) ListAllMessages(_ context.Context, beforeID string, limit 
 }
 
 func (p *commandPost) listSent() []message.Status {
-	defer p.lock()()
+	defer p.lockState()()
 	return slices.Clone(p.outbox)
 }
 
 func (p *commandPost) SendMessage(_ context.Context, request message.Request) (message.Status, error) {
-	defer p.lock()()
+	defer p.lockState()()
 	for _, sent := range p.outbox {
 		if sent.IdempotencyKey != "" && sent.IdempotencyKey == request.IdempotencyKey {
 			return message.Status{}, message.ErrKeyConflict
@@ -188,7 +188,7 @@ func (p *commandPost) SendMessage(_ context.Context, request message.Request) (m
 }
 
 func (p *commandPost) ListPositions(context.Context) ([]service.PositionReport, error) {
-	defer p.lock()()
+	defer p.lockState()()
 	return p.positions, nil
 }
 
@@ -200,7 +200,7 @@ func (p *commandPost) ListAddressees(delivery message.Delivery) (callsigns []str
 }
 
 func (p *commandPost) ReadRecords(_ context.Context, keys []string) (records []service.Record, _ error) {
-	defer p.lock()()
+	defer p.lockState()()
 	for _, key := range keys {
 		record, isFound := p.records[key]
 		if !isFound {
@@ -212,7 +212,7 @@ func (p *commandPost) ReadRecords(_ context.Context, keys []string) (records []s
 }
 
 func (p *commandPost) listKeys(prefix string) []string {
-	defer p.lock()()
+	defer p.lockState()()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.records)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
 }
 
@@ -225,7 +225,7 @@ func (p *commandPost) VisitRecords(ctx context.Context, prefix string, visit fun
 }
 
 func (p *commandPost) WriteRecords(_ context.Context, operations []store.Operation) error {
-	defer p.lock()()
+	defer p.lockState()()
 	if p.writeErr != nil && slices.ContainsFunc(operations, func(operation store.Operation) bool { return !operation.Delete }) {
 		return p.writeErr
 	}
@@ -243,7 +243,7 @@ func (p *commandPost) GetAttachment(_ context.Context, reference string, _ int, 
 }
 
 func (p *commandPost) GetUnusedBytes(context.Context) (int64, error) {
-	defer p.lock()()
+	defer p.lockState()()
 	return cmp.Or(p.freeBytes, 1<<30), nil
 }
 
@@ -277,7 +277,7 @@ func (p *commandPost) recordCall(action string, target any) error {
 }
 
 func (p *commandPost) addDelivery(delivery message.Delivery) {
-	defer p.lock()()
+	defer p.lockState()()
 	delivery.Cursor = uint64(len(p.inbox) + 1)
 	p.inbox = append(p.inbox, delivery)
 	p.onReceived()

@@ -43,7 +43,7 @@ func (p *commandPost) sendMessage(recipientIndex int, contentType string, body a
 func awaitCatchUpAnswer(source *commandPost) {
 	source.deleteInbox()
 	source.waitUntil("the request is answered", func() bool {
-		defer source.lock()()
+		defer source.lockState()()
 		return !strings.Contains(string(source.records["incident/summary"].Value), "catch_up_ids")
 	})
 }
@@ -122,7 +122,7 @@ func TestClosureEndsAMaydayThatWasRepeatedForANewHandheld(t *testing.T) {
 }
 
 func (p *commandPost) setReadError(key string, err error) {
-	defer p.lock()()
+	defer p.lockState()()
 	record := p.records[key]
 	record.Err = err
 	p.records[key] = record

@@ -49,7 +49,7 @@ type trial struct {
 func RunTrial(ctx context.Context, seed uint64, log io.Writer) simulator.TrialResult {
 	t := &trial{ctx: ctx, random: rand.New(rand.NewPCG(seed, seedStream)), log: log}
 	result := simulator.TrialResult{Seed: seed}
-	if err := t.run(&result); err != nil {
+	if err := t.runLoad(&result); err != nil {
 		result.Violations = append(result.Violations, err.Error())
 	}
 	return result
@@ -137,7 +137,7 @@ func (t *trial) measureCapacity(load Load) error {
 	return fmt.Errorf("capacity: %d probes found no limit; the last load was near %.1f jobs/s", maxProbeCount, load.JobsPerS)
 }
 
-func (t *trial) run(result *simulator.TrialResult) error {
+func (t *trial) runLoad(result *simulator.TrialResult) error {
 	estimate, err := t.drawSwarm(result.Seed)
 	if err != nil {
 		return err
