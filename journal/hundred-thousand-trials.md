@@ -63,3 +63,19 @@ was down, and then served the job like any other. It now releases such a copy wi
 Seed 3405943 later gave a second result with a partner that had a tombstone. The seed does not reproduce it on any of the 34 commits around that time, so the cause is inferred from the code.
 The release came one tick after the copy was taken, so a short input could be synced and confirmed first, and a failed read of the tombstone counted as none. Custody now asks
 for the tombstone before it takes an offer, and refuses the offer if the read fails (`job.TestDroneThatCannotReadItsTombstoneStoresNoCopyOfTheJob`).
+
+## A hand-over notice for a previous incarnation
+
+Seed 4152226 at 9455956 left acknowledged messages without a copy on any live drone, after the loss of only one drone. It was one of about 65,000 fresh seeds.
+
+After a power loss, both drones of a pair repaired to the same third drone. The first told the second to drop its copy, but that notice was delayed. The second's higher pairing won, so the first
+dropped its own. The second then restarted, returned to its recorded pairing, received the old notice and dropped its copy too. The third drone was the one that was lost.
+
+| Option | Verdict |
+|---|---|
+| Sync each pairing before it is offered | A further sync for every repair |
+| Let no recovered copy be dropped before it is confirmed again | A superseded copy would first have to be repaired to another drone |
+| The notice names the incarnation that it releases | Chosen. It adds 8 bytes, and a restarted drone asks again (`custody.TestLateHandOverForThePreviousIncarnationKeepsTheCopy`) |
+
+Seed 4510610 at 756f1f3 lost nothing, but four copies of delivered messages stayed in custody. A drone's crash revived them without their predecessor, after the sender, the recipient and the other
+drone had lost their disks or were down. That fits the [documented loss of all marks](../docs/guarantees.md#beyond-the-conditions), but I did not trace the marks.

@@ -117,7 +117,7 @@ type Copy struct {
 	isRecovered       bool // read from disk and not confirmed since, so it may never have been
 	pairing           pairing
 	partner           *partner
-	previousPartner   mesh.NodeID   // is told to drop its copy once the new pairing is confirmed
+	previousPartner   mesh.Peer     // is told to drop its copy once the new pairing is confirmed
 	rejected          []mesh.NodeID // drones that failed as partner since the last confirmation
 	pairedAt          time.Duration
 	answeredAt        time.Duration // of the partner's latest state

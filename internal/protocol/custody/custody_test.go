@@ -286,10 +286,24 @@ func TestLateHandOverFromThePartnersPreviousIncarnationKeepsTheCopy(t *testing.T
 	previous := pair[0].Environment.Self
 	s.startDrone(pair[0].Restart())
 	s.waitForPair(repairTimeout)
-	late := state{itemID, mesh.ClassMessage, flagSynced | flagElsewhere, pair[1].Get(itemID).pairing.getSuccessor(previous.ID), 0}
+	late := state{itemID, mesh.ClassMessage, flagSynced | flagElsewhere, pair[1].Get(itemID).pairing.getSuccessor(previous.ID), 0, pair[1].Environment.Self.Incarnation}
 	pair[1].handleDatagram(previous, late.appendTo(nil))
 	require.NotNil(t, pair[1].Get(itemID))
 	s.waitForPair(repairTimeout)
+}
+
+func TestLateHandOverForThePreviousIncarnationKeepsTheCopy(t *testing.T) {
+	s := newTestSwarm(t, 2, Tuning{})
+	pair := s.addItem()
+	sender, previous := pair[0].Environment.Self, pair[1].Environment.Self
+	s.startDrone(pair[1].Restart())
+	restarted := s.waitForPair(repairTimeout)[1]
+	late := state{itemID, mesh.ClassMessage, flagSynced | flagElsewhere, restarted.Get(itemID).pairing.getSuccessor(sender.ID), 0, previous.Incarnation}
+	restarted.handleDatagram(sender, late.appendTo(nil))
+	require.NotNil(t, restarted.Get(itemID))
+	late.recipient = restarted.Environment.Self.Incarnation
+	restarted.handleDatagram(sender, late.appendTo(nil))
+	require.Nil(t, restarted.Get(itemID))
 }
 
 func TestParkedOfferConfirmsNoCopyThatItsSenderHasDropped(t *testing.T) {

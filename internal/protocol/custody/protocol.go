@@ -59,11 +59,12 @@ type offer struct {
 }
 
 type state struct {
-	id       string
-	class    mesh.Class
-	flags    stateFlags
-	pairing  pairing
-	revision uint64
+	id        string
+	class     mesh.Class
+	flags     stateFlags
+	pairing   pairing
+	revision  uint64
+	recipient mesh.Incarnation // the only one that flagElsewhere releases; sent only with that flag
 }
 
 func readOffer(reader *wire.Reader) offer {
@@ -81,22 +82,29 @@ func readOffer(reader *wire.Reader) offer {
 	return o
 }
 
-func (c *Copy) getState(destination mesh.NodeID, flags stateFlags) state {
+func (c *Copy) getState(destination mesh.Peer, flags stateFlags) state {
 	if c.isSynced() {
 		flags |= flagSynced
 	}
-	if destination != c.partner.ID && c.IsConfirmed() && len(c.partner.pingTimes) <= 1 {
+	if destination.ID != c.partner.ID && c.IsConfirmed() && len(c.partner.pingTimes) <= 1 {
 		flags |= flagElsewhere
 	}
-	return state{c.ID, c.Class, flags, c.pairing, c.Revision}
+	return state{c.ID, c.Class, flags, c.pairing, c.Revision, destination.Incarnation}
 }
 
 func (s state) appendTo(buffer wire.Buffer) wire.Buffer {
-	return buffer.Byte(typeState).Text(s.id).Byte(byte(s.class)).Byte(byte(s.flags)).Uint(uint64(s.pairing)).Uint(s.revision)
+	buffer = buffer.Byte(typeState).Text(s.id).Byte(byte(s.class)).Byte(byte(s.flags)).Uint(uint64(s.pairing)).Uint(s.revision)
+	if s.flags&flagElsewhere != 0 {
+		buffer = buffer.Fixed64(uint64(s.recipient))
+	}
+	return buffer
 }
 
 func readState(reader *wire.Reader) state {
-	s := state{reader.Text(), mesh.Class(reader.Byte()), stateFlags(reader.Byte()), pairing(reader.Uint()), reader.Uint()}
+	s := state{id: reader.Text(), class: mesh.Class(reader.Byte()), flags: stateFlags(reader.Byte()), pairing: pairing(reader.Uint()), revision: reader.Uint()}
+	if s.flags&flagElsewhere != 0 {
+		s.recipient = mesh.Incarnation(reader.Fixed64())
+	}
 	if s.class >= mesh.ClassCount {
 		reader.Fail()
 	}

@@ -130,7 +130,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	if r.isDraining {
 		flags |= flagLeaving
 	}
-	r.sendState(c.partner.ID, c, flags)
+	r.sendState(c.partner.Peer, c, flags)
 	return true
 }
 
@@ -152,7 +152,7 @@ func (r *repairer) verifyCopies(now time.Duration) {
 		if c.IsConfirmed() && now >= c.queryAt && !r.isDraining {
 			c.queryAt = now + min(max(now-c.createdAt, verifyMinInterval), verifyMaxInterval)
 			c.closeIncoming()
-			r.sendState(c.partner.ID, c, flagQuery)
+			r.sendState(c.partner.Peer, c, flagQuery)
 			budget--
 			if budget == 0 {
 				return

@@ -75,7 +75,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	case c == nil:
 		c = r.createCopy(offered.Item, offered.sizeBytes)
 	case offered.pairing < c.pairing:
-		r.sendState(origin.ID, c, flagAnswer)
+		r.sendState(origin, c, flagAnswer)
 		return
 	case hasNewBody:
 		r.replaceItem(c, offered.Item, offered.sizeBytes)
@@ -103,7 +103,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	case offered.Revision < c.Revision:
 		r.sendOffer(c)
 	case !hasNewBody:
-		r.sendState(origin.ID, c, 0)
+		r.sendState(origin, c, 0)
 	case isStreamed:
 		r.announceReservation(c)
 	default:
@@ -124,7 +124,7 @@ func (r *replicator) handleState(origin mesh.Peer, received state) {
 	if received.flags&flagQuery != 0 {
 		switch {
 		case c != nil:
-			r.sendState(origin.ID, c, flagAnswer)
+			r.sendState(origin, c, flagAnswer)
 		case r.receipts.Has(received.id):
 			r.sendRelease(origin.ID, received.class, received.id, r.receipts.Get(received.id))
 		default:
@@ -181,9 +181,10 @@ func (r *replicator) handleHigherPairing(c *Copy, origin mesh.Peer, received sta
 	switch {
 	case received.pairing == c.pairing: // a restart has made it choose that pairing again
 		r.pairWith(c, c.partner.ID)
-	// Pairings restart from the recorded one, so a late state of the partner's previous incarnation may have
-	// a higher pairing than the current pair. That incarnation is not trusted.
-	case received.flags&flagElsewhere != 0 && received.revision >= c.Revision && c.partner.isTrusted(origin, r.getNow()):
+	// Pairings restart from the recorded one, so a late state may have a higher pairing although its pair no
+	// longer exists. It is trusted neither from a previous incarnation of the partner nor for one of this drone.
+	case received.flags&flagElsewhere != 0 && received.recipient == r.config.Environment.Self.Incarnation &&
+		received.revision >= c.Revision && c.partner.isTrusted(origin, r.getNow()):
 		r.countEvent("custody_handed_over")
 		r.dropCopy(c, nil)
 	case received.revision < c.Revision:

@@ -46,8 +46,8 @@ func (s *sender) sendOfferDatagram(c *Copy, source bodySource, stream transfer.S
 }
 
 // sendState describes c to destination. It travels in the item's class so that it rarely overtakes an offer.
-func (s *sender) sendState(destination mesh.NodeID, c *Copy, flags stateFlags) {
-	s.sendDatagram(destination, c.Class, c.getState(destination, flags).appendTo(s.scratch[:0]))
+func (s *sender) sendState(destination mesh.Peer, c *Copy, flags stateFlags) {
+	s.sendDatagram(destination.ID, c.Class, c.getState(destination, flags).appendTo(s.scratch[:0]))
 }
 
 func (s *sender) sendAbsence(destination mesh.NodeID, id string, class mesh.Class, echoed pairing, flags stateFlags) {

@@ -177,7 +177,7 @@ func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 	case c.isRemoved() || revision != c.Revision:
 	case err == nil:
 		c.bodyState, c.pieces.count = bodySynced, len(c.Body)/pieceBytes
-		s.sendState(c.partner.ID, c, 0)
+		s.sendState(c.partner.Peer, c, 0)
 		s.announceConfirmation(c)
 	case c.isOnDisk:
 		c.bodyState = bodyWriteFailed // the older revision stays valid until a retry succeeds

@@ -68,7 +68,7 @@ func (t *copyTable) setPartner(c *Copy, partnerID mesh.NodeID, newPairing pairin
 	if c.partner != nil {
 		c.partner.copyCount--
 		if c.partner.ID != partnerID {
-			c.previousPartner = c.partner.ID
+			c.previousPartner = c.partner.Peer
 			c.outgoing.Close()
 		}
 	}
@@ -102,10 +102,10 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 		t.unsettled.Delete(c.ID)
 		c.queryAt = t.getNow() + verifyMinInterval
 	}
-	if c.previousPartner != 0 && c.previousPartner != c.partner.ID {
+	if c.previousPartner.ID != 0 && c.previousPartner.ID != c.partner.ID {
 		t.sendState(c.previousPartner, c, 0)
 	}
-	c.previousPartner = 0
+	c.previousPartner = mesh.Peer{}
 	t.owners[c.Protocol].HandleConfirmed(c)
 }
 
