@@ -145,7 +145,7 @@ func (p *path) getRetransmissionTimeout() time.Duration {
 // more often deferred than lost.
 func (p *path) getContentionMargin() time.Duration {
 	if p.survey.ID != 0 {
-		return busyDelay
+		return max(busyDelay, p.radio.accessDelay.value)
 	}
 	return 0
 }
