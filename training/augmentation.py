@@ -14,20 +14,18 @@ from torch import Tensor
 from bodies import Sprites, join_sprites, reduce_sprites, render_sprites
 from dataset import SCENE_HEIGHT, SCENE_WIDTH, Scenes, create_terrain, join_scenes, select_largest_boxes, zoom_out
 from layers import MAX_ACTIVATION
-from model import compute_area, compute_iou
 from overlays import render_overlay
-from sampling import blur_images, create_grid, draw_boolean, draw_log_uniform, draw_noise, draw_subset, draw_uniform, draw_weighted_indices
+from sampling import blur_images, create_grid, draw_boolean, draw_log_uniform, draw_uniform
 
 MAX_OCCLUDED_COUNT = 12  # people per crop
-OCCLUDED_FRACTION, BLENDED_FRACTION, FRAMED_FRACTION = 0.25, 0.08, 0.08  # of the crops
-REVISITED_FRACTION = 0.33  # of the crops, which return to an earlier false alarm
+REVISITED_FRACTION = 0.25  # of the crops, which return to an earlier false alarm
 MIN_ALARM_WEIGHT = 1e-9
 MAX_ALARM_CONFIDENCE = 0.5  # caps the weight of a false alarm, because the most confident ones are people without a label
 
 # The side of a sprite, the least length of its body, the fraction of the crops that get such sprites,
 # and the fraction of the tiles that they fill there. The larger bodies belong to coarser pyramid levels,
 # and teach the network not to report their heads and limbs.
-SPRITE_LAYERS = ((256, 100, 0.02, 1.0), (128, 50, 0.04, 0.5), (64, 13, 0.25, 0.25))
+SPRITE_LAYERS = ((256, 100, 0.02, 1.0), (128, 50, 0.04, 0.5), (64, 13, 0.3, 0.25))
 
 
 def render_overlays(count: int, side: int) -> Tensor:
@@ -37,9 +35,9 @@ def render_overlays(count: int, side: int) -> Tensor:
 
 def draw_views(count: int) -> Tensor:
     """Returns rows of a scale, an angle in radians, and a polarity (1 for black-hot, otherwise 0)."""
-    scales = torch.where(draw_boolean(0.4, count), draw_log_uniform(0.42, 1.9, count), draw_log_uniform(0.85, 1.18, count))
+    scales = torch.where(draw_boolean(0.3, count), draw_log_uniform(0.45, 2.3, count), draw_log_uniform(0.85, 1.18, count))
     scales = torch.where(draw_boolean(0.04, count), draw_log_uniform(2.2, 8, count), scales)
-    return torch.stack([scales, draw_uniform(-math.pi, math.pi, count) * draw_boolean(0.35, count), draw_boolean(0.15, count).float()], 1)
+    return torch.stack([scales, draw_uniform(-math.pi, math.pi, count) * draw_boolean(0.28, count), draw_boolean(0.18, count).float()], 1)
 
 
 class BatchSampler:
@@ -47,14 +45,14 @@ class BatchSampler:
 
     def __init__(self, labelled: Scenes, backgrounds: Scenes, batch_size: int, side: int) -> None:
         self.labelled, self.backgrounds, self.batch_size, self.side = labelled, backgrounds, batch_size, side
-        self.overlays = render_overlays(2000 + 10 * batch_size, side)
+        self.overlays = render_overlays(2000 + 16 * batch_size, side)
         self.scene_size = torch.tensor([SCENE_WIDTH, SCENE_HEIGHT])
         self.grid = create_grid(self.side)
-        # Queues of the scene index, position, view and sampling weight of the worst false alarm in each recent crop.
+        # A ring of the scene index, position, view and sampling weight of the worst false alarm in each recent crop.
         capacity = 400 * batch_size
         self.alarm_scene_indices, self.alarm_positions = torch.zeros(capacity, dtype=torch.long), torch.zeros(capacity, 2)
         self.alarm_views = torch.tensor([1.0, 0.0, 0.0]).repeat(capacity, 1)
-        self.alarm_weights = torch.full((capacity,), MIN_ALARM_WEIGHT)
+        self.alarm_weights, self.alarm_cursor = torch.full((capacity,), MIN_ALARM_WEIGHT), 0
         self.regenerate()
 
     def regenerate(self) -> None:
@@ -63,13 +61,13 @@ class BatchSampler:
         half = zoom_out(self.labelled, count)
         quarter, terrain = zoom_out(half, count), create_terrain(count)
         weighted_groups = [
-            (self.labelled, 0.72),
-            (half, 0.09),
+            (self.labelled, 0.68),
+            (half, 0.11),
             (quarter, 0.06),
             (zoom_out(quarter, count), 0.02),
             (self.backgrounds, 0.05),
             (zoom_out(self.backgrounds, self.batch_size), 0.01),
-            (terrain, 0.05),
+            (terrain, 0.07),
         ]
         self.scenes = join_scenes([group for group, _ in weighted_groups])
         self.scene_weights = torch.cat([torch.full((len(group.images),), weight / len(group.images)) for group, weight in weighted_groups])
@@ -78,29 +76,27 @@ class BatchSampler:
         self.scene_weights[: len(crowd_weights)] *= crowd_weights / crowd_weights.mean()
         full_size = (self.labelled, self.backgrounds, terrain)
         self.is_zoomed_out = torch.cat([torch.full((len(group.images),), all(group is not other for other in full_size)) for group, _ in weighted_groups])
-        self.sprites = [render_sprites(min(self.batch_size, 256) * 2**18 // side**2, side, min_length) for side, min_length, _, _ in SPRITE_LAYERS]
+        self.sprites = [render_sprites(self.batch_size * 2**18 // side**2, side, min_length) for side, min_length, _, _ in SPRITE_LAYERS]
         reduced = [reduce_sprites(sprites, SPRITE_LAYERS[-1][0]) for sprites in self.sprites[:-1]]
         self.sprites[-1] = join_sprites([self.sprites[-1], *reduced, *reduced])
 
     def draw_batch(self) -> tuple[Tensor, Tensor]:
         """Returns crops (crop, 1, side, side) of integers up to MAX_ACTIVATION, and their unclipped boxes."""
         crops, boxes, is_inside = self.draw_crops()
+        occluded = torch.randperm(self.batch_size)[: math.ceil(self.batch_size / 6)]
         boxes = select_visible_boxes(boxes, self.side, self.side // 3)
-        blended, occluded, framed = (draw_subset(self.batch_size, math.ceil(self.batch_size * fraction)) for fraction in (BLENDED_FRACTION, OCCLUDED_FRACTION, FRAMED_FRACTION))
-        crops[blended] = blend_ground(crops[blended], crops, boxes)
         crops[occluded], boxes[occluded, :MAX_OCCLUDED_COUNT] = occlude_people(crops[occluded], boxes[occluded, :MAX_OCCLUDED_COUNT], self.grid)
         all_boxes = [boxes]
         for sprites, (_, _, crop_fraction, tile_fraction) in zip(self.sprites, SPRITE_LAYERS):
             count = int(crop_fraction * self.batch_size + random.random())
             if count == 0:
                 continue
-            indices = draw_subset(self.batch_size, count)
+            indices = torch.randperm(self.batch_size)[:count]
             crops[indices], is_painted, sprite_boxes = paste_sprites(crops[indices], sprites, tile_fraction)
             is_inside[indices] |= is_painted
             all_boxes.append(torch.zeros(self.batch_size, *sprite_boxes.shape[1:]).index_copy(0, indices, sprite_boxes))
         crops, boxes = self.paste_overlays(distort_intensity(crops), select_visible_boxes(torch.cat(all_boxes, 1), self.side, self.side // 3))
         crops = torch.where(self.views[:, 2, None, None] > 0, 1 - crops, crops)
-        crops[framed], boxes[framed] = cut_small_frames(crops[framed], boxes[framed])
         crops = crops * (is_inside | draw_boolean(0.5, self.batch_size, 1, 1))
         return (crops.clamp(0, 1) * MAX_ACTIVATION).round()[:, None], boxes
 
@@ -112,18 +108,17 @@ class BatchSampler:
         """Takes the confidences (crop, row, column) of the last batch's cells, with zeros near people."""
         worst, cell_indices = confidences.flatten(1).max(1)
         step = self.side // confidences.shape[1]
-        positions = self.scene_positions[:, ::step, ::step].flatten(1, 2)[torch.arange(self.batch_size), cell_indices]
-        weights = worst.clamp(max=MAX_ALARM_CONFIDENCE) ** 4 + MIN_ALARM_WEIGHT
-        queues = (self.alarm_scene_indices, self.alarm_positions, self.alarm_views, self.alarm_weights)
-        for queue, entries in zip(queues, (self.scene_indices, positions, self.views, weights)):
-            queue.copy_(torch.cat([queue[self.batch_size :], entries]))  # in place, because a CUDA graph keeps the addresses
+        slots = slice(self.alarm_cursor, self.alarm_cursor + self.batch_size)
+        self.alarm_scene_indices[slots], self.alarm_weights[slots] = self.scene_indices, worst.clamp(max=MAX_ALARM_CONFIDENCE) ** 4 + MIN_ALARM_WEIGHT
+        self.alarm_positions[slots] = self.scene_positions[:, ::step, ::step].flatten(1, 2)[torch.arange(self.batch_size), cell_indices]
+        self.alarm_views[slots] = self.views
+        self.alarm_cursor = slots.stop % len(self.alarm_weights)
 
     def draw_crops(self) -> tuple[Tensor, Tensor, Tensor]:
         """Returns crops of scenes, their boxes, and the mask of the pixels that lie inside the scene."""
         count = self.batch_size
-        indices = draw_weighted_indices(self.scene_weights, count)
-        sampling_keys = torch.rand_like(self.alarm_weights).log() / self.alarm_weights  # the largest are a weighted sample without replacement
-        alarm_indices = sampling_keys.topk(round(REVISITED_FRACTION * count), sorted=False).indices
+        indices = torch.multinomial(self.scene_weights, count, replacement=True)
+        alarm_indices = torch.multinomial(self.alarm_weights, round(REVISITED_FRACTION * count))
         self.alarm_weights.index_fill_(0, alarm_indices, MIN_ALARM_WEIGHT)
         revisited = slice(count - len(alarm_indices), None)
         indices[revisited] = self.alarm_scene_indices[alarm_indices]
@@ -185,50 +180,17 @@ def select_visible_boxes(boxes: Tensor, crop_side: int, count: int) -> Tensor:
     return select_largest_boxes(boxes * is_in_crop, count)
 
 
-def blend_ground(crops: Tensor, sources: Tensor, source_boxes: Tensor) -> Tensor:
-    """Adds the texture of sources without people and a smooth gradient, so that the network cannot memorize a person's surroundings."""
-    count, side, _ = crops.shape
-    is_empty = (compute_area(source_boxes) == 0).all(1)
-    indices = draw_weighted_indices(is_empty + 1e-6, count)
-    ground = (sources[indices] - sources[indices].mean((1, 2), keepdim=True)) * is_empty[indices, None, None]
-    texture = ground * draw_uniform(-0.2, 0.45, count, 1, 1) + draw_noise(count, side, 5) * draw_uniform(0, 0.08, count, 1, 1)
-    return crops + texture * 5 * crops.std((1, 2), keepdim=True).clamp(max=0.2)
-
-
-def cut_small_frames(crops: Tensor, boxes: Tensor) -> tuple[Tensor, Tensor]:
-    """Imitates the coarsest levels of a close view: a small frame with its own intensity range, surrounded by zeros."""
-    count, side, _ = crops.shape
-    anchors = boxes[torch.arange(count), (torch.rand(boxes.shape[:2]) + (compute_area(boxes) > 0)).argmax(1)]
-    centers = torch.where(compute_area(anchors)[:, None] > 0, (anchors[:, :2] + anchors[:, 2:]) / 2, side / 2).clamp(0, side)
-    sizes = draw_log_uniform(36, 160, count, 1) * draw_uniform(0.85, 1.15, count, 2)
-    starts = (centers - sizes * draw_uniform(0.15, 0.85, count, 2)).round()
-    ends = starts + sizes.round()
-    columns, rows = ((torch.arange(side) >= starts[..., None]) & (torch.arange(side) < ends[..., None])).unbind(1)
-    is_inside = rows[:, :, None] & columns[:, None, :]
-    low, high = torch.where(is_inside, crops, 1).amin((1, 2), keepdim=True), (crops * is_inside).amax((1, 2), keepdim=True)
-    clipped = boxes.clamp(starts.repeat(1, 2)[:, None], ends.repeat(1, 2)[:, None])
-    return (crops - low) / (high - low).clamp(min=0.15) * is_inside, clipped * (compute_area(clipped) > 0.3 * compute_area(boxes))[..., None]
-
-
-def occlude_people(crops: Tensor, labelled_boxes: Tensor, grid: Tensor) -> tuple[Tensor, Tensor]:
-    """Hides 30% to 60% of every second person behind ground. Returns the crops and the boxes of what stays visible.
-
-    Random boxes without a person are covered in the same way, so that the cover itself does not indicate a person.
-    """
+def occlude_people(crops: Tensor, boxes: Tensor, grid: Tensor) -> tuple[Tensor, Tensor]:
+    """Hides 30% to 55% of every second person behind ground. Returns the crops and the boxes of what stays visible."""
     side = crops.shape[1]
-    corners = draw_uniform(0, side, *labelled_boxes.shape[:2], 2)
-    decoys = torch.cat([corners, corners + draw_log_uniform(8, 30, *corners.shape)], -1)
-    is_person = compute_area(labelled_boxes)[..., None] > 0
-    is_free = compute_iou(decoys[:, :, None], labelled_boxes[:, None]).amax(2, keepdim=True) == 0
-    boxes = torch.where(is_person, labelled_boxes, decoys * is_free)
     shape = (*boxes.shape[:2], 1, 1)
     centers, radii = (boxes[..., :2] + boxes[..., 2:] - side) / 2, (boxes[..., 2:] - boxes[..., :2]) / 2
     x, y = ((grid[..., axis] - centers[..., axis, None, None]) / radii[..., axis, None, None].clamp(min=1e-3) for axis in range(2))
     box_distances = torch.maximum(x.abs(), y.abs())
     # The edge crosses the longer side of the box, at a slant.
     is_tall = (radii[..., 1] > radii[..., 0]).view(shape)
-    signs, edges = torch.where(draw_boolean(0.5, *shape), 1, -1), draw_uniform(-0.2, 0.4, *shape)
-    is_selected = draw_boolean(0.5, *shape) & (radii.amax(-1) > 5).view(shape)
+    signs, edges = torch.where(draw_boolean(0.5, *shape), 1, -1), draw_uniform(-0.1, 0.4, *shape)
+    is_selected = draw_boolean(0.5, *shape) & (radii.amax(-1) > 6).view(shape)
     slanted = torch.where(is_tall, y, x) * signs + torch.where(is_tall, x, y) * 0.2 * torch.randn(shape)
     is_occluded = (box_distances < 1.15) & (slanted > edges) & is_selected
     is_around = (box_distances > 1.15) & (box_distances < 1.7)
@@ -238,7 +200,7 @@ def occlude_people(crops: Tensor, labelled_boxes: Tensor, grid: Tensor) -> tuple
     covered = torch.lerp(crops, (ground * is_occluded).amax(1) + texture * torch.rand(len(crops), 1, 1), opacity)
     covered = torch.lerp(covered, blur_images(covered), (4 * blur_images(opacity)).clamp(max=1) * draw_uniform(-0.3, 1, len(crops), 1, 1).clamp(min=0))
     is_moved = torch.cat([~is_tall & (signs < 0), is_tall & (signs < 0), ~is_tall & (signs > 0), is_tall & (signs > 0)], 2) & is_selected
-    return covered, torch.where(is_moved[..., 0], (centers + side / 2 + radii * (signs * edges)[..., 0]).repeat(1, 1, 2), boxes) * is_person
+    return covered, torch.where(is_moved[..., 0], (centers + side / 2 + radii * (signs * edges)[..., 0]).repeat(1, 1, 2), boxes)
 
 
 def paste_sprites(crops: Tensor, sprites: Sprites, tile_fraction: float) -> tuple[Tensor, Tensor, Tensor]:

@@ -15,13 +15,8 @@ MIN_LOGIT, LOGIT_STEP, DISTANCE_STEP = -4.625, 1 / 16, 1 / 4 / BOX_UNIT
 
 # One level of the image pyramid reports the people whose box has a longer side in this range. Smaller
 # ones, and larger ones up to MAX_IGNORED_LENGTH, do not count in the loss. The rest are background.
-MIN_LENGTH, MAX_LENGTH, MAX_IGNORED_LENGTH = 6, 44, 56
+MIN_LENGTH, MAX_LENGTH, MAX_IGNORED_LENGTH = 8, 44, 56
 MIN_COARSE_LENGTH = 18  # a scan discards shorter boxes on every level but the finest
-
-
-def halve_images(images: Tensor) -> Tensor:
-    """Returns the next coarser level of the pyramid."""
-    return (F.avg_pool2d(images, 2) + 0.5).floor()
 
 
 class Network(nn.Module):
@@ -52,7 +47,7 @@ class Network(nn.Module):
         """Maps a multiple of 4 crops to a logit and the distances to a box's left, top, right and bottom per cell."""
         count, _, side, _ = crops.shape
         # Mosaics of four halved crops join the batch, so that both levels share the normalization's statistics.
-        mosaics = halve_images(crops).view(-1, 2, 2, side // 2, side // 2).transpose(2, 3).reshape(-1, 1, side, side)
+        mosaics = (F.avg_pool2d(crops, 2) + 0.5).floor().view(-1, 2, 2, side // 2, side // 2).transpose(2, 3).reshape(-1, 1, side, side)
         features, coarse_features = self.trunk(torch.cat([crops, mosaics]) * ACTIVATION_STEP).split(count)
         context = self.context(coarse_features).permute(0, 2, 3, 1)
         context = context.unflatten(1, (2, -1)).unflatten(3, (2, -1)).transpose(2, 3).flatten(0, 2).permute(0, 3, 1, 2)
@@ -61,7 +56,7 @@ class Network(nn.Module):
 
     def evaluate_exactly(self, image: Tensor) -> Tensor:
         """Returns the integer outputs of the last layer for an image (1, 1, height, width) with sides divisible by 16."""
-        features, context = image, halve_images(image)
+        features, context = image, (F.avg_pool2d(image, 2) + 0.5).floor()
         for layer in self.trunk:
             features, context = layer.evaluate_exactly(features), layer.evaluate_exactly(context)
         features = torch.cat([features, F.interpolate(self.context.evaluate_exactly(context), scale_factor=2)], 1)
@@ -78,10 +73,8 @@ def load_network(checkpoint_path: Path) -> Network:
 
 
 def save_network(network: Network, checkpoint_path: Path) -> None:
-    """Stores the weight matrices as float16, which halves the file. An interruption leaves the previous file intact."""
-    temporary_path = checkpoint_path.with_suffix(".tmp")
-    torch.save({name: (tensor.half() if tensor.ndim == 2 else tensor).cpu() for name, tensor in network.state_dict().items()}, temporary_path)
-    temporary_path.replace(checkpoint_path)
+    """Stores the weight matrices as float16, which halves the file."""
+    torch.save({name: (tensor.half() if tensor.ndim == 2 else tensor).cpu() for name, tensor in network.state_dict().items()}, checkpoint_path)
 
 
 def compute_area(boxes: Tensor) -> Tensor:

@@ -19,17 +19,6 @@ def draw_boolean(probability: float, *shape: int) -> Tensor:
     return torch.rand(shape) < probability
 
 
-def draw_subset(population_size: int, count: int) -> Tensor:
-    """Returns count distinct indices below population_size."""
-    return torch.rand(population_size).argsort()[:count]
-
-
-def draw_weighted_indices(weights: Tensor, count: int) -> Tensor:
-    """Samples with replacement. Unlike torch.multinomial, it does not validate weights, so a CUDA graph can contain it."""
-    sums = weights.cumsum(0)
-    return torch.searchsorted(sums, torch.rand(count) * sums[-1]).clamp(max=len(weights) - 1)
-
-
 def draw_noise(count: int, side: int, cell_count: int) -> Tensor:
     """Returns smooth noise (count, side, side) with a deviation near 1 and cell_count features per side."""
     return F.interpolate(torch.randn(count, 1, cell_count, cell_count), size=side, mode="bicubic")[:, 0]

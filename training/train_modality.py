@@ -108,7 +108,7 @@ def main() -> None:
         OutputLayer(64, [0.0], [-MAX_LOGIT], [2 * MAX_LOGIT / MAX_ACTIVATION]),
     )
 
-    def compute_batch_loss() -> Tensor:
+    def compute_batch_loss(_step: int) -> Tensor:
         patches, is_photo = next(batches)
         with torch.autocast("cpu", torch.bfloat16):
             logits = network(patches * ACTIVATION_STEP).float()
