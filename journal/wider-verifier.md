@@ -75,3 +75,8 @@ A wider first network and a run of ten times the length remain untested.
 - I expected a wider verifier to deserve more weight. Every weight above a fifth gave more false alarms, as with the old one. Both see 64 px around a box, less than the first network does.
 - I suspected that the verifier is weak alone because it prefers badly placed boxes. Ordering the suppression mostly by the first network took the old verifier only from 53% to 50%.
 - 16 of 89 boxes in empty images touch the frame's edge, against 5% of all boxes. But two thirds of the boxes at the edge are people, so a penalty there lowers the threshold for the rest.
+
+## Reproducing the embedded weights
+
+`export.py` reproduces `weights.bin` and `reference.bin` exactly from the committed checkpoint. Its `verifier.bin` differs in 4,830 of 554,288 bytes, probably because the embedded file was exported
+before the checkpoint was rounded to float16. With the new export, AP50 moved by 0.001 and the four recalls by at most 0.01 on both splits, and the false alarms did not change. The embedded file was kept.
