@@ -51,8 +51,10 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Finding a handheld](directory.md)
 - [Rates and timers from the link](measured-rates.md)
 - [A link that follows its acknowledgements](delay-window.md)
+- [Telling a queue from jitter, a delay step and a busy channel](queue-or-delay.md)
 - [Overload loops in the link and transfer layers](overload-loops.md)
 - [A collapse that outlived its cause](congestion-collapse.md)
+- [A mayday on one overloaded channel](mayday-on-one-channel.md)
 - [Identities, handshakes and revocation](identity.md)
 - [Encryption: per link, per datagram and per message](encryption-layers.md)
 - [Detecting one key on two devices](duplicate-keys.md)

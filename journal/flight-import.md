@@ -31,6 +31,8 @@ physically possible, which catches the next unknown name. A check of single step
 every step is short; the mean speed catches them. A unit cannot be guessed from the step, since 1,000 may be
 milliseconds or microseconds, so a unitless column with long steps is an error.
 
+A row that started with a spreadsheet error such as `#REF!` was taken for a comment, and vanished without a warning. It is now an error that names its line.
+
 ## Real flights in the simulator, at ac29d00
 
 `swarmnet simulate`, 30 s, a third of `peak.yaml` (50 drones, 833 handhelds, 100 jobs/s, 1,667 messages/s on 6.9 km × 6.9 km),

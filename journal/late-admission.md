@@ -6,6 +6,14 @@ to 7.4% of the admitted jobs failed.
 **Choice.** A plan only lets a job upload. A job that is behind its plan stays refusable until just before the refusal timeout, and is then
 judged on fresh forecasts ([architecture](../docs/architecture.md#admission)).
 
+One function now judges both stored jobs and unfinished uploads. Before the last forecast its weights are high, because a job that stays pending loses nothing.
+At the last forecast they are low, because a refusal then wastes the upload.
+
+The same change forecasts a copy that waits behind another as a bounded wait. Feasible large jobs had been refused after their uploads began. It also deleted the correction by past errors,
+which [an earlier ablation](one-admission-rule.md) had kept, the link efficiency, the terms for bulky inputs and the comparison policy `load`.
+
+**Cost.** A started job stays refusable for 1.6 s, so one stall can delay many refusals at once. Two field trials stop all processes during a surge to check that.
+
 ## An unfinished upload on a shared channel
 
 | Option | Seeds on which `TestOverloadedSharedChannelCarriesAdmittedJobs` or `TestLongDeadlinesDoNotLowerTheGoodputOfAnOverload` fails |
@@ -14,3 +22,18 @@ judged on fresh forecasts ([architecture](../docs/architecture.md#admission)).
 | A second query, and the decision in the last turn | 3 of 28 |
 | The same, and the handheld extrapolates the rate of both its uploads | 4 of 28 |
 | **The same, with the slip counted once** | 0 of 20 |
+
+## Later corrections
+
+No figures were recorded for these.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Admitted jobs still failed on a starved core | They were accepted in the first half second of a load, before the sustained lag had risen | The current lag, or a scan that takes longer than its estimate, keeps a job pending |
+| On a congested link, jobs were admitted on an old forecast | The long round trip made the only query early | A second query, and the decision in the last turn |
+| In a crowd, uploads were refused that would have finished | A stricter last forecast for crowds, which an earlier correction had added | It is removed. The drones count a wait for a radio up to a fifth longer instead, so they admit a shorter queue and refuse before the upload |
+| A refusal gave the wrong reason | A round that still awaited its bids replaced the reason of the previous round | The previous reason stays until the bids are in |
+| On a slow processor, jobs were refused without a second round | A burst of a few jobs lasts about a second, and passed for a lasting lag | The lag that refuses at once is averaged over 1.5 s instead of 0.5 s |
+| On shared cores, drones refused jobs for which the cores had time | The lag made inputs overdue, and that delay was counted again as a wait for a radio | Eight turns of lag are subtracted from the overdue time |
+
+The handheld also corrects the estimate of an otherwise idle link by its upload's progress. It does not where a queue of other uploads explains the slow progress, except on a shared channel, where that queue stays.

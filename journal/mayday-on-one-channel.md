@@ -28,3 +28,8 @@ or its response is lost despite the radio's own retries.
 - **The smaller router.** Bisection blamed acc8e50, which took p99 from 6.6 to 21 s on that seed. The storm was there before it.
 - **The mesh channel and the priorities of the link.** Urgent datagrams never queued, and the access channel failed first.
 - **A flood needs no route.** It still needs a link to the recipient, and 98 floods of about 1,300 frames each deepened the collapse.
+
+## Link probes
+
+The slower link probes gained nothing at this load, but were kept for a higher one. Probes that followed each other within the channel's own access delay took the airtime of their answers.
+They are now spread over the delay that the radio has learned. With 150 drones on one channel, 88% of 24 jobs a second are on time instead of 80%.

@@ -50,6 +50,9 @@ Only the loads and figures that moved beyond that noise are named.
 | Direct delivery to the unblocked recipients; blocking the successors of a failed submission | None, but tests of absent team mates fail | Kept |
 | A backup's takeover of a stream; no silence without coverage; the urgent rank of probes; pushing a mayday to a silent recipient; a new baseline at the minimum window; the report to a new partner | None | Kept without a measurement: these loads have no long absence, no changed path and few all-hands messages |
 
+**Wrong deletions.** None of these loads had a shared channel. The retry tokens of delivery and the rule against direct delivery while throttled both bound traffic that congestion itself causes, so
+they were restored. The second push and the shorter timeout of an urgent message returned with them.
+
 ## What is left
 
 The rest is features that a test or a promise requires: ferries (630 lines), the inbox with its retention and allowances (460), the outbox with quotas and backlogs (600), formats, sealing and
@@ -66,3 +69,4 @@ conversion (670), delivery (970), and the paths into custody (1,300). I consider
 
 With 150 drones on one 802.11a mesh channel and 266 messages/s (20 s, one seed), urgent p99 is still 6.5 s. All but one of the 15 slow urgent messages went to the command post, and none had an undelivered
 predecessor, so the order is not the cause. The throttle cannot help, since a typical sender sends once in 10 s. There were 2.3 announcements per message, so longer delays for backups and probes may help. That is not measured.
+The cause turned out to be [a storm of handshakes](mayday-on-one-channel.md).

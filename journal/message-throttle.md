@@ -97,9 +97,21 @@ The slowest mayday on the simulated core took 0.9 s with or without a throttle. 
 | 10% | 50 | 2.7 / 11.9 | 1.01, 1.20 |
 | No throttle (two seeds) | 15 | 1.7 / 8.5 | 3.9, 4.7 |
 
-The share is 5%: at 6%, overload trial 13 kept 84% of its best goodput, and at 5% it keeps 91%, with a message p99 of 26 s instead of 1.7 in that overload.
+I first chose 5%: at 6%, overload trial 13 kept 84% of its best goodput, and at 5% it keeps 91%, with a message p99 of 26 s instead of 1.7 in that overload.
 
 I did not build a pause after which a sender releases its whole window. It would batch better, but gives a heavy sender 80 messages for each one of a light sender.
+
+### A share that falls with the message's age
+
+| Share of a saturated radio | Result |
+|---|---|
+| 5% for every message | The staff of a busy command post was throttled for seconds, and no job was gained |
+| 12% for every message | Jobs had too little in a flood |
+| 12%, falling to 5% for a message that has waited 1 s at its sender | A 20-fold flood left 87% of the jobs on time |
+| **10%, falling in the same way** | 96% of the jobs were on time in that flood, and the busy command post was still not throttled |
+
+The age tells the two loads apart: a busy sender's messages are fresh, and those of a flood have waited. A backlog is late at either share.
+The command of that flood was not recorded. [A later run](../docs/messages.md#measurements), which gives its command, has fewer jobs on time.
 
 ## Transmitting during the sender's sync
 
