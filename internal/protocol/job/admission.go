@@ -24,7 +24,8 @@ const (
 	lagSpread = 0.8
 	// Waiting streams cost airtime, so even a job with a long deadline waits for a radio no longer than
 	// maxRadioWait, or than maxQueuedUploads of its own size.
-	maxRadioWait, maxQueuedUploads = time.Second, 8
+	maxRadioWait     = time.Second
+	maxQueuedUploads = 8
 	// ownQueueShare discounts the wait for the handheld's own earlier uploads, which is better known.
 	ownQueueShare = 0.55
 	// urgentCaution lets an urgent job in when the queues are full for others.
@@ -58,11 +59,7 @@ func (s *specification) getExcess(d delays) time.Duration {
 
 // getPlacementExcess is getExcess for a job that would join the radio's queue.
 func (s *specification) getPlacementExcess(d delays) time.Duration {
-	return max(s.getExcess(d), d.radio-getMaxRadioWait(d.airtime))
-}
-
-func getMaxRadioWait(airtime time.Duration) time.Duration {
-	return max(maxRadioWait, maxQueuedUploads*airtime)
+	return max(s.getExcess(d), d.radio-max(maxRadioWait, maxQueuedUploads*d.airtime))
 }
 
 // getLagFactor returns the job's random factor on the lag. A new draw in each round would admit nearly all.

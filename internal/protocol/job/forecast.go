@@ -11,20 +11,23 @@ import (
 // to its plan. Any other job stays refusable until just before RefusalTimeout, when the requester asks both
 // drones for a last forecast.
 const (
-	// sharedSlipFactor multiplies a slip on a radio or a processor that the drones share with others, whose
-	// load they can neither see nor limit. A load.stretch above contendedStretch shows such a processor.
-	sharedSlipFactor, contendedStretch = 4, 1.4
-	// congestedPressure is the load.uploadPressure from which a slow upload shows congestion, not a slow link.
-	congestedPressure = 10
+	// contendedStretch is the load.stretch above which a drone shares its processor with other programs.
+	contendedStretch = 1.4
+	// contendedSlipFactor multiplies a slip on such a processor, whose load the drone can neither see nor limit.
+	contendedSlipFactor = 4
 	// unansweredDelay is the forecast of a drone that gives none, as behind a deep radio queue.
 	unansweredDelay = 4 * RefusalTimeout
 )
 
-// A caution scales the waits of a started job. earlyCaution applies before the last forecast, and is high because
-// a job that stays pending loses nothing. lastCaution is low, because a refusal then wastes the upload.
-var earlyCaution, lastCaution = caution{slip: 3, lag: 8}, caution{slip: 0.4, lag: 0.3}
+// delayWeights scales the slip and the lag of a started job.
+type delayWeights struct{ slip, lag float64 }
 
-type caution struct{ slip, lag float64 }
+var (
+	// earlyWeights apply before the last forecast. They are high because a job that stays pending loses nothing.
+	earlyWeights = delayWeights{slip: 3, lag: 8}
+	// finalWeights are low because a refusal then wastes the upload.
+	finalWeights = delayWeights{slip: 0.4, lag: 0.3}
+)
 
 // decideAdmission refuses a job that is not admitted by RefusalTimeout. Shortly before, it asks for the
 // last forecast, and in its last turn it admits a job that the rule accepts. acceptJob judges a stored job earlier.
@@ -61,7 +64,8 @@ func (r *Requester) forecastResult(job *openJob, now time.Duration) (finish time
 	if job.secondUpload != nil {
 		unsentBytes, totalBytes = unsentBytes+r.transfers.GetUnacknowledgedBytes(job.secondUpload), 2*totalBytes
 	}
-	if r.getLoad(job.ingress).access.channel != 0 { // only the rate so far tells what the copies get of a shared channel
+	// The rate so far corrects a link's estimate, unless a queue of other uploads explains it. On a shared channel, that queue stays.
+	if ingress := r.getLoad(job.ingress); ingress.access.channel != 0 || ingress.uploadPressure <= 1 && r.open.Len() == 1 {
 		finish = max(finish, scaleDuration(now-job.startedAt, float64(unsentBytes)/float64(totalBytes-unsentBytes+len(job.input)/20+1)))
 	}
 	for _, drone := range []mesh.NodeID{job.Placement.Holder, job.Placement.Standby} {
@@ -75,18 +79,14 @@ func (r *Requester) forecastResult(job *openJob, now time.Duration) (finish time
 func (r *Requester) isInTime(job *openJob, finish, now time.Duration) bool {
 	ingress, holder := r.getLoad(job.ingress), r.getLoad(job.token.drone)
 	slip := max(0, now+finish-job.startedAt-job.best.finish)
-	isCongested := !job.isStored && ingress.uploadPressure >= congestedPressure
-	if isCongested && slip > getMaxRadioWait(job.best.service) {
-		return false
-	}
-	if isCongested || max(ingress.stretch, holder.stretch) > contendedStretch {
-		slip *= sharedSlipFactor
+	if max(ingress.stretch, holder.stretch) > contendedStretch {
+		slip *= contendedSlipFactor
 	}
 	slip = min(slip, unansweredDelay) // the rest only corrects the plan's rates, which finish includes
-	lag, caution := max(ingress.lag, holder.lag, r.environment.GetSustainedLag()), lastCaution
+	lag, weights := max(ingress.lag, holder.lag, r.environment.GetSustainedLag()), finalWeights
 	if job.isStored && job.queriedAt == 0 {
-		lag, caution = max(lag, r.environment.GetLag()), earlyCaution
+		lag, weights = max(lag, r.environment.GetLag()), earlyWeights
 	}
 	s := specification{remaining: job.submittedAt + job.Deadline - now}
-	return s.getExcess(delays{service: finish, execution: scaleDuration(slip, caution.slip), lag: scaleDuration(lag, caution.lag)}) <= 0
+	return s.getExcess(delays{service: finish, execution: scaleDuration(slip, weights.slip), lag: scaleDuration(lag, weights.lag)}) <= 0
 }

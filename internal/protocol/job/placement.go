@@ -174,7 +174,9 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 			job.timerAt = max(job.timerAt, now+r.getTimeout(c.drone))
 		}
 	}
-	job.Ticket.setReason(job.getRefusal(), job.best.finish)
+	if job.roundCount == 1 || len(job.awaitedBidders) == 0 { // otherwise the previous round has the latest known reason
+		job.Ticket.setReason(job.getRefusal(), job.best.finish)
+	}
 	if len(job.awaitedBidders) == 0 && job.best.refusal == ReasonOverloaded && job.Ticket != nil && job.Timing.Placed == 0 &&
 		(s.isFrequent || r.IsShedByLag(Request{Deadline: s.remaining, Urgent: job.Urgent, Ticket: job.Ticket})) {
 		r.refuseJob(job) // further rounds would cost the saturated processor another record

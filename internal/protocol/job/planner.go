@@ -25,6 +25,9 @@ const (
 	sharedMeshWeight = 200
 	// unverifiedBacklogWeight allows for the transfers that no beacon has reported yet; see predictDelays.
 	unverifiedBacklogWeight = 2
+	// pressureWeight lengthens a wait for a radio by each unit of load.uploadPressure, by at most a fifth. In a crowd, many
+	// drones plan on the same beacons at once, and a shorter queue still keeps the radios busy.
+	pressureWeight = 0.008
 	// stretchWeight allows for a processor that is about to be slower than it has been.
 	stretchWeight = 2.5
 	// maxHorizon bounds the time for which links are asked to last; longer jobs rely on rerouting.
@@ -245,8 +248,9 @@ func (p *planner) predictDelays(holder, partner *load, second *transferPlan, exe
 	executionWait := max(0, executed-unqueued-radioWait) + overrun
 	// No refusal can correct the plan after RefusalTimeout, so from then on it does not count on transfers overlapping.
 	radioWait = max(radioWait, scaleDuration(min(second.backlog, second.backlog+second.airtime-min(p.uploadWithin, RefusalTimeout)), unverifiedBacklogWeight))
+	radioWait = scaleDuration(scaleDuration(radioWait, p.radioFactor)+p.extraWait, 1+pressureWeight*p.own.uploadPressure)
 	return delays{
-		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: scaleDuration(radioWait, p.radioFactor) + p.extraWait,
+		service: unqueued + p.roundTrip, airtime: p.upload.airtime, radio: radioWait,
 		disk: max(p.own.syncDelay, partner.syncDelay), execution: executionWait, lag: p.own.getLagDelay(partner.lag),
 	}
 }
