@@ -13,6 +13,8 @@ const (
 	reservedUploadCount = 2
 	// overdueMargin covers the syncs and the confirmation, and the usual error of a plan.
 	overdueMargin = 100 * time.Millisecond
+	// storageTurnCount is about how many turns of an event loop an input waits for. lagWeight already counts their lag.
+	storageTurnCount = 8
 )
 
 // bidder answers offers with the best plan that this drone's links and queues allow.
@@ -61,7 +63,7 @@ func (b *bidder) measureOverdueTime(id ID, now time.Duration) time.Duration {
 			worst, second = max(worst, overdue), max(second, min(worst, overdue))
 		}
 	}
-	return max(0, second-overdueMargin)
+	return max(0, second-overdueMargin-storageTurnCount*b.environment.GetSustainedLag())
 }
 
 func (d *taskTable) estimateWork(s *specification, part Part) Estimate {
