@@ -46,6 +46,9 @@ func (m *queueDelayMeter) measureDelay(d *delivery, roundTrip *roundTripEstimato
 		}
 		m.jitterLimit, m.maxDelay, m.jitterStart = mesh.Never, 0, *d
 	}
+	if delay < 0 { // both are relative to the baseline, which falls
+		m.maxDelay, m.jitterLimit = m.maxDelay-delay, min(m.jitterLimit, maxPause)-delay
+	}
 	if delay < 0 || wasEmpty && delay > jitter || !m.hasBaseline {
 		m.baseline, m.hasBaseline, delay = offset, true, 0
 	}

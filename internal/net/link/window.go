@@ -46,8 +46,8 @@ type congestionWindow struct {
 	hasSpan, isLimited bool
 	minExcess          time.Duration
 	// startLoss is the radio's loss when the link was last idle. Later estimates may include the drops of a full queue.
-	startLoss float64
-	dropRate  float64 // offered in the latest sample with drops
+	startLoss               float64
+	dropRate, dropAckedRate float64 // offered and acknowledged in the latest sample with drops
 }
 
 // recordIdle notes that nothing is in flight.
@@ -111,16 +111,21 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 		provenBytes := ackedBytes / (1 - min(loss, w.startLoss) - initialLoss)
 		servedBytes = min(servedBytes, max(provenBytes, w.rate*span.Seconds()))
 		offeredRate, wasBacklogged := sentBytes/(d.departureTime-start.departureTime).Seconds(), w.minExcess > -target/2
-		sample = rateSample{span: span, offeredRate: offeredRate, servedRate: servedBytes / span.Seconds(), isQueued: hasDrops || wasBacklogged || w.excess > 0}
+		probeTolerance := time.Duration(0.3 * float64(jitter) * w.probeShare) // a large probe that meets the limit builds a long queue
+		sample = rateSample{span: span, offeredRate: offeredRate, servedRate: servedBytes / span.Seconds(), isQueued: hasDrops || wasBacklogged || w.excess > probeTolerance}
 		// A sender that its grant or its source limits can still exceed its share. One that paused while the queue
 		// ran empty has measured only itself.
 		exceedsShare := (w.excess > target || hasDrops) && sample.servedRate < offeredRate*3/4
 		sample.isLimited = (w.isLimited || exceedsShare) && (!sample.isQueued || wasBacklogged || offeredRate > w.rate*0.7)
 		if hasDrops {
-			if offeredRate < w.dropRate*0.85 { // a loss that outlasts a lower rate is that of the radio
+			ackedRate := ackedBytes / span.Seconds()
+			// A loss that outlasts a lower rate is that of the radio. A full queue would deliver as much as before.
+			if max(offeredRate/w.dropRate, ackedRate/w.dropAckedRate) < 0.85 {
 				w.startLoss = linkLoss
 			}
-			w.dropRate = offeredRate
+			w.dropRate, w.dropAckedRate = offeredRate, ackedRate
+		} else if sample.isQueued { // the span may include a step of the delay
+			sample.servedRate = max(sample.servedRate, min(w.rate, offeredRate)*minDrainFactor)
 		}
 	}
 	isValid = w.hasSpan && (start.sentTime >= w.pauseTime || d.sentTime < w.pauseTime)
