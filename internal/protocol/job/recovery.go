@@ -21,6 +21,7 @@ const (
 type recovery struct {
 	recoveryRoundCount int
 	coveredRoundCount  int           // since the last round without coverage
+	queriedPeers       []mesh.Peer   // the drones in range at the latest query
 	answeredDrones     []mesh.NodeID // those that still have the job, and so have no tombstone
 	resultDueAt        time.Duration // the deadline does not end the job before then
 }
@@ -57,10 +58,11 @@ func (r *Requester) advanceRecovery(job *openJob, now time.Duration) {
 		r.endRecovery(job, now)
 		return
 	case len(links) == 0:
-		job.coveredRoundCount = 0
+		job.coveredRoundCount, job.queriedPeers = 0, nil
 	default:
 		job.coveredRoundCount++
-		if job.coveredRoundCount == 1 || r.environment.TryRetry(mesh.ClassUrgent) {
+		hasNewPeer := slices.ContainsFunc(links, func(link mesh.Link) bool { return !slices.Contains(job.queriedPeers, link.Peer) })
+		if hasNewPeer || r.environment.TryRetry(mesh.ClassUrgent) { // the first query to a drone is no retry
 			r.sendRecoveryQueries(job, links)
 		}
 	}
@@ -72,7 +74,9 @@ func (r *Requester) advanceRecovery(job *openJob, now time.Duration) {
 // because a report may have been under way since before the drone got its tombstone.
 func (r *Requester) sendRecoveryQueries(job *openJob, links []mesh.Link) {
 	drones := slices.Clone(job.involvedDrones)
+	job.queriedPeers = nil
 	for _, link := range links {
+		job.queriedPeers = append(job.queriedPeers, link.Peer)
 		if !slices.Contains(drones, link.Peer.ID) {
 			drones = append(drones, link.Peer.ID)
 		}

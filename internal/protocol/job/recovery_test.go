@@ -33,6 +33,26 @@ func TestStaleLedgerAdoptsItsOutcomeAfterAPauseInTheRecovery(t *testing.T) {
 	s.requireSuccess(id)
 }
 
+// Other open jobs use up the retry budget, and the drones with the tombstone come into range after the first round.
+func TestStaleLedgerAsksALateDroneWithoutARetryBudget(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	first, staleDisk := s.finishJobAfterSnapshot()
+	s.startDrone(s.AddNode(mesh.DroneID(2)))
+	s.Isolate(mesh.HandheldID(0))
+	s.Connect(mesh.HandheldID(0), mesh.DroneID(2))
+	s.rollBack(staleDisk)
+	runTick := s.handheld.OnTick
+	s.handheld.OnTick = func() {
+		for s.handheld.Environment.TryRetry(mesh.ClassUrgent) {
+		}
+		runTick()
+	}
+	s.Run(500 * time.Millisecond)
+	require.True(t, s.getStatus(first.ID).IsRecovering)
+	s.ConnectAll()
+	s.requireSuccess(first.ID)
+}
+
 func TestAdoptedResultIsNotMarkedLate(t *testing.T) {
 	s := newTestSwarm(t, 2)
 	id := s.submitJob(newRequest())
