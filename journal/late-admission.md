@@ -33,7 +33,36 @@ No figures were recorded for these.
 | On a congested link, jobs were admitted on an old forecast | The long round trip made the only query early | A second query, and the decision in the last turn |
 | In a crowd, uploads were refused that would have finished | A stricter last forecast for crowds, which an earlier correction had added | It is removed. The drones count a wait for a radio up to a fifth longer instead, so they admit a shorter queue and refuse before the upload |
 | A refusal gave the wrong reason | A round that still awaited its bids replaced the reason of the previous round | The previous reason stays until the bids are in |
-| On a slow processor, jobs were refused without a second round | A burst of a few jobs lasts about a second, and passed for a lasting lag | The lag that refuses at once is averaged over 1.5 s instead of 0.5 s |
+| On a slow processor, jobs were refused without a second round | A burst of a few jobs lasts about a second, and passed for a lasting lag | Averaging the lag over 1.5 s instead of 0.5 s was tried and dropped; see below |
 | On shared cores, drones refused jobs for which the cores had time | The lag made inputs overdue, and that delay was counted again as a wait for a radio | Eight turns of lag are subtracted from the overdue time |
 
 The handheld also corrects the estimate of an otherwise idle link by its upload's progress. It does not where a queue of other uploads explains the slow progress, except on a shared channel, where that queue stays.
+
+## A copy that has not started
+
+Six drones with 1 Mbit/s mesh links were offered 5 jobs/s with deadlines of 10 s, which is the load of `TestSlowCopiesAreNotPlannedToOverlap`. On 60 fresh seeds, 7 of 1,606 admitted jobs failed.
+All seven had the same last forecast as their plan, 3.3 to 4.9 s, so their second copy had made almost no progress. A healthy job's forecast had fallen by about a second.
+
+The last forecast expected 0.4 times the slip as a further wait. That factor suits a 3 s deadline, where about 0.4 times the elapsed time is left, and is far too low for a transfer that has only begun.
+
+| Option | Result |
+|---|---|
+| Scale the slip by the forecast's remaining time | Not built. On a link whose rate is not yet known, the slip is the plan's error, and feasible jobs would be refused |
+| **The share of time lost so far recurs in the planned remainder** | 0 of 3,899 admitted jobs fail on 150 seeds, and 26.0 succeed in a run instead of 26.7 |
+
+On one constantly overloaded shared channel, none of 7,094 admitted jobs failed on the same 150 seeds.
+
+## Goodput on shared cores
+
+Of 112 fresh overload trials, 4 or 5 fail, and about half of those are swarms that share a core or less. Trial 25 is of that kind. Its goodput lies between 65 and 82 jobs/s after almost any change, against a limit of 70.
+One seed therefore says nothing about a change, so these were compared on the 32 trials with shared or slow cores among 85.
+
+| Change | Mean goodput in the overload | Refusals after an upload |
+|---|---|---|
+| None: the lag that refuses at once is averaged over 1.5 s | 1 | 191 |
+| No new split while the lag exceeds 15 ms | 1.003 | 171 |
+| No hand-over then | 0.994 | 202 |
+| No redundant packets then | 1.012 | 186 |
+| **The lag is averaged over 0.5 s again** | 1.007 | 146 |
+
+I expected splits and hand-overs to cost much, because half of the jobs in trial 25 are split and a third are handed over. No change gains more than the noise, so none was added.
