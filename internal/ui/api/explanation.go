@@ -39,7 +39,7 @@ func explainJob(current client.Job) string {
 	case client.JobAccepted:
 		text = "Stored on drones " + drones + "; waiting for the result."
 	case client.JobPending:
-		text = "On this handheld only; not yet stored on two drones."
+		text = "Not yet accepted; two drones must store it and be able to finish it."
 		if current.Reason != "" {
 			text += " Waiting because " + cause + "."
 		}
