@@ -77,5 +77,20 @@ dropped its own. The second then restarted, returned to its recorded pairing, re
 | Let no recovered copy be dropped before it is confirmed again | A superseded copy would first have to be repaired to another drone |
 | The notice names the incarnation that it releases | Chosen. It adds 8 bytes, and a restarted drone asks again (`custody.TestLateHandOverForThePreviousIncarnationKeepsTheCopy`) |
 
+## A drone that was never asked
+
+At c12c002, 2 of the 160,000 seeds from 4,511,000 failed. In 4661213, a rolled-back requester ran a job again although a drone in range had its tombstone.
+The requester's other open jobs had used up its retry budget after three rounds. The later rounds sent nothing but still counted, and that drone came into range in the fourth.
+
+| Option | Verdict |
+|---|---|
+| Count only the rounds that sent their queries | A thousand open jobs would need 25 minutes at the budget's floor rate |
+| The first query to a drone needs no token | Chosen (`job.TestStaleLedgerAsksALateDroneWithoutARetryBudget`) |
+
+## Copies that stay in custody
+
+In seed 4530800 at c12c002, ten copies of unacknowledged messages stayed in custody. The sender and the recipient had lost their disks, and the log of the only drone with the stream's mark had been truncated.
+Seed 5015075 left two copies after similar faults. Neither lost an acknowledged message.
+
 Seed 4510610 at 756f1f3 lost nothing, but four copies of delivered messages stayed in custody. A drone's crash revived them without their predecessor, after the sender, the recipient and the other
 drone had lost their disks or were down. That fits the [documented loss of all marks](../docs/guarantees.md#beyond-the-conditions), but I did not trace the marks.
