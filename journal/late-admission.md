@@ -48,9 +48,10 @@ The last forecast expected 0.4 times the slip as a further wait. That factor sui
 | Option | Result |
 |---|---|
 | Scale the slip by the forecast's remaining time | Not built. On a link whose rate is not yet known, the slip is the plan's error, and feasible jobs would be refused |
-| **The share of time lost so far recurs in the planned remainder** | 0 of 3,899 admitted jobs fail on 150 seeds, and 26.0 succeed in a run instead of 26.7 |
+| The lost share of the time since the start recurs in the planned remainder | 0 of 3,899 admitted jobs fail on 150 seeds, which include those 60. It refuses on 0.5 s of evidence, and `TestAdmittedLongUploadIsNeverRefused` fails |
+| **The lost share of the refusal timeout recurs** | 0 of 3,944 fail, and 26.3 succeed in a run instead of 26.7 |
 
-On one constantly overloaded shared channel, none of 7,094 admitted jobs failed on the same 150 seeds.
+On one constantly overloaded shared channel, none of 7,156 admitted jobs failed on the same 150 seeds.
 
 ## Goodput on shared cores
 

@@ -87,8 +87,8 @@ func (r *Requester) isInTime(job *openJob, finish, now time.Duration) bool {
 	if job.isStored && job.queriedAt == 0 {
 		lag, weights = max(lag, r.environment.GetLag()), earlyWeights
 	}
-	// A long transfer that has lost some share of its time so far may lose that share of its planned remainder too.
-	lostShare := min(1, float64(slip)/float64(now-job.startedAt+1))
+	// A long transfer that has lost some share of RefusalTimeout may lose that share of its planned remainder too.
+	lostShare := float64(min(slip, now-job.startedAt)) / float64(RefusalTimeout)
 	wait := max(scaleDuration(slip, weights.slip), scaleDuration(min(finish, job.best.finish), lostShare))
 	s := specification{remaining: job.submittedAt + job.Deadline - now}
 	return s.getExcess(delays{service: finish, execution: wait, lag: scaleDuration(lag, weights.lag)}) <= 0
