@@ -79,6 +79,17 @@ that code therefore read the whole diff of the tests from 7d10bdd again. These a
 | `message.TestFullMarkTableTakesLessThan48BytesPerMark` | The total limit is 6 MiB instead of 3, with the same limit for each mark | **Weaker** in the total, and accepted |
 | `checker/rollback.go` | It reads `tombstoned` records, and accepts three more cases without one | **Weaker** in those cases and stricter in two. Accepted, since each needs a rollback of the requester's disk |
 
+## Changes from 98137a7 to f40269e
+
+No limit, workload, seed or checker rule was loosened. `test/` and `internal/testbed/evidence` are unchanged, and no test was deleted.
+
+| Test or rule | Change | Verdict |
+|---|---|---|
+| `custody.TestLateHandOverFromThePartnersPreviousIncarnationKeepsTheCopy` | Its notice has the new `recipient` field, with the current incarnation | As strict. The sender's incarnation is still the only reason to ignore it |
+| The console's fixture and recovery tests; `simulator/overload_test.go` | Renamed helpers | As strict |
+| The mutation `finished-job-taken-back` | It follows the moved tombstone check | Still caught, by `job.TestStandbyOfANewAttemptShowsItsTombstone` |
+| Seven new tests | | The two in `job` each fail without their fix. The other five were only read |
+
 ## Five files that the first reading left out
 
 A further model read the whole diff from b029730 to 7d10bdd of these tests.
@@ -146,3 +157,48 @@ The host had 32 cores and was shared. The detector's weights changed after dcb0a
 | The link's tests with seeds 2 to 13 | dcb0a68 | | **Seeds 4, 12 and 13 fail** the limits after a step in rate or delay, and 12 also those of an unknown radio's capacity |
 
 Before that, seed 181 of `field` failed `full_offline`, seed 182 failed `overfull_outbox`, and one `record` was invalid with a lag of 166 ms.
+
+## Runs on f40269e
+
+**`field` fails, and `record` and `bench` pass.** No run had a wrong result, a second outcome, or a lost, repeated or reordered message.
+The runs used 26 cores of a shared host, one after another. Deliveries count each recipient of a message that had to arrive.
+
+| Check | Seed | Jobs | Refusals | Deliveries | Verdict |
+|---|---|---|---|---|---|
+| `field --parallel 5`, 39 trials | 16101 | 18,821 | 11,732 | 59,624 | **Fail**: `saturated_processor`, `short_stalls` and `long_stalls`. The other 36 pass |
+| `record` | 16102 | 653 | 63 | 12,983 | Pass, with a recorder lag of 14 ms |
+| `bench` with `scenario.yaml` | 16103 | 2,144 | 291 | 36,362 | Pass by both checkers, with 99.26% on time on stable links |
+
+The counts for `field` leave out requests that got the status 429. The slowest mayday took 0.60 s in `flooded_link` and 0.33 s in `flooded_processor`.
+
+With this seed, `saturated_processor` and `short_stalls` drew the same core, and ran at the same time. The runner does not prevent that. To separate
+that cause from the product's, each ran once more alone, with the same seed. Those runs do not replace the verdict.
+
+| Trial | Admitted jobs that failed | Violations |
+|---|---|---|
+| `starvation` | 0 of 108 | None |
+| `narrow_link` | 0 of 222 | None |
+| `saturated_processor`, sharing its core | 1 of 10 | `P4-admission`, two refusals after up to 2.07 s, `overload-goodput` and `overload-ends` |
+| `short_stalls`, sharing its core | 1 of 3 | The same rules, with two refusals after up to 2.11 s |
+| `saturated_processor`, alone | **1 of 289** | `P4-admission`, whose limit is 0.1% |
+| `short_stalls`, alone | 0 of 84 | None |
+| `long_stalls` | 1 of 102, which the rule exempts because it overlapped a stall | **One of 2,718 refusals was late**, after 2.26 s |
+
+### Open faults
+
+| Fault | Evidence | Cause |
+|---|---|---|
+| A job that is admitted at the start of a surge on a saturated core can miss its deadline (P4) | The job was submitted 0.1 s into the load, and accepted after 133 ms with a predicted finish of 0.46 s. The four other jobs that were admitted then queued for 1.0 to 1.9 s | It was accepted before any lag had risen. The [correction for that](late-admission.md#later-corrections) does not cover a load's first 0.2 s |
+| A pause that begins while a request is read can be left out of the job's age (P4) | The request ended within about 10 ms of the start of a 1.7 s stall. Its `submitted_at` is 1.80 s late, and the refusal came 0.55 s after the stall, against a limit of 0.4 s | Inferred from the code. `httpserver.Connection.Read` misses a pause between its `TCP_INFO` query and `recordRead`, and `GetArrivalTime` misses one after the last read |
+| After a rollback of a requester with many open jobs, one lost query changes an outcome although the tombstone is in reach | In the `job` test harness, jobs succeeded, the disk was rolled back to when they were pending, and all datagrams of the first 50 ms were dropped. Of 60 jobs 20 no longer succeeded, and of 100 jobs 60. With 40 jobs or without the loss, none changed | `advanceRecovery` sends only a drone's first query without a retry token, and rounds without a query still count. The link layer repeats lost packets, so a real swarm needs a loss above it, such as a link break |
+
+### The cost of the stall term in `isInTime`
+
+The term cannot tell a stall from a steady transfer that is slower than its plan. It can only add refusals. These are the shortest predicted
+total times that it refuses, from direct calls at 1.5 s with a deadline of 10 s. The refusals under load were not measured here.
+
+| Planned time | Without the term | f40269e |
+|---|---|---|
+| 2 s | 6.5 s | 6.35 s |
+| 3.5 s | 7.05 s | 4.9 s |
+| 5 s | 7.6 s | 5.85 s |
