@@ -37,6 +37,7 @@ type Connection struct {
 	// readDelay is how long the present request has waited for this process to read it, in nanoseconds.
 	// Only Linux measures it.
 	readDelay  atomic.Int64
+	arrivedAt  atomic.Pointer[time.Time] // the time of the latest read less readDelay; nil if it is not measured
 	readBytes  int
 	lastReadAt time.Time
 }

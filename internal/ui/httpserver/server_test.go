@@ -128,6 +128,7 @@ func TestArrivalTimeIncludesTheWaitForTheServerAndNotForTheClient(t *testing.T) 
 		started <- struct{}{}
 		<-started
 		_, _ = io.Copy(io.Discard, request.Body)
+		time.Sleep(2 * pause) // a pause after the last read
 		arrivals <- GetArrivalTime(request)
 	})
 	connection := dialServer(t, address)

@@ -29,12 +29,13 @@ func (c *Connection) Read(buffer []byte) (count int, err error) {
 	}
 	var readErr error
 	err = socket.Read(func(descriptor uintptr) (isDone bool) {
+		readAt := time.Now() // a pause after this moment must count as a delay
 		info, infoErr := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		for readErr = unix.EINTR; errors.Is(readErr, unix.EINTR); {
 			count, readErr = unix.Read(int(descriptor), buffer)
 		}
 		if count > 0 && infoErr == nil {
-			c.recordRead(count, time.Duration(info.Last_data_recv)*time.Millisecond)
+			c.recordRead(readAt, count, time.Duration(info.Last_data_recv)*time.Millisecond)
 		}
 		return !errors.Is(readErr, unix.EAGAIN)
 	})
@@ -49,16 +50,16 @@ func (c *Connection) Read(buffer []byte) (count int, err error) {
 	return count, nil
 }
 
-// recordRead takes the time since data last arrived before a read of count bytes.
-func (c *Connection) recordRead(count int, idleTime time.Duration) {
+// recordRead takes the time since data last arrived before a read of count bytes that began at readAt.
+func (c *Connection) recordRead(readAt time.Time, count int, idleTime time.Duration) {
 	// maxBufferedBytes is how much a sender's kernel takes at once. An earlier delay also delays the sender.
 	const maxBufferedBytes = 4 << 20
-	now := time.Now()
 	c.readBytes += count
 	if c.readBytes > maxBufferedBytes {
 		c.readBytes = 0
 		c.readDelay.Store(0)
 	}
-	c.readDelay.Add(int64(min(idleTime, now.Sub(c.lastReadAt))))
-	c.lastReadAt = now
+	delay := c.readDelay.Add(int64(min(idleTime, readAt.Sub(c.lastReadAt))))
+	c.arrivedAt.Store(new(readAt.Add(-time.Duration(delay))))
+	c.lastReadAt = readAt
 }

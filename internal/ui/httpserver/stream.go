@@ -108,7 +108,10 @@ func ReserveConnection(request *http.Request) (release func()) {
 // GetArrivalTime returns when a request that was just read would have ended if this process had read it
 // without delay. The client, whose kernel buffers the request, has been waiting since about then.
 func GetArrivalTime(request *http.Request) time.Time {
-	return time.Now().Add(-time.Duration(getStream(request).Conn.(*Connection).readDelay.Load()))
+	if arrivedAt := getStream(request).Conn.(*Connection).arrivedAt.Load(); arrivedAt != nil {
+		return *arrivedAt
+	}
+	return time.Now()
 }
 
 // IsEncrypted reports whether the request arrived over TLS.
