@@ -14,6 +14,9 @@ import (
 const (
 	recoveryRounds   = 12
 	recoveryInterval = 100 * time.Millisecond
+	// Only the first query to a drone, and one round in every freeRoundPeriod, need no retry token. Many open jobs
+	// use up the budget, and the outcome must not depend on a single datagram.
+	freeRoundPeriod = 5
 )
 
 // recovery is the state of a job in phaseRecovering. A tombstone shows that the disk was rolled back, and
@@ -62,7 +65,7 @@ func (r *Requester) advanceRecovery(job *openJob, now time.Duration) {
 	default:
 		job.coveredRoundCount++
 		hasNewPeer := slices.ContainsFunc(links, func(link mesh.Link) bool { return !slices.Contains(job.queriedPeers, link.Peer) })
-		if hasNewPeer || r.environment.TryRetry(mesh.ClassUrgent) { // the first query to a drone is no retry
+		if hasNewPeer || job.coveredRoundCount%freeRoundPeriod == 0 || r.environment.TryRetry(mesh.ClassUrgent) {
 			r.sendRecoveryQueries(job, links)
 		}
 	}

@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,28 @@ func TestStaleLedgerAsksALateDroneWithoutARetryBudget(t *testing.T) {
 	require.True(t, s.getStatus(first.ID).IsRecovering)
 	s.ConnectAll()
 	s.requireSuccess(first.ID)
+}
+
+func TestStaleLedgerWithManyOpenJobsAdoptsTheirOutcomesAfterALostQuery(t *testing.T) {
+	s, request, ids := newTestSwarm(t, 2), newRequest(), make([]ID, 100)
+	request.Deadline = time.Minute
+	s.Isolate(mesh.HandheldID(0))
+	for index := range ids {
+		ids[index] = s.submitJob(request)
+	}
+	require.True(t, s.RunUntil(time.Second, func() bool { return s.requester.IsDurable(ids[len(ids)-1]) }))
+	staleDisk := s.handheld.Disk.Clone()
+	s.ConnectAll()
+	succeededIDs := slices.DeleteFunc(ids, func(id ID) bool { return s.waitForState(id, time.Minute, State.IsFinal).State != Succeeded })
+	require.Greater(t, len(succeededIDs), 50, "too few jobs to use up the retry budget")
+	s.requireEmptyStores()
+	s.rollBack(staleDisk)
+	s.Filter = func(harness.Datagram) bool { return false }
+	s.Run(50 * time.Millisecond)
+	s.Filter = nil
+	for _, id := range succeededIDs {
+		s.requireSuccess(id)
+	}
 }
 
 func TestAdoptedResultIsNotMarkedLate(t *testing.T) {
