@@ -30,7 +30,7 @@ def require_overload(trial: Trial, min_success_count: int) -> None:
 
 def run_saturated_processor(trial: Trial) -> None:
     """80 jobs a second for a minute while all nodes share one core. A busy loop joins them for 5 of every 15 s."""
-    with pin_new_processes(trial.generator):
+    with pin_new_processes(trial.core):
         swarm, client = trial.start_swarm(4, 6)
         busy_loop = subprocess.Popen([sys.executable, "-c", "import time\nwhile True: time.monotonic() % 15 < 5 or time.sleep(0.1)"])
     images = [trial.write_image(), PERSON_IMAGE_PATH]
@@ -44,7 +44,7 @@ def run_saturated_processor(trial: Trial) -> None:
 
 def offer_surge_with_stalls(trial: Trial, min_stall_s: float, max_stall_s: float) -> list[tuple[float, float]]:
     """Offers 80 jobs a second for 40 s to nodes on one core, and stops all of their processes together every 3 to 6 s. Returns each stall's start and end."""
-    with pin_new_processes(trial.generator):
+    with pin_new_processes(trial.core):
         (swarm, client), image = trial.start_swarm(4, 6), trial.write_image()
     generator, stalls_s = random.Random(trial.generator.random()), []
     submitter = start_thread(offer_jobs, trial, 40, 80, lambda job_generator: client.run_job(job_generator.choice(swarm.handhelds), image))
@@ -125,7 +125,7 @@ def run_flooded_link(trial: Trial) -> None:
 
 def run_flooded_processor(trial: Trial) -> None:
     """Maydays among up to 1,000 messages and 20 jobs a second, while all nodes share one core."""
-    with pin_new_processes(trial.generator):
+    with pin_new_processes(trial.core):
         (swarm, client), image = trial.start_swarm(3, 7), trial.write_image()
     submitter = start_thread(offer_jobs, trial, 20, 20, lambda generator: client.run_job(generator.choice(swarm.handhelds), image))
     send_maydays_in_flood(trial, 200, 200)

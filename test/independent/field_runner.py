@@ -39,7 +39,9 @@ def run_trial(name: str, options: argparse.Namespace) -> bool:
     """Prints the counts of one trial, and tells whether it passed."""
     directory = options.output_directory / name
     directory.mkdir(parents=True)
-    trial = Trial(options.executable, directory, random.Random(f"{options.seed}/{name}"), options.images)
+    cores = sorted(os.sched_getaffinity(0))
+    core = cores[options.trials.index(name) % len(cores)]  # trials that run at once must not pin their nodes to the same core
+    trial = Trial(options.executable, directory, random.Random(f"{options.seed}/{name}"), options.images, core)
     threading.excepthook = lambda failure: trial.require("evidence", False, "a client thread raised %r", failure.exc_value)
     print(f"\n== {name}: {TRIALS[name].__doc__}", flush=True)
     try:

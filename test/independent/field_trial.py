@@ -18,8 +18,9 @@ class Trial:
     swarm: FieldSwarm
     client: FieldClient
 
-    def __init__(self, executable: pathlib.Path, directory: pathlib.Path, generator: random.Random, further_images: list[pathlib.Path]) -> None:
+    def __init__(self, executable: pathlib.Path, directory: pathlib.Path, generator: random.Random, further_images: list[pathlib.Path], core: int) -> None:
         self.executable, self.directory, self.generator, self.further_images = executable, directory, generator, further_images
+        self.core = core  # for a trial that pins its nodes
         self.evidence, self.faults = Evidence(), Faults()
         self.require = self.evidence.require
 

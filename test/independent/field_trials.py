@@ -56,10 +56,10 @@ def stall_disk(process: subprocess.Popen) -> collections.abc.Iterator[None]:
 
 
 @contextlib.contextmanager
-def pin_new_processes(generator: random.Random) -> collections.abc.Iterator[None]:
-    """Makes the processes that start within the context share one core."""
+def pin_new_processes(core: int) -> collections.abc.Iterator[None]:
+    """Makes the processes that start within the context share the given core."""
     all_cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, {generator.choice(sorted(all_cores))})
+    os.sched_setaffinity(0, {core})
     try:
         yield
     finally:
@@ -105,7 +105,7 @@ def run_burst(trial: Trial) -> None:
 
 def run_starvation(trial: Trial) -> None:
     """Jobs and messages while all nodes share one core with two busy loops."""
-    with pin_new_processes(trial.generator):
+    with pin_new_processes(trial.core):
         (swarm, client), image = trial.start_swarm(4, 3), trial.write_image()
         busy_loops = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(2)]
 
@@ -128,7 +128,7 @@ def run_starvation(trial: Trial) -> None:
 def run_mix(trial: Trial) -> None:
     """More urgent, large and late jobs than three drones on one core can scan."""
     swarm, client = trial.start_swarm(3, 6, absent=("d0", "d1", "d2"))
-    with pin_new_processes(trial.generator):
+    with pin_new_processes(trial.core):
         for drone in swarm.drones:
             swarm.start_node(drone)
     time.sleep(DISCOVERY_S)
