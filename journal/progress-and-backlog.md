@@ -8,7 +8,7 @@
 | Signal of progress | Verdict |
 |---|---|
 | Elapsed time against the estimate | Condemns a starved processor, a slow decoder and a long external command alike |
-| A heartbeat from the child | The child has niceness 5, so a busy drone would look stalled when it can least afford repeated work |
+| A heartbeat from the child | The child had niceness 5 then, so a busy drone would look stalled when it can least afford repeated work |
 | The kernel's thread states: none has run or is runnable for three polls | Chosen. A starved thread is runnable, and a stopped or deadlocked one is not |
 
 The first two were rejected by reasoning, not built. An external command may sleep while a device works, so only a stopped one counts. A stall counts

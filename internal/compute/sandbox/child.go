@@ -19,7 +19,8 @@ import (
 const (
 	// maxTextBytes bounds a reply, far above any valid output.
 	maxTextBytes = 1 << 20
-	// Niceness leaves the parent three quarters of a core that both want. A higher value starves scans on a busy computer.
+	// Niceness is that of other programs, such as ffmpeg, which may use many threads. A Process keeps its parent's
+	// priority, because an admitted scan must not starve on a busy computer (journal/scan-isolation.md).
 	Niceness = 5
 	// idleDelay is the time without a step after which the child returns its free memory to the system.
 	idleDelay = 10 * time.Second

@@ -146,12 +146,12 @@ func TestCancellationAtAnyMomentKeepsRepliesInOrder(t *testing.T) {
 	}
 }
 
-func TestChildHasLowerPriorityAndEndsWithItsParent(t *testing.T) {
+func TestChildHasItsParentsPriorityAndEndsWithIt(t *testing.T) {
 	process := newProcess(t)
 	output, _, err := process.Step(t.Context(), newExecution("priority"), 0, 1)
 	require.NoError(t, err)
-	if own, _ := syscall.Getpriority(syscall.PRIO_PROCESS, 0); runtime.GOOS == "linux" { // the system call returns 20 minus the niceness
-		require.Equal(t, fmt.Sprint(min(own, 20-Niceness)), string(output))
+	if own, _ := syscall.Getpriority(syscall.PRIO_PROCESS, 0); runtime.GOOS == "linux" {
+		require.Equal(t, fmt.Sprint(own), string(output))
 	}
 	require.NoError(t, process.child.connection.Close())
 	stderr, err := io.ReadAll(process.child.stderr)

@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"syscall"
 )
 
@@ -13,17 +12,9 @@ import (
 func getExecutablePath() (string, error) { return "/proc/self/exe", nil }
 
 // restrictProcess limits the data segment rather than the address space, which Go reserves without
-// using. It also makes this process the OOM killer's first choice, and lowers its priority.
+// using. It also makes this process the OOM killer's first choice.
 func restrictProcess(memoryBytes uint64) error {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0) // some containers forbid it, and the limit still holds
-	// A priority belongs to a thread. The second pass covers those that began during the first.
-	for range 2 {
-		threads, _ := os.ReadDir("/proc/self/task")
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, Niceness) // fails if the priority is lower already
-		}
-	}
 	if !isMemoryLimited() {
 		return nil
 	}
