@@ -85,7 +85,8 @@ The requester's other open jobs had used up its retry budget after three rounds.
 | Option | Verdict |
 |---|---|
 | Count only the rounds that sent their queries | A thousand open jobs would need 25 minutes at the budget's floor rate |
-| The first query to a drone needs no token | Chosen (`job.TestStaleLedgerAsksALateDroneWithoutARetryBudget`) |
+| The first query to a drone needs no token | It fixes the seed (`job.TestStaleLedgerAsksALateDroneWithoutARetryBudget`). A review then lost that one query, and 60 of 100 open jobs changed their outcome |
+| **Every fifth round needs none either** | Chosen. A restart costs at most two more rounds for each job (`job.TestStaleLedgerWithManyOpenJobsAdoptsTheirOutcomesAfterALostQuery`) |
 
 ## Copies that stay in custody
 
