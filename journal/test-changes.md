@@ -90,6 +90,17 @@ No limit, workload, seed or checker rule was loosened. `test/` and `internal/tes
 | The mutation `finished-job-taken-back` | It follows the moved tombstone check | Still caught, by `job.TestStandbyOfANewAttemptShowsItsTombstone` |
 | Seven new tests | | The two in `job` each fail without their fix. The other five were only read |
 
+## Changes from eeee1f4 to d5e4089
+
+No limit, rate, duration or checker rule was loosened, and no test was deleted.
+
+| Test or rule | Change | Verdict |
+|---|---|---|
+| `sandbox.TestChildHasItsParentsPriorityAndEndsWithIt` | It expects the parent's priority, where it expected niceness 5 | As strict for the new design: still an exact equality, which the old code fails. The lower priority of scans is no longer a property of the product; [its cost](scan-isolation.md#the-scans-priority) falls on ordinary messages |
+| `httpserver.TestArrivalTimeIncludesTheWaitForTheServerAndNotForTheClient` | The handler also sleeps for 0.6 s after its last read | Stricter. The permitted range is unchanged, and the old code fails. It does not cover a pause within `Connection.Read` |
+| The core of a pinned field trial | It follows from the trial's index, where it was random | As strict: a trial's nodes and busy loops still share one core. The six pinned trials get distinct cores on 32 cores, but not on every count: with 18, `starvation` and `saturated_processor` get the same one. Each makes one random draw fewer, so **a seed gives these six another sequence of jobs and stalls than before** |
+| `job.TestStaleLedgerWithManyOpenJobsAdoptsTheirOutcomesAfterALostQuery` | New | It fails without its fix |
+
 ## Five files that the first reading left out
 
 A further model read the whole diff from b029730 to 7d10bdd of these tests.
@@ -186,6 +197,8 @@ that cause from the product's, each ran once more alone, with the same seed. Tho
 
 ### Open faults
 
+These were open on f40269e. Their [later state](#the-faults-of-f40269e) is below.
+
 | Fault | Evidence | Cause |
 |---|---|---|
 | A job that is admitted at the start of a surge on a saturated core can miss its deadline (P4) | The job was submitted 0.1 s into the load, and accepted after 133 ms with a predicted finish of 0.46 s. The four other jobs that were admitted then queued for 1.0 to 1.9 s | It was accepted before any lag had risen. The [correction for that](late-admission.md#later-corrections) does not cover a load's first 0.2 s |
@@ -202,3 +215,43 @@ total times that it refuses, from direct calls at 1.5 s with a deadline of 10 s.
 | 2 s | 6.5 s | 6.35 s |
 | 3.5 s | 7.05 s | 4.9 s |
 | 5 s | 7.6 s | 5.85 s |
+
+## Runs on d5e4089
+
+**`field`, `record` and `bench` pass.** Each ran once, one after another, on all 32 cores of a shared host. The counts are defined as for f40269e.
+
+| Check | Seed | Jobs | Refusals | Deliveries | Verdict |
+|---|---|---|---|---|---|
+| `field --parallel 5`, 39 trials | 16101 | 20,173 | 12,148 | 61,004 | Pass |
+| `record` | 16202 | 716 | 63 | 13,031 | Pass, with a recorder lag of 17 ms |
+| `bench` with `scenario.yaml` | 16203 | 2,050 | 299 | 36,887 | Pass by both checkers, with 99.69% on time on stable links |
+
+The slowest mayday took 0.45 s in `flooded_link` and 0.20 s in `flooded_processor`. Seed 16101 is the one that failed on f40269e, but the six pinned trials
+now draw another sequence from it, so they are no replay of that failure.
+
+| Trial | Admitted jobs that failed | Late refusals |
+|---|---|---|
+| `saturated_processor` | 0 of 259 | 0 of 4,058 |
+| `starvation` | 0 of 277 | 0 of 179 |
+| `short_stalls` | 0 of 334 | 0 of 2,588 |
+| `long_stalls` | 1 of 175, which the rule exempts because it overlapped a stall | 0 of 2,713 |
+| `flooded_processor` | 0 of 83 | 0 of 342 |
+| `narrow_link` | 0 of 222 | 0 of 249 |
+
+The refusals in this table include the status 429.
+
+### The faults of f40269e
+
+| Fault | Now |
+|---|---|
+| A job that is admitted at the start of a surge on a saturated core misses its deadline | **Reduced, and still open.** It did not occur here, but 259 jobs cannot show a rate of 0.1%. The fix's [own measurement](scan-isolation.md#the-scans-priority), which was not repeated, has 9 failures among 816 jobs at such starts |
+| A pause during or after the last read is left out of the job's age | Fixed. The changed test covers a pause after the read. The code for a pause during it was only read, and `long_stalls` had no late refusal |
+| One lost query after a rollback changes an outcome | Fixed. With 40, 60, 100 and 200 open jobs, no outcome changed when all datagrams of the first 50 or 500 ms were dropped. After 950 ms, all but three of each set's successes changed, although two of the 12 rounds remained: those two need retry tokens |
+| Two field trials share a core | Fixed for this host's 32 cores |
+
+### Found by reading the changes
+
+| Defect | Evidence | Effect |
+|---|---|---|
+| `httpserver.Connection.Read` counts a pause twice if it falls between `time.Now` and the `TCP_INFO` query | With a sleep of 500 ms inserted there, `GetArrivalTime` was 500 ms before the client sent the body | The job looks older by the pause, so it can be refused or expire that much early. The window is the time between two adjacent statements |
+| The package comment in `sandbox/process.go` still says that the child has a lower priority | | A wrong comment |
