@@ -78,3 +78,23 @@ With ideal frames they took 3, 1.5 and 0.6%. I had expected this overhead to exp
 announcements and custody's probes kept the channel full, and each frame carried one small datagram. The window counts bytes, so it never closed.
 Holding small messages while two segments are unacknowledged, as in Nagle's algorithm, took the retransmissions from 2,570,000 to 87,000, and all messages
 arrived within 2 s of the load's end. That load is still too high: message p99 is 19 s. At 266 messages/s everything arrives too, but urgent messages take up to 16 s.
+
+## The sizing table at f40269e
+
+Seeds 15201 to 15203; each cell has the worst seed's share of jobs on time. The earlier table had other seeds.
+
+| Ideal radios | 1 channel, 10 jobs/s | 3 channels, 35 | 12 channels, 150 | Compressed: 20 | 70 | 300 |
+|---|---|---|---|---|---|---|
+| 7d10bdd | 93.2% | 97.0% | 89.6% | 98.0% | 98.9% | 97.1% |
+| f40269e | 94.2% | 98.2% | 97.8% | 99.07% | 99.7% | 99.6% |
+
+The target of 99% is met with compression, and missed without it. Nearly all misses are refusals, most of them `upload_timeout`: 2 of about 80,000 admitted jobs in the 60 runs failed.
+With one mesh and one access channel, compressed jobs at 10/s rose from 90.8 to 100%, and their message p99 fell from 19 s to 0.4 s.
+
+| `shared-air.yaml`, seed | Before the surge | Jobs/s in it | From 3 s after it | Failed | Message p99 |
+|---|---|---|---|---|---|
+| 15301 | 98.9% | 15.9 | 97.2% | 0 | 404 ms |
+| 15302 | 99.4% | 14.6 | 93.9% | 1 | 4,963 ms |
+| 15303 | 97.9% | 15.2 | 96.2% | 0 | 433 ms |
+
+Seed 15302 refused two jobs for lack of coverage, and its slow messages precede the surge. I did not trace them.
