@@ -88,10 +88,27 @@ The requester's other open jobs had used up its retry budget after three rounds.
 | The first query to a drone needs no token | It fixes the seed (`job.TestStaleLedgerAsksALateDroneWithoutARetryBudget`). A review then lost that one query, and 60 of 100 open jobs changed their outcome |
 | **Every fifth round needs none either** | Chosen. A restart costs at most two more rounds for each job (`job.TestStaleLedgerWithManyOpenJobsAdoptsTheirOutcomesAfterALostQuery`) |
 
+## Successors that starve a repair
+
+At d5e4089, 5 of the 100,000 seeds from 6,000,000 failed. In 6013746, 6064598 and 6086312, acknowledged messages had one copy for more than 5 s. Each time a restarted drone had a sequence of 40 or more
+copies to repair. It restores them in the order of their IDs as text, so "10" precedes "5". A partner parks a copy whose predecessor it lacks, and does not answer. The successors' repeated offers and queries thus
+used up the repair budget, and their predecessor never got a token. Urgent successors starved all ordinary copies too.
+
+Any change alters the course of a trial, so each rule was switched on only after the stall had begun. The times are from the test harness, for one sequence with decimal IDs whose first second of datagrams is lost.
+
+| Rule | Seeds fixed | 200 copies | 400 copies |
+|---|---|---|---|
+| None | | 13.9 s | 13.9 s |
+| A copy waits while its predecessor is overdue | 2 of 3 | | |
+| A recovered copy that has had one answer follows its predecessor, like any other | 3 of 3 | 1.8 s | 1.8 s; over 20 s with IDs in reverse |
+| **Both** | 3 of 3 | 1.1 s | 1.1 s; 3.6 s in reverse |
+
+With both rules, IDs in reverse and no loss, 400 copies take 8.4 s instead of 3.9. Real IDs have only a few such inversions (`custody.TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor`).
+
 ## Copies that stay in custody
 
 In seed 4530800 at c12c002, ten copies of unacknowledged messages stayed in custody. The sender and the recipient had lost their disks, and the log of the only drone with the stream's mark had been truncated.
-Seed 5015075 left two copies after similar faults. Neither lost an acknowledged message.
+Seed 5015075 left two copies after similar faults. Neither lost an acknowledged message. Seeds 6068256 and 6084568 at d5e4089 left 16 and 4 copies with no message open, and were not traced.
 
 Seed 4510610 at 756f1f3 lost nothing, but four copies of delivered messages stayed in custody. A drone's crash revived them without their predecessor, after the sender, the recipient and the other
 drone had lost their disks or were down. That fits the [documented loss of all marks](../docs/guarantees.md#beyond-the-conditions), but I did not trace the marks.

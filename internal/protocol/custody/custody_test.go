@@ -383,3 +383,20 @@ func (s *refusingStore) Write(done func(error), _ ...store.Operation) {
 		s.callbacks = append(s.callbacks, done)
 	}
 }
+
+// A restart restores the copies in the order of their IDs, so "10" to "204" are scanned before "5", which they all follow.
+func TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor(t *testing.T) {
+	const itemCount = 200
+	s, predecessors := newTestSwarm(t, 3, Tuning{}), []string(nil)
+	s.Filter = func(harness.Datagram) bool { return false }
+	for index := range itemCount {
+		item := s.newItem(fmt.Sprint(index+5), 0)
+		item.Predecessors, predecessors = predecessors, []string{item.ID}
+		_, err := s.drones[0].Add(item)
+		require.NoError(t, err)
+	}
+	s.Run(time.Second)
+	s.startDrone(s.drones[0].Restart())
+	s.Filter = nil
+	require.True(t, s.RunUntil(repairTimeout, func() bool { return s.drones[1].GetCopyCount()+s.drones[2].GetCopyCount() == itemCount }))
+}

@@ -94,8 +94,10 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	if c.partnerState == partnerAwaited && r.isPartnerFailing(c, now) && !r.orphans.Has(c) {
 		r.requestPartner(c, true)
 	}
-	// Only the first of a sequence times out, since the partner takes no other before it.
-	if index := slices.IndexFunc(c.predecessors, (*Copy).isProvisional); index >= 0 && c.partnerState == partnerAwaited && !c.isRecovered {
+	// Only the first of a sequence times out, since the partner takes no other before it. A recovered copy
+	// first needs one answer, because its partner may have it already.
+	isUnasked := c.isRecovered && c.answeredAt == 0
+	if index := slices.IndexFunc(c.predecessors, (*Copy).isProvisional); index >= 0 && c.partnerState == partnerAwaited && !isUnasked {
 		if c.predecessors[index].partner == c.partner {
 			c.queryAt = max(c.queryAt, now+queryMinInterval)
 		} else if c.IsPrimary() {
@@ -104,6 +106,10 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	}
 	// A query would be answered "absent" at once, and take the turn of the predecessor's repair.
 	if c.partnerState == partnerNeeded && slices.ContainsFunc(c.predecessors, (*Copy).isAwaitingRepair) {
+		return false
+	}
+	// An overdue predecessor waits for a token, and c cannot be repaired before it.
+	if slices.ContainsFunc(c.predecessors, func(predecessor *Copy) bool { return predecessor.isProvisional() && predecessor.queryAt < now }) {
 		return false
 	}
 	if now < c.queryAt || r.budget.GetRetryDelay(c.Class) > 0 {
