@@ -113,6 +113,20 @@ I did not build a pause after which a sender releases its whole window. It would
 The age tells the two loads apart: a busy sender's messages are fresh, and those of a flood have waited. A backlog is late at either share.
 The command of that flood was not recorded. [A later run](../docs/messages.md#measurements), which gives its command, has fewer jobs on time.
 
+### Releasing the senders
+
+In `surge.yaml` on real machines, two of three seeds throttled the command post's 50 senders, and their messages stayed late for a minute after the surge. The interval fell by an eighth
+with each acknowledgement. At 2 s there is one acknowledgement in 2 s, so a short congestion cost 16 s of throttling.
+
+| Message p99 in the surge; after it, s | Seed 15411 | 15412 | 15413 |
+|---|---|---|---|
+| An eighth for each acknowledgement (100 s runs) | 11.9; 8.3 | 0.3; 0.1 | 37.2; 28.3 |
+| **Also half of the elapsed time** (70 s runs) | 10.2; 2.2 | 0.3; 0.1 | 11.8; 4.8 |
+| The same, and the sender's own lag is ignored | 7.4; 2.0 | 0.4; 0.2 | 14.2; 6.4 |
+
+I expected the lag of the one process that runs those 50 senders to be the trigger, and the last row shows that it is not. The delay follows the seed and not the machines. That points at the share of the command post's
+radios, which I did not confirm. Urgent messages kept a p99 under 0.3 s. At 7d10bdd the message p99 in the surge was 0.3 s on three other seeds, so this is probably a regression.
+
 ## Transmitting during the sender's sync
 
 A message waits for two disks, and a microSD card stalls 1% of the time. A throw-away patch that transmits at once moved p50 / p99 on

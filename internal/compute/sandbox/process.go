@@ -1,5 +1,5 @@
 // Package sandbox runs executions in a child process of the same program, so that no input can crash
-// its parent or exhaust its memory. The child has a memory limit and a lower priority. It keeps several
+// its parent or exhaust its memory. The child has a memory limit. It keeps several
 // executions open and advances one at a time, in steps.
 package sandbox
 

@@ -84,10 +84,11 @@ func (p *pacer) acquireToken(now time.Duration) time.Duration {
 }
 
 // setInterval takes the interval of an acknowledgement. A recent one falls only gradually, because the sender's drones
-// may disagree, and each acknowledgement would otherwise release a whole window.
+// may disagree, and each acknowledgement would otherwise release a whole window. It also falls with time, because a long
+// interval leaves few acknowledgements.
 func (p *pacer) setInterval(now, interval time.Duration) {
 	if p.isActive(now) {
-		interval = max(interval, (p.interval * 7 / 8).Truncate(time.Millisecond))
+		interval = max(interval, min(p.interval*7/8, p.interval-(now-p.heardAt)/2).Truncate(time.Millisecond))
 	}
 	p.interval, p.heardAt = min(interval, maxThrottleInterval), now
 }

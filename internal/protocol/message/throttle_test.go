@@ -81,3 +81,12 @@ func TestEmptyRetryBudgetDefersOrdinaryDeliveriesButNoMayday(t *testing.T) {
 	s.waitUntilIdle()
 	require.Equal(t, []string{"ordinary"}, s.readBodies(1))
 }
+
+func TestPacerReleasesItsSenderSoonAfterTheCongestionEnds(t *testing.T) {
+	var p pacer
+	var now time.Duration
+	for p.setInterval(now, maxThrottleInterval); p.interval > 10*time.Millisecond; p.setInterval(now, 0) {
+		now += p.interval
+	}
+	require.Less(t, now, 3*maxThrottleInterval)
+}
