@@ -255,3 +255,44 @@ The refusals in this table include the status 429.
 |---|---|---|
 | `httpserver.Connection.Read` counts a pause twice if it falls between `time.Now` and the `TCP_INFO` query | With a sleep of 500 ms inserted there, `GetArrivalTime` was 500 ms before the client sent the body | The job looks older by the pause, so it can be refused or expire that much early. The window is the time between two adjacent statements |
 | The package comment in `sandbox/process.go` still says that the child has a lower priority | | A wrong comment |
+
+## Runs on 1449d75
+
+**`field` fails in `mix`, and `record` and `bench` pass.** No run had a wrong result, a second outcome, or a lost, repeated or reordered message.
+Each ran once, one after another, on all 32 cores of a shared host. The counts are defined as for f40269e.
+
+| Check | Seed | Jobs | Refusals | Deliveries | Verdict |
+|---|---|---|---|---|---|
+| `field --parallel 5`, 39 trials | 16301 | 19,050 | 10,915 | 58,963 | **Fail**: `P4-admission` in `mix`. The other 38 pass |
+| `record` | 16302 | 695 | 88 | 12,695 | Pass, with a recorder lag of 10 ms |
+| `bench` with `scenario.yaml` | 16303 | 2,062 | 326 | 37,064 | Pass by both checkers, with 99.50% on time on stable links |
+
+The slowest mayday took 0.43 s in `flooded_link` and 0.53 s in `flooded_processor`. No refusal was late.
+
+| Trial | Admitted jobs that failed |
+|---|---|
+| `mix` | **2 of 318**, against a limit of 0.1% |
+| `saturated_processor` | 0 of 347 |
+| `starvation` | 0 of 175 |
+| `short_stalls` | 0 of 152 |
+| `long_stalls` | 1 of 74, which the rule exempts because it overlapped a stall |
+| `flooded_processor` | 0 of 33 |
+| `narrow_link` | 0 of 221 |
+
+Both failed jobs in `mix` were 2.6 MB person scans, submitted 0.55 and 0.87 s into the surge on three drones that share one core. Their predicted finishes were 1.29 and 2.46 s, and
+they missed a deadline of 9 s. Three other such scans of the first second took over 8 s and succeeded. That fits the open fault at the start of a surge. The scans themselves were not traced.
+
+### Regressions in the custody repair
+
+Both come from the rule that a recovered copy follows its predecessor after one answer (`isUnasked` in `repairCopy`). They were reproduced in the `custody` test harness, and not seen in the runs above.
+
+| Defect | Evidence | Cause |
+|---|---|---|
+| Recovered copies stay on one drone for more than 5 s if their repair offers are lost | A drone restarts with one sequence that its partner lacks. All datagrams are dropped for 100 ms, from 375 ms after the restart. 40 copies took 7.0 s and 200 took 12.7 s, against 0.8 and 1.0 s at d5e4089 | The answer "absent" sets `answeredAt`. Each copy then queries only 150 ms after its predecessor is confirmed, until `busyTimeout` |
+| An orphan is repaired instead of dropped | A primary copy, marked as an orphan by the test, has a second, provisional predecessor with another partner. After 10 s two drones kept it, and at d5e4089 none did | After the first answer, `requestPartner` is called without a check of `orphans`. Its destination could then wait for the lost predecessor, which was not run |
+
+With only the other new rule, that a copy waits while its predecessor is overdue, the orphan is dropped and all 78 cases of the outage take at most 1.6 s. They cover 10, 40 and 200 copies, two ID orders and 13 start times.
+`TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor` also passes then, so it does not cover `isUnasked`. That rule alone fixed only [two of the three seeds](hundred-thousand-trials.md#successors-that-starve-a-repair).
+Adding `|| r.orphans.Has(c)` to `isUnasked` fixes the orphan.
+
+Reading found no copy that waits for ever in `repairCopy`, and no defect in the change to `pacer.setInterval`.
