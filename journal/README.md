@@ -135,3 +135,4 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Measuring the final code: two hosts, and what failed](final-measurements.md)
 - [Measuring the streamed scan on one host](measurements-streaming.md)
 - [Measuring against the previous release on one host](measurements-one-host.md)
+- [Every reference scenario after late admission](release-measurements.md)
