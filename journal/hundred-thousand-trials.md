@@ -112,3 +112,15 @@ Seed 5015075 left two copies after similar faults. Neither lost an acknowledged 
 
 Seed 4510610 at 756f1f3 lost nothing, but four copies of delivered messages stayed in custody. A drone's crash revived them without their predecessor, after the sender, the recipient and the other
 drone had lost their disks or were down. That fits the [documented loss of all marks](../docs/guarantees.md#beyond-the-conditions), but I did not trace the marks.
+
+## 200,000 seeds at 1449d75
+
+Six of the seeds from 7,000,000 fail, and no repair was late. None of the six is fixed.
+
+| Seed | Finding |
+|---|---|
+| 7082930, 7161408, 7191709 | A rolled-back requester got a second result. Each time one drone that had a tombstone took the job again, after bit flips or a truncation had been injected. I did not trace why the other drone's tombstone, where there was one, went unheard |
+| 7060654, 7103307 | Copies of delivered, unacknowledged messages stay in custody. Their sender and their recipient had lost their disks |
+| 7113166 | An acknowledged message stays in custody undelivered. Its recipient lost the two messages before it with its disk, its sender's disk was wiped, and so were both drones that had held those two |
+
+The last is the documented loss of all marks. Delivering a blocked copy after a timeout would end it, but would break the order when a predecessor is only behind a partition.

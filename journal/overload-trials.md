@@ -40,3 +40,13 @@ their upload, 91% are on time from 3 s afterwards, and urgent messages have a p9
 
 P5 applied if the run's mean load was within the peak, so `surge.yaml` (mean 299.5 jobs/s) broke it on about half of the seeds and was exempt on the rest.
 Each phase is now judged by its own load. Detecting surges from the arrivals, and leaving out 3 s after each, was tried too; it counts less.
+
+## Fresh seeds after late admission
+
+| Commit | Seeds | Too little goodput | Late recovery |
+|---|---|---|---|
+| c12c002 | 13000 to 13111 | 13006, 13070, 13085 | 13046 |
+| d5e4089 | 16000 to 16099 | 16025, 16053 | 16017, 16026, 16058, 16078 |
+| 1449d75 | 17000 to 17099 | 17039, 17091 | 17067, 17070 |
+
+No admitted job broke P4 in any of them. The lowest goodput was 68% of the best, on seed 17091.
