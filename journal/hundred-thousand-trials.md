@@ -96,14 +96,16 @@ used up the repair budget, and their predecessor never got a token. Urgent succe
 
 Any change alters the course of a trial, so each rule was switched on only after the stall had begun. The times are from the test harness, for one sequence with decimal IDs whose first second of datagrams is lost.
 
-| Rule | Seeds fixed | 200 copies | 400 copies |
+| Rule | Seeds fixed | 200 copies | Remark |
 |---|---|---|---|
-| None | | 13.9 s | 13.9 s |
-| A copy waits while its predecessor is overdue | 2 of 3 | | |
-| A recovered copy that has had one answer follows its predecessor, like any other | 3 of 3 | 1.8 s | 1.8 s; over 20 s with IDs in reverse |
-| **Both** | 3 of 3 | 1.1 s | 1.1 s; 3.6 s in reverse |
+| None | | 13.9 s | |
+| A copy waits while its predecessor is overdue | 2 of 3 | 1.1 s | |
+| The same, and a recovered copy that has had one answer follows its predecessor like any other | 3 of 3 | 1.1 s | Committed in 1449d75 and removed. A review showed that an outage of 100 ms then made the repair serial, 12.7 s for 200 copies, and that an orphan could be replicated |
+| The first rule, and a copy that is overdue by 1 s may spend the urgent reserve | 2 of 3 | | |
+| **The first rule, and no successor may spend the urgent reserve** | 3 of 3 | 1.1 s | 1.6 s after that outage |
+| The same, and a copy moves to the end of the scan order after each action | 3 of 3 | 2.9 s | |
 
-With both rules, IDs in reverse and no loss, 400 copies take 8.4 s instead of 3.9. Real IDs have only a few such inversions (`custody.TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor`).
+With IDs in reverse and no loss, the chosen rules take 8.4 s for 400 copies, where the old code took 16.5 s. Real IDs have only a few such inversions (`custody.TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor`).
 
 ## Copies that stay in custody
 

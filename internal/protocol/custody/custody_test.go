@@ -384,19 +384,36 @@ func (s *refusingStore) Write(done func(error), _ ...store.Operation) {
 	}
 }
 
-// A restart restores the copies in the order of their IDs, so "10" to "204" are scanned before "5", which they all follow.
-func TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor(t *testing.T) {
-	const itemCount = 200
-	s, predecessors := newTestSwarm(t, 3, Tuning{}), []string(nil)
+// recoverSequence restarts the first drone with the only copies of a sequence of itemCount items. A restart restores
+// them in the order of their IDs, so "10" and its successors are scanned before "5", which they all follow.
+func (s *testSwarm) recoverSequence(itemCount int) (isRepaired func() bool) {
+	var predecessors []string
 	s.Filter = func(harness.Datagram) bool { return false }
 	for index := range itemCount {
 		item := s.newItem(fmt.Sprint(index+5), 0)
 		item.Predecessors, predecessors = predecessors, []string{item.ID}
 		_, err := s.drones[0].Add(item)
-		require.NoError(t, err)
+		require.NoError(s.t, err)
 	}
 	s.Run(time.Second)
 	s.startDrone(s.drones[0].Restart())
 	s.Filter = nil
-	require.True(t, s.RunUntil(repairTimeout, func() bool { return s.drones[1].GetCopyCount()+s.drones[2].GetCopyCount() == itemCount }))
+	return func() bool { return s.drones[1].GetCopyCount()+s.drones[2].GetCopyCount() >= itemCount }
+}
+
+func TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	require.True(t, s.RunUntil(repairTimeout, s.recoverSequence(200)))
+}
+
+func TestRecoveredSequenceIsRepairedInTimeAfterAShortOutage(t *testing.T) {
+	for start := time.Duration(0); start < 500*time.Millisecond; start += 50 * time.Millisecond {
+		s := newTestSwarm(t, 3, Tuning{})
+		isRepaired := s.recoverSequence(200)
+		s.Run(start)
+		s.Filter = func(harness.Datagram) bool { return false }
+		s.Run(100 * time.Millisecond)
+		s.Filter = nil
+		require.True(t, s.RunUntil(repairTimeout-start, isRepaired), "outage from %v", start)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/transfer"
 )
 
@@ -94,10 +95,8 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	if c.partnerState == partnerAwaited && r.isPartnerFailing(c, now) && !r.orphans.Has(c) {
 		r.requestPartner(c, true)
 	}
-	// Only the first of a sequence times out, since the partner takes no other before it. A recovered copy
-	// first needs one answer, because its partner may have it already.
-	isUnasked := c.isRecovered && c.answeredAt == 0
-	if index := slices.IndexFunc(c.predecessors, (*Copy).isProvisional); index >= 0 && c.partnerState == partnerAwaited && !isUnasked {
+	// Only the first of a sequence times out, since the partner takes no other before it.
+	if index := slices.IndexFunc(c.predecessors, (*Copy).isProvisional); index >= 0 && c.partnerState == partnerAwaited && !c.isRecovered {
 		if c.predecessors[index].partner == c.partner {
 			c.queryAt = max(c.queryAt, now+queryMinInterval)
 		} else if c.IsPrimary() {
@@ -112,7 +111,12 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	if slices.ContainsFunc(c.predecessors, func(predecessor *Copy) bool { return predecessor.isProvisional() && predecessor.queryAt < now }) {
 		return false
 	}
-	if now < c.queryAt || r.budget.GetRetryDelay(c.Class) > 0 {
+	// A partner may park a successor without an answer, so a successor must not spend the reserve for urgent copies.
+	budgetClass := c.Class
+	if slices.ContainsFunc(c.predecessors, (*Copy).isProvisional) {
+		budgetClass = max(budgetClass, mesh.ClassMessage)
+	}
+	if now < c.queryAt || r.budget.GetRetryDelay(budgetClass) > 0 {
 		return false
 	}
 	c.queryAt = now + max(min((now-c.pairedAt)/2, queryMaxInterval), r.getConfirmationDelay(c))
@@ -121,7 +125,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	}
 	// A secondary with a partial body has no other source for the rest, so it waits or expires.
 	if c.partnerState == partnerNeeded && (c.IsComplete() || c.IsPrimary()) && r.replacePartner(c) {
-		c.isRetried = r.budget.TryRetry(c.Class)
+		c.isRetried = r.budget.TryRetry(budgetClass)
 		return true
 	}
 	if c.partner.isSuspect {
@@ -130,7 +134,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 	if !c.IsComplete() && !r.isDraining && (!c.IsPrimary() || c.answeredAt > c.pairedAt) {
 		return false // the offer has arrived, and no confirmation can precede the body
 	}
-	c.isRetried = r.budget.TryRetry(c.Class)
+	c.isRetried = r.budget.TryRetry(budgetClass)
 	r.countEvent("custody_queries")
 	flags := flagQuery
 	if r.isDraining {
