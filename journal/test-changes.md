@@ -296,3 +296,34 @@ With only the other new rule, that a copy waits while its predecessor is overdue
 Adding `|| r.orphans.Has(c)` to `isUnasked` fixes the orphan.
 
 Reading found no copy that waits for ever in `repairCopy`, and no defect in the change to `pacer.setInterval`.
+
+## Runs on 973bcdf
+
+**`field` fails in `mix` and `long_stalls`, and `record` and `bench` pass.** No run had a wrong result, a second outcome, or a lost, repeated or reordered message.
+Each ran once, with the seeds of 1449d75, on all 32 cores of a shared host. Some `custody` tests were compiled and run during the first minute of `field`, which included `mix`.
+
+| Check | Seed | Jobs | Refusals | Deliveries | Verdict |
+|---|---|---|---|---|---|
+| `field --parallel 5`, 39 trials | 16301 | 18,668 | 11,897 | 58,727 | **Fail**: `P4-admission` in `mix`, `P4-deadline` in `long_stalls`. The other 37 pass |
+| `record` | 16302 | 699 | 88 | 12,636 | Pass, with a recorder lag of 11 ms |
+| `bench` with `scenario.yaml` | 16303 | 2,062 | 323 | 37,129 | Pass by both checkers, with 99.57% on time on stable links |
+
+The slowest mayday took 0.46 s in `flooded_link` and 0.48 s in `flooded_processor`. No refusal was late in the trials below.
+
+| Trial | Admitted jobs that failed |
+|---|---|
+| `mix` | **1 of 311**, against a limit of 0.1% |
+| `saturated_processor` | 0 of 167 |
+| `starvation` | 0 of 145 |
+| `short_stalls` | 0 of 167 |
+| `long_stalls` | 2 of 117, which `P4-admission` exempts because they overlapped a stall. **One was reported late** |
+| `flooded_processor` | 0 of 16 |
+| `narrow_link` | 0 of 220 |
+
+- In `mix`, an 18 KB person scan was submitted 0.08 s into the surge and accepted after 45 ms, with a predicted finish of 0.12 s. It missed its deadline of 3 s, while later urgent jobs on the same two drones finished. That fits the open fault at the start of a surge. The scan itself was not traced.
+- In `long_stalls`, a deadline of 3 s passed during a stall of about 1.6 s. The failure reached the client about 0.55 s after the stall, against a limit of 0.4 s. Its `committed_ms` was 3,460, and the response came at 3,960 ms. The handheld logged a sync of over 0.5 s at that time, so a slow commit is the likely cause.
+
+### The custody repair
+
+Both regressions of 1449d75 are fixed: the orphan is dropped, and all 78 cases of the outage take at most 1.6 s. Reading found no new defect.
+The `custody` tests still pass without the rule that keeps successors out of the urgent reserve, because the new tests use only `ClassMessage`.
