@@ -126,3 +126,12 @@ Six of the seeds from 7,000,000 fail, and no repair was late. None of the six is
 | 7113166 | An acknowledged message stays in custody undelivered. Its recipient lost the two messages before it with its disk, its sender's disk was wiped, and so were both drones that had held those two |
 
 The last is the documented loss of all marks. Delivering a blocked copy after a timeout would end it, but would break the order when a predecessor is only behind a partition.
+
+## 100,000 seeds at 973bcdf
+
+Five of the seeds from 8,000,000 fail. Seed 8092765 gave a rolled-back requester a second result. Seeds 8038787 and 8096089 left copies in custody after handhelds had lost their disks.
+
+Seeds 8004425 and 8041657 are late repairs of another kind, which is open. A drone had offered a whole sequence to a new partner, and the offers were lost. Only the first copy of a sequence
+times out, and each further one starts its 150 ms when its predecessor is confirmed. The repair thus moves at six copies a second, with a full budget. That rule is older than the changes above.
+
+The likely fix is to offer all successors again whenever their predecessor is offered again. It needs the time of each copy's latest offer, because `pairedAt` also advances while a body streams. It is not built.

@@ -48,5 +48,6 @@ Each phase is now judged by its own load. Detecting surges from the arrivals, an
 | c12c002 | 13000 to 13111 | 13006, 13070, 13085 | 13046 |
 | d5e4089 | 16000 to 16099 | 16025, 16053 | 16017, 16026, 16058, 16078 |
 | 1449d75 | 17000 to 17099 | 17039, 17091 | 17067, 17070 |
+| 973bcdf | 18000 to 18099 | 18008, 18011, 18056, 18075, 18080 | 18001, 18029, 18083 |
 
-No admitted job broke P4 in any of them. The lowest goodput was 68% of the best, on seed 17091.
+No admitted job broke P4 in any of them. The lowest goodput was 60% of the best, on seed 18075.
