@@ -386,12 +386,12 @@ func (s *refusingStore) Write(done func(error), _ ...store.Operation) {
 
 // recoverSequence restarts the first drone with the only copies of a sequence of itemCount items. A restart restores
 // them in the order of their IDs, so "10" and its successors are scanned before "5", which they all follow.
-func (s *testSwarm) recoverSequence(itemCount int) (isRepaired func() bool) {
+func (s *testSwarm) recoverSequence(itemCount int, class mesh.Class) (isRepaired func() bool) {
 	var predecessors []string
 	s.Filter = func(harness.Datagram) bool { return false }
 	for index := range itemCount {
 		item := s.newItem(fmt.Sprint(index+5), 0)
-		item.Predecessors, predecessors = predecessors, []string{item.ID}
+		item.Class, item.Predecessors, predecessors = class, predecessors, []string{item.ID}
 		_, err := s.drones[0].Add(item)
 		require.NoError(s.t, err)
 	}
@@ -403,17 +403,25 @@ func (s *testSwarm) recoverSequence(itemCount int) (isRepaired func() bool) {
 
 func TestRecoveredSuccessorsLeaveTheRepairBudgetToTheirPredecessor(t *testing.T) {
 	s := newTestSwarm(t, 3, Tuning{})
-	require.True(t, s.RunUntil(repairTimeout, s.recoverSequence(200)))
+	require.True(t, s.RunUntil(repairTimeout, s.recoverSequence(200, mesh.ClassMessage)))
 }
 
 func TestRecoveredSequenceIsRepairedInTimeAfterAShortOutage(t *testing.T) {
 	for start := time.Duration(0); start < 500*time.Millisecond; start += 50 * time.Millisecond {
 		s := newTestSwarm(t, 3, Tuning{})
-		isRepaired := s.recoverSequence(200)
+		isRepaired := s.recoverSequence(200, mesh.ClassMessage)
 		s.Run(start)
 		s.Filter = func(harness.Datagram) bool { return false }
 		s.Run(100 * time.Millisecond)
 		s.Filter = nil
 		require.True(t, s.RunUntil(repairTimeout-start, isRepaired), "outage from %v", start)
 	}
+}
+
+func TestUnansweredUrgentSuccessorsLeaveTokensForOrdinaryCopies(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	s.recoverSequence(200, mesh.ClassUrgent)
+	s.Filter = func(harness.Datagram) bool { return false }
+	budget := s.drones[0].Environment.GetRepairBudget()
+	require.False(t, s.RunUntil(repairTimeout, func() bool { return budget.GetRetryDelay(mesh.ClassMessage) > queryMinInterval }))
 }
