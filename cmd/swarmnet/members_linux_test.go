@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 )
 
 // exportedMission runs unedited exports on the loopback subnet 127.0.77.0/24.
@@ -21,11 +21,9 @@ type exportedMission struct {
 
 func startExportedMission(t *testing.T) *exportedMission {
 	m := &exportedMission{recordedMission{swarmnetRunner: newSwarmnetRunner(t, "")}, map[string]*exec.Cmd{}}
-	reservation, err := net.ListenPacket("udp4", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = reservation.Close() })
+	port := loopback.ReservePort(t)
 	writeFile := func(name, text string) {
-		text = strings.ReplaceAll(text, "PORT", fmt.Sprint(reservation.LocalAddr().(*net.UDPAddr).Port))
+		text = strings.ReplaceAll(text, "PORT", fmt.Sprint(port))
 		require.NoError(t, os.WriteFile(m.getPath(name), []byte(text), 0o600))
 	}
 	writeFile("devices.csv", "callsign,team,role\nBase,,command-post\nAna,north\nBen,south")

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -20,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 )
 
 const upgradeTimeout = 90 * time.Second
@@ -34,13 +34,7 @@ func openRecordedMission(t *testing.T, archivePath string) *recordedMission {
 	m := &recordedMission{swarmnetRunner: newSwarmnetRunner(t, "")}
 	output, err := exec.Command("tar", "-xzf", archivePath, "--no-same-owner", "-C", m.directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	var addresses []string
-	for range 7 {
-		connection, err := net.ListenPacket("udp4", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer func() { require.NoError(t, connection.Close()) }()
-		addresses = append(addresses, connection.LocalAddr().String())
-	}
+	addresses := loopback.ReserveAddresses(t, 7)
 	m.droneAddresses, m.handheldAddresses = addresses[:3], addresses[3:]
 	return m
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 )
@@ -31,7 +32,7 @@ type cameraSwarm struct {
 }
 
 func newCameraSwarm(t *testing.T) cameraSwarm {
-	s := cameraSwarm{t, t.TempDir(), findFreeAddresses(t, 5)}
+	s := cameraSwarm{t, t.TempDir(), loopback.ReserveAddresses(t, 5)}
 	t.Setenv(client.ProfileVariable, filepath.Join(s.directory, "profile.json"))
 	devices := identity.ListDevices(3, 1)
 	devices[0].Callsign, devices[3].Role = "Eagle", identity.RoleCommandPost

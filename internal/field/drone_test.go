@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 )
 
@@ -40,7 +41,7 @@ func storeUndeliverableMessage(config Config, logger *slog.Logger) error {
 
 // With no third drone, the hand-over cannot finish. The loops poll their sockets, so they can run in virtual time.
 func TestStopAbandonsTheHandOverAfterTenSeconds(t *testing.T) {
-	directory, logs, addresses := t.TempDir(), &logBuffer{}, findFreeAddresses(t, 3)
+	directory, logs, addresses := t.TempDir(), &logBuffer{}, loopback.ReserveAddresses(t, 3)
 	mission, err := identity.NewMission(identity.ListDevices(2, 2))
 	require.NoError(t, err)
 	require.NoError(t, mission.Save(filepath.Join(directory, "mission")))

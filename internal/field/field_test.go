@@ -8,7 +8,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +25,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 )
@@ -60,17 +60,6 @@ func writeFile(t *testing.T, path, content string) string {
 	return path
 }
 
-// findFreeAddresses returns loopback UDP addresses that were unused a moment ago.
-func findFreeAddresses(t *testing.T, count int) (addresses []string) {
-	for range count {
-		connection, err := net.ListenPacket("udp4", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer func() { require.NoError(t, connection.Close()) }()
-		addresses = append(addresses, connection.LocalAddr().String())
-	}
-	return addresses
-}
-
 // startAutopilot sends the heartbeat of a copter in the flight mode that the result holds, and telemetry.
 func startAutopilot(t *testing.T, address string, telemetry ...message.Message) *atomic.Uint32 {
 	node := &gomavlib.Node{
@@ -101,7 +90,7 @@ func TestSwarmOnLoopbackScansHandsOverAndLogsNoSecret(t *testing.T) {
 	mission, err := identity.NewMission(identity.ListDevices(3, 1))
 	require.NoError(t, err)
 	require.NoError(t, mission.Save(filepath.Join(directory, "mission")))
-	addresses, logger := findFreeAddresses(t, 5), monitor.NewLogger(logs, slog.LevelDebug)
+	addresses, logger := loopback.ReserveAddresses(t, 5), monitor.NewLogger(logs, slog.LevelDebug)
 	droneAddresses := strings.Join(addresses[:3], ", ")
 
 	var nodes sync.WaitGroup

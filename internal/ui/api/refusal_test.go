@@ -116,12 +116,20 @@ func TestEveryRequestOfABurstIsAnsweredAndNoAdmittedJobIsRefused(t *testing.T) {
 	}
 }
 
+// A saturated host may answer 429, which a client repeats. A handheld that waited for the decoder would answer 429 every time.
+// service.TestBlockedDecodersDelayNoRequestBeyondPrepareTimeout checks the time limit on virtual time.
 func TestSlowImageHoldsUpNoOtherRequest(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	f.SetCoverage(inprocess.Alpha1, false)
 	for _, image := range [][]byte{sampledata.SlowImage, sampledata.SlowImage, sampledata.EmptyImage} {
-		refused := decodeResponse[client.Job](t, f.doRequest(f.newRequest("POST", own+"/jobs?wait=25s", bytes.NewReader(image))), http.StatusOK)
-		require.Equal(t, client.JobRefused, refused.State)
+		submitImage := func() response {
+			return f.doRequest(f.newRequest("POST", own+"/jobs?wait=25s", bytes.NewReader(image)))
+		}
+		answer := submitImage()
+		for deadline := time.Now().Add(inprocess.Timeout); answer.status == http.StatusTooManyRequests && time.Now().Before(deadline); {
+			answer = submitImage()
+		}
+		require.Equal(t, client.JobRefused, decodeResponse[client.Job](t, answer, http.StatusOK).State)
 	}
 }
 
