@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Records the data directories of a mission that is killed with work in every state, for the upgrade test.
 # Usage: record-mission.sh RELEASED_SWARMNET IMAGE_WITH_A_PERSON OUTPUT.tar.gz
-# The archives of formats 1, 2 and 3 come from the binaries of the commits ac29d00, b029730 and 7d10bdd.
+# The archives of formats 1, 2 and 3 come from the binaries of the commits ac29d00, b029730 and f086509.
 # The keys in the archive belong to this test mission alone.
 set -euo pipefail
 swarmnet=$(realpath "$1") image=image.jpg output=$(realpath "$3")
