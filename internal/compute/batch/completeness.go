@@ -11,12 +11,9 @@ import (
 // submitted as it is, and its job names any fault.
 const IncompleteTimeout = time.Minute
 
-// IsDecodable reports whether the last frame of an image decodes, which that of a partial copy does not.
+// IsDecodable reports whether an image ends with a whole and undamaged frame, which a partial copy does not.
 func IsDecodable(ctx context.Context, content []byte) (isDecodable bool) {
 	defer func() { isDecodable = recover() == nil && isDecodable }() // no file may end a drone's process
 	file, err := thermal.Open(content)
-	if err == nil {
-		_, err = file.Pages[len(file.Pages)-1].Decode(ctx)
-	}
-	return err == nil
+	return err == nil && file.IsComplete(ctx)
 }

@@ -98,6 +98,9 @@ func (d Detector) prepareFrame(frame *thermal.Frame, info *frameInfo) *thermal.F
 	case frame.IsOffsetFromPicture:
 		info.Notes = []string{"the sensor data covers another view than the file's own picture: the boxes match the preview, not that picture"}
 	}
+	if frame.MissWarning != "" {
+		info.MissWarnings = append(info.MissWarnings, frame.MissWarning)
+	}
 	if info.Skipped != "" {
 		return frame.Resize(fitSize(frame.Width, frame.Height, thumbnailSide))
 	}

@@ -120,7 +120,7 @@ func TestFileIsNotClearedOnAPartOfIt(t *testing.T) {
 		"damaged start of image":  slices.Concat(sampledata.EmptyImage, sampledata.PersonImage[10:], sampledata.EmptyImage),
 		"zeroed JPEG headers":     slices.Concat(sampledata.EmptyImage, make([]byte, 4096), sampledata.PersonImage[4096:], sampledata.EmptyImage),
 		"JPEG with a video":       slices.Concat(sampledata.EmptyImage, []byte("\x00\x00\x00\x0cftypmp42\x00\x00\x10\x00moov\x00\x00\x00\x6cmvhd")),
-		"JPEG with a PNG":         slices.Concat(sampledata.EmptyImage, encodePicture(t, "png", person)),
+		"JPEG with a damaged PNG": slices.Concat(sampledata.EmptyImage, encodePicture(t, "png", person)[1:]),
 		"truncated APNG":          animation[:bytes.LastIndex(animation, []byte("fcTL"))],
 		"ImageJ stack":            addTIFFEntry(slices.Concat(emptyTIFF, []byte(description)), 270, 2, len(description), len(emptyTIFF)),
 		"TIFF volume":             addTIFFEntry(emptyTIFF, 32997, 4, 1, 2),

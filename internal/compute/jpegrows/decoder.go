@@ -5,6 +5,8 @@ import (
 	"errors"
 	"image"
 	"slices"
+
+	"github.com/vuhara/swarmnet/internal/compute/zerorun"
 )
 
 // BandRows is the height of a band, a multiple of every supported minimum coded unit.
@@ -15,9 +17,10 @@ var errCorrupt = errors.New("entropy-coded data is truncated or invalid")
 // Decoder returns the bands of one file in order.
 type Decoder struct {
 	*header
-	scan     scan
-	rowCount int // rows that were read
-	band     []byte
+	scan      scan
+	dataStart int // the offset of the entropy-coded data
+	rowCount  int // rows that were read
+	band      []byte
 }
 
 // NewDecoder parses the header. Only that and the bands that are read need to be final in file. It returns
@@ -28,7 +31,7 @@ func NewDecoder(file []byte) (*Decoder, error) {
 		if segment.Marker == MarkerStartOfScan {
 			s, isValid := h.readScan(file, segment)
 			if isValid && len(s.components) == len(h.components) && h.hasBands() {
-				return &Decoder{header: h, scan: s}, nil
+				return &Decoder{header: h, scan: s, dataStart: s.reader.offset}, nil
 			}
 			break
 		}
@@ -85,6 +88,14 @@ func (d *Decoder) ReadPicture(ctx context.Context) (picture image.Image, bandEnd
 	return &image.YCbCr{
 		Y: planes[0], Cb: planes[1], Cr: planes[2], YStride: d.getStride(), CStride: d.getStride() / luma.horizontal, SubsampleRatio: ratio, Rect: bounds,
 	}, bandEnds, nil
+}
+
+// IsIntact reports, after the last band, whether the picture was decoded from exactly the scan's data. Zeros or
+// misaligned bits are valid Huffman codes, so damaged data often decodes without an error.
+func (d *Decoder) IsIntact() bool {
+	// Optimized tables may encode a flat area as zeros. With others, zeros decode to a pattern that no camera sees.
+	isZeroFlat := !slices.ContainsFunc(d.components, func(c *component) bool { return byte(c.dcTable.lookup[0])|byte(c.acTable.lookup[0]) != 0 })
+	return d.scan.isFullyRead() && (isZeroFlat || zerorun.FindRuns(d.scan.reader.file, d.dataStart, d.scan.reader.offset) == nil)
 }
 
 // readBand writes the next band to the start of each plane that is not empty.

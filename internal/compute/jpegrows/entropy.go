@@ -53,6 +53,8 @@ type bitReader struct {
 	bits        uint64 // the next bit is the highest
 	bitCount    int
 	paddingBits int // zeros that were supplied; consuming one means that the data is truncated
+	// hasUnreadData is set once more than padding has preceded a restart marker.
+	hasUnreadData bool
 }
 
 func (r *bitReader) refillBits() {
@@ -72,15 +74,33 @@ func (r *bitReader) refillBits() {
 
 func (r *bitReader) isOverrun() bool { return r.paddingBits > r.bitCount }
 
+// skipToMarker moves to the next marker, or to the end of the file. It reports whether the unread bytes before that
+// are padding. Any others mean that the units were decoded from the wrong bits.
+func (r *bitReader) skipToMarker() (isPadding bool) {
+	const maxPaddingBytes = 4 // hardware encoders write whole words
+	unreadCount := 0
+	for bitCount := r.bitCount - r.paddingBits; bitCount >= 8; bitCount -= 8 {
+		if byte(r.bits<<(bitCount-8)>>56) != 0 {
+			unreadCount++
+		}
+	}
+	for ; r.offset < len(r.file); r.offset++ {
+		if value := r.file[r.offset]; value == 0xff && r.offset+1 < len(r.file) && r.file[r.offset+1] != 0 && r.file[r.offset+1] != 0xff {
+			break
+		} else if value != 0 && value != 0xff {
+			unreadCount++
+		}
+	}
+	return unreadCount <= maxPaddingBytes
+}
+
 // skipToRestartMarker discards the bits before the next restart marker, which must have the given number.
 func (r *bitReader) skipToRestartMarker(number int) (isFound bool) {
-	for r.offset+1 < len(r.file) && (r.file[r.offset] != 0xff || r.file[r.offset+1] == 0 || r.file[r.offset+1] == 0xff) {
-		r.offset++
-	}
+	hasUnreadData := !r.skipToMarker() || r.hasUnreadData
 	if r.isOverrun() || r.offset+1 >= len(r.file) || int(r.file[r.offset+1]) != markerRestart0+number%(markerRestart7-markerRestart0+1) {
 		return false
 	}
-	*r = bitReader{file: r.file, offset: r.offset + 2}
+	*r = bitReader{file: r.file, offset: r.offset + 2, hasUnreadData: hasUnreadData}
 	return true
 }
 
@@ -139,6 +159,16 @@ func (s *scan) beginUnit() (isValid bool) {
 	}
 	s.endOfBandCount = 0
 	return s.reader.skipToRestartMarker(index/s.restartInterval - 1)
+}
+
+// isFullyRead reports, after the last unit, whether the units took all of the scan's data and a marker follows.
+func (s *scan) isFullyRead() bool {
+	reader := s.reader
+	if !reader.skipToMarker() || reader.hasUnreadData {
+		return false
+	}
+	end := findMarker(reader.file, reader.offset)
+	return end < len(reader.file) && end-reader.offset <= 2 // some encoders end with a restart marker
 }
 
 // zigzag maps the order of coefficients in the file to row-major order.

@@ -91,6 +91,9 @@ func (h *header) decodeScan(ctx context.Context, s *scan) error {
 			}
 		}
 	}
+	if !s.isFullyRead() {
+		return errCorrupt
+	}
 	return nil
 }
 

@@ -36,6 +36,8 @@ type Frame struct {
 	CaptureTime
 	// IsOffsetFromPicture reports sensor counts that may cover another view than the file's own picture.
 	IsOffsetFromPicture bool
+	// MissWarning says why Pixels may lack a part of what the camera saw, or is empty.
+	MissWarning string
 	// Source is the file's own encoding of exactly Pixels, or nil if that cannot be decoded band by band.
 	Source *rowstream.Source
 
@@ -49,6 +51,9 @@ type File struct {
 	Width, Height int
 	// Pages has at least one element.
 	Pages []Page
+
+	// isTruncated is set if the last image lacks its end, even if its pages can be decoded.
+	isTruncated bool
 }
 
 // Page is a frame that is not yet decoded.
@@ -87,6 +92,12 @@ func (f *File) GetPixelCount() (pixelCount int) {
 		pixelCount += page.Width * page.Height
 	}
 	return pixelCount
+}
+
+// IsComplete reports whether the file ends with a whole and undamaged image, which a partial copy does not.
+func (f *File) IsComplete(ctx context.Context) bool {
+	frame, err := f.Pages[len(f.Pages)-1].Decode(ctx)
+	return err == nil && frame.MissWarning == "" && !f.isTruncated
 }
 
 // Decode returns the page's frame. It ends within milliseconds of ctx.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
+	"github.com/vuhara/swarmnet/internal/compute/zerorun"
 )
 
 // A FLIR FFF file is a header, a directory and records. A SEQ file is a series of FFF files.
@@ -31,7 +32,19 @@ var errInvalidFFF = errors.New("the FLIR FFF file has no complete raw data recor
 
 func openFFF(data []byte) (*File, int, error) {
 	page, length, err := readFFFFrame(data)
+	// A damaged record length must not hide the frames that follow.
+	length = 1 + format{signature: fffSignature, isStart: hasFFFVersion}.findStart(data[1:length])
 	return &File{Pages: []Page{page}}, length, err
+}
+
+func isFFFVersion(version uint32) bool { return version >= 100 && version < 200 }
+
+// isFFFStart also accepts a truncated header.
+func isFFFStart(data []byte) bool { return len(data) < fffHeaderBytes || hasFFFVersion(data) }
+
+// hasFFFVersion tells a header from samples that equal its signature.
+func hasFFFVersion(data []byte) bool {
+	return len(data) >= fffHeaderBytes && (isFFFVersion(binary.BigEndian.Uint32(data[20:])) || isFFFVersion(binary.LittleEndian.Uint32(data[20:])))
 }
 
 // readFFFFrame reads the directory of the frame at the start of data, and returns the offset that follows its records.
@@ -40,7 +53,7 @@ func readFFFFrame(data []byte) (page Page, end int, err error) {
 		return Page{}, len(data), errInvalidFFF
 	}
 	var order binary.ByteOrder = binary.BigEndian
-	if version := order.Uint32(data[20:]); version < 100 || version >= 200 {
+	if !isFFFVersion(order.Uint32(data[20:])) {
 		order = binary.LittleEndian
 	}
 	var camera *Camera
@@ -107,7 +120,7 @@ func readFFFRawRecord(data []byte, start, end int) (Page, error) {
 	width, height, samples := int(order.Uint16(data[start+2:])), int(order.Uint16(data[start+4:])), data[start+fffRawHeaderBytes:end]
 	if len(samples) == 2*width*height {
 		return Page{width, height, func(context.Context) (*Frame, error) {
-			return newRawFrame(data, start+fffRawHeaderBytes, width, height, order), nil
+			return newCountsFrame(data, start+fffRawHeaderBytes, width, height, order), nil
 		}}, checkDimensions(width, height)
 	}
 	embedded, _, err := openPNG(samples)
@@ -130,6 +143,17 @@ func newRawFrame(data []byte, start, width, height int, order binary.ByteOrder) 
 	frame := newFrame(width, height)
 	frame.IsRaw, frame.Source = true, rowstream.NewUncompressedSource(data, start, width, height, order)
 	rowstream.ReadSamples(frame.Pixels, data[start:], order)
+	return frame
+}
+
+const zeroFilledWarning = "a part of the image is filled with zeros, as by a damaged card or an interrupted copy"
+
+// newCountsFrame is newRawFrame for the samples of a sensor, which never reads zero for a whole sector.
+func newCountsFrame(data []byte, start, width, height int, order binary.ByteOrder) *Frame {
+	frame := newRawFrame(data, start, width, height, order)
+	if zerorun.FindRuns(data, start, start+2*width*height) != nil {
+		frame.MissWarning = zeroFilledWarning
+	}
 	return frame
 }
 

@@ -66,7 +66,14 @@ func openJPEG(data []byte) (*File, int, error) {
 		file.addSegment(segment)
 	}
 	opened, err := file.listPages()
+	if err == nil {
+		opened.isTruncated = !file.hasEndMarker()
+	}
 	return opened, length + file.measureThumbnails(data[length:]), err
+}
+
+func (f *jpegFile) hasEndMarker() bool {
+	return bytes.HasSuffix(f.data, []byte{0xff, jpegrows.MarkerEndOfImage})
 }
 
 // measureThumbnails returns the length of the images at the start of rest that the file lists as its thumbnails.
@@ -139,7 +146,7 @@ func (f *jpegFile) findCounts() (counts Page, isFound bool) {
 		for _, size := range append([]image.Point{f.pictureSize, f.pictureSize.Div(2)}, djiSensorSizes...) {
 			if byteCount == 2*size.X*size.Y && checkDimensions(size.X, size.Y) == nil {
 				return Page{size.X, size.Y, func(context.Context) (*Frame, error) {
-					return newRawFrame(slices.Concat(f.applicationData[marker]...), 0, size.X, size.Y, binary.LittleEndian), nil
+					return newCountsFrame(slices.Concat(f.applicationData[marker]...), 0, size.X, size.Y, binary.LittleEndian), nil
 				}}, true
 			}
 		}
@@ -172,7 +179,10 @@ func (f *jpegFile) decodePicture(ctx context.Context) (frame *Frame, err error) 
 	}
 	stripped := f.data
 	if len(f.data)-f.pictureBytes > maxUnstrippedBytes {
-		stripped = slices.Concat(slices.Concat([][]byte{f.data[:2]}, f.pictureSegments, [][]byte{{0xff, jpegrows.MarkerEndOfImage}})...)
+		stripped = slices.Concat(slices.Concat([][]byte{f.data[:2]}, f.pictureSegments)...)
+		if f.hasEndMarker() {
+			stripped = append(stripped, 0xff, jpegrows.MarkerEndOfImage)
+		}
 	}
 	frame, err = decodeJPEG(ctx, stripped)
 	if err != nil {
@@ -189,6 +199,9 @@ func decodeJPEG(ctx context.Context, data []byte) (*Frame, error) {
 			return nil, err
 		}
 		frame := convertPicture(picture)
+		if !decoder.IsIntact() {
+			frame.MissWarning = "the JPEG data is damaged or truncated, so a part of the picture may be wrong"
+		}
 		if frame.isPaletteInverted {
 			return frame, nil
 		}

@@ -2,6 +2,7 @@ package thermal
 
 import (
 	"errors"
+	"fmt"
 	"math"
 )
 
@@ -13,6 +14,8 @@ const (
 
 	// Floating-point values outside this range mark missing data, as -9999 and -3.4e38 do. No temperature scale reaches it.
 	minMeasurement, maxMeasurement = -1000, 1e30
+	// conventionalNoData marks missing data among signed integers too.
+	conventionalNoData = -9999
 )
 
 type sampleFormat struct{ kind, bitCount uint32 }
@@ -27,7 +30,7 @@ var sampleConverters = map[sampleFormat]func(uint64) float64{
 }
 
 func maskSentinel(value, sentinel int64) float64 {
-	if value == sentinel {
+	if value == sentinel || value == conventionalNoData {
 		return math.NaN()
 	}
 	return float64(value)
@@ -66,5 +69,22 @@ func quantizeMeasurements(values []float32, width int) (*Frame, error) {
 			frame.Pixels[index] = uint16(math.Round((value - low) / step))
 		}
 	}
+	if isFlattened(values, frame.Pixels) {
+		frame.MissWarning = fmt.Sprintf("the values from %g to %g leave the scene no contrast; declare the value of missing samples as GDAL_NODATA", low, high)
+	}
 	return frame, nil
+}
+
+// isFlattened reports whether nearly all neighbors that differ in values have equal counts.
+func isFlattened(values []float32, counts []uint16) bool {
+	differingCount, lostCount := 0, 0
+	for index := 1; index < len(values); index++ {
+		if values[index] < values[index-1] || values[index] > values[index-1] { // NaN is neither
+			differingCount++
+			if counts[index] == counts[index-1] {
+				lostCount++
+			}
+		}
+	}
+	return 10*lostCount > 9*differingCount
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/compute/jpegrows"
@@ -17,9 +18,14 @@ const (
 	maxMultipartHeaderBytes = 1024
 	// minStuffedByteCount tells the end of a JPEG scan from random data, which matches at one offset in 2^48.
 	minStuffedByteCount = 4
+
+	// Data outside every image may be a frame that has lost its header if it has 1/unreadDivisor of the previous image's
+	// length, within these bounds. The trailers of DJI's files have less than 3 KiB.
+	unreadDivisor                  = 4
+	minUnreadBytes, maxUnreadBytes = 1 << 10, 16 << 10
 )
 
-// format describes a kind of image that may be followed by more of its kind, as in an MJPEG or SEQ file.
+// format describes a kind of image that may be followed by more images, as in an MJPEG or SEQ file.
 type format struct {
 	signature string
 	// isStart tells an image from other data that starts with the signature. It may be nil.
@@ -31,13 +37,13 @@ type format struct {
 var (
 	jpegFormat = format{jpegSignature, jpegrows.IsImageStart, openJPEG}
 	formats    = []format{
-		jpegFormat, {pngSignature, nil, openPNG}, {fffSignature, nil, openFFF}, {"II*\x00", isTIFFStart, openTIFF}, {"MM\x00*", isTIFFStart, openTIFF},
+		jpegFormat, {pngSignature, nil, openPNG}, {fffSignature, isFFFStart, openFFF}, {"II*\x00", isTIFFStart, openTIFF}, {"MM\x00*", isTIFFStart, openTIFF},
 	}
 
 	// imageDataSignatures mark a JPEG scan of one or three components, a PNG header, and an MP4 or AVI video.
 	imageDataSignatures = []string{"\xff\xda\x00\x08\x01", "\xff\xda\x00\x0c\x03", "\x00\x0dIHDR", "moov\x00", "AVI LIST"}
 
-	errUnreadData = errors.New("the file holds a further image or a video that is damaged or in another format")
+	errUnreadData = errors.New("the file holds further data that may be a video, or an image that is damaged or in another format")
 )
 
 func findFormat(data []byte) (found format, start int, err error) {
@@ -60,38 +66,95 @@ func findFormat(data []byte) (found format, start int, err error) {
 	return format{}, 0, errors.New("the format is not TIFF, PNG, JPEG or FLIR FFF")
 }
 
-// openSequence lists the pages of every image in data. Image data that it cannot read becomes an
+// storedImage is one of the images that a file concatenates.
+type storedImage struct {
+	ImageRange
+	file *File
+	err  error
+}
+
+// ImageRange locates an image at the offsets [Start, End) of a file. The data up to Next belongs to no image.
+type ImageRange struct{ Start, End, Next int }
+
+// listImages yields at least one image. It yields no other if data has an unknown format.
+func listImages(data []byte) iter.Seq[storedImage] {
+	return func(yield func(storedImage) bool) {
+		current, start, err := findFormat(data)
+		if err != nil {
+			yield(storedImage{ImageRange{0, len(data), len(data)}, nil, err})
+			return
+		}
+		for start < len(data) {
+			file, length, err := current.open(data[start:])
+			stored := storedImage{ImageRange{Start: start, End: start + length}, file, err}
+			current, stored.Next = findNextImage(data, stored.End)
+			if !yield(stored) {
+				return
+			}
+			start = stored.Next
+		}
+	}
+}
+
+// ListImageRanges returns the images of an MJPEG, SEQ or other concatenated file, at least one. The data from each
+// Start to its Next is a file of its own, which may be unreadable.
+func ListImageRanges(data []byte) (ranges []ImageRange) {
+	for stored := range listImages(data) {
+		ranges = append(ranges, stored.ImageRange)
+	}
+	return ranges
+}
+
+// findNextImage returns the format and the offset of the first image from offset on, or len(data).
+func findNextImage(data []byte, offset int) (found format, start int) {
+	for ; offset < len(data); offset++ {
+		for index := range formats {
+			if candidate := &formats[index]; data[offset] == candidate.signature[0] && candidate.isAtStartOf(data[offset:]) {
+				return *candidate, offset
+			}
+		}
+	}
+	return format{}, len(data)
+}
+
+func (f format) isAtStartOf(data []byte) bool {
+	return bytes.HasPrefix(data, []byte(f.signature)) && (f.isStart == nil || f.isStart(data))
+}
+
+// openSequence lists the pages of every image in data. Data that may be an image, but that it cannot read, becomes an
 // unreadable page, so that no scan of the other pages clears the file.
-func openSequence(data []byte) (*File, error) {
-	format, start, err := findFormat(data)
-	if err != nil {
-		return nil, err
-	}
-	file, length, err := format.open(data[start:])
-	if err != nil {
-		return nil, err
-	}
-	for rest := data[start+length:]; len(file.Pages) <= MaxFrameCount; rest = rest[start+length:] {
-		start = format.findStart(rest)
-		if containsImageData(rest[:start]) {
+func openSequence(data []byte) (file *File, err error) {
+	for stored := range listImages(data) {
+		switch {
+		case file == nil && stored.err != nil:
+			return nil, stored.err
+		case file == nil:
+			file = stored.file
+		case stored.err != nil:
+			file.Pages = append(file.Pages, newUnreadablePage(stored.err))
+		default:
+			file.appendImage(stored.file)
+		}
+		unread := data[stored.End:stored.Next]
+		mayBeImage := len(unread) >= min(max((stored.End-stored.Start)/unreadDivisor, minUnreadBytes), maxUnreadBytes) || containsImageData(unread)
+		if mayBeImage && stored.err == nil {
 			file.Pages = append(file.Pages, newUnreadablePage(errUnreadData))
 		}
-		if start == len(rest) {
+		if len(file.Pages) > MaxFrameCount {
 			break
-		}
-		var next *File
-		next, length, err = format.open(rest[start:])
-		if err != nil {
-			next = &File{Pages: []Page{newUnreadablePage(err)}}
-		}
-		for _, page := range next.Pages {
-			if err := checkDimensions(page.Width, page.Height); err != nil {
-				page = newUnreadablePage(err)
-			}
-			file.Pages = append(file.Pages, page)
 		}
 	}
 	return file, nil
+}
+
+func (f *File) appendImage(next *File) {
+	f.isTruncated = next.isTruncated
+	for _, page := range next.Pages {
+		if err := checkDimensions(page.Width, page.Height); err != nil {
+			page = newUnreadablePage(err)
+		}
+		f.Pages = append(f.Pages, page)
+	}
 }
 
 // containsImageData reports whether data, which lies outside every readable image, holds a part of an image or a video.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"image"
 	"image/color"
+	"math"
 	"math/bits"
 	"regexp"
 	"slices"
@@ -32,13 +33,14 @@ const (
 var imageCountPattern = regexp.MustCompile(`(?m)^images=(\d+)$`)
 
 // openTIFF lists the directories and subdirectories that are no thumbnails, overviews or masks. The length
-// ends with the last block of pixels, since the format does not record its own.
+// ends with the last data that a directory refers to, since the format does not record its own.
 func openTIFF(data []byte) (file *File, length int, err error) {
 	first, err := readFirstDirectory(data)
 	if err != nil {
 		return nil, len(data), err
 	}
-	file, length = &File{}, tiffHeaderBytes
+	file = &File{}
+	usage, directoryCount, smallestPageBytes := newTIFFUsage(), 0, len(data)
 	offsets, declaredCount := []uint32{first.order.Uint32(data[4:])}, int(first.getValue(tagImageDepth, 1))
 	budget := blockBudget{byteCount: 2 * len(data), pixelCount: 2 * MaxTotalPixelCount}
 	for index := 0; index < len(offsets) && len(file.Pages) <= MaxFrameCount; index++ {
@@ -47,12 +49,14 @@ func openTIFF(data []byte) (file *File, length int, err error) {
 			file.Pages = append(file.Pages, newUnreadablePage(err))
 			continue
 		}
+		blockBytes := usage.addDirectory(directory)
 		if directory.getValue(tagNewSubfileType, 0)&subfileIsDerived == 0 {
 			page, err := newTIFFPage(directory, &budget)
 			if err != nil {
 				return nil, len(data), err
 			}
-			file.Pages, length = append(file.Pages, Page{page.width, page.height, page.decode}), max(length, page.getBlocksEnd())
+			file.Pages = append(append(file.Pages, Page{page.width, page.height, page.decode}), page.listExtraBands()...)
+			directoryCount, smallestPageBytes = directoryCount+1, min(smallestPageBytes, blockBytes)
 		}
 		for _, offset := range append(directory.getValues(tagSubdirectories, maxDirectoryCount), uint32(directory.nextOffset)) {
 			if offset != 0 && !slices.Contains(offsets, offset) {
@@ -69,10 +73,12 @@ func openTIFF(data []byte) (file *File, length int, err error) {
 	if match := imageCountPattern.FindStringSubmatch(first.getText(tagImageDescription)); match != nil {
 		declaredCount, _ = strconv.Atoi(match[1]) // an overflow gives the largest integer
 	}
-	if declaredCount > len(file.Pages) {
-		file.Pages = append(file.Pages, newUnreadablePage(fmt.Errorf("the TIFF stack has %d images but %d directories; save it with one page per image", declaredCount, len(file.Pages))))
+	if declaredCount > max(directoryCount, 1) {
+		file.Pages = append(file.Pages, newUnreadablePage(fmt.Errorf("the TIFF stack has %d images but %d directories; save it with one page per image", declaredCount, directoryCount)))
+	} else if usage.end-usage.byteCount >= max(smallestPageBytes/2, maxUnreadBytes) { // a page to which no directory links
+		file.Pages = append(file.Pages, newUnreadablePage(errUnreadData))
 	}
-	return file, length, nil
+	return file, usage.end, nil
 }
 
 type tiffPage struct {
@@ -81,6 +87,34 @@ type tiffPage struct {
 	format                              sampleFormat
 	photometric, compression, predictor uint32
 	blockLayout
+	// band is the index of the channel that a gray page shows.
+	band int
+}
+
+// listExtraBands returns a gray page for each channel beyond the picture's own, unless it is alpha.
+func (p *tiffPage) listExtraBands() (pages []Page) {
+	const unspecifiedData, unassociatedAlpha = 0, 2
+	firstBand, meanings := 1, p.getValues(tagExtraSamples, maxChannelCount)
+	if p.photometric == photometricRGB {
+		firstBand, meanings = 3, append(meanings, unassociatedAlpha) // some writers of RGBA omit the tag
+	}
+	for band := firstBand; band < p.channelCount; band++ {
+		if index := band - firstBand; index >= len(meanings) || meanings[index] == unspecifiedData {
+			extra := *p
+			extra.band, extra.photometric = band, photometricBlackIsZero
+			pages = append(pages, Page{p.width, p.height, extra.decode})
+		}
+	}
+	return pages
+}
+
+// getNoData returns the declared value of missing samples, or NaN.
+func (p *tiffPage) getNoData() float64 {
+	value, err := strconv.ParseFloat(p.getText(tagGDALNoData), 64)
+	if err != nil {
+		return math.NaN()
+	}
+	return value
 }
 
 func newTIFFPage(directory *tiffDirectory, budget *blockBudget) (*tiffPage, error) {
@@ -138,6 +172,9 @@ func (p *tiffPage) decode(ctx context.Context) (frame *Frame, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("truncated, corrupt or unsupported tiff data: %w", err)
 	}
+	if p.hasZeroedData() {
+		frame.MissWarning = zeroFilledWarning
+	}
 	_, xmp := p.getField(tagXMP)
 	readMetadata(p.tiffDirectory, xmp[:min(len(xmp), maxXMPBytes)]).describeFrame(frame)
 	return frame, nil
@@ -148,9 +185,14 @@ func (p *tiffPage) decodeMeasurements(ctx context.Context, convertSample func(ui
 	if p.photometric == photometricWhiteIsZero {
 		sign = -1
 	}
+	noData := float32(p.getNoData())
 	err := p.readRows(ctx, func(left, y int, samples []uint64) {
 		for x, sample := range samples {
-			values[y*p.width+left+x] = float32(sign * convertSample(sample))
+			value := convertSample(sample)
+			if float32(value) == noData {
+				value = math.NaN()
+			}
+			values[y*p.width+left+x] = float32(sign * value)
 		}
 	})
 	if err != nil {
@@ -163,7 +205,7 @@ func (p *tiffPage) decodePicture(ctx context.Context) (*Frame, error) {
 	picture, setPixel := p.newPicture()
 	err := p.readRows(ctx, func(left, y int, samples []uint64) {
 		for index := y*p.width + left; len(samples) > 0; index, samples = index+1, samples[p.channelCount:] {
-			setPixel(index, samples)
+			setPixel(index, samples[p.band:])
 		}
 	})
 	if err != nil {
@@ -172,7 +214,7 @@ func (p *tiffPage) decodePicture(ctx context.Context) (*Frame, error) {
 	return convertPicture(picture), nil
 }
 
-// newPicture returns an empty picture for the page's samples. It ignores extra channels such as alpha.
+// newPicture returns an empty picture for the page's samples. It ignores extra channels.
 func (p *tiffPage) newPicture() (picture image.Image, setPixel func(index int, samples []uint64)) {
 	bounds, maxSample := image.Rect(0, 0, p.width, p.height), uint64(1)<<p.format.bitCount-1
 	inversion, levelScale := uint64(0), 0xff/maxSample

@@ -2,6 +2,7 @@ package thermal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,6 +115,13 @@ func (p *tiffPage) readRows(ctx context.Context, visit func(left, y int, samples
 			p.unpackRow(samples, row)
 			visit(left, y, samples[:min(p.blockWidth, p.width-left)*p.channelCount])
 		}
+		if _, hasChecksum := reader.(zlib.Resetter); hasChecksum {
+			// The reader verifies it at the end of the block, after any padding rows.
+			paddingBytes := int64(min(p.blockHeight-rowCount, maxTileOverhang) * len(row))
+			if _, err := io.CopyN(io.Discard, reader, paddingBytes+int64(len(row))); !errors.Is(err, io.EOF) {
+				return fmt.Errorf("block %d: %w", index, cmp.Or(err, errors.New("it has more rows than the directory states")))
+			}
+		}
 	}
 	return nil
 }
@@ -201,12 +209,4 @@ func (p *tiffPage) unpackRow(samples []uint64, row []byte) {
 			}
 		}
 	}
-}
-
-// getBlocksEnd returns the offset that follows the last block in the file.
-func (l blockLayout) getBlocksEnd() (end int) {
-	for index, offset := range l.offsets {
-		end = max(end, int(offset+l.byteCounts[index]))
-	}
-	return end
 }

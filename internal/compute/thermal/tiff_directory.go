@@ -31,8 +31,10 @@ const (
 	tagTileOffsets         = 324
 	tagTileByteCounts      = 325
 	tagSubdirectories      = 330
+	tagExtraSamples        = 338
 	tagSampleFormat        = 339
 	tagImageDepth          = 32997
+	tagGDALNoData          = 42113 // the value of missing samples, as text
 )
 
 const (
@@ -65,6 +67,8 @@ type tiffDirectory struct {
 	order      binary.ByteOrder
 	entries    map[uint16]tiffEntry
 	nextOffset int // 0 in the last directory
+	// start and end are the offsets of the directory itself.
+	start, end int
 }
 
 var errTruncatedDirectory = errors.New("invalid or unsupported tiff header: a directory extends beyond the end of the file")
@@ -104,6 +108,7 @@ func readDirectory(file []byte, order binary.ByteOrder, offset int) (*tiffDirect
 		d.entries[order.Uint16(entry)] = tiffEntry(entry)
 	}
 	rest := file[offset+2+tiffEntryBytes*entryCount:]
+	d.start, d.end = offset, len(file)-max(len(rest)-4, 0)
 	if len(rest) >= 4 {
 		d.nextOffset = int(order.Uint32(rest))
 	}

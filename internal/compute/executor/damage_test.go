@@ -1,0 +1,158 @@
+package executor
+
+import (
+	"bytes"
+	"encoding/binary"
+	"image"
+	"image/jpeg"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+)
+
+// convertLevels returns the little-endian samples that convert makes of each pixel of picture.
+func convertLevels[T uint8 | uint16 | int16 | int32 | float32](picture *image.Gray, convert func(x, level int) T) []byte {
+	samples := make([]T, 0, len(picture.Pix))
+	for index, level := range picture.Pix {
+		samples = append(samples, convert(index%picture.Stride, int(level)))
+	}
+	encoded, _ := binary.Append(nil, binary.LittleEndian, samples) // T has a fixed size
+	return encoded
+}
+
+func encodeCountSamples(picture *image.Gray) []byte {
+	return convertLevels(picture, func(_, level int) uint16 { return uint16(7400 + 2*level) })
+}
+
+// encodeStripTIFF returns a gray file of 640x512 pixels whose directory precedes its only strip.
+func encodeStripTIFF(strip []byte, bitCount, sampleFormat int, extraFields map[uint16]int) []byte {
+	const stripOffset = 256
+	order, fields := binary.LittleEndian, map[uint16]int{256: 640, 257: 512, 258: bitCount, 262: 1, 273: stripOffset, 279: len(strip), 339: sampleFormat}
+	maps.Copy(fields, extraFields)
+	file := order.AppendUint16([]byte("II*\x00\x08\x00\x00\x00"), uint16(len(fields)))
+	for _, tag := range slices.Sorted(maps.Keys(fields)) {
+		file = order.AppendUint32(order.AppendUint32(order.AppendUint16(order.AppendUint16(file, tag), 4), 1), uint32(fields[tag]))
+	}
+	return slices.Concat(file, make([]byte, stripOffset-len(file)), strip)
+}
+
+func encodeFFFFrame(picture *image.Gray) []byte { return encodeFFF(convertToCounts(picture)) }
+
+// encodeNoisyJPEG returns a file of a camera's size, in which zeros decode to about as many blocks as the data did.
+func encodeNoisyJPEG(t *testing.T, picture *image.Gray) []byte {
+	random, noisy := rand.New(rand.NewPCG(1, 2)), *picture
+	noisy.Pix = convertLevels(picture, func(_, level int) uint8 { return uint8(min(max(level+random.IntN(7)-3, 0), 255)) })
+	var encoded bytes.Buffer
+	require.NoError(t, jpeg.Encode(&encoded, &noisy, &jpeg.Options{Quality: 98}))
+	return encoded.Bytes()
+}
+
+func zeroRange(file []byte, start, end int) []byte {
+	damaged := slices.Clone(file)
+	clear(damaged[start:end])
+	return damaged
+}
+
+// getVerdictOrError returns "error" for a file that is refused. It requires the same from file and from its upload.
+func getVerdictOrError(t *testing.T, file []byte) Verdict {
+	if _, err := Execute(t.Context(), KindPerson, file); err != nil {
+		return "error"
+	}
+	return scanLocalAndPrepared(t, file).Verdict
+}
+
+func TestFileWithZeroedDataIsNotCleared(t *testing.T) {
+	empty := loadEmptyPicture(t)
+	counts := encodeCountSamples(empty)
+	radiometric := []byte{0xff, 0xd8}
+	for chunk := range slices.Chunk(counts, 65_532) {
+		radiometric = append(binary.BigEndian.AppendUint16(append(radiometric, 0xff, 0xe3), uint16(len(chunk)+2)), chunk...)
+	}
+	for name, intact := range map[string][]byte{
+		"JPEG":             encodeNoisyJPEG(t, empty),
+		"radiometric JPEG": append(radiometric, sampledata.EmptyImage[2:]...),
+		"MJPEG":            bytes.Repeat(sampledata.EmptyImage, 2),
+		"PNG":              encodePicture(t, "png", empty),
+		"8-bit TIFF":       encodeStripTIFF(empty.Pix, 8, 1, nil),
+		"16-bit TIFF":      encodeStripTIFF(counts, 16, 1, nil),
+		"float TIFF":       encodeStripTIFF(convertLevels(empty, func(_, level int) float32 { return 10 + float32(level)/10 }), 32, 3, nil),
+		"SEQ":              bytes.Repeat(encodeFFFFrame(empty), 2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, VerdictNobodyFound, getVerdictOrError(t, intact))
+			middle := len(intact) / 2 &^ 511
+			for index, file := range [][]byte{zeroRange(intact, middle, len(intact)), zeroRange(intact, middle, middle+4096), zeroRange(intact, middle, middle+512)} {
+				require.NotEqual(t, VerdictNobodyFound, getVerdictOrError(t, file), "case %d", index)
+			}
+		})
+	}
+}
+
+func TestDataThatNoImageAccountsForPreventsClearing(t *testing.T) {
+	frame, noisy := encodeFFFFrame(loadEmptyPicture(t)), encodeNoisyJPEG(t, loadEmptyPicture(t))
+	counts := encodeCountSamples(loadEmptyPicture(t))
+	unlinkedPage := slices.Concat(encodeStripTIFF(counts, 16, 1, map[uint16]int{273: 256 + len(counts)}), counts)
+	for name, file := range map[string][]byte{
+		"damaged FFF signature":   slices.Concat(frame, []byte("G"), frame[1:]),
+		"zeroed second frame":     slices.Concat(sampledata.EmptyImage, make([]byte, len(sampledata.EmptyImage))),
+		"unlinked TIFF page":      unlinkedPage,
+		"JPEG that ends in zeros": slices.Concat(noisy[:len(noisy)/2], make([]byte, len(noisy))),
+		"JPEG with surplus units": slices.Concat(noisy[:len(noisy)-2], noisy[len(noisy)/2:]),
+	} {
+		require.Equal(t, VerdictInconclusive, getVerdictOrError(t, file), name)
+	}
+}
+
+func TestImagesOfDifferentFormatsAreAllScanned(t *testing.T) {
+	empty, person := loadEmptyPicture(t), loadPersonPicture(t)
+	emptyTIFF, personTIFF := encodeStripTIFF(encodeCountSamples(empty), 16, 1, nil), encodeStripTIFF(encodeCountSamples(person), 16, 1, nil)
+	for name, file := range map[string][]byte{
+		"JPEG and TIFF": slices.Concat(sampledata.EmptyImage, personTIFF),
+		"JPEG and FFF":  slices.Concat(sampledata.EmptyImage, encodeFFFFrame(person)),
+		"JPEG and PNG":  slices.Concat(sampledata.EmptyImage, encodePicture(t, "png", person)),
+		"TIFF and FFF":  slices.Concat(emptyTIFF, encodeFFFFrame(person)),
+	} {
+		result := scanLocalAndPrepared(t, file)
+		require.Len(t, result.Detections, 1, name)
+		require.Equal(t, []int{2, 1}, []int{result.FrameCount, result.Detections[0].Frame}, name)
+	}
+}
+
+func TestFurtherTIFFBandIsScannedUnlessItIsAlpha(t *testing.T) {
+	empty, person := encodeCountSamples(loadEmptyPicture(t)), encodeCountSamples(loadPersonPicture(t))
+	var samples []byte
+	for offset := 0; offset < len(empty); offset += 2 {
+		samples = append(append(samples, empty[offset:offset+2]...), person[offset:offset+2]...)
+	}
+	for extraSamples, expected := range map[int]Verdict{0: VerdictPeopleFound, 2: VerdictNobodyFound} {
+		require.Equal(t, expected, getVerdictOrError(t, encodeStripTIFF(samples, 16, 1, map[uint16]int{277: 2, 338: extraSamples})))
+	}
+}
+
+func encodeBorderedTIFF[T uint16 | int16 | int32 | float32](picture *image.Gray, sampleFormat int, base, noData T) []byte {
+	return encodeStripTIFF(convertLevels(picture, func(x, level int) T {
+		if x < 100 {
+			return noData
+		}
+		return base + T(level)
+	}), 8*binary.Size(base), sampleFormat, nil)
+}
+
+func TestNoDataBorderTakesNoContrast(t *testing.T) {
+	for expected, picture := range map[Verdict]*image.Gray{VerdictPeopleFound: loadPersonPicture(t), VerdictNobodyFound: loadEmptyPicture(t)} {
+		for index, file := range [][]byte{
+			encodeBorderedTIFF[int16](picture, 2, 100, -9999), encodeBorderedTIFF[int32](picture, 2, 100, -9999),
+			encodeBorderedTIFF[uint16](picture, 1, 28_000, 0), encodeBorderedTIFF[uint16](picture, 1, 7000, math.MaxUint16),
+			encodeBorderedTIFF[float32](picture, 3, 2900, 0), encodeBorderedTIFF[float32](picture, 3, 0, -999),
+		} {
+			require.Equal(t, expected, getVerdictOrError(t, file), "file %d", index)
+		}
+	}
+	require.Equal(t, VerdictInconclusive, getVerdictOrError(t, encodeBorderedTIFF[float32](loadPersonPicture(t), 3, 0, 1e20)))
+}
