@@ -84,7 +84,7 @@ func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
 		b.exhaustedAtBytes = usedBytes + writableBytes
 	}
 	var reserveCount int64
-	if next.growthBytes <= next.urgentCount*MaxUrgentBytes {
+	if next.growthBytes <= next.urgentCount*(MaxUrgentBytes+urgentOverheadBytes) {
 		reserveCount = 2
 	} else if next.usesReserve {
 		reserveCount = 1

@@ -27,8 +27,12 @@ var (
 	ErrUnknownVersion = wal.ErrUnknownVersion
 )
 
-// MaxUrgentBytes is how much each operation with IsUrgent lets its write take from the urgent reserve.
-const MaxUrgentBytes = 4 << 10
+// MaxUrgentBytes is the payload that each operation with IsUrgent lets its write take from the urgent reserve: 4 KiB
+// of text and its headers. The write may take urgentOverheadBytes more for keys and the records that accompany it.
+const (
+	MaxUrgentBytes      = 4<<10 + 512
+	urgentOverheadBytes = 768
+)
 
 // Record is a key and its value, which the reader must not modify.
 type Record struct {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -47,6 +48,45 @@ func migrateInbox(disk store.Store) {
 		moved := store.Operation{Key: formatKey(deliveryPrefix, parseKeyNumber(record.Key)), Value: record.Value, Archive: true}
 		disk.Write(nil, moved, store.Operation{Key: record.Key, Delete: true})
 	}
+}
+
+// ownerLanePhonePrefix precedes the callsign of a phone that still shares the owner's order, as in format 2. The
+// value is the sequence number of its newest message that joined a backlog.
+const ownerLanePhonePrefix = "m/q/"
+
+// encodeOwnerLanePhone returns the record under ownerLanePhonePrefix, if m needs one.
+func (m *outgoing) encodeOwnerLanePhone() []store.Operation {
+	if m.lane != "" || m.SenderPhone == "" || len(m.deferred) == 0 {
+		return nil
+	}
+	return []store.Operation{{Key: ownerLanePhonePrefix + m.SenderPhone, Value: beginRecord().Uint(m.id.Sequence), IsUrgent: m.Urgent}}
+}
+
+// loadOwnerLanePhones adds the phones whose messages may wait in a backlog of the owner's lane.
+func (b *outbox) loadOwnerLanePhones() {
+	for record, err := range b.store.Read(store.KeyRange{Prefix: ownerLanePhonePrefix, IsResidentOnly: true}) {
+		sequence := openRecord(record.Value).Uint()
+		for _, queue := range b.backlogs.All() {
+			if queue.lane == "" && queue.isActive() && (err != nil || queue.deliveredSequence < sequence) {
+				b.ownerLanePhones[record.Key[len(ownerLanePhonePrefix):]] = true
+			}
+		}
+	}
+}
+
+// listUnnamedRevoked returns the revoked recipients of m, if its record only counts them, as those of formats 1 and 2
+// do. The result includes a recipient that was revoked after it had received m.
+func (b *outbox) listUnnamedRevoked(m *outgoing) (revoked []mesh.NodeID) {
+	if m.revokedCount <= len(m.revoked) {
+		return nil
+	}
+	for index, recipient := range m.recipients {
+		isSettled := m.state.IsFinal() || m.delivered.Has(index)
+		if isSettled && b.keyring.IsRevoked(recipient) && !containsID(m.revoked, recipient) {
+			revoked = append(revoked, recipient)
+		}
+	}
+	return revoked
 }
 
 // migrateMarks replaces the mark records of earlier releases with pages, in one atomic write.

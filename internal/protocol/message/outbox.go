@@ -41,13 +41,14 @@ type outbox struct {
 	tuning          Tuning
 	lastSequence    uint64
 	writtenSequence uint64 // no message up to it is Pending
+	syncedSequence  uint64 // of the newest record, which stays so that the next run continues the sequence
 	trimSequence    uint64 // where deleteOldest continues
 	open            messageTable
 	finished        messageTable // until the archive has them
 	rejected        messageTable
 	backlogs        ordered.Map[streamKey, *backlog]
 	audience        []mesh.NodeID // recipients of the latest all-hands message, shared with those that have the same
-	// ownerLanePhones had open messages in the owner's lane at start, which their new ones must follow.
+	// ownerLanePhones had undelivered messages in the owner's lane at start, which their new ones must follow.
 	ownerLanePhones map[string]bool
 }
 
@@ -86,10 +87,12 @@ func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
 		if errors.Is(err, store.ErrUnreadable) {
 			return nil, fmt.Errorf("read the newest sent message: %w", err)
 		}
-		b.lastSequence = max(b.lastSequence, parseKeyNumber(newest.Key))
+		b.syncedSequence = parseKeyNumber(newest.Key)
+		b.lastSequence = max(b.lastSequence, b.syncedSequence)
 		break
 	}
 	b.loadBacklogs()
+	b.loadOwnerLanePhones()
 	b.writtenSequence = b.lastSequence
 	return b, nil
 }
@@ -129,6 +132,8 @@ func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func
 			written.state, b.writtenSequence = Queued, written.id.Sequence
 			if err != nil {
 				b.rejectMessage(written, err)
+			} else {
+				b.syncedSequence = written.id.Sequence
 			}
 			done(written)
 		}
@@ -141,7 +146,7 @@ func (b *outbox) createMessage(m *outgoing, recipients, deferred []mesh.NodeID) 
 	b.lastSequence++
 	m.id, m.state = ID{b.getLaneSender(m.lane), b.lastSequence}, Queued
 	m.setRecipients(recipients, deferred)
-	operations := append(m.encodeCreation(), b.extendBacklogs(m)...)
+	operations := slices.Concat(m.encodeCreation(), b.extendBacklogs(m), m.encodeOwnerLanePhone())
 	m.state = Pending
 	b.registerMessage(m)
 	return operations
@@ -213,8 +218,8 @@ func (b *outbox) deleteOldest() {
 			return
 		}
 		b.trimSequence = parseKeyNumber(record.Key)
-		isExpired := retainedCount > 0 && b.trimSequence+retainedCount <= b.lastSequence
-		if !isExpired && (missingBytes <= 0 || b.trimSequence+minSentCount > b.lastSequence) {
+		isExpired := retainedCount > 0 && b.trimSequence+retainedCount <= b.syncedSequence
+		if !isExpired && (missingBytes <= 0 || b.trimSequence+minSentCount > b.syncedSequence) {
 			break
 		}
 		m := decodeSent(record.Value) // nil for a lost record
@@ -255,7 +260,9 @@ func (b *outbox) findByKey(key string) (m *outgoing, err error) {
 	if err == nil {
 		m, err = b.findMessage(openRecord(record).Uint())
 	}
-	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
+	// After a loss of records, another message may have the sequence number.
+	isReused := err == nil && m.IdempotencyKey != key && !m.isContentLost
+	if isReused || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
 		return nil, fmt.Errorf("%w: its message was sent, and the record is deleted or damaged", ErrKeyConflict)
 	}
 	return m, err
@@ -290,6 +297,7 @@ func (b *outbox) getStatus(m *outgoing) Status {
 		}
 	}
 	status := m.getStatus(waiting, revoked)
+	status.Revoked = append(status.Revoked, b.listUnnamedRevoked(m)...)
 	if next := b.open.Get(m.id.Sequence + 1); next != nil && next.isRepeat() {
 		status.RepeatState = next.state
 	}

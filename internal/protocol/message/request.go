@@ -77,5 +77,7 @@ func isSameRequest(a, b Request) bool {
 	listPhones := func(request Request) []Phone {
 		return slices.DeleteFunc(slices.Clone(request.RecipientPhones), func(phone Phone) bool { return phone.Callsign == "" })
 	}
-	return a.Channel == b.Channel && slices.Equal(listPhones(a), listPhones(b)) && (a.Channel != "" || slices.Equal(a.Recipients, b.Recipients))
+	// Format 1 stored no Address, and no channel for a team together with other recipients.
+	isSameChannel := a.Channel == b.Channel || a.Channel == "" && a.Address == ""
+	return isSameChannel && slices.Equal(listPhones(a), listPhones(b)) && (a.Channel != "" || slices.Equal(a.Recipients, b.Recipients))
 }

@@ -171,7 +171,8 @@ func (o *Outbox) listSent(ctx context.Context, beforeID string, limit int, match
 		if err == nil && !matches(status) {
 			continue
 		}
-		if id := status.ID.String(); err == nil && (!status.State.IsFinal() || len(ListAttachments(status.Content)) > 0) {
+		hasUnnamedRevoked := status.RecipientCount+len(status.Revoked) < len(status.Audience)
+		if id := status.ID.String(); err == nil && (!status.State.IsFinal() || hasUnnamedRevoked || len(ListAttachments(status.Content)) > 0) {
 			status, err = readOnLoop(ctx, o.handheld, func() (message.Status, error) { return o.readMessageStatus(id) })
 		}
 		if err != nil {

@@ -55,8 +55,8 @@ func (u User) canSeeMessage(status message.Status) bool {
 func (i *Inbox) listReaders(delivery message.Delivery) (readers []string) {
 	if i.hasLog {
 		readers = append(readers, logReader)
-		if slices.Contains([]string{client.ContentTypeSurvivor, client.ContentTypeResponse, client.ContentTypeMarker}, delivery.ContentType) {
-			return readers // the log keeps these for every user
+		if i.member.ID.IsCamera() && slices.Contains([]string{client.ContentTypeSurvivor, client.ContentTypeResponse}, delivery.ContentType) {
+			return readers // a camera has no person who could acknowledge its own reports and their answers
 		}
 	}
 	users := []User{{i.handheld, ""}}

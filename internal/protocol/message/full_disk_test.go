@@ -1,0 +1,68 @@
+package message
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// fillDisk leaves the disk of a handheld without free space.
+func (s *swarm) fillDisk(index int) {
+	handheld := s.handhelds[index]
+	handheld.Disk.LimitBytes = handheld.Disk.GetSizeBytes()
+	s.Run(2 * time.Second)
+	for count := 0; handheld.Store.GetUnusedBytes() > 0; count++ {
+		handheld.Store.Write(nil, store.Operation{Key: fmt.Sprint("filler/", count), Value: make([]byte, 1000)})
+		s.Run(10 * time.Millisecond)
+	}
+}
+
+func buildKeyedRequest(key string) Request {
+	request := buildRequest("text", 1)
+	request.IdempotencyKey = key
+	return request
+}
+
+func TestRefusedMessagesDoNotResetTheSequence(t *testing.T) {
+	for _, retainedCount := range []int{0, 10} {
+		s := newSwarm(t, 1, 2, 2, func(s *swarm) { s.tuning.SentRetentionMessages = retainedCount })
+		var last ID
+		for number := range 5 {
+			last = s.sendRequest(0, buildKeyedRequest(fmt.Sprint(number)))
+		}
+		s.waitUntilIdle()
+		s.fillDisk(0)
+		for range 2 * minSentCount {
+			s.waitForState(s.sendText(0, strings.Repeat("x", 40_000), 1), Rejected)
+		}
+		s.Run(3 * time.Second)
+		s.handhelds[0].Disk.LimitBytes = 0
+		s.restartHandheld(0, nil)
+		require.Greater(t, s.sendText(0, "text", 1).Sequence, last.Sequence)
+		require.Equal(t, last, s.sendRequest(0, buildKeyedRequest("4")))
+	}
+}
+
+func TestKeyOfAReusedSequenceNumberReturnsNoOtherMessage(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	id := s.sendRequest(0, buildKeyedRequest("new"))
+	s.handhelds[0].Store.Write(nil, store.Operation{Key: idempotencyPrefix + "old", Value: beginRecord().Uint(id.Sequence), Archive: true})
+	_, err := s.handhelds[0].Send(buildKeyedRequest("old"))
+	require.ErrorIs(t, err, ErrKeyConflict)
+}
+
+func TestFullDisksTakeAMaydayOf4KiB(t *testing.T) {
+	for _, recipients := range [][]int{{1}, nil} {
+		s := newSwarm(t, 1, 2, 2)
+		s.fillDisk(0)
+		s.fillDisk(1)
+		request := buildRequest(strings.Repeat("x", 4<<10), recipients...)
+		request.Urgent, request.ContentType, request.SenderPhone = true, strings.Repeat("t", MaxContentTypeBytes), "Anna"
+		s.waitForState(s.sendRequest(0, request), Delivered)
+	}
+}
