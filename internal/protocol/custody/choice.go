@@ -1,7 +1,7 @@
 package custody
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,42 +11,39 @@ import (
 // partnerHorizon is how long the link to a new partner should last.
 const partnerHorizon = 5 * time.Second
 
-// choosePartner returns the drone that should keep the second copy of item, or 0. That is the responsive
-// neighbor with the most durable link, unless the item has to follow a predecessor.
-func (t *copyTable) choosePartner(item *Item, excluded []mesh.NodeID) mesh.NodeID {
-	for _, id := range item.Predecessors {
-		if predecessor := t.copies.Get(id); predecessor.isProvisional() {
-			return predecessor.partner.ID // no other drone would take the item
-		}
-	}
-	best, bestScore := mesh.NodeID(0), math.Inf(-1)
+// candidate is a responsive neighbor. Its score is the durability of its link, less 1 if it is likely to refuse.
+type candidate struct {
+	id    mesh.NodeID
+	score float64
+}
+
+// rankCandidates returns the drones that could keep a second copy, the best first.
+func (t *copyTable) rankCandidates() (candidates []candidate) {
 	for _, link := range t.config.Network.GetDroneLinks() {
 		id, known := link.Peer.ID, t.partners.Get(link.Peer.ID)
-		if slices.Contains(excluded, id) || known != nil && known.isSuspect {
+		if known != nil && known.isSuspect {
 			continue
 		}
 		score := t.config.Network.PredictSurvival(id, partnerHorizon) * (1 - link.Loss)
 		if link.IsSuspect || known != nil && t.getNow() < known.refusedUntil {
 			score--
 		}
-		if score > bestScore {
-			best, bestScore = id, score
-		}
+		candidates = append(candidates, candidate{id, score})
 	}
-	return best
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	return candidates
 }
 
-// replacePartner reports whether it has offered c to a new partner.
-func (t *copyTable) replacePartner(c *Copy) bool {
-	partnerID := t.choosePartner(&c.Item, c.rejected)
-	if partnerID == 0 {
-		c.rejected = nil
-		return false
+// choosePartner returns the drone that should keep the second copy of a new item, or 0. That is the best
+// candidate, unless the item has to follow a predecessor.
+func (t *copyTable) choosePartner(item *Item) mesh.NodeID {
+	for _, id := range item.Predecessors {
+		if predecessor := t.copies.Get(id); predecessor.isProvisional() {
+			return predecessor.partner.ID // no other drone would take the item
+		}
 	}
-	if t.config.Network.GetBacklog(partnerID, c.Class) > maxRepairBacklogBytes {
-		return false
+	if candidates := t.rankCandidates(); len(candidates) > 0 {
+		return candidates[0].id
 	}
-	t.countEvent("custody_repairs")
-	t.pairWith(c, partnerID)
-	return true
+	return 0
 }

@@ -116,6 +116,7 @@ type Copy struct {
 	wasOnTwoDrones    bool // this run has seen a confirmation, so the item has been on two drones
 	isRecovered       bool // read from disk and not confirmed since, so it may never have been
 	pairing           pairing
+	pairingIndex      uint64 // orders the pairings of this run; 0 for one that was read from disk
 	partner           *partner
 	previousPartner   mesh.Peer     // is told to drop its copy once the new pairing is confirmed
 	rejected          []mesh.NodeID // drones that failed as partner since the last confirmation
@@ -123,6 +124,9 @@ type Copy struct {
 	answeredAt        time.Duration // of the partner's latest state
 	queryAt           time.Duration
 	isRetried         bool // an unanswered query or repair has spent budget
+	isFirstAttempt    bool // the next query or offer follows an event, and not a timeout
+	wasRefused        bool // a drone has refused it since the last confirmation
+	handOver
 }
 
 // IsComplete reports whether the whole body is in memory.

@@ -77,7 +77,7 @@ func (m *Manager) Add(item Item) (*Copy, error) {
 	if err := m.CheckAdmission(&item, len(item.Body)); err != nil {
 		return nil, err
 	}
-	partnerID := m.choosePartner(&item, nil)
+	partnerID := m.choosePartner(&item)
 	if partnerID == 0 {
 		return nil, ErrNoPartner
 	}
@@ -150,15 +150,6 @@ func (m *Manager) Release(id string, receipt []byte) {
 		m.sendRelease(c.partner.ID, c.Class, id, receipt)
 		m.rememberReceipt(id, receipt)
 		m.removeCopy(c)
-	}
-}
-
-// Drain refuses new items and hands every copy over to other drones.
-func (m *Manager) Drain() {
-	m.isDraining = true
-	for id, c := range m.copies.All() {
-		c.queryAt = max(m.getNow(), c.createdAt+handOverMinAge)
-		m.unsettled.Set(id, c)
 	}
 }
 

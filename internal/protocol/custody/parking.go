@@ -72,24 +72,6 @@ func (p *parking) removeItems(id string, parked *parkedItems) {
 	p.totalBytes -= parked.sizeBytes
 }
 
-// isProvisional reports whether c is kept and may never have been on two drones.
-func (c *Copy) isProvisional() bool {
-	return c != nil && !c.wasOnTwoDrones && !c.isRemoved()
-}
-
-// IsRecovered reports whether c was read from disk and has not been confirmed since.
-func (c *Copy) IsRecovered() bool { return c.isRecovered }
-
-// linkPredecessors makes c follow, in offers and repairs, those of its Predecessors that are provisional here.
-func (t *copyTable) linkPredecessors(c *Copy) {
-	c.predecessors = nil
-	for _, id := range c.Predecessors {
-		if predecessor := t.copies.Get(id); predecessor.isProvisional() {
-			c.predecessors = append(c.predecessors, predecessor)
-		}
-	}
-}
-
 // appendPredecessors appends the IDs of the predecessors that are still provisional, and an empty one.
 func (c *Copy) appendPredecessors(buffer wire.Buffer) wire.Buffer {
 	for _, predecessor := range c.predecessors {

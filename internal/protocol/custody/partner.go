@@ -39,6 +39,8 @@ type partner struct {
 
 	copyCount    int
 	refusedUntil time.Duration // new items avoid it until then
+	stateLostAt  time.Duration // when an answer last revealed a sync whose state had not arrived
+	handedOverAt time.Duration // when it last moved a copy of this drone to another
 }
 
 // isTrusted reports whether origin is the incarnation of p that was recently alive.

@@ -115,9 +115,7 @@ func (s *copyStore) recoverCopies() {
 		s.config.Store.Write(nil, store.Operation{Key: key, Delete: true})
 	}
 	s.findOrphans(lostRecords)
-	for _, c := range s.copies.All() {
-		s.linkPredecessors(c)
-	}
+	s.linkRecovered()
 	for _, c := range s.copies.All() {
 		s.owners[c.Protocol].HandleCopy(c)
 	}
@@ -153,6 +151,7 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 	c.bodyState, c.isOnDisk, c.mayBeAcknowledged, c.isRecovered = bodySynced, true, true, true
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
 	s.setPartner(c, partnerID, storedPairing)
+	c.pairingIndex, c.isFirstAttempt = 0, true
 	s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
 	return nil
 }

@@ -10,10 +10,8 @@ import (
 
 const (
 	scanInterval = 10 * time.Millisecond
-	// maxActionsPerScan paces the repair of a large backlog.
-	maxActionsPerScan = 64
-	// maxRepairBacklogBytes suspends repairs toward a congested link.
-	maxRepairBacklogBytes = 64 << 10
+	// maxActionsPerScan bounds the time that one scan takes from the event loop.
+	maxActionsPerScan = 512
 	// repairDueTime ranks a repair's stream among uploads.
 	repairDueTime = 2 * time.Second
 
@@ -35,14 +33,13 @@ const (
 	// a crash does not depend on it: pings reveal a dead or restarted partner.
 	verifyMinInterval = 2 * time.Second
 	verifyMaxInterval = time.Minute
-
-	// handOverMinAge lets a young copy on a draining drone finish and be released instead of moved.
-	handOverMinAge = time.Second
+	maxVerifiedCount  = 256 // in one pass
 )
 
 // repairer queries partners, and replaces those that do not confirm their copies.
 type repairer struct {
 	*copyStore
+	repairPacer
 	scanAt, verifyAt time.Duration
 }
 
@@ -53,6 +50,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 	}
 	r.scanAt = now + scanInterval
 	r.recoverCopies()
+	r.beginScan()
 	actionCount := 0
 	for _, c := range r.unsettled.All() {
 		r.streamPieces(c)
@@ -66,7 +64,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 			}
 		}
 	}
-	if actionCount > 0 {
+	if actionCount > 0 || len(r.fullQueues) > 0 {
 		r.config.Environment.WakeBy(r.scanAt)
 	}
 	r.monitorPartners(now)
@@ -92,61 +90,67 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 		r.dropCopy(c, nil)
 		return false
 	}
-	if c.partnerState == partnerAwaited && r.isPartnerFailing(c, now) && !r.orphans.Has(c) {
-		r.requestPartner(c, true)
+	if c.IsConfirmed() {
+		return r.advanceHandOver(c, now)
 	}
-	// Only the first of a sequence times out, since the partner takes no other before it.
-	if index := slices.IndexFunc(c.predecessors, (*Copy).isProvisional); index >= 0 && c.partnerState == partnerAwaited && !c.isRecovered {
-		if c.predecessors[index].partner == c.partner {
-			c.queryAt = max(c.queryAt, now+queryMinInterval)
-		} else if c.IsPrimary() {
+	if c.partnerState == partnerAwaited && !r.orphans.Has(c) {
+		// A pairing that was read from disk was probably confirmed, so its partner is asked whatever the leader does.
+		switch leader := c.findLeader(); {
+		case r.isPartnerFailing(c, now):
+			r.requestPartner(c, true)
+		case leader == nil || c.pairingIndex == 0:
+		case c.isBehind(leader):
 			r.requestPartner(c, false)
+		case leader.partner == c.partner && max(c.pairedAt, c.answeredAt) >= c.partner.stateLostAt:
+			c.queryAt = max(c.queryAt, now+queryMinInterval)
 		}
 	}
-	// A query would be answered "absent" at once, and take the turn of the predecessor's repair.
-	if c.partnerState == partnerNeeded && slices.ContainsFunc(c.predecessors, (*Copy).isAwaitingRepair) {
+	if now < c.queryAt || !r.hasBudget(c) {
 		return false
 	}
-	// An overdue predecessor waits for a token, and c cannot be repaired before it.
-	if slices.ContainsFunc(c.predecessors, func(predecessor *Copy) bool { return predecessor.isProvisional() && predecessor.queryAt < now }) {
-		return false
-	}
-	// A partner may park a successor without an answer, so a successor must not spend the reserve for urgent copies.
-	budgetClass := c.Class
-	if slices.ContainsFunc(c.predecessors, (*Copy).isProvisional) {
-		budgetClass = max(budgetClass, mesh.ClassMessage)
-	}
-	if now < c.queryAt || r.budget.GetRetryDelay(budgetClass) > 0 {
-		return false
-	}
-	c.queryAt = now + max(min((now-c.pairedAt)/2, queryMaxInterval), r.getConfirmationDelay(c))
 	if c.bodyState == bodyWriteFailed {
 		r.writeCopies(c)
 	}
 	// A secondary with a partial body has no other source for the rest, so it waits or expires.
-	if c.partnerState == partnerNeeded && (c.IsComplete() || c.IsPrimary()) && r.replacePartner(c) {
-		c.isRetried = r.budget.TryRetry(budgetClass)
-		return true
+	if c.partnerState == partnerNeeded && (c.IsComplete() || c.IsPrimary()) {
+		switch partnerID, mustWait := r.chooseReplacement(c, c.rejected); {
+		case mustWait:
+			return false
+		case partnerID != 0:
+			r.replacePartner(c, partnerID)
+			return true
+		}
+		c.rejected = nil
 	}
+	return r.queryPartner(c, now)
+}
+
+func (r *repairer) replacePartner(c *Copy, partnerID mesh.NodeID) {
+	r.countEvent("custody_repairs")
+	r.spendBudget(c, c.chargeBytes)
+	r.pairWith(c, partnerID)
+}
+
+// queryPartner schedules the next attempt for c, and reports whether it has asked the partner for its state.
+func (r *repairer) queryPartner(c *Copy, now time.Duration) bool {
+	c.queryAt = now + max(min((now-c.pairedAt)/2, queryMaxInterval), r.getConfirmationDelay(c))
 	if c.partner.isSuspect {
 		return false // the pings will show when it answers again
 	}
 	if !c.IsComplete() && !r.isDraining && (!c.IsPrimary() || c.answeredAt > c.pairedAt) {
 		return false // the offer has arrived, and no confirmation can precede the body
 	}
-	c.isRetried = r.budget.TryRetry(budgetClass)
+	r.spendBudget(c, copyOverheadBytes)
 	r.countEvent("custody_queries")
 	flags := flagQuery
 	if r.isDraining {
 		flags |= flagLeaving
+		if !c.isRequestSent && c.IsConfirmed() {
+			c.isRequestSent, c.requestedAt = true, now
+		}
 	}
 	r.sendState(c.partner.Peer, c, flags)
 	return true
-}
-
-// isAwaitingRepair reports whether c is provisional and has no partner that its successors could follow it to.
-func (c *Copy) isAwaitingRepair() bool {
-	return c.isProvisional() && (c.partnerState == partnerNeeded || c.partner.isSuspect)
 }
 
 func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
@@ -157,7 +161,7 @@ func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
 }
 
 func (r *repairer) verifyCopies(now time.Duration) {
-	budget := 4 * maxActionsPerScan
+	budget := maxVerifiedCount
 	for _, c := range r.copies.All() {
 		if c.IsConfirmed() && now >= c.queryAt && !r.isDraining {
 			c.queryAt = now + min(max(now-c.createdAt, verifyMinInterval), verifyMaxInterval)

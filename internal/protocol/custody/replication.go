@@ -155,8 +155,10 @@ func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received stat
 		}
 	case received.flags&flagAbsent != 0:
 		if received.pairing == c.pairing {
+			isRefused := received.flags&flagRefused != 0
+			c.wasRefused = c.wasRefused || isRefused
 			r.resolveOrphan(c)
-			r.requestPartner(c, received.flags&flagRefused != 0)
+			r.requestPartner(c, isRefused)
 		}
 	case received.pairing > c.pairing, received.pairing == c.pairing && received.flags&flagElsewhere != 0:
 		r.handleHigherPairing(c, origin, received)
@@ -166,13 +168,17 @@ func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received stat
 			r.markUnconfirmed(c, r.getConfirmationDelay(c))
 			r.sendOffer(c)
 		}
-	case received.flags&flagLeaving != 0 && c.IsConfirmed():
-		r.requestPartner(c, true)
-		r.replacePartner(c) // before another state from the leaving partner confirms it again
 	case isAnswer && received.flags&flagSynced == 0 && c.isRecovered && c.outgoing == nil && c.partnerState == partnerAwaited:
 		r.sendOffer(c) // the restart ended the stream that was filling the partner's copy
 	default:
-		r.updatePartnerSync(c, origin, received.revision, received.flags&flagSynced != 0)
+		isSynced := received.flags&flagSynced != 0
+		if isAnswer && isSynced && c.isProvisional() {
+			c.partner.stateLostAt = r.getNow()
+		}
+		r.updatePartnerSync(c, origin, received.revision, isSynced)
+		if received.flags&flagLeaving != 0 && c.IsConfirmed() {
+			r.handlePartnerLeaving(c)
+		}
 	}
 }
 
@@ -186,6 +192,7 @@ func (r *replicator) handleHigherPairing(c *Copy, origin mesh.Peer, received sta
 	case received.flags&flagElsewhere != 0 && received.recipient == r.config.Environment.Self.Incarnation &&
 		received.revision >= c.Revision && c.partner.isTrusted(origin, r.getNow()):
 		r.countEvent("custody_handed_over")
+		c.partner.handedOverAt = r.getNow()
 		r.dropCopy(c, nil)
 	case received.revision < c.Revision:
 		c.pairing = received.pairing

@@ -21,6 +21,7 @@ type copyTable struct {
 	budget   mesh.RetryBudget
 	partners ordered.Map[mesh.NodeID, *partner]
 	quotas
+	pairingCount uint64 // of this run
 }
 
 // Get returns the copy of the item id, or nil.
@@ -48,7 +49,7 @@ func (t *copyTable) rememberReceipt(id string, receipt []byte) {
 func (t *copyTable) getPartner(id mesh.NodeID) *partner {
 	p := t.partners.Get(id)
 	if p == nil {
-		p = &partner{Peer: mesh.Peer{ID: id}, aliveAt: -maxProofAge}
+		p = &partner{Peer: mesh.Peer{ID: id}, aliveAt: -maxProofAge, stateLostAt: t.getNow(), handedOverAt: t.getNow() - handOverTimeout}
 		t.partners.Set(id, p)
 		t.observeLink(id)
 	}
@@ -68,12 +69,14 @@ func (t *copyTable) setPartner(c *Copy, partnerID mesh.NodeID, newPairing pairin
 	if c.partner != nil {
 		c.partner.copyCount--
 		if c.partner.ID != partnerID {
-			c.previousPartner = c.partner.Peer
+			c.previousPartner, c.isPartnerLeaving, c.isRequestSent = c.partner.Peer, false, false
 			c.outgoing.Close()
 		}
 	}
 	c.partner, c.pairing, c.partnerState = t.getPartner(partnerID), newPairing, partnerAwaited
 	c.partner.copyCount++
+	t.pairingCount++
+	c.pairingIndex = t.pairingCount
 	t.markUnconfirmed(c, t.getConfirmationDelay(c))
 }
 
@@ -83,7 +86,7 @@ func (t *copyTable) markUnconfirmed(c *Copy, queryDelay time.Duration) {
 		c.partnerState = partnerAwaited
 	}
 	c.pairedAt = t.getNow()
-	c.queryAt = c.pairedAt + queryDelay
+	c.queryAt, c.isFirstAttempt = c.pairedAt+queryDelay, queryDelay == 0
 	t.unsettled.Set(c.ID, c)
 }
 
@@ -94,11 +97,13 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 	}
 	t.budget.RecordSuccess(false)
 	t.resolveOrphan(c)
-	c.mayBeAcknowledged, c.wasOnTwoDrones, c.isRecovered = true, true, false
+	c.mayBeAcknowledged, c.wasOnTwoDrones, c.isRecovered, c.wasRefused = true, true, false, false
 	c.rejected, c.predecessors, c.Predecessors = nil, nil, nil
 	c.outgoing.Close()
 	c.outgoing = nil
-	if !t.isDraining {
+	if t.isDraining {
+		c.queryAt, c.isFirstAttempt = max(t.getNow(), c.createdAt+handOverMinAge), !c.isRequestSent
+	} else if !c.isPartnerLeaving {
 		t.unsettled.Delete(c.ID)
 		c.queryAt = t.getNow() + verifyMinInterval
 	}
@@ -114,6 +119,8 @@ func (t *copyTable) requestPartner(c *Copy, isRejected bool) {
 	if isRejected && !slices.Contains(c.rejected, c.partner.ID) {
 		c.rejected, c.partner.refusedUntil = append(c.rejected, c.partner.ID), t.getNow()+partnerRetention
 	}
+	// The primary acknowledges the item as soon as it hears of this drone's sync, and its own state may not have arrived.
+	c.mayBeAcknowledged = c.mayBeAcknowledged || c.isOnDisk && !c.IsPrimary() && !c.wasRefused
 	t.markUnconfirmed(c, 0)
 	c.partnerState = partnerNeeded
 }

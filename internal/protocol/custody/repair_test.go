@@ -1,0 +1,168 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
+)
+
+// pacedNetwork queues the datagrams toward each drone, and transmits them at bytesPerSecond.
+type pacedNetwork struct {
+	mesh.Network
+	world  *harness.World
+	idleAt map[mesh.NodeID]time.Duration
+}
+
+const bytesPerSecond = 2_500_000
+
+func getAirtime(sizeBytes int) time.Duration {
+	return time.Duration(sizeBytes) * time.Second / bytesPerSecond
+}
+
+func (n pacedNetwork) Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	if class == mesh.ClassControl {
+		return n.Network.Send(destination, protocol, class, payload)
+	}
+	queued := append([]byte{}, payload...)
+	n.idleAt[destination] = max(n.idleAt[destination], n.world.Now()) + getAirtime(len(payload))
+	n.world.After(n.idleAt[destination]-n.world.Now(), func() { n.Network.Send(destination, protocol, class, queued) })
+	return true
+}
+
+func (n pacedNetwork) GetBacklog(destination mesh.NodeID, _ mesh.Class) int {
+	return int(max(n.idleAt[destination]-n.world.Now(), 0).Seconds() * bytesPerSecond)
+}
+
+// storeOnFirstPair gives the first two drones itemCount confirmed items, and then connects all drones by paced links.
+func (s *testSwarm) storeOnFirstPair(itemCount, sizeBytes int) {
+	for _, drone := range s.drones[2:] {
+		s.Isolate(drone.Environment.Self.ID)
+	}
+	s.body = make([]byte, sizeBytes)
+	for index := range itemCount {
+		_, err := s.drones[0].Add(s.newItem(fmt.Sprint(index), index%64))
+		require.NoError(s.t, err)
+	}
+	s.Run(2 * time.Second)
+	require.Equal(s.t, itemCount, s.drones[1].GetCopyCount())
+	s.ConnectAll()
+	for _, drone := range s.drones {
+		drone.config.Network = pacedNetwork{drone.Network, s.World, map[mesh.NodeID]time.Duration{}}
+	}
+}
+
+// addSequence adds itemCount items to the first drone, each the predecessor of the next.
+func (s *testSwarm) addSequence(itemCount int) {
+	var predecessors []string
+	for index := range itemCount {
+		item := s.newItem(fmt.Sprint(index), 0)
+		item.Predecessors, predecessors = predecessors, []string{item.ID}
+		_, err := s.drones[0].Add(item)
+		require.NoError(s.t, err)
+	}
+}
+
+// requireSettled requires that drones have copyCount copies within timeout, all of them confirmed.
+func (s *testSwarm) requireSettled(timeout time.Duration, copyCount int, drones ...*testDrone) {
+	s.t.Helper()
+	var foundCount, unconfirmedCount int
+	isSettled := s.RunUntil(timeout, func() bool {
+		foundCount, unconfirmedCount = 0, 0
+		for _, drone := range drones {
+			foundCount, unconfirmedCount = foundCount+drone.GetCopyCount(), unconfirmedCount+drone.GetUnconfirmedCount()
+		}
+		return foundCount == copyCount && unconfirmedCount == 0
+	})
+	require.True(s.t, isSettled, "%d of %d copies, %d unconfirmed", foundCount, copyCount, unconfirmedCount)
+}
+
+var backlogShapes = []struct{ itemCount, sizeBytes int }{{30_000, 12}, {600, 1000}, {150, 8000}, {100, 48_000}}
+
+func TestRepairProceedsAtTheRateOfTheLink(t *testing.T) {
+	for _, shape := range backlogShapes {
+		for _, isWiped := range []bool{false, true} {
+			t.Run(fmt.Sprint(shape, isWiped), func(t *testing.T) {
+				s := newTestSwarm(t, 3, Tuning{})
+				s.storeOnFirstPair(shape.itemCount, shape.sizeBytes)
+				s.drones[1].Crash()
+				if isWiped {
+					s.drones[1].Disk = virtual.NewDisk()
+					s.startDrone(s.drones[1].Restart())
+					s.requireSettled(repairTimeout, 2*shape.itemCount, s.drones...)
+				} else {
+					s.requireSettled(repairTimeout, 2*shape.itemCount, s.drones[0], s.drones[2])
+				}
+			})
+		}
+	}
+}
+
+func TestHandOverProceedsAtTheRateOfTheLink(t *testing.T) {
+	for _, shape := range backlogShapes {
+		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+			s := newTestSwarm(t, 3, Tuning{})
+			s.storeOnFirstPair(shape.itemCount, shape.sizeBytes)
+			s.drones[1].Drain()
+			require.True(t, s.RunUntil(3*time.Second, func() bool { return s.drones[1].GetCopyCount() == 0 }), "%d copies are left", s.drones[1].GetCopyCount())
+			s.requireSettled(time.Second, 2*shape.itemCount, s.drones...)
+		})
+	}
+}
+
+func TestHandOverPassesAPartnerWithoutAnotherNeighbor(t *testing.T) {
+	s := newTestSwarm(t, 5, Tuning{})
+	s.storeOnFirstPair(5, 100)
+	leaving := s.drones[1]
+	for _, leafIndex := range []int{0, 2} {
+		s.Isolate(mesh.DroneID(leafIndex))
+		s.Connect(mesh.DroneID(leafIndex), leaving.Environment.Self.ID)
+	}
+	leaving.Drain()
+	s.requireSettled(repairTimeout, 10, s.drones[3:]...)
+	s.requireSettled(time.Second, 0, s.drones[:3]...)
+}
+
+func TestSequenceIsOfferedAgainWithItsFirstCopy(t *testing.T) {
+	const itemCount = 120
+	s := newTestSwarm(t, 3, Tuning{})
+	primary, survivor := s.drones[0], s.drones[1]
+	s.Filter = func(datagram harness.Datagram) bool { // the survivor never hears of the primary's sync
+		return datagram.Origin != primary.Environment.Self || datagram.Payload[0] != typeState
+	}
+	s.addSequence(itemCount)
+	s.requireSettled(time.Second, itemCount, primary)
+	primary.Crash()
+	s.Filter = func(datagram harness.Datagram) bool { return datagram.Payload[0] != typeOffer }
+	require.True(t, s.RunUntil(repairTimeout, func() bool { return survivor.Environment.Counters["custody_repairs"] >= itemCount }))
+	s.Filter = nil
+	s.requireSettled(time.Second, 2*itemCount, s.drones[1:]...)
+}
+
+func TestSequenceWhoseStatesWereLostIsConfirmedAtOnce(t *testing.T) {
+	const itemCount = 120
+	s := newTestSwarm(t, 2, Tuning{})
+	s.Filter = func(datagram harness.Datagram) bool { return datagram.Payload[0] != typeState }
+	s.addSequence(itemCount)
+	s.Run(200 * time.Millisecond)
+	s.Filter = nil
+	s.requireSettled(time.Second, 2*itemCount, s.drones...)
+}
+
+func TestSecondaryThatMissedTheConfirmationRepairsBeyondTheQuota(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{CapacityBytes: 64 << 10})
+	primary, other := s.drones[0], s.drones[2]
+	other.usage.setCharge(&Copy{Item: s.newItem("another", 0)}, 16<<10)
+	s.Filter = func(datagram harness.Datagram) bool {
+		return datagram.Origin != primary.Environment.Self || datagram.Payload[0] != typeState
+	}
+	s.addSequence(1)
+	s.requireSettled(time.Second, 1, primary)
+	primary.Crash()
+	s.requireSettled(repairTimeout, 2, s.drones[1:]...)
+}
