@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"image"
@@ -12,14 +13,24 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
-// sampleFilter keeps about ten frames a second, and prints each one's timestamp in milliseconds to standard error,
-// in order with the decoder's errors. It then renumbers them, because the muxer rejects equal timestamps.
-const sampleFilter = `select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),0.09)',settb=1/1000,` +
-	`metadata=add:key=sampled:value=1,metadata=print:key=sampled:direct=1:file='pipe\:2',setpts=100*N/TB`
+const (
+	// clipFilter keeps the frames of a clip at sampleInterval. Reader does that for a stream, whose timestamps are times of arrival.
+	clipFilter = `select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),%v)',`
+	// timestampFilter prints each frame's timestamp in milliseconds to standard error, in order with the decoder's errors.
+	// It then renumbers the frames, because the muxer rejects equal timestamps.
+	timestampFilter = `settb=1/1000,metadata=add:key=sampled:value=1,metadata=print:key=sampled:direct=1:file='pipe\:2',setpts=100*N/TB`
+)
 
-var timestampPattern = regexp.MustCompile(`frame:(\d+) +pts:(\S+) +pts_time:\S+\s*$`)
+var (
+	timestampPattern = regexp.MustCompile(`frame:(\d+) +pts:(\S+) +pts_time:\S+\s*$`)
+	levelPattern     = regexp.MustCompile(`\[(warning|error|fatal|panic)\] `)
+	// damageWarningPattern matches the warnings that mean a concealed or skipped part of a frame.
+	damageWarningPattern = regexp.MustCompile(`corrupt decoded frame|Error parsing NAL unit|undecodable NALU`)
+)
 
 // sample is a decoded frame.
 type sample struct {
@@ -34,11 +45,18 @@ type sample struct {
 
 // decodeSamples calls visit with the samples of source. A picture is valid until the next call has returned. The
 // error is not nil if ffmpeg failed, or reported an error after the last sample.
-func decodeSamples(ctx context.Context, source string, visit func(sample)) error {
+func decodeSamples(ctx context.Context, source string, hasCounts bool, visit func(sample)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	command, release, err := newCommand(ctx, "ffmpeg", source, "-map", "0:V:0", "-filter_threads", "1", "-vf", sampleFilter,
-		"-fps_mode", "passthrough", "-pix_fmt", "yuvj420p", "-flush_packets", "1", "-f", "yuv4mpegpipe", "pipe:1")
+	filter, pixelFormat := timestampFilter, "yuvj420p"
+	if !IsStream(source) {
+		filter = fmt.Sprintf(clipFilter, sampleInterval.Seconds()) + filter
+	}
+	if hasCounts {
+		pixelFormat = "gray16le"
+	}
+	command, release, err := newCommand(ctx, "ffmpeg", source, "-loglevel", "repeat+level+warning", "-map", "0:V:0", "-filter_threads", "1", "-vf", filter,
+		"-fps_mode", "passthrough", "-pix_fmt", pixelFormat, "-strict", "unofficial", "-flush_packets", "1", "-f", "yuv4mpegpipe", "pipe:1")
 	if err != nil {
 		return err
 	}
@@ -62,7 +80,7 @@ func decodeSamples(ctx context.Context, source string, visit func(sample)) error
 		defer close(announced)
 		lastMessage = readLog(log, announced)
 	}()
-	readErr := readPictures(bufio.NewReader(pictures), func(picture *image.YCbCr) {
+	readErr := readPictures(bufio.NewReader(pictures), hasCounts, func(picture *image.YCbCr) {
 		watchdog.Reset(streamTimeout)
 		next := <-announced
 		if next.isRescaled && IsStream(source) { // a new connection has the new size
@@ -79,6 +97,8 @@ func decodeSamples(ctx context.Context, source string, visit func(sample)) error
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	case checkSignal(err) != nil:
+		return checkSignal(err)
 	case lastMessage != "":
 		return fmt.Errorf("unreadable video: %s", lastMessage)
 	case err != nil:
@@ -89,7 +109,7 @@ func decodeSamples(ctx context.Context, source string, visit func(sample)) error
 
 // readLog sends a sample without a picture for each timestamp. It returns the first error message after the last one.
 func readLog(log io.Reader, announced chan<- sample) (message string) {
-	formatCount := 0
+	formatCount, isWarning := 0, false
 	for reader := bufio.NewReader(log); ; {
 		line, err := reader.ReadString('\n')
 		if match := timestampPattern.FindStringSubmatch(line); match != nil {
@@ -100,7 +120,12 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 			announced <- sample{timestamp: time.Duration(milliseconds) * time.Millisecond, followsError: message != "" || parseErr != nil, isRescaled: formatCount > 1}
 			message = ""
 		} else if !strings.HasSuffix(line, "sampled=1\n") {
-			message = cmp.Or(message, cleanMessage(line))
+			if level := levelPattern.FindStringSubmatch(line); level != nil { // another line continues the previous one
+				isWarning = level[1] == "warning"
+			}
+			if !isWarning || damageWarningPattern.MatchString(line) {
+				message = cmp.Or(message, cleanMessage(levelPattern.ReplaceAllString(line, "")))
+			}
 		}
 		if err != nil {
 			return message
@@ -108,8 +133,8 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 	}
 }
 
-// readPictures parses YUV4MPEG2 with 4:2:0 subsampling into two alternating buffers.
-func readPictures(reader *bufio.Reader, visit func(*image.YCbCr)) error {
+// readPictures parses YUV4MPEG2 with 4:2:0 subsampling, or else with 16-bit counts, into two alternating buffers.
+func readPictures(reader *bufio.Reader, hasCounts bool, visit func(*image.YCbCr)) error {
 	header, err := reader.ReadString('\n')
 	if err != nil {
 		return errors.New("the video has no frame")
@@ -120,15 +145,40 @@ func readPictures(reader *bufio.Reader, visit func(*image.YCbCr)) error {
 	}
 	bounds := image.Rect(0, 0, width, height)
 	picture, spare := image.NewYCbCr(bounds, image.YCbCrSubsampleRatio420), image.NewYCbCr(bounds, image.YCbCrSubsampleRatio420)
+	readPicture := readPlanes
+	if hasCounts {
+		readPicture = readCounts
+	}
 	for ; ; picture, spare = spare, picture {
 		if _, err := reader.ReadString('\n'); errors.Is(err, io.EOF) {
 			return nil
 		}
-		for _, plane := range [][]byte{picture.Y, picture.Cb, picture.Cr} {
-			if _, err := io.ReadFull(reader, plane); err != nil {
-				return err
-			}
+		if err := readPicture(reader, picture); err != nil {
+			return err
 		}
 		visit(picture)
 	}
+}
+
+func readPlanes(reader io.Reader, picture *image.YCbCr) error {
+	for _, plane := range [][]byte{picture.Y, picture.Cb, picture.Cr} {
+		if _, err := io.ReadFull(reader, plane); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readCounts stretches the contrast as a scan does that of a raw image. The high 8 bits alone would show next to nothing.
+func readCounts(reader io.Reader, picture *image.YCbCr) error {
+	const neutralChroma = 128
+	frame := thermal.Frame{Width: picture.Rect.Dx(), Height: picture.Rect.Dy(), IsRaw: true, Pixels: make([]uint16, len(picture.Y))}
+	if err := binary.Read(reader, binary.LittleEndian, frame.Pixels); err != nil {
+		return err
+	}
+	copy(picture.Y, frame.Render().Pix)
+	for index := range picture.Cb {
+		picture.Cb[index], picture.Cr[index] = neutralChroma, neutralChroma
+	}
+	return nil
 }

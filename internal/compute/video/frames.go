@@ -20,7 +20,7 @@ const (
 	jpegQuality = 95
 	// streamQueueLength is the number of selected frames of a stream that may wait for Reader.OnFrame.
 	streamQueueLength = 64
-	// damageDuration is the assumed time from a decoding error to the next key frame.
+	// damageDuration is the least time that is assumed from a decoding error to the next key frame.
 	damageDuration = 2 * time.Second
 )
 
@@ -33,6 +33,8 @@ type Frame struct {
 	Offset, PreviousOffset time.Duration
 	// ReceivedAt is zero for a clip.
 	ReceivedAt time.Time
+	// MaxDelay is how long a stall may have held back a stream's frame before ReceivedAt.
+	MaxDelay time.Duration
 	// JPEG has a clip's telemetry as XMP.
 	JPEG []byte
 	// ClipDuration is zero if it is unknown.
@@ -59,7 +61,7 @@ type Reader struct {
 	clip             clipInfo
 	isStream         bool
 	queue            chan Frame
-	receivedAt       time.Time // of a stream's latest sample
+	clock            streamClock
 	latest, selected view
 	latestPicture    *image.YCbCr
 }
@@ -82,13 +84,13 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 	})
 	defer consumer.Wait()
 	defer close(r.queue)
-	err = decodeSamples(ctx, r.Source, r.addSample)
+	err = decodeSamples(ctx, r.Source, r.clip.hasCounts, r.addSample)
 	if r.latest != r.selected && ctx.Err() == nil {
 		r.selectLatest()
 	}
 	duration = max(r.clip.duration, r.latest.offset)
-	if r.clip.trackCount > 1 {
-		r.OnGap(newGap(0, duration, fmt.Sprintf("the file has %d video tracks, and only the first is read", r.clip.trackCount)))
+	for _, gap := range r.clip.gaps {
+		r.OnGap(gap)
 	}
 	switch {
 	case r.isStream && err == nil:
@@ -97,52 +99,53 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 	case ctx.Err() != nil:
 		r.OnGap(newGap(r.latest.offset, duration, reasonInterrupted))
 	case err != nil || duration-r.latest.offset > maxFrameInterval:
-		r.OnGap(newGap(r.latest.offset, duration, "the rest of the file is missing or unreadable"))
+		r.OnGap(newGap(r.latest.offset, duration, reasonTruncated))
 	}
 	return duration, err
 }
 
 func (r *Reader) addSample(next sample) {
-	offset := next.timestamp
+	offset, playTime, previousOffset := next.timestamp, next.timestamp, r.latest.offset
 	if r.isStream {
-		offset = r.advanceStreamClock(next.timestamp)
+		previousOffset = r.clock.offset
+		r.clock.addFrame(getArrivalTime(next.timestamp))
+		offset, playTime = r.clock.offset, r.clock.playTime
 		next.followsError = next.followsError && r.latestPicture != nil // a stream is joined between two key frames
 	}
 	switch {
 	case next.isRescaled:
-		r.OnGap(newGap(r.latest.offset, offset, reasonRescaled))
+		r.OnGap(newGap(previousOffset, offset, reasonRescaled))
 	case next.followsError:
-		r.OnGap(newGap(r.latest.offset, offset+damageDuration, "damaged video data"))
-	case offset-r.latest.offset > maxFrameInterval:
-		r.OnGap(newGap(r.latest.offset, offset, "the video has no frames"))
+		r.OnGap(newGap(previousOffset, r.clip.findDamageEnd(offset), reasonDamaged))
+	case offset-previousOffset > maxFrameInterval:
+		r.OnGap(newGap(previousOffset, offset, "the video has no frames"))
+	}
+	r.latestPicture = next.picture
+	if r.isStream && r.latest.detail != nil && playTime-r.latest.playTime < sampleInterval {
+		return
 	}
 	camera := r.clip.telemetry.findCapture(offset).getCamera(next.picture.Rect)
 	if r.FindCamera != nil {
-		camera = r.FindCamera(r.receivedAt)
+		camera = r.FindCamera(r.clock.receivedAt)
 	}
-	r.latest, r.latestPicture = view{offset, computeDetail(next.picture), camera}, next.picture
+	means := computeMeans(next.picture)
+	r.latest = view{offset, playTime, means.computeDetail(), means.computeTexture(), camera}
 	if r.latest.needsScan(r.selected) {
 		r.selectLatest()
 	}
 }
 
-// advanceStreamClock returns the offset of the next sample, which does not decrease if the clock is set back.
-func (r *Reader) advanceStreamClock(timestamp time.Duration) time.Duration {
-	previous := r.receivedAt
-	r.receivedAt = time.Unix(0, int64(timestamp))
-	if time.Since(r.receivedAt).Abs() > streamTimeout { // the first frame of an RTSP stream has the timestamp 0
-		r.receivedAt = time.Now()
+func getArrivalTime(timestamp time.Duration) time.Time {
+	if receivedAt := time.Unix(0, int64(timestamp)); time.Since(receivedAt).Abs() <= streamTimeout {
+		return receivedAt
 	}
-	if previous.IsZero() {
-		return 0
-	}
-	return r.latest.offset + max(r.receivedAt.Sub(previous), 0)
+	return time.Now() // the first frame of an RTSP stream has the timestamp 0
 }
 
 func (r *Reader) selectLatest() {
-	frame := Frame{Offset: r.latest.offset, PreviousOffset: r.selected.offset, ReceivedAt: r.receivedAt, ClipDuration: r.clip.duration}
+	frame := Frame{Offset: r.latest.offset, PreviousOffset: r.selected.offset, ReceivedAt: r.clock.receivedAt, MaxDelay: r.clock.maxDelay, ClipDuration: r.clip.duration}
 	if r.selected.detail != nil {
-		frame.shift = r.selected.detail.findShift(r.latest.detail, 2*maxShift, minTrackingCorrelation)
+		frame.shift = r.selected.findShift(r.latest, 2*maxShift, minTrackingCorrelation)
 	}
 	frame.JPEG, r.selected = encodeJPEG(r.latestPicture, r.clip.telemetry.findCapture(frame.Offset)), r.latest
 	if r.isStream && len(r.queue) == cap(r.queue) {

@@ -10,6 +10,8 @@ import (
 
 const (
 	reasonInterrupted = "the scan was interrupted"
+	reasonDamaged     = "damaged video data"
+	reasonTruncated   = "the rest of the file is missing or unreadable"
 	reasonRescaled    = "the size or format of the frames has changed"
 )
 
@@ -42,7 +44,7 @@ func mergeGaps(gaps []Gap, durationS float64) []Gap {
 	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Or(cmp.Compare(a.StartS, b.StartS), cmp.Compare(a.Reason, b.Reason)) })
 	merged, latestIndexes := []Gap{}, map[string]int{}
 	for _, gap := range gaps {
-		gap.EndS = min(gap.EndS, durationS)
+		gap.StartS, gap.EndS = min(gap.StartS, durationS), min(gap.EndS, durationS)
 		if index, exists := latestIndexes[gap.Reason]; exists && gap.StartS <= merged[index].EndS {
 			merged[index].EndS = max(merged[index].EndS, gap.EndS)
 			continue

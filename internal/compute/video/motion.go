@@ -3,6 +3,7 @@ package video
 import (
 	"image"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
@@ -19,7 +20,11 @@ const (
 	minCorrelation = 0.8
 	// minTrackingCorrelation is lower, because a frame may have been selected for missing minCorrelation.
 	minTrackingCorrelation = 0.5
-	thumbnailSide          = 32
+	// minTextureCorrelation is above what static bars and overlays give two textures of different ground.
+	minTextureCorrelation = 0.5
+	thumbnailSide         = 32
+	// maxRadius bounds the window of a local mean or median, in cells.
+	maxRadius = 4
 )
 
 // thumbnail holds the mean luma of each cell of a grid.
@@ -28,13 +33,14 @@ type thumbnail [thumbnailSide][thumbnailSide]float64
 // view is what selection knows of a sample.
 type view struct {
 	offset time.Duration
-	detail *thumbnail
-	camera *thermal.Camera // may be nil
+	// playTime differs from offset after a stall of a stream.
+	playTime        time.Duration
+	detail, texture *thumbnail
+	camera          *thermal.Camera // may be nil
 }
 
-// computeDetail returns a thumbnail without its local mean. Gradients and vignetting would correlate at any shift.
-func computeDetail(picture *image.YCbCr) *thumbnail {
-	var means, detail thumbnail
+func computeMeans(picture *image.YCbCr) *thumbnail {
+	var means thumbnail
 	width, height := picture.Rect.Dx(), picture.Rect.Dy()
 	for row := range thumbnailSide {
 		top, bottom := row*height/thumbnailSide, (row+1)*height/thumbnailSide
@@ -48,20 +54,62 @@ func computeDetail(picture *image.YCbCr) *thumbnail {
 			means[row][column] = float64(sum) / float64(max((bottom-top)*(right-left), 1))
 		}
 	}
-	const maxRadius = 4
+	return &means
+}
+
+// computeDetail returns t without its local mean. Gradients and vignetting would correlate at any shift.
+func (t *thumbnail) computeDetail() *thumbnail {
+	var detail thumbnail
 	for row := range thumbnailSide {
 		for column := range thumbnailSide {
 			// A symmetric window cancels a gradient at the border too.
 			rowRadius, columnRadius, sum := min(maxRadius, row, thumbnailSide-1-row), min(maxRadius, column, thumbnailSide-1-column), 0.0
 			for y := row - rowRadius; y <= row+rowRadius; y++ {
-				for _, mean := range means[y][column-columnRadius : column+columnRadius+1] {
+				for _, mean := range t[y][column-columnRadius : column+columnRadius+1] {
 					sum += mean
 				}
 			}
-			detail[row][column] = means[row][column] - sum/float64((2*rowRadius+1)*(2*columnRadius+1))
+			detail[row][column] = t[row][column] - sum/float64((2*rowRadius+1)*(2*columnRadius+1))
 		}
 	}
 	return &detail
+}
+
+// computeTexture returns t without its local median, and with a limit on each cell's weight. Unlike in the detail, the
+// edges of black bars and overlays do not outweigh a faint scene in it.
+func (t *thumbnail) computeTexture() *thumbnail {
+	const minLimit, limitPercentile = 0.5, 85 // minLimit is in levels of luma, and exceeds the noise of a cell's mean
+	var texture thumbnail
+	magnitudes := make([]float64, 0, thumbnailSide*thumbnailSide+1)
+	for row := range thumbnailSide {
+		for column := range thumbnailSide {
+			texture[row][column] = t[row][column] - t.computeLocalMedian(row, column)
+			if texture[row][column] != 0 {
+				magnitudes = append(magnitudes, math.Abs(texture[row][column]))
+			}
+		}
+	}
+	slices.Sort(magnitudes)
+	limit := max(minLimit, append(magnitudes, 0)[len(magnitudes)*limitPercentile/100])
+	for row := range thumbnailSide {
+		for column, value := range texture[row] {
+			texture[row][column] = min(max(value, -limit), limit)
+		}
+	}
+	return &texture
+}
+
+// computeLocalMedian samples every second cell of a symmetric window.
+func (t *thumbnail) computeLocalMedian(row, column int) float64 {
+	rowRadius, columnRadius := min(maxRadius, row, thumbnailSide-1-row), min(maxRadius, column, thumbnailSide-1-column)
+	window := make([]float64, 0, (maxRadius+1)*(maxRadius+1))
+	for y := row - rowRadius; y <= row+rowRadius; y += 2 {
+		for x := column - columnRadius; x <= column+columnRadius; x += 2 {
+			window = append(window, t[y][x])
+		}
+	}
+	slices.Sort(window)
+	return (window[len(window)/2] + window[(len(window)-1)/2]) / 2
 }
 
 // computeCorrelation compares the overlap of t and of other, shifted by whole cells. It is NaN if either has no contrast.
@@ -90,6 +138,15 @@ func (t *thumbnail) findShift(other *thumbnail, limit, leastCorrelation float64)
 	return shift
 }
 
+// findShift is thumbnail.findShift of the details, or that of the textures if they contradict it.
+func (v view) findShift(later view, limit, leastCorrelation float64) *geo.Point {
+	shift := v.detail.findShift(later.detail, limit, leastCorrelation)
+	if shift != nil && v.texture.computeCorrelation(later.texture, int(shift.X*thumbnailSide), int(shift.Y*thumbnailSide)) < minTextureCorrelation {
+		return v.texture.findShift(later.texture, limit, minTextureCorrelation)
+	}
+	return shift
+}
+
 // hasCameraMoved reports whether the ground at the center or the lower edge of the view has moved by maxShift.
 // Unlike the pictures, telemetry shows that over water, snow or rows of crops.
 func hasCameraMoved(from, to *thermal.Camera) bool {
@@ -106,6 +163,6 @@ func hasCameraMoved(from, to *thermal.Camera) bool {
 
 // needsScan reports whether v differs enough from the latest selected view, which may be the zero value.
 func (v view) needsScan(selected view) bool {
-	return selected.detail == nil || (v.offset-selected.offset).Abs() >= maxFrameInterval ||
-		hasCameraMoved(selected.camera, v.camera) || *selected.detail != *v.detail && selected.detail.findShift(v.detail, maxShift, minCorrelation) == nil
+	return selected.detail == nil || (v.playTime-selected.playTime).Abs() >= maxFrameInterval ||
+		hasCameraMoved(selected.camera, v.camera) || *selected.detail != *v.detail && selected.findShift(v, maxShift, minCorrelation) == nil
 }

@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -22,13 +24,55 @@ const (
 	maxSubtitleIndex = 8
 )
 
+// deepFormatPattern matches the pixel formats that hold sensor counts: gray with more than 8 bits, and color with more than 10.
+var deepFormatPattern = regexp.MustCompile(`^(gray|ya)(9|1\d)|(p1[2-6]|48|64)[lb]e$`)
+
 // clipInfo is what is known of a clip before it is decoded.
 type clipInfo struct {
-	duration   time.Duration // zero if unknown
-	telemetry  telemetry
-	trackCount int // of video tracks, without cover pictures
+	packetIndex
+	duration  time.Duration
+	telemetry telemetry
+	// gaps holds the parts that are missing or damaged, whatever the decoder reports.
+	gaps      []Gap
+	hasCounts bool
 	// hasForeignSidecar is set if the sidecar file was ignored. That of a longer recording gives a trimmed clip wrong positions.
 	hasForeignSidecar bool
+}
+
+// probedFile is the output of ffprobe.
+type probedFile struct {
+	Streams []probedStream `json:"streams"`
+	Format  struct {
+		Name      string  `json:"format_name"`
+		StartS    float64 `json:"start_time,string"`
+		DurationS float64 `json:"duration,string"`
+	} `json:"format"`
+}
+
+type probedStream struct {
+	Index       int     `json:"index"`
+	Type        string  `json:"codec_type"`
+	Codec       string  `json:"codec_name"`
+	PixelFormat string  `json:"pix_fmt"`
+	TimeBase    string  `json:"time_base"` // the seconds of one tick, as in "1/90000"
+	DurationS   float64 `json:"duration,string"`
+	FrameCount  int64   `json:"nb_frames,string"`
+	Disposition struct {
+		AttachedPicture int `json:"attached_pic"`
+	} `json:"disposition"`
+	Tags struct {
+		Duration string `json:"DURATION"` // Matroska has no other
+	} `json:"tags"`
+}
+
+func (s probedStream) convertTicks(tickCount int64) time.Duration {
+	numerator, denominator, _ := strings.Cut(s.TimeBase, "/")
+	return convertSeconds(float64(tickCount) * parseNumber(numerator) / max(parseNumber(denominator), 1))
+}
+
+// convertSeconds rounds to milliseconds.
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(math.Round(seconds*1000)) * time.Millisecond
 }
 
 func readOutput(ctx context.Context, program, path string, arguments ...string) ([]byte, error) {
@@ -39,49 +83,45 @@ func readOutput(ctx context.Context, program, path string, arguments ...string) 
 	defer release()
 	output, err := command.Output()
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
-		err = fmt.Errorf("unreadable video: %s", cmp.Or(cleanMessage(string(exit.Stderr)), exit.Error()))
+		err = cmp.Or(checkSignal(err), fmt.Errorf("unreadable video: %s", cmp.Or(cleanMessage(string(exit.Stderr)), exit.Error())))
 	}
 	return output, cmp.Or(ctx.Err(), err)
 }
 
 // probeClip prefers the telemetry of a sidecar file to that of a subtitle track.
 func probeClip(ctx context.Context, path string) (info clipInfo, err error) {
-	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "stream=index,codec_type,codec_name,duration:stream_disposition=attached_pic:stream_tags=DURATION")
+	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "format=format_name,start_time,duration:"+
+		"stream=index,codec_type,codec_name,pix_fmt,time_base,duration,nb_frames:stream_disposition=attached_pic:stream_tags=DURATION")
 	if err != nil {
 		return info, err
 	}
-	var probed struct {
-		Streams []struct {
-			Index       int     `json:"index"`
-			Type        string  `json:"codec_type"`
-			Codec       string  `json:"codec_name"`
-			DurationS   float64 `json:"duration,string"`
-			Disposition struct {
-				AttachedPicture int `json:"attached_pic"`
-			} `json:"disposition"`
-			Tags struct {
-				Duration string `json:"DURATION"` // Matroska has no other
-			} `json:"tags"`
-		} `json:"streams"`
-	}
+	var probed probedFile
 	if err := json.Unmarshal(output, &probed); err != nil {
 		return info, fmt.Errorf("parse the output of ffprobe: %w", err)
 	}
+	var tracks []probedStream
 	var subtitleIndexes []int
 	for _, stream := range probed.Streams {
 		switch {
 		case stream.Type == "video" && stream.Disposition.AttachedPicture == 0:
-			info.trackCount++
-			info.duration = cmp.Or(info.duration, time.Duration(stream.DurationS*1000)*time.Millisecond, parseTimecode(stream.Tags.Duration))
+			tracks = append(tracks, stream)
+			info.duration = cmp.Or(info.duration, convertSeconds(stream.DurationS), parseTimecode(stream.Tags.Duration))
 		case (stream.Codec == "mov_text" || stream.Codec == "subrip") && stream.Index <= maxSubtitleIndex:
 			subtitleIndexes = append(subtitleIndexes, stream.Index)
 		}
 	}
-	if info.trackCount == 0 {
+	if len(tracks) == 0 {
 		return info, errors.New("unreadable video: the file has no video track")
 	}
+	if err := inspectClip(ctx, path, probed, tracks[0], &info); err != nil {
+		return info, err
+	}
+	if len(tracks) > 1 {
+		info.gaps = append(info.gaps, newGap(0, info.duration, fmt.Sprintf("the file has %d video tracks, and only the first is read", len(tracks))))
+	}
+	info.hasCounts = deepFormatPattern.MatchString(tracks[0].PixelFormat)
 	info.telemetry, err = readSidecar(path)
-	if info.duration > 0 && info.telemetry.isLongerThan(info.duration) {
+	if info.telemetry.isLongerThan(info.duration) {
 		info.telemetry, info.hasForeignSidecar = nil, true
 	}
 	for _, index := range subtitleIndexes {
@@ -89,7 +129,10 @@ func probeClip(ctx context.Context, path string) (info clipInfo, err error) {
 			break
 		}
 		// A damaged track must not prevent the scan. The report counts the frames that have no telemetry.
-		subtitles, _ := readOutput(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", index), "-fs", fmt.Sprint(MaxSidecarBytes), "-f", "srt", "pipe:1")
+		subtitles, trackErr := readOutput(ctx, "ffmpeg", path, "-map", fmt.Sprintf("0:%d", index), "-fs", fmt.Sprint(MaxSidecarBytes), "-f", "srt", "pipe:1")
+		if errors.Is(trackErr, ErrDecoderKilled) {
+			return info, trackErr
+		}
 		info.telemetry = parseSubtitles(subtitles)
 	}
 	return info, err

@@ -37,6 +37,9 @@ const (
 	inputURL = "file:/dev/fd/0"
 )
 
+// ErrDecoderKilled is wrapped by the error of a read that a signal to ffmpeg or ffprobe ended. Another attempt may succeed.
+var ErrDecoderKilled = errors.New("a signal ended the video's decoder")
+
 // FileExtensions lists the lower-case extensions of clips.
 var FileExtensions = []string{".mp4", ".mov", ".m4v", ".mkv", ".webm", ".avi", ".ts", ".mts", ".m2ts", ".mpg", ".mpeg", ".wmv", ".flv", ".3gp"}
 
@@ -122,6 +125,15 @@ func newCommand(ctx context.Context, program, source string, outputArguments ...
 	file, err := os.Open(source)
 	command.Stdin = file
 	return command, func() { _ = file.Close() }, err // it was only read
+}
+
+// checkSignal returns nil unless waitErr, an error of exec.Cmd.Wait, reports a signal.
+func checkSignal(waitErr error) error {
+	const exitCodeAfterHandledSignal = 255 // of ffmpeg, after SIGTERM or SIGINT
+	if exit, isExit := errors.AsType[*exec.ExitError](waitErr); isExit && (!exit.Exited() || exit.ExitCode() == exitCodeAfterHandledSignal) {
+		return fmt.Errorf("%w: %w", ErrDecoderKilled, waitErr)
+	}
+	return nil
 }
 
 // cleanMessage returns ffmpeg's diagnostics as one short line.

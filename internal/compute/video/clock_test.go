@@ -1,0 +1,35 @@
+package video
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFramesOfABurstAreSpreadAndHaveABoundedDelay(t *testing.T) {
+	const interval, stall = 100 * time.Millisecond, 5 * time.Second
+	start, stallStart := time.Unix(1000, 0), 3*time.Second
+	var clock streamClock
+	for capturedAt := time.Duration(0); capturedAt < 20*time.Second; capturedAt += interval {
+		receivedAt, previousPlayTime := capturedAt, clock.playTime
+		if capturedAt >= stallStart { // the link then delivers at four times the stream's rate
+			receivedAt = max(capturedAt, stallStart+stall+(capturedAt-stallStart)/4)
+		}
+		clock.addFrame(start.Add(receivedAt))
+		require.GreaterOrEqual(t, clock.maxDelay, receivedAt-capturedAt)
+		require.Equal(t, receivedAt, clock.offset)
+		if capturedAt > 0 {
+			require.GreaterOrEqual(t, clock.playTime-previousPlayTime, sampleInterval)
+		}
+	}
+	require.Zero(t, clock.maxDelay)
+}
+
+func TestSlowStreamIsNoStall(t *testing.T) {
+	var clock streamClock
+	for second := range int64(120) {
+		clock.addFrame(time.Unix(1000+second, 0))
+	}
+	require.Zero(t, clock.maxDelay)
+}

@@ -1,0 +1,139 @@
+package video
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"math/bits"
+	"strings"
+)
+
+const (
+	elementHeaderBytes = 32
+	// maxTrailerBytes is what may follow the last element of a container, such as a camera's signature or padding.
+	maxTrailerBytes = 4 << 10
+	// maxElementCount is more than the tags of a day's FLV recording.
+	maxElementCount = 8 << 20
+)
+
+// element is a top-level part of a container.
+type element struct {
+	// length is zero if the element extends to the end of the file, as that of an unfinished recording does.
+	length int64
+	// isStart is set for the element that begins a recording. hasFrames is set for one that holds nothing but packets.
+	isStart, hasFrames bool
+}
+
+// elementParsers holds, by ffmpeg's name of the demuxer, a function that parses the first elementHeaderBytes of an element.
+// MPEG transport and program streams state no lengths, and ffmpeg reads them to their end.
+var elementParsers = map[string]func(header []byte) (parsed element, isValid bool){
+	"mov": parseBox, "avi": parseRIFFChunk, "matroska": parseEBMLElement, "asf": parseASFObject, "flv": parseFLVTag,
+}
+
+// parseBox follows ISO/IEC 14496-12, 4.2.
+func parseBox(header []byte) (element, bool) {
+	length, boxType := int64(binary.BigEndian.Uint32(header)), string(header[4:8])
+	if length == 1 {
+		length = int64(binary.BigEndian.Uint64(header[8:]))
+	}
+	isText := !strings.ContainsFunc(boxType, func(character rune) bool { return character < ' ' || character > '~' })
+	return element{length: length, isStart: boxType == "moov", hasFrames: boxType == "mdat"}, isText && (length == 0 || length >= 8)
+}
+
+// parseRIFFChunk accepts the further chunks of OpenDML.
+func parseRIFFChunk(header []byte) (element, bool) {
+	const unknownLength = 1<<32 - 1
+	parsed := element{isStart: string(header[8:12]) != "AVIX"}
+	if length := int64(binary.LittleEndian.Uint32(header[4:])); length != 0 && length != unknownLength {
+		parsed.length = 8 + length + length%2
+	}
+	return parsed, string(header[:4]) == "RIFF"
+}
+
+// parseEBMLElement follows RFC 8794, sections 4 to 6.
+func parseEBMLElement(header []byte) (element, bool) {
+	const headerID, segmentID, voidID = "\x1a\x45\xdf\xa3", "\x18\x53\x80\x67", 0xec
+	id, idBytes := string(header[:4]), 4
+	if header[0] == voidID {
+		idBytes = 1
+	}
+	lengthBytes := bits.LeadingZeros8(header[idBytes]) + 1
+	if lengthBytes > 8 {
+		return element{}, false
+	}
+	parsed, unknownLength := element{isStart: id == segmentID}, uint64(1)<<(7*lengthBytes)-1
+	if length := binary.BigEndian.Uint64(header[idBytes:]) >> (64 - 8*lengthBytes) & unknownLength; length != unknownLength {
+		parsed.length = int64(idBytes+lengthBytes) + int64(length)
+	}
+	return parsed, id == headerID || id == segmentID || header[0] == voidID
+}
+
+// parseASFObject knows an object by the first four bytes of its GUID.
+func parseASFObject(header []byte) (element, bool) {
+	const headerID, dataID, dataHeaderBytes = 0x75b22630, 0x75b22636, 50
+	const simpleIndexID, indexID, mediaIndexID, timecodeIndexID = 0x33000890, 0xd6e229d3, 0xfeb103f8, 0x3cb73fd0
+	id, length := binary.LittleEndian.Uint32(header), int64(binary.LittleEndian.Uint64(header[16:]))
+	switch id {
+	case dataID:
+		if length <= dataHeaderBytes {
+			return element{}, true
+		}
+	case headerID, simpleIndexID, indexID, mediaIndexID, timecodeIndexID:
+	default:
+		return element{}, false
+	}
+	return element{length: length, isStart: id == headerID}, length > 0
+}
+
+// parseFLVTag includes the length field that follows each tag and the file's header.
+func parseFLVTag(header []byte) (element, bool) {
+	const tagHeaderBytes, backPointerBytes, audioType, videoType, scriptType = 11, 4, 8, 9, 18
+	if bytes.HasPrefix(header, []byte("FLV")) {
+		return element{length: int64(binary.BigEndian.Uint32(header[5:])) + backPointerBytes, isStart: true}, true
+	}
+	tagType := header[0] & 0x1f
+	return element{length: tagHeaderBytes + int64(binary.BigEndian.Uint32(header)&0xffffff) + backPointerBytes}, tagType == audioType || tagType == videoType || tagType == scriptType
+}
+
+// containerLayout is what the lengths of a container's elements say about its file.
+type containerLayout struct {
+	// isTruncated is set if an element extends beyond the end of the file.
+	isTruncated bool
+	// hasSurplusData is set if a second recording or unknown data follows the first recording.
+	hasSurplusData bool
+	// framesEnd is the offset that follows the last element with hasFrames, or zero.
+	framesEnd int64
+}
+
+// readLayout walks the top-level elements. ffmpeg stops silently where the first recording of a file ends.
+func readLayout(file io.ReaderAt, sizeBytes int64, formatName string) (layout containerLayout, err error) {
+	demuxer, _, _ := strings.Cut(formatName, ",")
+	parseElement, hasStarted := elementParsers[demuxer], false
+	for offset, elementCount := int64(0), 0; parseElement != nil && offset < sizeBytes; elementCount++ {
+		header := make([]byte, elementHeaderBytes)
+		if _, err := file.ReadAt(header[:min(elementHeaderBytes, sizeBytes-offset)], offset); err != nil {
+			return layout, err
+		}
+		parsed, isValid := parseElement(header)
+		remainingBytes := sizeBytes - offset
+		switch {
+		case !isValid || elementCount == maxElementCount:
+			layout.hasSurplusData = remainingBytes > maxTrailerBytes
+			return layout, nil
+		case parsed.isStart && hasStarted:
+			layout.hasSurplusData = true
+			return layout, nil
+		case parsed.length == 0:
+			parsed.length = remainingBytes
+		case parsed.length > remainingBytes:
+			// Text after the last box of an MP4 file parses as a long box.
+			layout.isTruncated = demuxer != "mov" || parsed.hasFrames || remainingBytes > maxTrailerBytes
+			return layout, nil
+		}
+		offset, hasStarted = offset+parsed.length, hasStarted || parsed.isStart
+		if parsed.hasFrames {
+			layout.framesEnd = offset
+		}
+	}
+	return layout, nil
+}

@@ -1,0 +1,131 @@
+package video
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
+)
+
+func findNobody(context.Context, Frame) (executor.Result, error) {
+	return executor.Result{Verdict: executor.VerdictNobodyFound}, nil
+}
+
+// encodeStill returns 6 s of image at 5 frames a second, with a key frame every 3 s. The last argument names the file.
+func encodeStill(t *testing.T, image string, arguments ...string) []byte {
+	return samplevideo.RunFFmpeg(t, slices.Concat([]string{"-loop", "1", "-framerate", "5", "-t", "6", "-i", image, "-g", "15", "-threads", "1"}, arguments)...)
+}
+
+var h264Arguments = []string{"-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset", "veryfast", "-crf", "12", "-sc_threshold", "0"}
+
+func requireGap(t *testing.T, content []byte, reason string, unscannedS float64) {
+	t.Helper()
+	report, err := scanContent(t, content, findNobody)
+	require.Error(t, err)
+	require.Equal(t, executor.VerdictInconclusive, report.Verdict)
+	require.True(t, slices.ContainsFunc(report.Gaps, func(gap Gap) bool {
+		return strings.Contains(gap.Reason, reason) && gap.StartS <= unscannedS && gap.EndS >= unscannedS
+	}), "expected %q at %v s: %v", reason, unscannedS, report.Gaps)
+}
+
+func TestIntactClipIsClearedAndAJoinedOneIsNot(t *testing.T) {
+	for name, arguments := range map[string][]string{
+		"a.mp4": h264Arguments, "fragmented.mp4": {"-movflags", "frag_keyframe+empty_moov"}, "a.mkv": h264Arguments, "a.flv": h264Arguments,
+		"a.avi": {"-q:v", "3"}, "a.wmv": {"-q:v", "3"}, "mjpeg.mov": {"-c:v", "mjpeg", "-vf", "pad=960:720"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clip := encodeStill(t, "empty.jpg", append(slices.Clone(arguments), name)...)
+			report, err := scanContent(t, clip, findNobody)
+			require.NoError(t, err)
+			require.Equal(t, executor.VerdictNobodyFound, report.Verdict)
+			report, err = scanContent(t, bytes.Repeat(clip, 2), findNobody)
+			require.Error(t, err)
+			require.Contains(t, fmt.Sprint(report.Gaps), "another recording")
+		})
+	}
+}
+
+func TestZeroedSectorsInAFrameAreAGapUpToTheNextKeyFrame(t *testing.T) {
+	for _, name := range []string{"a.mp4", "a.mkv", "a.ts"} {
+		clip := encodeStill(t, "empty.jpg", append(slices.Clone(h264Arguments), name)...)
+		for _, offset := range []int{len(clip) * 60 / 100 &^ 511, len(clip) * 70 / 100 &^ 511, len(clip)*80/100 + 1} { // in the second key frame
+			damaged := slices.Clone(clip)
+			clear(damaged[offset:][:1024])
+			requireGap(t, damaged, "damaged video data", 5.9)
+		}
+	}
+}
+
+func TestLostTransportPacketsAreAGap(t *testing.T) {
+	const packetBytes = 188
+	clip := encodeStill(t, "empty.jpg", "-pix_fmt", "yuv420p", "-c:v", "libx265", "-preset", "ultrafast", "-crf", "12", "-x265-params", "log-level=none:pools=1:scenecut=0:open-gop=0", "a.ts")
+	_, err := scanContent(t, clip, findNobody)
+	require.NoError(t, err)
+	for percent := 60; percent < 85; percent += 5 {
+		offset := len(clip) * percent / 100 / packetBytes * packetBytes
+		requireGap(t, slices.Concat(clip[:offset], clip[offset+7*packetBytes:]), "damaged video data", 4)
+	}
+}
+
+func TestClipThatIsCutBetweenTwoFramesHasAGap(t *testing.T) {
+	avi := encodeStill(t, "empty.jpg", "-c:v", "mjpeg", "a.avi")
+	end := bytes.Index(avi, []byte("movi")) + 4
+	for range 15 {
+		end += 8 + int(binary.LittleEndian.Uint32(avi[end+4:])+1)&^1
+	}
+	requireGap(t, avi[:end], "missing or unreadable", 5.9)
+
+	flv := encodeStill(t, "empty.jpg", "a.flv")
+	end = 13
+	for range 15 {
+		end += 15 + int(binary.BigEndian.Uint32(flv[end:])&0xffffff)
+	}
+	requireGap(t, flv[:end], "missing or unreadable", 5.9)
+}
+
+func TestPersonIsFoundInTheLowBitsOfA16BitClip(t *testing.T) {
+	clip := samplevideo.RunFFmpeg(t, "-i", "person.jpg", "-vf", "format=gray16le,geq='if(lt(X,60)*lt(Y,100),22500,21030+lum(X,Y)/328)'", "-c:v", "ffv1", "counts.mkv")
+	report, err := scanContent(t, clip, scanForPeople)
+	require.NoError(t, err)
+	require.Equal(t, executor.VerdictPeopleFound, report.Verdict)
+}
+
+func TestStaticBarsAndOverlaysDoNotHideMotion(t *testing.T) {
+	for _, overlay := range []string{"pad=910:512:135:0", "drawbox=20:20:200:40:white:fill,drawbox=420:450:200:40:black:fill"} {
+		filter := "hstack=3,format=yuv420p,lutyuv=y=110+val/12,loop=39:1,crop=640:512:n*32:0,settb=1/10,setpts=N," + overlay
+		clip := samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "-i", "person.jpg", "-i", "empty.jpg", "-filter_complex", filter, "-r", "10", "-preset", "ultrafast", "-crf", "8", "a.mp4")
+		_, err := scanContent(t, clip, func(ctx context.Context, frame Frame) (executor.Result, error) {
+			if interval := frame.Offset - frame.PreviousOffset; interval > 800*time.Millisecond {
+				return executor.Result{}, fmt.Errorf("the view moves by a quarter in 0.5 s, but %v passed without a frame", interval)
+			}
+			return findNobody(ctx, frame)
+		})
+		require.NoError(t, err, overlay)
+	}
+}
+
+func TestForeignSidecarIsIgnoredIfTheTrackStatesNoDuration(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "clip.flv")
+	require.NoError(t, os.WriteFile(path, encodeStill(t, "person.jpg", "-t", "1", "a.flv"), 0o600))
+	require.NoError(t, os.WriteFile(ListSidecarPaths(path)[0], samplevideo.FormatTelemetry(), 0o600))
+	report, err := Scan(t.Context(), path, 2, findNobody)
+	require.NoError(t, err)
+	require.Contains(t, report.Warnings[0], "longer than the video")
+}
+
+func TestJoinedTransportStreamsHaveNoGap(t *testing.T) {
+	report, err := scanContent(t, bytes.Repeat(encodeStill(t, "empty.jpg", "-t", "2", "-r", "25", "a.ts"), 3), findNobody)
+	require.NoError(t, err)
+	require.Equal(t, executor.VerdictNobodyFound, report.Verdict)
+}
