@@ -7,6 +7,7 @@ require (
 	github.com/bluenviron/gomavlib/v3 v3.3.5
 	github.com/flynn/noise v1.1.0
 	github.com/getkin/kin-openapi v0.154.0
+	github.com/gofrs/flock v0.13.0
 	github.com/google/renameio/v2 v2.0.2
 	github.com/klauspost/compress v1.21.1
 	github.com/klauspost/reedsolomon v1.15.0

@@ -19,3 +19,9 @@ type Publication struct {
 func (h *Handheld) PublishBulletins(ctx context.Context, bulletins [][]byte) (Publication, error) {
 	return requestJSON[Publication](ctx, h.client, call{method: http.MethodPost, path: h.path + "/bulletins", value: BulletinList{bulletins}})
 }
+
+// ListBulletins returns the bulletins that the handheld has.
+func (h *Handheld) ListBulletins(ctx context.Context) ([][]byte, error) {
+	list, err := requestJSON[BulletinList](ctx, h.client, call{method: http.MethodGet, path: h.path + "/bulletins"})
+	return list.Bulletins, err
+}

@@ -20,18 +20,22 @@ The configurations come from the subdirectory templates of the mission directory
 	}
 	outputDirectory := command.Flags().String("out", "export", "parent `DIRECTORY` of the devices' directories")
 	addRegistryCommand(command, func(output io.Writer, registry *identity.Registry, names []string) error {
-		return exportDevices(output, registry, names, *outputDirectory)
+		return exportDevices(output, command.ErrOrStderr(), registry, names, *outputDirectory)
 	})
 }
 
-func exportDevices(output io.Writer, registry *identity.Registry, names []string, outputDirectory string) error {
+func exportDevices(output, log io.Writer, registry *identity.Registry, names []string, outputDirectory string) error {
 	devices, err := resolveMembers(registry, names)
 	if err != nil {
 		return err
 	}
 	if len(names) == 0 {
 		for member := range registry.All() {
-			devices = append(devices, member.Device)
+			if registry.HasKey(member.ID) {
+				devices = append(devices, member.Device)
+			} else {
+				_, _ = fmt.Fprintf(log, "Skipped %s (%s), whose key is only in the copy of the mission directory that enrolled it.\n", member.Callsign, member.ID)
+			}
 		}
 	}
 	if err := provision.ExportDevices(registry, devices, outputDirectory); err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -62,11 +63,7 @@ func init() {
 func addRegistryCommand(command *cobra.Command, run func(io.Writer, *identity.Registry, []string) error) {
 	directory := cli.AddMissionFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		registry, err := identity.OpenRegistry(*directory)
-		if err != nil {
-			return err
-		}
-		return run(command.OutOrStdout(), registry, arguments)
+		return identity.UseRegistry(*directory, func(registry *identity.Registry) error { return run(command.OutOrStdout(), registry, arguments) })
 	}
 	rootCommand.AddCommand(command)
 }
@@ -122,6 +119,10 @@ func revokeDevice(output io.Writer, registry *identity.Registry, arguments []str
 	id, err := registry.ResolveName(arguments[0])
 	if err != nil {
 		return err
+	}
+	// The operator may mean the replacement, which would silently stay a member.
+	if _, err := registry.GetMember(id); errors.Is(err, identity.ErrReplaced) {
+		return fmt.Errorf("%w, which stays a member unless you revoke it by that ID", err)
 	}
 	path, err := registry.Revoke(id)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/yamlfile"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/external"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
@@ -21,6 +22,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/tak"
 )
 
@@ -154,7 +156,7 @@ func LoadDroneConfig(path string) (DroneConfig, error) {
 		_, err = autopilot.ParseEndpoint(c.Autopilot.Endpoint)
 	}
 	c.API.TokenFile = cmp.Or(c.API.TokenFile, filepath.Join(c.DataDirectory, defaultTokenFile))
-	return c, wrapConfigError(path, err)
+	return c, wrapConfigError(path, cmp.Or(err, executor.ValidateCommands(c.JobKinds), validateListenAddresses("api.address", c.API.Address, "monitor", c.Monitor)))
 }
 
 // LoadHandheldConfig reads and validates a handheld's configuration file.
@@ -174,7 +176,17 @@ func LoadHandheldConfig(path string) (HandheldConfig, error) {
 	case c.GPSD != "" && c.Position != nil:
 		err = errors.New("position and gpsd exclude each other")
 	}
-	return c, wrapConfigError(path, err)
+	return c, wrapConfigError(path, cmp.Or(err, validateListenAddresses("api.address", c.API.Address, "tak.address", c.TAK.Address)))
+}
+
+// validateListenAddresses checks the values of the two keys of a device that each name a TCP server.
+func validateListenAddresses(firstKey, firstAddress, secondKey, secondAddress string) error {
+	first, firstErr := httpserver.NormalizeAddress(firstAddress)
+	second, secondErr := httpserver.NormalizeAddress(secondAddress)
+	if firstErr == nil && first == second && !strings.HasSuffix(first, ":0") {
+		return fmt.Errorf("%s and %s are both %s, expected different ports", firstKey, secondKey, first)
+	}
+	return cmp.Or(wrapConfigError(firstKey, firstErr), wrapConfigError(secondKey, secondErr))
 }
 
 func wrapConfigError(path string, err error) error {
@@ -197,7 +209,7 @@ func decodeFile(path string, target any, common *Config) error {
 		return err
 	}
 	resolvePaths(path, &common.MissionDirectory, &common.DataDirectory, &common.Radio.SignalFile, &common.Radio.SurveyFile)
-	return wrapConfigError(path, cmp.Or(common.validate(), common.Tuning.ValidateForField()))
+	return wrapConfigError(path, cmp.Or(common.validate(), common.Tuning.Validate(), common.Tuning.ValidateForField()))
 }
 
 // resolvePaths interprets each non-empty path relative to the directory of configPath.

@@ -71,6 +71,14 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 	id := p.keyring.GetSelf().ID
 	p.logger = logger.With("node", id)
 	p.environment = p.loop.NewEnvironment(id, p.logger)
+	if err := resetForeignCredentials(config.DataDirectory, p.keyring.GetRoster().GetFingerprint(), p.logger); err != nil {
+		return err
+	}
+	credentialFault, err := renameDamagedCredentials(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	p.environment.SetFault("credentials", credentialFault)
 	// The stores of other missions and identities are left untouched.
 	storeDirectory := filepath.Join(config.DataDirectory, p.keyring.GetRoster().GetFingerprint()+"-"+id.String())
 	p.store, err = p.loop.OpenStore(storeDirectory, config.StoreMB<<20, p.logger)

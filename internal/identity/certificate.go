@@ -67,7 +67,7 @@ func foldName(text string) string {
 			return -1
 		}
 		return unicode.ToLower(character)
-	}, norm.NFKC.String(text))
+	}, norm.NFKC.String(normalizeDeviceName(text)))
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -123,7 +123,7 @@ func (d Device) normalizeFields() (Device, error) {
 	if err := d.validateNames(); err != nil {
 		return d, fmt.Errorf("device %s: %w", d.ID, err)
 	}
-	d.Callsign, d.Team = normalizeName(d.Callsign), normalizeName(d.Team)
+	d.Callsign, d.Team = normalizeDeviceName(d.Callsign), normalizeDeviceName(d.Team)
 	if d.Callsign == "" {
 		d.Callsign = d.ID.String()
 	}
@@ -141,7 +141,7 @@ func appendCertificate(buffer wire.Buffer, c Certificate) wire.Buffer {
 }
 
 func readCertificate(reader *wire.Reader) Certificate {
-	c := Certificate{Device: Device{ID: reader.Node(), Role: Role(reader.Byte()), Callsign: reader.Text(), Team: reader.Text()}}
+	c := Certificate{Device: Device{ID: reader.Node(), Role: Role(reader.Byte()), Callsign: reader.Text(), Team: normalizeDeviceName(reader.Text())}}
 	copy(c.PublicKey[:], reader.Raw(keyBytes))
 	copy(c.VerificationKey[:], reader.Raw(keyBytes))
 	return c

@@ -72,19 +72,24 @@ func LoadRoster(directory string) (*Roster, error) {
 	return roster, nil
 }
 
-// LoadKeyring reads the key of device id and the bulletins of a mission directory.
+// LoadKeyring reads the key of device id and the bulletins of a mission directory. It skips damaged and foreign
+// bulletins, which neighbors supply again and which the caller's polling of LoadBulletins reports.
 func LoadKeyring(directory string, roster *Roster, id mesh.NodeID) (*Keyring, error) {
 	credential, err := loadCredential(directory, id)
 	if err != nil {
 		return nil, err
 	}
-	bulletins, err := LoadBulletins(directory)
-	if err != nil {
-		return nil, err
+	bulletins, readErr := LoadBulletins(directory)
+	keyring, err := newKeyring(roster, credential)
+	if err == nil {
+		for _, bulletin := range bulletins {
+			_, applyErr := keyring.ApplyBulletin(bulletin)
+			readErr = cmp.Or(readErr, applyErr)
+		}
+		err = keyring.verifySelf()
 	}
-	keyring, err := NewKeyring(roster, credential, bulletins...)
 	if err != nil {
-		return nil, fmt.Errorf("mission directory %s: %w", directory, err)
+		return nil, fmt.Errorf("mission directory %s: %w", directory, errors.Join(err, readErr))
 	}
 	return keyring, nil
 }
@@ -115,28 +120,39 @@ func LoadBulletins(directory string) ([][]byte, error) {
 	return bulletins, err
 }
 
-// readBulletinFile returns the bulletins of one file: a handheld's revocation is followed by key bulletins.
+// readBulletinFile returns the intact bulletins of one file, and an error if it has a damaged block or none.
+// A handheld's revocation is followed by key bulletins.
 func readBulletinFile(path string) (bulletins [][]byte, err error) {
-	rest, err := os.ReadFile(path)
-	for err == nil && (len(bulletins) == 0 || bytes.Contains(rest, []byte("-----BEGIN"))) {
-		var bulletin []byte
-		bulletin, err = decodeBlock(path, rest, bulletinBlockType)
-		if err == nil {
-			_, rest = pem.Decode(rest)
-			bulletins = append(bulletins, bulletin)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == bulletinBlockType {
+			bulletins = append(bulletins, block.Bytes)
 		}
+	}
+	// pem.Decode skips a damaged block without an error.
+	blockCount := max(1, bytes.Count(content, []byte("-----BEGIN")), bytes.Count(content, []byte("-----END")))
+	if len(bulletins) < blockCount {
+		err = fmt.Errorf("%s: found %d intact PEM blocks of type %q, expected %d", path, len(bulletins), bulletinBlockType, blockCount)
 	}
 	return bulletins, err
 }
 
-// saveBulletins writes bulletins to one file, whose name derives from the first, and returns its path.
+// getBulletinPath returns the path of the file whose first bulletin is signed.
+func getBulletinPath(directory string, signed []byte) string {
+	digest := sha256.Sum256(signed)
+	return filepath.Join(directory, bulletinDirectory, fmt.Sprintf("%x.pem", digest[:8]))
+}
+
+// saveBulletins writes bulletins to one file and returns its path.
 func saveBulletins(directory string, bulletins ...[]byte) (string, error) {
-	digest := sha256.Sum256(bulletins[0])
-	path := filepath.Join(directory, bulletinDirectory, fmt.Sprintf("%x.pem", digest[:8]))
+	path := getBulletinPath(directory, bulletins[0])
 	return path, writeBulletinFile(path, bulletins)
 }
 
-// writeBulletinFile is atomic, because one partial file makes the whole directory unloadable.
+// writeBulletinFile is atomic, because one partial file stops every command on an operator's directory.
 func writeBulletinFile(path string, bulletins [][]byte) error {
 	var content []byte
 	for _, bulletin := range bulletins {
@@ -155,8 +171,12 @@ func getCredentialPath(directory string, id mesh.NodeID) string {
 	return filepath.Join(directory, deviceDirectory, id.String()+".key")
 }
 
+func encodeCredential(c Credential) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: deviceBlockType, Bytes: slices.Concat(c.key.Bytes(), c.authority, c.groupKey[:])})
+}
+
 func saveCredential(directory string, c Credential) error {
-	return createBlockFile(getCredentialPath(directory, c.ID), deviceBlockType, slices.Concat(c.key.Bytes(), c.authority, c.groupKey[:]), secretMode)
+	return createFile(getCredentialPath(directory, c.ID), encodeCredential(c), secretMode)
 }
 
 func loadCredential(directory string, id mesh.NodeID) (Credential, error) {

@@ -17,7 +17,7 @@ func (r *Registry) Enroll(role Role, callsign, team string) (mesh.NodeID, string
 	if other, found := r.FindCallsign(callsign); found {
 		return 0, "", fmt.Errorf("callsign %q already belongs to %s", callsign, other.ID)
 	}
-	device := Device{Role: role, Callsign: callsign, Team: team}
+	device := Device{Role: role, Callsign: normalizeDeviceName(callsign), Team: team}
 	authority, authorityErr := r.loadAuthority()
 	id, err := r.findRequiredID(device)
 	if err := cmp.Or(authorityErr, err, r.checkChangeCount(1)); err != nil {
@@ -82,7 +82,7 @@ func (r *Registry) EnrollAll(devices []Device, report func(device Device, isNew 
 func (r *Registry) splitDeviceList(devices []Device) (knownDevices, newDevices []Device, err error) {
 	byCallsign, isListed := map[string]Device{}, map[string]bool{}
 	for _, certificate := range slices.AppendSeq(r.ListRevoked(), r.All()) {
-		byCallsign[FoldCallsign(certificate.Callsign)] = certificate.Device
+		byCallsign[FoldCallsign(normalizeDeviceName(certificate.Callsign))] = certificate.Device
 	}
 	for _, device := range devices {
 		callsign := FoldCallsign(device.Callsign)

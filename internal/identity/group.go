@@ -41,6 +41,7 @@ func (s groupSecret) applyKeystream(sharedSecret []byte) (wrapped groupSecret) {
 type KeyBulletin struct {
 	Signed      []byte
 	First, Last mesh.NodeID
+	handhelds   []mesh.NodeID
 }
 
 // keyTable is the body of a key bulletin.
@@ -109,7 +110,7 @@ func (m *Membership) applyKeyBulletin(signed []byte) (isNew bool, err error) {
 	if table.epoch > m.keyEpoch {
 		m.keyEpoch, m.keyBulletins = table.epoch, nil
 	}
-	m.keyBulletins = append(m.keyBulletins, KeyBulletin{bytes.Clone(signed), slices.Min(table.handhelds), slices.Max(table.handhelds)})
+	m.keyBulletins = append(m.keyBulletins, KeyBulletin{bytes.Clone(signed), slices.Min(table.handhelds), slices.Max(table.handhelds), table.handhelds})
 	if m.observeKeyTable != nil {
 		m.observeKeyTable(&table)
 	}
@@ -120,6 +121,20 @@ func (m *Membership) applyKeyBulletin(signed []byte) (isNew bool, err error) {
 // not be modified.
 func (m *Membership) GetKeyBulletins() (epoch int, bulletins []KeyBulletin) {
 	return m.keyEpoch, m.keyBulletins
+}
+
+// ListAllBulletins returns the bulletins followed by the key bulletins, in a new slice.
+func (m *Membership) ListAllBulletins() [][]byte {
+	bulletins := slices.Clone(m.bulletins)
+	for _, keys := range m.keyBulletins {
+		bulletins = append(bulletins, keys.Signed)
+	}
+	return bulletins
+}
+
+// IsGroupKeyOutdated reports whether this device is a member handheld, and others have a later group key than it has.
+func (k *Keyring) IsGroupKeyOutdated() bool {
+	return k.groupEpoch < k.keyEpoch && k.self.ID.IsHandheld() && !k.self.ID.IsCamera() && !k.IsRevoked(k.self.ID)
 }
 
 // adoptGroupSecret unwraps this handheld's entry of table, if it has one.

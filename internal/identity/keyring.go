@@ -63,25 +63,42 @@ type keyScope struct {
 // NewKeyring returns the keyring of credential. For a device that is not in roster, bulletins must
 // include its enrollment.
 func NewKeyring(roster *Roster, credential Credential, bulletins ...[]byte) (*Keyring, error) {
-	if !roster.authority.Equal(credential.authority) {
-		return nil, fmt.Errorf("the key of %s belongs to another mission than roster %s", credential.ID, roster.GetFingerprint())
+	keyring, err := newKeyring(roster, credential)
+	if err != nil {
+		return nil, err
 	}
-	keyring := &Keyring{Membership: Membership{roster: roster}, key: credential.key, groupKey: credential.groupKey}
-	keyring.self.ID, keyring.observeKeyTable = credential.ID, keyring.adoptGroupSecret
 	for _, bulletin := range bulletins {
 		if _, err := keyring.ApplyBulletin(bulletin); err != nil {
 			return nil, err
 		}
 	}
-	var found bool
-	keyring.self, found = keyring.findCertificate(credential.ID)
-	if !found {
-		return nil, fmt.Errorf("device %s: %w", credential.ID, ErrUnknownDevice)
-	}
-	if keyring.self.PublicKey != [keyBytes]byte(credential.key.PublicKey().Bytes()) {
-		return nil, fmt.Errorf("the key of %s does not match its certificate", credential.ID)
+	if err := keyring.verifySelf(); err != nil {
+		return nil, err
 	}
 	return keyring, nil
+}
+
+// newKeyring returns a keyring without bulletins. It is usable after verifySelf.
+func newKeyring(roster *Roster, credential Credential) (*Keyring, error) {
+	if !roster.authority.Equal(credential.authority) {
+		return nil, fmt.Errorf("the key of %s belongs to another mission than roster %s", credential.ID, roster.GetFingerprint())
+	}
+	keyring := &Keyring{Membership: Membership{roster: roster}, key: credential.key, groupKey: credential.groupKey}
+	keyring.self.ID, keyring.observeKeyTable = credential.ID, keyring.adoptGroupSecret
+	return keyring, nil
+}
+
+// verifySelf finds the device's certificate, and checks that it belongs to the device's key.
+func (k *Keyring) verifySelf() error {
+	self, found := k.findCertificate(k.self.ID)
+	if !found {
+		return fmt.Errorf("device %s: %w", k.self.ID, ErrUnknownDevice)
+	}
+	if self.PublicKey != [keyBytes]byte(k.key.PublicKey().Bytes()) {
+		return fmt.Errorf("the key of %s does not match its certificate", k.self.ID)
+	}
+	k.self = self
+	return nil
 }
 
 // GetSelf returns the device's own certificate.

@@ -15,7 +15,13 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-const maxDeviceListBytes = 32 << 20
+const (
+	maxDeviceListBytes = 32 << 20
+	separators         = ",;\t|"
+)
+
+// commentPrefix matches the start of a comment, and not a callsign such as "#7".
+var commentPrefix = regexp.MustCompile(`^(#($|\D)|//)`)
 
 // getNamedID returns the ID that the device's callsign spells, such as d1 for "D1", or zero for an ordinary
 // callsign. The device must get that ID, because commands and addresses accept both.
@@ -103,7 +109,7 @@ func findHeaderSeparator(line string) (separator rune, isHeader bool) {
 	if !strings.Contains(foldName(line), "callsign") {
 		return 0, false
 	}
-	for _, separator := range ",;\t|" {
+	for _, separator := range separators {
 		if header, err := newRowReader(line, separator).Read(); err == nil && findColumn(header, "callsign") >= 0 {
 			return separator, true
 		}
@@ -146,6 +152,8 @@ func readDeviceTable(reader *csv.Reader) (list DeviceList, err error) {
 
 // readDeviceRows reads the rows below header. columns holds the indexes of the callsign, the role and the team.
 func readDeviceRows(reader *csv.Reader, header []string, columns [3]int) (devices []Device, err error) {
+	var bareRowErrors []error // of the rows that have a callsign and no other cell
+	detailedRowCount := 0     // of the handhelds that have another cell
 	for err == nil {
 		var row []string
 		row, err = reader.Read()
@@ -155,7 +163,7 @@ func readDeviceRows(reader *csv.Reader, header []string, columns [3]int) (device
 		var cells [len(columns)]string
 		for index, column := range columns {
 			if column >= 0 && column < len(row) {
-				cells[index] = normalizeName(row[column])
+				cells[index] = normalizeDeviceName(row[column])
 			}
 		}
 		device := Device{Role: RoleHandheld, Callsign: cells[0], Team: cells[2]}
@@ -170,6 +178,10 @@ func readDeviceRows(reader *csv.Reader, header []string, columns [3]int) (device
 			err = errors.New("callsign is empty")
 		case input.IsSummaryLabel(strings.TrimSpace(row[0])) && cells[1] == "":
 			err = fmt.Errorf("%q looks like a summary row: delete it, or give it a role if it is a device", row[0])
+		case len(row) == 1 && len(header) > 1 && strings.ContainsAny(row[0], separators):
+			err = fmt.Errorf("%q has another separator than the header's %q", row[0], reader.Comma)
+		case commentPrefix.MatchString(normalizeDeviceName(row[0])) && cells[1] == "":
+			err = fmt.Errorf("%q looks like a comment: delete it, or give it a role if it is a device", row[0])
 		case columns[1] < 0:
 			err = checkIgnoredCells(header, row, columns[:])
 		case cells[1] != "":
@@ -179,13 +191,21 @@ func readDeviceRows(reader *csv.Reader, header []string, columns [3]int) (device
 			err = device.validateNames()
 		}
 		devices = append(devices, device)
-		if err != nil {
-			line, _ := reader.FieldPos(0)
+		line, _ := reader.FieldPos(0)
+		switch {
+		case err != nil:
 			return nil, fmt.Errorf("line %d: %w", line, err)
+		case normalizeDeviceName(strings.Join(row, "")) == device.Callsign:
+			bareRowErrors = append(bareRowErrors, fmt.Errorf("line %d: %q has no other cell, like a heading: delete it, or give it a role if it is a device", line, device.Callsign))
+		case device.Role == RoleHandheld:
+			detailedRowCount++
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		return devices, nil
+	switch {
+	case !errors.Is(err, io.EOF):
+		return nil, err
+	case len(bareRowErrors) > 0 && len(bareRowErrors) <= detailedRowCount: // where most rows are bare, that is the list's style
+		return nil, errors.Join(bareRowErrors...)
 	}
-	return nil, err
+	return devices, nil
 }

@@ -61,7 +61,7 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	case bulletinRevocation:
 		certificate.ID = reader.Node()
 	case bulletinTeamChange:
-		certificate.ID, change = reader.Node(), teamChange{reader.Size(), reader.Text()}
+		certificate.ID, change = reader.Node(), teamChange{reader.Size(), normalizeDeviceName(reader.Text())}
 	default:
 		return false, fmt.Errorf("unknown bulletin kind %d", kind)
 	}
@@ -161,9 +161,9 @@ func (m *Membership) All() iter.Seq[Certificate] {
 
 // FindCallsign returns the member with callsign, ignoring letter case and spacing. It takes linear time.
 func (m *Membership) FindCallsign(callsign string) (Certificate, bool) {
-	callsign = FoldCallsign(callsign)
+	callsign = FoldCallsign(normalizeDeviceName(callsign))
 	for certificate := range m.All() {
-		if FoldCallsign(certificate.Callsign) == callsign {
+		if FoldCallsign(normalizeDeviceName(certificate.Callsign)) == callsign {
 			return certificate, true
 		}
 	}

@@ -20,6 +20,24 @@ func normalizeName(name string) string {
 	return strings.Join(strings.Fields(norm.NFC.String(name)), " ")
 }
 
+// normalizeDeviceName is normalizeName without the invisible characters that pasted text brings, such as direction
+// marks and zero-width spaces. It keeps a joiner between two non-ASCII characters, where it is part of the spelling.
+func normalizeDeviceName(name string) string {
+	if !utf8.ValidString(name) {
+		return name // validateNames refuses it
+	}
+	characters := []rune(name)
+	var visible []rune
+	for index, character := range characters {
+		isSpelling := unicode.Is(unicode.Join_Control, character) && index > 0 && index+1 < len(characters) &&
+			min(characters[index-1], characters[index+1]) >= utf8.RuneSelf
+		if isSpelling || !unicode.In(character, unicode.Cf, unicode.Other_Default_Ignorable_Code_Point) {
+			visible = append(visible, character)
+		}
+	}
+	return normalizeName(string(visible))
+}
+
 // FoldCallsign returns the same text for all spellings of one callsign or team: in any letter case, spacing
 // and Unicode form, and with the curly apostrophe that a phone's keyboard substitutes.
 func FoldCallsign(name string) string {
@@ -36,10 +54,10 @@ func (d Device) validateNames() error {
 	isReserved := func(name string) bool {
 		return slices.Contains(reservedNames, name) || strings.HasPrefix(name, "team:")
 	}
-	if callsign := FoldCallsign(d.Callsign); isReserved(callsign) && callsign != d.Role.String() {
+	if callsign := FoldCallsign(normalizeDeviceName(d.Callsign)); isReserved(callsign) && callsign != d.Role.String() {
 		return fmt.Errorf("callsign %q is reserved as an address", normalizeName(d.Callsign))
 	}
-	if team := FoldCallsign(d.Team); isReserved(team) && team != "default" {
+	if team := FoldCallsign(normalizeDeviceName(d.Team)); isReserved(team) && team != "default" {
 		return fmt.Errorf("team %q is reserved as an address", normalizeName(d.Team))
 	}
 	return nil

@@ -9,11 +9,17 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/google/renameio/v2"
+
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/secretfile"
 )
 
 // maxChangeCount bounds the enrollments and team changes, which leaves half of the bulletins for revocations.
 const maxChangeCount = MaxBulletinCount / 2
+
+// ErrReplaced reports a revoked device whose callsign a member has. The replacement's ID follows its text.
+var ErrReplaced = fmt.Errorf("%w; its replacement", ErrRevoked)
 
 // Registry is an operator's mission directory: the membership and the keys to change it.
 type Registry struct {
@@ -21,7 +27,7 @@ type Registry struct {
 	directory string
 }
 
-// OpenRegistry reads the roster and the bulletins of a mission directory.
+// OpenRegistry reads the roster and the bulletins of a mission directory. A command uses UseRegistry instead.
 func OpenRegistry(directory string) (*Registry, error) {
 	roster, err := LoadRoster(directory)
 	if err != nil {
@@ -43,15 +49,19 @@ func OpenRegistry(directory string) (*Registry, error) {
 // GetDirectory returns the path of the mission directory.
 func (r *Registry) GetDirectory() string { return r.directory }
 
-// ResolveName returns the ID of the device, revoked or not, that name identifies by ID or by callsign.
+// ResolveName returns the ID of the device, revoked or not, that name identifies by ID or by callsign. It refuses a
+// name that is the ID of one device and the callsign of another, as it is after a device without a callsign is replaced.
 func (r *Registry) ResolveName(name string) (mesh.NodeID, error) {
+	member, isCallsign := r.FindCallsign(name)
 	if id, err := mesh.ParseNodeID(name); err == nil && !id.IsCamera() {
-		if _, found := r.findCertificate(id); found {
+		if _, found := r.findCertificate(id); found && isCallsign && member.ID != id {
+			return 0, fmt.Errorf("device %s: %w is %s, which has the callsign %q: name the replacement as %[3]s", id, ErrReplaced, member.ID, member.Callsign)
+		} else if found {
 			return id, nil
 		}
 	}
-	if certificate, found := r.FindCallsign(name); found {
-		return certificate.ID, nil
+	if isCallsign {
+		return member.ID, nil
 	}
 	for _, certificate := range slices.Backward(r.ListRevoked()) {
 		if FoldCallsign(certificate.Callsign) == FoldCallsign(name) {
@@ -79,14 +89,14 @@ func (r *Registry) GetMember(id mesh.NodeID) (Device, error) {
 		return certificate.Device, nil
 	}
 	if replacement, found := r.FindCallsign(certificate.Callsign); found {
-		return Device{}, fmt.Errorf("device %s: %w; its replacement is %s", id, ErrRevoked, replacement.ID)
+		return Device{}, fmt.Errorf("device %s: %w is %s", id, ErrReplaced, replacement.ID)
 	}
 	return Device{}, fmt.Errorf("device %s: %w", id, ErrRevoked)
 }
 
 // ChangeTeam moves the member id into team, or out of its team if that is empty.
 func (r *Registry) ChangeTeam(id mesh.NodeID, team string) error {
-	team = normalizeName(team)
+	team = normalizeDeviceName(team)
 	member, err := r.GetMember(id)
 	if err != nil || member.Team == team {
 		return err
@@ -116,6 +126,9 @@ func (r *Registry) Export(outputDirectory string, id mesh.NodeID) error {
 	if _, err := r.GetMember(id); err != nil {
 		return err
 	}
+	if !r.HasKey(id) {
+		return fmt.Errorf("%s lacks the key of %s, which another copy of it has enrolled: use that device's earlier export, or run swarmnet replace %[2]s", r.directory, id)
+	}
 	credential, err := loadCredential(r.directory, id)
 	if err != nil {
 		return err
@@ -125,27 +138,35 @@ func (r *Registry) Export(outputDirectory string, id mesh.NodeID) error {
 			return err
 		}
 	}
-	bulletins := slices.Clone(r.bulletins)
-	for _, keys := range r.keyBulletins {
-		if keys.First <= id && id <= keys.Last {
-			bulletins = append(bulletins, keys.Signed)
-		}
-	}
+	// The device gets the whole key table, because it seals messages under a key that their recipients may still lack.
+	bulletins := r.ListAllBulletins()
 	if len(bulletins) == 0 {
 		return nil
 	}
 	return writeBulletinFile(filepath.Join(outputDirectory, bulletinDirectory, exportedBulletinFile), bulletins)
 }
 
+// exportIdentity writes the roster and then the key, each atomically, so that an interrupted export can be repeated.
 func (r *Registry) exportIdentity(outputDirectory string, credential Credential) error {
 	roster, err := os.ReadFile(filepath.Join(r.directory, rosterFile))
 	if err != nil {
 		return err
 	}
-	if err := saveRoster(outputDirectory, roster); err != nil {
+	if err := cmp.Or(os.MkdirAll(filepath.Join(outputDirectory, deviceDirectory), 0o700), os.MkdirAll(filepath.Join(outputDirectory, bulletinDirectory), 0o700)); err != nil {
 		return err
 	}
-	return saveCredential(outputDirectory, credential)
+	ids, err := ListKeys(outputDirectory)
+	if err != nil {
+		return err
+	}
+	if len(ids) > 0 {
+		return fmt.Errorf("%s: %w, and is not the key of %s in this mission: delete %s, or select another directory",
+			getCredentialPath(outputDirectory, ids[0]), os.ErrExist, credential.ID, outputDirectory)
+	}
+	if err := renameio.WriteFile(filepath.Join(outputDirectory, rosterFile), roster, publicMode); err != nil {
+		return err
+	}
+	return secretfile.Write(getCredentialPath(outputDirectory, credential.ID), encodeCredential(credential))
 }
 
 // publishBulletin applies and saves bulletin, with the present group key for the members that needsKey selects.
@@ -160,7 +181,12 @@ func (r *Registry) publishBulletin(authority *Authority, bulletin []byte, needsK
 	if err != nil {
 		return "", err
 	}
-	path, err := saveBulletins(r.directory, append([][]byte{bulletin}, keys...)...)
+	return r.saveDurably(append([][]byte{bulletin}, keys...))
+}
+
+// saveDurably writes bulletins to one file and returns its path.
+func (r *Registry) saveDurably(bulletins [][]byte) (string, error) {
+	path, err := saveBulletins(r.directory, bulletins...)
 	if err != nil {
 		return "", err
 	}
@@ -168,13 +194,17 @@ func (r *Registry) publishBulletin(authority *Authority, bulletin []byte, needsK
 	return path, cmp.Or(syncPath(filepath.Dir(path)), syncPath(r.directory))
 }
 
-func (r *Registry) issueGroupKey(authority *Authority, needsKey func(mesh.NodeID) bool) ([][]byte, error) {
-	epoch := 0
+func (r *Registry) countRevokedHandhelds() (count int) {
 	for id := range r.revoked {
 		if id.IsHandheld() {
-			epoch++
+			count++
 		}
 	}
+	return count
+}
+
+func (r *Registry) issueGroupKey(authority *Authority, needsKey func(mesh.NodeID) bool) ([][]byte, error) {
+	epoch := r.countRevokedHandhelds()
 	if epoch == 0 {
 		return nil, nil
 	}

@@ -80,12 +80,12 @@ func NewRunner(config RunnerConfig) (*Runner, error) {
 		config: config, kinds: append([]string{DefaultKind}, otherKinds...), estimator: durationEstimator{}, startTime: time.Now(),
 		process: sandbox.Process{Limits: scanLimits}, pieces: make(chan workmodel.Piece[*execution], 1),
 	}
+	if err := ValidateCommands(config.Commands); err != nil {
+		return nil, err
+	}
 	for _, command := range config.Commands {
 		if err := command.Validate(); err != nil {
 			return nil, err
-		}
-		if slices.Contains(r.kinds, command.Kind) {
-			return nil, fmt.Errorf("job kind %q is already defined", command.Kind)
 		}
 		r.kinds = append(r.kinds, command.Kind)
 	}

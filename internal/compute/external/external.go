@@ -48,8 +48,8 @@ type Config struct {
 	MemoryMB int `yaml:"memory_mb"`
 }
 
-// Validate reports the first invalid field, including a program that is not installed.
-func (c Config) Validate() error {
+// ValidateFields reports the first invalid field. Its result is the same on every computer.
+func (c Config) ValidateFields() error {
 	switch {
 	case !kindPattern.MatchString(c.Kind) || len(c.Kind) > job.MaxKindBytes:
 		return fmt.Errorf("job kind %q: kind must match %s and have at most %d characters", c.Kind, kindPattern, job.MaxKindBytes)
@@ -59,13 +59,19 @@ func (c Config) Validate() error {
 		return fmt.Errorf("job kind %q: timeout_s must be between 0 and %g, got %g", c.Kind, job.MaxDeadline.Seconds(), c.TimeoutS)
 	case c.MemoryMB < 0 || c.MemoryMB > maxMemoryMB:
 		return fmt.Errorf("job kind %q: memory_mb must be between 0 and %d, got %d", c.Kind, maxMemoryMB, c.MemoryMB)
+	case strings.Contains(c.Command[0], "/") && !filepath.IsAbs(c.Command[0]):
+		return fmt.Errorf("job kind %q: program %q must be an absolute path or a name in PATH", c.Kind, c.Command[0])
 	}
-	path, err := exec.LookPath(c.Command[0])
-	if err != nil {
+	return nil
+}
+
+// Validate is ValidateFields, and also reports a program that is not installed on this computer.
+func (c Config) Validate() error {
+	if err := c.ValidateFields(); err != nil {
+		return err
+	}
+	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return fmt.Errorf("job kind %q: %w", c.Kind, err)
-	}
-	if !filepath.IsAbs(path) {
-		return fmt.Errorf("job kind %q: program %q must be an absolute path or a name in PATH", c.Kind, path)
 	}
 	return nil
 }

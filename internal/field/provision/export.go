@@ -9,9 +9,11 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/field"
 	"github.com/vuhara/swarmnet/internal/identity"
 )
@@ -36,6 +38,9 @@ func ExportDevices(registry *identity.Registry, devices []identity.Device, outpu
 	if err != nil {
 		return err
 	}
+	if err := registry.CompleteGroupKey(); err != nil {
+		return err
+	}
 	e := exporter{templates, registry, countAddresses(registry)}
 	group, ctx := errgroup.WithContext(context.Background())
 	group.SetLimit(exportConcurrency)
@@ -49,6 +54,10 @@ func ExportDevices(registry *identity.Registry, devices []identity.Device, outpu
 
 func (e exporter) exportDevice(device identity.Device, directory string) error {
 	if err := e.registry.Export(directory, device.ID); err != nil {
+		return err
+	}
+	// The installer refuses a directory without addressFile, so that file is written last, and only for a valid configuration.
+	if err := os.RemoveAll(filepath.Join(directory, addressFile)); err != nil {
 		return err
 	}
 	template := e.configs[device.Role]
@@ -70,7 +79,7 @@ func (e exporter) exportDevice(device identity.Device, directory string) error {
 		}
 		commands = fmt.Appendf(commands, "address replace %s broadcast + dev %s\n", s.getAddress(device.ID), s.Interface)
 	}
-	if err := os.WriteFile(filepath.Join(directory, addressFile), commands, 0o644); err != nil {
+	if err := renameio.WriteFile(filepath.Join(directory, addressFile), commands, 0o644); err != nil {
 		return err
 	}
 	return identity.SyncDirectory(directory)
@@ -93,7 +102,7 @@ func writeConfig(id mesh.NodeID, directory, text string) (field.Config, error) {
 	if id.IsDrone() {
 		path = filepath.Join(directory, "drone.yaml")
 	}
-	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+	if err := secretfile.Write(path, []byte(text)); err != nil { // a camera's URL may have a password
 		return field.Config{}, err
 	}
 	if id.IsDrone() {

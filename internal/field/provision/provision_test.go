@@ -63,3 +63,22 @@ func TestInvalidTemplateIsNamedBeforeItReachesADevice(t *testing.T) {
 		require.ErrorContains(t, exportMission(t, templates), expected)
 	}
 }
+
+func TestTemplateWithWhichADeviceWouldNotStartIsRefused(t *testing.T) {
+	const common = "mission_directory: .\nradio: {access_interfaces: [wlan0]"
+	for _, test := range []struct{ role, line, expected string }{
+		{"handheld", `api: {address: "127.0.0.1"}`, "api.address"},
+		{"handheld", `tak: {address: ":80890"}`, "tak.address"},
+		{"handheld", `tak: {address: ":8470"}`, "expected different ports"},
+		{"handheld", "tuning: {message: {max_outbox_bytes: -1}}", "max_outbox_bytes"},
+		{"handheld", "tuning: {link: {equal_share_percent: 101}}", "equal_share_percent"},
+		{"drone", `monitor: "9464"`, "monitor"},
+		{"drone", "job_kinds: [{kind: Count People, command: [cat]}]", "kind must match"},
+		{"drone", "job_kinds: [{kind: person, command: [cat]}]", "already defined"},
+	} {
+		text := common + map[string]string{"drone": ", mesh_interfaces: [wlan0]"}[test.role] + "}\n" + test.line
+		require.ErrorContains(t, exportMission(t, map[string]string{test.role + ".yaml": text}), test.expected)
+	}
+	text := common + ", mesh_interfaces: [wlan0]}\njob_kinds: [{kind: count, command: [/opt/only-on-the-drone]}]"
+	require.NoError(t, exportMission(t, map[string]string{"drone.yaml": text}))
+}

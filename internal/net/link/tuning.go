@@ -56,3 +56,9 @@ func (t Tuning) applyDefaults() (Tuning, error) {
 	t.BreakProbeCount = cmp.Or(t.BreakProbeCount, 10)
 	return t, nil
 }
+
+// Validate reports an out-of-range value.
+func (t Tuning) Validate() error {
+	_, err := t.applyDefaults()
+	return err
+}

@@ -27,13 +27,13 @@ type Tuning struct {
 	Telemetry  telemetry.Tuning  `yaml:"telemetry"`
 }
 
-// Validate reports an out-of-range value above the network layer, also of a protocol that this type of
-// node does not run. The link layer and the router check their own.
+// Validate reports an out-of-range value, also of a protocol that this type of node does not run.
+// The router checks its own.
 func (t Tuning) Validate() error {
 	if t.Custody.CapacityBytes < 0 {
 		return fmt.Errorf("tuning.custody.capacity_bytes is %d: expected a positive number", t.Custody.CapacityBytes)
 	}
-	return cmp.Or(t.Job.Validate(), t.Message.Validate(), t.Attachment.Validate())
+	return cmp.Or(t.Link.Validate(), t.Job.Validate(), t.Message.Validate(), t.Attachment.Validate())
 }
 
 // ValidateForField refuses the switches that exist only for comparison. Each makes a mission worse.

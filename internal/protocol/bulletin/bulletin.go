@@ -1,5 +1,6 @@
-// Package bulletin spreads the mission authority's enrollments, revocations and team changes to every node,
-// and its key bulletins to the drones and to the handhelds that they name. It stores them all.
+// Package bulletin spreads the mission authority's enrollments, revocations, team changes and key bulletins to
+// every node, and stores them. A handheld holds the key bulletins of the others too: it may bring a new group key into a
+// part of the swarm that is cut off, where nobody could otherwise open its messages.
 //
 // A node that holds bulletins offers their digest to each neighbor that has not confirmed it. A
 // neighbor with another digest answers with its inventory and receives what it lacks. This is
@@ -24,17 +25,22 @@ import (
 )
 
 const (
-	kindOffer     byte = iota + 1 // digest
-	kindMatch                     // the offered digest
-	kindInventory                 // the offered digest, then the ID of each bulletin held
-	kindBulletins                 // signed bulletins
+	kindOffer         byte = iota + 1 // digest
+	kindMatch                         // the offered digest
+	kindInventory                     // the offered digest, then the ID of each bulletin held
+	kindBulletins                     // signed bulletins
+	kindInventoryPart                 // the offered digest, a modulus, a remainder, then each held ID that has that remainder
 
 	keyPrefix     = "bulletin/"
 	offerInterval = 500 * time.Millisecond
 	// maxBatchBytes bounds one datagram of bulletins, whose signatures take about 2 ms to verify.
 	maxBatchBytes = 8 << 10
+	// maxInventoryCount is the number of IDs that fit into one datagram. Key bulletins come on top of identity.MaxBulletinCount.
+	maxInventoryCount = 8000
 	// maxConfirmationCount bounds the table of confirmations. An evicted neighbor gets one more offer.
 	maxConfirmationCount = 4096
+	// groupKeyTimeout is how long a handheld's own key bulletin may lag behind those of others before that is a fault.
+	groupKeyTimeout = 10 * time.Second
 )
 
 // Neighborhood is the part of link.Layer that a Replicator uses.
@@ -61,6 +67,7 @@ type Replicator struct {
 	isStoreDue          bool
 	confirmed           ordered.Map[mesh.Peer, uint64] // the latest digest whose bulletins the peer holds
 	nextOfferTime       time.Duration
+	groupKeyTime        time.Duration // when the group key was last up to date
 }
 
 // entry is a bulletin with its ID. First and Last are zero unless it is a key bulletin.
@@ -69,13 +76,14 @@ type entry struct {
 	id uint64
 }
 
-func (e *entry) isMeantFor(node mesh.NodeID) bool {
+// isUrgentFor reports whether node needs the bulletin itself, or relays it to those that do.
+func (e *entry) isUrgentFor(node mesh.NodeID) bool {
 	return node.IsDrone() || e.First == 0 || e.First <= node && node <= e.Last
 }
 
 // NewReplicator applies the stored bulletins to the keyring.
 func NewReplicator(config Config) *Replicator {
-	r := &Replicator{config: config, stored: map[uint64]bool{}}
+	r := &Replicator{config: config, stored: map[uint64]bool{}, groupKeyTime: config.Environment.Clock.Now()}
 	for record, err := range config.Store.Read(store.KeyRange{Prefix: keyPrefix, IsResidentOnly: true}) {
 		// The store reports a lost bulletin as a fault, and any neighbor supplies it again.
 		if err == nil && r.applyBulletin(record.Value) {
@@ -94,6 +102,7 @@ func computeID(signed []byte) uint64 {
 // Tick stores new bulletins and sends the offers that are due.
 func (r *Replicator) Tick() {
 	now := r.config.Environment.Clock.Now()
+	r.checkGroupKey(now)
 	if !r.addNewEntries() && (now < r.nextOfferTime || len(r.entries)+len(r.keyEntries) == 0) {
 		return
 	}
@@ -101,11 +110,23 @@ func (r *Replicator) Tick() {
 	if r.isStoreDue {
 		r.storeBulletins()
 	}
+	digest := r.getDigest()
 	for _, neighbor := range r.config.Links.GetNeighbors() {
-		if digest := r.getDigest(neighbor.Peer.ID); r.confirmed.Get(neighbor.Peer) != digest {
+		if r.confirmed.Get(neighbor.Peer) != digest {
 			r.sendPayload(neighbor.Peer.ID, wire.Buffer{kindOffer}.Fixed64(digest))
 		}
 	}
+}
+
+// checkGroupKey sets the fault group_key while this handheld cannot open the messages that others send to all hands.
+func (r *Replicator) checkGroupKey(now time.Duration) {
+	detail := ""
+	if !r.config.Keyring.IsGroupKeyOutdated() {
+		r.groupKeyTime = now
+	} else if now-r.groupKeyTime >= groupKeyTimeout {
+		detail = "this handheld lacks the latest group key, so maydays and other messages to all hands wait: the operator must run swarmnet publish"
+	}
+	r.config.Environment.SetFault("group_key", detail)
 }
 
 // addNewEntries catches up with the keyring, and reports whether that has changed.
@@ -129,13 +150,11 @@ func (r *Replicator) addNewEntries() bool {
 	return true
 }
 
-// getDigest covers the bulletins of this node that peer should have.
-func (r *Replicator) getDigest(peer mesh.NodeID) uint64 {
+// getDigest covers all bulletins of this node.
+func (r *Replicator) getDigest() uint64 {
 	digest := r.digest
 	for index := range r.keyEntries {
-		if r.keyEntries[index].isMeantFor(peer) {
-			digest ^= r.keyEntries[index].id
-		}
+		digest ^= r.keyEntries[index].id
 	}
 	return digest
 }
@@ -195,44 +214,70 @@ func (r *Replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 	switch {
 	case reader.Err() != nil:
 		r.config.Environment.Counters["bulletin_invalid"]++
-	case kind == kindOffer && digest == r.getDigest(origin.ID):
+	case kind == kindOffer && digest == r.getDigest():
 		r.confirmPeer(origin)
 		r.sendPayload(origin.ID, wire.Buffer{kindMatch}.Fixed64(digest))
 	case kind == kindOffer:
-		inventory := wire.Buffer{kindInventory}.Fixed64(digest)
-		held := slices.Concat(r.keyEntries, r.entries)
-		for _, current := range held[:min(len(held), identity.MaxBulletinCount)] {
-			inventory = inventory.Fixed64(current.id)
-		}
-		r.sendPayload(origin.ID, inventory)
-	case kind == kindMatch && digest == r.getDigest(origin.ID):
+		r.sendInventory(origin.ID, digest)
+	case kind == kindMatch && digest == r.getDigest():
 		r.confirmPeer(origin)
 	case kind == kindInventory:
-		r.sendMissingBulletins(origin, reader)
+		r.sendMissingBulletins(origin, reader, 1, 0)
+	case kind == kindInventoryPart:
+		if modulus, remainder := reader.Uint(), reader.Uint(); remainder < modulus {
+			r.sendMissingBulletins(origin, reader, modulus, remainder)
+		}
+	}
+}
+
+// sendInventory lists all held IDs, in several parts if they exceed one datagram. IDs are hashes, so the parts
+// are nearly equal, and each has about half of maxInventoryCount at most.
+func (r *Replicator) sendInventory(destination mesh.NodeID, offeredDigest uint64) {
+	held := slices.Concat(r.keyEntries, r.entries)
+	parts := []wire.Buffer{wire.Buffer{kindInventory}.Fixed64(offeredDigest)}
+	if len(held) > maxInventoryCount {
+		parts = make([]wire.Buffer, 2*len(held)/maxInventoryCount+1)
+		for index := range parts {
+			parts[index] = wire.Buffer{kindInventoryPart}.Fixed64(offeredDigest).Size(len(parts)).Size(index)
+		}
+	}
+	for _, current := range held {
+		index := current.id % uint64(len(parts))
+		parts[index] = parts[index].Fixed64(current.id)
+	}
+	for _, part := range parts {
+		r.sendPayload(destination, part)
 	}
 }
 
 func (r *Replicator) confirmPeer(peer mesh.Peer) {
-	r.confirmed.Set(peer, r.getDigest(peer.ID))
+	r.confirmed.Set(peer, r.getDigest())
 	r.confirmed.Trim(maxConfirmationCount, nil)
 }
 
 // sendMissingBulletins sends one batch, newest first, so that a backlog does not delay a revocation.
-// Key bulletins come last.
-func (r *Replicator) sendMissingBulletins(peer mesh.Peer, inventory *wire.Reader) {
+// Key bulletins come last. Those that a handheld only carries for others follow in a lower class, where they delay no mayday.
+func (r *Replicator) sendMissingBulletins(peer mesh.Peer, inventory *wire.Reader, modulus, remainder uint64) {
 	isHeld := map[uint64]bool{}
 	for inventory.More() {
 		isHeld[inventory.Fixed64()] = true
 	}
+	missing := slices.DeleteFunc(slices.Concat(r.keyEntries, r.entries), func(current entry) bool { return isHeld[current.id] || current.id%modulus != remainder })
+	if len(missing) == 0 {
+		if modulus == 1 { // a part confirms nothing; the digests will match
+			r.confirmPeer(peer)
+		}
+		return
+	}
+	class := mesh.ClassBulk
+	if urgent := slices.DeleteFunc(slices.Clone(missing), func(current entry) bool { return !current.isUrgentFor(peer.ID) }); len(urgent) > 0 {
+		missing, class = urgent, mesh.ClassUrgent
+	}
 	batch := wire.Buffer{kindBulletins}
-	for _, current := range slices.Backward(slices.Concat(r.keyEntries, r.entries)) {
-		if !isHeld[current.id] && current.isMeantFor(peer.ID) && len(batch)+binary.MaxVarintLen16+len(current.Signed) <= maxBatchBytes {
+	for _, current := range slices.Backward(missing) {
+		if len(batch)+binary.MaxVarintLen16+len(current.Signed) <= maxBatchBytes {
 			batch = batch.Bytes(current.Signed)
 		}
 	}
-	if len(batch) == 1 {
-		r.confirmPeer(peer)
-	} else {
-		r.sendPayload(peer.ID, batch)
-	}
+	r.config.Network.Send(peer.ID, mesh.ProtocolBulletin, class, batch)
 }

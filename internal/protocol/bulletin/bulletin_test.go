@@ -183,7 +183,7 @@ func TestGroupKeyRotatesAndTheRevokedHandheldLearnsOfItsRevocation(t *testing.T)
 	sendToAllHands("before")
 	f.publishBulletin(t, d(19), f.authority.Revoke(h(1)))
 	for epoch := 1; epoch <= 2; epoch++ {
-		for member := range operator.All() { // one bulletin each, of which a handheld needs only its own
+		for member := range operator.All() { // one bulletin each; a handheld also stores that of the other
 			bulletins, err := f.authority.RotateGroupKey(epoch, []identity.Certificate{member})
 			require.NoError(t, err)
 			for _, signed := range bulletins {
@@ -194,7 +194,7 @@ func TestGroupKeyRotatesAndTheRevokedHandheldLearnsOfItsRevocation(t *testing.T)
 	}
 	f.Restart(scenario.DiskSame, h(0))
 	epoch, bulletins := f.getStack(h(0)).Keyring.GetKeyBulletins()
-	require.Equal(t, []int{2, 1}, []int{epoch, len(bulletins)})
+	require.Equal(t, []int{2, 2}, []int{epoch, len(bulletins)})
 	f.Run(time.Second)
 	sendToAllHands("after")
 

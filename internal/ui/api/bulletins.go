@@ -20,3 +20,11 @@ func publishBulletins(e *exchange) error {
 	}
 	return e.writeJSON(http.StatusOK, client.Publication{NewCount: newCount})
 }
+
+func listBulletins(e *exchange) error {
+	bulletins, err := e.user.ListBulletins(e.request.Context())
+	if err != nil {
+		return err
+	}
+	return e.writeJSON(http.StatusOK, client.BulletinList{Bulletins: append([][]byte{}, bulletins...)})
+}

@@ -183,6 +183,15 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/bulletins:
     parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: listBulletins
+      summary: List the mission authority's bulletins that the handheld has
+      description: It needs the owner's token. `swarmnet publish` uses it to update a mission directory that was restored from a backup.
+      responses:
+        "200":
+          description: The signed bulletins.
+          content: {application/json: {schema: {type: object, required: [bulletins], properties: {bulletins: {type: array, items: {type: string, format: byte}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: publishBulletins
       summary: Pass the mission authority's enrollments, team changes and revocations to the swarm

@@ -118,6 +118,7 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + handheld + "/incidents", handler: s.newHandler(s.withIncidentLog(listIncidents))},
 		{pattern: "GET " + handheld + "/incidents/picture", handler: s.newHandler(s.withIncidentLog(getIncidentPicture))},
 		{pattern: "DELETE " + handheld + "/phones/{callsign}/mayday", handler: s.newHandler(rejectParameters(s.withIncidentLog(cancelPhoneMayday))), access: accessOwner},
+		{pattern: "GET " + handheld + "/bulletins", handler: s.newHandler(rejectRevoked(rejectParameters(listBulletins))), access: accessOwner},
 		{pattern: "POST " + handheld + "/bulletins", handler: s.newHandler(rejectRevoked(rejectParameters(publishBulletins))), access: accessOwner},
 		{pattern: "POST " + handheld + "/phones", handler: s.newHandler(rejectParameters(s.pairPhone)), access: accessOwner},
 		{pattern: "GET " + handheld + "/phones", handler: s.newHandler(rejectParameters(listPhones)), access: accessOwner},

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
-	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
@@ -25,8 +27,9 @@ func newPublishCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "publish",
 		Short: "Pass a mission's enrollments, team changes and revocations to the running swarm",
-		Long:  "Publish sends the signed bulletins of the mission directory, and no key, to one handheld. They spread from there to every device.",
-		Args:  cobra.NoArgs,
+		Long: `Publish sends the signed bulletins of the mission directory, and no key, to one handheld. They spread from there to every device.
+If the handheld has bulletins that the directory lacks, as after a restore from a backup, publish also saves those, lists their changes and exits with an error.`,
+		Args: cobra.NoArgs,
 	}
 	options := &publishOptions{missionDirectory: AddMissionFlag(command)}
 	options.addFlags(command)
@@ -35,14 +38,8 @@ func newPublishCommand() *cobra.Command {
 }
 
 func (o *publishOptions) runCommand(command *cobra.Command, _ []string) error {
-	registry, err := identity.OpenRegistry(*o.missionDirectory)
-	if err != nil {
+	if _, err := identity.LoadRoster(*o.missionDirectory); err != nil {
 		return err
-	}
-	bulletins := slices.Clone(registry.GetBulletins())
-	_, keyBulletins := registry.GetKeyBulletins()
-	for _, keys := range keyBulletins {
-		bulletins = append(bulletins, keys.Signed)
 	}
 	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
@@ -52,9 +49,35 @@ func (o *publishOptions) runCommand(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
-	if id, _ := registry.ResolveName(status.ID); registry.IsRevoked(id) {
-		return fmt.Errorf("%w: the bulletins revoke %s, which could not pass all of them on; select another handheld", errUsage, status.ID)
+	held, err := handheld.ListBulletins(command.Context())
+	if err != nil {
+		return fmt.Errorf("read the bulletins of %s: %w", status.ID, err)
 	}
+	var bulletins [][]byte
+	var changes []string
+	err = identity.UseRegistry(*o.missionDirectory, func(registry *identity.Registry) (err error) {
+		if id, _ := mesh.ParseNodeID(status.ID); registry.IsRevoked(id) {
+			return fmt.Errorf("%w: the bulletins revoke %s, which could not pass all of them on; select another handheld", errUsage, status.ID)
+		}
+		if registry.HasAuthority() {
+			if changes, err = registry.ImportBulletins(held); err == nil {
+				err = registry.CompleteGroupKey()
+			}
+		}
+		bulletins = registry.ListAllBulletins()
+		return err
+	})
+	if err == nil {
+		err = o.publishBulletins(command, handheld, status, bulletins)
+	}
+	if len(changes) > 0 {
+		err = errors.Join(err, fmt.Errorf("%s was out of date, and now has the swarm's changes:\n  %s\nYour latest changes may not have had their effect. Check \"swarmnet members\", and repeat those that are missing",
+			*o.missionDirectory, strings.Join(changes, "\n  ")))
+	}
+	return err
+}
+
+func (o *publishOptions) publishBulletins(command *cobra.Command, handheld *client.Handheld, status client.Status, bulletins [][]byte) error {
 	result, err := handheld.PublishBulletins(command.Context(), bulletins)
 	if err != nil {
 		return err

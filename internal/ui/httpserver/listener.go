@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -46,23 +47,29 @@ type Connection struct {
 // empty host selects loopback: listening on every interface takes an explicit 0.0.0.0 or [::]. On Linux
 // the host may be the address of an interface that is not yet up.
 func Listen(address string, limit int) (*Listener, error) {
-	if address == "" {
-		address = ":0"
-	}
-	host, port, err := net.SplitHostPort(address)
+	address, err := NormalizeAddress(address)
 	if err != nil {
-		return nil, fmt.Errorf("invalid listen address %q, expected HOST:PORT or :PORT: %w", address, err)
-	}
-	if host == "" {
-		host = "127.0.0.1"
+		return nil, err
 	}
 	config := net.ListenConfig{Control: allowAbsentAddress}
 	config.SetMultipathTCP(false) // Multipath TCP sockets lack the options of socket_linux.go on older kernels
-	listener, err := config.Listen(context.Background(), "tcp", net.JoinHostPort(host, port))
+	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	return &Listener{Listener: listener, WriteTimeout: defaultWriteTimeout, limit: limit, connections: map[*Connection]struct{}{}}, nil
+}
+
+// NormalizeAddress returns the HOST:PORT that Listen binds for address, or an error if address is malformed.
+func NormalizeAddress(address string) (string, error) {
+	host, port, err := net.SplitHostPort(cmp.Or(address, ":0"))
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil {
+		return "", fmt.Errorf("invalid listen address %q, expected HOST:PORT or :PORT: %w", address, err)
+	}
+	return net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port), nil
 }
 
 // Accept returns the next *Connection that gets a slot.

@@ -12,6 +12,15 @@ import (
 // ErrInvalidBulletin is wrapped by the error for a bulletin that the mission's authority did not sign.
 var ErrInvalidBulletin = errors.New("invalid bulletin")
 
+// ListBulletins returns all of the authority's bulletins that the handheld has. They must not be modified.
+func (h *Handheld) ListBulletins(ctx context.Context) ([][]byte, error) {
+	var bulletins [][]byte
+	if err := h.service.config.Loop.Call(ctx, func() { bulletins = h.service.config.Keyring.ListAllBulletins() }); err != nil {
+		return nil, err
+	}
+	return bulletins, nil
+}
+
 // PublishBulletins applies the authority's bulletins, which the handheld then passes to the drones. It
 // returns the number of new ones once all are in its roster and on its disk.
 func (h *Handheld) PublishBulletins(ctx context.Context, bulletins [][]byte) (newCount int, err error) {

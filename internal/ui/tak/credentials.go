@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"regexp"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/ui/pki"
@@ -83,3 +84,9 @@ func newServerConfig(issuer pki.Authority, host netip.Addr) (*tls.Config, error)
 		Time: func() time.Time { return issuer.Leaf.NotBefore }, SessionTicketsDisabled: true,
 	}, nil
 }
+
+// credentialFilePattern matches the names of a gateway's authority and data packages.
+var credentialFilePattern = regexp.MustCompile(`^tak-h[0-9]+-(authority\.pem|(atak|wintak|itak)\.zip)$`)
+
+// IsCredentialFile reports whether name is one of the files that a gateway writes into its CredentialDirectory.
+func IsCredentialFile(name string) bool { return credentialFilePattern.MatchString(name) }

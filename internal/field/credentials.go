@@ -1,0 +1,107 @@
+package field
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/vuhara/swarmnet/internal/base/secretfile"
+	"github.com/vuhara/swarmnet/internal/node/host"
+	"github.com/vuhara/swarmnet/internal/ui/tak"
+)
+
+// credentialMissionFile holds the fingerprint of the mission whose clients have the data directory's credentials.
+const credentialMissionFile = "credentials.mission"
+
+// storeDirectoryPattern matches the name of a device's store, and captures its mission's fingerprint.
+var storeDirectoryPattern = regexp.MustCompile(`^([0-9a-f]+)-[dh][0-9]+$`)
+
+// resetForeignCredentials deletes the owner's default token and the TAK credentials in dataDirectory if they were issued in
+// another mission than that of fingerprint. It must run before the mission's store is created.
+func resetForeignCredentials(dataDirectory, fingerprint string, logger *slog.Logger) error {
+	if err := host.CreateDirectory(dataDirectory); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dataDirectory)
+	if err != nil {
+		return err
+	}
+	markerPath := filepath.Join(dataDirectory, credentialMissionFile)
+	marker, err := os.ReadFile(markerPath)
+	missions := strings.Fields(string(marker))
+	if slices.Contains(missions, fingerprint) {
+		return nil
+	}
+	if err != nil { // earlier releases wrote no marker, but their stores name the missions
+		missions = listStoredMissions(entries)
+	}
+	if len(missions) > 0 && !slices.Contains(missions, fingerprint) {
+		for _, entry := range entries {
+			if entry.Name() != defaultTokenFile && !tak.IsCredentialFile(entry.Name()) {
+				continue
+			}
+			if err := os.Remove(filepath.Join(dataDirectory, entry.Name())); err != nil {
+				return fmt.Errorf("delete a credential of mission %s: %w", missions[0], err)
+			}
+			logger.Info("deleted a credential of another mission", "file", entry.Name())
+		}
+		return secretfile.Write(markerPath, []byte(fingerprint+"\n"))
+	}
+	// A full disk must not prevent the start. The stores give the same answer next time.
+	if err := secretfile.Write(markerPath, []byte(fingerprint+"\n")); err != nil {
+		logger.Warn("cannot record the mission of the credentials", "error", err.Error())
+	}
+	return nil
+}
+
+func listStoredMissions(entries []fs.DirEntry) (fingerprints []string) {
+	for _, entry := range entries {
+		if match := storeDirectoryPattern.FindStringSubmatch(entry.Name()); match != nil {
+			fingerprints = append(fingerprints, match[1])
+		}
+	}
+	return fingerprints
+}
+
+// renameDamagedCredentials renames each generated credential in dataDirectory that can no longer be used, so that the
+// start creates a new one. It returns the text of the fault "credentials", which is empty if none is damaged.
+func renameDamagedCredentials(dataDirectory string) (fault string, err error) {
+	names, err := fs.Glob(os.DirFS(dataDirectory), "*-authority.pem")
+	if err != nil {
+		return "", err
+	}
+	var damagedNames []string
+	for _, name := range append(names, defaultTokenFile) {
+		path := filepath.Join(dataDirectory, name)
+		content, err := os.ReadFile(path)
+		if !errors.Is(err, syscall.EIO) && (err != nil || isCredentialIntact(name, content)) {
+			continue
+		}
+		if err := os.Rename(path, path+".damaged"); err != nil {
+			return "", err
+		}
+		damagedNames = append(damagedNames, name)
+	}
+	if len(damagedNames) == 0 {
+		return "", nil
+	}
+	return fmt.Sprintf("the damaged %s in %s had to be created again: give the clients the new credentials; a restart ends this fault", strings.Join(damagedNames, " and "), dataDirectory), nil
+}
+
+// isCredentialIntact accepts any printable token, since the API names what is wrong with one that an operator typed.
+func isCredentialIntact(name string, content []byte) bool {
+	if name == defaultTokenFile {
+		return len(content) > 0 && !slices.ContainsFunc(bytes.TrimSpace(content), func(character byte) bool { return character < ' ' || character > '~' })
+	}
+	_, err := tls.X509KeyPair(content, content)
+	return err == nil
+}

@@ -1,0 +1,146 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+// UseRegistry opens a mission directory and calls use while no other caller does. A change is computed from all
+// earlier ones, so two commands that overlapped would each miss the other's.
+func UseRegistry(directory string, use func(*Registry) error) (err error) {
+	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
+		return fmt.Errorf("open the mission directory (swarmnet init creates one): %w", err)
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	registry, err := OpenRegistry(directory)
+	if err != nil {
+		return err
+	}
+	return use(registry)
+}
+
+// HasAuthority reports whether the directory is an operator's, and not a device's export.
+func (r *Registry) HasAuthority() bool {
+	_, err := os.Stat(filepath.Join(r.directory, authorityFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// HasKey reports whether the directory has the key of id. A restored backup lacks those of later enrollments.
+func (r *Registry) HasKey(id mesh.NodeID) bool {
+	_, err := os.Stat(getCredentialPath(r.directory, id))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// ImportBulletins saves those of a running swarm's bulletins that the directory lacks, as a restored backup does.
+// It returns one description for each device that they change. If the directory and the swarm have different devices
+// under one ID, it changes nothing and returns an error, because the union of both would revoke that ID.
+func (r *Registry) ImportBulletins(bulletins [][]byte) (changes []string, err error) {
+	swarm := Membership{roster: r.roster}
+	for _, signed := range bulletins {
+		if _, err := swarm.ApplyBulletin(signed); err != nil {
+			return nil, fmt.Errorf("the handheld has a bulletin that does not belong to mission %s: %w", r.roster.GetFingerprint(), err)
+		}
+	}
+	if err := r.checkEnrollments(&swarm); err != nil {
+		return nil, err
+	}
+	previous := map[mesh.NodeID]Device{}
+	for member := range r.All() {
+		previous[member.ID] = member.Device
+	}
+	var imported [][]byte
+	for _, signed := range bulletins {
+		isNew, err := r.ApplyBulletin(signed)
+		if err != nil {
+			return nil, err
+		}
+		if isNew {
+			imported = append(imported, signed)
+		}
+	}
+	if len(imported) == 0 {
+		return nil, nil
+	}
+	_, err = r.saveDurably(imported)
+	return r.describeChanges(previous), err
+}
+
+// checkEnrollments refuses the directory's enrollments whose ID or callsign swarm has given to another device.
+func (r *Registry) checkEnrollments(swarm *Membership) (err error) {
+	byCallsign := map[string]Certificate{}
+	for member := range swarm.All() {
+		if !r.revoked[member.ID] {
+			byCallsign[FoldCallsign(member.Callsign)] = member
+		}
+	}
+	for own := range r.All() {
+		signed := r.GetEnrollment(own.ID)
+		if signed == nil || swarm.applied[string(signed)] {
+			continue
+		}
+		other, isTaken := swarm.findCertificate(own.ID)
+		if !isTaken {
+			other, isTaken = byCallsign[FoldCallsign(own.Callsign)]
+		}
+		if isTaken {
+			err = errors.Join(err, fmt.Errorf("%s enrolls %q as %s, but another copy of it has enrolled %q as %s: do not install that export; delete %s and %s, publish, and enroll the device again",
+				r.directory, own.Callsign, own.ID, other.Callsign, other.ID, getBulletinPath(r.directory, signed), getCredentialPath(r.directory, own.ID)))
+		}
+	}
+	return err
+}
+
+func (r *Registry) describeChanges(previous map[mesh.NodeID]Device) (changes []string) {
+	for _, revoked := range r.ListRevoked() {
+		if _, wasMember := previous[revoked.ID]; wasMember {
+			changes = append(changes, fmt.Sprintf("%s (%s) is revoked", revoked.Callsign, revoked.ID))
+		}
+	}
+	for member := range r.All() {
+		if earlier, wasMember := previous[member.ID]; !wasMember {
+			changes = append(changes, fmt.Sprintf("%s (%s) is a member", member.Callsign, member.ID))
+		} else if earlier.Team != member.Team {
+			changes = append(changes, fmt.Sprintf("%s (%s) is in the team %q, and not in %q", member.Callsign, member.ID, member.Team, earlier.Team))
+		}
+	}
+	return changes
+}
+
+// CompleteGroupKey ensures that every handheld of the mission, and no revoked one, has an entry in the latest key
+// table. Changes from several copies of the directory, or from a release without key rotation, leave that incomplete.
+// It does nothing in a device's export.
+func (r *Registry) CompleteGroupKey() error {
+	epoch := r.countRevokedHandhelds()
+	if epoch == 0 || !r.HasAuthority() {
+		return nil
+	}
+	if epoch < r.keyEpoch {
+		return fmt.Errorf("%s has the group key after %d revoked handhelds, but only %d revocations: run swarmnet publish with a handheld that is in contact with the swarm",
+			r.directory, r.keyEpoch, epoch)
+	}
+	hasEntry := map[mesh.NodeID]bool{}
+	if epoch == r.keyEpoch {
+		for _, keys := range r.keyBulletins {
+			for _, id := range keys.handhelds {
+				hasEntry[id] = true
+			}
+		}
+	}
+	authority, err := r.loadAuthority()
+	if err != nil {
+		return err
+	}
+	bulletins, err := r.issueGroupKey(authority, func(id mesh.NodeID) bool { return !hasEntry[id] })
+	if err == nil && len(bulletins) > 0 {
+		_, err = r.saveDurably(bulletins)
+	}
+	return err
+}
