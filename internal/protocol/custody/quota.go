@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"strings"
+
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -16,18 +18,35 @@ const smallItemBytes = 8 << 10
 //
 // The quotas of ordinary items follow the space that is left, so heavy users never fill it: one origin
 // or destination may hold as much as is left, and one pair of them a fifth of that.
+//
+// Urgent items have no such quotas. But a mayday makes its whole stream urgent, so a stream that has more than a
+// 32nd of what is left of the urgent items' 14/16 gets no reserve, and exceeds the quotas only up to 11/16.
 type usage struct {
 	capacityBytes, totalBytes int64
 	byAccount                 map[account]int64
+	byStream                  map[stream]int64
 }
 
 // account is an origin, a destination or a pair of them. It has the ID anyNode for the other.
 type account struct{ origin, destination mesh.NodeID }
 
+// stream is the items to one destination whose IDs differ only in their sequence number.
+type stream struct {
+	idPrefix    string
+	destination mesh.NodeID
+}
+
+func (i *Item) getStream() stream {
+	if index := strings.LastIndexByte(i.ID, '-'); index >= 0 {
+		return stream{i.ID[:index], i.Destination}
+	}
+	return stream{i.ID, i.Destination}
+}
+
 const anyNode = ^mesh.NodeID(0)
 
 func newUsage(capacityBytes int64) usage {
-	return usage{capacityBytes: capacityBytes, byAccount: map[account]int64{}}
+	return usage{capacityBytes: capacityBytes, byAccount: map[account]int64{}, byStream: map[stream]int64{}}
 }
 
 func (i *Item) listAccounts() (pair, origin, destination account) {
@@ -41,11 +60,16 @@ func (u *usage) setCharge(c *Copy, chargeBytes int64) {
 	u.totalBytes += delta
 	pair, origin, destination := c.listAccounts()
 	for _, charged := range [...]account{pair, origin, destination} {
-		if total := u.byAccount[charged] + delta; total == 0 {
-			delete(u.byAccount, charged)
-		} else {
-			u.byAccount[charged] = total
-		}
+		addCharge(u.byAccount, charged, delta)
+	}
+	addCharge(u.byStream, c.getStream(), delta)
+}
+
+func addCharge[Key comparable](totals map[Key]int64, key Key, delta int64) {
+	if total := totals[key] + delta; total == 0 {
+		delete(totals, key)
+	} else {
+		totals[key] = total
 	}
 }
 
@@ -100,12 +124,16 @@ func (q *quotas) GetFreeBytes() int64 {
 func (q *quotas) CheckAdmission(item *Item, bodyBytes int) error {
 	charged := q.getUsage(item)
 	freeBytes := min(charged.getFreeBytes(12), q.getStoreFreeBytes(item))
-	if item.IsUrgent {
-		// The store has a reserve of its own. A write that exceeds it is refused later.
+	switch isLongStream := 32*charged.byStream[item.getStream()] > max(charged.getFreeBytes(14), 0); {
+	case !item.IsUrgent:
+	case isLongStream && charged.isOverQuota(item):
+		freeBytes = min(charged.getFreeBytes(11), freeBytes)
+	case isLongStream:
+	// The store has a reserve of its own. A write that exceeds it is refused later.
+	case bodyBytes <= smallItemBytes:
+		freeBytes = charged.getFreeBytes(14)
+	default:
 		freeBytes = charged.getFreeBytes(13)
-		if bodyBytes <= smallItemBytes {
-			freeBytes = charged.getFreeBytes(14)
-		}
 	}
 	switch {
 	case q.isDraining:

@@ -15,7 +15,8 @@ import (
 )
 
 // maxCustodyDeliveries bounds the undelivered (message, recipient) pairs up to which a drone accepts an
-// all-hands message, and twice as many an urgent one. The custody quota does not count their memory.
+// all-hands message. The custody quota does not count their memory. For an urgent one the bound is twice that,
+// less the pairs of its own ID.Sender, so that escalated backlogs leave capacity for the maydays of others.
 const maxCustodyDeliveries = 1 << 18
 
 // CustodianConfig holds the dependencies of a Custodian.
@@ -44,13 +45,14 @@ type Custodian struct {
 	throttle   throttle
 
 	acknowledgedCount uint64
-	deliveryCount     int // of the tasks of held
+	deliveryCount     int               // of the tasks of held
+	deliveryCounts    map[mesh.Peer]int // the same by ID.Sender
 }
 
 // NewCustodian registers a Custodian with config.Network and config.Custody.
 func NewCustodian(config CustodianConfig) *Custodian {
 	p := newPort(config.Environment, config.Network, config.Keyring)
-	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p}, held: map[ID]*heldMessage{}}
+	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks)
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.floodMarkQuery
 	config.Custody.Register(mesh.ProtocolMessage, c)
@@ -153,7 +155,7 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 		}
 		limit := maxCustodyDeliveries
 		if e.urgent {
-			limit *= 2
+			limit = max(limit, 2*limit-c.deliveryCounts[e.id.Sender])
 		}
 		if e.hasAudience() && c.deliveryCount+len(e.listRecipients()) > limit {
 			c.sendRefusal(e, "the drone is at its limit of open deliveries")

@@ -58,9 +58,20 @@ func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) {
 			dueAt += c.drawDelay(time.Duration(len(recipients)) * spreadPerRecipient)
 		}
 		c.dispatcher.addTask(&t.task, t, dueAt)
-		h.tasks, c.deliveryCount = append(h.tasks, t), c.deliveryCount+1
+		h.tasks = append(h.tasks, t)
 	}
+	h.countDeliveries(len(recipients))
 	h.recordDeliveries(func(index int) bool { return c.marks.isDelivered(e.id, recipients[index]) })
+}
+
+// countDeliveries adds delta to the custodian's open deliveries.
+func (h *heldMessage) countDeliveries(delta int) {
+	c := h.custodian
+	c.deliveryCount += delta
+	c.deliveryCounts[h.id.Sender] += delta
+	if c.deliveryCounts[h.id.Sender] == 0 {
+		delete(c.deliveryCounts, h.id.Sender)
+	}
 }
 
 // getDelay returns how long this drone leaves the delivery to its partner, and an all-hands message to its sender.
@@ -83,7 +94,8 @@ func (t *heldTask) getPredecessor() ID {
 func (t *heldTask) finish(isDelivered bool) {
 	h, c := t.message, t.message.custodian
 	t.cancel()
-	h.tasks, c.deliveryCount = deleteElement(h.tasks, 0, t), c.deliveryCount-1
+	h.tasks = deleteElement(h.tasks, 0, t)
+	h.countDeliveries(-1)
 	h.hasDeliveries, h.hasRevocations = h.hasDeliveries || isDelivered, h.hasRevocations || !isDelivered
 	if isDelivered {
 		c.marks.raiseMark(t.id, t.recipient)
@@ -145,7 +157,7 @@ func (h *heldMessage) dropMessage() {
 	}
 	c.timers.Cancel(&h.reportTimer)
 	delete(c.held, h.id)
-	c.deliveryCount -= len(h.tasks)
+	h.countDeliveries(-len(h.tasks))
 }
 
 func (h *heldMessage) sendReport(destination, partner mesh.NodeID) {

@@ -93,7 +93,7 @@ func (s *sender) removeHead(head *link) {
 		s.resumeBacklog(head.getStreamKey())
 	} else {
 		next.previous, next.message.envelope = nil, nil
-		if m.state == Queued {
+		if m.state == Queued || next.message.submissionState == submissionBlocked {
 			s.advanceSubmission(next.message)
 		}
 	}
