@@ -156,3 +156,19 @@ func TestNoDataBorderTakesNoContrast(t *testing.T) {
 	}
 	require.Equal(t, VerdictInconclusive, getVerdictOrError(t, encodeBorderedTIFF[float32](loadPersonPicture(t), 3, 0, 1e20)))
 }
+
+func TestLargeFireTakesNoContrast(t *testing.T) {
+	encodeFire := func(picture *image.Gray, rowCount, fireCount, spread int) []byte {
+		counts := encodeCountSamples(picture)
+		for index := range rowCount * picture.Stride {
+			binary.LittleEndian.PutUint16(counts[2*index:], uint16(fireCount+index*7919%40+index%picture.Stride*spread))
+		}
+		return encodeStripTIFF(counts, 16, 1, nil)
+	}
+	for _, fireCount := range []int{8200, 8600, 9000, 12_000, 40_000} {
+		for _, spread := range []int{0, 10} {
+			require.Equal(t, VerdictPeopleFound, getVerdictOrError(t, encodeFire(loadPersonPicture(t), 70, fireCount, spread)), "%d counts, spread %d", fireCount, spread)
+		}
+	}
+	require.Equal(t, VerdictInconclusive, getVerdictOrError(t, encodeFire(loadEmptyPicture(t), 400, 12_000, 0)), "the fire's range hides the ground")
+}

@@ -64,6 +64,9 @@ func GetDetector(kind string) (Detector, error) {
 func preparePersonFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
 	normalization := person.ComputeNormalization(frame)
 	info.Normalization = &normalization
+	if frame.HasClippedRegion() {
+		info.MissWarnings = append(info.MissWarnings, thermal.ClippedWarning)
+	}
 	if width, height := int(normalization.ScanWidth), int(normalization.ScanHeight); 2*width*height <= len(frame.Pixels) {
 		return frame.Resize(width, height)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/bits"
 	"strings"
+	"time"
 )
 
 const (
@@ -83,6 +84,21 @@ func parseASFObject(header []byte) (element, bool) {
 		return element{}, false
 	}
 	return element{length: length, isStart: id == headerID}, length > 0
+}
+
+// readASFDuration returns the duration in the file properties, which ffprobe omits for a truncated file, or zero.
+func readASFDuration(file io.ReaderAt) time.Duration {
+	const propertiesID, playDurationOffset, prerollOffset, tick = "\xa1\xdc\xab\x8c\x47\xa9\xcf\x11", 64, 80, 100 * time.Nanosecond
+	header := make([]byte, 64<<10)
+	_, _ = file.ReadAt(header, 0) // what is not read stays zero
+	start := bytes.Index(header[:len(header)-prerollOffset-8], []byte(propertiesID))
+	if start < 0 {
+		return 0
+	}
+	readField := func(offset int) time.Duration {
+		return time.Duration(binary.LittleEndian.Uint64(header[start+offset:]))
+	}
+	return readField(playDurationOffset)*tick - readField(prerollOffset)*time.Millisecond
 }
 
 // parseFLVTag includes the length field that follows each tag and the file's header.

@@ -129,3 +129,34 @@ func TestJoinedTransportStreamsHaveNoGap(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, executor.VerdictNobodyFound, report.Verdict)
 }
+
+func TestGapOfATruncatedWMVReachesItsStatedEnd(t *testing.T) {
+	clip := encodeStill(t, "empty.jpg", "-g", "5", "-q:v", "3", "a.wmv")
+	requireGap(t, clip[:len(clip)/2], "missing or unreadable", 5.9)
+}
+
+func TestPositionIsInterpolatedBetweenSparseCues(t *testing.T) {
+	var subtitles []byte
+	for second, yaw := range []int{175, -175, -175, 0} {
+		subtitles = fmt.Appendf(subtitles, "00:00:0%d,000 --> 00:00:0%d,000\n[latitude: 1.00%[1]d] [longitude: 2.0] [rel_alt: 60.0] [gb_yaw: %[3]d gb_pitch: -90.0]\n\n", second, second+1, yaw)
+	}
+	cues := parseSubtitles(subtitles)
+	camera := cues.findCapture(800 * time.Millisecond).camera
+	require.InDeltaSlice(t, []float64{1.0008, -177}, []float64{camera.Latitude, camera.Pose.Yaw}, 1e-9)
+	require.Nil(t, cues.findCapture(2500*time.Millisecond).camera.Pose, "the gimbal turned around")
+	require.InDelta(t, 1.0035, cues.findCapture(3500*time.Millisecond).camera.Latitude, 1e-9)
+}
+
+func TestLogOfAStreamGivesItsTrackCount(t *testing.T) {
+	const log = `[info] Input #0, rtsp, from 'rtsp://camera/live':
+[info]   Stream #0:0: Video: h264 (High), yuv420p(progressive), 640x512, 90k tbr, 90k tbn
+[info]   Stream #0:1: Video: h264 (High), yuv420p(progressive), 640x512, 90k tbr, 90k tbn
+[info] Stream mapping:
+[info]   Stream #0:0 -> #0:0 (h264 (native) -> wrapped_avframe (native))
+[info]   Stream #0:0: Video: wrapped_avframe, yuvj420p(pc, progressive), 640x512
+frame:0    pts:40      pts_time:0.04
+`
+	samples := make(chan sample, 1)
+	require.Empty(t, readLog(strings.NewReader(log), samples))
+	require.Equal(t, sample{timestamp: 40 * time.Millisecond, trackCount: 2}, <-samples)
+}

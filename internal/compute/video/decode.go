@@ -27,7 +27,8 @@ const (
 
 var (
 	timestampPattern = regexp.MustCompile(`frame:(\d+) +pts:(\S+) +pts_time:\S+\s*$`)
-	levelPattern     = regexp.MustCompile(`\[(warning|error|fatal|panic)\] `)
+	levelPattern     = regexp.MustCompile(`\[(info|warning|error|fatal|panic)\] `)
+	trackPattern     = regexp.MustCompile(`^\[info\] +Stream #0:\d+\S*: Video: `)
 	// damageWarningPattern matches the warnings that mean a concealed or skipped part of a frame.
 	damageWarningPattern = regexp.MustCompile(`corrupt decoded frame|Error parsing NAL unit|undecodable NALU`)
 )
@@ -41,6 +42,10 @@ type sample struct {
 	// isRescaled is set from the first change of the frame size or pixel format on. ffmpeg converts such frames to the
 	// size of the first, in which a person may be too small.
 	isRescaled bool
+	// isClipped is Frame.HasClippedRegion of 16-bit counts.
+	isClipped bool
+	// trackCount is the number of video tracks of a stream, or zero for a clip.
+	trackCount int
 }
 
 // decodeSamples calls visit with the samples of source. A picture is valid until the next call has returned. The
@@ -48,14 +53,14 @@ type sample struct {
 func decodeSamples(ctx context.Context, source string, hasCounts bool, visit func(sample)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	filter, pixelFormat := timestampFilter, "yuvj420p"
+	filter, pixelFormat, logLevel := timestampFilter, "yuvj420p", "info" // only this level lists a stream's tracks
 	if !IsStream(source) {
-		filter = fmt.Sprintf(clipFilter, sampleInterval.Seconds()) + filter
+		filter, logLevel = fmt.Sprintf(clipFilter, sampleInterval.Seconds())+filter, "warning"
 	}
 	if hasCounts {
 		pixelFormat = "gray16le"
 	}
-	command, release, err := newCommand(ctx, "ffmpeg", source, "-loglevel", "repeat+level+warning", "-map", "0:V:0", "-filter_threads", "1", "-vf", filter,
+	command, release, err := newCommand(ctx, "ffmpeg", source, "-loglevel", "repeat+level+"+logLevel, "-map", "0:V:0", "-filter_threads", "1", "-vf", filter,
 		"-fps_mode", "passthrough", "-pix_fmt", pixelFormat, "-strict", "unofficial", "-flush_packets", "1", "-f", "yuv4mpegpipe", "pipe:1")
 	if err != nil {
 		return err
@@ -80,13 +85,13 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 		defer close(announced)
 		lastMessage = readLog(log, announced)
 	}()
-	readErr := readPictures(bufio.NewReader(pictures), hasCounts, func(picture *image.YCbCr) {
+	readErr := readPictures(bufio.NewReader(pictures), hasCounts, func(picture *image.YCbCr, isClipped bool) {
 		watchdog.Reset(streamTimeout)
 		next := <-announced
 		if next.isRescaled && IsStream(source) { // a new connection has the new size
 			cancel(errors.New(reasonRescaled))
 		}
-		next.picture = picture
+		next.picture, next.isClipped = picture, isClipped
 		visit(next)
 	})
 	_ = pictures.Close() // after a read error, this ends ffmpeg
@@ -109,7 +114,7 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 
 // readLog sends a sample without a picture for each timestamp. It returns the first error message after the last one.
 func readLog(log io.Reader, announced chan<- sample) (message string) {
-	formatCount, isWarning := 0, false
+	formatCount, trackCount, isInputListed, isError := 0, 0, false, true
 	for reader := bufio.NewReader(log); ; {
 		line, err := reader.ReadString('\n')
 		if match := timestampPattern.FindStringSubmatch(line); match != nil {
@@ -117,13 +122,17 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 				formatCount++
 			}
 			milliseconds, parseErr := strconv.ParseInt(match[2], 10, 64)
-			announced <- sample{timestamp: time.Duration(milliseconds) * time.Millisecond, followsError: message != "" || parseErr != nil, isRescaled: formatCount > 1}
+			announced <- sample{timestamp: time.Duration(milliseconds) * time.Millisecond, followsError: message != "" || parseErr != nil, isRescaled: formatCount > 1, trackCount: trackCount}
 			message = ""
 		} else if !strings.HasSuffix(line, "sampled=1\n") {
 			if level := levelPattern.FindStringSubmatch(line); level != nil { // another line continues the previous one
-				isWarning = level[1] == "warning"
+				isError = level[1] != "warning" && level[1] != "info"
 			}
-			if !isWarning || damageWarningPattern.MatchString(line) {
+			isInputListed = isInputListed || strings.Contains(line, "Stream mapping:")
+			if !isInputListed && trackPattern.MatchString(line) {
+				trackCount++
+			}
+			if isError || damageWarningPattern.MatchString(line) {
 				message = cmp.Or(message, cleanMessage(levelPattern.ReplaceAllString(line, "")))
 			}
 		}
@@ -134,7 +143,7 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 }
 
 // readPictures parses YUV4MPEG2 with 4:2:0 subsampling, or else with 16-bit counts, into two alternating buffers.
-func readPictures(reader *bufio.Reader, hasCounts bool, visit func(*image.YCbCr)) error {
+func readPictures(reader *bufio.Reader, hasCounts bool, visit func(picture *image.YCbCr, isClipped bool)) error {
 	header, err := reader.ReadString('\n')
 	if err != nil {
 		return errors.New("the video has no frame")
@@ -153,32 +162,33 @@ func readPictures(reader *bufio.Reader, hasCounts bool, visit func(*image.YCbCr)
 		if _, err := reader.ReadString('\n'); errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err := readPicture(reader, picture); err != nil {
+		isClipped, err := readPicture(reader, picture)
+		if err != nil {
 			return err
 		}
-		visit(picture)
+		visit(picture, isClipped)
 	}
 }
 
-func readPlanes(reader io.Reader, picture *image.YCbCr) error {
+func readPlanes(reader io.Reader, picture *image.YCbCr) (isClipped bool, err error) {
 	for _, plane := range [][]byte{picture.Y, picture.Cb, picture.Cr} {
 		if _, err := io.ReadFull(reader, plane); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // readCounts stretches the contrast as a scan does that of a raw image. The high 8 bits alone would show next to nothing.
-func readCounts(reader io.Reader, picture *image.YCbCr) error {
+func readCounts(reader io.Reader, picture *image.YCbCr) (isClipped bool, err error) {
 	const neutralChroma = 128
 	frame := thermal.Frame{Width: picture.Rect.Dx(), Height: picture.Rect.Dy(), IsRaw: true, Pixels: make([]uint16, len(picture.Y))}
 	if err := binary.Read(reader, binary.LittleEndian, frame.Pixels); err != nil {
-		return err
+		return false, err
 	}
 	copy(picture.Y, frame.Render().Pix)
 	for index := range picture.Cb {
 		picture.Cb[index], picture.Cr[index] = neutralChroma, neutralChroma
 	}
-	return nil
+	return frame.HasClippedRegion(), nil
 }

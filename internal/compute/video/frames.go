@@ -119,6 +119,10 @@ func (r *Reader) addSample(next sample) {
 		r.OnGap(newGap(previousOffset, r.clip.findDamageEnd(offset), reasonDamaged))
 	case offset-previousOffset > maxFrameInterval:
 		r.OnGap(newGap(previousOffset, offset, "the video has no frames"))
+	case next.isClipped:
+		r.OnGap(newGap(previousOffset, offset, thermal.ClippedWarning))
+	case next.trackCount > 1:
+		r.OnGap(newGap(previousOffset, offset, fmt.Sprintf("the stream has %d video tracks, and only the first is read", next.trackCount)))
 	}
 	r.latestPicture = next.picture
 	if r.isStream && r.latest.detail != nil && playTime-r.latest.playTime < sampleInterval {

@@ -90,8 +90,11 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 		info.gaps = append(info.gaps, newGap(offset, info.findDamageEnd(offset), reasonDamaged))
 	}
 	declaredDuration := convertSeconds(probed.Format.DurationS)
-	if probed.Format.Name == "avi" { // ffprobe scales the durations of a truncated file down
+	switch probed.Format.Name {
+	case "avi": // ffprobe scales the durations of a truncated file down
 		declaredDuration = track.convertTicks(track.FrameCount)
+	case "asf":
+		declaredDuration = readASFDuration(file)
 	}
 	switch format := probed.Format.Name; {
 	case layout.isTruncated, format == "flv" && declaredDuration-reader.end > maxFrameInterval, strings.HasPrefix(format, "mpeg") && reader.hasZeroedEnd:

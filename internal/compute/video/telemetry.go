@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"image"
+	"math"
 	"regexp"
 	"slices"
 	"sort"
@@ -84,15 +85,48 @@ type capture struct {
 	cameraTime                    string
 }
 
+// findCapture interpolates between cues that last longer than maxCueAge. A cue describes its start.
 func (t telemetry) findCapture(offset time.Duration) capture {
 	index := sort.Search(len(t), func(index int) bool { return t[index].start > offset }) - 1
 	if index < 0 || offset > t[index].end+maxCueAge {
 		return capture{}
 	}
-	return parseCapture(strings.ReplaceAll(t[index].text, "\u00a0", " "))
+	captured, other := parseCapture(t[index].text), index+1
+	if other == len(t) || t[other].start > t[index].end+maxCueAge {
+		other = index - 1
+	}
+	if elapsed := offset - t[index].start; elapsed > maxCueAge && other >= 0 && t[other].start != t[index].start {
+		captured.camera = interpolateCamera(captured.camera, parseCapture(t[other].text).camera, float64(elapsed)/float64(t[other].start-t[index].start))
+	}
+	return captured
+}
+
+// interpolateCamera moves from towards to by fraction, which may be negative. Either may be nil. The result has no
+// Pose if the gimbal turned too far for a straight line to describe it.
+func interpolateCamera(from, to *thermal.Camera, fraction float64) *thermal.Camera {
+	const maxTurnDegrees = 20
+	if from == nil || to == nil {
+		return from
+	}
+	camera, turnDegrees := *from, 0.0
+	interpolateAngle := func(start, end float64) float64 {
+		difference := math.Remainder(end-start, 360)
+		turnDegrees = max(turnDegrees, math.Abs(difference))
+		return math.Remainder(start+fraction*difference, 360)
+	}
+	camera.Latitude, camera.Longitude = interpolateAngle(from.Latitude, to.Latitude), interpolateAngle(from.Longitude, to.Longitude)
+	camera.HeightM += fraction * (to.HeightM - from.HeightM)
+	if start, end := from.Pose, to.Pose; start != nil && end != nil {
+		camera.Pose = &thermal.Pose{Yaw: interpolateAngle(start.Yaw, end.Yaw), Pitch: interpolateAngle(start.Pitch, end.Pitch), Roll: interpolateAngle(start.Roll, end.Roll)}
+	}
+	if turnDegrees > maxTurnDegrees {
+		camera.Pose = nil
+	}
+	return &camera
 }
 
 func parseCapture(text string) (c capture) {
+	text = strings.ReplaceAll(text, "\u00a0", " ")
 	// Some models write these values as scaled integers.
 	integerScales := map[string]float64{"focal_len": 10, "dzoom_ratio": 10_000}
 	values := map[string]float64{}
