@@ -17,9 +17,11 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,6 +37,8 @@ const (
 	// silenceTimeout ends a request on which the server has been silent for longer than any wait.
 	silenceTimeout = longPollDuration + 15*time.Second
 	retryInterval  = 200 * time.Millisecond
+	// minServedDuration is how long the connection of a long poll must last to show that the API was reachable.
+	minServedDuration = time.Second
 )
 
 // Client is a connection to one handheld process. It is safe for concurrent use.
@@ -72,10 +76,11 @@ type call struct {
 	idempotencyKey string // generated for a POST if empty
 }
 
-// openResponse sends the request, retries it while the API is unreachable, and returns a 2xx response.
-func (c *Client) openResponse(ctx context.Context, call call) (*http.Response, error) {
+// requestBytes performs call and returns the body of its response. It repeats the request while the API is
+// unreachable, stopping or starting, and after a response that was cut short.
+func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
 	if call.method == http.MethodPost && call.idempotencyKey == "" {
-		call.idempotencyKey = fmt.Sprintf("%x-%s", time.Now().UnixMilli(), rand.Text()) // ascending keys cost the handheld's index least
+		call.idempotencyKey = NewIdempotencyKey()
 	}
 	if call.value != nil {
 		var err error
@@ -86,33 +91,55 @@ func (c *Client) openResponse(ctx context.Context, call call) (*http.Response, e
 	}
 	var retryDeadline time.Time
 	for {
-		request, err := c.newRequest(ctx, call)
+		var isConnected atomic.Bool
+		request, err := c.newRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }}), call)
 		if err != nil {
 			return nil, err
 		}
-		response, err := c.httpClient.Do(request)
-		if err == nil {
-			if response.StatusCode/100 != 2 {
-				return nil, readProblem(response)
-			}
-			return response, nil
-		}
-		if ctx.Err() != nil {
+		startTime := time.Now()
+		body, isTransient, err := c.sendRequest(request)
+		if err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-			return nil, fmt.Errorf("%w at %s: expected the certificate that the handheld serves at /certificate.crt: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
+		if !isTransient {
+			return body, err
 		}
-		if retryDeadline.IsZero() {
+		// A long poll that was served for a while has ended the earlier outage.
+		duration := time.Since(startTime)
+		wasServed := isConnected.Load() && request.Method == http.MethodGet && call.query.Has("wait") && duration >= minServedDuration && duration < silenceTimeout
+		if retryDeadline.IsZero() || wasServed {
 			retryDeadline = time.Now().Add(c.RetryTimeout)
 		}
 		if !time.Now().Before(retryDeadline) {
-			return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
+			return nil, err
 		}
 		if err := waitForDelay(ctx, retryInterval); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// NewIdempotencyKey returns an unused key. Keys ascend with time, which costs the handheld's index least.
+func NewIdempotencyKey() string { return fmt.Sprintf("%x-%s", time.Now().UnixMilli(), rand.Text()) }
+
+// sendRequest makes one attempt, and returns the body of a 2xx response.
+func (c *Client) sendRequest(request *http.Request) (body []byte, isTransient bool, err error) {
+	response, err := c.httpClient.Do(request)
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return nil, false, fmt.Errorf("%w at %s: expected the certificate that the handheld serves at /certificate.crt: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
+	} else if err != nil {
+		return nil, true, fmt.Errorf("%w at %s: %w", ErrUnreachable, c.endpoint.URL, errors.Unwrap(err))
+	}
+	defer func() { _ = response.Body.Close() }() // the read reports the errors
+	if response.StatusCode/100 != 2 {
+		problem := readProblem(response)
+		return nil, problem.Code == "unavailable", problem
+	}
+	body, err = io.ReadAll(response.Body)
+	if err != nil {
+		return nil, true, fmt.Errorf("%w at %s: read the response: %w", ErrUnreachable, c.endpoint.URL, err)
+	}
+	return body, false, nil
 }
 
 func (c *Client) newRequest(ctx context.Context, call call) (*http.Request, error) {
@@ -146,7 +173,6 @@ func (c *Client) newRequest(ctx context.Context, call call) (*http.Request, erro
 }
 
 func readProblem(response *http.Response) *Problem {
-	defer closeBody(response)
 	problem := &Problem{}
 	if err := json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(problem); err != nil || problem.Detail == "" {
 		problem.Detail = "unexpected HTTP response " + response.Status
@@ -156,20 +182,6 @@ func readProblem(response *http.Response) *Problem {
 		problem.RetryAfter = time.Duration(seconds) * time.Second
 	}
 	return problem
-}
-
-// requestBytes performs call and returns the body of its response.
-func (c *Client) requestBytes(ctx context.Context, call call) ([]byte, error) {
-	response, err := c.openResponse(ctx, call)
-	if err != nil {
-		return nil, err
-	}
-	defer closeBody(response)
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil, fmt.Errorf("read response of %s: %w", call.path, err)
-	}
-	return body, nil
 }
 
 // requestJSON performs call and decodes its response.
@@ -184,8 +196,6 @@ func requestJSON[T any](ctx context.Context, c *Client, call call) (T, error) {
 	}
 	return value, nil
 }
-
-func closeBody(response *http.Response) { _ = response.Body.Close() }
 
 func waitForDelay(ctx context.Context, duration time.Duration) error {
 	select {

@@ -77,7 +77,7 @@ func (r Row) listFields() []field {
 	}
 	if r.Output != nil {
 		values["verdict"], values["output"] = "custom_output", string(r.Output)
-		if !utf8.Valid(r.Output) || slices.Contains(r.Output, 0) {
+		if !utf8.Valid(r.Output) || controlCharacter.Match(r.Output) {
 			values["output"], values["output_base64"] = nil, base64.StdEncoding.EncodeToString(r.Output)
 		}
 	}
@@ -169,12 +169,16 @@ func (r Row) listGroundPositions() (positions []*thermal.GroundPosition) {
 // formulaStart matches where a spreadsheet may begin a formula, also one that splits at semicolons or tabs.
 var formulaStart = regexp.MustCompile(`(^|[;\t\r\n])([\s\pZ"]*[=+\-@＝＋－＠])`)
 
+// controlCharacter matches what a terminal may take for a command. Tabs and line ends are text.
+var controlCharacter = regexp.MustCompile(`[^\P{Cc}\t\r\n]`)
+
 // FormatCell returns the CSV cell of a string, a float64 or an int, and "" for nil. It puts an apostrophe
-// before text that a spreadsheet would evaluate.
+// before text that a spreadsheet would evaluate, and escapes control characters.
 func FormatCell(value any) string {
 	switch value := value.(type) {
 	case string:
-		return formulaStart.ReplaceAllString(strings.ToValidUTF8(value, "\ufffd"), "$1'$2")
+		value = controlCharacter.ReplaceAllStringFunc(strings.ToValidUTF8(value, "\ufffd"), func(character string) string { return strings.Trim(strconv.Quote(character), `"`) })
+		return formulaStart.ReplaceAllString(value, "$1'$2")
 	case float64:
 		return strconv.FormatFloat(value, 'f', -1, 64)
 	case int:

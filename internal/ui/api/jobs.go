@@ -196,8 +196,11 @@ func (s *Server) withdrawBatch(e *exchange) error {
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
-	videoErr := s.videos[e.user.Handheld].SuppressReports(e.user, batch)
+	videoCount, videoErr := s.videos[e.user.Handheld].SuppressReports(e.user, batch)
 	withdrawnCount, err := e.user.WithdrawBatch(e.request.Context(), batch)
+	if errors.Is(err, service.ErrNotFound) && videoCount > 0 { // they wait for a decoder, and have no job yet
+		err = nil
+	}
 	err = cmp.Or(err, videoErr)
 	if err != nil {
 		return err

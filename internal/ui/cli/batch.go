@@ -14,17 +14,33 @@ type batchSummary struct {
 	fileCount, succeededCount, positiveCount, unscannedCount, skippedCount, openCount, refusedCount, failedCount int
 	firstErr                                                                                                     error
 	lastReported                                                                                                 *client.Job // the latest job that has a survivor report
+	isReportedBatch                                                                                              map[string]bool
+}
+
+// addReport takes nil for a result without a survivor report.
+func (s *batchSummary) addReport(reported *client.Job) {
+	if reported == nil || reported.Report == nil {
+		return
+	}
+	s.lastReported = reported
+	if s.isReportedBatch == nil {
+		s.isReportedBatch = map[string]bool{}
+	}
+	if reported.Batch != "" {
+		s.isReportedBatch[reported.Batch] = true
+	}
 }
 
 func (s *batchSummary) addJob(result submitResult) {
 	s.fileCount++
+	s.addReport(cmp.Or(result.lastReported, result.Job))
 	switch {
 	case result.err != nil:
 		if s.firstErr == nil {
 			s.firstErr = fmt.Errorf("%s: %w", escapeText(result.File), result.err)
 		}
 	case result.Video != nil:
-		s.succeededCount, s.lastReported = s.succeededCount+1, cmp.Or(result.lastReported, s.lastReported)
+		s.succeededCount++
 		if len(result.Video.Detections) > 0 {
 			s.positiveCount++
 		} else if result.Video.Verdict != executor.VerdictNobodyFound && result.Video.Verdict != executor.VerdictNoHotSpots {
@@ -32,9 +48,6 @@ func (s *batchSummary) addJob(result submitResult) {
 		}
 	case result.State == client.JobSucceeded:
 		s.succeededCount++
-		if result.Report != nil {
-			s.lastReported = result.Job
-		}
 		switch result.Finding {
 		case client.FindingPeople, client.FindingHotSpots:
 			s.positiveCount++

@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
 type inboxOptions struct {
@@ -72,18 +74,36 @@ func (o *inboxOptions) runCommand(command *cobra.Command, _ []string) error {
 func (o *inboxOptions) printDelivery(command *cobra.Command, handheld *client.Handheld, output io.Writer, delivery client.Delivery) error {
 	if o.photoDirectory != "" && strings.HasPrefix(http.DetectContentType(delivery.Bytes), "image/") {
 		err := o.savePhoto(command, handheld, delivery)
-		if err != nil {
+		if _, isDiskError := errors.AsType[*os.PathError](err); isDiskError && o.shouldFollow { // a later message may be a mayday
+			command.PrintErrf("warning: the photo of %s is not saved: %s\n", delivery.ID, escapeText(err.Error()))
+		} else if err != nil {
 			return err
 		}
 	}
 	return printResult(&o.commonOptions, output, delivery, formatDelivery)
 }
 
+// callHandheld returns the error of call. With --follow, it repeats call until the handheld is reachable.
+func (o *inboxOptions) callHandheld(ctx context.Context, call func() error) error {
+	for {
+		err := call()
+		if !o.shouldFollow || !errors.Is(err, client.ErrUnreachable) {
+			return err
+		}
+		if !realtime.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
+}
+
 // savePhoto fetches the full picture of a large photo. If that fails, it saves the thumbnail under another name.
 func (o *inboxOptions) savePhoto(command *cobra.Command, handheld *client.Handheld, delivery client.Delivery) (err error) {
 	name, picture := filepath.Base(delivery.ID), delivery.Bytes
 	if delivery.Attachment != "" {
-		picture, err = handheld.GetAttachment(command.Context(), delivery.Attachment, 0)
+		err = o.callHandheld(command.Context(), func() (err error) {
+			picture, err = handheld.GetAttachment(command.Context(), delivery.Attachment, 0)
+			return err
+		})
 	}
 	if _, isProblem := errors.AsType[*client.Problem](err); isProblem {
 		command.PrintErrf("warning: only the thumbnail of %s is saved: %s\n", name, escapeText(err.Error()))
@@ -98,7 +118,11 @@ func (o *inboxOptions) savePhoto(command *cobra.Command, handheld *client.Handhe
 func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Handheld) (cursor uint64, err error) {
 	output := bufio.NewWriter(command.OutOrStdout())
 	for query := o.query; ; query.After, query.Tail = cursor, 0 {
-		page, err := handheld.ReadInbox(command.Context(), query)
+		var page client.InboxPage
+		err := o.callHandheld(command.Context(), func() (err error) {
+			page, err = handheld.ReadInbox(command.Context(), query)
+			return err
+		})
 		if err != nil {
 			return 0, err
 		}
@@ -115,7 +139,7 @@ func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Han
 		}
 		cursor, err = page.NextCursor, output.Flush()
 		if err == nil && query.Tail == 0 && query.After <= page.ReadCursor {
-			err = handheld.AcknowledgeInbox(command.Context(), cursor)
+			err = o.callHandheld(command.Context(), func() error { return handheld.AcknowledgeInbox(command.Context(), cursor) })
 		}
 		if err != nil || !page.HasMore {
 			return cursor, err

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/ui/photo"
 )
@@ -70,7 +71,7 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 	}
 	var requests []client.MessageRequest
 	if o.isMayday || o.isMaydayCancel {
-		err = o.buildMayday(command.Context(), handheld, strings.Join(arguments, " "))
+		err = o.buildMayday(command, handheld, strings.Join(arguments, " "))
 		requests = append(requests, o.request)
 	} else {
 		requests, err = o.buildMessages(command, handheld, arguments[0], arguments[1:])
@@ -81,6 +82,9 @@ func (o *sendOptions) runCommand(command *cobra.Command, arguments []string) err
 	var queued []client.Message
 	for _, request := range requests {
 		sent, err := handheld.SendMessage(command.Context(), request)
+		if mayday, isMayday := request.Decode().(*client.Mayday); isMayday && isKeyConflict(err) && (o.isMayday || o.isMaydayCancel) {
+			sent, err = repeatMayday(command.Context(), handheld, request, *mayday, err)
+		}
 		if err != nil {
 			return err
 		}
@@ -110,14 +114,50 @@ func (o *sendOptions) checkUsage(arguments []string) error {
 	return nil
 }
 
-func (o *sendOptions) buildMayday(ctx context.Context, handheld *client.Handheld, text string) error {
-	status, err := handheld.GetStatus(ctx)
+func (o *sendOptions) buildMayday(command *cobra.Command, handheld *client.Handheld, text string) error {
+	if text == standardInput {
+		body, err := readInput(command, standardInput, message.MaxBodyBytes)
+		if err != nil {
+			return err
+		}
+		text = strings.TrimSpace(input.DecodeText(body))
+	}
+	status, err := handheld.GetStatus(command.Context())
 	if err != nil {
 		return err
 	}
 	o.request.To = []string{client.AddressAllHands}
 	o.request.Content, err = client.NewContent(client.Mayday{Cancel: o.isMaydayCancel, Text: text, Position: status.Position})
 	return err
+}
+
+func isKeyConflict(err error) bool {
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	return isProblem && problem.Code == "idempotency_key_conflict"
+}
+
+// repeatMayday returns the message of an earlier run of the command, which differs from request in the handheld's
+// position. It returns conflict if the key belongs to no recent mayday with this text.
+func repeatMayday(ctx context.Context, handheld *client.Handheld, request client.MessageRequest, mayday client.Mayday, conflict error) (client.Message, error) {
+	messages, err := handheld.ListMessages(ctx, client.MaxPageLimit)
+	if err != nil {
+		return client.Message{}, err
+	}
+	for _, sent := range messages {
+		earlier, isMayday := sent.Decode().(*client.Mayday)
+		if !isMayday || earlier.Text != mayday.Text || earlier.Cancel != mayday.Cancel {
+			continue
+		}
+		mayday.Position = earlier.Position
+		request.Content, err = client.NewContent(mayday)
+		if err == nil {
+			sent, err = handheld.SendMessage(ctx, request) // the key is in use, so this sends nothing
+		}
+		if !isKeyConflict(err) {
+			return sent, err
+		}
+	}
+	return client.Message{}, conflict
 }
 
 // buildMessages returns the messages of the photo and of the text.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -84,7 +85,7 @@ Exit codes: 0 all succeeded, 2 invalid usage or input, 3 refused, 4 failed, 5 no
 	flags.BoolVar(&options.request.Urgent, "urgent", false, "go ahead of ordinary jobs")
 	flags.BoolVar(&options.request.NoReport, "no-report", false, "send no survivor report to the team and the command post")
 	flags.StringVar(&options.request.IdempotencyKey, "idempotency-key", "", "repeating the command with this `KEY` returns the same jobs instead of creating new ones")
-	flags.StringVar(&options.request.Batch, "batch", "", "`LABEL` under which these jobs are listed, shown and withdrawn together (default for several files: their directory and the time)")
+	flags.StringVar(&options.request.Batch, "batch", "", "`LABEL` under which these jobs are listed, shown and withdrawn together (default for several files: their directory, the time and a code)")
 	flags.StringVar(&options.watchedDirectory, "watch", "", "scan each image or video that appears below `DIRECTORY` once, also across restarts, until interrupted; implies --allow-late")
 	flags.BoolVar(&options.isDetached, "no-wait", false, "print the job IDs once the handheld has recorded the jobs")
 	flags.IntVar(&options.parallelCount, "parallel", 4, "number of jobs in progress at one time")
@@ -113,7 +114,7 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	}
 	if len(paths) > 1 && o.request.Batch == "" {
 		path, _ := filepath.Abs(video.RedactSource(paths[0])) // without a working directory the label has no name
-		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)))
+		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)), o.deriveKey(filepath.Dir(path)))
 	}
 	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
@@ -142,6 +143,9 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	if err != nil {
 		return err
 	}
+	for _, label := range slices.Sorted(maps.Keys(output.summary.isReportedBatch)) { // resumed jobs keep their label
+		command.PrintErrf("The survivor reports form the batch %q.\n", label)
+	}
 	return cmp.Or(output.summary.getError(), checkReport(command, handheld, output.summary.lastReported))
 }
 
@@ -150,9 +154,6 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 func checkReport(command *cobra.Command, handheld *client.Handheld, reported *client.Job) error {
 	if reported == nil {
 		return nil
-	}
-	if reported.Batch != "" {
-		command.PrintErrf("The survivor reports form the batch %q.\n", reported.Batch)
 	}
 	current, err := handheld.AwaitReport(command.Context(), reported.ID, reportTimeout)
 	if err != nil || current.Report == nil {
@@ -186,11 +187,16 @@ func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Han
 	return errors.Join(group.Wait(), command.Context().Err())
 }
 
-func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, path string) submitResult {
-	key := ""
-	if o.request.IdempotencyKey != "" {
-		key = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", o.request.IdempotencyKey, path)))
+// deriveKey returns the idempotency key of path, or "" if the command has none.
+func (o *submitOptions) deriveKey(path string) string {
+	if o.request.IdempotencyKey == "" {
+		return ""
 	}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", o.request.IdempotencyKey, path)))
+}
+
+func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, path string) submitResult {
+	key := o.deriveKey(path)
 	if video.IsVideo(path) {
 		return o.submitVideo(ctx, handheld, output, path, key)
 	}
@@ -208,7 +214,7 @@ func (o *submitOptions) submitContent(ctx context.Context, handheld *client.Hand
 	request, result := o.request, submitResult{File: path}
 	request.Name = filepath.Base(path)
 	request.Name = strings.ToValidUTF8(request.Name[:min(len(request.Name), service.MaxNameBytes)], "")
-	request.Input, request.IdempotencyKey = content, key
+	request.Input, request.IdempotencyKey = content, cmp.Or(key, client.NewIdempotencyKey()) // a request that fails may have started its job
 	submit := handheld.RunJob
 	if o.isDetached {
 		submit = handheld.SubmitJob

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -26,16 +27,14 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 	}
 	frameOptions, name := *o, service.ShortenName(filepath.Base(result.File))
 	if frameOptions.request.Batch == "" {
-		frameOptions.request.Batch = service.FormatBatchLabel(name)
+		frameOptions.request.Batch = service.FormatBatchLabel(name, key)
 	}
+	key = cmp.Or(key, client.NewIdempotencyKey())
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var lastReported, lastScanned atomic.Pointer[client.Job]
-	report, err := video.Scan(ctx, source, o.parallelCount, func(ctx context.Context, frame video.Frame) (executor.Result, error) {
-		frameKey := ""
-		if key != "" {
-			frameKey = fmt.Sprintf("frame/%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", key, frame.Offset, frame.JPEG)))
-		}
+	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
+		frameKey := fmt.Sprintf("frame/%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", key, frame.Offset, frame.JPEG)))
 		submitted := frameOptions.submitContent(ctx, handheld, frame.FormatName(name), frame.JPEG, frameKey)
 		scan, err := parseScan(submitted)
 		if err == nil {
@@ -51,7 +50,11 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 			}
 		}
 		return scan, err
-	})
+	}
+	report, err := video.Scan(ctx, source, o.parallelCount, scanFrame)
+	for attempt := 1; errors.Is(err, video.ErrDecoderKilled) && !video.IsStream(source) && attempt < video.MaxDecoderAttemptCount && ctx.Err() == nil; attempt++ {
+		report, err = video.Scan(ctx, source, o.parallelCount, scanFrame) // the earlier frames find their jobs again
+	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

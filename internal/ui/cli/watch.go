@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
@@ -29,8 +31,15 @@ import (
 // send no notifications.
 const watchInterval = time.Second
 
-// fileVersion identifies the contents of a file without reading it.
+// fileVersion is the name, size and modification time of a file. Another card may have another image with the same.
 type fileVersion string
+
+// fileState identifies the contents of a file for as long as it stays in the listing.
+type fileState struct {
+	version    fileVersion // empty for a missing file
+	inode      uint64
+	changeTime unix.Timespec
+}
 
 // watcher submits each content in a directory once, under whichever name. The handheld recognizes it by its
 // idempotency key, so the journal only saves reading and printing it again.
@@ -43,20 +52,26 @@ type watcher struct {
 
 	mutex     sync.Mutex
 	journal   *os.File
-	isClaimed map[fileVersion]bool // finished or in progress
+	isClaimed map[fileState]bool // of the listed files that are finished or in progress
+	isSkipped map[string]bool
 	lastErr   string
-	// isFinished maps the SHA-256 of a content to true, or to false while its job is in progress.
+	// isFinished maps the ID of a content to true, or to false while its job is in progress.
 	isFinished map[string]bool
+	// isJournaled holds the files that need no further notice. The digest is empty where the journal has none.
+	isJournaled map[journalKey]bool
+	// partialErrors holds, by content ID, why the latest row of a video does not cover all of it.
+	partialErrors map[string]string
 	// incompleteSince holds when each file was first found to be incomplete.
-	incompleteSince map[fileVersion]time.Time
+	incompleteSince map[fileState]time.Time
 }
 
 func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.Handheld, output *batchOutput) error {
 	if info, err := os.Stat(o.watchedDirectory); err != nil || !info.IsDir() {
 		return fmt.Errorf("%w: --watch is %q, expected an existing directory", errInput, o.watchedDirectory)
 	}
-	w := &watcher{submitOptions: o, command: command, handheld: handheld, directory: o.watchedDirectory, output: output, isClaimed: map[fileVersion]bool{}}
-	w.isFinished, w.incompleteSince = map[string]bool{}, map[fileVersion]time.Time{}
+	w := &watcher{submitOptions: o, command: command, handheld: handheld, directory: o.watchedDirectory, output: output, isClaimed: map[fileState]bool{}}
+	w.isFinished, w.incompleteSince = map[string]bool{}, map[fileState]time.Time{}
+	w.isSkipped, w.isJournaled, w.partialErrors = map[string]bool{}, map[journalKey]bool{}, map[string]string{}
 	if err := w.openJournal(); err != nil {
 		return fmt.Errorf("open the journal of --watch: %w", err)
 	}
@@ -75,29 +90,33 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 func (w *watcher) submitWritten(ctx context.Context, group *errgroup.Group, previous map[string]fileVersion) map[string]fileVersion {
 	paths, skipped, _ := batch.ListFiles([]string{w.directory}) // the camera may have written nothing yet
 	for _, row := range skipped {
-		if w.setClaimed(fileVersion(row.File), true) {
+		if !w.isSkipped[row.File] {
+			w.isSkipped[row.File] = true
 			w.warnOnce(w.output.writeSkipped(row))
 		}
 	}
-	current := map[string]fileVersion{}
+	current, isListed := map[string]fileVersion{}, map[fileState]bool{}
 	for _, path := range paths {
-		version := w.readVersion(path)
-		current[path] = version
-		if version != "" && previous[path] == version && ctx.Err() == nil && w.setClaimed(version, true) {
-			group.Go(func() error { return w.submitVersion(ctx, path, version) })
+		state := w.readState(path)
+		current[path], isListed[state] = state.version, true
+		if state.version != "" && previous[path] == state.version && ctx.Err() == nil && w.setClaimed(state, true) {
+			group.Go(func() error { return w.submitVersion(ctx, path, state) })
 		}
 	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	maps.DeleteFunc(w.isClaimed, func(state fileState, _ bool) bool { return !isListed[state] })
+	maps.DeleteFunc(w.incompleteSince, func(state fileState, _ time.Time) bool { return !isListed[state] })
 	return current
 }
 
-// readVersion returns "" for a file that is missing or empty.
-func (w *watcher) readVersion(path string) fileVersion {
-	info, err := os.Stat(path)
-	if err != nil || info.Size() == 0 || info.IsDir() {
-		return ""
+func (w *watcher) readState(path string) fileState {
+	var info unix.Stat_t
+	if unix.Stat(path, &info) != nil {
+		return fileState{}
 	}
 	name, _ := filepath.Rel(w.directory, path) // path is below the directory
-	sizeBytes := info.Size()
+	sizeBytes := info.Size
 	if video.IsVideo(path) { // it also waits while its telemetry is being copied
 		for _, sidecarPath := range video.ListSidecarPaths(path) {
 			if sidecar, err := os.Stat(sidecarPath); err == nil {
@@ -105,15 +124,15 @@ func (w *watcher) readVersion(path string) fileVersion {
 			}
 		}
 	}
-	return fileVersion(fmt.Sprintf("%q %d %d", name, sizeBytes, info.ModTime().UnixNano()))
+	return fileState{fileVersion(fmt.Sprintf("%q %d %d", name, sizeBytes, info.Mtim.Nano())), info.Ino, info.Ctim}
 }
 
-// setClaimed reports whether it changed the state of version.
-func (w *watcher) setClaimed(version fileVersion, isClaimed bool) bool {
+// setClaimed reports whether it changed the claim of state.
+func (w *watcher) setClaimed(state fileState, isClaimed bool) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	isChanged := w.isClaimed[version] != isClaimed
-	w.isClaimed[version] = isClaimed
+	isChanged := w.isClaimed[state] != isClaimed
+	w.isClaimed[state] = isClaimed
 	return isChanged
 }
 
@@ -128,98 +147,122 @@ func (w *watcher) warnOnce(err error) {
 }
 
 // shouldAwaitRest reports whether an incomplete file may wait longer for its writer.
-func (w *watcher) shouldAwaitRest(path string, version fileVersion) bool {
+func (w *watcher) shouldAwaitRest(path string, state fileState) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.incompleteSince[version].IsZero() {
-		w.incompleteSince[version] = time.Now()
+	if w.incompleteSince[state].IsZero() {
+		w.incompleteSince[state] = time.Now()
 		w.output.printNotice(fmt.Sprintf("%s: incomplete or still being written; waiting up to %v for its rest", path, batch.IncompleteTimeout))
 	}
-	return time.Since(w.incompleteSince[version]) < batch.IncompleteTimeout
+	return time.Since(w.incompleteSince[state]) < batch.IncompleteTimeout
 }
 
-// claimContent reserves digest for the caller if it is new.
-func (w *watcher) claimContent(digest string) (isNew, isFinished bool) {
+// claimContent reserves contentID for the caller if it is new.
+func (w *watcher) claimContent(contentID string) (isNew, isFinished bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	isFinished, isKnown := w.isFinished[digest]
-	w.isFinished[digest] = isFinished
+	isFinished, isKnown := w.isFinished[contentID]
+	w.isFinished[contentID] = isFinished
 	return !isKnown, isFinished
 }
 
-func (w *watcher) releaseContent(digest string, isFinished bool) {
+// releaseContent ends the claim of contentID, unless the content is finished.
+func (w *watcher) releaseContent(contentID string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	delete(w.isFinished, digest)
-	if isFinished {
-		w.isFinished[digest] = true
+	if !w.isFinished[contentID] {
+		delete(w.isFinished, contentID)
 	}
 }
 
-// inspectFile returns the content of any file but a video, the SHA-256, and whether the file decodes.
-func (w *watcher) inspectFile(ctx context.Context, path string) (content []byte, digest string, isDecodable bool, err error) {
-	if video.IsVideo(path) {
-		if err := video.CheckPrograms(); err != nil {
-			return nil, "", false, err
-		}
-		digest, err = computeFileDigest(path)
-		return nil, digest, video.IsReadable(ctx, path), err
+// readFile returns the content of any file but a video, and an entry with its digests.
+func (w *watcher) readFile(path string, version fileVersion) (content []byte, entry journalEntry, err error) {
+	entry.version = version
+	if !video.IsVideo(path) {
+		content, err = readInput(w.command, path, job.MaxInputBytes)
+		entry.Digest = fmt.Sprintf("%x", sha256.Sum256(content))
+		return content, entry, err
 	}
-	content, err = readInput(w.command, path, job.MaxInputBytes)
-	isDecodable = !slices.Contains(executor.GetBuiltInKinds(), w.request.Kind) || batch.IsDecodable(ctx, content)
-	return content, fmt.Sprintf("%x", sha256.Sum256(content)), isDecodable, err
+	for _, sidecarPath := range video.ListSidecarPaths(path) {
+		if digest, err := computeFileDigest(sidecarPath); err == nil { // the scan reports a sidecar that it cannot read
+			entry.SidecarDigest = digest
+		}
+	}
+	entry.Digest, err = computeFileDigest(path)
+	return nil, entry, cmp.Or(err, video.CheckPrograms())
+}
+
+func (w *watcher) isDecodable(ctx context.Context, path string, content []byte) bool {
+	if video.IsVideo(path) {
+		return video.IsReadable(ctx, path)
+	}
+	return len(content) > 0 && (!slices.Contains(executor.GetBuiltInKinds(), w.request.Kind) || batch.IsDecodable(ctx, content))
 }
 
 // submitVersion finishes a claimed file, or releases it for the next listing.
-func (w *watcher) submitVersion(ctx context.Context, path string, version fileVersion) error {
-	isComplete := !batch.IsOpenForWriting(path)
-	content, digest, isDecodable, err := w.inspectFile(ctx, path)
-	if err != nil {
-		return w.recordResult(ctx, submitResult{File: path, Error: err.Error(), err: err}, journalEntry{version: version})
-	}
-	isComplete = isComplete && isDecodable
-	if w.readVersion(path) != version || !isComplete && w.shouldAwaitRest(path, version) {
-		w.setClaimed(version, false)
+func (w *watcher) submitVersion(ctx context.Context, path string, state fileState) error {
+	if w.isInJournal(journalKey{version: state.version}) {
 		return nil
 	}
-	entry := journalEntry{version: version, Digest: digest}
-	isNew, isFinished := w.claimContent(entry.Digest)
+	isClosed := !batch.IsOpenForWriting(path)
+	content, entry, err := w.readFile(path, state.version)
+	if err != nil {
+		return w.recordResult(ctx, submitResult{File: path, Error: err.Error(), err: err}, state, journalEntry{version: state.version})
+	}
+	if w.isInJournal(journalKey{state.version, entry.Digest}) {
+		return nil
+	}
+	isComplete := isClosed && w.isDecodable(ctx, path, content)
+	if w.readState(path).version != state.version || !isComplete && w.shouldAwaitRest(path, state) {
+		w.setClaimed(state, false)
+		return nil
+	}
+	isNew, isFinished := w.claimContent(entry.getContentID())
 	if isFinished {
 		w.output.printNotice(path + ": already scanned, under this or another name")
 		return w.appendToJournal(entry)
 	}
 	if !isNew {
-		w.setClaimed(version, false)
+		w.setClaimed(state, false)
 		return nil
 	}
+	defer w.releaseContent(entry.getContentID())
 	options := sha256.Sum256(fmt.Appendf(nil, "%q %q %v %v %v", w.request.IdempotencyKey, w.request.Kind, w.request.Deadline, w.request.Urgent, w.request.NoReport))
 	key := fmt.Sprintf("watch/%x/%s", options, entry.Digest)
-	if video.IsVideo(path) {
-		return w.recordResult(ctx, w.submitVideo(ctx, w.handheld, w.output, path, key), entry)
+	if !video.IsVideo(path) {
+		return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, key), state, entry)
 	}
-	return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, key), entry)
+	result := w.submitVideo(ctx, w.handheld, w.output, path, key)
+	if current := w.readState(path); current.version != "" && current != state { // the frames may not be those of the digest
+		w.setClaimed(state, false)
+		return nil
+	}
+	entry.IsPartial = result.err != nil
+	return w.recordResult(ctx, result, state, entry)
 }
 
-func (w *watcher) recordResult(ctx context.Context, result submitResult, entry journalEntry) error {
+func (w *watcher) recordResult(ctx context.Context, result submitResult, state fileState, entry journalEntry) error {
 	problem, isProblem := errors.AsType[*client.Problem](result.err)
 	_, isUnreadable := errors.AsType[*os.PathError](result.err)
 	isTransient := isProblem && problem.RetryAfter > 0 || isUnreadable || errors.Is(result.err, client.ErrUnreachable) || errors.Is(result.err, exec.ErrNotFound)
+	isErrorOfFile := errors.Is(result.err, errFailed) || errors.Is(result.err, errRefused) || GetExitCode(result.err) == ExitUsage && !errors.Is(result.err, errUsage)
 	switch {
 	case ctx.Err() != nil:
 		return nil
 	case isTransient:
 		w.warnOnce(result.err)
-		w.releaseContent(entry.Digest, false)
-		w.setClaimed(entry.version, false)
+		w.setClaimed(state, false)
 		return nil
-	case result.err != nil && GetExitCode(result.err) != ExitUsage, errors.Is(result.err, errUsage):
+	case result.err != nil && !isErrorOfFile:
 		return result.err
+	}
+	row := newRow(result)
+	entry.jobID, entry.Row = cmp.Or(row.JobID, result.frameJobID), &row
+	if w.isRepeatedFailure(entry) {
+		return nil
 	}
 	if err := w.output.writeResult(result); err != nil {
 		return err
 	}
-	row := newRow(result)
-	entry.jobID, entry.Row = cmp.Or(row.JobID, result.frameJobID), &row
-	defer w.releaseContent(entry.Digest, true) // the entry of a copy must follow this one
 	return w.appendToJournal(entry)
 }

@@ -21,6 +21,42 @@ type journalEntry struct {
 	version fileVersion
 	Digest  string     `json:"sha256"`
 	Row     *batch.Row `json:"row"` // nil for a copy of an earlier file
+	// SidecarDigest is that of a video's telemetry file, which gives its people their positions.
+	SidecarDigest string `json:"sidecar_sha256,omitempty"`
+	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
+	IsPartial bool `json:"partial,omitempty"`
+}
+
+type journalKey struct {
+	version fileVersion
+	digest  string
+}
+
+func (e journalEntry) getContentID() string { return e.Digest + e.SidecarDigest }
+
+// applyEntry updates the watcher with an entry of the journal.
+func (w *watcher) applyEntry(entry journalEntry) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if entry.IsPartial && entry.Row != nil {
+		w.partialErrors[entry.getContentID()] = entry.Row.Error
+		return
+	}
+	// A copy of a video without its telemetry has nothing to add.
+	w.isJournaled[journalKey{entry.version, entry.Digest}], w.isFinished[entry.getContentID()], w.isFinished[entry.Digest] = true, true, true
+}
+
+func (w *watcher) isInJournal(key journalKey) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isJournaled[key]
+}
+
+// isRepeatedFailure reports whether the table already has the row of a video that was scanned in part.
+func (w *watcher) isRepeatedFailure(entry journalEntry) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return entry.IsPartial && w.partialErrors[entry.getContentID()] == entry.Row.Error
 }
 
 // openJournal restores the finished files and their rows. The journal lies beside the profile, because a
@@ -32,7 +68,11 @@ func (w *watcher) openJournal() (err error) {
 	if err := errors.Join(statusErr, directoryErr, profileErr, os.MkdirAll(filepath.Dir(profilePath), 0o700)); err != nil {
 		return err
 	}
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", directory, status.Address, w.request.Kind, w.request.IdempotencyKey))
+	scope := fmt.Appendf(nil, "%q %q %q %q", directory, status.Address, w.request.Kind, w.request.IdempotencyKey)
+	if w.request.NoReport { // a later run without the flag must still report the people in these files
+		scope = append(scope, " no-report"...)
+	}
+	name := sha256.Sum256(scope)
 	path := filepath.Join(filepath.Dir(profilePath), fmt.Sprintf("watch-%x.txt", name[:16]))
 	content, _ := os.ReadFile(path) // there is none at the first start
 	entries, intactBytes := parseJournal(string(content))
@@ -40,7 +80,7 @@ func (w *watcher) openJournal() (err error) {
 		entries, intactBytes = nil, 0
 	}
 	for _, entry := range entries {
-		w.isClaimed[entry.version], w.isFinished[entry.Digest] = true, true
+		w.applyEntry(entry)
 		if entry.Row != nil {
 			err = cmp.Or(err, w.output.restoreRow(*entry.Row))
 		}
@@ -85,5 +125,6 @@ func (w *watcher) appendToJournal(entry journalEntry) error {
 	if err == nil {
 		_, err = fmt.Fprintf(w.journal, "%s %s\t%s\n", cmp.Or(entry.jobID, "-"), entry.version, encoded)
 	}
+	w.applyEntry(entry) // after the write, because the entry of a copy must follow this one
 	return err
 }

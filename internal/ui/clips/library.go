@@ -21,6 +21,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -39,6 +40,7 @@ type record struct {
 	// RequestDigest identifies the files and the options, for a request that repeats an idempotency key.
 	RequestDigest string `json:"request_digest"`
 	ShouldReport  bool   `json:"report"`
+	IsWithdrawn   bool   `json:"withdrawn,omitempty"`
 }
 
 type entry struct {
@@ -65,6 +67,7 @@ func Open(ctx context.Context, handheld *service.Handheld, directory string, log
 	l := &Library{handheld: handheld, directory: directory, logger: logger, decoders: semaphore.NewWeighted(maxDecodingCount), ctx: ctx}
 	children, _ := os.ReadDir(directory) // the next upload reports a lasting error
 	var records []record
+	var damagedIDs []string
 	for _, child := range children {
 		var stored record
 		content, err := os.ReadFile(l.getPath(child.Name(), recordName))
@@ -75,9 +78,19 @@ func Open(ctx context.Context, handheld *service.Handheld, directory string, log
 		err = errors.Join(err, json.Unmarshal(content, &stored))
 		if err != nil {
 			logger.Error("the record of a video is unreadable", "video", child.Name(), "error", err)
+			damagedIDs = append(damagedIDs, child.Name())
+			stored, err = l.rebuildRecord(child.Name())
+		}
+		if errors.Is(err, os.ErrNotExist) { // it was finished, and its jobs and reports remain
+			l.removeFiles(child.Name(), "")
+		}
+		if err != nil {
 			continue
 		}
 		records = append(records, stored)
+	}
+	if len(damagedIDs) > 0 {
+		handheld.PostFault("videos", "the disk has lost the records of the videos "+strings.Join(damagedIDs, ", ")+"; unfinished ones are scanned again for people, in the owner's name")
 	}
 	slices.SortFunc(records, func(a, b record) int { return a.SubmittedAt.Compare(b.SubmittedAt) })
 	l.mutex.Lock()
@@ -86,6 +99,17 @@ func Open(ctx context.Context, handheld *service.Handheld, directory string, log
 		l.addEntryLocked(stored)
 	}
 	return l
+}
+
+// rebuildRecord returns a record with the default options for a video whose own is lost, or an error if it has no clip.
+func (l *Library) rebuildRecord(id string) (record, error) {
+	info, err := os.Stat(l.getPath(id, clipName))
+	if err != nil {
+		return record{}, err
+	}
+	return record{ShouldReport: true, Video: client.Video{
+		ID: id, State: client.VideoScanning, Kind: executor.DefaultKind, Name: "video", Batch: service.FormatBatchLabel("video", id), SubmittedAt: info.ModTime().UTC(),
+	}}, nil
 }
 
 // AwaitScans returns when the context of Open has ended all scans.
@@ -201,14 +225,16 @@ func (l *Library) DeleteVideo(user service.User, id string) error {
 }
 
 // SuppressReports keeps the remaining frames of the user's own videos with the label batch from sending reports.
-func (l *Library) SuppressReports(user service.User, batch string) (err error) {
+// It returns the number of those videos.
+func (l *Library) SuppressReports(user service.User, batch string) (videoCount int, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, scanning := range l.selectEntriesLocked(client.VideoScanning) {
 		if scanning.Batch == batch && scanning.SubmittedBy == user.Phone {
-			scanning.ShouldReport = false
+			videoCount++
+			scanning.ShouldReport, scanning.IsWithdrawn = false, true
 			err = errors.Join(err, l.saveRecord(scanning.record))
 		}
 	}
-	return err
+	return videoCount, err
 }

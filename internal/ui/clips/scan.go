@@ -28,11 +28,10 @@ var errStopped = errors.New("the scan was stopped")
 func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted client.Video) (isSaved bool) {
 	jobIDs := map[float64]string{} // by the frame's offset in seconds
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
-		request := newFrameRequest(submitted, frame)
 		l.mutex.Lock()
-		scanning.DurationS, request.ShouldReport = video.ConvertToSeconds(frame.ClipDuration), scanning.ShouldReport
+		scanning.DurationS = video.ConvertToSeconds(frame.ClipDuration)
 		l.mutex.Unlock()
-		final, err := runJob(ctx, service.User{Handheld: l.handheld, Phone: submitted.SubmittedBy}, request)
+		final, err := l.runJob(ctx, scanning, newFrameRequest(submitted, frame))
 		if err != nil {
 			return executor.Result{}, err
 		}
@@ -48,7 +47,12 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 	var report *video.Report
 	err := l.decoders.Acquire(ctx, 1)
 	if err == nil {
-		report, err = video.Scan(ctx, l.getPath(submitted.ID, clipName), parallelJobCount, scanFrame)
+		for attempt := 1; ; attempt++ { // the frames of an earlier attempt find their jobs again
+			report, err = video.Scan(ctx, l.getPath(submitted.ID, clipName), parallelJobCount, scanFrame)
+			if !errors.Is(err, video.ErrDecoderKilled) || attempt == video.MaxDecoderAttemptCount || !realtime.Sleep(ctx, retryInterval) {
+				break
+			}
+		}
 		l.decoders.Release(1)
 	}
 	if l.ctx.Err() != nil {
@@ -67,14 +71,36 @@ func newFrameRequest(submitted client.Video, frame video.Frame) service.JobReque
 			// A request that is repeated after its record was deleted finds the same jobs. Another ffmpeg may decode a frame differently.
 			IdempotencyKey: fmt.Sprintf("video/%s/%s/%t/%09d/%.8x", submitted.ID, submitted.Kind, submitted.Urgent, frame.Offset.Milliseconds(), sha256.Sum256(frame.JPEG)),
 		},
-		Labels: service.Labels{Name: frame.FormatName(service.ShortenName(submitted.Name)), Batch: submitted.Batch},
+		Labels: service.Labels{Name: frame.FormatName(service.ShortenName(submitted.Name))},
 	}
 }
 
+// submitFrame starts the job of one frame. A withdrawal of the batch misses a job that is being submitted, so that is made up here.
+func (l *Library) submitFrame(ctx context.Context, user service.User, scanning *entry, request service.JobRequest) (service.Job, error) {
+	l.mutex.Lock()
+	request.ShouldReport, request.Batch = scanning.ShouldReport, scanning.Batch
+	l.mutex.Unlock()
+	submitted, err := user.SubmitJob(ctx, request)
+	if err != nil {
+		return submitted, err
+	}
+	l.mutex.Lock()
+	isWithdrawn := scanning.IsWithdrawn
+	scanning.Batch = submitted.Batch // a video that is uploaded again after its deletion finds the jobs of the first upload
+	l.mutex.Unlock()
+	if isWithdrawn && submitted.ShouldReport {
+		err = user.WithdrawJob(ctx, submitted.ID.String())
+	}
+	return submitted, err
+}
+
 // runJob returns a final job. It repeats a request that fails with a transient error.
-func runJob(ctx context.Context, user service.User, request service.JobRequest) (service.Job, error) {
+func (l *Library) runJob(ctx context.Context, scanning *entry, request service.JobRequest) (service.Job, error) {
+	l.mutex.Lock()
+	user := service.User{Handheld: l.handheld, Phone: scanning.SubmittedBy}
+	l.mutex.Unlock()
 	for {
-		current, err := user.SubmitJob(ctx, request)
+		current, err := l.submitFrame(ctx, user, scanning, request)
 		for err == nil && !current.State.IsFinal() {
 			current, err = user.AwaitJob(ctx, current.ID.String(), time.Minute)
 		}
@@ -114,7 +140,7 @@ func (l *Library) finishVideo(scanning *entry, finished client.Video) (isSaved b
 	if earlier := l.selectEntriesLocked(client.VideoFinished); len(earlier) >= maxFinishedCount {
 		l.removeEntryLocked(earlier[0])
 	}
-	finished.ProgressS = scanning.ProgressS
+	finished.ProgressS, finished.Batch = scanning.ProgressS, scanning.Batch
 	scanning.Video = finished
 	err := l.saveRecord(scanning.record)
 	if err != nil {

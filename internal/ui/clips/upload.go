@@ -123,7 +123,7 @@ func (u *Upload) Submit(user service.User, request Request) (id string, err erro
 	}
 	name := cmp.Or(request.Name, "video")
 	added := record{RequestDigest: requestDigest, ShouldReport: request.ShouldReport, Video: client.Video{
-		ID: id, State: client.VideoScanning, Kind: request.Kind, Name: name, Batch: cmp.Or(request.Batch, service.FormatBatchLabel(name)),
+		ID: id, State: client.VideoScanning, Kind: request.Kind, Name: name, Batch: cmp.Or(request.Batch, service.FormatBatchLabel(name, "")),
 		SubmittedBy: user.Phone, SubmittedAt: time.Now().UTC(), Urgent: request.IsUrgent,
 	}}
 	err = wrapDiskError(cmp.Or(os.Rename(u.directory, l.getPath(id, "")), identity.SyncDirectory(l.directory), identity.SyncDirectory(filepath.Dir(l.directory))))

@@ -1,7 +1,10 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,8 +54,14 @@ func (l Labels) ValidateLengths() error {
 }
 
 // FormatBatchLabel returns the label under which recipients see the files of one command, or the frames of one video, as one item.
-func FormatBatchLabel(name string) string {
-	return ShortenName(name) + " " + time.Now().Format(time.DateTime)
+// A withdrawal selects jobs by their label, so two batches never share one, and a batch that is resumed keeps it.
+// idempotencyKey is empty for a batch that cannot be resumed.
+func FormatBatchLabel(name, idempotencyKey string) string {
+	digest := sha256.Sum256([]byte(cmp.Or(idempotencyKey, rand.Text())))
+	if idempotencyKey != "" {
+		return fmt.Sprintf("%s %x", ShortenName(name), digest[:4])
+	}
+	return fmt.Sprintf("%s %s %x", ShortenName(name), time.Now().Format(time.DateTime), digest[:3])
 }
 
 // ShortenName leaves room for a suffix within MaxNameBytes.
@@ -209,22 +218,45 @@ func (t *JobTable) recoverJobs() {
 	}
 	for _, key := range keys {
 		t.dueKeys[key] = true
-		status, err := t.member.Jobs.FindByKey(key)
-		if err != nil {
-			t.setDueFlag(key, errors.Is(err, store.ErrUnreadable)) // the next start reads it again
-			continue
-		}
-		if len(records[key]) > 0 {
-			t.migrateRecord(status, records[key])
-		} else if status.State.IsFinal() {
-			t.handheld.Reports.reportOutcome(status)
-		}
+		t.recoverReport(key, records[key])
 	}
 	for status, input := range t.member.Jobs.GetOpenJobs() {
 		if input != nil {
 			t.service.previews.addInput(t.handheld, status, job.Request{Input: input}, true)
 		}
 	}
+}
+
+// recoverReport resumes the report of the job with the idempotency key. record is the value of its due flag.
+func (t *JobTable) recoverReport(key string, record []byte) {
+	status, err := t.member.Jobs.FindByKey(key)
+	if errors.Is(err, store.ErrCorrupt) {
+		status, err = t.searchLedger(key)
+	}
+	switch {
+	case errors.Is(err, store.ErrUnreadable):
+		t.service.config.Loop.After(rewriteInterval, func() { t.recoverReport(key, record) })
+	case err != nil:
+		t.setDueFlag(key, false)
+	case len(record) > 0:
+		t.migrateRecord(status, record)
+	case status.State.IsFinal():
+		t.handheld.Reports.reportOutcome(status)
+	}
+}
+
+// searchLedger finds a job whose idempotency key the index has lost. It reads from the newest job back.
+func (t *JobTable) searchLedger(key string) (job.Status, error) {
+	statuses, err := t.member.Jobs.Read("")
+	if err != nil {
+		return job.Status{}, err
+	}
+	for status, err := range statuses {
+		if errors.Is(err, store.ErrUnreadable) || err == nil && status.IdempotencyKey == key {
+			return status, err
+		}
+	}
+	return job.Status{}, store.ErrNotFound
 }
 
 // migrateRecord converts the record of format 1 to a note. After a crash, the next start repeats that.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -27,7 +28,7 @@ func (u User) WithdrawReport(ctx context.Context, id string) (Job, error) {
 		err = fmt.Errorf("%w: job %s has no survivor report", ErrConflict, id)
 	}
 	if err == nil {
-		err = u.withdrawJob(ctx, id)
+		err = u.WithdrawJob(ctx, id)
 	}
 	if err != nil {
 		return Job{}, err
@@ -36,29 +37,44 @@ func (u User) WithdrawReport(ctx context.Context, id string) (Job, error) {
 }
 
 // WithdrawBatch withdraws the reports of the user's own jobs with the label batch, and keeps its unfinished jobs
-// from sending one. It returns the number of those jobs. After an error, the call can be repeated.
-func (u User) WithdrawBatch(ctx context.Context, batch string) (withdrawnCount int, _ error) {
+// from sending one. It returns the number of those jobs. The retries of its refused and failed jobs send none either.
+// After an error, the call can be repeated.
+func (u User) WithdrawBatch(ctx context.Context, batch string) (int, error) {
+	jobCount, withdrawnCount, err := u.withdrawJobs(ctx, batch, func(Job) bool { return true })
+	if err == nil && jobCount == 0 {
+		return 0, fmt.Errorf("batch %q %w among the jobs of %s", batch, ErrNotFound, u.GetContact().Callsign)
+	}
+	if err != nil {
+		return withdrawnCount, err
+	}
+	// A retry may have begun after the listing, and before the withdrawal of its job was recorded.
+	_, retryCount, err := u.withdrawJobs(ctx, batch, func(current Job) bool { return current.RetryOf != "" && !current.IsReportWithdrawn })
+	return withdrawnCount + retryCount, err
+}
+
+func (u User) withdrawJobs(ctx context.Context, batch string, isSelected func(Job) bool) (jobCount, withdrawnCount int, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxWithdrawingCount)
-	jobCount := 0
 	visitErr := u.VisitJobs(ctx, client.JobQuery{Batch: batch}, func(current Job) bool {
-		if current.Phone != u.Phone {
+		if current.Phone != u.Phone || !isSelected(current) {
 			return true
 		}
 		jobCount++
-		if _, isReportable := u.Reports.getReportable(current); isReportable || current.IsReported || current.ShouldReport && !current.State.IsFinal() {
+		_, isReportable := u.Reports.getReportable(current)
+		isCounted := isReportable || current.IsReported || current.ShouldReport && !current.State.IsFinal()
+		if isCounted {
 			withdrawnCount++
-			group.Go(func() error { return u.withdrawJob(ctx, current.ID.String()) })
+		}
+		if isCounted || current.ShouldReport && current.State != job.Succeeded {
+			group.Go(func() error { return u.WithdrawJob(ctx, current.ID.String()) })
 		}
 		return true
 	})
-	if err := errors.Join(group.Wait(), visitErr); err != nil || jobCount > 0 {
-		return withdrawnCount, err
-	}
-	return 0, fmt.Errorf("batch %q %w among the jobs of %s", batch, ErrNotFound, u.GetContact().Callsign)
+	return jobCount, withdrawnCount, errors.Join(group.Wait(), visitErr)
 }
 
-func (u User) withdrawJob(ctx context.Context, id string) error {
+// WithdrawJob withdraws the report of a job, or keeps the job from sending one.
+func (u User) WithdrawJob(ctx context.Context, id string) error {
 	return u.runUntilDone(ctx, func(done func(error)) {
 		var current Job
 		var err error

@@ -344,7 +344,7 @@ func (s *Submitter) inheritRequest(request *JobRequest, retried Job) error {
 		return fmt.Errorf("%w: kind is %q, expected %q, that of job %s", job.ErrInvalidRequest, request.Kind, retried.Kind, retried.ID)
 	}
 	request.Kind, request.Name, request.Batch, request.Phone = retried.Kind, retried.Name, retried.Batch, retried.Phone
-	request.ShouldReport, request.IdempotencyKey = request.ShouldReport && retried.ShouldReport, retryKeyPrefix+request.RetryOf
+	request.ShouldReport, request.IdempotencyKey = request.ShouldReport && retried.ShouldReport && !retried.IsReportWithdrawn, retryKeyPrefix+request.RetryOf
 	request.Position, request.PositionSource = retried.Position, retried.PositionSource
 	return nil
 }

@@ -1,0 +1,75 @@
+package cli_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
+)
+
+func TestWatchScansAnotherImageWithTheSameNameSizeAndTime(t *testing.T) {
+	startSwarm(t)
+	card := &watchedCard{t: t, directory: t.TempDir(), tablePath: filepath.Join(t.TempDir(), "table.geojson")}
+	writeImage := func(lastByte byte) {
+		staged := filepath.Join(t.TempDir(), "a.jpg")
+		require.NoError(t, os.WriteFile(staged, append(slices.Clip(sampledata.PersonImage), lastByte), 0o600))
+		require.NoError(t, os.Chtimes(staged, time.Time{}, time.Unix(315532800, 0)))
+		require.NoError(t, os.Rename(staged, filepath.Join(card.directory, "a.jpg")))
+	}
+	writeImage(0)
+	stopWatching := card.startWatching()
+	card.requireScans(1, 1)
+	writeImage(1)
+	card.requireScans(2, 2)
+	stopWatching()
+	writeImage(2)
+	defer card.startWatching()()
+	card.requireScans(3, 3)
+}
+
+func TestWatchScansAVideoAgainAfterAReadErrorAndAfterItsTelemetryArrives(t *testing.T) {
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	swarm, _ := startSwarm(t)
+	samplevideo.FailNextDecoder(t, "exit 1")
+	watchUntil(t, card, 1)
+	require.Empty(t, listJobs(t, swarm))
+	watchUntil(t, card, 1)
+	jobCount := len(listJobs(t, swarm))
+	require.Positive(t, jobCount)
+
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1)
+	require.Greater(t, len(listJobs(t, swarm)), jobCount)
+}
+
+func TestWatchContinuesAfterAVideoWhoseFramesFail(t *testing.T) {
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "b.jpg"), sampledata.PersonImage, 0o600))
+	swarm, _ := startSwarm(t)
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if strings.HasPrefix(request.URL.Query().Get("name"), "a.mp4") {
+			_, _ = writer.Write([]byte(`{"id": "failed", "state": "failed", "reason": "executor_crashed"}`))
+		} else {
+			proxy.ServeHTTP(writer, request)
+		}
+	})
+	require.Equal(t, "b.jpg", watchUntil(t, card, 2)[1].Name)
+}
+
+func TestSubmitScansAVideoWhoseDecoderWasKilled(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "a.mp4")
+	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
+	startSwarm(t)
+	samplevideo.FailNextDecoder(t, "kill -9 $$")
+	require.Contains(t, runCommand(t, 0, "submit", "--allow-late", "--format=csv", path), "people_found")
+}

@@ -1,0 +1,118 @@
+package clips_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
+	"github.com/vuhara/swarmnet/internal/ui/clips"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+type fixture struct {
+	*inprocess.Swarm
+	t         *testing.T
+	user      service.User
+	directory string
+	clip      []byte
+}
+
+func newFixture(t *testing.T, options inprocess.Options) *fixture {
+	clip, swarm := samplevideo.EncodeFlight(t, "person.jpg"), inprocess.Start(t, options)
+	return &fixture{swarm, t, service.User{Handheld: swarm.GetHandheld(inprocess.Alpha1)}, t.TempDir(), clip}
+}
+
+func (f *fixture) openLibrary() (library *clips.Library, closeLibrary func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	library = clips.Open(ctx, f.user.Handheld, f.directory, inprocess.Logger)
+	closeLibrary = func() {
+		cancel()
+		library.AwaitScans()
+	}
+	f.t.Cleanup(closeLibrary)
+	return library, closeLibrary
+}
+
+func (f *fixture) uploadClip(library *clips.Library) (id string) {
+	upload, err := library.NewUpload(-1)
+	require.NoError(f.t, err)
+	defer upload.Close()
+	require.NoError(f.t, upload.WriteClip(bytes.NewReader(f.clip)))
+	id, err = upload.Submit(f.user, clips.Request{Kind: "person", Batch: "flight", ShouldReport: true})
+	require.NoError(f.t, err)
+	return id
+}
+
+func (f *fixture) requirePeople(library *clips.Library, id string) {
+	finished, err := library.AwaitVideo(f.t.Context(), f.user, id, 2*time.Minute)
+	require.NoError(f.t, err)
+	require.Equal(f.t, client.FindingPeople, finished.Finding)
+	require.Empty(f.t, finished.Gaps)
+}
+
+func TestVideoIsScannedAfterItsDecoderWasKilled(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	samplevideo.FailNextDecoder(t, "kill -9 $$")
+	library, _ := f.openLibrary()
+	f.requirePeople(library, f.uploadClip(library))
+}
+
+func TestVideoWithADamagedRecordIsScannedAndRaisesAFault(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.SetCoverage(inprocess.Alpha1, false)
+	library, closeLibrary := f.openLibrary()
+	id := f.uploadClip(library)
+	closeLibrary()
+	require.NoError(t, os.WriteFile(filepath.Join(f.directory, id, "record.json"), []byte{0}, 0o600))
+	f.SetCoverage(inprocess.Alpha1, true)
+	library, _ = f.openLibrary()
+	f.requirePeople(library, id)
+	status, err := f.Connect(inprocess.Alpha1).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, status.Faults["videos"], id)
+}
+
+// limitedJobs refuses every job while isFull, as a handheld at its limit of open jobs does.
+type limitedJobs struct {
+	service.Jobs
+	isFull, hasRefused *atomic.Bool
+}
+
+func (j limitedJobs) Submit(request job.Request) (job.Status, error) {
+	if j.isFull.Load() {
+		j.hasRefused.Store(true)
+		return job.Status{}, job.ErrTooManyJobs
+	}
+	return j.Jobs.Submit(request)
+}
+
+func TestWaitingFramesOfAWithdrawnVideoSendNoReport(t *testing.T) {
+	var isFull, hasRefused atomic.Bool
+	isFull.Store(true)
+	f := newFixture(t, inprocess.Options{Adapt: func(member *service.Member) { member.Jobs = limitedJobs{member.Jobs, &isFull, &hasRefused} }})
+	handheld, path := f.Connect(inprocess.Alpha1), filepath.Join(f.directory, "a.mp4")
+	require.NoError(t, os.WriteFile(path, f.clip, 0o600))
+	submitted, err := handheld.SubmitVideo(t.Context(), client.VideoRequest{Path: path, Batch: "flight"})
+	require.NoError(t, err)
+	require.Eventually(t, hasRefused.Load, inprocess.Timeout, 10*time.Millisecond)
+	_, err = handheld.WithdrawBatch(t.Context(), "flight")
+	require.NoError(t, err)
+	isFull.Store(false)
+	finished, err := handheld.AwaitVideo(t.Context(), submitted.ID)
+	require.NoError(t, err)
+	require.Equal(t, client.FindingPeople, finished.Finding)
+	require.NoError(t, f.user.VisitJobs(t.Context(), client.JobQuery{}, func(current service.Job) bool {
+		require.True(t, !current.ShouldReport || current.IsReportWithdrawn, current.Name)
+		return true
+	}))
+}
