@@ -46,6 +46,12 @@ type Mayday struct {
 	// RepeatOf is the message ID of the original, if the handheld has sent this copy to one that was enrolled
 	// later or is far behind. The original may then arrive after it.
 	RepeatOf string `json:"repeat_of,omitempty"`
+	// After names the person's latest mayday or cancellation from each of the handheld's last eight earlier runs.
+	// This message follows everything that was sent in those runs.
+	After []string `json:"after,omitempty"`
+	// SenderStart is where the sender was reported at the time, so that a later report shows a movement.
+	// The sending handheld sets it, After and RepeatOf, and discards a client's values.
+	SenderStart *Position `json:"sender_start,omitempty"`
 }
 
 // PositionSourcePairedHandheld marks the mayday of a phone without a fix, which carries its handheld's position.
@@ -62,7 +68,7 @@ func (m Mayday) GetFullText() string {
 // CoTTypeCasevac is the Marker.CoTType of a request to evacuate casualties.
 const CoTTypeCasevac = "b-r-f-h-c"
 
-// Marker places, moves or deletes a point on the map. The latest Marker of a UID replaces the earlier ones.
+// Marker places, moves or deletes a point on the map. Of the Markers of a UID, the highest Version holds.
 type Marker struct {
 	UID      string    `json:"uid"`
 	Deleted  bool      `json:"deleted,omitempty"`
@@ -77,6 +83,8 @@ type Marker struct {
 	Fields map[string]string `json:"fields,omitempty"`
 	// Patients holds the fields of each injury report of a CASEVAC request.
 	Patients []map[string]string `json:"patients,omitempty"`
+	// Version exceeds that of every edit that the sending handheld had. That handheld sets it, and discards a client's value.
+	Version int64 `json:"version,omitempty"`
 }
 
 // NewContent returns the content that carries payload.

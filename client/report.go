@@ -42,6 +42,8 @@ type SurvivorReport struct {
 	Thumbnail []byte `json:"thumbnail,omitempty"`
 	// People is most confident first. It is shorter than DetectionCount only for a crowd that exceeds a message.
 	People []Person `json:"people,omitempty"`
+	// RepeatOf is the message ID of the original, if this is a resent copy. Only the sending handheld sets it.
+	RepeatOf string `json:"repeat_of,omitempty"`
 }
 
 // GetProbability returns Probability, or Confidence for a report that has none.

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // ContentTypeResponse is the content type of a Response.
@@ -47,6 +48,10 @@ type Response struct {
 	RequestDigest string `json:"request_digest,omitempty"`
 	// IsUpdate marks a response that is no action: it only tells the assignee that the fields below have changed.
 	IsUpdate bool `json:"update,omitempty"`
+	// ActionID is the message ID of the response whose assignment an update concerns.
+	ActionID string `json:"action_id,omitempty"`
+	// IsMayday is set if the response has an assignee and MessageIDs names maydays.
+	IsMayday bool `json:"mayday,omitempty"`
 	// The remaining fields describe the incident to an assignee that did not receive it.
 	Subject        string    `json:"subject,omitempty"`
 	Position       *Position `json:"position,omitempty"`
@@ -64,8 +69,8 @@ func (r Response) Compare(other Response) int {
 
 // String returns the response as a line of chat.
 func (r Response) String() string {
-	if r.IsUpdate && r.EndState != "" {
-		return r.Subject + ": " + r.EndState + " by its sender. " + r.Assignee + " can stop."
+	if r.EndState != "" && (r.IsUpdate || r.Status != ResponseClosed) {
+		return strings.TrimSpace(r.Subject + ": " + r.EndState + " by its sender. " + r.Assignee + " can stop. " + r.Text)
 	}
 	text := r.Subject + ": " + string(r.Status)
 	if r.Assignee != "" {

@@ -996,13 +996,16 @@ components:
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, description: "`paired_handheld` if a phone without a fix gives its handheld's position."}
         repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later or is far behind. The original may arrive after it."}
+        after: {type: array, items: {type: string}, description: "The person's latest mayday or cancellation from each of the handheld's last eight earlier runs. The handheld sets after, repeat_of and sender_start, and discards a client's values."}
+        sender_start: {$ref: "#/components/schemas/Position"}
     SurvivorReport:
       type: object
       description: The data of application/vnd.swarmnet.survivor+json.
       required: [job_id, kind, detection_count, confidence]
       properties:
         job_id: {type: string}
-        withdrawn: {type: boolean, description: Cancels the earlier report of job_id.}
+        withdrawn: {type: boolean, description: Cancels the earlier report of job_id. A phone can cancel only its own.}
+        repeat_of: {type: string, description: "The ID of the original message, in a resent copy. The handheld discards a client's value."}
         kind: {type: string}
         image_name: {type: string}
         submitted_by: {type: string}
@@ -1044,6 +1047,7 @@ components:
         icon: {type: string}
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
         patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
+        version: {type: integer, format: int64, description: "Of the edits of one uid, the highest holds. The sending handheld sets it, and discards a client's value."}
     ConsolePoint:
       type: object
       description: Metres east and north of the mission's origin.
@@ -1061,7 +1065,7 @@ components:
         status: {type: string, enum: [new, acknowledged, assigned, closed], description: What the command post did. A repeated mayday or a further person makes it new again.}
         assignee: {type: string}
         assignee_address: {type: string}
-        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, end_state and message_id."}
+        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, end_state, message_id and message_ids."}
         verdict: {type: string, enum: [person, not_person]}
         probability: {type: number, description: "Of the most probable person, over all independent sightings."}
         batch: {$ref: "#/components/schemas/ConsoleBatch"}
@@ -1071,11 +1075,16 @@ components:
         sender_position: {$ref: "#/components/schemas/Position"}
         handheld: {type: string, description: The callsign of a sending phone's handheld.}
         readers: {type: array, items: {type: string}, description: "The phones of this handheld that may see it, with an empty text for the owner. Absent for all."}
-        private: {type: boolean, description: "This handheld sent it, and not to a command post."}
+        private: {type: boolean, description: It was not addressed to the command posts as a group.}
+        addressees: {type: array, items: {type: object}, description: "The persons of command posts who have a private incident: handheld and phone."}
+        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, after, all_hands, origin, sent_at and received_at."}
+        end_states: {type: object, additionalProperties: {type: string}, description: "The end_state that a command post has announced, by message ID."}
+        deleted_by: {type: string, description: The handheld that deleted a marker.}
+        origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}
-        repeated_at: {type: string, format: date-time, description: "When the latest repeat of a mayday was sent, by the sender's clock."}
+        repeated_at: {type: string, format: date-time, deprecated: true, description: No longer set.}
         message_ids: {type: array, items: {type: string}}
         all_hands: {type: boolean}
         sightings: {type: array, items: {$ref: "#/components/schemas/ConsoleSighting"}}
@@ -1147,6 +1156,7 @@ components:
       properties:
         message_id: {type: string}
         callsign: {type: string, description: Of the command post.}
+        briefing: {type: object, description: "What the assignee was last told, unless a later action has replaced this one."}
         message_ids: {type: array, items: {type: string}, description: The incident's messages that the command post had.}
         sequence: {type: integer, description: Exceeds that of every action that the command post had.}
         status: {type: string}

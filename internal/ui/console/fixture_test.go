@@ -13,11 +13,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -39,14 +41,15 @@ var (
 // otherwise; h1 and h2 are team north, h3 and h4 team south.
 type commandPost struct {
 	*http.ServeMux
-	t          testing.TB
-	self       mesh.NodeID
-	log        *incident.Log
-	stop       func()
-	watchCount int
-	calls      []string
-	patterns   []string
-	contract   *apitest.Contract
+	t           testing.TB
+	self        mesh.NodeID
+	log         *incident.Log
+	stop        func()
+	watchCount  int
+	calls       []string
+	patterns    []string
+	contract    *apitest.Contract
+	laterRoster atomic.Pointer[service.Roster] // replaces roster while the log runs
 
 	mutex              sync.Mutex // guards the remaining fields, which the log's goroutine reads
 	roster             *service.Roster
@@ -54,6 +57,9 @@ type commandPost struct {
 	deletedCursor      uint64 // the inbox no longer has the entries up to it
 	acknowledged       uint64
 	outbox             []message.Status
+	incarnation        mesh.Incarnation
+	clockOffset        time.Duration
+	stamper            *service.Stamper // nil sends each body as it is
 	records            map[string]service.Record
 	freeBytes          int64 // zero means 1 GiB
 	writeErr           error
@@ -76,7 +82,7 @@ func newRoster(otherPosts ...int) *service.Roster {
 }
 
 func newHandheld(t testing.TB, index int, roster *service.Roster) *commandPost {
-	p := &commandPost{t: t, self: mesh.HandheldID(index), roster: roster, records: map[string]service.Record{}, onSent: func() {}, onReceived: func() {}}
+	p := &commandPost{t: t, self: mesh.HandheldID(index), roster: roster, incarnation: 1, records: map[string]service.Record{}, onSent: func() {}, onReceived: func() {}}
 	p.startConsole(false)
 	t.Cleanup(func() { p.stop() })
 	return p
@@ -163,8 +169,11 @@ func (p *commandPost) ListAllMessages(_ context.Context, beforeID string, limit 
 	sent := p.listSent()
 	before, err := message.ParseID(beforeID)
 	if err == nil {
-		sent = sent[:before.Sequence-1]
+		sent = sent[:min(len(sent), int(before.Sequence-1))]
 	}
+	sent = slices.DeleteFunc(sent, func(status message.Status) bool {
+		return strings.HasPrefix(status.IdempotencyKey, service.AutomaticKeyPrefix)
+	})
 	slices.Reverse(sent)
 	return sent[:min(limit, len(sent))], len(sent) > limit, nil
 }
@@ -181,8 +190,20 @@ func (p *commandPost) SendMessage(_ context.Context, request message.Request) (m
 			return message.Status{}, message.ErrKeyConflict
 		}
 	}
-	id := message.ID{Sender: mesh.Peer{ID: p.self, Incarnation: 1}, Sequence: uint64(len(p.outbox) + 1)}
-	p.outbox = append(p.outbox, message.Status{ID: id, Request: request, SentAt: testTime.Add(time.Duration(len(p.outbox)) * time.Minute), State: message.Queued})
+	id := message.ID{Sender: mesh.Peer{ID: p.self, Incarnation: p.incarnation}, Sequence: uint64(len(p.outbox) + 1)}
+	sent := message.Status{ID: id, Request: request, SentAt: testTime.Add(time.Duration(len(p.outbox))*time.Minute + p.clockOffset), State: message.Queued, Audience: request.Recipients}
+	for _, contact := range p.GetRoster().Contacts {
+		if request.Channel == message.AllHands && (contact.ID != p.self || request.IncludesSender) {
+			sent.Audience = append(sent.Audience, contact.ID)
+		}
+	}
+	if _, err := message.ParseID(request.Address); err != nil && p.stamper != nil {
+		sent.Body = p.stamper.StampBody(request.Content, p.roster.GetPhone(p.self, request.SenderPhone), nil, sent.SentAt)
+		if request.ContentType == client.ContentTypeMayday {
+			p.stamper.RecordMayday(request.SenderPhone, id)
+		}
+	}
+	p.outbox = append(p.outbox, sent)
 	p.onSent()
 	return p.outbox[id.Sequence-1], nil
 }
@@ -194,7 +215,9 @@ func (p *commandPost) ListPositions(context.Context) ([]service.PositionReport, 
 
 func (p *commandPost) ListAddressees(delivery message.Delivery) (callsigns []string) {
 	for _, phone := range delivery.RecipientPhones {
-		callsigns = append(callsigns, phone.Callsign)
+		if phone.Handheld == p.self {
+			callsigns = append(callsigns, phone.Callsign)
+		}
 	}
 	return callsigns
 }
@@ -251,9 +274,19 @@ func (p *commandPost) PostRecords(operations []store.Operation) {
 	_ = p.WriteRecords(context.Background(), operations)
 }
 
+func (p *commandPost) SetHistory(history service.History) {
+	defer p.lockState()()
+	if p.stamper != nil {
+		p.stamper.History = history
+	}
+}
+
+func (p *commandPost) GetRoster() *service.Roster {
+	return cmp.Or(p.laterRoster.Load(), p.roster)
+}
+
 func (p *commandPost) RegisterLog(context.Context) error { return nil }
-func (p *commandPost) GetRoster() *service.Roster        { return p.roster }
-func (p *commandPost) GetContact() service.Contact       { return p.roster.GetContact(p.self) }
+func (p *commandPost) GetContact() service.Contact       { return p.GetRoster().GetContact(p.self) }
 func (p *commandPost) Watch()                            { p.watchCount++ }
 func (p *commandPost) GetPicture() telemetry.Picture     { return telemetry.Picture{} }
 func (p *commandPost) HandlePage(string, fs.FS)          {}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
 // Action is a client.Response in the history of an incident.
@@ -22,50 +23,103 @@ type Action struct {
 	Text            string                `json:"text,omitempty"`
 	RequestDigest   string                `json:"request_digest,omitempty"`
 	SentAt          time.Time             `json:"sent_at"`
+	// Briefing is what the assignee was last told. It is dropped once later actions name all of MessageIDs.
+	Briefing *Briefing `json:"briefing,omitempty"`
 }
 
-// addAction keeps the actions in an order that is the same on every handheld, whichever arrived first.
-func (i *Incident) addAction(taken Action) {
-	index, isKnown := slices.BinarySearchFunc(i.Actions, taken, func(a, b Action) int {
-		return cmp.Or(client.Response{Sequence: a.Sequence, Status: a.Status}.Compare(client.Response{Sequence: b.Sequence, Status: b.Status}), cmp.Compare(a.MessageID, b.MessageID))
-	})
-	if isKnown {
-		i.Actions[index].MessageIDs = getUnion(i.Actions[index].MessageIDs, taken.MessageIDs)
+// compareActions gives an order that is the same on every handheld, whichever action arrived first.
+func compareActions(a, b Action) int {
+	return cmp.Or(client.Response{Sequence: a.Sequence, Status: a.Status}.Compare(client.Response{Sequence: b.Sequence, Status: b.Status}), cmp.Compare(a.MessageID, b.MessageID))
+}
+
+func (a Action) isOpen() bool { return a.Status != client.ResponseClosed }
+
+// addAction reports whether the incident lacked taken, or one of the messages that it names.
+func (i *Incident) addAction(taken Action) (isChanged bool) {
+	index := slices.IndexFunc(i.Actions, func(known Action) bool { return known.MessageID == taken.MessageID })
+	if index < 0 {
+		i.Actions = append(i.Actions, taken)
+		return true
+	}
+	known := &i.Actions[index]
+	namedCount := len(known.MessageIDs)
+	known.MessageIDs, known.Briefing = getUnion(known.MessageIDs, taken.MessageIDs), cmp.Or(known.Briefing, taken.Briefing)
+	return len(known.MessageIDs) > namedCount
+}
+
+// getLastSequence returns the highest sequence number of the actions.
+func (i *Incident) getLastSequence() (sequence uint32) {
+	for _, taken := range i.Actions {
+		sequence = max(sequence, taken.Sequence)
+	}
+	return sequence
+}
+
+// setEndState never clears a state, because the update that ends an incident may overtake another post's action.
+func (i *Incident) setEndState(messageIDs []string, state string) {
+	if state == "" {
 		return
 	}
-	i.Actions = slices.Insert(i.Actions, index, taken)
-	i.Actions = i.Actions[max(0, len(i.Actions)-maxIncidentActions):]
+	if i.EndStates == nil {
+		i.EndStates = map[string]string{}
+	}
+	for _, id := range messageIDs {
+		i.EndStates[id] = state
+	}
 }
 
 func (t *transaction) applyResponse(cause input, response client.Response) {
-	if !t.isFromCommandPost(cause) || !slices.Contains(actionStatuses, response.Status) {
+	if !t.isFromCommandPost(cause) || !slices.Contains(actionStatuses, response.Status) || len(response.MessageIDs) == 0 {
 		return
 	}
 	taken := Action{
 		MessageID: cause.ID.String(), Callsign: t.getSender(cause).Callsign, Sequence: response.Sequence, Status: response.Status, Verdict: response.Verdict,
 		Assignee: response.Assignee, AssigneeAddress: response.AssigneeAddress, Text: response.Text, RequestDigest: response.RequestDigest, SentAt: getSentTime(cause),
 	}
+	briefing := newBriefing(response, cause.ID.String())
 	hasKnownMessage := slices.ContainsFunc(response.MessageIDs, t.hasKey)
-	t.updateNamedIncidents(response.MessageIDs, cause, func(record *Incident, namedIDs []string) {
-		if !response.IsUpdate {
-			taken.MessageIDs = namedIDs
+	t.updateNamedIncidents(response.MessageIDs, response.Status, cause, func(record *Incident, namedIDs []string) bool {
+		taken.MessageIDs, taken.Briefing = namedIDs, briefing
+		// Any sighting may be the one that keeps a finding open. Of many maydays, later responses name only the first for sure.
+		if record.Kind == KindReference && response.IsMayday && (hasKnownMessage || namedIDs[0] != response.MessageIDs[0]) {
+			taken.Briefing = nil
+		}
+		record.setEndState(namedIDs, response.EndState)
+		if response.IsUpdate {
+			record.applyUpdate(response, taken, briefing)
+		} else {
 			record.addAction(taken)
 		}
-		// An assignee sees one record: the incident, or else the reference of its first message.
-		if record.Kind == KindReference && (hasKnownMessage || namedIDs[0] != response.MessageIDs[0]) {
-			record.Briefing = nil
-		} else if response.Assignee != "" {
-			record.Briefing = &Briefing{response.Subject, getValidPosition(response.Position), response.PositionSource, getValidPosition(response.SenderPosition), response.EndState, cause.ID.String()}
-		}
+		return true
 	})
 }
 
+// applyUpdate gives briefing to the assignment that update concerns. taken describes update as an action.
+func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *Briefing) {
+	isFound := false
+	for index, known := range i.Actions {
+		isAssignment := known.MessageID == update.ActionID || update.ActionID == "" && known.Sequence == update.Sequence && known.AssigneeAddress == update.AssigneeAddress
+		if isAssignment && briefing != nil && (taken.Briefing != nil || known.Briefing != nil) {
+			i.Actions[index].Briefing = briefing.keepMessageID(known.Briefing)
+		}
+		isFound = isFound || isAssignment
+	}
+	// The command post has added a sighting to an assigned finding, which this handheld may have grouped differently.
+	if !isFound && update.ActionID != "" && !update.IsMayday && i.Kind != KindMessage {
+		taken.MessageID = update.ActionID
+		i.addAction(taken)
+	}
+}
+
 // updateNamedIncidents calls update with each incident of messageIDs, since two handhelds may group the messages
-// differently. A message that has not arrived has its reference instead.
-func (t *transaction) updateNamedIncidents(messageIDs []string, cause input, update func(record *Incident, namedIDs []string)) {
+// differently, and saves those that it has changed. A message that has not arrived has its reference instead.
+func (t *transaction) updateNamedIncidents(messageIDs []string, status client.ResponseStatus, cause input, update func(record *Incident, namedIDs []string) (isChanged bool)) {
 	var groups ordered.Map[string, []string]
 	latestMaydayID := ""
 	for _, messageID := range messageIDs {
+		if _, err := message.ParseID(messageID); err != nil {
+			continue
+		}
 		key := messageID
 		if found := t.log.index.findEntry(messageID); found != nil {
 			key = found.id
@@ -80,45 +134,137 @@ func (t *transaction) updateNamedIncidents(messageIDs []string, cause input, upd
 		if record == nil {
 			record = t.getReference(key)
 		}
-		// The sender's earlier mayday is superseded, and must stay closed.
-		if record.Kind != KindMarker && (record.Kind != KindMayday || key == latestMaydayID) {
-			update(record, namedIDs)
+		// The sender's later mayday stands for a closed one that the response also names.
+		isSuperseded := record.Kind == KindMayday && key != latestMaydayID && !record.IsOpen() && status != client.ResponseClosed
+		if !isSuperseded && update(record, namedIDs) {
 			t.saveIncident(record, cause.Cursor)
 		}
 	}
 }
 
-// summarizeActions takes the assignee from the last action, and the status and verdict from the last current one.
-func (i *Incident) summarizeActions() {
-	i.Status, i.Verdict = client.ResponseNew, ""
-	i.Assignee, i.AssigneeAddress = getLast(i.Actions).Assignee, getLast(i.Actions).AssigneeAddress
-	if i.Kind == KindReference && i.Briefing == nil {
-		i.Assignee, i.AssigneeAddress = "", ""
+// getAnnouncedEndState returns the state with which a command post has ended all of the incident's messages, or "".
+func (i *Incident) getAnnouncedEndState() string {
+	if slices.ContainsFunc(i.MessageIDs, func(id string) bool { return i.EndStates[id] == "" }) {
+		return ""
 	}
-	for _, taken := range slices.Backward(i.Actions) {
-		if i.isCurrent(taken) {
-			i.Status, i.Verdict = taken.Status, taken.Verdict
-			return
-		}
-	}
+	return i.EndStates[i.getLatestMessageID()]
 }
 
-// isCurrent reports whether the author of taken had the incident's latest message. For survivors, a closure
-// needs every valid report, and another action those of as many people as the incident has.
-func (i *Incident) isCurrent(taken Action) bool {
+// listWinners returns, for each of MessageIDs, the highest action that names it, or nil. Handhelds may group
+// messages differently, but they agree on these. A message that has ended leaves the others' status alone.
+func (i *Incident) listWinners() []*Action {
+	winners, hasEnded := make([]*Action, len(i.MessageIDs)), i.getAnnouncedEndState() != ""
+	for index, id := range i.MessageIDs {
+		for actionIndex, taken := range slices.Backward(i.Actions) {
+			isHigher := winners[index] == nil || compareActions(taken, *winners[index]) > 0
+			if isHigher && slices.Contains(taken.MessageIDs, id) && (hasEnded || i.EndStates[id] == "") {
+				winners[index] = &i.Actions[actionIndex]
+			}
+		}
+	}
+	return winners
+}
+
+// selectDeciding returns one of winners, or nil. An open action beats a closure. Among equals, it is that of
+// the latest mayday, or the highest of a finding.
+func (i *Incident) selectDeciding(winners []*Action) (deciding *Action) {
+	for _, winner := range winners {
+		switch {
+		case winner == nil:
+		case deciding == nil, winner.isOpen() && !deciding.isOpen():
+			deciding = winner
+		case winner.isOpen() == deciding.isOpen() && (i.Kind != KindSurvivor || compareActions(*winner, *deciding) > 0):
+			deciding = winner
+		}
+	}
+	return deciding
+}
+
+// isHandled reports whether the command posts have seen all that the incident says: every mayday or a later one,
+// and every valid sighting. An open finding needs only the sightings of as many people as it has.
+func (i *Incident) isHandled(winners []*Action, isOpen bool) bool {
+	if i.Kind == KindMayday && len(i.Maydays) == len(winners) {
+		return !slices.Contains(includePredecessors(i.Maydays, func(index int) bool { return winners[index] != nil }), false)
+	}
 	if i.Kind != KindSurvivor {
-		return slices.Contains(taken.MessageIDs, i.getLatestMessageID())
+		return getLast(winners) != nil
 	}
 	var known []Sighting
 	isComplete := true
 	for index, seen := range i.Sightings {
-		if slices.Contains(taken.MessageIDs, i.MessageIDs[index]) {
+		if winners[index] != nil {
 			known = append(known, seen)
-		} else if !seen.isWithdrawn() {
+		} else if !seen.isWithdrawn() && i.EndStates[i.MessageIDs[index]] == "" {
 			isComplete = false
 		}
 	}
-	return isComplete || taken.Status != client.ResponseClosed && countPeople(known) >= i.DetectionCount
+	return isComplete || isOpen && countPeople(known) >= i.DetectionCount
+}
+
+// summarizeActions derives the status, assignee, verdict and briefing from the deciding action, which it puts last.
+// A message that no post has seen resets the status, and outdates a closure entirely.
+func (i *Incident) summarizeActions() {
+	slices.SortFunc(i.Actions, compareActions)
+	i.Actions = i.Actions[max(0, len(i.Actions)-maxIncidentActions):]
+	winners := i.listWinners()
+	for index := range i.Actions {
+		if !slices.Contains(winners, &i.Actions[index]) {
+			i.Actions[index].Briefing = nil
+		}
+	}
+	i.Status, i.Verdict, i.Assignee, i.AssigneeAddress = client.ResponseNew, "", "", ""
+	deciding := i.selectDeciding(winners)
+	if deciding == nil {
+		return
+	}
+	isHandled := i.isHandled(winners, deciding.isOpen())
+	if !isHandled && !deciding.isOpen() {
+		return
+	}
+	if isHandled {
+		i.Status = deciding.Status
+	}
+	i.Verdict = deciding.Verdict
+	if slices.ContainsFunc(winners, func(winner *Action) bool {
+		return winner != nil && winner.isOpen() && winner.Verdict == client.VerdictPerson
+	}) {
+		i.Verdict = client.VerdictPerson
+	}
+	i.showAssignment(*deciding)
+}
+
+// showAssignment takes the assignee and the briefing from taken, and makes it the last action.
+func (i *Incident) showAssignment(taken Action) {
+	i.Actions = append(slices.DeleteFunc(i.Actions, func(other Action) bool { return other.MessageID == taken.MessageID }), taken)
+	i.Assignee, i.AssigneeAddress, i.Briefing = taken.Assignee, taken.AssigneeAddress, cmp.Or(taken.Briefing, i.Briefing)
+	if i.Briefing != nil {
+		told := *i.Briefing
+		told.EndState, i.Briefing = i.getAnnouncedEndState(), &told
+	} else if i.Kind == KindReference {
+		i.Assignee, i.AssigneeAddress = "", ""
+	}
+}
+
+// listAssignments returns the open winners that have an assignee. There are several if the command post has
+// the incident's messages in separate incidents.
+func (i *Incident) listAssignments() (assignments []Action) {
+	if !i.IsOpen() || i.Kind == KindReference && i.Briefing == nil {
+		return nil
+	}
+	for _, winner := range i.listWinners() {
+		if winner != nil && winner.isOpen() && winner.AssigneeAddress != "" {
+			assignments = append(assignments, *winner)
+		}
+	}
+	return assignments
+}
+
+// listAssignees returns the addresses of listAssignments.
+func (i *Incident) listAssignees() (addresses []string) {
+	for _, taken := range i.listAssignments() {
+		addresses = getUnion(addresses, []string{taken.AssigneeAddress})
+	}
+	return addresses
 }
 
 // listAnswered returns the addresses that the actions concern: the senders and every assignee. A finding that

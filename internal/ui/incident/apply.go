@@ -2,51 +2,48 @@ package incident
 
 import (
 	"cmp"
-	"context"
+	"crypto/rand"
 	"encoding/json"
-	"fmt"
 	"mime"
-	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
-const markerPrefix, referencePrefix = "marker-", "reference-"
+const referencePrefix = "reference-"
+
+// originKeyPrefix begins the idempotency keys of NewOriginKey.
+const originKeyPrefix = "\x00origin/"
+
+// NewOriginKey returns a new idempotency key. The log shows origin with the mayday or marker that is sent under it,
+// so a gateway recognizes its own messages after a restart.
+func NewOriginKey(origin string) string { return originKeyPrefix + rand.Text() + "/" + origin }
 
 // input is a received or a sent message. A sent one has no cursor.
 type input struct {
 	message.Delivery
-	readers   []string // see Incident.Readers
-	isPrivate bool     // see Incident.IsPrivate
+	audience Audience
+	origin   string // see NewOriginKey
 }
 
 func (t *transaction) convertSent(sent message.Status) input {
-	converted := input{Delivery: message.Delivery{ID: sent.ID, Content: sent.Content, SentAt: sent.SentAt, ReceivedAt: sent.SentAt}}
-	if sent.Channel == message.AllHands {
-		return converted
-	}
-	converted.isPrivate = !slices.ContainsFunc(sent.Recipients, func(id mesh.NodeID) bool { return t.roster.GetContact(id).IsCommandPost })
-	if sent.ContentType == client.ContentTypeSurvivor { // the handheld sends it for all its people
-		return converted
-	}
-	converted.readers = []string{sent.SenderPhone}
-	if slices.Contains(sent.Recipients, t.self.ID) {
-		converted.readers = mergeReaders(converted.readers, t.log.handheld.ListAddressees(converted.Delivery))
+	converted := input{Delivery: message.Delivery{ID: sent.ID, Content: sent.Content, SentAt: sent.SentAt, ReceivedAt: sent.SentAt}, audience: t.getSentAudience(sent)}
+	if suffix, isFound := strings.CutPrefix(sent.IdempotencyKey, originKeyPrefix); isFound {
+		_, converted.origin, _ = strings.Cut(suffix, "/")
 	}
 	return converted
 }
 
-func mergeReaders(first, second []string) []string {
-	if first == nil || second == nil {
-		return nil
+// getOriginalID returns the ID under which the log and the responses know cause, which may be a copy.
+func getOriginalID(cause input, repeatOf string) message.ID {
+	original, err := message.ParseID(repeatOf)
+	if err == nil && original.Sender.ID == cause.ID.Sender.ID && original.Sequence < cause.ID.Sequence {
+		return original
 	}
-	return getUnion(first, second)
+	return cause.ID
 }
 
 // An applier changes the log by one message. Its error means that the message is invalid.
@@ -109,13 +106,19 @@ func (t *transaction) isFromCommandPost(cause input) bool {
 	return t.roster.GetContact(cause.ID.Sender.ID).IsCommandPost && cause.SenderPhone == ""
 }
 
-// getSentTime replaces a time that JSON cannot hold, from a sender whose clock is beyond the year 9999.
-func getSentTime(cause input) time.Time {
-	_, err := cause.SentAt.UTC().MarshalJSON()
-	if err != nil {
-		return cause.ReceivedAt.UTC()
+// getValidTime returns instant in a form that JSON can hold, or the zero time if its year is beyond 9999.
+// JSON decoding accepts zone offsets that encoding refuses.
+func getValidTime(instant time.Time) time.Time {
+	for _, candidate := range []time.Time{instant, instant.UTC()} {
+		if _, err := candidate.MarshalJSON(); err == nil {
+			return candidate
+		}
 	}
-	return cause.SentAt.UTC()
+	return time.Time{}
+}
+
+func getSentTime(cause input) time.Time {
+	return cmp.Or(getValidTime(cause.SentAt.UTC()), cause.ReceivedAt.UTC())
 }
 
 // getValidPosition omits an invalid position, because the rest of an incident is still worth showing.
@@ -129,122 +132,30 @@ func getValidPosition(position *client.Position) *client.Position {
 func (t *transaction) newIncident(kind string, cause input) *Incident {
 	return &Incident{
 		ID: cause.ID.String(), Kind: kind, State: StateActive, Status: client.ResponseNew, Sender: t.getSender(cause),
-		Readers: cause.readers, IsPrivate: cause.isPrivate, SentAt: getSentTime(cause), ReceivedAt: cause.ReceivedAt.UTC(),
+		Audience: cause.audience, SentAt: getSentTime(cause), ReceivedAt: cause.ReceivedAt.UTC(),
 	}
 }
 
 // getReference returns the stored or a new KindReference for a key that no incident has.
 func (t *transaction) getReference(key string) *Incident {
 	return cmp.Or(t.getIncident(referencePrefix+key),
-		&Incident{ID: referencePrefix + key, Kind: KindReference, State: StateActive, Sender: newSender(t.self), MessageIDs: []string{key}, IsPrivate: true})
+		&Incident{ID: referencePrefix + key, Kind: KindReference, State: StateActive, Sender: newSender(t.self), MessageIDs: []string{key}, Audience: Audience{IsPrivate: true}})
 }
 
-// saveWithMessage adds cause to record, with the responses that named it before it arrived.
+// saveWithMessage stores record, which now has cause, with the responses that named cause before it arrived.
 func (t *transaction) saveWithMessage(record *Incident, cause input) {
-	if len(record.MessageIDs) == maxIncidentMessages {
-		record.MessageIDs = slices.Delete(record.MessageIDs, 1, 2) // the first identifies the incident to an assignee
-	}
-	record.MessageIDs = append(record.MessageIDs, cause.ID.String())
+	record.MessageIDs = getUnion(record.MessageIDs, []string{cause.ID.String()})
 	record.IsAllHands = record.IsAllHands || cause.Channel == message.AllHands && record.Kind != KindMessage // its response concerns only the sender's team
-	record.Readers, record.IsPrivate = mergeReaders(record.Readers, cause.readers), record.IsPrivate && cause.isPrivate
 	reference := t.getIncident(referencePrefix + cause.ID.String())
 	if reference != nil {
 		record.Briefing, record.Cursor = cmp.Or(reference.Briefing, record.Briefing), max(record.Cursor, reference.Cursor)
+		record.setEndState(reference.MessageIDs, reference.EndStates[cause.ID.String()])
 		for _, taken := range reference.Actions {
 			record.addAction(taken)
 		}
 		t.log.deleteIncident(reference.ID)
 	}
 	t.saveIncident(record, cause.Cursor)
-}
-
-// endIncident ends the incident with key. If there is none, it keeps the end, so that an older snapshot is ignored.
-func (t *transaction) endIncident(key, state string, cause input) {
-	record := t.getIncident(key)
-	if record == nil && t.self.IsCommandPost {
-		record = t.getReference(key)
-	}
-	if record != nil && record.State == StateActive && !record.isNewerThan(cause) {
-		record.State, record.EndedAt = state, cause.ReceivedAt.UTC()
-		t.saveIncident(record, cause.Cursor)
-	}
-}
-
-// isNewerThan reports whether the incident has a change that followed cause, which is then being replayed
-// because the log has lost its summary.
-func (i *Incident) isNewerThan(cause input) bool {
-	if cause.Cursor != 0 {
-		return i.Cursor > cause.Cursor
-	}
-	latest, _ := message.ParseID(i.getLatestMessageID()) // a marker has none
-	return latest.Sequence > cause.ID.Sequence
-}
-
-// CancelPhoneMayday cancels the open mayday of a phone of this handheld, which need not be paired any more.
-func (l *Log) CancelPhoneMayday(ctx context.Context, callsign string) error {
-	phone := l.handheld.GetRoster().GetPhone(l.handheld.GetContact().ID, callsign)
-	if len(l.filterEntries(func(e *entry) bool { return e.kind == KindMayday && e.isOpen() && e.address == phone.Address() })) == 0 {
-		return fmt.Errorf("open mayday of phone %q %w", callsign, service.ErrNotFound)
-	}
-	_, err := l.handheld.SendMessage(ctx, message.Request{IncludesSender: true, Content: message.Content{
-		Channel: message.AllHands, ContentType: client.ContentTypeMayday, Body: []byte(`{"cancel":true}`), Urgent: true, SenderPhone: callsign,
-	}})
-	return err
-}
-
-// applyMayday keeps one incident from a person's first mayday to its cancellation. A repeated mayday
-// adds its text and position, and needs a new acknowledgement. After a closure it starts a new incident.
-func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
-	key := getMaydayKey(t.getSender(cause).Address)
-	originalID, err := message.ParseID(mayday.RepeatOf)
-	isRepeat := err == nil && originalID.Sender.ID == cause.ID.Sender.ID
-	if isRepeat {
-		cause.ID = originalID // the responses name the original
-	}
-	record := t.getIncident(key)
-	if t.hasKey(cause.ID.String()) || record != nil && record.supersedesMayday(cause, mayday.Cancel, isRepeat) {
-		return
-	}
-	if mayday.Cancel {
-		t.endIncident(key, StateCancelled, cause)
-		return
-	}
-	if record == nil || !record.IsOpen() {
-		record = t.newIncident(KindMayday, cause)
-	}
-	if isRepeat {
-		record.RepeatedAt = cause.SentAt.UTC()
-	}
-	hasOwnPosition := record.Position != nil && record.PositionSource != client.PositionSourcePairedHandheld
-	switch position := getValidPosition(mayday.Position); {
-	case position != nil && mayday.PositionSource != client.PositionSourcePairedHandheld:
-		record.Position, record.PositionSource, record.PositionAt, record.SenderPosition = position, "", cause.ReceivedAt.UTC(), nil
-		record.SenderStart = t.getKnownPositions()[record.Address].position
-		if mayday.PositionSource == PositionSourceLastKnown {
-			record.PositionSource = mayday.PositionSource
-		}
-	case position != nil && !hasOwnPosition: // without PositionAt, any position of the phone itself replaces it
-		record.Position, record.PositionSource = position, mayday.PositionSource
-	case hasOwnPosition:
-		record.PositionSource = PositionSourceLastKnown
-	}
-	if !strings.Contains("\n"+record.Text+"\n", "\n"+mayday.Text+"\n") {
-		record.Text = truncateMiddle(strings.Trim(record.Text+"\n"+mayday.Text, "\n"), 2*message.MaxBodyBytes)
-	}
-	record.LatestText = cmp.Or(mayday.Text, record.LatestText)
-	t.locateSender(record)
-	t.saveWithMessage(record, cause)
-}
-
-// supersedesMayday reports whether the incident has a later mayday than cause, since repeats and originals
-// travel in separate streams. Across a restart of the sender, sequence numbers may have started anew. A
-// cancellation is then judged by its time too, and a mayday always counts.
-func (i *Incident) supersedesMayday(cause input, isCancel, isRepeat bool) bool {
-	isEarlier := cause.SentAt.Before(i.RepeatedAt) || isRepeat && cause.SentAt.Before(i.SentAt)
-	return slices.ContainsFunc(i.MessageIDs, func(text string) bool {
-		known, _ := message.ParseID(text)
-		return known.Sequence > cause.ID.Sequence && (known.Sender == cause.ID.Sender || isCancel && isEarlier)
-	})
 }
 
 // truncateMiddle keeps the beginning and the end of a text of more than limit bytes.
@@ -264,33 +175,4 @@ func (t *transaction) applyUrgentText(cause input) error {
 	t.locateSender(record)
 	t.saveWithMessage(record, cause)
 	return nil
-}
-
-func getMarkerID(uid string) string { return fmt.Sprintf("%s%.200s", markerPrefix, uid) }
-
-// GetMarker returns the latest state of a KindMarker.
-func (i *Incident) GetMarker() *client.Marker {
-	marker := *cmp.Or(i.Marker, &client.Marker{UID: strings.TrimPrefix(i.ID, markerPrefix)})
-	marker.Name, marker.Remarks, marker.Position, marker.Deleted = i.Name, i.Text, i.Position, i.State != StateActive
-	return &marker
-}
-
-func (t *transaction) applyMarker(cause input, marker client.Marker) {
-	id := getMarkerID(marker.UID)
-	existing := t.getIncident(id)
-	// The inbox and the outbox have no common order, but their times come from the same clock.
-	if existing != nil && (existing.SenderID == t.self.ID) != (cause.ID.Sender.ID == t.self.ID) && existing.ReceivedAt.After(cause.ReceivedAt) {
-		return
-	}
-	if marker.Deleted && existing != nil {
-		t.endIncident(id, StateCancelled, cause)
-		return
-	}
-	record := t.newIncident(KindMarker, cause)
-	record.ID, record.Name, record.Text, record.Position, record.Marker = id, marker.Name, marker.Remarks, getValidPosition(marker.Position), &marker
-	marker.Name, marker.Remarks, marker.Position = "", "", nil
-	if marker.Deleted { // a TAK device may have the marker from another source
-		record.Name, record.State, record.EndedAt = cmp.Or(record.Name, marker.UID), StateCancelled, record.ReceivedAt
-	}
-	t.saveIncident(record, cause.Cursor)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
@@ -20,6 +21,30 @@ type Briefing struct {
 	SenderPosition *client.Position `json:"sender_position,omitempty"`
 	EndState       string           `json:"end_state,omitempty"`
 	MessageID      string           `json:"message_id"`
+	MessageIDs     []string         `json:"message_ids,omitempty"` // those that the response named
+}
+
+// newBriefing returns nil for a response without an assignee.
+func newBriefing(response client.Response, messageID string) *Briefing {
+	if response.Assignee == "" {
+		return nil
+	}
+	return &Briefing{
+		Subject: response.Subject, Position: getValidPosition(response.Position), PositionSource: response.PositionSource,
+		SenderPosition: getValidPosition(response.SenderPosition), MessageID: messageID, MessageIDs: response.MessageIDs[:min(len(response.MessageIDs), maxIncidentMessages)],
+	}
+}
+
+func (b *Briefing) getDestination() *client.Position { return cmp.Or(b.SenderPosition, b.Position) }
+
+// keepMessageID returns b with the MessageID of previous if b only adds the text, since another ID announces a movement.
+func (b *Briefing) keepMessageID(previous *Briefing) *Briefing {
+	if previous == nil || previous.Subject == b.Subject || hasMoved(previous.getDestination(), b.getDestination()) {
+		return b
+	}
+	kept := *b
+	kept.MessageID = previous.MessageID
+	return &kept
 }
 
 func (i *Incident) getEndState() string {
@@ -29,18 +54,36 @@ func (i *Incident) getEndState() string {
 	return i.State
 }
 
-// needsBriefing reports whether this command post must tell the assignee that the incident has ended or moved.
-// That is the post which acted last or, if that one is revoked, the first of the roster.
+// isBriefingOutdated reports whether the assignee does not know that the incident has ended or moved, lacks its
+// text, or knows it by messages that no longer stand for it.
+func (i *Incident) isBriefingOutdated() bool {
+	told, destination := i.Briefing, cmp.Or(i.SenderPosition, i.Position)
+	switch {
+	case told == nil:
+		return i.IsOpen()
+	case told.EndState != "":
+		return false
+	case i.State != StateActive, destination != nil && hasMoved(told.getDestination(), destination):
+		return true
+	case i.hasPrivateText() && told.Subject == i.getSharedSubject():
+		return true
+	case len(told.MessageIDs) == 0:
+		return false
+	case i.Kind != KindSurvivor:
+		return !slices.Contains(i.MessageIDs, told.MessageIDs[0])
+	}
+	for index, seen := range i.Sightings {
+		if !seen.isWithdrawn() && slices.Contains(told.MessageIDs, i.MessageIDs[index]) {
+			return false
+		}
+	}
+	return true
+}
+
+// needsBriefing reports whether this command post must send the assignee an update. That is the post of
+// the deciding action or, if that one is revoked, the first of the roster.
 func (t *transaction) needsBriefing(record *Incident) bool {
-	if !t.self.IsCommandPost || record.Kind == KindReference || record.Assignee == "" || getLast(record.Actions).Status == client.ResponseClosed {
-		return false
-	}
-	told := record.Briefing
-	if told == nil && !record.IsOpen() {
-		return false
-	}
-	if told != nil && told.EndState == record.getEndState() &&
-		(told.EndState != "" || !hasMoved(cmp.Or(told.SenderPosition, told.Position), cmp.Or(record.SenderPosition, record.Position))) {
+	if !t.self.IsCommandPost || record.Kind == KindReference || record.Assignee == "" || record.Status == client.ResponseClosed || !record.isBriefingOutdated() {
 		return false
 	}
 	actionID, _ := message.ParseID(getLast(record.Actions).MessageID) // an invalid ID names no post
@@ -54,14 +97,15 @@ func (t *transaction) needsBriefing(record *Incident) bool {
 // sendBriefings sends the updates that are due. Each sets Incident.Briefing when it is read from the outbox.
 func (l *Log) sendBriefings(ctx context.Context) (err error) {
 	t := l.beginTransaction(ctx)
-	for id := range l.dueBriefingIDs {
+	for _, id := range slices.Sorted(maps.Keys(l.dueBriefingIDs)) {
 		record := t.getIncident(id)
 		if record == nil {
 			continue
 		}
 		last := getLast(record.Actions)
-		sendErr := l.sendResponse(ctx, "", []*Incident{record},
-			client.Response{IsUpdate: true, Sequence: last.Sequence, Status: last.Status, Assignee: last.Assignee, AssigneeAddress: last.AssigneeAddress})
+		sendErr := l.sendResponse(ctx, "", []*Incident{record}, client.Response{
+			IsUpdate: true, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: last.AssigneeAddress,
+		})
 		if sendErr == nil {
 			delete(l.dueBriefingIDs, id)
 		} else {

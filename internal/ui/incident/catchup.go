@@ -1,12 +1,11 @@
 package incident
 
 import (
-	"bytes"
-	"compress/gzip"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
+	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 	"time"
@@ -18,14 +17,17 @@ import (
 )
 
 // A command post that lacks the mission's past asks all hands. Each handheld answers with its own part of the
-// open incidents, so no other post need survive. Another command post answers with all that it has.
+// open incidents, and with that of the authors who cannot answer, so no other post need survive. Another
+// command post answers with all that it has.
 const (
-	contentTypeCatchUp  = client.ContentTypeInternalPrefix + "catch-up"
-	contentTypeSnapshot = client.ContentTypeInternalPrefix + "incidents+gzip" // a JSON array of Incident
+	contentTypeCatchUp = client.ContentTypeInternalPrefix + "catch-up"
+	// revokedRequestPrefix and a handheld's ID form the body of a request for only that handheld's incidents.
+	revokedRequestPrefix = "revoked "
 
-	maxSnapshotBytes = 16 << 20 // after decompression
 	// snapshotInterval paces a large answer, so that it does not queue ahead of the handheld's other messages.
 	snapshotInterval = 100 * time.Millisecond
+	// markerAnswerCount is about the number of handhelds that answer for another author's marker to all hands.
+	markerAnswerCount = 32
 )
 
 // RequestCatchUp asks every handheld for the open incidents. A repeated idempotencyKey asks nobody again.
@@ -55,11 +57,16 @@ func (t *transaction) applyCatchUpRequest(cause input) error {
 	if !t.isFromCommandPost(cause) {
 		return errors.New("a catch-up request needs a command post as its sender")
 	}
+	revoked, isPartial := strings.CutPrefix(string(cause.Body), revokedRequestPrefix)
 	t.log.updateSummary(func(s *summary) {
-		if cause.ID.Sender.ID != t.self.ID {
+		switch {
+		case cause.ID.Sender.ID != t.self.ID && isPartial:
+			s.CatchUpIDs = getUnion(s.CatchUpIDs, []string{fmt.Sprintf("%s %.20s", cause.ID, revoked)})
+		case cause.ID.Sender.ID != t.self.ID:
 			s.CatchUpIDs = getUnion(s.CatchUpIDs, []string{cause.ID.String()})
-		} else if string(cause.Body) != cameraRequestBody {
+		case string(cause.Body) != cameraRequestBody && !isPartial:
 			s.CatchUpSequence, s.HasLostMessages, s.lostRecordCount = cause.ID.Sequence, false, 0 // the answers replace what is lost
+			s.AskedIDs, t.log.askedRoster = nil, nil
 			for id := range t.log.isCameraAsked {
 				t.log.isCameraAsked[id] = false
 			}
@@ -93,10 +100,7 @@ func (l *Log) answerCatchUps(ctx context.Context) {
 			}
 			continue
 		}
-		requestID, _ := message.ParseID(requestIDs[0]) // applyCatchUpRequest formatted it
-		err := l.VisitIncidents(ctx, Query{Status: StatusOpen, isForCatchUp: true}, func(records []*Incident) error {
-			return l.sendSnapshot(ctx, requestID.Sender.ID, records)
-		})
+		err := l.answerCatchUp(ctx, requestIDs[0])
 		if err != nil && !errors.Is(err, message.ErrRecipientRevoked) && !errors.Is(err, message.ErrRevoked) {
 			realtime.Sleep(ctx, retryDelay)
 			continue
@@ -109,140 +113,93 @@ func (l *Log) answerCatchUps(ctx context.Context) {
 	}
 }
 
-// sendSnapshot sends records in as many messages as they need, and waits while the outbox is full.
-func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, records []*Incident) error {
-	var body bytes.Buffer
-	writer := gzip.NewWriter(&body)
-	err := errors.Join(json.NewEncoder(writer).Encode(records), writer.Close())
-	if err != nil {
-		return err
+// answerCatchUp takes one of summary.CatchUpIDs. The cancellations go first, so that a restored post does
+// not take a person's next mayday for a part of a cancelled one.
+func (l *Log) answerCatchUp(ctx context.Context, request string) error {
+	idText, revokedText, isPartial := strings.Cut(request, " ")
+	requestID, _ := message.ParseID(idText)     // applyCatchUpRequest formatted it
+	revoked, _ := mesh.ParseNodeID(revokedText) // an invalid ID names no author
+	roster, self, post := l.handheld.GetRoster(), l.handheld.GetContact(), requestID.Sender.ID
+	entries := l.filterEntries(func(e *entry) bool {
+		isAuthorAbsent := e.author == post || roster.GetContact(e.author).IsRevoked || isPartial
+		switch {
+		case isPartial && e.author != revoked:
+			return false
+		case e.kind == KindReference:
+			return e.hasCancellations() && (e.isOwn || self.IsCommandPost)
+		}
+		return e.isOpen() && (e.isOwn || self.IsCommandPost || isAuthorAbsent && e.kind != KindMessage)
+	})
+	getOrder := func(e *entry) int {
+		return slices.Index([]bool{e.kind == KindReference, e.kind == KindMayday, true}, true)
 	}
-	if body.Len() > message.MaxBodyBytes {
-		first, second := splitSnapshot(records)
-		return errors.Join(l.sendSnapshot(ctx, post, first), l.sendSnapshot(ctx, post, second))
-	}
-	request := message.Request{Content: message.Content{ContentType: contentTypeSnapshot, Body: body.Bytes()}, Recipients: []mesh.NodeID{post}}
-	for delay := snapshotInterval; realtime.Sleep(ctx, delay); delay = retryDelay {
-		_, err = l.handheld.SendMessage(ctx, request)
-		if !errors.Is(err, message.ErrOutboxFull) {
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(getOrder(a)-getOrder(b), compareByChange(b, a)) })
+	digest := fnv.New32a()
+	digest.Write(fmt.Append(nil, idText, self.ID))
+	answersForMarkers := self.IsCommandPost || int(digest.Sum32()>>1)%max(1, len(roster.Contacts)) < markerAnswerCount
+	for chunk := range slices.Chunk(entries, readChunkLength) {
+		records, err := l.readEntries(ctx, chunk)
+		if err == nil {
+			err = l.sendSnapshot(ctx, post, slices.DeleteFunc(records, func(record *Incident) bool {
+				isLeftToOthers := record.Kind == KindMarker && record.IsAllHands && record.SenderID != self.ID && !answersForMarkers
+				return isLeftToOthers || record.Kind != KindReference && !record.admitsPost(roster, post)
+			}))
+		}
+		if err != nil {
 			return err
 		}
-	}
-	return ctx.Err()
-}
-
-// splitSnapshot halves the records, the sightings of a single one, or else its texts, people and history.
-func splitSnapshot(records []*Incident) (first, second []*Incident) {
-	if len(records) > 1 {
-		return records[:len(records)/2], records[len(records)/2:]
-	}
-	head, tail := records[0].clone(), records[0].clone()
-	if middle := len(head.Sightings) / 2; middle > 0 {
-		head.Sightings, head.MessageIDs = head.Sightings[:middle], head.MessageIDs[:middle]
-		tail.Sightings, tail.MessageIDs = tail.Sightings[middle:], tail.MessageIDs[middle:]
-		return []*Incident{head}, []*Incident{tail}
-	}
-	if len(head.Text) <= maxAnswerBytes && len(head.Actions) <= 1 {
-		return nil, nil // no message could have carried it
-	}
-	head.Text, head.LatestText, head.Actions = truncateMiddle(head.Text, max(maxAnswerBytes, len(head.Text))/2), "", head.Actions[len(head.Actions)/2:]
-	return []*Incident{head}, nil
-}
-
-func (t *transaction) applySnapshot(cause input) error {
-	if !t.self.IsCommandPost || cause.ID.Sender.ID == t.self.ID {
-		return nil
-	}
-	reader, err := gzip.NewReader(bytes.NewReader(cause.Body))
-	if err != nil {
-		return err
-	}
-	var records []Incident
-	err = json.NewDecoder(io.LimitReader(reader, maxSnapshotBytes)).Decode(&records)
-	if err != nil {
-		return err
-	}
-	for index := range records {
-		t.importIncident(cause, &records[index])
 	}
 	return nil
 }
 
-// rebuildMessage returns a message of a snapshot as if it had arrived with it. It returns false unless the
-// snapshot comes from that message's sender or from a command post.
-func (t *transaction) rebuildMessage(snapshot input, record *Incident, messageID string, author Sender, sentAt time.Time) (rebuilt input, isTrusted bool) {
-	id, err := message.ParseID(messageID)
-	rebuilt.Delivery = message.Delivery{ID: id, Cursor: snapshot.Cursor, SentAt: sentAt, ReceivedAt: snapshot.ReceivedAt}
-	rebuilt.SenderPhone = author.GetContact(t.roster).Phone
-	if record.IsAllHands {
-		rebuilt.Channel = message.AllHands
+// sendSnapshot sends records in as many messages as they need, and waits while the outbox is full.
+func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, records []*Incident) error {
+	bodies, err := encodeSnapshots(records)
+	for delay := snapshotInterval; err == nil && len(bodies) > 0 && realtime.Sleep(ctx, delay); {
+		_, err = l.handheld.SendMessage(ctx, message.Request{Content: message.Content{ContentType: contentTypeSnapshot, Body: bodies[0]}, Recipients: []mesh.NodeID{post}})
+		if errors.Is(err, message.ErrOutboxFull) {
+			delay, err = retryDelay, nil
+		} else {
+			delay, bodies = snapshotInterval, bodies[1:]
+		}
 	}
-	return rebuilt, err == nil && (id.Sender.ID == snapshot.ID.Sender.ID || t.isFromCommandPost(snapshot))
+	return cmp.Or(err, ctx.Err())
 }
 
-// isKeyKnown reports whether a message has created or ended the incident with key. Such a message came to this
-// post directly or in another snapshot, and nothing that follows it can be missing.
-func (t *transaction) isKeyKnown(key string) bool {
-	return t.hasKey(key) || t.hasKey(referencePrefix+key)
-}
-
-// importIncident applies the messages of record that the log lacks, and then its actions.
-func (t *transaction) importIncident(snapshot input, record *Incident) {
-	if record.Kind == KindMarker {
-		cause, isTrusted := t.rebuildMessage(snapshot, record, message.ID{Sender: mesh.Peer{ID: record.SenderID}, Sequence: 1}.String(), record.Sender, record.SentAt)
-		if marker := record.GetMarker(); isTrusted && !t.hasKey(getMarkerID(marker.UID)) {
-			t.applyMarker(cause, *marker)
-		}
-		return
+// askNewMembers repeats the latest catch-up request to the handhelds that this command post did not know at the
+// time. If a handheld is revoked before it has answered, the others are asked for its incidents.
+func (l *Log) askNewMembers(ctx context.Context) error {
+	t := l.beginTransaction(ctx)
+	if l.summary.CatchUpSequence == 0 || l.askedRoster == t.roster {
+		return nil
 	}
-	var trustedIDs []string
-	isMaydayKnown := t.isKeyKnown(getMaydayKey(record.Address))
-	for index, messageID := range record.MessageIDs {
-		seen := Sighting{Sender: record.Sender, SentAt: record.SentAt}
-		if index < len(record.Sightings) {
-			seen = record.Sightings[index]
-		}
-		cause, isTrusted := t.rebuildMessage(snapshot, record, messageID, seen.Sender, seen.SentAt)
-		jobKey := getJobKey(cause.ID.Sender.ID, seen.JobID)
-		switch {
-		case !isTrusted:
-			continue
-		case seen.isWithdrawn():
-			t.withdrawReport(cause, seen.JobID)
-		case t.hasKey(messageID):
-		case record.Kind == KindSurvivor && !t.hasKey(referencePrefix+jobKey):
-			t.addSighting(cause, seen)
-		case record.Kind == KindMayday && !isMaydayKnown:
-			t.applyMayday(cause, client.Mayday{Text: record.Text, Position: record.Position, PositionSource: record.PositionSource})
-		case record.Kind == KindMessage:
-			cause.Body = []byte(record.Text)
-			_ = t.applyUrgentText(cause) // it accepts any text
-		}
-		if t.hasKey(messageID) {
-			trustedIDs = append(trustedIDs, messageID)
-		}
+	page, _, err := l.handheld.ListAllMessages(ctx, message.ID{Sender: mesh.Peer{ID: t.self.ID}, Sequence: l.summary.CatchUpSequence + 1}.String(), 1)
+	request := getLast(page)
+	if err != nil {
+		return fmt.Errorf("read the catch-up request: %w", err)
 	}
-	if record.Kind == KindMayday && isMaydayKnown { // a repetition has only the latest text, and no channel
-		t.updateNamedIncidents(trustedIDs, snapshot, func(known *Incident, _ []string) {
-			known.Text = strings.Trim(strings.Join(getUnion(strings.Split(record.Text, "\n"), strings.Split(known.Text, "\n")), "\n"), "\n")
-			known.IsAllHands = known.IsAllHands || record.IsAllHands
-		})
+	if request.ID.Sequence != l.summary.CatchUpSequence { // the outbox has deleted it
+		l.askedRoster = t.roster
+		return nil
 	}
-	t.importActions(snapshot, record, trustedIDs)
-}
-
-func (t *transaction) importActions(snapshot input, source *Incident, messageIDs []string) {
-	for _, taken := range source.Actions {
-		if !slices.Contains(actionStatuses, taken.Status) {
+	name := fmt.Sprint("catch-up/", request.ID.Sequence)
+	for recipients := range slices.Chunk(listOtherMembers(t.roster, slices.Concat(request.Audience, l.summary.AskedIDs, []mesh.NodeID{t.self.ID})), maxRecipientCount) {
+		repeated := message.Request{Content: message.Content{ContentType: contentTypeCatchUp, Body: []byte(cameraRequestBody)}, Recipients: recipients}
+		if err := t.sendAutomatic(repeated, name); err != nil && !errors.Is(err, message.ErrRevoked) {
+			return fmt.Errorf("ask %v for their open incidents: %w", recipients, err)
+		}
+		l.updateSummary(func(s *summary) { s.AskedIDs = slices.Concat(s.AskedIDs, recipients) })
+		l.requestSummaryWrite()
+	}
+	for _, id := range slices.Concat(request.Undelivered, request.Revoked) {
+		if !t.roster.GetContact(id).IsRevoked || len(t.roster.Contacts) < 2 {
 			continue
 		}
-		named := slices.DeleteFunc(slices.Clone(taken.MessageIDs), func(id string) bool { return !slices.Contains(messageIDs, id) })
-		t.updateNamedIncidents(named, snapshot, func(record *Incident, namedIDs []string) {
-			taken.MessageIDs = namedIDs
-			record.addAction(taken)
-			if record.Briefing == nil {
-				record.Briefing = source.Briefing
-			}
-		})
+		partial := message.Request{Content: message.Content{Channel: message.AllHands, ContentType: contentTypeCatchUp, Body: fmt.Append(nil, revokedRequestPrefix, id)}}
+		if err := t.sendAutomatic(partial, fmt.Sprint(name, "/", id)); err != nil && !errors.Is(err, message.ErrRevoked) {
+			return fmt.Errorf("ask for the open incidents of %s: %w", id, err)
+		}
 	}
+	l.askedRoster = t.roster
+	return nil
 }

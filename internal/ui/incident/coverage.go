@@ -51,8 +51,11 @@ func (t *transaction) applyCoverage(cause input, coverage client.Coverage) {
 	coverage.Scans = slices.DeleteFunc(coverage.Scans, func(scan client.CoveredScan) bool {
 		return len(scan.Footprint) < 3 || slices.ContainsFunc(scan.Footprint, func(corner client.Position) bool { return corner.Validate() != nil })
 	})
+	for index, scan := range coverage.Scans {
+		coverage.Scans[index].CapturedAt = getValidTime(scan.CapturedAt)
+	}
 	if t.self.IsCommandPost && len(coverage.Scans) > 0 {
-		t.log.otherWrites = append(t.log.otherWrites, newJSONWrite(coveragePrefix+cause.ID.String(), storedCoverage{t.getSender(cause), coverage}))
+		t.log.otherWrites = t.log.appendJSONWrite(t.log.otherWrites, coveragePrefix+cause.ID.String(), storedCoverage{t.getSender(cause), coverage})
 		t.addFootprints(coverage.Scans)
 	}
 }

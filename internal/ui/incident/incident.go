@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -81,20 +82,22 @@ type Incident struct {
 	Probability    float64          `json:"probability,omitempty"` // of its most probable person, over all sightings
 	Warnings       []string         `json:"warnings,omitempty"`
 	HasThumbnail   bool             `json:"has_thumbnail,omitempty"`
+	Maydays        []MaydayMessage  `json:"maydays,omitempty"` // in the order of sending; the cancellations, for a reference
 	Sightings      []Sighting       `json:"sightings,omitempty"`
-	Actions        []Action         `json:"actions,omitempty"`
-	MessageIDs     []string         `json:"message_ids,omitempty"` // oldest first; one for each of Sightings
+	Actions        []Action         `json:"actions,omitempty"`     // the deciding one is last; see summarizeActions
+	MessageIDs     []string         `json:"message_ids,omitempty"` // oldest first; one for each of Sightings or Maydays
 	IsAllHands     bool             `json:"all_hands,omitempty"`
-	// Readers lists the phones of this handheld that may see the incident, with "" for the owner. Nil means all.
-	Readers []string `json:"readers,omitempty"`
-	// IsPrivate is set if this handheld sent the incident's messages, and none of them to a command post.
-	IsPrivate  bool      `json:"private,omitempty"`
-	SentAt     time.Time `json:"sent_at"` // by the sender's clock
-	ReceivedAt time.Time `json:"received_at"`
-	EndedAt    time.Time `json:"ended_at,omitzero"`    // when the cancellation or the withdrawal arrived
-	RepeatedAt time.Time `json:"repeated_at,omitzero"` // SentAt of the latest repeat, which may have overtaken earlier messages
-	Cursor     uint64    `json:"cursor"`               // of the inbox entry that last changed it
-	Revision   uint64    `json:"revision"`             // ascends with every message that changes the log
+	// EndStates holds the client.Response.EndState that a command post has announced, by message ID.
+	EndStates map[string]string `json:"end_states,omitempty"`
+	Audience
+	DeletedBy  mesh.NodeID `json:"deleted_by,omitempty"` // the sender of a marker's deletion
+	Origin     string      `json:"origin,omitempty"`     // of a marker's latest edit; see NewOriginKey
+	SentAt     time.Time   `json:"sent_at"`              // by the sender's clock
+	ReceivedAt time.Time   `json:"received_at"`
+	EndedAt    time.Time   `json:"ended_at,omitzero"`    // when the cancellation or the withdrawal arrived
+	RepeatedAt time.Time   `json:"repeated_at,omitzero"` // only in format 3; see upgradeThirdFormat
+	Cursor     uint64      `json:"cursor"`               // of the inbox entry that last changed it
+	Revision   uint64      `json:"revision"`             // ascends with every message that changes the log
 	// Batch is set in a grouped listing if the incident stands for several. It is not stored.
 	Batch *Batch `json:"batch,omitempty"`
 }
@@ -105,16 +108,25 @@ func (i *Incident) IsOpen() bool { return i.State == StateActive && i.Status != 
 func (i *Incident) clone() *Incident {
 	copied := *i
 	copied.Sightings, copied.Actions, copied.MessageIDs = slices.Clone(i.Sightings), slices.Clone(i.Actions), slices.Clone(i.MessageIDs)
+	copied.Maydays, copied.EndStates = slices.Clone(i.Maydays), maps.Clone(i.EndStates)
 	return &copied
 }
 
 func (i *Incident) getLatestMessageID() string { return getLast(i.MessageIDs) }
 
-// getSubject describes the incident in one line.
-func (i *Incident) getSubject() string {
+// formatSubject describes the incident in one line, with text.
+func (i *Incident) formatSubject(text string) string {
 	title := map[string]string{KindMayday: "Mayday", KindMessage: "Urgent message", KindSurvivor: FormatCount(i.DetectionCount, "possible survivor")}[i.Kind]
-	return strings.TrimSuffix(fmt.Sprintf("%s from %s: %.200s", cmp.Or(title, "Marker"), FormatName(i.Callsign, i.Handheld), i.Text), ": ")
+	return strings.TrimSuffix(fmt.Sprintf("%s from %s: %.200s", cmp.Or(title, "Marker"), FormatName(i.Callsign, i.Handheld), text), ": ")
 }
+
+// getSharedSubject has only the texts that all hands received, since a response also reaches persons who lack the others.
+func (i *Incident) getSharedSubject() string {
+	return i.formatSubject(joinTexts(i.listAllHandsMaydays()))
+}
+
+// hasPrivateText reports whether an assignee needs a message of its own for the text.
+func (i *Incident) hasPrivateText() bool { return i.Text != "" && !i.IsAllHands }
 
 // FormatName distinguishes the phones of different handhelds, which may have the same callsign.
 func FormatName(callsign, handheld string) string {

@@ -29,19 +29,25 @@ type entry struct {
 	readers         []string
 	answered        []string // see Incident.listAnswered
 	keys            []string // see Incident.listKeys
+	groupKeys       []string // see Incident.listGroupKeys
+	assignees       []string // see Incident.listAssignees
+	actionID        string   // of the deciding action, if the incident has a Briefing
+	markerVersion   int64
+	author          mesh.NodeID
+	hasEndState     bool // see Briefing.EndState
 	people          []groundPoint
 	revision        uint64
 	cursor          uint64
 	sizeBytes       int64  // an estimate of the record's
 	changeNumber    uint64 // the index's changeCount at the entry's creation
 	isFull          bool   // it takes no further sighting
-	isOwn           bool   // this handheld sent one of its messages to a command post
+	isOwn           bool   // this handheld sent one of its messages
 }
 
 func (e *entry) isOpen() bool { return e.state == StateActive && e.status != client.ResponseClosed }
 
 func (e *entry) isVisibleTo(phone string) bool {
-	return e.readers == nil || slices.Contains(e.readers, phone)
+	return hasReader(e.readers, phone)
 }
 
 // getRank orders incidents by importance. A survivor incident's rank is its probability until it has a verdict
@@ -65,6 +71,7 @@ type index struct {
 	entries     []*entry       // in no order
 	slots       map[string]int // indexes into entries, by incident ID
 	byKey       map[string]*entry
+	groups      map[string][]*entry   // by entry.groupKeys, least recently indexed first
 	cells       map[gridCell][]*entry // the survivor incidents that take sightings, by the cells of their people
 	changeCount uint64
 	sizeBytes   int64 // of all entries
@@ -72,22 +79,25 @@ type index struct {
 
 func getMaydayKey(address string) string { return "mayday/" + address }
 
-func getJobKey(sender mesh.NodeID, jobID string) string {
-	return fmt.Sprintf("job/%s/%.200s", sender, jobID)
-}
+func getJobKey(address, jobID string) string { return fmt.Sprintf("job/%s/%.200s", address, jobID) }
 
-// listKeys returns the names, besides its ID, by which later messages find the incident.
+// getAnyPhoneAddress stands for all phones of handheld in a job key.
+func getAnyPhoneAddress(handheld mesh.NodeID) string { return "@" + handheld.String() }
+
+// listKeys returns the message IDs, besides its own ID, by which later messages find the incident.
 func (i *Incident) listKeys() (keys []string) {
-	if i.Kind == KindReference {
-		return nil
-	}
 	for _, id := range i.MessageIDs {
-		if id != i.ID {
+		if id != i.ID && i.Kind != KindReference {
 			keys = append(keys, id)
 		}
 	}
+	return keys
+}
+
+// listGroupKeys returns the names by which a cancellation or a withdrawal finds the incident and others.
+func (i *Incident) listGroupKeys() (keys []string) {
 	for _, seen := range i.Sightings {
-		keys = append(keys, getJobKey(seen.SenderID, seen.JobID))
+		keys = getUnion(keys, seen.listJobKeys())
 	}
 	if i.Kind == KindMayday {
 		keys = append(keys, getMaydayKey(i.Address))
@@ -97,7 +107,7 @@ func (i *Incident) listKeys() (keys []string) {
 
 func (i *Incident) estimateBytes() int64 {
 	const objectBytes, personBytes = 500, 150
-	sizeBytes := objectBytes*(1+len(i.Sightings)+len(i.Actions)) + len(i.Name) + len(i.Text) + len(i.LatestText)
+	sizeBytes := objectBytes*(1+len(i.Sightings)+len(i.Maydays)+len(i.Actions)) + len(i.Name) + len(i.Text) + len(i.LatestText) + countTextBytes(i.Maydays)
 	for _, seen := range i.Sightings {
 		sizeBytes += personBytes * len(seen.People)
 	}
@@ -110,6 +120,13 @@ func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 		assigneeAddress: record.AssigneeAddress, batchID: record.getBatchID(), at: record.At, probability: record.Probability, readers: record.Readers,
 		answered: record.listAnswered(), keys: record.listKeys(), revision: record.Revision, cursor: record.Cursor,
 		isFull: len(record.Sightings) >= maxIncidentMessages, isOwn: record.SenderID == self, sizeBytes: record.estimateBytes(),
+		groupKeys: record.listGroupKeys(), assignees: record.listAssignees(), author: record.SenderID,
+	}
+	if record.Briefing != nil {
+		added.actionID, added.hasEndState = getLast(record.Actions).MessageID, record.Briefing.EndState != ""
+	}
+	if record.Kind == KindMarker {
+		added.markerVersion = record.GetMarker().Version
 	}
 	texts := []string{record.Callsign, formatTeam(record.Team), record.Name, record.Text, record.Assignee, record.AssigneeAddress}
 	for _, taken := range record.Actions {
@@ -118,7 +135,7 @@ func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 	for _, seen := range record.Sightings {
 		texts, added.isOwn = append(texts, seen.Callsign, formatTeam(seen.Team), seen.ImageName), added.isOwn || seen.SenderID == self
 	}
-	added.text, added.isOwn = foldText(strings.Join(getUnion(nil, texts), "\x00")), added.isOwn && !record.IsPrivate
+	added.text = foldText(strings.Join(getUnion(nil, texts), "\x00"))
 	added.order = -1
 	if record.Marker != nil && record.Marker.CoTType == client.CoTTypeCasevac {
 		added.probability = 1
@@ -171,11 +188,10 @@ func (x *index) setEntry(added *entry) {
 		x.slots[added.id], x.entries = len(x.entries), append(x.entries, added)
 	}
 	for _, key := range added.keys {
-		// Of a sender's maydays, the key names the open one, or else the most recently changed.
-		other := x.byKey[key]
-		if other == nil || added.isOpen() && !other.isOpen() || added.isOpen() == other.isOpen() && added.revision > other.revision {
-			x.byKey[key] = added
-		}
+		x.byKey[key] = added
+	}
+	for _, key := range added.groupKeys {
+		x.groups[key] = append(x.groups[key], added)
 	}
 	for _, person := range added.people {
 		if cell := getMatchCell(person); getLast(x.cells[cell]) != added {
@@ -204,11 +220,17 @@ func (x *index) unlinkEntry(removed *entry) {
 			delete(x.byKey, key)
 		}
 	}
+	for _, key := range removed.groupKeys {
+		unlinkMember(x.groups, key, removed)
+	}
 	for _, person := range removed.people {
-		cell := getMatchCell(person)
-		x.cells[cell] = slices.DeleteFunc(x.cells[cell], func(other *entry) bool { return other == removed })
-		if len(x.cells[cell]) == 0 {
-			delete(x.cells, cell)
-		}
+		unlinkMember(x.cells, getMatchCell(person), removed)
+	}
+}
+
+func unlinkMember[Key comparable](sets map[Key][]*entry, key Key, removed *entry) {
+	sets[key] = slices.DeleteFunc(sets[key], func(other *entry) bool { return other == removed })
+	if len(sets[key]) == 0 {
+		delete(sets, key)
 	}
 }

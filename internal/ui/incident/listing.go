@@ -63,9 +63,8 @@ func (l *Log) findMatches(query Query) []*entry {
 		}
 	}
 	l.mutex.RUnlock()
-	isOnlyOwn := query.isForCatchUp && !l.handheld.GetContact().IsCommandPost
 	return l.filterEntries(func(e *entry) bool {
-		return query.matchesEntry(e) && (query.MessageIDs == nil || namedIDs[e.id]) && (isOnlyOwn && e.isOwn || !isOnlyOwn && e.isVisibleTo(query.Reader))
+		return query.matchesEntry(e) && (query.MessageIDs == nil || namedIDs[e.id]) && e.isVisibleTo(query.Reader)
 	})
 }
 
@@ -187,7 +186,7 @@ func (l *Log) GetIncident(ctx context.Context, reader, id string) (*Incident, er
 	if err != nil {
 		return nil, err
 	}
-	if record := records[0]; record != nil && record.Kind != KindReference && (record.Readers == nil || slices.Contains(record.Readers, reader)) {
+	if record := records[0]; record != nil && record.Kind != KindReference && hasReader(record.Readers, reader) {
 		return record, nil
 	}
 	return nil, fmt.Errorf("incident %q %w", id, service.ErrNotFound)

@@ -42,6 +42,7 @@ type Handheld interface {
 	ListAllMessages(ctx context.Context, beforeID string, limit int) (statuses []message.Status, hasMore bool, err error)
 	ListAddressees(delivery message.Delivery) []string
 	SendMessage(ctx context.Context, request message.Request) (message.Status, error)
+	SetHistory(history service.History)
 	ListPositions(ctx context.Context) ([]service.PositionReport, error)
 	ReadRecords(ctx context.Context, keys []string) ([]service.Record, error)
 	VisitRecords(ctx context.Context, prefix string, visit func(service.Record) error) error
@@ -92,9 +93,12 @@ type Log struct {
 	acknowledged   uint64            // the inbox cursor
 	writeErr       error
 	trackedAt      time.Time
-	trackedIDs     map[string]bool      // see Incident.isTracked
-	dueBriefingIDs map[string]bool      // see transaction.needsBriefing
-	isCameraAsked  map[mesh.NodeID]bool // for each camera that was heard from
+	trackedIDs     map[string]bool         // see Incident.isTracked
+	dueBriefingIDs map[string]bool         // see transaction.needsBriefing
+	isCameraAsked  map[mesh.NodeID]bool    // for each camera that was heard from
+	askedRoster    *service.Roster         // whose members have all been asked for a catch-up, or nil
+	repeats        map[string]*repeatState // by incident ID
+	repeatRoster   *service.Roster         // whose members have been sent the maydays as they are now, or nil
 }
 
 // New returns a log that is empty until Run has loaded it.
@@ -102,9 +106,10 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 	return &Log{
 		handheld: handheld, logger: logger, wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), catchUpWakeups: make(chan struct{}, 1),
 		loaded: make(chan struct{}), changed: make(chan struct{}), answeredCatchUps: make(chan string), unreadableIDs: make(chan string, 1),
-		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, cells: map[gridCell][]*entry{}},
+		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, groups: map[string][]*entry{}, cells: map[gridCell][]*entry{}},
 		coverage:  coverageMap{tiles: map[gridCell]*tile{}},
 		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{}, isCameraAsked: map[mesh.NodeID]bool{},
+		repeats: map[string]*repeatState{},
 	}
 }
 
@@ -124,6 +129,7 @@ func (l *Log) Run(ctx context.Context) {
 	if l.handheld.ObserveMessages(ctx, onSent, func() { signalChannel(l.wakeups) }) != nil || l.handheld.RegisterLog(ctx) != nil {
 		return // the process is stopping
 	}
+	l.handheld.SetHistory(l)
 	for err := l.loadRecords(ctx); err != nil; err = l.loadRecords(ctx) {
 		l.setError(ctx, err)
 		if !realtime.Sleep(ctx, retryDelay) {
@@ -154,7 +160,7 @@ func (l *Log) followMessages(ctx context.Context) {
 		case id := <-l.unreadableIDs:
 			l.beginTransaction(ctx).getIncident(id) // records the loss
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.sendBriefings(ctx), l.askCameras(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx), l.askCameras(ctx), l.askNewMembers(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -167,9 +173,9 @@ func (l *Log) followMessages(ctx context.Context) {
 		case maintenance != nil:
 		case l.err != nil:
 			maintenance = time.After(retryDelay)
-		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0:
+		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0 || l.repeatRoster == nil:
 			maintenance = time.After(writeDelay)
-		case len(l.trackedIDs) > 0:
+		case len(l.trackedIDs) > 0 || l.summary.CatchUpSequence != 0: // both also follow the roster
 			maintenance = time.After(trackingInterval)
 		}
 	}
@@ -196,7 +202,7 @@ func (l *Log) applyNewMessages(ctx context.Context) error {
 		t := l.beginTransaction(ctx)
 		for _, delivery := range page.Deliveries {
 			if delivery.ID.Sender.ID != t.self.ID {
-				t.applyMessage(input{Delivery: delivery, readers: l.handheld.ListAddressees(delivery)})
+				t.applyMessage(input{Delivery: delivery, audience: t.getReceivedAudience(delivery)})
 			}
 			if t.err != nil {
 				return t.err
@@ -249,6 +255,19 @@ func (l *Log) applySentMessages(t *transaction) error {
 		l.updateSummary(func(s *summary) { s.OutboxSequence = sent.ID.Sequence })
 	}
 	return nil
+}
+
+// findSentMessage returns false if the outbox has deleted the message.
+func (t *transaction) findSentMessage(messageID string) (message.Status, bool) {
+	id, err := message.ParseID(messageID)
+	if err != nil || t.err != nil {
+		return message.Status{}, false
+	}
+	page, _, err := t.log.handheld.ListAllMessages(t.ctx, message.ID{Sender: id.Sender, Sequence: id.Sequence + 1}.String(), 1)
+	if err != nil {
+		t.err = fmt.Errorf("read the outbox: %w", err)
+	}
+	return getLast(page), getLast(page).ID == id
 }
 
 func (l *Log) updateSummary(update func(*summary)) {

@@ -1,8 +1,11 @@
 package incident
 
 import (
+	"cmp"
 	"errors"
+	"reflect"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -85,6 +88,7 @@ func (t *transaction) migrateRecord(stored service.Record) {
 			}
 			record.Probability, record.LatestText = record.Confidence, record.Text
 			l.updateSummary(func(s *summary) { s.Cursor = max(s.Cursor, record.Cursor) })
+			t.upgradeThirdFormat(record)
 			t.indexIncident(record, true)
 		})
 	}
@@ -118,4 +122,50 @@ func (i *Incident) upgradeFirstFormat() {
 		Sender: i.Sender, JobID: i.JobID, DetectionCount: i.DetectionCount, Confidence: i.Confidence, SentAt: i.SentAt,
 		Position: i.Position, PositionSource: i.PositionSource, Warnings: i.Warnings, People: []Person{detected},
 	}}
+}
+
+// upgradeThirdFormat derives what a record of format 3 lacks, and reports whether that has changed it.
+func (t *transaction) upgradeThirdFormat(record *Incident) (isChanged bool) {
+	previous := record.clone()
+	record.deriveMessageFields()
+	// A message to one person of a command post was not marked as private.
+	if record.Readers != nil && !record.IsPrivate && record.Addressees == nil && record.SenderID != t.self.ID {
+		record.IsPrivate = true
+		for _, phone := range record.Readers {
+			record.Addressees = append(record.Addressees, Addressee{t.self.ID, phone})
+		}
+	} else if record.Readers != nil && record.SenderID == t.self.ID && record.Kind != KindMarker {
+		if sent, isFound := t.findSentMessage(record.getLatestMessageID()); isFound {
+			record.Audience = t.getSentAudience(sent)
+		}
+	}
+	record.summarizeActions()
+	return !reflect.DeepEqual(previous, record)
+}
+
+// deriveMessageFields fills in Maydays, EndStates and a marker's version, if the record has only their summaries.
+func (i *Incident) deriveMessageFields() {
+	if i.Briefing != nil && i.EndStates == nil {
+		i.setEndState(i.MessageIDs, i.Briefing.EndState)
+	}
+	if marker := i.GetMarker(); i.Kind == KindMarker && marker.Version == 0 {
+		marker.Name, marker.Remarks, marker.Position, marker.Deleted = "", "", nil, false
+		marker.Version, i.Marker = max(i.SentAt.UnixMilli(), i.EndedAt.UnixMilli()), marker
+	}
+	if i.Kind != KindMayday || i.Maydays != nil || len(i.MessageIDs) == 0 {
+		return
+	}
+	for index, id := range i.MessageIDs {
+		i.Maydays = append(i.Maydays, MaydayMessage{ID: id, After: i.MessageIDs[max(0, index-1):index], IsAllHands: i.IsAllHands, SentAt: i.SentAt, ReceivedAt: i.ReceivedAt})
+	}
+	first, last := &i.Maydays[0], &i.Maydays[len(i.Maydays)-1]
+	first.Text = i.Text
+	if first != last {
+		first.Text, last.Text = strings.TrimSuffix(i.Text, "\n"+i.LatestText), i.LatestText
+	}
+	last.Position, last.PositionSource, last.SenderStart, last.ReceivedAt = i.Position, i.PositionSource, i.SenderStart, cmp.Or(i.PositionAt, i.ReceivedAt)
+	if i.RepeatedAt.After(last.SentAt) {
+		last.SentAt = i.RepeatedAt
+	}
+	i.RepeatedAt = time.Time{}
 }

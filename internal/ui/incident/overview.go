@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -94,7 +96,9 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 	progress := l.GetProgress()
 	alerts := Alerts{Totals: Totals{AlarmProbability: AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults}
 	address, teamAddress := person.Address(), client.AddressTeamPrefix+person.Team
-	isOwnAddress := func(other string) bool { return other == address || other == teamAddress }
+	isOwnAddress := func(other string) bool {
+		return other == address || strings.HasPrefix(other, client.AddressTeamPrefix) && identity.FoldCallsign(other) == identity.FoldCallsign(teamAddress)
+	}
 	var open, ended []*entry
 	answered := l.filterEntries(func(e *entry) bool {
 		if e.isVisibleTo(person.Phone) {
@@ -105,12 +109,55 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 				ended = append(ended, e)
 			}
 		}
-		return e.isOpen() && isOwnAddress(e.assigneeAddress) || e.cursor > after && slices.ContainsFunc(e.answered, isOwnAddress)
+		return slices.ContainsFunc(e.assignees, isOwnAddress) || e.cursor > after && slices.ContainsFunc(e.answered, isOwnAddress)
 	})
 	slices.SortFunc(open, compareByChange)
 	slices.SortFunc(answered, compareByChange)
 	var maydayErr, answerErr error
 	alerts.Maydays, maydayErr = l.readEntries(ctx, append(open, selectFirst(ended, maxEndedMaydays, compareByChange)...))
-	alerts.Answered, answerErr = l.readEntries(ctx, answered)
+	alerts.Answered, answerErr = l.readEntries(ctx, selectOnePerAssignment(answered, isOwnAddress))
+	for index, record := range alerts.Answered {
+		alerts.Answered[index] = record.getAssigneeView(isOwnAddress, teamAddress)
+	}
 	return alerts, errors.Join(maydayErr, answerErr)
+}
+
+// selectOnePerAssignment keeps one of the entries that a response has briefed together: an open incident,
+// or else an open reference. The command post's incident lasts while any of its messages does.
+func selectOnePerAssignment(entries []*entry, isOwnAddress func(string) bool) []*entry {
+	getRank := func(e *entry) int {
+		isLive := e.isOpen() && !e.hasEndState
+		return slices.Index([]bool{isLive && e.kind != KindReference, isLive, e.kind != KindReference, true}, true)
+	}
+	shown := map[string]*entry{}
+	for _, e := range entries {
+		if other := shown[e.actionID]; other == nil || cmp.Or(cmp.Compare(getRank(e), getRank(other)), cmp.Compare(e.id, other.id)) < 0 {
+			shown[e.actionID] = e
+		}
+	}
+	return slices.DeleteFunc(entries, func(e *entry) bool {
+		hasOtherAssignment := !isOwnAddress(e.assigneeAddress) && slices.ContainsFunc(e.assignees, isOwnAddress)
+		return e.actionID != "" && shown[e.actionID] != e && !hasOtherAssignment
+	})
+}
+
+// getAssigneeView returns a copy that shows the person's own assignment, if the incident has one, and that spells
+// the person's team as teamAddress does.
+func (i *Incident) getAssigneeView(isOwnAddress func(string) bool, teamAddress string) *Incident {
+	view := i.clone()
+	for _, taken := range i.listAssignments() {
+		if isOwnAddress(taken.AssigneeAddress) && !isOwnAddress(view.AssigneeAddress) {
+			view.showAssignment(taken)
+		}
+	}
+	addresses := []*string{&view.AssigneeAddress}
+	for index := range view.Actions {
+		addresses = append(addresses, &view.Actions[index].AssigneeAddress)
+	}
+	for _, address := range addresses {
+		if strings.HasPrefix(*address, client.AddressTeamPrefix) && isOwnAddress(*address) {
+			*address = teamAddress
+		}
+	}
+	return view
 }

@@ -18,6 +18,8 @@ const (
 	// minMovementM exceeds the noise of two GPS fixes.
 	minMovementM     = 30.0
 	trackingInterval = time.Second
+	// maxPhoneFixAge is how long a phone's own fix is preferred to the position of its handheld.
+	maxPhoneFixAge = 2 * time.Minute
 	// positionRefreshInterval is how often the time of an unchanged last known position is renewed.
 	positionRefreshInterval = 30 * time.Second
 	// maxTrackedPerPass bounds the work of one pass. Map order selects other incidents in the next.
@@ -109,7 +111,11 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 	if !isKnown && record.Position == nil {
 		known = t.positions[record.SenderID.String()]
 	}
-	if !known.reportedAt.After(record.PositionAt) {
+	if now := time.Now().UTC(); record.PositionAt.After(now) { // the clock has stepped back
+		record.PositionAt = now
+		return true
+	}
+	if !known.reportedAt.After(record.PositionAt) || record.PositionSource == client.PositionSourcePairedHandheld && time.Since(known.reportedAt) > maxPhoneFixAge {
 		return false
 	}
 	if record.Position == nil || record.PositionSource != "" {

@@ -55,7 +55,6 @@ type Query struct {
 	Before                uint64 // a revision
 	Offset, Limit         uint64
 	text                  string // folded
-	isForCatchUp          bool
 }
 
 // ParseQuery reads the parameters of a listing. An empty value is the same as none.

@@ -13,11 +13,14 @@ import (
 const maxPeople = 200
 
 func (t *transaction) applySurvivorReport(cause input, report client.SurvivorReport) {
+	cause.ID, cause.SenderPhone = getOriginalID(cause, report.RepeatOf), cmp.Or(cause.SenderPhone, report.SubmittedBy)
 	if report.IsWithdrawn {
 		t.withdrawReport(cause, report.JobID)
 		return
 	}
-	cause.SenderPhone = cmp.Or(cause.SenderPhone, report.SubmittedBy)
+	if t.hasKey(cause.ID.String()) {
+		return
+	}
 	seen := Sighting{
 		JobID: report.JobID, ImageName: report.ImageName, Batch: report.Batch, DetectionCount: report.DetectionCount, Confidence: report.Confidence,
 		Position: report.Position, PositionSource: report.PositionSource, Warnings: report.Warnings, CapturedAt: report.CapturedAt,
@@ -52,37 +55,61 @@ func (t *transaction) addSighting(cause input, seen Sighting) {
 	for index := range seen.People {
 		seen.People[index].Position = getValidPosition(seen.People[index].Position)
 	}
-	record := t.findSightedIncident(seen)
+	seen.CapturedAt = getValidTime(seen.CapturedAt)
+	for _, key := range []string{getJobKey(seen.Address, seen.JobID), getJobKey(seen.SenderID.String(), seen.JobID)} {
+		if t.hasKey(referencePrefix + key) {
+			seen.WithdrawnAt = cause.ReceivedAt.UTC()
+		}
+	}
+	record := t.findSightedIncident(seen, cause.audience)
 	if record == nil {
 		record = t.newIncident(KindSurvivor, cause)
 	}
 	record.Sightings = append(record.Sightings, seen)
-	record.summarizeSightings()
+	record.summarizeSightings(cause)
 	t.saveWithMessage(record, cause)
 }
 
-// withdrawReport lets only the handheld that sent a report withdraw it.
-func (t *transaction) withdrawReport(cause input, jobID string) {
-	key := getJobKey(cause.ID.Sender.ID, jobID)
-	record := t.getIncident(key)
-	if record == nil {
-		t.endIncident(key, StateWithdrawn, cause)
-		return
+// listJobKeys returns the keys by which the sender, and the owner of a sending phone's handheld, withdraw the sighting.
+func (s Sighting) listJobKeys() []string {
+	if s.Handheld == "" {
+		return []string{getJobKey(s.SenderID.String(), s.JobID)}
 	}
-	for index, seen := range record.Sightings {
-		if seen.SenderID == cause.ID.Sender.ID && seen.JobID == jobID && !seen.isWithdrawn() {
-			record.Sightings[index].WithdrawnAt = cause.ReceivedAt.UTC()
-		}
-	}
-	record.summarizeSightings()
-	if len(record.ListValidSightings()) == 0 && record.State == StateActive {
-		record.State, record.EndedAt = StateWithdrawn, cause.ReceivedAt.UTC()
-	}
-	t.saveIncident(record, cause.Cursor)
+	return []string{getJobKey(s.Address, s.JobID), getJobKey(getAnyPhoneAddress(s.SenderID), s.JobID)}
 }
 
-// findSightedIncident returns an open incident that has one of the people of seen, or nil.
-func (t *transaction) findSightedIncident(seen Sighting) *Incident {
+// withdrawReport lets only the person who sent a report, or the owner of that handheld, withdraw it. If the
+// report has not arrived, a reference keeps the withdrawal for it.
+func (t *transaction) withdrawReport(cause input, jobID string) {
+	key, groups := getJobKey(t.getSender(cause).Address, jobID), t.log.index.groups
+	if phoneKey := getJobKey(getAnyPhoneAddress(cause.ID.Sender.ID), jobID); cause.SenderPhone == "" && groups[key] == nil && groups[phoneKey] != nil {
+		key = phoneKey
+	}
+	records := t.getIncidents(groups[key])
+	if len(records) == 0 && !t.hasKey(referencePrefix+key) {
+		reference := t.getReference(key)
+		reference.State, reference.EndedAt = StateWithdrawn, cause.ReceivedAt.UTC()
+		t.saveIncident(reference, cause.Cursor)
+	}
+	for _, record := range records {
+		validCount := len(record.ListValidSightings())
+		for index, seen := range record.Sightings {
+			if slices.Contains(seen.listJobKeys(), key) && !seen.isWithdrawn() {
+				record.Sightings[index].WithdrawnAt = cause.ReceivedAt.UTC()
+			}
+		}
+		if len(record.ListValidSightings()) < validCount {
+			record.summarizeSightings(cause)
+			t.saveIncident(record, cause.Cursor)
+		}
+	}
+}
+
+// findSightedIncident returns an open incident with audience that has one of the people of seen, or nil.
+func (t *transaction) findSightedIncident(seen Sighting, audience Audience) *Incident {
+	if seen.isWithdrawn() {
+		return nil
+	}
 	for _, detected := range seen.People {
 		if detected.Position == nil {
 			continue
@@ -90,9 +117,12 @@ func (t *transaction) findSightedIncident(seen Sighting) *Incident {
 		point := newGroundPoint(t.roster.Origin, detected.Position)
 		center := getMatchCell(point)
 		for offset := range 9 {
-			for _, candidate := range t.log.index.cells[gridCell{center.column + offset%3 - 1, center.row + offset/3 - 1}] {
-				if slices.ContainsFunc(candidate.people, point.canMatch) {
-					return t.getIncident(candidate.id)
+			for _, candidate := range slices.Clone(t.log.index.cells[gridCell{center.column + offset%3 - 1, center.row + offset/3 - 1}]) {
+				if !slices.ContainsFunc(candidate.people, point.canMatch) {
+					continue
+				}
+				if record := t.getIncident(candidate.id); record != nil && record.hasAudience(audience) {
+					return record
 				}
 			}
 		}

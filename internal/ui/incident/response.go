@@ -64,6 +64,8 @@ func (r ResponseRequest) checkIncident(record *Incident) error {
 		return fmt.Errorf("%w: it has a new message; read it, then act again", ErrChanged)
 	case r.LatestActionID != nil && *r.LatestActionID != last.MessageID:
 		return fmt.Errorf("%w: another operator has just %s it; check it, then act again", ErrChanged, last.Status)
+	case record.State != StateActive && r.Status == client.ResponseAssigned:
+		return fmt.Errorf("%w: its sender has %s it", ErrChanged, record.State)
 	}
 	return nil
 }
@@ -133,8 +135,7 @@ func (l *Log) getCurrentIncident(ctx context.Context, id string) (*Incident, err
 }
 
 func buildResponse(roster *service.Roster, record *Incident, request ResponseRequest) (client.Response, error) {
-	last := getLast(record.Actions)
-	response := client.Response{Sequence: last.Sequence + 1, Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text}
+	response := client.Response{Sequence: record.getLastSequence() + 1, Status: request.Status, Assignee: record.Assignee, AssigneeAddress: record.AssigneeAddress, Text: request.Text}
 	if request.Assignee != nil {
 		assigned, err := resolveAssignee(roster, *request.Assignee)
 		if err != nil {
@@ -151,40 +152,64 @@ func buildResponse(roster *service.Roster, record *Incident, request ResponseReq
 	return response, request.checkIncident(record)
 }
 
-// sendResponse completes response and sends it to everybody who got a message of records, and to their old and
-// new assignees.
-func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records []*Incident, response client.Response) error {
-	roster, first := l.handheld.GetRoster(), records[0]
-	request := message.Request{Content: message.Content{ContentType: client.ContentTypeResponse}, IdempotencyKey: idempotencyKey}
-	request.Urgent = first.Kind != KindSurvivor || first.Assignee != "" || response.Assignee != "" || response.Text != ""
-	senders, recipients := map[Sender]bool{}, []mesh.NodeID{l.handheld.GetContact().ID}
+// listResponseRecipients returns everybody who may have got a message of records, and their old and new assignees.
+func listResponseRecipients(roster *service.Roster, records []*Incident, assigneeAddress string) (recipients []mesh.NodeID) {
+	senders, addresses := map[Sender]bool{}, map[string]bool{assigneeAddress: true}
 	for _, record := range records {
-		response.MessageIDs, senders[record.Sender] = append(response.MessageIDs, record.MessageIDs...), true
+		senders[record.Sender] = true
 		for _, seen := range record.Sightings {
 			senders[seen.Sender] = true
 		}
-		for _, taken := range append(slices.Clip(record.Actions), Action{AssigneeAddress: response.AssigneeAddress}) {
-			assigned, _ := resolveAssignee(roster, taken.AssigneeAddress) // a revoked assignee needs no notice
-			recipients = append(recipients, assigned.handhelds...)
+		for _, taken := range record.Actions {
+			addresses[taken.AssigneeAddress] = true
 		}
 	}
 	for sender := range senders {
-		formerTeam, _ := resolveAssignee(roster, client.AddressTeamPrefix+sender.Team) // the sender may have changed teams, or have none
-		recipients = slices.Concat(recipients, roster.GetAudience(sender.SenderID), formerTeam.handhelds)
+		addresses[client.AddressTeamPrefix+sender.Team] = true // the sender may have changed teams, or have none
+		recipients = append(recipients, roster.GetAudience(sender.SenderID)...)
 	}
-	slices.Sort(recipients)
-	request.Recipients = slices.DeleteFunc(slices.Compact(recipients), func(id mesh.NodeID) bool { return roster.GetContact(id).IsRevoked })
-	response.Subject = FormatCount(len(records), "finding") + " from " + FormatName(first.Callsign, first.Handheld)
-	if len(records) == 1 {
-		response.Subject = first.getSubject()
-		if first.IsAllHands {
-			request.Channel, request.Recipients, request.IncludesSender = message.AllHands, nil, true
-		}
+	for address := range addresses {
+		assigned, _ := resolveAssignee(roster, address) // a revoked assignee needs no notice
+		recipients = append(recipients, assigned.handhelds...)
+	}
+	return slices.DeleteFunc(recipients, func(id mesh.NodeID) bool { return roster.GetContact(id).IsRevoked })
+}
+
+// addressAssignee returns a request for the assignee and the owner of the command post self, and nobody else.
+func addressAssignee(roster *service.Roster, self mesh.NodeID, assigneeAddress string) message.Request {
+	request, err := roster.AddressMessage(service.Contact{}, []string{assigneeAddress, self.String()})
+	if err != nil { // the assignee is revoked
+		return message.Request{Content: message.Content{RecipientPhones: []message.Phone{{Handheld: self}}}, Recipients: []mesh.NodeID{self}}
+	}
+	request.Channel = ""
+	return request
+}
+
+// sendResponse completes response and sends it to listResponseRecipients. A text that they did not all get
+// is left out, and follows in an update for the assignee alone.
+func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records []*Incident, response client.Response) error {
+	roster, self, first := l.handheld.GetRoster(), l.handheld.GetContact().ID, records[0]
+	var request message.Request
+	response.Subject = first.getSharedSubject()
+	switch {
+	case len(records) == 1 && first.IsAllHands:
+		request.Channel, request.IncludesSender = message.AllHands, true
+	case response.IsUpdate && first.hasPrivateText():
+		request, response.Subject = addressAssignee(roster, self, response.AssigneeAddress), first.formatSubject(first.Text)
+	default:
+		request.Recipients = slices.Compact(slices.Sorted(slices.Values(append(listResponseRecipients(roster, records, response.AssigneeAddress), self))))
+	}
+	request.ContentType, request.IdempotencyKey = client.ContentTypeResponse, idempotencyKey
+	request.Urgent = first.Kind != KindSurvivor || first.Assignee != "" || response.Assignee != "" || response.Text != ""
+	for _, record := range records {
+		response.MessageIDs = append(response.MessageIDs, record.MessageIDs...)
+	}
+	if len(records) > 1 {
+		response.Subject = FormatCount(len(records), "finding") + " from " + FormatName(first.Callsign, first.Handheld)
 	}
 	if response.Assignee != "" {
 		response.Position, response.PositionSource, response.SenderPosition, response.EndState = first.Position, first.PositionSource, first.SenderPosition, first.getEndState()
-	} else if first.Kind == KindMessage { // the sender's team did not get its text
-		response.Subject = "Urgent message from " + FormatName(first.Callsign, first.Handheld)
+		response.IsMayday = first.Kind == KindMayday
 	}
 	request.Body, _ = json.Marshal(response) // every number was decoded from JSON
 	_, err := l.handheld.SendMessage(ctx, request)
@@ -214,12 +239,14 @@ func (l *Log) CloseBatch(ctx context.Context, closure BatchClosure) (closedCount
 	records := slices.DeleteFunc(list.Incidents, func(record *Incident) bool {
 		return record.getBatchID() != closure.Batch || closure.Revision != 0 && record.Revision > closure.Revision
 	})
+	// Each closure continues the chain of its own incident, so that it beats no other post's concurrent action.
+	slices.SortStableFunc(records, func(a, b *Incident) int { return cmp.Compare(a.getLastSequence(), b.getLastSequence()) })
 	for closedCount < len(records) && err == nil {
-		response, end := client.Response{Status: client.ResponseClosed}, closedCount
-		for messageCount := 0; end < len(records) && messageCount < maxClosedMessages; end++ {
+		sequence, end := records[closedCount].getLastSequence(), closedCount
+		for messageCount := 0; end < len(records) && messageCount < maxClosedMessages && records[end].getLastSequence() == sequence; end++ {
 			messageCount += len(records[end].MessageIDs)
-			response.Sequence = max(response.Sequence, getLast(records[end].Actions).Sequence+1)
 		}
+		response := client.Response{Sequence: sequence + 1, Status: client.ResponseClosed}
 		closedCount, err = end, l.sendResponse(ctx, "", records[closedCount:end], response)
 	}
 	return closedCount, errors.Join(err, l.applyPending(ctx))

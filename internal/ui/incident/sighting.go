@@ -165,20 +165,37 @@ func (i *Incident) ListValidSightings() []Sighting {
 	return slices.DeleteFunc(slices.Clone(i.Sightings), Sighting.isWithdrawn)
 }
 
-// summarizeSightings derives the incident's fields from the valid sightings. The position is the most precise one.
-func (i *Incident) summarizeSightings() {
-	valid := i.ListValidSightings()
-	if len(valid) == 0 {
-		return
-	}
+// locateSightings returns the most precise position of the most probable person, and the sighting that gives it.
+// Without a person on the ground, it is that of the first sighting.
+func locateSightings(sightings []Sighting) (position *client.Position, source *Sighting) {
 	getUncertainty := func(seen Sighting) float64 {
 		if seen.PositionSource != client.PositionSourceGround || seen.Position == nil {
 			return math.Inf(1)
 		}
 		return seen.Position.UncertaintyM
 	}
-	best := slices.MinFunc(valid, func(a, b Sighting) int { return cmp.Compare(getUncertainty(a), getUncertainty(b)) })
-	i.Position, i.PositionSource, i.JobID, i.Name = best.Position, best.PositionSource, best.JobID, best.ImageName
+	best, people := slices.MinFunc(sightings, func(a, b Sighting) int { return cmp.Compare(getUncertainty(a), getUncertainty(b)) }), listPeople(sightings)
+	if len(people) == 0 || math.IsInf(getUncertainty(best), 1) {
+		return best.Position, &best
+	}
+	person := slices.MaxFunc(people, func(a, b DistinctPerson) int { return cmp.Compare(a.GetProbability(), b.GetProbability()) })
+	detected := slices.MinFunc(person.Detections, func(a, b Detection) int { return cmp.Compare(a.Position.UncertaintyM, b.Position.UncertaintyM) })
+	best = *detected.Sighting
+	best.PositionSource = client.PositionSourceGround
+	return detected.Position, &best
+}
+
+// summarizeSightings derives the incident's fields from the valid sightings, after cause has changed them.
+func (i *Incident) summarizeSightings(cause input) {
+	valid := i.ListValidSightings()
+	if len(valid) == 0 && i.State == StateActive {
+		i.State, i.EndedAt = StateWithdrawn, cause.ReceivedAt.UTC()
+	}
+	if len(valid) == 0 {
+		return
+	}
+	position, best := locateSightings(valid)
+	i.Position, i.PositionSource, i.JobID, i.Name = position, best.PositionSource, best.JobID, best.ImageName
 	i.DetectionCount, i.Confidence, i.Probability, i.Warnings = countPeople(valid), 0, 0, nil
 	for _, seen := range valid {
 		i.Confidence, i.Warnings = max(i.Confidence, seen.Confidence), getUnion(i.Warnings, seen.Warnings)

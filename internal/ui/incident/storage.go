@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -17,10 +18,13 @@ const (
 	summaryKey     = "incident/summary"
 	recordPrefix   = "incident/record/"   // incident ID: the Incident
 	coveragePrefix = "incident/coverage/" // message ID: a storedCoverage
+	repeatPrefix   = "incident/repeat/"   // incident ID: a repeatState
 	picturePrefix  = "console/picture/"   // picture ID: a JPEG that came within its report
 )
 
 const (
+	// recordFormat is the summary.Format of records that need no upgrade.
+	recordFormat = 4
 	// maxRecentCount is the number of changed incidents that stay decoded in memory.
 	maxRecentCount = 2048
 	// A rescuer's log has at most maxIncidentCount incidents. Above minLogBytes it is also no larger than the free space.
@@ -34,9 +38,12 @@ type summary struct {
 	Cursor          uint64   `json:"cursor"`          // of the last inbox entry that was applied
 	OutboxSequence  uint64   `json:"outbox_sequence"` // of the last sent message that was applied
 	Revision        uint64   `json:"revision"`
-	CatchUpIDs      []string `json:"catch_up_ids,omitempty"`      // the message IDs of the requests that are not yet answered
+	CatchUpIDs      []string `json:"catch_up_ids,omitempty"`      // the unanswered requests: a message ID, then any revoked author
 	CatchUpSequence uint64   `json:"catch_up_sequence,omitempty"` // of this command post's latest request to all hands
-	HasLostMessages bool     `json:"has_lost_messages,omitempty"`
+	// AskedIDs lists the handhelds outside that request's audience that have been asked since.
+	AskedIDs        []mesh.NodeID `json:"asked_ids,omitempty"`
+	Format          int           `json:"format,omitempty"` // of the records; absent up to format 3
+	HasLostMessages bool          `json:"has_lost_messages,omitempty"`
 	lostRecordCount int
 }
 
@@ -52,9 +59,14 @@ func decodeRecord[T any](record service.Record) (*T, error) {
 	return value, nil
 }
 
-func newJSONWrite(key string, value any) store.Operation {
-	encoded, _ := json.Marshal(value) // every number and time was decoded from JSON, or checked by getSentTime
-	return store.Operation{Key: key, Value: encoded, Archive: true}
+// appendJSONWrite counts a value that cannot be encoded as lost, and leaves its earlier state on disk.
+func (l *Log) appendJSONWrite(operations []store.Operation, key string, value any) []store.Operation {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		l.recordLoss(key)
+		return operations
+	}
+	return append(operations, store.Operation{Key: key, Value: encoded, Archive: true})
 }
 
 // loadDecoded calls visit with each intact record under prefix, and counts the others as lost.
@@ -82,11 +94,15 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	}
 	t := l.beginTransaction(ctx)
 	err = errors.Join(
-		loadDecoded(ctx, l, recordPrefix, func(record *Incident) { t.indexIncident(record, false) }),
-		loadDecoded(ctx, l, coveragePrefix, func(coverage *storedCoverage) { t.addFootprints(coverage.Scans) }))
-	if err != nil {
-		return err
+		loadDecoded(ctx, l, recordPrefix, func(record *Incident) {
+			t.indexIncident(record, l.summary.Format < recordFormat && t.upgradeThirdFormat(record))
+		}),
+		loadDecoded(ctx, l, coveragePrefix, func(coverage *storedCoverage) { t.addFootprints(coverage.Scans) }),
+		loadDecoded(ctx, l, repeatPrefix, func(state *repeatState) { l.repeats[state.IncidentID] = state }))
+	if err != nil || t.err != nil {
+		return cmp.Or(err, t.err)
 	}
+	l.updateSummary(func(s *summary) { s.Format = recordFormat })
 	return t.migrateRecords()
 }
 
@@ -137,12 +153,12 @@ func (l *Log) writeChanges(ctx context.Context) {
 		l.writeErr = l.enforceLimits(ctx)
 	}
 	if l.hasChanges() && l.writeErr == nil {
-		operations := append(slices.Clone(l.otherWrites), newJSONWrite(summaryKey, l.summary))
+		operations := l.appendJSONWrite(slices.Clone(l.otherWrites), summaryKey, l.summary)
 		for id, record := range l.unwritten {
 			if record == nil {
 				operations = append(operations, store.Operation{Key: recordPrefix + id, Delete: true, Archive: true})
 			} else {
-				operations = append(operations, newJSONWrite(recordPrefix+id, record))
+				operations = l.appendJSONWrite(operations, recordPrefix+id, record)
 			}
 		}
 		l.writeErr = l.handheld.WriteRecords(ctx, operations)
@@ -172,10 +188,11 @@ func (l *Log) enforceLimits(ctx context.Context) error {
 }
 
 // pruneIncidents deletes incidents until the log is within both targets: the oldest without an answer first, and
-// never an open mayday, marker, assignment or confirmed finding.
+// never an open mayday, marker, assignment or confirmed finding, or a person's cancellations.
 func (l *Log) pruneIncidents(ctx context.Context, targetCount int, targetBytes int64) error {
 	candidates := l.filterEntries(func(e *entry) bool {
-		return !e.isOpen() || e.kind != KindMayday && e.kind != KindMarker && e.assigneeAddress == "" && e.verdict == ""
+		isNeeded := e.isOpen() && (e.kind == KindMayday || e.kind == KindMarker || len(e.assignees) > 0 || e.assigneeAddress != "" || e.verdict != "")
+		return !isNeeded && !e.hasCancellations()
 	})
 	slices.SortFunc(candidates, func(a, b *entry) int {
 		return cmp.Or(min(len(a.answered), 1)-min(len(b.answered), 1), cmp.Compare(a.revision, b.revision))

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"context"
+	"slices"
 
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -42,6 +43,16 @@ func (t *transaction) getIncident(key string) *Incident {
 	return records[0].clone()
 }
 
+// getIncidents returns copies of the incidents of entries.
+func (t *transaction) getIncidents(entries []*entry) (records []*Incident) {
+	for _, found := range slices.Clone(entries) { // the loss of a record changes the index
+		if record := t.getIncident(found.id); record != nil {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
 // saveIncident stores a change that the inbox entry at cursor has caused. record must not be modified afterwards.
 func (t *transaction) saveIncident(record *Incident, cursor uint64) {
 	record.Cursor, record.Revision = max(record.Cursor, cursor), t.log.summary.Revision+1
@@ -58,6 +69,9 @@ func (t *transaction) indexIncident(record *Incident, isChanged bool) {
 	record.At = ProjectPosition(t.roster.Origin, record.Position)
 	added := newEntry(record, t.self.ID, t.roster.Origin)
 	setMembership(l.trackedIDs, record.ID, record.isTracked(t.self))
+	if record.Kind == KindMayday {
+		l.repeatRoster = nil
+	}
 	setMembership(l.dueBriefingIDs, record.ID, t.needsBriefing(record))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

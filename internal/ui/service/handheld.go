@@ -25,7 +25,6 @@ type Handheld struct {
 	Phones      *PhoneRegistry
 	Positions   *PositionTracker
 	Records     *RecordStore
-	maydays     *maydayTracker
 }
 
 // component holds the dependencies of each component of a Handheld.
@@ -55,10 +54,10 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Jobs = &JobTable{component: base, dueKeys: map[string]bool{}, waiters: waiterSet{}}
 	h.Outbox, h.Inbox = &Outbox{component: base, waiters: waiterSet{}}, &Inbox{component: base, waiters: waiterSet{}}
 	h.Attachments = &AttachmentStore{component: base, waiters: waiterSet{}}
-	h.Phones, h.maydays = &PhoneRegistry{component: base}, &maydayTracker{component: base}
+	h.Phones = &PhoneRegistry{component: base}
 	h.Positions = &PositionTracker{component: base, devicePositions: map[string]devicePosition{}}
 	h.Phones.recoverPhones()
-	h.maydays.recoverMaydays()
+	h.Outbox.recoverMaydayOrder()
 	h.Inbox.recoverCorrespondents()
 	member.Messages.ObserveAbandoned(h.Outbox.notifyAbandoned)
 	observer := service.config.Observer
@@ -85,7 +84,6 @@ func newHandheld(service *Service, member Member) *Handheld {
 		if len(h.service.config.Keyring.GetBulletins()) != h.service.bulletinCount { // the roster must have a new sender before its message is read
 			h.service.refreshRoster()
 		}
-		h.maydays.endClosedMaydays(delivery)
 		h.Inbox.recordCorrespondent(delivery)
 		h.Inbox.waiters.notifyWaiters("")
 	})

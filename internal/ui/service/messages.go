@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -26,6 +25,7 @@ type Outbox struct {
 	component
 	posted  []postedMessage // see sendInOrder
 	waiters waiterSet
+	stamper Stamper
 }
 
 // PostMessage sends a message without blocking, and yields one result unless the loop stops first.
@@ -189,12 +189,8 @@ func (o *Outbox) listSent(ctx context.Context, beforeID string, limit int, match
 // StartMessage sends a message. It must be called on the loop. It returns at once, and
 // Observer.OnSent follows the message.
 func (o *Outbox) StartMessage(request message.Request) (message.Status, error) {
-	if request.ContentType == client.ContentTypeMayday {
-		request.BuildRepeatBody = func(original message.ID) []byte { return buildMaydayRepeat(request.Body, original.String()) }
+	if stampedFields[request.ContentType] != nil {
+		return o.sendStamped(request)
 	}
-	status, err := o.member.Messages.Send(request)
-	if status.State == message.Pending {
-		o.handheld.maydays.trackMayday(status)
-	}
-	return status, err
+	return o.member.Messages.Send(request)
 }

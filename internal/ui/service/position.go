@@ -58,6 +58,18 @@ func (t *PositionTracker) getPosition(phone string) (position *client.Position, 
 	return nil, ""
 }
 
+// getReportedPosition returns the position that other handhelds are given for a phone or the owner, or nil.
+func (t *PositionTracker) getReportedPosition(phone string) *client.Position {
+	position, source := t.getPosition(phone)
+	switch {
+	case phone != "" && source != client.PositionSourcePhone:
+		return nil
+	case phone == "" && t.deviceReport.Position != nil:
+		return t.deviceReport.Position
+	}
+	return position
+}
+
 func (t *PositionTracker) unprojectPoint(point geo.Point) *client.Position {
 	latitude, longitude := t.handheld.GetRoster().Origin.Unproject(point)
 	return &client.Position{Latitude: latitude, Longitude: longitude}
@@ -83,11 +95,7 @@ func (t *PositionTracker) publishPosition() {
 		return
 	}
 	report := presence.Report{Callsign: t.deviceReport.DeviceCallsign, Phones: t.listOwnPhones()}
-	position := t.deviceReport.Position
-	if position == nil {
-		position, _ = t.getPosition("")
-	}
-	if position != nil {
+	if position := t.getReportedPosition(""); position != nil {
 		report.Position, report.HasPosition = t.projectPosition(*position), true
 	}
 	const maxPositionRecipients = 64 // the traffic of a team grows with the square of its size

@@ -200,9 +200,6 @@ func (s *Service) refreshRoster() {
 		s.refreshPhones()
 	}
 	s.phoneChangeCount = phoneChangeCount
-	for _, handheld := range s.handhelds {
-		handheld.maydays.repeatMaydays()
-	}
 }
 
 func (s *Service) refreshPhones() { s.storeRoster(s.GetRoster()) }

@@ -149,7 +149,8 @@ func TestEmergenciesAndSurvivorReports(t *testing.T) {
 	page, err := swarm.Connect(inprocess.Alpha2).ReadInbox(t.Context(), client.InboxQuery{})
 	require.NoError(t, err)
 	require.Len(t, page.Deliveries, 2)
-	require.Equal(t, &client.Mayday{Text: "911 Alert", Position: &client.Position{Latitude: 10.5, Longitude: 20.25}}, page.Deliveries[0].Decode())
+	position := &client.Position{Latitude: 10.5, Longitude: 20.25}
+	require.Equal(t, &client.Mayday{Text: "911 Alert", Position: position, SenderStart: position}, page.Deliveries[0].Decode())
 
 	final, err := swarm.Connect(inprocess.Alpha1).RunJob(inprocess.NewContext(t), client.JobRequest{Input: sampledata.PersonImage, Name: "a.jpg", AllowLate: true})
 	require.NoError(t, err)
