@@ -1,6 +1,7 @@
 package field
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,9 +19,38 @@ import (
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
+const (
+	jobCheckInterval = 3 * time.Second
+	// detachTimeout is how long a stopping process waits for a call into the camera's file system.
+	detachTimeout = 2 * time.Second
+)
+
+// detachCall returns call, but gives up on it after ctx has ended. A read of a network file system cannot be canceled,
+// and must not keep the drone from stopping or from resuming work.
+func detachCall(call func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if ctx.Err() != nil { // an abandoned call may still be running
+			return ctx.Err()
+		}
+		done := make(chan error, 1)
+		go func() { done <- call(ctx) }()
+		select {
+		case err := <-done:
+			return err
+		case <-ctx.Done():
+		}
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(detachTimeout):
+			return ctx.Err()
+		}
+	}
+}
+
 // assembleCamera runs the drone's camera as a handheld beside it, with a store and an HTTP API of its own. It wraps
 // the radio of droneConfig. The vehicle is nil without an autopilot.
-func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config, vehicle *autopilot.Vehicle) error {
+func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config, vehicle *autopilot.Vehicle, poses *camera.PoseHistory) error {
 	id, roster := p.environment.Self.ID.GetCamera(), p.keyring.GetRoster()
 	stackConfig, err := assembly.AttachCamera(droneConfig, p.loop.NewEnvironment(id, p.logger.With("camera", id)))
 	if err != nil {
@@ -35,8 +65,9 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	if err != nil {
 		return err
 	}
-	submitter := &camera.Submitter{Requester: service.User{Handheld: handhelds.GetHandheld(id)}, Poses: p.recordPoses(config.CameraMount, stackConfig.Navigator, vehicle)}
-	directory := &camera.Directory{Path: config.Camera, Submit: submitter.SubmitImage, Logger: p.logger}
+	p.recordPoses(poses, stackConfig.Navigator, vehicle)
+	submitter := &camera.Submitter{Requester: service.User{Handheld: handhelds.GetHandheld(id)}, Poses: poses}
+	directory := &camera.Directory{Path: config.Camera, Submit: submitter.SubmitImage, IsSubmitted: submitter.IsSubmitted, Logger: p.logger}
 	addMissionFault := func(err error) error {
 		if !slices.ContainsFunc(handhelds.GetRoster().Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }) {
 			err = errors.Join(err, errors.New("the mission has no command post to send findings to"))
@@ -44,7 +75,8 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 		return err
 	}
 	postFault := func(name string, err error) { p.loop.Post(func() { p.setFault(name, err) }) }
-	submit, interval := directory.SubmitFiles, camera.PollInterval
+	directory.SetFault = func(err error) { postFault("camera", err) }
+	submit, interval := detachCall(directory.SubmitFiles), camera.PollInterval
 	if video.IsStream(config.Camera) {
 		stream := &camera.Stream{URL: config.Camera, Submit: submitter.SubmitImage, Poses: submitter.Poses, Logger: p.logger}
 		stream.SetFault = func(err error) { postFault("camera", addMissionFault(err)) }
@@ -52,9 +84,10 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	} else {
 		videos := *directory
 		videos.Clips, videos.SetFault = handhelds.GetHandheld(id).Records, func(err error) { postFault("camera_video", err) }
-		p.startPolling("camera_video", time.Second, func() error { return videos.SubmitFiles(p.ctx) })
+		p.startPolling("camera_video", time.Second, func() error { return detachCall(videos.SubmitFiles)(p.ctx) })
 	}
 	p.startPolling("camera", interval, func() error { return addMissionFault(submit(p.ctx)) })
+	p.startPolling("camera_scans", jobCheckInterval, func() error { return submitter.CheckJobs(p.ctx) })
 	p.loop.Every(time.Second, func() {
 		p.environment.SetFault("camera_jobs", strings.Join(slices.Sorted(maps.Values(stackConfig.Environment.Faults)), "; "))
 	})
@@ -62,10 +95,10 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	return err
 }
 
-func (p *process) recordPoses(mount camera.Mount, navigator geo.Navigator, vehicle *autopilot.Vehicle) *camera.PoseHistory {
-	poses, origin := &camera.PoseHistory{Mount: mount}, p.keyring.GetRoster().Origin
+func (p *process) recordPoses(poses *camera.PoseHistory, navigator geo.Navigator, vehicle *autopilot.Vehicle) {
+	origin := p.keyring.GetRoster().Origin
 	if vehicle != nil {
-		vehicle.RequestAttitude()
+		vehicle.RequestAttitude(!poses.Mount.IsFixed())
 	}
 	p.loop.Every(camera.SampleInterval, func() {
 		var pose autopilot.Pose
@@ -77,5 +110,4 @@ func (p *process) recordPoses(mount camera.Mount, navigator geo.Navigator, vehic
 			poses.AddSample(time.Now(), thermal.Position{Latitude: latitude, Longitude: longitude}, pose)
 		}
 	})
-	return poses
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/field/camera"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
@@ -75,7 +76,9 @@ func (s cameraSwarm) startDroneWithCamera(index int, source string) (stop func()
 	}
 	config, err := LoadDroneConfig(writeFile(s.T, filepath.Join(s.directory, "drone.yaml"), text))
 	require.NoError(s, err)
-	return s.startProcess(config.Config, true, func(p *process) error { return assembleDrone(context.Background(), p, config) })
+	return s.startProcess(config.Config, true, func(p *process) error {
+		return assembleDrone(context.Background(), p, config, &camera.PoseHistory{Mount: config.CameraMount})
+	})
 }
 
 func (s cameraSwarm) startCommandPost() *client.Handheld {

@@ -59,7 +59,7 @@ func TestCommandPostWithAnEmptyDiskGetsTheOpenFindingsOfACamera(t *testing.T) {
 	camera := getLatestEndpoint()
 	post, stopPost := startEmptyPost()
 	for _, name := range []string{"a", "b"} {
-		writeFile(t, filepath.Join(s.directory, "DCIM", name+".jpg"), string(sampledata.PersonImage)+name)
+		writeFile(t, filepath.Join(s.directory, "DCIM", name+".jpg"), "\xff\xd8\xff\xfe\x00\x03"+name+string(sampledata.PersonImage[2:])) // a comment tells them apart
 	}
 	findings := waitForOpenIncidents(t, post, 2)
 	// The camera sends two reports and a snapshot. Any of them without a receipt would reach the replacement too.

@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
+	"github.com/vuhara/swarmnet/internal/field/camera"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 )
@@ -25,8 +26,9 @@ var errResume = errors.New("the reason for the hand-over has ended")
 
 // RunDrone runs a drone until ctx ends, and then hands its copies over.
 func RunDrone(ctx context.Context, config DroneConfig, logger *slog.Logger) error {
+	poses := &camera.PoseHistory{Mount: config.CameraMount} // images wait through a hand-over
 	for {
-		err := runProcess(config.Config, true, logger, func(p *process) error { return assembleDrone(ctx, p, config) })
+		err := runProcess(config.Config, true, logger, func(p *process) error { return assembleDrone(ctx, p, config, poses) })
 		if !errors.Is(err, errResume) {
 			return err
 		}
@@ -46,7 +48,7 @@ type droneSupervisor struct {
 	isStopping   bool
 }
 
-func assembleDrone(shutdown context.Context, p *process, config DroneConfig) error {
+func assembleDrone(shutdown context.Context, p *process, config DroneConfig, poses *camera.PoseHistory) error {
 	s := &droneSupervisor{process: p, shutdown: shutdown}
 	var navigator geo.Navigator = p.newFixNavigator(config.Position)
 	if config.Autopilot.Endpoint != "" {
@@ -67,7 +69,7 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig) err
 	})
 	stackConfig := p.newStackConfig(config.Config, navigator)
 	if config.Camera != "" {
-		if err := assembleCamera(p, config, &stackConfig, s.vehicle); err != nil {
+		if err := assembleCamera(p, config, &stackConfig, s.vehicle, poses); err != nil {
 			return err
 		}
 	}

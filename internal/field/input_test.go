@@ -137,7 +137,7 @@ func TestGPSDReportsBecomeFixes(t *testing.T) {
 		}
 		command, _ := bufio.NewReader(connection).ReadString('\n')
 		if strings.HasPrefix(command, "?WATCH=") {
-			_, _ = io.WriteString(connection, `{"class":"VERSION"}`+"\r\n"+`{"class":"TPV","mode":1}`+"\r\n"+`{"class":"TPV","mode":3,"lat":10.001,"lon":20,"speed":2,"track":90}`+"\r\n")
+			_, _ = io.WriteString(connection, `{"class":"VERSION"}`+"\r\n"+`{"class":"TPV","mode":1}`+"\r\n"+`{"class":"TPV","mode":2,"lat":0,"lon":0}`+"\r\n"+`{"class":"TPV","mode":3,"lat":10.001,"lon":20,"speed":2,"track":90}`+"\r\n")
 		}
 		_ = connection.Close()
 	}()

@@ -79,7 +79,7 @@ func watchGPSD(ctx context.Context, address string, origin geo.Origin, update fu
 			Lat, Lon     *float64
 			Speed, Track float64 // metres per second; degrees from true north
 		}
-		if json.Unmarshal(lines.Bytes(), &report) != nil || report.Class != "TPV" || report.Mode < 2 || report.Lat == nil || report.Lon == nil {
+		if json.Unmarshal(lines.Bytes(), &report) != nil || report.Class != "TPV" || report.Mode < 2 || report.Lat == nil || report.Lon == nil || !geo.IsPosition(*report.Lat, *report.Lon) {
 			continue
 		}
 		east, north := math.Sincos(report.Track * math.Pi / 180)

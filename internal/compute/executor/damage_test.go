@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -171,4 +172,18 @@ func TestLargeFireTakesNoContrast(t *testing.T) {
 		}
 	}
 	require.Equal(t, VerdictInconclusive, getVerdictOrError(t, encodeFire(loadEmptyPicture(t), 400, 12_000, 0)), "the fire's range hides the ground")
+}
+
+func TestFileTooLargeForARowStreamIsScannedWithoutItsCaptureTime(t *testing.T) {
+	picture, random := image.NewGray(image.Rect(0, 0, 640, 512)), rand.NewChaCha8([32]byte{})
+	_, _ = random.Read(picture.Pix)
+	var frame bytes.Buffer
+	require.NoError(t, jpeg.Encode(&frame, picture, &jpeg.Options{Quality: 30}))
+	// An Adobe segment keeps the frames from being uploaded in their own encoding.
+	file := bytes.Repeat(bytes.Replace(frame.Bytes(), []byte{0xff, 0xc0, 0, 11, 8, 2, 0, 2, 0x80, 1, 1}, []byte{0xff, 0xee, 0, 14, 'A', 'd', 'o', 'b', 'e', 0, 0, 0, 0, 0, 0, 0, 0xff, 0xc0, 0, 11, 8, 2, 0, 2, 0x80, 1, 1}, 1), 60)
+	prepared, err := Prepare(t.Context(), KindPerson, file, PrepareOptions{CapturedAt: time.Now()})
+	require.NoError(t, err)
+	restored, err := restoreInput(prepared.Input)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(file, restored))
 }

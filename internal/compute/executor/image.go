@@ -98,6 +98,9 @@ func (d Detector) prepareFrame(frame *thermal.Frame, info *frameInfo) *thermal.F
 	case frame.IsOffsetFromPicture:
 		info.Notes = []string{"the sensor data covers another view than the file's own picture: the boxes match the preview, not that picture"}
 	}
+	if frame.HasAmbiguousPosition {
+		info.Notes = append(info.Notes, "the file's GPS coordinates are ignored because they lack GPSLatitudeRef or GPSLongitudeRef")
+	}
 	if frame.MissWarning != "" {
 		info.MissWarnings = append(info.MissWarnings, frame.MissWarning)
 	}

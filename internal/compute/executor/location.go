@@ -39,6 +39,21 @@ func (r *Result) locateDetections(getFrame func(index int) frameInfo) {
 	}
 }
 
+// applyCapture adds what options know beyond the file. unlocated is the frame's thermal.Frame.UnlocatedCamera.
+func (f *frameInfo) applyCapture(options PrepareOptions, unlocated *thermal.Camera) {
+	if f.Camera == nil && options.PositionWarning != "" {
+		f.Notes = append(f.Notes, options.PositionWarning)
+	}
+	if supplied := options.Camera; unlocated != nil && supplied != nil && supplied.HeightM != 0 { // one without a height is approximate
+		f.Camera = new(*unlocated)
+		f.Camera.Position, f.Camera.PositionErrorM = supplied.Position, supplied.PositionErrorM
+	}
+	f.Camera = f.Camera.FillFrom(options.Camera)
+	if f.CapturedAt.IsZero() && !options.CapturedAt.IsZero() {
+		f.CaptureTime = thermal.NewCaptureTime(options.CapturedAt)
+	}
+}
+
 func listFootprints(frames []frameInfo) (footprints []Footprint) {
 	for index, frame := range frames {
 		outline := frame.Camera.GetFootprint(frame.getAspectRatio())

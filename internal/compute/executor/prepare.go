@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"runtime"
 	"time"
 
@@ -51,6 +50,8 @@ type PrepareOptions struct {
 	// subtitles. Either may be zero. They travel in the input of a built-in kind, and so reach its Result.
 	Camera     *thermal.Camera
 	CapturedAt time.Time
+	// PositionWarning, if not empty, becomes a warning of each frame that has no position of its own.
+	PositionWarning string
 }
 
 func (o PrepareOptions) hasCapture() bool { return o.Camera != nil || !o.CapturedAt.IsZero() }
@@ -112,9 +113,7 @@ func Prepare(ctx context.Context, kind string, file []byte, options PrepareOptio
 	switch {
 	case ctx.Err() != nil:
 		return Prepared{}, ctx.Err()
-	case errors.Is(err, errStreamTooLarge) && options.hasCapture():
-		return encodeStream(len(file), imageInfo{Error: fmt.Sprintf("the decoded frames exceed %d bytes, the limit of a file with a separate camera pose or capture time", job.MaxInputBytes)}, nil)
-	case errors.Is(err, errStreamTooLarge):
+	case errors.Is(err, errStreamTooLarge): // a scan without options.Camera is better than none
 		return prepareWholeFile(kind, file, options), nil
 	case err != nil:
 		return encodeStream(len(file), imageInfo{Error: err.Error()}, nil)
@@ -144,12 +143,14 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 	}
 	defer release()
 	var sources []*rowstream.Source
+	var unlocatedCameras []*thermal.Camera
 	remainingBytes := min(len(data)+file.GetPixelCount()/pixelsPerUploadedByte+maxHeaderBytes, job.MaxInputBytes)
 	if options.hasCapture() { // only a row stream has metadata
 		remainingBytes = job.MaxInputBytes
 	}
 	image, err := d.visitFrames(ctx, file, func(frame *thermal.Frame, _ frameInfo) (err error) {
 		source := frame.Source
+		unlocatedCameras = append(unlocatedCameras, frame.UnlocatedCamera)
 		switch {
 		case options.IsSentWhole && (source == nil || len(source.Data) != len(data) || len(file.Pages) > 1):
 			return errStreamTooLarge
@@ -169,11 +170,7 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 		return Prepared{}, err
 	}
 	for index := range image.Frames {
-		frame := &image.Frames[index]
-		frame.Camera = frame.Camera.FillFrom(options.Camera)
-		if frame.CapturedAt.IsZero() && !options.CapturedAt.IsZero() {
-			frame.CaptureTime = thermal.NewCaptureTime(options.CapturedAt)
-		}
+		image.Frames[index].applyCapture(options, unlocatedCameras[index])
 	}
 	prepared, err = encodeStream(len(data), image, sources)
 	if len(prepared.Input) > job.MaxInputBytes {

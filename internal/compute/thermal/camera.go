@@ -101,6 +101,9 @@ func (c *Camera) FillFrom(fallback *Camera) *Camera {
 		return cmp.Or(c, fallback)
 	}
 	filled := *c
+	if c.Pose == nil {
+		filled.PositionErrorM = max(c.PositionErrorM, fallback.PositionErrorM)
+	}
 	filled.Pose, filled.Target = cmp.Or(c.Pose, fallback.Pose), cmp.Or(c.Target, fallback.Target)
 	filled.HeightM, filled.FocalLength = cmp.Or(max(c.HeightM, 0), fallback.HeightM, c.HeightM), cmp.Or(c.FocalLength, fallback.FocalLength)
 	return &filled
@@ -117,11 +120,9 @@ func (m *metadata) isPictureCropped() bool {
 	return m.getNumber("DigitalZoomRatio") > 1 || m.values["Model"] == modelH20N
 }
 
+// getCamera leaves the Position zero.
 func (m *metadata) getCamera(frame *Frame) *Camera {
-	if m.position == nil {
-		return nil
-	}
-	camera := &Camera{Position: *m.position, IsZoomed: m.getNumber("DigitalZoomRatio") > 1}
+	camera := &Camera{IsZoomed: m.getNumber("DigitalZoomRatio") > 1}
 	for _, pattern := range poseProperties {
 		getAngle := func(name string) float64 { return m.getNumber(fmt.Sprintf(pattern, name)) }
 		if pose := (Pose{getAngle("Yaw"), getAngle("Pitch"), getAngle("Roll")}); !math.IsNaN(pose.Yaw + pose.Pitch + pose.Roll) {

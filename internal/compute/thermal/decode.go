@@ -33,6 +33,10 @@ type Frame struct {
 	Class modality.Class
 	// Camera is nil if the file does not say where the frame was taken.
 	Camera *Camera
+	// UnlocatedCamera is set instead of Camera if the file has the camera's angles but no position.
+	UnlocatedCamera *Camera
+	// HasAmbiguousPosition is set if Camera is nil because the file's coordinates lack their hemispheres.
+	HasAmbiguousPosition bool
 	CaptureTime
 	// IsOffsetFromPicture reports sensor counts that may cover another view than the file's own picture.
 	IsOffsetFromPicture bool
@@ -54,6 +58,8 @@ type File struct {
 
 	// isTruncated is set if the last image lacks its end, even if its pages can be decoded.
 	isTruncated bool
+	// thumbnailBytes is the part of the first image's length that its trailing thumbnails take.
+	thumbnailBytes int
 }
 
 // Page is a frame that is not yet decoded.

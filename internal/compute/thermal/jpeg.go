@@ -66,10 +66,11 @@ func openJPEG(data []byte) (*File, int, error) {
 		file.addSegment(segment)
 	}
 	opened, err := file.listPages()
+	thumbnailBytes := file.measureThumbnails(data[length:])
 	if err == nil {
-		opened.isTruncated = !file.hasEndMarker()
+		opened.isTruncated, opened.thumbnailBytes = !file.hasEndMarker(), thumbnailBytes
 	}
-	return opened, length + file.measureThumbnails(data[length:]), err
+	return opened, length + thumbnailBytes, err
 }
 
 func (f *jpegFile) hasEndMarker() bool {

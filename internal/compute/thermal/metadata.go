@@ -57,6 +57,8 @@ type metadata struct {
 	values   map[string]string
 	position *Position
 	gpsTime  time.Time
+	// lacksHemisphere is set if an EXIF coordinate is ignored for that reason.
+	lacksHemisphere bool
 }
 
 // readMetadata never fails, because corrupt metadata must not fail a scan. Either argument may be nil.
@@ -85,13 +87,19 @@ func (m *metadata) readEXIF(root *tiffDirectory) {
 		}
 	}
 	gps := root.getSubdirectory(tagGPSDirectory)
-	getCoordinate := func(tag uint16, negativeHemisphere string) float64 {
-		if strings.HasPrefix(gps.getText(tag-1), negativeHemisphere) {
-			return -gps.getSexagesimal(tag)
+	// Without its hemisphere a coordinate is ambiguous, unless it has a sign of its own.
+	getCoordinate := func(tag uint16, positiveHemisphere, negativeHemisphere string) float64 {
+		switch degrees, hemisphere := gps.getSexagesimal(tag), strings.ToUpper(gps.getText(tag-1)); {
+		case strings.HasPrefix(hemisphere, negativeHemisphere), degrees < 0:
+			return -math.Abs(degrees)
+		case strings.HasPrefix(hemisphere, positiveHemisphere):
+			return degrees
+		case degrees > 0:
+			m.lacksHemisphere = true
 		}
-		return gps.getSexagesimal(tag)
+		return math.NaN()
 	}
-	m.position, m.values["GPSStatus"] = newPosition(getCoordinate(tagGPSLatitude, "S"), getCoordinate(tagGPSLongitude, "W")), gps.getText(tagGPSStatus)
+	m.position, m.values["GPSStatus"] = newPosition(getCoordinate(tagGPSLatitude, "N", "S"), getCoordinate(tagGPSLongitude, "E", "W")), gps.getText(tagGPSStatus)
 	date, err := time.Parse("2006:01:02", gps.getText(tagGPSDate))
 	if hours := gps.getSexagesimal(tagGPSTime); err == nil && hours >= 0 && hours < 24 {
 		m.gpsTime = date.Add(time.Duration(hours * float64(time.Hour))).Round(time.Millisecond)
@@ -177,7 +185,13 @@ func (m *metadata) getCaptureTime() CaptureTime {
 	return CaptureTime{CameraTime: cameraTime}
 }
 
-// describeFrame sets the frame's Camera and CaptureTime.
+// describeFrame sets the frame's cameras and CaptureTime.
 func (m *metadata) describeFrame(frame *Frame) {
-	frame.Camera, frame.CaptureTime = m.getCamera(frame), m.getCaptureTime()
+	frame.CaptureTime, frame.HasAmbiguousPosition = m.getCaptureTime(), m.position == nil && m.lacksHemisphere
+	switch camera := m.getCamera(frame); {
+	case m.position != nil:
+		camera.Position, frame.Camera = *m.position, camera
+	case camera.Pose != nil:
+		frame.UnlocatedCamera = camera
+	}
 }

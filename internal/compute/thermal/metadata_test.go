@@ -1,6 +1,7 @@
 package thermal
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -48,4 +49,28 @@ func TestCaptureTimeIsInUTCOnlyIfTheZoneIsKnown(t *testing.T) {
 	frame, err := decodeFirst(t, sampledata.ReadFile(t, "thermal-formats/dji-h20t-rjpeg.jpg"))
 	require.NoError(t, err)
 	require.Equal(t, "2021-05-28T10:33:46", frame.CameraTime)
+}
+
+func TestEXIFCoordinateNeedsItsHemisphere(t *testing.T) {
+	readPosition := func(hemisphere string, degrees int32, xmp string) *metadata {
+		order := binary.LittleEndian
+		file, _ := binary.Append([]byte("II*\x00...."), order, []int32{degrees, 1, 30, 1, 0, 1, 20, 1, 0, 1, 0, 1})
+		gps := &tiffDirectory{file: file, order: order, entries: map[uint16]tiffEntry{}}
+		gps.setEntry(tagGPSLatitude, fieldTypeSignedRational, 3, [4]byte{8})
+		gps.setEntry(tagGPSLongitude, fieldTypeRational, 3, [4]byte{32})
+		gps.setEntry(tagGPSLongitude-1, fieldTypeASCII, 2, [4]byte{'E'})
+		if hemisphere != "" {
+			gps.setEntry(tagGPSLatitude-1, fieldTypeASCII, 2, [4]byte{hemisphere[0]})
+		}
+		root := &tiffDirectory{file: gps.encodeFile(), order: order, entries: map[uint16]tiffEntry{}}
+		root.setValue(tagGPSDirectory, uint32(len(file)))
+		return readMetadata(root, []byte(xmp))
+	}
+	for _, read := range []*metadata{
+		readPosition("S", 6, ""), readPosition("s", 6, ""), readPosition("S", -6, ""), readPosition("", -6, ""),
+		readPosition("", 6, `<rdf:RDF GpsLatitude="-6.5" GpsLongitude="20"/>`),
+	} {
+		require.Equal(t, &Position{-6.5, 20}, read.position)
+	}
+	require.Nil(t, readPosition("", 6, "").position)
 }

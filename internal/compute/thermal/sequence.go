@@ -66,14 +66,14 @@ func findFormat(data []byte) (found format, start int, err error) {
 	return format{}, 0, errors.New("the format is not TIFF, PNG, JPEG or FLIR FFF")
 }
 
-// storedImage is one of the images that a file concatenates.
+// storedImage is one of the images that a file concatenates. Its End follows its thumbnails.
 type storedImage struct {
 	ImageRange
 	file *File
 	err  error
 }
 
-// ImageRange locates an image at the offsets [Start, End) of a file. The data up to Next belongs to no image.
+// ImageRange locates an image at the offsets [Start, End) of a file. The data up to Next is thumbnails, or belongs to no image.
 type ImageRange struct{ Start, End, Next int }
 
 // listImages yields at least one image. It yields no other if data has an unknown format.
@@ -100,6 +100,9 @@ func listImages(data []byte) iter.Seq[storedImage] {
 // Start to its Next is a file of its own, which may be unreadable.
 func ListImageRanges(data []byte) (ranges []ImageRange) {
 	for stored := range listImages(data) {
+		if stored.err == nil {
+			stored.End -= stored.file.thumbnailBytes
+		}
 		ranges = append(ranges, stored.ImageRange)
 	}
 	return ranges

@@ -159,7 +159,7 @@ func (d *tiffDirectory) getSexagesimal(tag uint16) float64 {
 		return math.NaN()
 	}
 	values = append(values, 0, 0)
-	return values[0] + values[1]/60 + values[2]/3600
+	return math.Copysign(math.Abs(values[0])+math.Abs(values[1])/60+math.Abs(values[2])/3600, slices.Min(values))
 }
 
 // getText returns a string, or the first value of a numeric tag as a decimal, or "".

@@ -225,16 +225,17 @@ func (f *fixture) replayLog(t *testing.T, name string, visit func(message.Messag
 }
 
 func TestRecordedFlights(t *testing.T) {
+	const landed = "landed and disarmed"
 	omaha, canberra := geo.Origin{Latitude: 41.1857, Longitude: -96.0105}, geo.Origin{Latitude: -35.363, Longitude: 149.165}
 	for name, flight := range map[string]struct {
 		origin    geo.Origin
 		itemCount int
 		reasons   []string
 	}{
-		"apm-2013-a.tlog":          {origin: omaha},
-		"apm-2013-b.tlog":          {origin: omaha},
+		"apm-2013-a.tlog":          {origin: omaha, reasons: []string{landed}},
+		"apm-2013-b.tlog":          {origin: omaha, reasons: []string{landed}},
 		"cuav-2016-quadplane.tlog": {origin: canberra},
-		"dronekit-2015.tlog":       {origin: canberra, reasons: []string{"return or landing mode", "", "low battery"}},
+		"dronekit-2015.tlog":       {origin: canberra, reasons: slices.Concat([]string{landed, "", "return or landing mode", ""}, slices.Repeat([]string{landed, ""}, 5), []string{"low battery"})},
 		"olivieri-2021.tlog":       {origin: geo.Origin{Latitude: -15.8403, Longitude: -47.9262}, itemCount: 37},
 		"vtol-simulated.tlog":      {origin: canberra, itemCount: 14, reasons: []string{"return or landing mode"}},
 	} {

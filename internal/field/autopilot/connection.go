@@ -1,6 +1,7 @@
 package autopilot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,12 @@ import (
 	"github.com/bluenviron/gomavlib/v3/pkg/message"
 )
 
-// pollInterval is the longest time between two checks for messages that are due.
-const pollInterval = 250 * time.Millisecond
+const (
+	// pollInterval is the longest time between two checks for messages that are due.
+	pollInterval = 250 * time.Millisecond
+	// unassignedSystemID stands for the vehicle's until that is known. Ground stations use 255, and vehicles count from 1.
+	unassignedSystemID = 252
+)
 
 // usedMessages is the subset of the common dialect that is decoded.
 var usedMessages = &dialect.Dialect{Version: common.Dialect.Version, Messages: []message.Message{
@@ -65,6 +70,7 @@ type Connection struct {
 	sequenceNumber byte
 	openCount      int               // of channels
 	channel        *gomavlib.Channel // on which the vehicle's autopilot was last heard
+	latestChannel  *gomavlib.Channel // that was opened
 	parseError     error             // the latest one since the last valid frame
 }
 
@@ -72,7 +78,7 @@ type Connection struct {
 func (c *Connection) Run(ctx context.Context) error {
 	// The system ID is known only later, so writeMessage builds each frame and OutSystemID is unused.
 	// The node has no dialect, because only an undecoded frame can be verified.
-	c.node = &gomavlib.Node{Endpoints: []gomavlib.EndpointConf{c.Endpoint}, OutVersion: gomavlib.V2, OutSystemID: 1, HeartbeatDisable: true}
+	c.node = &gomavlib.Node{Endpoints: []gomavlib.EndpointConf{convertToByteStream(c.Endpoint)}, OutVersion: gomavlib.V2, OutSystemID: 1, HeartbeatDisable: true}
 	c.codec.Dialect = usedMessages
 	if err := errors.Join(c.codec.Initialize(), c.node.Initialize()); err != nil {
 		return fmt.Errorf("connect to the autopilot: %w", err)
@@ -99,6 +105,10 @@ func (c *Connection) Run(ctx context.Context) error {
 		if c.Call(ctx, func() {
 			update()
 			due, systemID, componentID = c.Vehicle.TakeMessages(), c.Vehicle.systemID, c.Vehicle.config.ComponentID
+			if _, isUDPClient := c.Endpoint.(gomavlib.EndpointUDPClient); isUDPClient && !c.Vehicle.IsConnected() {
+				// The server sends only to an address from which it has received.
+				due, systemID, c.channel = c.Vehicle.takeHeartbeat(), cmp.Or(c.Vehicle.config.SystemID, unassignedSystemID), c.latestChannel
+			}
 		}) != nil {
 			return nil // the loop has stopped
 		}
@@ -114,7 +124,7 @@ func (c *Connection) Run(ctx context.Context) error {
 func (c *Connection) handleEvent(event gomavlib.Event) (update func()) {
 	switch event := event.(type) {
 	case *gomavlib.EventChannelOpen:
-		c.openCount++
+		c.openCount, c.latestChannel = c.openCount+1, event.Channel
 	case *gomavlib.EventChannelClose:
 		c.openCount--
 	case *gomavlib.EventParseError:

@@ -124,13 +124,22 @@ func (v *Vehicle) takeMissionRequest() message.Message {
 	return &common.MessageMissionRequestList{TargetSystem: v.systemID, TargetComponent: v.componentID}
 }
 
-func (s *missionState) isReturning() bool {
-	return s.current < len(s.items) && slices.Contains([]common.MAV_CMD{
-		common.MAV_CMD_NAV_RETURN_TO_LAUNCH, common.MAV_CMD_NAV_LAND, common.MAV_CMD_NAV_VTOL_LAND,
-	}, s.items[s.current].command)
+// getItems returns the autopilot's mission, or the filed plan while it has reported none.
+func (v *Vehicle) getItems() []missionItem {
+	if v.mission.items == nil {
+		return v.filedItems
+	}
+	return v.mission.items
 }
 
-// SetFiledPlan sets the mission that AppendPlan uses while the autopilot has reported none.
+func (v *Vehicle) isReturning() bool {
+	items, current := v.getItems(), v.mission.current
+	return current < len(items) && slices.Contains([]common.MAV_CMD{
+		common.MAV_CMD_NAV_RETURN_TO_LAUNCH, common.MAV_CMD_NAV_LAND, common.MAV_CMD_NAV_VTOL_LAND,
+	}, items[current].command)
+}
+
+// SetFiledPlan sets the mission that is used while the autopilot has reported none.
 func (v *Vehicle) SetFiledPlan(plan *flight.Plan) {
 	v.filedItems = nil
 	for _, item := range plan.Items {
@@ -148,10 +157,7 @@ func (v *Vehicle) AppendPlan(waypoints []geo.Waypoint, horizon time.Duration) []
 	if !fix.Valid || !v.IsConnected() || v.mode != modeMission || fix.Velocity.Length() < minCruiseSpeed {
 		return waypoints
 	}
-	items := s.items
-	if items == nil {
-		items = v.filedItems
-	}
+	items := v.getItems()
 	last, index := geo.Waypoint{Position: fix.Position}, s.current
 	for step := 0; step < maxPlanSteps && index >= 0 && index < len(items) && last.DueIn <= horizon; step++ {
 		item := items[index]

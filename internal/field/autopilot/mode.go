@@ -1,6 +1,10 @@
 package autopilot
 
-import "github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+import (
+	"slices"
+
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+)
 
 type flightMode uint8
 
@@ -30,9 +34,15 @@ var (
 
 const px4MainModeAuto = 4
 
+// nonVehicleTypes must send MAV_AUTOPILOT_INVALID, but some send MAV_AUTOPILOT_GENERIC.
+var nonVehicleTypes = []common.MAV_TYPE{
+	common.MAV_TYPE_GCS, common.MAV_TYPE_ANTENNA_TRACKER, common.MAV_TYPE_ONBOARD_CONTROLLER, common.MAV_TYPE_GIMBAL, common.MAV_TYPE_ADSB,
+	common.MAV_TYPE_CAMERA, common.MAV_TYPE_CHARGING_STATION, common.MAV_TYPE_FLARM, common.MAV_TYPE_SERVO, common.MAV_TYPE_ODID,
+	common.MAV_TYPE_BATTERY, common.MAV_TYPE_PARACHUTE, common.MAV_TYPE_LOG, common.MAV_TYPE_OSD, common.MAV_TYPE_IMU, common.MAV_TYPE_GPS, common.MAV_TYPE_WINCH,
+}
+
 func isAutopilot(heartbeat *common.MessageHeartbeat) bool {
-	return heartbeat.Autopilot != common.MAV_AUTOPILOT_INVALID && heartbeat.Type != common.MAV_TYPE_GCS &&
-		heartbeat.Type != common.MAV_TYPE_ANTENNA_TRACKER
+	return heartbeat.Autopilot != common.MAV_AUTOPILOT_INVALID && !slices.Contains(nonVehicleTypes, heartbeat.Type)
 }
 
 func decodeFlightMode(heartbeat *common.MessageHeartbeat) flightMode {

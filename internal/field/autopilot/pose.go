@@ -10,64 +10,120 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 )
 
-// attitudeTimeout is the age at which the attitude of the vehicle or of its gimbal no longer counts.
-const attitudeTimeout = 1500 * time.Millisecond
+const (
+	// attitudeTimeout is the age at which the attitude of the vehicle or of its gimbal no longer counts.
+	attitudeTimeout = 1500 * time.Millisecond
+	// maxGimbalDifference is the angle within which two reports may be of one gimbal, as its own and its autopilot's are.
+	maxGimbalDifference = 3 * math.Pi / 180
+)
 
 // Pose is what the vehicle knows about the view of its camera.
 type Pose struct {
 	// HeightM is above the home position.
 	HeightM float64
-	// Attitude and Gimbal rotate north-east-down axes. Each is nil if it is unknown.
+	// Attitude and Gimbal rotate north-east-down axes. Each is nil if it is unknown, as Gimbal is among several that disagree.
 	Attitude, Gimbal *geo.Rotation
-	// HasGimbal reports that a gimbal was ever heard, so that the camera is not fixed to the airframe.
-	HasGimbal bool
-	// HorizontalFOVDegrees is zero unless a MAVLink camera reports it.
+	// SpeedMPS is over the ground.
+	SpeedMPS float64
+	// HorizontalFOVDegrees is zero unless a MAVLink camera reports it, and no other reports another.
 	HorizontalFOVDegrees float64
 }
 
 // poseState holds the latest messages of a Pose.
 type poseState struct {
-	heightM                           float64
-	attitude                          *common.MessageAttitude
-	gimbal                            *common.MessageGimbalDeviceAttitudeStatus
-	fovDegrees                        float64
-	attitudeTime, gimbalTime, fovTime time.Duration
+	heightM       float64
+	attitude      *common.MessageAttitude
+	attitudeTime  time.Duration
+	attitudeClock senderClock
+	gimbals       map[deviceID]gimbalState
+	cameras       map[deviceID]cameraState
+}
+
+// deviceID is the sender's component ID, and the ID of the device for which it reports.
+type deviceID [2]byte
+
+type gimbalState struct {
+	status *common.MessageGimbalDeviceAttitudeStatus
+	time   time.Duration
+	clock  senderClock
+}
+
+type cameraState struct {
+	fovDegrees float64
+	time       time.Duration
 }
 
 // handlePayloadMessage processes a message of any component of the vehicle.
-func (v *Vehicle) handlePayloadMessage(received message.Message) {
+func (v *Vehicle) handlePayloadMessage(componentID byte, received message.Message) {
+	if v.pose.gimbals == nil {
+		v.pose.gimbals, v.pose.cameras = map[deviceID]gimbalState{}, map[deviceID]cameraState{}
+	}
 	switch m := received.(type) {
 	case *common.MessageGimbalDeviceAttitudeStatus:
-		v.pose.gimbal, v.pose.gimbalTime = m, v.clock.Now()
+		id := deviceID{componentID, m.GimbalDeviceId}
+		gimbal := v.pose.gimbals[id]
+		sendTime := gimbal.clock.getSendTime(m.TimeBootMs, v.clock.Now())
+		v.pose.gimbals[id] = gimbalState{m, sendTime, gimbal.clock}
+		v.recordStream(m.GetID())
 	case *common.MessageCameraFovStatus:
-		v.pose.fovDegrees, v.pose.fovTime = float64(m.Hfov), v.clock.Now()
+		if m.Hfov > 0 && m.Hfov < 180 { // NaN means unknown
+			v.pose.cameras[deviceID{componentID, m.CameraDeviceId}] = cameraState{float64(m.Hfov), v.clock.Now()}
+		}
 	}
 }
 
-// RequestAttitude makes the vehicle request the ATTITUDE messages that GetPose needs.
-func (v *Vehicle) RequestAttitude() { v.needsAttitude = true }
+// RequestAttitude makes the vehicle request the messages that GetPose needs.
+func (v *Vehicle) RequestAttitude(needsGimbal bool) {
+	v.needsAttitude, v.needsGimbal = true, needsGimbal
+}
 
 // GetPose returns the present pose. It belongs to the position of GetFix.
 func (v *Vehicle) GetPose() Pose {
 	state, now := &v.pose, v.clock.Now()
-	pose := Pose{HeightM: state.heightM, HasGimbal: state.gimbal != nil}
-	if now-state.fovTime < staleTimeout && state.fovDegrees > 0 && state.fovDegrees < 180 { // NaN means unknown
-		pose.HorizontalFOVDegrees = state.fovDegrees
-	}
+	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
 	if attitude := state.attitude; attitude != nil && now-state.attitudeTime < attitudeTimeout {
 		pose.Attitude = validateRotation(geo.NewRotation(float64(attitude.Yaw), float64(attitude.Pitch), float64(attitude.Roll)))
 	}
-	gimbal := state.gimbal
-	if gimbal == nil || now-state.gimbalTime >= attitudeTimeout {
-		return pose
-	}
-	rotation := geo.Rotation{W: float64(gimbal.Q[0]), X: float64(gimbal.Q[1]), Y: float64(gimbal.Q[2]), Z: float64(gimbal.Q[3])}
-	if isInEarthFrame(gimbal.Flags) {
-		pose.Gimbal = validateRotation(rotation)
-	} else if pose.Attitude != nil {
-		pose.Gimbal = validateRotation(geo.NewRotation(float64(state.attitude.Yaw), 0, 0).Compose(rotation))
+	// Nothing in MAVLink says which gimbal carries the thermal camera, and a silent one may.
+	for _, gimbal := range state.gimbals {
+		rotation := state.getGimbalRotation(gimbal.status, pose.Attitude != nil)
+		if rotation == nil || now-gimbal.time >= attitudeTimeout || pose.Gimbal != nil && measureAngle(*pose.Gimbal, *rotation) > maxGimbalDifference {
+			pose.Gimbal = nil
+			break
+		}
+		pose.Gimbal = rotation
 	}
 	return pose
+}
+
+// getFOVDegrees returns zero unless the cameras that are heard agree.
+func (s *poseState) getFOVDegrees(now time.Duration) (fovDegrees float64) {
+	for _, camera := range s.cameras {
+		switch {
+		case now-camera.time >= staleTimeout:
+		case fovDegrees != 0 && fovDegrees != camera.fovDegrees:
+			return 0
+		default:
+			fovDegrees = camera.fovDegrees
+		}
+	}
+	return fovDegrees
+}
+
+func (s *poseState) getGimbalRotation(status *common.MessageGimbalDeviceAttitudeStatus, hasAttitude bool) *geo.Rotation {
+	rotation := geo.Rotation{W: float64(status.Q[0]), X: float64(status.Q[1]), Y: float64(status.Q[2]), Z: float64(status.Q[3])}
+	switch {
+	case isInEarthFrame(status.Flags):
+		return validateRotation(rotation)
+	case hasAttitude:
+		return validateRotation(geo.NewRotation(float64(s.attitude.Yaw), 0, 0).Compose(rotation))
+	}
+	return nil
+}
+
+// measureAngle returns the angle of the rotation from a to b.
+func measureAngle(a, b geo.Rotation) float64 {
+	return 2 * math.Acos(min(math.Abs(a.W*b.W+a.X*b.X+a.Y*b.Y+a.Z*b.Z), 1))
 }
 
 // isInEarthFrame reports whether a gimbal's yaw counts from north, and not from the vehicle's heading.

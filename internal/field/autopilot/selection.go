@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 )
 
 // A telemetry network may bring the frames of other vehicles, and nothing in MAVLink marks the own one.
@@ -32,9 +34,13 @@ func (v *Vehicle) listAutopilots() (systemIDs []int) {
 func (v *Vehicle) selectAutopilot(systemID, componentID byte) {
 	now := v.clock.Now()
 	v.heartbeatTimes[systemID] = now
-	isOwn := systemID == v.config.SystemID || v.config.SystemID == 0 && len(v.listAutopilots()) == 1
+	if v.config.SystemID == 0 {
+		v.markRivals(systemID)
+	}
+	isOwn := systemID == v.config.SystemID || v.config.SystemID == 0 && len(v.listAutopilots()) == 1 && !v.isRival[systemID]
+	isPreferredComponent := systemID == v.systemID && componentID != v.componentID && componentID == byte(common.MAV_COMP_ID_AUTOPILOT1)
 	switch {
-	case isOwn && systemID != v.systemID:
+	case isOwn && systemID != v.systemID, isPreferredComponent:
 		v.telemetry = telemetry{systemID: systemID, componentID: componentID, selectionTime: now, batteryPercent: -1}
 		fallthrough
 	case systemID == v.systemID && !v.IsConnected(): // a reboot has reset the autopilot's streams
@@ -42,6 +48,23 @@ func (v *Vehicle) selectAutopilot(systemID, componentID byte) {
 			v.streams[index] = stream{receiveTime: now}
 		}
 	case !isOwn && v.config.SystemID == 0 && v.heartbeatTime-v.selectionTime < establishmentTime:
+		v.telemetry = telemetry{}
+	}
+}
+
+// markRivals handles a heartbeat of systemID. Every autopilot that is heard beside the first established one is
+// another vehicle's, and must not take its place during a dropout.
+func (v *Vehicle) markRivals(systemID byte) {
+	if v.establishedID == 0 && v.systemID != 0 && v.heartbeatTime-v.selectionTime >= establishmentTime {
+		v.establishedID = v.systemID
+	}
+	if systemID != v.establishedID {
+		return
+	}
+	for _, heardID := range v.listAutopilots() {
+		v.isRival[heardID] = byte(heardID) != systemID
+	}
+	if v.isRival[v.systemID] {
 		v.telemetry = telemetry{}
 	}
 }
@@ -55,10 +78,14 @@ func (v *Vehicle) GetFault() string {
 		return fmt.Sprintf("the autopilots of systems %v are heard: set autopilot.system_id to this vehicle's", heard)
 	case !v.IsConnected() && len(heard) > 0 && v.config.SystemID != 0:
 		return fmt.Sprintf("no heartbeat from autopilot.system_id %d, only from systems %v", v.config.SystemID, heard)
+	case !v.IsConnected() && len(heard) == 1 && v.isRival[heard[0]]:
+		return fmt.Sprintf("no heartbeat from system %d, only from system %d: set autopilot.system_id to this vehicle's", v.establishedID, heard[0])
 	case !v.IsConnected():
 		return "no heartbeat from the autopilot: " + v.connectionProblem
 	case now-v.streams[batteryStream].receiveTime >= streamFaultTimeout:
 		return "the autopilot sends no SYS_STATUS, so a low battery starts no hand-over; check that it accepts this computer's requests"
+	case v.needsGimbal && len(v.pose.gimbals) > 1 && v.GetPose().Gimbal == nil:
+		return "several gimbals report different directions, so an image without angles of its own gets no ground position"
 	}
 	return ""
 }

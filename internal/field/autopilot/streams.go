@@ -18,6 +18,7 @@ const (
 	streamFaultTimeout  = 15 * time.Second
 	batteryStream       = 0
 	attitudeStream      = 4
+	gimbalStream        = 5
 )
 
 var streamIntervals = [...]struct {
@@ -29,6 +30,7 @@ var streamIntervals = [...]struct {
 	{&common.MessageGpsRawInt{}, time.Second},
 	{&common.MessageMissionCurrent{}, time.Second},
 	attitudeStream: {&common.MessageAttitude{}, 100 * time.Millisecond},
+	gimbalStream:   {&common.MessageGimbalDeviceAttitudeStatus{}, 100 * time.Millisecond},
 }
 
 // stream is the state of one entry of streamIntervals.
@@ -45,21 +47,28 @@ func (v *Vehicle) recordStream(messageID uint32) {
 	}
 }
 
+// takeHeartbeat returns this computer's heartbeat if it is due.
+func (v *Vehicle) takeHeartbeat() []message.Message {
+	now := v.clock.Now()
+	if now < v.nextHeartbeatTime {
+		return nil
+	}
+	v.nextHeartbeatTime = now + heartbeatInterval - pollInterval/2
+	return []message.Message{&common.MessageHeartbeat{
+		Type: common.MAV_TYPE_ONBOARD_CONTROLLER, Autopilot: common.MAV_AUTOPILOT_INVALID,
+		SystemStatus: common.MAV_STATE_ACTIVE, MavlinkVersion: uint8(common.Dialect.Version),
+	}}
+}
+
 // TakeMessages returns the messages that are due, to be sent under the vehicle's system ID.
 func (v *Vehicle) TakeMessages() (due []message.Message) {
 	now := v.clock.Now()
 	if !v.IsConnected() || v.config.SystemID == 0 && v.heartbeatTime-v.selectionTime < confirmationTime {
 		return nil
 	}
-	if now >= v.nextHeartbeatTime {
-		v.nextHeartbeatTime = now + heartbeatInterval - pollInterval/2
-		due = append(due, &common.MessageHeartbeat{
-			Type: common.MAV_TYPE_ONBOARD_CONTROLLER, Autopilot: common.MAV_AUTOPILOT_INVALID,
-			SystemStatus: common.MAV_STATE_ACTIVE, MavlinkVersion: uint8(common.Dialect.Version),
-		})
-	}
+	due = v.takeHeartbeat()
 	for index, expected := range streamIntervals {
-		if index == attitudeStream && !v.needsAttitude {
+		if index == attitudeStream && !v.needsAttitude || index == gimbalStream && !v.needsGimbal {
 			continue
 		}
 		if s := &v.streams[index]; now-s.receiveTime >= streamTimeout && now >= s.nextRequestTime {

@@ -45,9 +45,12 @@ type Vehicle struct {
 	filedItems []missionItem
 	// heartbeatTimes holds the latest heartbeat of each autopilot, by system ID.
 	heartbeatTimes map[byte]time.Duration
+	// establishedID is the first autopilot that was the only one for establishmentTime, or zero.
+	establishedID byte
+	isRival       [256]bool // by system ID
 	// connectionProblem says why no heartbeat may be arriving.
-	connectionProblem string
-	needsAttitude     bool
+	connectionProblem          string
+	needsAttitude, needsGimbal bool
 
 	telemetry
 }
@@ -59,10 +62,14 @@ type telemetry struct {
 	heartbeatTime         time.Duration
 	nextHeartbeatTime     time.Duration // of this computer
 	mode                  flightMode
-	streams               [len(streamIntervals)]stream
+	isArmed               bool
+	// hasLanded is set from a disarming until the next arming.
+	hasLanded bool
+	streams   [len(streamIntervals)]stream
 
 	fix         geo.Fix
 	fixTime     time.Duration
+	fixClock    senderClock
 	hasNoGPSFix bool
 	cruiseSpeed float64
 
@@ -89,7 +96,7 @@ func (v *Vehicle) HandleMessage(systemID, componentID byte, received message.Mes
 	if v.systemID == 0 || systemID != v.systemID {
 		return false
 	}
-	v.handlePayloadMessage(received)
+	v.handlePayloadMessage(componentID, received)
 	if componentID != v.componentID {
 		return false
 	}
@@ -97,12 +104,14 @@ func (v *Vehicle) HandleMessage(systemID, componentID byte, received message.Mes
 	switch m := received.(type) {
 	case *common.MessageHeartbeat:
 		v.heartbeatTime, v.mode = v.clock.Now(), decodeFlightMode(m)
+		isArmed := m.BaseMode&common.MAV_MODE_FLAG_SAFETY_ARMED != 0
+		v.isArmed, v.hasLanded = isArmed, !isArmed && (v.isArmed || v.hasLanded)
 	case *common.MessageGpsRawInt:
 		v.hasNoGPSFix = m.FixType < common.GPS_FIX_TYPE_2D_FIX
 	case *common.MessageGlobalPositionInt:
 		v.handlePosition(m)
 	case *common.MessageAttitude:
-		v.pose.attitude, v.pose.attitudeTime = m, v.clock.Now()
+		v.pose.attitude, v.pose.attitudeTime = m, v.pose.attitudeClock.getSendTime(m.TimeBootMs, v.clock.Now())
 	case *common.MessageSysStatus:
 		v.handleBattery(int(m.BatteryRemaining))
 	default:
@@ -120,7 +129,7 @@ func (v *Vehicle) handlePosition(m *common.MessageGlobalPositionInt) {
 	position, isValid := v.projectCoordinate(float64(m.Lat)/1e7, float64(m.Lon)/1e7)
 	// MAVLink's X points north and its Y east, in cm/s.
 	v.fix = geo.Fix{Valid: isValid, Position: position, Velocity: geo.Point{X: float64(m.Vy) / 100, Y: float64(m.Vx) / 100}}
-	v.fixTime, v.pose.heightM = v.clock.Now(), float64(m.RelativeAlt)/1000
+	v.fixTime, v.pose.heightM = v.fixClock.getSendTime(m.TimeBootMs, v.clock.Now()), float64(m.RelativeAlt)/1000
 	if speed := v.fix.Velocity.Length(); speed >= minCruiseSpeed && v.cruiseSpeed == 0 {
 		v.cruiseSpeed = speed
 	} else if speed >= minCruiseSpeed {
@@ -172,8 +181,10 @@ func (v *Vehicle) GetHandOverReason() string {
 		return "low battery"
 	case v.mode == modeReturn:
 		return "return or landing mode"
-	case v.mode == modeMission && v.mission.isReturning():
+	case v.mode == modeMission && v.isReturning():
 		return "return or landing item of the mission"
+	case v.hasLanded:
+		return "landed and disarmed"
 	}
 	return ""
 }

@@ -27,6 +27,7 @@ func TestDirectorySubmitsEachCompleteFileOnceAndTheNewestFirst(t *testing.T) {
 		}
 		return refusal
 	}}
+	directory.IsSubmitted = func(context.Context, Digest) (bool, error) { return false, nil }
 	pollDirectory := func() (err error) {
 		for range 5 {
 			directory.nextListing = time.Time{}
@@ -63,15 +64,15 @@ func TestImageGetsThePoseOfItsExposure(t *testing.T) {
 		latitude, longitude := origin.Unproject(geo.Point{Y: 2 * float64(index)})
 		history.AddSample(start.Add(time.Duration(index)*SampleInterval), thermal.Position{Latitude: latitude, Longitude: longitude}, rolledRight)
 	}
-	camera := history.FindCamera(start.Add(5 * time.Second))
+	camera := history.FindCamera(start.Add(5*time.Second), 0, 0)
 	center := camera.Locate(0, 0)
 	require.Less(t, origin.Project(center.Latitude, center.Longitude).Distance(geo.Point{X: -100, Y: 100}), 0.5)
 	require.InDelta(t, 10, camera.PositionErrorM, 0.5)
-	require.Nil(t, history.FindCamera(start.Add(-time.Second)))
-	require.Nil(t, history.FindCamera(start.Add(11*time.Second)))
+	require.Nil(t, history.FindCamera(start.Add(-time.Second), 0, 0))
+	require.Nil(t, history.FindCamera(start.Add(11*time.Second), 0, 0))
 
-	rolledRight.HasGimbal = true // and it has fallen silent
+	history.Mount.PitchDegrees = nil // the camera is on a gimbal, which is silent
 	history.AddSample(start.Add(-time.Hour), thermal.Position(origin), rolledRight)
-	require.Nil(t, history.FindCamera(start.Add(-time.Hour)).Pose)
-	require.Nil(t, history.FindCamera(start.Add(5*time.Second)), "the clock was set back")
+	require.Nil(t, history.FindCamera(start.Add(-time.Hour), 0, 0).Pose)
+	require.Nil(t, history.FindCamera(start.Add(5*time.Second), 0, 0), "the clock was set back")
 }

@@ -5,16 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/base/input"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/video"
-	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
 const (
@@ -23,16 +23,24 @@ const (
 	PollInterval = 100 * time.Millisecond
 	// listingFactor times the duration of a listing passes until the next, which bounds the cost of a large directory.
 	listingFactor = 10
+	// maxListingInterval keeps a stalled listing from delaying the next one tenfold.
+	maxListingInterval = 10 * time.Second
+	// stallTimeout is how long a listing or a read may take before it is a fault.
+	stallTimeout = 8 * time.Second
+	// A file that cannot be read is tried again after a delay that doubles within these bounds.
+	minRetryDelay, maxRetryDelay = time.Second, time.Minute
 )
 
 // Directory submits each image, or else each video, that is or appears below Path once, the newest first. It never changes a file.
 type Directory struct {
 	Path   string
 	Submit func(context.Context, Image) error
-	Logger *slog.Logger
+	// IsSubmitted reports whether an Image with this Digest has a job.
+	IsSubmitted func(context.Context, Digest) (bool, error)
+	Logger      *slog.Logger
 	// Clips, if set, selects the videos. They have a Directory of their own, so that no image waits for a long one.
 	Clips StateStore
-	// SetFault is Stream.SetFault for the frames of videos.
+	// SetFault gets the faults that arise while SubmitFiles blocks. It must be safe for concurrent use.
 	SetFault func(error)
 
 	files        map[string]*watchedFile // those of the latest listing, by path
@@ -46,18 +54,45 @@ type watchedFile struct {
 	sizeBytes  int64
 	modifiedAt time.Time
 	listedAt   time.Time // when it first had this size and time
-	fault      error     // why a part of a video was not scanned
-	// retryAt is set once the file has failed to decode.
-	retryAt time.Time
-	isDone  bool
+	fault      error     // why a part of it was not scanned
+	readError  error     // of the latest attempt
+	retryAt    time.Time
+	retryDelay time.Duration
+	isDone     bool
+	progress   recordingProgress
+}
+
+func (f *watchedFile) isTIFF() bool {
+	return strings.HasPrefix(strings.ToLower(filepath.Ext(f.path)), ".tif")
+}
+
+// setReadError records the outcome of an attempt to read or submit the file, and schedules the next one after an error.
+func (f *watchedFile) setReadError(err error) {
+	f.readError = nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.readError = fmt.Errorf("%s is not scanned: %w", f.path, err)
+	}
+	if err != nil {
+		f.retryDelay = min(max(2*f.retryDelay, minRetryDelay), maxRetryDelay)
+		f.retryAt = time.Now().Add(f.retryDelay)
+	}
+}
+
+// watchForStall raises a fault unless stop is called soon. A call to a network file system may block for ever.
+func (d *Directory) watchForStall(path string) (stop func() bool) {
+	return time.AfterFunc(stallTimeout, func() {
+		d.SetFault(fmt.Errorf("the file system has not answered a read of %s for %v", path, stallTimeout))
+	}).Stop
 }
 
 // SubmitFiles lists the directory if that is due, and submits waiting files until the next listing is. It must be
 // called every PollInterval. An error lasts until its cause ends, and loses no file.
 func (d *Directory) SubmitFiles(ctx context.Context) error {
 	if start := time.Now(); !start.Before(d.nextListing) {
+		stopWatch := d.watchForStall(d.Path)
 		d.listingError = d.listFiles(start)
-		d.nextListing = start.Add(max(PollInterval/2, listingFactor*time.Since(start)))
+		stopWatch()
+		d.nextListing = time.Now().Add(min(max(PollInterval/2, listingFactor*time.Since(start)), maxListingInterval))
 	}
 	for len(d.waiting) > 0 {
 		newest := d.waiting[len(d.waiting)-1]
@@ -66,6 +101,8 @@ func (d *Directory) SubmitFiles(ctx context.Context) error {
 			waitingCount := len(d.waiting) + 1
 			d.waiting, d.nextListing = nil, d.nextListing.Add(time.Second)
 			d.listingError = fmt.Errorf("%d files wait in %s: %w", waitingCount, d.Path, err)
+		} else if !newest.isDone && newest.retryAt.IsZero() { // it has a further segment
+			d.waiting = append(d.waiting, newest)
 		}
 		if time.Now().After(d.nextListing) {
 			break
@@ -97,16 +134,31 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 			continue
 		}
 		info, err := os.Stat(path)
-		if err != nil || info.Size() == 0 {
-			continue // it was deleted, or has just been created
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				listingError = cmp.Or(listingError, err)
+			}
+			continue
 		}
 		file := d.files[path]
-		if file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()) {
-			file = &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now}
-		} else if !file.isDone && now.After(file.retryAt) {
+		switch {
+		case file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()):
+			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now}
+			if file != nil && file.sizeBytes < info.Size() {
+				changed.progress = file.progress.rewindSegment()
+				if changed.progress.offset > 0 {
+					changed.fault = file.fault
+				}
+			}
+			file = changed
+		case file.sizeBytes == 0:
+			if now.Sub(file.listedAt) >= batch.IncompleteTimeout {
+				file.readError = fmt.Errorf("%s is empty; the camera's card may be full", path)
+			}
+		case !file.isDone && now.After(file.retryAt):
 			d.waiting = append(d.waiting, file)
 		}
-		files[path], listingError = file, cmp.Or(listingError, file.fault)
+		files[path], listingError = file, cmp.Or(listingError, file.readError, file.fault)
 	}
 	d.files = files
 	slices.SortStableFunc(d.waiting, func(a, b *watchedFile) int { return a.modifiedAt.Compare(b.modifiedAt) })
@@ -118,16 +170,5 @@ func (d *Directory) submitFile(ctx context.Context, file *watchedFile) error {
 	if d.Clips != nil {
 		return d.submitClip(ctx, file)
 	}
-	content, err := input.ReadFile(file.path, job.MaxInputBytes)
-	if err != nil {
-		d.Logger.Warn("camera file cannot be read", "file", file.path, "error", err.Error())
-	}
-	if err != nil || file.retryAt.IsZero() && !batch.IsDecodable(ctx, content) {
-		file.retryAt, file.isDone = time.Now().Add(batch.IncompleteTimeout), errors.Is(err, input.ErrTooLarge)
-		return nil
-	}
-	name, _ := filepath.Rel(d.Path, file.path) // the file is below the directory
-	err = d.Submit(ctx, Image{Name: name, File: content, WrittenAt: file.modifiedAt})
-	file.isDone = err == nil
-	return err
+	return d.submitSegment(ctx, file)
 }

@@ -51,14 +51,20 @@ func (m Mount) Validate() error {
 	return nil
 }
 
+// IsFixed reports whether the camera is fixed to the airframe. Any gimbal then carries another camera.
+func (m Mount) IsFixed() bool { return m.PitchDegrees != nil }
+
 func (m Mount) getCaptureTime(deliveredAt time.Time) time.Time {
 	return deliveredAt.Add(-time.Duration(m.DelayMS) * time.Millisecond)
 }
 
 // computePose returns the camera's angles, or nil if they would be a guess.
 func (m Mount) computePose(vehicle autopilot.Pose) *thermal.Pose {
-	rotation := vehicle.Gimbal
-	if !vehicle.HasGimbal && vehicle.Attitude != nil && m.PitchDegrees != nil {
+	var rotation *geo.Rotation
+	switch {
+	case !m.IsFixed():
+		rotation = vehicle.Gimbal
+	case vehicle.Attitude != nil:
 		rotation = new(vehicle.Attitude.Compose(geo.NewRotation(m.YawDegrees*radiansPerDegree, *m.PitchDegrees*radiansPerDegree, 0)))
 	}
 	if rotation == nil {
@@ -76,14 +82,15 @@ type PoseHistory struct {
 }
 
 type poseSample struct {
-	time   time.Time
-	camera thermal.Camera
+	time     time.Time
+	camera   thermal.Camera
+	speedMPS float64
 }
 
 // AddSample records the present position and pose of the vehicle.
 func (h *PoseHistory) AddSample(now time.Time, position thermal.Position, vehicle autopilot.Pose) {
 	// Files have the time of day, so the samples must follow its jumps.
-	sample := poseSample{now.Round(0), thermal.Camera{Position: position, HeightM: vehicle.HeightM, Pose: h.Mount.computePose(vehicle)}}
+	sample := poseSample{now.Round(0), thermal.Camera{Position: position, HeightM: vehicle.HeightM, Pose: h.Mount.computePose(vehicle)}, vehicle.SpeedMPS}
 	if fovDegrees := cmp.Or(h.Mount.HorizontalFOVDegrees, vehicle.HorizontalFOVDegrees); fovDegrees > 0 {
 		sample.camera.FocalLength = thermal.ComputeFocalLength(fovDegrees)
 	}
@@ -99,22 +106,44 @@ func (h *PoseHistory) findIndex(at time.Time) int {
 	return index
 }
 
-func (h *PoseHistory) findNearest(at time.Time) *thermal.Camera {
-	index := min(h.findIndex(at.Add(-SampleInterval/2)), len(h.samples)-1)
-	if index < 0 || h.samples[index].time.Sub(at).Abs() > maxSampleGap {
-		return nil
-	}
-	return new(h.samples[index].camera)
-}
-
 // FindCamera returns the camera at the time of an exposure, or nil if the drone's position then is unknown. Its
-// position error covers how far the view moved in timingError.
-func (h *PoseHistory) FindCamera(capturedAt time.Time) *thermal.Camera {
+// position error covers how far the view moved from maxEarlier plus timingError before capturedAt until maxLater after it.
+func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time.Duration) *thermal.Camera {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	camera, earlier := h.findNearest(capturedAt), h.findNearest(capturedAt.Add(-timingError))
-	if center, earlierCenter := camera.Locate(0, 0), earlier.Locate(0, 0); center != nil && earlierCenter != nil {
-		camera.PositionErrorM = geo.Origin{Latitude: center.Latitude, Longitude: center.Longitude}.Project(earlierCenter.Latitude, earlierCenter.Longitude).Length()
+	findNearest := func(at time.Time) int { return min(h.findIndex(at.Add(-SampleInterval/2)), len(h.samples)-1) }
+	index, earliest, latest := findNearest(capturedAt), capturedAt.Add(-maxEarlier-timingError), capturedAt.Add(maxLater)
+	if index < 0 || h.samples[index].time.Sub(capturedAt).Abs() > maxSampleGap {
+		return nil
 	}
-	return camera
+	nearest := h.samples[index]
+	camera, speedMPS := nearest.camera, 0.0
+	for _, other := range h.samples[findNearest(earliest) : findNearest(latest)+1] {
+		if other.time.After(latest.Add(maxSampleGap)) {
+			break
+		}
+		shiftM, isBounded := measureViewShift(&nearest.camera, &other.camera)
+		if !isBounded {
+			return &thermal.Camera{Position: camera.Position}
+		}
+		camera.PositionErrorM, speedMPS = max(camera.PositionErrorM, shiftM), max(speedMPS, other.speedMPS)
+	}
+	// The samples have gaps after a pause of this process.
+	camera.PositionErrorM = max(camera.PositionErrorM, speedMPS*max(nearest.time.Sub(earliest), latest.Sub(nearest.time)).Seconds())
+	return &camera
+}
+
+// measureViewShift returns how far the ground at the center of the view, or at one of its sides, lies apart in two cameras.
+// It is unbounded if only the first one looks at the ground.
+func measureViewShift(from, to *thermal.Camera) (shiftM float64, isBounded bool) {
+	for _, right := range []float64{0, -0.5, 0.5} {
+		start, end := from.Locate(right, 0), to.Locate(right, 0)
+		switch {
+		case start != nil && end != nil:
+			shiftM = max(shiftM, geo.Origin{Latitude: start.Latitude, Longitude: start.Longitude}.Project(end.Latitude, end.Longitude).Length())
+		case start != nil && right == 0 && to.Pose != nil && to.HeightM > 0:
+			return 0, false
+		}
+	}
+	return shiftM, true
 }

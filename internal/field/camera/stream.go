@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
@@ -12,8 +13,12 @@ import (
 	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
-// ReconnectInterval is the least time between two connections to a stream.
-const ReconnectInterval = time.Second
+const (
+	// ReconnectInterval is the least time between two connections to a stream.
+	ReconnectInterval = time.Second
+	// lossLifetime is how long lost frames remain a fault, so that an operator can see it.
+	lossLifetime = time.Minute
+)
 
 // Stream submits the selected frames of an RTSP or MJPEG stream.
 type Stream struct {
@@ -21,8 +26,34 @@ type Stream struct {
 	Submit func(context.Context, Image) error
 	Poses  *PoseHistory
 	Logger *slog.Logger
-	// SetFault gets the cause while frames wait or are lost, and nil after each submitted frame. It must be safe for concurrent use.
+	// SetFault gets the cause while frames wait or were lost recently, and otherwise nil after each submitted frame. It must
+	// be safe for concurrent use.
 	SetFault func(error)
+
+	mutex      sync.Mutex
+	lossReason string
+	lostAt     time.Time
+}
+
+func (s *Stream) recordLoss(reason string) {
+	s.mutex.Lock()
+	isNew := reason != s.lossReason || time.Since(s.lostAt) >= lossLifetime
+	s.lossReason, s.lostAt = reason, time.Now()
+	s.mutex.Unlock()
+	if isNew {
+		s.Logger.Warn("a part of the camera stream is not scanned", "reason", reason)
+	}
+	s.reportFault(nil)
+}
+
+// reportFault passes err to SetFault, or else a recent loss.
+func (s *Stream) reportFault(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil && s.lossReason != "" && time.Since(s.lostAt) < lossLifetime {
+		err = errors.New("frames of the stream were lost: " + s.lossReason)
+	}
+	s.SetFault(err)
 }
 
 // SubmitFrames reads the stream until the connection or ctx ends, and returns the cause.
@@ -30,36 +61,39 @@ func (s *Stream) SubmitFrames(ctx context.Context) error {
 	reader := video.Reader{
 		Source: s.URL, FindCamera: s.findCamera,
 		OnFrame: func(frame video.Frame) { s.submitFrame(ctx, frame) },
-		OnGap: func(gap video.Gap) {
-			s.Logger.Warn("a part of the camera stream is not scanned", "duration_s", gap.EndS-gap.StartS, "reason", gap.Reason)
-			s.SetFault(errors.New("frames of the stream are lost: " + gap.Reason))
-		},
+		OnGap:   func(gap video.Gap) { s.recordLoss(gap.Reason) },
 	}
-	_, err := reader.ReadFrames(ctx)
+	duration, err := reader.ReadFrames(ctx)
+	if duration > 0 && ctx.Err() == nil {
+		s.recordLoss("the connection was interrupted")
+	}
 	return fmt.Errorf("camera %s: %w", video.RedactSource(s.URL), err)
 }
 
 func (s *Stream) findCamera(receivedAt time.Time) *thermal.Camera {
-	return s.Poses.FindCamera(s.Poses.Mount.getCaptureTime(receivedAt))
+	return s.Poses.FindCamera(s.Poses.Mount.getCaptureTime(receivedAt), 0, 0)
 }
 
 func (s *Stream) submitFrame(ctx context.Context, frame video.Frame) {
 	receivedAt := frame.ReceivedAt.UTC()
-	image := Image{Name: receivedAt.Format("stream 2006-01-02 15:04:05.0 UTC"), File: frame.JPEG, WrittenAt: receivedAt}
+	image := Image{Name: receivedAt.Format("stream 2006-01-02 15:04:05.0 UTC"), File: frame.JPEG, WrittenAt: receivedAt, MaxEarlier: frame.MaxDelay}
 	if s.findCamera(receivedAt).Locate(0, 0) == nil { // such sightings do not merge, so the pages list each minute as one item
 		image.Batch = receivedAt.Format("stream 2006-01-02 15:04 UTC")
 	}
-	submitUntilDone(ctx, s.Submit, image, s.SetFault)
+	if err := submitUntilDone(ctx, s.Submit, image, s.reportFault); errors.Is(err, ErrImageRejected) {
+		s.recordLoss(err.Error())
+	}
 }
 
-// submitUntilDone retries until ctx ends, because a frame exists only in memory.
-func submitUntilDone(ctx context.Context, submit func(context.Context, Image) error, image Image, setFault func(error)) {
+// submitUntilDone retries until ctx ends or the image is rejected, because a frame exists only in memory.
+func submitUntilDone(ctx context.Context, submit func(context.Context, Image) error, image Image, setFault func(error)) error {
 	for ctx.Err() == nil {
 		err := submit(ctx, image)
 		setFault(err)
-		if err == nil {
-			return
+		if err == nil || errors.Is(err, ErrImageRejected) {
+			return err
 		}
 		realtime.Sleep(ctx, time.Second)
 	}
+	return ctx.Err()
 }

@@ -2,27 +2,53 @@
 package camera
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
-// Image is one file or frame of the camera.
+const (
+	keyPrefix = "camera/"
+	// retryKeySuffix names the second job of an image whose first job's key record is damaged.
+	retryKeySuffix = "/retry"
+
+	// A failed scan is a fault for failureLifetime, while it is among the latest failureSearchCount jobs.
+	failureLifetime, failureSearchCount = time.Hour, 512
+
+	estimatedPositionWarning = "the position is approximate: the time of this frame within its recording is not known exactly, so the drone may have been far from there"
+	missingPositionWarning   = "no position: the drone's position at the time of this image is unknown"
+)
+
+// ErrImageRejected is wrapped by an error of SubmitImage that concerns only that image.
+var ErrImageRejected = errors.New("the image cannot be submitted")
+
+// Digest identifies an image.
+type Digest = [sha256.Size]byte
+
+// Image is one file, segment or frame of the camera.
 type Image struct {
 	Name string
 	File []byte
+	// Digest, if it is zero, is that of File.
+	Digest Digest
 	// WrittenAt is when the camera delivered it, or zero if that is unknown.
 	WrittenAt time.Time
+	// MaxEarlier and MaxLater bound the known error of WrittenAt.
+	MaxEarlier, MaxLater time.Duration
 	// Batch is the label under which the pages group its finding, or empty.
 	Batch string
-	// IsTimeEstimated is set if WrittenAt may be seconds off, so that the camera's direction at that time says nothing.
+	// IsTimeEstimated is set if the error of WrittenAt has no bound, so that the camera's direction at that time says nothing.
 	IsTimeEstimated bool
 }
 
@@ -30,6 +56,7 @@ type Image struct {
 type Requester interface {
 	HasJob(ctx context.Context, idempotencyKey string) (bool, error)
 	SubmitJob(context.Context, service.JobRequest) (service.Job, error)
+	VisitJobs(ctx context.Context, query client.JobQuery, visit func(service.Job) bool) error
 }
 
 // Submitter turns images into jobs.
@@ -38,27 +65,69 @@ type Submitter struct {
 	Poses     *PoseHistory
 }
 
+func formatKey(digest Digest) string { return fmt.Sprintf("%s%x", keyPrefix, digest) }
+
+// IsSubmitted reports whether the image with digest has a job.
+func (s *Submitter) IsSubmitted(ctx context.Context, digest Digest) (bool, error) {
+	if isKnown, err := s.Requester.HasJob(ctx, formatKey(digest)); isKnown || err != nil {
+		return isKnown, err
+	}
+	return s.Requester.HasJob(ctx, formatKey(digest)+retryKeySuffix)
+}
+
 // SubmitImage returns once the image is on the drone's disk. Its job then waits out overload, isolation and restarts.
-// An image with the bytes of an earlier one is not scanned again. After an error the call can be repeated.
+// An image with the Digest of an earlier one is not scanned again. After an error the call can be repeated.
 func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
-	key := fmt.Sprintf("camera/%x", sha256.Sum256(image.File))
-	if isKnown, err := s.Requester.HasJob(ctx, key); err != nil || isKnown {
+	if image.Digest == (Digest{}) {
+		image.Digest = sha256.Sum256(image.File)
+	}
+	if isKnown, err := s.IsSubmitted(ctx, image.Digest); err != nil || isKnown {
 		return err
 	}
-	capturedAt := s.Poses.Mount.getCaptureTime(image.WrittenAt)
-	options := executor.PrepareOptions{Camera: s.Poses.FindCamera(capturedAt), CapturedAt: capturedAt.UTC().Truncate(time.Millisecond)}
-	if image.IsTimeEstimated && options.Camera != nil {
-		options.Camera = &thermal.Camera{Position: options.Camera.Position}
-	}
-	if image.WrittenAt.IsZero() {
-		options = executor.PrepareOptions{}
-	}
-	_, err := s.Requester.SubmitJob(ctx, service.JobRequest{
-		Request: job.Request{Kind: executor.KindPerson, Input: image.File, AllowLate: true, IdempotencyKey: key},
+	options := s.describeCapture(image)
+	request := service.JobRequest{
+		Request: job.Request{Kind: executor.KindPerson, Input: image.File, AllowLate: true, IdempotencyKey: formatKey(image.Digest)},
 		Labels:  service.Labels{Name: strings.ToValidUTF8(image.Name[max(0, len(image.Name)-service.MaxNameBytes):], ""), Batch: image.Batch, ShouldReport: true},
 		Prepare: func(ctx context.Context, kind string, file []byte) (executor.Prepared, error) {
 			return executor.Prepare(ctx, kind, file, options)
 		},
-	})
+	}
+	_, err := s.Requester.SubmitJob(ctx, request)
+	if errors.Is(err, store.ErrCorrupt) { // the first job may be lost with its key, and a second report is better than none
+		request.IdempotencyKey += retryKeySuffix
+		_, err = s.Requester.SubmitJob(ctx, request)
+	}
+	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, job.ErrInvalidRequest) || errors.Is(err, job.ErrKeyConflict) {
+		return fmt.Errorf("%w: %w", ErrImageRejected, err)
+	}
 	return err
+}
+
+func (s *Submitter) describeCapture(image Image) executor.PrepareOptions {
+	if image.WrittenAt.IsZero() {
+		return executor.PrepareOptions{}
+	}
+	capturedAt := s.Poses.Mount.getCaptureTime(image.WrittenAt)
+	options := executor.PrepareOptions{Camera: s.Poses.FindCamera(capturedAt, image.MaxEarlier, image.MaxLater), CapturedAt: capturedAt.UTC().Truncate(time.Millisecond)}
+	switch {
+	case options.Camera == nil:
+		options.PositionWarning = missingPositionWarning
+	case image.IsTimeEstimated:
+		options.Camera, options.PositionWarning = &thermal.Camera{Position: options.Camera.Position}, estimatedPositionWarning
+	}
+	return options
+}
+
+// CheckJobs returns an error if the scan of a recent image has failed. No user waits for the camera's jobs.
+func (s *Submitter) CheckJobs(ctx context.Context) (failure error) {
+	visitedCount := 0
+	err := s.Requester.VisitJobs(ctx, client.JobQuery{}, func(current service.Job) bool {
+		isRecent := time.Since(current.SubmittedAt) < failureLifetime
+		if isRecent && current.State.IsFinal() && current.State != job.Succeeded && strings.HasPrefix(current.IdempotencyKey, keyPrefix) {
+			failure = fmt.Errorf("%s was not scanned: job %s: %s %s", current.Name, current.State, current.Reason, current.Detail)
+		}
+		visitedCount++
+		return isRecent && failure == nil && visitedCount < failureSearchCount
+	})
+	return cmp.Or(failure, err)
 }

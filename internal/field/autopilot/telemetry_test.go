@@ -1,0 +1,154 @@
+package autopilot
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gomavlib/v3"
+	"github.com/bluenviron/gomavlib/v3/pkg/dialect"
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/frame"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
+	"github.com/bluenviron/gomavlib/v3/pkg/streamwriter"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/field/flight"
+)
+
+func TestBufferedPositionIsDatedByItsOwnTimestamp(t *testing.T) {
+	f := newFixture(testOrigin)
+	sendPosition := func(sentAt, uptime time.Duration) {
+		position := &common.MessageGlobalPositionInt{TimeBootMs: uint32(uptime.Milliseconds()), Vy: 1500}
+		position.Lat, position.Lon = encodePoint(geo.Point{X: 15 * sentAt.Seconds()})
+		f.receiveMessages(makeCopterHeartbeat(5), position)
+	}
+	for ; f.now < 10*time.Second; f.now += time.Second {
+		sendPosition(f.now, f.now+time.Hour)
+	}
+	f.now = 20 * time.Second
+	sendPosition(11*time.Second, 11*time.Second+time.Hour)
+	require.False(t, f.GetFix().Valid)
+	sendPosition(17*time.Second, 17*time.Second+time.Hour)
+	require.InDelta(t, 300, f.GetFix().Position.X, 0.5)
+	sendPosition(f.now, time.Second)
+	require.InDelta(t, 300, f.GetFix().Position.X, 0.5, "the autopilot has rebooted")
+}
+
+func makeGimbalStatus(deviceID uint8, pitch float64) *common.MessageGimbalDeviceAttitudeStatus {
+	return &common.MessageGimbalDeviceAttitudeStatus{
+		GimbalDeviceId: deviceID, Flags: common.GIMBAL_DEVICE_FLAGS_YAW_IN_EARTH_FRAME, Q: [4]float32{float32(math.Cos(pitch / 2)), 0, float32(math.Sin(pitch / 2)), 0},
+	}
+}
+
+func TestGimbalsThatDisagreeGiveNoDirection(t *testing.T) {
+	f := newFixture(testOrigin)
+	f.RequestAttitude(true)
+	f.hearVehicles(10*time.Second, 1)
+	f.receiveMessages(makeGimbalStatus(1, -1))
+	f.HandleMessage(1, 154, makeGimbalStatus(0, -1.01))
+	require.NotNil(t, f.GetPose().Gimbal, "the gimbal and its autopilot both report")
+	require.Empty(t, f.GetFault())
+	f.receiveMessages(makeGimbalStatus(2, -0.4))
+	require.Nil(t, f.GetPose().Gimbal)
+	require.Contains(t, f.GetFault(), "several gimbals")
+}
+
+func TestGimbalAttitudeIsRequestedUnlessTheCameraIsFixed(t *testing.T) {
+	for _, needsGimbal := range []bool{false, true} {
+		f := newFixture(testOrigin)
+		f.RequestAttitude(needsGimbal)
+		f.receiveMessages(makeCopterHeartbeat(5))
+		f.now += confirmationTime
+		f.receiveMessages(makeCopterHeartbeat(5))
+		require.Equal(t, needsGimbal, slices.ContainsFunc(f.TakeMessages(), func(sent message.Message) bool {
+			command, isCommand := sent.(*common.MessageCommandLong)
+			return isCommand && uint32(command.Param1) == makeGimbalStatus(0, 0).GetID()
+		}))
+	}
+}
+
+func TestPayloadIsNotTakenForTheAutopilot(t *testing.T) {
+	for _, payloadType := range []common.MAV_TYPE{common.MAV_TYPE_CAMERA, common.MAV_TYPE_GENERIC} {
+		f := newFixture(testOrigin)
+		f.HandleMessage(1, 100, &common.MessageHeartbeat{Type: payloadType, Autopilot: common.MAV_AUTOPILOT_GENERIC})
+		f.receiveMessages(makeCopterHeartbeat(6))
+		f.HandleMessage(1, 100, &common.MessageHeartbeat{Type: payloadType, Autopilot: common.MAV_AUTOPILOT_GENERIC})
+		require.Equal(t, "return or landing mode", f.GetHandOverReason())
+	}
+}
+
+func TestDisarmingStartsAHandOverUntilTheNextArming(t *testing.T) {
+	f, armed := newFixture(testOrigin), makeCopterHeartbeat(5)
+	armed.BaseMode = common.MAV_MODE_FLAG_SAFETY_ARMED
+	var reasons []string
+	for _, heartbeat := range []*common.MessageHeartbeat{makeCopterHeartbeat(5), armed, makeCopterHeartbeat(5), makeCopterHeartbeat(0), armed} {
+		f.receiveMessages(heartbeat)
+		reasons = append(reasons, f.GetHandOverReason())
+	}
+	require.Equal(t, []string{"", "", "landed and disarmed", "landed and disarmed", ""}, reasons)
+}
+
+func TestReturnItemOfTheFiledPlanStartsAHandOver(t *testing.T) {
+	f := newFixture(testOrigin)
+	f.SetFiledPlan(&flight.Plan{Items: []flight.Item{{Command: common.MAV_CMD_NAV_WAYPOINT}, {Command: common.MAV_CMD_NAV_RETURN_TO_LAUNCH}}})
+	f.receiveMessages(makeCopterHeartbeat(3))
+	require.Empty(t, f.GetHandOverReason())
+	f.receiveMessages(&common.MessageMissionCurrent{Seq: 1})
+	require.NotEmpty(t, f.GetHandOverReason())
+}
+
+func TestOtherVehicleIsNotFollowedAfterADropout(t *testing.T) {
+	for overlap, expectedPercent := range map[time.Duration]int{0: -1, 3 * time.Second: 5} {
+		f := newFixture(testOrigin)
+		f.hearVehicles(time.Minute, ownSystemID)
+		f.hearVehicles(overlap, otherSystemID, ownSystemID)
+		f.hearVehicles(time.Minute, otherSystemID)
+		require.Equal(t, overlap > 0, f.GetFault() != "")
+		f.hearVehicles(5*time.Second, otherSystemID, ownSystemID)
+		require.Equal(t, expectedPercent, f.GetBatteryPercent())
+	}
+}
+
+func TestUDPClientAnnouncesItselfAndReadsEveryFrameOfADatagram(t *testing.T) {
+	var datagram bytes.Buffer
+	codec := &dialect.ReadWriter{Dialect: usedMessages}
+	frames := &frame.Writer{ByteWriter: &datagram, DialectRW: codec}
+	writer := streamwriter.Writer{FrameWriter: frames, Version: streamwriter.V2, SystemID: 1, ComponentID: 1}
+	require.NoError(t, codec.Initialize())
+	require.NoError(t, frames.Initialize())
+	require.NoError(t, writer.Initialize())
+	for range 40 {
+		require.NoError(t, writer.Write(makeCopterHeartbeat(5)))
+	}
+	require.NoError(t, writer.Write(&common.MessageSysStatus{BatteryRemaining: 42}))
+	server, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, server.Close()) }()
+	go func() {
+		if _, peer, err := server.ReadFrom(make([]byte, 300)); err == nil {
+			_, err = server.WriteTo(datagram.Bytes(), peer)
+			assert.NoError(t, err)
+		}
+	}()
+
+	f := newFixture(testOrigin)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	connection := Connection{Endpoint: gomavlib.EndpointUDPClient{Address: server.LocalAddr().String()}, Vehicle: f.Vehicle, Call: func(_ context.Context, function func()) error {
+		f.now += 10 * time.Millisecond
+		function()
+		if f.GetBatteryPercent() == 42 {
+			cancel()
+		}
+		return nil
+	}}
+	require.NoError(t, connection.Run(ctx))
+	require.Equal(t, 42, f.GetBatteryPercent())
+}

@@ -1,0 +1,60 @@
+package field
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+	"github.com/vuhara/swarmnet/internal/ui/monitor"
+)
+
+func TestImageFromBeforeAHandOverKeepsItsPosition(t *testing.T) {
+	const modeLoiter, modeReturn = 5, 6
+	s, logs := newCameraSwarm(t), &logBuffer{}
+	s.startDrone(1)
+	s.startDrone(2)
+	text := fmt.Sprintf("id: d0\nradio: {listen: %s, mesh_peers: [%s]}\ncamera: DCIM\nautopilot: {endpoint: 'udpin:%s'}", s.addresses[0], strings.Join(s.addresses[:3], ", "), s.addresses[4])
+	config, err := LoadDroneConfig(writeFile(t, filepath.Join(s.directory, "drone.yaml"), text))
+	require.NoError(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- RunDrone(ctx, config, monitor.NewLogger(logs, slog.LevelInfo)) }()
+	defer func() {
+		stop()
+		assert.NoError(t, <-stopped)
+	}()
+	mode := startAutopilot(t, s.addresses[4], &common.MessageGlobalPositionInt{Lat: 1e5, Lon: 1e5, RelativeAlt: 100_000})
+	mode.Store(modeReturn)
+	logs.waitForText(t, "hand-over started")
+	time.Sleep(time.Second)
+	exposedAt := time.Now()
+	mode.Store(modeLoiter)
+	require.Eventually(t, func() bool { return strings.Count(logs.String(), "node started") == 2 }, 2*testTimeout, 10*time.Millisecond)
+
+	path := writeFile(t, filepath.Join(s.directory, "image.jpg"), string(sampledata.EmptyImage))
+	require.NoError(t, os.Chtimes(path, time.Time{}, exposedAt))
+	require.NoError(t, os.MkdirAll(config.Camera, 0o700))
+	require.NoError(t, os.Rename(path, filepath.Join(config.Camera, "image.jpg")))
+	require.Contains(t, string(s.waitForJobs(s.connectToLatest(), 1)[0].Result), `"latitude":0.01`)
+}
+
+func TestBlockedCameraReadDoesNotOutlastAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan error)
+		defer close(release)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, detachCall(func(context.Context) error { return <-release })(ctx), context.DeadlineExceeded)
+	})
+}
