@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import {
-  PHONE, cancelMayday, checkLayout, createPage, expectCoverage, expectDecoded, expectNoText, expectScanned, expectSound, expectText, expectUncovered, openConsole, openRescuerPage, pressButton, sendChat, sendMayday,
+  PHONE, cancelMayday, checkLayout, createPage, expectCoverage, expectDecoded, expectNoText, expectScanned, expectSound, expectText, expectUncovered, openConsole, openRescuerPage, pressAndConfirm, pressButton, sendChat, sendMayday,
 } from "./browser.js";
 import { RESPONSE, SURVIVOR, crop, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
@@ -165,8 +165,7 @@ test("pairs two phones with one handheld, each with its own callsign, GPS and re
   await swarm.request("/v1/console/responses", { incident: incidents[0].id, status: "acknowledged", text: "Team on its way" });
   await expectText(ben.locator("#banners"), "Team on its way");
 
-  owner.once("dialog", (dialog) => dialog.accept());
-  await pressButton(owner.locator("#pairing .row", { hasText: "María" }), "Revoke");
+  await pressAndConfirm(owner.locator("#pairing .row", { hasText: "María" }), "Revoke");
   await expectText(maria, "The handheld refused the token");
   await expectCoverage(ben);
 });

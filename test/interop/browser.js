@@ -23,14 +23,21 @@ afterEach(async () => {
 });
 
 // createPage returns a page that fails the test on a script error or a request outside origin.
-export async function createPage(origin, device) {
-  const page = await (await browser.newContext(device)).newPage();
+export async function createPage(origin, device, context) {
+  const page = await (context ?? (await browser.newContext(device))).newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
   if (device.hasTouch) touchPages.add(page);
   page.on("pageerror", (error) => faults.push(error.stack));
   page.on("console", (entry) => entry.text().includes("Content Security Policy") && faults.push(entry.text()));
   page.on("request", (request) => !request.url().replace("blob:", "").startsWith(origin) && faults.push(`request to ${request.url()}`));
   return page;
+}
+
+// openTab opens url in another tab of the browser of page.
+export async function openTab(page, url = page.url()) {
+  const tab = await createPage(new URL(url).origin, touchPages.has(page) ? PHONE : DESKTOP, page.context());
+  await tab.goto(url);
+  return tab;
 }
 
 export const expectText = (scope, text) => scope.getByText(text).filter({ visible: true }).first().waitFor();
@@ -98,9 +105,19 @@ export async function sendMayday(page, text) {
   await pressButton(page, "SEND MAYDAY");
 }
 
+// answerQuestion runs ask, answers the question that the page then shows, and returns its text.
+export async function answerQuestion(page, ask, answer = "Yes") {
+  await ask();
+  const dialog = page.getByRole("alertdialog");
+  const question = await dialog.locator("p").innerText();
+  await pressButton(dialog, answer);
+  return question;
+}
+
+export const pressAndConfirm = (scope, name) => answerQuestion(scope.page?.() ?? scope, () => pressButton(scope, name));
+
 export async function cancelMayday(page) {
-  page.once("dialog", (dialog) => dialog.accept());
-  await pressButton(page, "I am safe");
+  await pressAndConfirm(page, "I am safe");
   await page.locator("#own-mayday").waitFor({ state: "detached" });
 }
 

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { PHONE, TABLET, checkLayout, expectDecoded, expectNoText, expectScanned, expectSound, expectText, openConsole, openRescuerPage, pressButton } from "./browser.js";
+import { PHONE, TABLET, checkLayout, expectDecoded, expectNoText, expectScanned, expectSound, expectText, openConsole, openRescuerPage, pressAndConfirm, pressButton } from "./browser.js";
 import { SURVIVOR, crop, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
@@ -104,8 +104,7 @@ test("closes the rest of the batch as one, and keeps the confirmed findings", as
   const [post, teammate] = [await openConsole(swarm), await openRescuerPage(swarm, "h3")];
   await pressButton(teammate, /^Alerts/);
   await expectText(teammate, "Batch of 33 findings");
-  post.once("dialog", (dialog) => (dialog.message().includes("all 33 open findings") ? dialog.accept() : dialog.dismiss()));
-  await pressButton(post, "Close all");
+  assert.match(await pressAndConfirm(post, "Close all"), /all 33 open findings/);
   await expectText(post.locator("#survivor-summary"), /^2$/);
   await expectNoText(teammate, "Batch of");
   assert.equal(await teammate.getByText("Confirmed: 1 possible survivor").count(), 2);
@@ -119,9 +118,8 @@ test("shows the crops of real scans, and withdraws their batch as one", async ()
   await pressButton(post.locator(".entry", { hasText: "Batch of 3 findings from h16" }), "Review");
   await expectText(post, "3 to review in one batch");
   await expectDecoded(post.locator(".tile").last().getByRole("img").first());
-  sender.once("dialog", (dialog) => dialog.accept());
   await pressButton(sender, /^Alerts/);
-  await pressButton(sender, "Withdraw all");
+  await pressAndConfirm(sender, "Withdraw all");
   await expectText(post, "0 to review in one batch");
   await expectNoText(sender, "Batch of");
 });

@@ -2,18 +2,13 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { cancelMayday, checkLayout, expectNoText, expectText, openConsole, openPhonePage, openRescuerPage, pressButton, sendChat, sendMayday } from "./browser.js";
+import {
+  answerQuestion, cancelMayday, checkLayout, expectNoText, expectText, openConsole, openPhonePage, openRescuerPage, pressAndConfirm, pressButton, sendChat, sendMayday,
+} from "./browser.js";
 import { startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
-
-// answerDialog returns the text of the next dialog.
-async function answerDialog(page, isAccepted) {
-  const dialog = await page.waitForEvent("dialog");
-  await (isAccepted ? dialog.accept() : dialog.dismiss());
-  return dialog.message();
-}
 
 test("gives the owner and a phone each their own mayday, also in a new browser", async () => {
   const [owner, phone] = [await openRescuerPage(swarm, "h2"), await openPhonePage(swarm, "h2", "Lea")];
@@ -56,7 +51,7 @@ test("distinguishes two phones with one callsign, and lets the owner end the may
   await sendMayday(first, "Trapped");
   await expectText(owner.locator("#banners"), "MAYDAY Anna (h4)");
   await pressButton(owner, "Setup");
-  assert.match((await Promise.all([answerDialog(owner, true), pressButton(owner, "Revoke")]))[0], /Anna has an active MAYDAY/);
+  assert.match(await pressAndConfirm(owner, "Revoke"), /Anna has an active MAYDAY/);
   await expectText(first, "This phone is not paired with the handheld");
   assert.doesNotMatch(await first.locator("body").innerText(), /Authorization|Bearer/);
   // A handheld refuses the callsign of a phone that it knows of.
@@ -65,15 +60,15 @@ test("distinguishes two phones with one callsign, and lets the owner end the may
   for (const handheld of ["h4", "h14"]) await expectText(post.locator("#pinned"), `Mayday from Anna (${handheld},`);
   await pressButton(owner, /^Alerts/);
   await checkLayout(owner, "revoked-mayday");
-  await Promise.all([answerDialog(owner, true), pressButton(owner, "Anna is safe")]);
+  await pressAndConfirm(owner, "Anna is safe");
   await expectNoText(post.locator("#pinned"), "Anna (h4,");
   await cancelMayday(second);
 });
 
 test("asks before a pairing link replaces the owner's token", async () => {
   const [owner, { url }] = [await openRescuerPage(swarm, "h0"), await swarm.request("/v1/handhelds/h0/phones", { callsign: "Omar" })];
-  for (const [isAccepted, expectedCallsign] of [[false, "h0"], [true, "Omar"]]) {
-    const [question] = await Promise.all([answerDialog(owner, isAccepted), owner.goto(url)]);
+  for (const [answer, expectedCallsign] of [["No", "h0"], ["Yes", "Omar"]]) {
+    const question = await answerQuestion(owner, () => owner.goto(url), answer);
     assert.match(question, /acts as h0\. Sign out, and act as Omar/);
     await expectText(owner.locator("h1"), expectedCallsign);
   }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
-import { MARKUP, checkLayout, expectDecoded, expectNoText, expectScanned, expectText, expectUncovered, openRescuerPage, pressButton, sendMayday } from "./browser.js";
+import { MARKUP, checkLayout, expectDecoded, expectNoText, expectScanned, expectText, expectUncovered, openRescuerPage, pressAndConfirm, pressButton, sendMayday } from "./browser.js";
 import { getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
@@ -55,8 +55,7 @@ test("reports a person to the team with the image's name, and withdraws the repo
   assert.ok((await enlarged.boundingBox()).width > 300);
   await teammate.goBack();
 
-  page.once("dialog", (dialog) => dialog.accept());
-  await pressButton(page, "Withdraw the report");
+  await pressAndConfirm(page, "Withdraw the report");
   await expectText(page, "Report withdrawn");
   await card.waitFor({ state: "detached" });
   await pressButton(teammate, "Latest findings");

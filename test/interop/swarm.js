@@ -25,6 +25,12 @@ export async function waitUntil(description, poll, timeoutMS = TIMEOUT_MS) {
   throw new Error(`timeout after ${timeoutMS} ms: ${description}`);
 }
 
+// createGate returns a promise, and the function that resolves it.
+export function createGate() {
+  let open;
+  return { opened: new Promise((resolve) => (open = resolve)), open };
+}
+
 export function buildBinary(directory) {
   const binary = join(directory, "swarmnet");
   execFileSync("go", ["build", "-o", binary, "../../cmd/swarmnet"], { cwd: import.meta.dirname, stdio: "inherit" });

@@ -44,6 +44,10 @@ interface Message<Data = any> extends Content<Data> {
   state: "pending" | "rejected" | "queued" | "stored" | "delivered";
   sent_at: string;
   to?: string[];
+  /** Its bytes are in IndexedDB. */
+  has_file?: boolean;
+  /** It is lost if the page is closed. */
+  is_unsaved?: boolean;
   explanation?: string;
   channel?: string;
   recipients?: Contact[];

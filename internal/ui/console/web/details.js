@@ -8,17 +8,20 @@ import { createLocation, createSenderLocation, createSightingPeople } from "/ass
 import { onChange, scheduleRender, state } from "/assets/state.js";
 import { createActionButton, createLabel, createWarnings, runAction } from "/assets/widgets.js";
 import { formatHandling, formatPositionAge, formatTitle } from "./format.js";
-import { selectIncident, selection, sendResponse } from "./listing.js";
+import { selectIncident, selection } from "./listing.js";
 import { map } from "./map.js";
+import { sendResponse } from "./responses.js";
 import { loadSessionValue, saveSessionValue } from "./session.js";
 
 const MAX_ASSIGNEE_CHOICES = 6;
 
 /** @typedef {{answer: string, assignee: string}} Draft */
-/** @typedef {{status: string, assignee?: string, verdict?: string}} Response */
+/** @typedef {import("./responses.js").Response} Response */
 
 /** @type {Record<string, Draft | undefined>} what was typed for each incident */
 const drafts = loadSessionValue("drafts", {});
+/** @type {Map<string, {isSent?: boolean}>} the state of each incident's typed answer, until it is edited */
+const answerStates = new Map();
 /** @param {Incident} incident */
 const getDraft = ({ id }) => drafts[id] ?? { answer: "", assignee: "" };
 
@@ -62,9 +65,12 @@ function createAction(action) {
 
 /** The typed answer goes with whichever action is taken. @param {Incident} incident @param {Response} response */
 async function sendWithAnswer(incident, response) {
-  const draft = drafts[incident.id];
-  await sendResponse(incident, { ...response, text: draft?.answer.trim() });
-  if (drafts[incident.id] === draft) saveDraft(incident);
+  const [sent, answerState] = [getDraft(incident), answerStates.get(incident.id) ?? {}];
+  answerStates.set(incident.id, answerState);
+  await sendResponse(incident, { ...response, text: sent.answer.trim() }, answerState);
+  const { answer, assignee } = getDraft(incident);
+  const rest = { answer: answer === sent.answer ? "" : answer, assignee: response.assignee && assignee === sent.assignee ? "" : assignee };
+  saveDraft(incident, rest.answer || rest.assignee ? rest : undefined);
 }
 
 /** @param {Incident} incident */
@@ -79,15 +85,19 @@ function createField(incident, name, label, submitField) {
     event.preventDefault();
     if (getDraft(incident)[name].trim()) submitField();
   };
+  const input = (/** @type {{target: HTMLInputElement}} */ { target }) => {
+    if (name === "answer") answerStates.delete(incident.id);
+    saveDraft(incident, { ...getDraft(incident), [name]: target.value });
+  };
   return createNode("form", { submit }, createNode("input", {
     value: getDraft(incident)[name], placeholder: label, "aria-label": label, maxlength: 300, autocomplete: "off", dir: "auto", enterkeyhint: "send",
-    input: ({ target }) => saveDraft(incident, { ...getDraft(incident), [name]: target.value }),
+    input,
   }));
 }
 
 /** @param {Incident} incident */
 function createActions(incident) {
-  const getKey = (/** @type {Response} */ response) => incident.id + JSON.stringify(response);
+  const getKey = (/** @type {Response} */ response) => `${incident.id} ${incident.message_ids?.at(-1)} ${JSON.stringify(response)}`;
   const runResponse = (/** @type {Response} */ response) => runAction(getKey(response), () => sendWithAnswer(incident, response));
   /** @param {string} label @param {Response} response */
   const createButton = (label, response) => createActionButton(label, () => sendWithAnswer(incident, response), { key: getKey(response), style: response.assignee ? "" : "guarded" });
@@ -98,14 +108,16 @@ function createActions(incident) {
     if (address && (others.length === 0 || foldText(getTitle(address)) === foldText(getDraft(incident).assignee))) runResponse({ status: "assigned", assignee: address });
   };
   return [
-    incident.kind === "survivor" && !isClosed && !incident.verdict && createNode("div.row.wrap", {},
-      createButton("Person", { status: "acknowledged", verdict: "person" }), createButton("Not a person", { status: "closed", verdict: "not_person" })),
+    incident.kind === "survivor" && createNode("div.row.wrap", {},
+      (incident.verdict !== "person" || isClosed) && createButton("Person", { status: "acknowledged", verdict: "person" }),
+      incident.verdict !== "not_person" && createButton("Not a person", { status: "closed", verdict: "not_person" })),
     createField(incident, "answer", "Answer to the sender", () => runResponse(answer)),
     createNode("div.row.wrap", {},
       createButton(incident.status === "new" ? "Acknowledge" : "Send answer", answer),
       isClosed ? createButton("Reopen", { status: "acknowledged" }) : createButton("Close incident", { status: "closed" }),
       createNode("button", { click: () => openConversation(incident.address) }, "Message")),
     createField(incident, "assignee", "Assign to a rescuer or team", assignUnambiguous),
+    getDraft(incident).assignee.trim() && createLabel({ style: "waiting", text: listAssignees(incident).length ? "Not assigned until you choose a name:" : "No rescuer or team has that name." }),
     createNode("div.row.wrap", {},
       listAssignees(incident).map((address) => createButton(`Assign ${getTitle(address)}`, { status: "assigned", assignee: address })),
       incident.assignee && !isClosed && createButton("Release the assignee", { status: "acknowledged", assignee: "" })),

@@ -1,6 +1,7 @@
 // The filtered list of all incidents. A batch of findings is one entry until it is opened.
 
 import { formatQuery, requestBlob, requestJSON } from "/assets/api.js";
+import { askConfirmation } from "/assets/dialog.js";
 import { createNode, getElement, getInput, render } from "/assets/dom.js";
 import { formatBatch } from "/assets/format.js";
 import { isOpen } from "/assets/incidents.js";
@@ -9,7 +10,8 @@ import { onChange } from "/assets/state.js";
 import { createActionButton, createOffsetPager } from "/assets/widgets.js";
 import { createIncidentLocation, openIncident } from "./details.js";
 import { formatHandling, formatNumber, formatSender, formatText, formatTitle, isLikely } from "./format.js";
-import { PAGE_LENGTH, holdListing, listing, refreshIncidents, selectIncidents, sendResponse } from "./listing.js";
+import { PAGE_LENGTH, holdListing, listing, refreshIncidents, selectIncidents } from "./listing.js";
+import { sendResponse } from "./responses.js";
 import { openReview } from "./review.js";
 import { INCIDENT_KINDS, MUTED_COLOR } from "./style.js";
 import { swarm } from "./swarm.js";
@@ -34,7 +36,7 @@ export function createIncidentCard(incident) {
   return createNode(`article.entry.${isOpen(incident) ? incident.status : ""}`, { key: incident.id, style: getEntryStyle(incident) },
     createNode("div.row", {},
       createNode("button.link.grow", { click: () => openIncident(incident) }, formatTitle(incident)),
-      needsAcknowledgement && createActionButton("Acknowledge", () => sendResponse(incident, { status: "acknowledged" }), { key: `acknowledge ${incident.id}`, style: "small.guarded" })),
+      needsAcknowledgement && createActionButton("Acknowledge", () => sendResponse(incident, { status: "acknowledged" }), { key: `acknowledge ${incident.message_ids?.at(-1)}`, style: "small.guarded" })),
     createBody(incident, formatText(incident) && createNode("p.text", {}, formatText(incident)), createIncidentLocation(incident), createNode("p.muted", {}, formatHandling(incident))));
 }
 
@@ -43,7 +45,7 @@ async function closeBatch({ id, revision }) {
   const query = formatQuery({ batch: id, status: "open", before: revision + 1, group: "batch", limit: 1 });
   /** @type {{incidents: Incident[]}} the filter may hide some of the batch */
   const { incidents: [first] } = await requestJSON(`/v1/console/incidents?${query}`);
-  if (!first || !confirm(`Close ${first.batch ? `all ${first.batch.incident_count} open findings of this batch? ${formatBatch(first.batch)}.` : "the last open finding of this batch?"}`)) return;
+  if (!first || !await askConfirmation(`Close ${first.batch ? `all ${first.batch.incident_count} open findings of this batch? ${formatBatch(first.batch)}.` : "the last open finding of this batch?"}`)) return;
   await requestJSON("/v1/console/batch-closures", { method: "POST", body: JSON.stringify({ batch: id, revision }) });
   refreshIncidents();
 }
@@ -67,7 +69,7 @@ async function downloadExport(fileName) {
 }
 
 async function requestCatchUp() {
-  if (confirm("Ask every handheld to send its open incidents again? This takes airtime, and helps only if this command post has lost data.")) {
+  if (await askConfirmation("Ask every handheld to send its open incidents again? This takes airtime, and helps only if this command post has lost data.")) {
     await requestJSON("/v1/console/catch-up", { method: "POST" });
   }
 }

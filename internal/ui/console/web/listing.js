@@ -1,6 +1,6 @@
-// The filtered page of incidents, the selected incident, and the responses that change them.
+// The filtered page of incidents and the selected incident.
 
-import { createKey, formatQuery, requestJSON } from "/assets/api.js";
+import { formatQuery } from "/assets/api.js";
 import { outboxPoller } from "/assets/handheld.js";
 import { createIncidentPoller } from "/assets/incidents.js";
 import { loadSessionValue, saveSessionValue } from "./session.js";
@@ -23,8 +23,6 @@ export const selection = {
   incident: null,
 };
 
-/** @type {Map<string, {request: string, key: string}>} the idempotency key of the latest request for each incident */
-const requestKeys = new Map();
 let heldUntil = 0;
 
 export const holdListing = () => (heldUntil = performance.now() + HOLD_MS);
@@ -58,23 +56,4 @@ export function refreshIncidents() {
   heldUntil = 0;
   viewPoller.wake();
   outboxPoller.wake();
-}
-
-/**
- * Sends a response, and returns the updated incident. It fails if the incident has a message that the page has not
- * shown. Unless it is only an acknowledgement, which undoes nothing, it also fails after another operator's action.
- * @param {Incident} incident
- * @param {{status: string, assignee?: string, verdict?: string, text?: string}} response
- * @returns {Promise<Incident>}
- */
-export async function sendResponse(incident, response) {
-  const actionID = incident.actions?.at(-1)?.message_id ?? "";
-  const isAcknowledgement = response.status === "acknowledged" && response.assignee === undefined && response.verdict === undefined;
-  const body = JSON.stringify({ incident: incident.id, latest_message_id: incident.message_ids?.at(-1), latest_action_id: isAcknowledgement ? undefined : actionID, ...response });
-  const previous = requestKeys.get(incident.id);
-  const key = previous?.request === actionID + body ? previous.key : createKey();
-  requestKeys.set(incident.id, { request: actionID + body, key });
-  const updated = await requestJSON("/v1/console/responses", { method: "POST", headers: { "Idempotency-Key": key }, body }).finally(refreshIncidents);
-  if (selection.id === incident.id) selectIncident(updated.id, updated);
-  return updated;
 }

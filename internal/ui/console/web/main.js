@@ -7,19 +7,18 @@ import "./pinned.js";
 import "./search.js";
 import "./testbed.js";
 import { isSoundEnabled } from "/assets/alarm.js";
-import { isTokenRefused, saveFragmentToken } from "/assets/api.js";
+import { isTokenRefused, startSession } from "/assets/api.js";
 import { saveUnread } from "/assets/conversations.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { MAYDAY, formatAge } from "/assets/format.js";
 import { connectHandheld } from "/assets/handheld.js";
 import { followInbox } from "/assets/inbox.js";
 import { lookupPoller } from "/assets/incidents.js";
-import { flushUnsent } from "/assets/outgoing.js";
 import { onChange, state } from "/assets/state.js";
 import { formatArea, formatNumber } from "./format.js";
 import { listingPoller, selectionPoller } from "./listing.js";
 import { clusterPoller, getSearchedGround, searchedGroundPoller } from "./map.js";
-import { reviewPoller } from "./review.js";
+import { reviewPoller, tilePoller } from "./review.js";
 import { DRONE_STATES } from "./style.js";
 import { countUrgentMessages, getViewAgeSeconds, swarm, viewPoller } from "./swarm.js";
 
@@ -71,12 +70,11 @@ function renderHeader() {
 }
 
 onChange(renderHeader);
-await saveFragmentToken();
-[viewPoller, listingPoller, selectionPoller, reviewPoller, clusterPoller, searchedGroundPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
+await startSession();
+[viewPoller, listingPoller, selectionPoller, reviewPoller, tilePoller, clusterPoller, searchedGroundPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
 await connectHandheld(await new Promise((resolve) => onChange(() => swarm.view && resolve(swarm.view.handheld_id))));
 followInbox((deliveries) => {
   saveUnread();
   if (deliveries.some(({ content_type }) => content_type === MAYDAY)) viewPoller.wake();
 });
 lookupPoller.start();
-flushUnsent();

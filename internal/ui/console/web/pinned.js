@@ -7,6 +7,8 @@ import { onChange } from "/assets/state.js";
 import { openIncident } from "./details.js";
 import { formatHandling, formatTitle } from "./format.js";
 import { createIncidentCard } from "./incidents.js";
+import { selectIncident } from "./listing.js";
+import { dismissFailure, listFailures } from "./responses.js";
 import { INCIDENT_KINDS } from "./style.js";
 import { countUrgentMessages, swarm } from "./swarm.js";
 
@@ -27,6 +29,15 @@ function createHandledCard(incident) {
     createNode("p.muted.single-line", {}, joinParts(formatHandling(incident), incident.text)));
 }
 
+/** @param {import("./responses.js").Failure} failure */
+function createFailureCard(failure) {
+  return createNode("article.entry", { key: failure.key, style: { "--entry-color": "var(--warning)" } },
+    createNode("div.row", {},
+      createNode("button.link.grow", { click: () => selectIncident(failure.incidentID) }, failure.title),
+      createNode("button.small.guarded", { click: () => dismissFailure(failure) }, "Dismiss")),
+    createNode("p.state.problem", {}, failure.error));
+}
+
 /** Each group scrolls by itself, so that none can push another out of sight. @param {string} id @param {string} title @param {Children[]} cards */
 function createGroup(id, title, cards) {
   return cards.length && createNode("div.group", { key: id }, createNode("h2", {}, title), createNode("div.entries", { id }, cards));
@@ -41,6 +52,7 @@ function renderPinned() {
     createGroup("new-messages", formatCount(countUrgentMessages(), "urgent message"), [
       ...messages.map(createIncidentCard), ...(omittedCount ? [createNode("p.muted", {}, `${omittedCount} earlier ones follow as you acknowledge these.`)] : []),
     ]),
+    createGroup("failed-actions", formatCount(listFailures().length, "failed action"), listFailures().map(createFailureCard)),
     createGroup("handled-maydays", `${formatCount(handled.length, "mayday")} in progress`, handled.map(createHandledCard)));
   for (const [id, [first]] of Object.entries({ "new-maydays": maydays, "new-messages": messages })) {
     if (first && getAlarmID(first) !== firstAlarmIDs[id]) getElement(id).scrollTop = 0;

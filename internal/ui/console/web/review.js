@@ -1,26 +1,30 @@
 // The grid in which the commander judges findings by their crops, most probable first. A tile keeps its position
 // until the whole page is judged, so that no key press or tap reaches a finding that was not looked at.
 
-import { formatQuery, getErrorText, requestJSON } from "/assets/api.js";
+import { formatQuery, getErrorText } from "/assets/api.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { formatCount, formatProbabilityPercent, formatStatus, joinParts } from "/assets/format.js";
-import { createIncidentPoller } from "/assets/incidents.js";
+import { createIncidentPoller, isOpen } from "/assets/incidents.js";
 import { getRoute, leaveRoute, navigate } from "/assets/navigation.js";
 import { getCropPath, listSightings } from "/assets/people.js";
 import { onChange, scheduleRender } from "/assets/state.js";
 import { createLazyImage, isPictureLoaded } from "/assets/viewer.js";
 import { createCount } from "/assets/widgets.js";
 import { formatNumber } from "./format.js";
-import { selectIncident, selection, sendResponse } from "./listing.js";
+import { selectIncident, selection } from "./listing.js";
+import { getActionID, getKnownActionID, requestIncident, sendResponse } from "./responses.js";
 import { loadSessionValue, saveSessionValue } from "./session.js";
 import { swarm } from "./swarm.js";
 
 const TILE_COUNT = 24;
 const MAX_TILE_CROPS = 9;
+// A tile takes no verdict for this long after somebody else has changed it.
+const CHANGE_NOTICE_MS = 1500;
 /** @type {Record<string, string>} */
 const VERDICT_LABELS = { person: "Person", not_person: "Not a person" };
 
-/** @typedef {{incident: Incident, verdict: string, error?: string, request?: Promise<void>}} Tile */
+/** @typedef {{incident: Incident, verdict: string, error?: string, request?: Promise<unknown>, changedAt?: number}} Tile */
+/** @typedef {{tile: Tile, before: Incident, after?: Incident}} Judgement the incident before and after a verdict of this page */
 
 const review = {
   /** @type {Tile[]} */
@@ -31,8 +35,9 @@ const review = {
   offset: 0, // the number of findings that were skipped
   index: 0, // of the tile that keys act on
   scope: loadSessionValue("review", /** @type {{batch?: string, bounds?: string}} */ ({})),
-  /** @type {Tile[]} the latest judged tiles, for undo */
+  /** @type {Judgement[]} the latest ones, for undo */
   history: [],
+  turnedAt: -Infinity, // when the page last turned without a verdict of the grid
 };
 
 const isShown = () => getRoute().pane === "review";
@@ -43,6 +48,34 @@ export const reviewPoller = createIncidentPoller(
     Object.assign(review, { queue: incidents, matchCount });
     review.tiles.push(...listWaiting().slice(0, Math.max(0, TILE_COUNT - review.tiles.length)).map((incident) => ({ incident, verdict: "" })));
   });
+
+/** Follows what the details, other operators and the senders do to the findings that have a tile. */
+export const tilePoller = createIncidentPoller(
+  () => isShown() && review.tiles.length && `/v1/console/incidents?${formatQuery({ message_id: review.tiles.map(({ incident }) => incident.message_ids?.[0]).join() })}`,
+  (/** @type {{incidents: Incident[]}} */ { incidents }) => {
+    for (const tile of review.tiles) {
+      const current = incidents.find(({ id }) => id === tile.incident.id);
+      if (current && !tile.request && current.revision !== tile.incident.revision) updateTile(tile, current);
+    }
+    if (turnFinishedPage()) review.turnedAt = performance.now();
+  });
+
+/** @param {Tile} tile @param {Incident} current */
+function updateTile(tile, current) {
+  const isOwnChange = getActionID(current) === getKnownActionID(tile.incident) && current.message_ids?.at(-1) === tile.incident.message_ids?.at(-1);
+  Object.assign(tile, { incident: current, verdict: current.verdict ?? "", changedAt: isOwnChange ? tile.changedAt : performance.now() });
+  if (isSettled(tile)) tile.error = "";
+}
+
+/** @param {Tile} tile */
+const isSettled = ({ verdict, request, incident }) => Boolean(verdict) || !request && !isOpen(incident);
+
+/** Loads the next findings if every tile is settled, and returns whether it did. */
+function turnFinishedPage() {
+  const isFinished = review.tiles.length > 0 && review.tiles.every((tile) => isSettled(tile) && !tile.request && !tile.error);
+  if (isFinished) loadPage(review.offset);
+  return isFinished;
+}
 
 /** Returns the findings at the head of the queue that have no tile. */
 const listWaiting = () => (review.queue ?? []).filter(({ id }) => !review.tiles.some(({ incident }) => incident.id === id));
@@ -60,7 +93,7 @@ export function openReview(scope) {
   selectIncident("");
   loadPage();
   getElement("stage").scrollIntoView({ block: "end" });
-  getElement("stage").focus({ preventScroll: true });
+  getElement("review").focus({ preventScroll: true }); // renderReview does this for a grid that is still hidden
 }
 
 /** Returns the crops of a tile, and whether they show every person of the incident. @param {Incident} incident */
@@ -78,43 +111,73 @@ function findUnseenReason(incident) {
   return isComplete ? "Its pictures have not arrived yet." : "The tile does not show every detection. Open it first.";
 }
 
-/** Shows verdict at once, and sends it after the tile's earlier ones. An empty verdict returns the finding to the queue. @param {Tile} tile @param {string} verdict */
-function setVerdict(tile, verdict) {
+/** Shows verdict at once, and sends it after the tile's earlier ones. @param {Tile} tile @param {string} verdict @param {() => Promise<Incident>} send */
+function setVerdict(tile, verdict, send) {
   const sendVerdict = async () => {
     try {
-      tile.incident = await sendResponse(tile.incident, { status: verdict === "not_person" ? "closed" : "acknowledged", verdict });
+      tile.incident = await send();
     } catch (error) {
-      tile.incident = await requestJSON(`/v1/console/incident?${formatQuery({ id: tile.incident.id })}`).catch(() => tile.incident);
-      Object.assign(tile, { verdict: tile.incident.verdict ?? "", error: `Failed: ${getErrorText(error)}` });
+      tile.incident = await requestIncident(tile.incident.id).catch(() => tile.incident);
+      tile.error = `Failed: ${getErrorText(error)}`;
     }
-    if (tile.request === request) tile.request = undefined;
-    if (review.tiles.includes(tile) && review.tiles.every((other) => other.verdict && !other.request && !other.error)) loadPage(review.offset);
-    scheduleRender();
+    if (tile.request === request) Object.assign(tile, { request: undefined, verdict: tile.incident.verdict ?? "" });
+    tilePoller.refresh();
+    if (review.tiles.includes(tile)) turnFinishedPage();
   };
   const request = Promise.resolve(tile.request).then(sendVerdict);
   Object.assign(tile, { verdict, request, error: "" });
 }
 
+/** Makes a tile the one that keys act on. Details that are open show it too. @param {number} index */
+function selectTile(index) {
+  review.index = index;
+  const incident = review.tiles[index]?.incident;
+  if (selection.id && selection.id !== incident?.id) selectIncident(incident?.id ?? "", incident);
+}
+
 /** @param {number} index @param {string} verdict */
 function judgeTile(index, verdict) {
   const tile = review.tiles[index];
-  if (!tile || tile.verdict === verdict) return;
-  tile.error = verdict === "not_person" ? findUnseenReason(tile.incident) : "";
+  if (!tile) return;
   review.index = index;
   scheduleRender();
+  if (performance.now() - Math.max(tile.changedAt ?? -Infinity, review.turnedAt) < CHANGE_NOTICE_MS) tile.error = "It has just changed. Check it, then act again.";
+  else tile.error = verdict === "not_person" && tile.verdict !== verdict ? findUnseenReason(tile.incident) : "";
   if (tile.error) return;
-  setVerdict(tile, verdict);
-  review.history = [...review.history.filter((other) => other !== tile), tile].slice(-TILE_COUNT);
-  const unjudged = [...review.tiles.keys()].filter((other) => !review.tiles[other].verdict);
-  review.index = unjudged.find((other) => other > index) ?? unjudged[0] ?? -1;
+  if (tile.verdict !== verdict) sendJudgement({ tile, before: tile.incident }, verdict);
+  if (selection.id === tile.incident.id) selectIncident("");
+  const unsettled = [...review.tiles.keys()].filter((other) => !isSettled(review.tiles[other]));
+  review.index = unsettled.find((other) => other > index) ?? unsettled[0] ?? -1;
+  turnFinishedPage();
 }
 
+/** A verdict that fails leaves nothing to undo. @param {Judgement} judgement @param {string} verdict */
+function sendJudgement(judgement, verdict) {
+  const { tile } = judgement;
+  const seen = tile.incident;
+  review.history = [...review.history, judgement].slice(-TILE_COUNT);
+  setVerdict(tile, verdict, async () => {
+    judgement.before = tile.incident;
+    try {
+      return (judgement.after = await sendResponse(seen, { status: verdict === "not_person" ? "closed" : "acknowledged", verdict }));
+    } catch (error) {
+      review.history = review.history.filter((other) => other !== judgement);
+      throw error;
+    }
+  });
+}
+
+/** Restores the status and the verdict from before the latest verdict. It fails if somebody else has acted since. */
 function undoVerdict() {
-  const tile = review.history.pop();
-  if (!tile) return;
+  const judgement = review.history.pop();
+  if (!judgement) return;
+  const tile = review.tiles.find(({ incident }) => incident.id === judgement.before.id) ?? judgement.tile;
   if (!review.tiles.includes(tile)) review.tiles.unshift(tile);
-  review.index = review.tiles.indexOf(tile);
-  setVerdict(tile, "");
+  selectTile(review.tiles.indexOf(tile));
+  setVerdict(tile, judgement.before.verdict ?? "", async () => {
+    const { before: { status, verdict = "" }, after } = judgement;
+    return after ? sendResponse(after, { status: status === "closed" ? status : "acknowledged", verdict }) : tile.incident;
+  });
   scheduleRender();
 }
 
@@ -126,11 +189,11 @@ function createTile({ incident, verdict, error }, index) {
     review.index = index;
     selectIncident(incident.id, incident);
   };
-  return createNode(`article.tile.${verdict}`, { key: incident.id, "aria-current": String(index === review.index) },
+  return createNode(`article.tile.${verdict || (isOpen(incident) ? "" : "ended")}`, { key: incident.id, "aria-current": String(index === review.index) },
     createNode("button.picture", { "aria-label": `Details of ${incident.name ?? "the finding"}`, click: showDetails, style: { "--column-count": String(Math.ceil(Math.sqrt(paths.length || 1))) } },
       paths.length ? paths.map((path) => createLazyImage(path, "Possible survivor")) : "No picture"),
     createNode("p.single-line", {}, createNode("strong", {}, formatProbabilityPercent(incident.probability ?? 0)), " ",
-      createNode("span.muted", {}, joinParts(incident.assignee && formatStatus(incident), count > 1 && formatCount(count, "detection"), incident.name))),
+      createNode("span.muted", {}, joinParts(incident.state === "withdrawn" ? "Withdrawn" : (incident.assignee || !verdict && !isOpen(incident)) && formatStatus(incident), count > 1 && formatCount(count, "detection"), incident.name))),
     createNode("div.row", {}, Object.entries(VERDICT_LABELS).map(([value, label]) => (
       createNode(`button.small.guarded.${value}`, { "aria-pressed": String(verdict === value), click: () => judgeTile(index, value) }, label)))),
     error && createNode("p.state.problem", { role: "alert" }, error));
@@ -138,44 +201,61 @@ function createTile({ incident, verdict, error }, index) {
 
 function renderReview() {
   render(getElement("review-count"), createCount(swarm.view?.likely_count ?? 0));
-  getElement("review").hidden = !isShown();
+  const grid = getElement("review");
+  const isFocusDue = grid.hidden || grid.contains(document.activeElement);
+  grid.hidden = !isShown();
   document.body.classList.toggle("reviewing", isShown());
   getElement("review-open").setAttribute("aria-pressed", String(isShown()));
-  const unjudged = review.tiles.filter(({ verdict }) => !verdict);
+  const unjudged = review.tiles.filter((tile) => !isSettled(tile));
   const betterCount = listWaiting().filter(({ probability = 0 }) => unjudged.some(({ incident }) => (incident.probability ?? 0) < probability)).length;
   const scope = review.scope.batch ? " in one batch" : review.scope.bounds ? " in one area" : "";
-  render(getElement("review"), isShown() && [
+  render(grid, isShown() && [
     createNode("div.controls.row.wrap", {},
       createNode("h2.grow", {}, review.queue ? `${formatNumber(review.matchCount)} to review${scope}` : "Review"),
       createNode("button.small", { disabled: !betterCount && !review.offset, click: () => loadPage() }, "Best first"),
       createNode("button.small", { disabled: review.offset + unjudged.length >= review.matchCount, click: () => loadPage(review.offset + unjudged.length) }, "Skip page"),
       createNode("button.small", { disabled: review.history.length === 0, click: undoVerdict }, "Undo"),
       createNode("button.small", { click: () => leaveRoute("pane") }, "Map")),
-    createNode("p.muted.keys", {}, "Keys: P person · N not a person · U undo · arrows move · Enter details"),
+    createNode("p.muted.keys", {}, "Keys, after a click on this grid: P person · N not a person · U undo · arrows move · Enter details"),
     createNode("div.list", { id: "tiles", "data-empty": !review.queue || swarm.error ? "Loading…" : review.matchCount ? "Only skipped findings are left." : "Nothing is left to review." },
       review.tiles.map(createTile)),
   ]);
+  // A focused button that is removed or disabled would take the keys with it.
+  if (isShown() && isFocusDue && (!grid.contains(document.activeElement) || document.activeElement?.matches(":disabled"))) grid.focus({ preventScroll: true });
 }
 
-/** @param {KeyboardEvent} event */
+/** Whether the middle of the current tile's picture is on the screen, with nothing over it. */
+function isCurrentTileShown() {
+  const tile = getElement("tiles").children[review.index];
+  const { x, y, width, height } = (tile?.firstElementChild ?? document.body).getBoundingClientRect();
+  return Boolean(tile?.contains(document.elementFromPoint(x + width / 2, y + height / 2)));
+}
+
+/** A key only reveals a tile that is out of sight, or whose details are not the open ones. @param {string} verdict */
+function judgeCurrentTile(verdict) {
+  if (isCurrentTileShown() && (!selection.id || selection.id === review.tiles[review.index]?.incident.id)) judgeTile(review.index, verdict);
+  else selectTile(review.index);
+}
+
+/** Gets only the keys that are pressed while the grid has the focus. @param {KeyboardEvent} event */
 function handleKey(event) {
   const target = /** @type {Element} */ (event.target);
-  if (!isShown() || getRoute().overlay || event.ctrlKey || event.metaKey || event.altKey || target.closest(`input, textarea, select${event.key === "Enter" ? ", button" : ""}`)) return;
+  if (!isShown() || getRoute().overlay || event.ctrlKey || event.metaKey || event.altKey || event.key === "Enter" && target.closest("button")) return;
   const columnCount = getComputedStyle(getElement("tiles")).gridTemplateColumns.split(" ").length;
   const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
   const current = review.tiles[review.index]?.incident;
   const action = {
-    p: () => judgeTile(review.index, "person"), n: () => judgeTile(review.index, "not_person"), u: undoVerdict,
+    p: () => judgeCurrentTile("person"), n: () => judgeCurrentTile("not_person"), u: undoVerdict,
     enter: () => (current && selection.id !== current.id ? selectIncident(current.id, current) : selectIncident("")),
   }[event.key.toLowerCase()];
   if (!step && !action) return;
   event.preventDefault();
-  if (step && review.tiles[review.index + step]) review.index += step;
+  if (step && review.tiles[review.index + step]) selectTile(review.index + step);
   if (!event.repeat) action?.();
   getElement("tiles").children[review.index]?.scrollIntoView({ block: "nearest" });
   scheduleRender();
 }
 
 getElement("review-open").addEventListener("click", () => (isShown() && !review.scope.batch && !review.scope.bounds ? leaveRoute("pane") : openReview({})));
-addEventListener("keydown", handleKey);
+getElement("review").addEventListener("keydown", handleKey);
 onChange(renderReview);

@@ -1,6 +1,7 @@
 // The alerts view: maydays, assignments, the command post's answers, findings, markers and team positions.
 
 import { requestJSON } from "./api.js";
+import { askConfirmation } from "./dialog.js";
 import { createNode, getElement, render } from "./dom.js";
 import { formatAge, formatFinding, formatName, formatPosition, formatTime, joinParts } from "./format.js";
 import { getPositionAgeSeconds } from "./handheld.js";
@@ -63,7 +64,7 @@ function createDestination({ position, position_source: source, sender_position:
 
 /** The owner can end the mayday of a phone that is lost, empty or revoked. @param {Incident} incident */
 async function cancelPhoneMayday({ callsign }) {
-  if (!confirm(`Cancel the mayday of ${callsign}? Do this only if you know that ${callsign} is safe.`)) return;
+  if (!await askConfirmation(`Cancel the mayday of ${callsign}? Do this only if you know that ${callsign} is safe.`)) return;
   await requestJSON(`${state.basePath}/phones/${encodeURIComponent(callsign)}/mayday`, { method: "DELETE" });
   await reloadAlerts();
 }

@@ -1,27 +1,39 @@
 // The HTTP API for the pages of a handheld. The token arrives once in the URL's fragment and is then
 // kept in localStorage, which unlike a cookie is private to this port and is never sent implicitly.
 
+import { askConfirmation, showNotice } from "./dialog.js";
+
 const TOKEN_KEY = "swarmnet.token";
 const REQUEST_TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 1000;
-const TRANSIENT_CODES = ["unavailable", "store_unreadable", "too_many_uploads", "too_many_jobs", "overloaded"];
+// After "unauthorized", the request succeeds once the phone is paired again.
+const TRANSIENT_CODES = ["unavailable", "store_unreadable", "too_many_uploads", "too_many_jobs", "overloaded", "unauthorized"];
+// The timeout of a repeated request doubles this often, and then starts again.
+const MAX_TIMEOUT_DOUBLINGS = 2;
 // The API's own text is for programmers.
 const UNAUTHORIZED_TEXT = "This phone is not paired with the handheld. Ask its owner for a new pairing code.";
 
+// A page keeps the token with which it has started, so that it never mixes the data of two people.
+let pageToken = localStorage.getItem(TOKEN_KEY) ?? "";
+let hasStarted = false;
+
+/** A token that no header can carry, such as one cut off with an ellipsis, must still be refused as a token. @param {string} token */
+const formatAuthorization = (token) => `Bearer ${token.replace(/[^!-~]/g, "?")}`;
+
 /** Returns the callsign that token acts as, or undefined if the handheld refuses it. @param {string} token */
 function findTokenOwner(token) {
-  return requestJSON("/v1/handhelds/default", { headers: { Authorization: `Bearer ${token}` } })
+  return requestJSON("/v1/handhelds/default", { headers: { Authorization: formatAuthorization(token) } })
     .then(({ callsign }) => callsign, (error) => (isTokenRefused(error) ? undefined : "another rescuer"));
 }
 
 /** Saves the token of the URL's fragment, and returns whether it did. It asks before it replaces a valid one. */
-export async function saveFragmentToken() {
+async function saveFragmentToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) history.replaceState(history.state, "", location.pathname + location.search);
   if (!token || token === getToken()) return false;
   const [present, next] = getToken() ? await Promise.all([getToken(), token].map(findTokenOwner)) : [];
-  if (present && !next) alert(`This link is no longer valid. This browser still acts as ${present}.`);
-  if (present && !(next && confirm(`This browser acts as ${present}. Sign out, and act as ${next} from now on?`))) return false;
+  if (present && !next) await showNotice(`This link is no longer valid. This browser still acts as ${present}.`);
+  if (present && !(next && await askConfirmation(`This browser acts as ${present}. Sign out, and act as ${next} from now on?`))) return false;
   setToken(token);
   return true;
 }
@@ -31,9 +43,20 @@ addEventListener("hashchange", async () => (await saveFragmentToken()) && locati
 /** @param {string} token */
 export function setToken(token) {
   localStorage.setItem(TOKEN_KEY, token);
+  if (!hasStarted) pageToken = token;
 }
 
-export const getToken = () => localStorage.getItem(TOKEN_KEY) ?? "";
+export const getToken = () => pageToken;
+
+/** Saves the token of the URL's fragment, and from then on reloads the page whenever any tab replaces the token. */
+export async function startSession() {
+  await saveFragmentToken();
+  hasStarted = true;
+  const reloadIfReplaced = () => (localStorage.getItem(TOKEN_KEY) ?? "") !== pageToken && location.reload();
+  addEventListener("storage", ({ key }) => key === TOKEN_KEY && reloadIfReplaced());
+  document.addEventListener("visibilitychange", reloadIfReplaced); // a frozen or cached page may have missed the event
+  reloadIfReplaced();
+}
 
 /** A Problem is an error response of the API. Any other error means that no response arrived. */
 export class Problem extends Error {
@@ -48,6 +71,9 @@ export class Problem extends Error {
 /** @param {unknown} error */
 export const isTokenRefused = (error) => error instanceof Problem && (error.code === "unauthorized" || error.code === "forbidden");
 
+/** A server error without a code comes from a proxy or a broken response, and says nothing of the outcome. @param {unknown} error @returns {error is Problem} */
+export const isRefusal = (error) => error instanceof Problem && (error.status < 500 || error.code !== "");
+
 /** @typedef {Omit<RequestInit, "signal"> & {timeoutMS?: number, controller?: AbortController}} RequestOptions */
 
 /**
@@ -58,7 +84,7 @@ export const isTokenRefused = (error) => error instanceof Problem && (error.code
 export async function requestBlob(path, { timeoutMS = REQUEST_TIMEOUT_MS, controller = new AbortController(), ...options } = {}) {
   const timer = setTimeout(() => controller.abort(), timeoutMS);
   try {
-    const response = await fetch(path, { ...options, signal: controller.signal, headers: { Authorization: `Bearer ${getToken()}`, ...options.headers } });
+    const response = await fetch(path, { ...options, signal: controller.signal, headers: { Authorization: formatAuthorization(getToken()), ...options.headers } });
     if (response.ok) return await response.blob();
     throw new Problem(await response.json().catch(() => ({ status: response.status, detail: `HTTP status ${response.status}` })));
   } catch (error) {
@@ -85,13 +111,15 @@ export const createKey = () => crypto.getRandomValues(new Uint32Array(4)).join("
  * @param {string} path
  * @param {string} key
  * @param {BodyInit | undefined} body
+ * @param {number} firstTimeoutMS
  */
-export async function postUntilAnswered(path, key, body) {
-  for (;;) {
+export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUEST_TIMEOUT_MS) {
+  for (let attempt = 0; ; attempt++) {
+    const timeoutMS = firstTimeoutMS * 2 ** (attempt % (MAX_TIMEOUT_DOUBLINGS + 1));
     try {
-      return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body });
+      return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS });
     } catch (error) {
-      if (error instanceof Problem && !TRANSIENT_CODES.includes(error.code)) throw error;
+      if (isRefusal(error) && !TRANSIENT_CODES.includes(error.code)) throw error;
     }
     await sleep(RETRY_DELAY_MS);
   }
@@ -107,7 +135,7 @@ export function uploadForm(path, key, form, signal, onProgress) {
     const request = new XMLHttpRequest();
     request.open("POST", path);
     request.responseType = "json";
-    request.setRequestHeader("Authorization", `Bearer ${getToken()}`);
+    request.setRequestHeader("Authorization", formatAuthorization(getToken()));
     request.setRequestHeader("Idempotency-Key", key);
     request.upload.onprogress = ({ loaded, total }) => onProgress(total ? loaded / total : 0);
     request.onloadend = () => {

@@ -5,15 +5,15 @@ import { formatEndTitle, formatRelease, formatSubject, hasUnseenFindings, listEm
 import { openConversation } from "./chat.js";
 import { getDeliveryAddress, listUnread } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
-import { formatCount, formatName, formatStatus, joinParts } from "./format.js";
+import { formatCount, formatName, formatStatus, formatTime, joinParts } from "./format.js";
 import { getEndState, isOpen, isOwnAssignment, log } from "./incidents.js";
 import { getDirection } from "./location.js";
-import { createOwnMaydayBanner } from "./mayday.js";
+import { createOwnMaydayBanner, isMaydayUnanswered, listCancellationNotices } from "./mayday.js";
 import { selectReports } from "./reports.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 
-/** @typedef {import("./alarm.js").Alarm & {style?: string, open?: () => void}} Notice */
+/** @typedef {import("./alarm.js").Alarm & {style?: string, isMinor?: boolean, open?: () => void}} Notice */
 
 const MAX_SEEN_IDS = 1000;
 // The alerts view keeps this many answers after they were seen.
@@ -24,12 +24,29 @@ const loadSeenIDs = () => loadValue("seen", /** @type {string[]} */ ([]));
 const isUnseen = ({ id }) => !loadSeenIDs().includes(id);
 let firstNoticeID = "";
 
+/** Names what an answer is about, so that nobody takes it for the answer to a later mayday. @param {Incident} incident */
+function formatTopic(incident) {
+  const noun = { mayday: "Mayday", survivor: "Finding", message: "Message", marker: "Marker", reference: "" }[incident.kind];
+  return noun ? `${noun} of ${formatTime(incident.sent_at)}` : "Other incident";
+}
+
+/** @param {Incident} incident */
+const isOwnMayday = ({ kind, address }) => kind === "mayday" && address === state.status.address;
+
+/** Whether an answer says no more than the status of a mayday that this person has since cancelled or sent again. @param {Incident} incident */
+function isOutdatedAnswer(incident) {
+  return isOwnMayday(incident) && !incident.actions?.at(-1)?.text && (incident.state !== "active" || isMaydayUnanswered());
+}
+
 /** @param {Incident} incident @returns {Notice} */
 function describeAnswer(incident) {
   const { message_id: actionID = "", text: answer } = incident.actions?.at(-1) ?? {};
   const [text, open] = [joinParts(formatSubject(incident), answer), () => revealAlert(`answer-${incident.id}`)];
   if (formatRelease(incident)) return { id: getEndState(incident) ? `${incident.id} release` : actionID, title: formatRelease(incident), text, style: "warning" };
-  if (!isOwnAssignment(incident)) return { id: actionID, title: `Command post: ${formatStatus(incident.actions?.at(-1) ?? incident)}`, text: answer ?? text, style: "good" };
+  if (!isOwnAssignment(incident)) {
+    const title = isOwnMayday(incident) && isMaydayUnanswered() ? "Answer to an earlier mayday" : joinParts(formatTopic(incident), `Command post: ${formatStatus(incident)}`);
+    return { id: actionID, title, text: answer ?? text, style: isMaydayUnanswered() || incident.status === "new" ? "neutral" : "good", isMinor: true };
+  }
   const { message_id: briefingID = actionID, subject, position, sender_position: senderPosition } = incident.briefing ?? {};
   const title = briefingID === actionID ? "Assigned to you" : joinParts("Assigned to you: new position", getDirection(senderPosition ?? position));
   return { id: briefingID, title, text: joinParts(subject, answer), style: "warning", open };
@@ -38,7 +55,7 @@ function describeAnswer(incident) {
 /** Stops requesting the answers that were seen, except the latest. An unseen one is always requested again. */
 function advanceAnswerCursor() {
   const oldestFirst = [...(log.alerts?.answered ?? [])].sort((a, b) => a.cursor - b.cursor);
-  const firstKept = oldestFirst.find((incident, index) => index >= oldestFirst.length - KEPT_ANSWER_COUNT || isUnseen(describeAnswer(incident)));
+  const firstKept = oldestFirst.find((incident, index) => index >= oldestFirst.length - KEPT_ANSWER_COUNT || !isOutdatedAnswer(incident) && isUnseen(describeAnswer(incident)));
   if (firstKept && firstKept.cursor - 1 > loadValue("answer-cursor", 0)) saveValue("answer-cursor", firstKept.cursor - 1);
 }
 
@@ -63,8 +80,9 @@ function listNotices() {
   // The ID changes only when the findings are opened, so a survey flight sounds once.
   const findings = hasUnseenFindings()
     ? [{ id: `findings ${loadValue("seen-alerts", 0)}`, title: `${formatCount(log.alerts?.likely_count ?? 0, "likely survivor finding")}`, style: "warning", open: openFindings }] : [];
-  const answers = (log.alerts?.answered ?? []).map(describeAnswer).filter(isUnseen).sort((a, b) => Number(a.style === "good") - Number(b.style === "good"));
-  return { maydays: [...maydays.filter(isUnseen), ...maydays.filter((notice) => !isUnseen(notice))], others: [urgent, answers], minor: [findings, ends.filter(isUnseen)] };
+  const answers = (log.alerts?.answered ?? []).filter((incident) => !isOutdatedAnswer(incident)).map(describeAnswer).filter(isUnseen)
+    .sort((a, b) => Number(a.isMinor ?? false) - Number(b.isMinor ?? false));
+  return { maydays: [...maydays.filter(isUnseen), ...maydays.filter((notice) => !isUnseen(notice))], others: [listCancellationNotices().filter(isUnseen), urgent, answers], minor: [findings, ends.filter(isUnseen)] };
 }
 
 /** Returns one banner for the first of notices. @param {Notice[]} notices */

@@ -1,6 +1,6 @@
 // The chat view of both pages: the list of conversations, and the open one.
 
-import { requestJSON } from "./api.js";
+import { requestJSON, sleep } from "./api.js";
 import { appendToDraft, createComposer } from "./composer.js";
 import { TEAM_PREFIX, getTitle, listContacts, searchAddresses } from "./contacts.js";
 import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead } from "./conversations.js";
@@ -10,7 +10,7 @@ import { addToOutbox, hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "
 import { inbox } from "./inbox.js";
 import { findIncident } from "./incidents.js";
 import { getRoute, leaveRoute, navigate } from "./navigation.js";
-import { discardUnsent } from "./outgoing.js";
+import { discardUnsent, retryUnsent } from "./outgoing.js";
 import { createResponses } from "./responses.js";
 import { onChange, scheduleRender, state } from "./state.js";
 import { createLazyImage, createPictureButton, getAttachmentPath, getDataURL } from "./viewer.js";
@@ -19,7 +19,10 @@ import { createActionButton, createCount, createLabel, runAction } from "./widge
 /** @typedef {import("./conversations.js").Entry} Entry */
 
 const MESSAGE_PAGE_LENGTH = 300;
+const RETRY_DELAY_MS = 1000;
 const END_TOLERANCE_PIXELS = 60;
+// A message counts as read once the screen shows all of it, or this much.
+const READABLE_HEIGHT_PIXELS = 80;
 
 let query = "";
 // The list follows new messages until the user scrolls up. A banner that shrinks it changes nothing.
@@ -77,7 +80,7 @@ function createIndex(conversations, unread) {
 /** @param {Message} sent */
 function createProgress(sent) {
   const editText = () => {
-    appendToDraft(view.address, sent.text ?? "");
+    appendToDraft(view.address, sent);
     discardUnsent(sent.id);
   };
   return [
@@ -88,6 +91,7 @@ function createProgress(sent) {
       createActionButton("Send to the replacement", () => requestJSON(`${state.basePath}/messages/${sent.id}/resend`, { method: "POST" }).then(addToOutbox), { key: `resend ${sent.id}` }),
     ],
     sent.to && sent.state === "rejected" && createNode("div.row", {},
+      createNode("button", { click: () => retryUnsent(sent.id) }, "Retry"),
       sent.text && createNode("button", { click: editText }, "Edit"),
       createNode("button", { click: () => discardUnsent(sent.id) }, "Discard")),
   ];
@@ -137,6 +141,30 @@ async function showEarlier() {
   list.scrollTop = list.scrollHeight - distanceToEnd;
 }
 
+/** Returns the loaders of the lists that may lack messages between the shown ones, because each list reaches back to another time. @param {Entry[]} shown */
+function listGapLoaders(shown) {
+  const [firstTime, firstCursor] = [shown[0]?.time ?? Infinity, shown.find(({ received }) => received)?.received?.cursor ?? Infinity];
+  const lists = [inbox.chat, inbox.photos].filter(({ hasEarlier, deliveries: [oldest] }) => (
+    hasEarlier && shown.length && (!oldest || oldest.cursor > firstCursor || Date.parse(oldest.received_at) > firstTime)));
+  const hasOutboxGap = hasEarlierOutbox() && Date.parse(state.outbox.at(-1)?.sent_at ?? "") > firstTime;
+  return [...lists.map((list) => () => list.loadEarlier()), ...(hasOutboxGap ? [loadEarlierOutbox] : [])];
+}
+
+/** @param {Entry[]} entries */
+function fillGaps(entries) {
+  const loaders = listGapLoaders(entries.slice(-view.shownLimit));
+  if (loaders.length && !state.error) runAction("fill gaps", () => Promise.all(loaders.map((load) => load())).catch(() => sleep(RETRY_DELAY_MS)));
+}
+
+/** Whether the end of list is on the screen, with nothing over it. @param {HTMLElement} list */
+function isEndReadable(list) {
+  const [bounds, last] = [list, list.lastElementChild ?? list].map((element) => element.getBoundingClientRect());
+  const [top, bottom] = [Math.max(last.top, bounds.top, 0), Math.min(last.bottom, bounds.bottom, innerHeight)];
+  const isUncovered = (/** @type {number} */ y) => list.contains(document.elementFromPoint(last.left + last.width / 2, y));
+  const height = Math.min(last.height, READABLE_HEIGHT_PIXELS) - 2; // the rectangles have fractions of a pixel
+  return bottom - top >= height && isUncovered(bottom - height + 1) && isUncovered(bottom - 1);
+}
+
 /** @param {HTMLElement} list */
 function trackScroll(list) {
   const isAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < END_TOLERANCE_PIXELS;
@@ -146,6 +174,8 @@ function trackScroll(list) {
 
 /** @param {Entry[]} entries */
 function createConversation(entries) {
+  const opened = view;
+  const followLatest = () => Object.assign(opened, { isFollowing: true, scrollTop: 0 });
   const hasEarlier = entries.length > view.shownLimit || inbox.chat.hasEarlier || inbox.photos.hasEarlier || hasEarlierOutbox();
   return createNode("div.pane", { key: view.address, id: "conversation" },
     createNode("div.controls.row", {},
@@ -154,7 +184,7 @@ function createConversation(entries) {
     createNode("div.list", { id: "message-list", role: "log", "data-empty": inbox.chat.isLoaded ? "No messages yet." : "Loading…", scroll: scheduleRender },
       hasEarlier && createActionButton("Show earlier messages", showEarlier),
       entries.slice(-view.shownLimit).map(createMessageCard)),
-    createComposer(view.address, () => Object.assign(view, { isFollowing: true, scrollTop: 0 })));
+    createComposer(view.address, followLatest));
 }
 
 function renderChat() {
@@ -166,11 +196,13 @@ function renderChat() {
   render(getElement("chat-count"), createCount(unread.length));
   render(getElement("chat"), address ? createConversation(conversations.get(address) ?? []) : createIndex(conversations, unread));
   const list = getElement("message-list");
-  if (!list?.offsetParent || !view.isFollowing) return;
+  if (!list?.offsetParent) return;
+  fillGaps(conversations.get(address) ?? []);
+  if (!view.isFollowing) return;
   list.scrollTop = list.scrollHeight;
   view.scrollTop = list.scrollTop;
   const newest = unread.filter((delivery) => getDeliveryAddress(delivery) === address).at(-1);
-  if (!newest || overlay || document.hidden || !inbox.chat.isLoaded || !inbox.photos.isLoaded) return;
+  if (!newest || overlay || document.hidden || !inbox.chat.isLoaded || !inbox.photos.isLoaded || !isEndReadable(list)) return;
   if (!hasUnloaded(address)) markRead(newest);
   else if (!state.error) runAction("Show earlier messages", showEarlier);
 }

@@ -11,12 +11,22 @@ const [MAX_TEXT_BYTES, MAX_ALL_HANDS_BYTES] = [48 << 10, 4 << 10];
 // This bound keeps a photo small while it waits in the browser's storage.
 const MAX_PHOTO_SIDE = 1280;
 
+let isEncodingPhoto = false;
+
 /** @param {string} address */
 const loadDraft = (address) => loadValue(`draft.${address}`, "");
 /** @param {string} address @param {string} text */
 const saveDraft = (address, text) => saveValue(`draft.${address}`, text);
-/** @param {string} address @param {string} text */
-export const appendToDraft = (address, text) => saveDraft(address, [loadDraft(address), text].filter(Boolean).join("\n"));
+/** @param {string} address */
+const isDraftUrgent = (address) => loadValue(`urgent.${address}`, false);
+/** @param {string} address @param {boolean} isUrgent */
+const setDraftUrgent = (address, isUrgent) => saveValue(`urgent.${address}`, isUrgent);
+
+/** @param {string} address @param {Content} content */
+export function appendToDraft(address, { text, urgent }) {
+  saveDraft(address, [loadDraft(address), text].filter(Boolean).join("\n"));
+  if (urgent) setDraftUrgent(address, true);
+}
 
 /** @param {string} address */
 function countExcessBytes(address) {
@@ -46,24 +56,40 @@ async function encodePhoto(file) {
 export function createComposer(address, onSent) {
   const guests = listGuests(address);
   const excessBytes = countExcessBytes(address);
+  const takeUrgency = () => {
+    const isUrgent = isDraftUrgent(address);
+    setDraftUrgent(address, false);
+    getInput("composer-urgent").checked = false;
+    return isUrgent;
+  };
   /** @param {Content} content */
   const sendContent = (content) => {
-    sendMessage([address, ...guests.map((guest) => guest.address)], { ...content, urgent: getInput("composer-urgent").checked });
-    getInput("composer-urgent").checked = false;
+    sendMessage([address, ...guests.map((guest) => guest.address)], content);
     onSent();
   };
   /** @param {Event} event */
   const sendDraft = (event) => {
     event.preventDefault();
     if (!loadDraft(address).trim() || countExcessBytes(address) > 0) return;
-    sendContent({ text: loadDraft(address).trim() });
+    sendContent({ text: loadDraft(address).trim(), urgent: takeUrgency() });
     saveDraft(address, "");
     getInput("composer-text").value = "";
   };
-  /** @param {{target: HTMLInputElement}} event */
+  /** The form may be gone by the time that the photo is encoded. @param {{target: HTMLInputElement}} event */
   const sendPhoto = ({ target }) => runAction("Photo", async () => {
     const [file] = target.files ?? [];
-    if (file) sendContent({ content_type: "image/jpeg", bytes: await encodePhoto(file).finally(() => (target.value = "")) });
+    if (!file) return;
+    const urgent = takeUrgency();
+    isEncodingPhoto = true;
+    try {
+      sendContent({ content_type: "image/jpeg", bytes: await encodePhoto(file), urgent });
+    } catch (error) {
+      if (urgent) setDraftUrgent(address, true);
+      throw error;
+    } finally {
+      isEncodingPhoto = false;
+      target.value = "";
+    }
   });
   /** A touch keyboard has no Shift+Enter, so there Enter starts a line. @param {KeyboardEvent} event */
   const handleKey = (event) => event.key === "Enter" && !event.shiftKey && !event.isComposing && matchMedia("(pointer: fine)").matches ? sendDraft(event) : undefined;
@@ -77,7 +103,9 @@ export function createComposer(address, onSent) {
       }),
       createNode("button.primary", { disabled: excessBytes > 0 }, "Send")),
     createNode("div.row.wrap", {},
-      createNode("label.options.grow", {}, createNode("input", { id: "composer-urgent", type: "checkbox" }), "Urgent"),
+      createNode("label.options.grow", {}, createNode("input", { id: "composer-urgent", type: "checkbox", checked: isDraftUrgent(address), change: ({ target }) => setDraftUrgent(address, target.checked) }), "Urgent"),
       createActionButton("Photo", async () => getElement("composer-photo").click(), { style: "small" }),
       createNode("input", { id: "composer-photo", type: "file", accept: "image/*", hidden: true, change: sendPhoto })));
 }
+
+addEventListener("beforeunload", (event) => isEncodingPhoto && event.preventDefault());

@@ -3,7 +3,7 @@
 import { TEAM_PREFIX } from "./contacts.js";
 import { IMAGE_PREFIX, TEXT_PREFIX } from "./format.js";
 import { inbox } from "./inbox.js";
-import { listUnsent } from "./outgoing.js";
+import { listSent, listUnsent } from "./outgoing.js";
 import { state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 
@@ -13,8 +13,8 @@ const GUEST_LIFETIME_MS = 12 * 3600_000;
 const MAX_SAVED_UNREAD = 500;
 export const EXCERPT_LENGTH = 200;
 
-/** @param {Content} content */
-export const isPhoto = ({ content_type = "", bytes }) => content_type.startsWith(IMAGE_PREFIX) && Boolean(bytes);
+/** @param {Content & {has_file?: boolean}} content */
+export const isPhoto = ({ content_type = "", bytes, has_file: hasFile }) => content_type.startsWith(IMAGE_PREFIX) && Boolean(bytes || hasFile);
 /** @param {Content} content */
 const isChat = (content) => isPhoto(content) || (content.content_type ?? TEXT_PREFIX).startsWith(TEXT_PREFIX) && Boolean(content.text);
 /** @param {string} channel */
@@ -42,7 +42,7 @@ export function groupMessages() {
     addEntry(getDeliveryAddress(received), { time, received, message: received });
   }
   time = 0;
-  for (const sent of state.outbox.filter(isChat).reverse()) {
+  for (const sent of listSent().filter(isChat).reverse()) {
     time = Math.max(time, Date.parse(sent.sent_at));
     const addresses = sent.channel ? [getChannelAddress(sent.channel)] : (sent.recipients ?? []).map(({ address }) => address);
     addresses.forEach((address) => addEntry(address, { time, sent, message: sent }));

@@ -1,4 +1,4 @@
-// The chosen images, kept in IndexedDB until they have a result, so that they outlast a reload.
+// The chosen images and photos, kept in IndexedDB until they are no longer needed, so that they outlast a reload.
 
 const STORE_NAME = "files";
 
@@ -30,10 +30,12 @@ function runTransaction(mode, createRequest) {
 
 export const hasUnsavedFiles = () => unsavedFiles.size > 0;
 
-/** @param {string} key @param {Blob} file */
+/** Returns whether the file outlasts the page. @param {string} key @param {Blob} file */
 export async function saveFile(key, file) {
   unsavedFiles.set(key, file);
-  if (await runTransaction("readwrite", (store) => store.put(file, key))) unsavedFiles.delete(key);
+  const isSaved = Boolean(await runTransaction("readwrite", (store) => store.put(file, key)));
+  if (isSaved) unsavedFiles.delete(key);
+  return isSaved;
 }
 
 /** @param {string} key @returns {Promise<Blob | undefined>} */

@@ -75,14 +75,14 @@ export function formatDirection(origin, target) {
 }
 
 /** Describes the state of an outgoing message. @param {Message} message @returns {Label} */
-export function describeProgress({ state, explanation = "", recipient_count: total = 0, undelivered_count: missingCount = 0 }) {
+export function describeProgress({ state, is_unsaved: isUnsaved, explanation = "", recipient_count: total = 0, undelivered_count: missingCount = 0 }) {
   const receipts = total > 1 ? ` · received by ${total - missingCount} of ${total}` : "";
   return {
     delivered: { style: "done", text: total > 1 ? `Delivered to all ${total}` : "Delivered" },
     stored: { style: "stored", text: `Stored on two drones${receipts}` },
     queued: { style: "waiting", text: `Queued on this handheld${receipts}` },
     rejected: { style: "problem", text: explanation },
-    pending: { style: "waiting", text: "Not yet on the handheld" },
+    pending: { style: "waiting", text: `Not yet on the handheld${isUnsaved ? ". The browser has not saved it, so keep this page open." : ""}` },
   }[state];
 }
 

@@ -10,15 +10,31 @@ const placements = new WeakMap();
 /** Ignores scrolling, which is the user's own doing. @param {Element | null} element @returns {number} */
 const getPageOffset = (element) => (element instanceof HTMLElement ? element.offsetTop + element.offsetLeft + getPageOffset(element.offsetParent) : 0);
 
-/** Disables each guarded button that has appeared or moved since the last call, for GUARD_MS. */
-export function guardMovedButtons() {
-  for (const button of document.querySelectorAll(".guarded")) {
-    const [previous, offset] = [placements.get(button), getPageOffset(button)];
-    if (previous && Math.abs(offset - previous.offset) < MOVEMENT_TOLERANCE_PIXELS) continue;
+/** @param {Element} button */
+function getScreenPosition(button) {
+  const { x, y } = button.getBoundingClientRect();
+  return { x, y };
+}
+
+/** Returns where each guarded button is on the screen. A rendering can scroll a list, for example by shortening it. */
+export const locateGuardedButtons = () => new Map([...document.querySelectorAll(".guarded")].map((button) => [button, getScreenPosition(button)]));
+
+/**
+ * Disables each guarded button for GUARD_MS that has appeared or moved in its page since the last call, or on the screen since positions.
+ * @param {Map<Element, Point>} [positions] those from just before a rendering, so that the user's own scrolling does not count
+ */
+export function guardMovedButtons(positions) {
+  for (const [button, { x, y }] of locateGuardedButtons()) {
+    const [previous, offset, before = { x, y }] = [placements.get(button), getPageOffset(button), positions?.get(button)];
+    if (previous && Math.max(Math.abs(offset - previous.offset), Math.hypot(x - before.x, y - before.y)) < MOVEMENT_TOLERANCE_PIXELS) continue;
     clearTimeout(previous?.timer);
     button.setAttribute("aria-disabled", "true");
     placements.set(button, { offset, timer: setTimeout(() => button.removeAttribute("aria-disabled"), GUARD_MS) });
   }
 }
 
-addEventListener("click", (event) => event.target instanceof Element && event.target.closest(".guarded[aria-disabled]") && event.stopPropagation(), { capture: true });
+addEventListener("click", (event) => {
+  if (!(event.target instanceof Element && event.target.closest(".guarded[aria-disabled]"))) return;
+  event.stopPropagation();
+  event.preventDefault();
+}, { capture: true });

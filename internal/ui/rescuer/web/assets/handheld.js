@@ -85,7 +85,9 @@ export async function connectHandheld(name) {
     const loadStatus = () => requestJSON(state.basePath, { timeoutMS: STATUS_TIMEOUT_MS }).catch((error) => error);
     new Poller(loadStatus, (result) => {
       state.error = result instanceof Error ? result : null;
-      if (!state.error) resolve((state.status = result));
+      if (state.error) return;
+      if (state.status.address && state.status.address !== result.address) location.reload(); // another handheld has taken over this URL
+      else resolve((state.status = result));
     }).start();
   });
   outboxPoller.start();

@@ -7,6 +7,8 @@ import { loadValue } from "./storage.js";
 
 // Keeps the URL of a look-up below 4 KB.
 const MAX_LOOKUP_COUNT = 80;
+// A request that hangs delays an alarm, or the next mayday in the queue, by at most these times.
+const [POLL_TIMEOUT_MS, RELOAD_TIMEOUT_MS] = [15_000, 4000];
 
 export const log = {
   /** @type {Alerts | null} */
@@ -58,7 +60,8 @@ export function createIncidentPoller(getPath, apply) {
   return poller;
 }
 
-const requestAlerts = () => requestJSON(`${state.basePath}/alerts?after=${loadValue("answer-cursor", 0)}`);
+/** @param {number} timeoutMS */
+const requestAlerts = (timeoutMS) => requestJSON(`${state.basePath}/alerts?after=${loadValue("answer-cursor", 0)}`, { timeoutMS });
 
 /** @param {Alerts} alerts */
 function setAlerts(alerts) {
@@ -66,12 +69,12 @@ function setAlerts(alerts) {
   setChangeCount(alerts.change_count);
 }
 
-export const alertPoller = new Poller(requestAlerts, setAlerts);
+export const alertPoller = new Poller(() => requestAlerts(POLL_TIMEOUT_MS), setAlerts);
 
 /** Resolves once log.alerts has every message that the handheld has accepted, or the request has failed. */
 export async function reloadAlerts() {
   alertPoller.refresh();
-  await requestAlerts().then(setAlerts, () => {}); // the status poller reports a lost connection
+  await requestAlerts(RELOAD_TIMEOUT_MS).then(setAlerts, () => {}); // the status poller reports a lost connection
 }
 
 export const lookupPoller = createIncidentPoller(

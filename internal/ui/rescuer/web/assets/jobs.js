@@ -1,10 +1,12 @@
 // One page of this rescuer's jobs, and their summary.
 
-import { formatQuery, requestJSON } from "./api.js";
+import { createKey, formatQuery, postUntilAnswered, requestJSON } from "./api.js";
+import { askConfirmation } from "./dialog.js";
 import { Poller, state } from "./state.js";
-import { loadValue } from "./storage.js";
+import { loadValue, saveValue } from "./storage.js";
 
 const PAGE_LENGTH = 30;
+const MAX_WITHDRAWN_BATCHES = 100;
 
 /**
  * The groups that the summary counts and the filter selects. isUpload selects the images that are not yet jobs.
@@ -62,9 +64,19 @@ export function showJob(job, supersededID) {
   jobPoller.refresh();
 }
 
-/** @param {string} batch the label of the jobs */
+/** @param {string} batch */
+const getWithdrawalPath = (batch) => `${state.basePath}/jobs/withdraw?${formatQuery({ batch })}`;
+/** Withdraws what has reached the handheld since the batch was withdrawn. @param {string} batch the label of the jobs */
+export const repeatWithdrawal = (batch) => postUntilAnswered(getWithdrawalPath(batch), createKey(), undefined);
+
+const loadWithdrawnBatches = () => loadValue("withdrawn-batches", /** @type {string[]} */ ([]));
+/** @param {unknown} batch */
+export const isBatchWithdrawn = (batch) => loadWithdrawnBatches().includes(String(batch));
+
+/** Also covers the images and videos that are still in the browser, which ask isBatchWithdrawn. @param {string} batch the label of the jobs */
 export async function withdrawBatch(batch) {
-  if (!confirm("Tell the team and the command post that every report of this batch is a false alarm?")) return;
-  await requestJSON(`${state.basePath}/jobs/withdraw?${formatQuery({ batch })}`, { method: "POST" });
+  if (!await askConfirmation("Tell the team and the command post that every report of this batch is a false alarm?")) return;
+  saveValue("withdrawn-batches", [...loadWithdrawnBatches(), batch].slice(-MAX_WITHDRAWN_BATCHES));
+  await requestJSON(getWithdrawalPath(batch), { method: "POST" });
   jobPoller.refresh();
 }

@@ -5,7 +5,7 @@ import "./banners.js";
 import "./scans.js";
 import { isSoundEnabled } from "./alarm.js";
 import { markerPoller } from "./alerts.js";
-import { isTokenRefused, requestJSON, saveFragmentToken } from "./api.js";
+import { isTokenRefused, requestJSON, startSession } from "./api.js";
 import { saveUnread } from "./conversations.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
 import { formatCount } from "./format.js";
@@ -15,7 +15,6 @@ import { alertPoller, lookupPoller } from "./incidents.js";
 import { jobPoller } from "./jobs.js";
 import { startLocation } from "./location.js";
 import { maydayPoller } from "./mayday.js";
-import { flushUnsent } from "./outgoing.js";
 import { reportPoller } from "./reports.js";
 import { startSetup } from "./setup.js";
 import { onChange, state } from "./state.js";
@@ -53,7 +52,7 @@ async function loadHandheldSelector() {
 }
 
 onChange(renderHeader);
-await saveFragmentToken();
+await startSession();
 await connectHandheld(new URLSearchParams(location.search).get("as") || "default");
 saveValue("first-cursor", Math.min(loadValue("first-cursor", Infinity), state.status.inbox_cursor));
 saveValue("answer-cursor", Math.min(loadValue("answer-cursor", state.status.inbox_read_cursor), state.status.inbox_cursor));
@@ -61,7 +60,6 @@ followInbox(() => {
   saveUnread();
   alertPoller.wake();
 });
-flushUnsent();
 [alertPoller, maydayPoller, jobPoller, videoPoller, reportPoller, markerPoller, lookupPoller].forEach((poller) => poller.start());
 startLocation();
 startSetup();

@@ -1,13 +1,15 @@
 // This rescuer's own mayday.
 
 import { requestJSON } from "./api.js";
+import { askConfirmation } from "./dialog.js";
 import { createNode, getDialog, getElement, getInput } from "./dom.js";
-import { MAYDAY, describeProgress, formatMissing, formatPosition } from "./format.js";
+import { MAYDAY, describeProgress, formatMissing, formatPosition, formatTime } from "./format.js";
 import { isOpen, log } from "./incidents.js";
 import { getMaydayLocation } from "./location.js";
 import { discardUnsent, listUnsent, sendMessage } from "./outgoing.js";
 import { createResponses } from "./responses.js";
 import { Poller, state } from "./state.js";
+import { loadValue } from "./storage.js";
 import { createLabel } from "./widgets.js";
 
 /** @param {Message} message */
@@ -29,9 +31,25 @@ export const maydayPoller = new Poller(async () => {
   return id && !state.outbox.some(isMayday) ? requestJSON(`${state.basePath}/messages/${id}`) : undefined;
 }, (message) => void (unlistedMayday = message));
 
+/** @returns {Message<Mayday> | undefined} */
+const findLatestMayday = () => listUnsent().filter(isMayday).at(-1) ?? state.outbox.find(isMayday) ?? unlistedMayday;
+
+/** Returns the notice of a cancellation that this browser did not send, if that is the latest word on this person's mayday. */
+export function listCancellationNotices() {
+  const latest = findLatestMayday();
+  if (!latest?.data?.cancel || latest.to || latest.id === loadValue("cancellation-id", "")) return [];
+  return [{ id: latest.id, title: `The mayday that you sent was cancelled at ${formatTime(latest.sent_at)}`, text: "If you still need help, send it again.", style: "warning" }];
+}
+
+/** Whether this person has a mayday on which the command post has not acted. An answer to an earlier one does not count. */
+export function isMaydayUnanswered() {
+  const [mayday, incident] = [findShownMayday(), findOwnIncident()];
+  return mayday?.data?.cancel ? false : Boolean(incident?.status === "new" || mayday && !incident?.message_ids?.includes(mayday.id));
+}
+
 /** Returns this person's latest mayday or cancellation, if it still needs a banner. @returns {Message<Mayday> | undefined} */
 function findShownMayday() {
-  const latest = listUnsent().filter(isMayday).at(-1) ?? state.outbox.find(isMayday) ?? unlistedMayday;
+  const latest = findLatestMayday();
   const isSafelySent = latest?.state === "stored" || latest?.state === "delivered";
   return isSafelySent && (latest.data?.cancel || !findOwnIncident()) ? undefined : latest;
 }
@@ -46,8 +64,9 @@ export function createOwnMaydayBanner() {
         createNode("h3", {}, isCancel ? "Cancelling your mayday" : "Your MAYDAY"),
         state.status.revoked ? createLabel({ style: "problem", text: "It reaches nobody: this handheld is revoked" }) : mayday && createLabel(describeProgress(mayday))),
       isRejected && createNode("button.danger", { click: () => sendMayday(mayday?.data ?? {}) }, "Retry"),
-      !isRejected && !isCancel && createNode("button", { click: () => confirm("Cancel your mayday?") && sendMayday({ cancel: true }) }, "I am safe")),
-    createResponses(incident),
+      !isRejected && !isCancel && createNode("button", { click: async () => await askConfirmation("Cancel your mayday?") && sendMayday({ cancel: true }) }, "I am safe")),
+    isMaydayUnanswered() && !incident?.actions?.length && createLabel({ style: "waiting", text: "Command post: Not acknowledged" }),
+    createResponses(incident && isMaydayUnanswered() ? { ...incident, status: "new" } : incident),
     mayday && !isCancel && formatMissing(mayday) && createNode("p.muted", {}, formatMissing(mayday)));
 }
 

@@ -1,40 +1,103 @@
-// Messages that the handheld has not yet accepted. They wait in localStorage, so neither a reload
-// nor a break between the browser and the handheld loses, repeats or reorders one.
+// Messages that the handheld has not yet accepted. They wait in the browser's storage, so neither a reload nor a
+// break between the browser and the handheld loses, repeats or reorders one. Every open tab sends them.
 
-import { createKey, getErrorText, postUntilAnswered } from "./api.js";
+import { Problem, createKey, getErrorText, postUntilAnswered } from "./api.js";
+import { deleteFile, loadFile, saveFile } from "./files.js";
 import { MAYDAY } from "./format.js";
 import { addToOutbox } from "./handheld.js";
 import { reloadAlerts } from "./incidents.js";
-import { state } from "./state.js";
-import { loadValue, saveValue } from "./storage.js";
+import { SavedQueue } from "./queue.js";
+import { onChange, scheduleRender, state } from "./state.js";
+import { saveValue } from "./storage.js";
 
+// A request is repeated after this time plus that of its body at the slowest expected rate.
+const MIN_POST_TIMEOUT_MS = 4000;
+const MIN_BYTES_PER_MS = 8;
+const RECIPIENT_CODES = ["unknown_recipient", "recipient_revoked"];
+
+/** @type {SavedQueue<Message & {request?: {to: string[]}}>} */
+const queue = new SavedQueue("unsent", ({ id }) => id);
+/** @type {Map<string, Promise<string | undefined>>} the photos in base64, by the ID of their message */
+const photoRequests = new Map();
+/** @type {Map<string, string | undefined>} the results of photoRequests */
+const photos = new Map();
 /** @type {Set<boolean>} Maydays have their own queue, so that they never wait for a photo. */
 const flushingQueues = new Set();
+/** @type {{message: Message, knownIDs: Set<string>} | null} the chat message that is being posted, and the outbox before that */
+let activePost = null;
+
+/** @param {string} id @param {Blob} [file] */
+function loadPhoto(id, file) {
+  if (!photoRequests.has(id)) {
+    const request = Promise.resolve(file ?? loadFile(id)).then((loaded) => loaded?.text()).catch(() => undefined);
+    photoRequests.set(id, request);
+    request.then((bytes) => photoRequests.has(id) && photos.set(id, bytes)).then(scheduleRender);
+  }
+  return photoRequests.get(id);
+}
 
 /** @returns {Message[]} oldest first */
-export const listUnsent = () => loadValue("unsent", /** @type {(Message & {request?: {to: string[]}})[]} */ ([]))
-  .map((message) => ({ to: message.request?.to, ...message })); // the first format kept the recipients in request
+export const listUnsent = () => queue.listValues().map((message) => ({
+  to: message.request?.to, bytes: photos.get(message.id), ...message, is_unsaved: !queue.isSaved(message.id), // the first format kept the recipients in request
+}));
 
-/** @param {string[]} to @param {Content} content */
-export function sendMessage(to, content) {
-  saveValue("unsent", [...listUnsent(), { id: createKey(), state: "pending", sent_at: new Date().toISOString(), to, ...content }]);
+/** Returns the outbox without the message whose request has no response yet, because listUnsent still has it. */
+export function listSent() {
+  const { message, knownIDs } = activePost ?? {};
+  const copy = message && state.outbox.find(({ id, text, content_type: type }) => (
+    !knownIDs?.has(id) && text === message.text && (text || type === message.content_type)));
+  return state.outbox.filter((sent) => sent !== copy);
+}
+
+/** A photo waits in IndexedDB, because a few would fill localStorage and leave no space for a mayday. @param {string[]} to @param {Content} content */
+export async function sendMessage(to, { bytes, ...content }, id = createKey()) {
+  /** @type {Message} */
+  const message = { ...content, id, state: "pending", sent_at: new Date().toISOString(), to, has_file: Boolean(bytes) };
+  const file = bytes ? new Blob([bytes]) : undefined;
+  if (file) loadPhoto(id, file);
+  queue.saveValue(message, !file);
   flushUnsent();
+  const isFileSaved = file && (await saveFile(id, file));
+  const current = queue.findValue(id);
+  if (isFileSaved && current) queue.saveValue(current);
 }
 
 /** @param {string} id */
 export function discardUnsent(id) {
-  saveValue("unsent", listUnsent().filter((message) => message.id !== id));
+  if (queue.findValue(id)?.has_file) deleteFile(id);
+  [photos, photoRequests].forEach((cache) => cache.delete(id));
+  queue.deleteValue(id);
+}
+
+/** The key stays the same, in case the refusal hid an acceptance. @param {string} id */
+export function retryUnsent(id) {
+  if (!photos.get(id)) photoRequests.delete(id);
+  queue.updateValue(id, { state: "pending" });
 }
 
 /** @param {Message} message */
-async function postMessage({ id, to, content_type, text, data, bytes, urgent }) {
+async function postMessage(message) {
+  const { id, to = [], content_type, text, data, urgent } = message;
+  const bytes = message.has_file ? await loadPhoto(id) : message.bytes;
   try {
-    addToOutbox(await postUntilAnswered(`${state.basePath}/messages`, id, JSON.stringify({ to, content_type, text, data, bytes, urgent })));
+    if (message.has_file && !bytes) throw new Error("the browser no longer has the photo");
+    const body = JSON.stringify({ to, content_type, text, data, bytes, urgent });
+    if (content_type !== MAYDAY) activePost = { message, knownIDs: new Set(state.outbox.map((sent) => sent.id)) };
+    const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, body, MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS);
+    if (content_type === MAYDAY && data?.cancel) saveValue("cancellation-id", accepted.id);
+    addToOutbox(accepted);
     if (content_type === MAYDAY) await reloadAlerts();
     discardUnsent(id);
   } catch (error) {
-    const rejection = { state: "rejected", explanation: `Not sent: ${getErrorText(error)}` };
-    saveValue("unsent", listUnsent().map((message) => (message.id === id ? { ...message, ...rejection } : message)));
+    if (!(to.length > 1 && error instanceof Problem && RECIPIENT_CODES.includes(error.code))) {
+      queue.updateValue(id, { state: "rejected", explanation: `Not sent: ${getErrorText(error)}` });
+      return;
+    }
+    // One guest who is gone must not keep a team's message from the others, so each address gets its own.
+    to.slice(1).forEach((address, index) => sendMessage([address], { content_type, text, data, bytes, urgent }, `${id}-${index}`));
+    queue.updateValue(id, { to: to.slice(0, 1) });
+  } finally {
+    if (activePost?.message === message) activePost = null;
   }
 }
 
@@ -43,10 +106,20 @@ async function flushQueue(isMaydayQueue) {
   if (flushingQueues.has(isMaydayQueue)) return;
   flushingQueues.add(isMaydayQueue);
   const findNext = () => listUnsent().find((message) => message.state === "pending" && (message.content_type === MAYDAY) === isMaydayQueue);
-  for (let next = findNext(); next; next = findNext()) await postMessage(next);
-  flushingQueues.delete(isMaydayQueue);
+  try {
+    for (let next = findNext(); next; next = findNext()) await postMessage(next);
+  } finally {
+    flushingQueues.delete(isMaydayQueue);
+  }
 }
 
-export function flushUnsent() {
+function flushUnsent() {
+  if (!state.status.address) return;
+  queue.listValues().forEach(({ id, has_file: hasFile }) => hasFile && loadPhoto(id));
   [true, false].forEach(flushQueue);
 }
+
+addEventListener("beforeunload", (event) => {
+  if (listUnsent().some((message) => message.is_unsaved)) event.preventDefault();
+});
+onChange(flushUnsent);

@@ -1,6 +1,7 @@
 // The scan view: choosing images, and each job's state and result.
 
 import { requestJSON } from "./api.js";
+import { askConfirmation } from "./dialog.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
 import { formatCount, formatTime, joinParts } from "./format.js";
 import { findIncident } from "./incidents.js";
@@ -8,7 +9,7 @@ import { OUTCOME_GROUPS, getBatch, isJobOpen, listing, selectJobs, showJob, with
 import { createScanPictures, createUnscannedPicture } from "./picture.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
-import { canRetry, discardUpload, enqueueFiles, listUploads, retryAllJobs, retryJobs, supplyFile } from "./uploads.js";
+import { canRetry, canRetryUpload, discardUpload, enqueueFiles, listUploads, retryAllJobs, retryJobs, retryUpload, supplyFile } from "./uploads.js";
 import { createVideoUploadCards, insertVideoCards } from "./videos.js";
 import { createActionButton, createLabel, createPager, createWarnings } from "./widgets.js";
 
@@ -45,7 +46,7 @@ function createReportStatus(job) {
   if (job.report_withdrawn) return createLabel({ style: "waiting", text: "Report withdrawn" });
   if (!job.report) return null;
   const withdraw = async () => {
-    if (confirm("Tell the team and the command post that this is a false alarm?")) showJob(await requestJSON(`${state.basePath}/jobs/${job.id}/withdraw`, { method: "POST" }));
+    if (await askConfirmation("Tell the team and the command post that this is a false alarm?")) showJob(await requestJSON(`${state.basePath}/jobs/${job.id}/withdraw`, { method: "POST" }));
   };
   return [
     createLabel({ style: REPORT_STYLES[job.report.state] ?? "waiting", text: job.report.explanation }),
@@ -87,6 +88,7 @@ function createUploadErrorCard(upload) {
     createNode("p.muted", {}, upload.name),
     createNode("p", {}, upload.error),
     upload.needsFile && createNode("button.primary", { click: chooseFile }, "Choose the image again"),
+    canRetryUpload(upload) && createNode("button.primary", { click: () => retryUpload(upload) }, "Retry"),
     createNode("button", { click: () => discardUpload(upload) }, "Dismiss"));
 }
 

@@ -2,6 +2,7 @@
 
 import { isSoundEnabled, playSound, startNotifier } from "./alarm.js";
 import { getErrorText, requestJSON } from "./api.js";
+import { askConfirmation } from "./dialog.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
 import { formatTime } from "./format.js";
 import { rosterPoller } from "./handheld.js";
@@ -88,7 +89,7 @@ async function loadPhones() {
 
 async function pairPhone() {
   const callsign = getInput("pairing-callsign").value.trim();
-  if (phones.some((phone) => phone.callsign.toLowerCase() === callsign.toLowerCase()) && !confirm(`Disconnect the present phone of ${callsign}?`)) return;
+  if (phones.some((phone) => phone.callsign.toLowerCase() === callsign.toLowerCase()) && !await askConfirmation(`Disconnect the present phone of ${callsign}?`)) return;
   pairing = await requestJSON(`${state.basePath}/phones`, { method: "POST", body: JSON.stringify({ callsign }) });
   getInput("pairing-callsign").value = "";
   await loadPhones();
@@ -98,7 +99,7 @@ async function pairPhone() {
 async function revokePhone(callsign) {
   const hasMayday = log.alerts?.maydays.some((incident) => incident.address === `${callsign}@${state.status.id}` && isOpen(incident));
   const warning = `${callsign} has an active MAYDAY, and will get no answer to it. It stays active until you cancel it under Alerts. `;
-  if (!confirm(`${hasMayday ? warning : ""}Revoke the phone of ${callsign}?`)) return;
+  if (!await askConfirmation(`${hasMayday ? warning : ""}Revoke the phone of ${callsign}?`)) return;
   await requestJSON(`${state.basePath}/phones/${encodeURIComponent(callsign)}`, { method: "DELETE" });
   pairing = null;
   await loadPhones();

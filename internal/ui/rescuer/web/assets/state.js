@@ -1,7 +1,7 @@
 // A page's copy of one handheld's state, the polling that keeps it current, and the rendering that follows.
 
 import { sleep } from "./api.js";
-import { guardMovedButtons } from "./guard.js";
+import { guardMovedButtons, locateGuardedButtons } from "./guard.js";
 
 export const state = {
   basePath: "",
@@ -45,6 +45,7 @@ function renderViews() {
   if (!isRenderScheduled) return;
   isRenderScheduled = false;
   if (performance.now() < pressDeadline) return scheduleRender();
+  const buttonPositions = locateGuardedButtons();
   for (const renderView of renderers) {
     try {
       renderView();
@@ -52,7 +53,7 @@ function renderViews() {
       reportError(error); // a fault in one view must not hide a mayday in another
     }
   }
-  guardMovedButtons();
+  guardMovedButtons(buttonPositions);
 }
 
 export function scheduleRender() {

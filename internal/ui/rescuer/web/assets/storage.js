@@ -5,7 +5,7 @@ import { scheduleRender, state } from "./state.js";
 /** @type {Map<string, unknown>} */
 const cache = new Map();
 /** @param {string} name */
-const getKey = (name) => `swarmnet.${state.status.address}.${name}`;
+export const getStorageKey = (name) => `swarmnet.${state.status.address}.${name}`;
 
 addEventListener("storage", ({ key }) => {
   cache.delete(key ?? "");
@@ -19,16 +19,16 @@ addEventListener("storage", ({ key }) => {
  * @returns {T} a value that must not be modified
  */
 export function loadValue(name, fallback) {
-  const key = getKey(name);
+  const key = getStorageKey(name);
   if (!cache.has(key)) cache.set(key, JSON.parse(localStorage.getItem(key) ?? "null"));
   return /** @type {T} */ (cache.get(key)) ?? fallback;
 }
 
 /** When the browser's storage is full, the value lasts until the page is closed. @param {string} name @param {unknown} value */
 export function saveValue(name, value) {
-  cache.set(getKey(name), value);
+  cache.set(getStorageKey(name), value);
   try {
-    localStorage.setItem(getKey(name), JSON.stringify(value));
+    localStorage.setItem(getStorageKey(name), JSON.stringify(value));
   } catch (error) {
     console.warn(`${name} was not saved`, error);
   }

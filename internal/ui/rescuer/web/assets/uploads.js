@@ -1,9 +1,10 @@
 // The queue of images that the handheld has not yet accepted as jobs. It outlasts a reload, and each
 // entry's key makes its submission idempotent.
 
-import { Problem, createKey, formatQuery, getErrorText, postUntilAnswered, requestJSON } from "./api.js";
+import { Problem, createKey, formatQuery, getErrorText, postUntilAnswered, requestJSON, sleep } from "./api.js";
 import { deleteFile, hasUnsavedFiles, loadFile, saveFile } from "./files.js";
-import { isJobOpen, listing, loadJobs, showJob } from "./jobs.js";
+import { isBatchWithdrawn, isJobOpen, listing, loadJobs, showJob, repeatWithdrawal } from "./jobs.js";
+import { SavedQueue } from "./queue.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 import { enqueueVideos, isVideoOrTelemetry } from "./videos.js";
@@ -12,6 +13,7 @@ const MAX_INPUT_BYTES = 16 << 20;
 // More parallel uploads than this would only share the handheld's radio and miss their deadlines.
 const PARALLEL_JOB_COUNT = 3;
 const INPUT_LIFETIME_MS = 24 * 3600_000;
+const FILE_SAVE_TIMEOUT_MS = 5000;
 const PERMANENT_REASONS = ["execution_failed", "unknown_kind"];
 
 /**
@@ -22,35 +24,41 @@ const PERMANENT_REASONS = ["execution_failed", "unknown_kind"];
  * @property {{retry_of?: string} & Record<string, string | boolean | undefined>} parameters
  * @property {string} [error]
  * @property {boolean} [needsFile]
+ * @property {boolean} [isInvalid] the file is empty or too large
  */
 
+/** @type {SavedQueue<Upload>} */
+const queue = new SavedQueue("uploads", ({ key }) => key);
 /** @type {Set<string>} the keys of the uploads and jobs in progress */
 const activeKeys = new Set();
+/** @type {Map<string, Promise<unknown>>} the saving of each file that was chosen in this tab and not yet submitted, by its upload's key */
+const fileSaves = new Map();
 
 /** @returns {Upload[]} oldest first */
-export const listUploads = () => loadValue("uploads", []);
+export const listUploads = () => queue.listValues();
 /** @returns {Record<string, {fileKey: string, savedAt: number}>} the saved file of each job that may need a retry */
 const loadInputs = () => loadValue("inputs", {});
 /** @param {Job} job */
 export const canRetry = (job) => !isJobOpen(job) && job.state !== "succeeded" && !PERMANENT_REASONS.includes(job.reason ?? "");
 
-/** @param {string} key @param {Upload | null} replacement */
-function replaceUpload(key, replacement) {
-  saveValue("uploads", listUploads().flatMap((upload) => (upload.key === key ? replacement ?? [] : upload)));
-}
+/** Whether the handheld refused an upload whose file this browser has. @param {Upload} upload */
+export const canRetryUpload = ({ error, needsFile, isInvalid }) => Boolean(error) && !needsFile && !isInvalid;
+/** @param {Upload} upload */
+export const retryUpload = ({ key }) => queue.updateValue(key, { error: "" });
 
 /** @param {Upload} upload */
 export function discardUpload({ key, fileKey, parameters }) {
   if (!parameters.retry_of) deleteFile(fileKey);
-  replaceUpload(key, null);
+  fileSaves.delete(key);
+  queue.deleteValue(key);
 }
 
 /** @param {Upload} upload @param {File} file @returns {Upload} */
 function attachFile(upload, file) {
-  if (file.size === 0) return { ...upload, error: "The file is empty." };
-  if (file.size > MAX_INPUT_BYTES) return { ...upload, error: `The file has ${(file.size / 2 ** 20).toFixed(1)} MiB, and the limit is 16 MiB.` };
-  saveFile(upload.fileKey, file);
-  return { ...upload, error: "", needsFile: false };
+  if (file.size === 0) return { ...upload, error: "The file is empty.", isInvalid: true };
+  if (file.size > MAX_INPUT_BYTES) return { ...upload, error: `The file has ${(file.size / 2 ** 20).toFixed(1)} MiB, and the limit is 16 MiB.`, isInvalid: true };
+  fileSaves.set(upload.key, saveFile(upload.fileKey, file));
+  return { ...upload, error: "", needsFile: false, isInvalid: false };
 }
 
 /** @param {File[]} files @param {{kind: string, urgent: boolean}} options */
@@ -58,27 +66,30 @@ export function enqueueFiles(files, options) {
   const batch = createKey();
   saveValue("batch", batch);
   enqueueVideos(files.filter(isVideoOrTelemetry), { ...options, batch });
-  saveValue("uploads", [...listUploads(), ...files.filter((file) => !isVideoOrTelemetry(file)).map((file) => (
-    attachFile({ key: createKey(), fileKey: createKey(), name: file.name, parameters: { ...options, batch, name: [...file.name].slice(0, 60).join("") } }, file)))]);
+  for (const file of files.filter((other) => !isVideoOrTelemetry(other))) {
+    queue.saveValue(attachFile({ key: createKey(), fileKey: createKey(), name: file.name, parameters: { ...options, batch, name: [...file.name].slice(0, 60).join("") } }, file));
+  }
 }
 
 /** Continues an upload whose file was missing. @param {Upload} upload @param {File} file */
 export function supplyFile(upload, file) {
-  if (upload.parameters.retry_of || file.name === upload.name) replaceUpload(upload.key, attachFile(upload, file));
-  else replaceUpload(upload.key, { ...upload, error: `${file.name} is another image.` });
+  if (upload.parameters.retry_of || file.name === upload.name) queue.saveValue(attachFile(upload, file));
+  else queue.updateValue(upload.key, { error: `${file.name} is another image.` });
 }
 
 /** Submits each job's image again, without a binding deadline. @param {Job[]} jobs */
 export function retryJobs(jobs) {
-  const added = jobs.filter(canRetry).map(({ id, name = "", urgent }) => (
-    { key: `retry-${id}`, fileKey: loadInputs()[id]?.fileKey ?? createKey(), name, parameters: { retry_of: id, urgent, allow_late: true } }));
-  saveValue("uploads", [...listUploads().filter((upload) => !added.some(({ key }) => key === upload.key)), ...added]);
+  for (const { id, name = "", urgent } of jobs.filter(canRetry)) {
+    queue.saveValue({ key: `retry-${id}`, fileKey: loadInputs()[id]?.fileKey ?? createKey(), name, parameters: { retry_of: id, urgent, allow_late: true } });
+  }
 }
 
 export async function retryAllJobs() {
   /** @type {string | undefined} */
   let before = "";
-  let retryCount = 0;
+  const refused = listUploads().filter(canRetryUpload);
+  let retryCount = refused.length;
+  refused.forEach(retryUpload);
   while (before !== undefined) {
     const page = await loadJobs("no result", before);
     retryJobs(page.jobs.reverse());
@@ -88,11 +99,16 @@ export async function retryAllJobs() {
   if (retryCount === 0) throw new Error("these files cannot be scanned, so a retry would fail too");
 }
 
-/** @param {Upload} upload @returns {Promise<Job>} */
+/** Waits until the file is saved, so that a file that is missing after a reload has no job. @param {Upload} upload @returns {Promise<Job>} */
 async function postUpload({ key, fileKey, parameters }) {
+  const fileSave = fileSaves.get(key);
+  fileSaves.delete(key);
+  if (fileSave) await Promise.race([fileSave, sleep(FILE_SAVE_TIMEOUT_MS)]);
   const body = await (await loadFile(fileKey))?.arrayBuffer().catch(() => undefined);
   if (!body && !parameters.retry_of) throw new Problem({ status: 410, code: "input_gone", detail: "" });
-  return postUntilAnswered(`${state.basePath}/jobs?${formatQuery(parameters)}`, key, body);
+  const job = await postUntilAnswered(`${state.basePath}/jobs?${formatQuery({ ...parameters, report: !isBatchWithdrawn(parameters.batch) })}`, key, body);
+  if (isBatchWithdrawn(parameters.batch)) await repeatWithdrawal(String(parameters.batch)); // an earlier attempt may have asked for a report
+  return job;
 }
 
 /** @param {Upload} upload */
@@ -101,18 +117,20 @@ async function submitUpload(upload) {
     let job = await postUpload(upload);
     const { [upload.parameters.retry_of ?? ""]: _superseded, ...inputs } = loadInputs();
     saveValue("inputs", { ...inputs, [job.id]: { fileKey: upload.fileKey, savedAt: Date.now() } });
-    replaceUpload(upload.key, null);
+    queue.deleteValue(upload.key);
     showJob(job, upload.parameters.retry_of);
     // The wait paces the queue. If it fails, the poller shows the outcome.
     if (isJobOpen(job) && !job.allow_late) showJob((job = await requestJSON(`${state.basePath}/jobs/${job.id}?wait=30s`).catch(() => job)));
     releaseInputs([job]);
   } catch (error) {
     const fileError = error instanceof Problem && { input_gone: "Neither this page nor the handheld has the image any more.", input_mismatch: "That file is another image." }[error.code];
-    replaceUpload(upload.key, { ...upload, error: fileError || getErrorText(error), needsFile: Boolean(fileError) });
+    queue.updateValue(upload.key, { error: fileError || getErrorText(error), needsFile: Boolean(fileError) });
   }
 }
 
+/** Another tab cannot read a file that only this one has, and may have reported it as missing. */
 function startUploads() {
+  listUploads().filter(({ key, needsFile, isInvalid }) => needsFile && !isInvalid && fileSaves.has(key)).forEach(({ key }) => queue.updateValue(key, { error: "", needsFile: false }));
   for (const upload of listUploads().filter(({ key, error }) => !error && !activeKeys.has(key)).slice(0, PARALLEL_JOB_COUNT - activeKeys.size)) {
     activeKeys.add(upload.key);
     submitUpload(upload).finally(() => {
@@ -134,7 +152,7 @@ function releaseInputs(jobs) {
 }
 
 addEventListener("beforeunload", (event) => {
-  if (hasUnsavedFiles() && listUploads().some(({ error }) => !error)) event.preventDefault();
+  if (listUploads().some(({ key, error }) => !error && (hasUnsavedFiles() || !queue.isSaved(key)))) event.preventDefault();
 });
 onChange(() => {
   startUploads();

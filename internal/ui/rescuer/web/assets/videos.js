@@ -2,11 +2,13 @@
 // frames, so the scan continues while the page is closed.
 
 import { createKey, formatQuery, getErrorText, requestJSON, uploadForm } from "./api.js";
+import { askConfirmation } from "./dialog.js";
 import { createNode } from "./dom.js";
 import { formatOffset, formatTime, joinParts } from "./format.js";
+import { isBatchWithdrawn, repeatWithdrawal } from "./jobs.js";
 import { createVideoPeople } from "./picture.js";
+import { SavedQueue } from "./queue.js";
 import { Poller, onChange, scheduleRender, state } from "./state.js";
-import { loadValue, saveValue } from "./storage.js";
 import { createActionButton, createLabel, createWarnings } from "./widgets.js";
 
 const VIDEO_NAME = /\.(mp4|mov|m4v|mkv|webm|avi|ts|mts|m2ts|mpe?g|wmv|flv|3gp)$/i;
@@ -25,8 +27,9 @@ let activeUpload = null;
 /** @type {Video[]} newest first */
 let videos = [];
 
-/** @returns {VideoUpload[]} oldest first */
-const listUploads = () => loadValue("videoUploads", []);
+/** @type {SavedQueue<VideoUpload>} */
+const queue = new SavedQueue("videoUploads", ({ key }) => key);
+const listUploads = () => queue.listValues();
 /** @param {File} file */
 const isVideo = (file) => VIDEO_NAME.test(file.name);
 /** @param {File} file */
@@ -51,14 +54,15 @@ export function enqueueVideos(files, parameters) {
     forms.set(upload.key, form);
     return upload;
   });
-  saveValue("videoUploads", [...listUploads(), ...added]);
+  added.forEach((upload) => queue.saveValue(upload));
 }
 
 /** Removes an upload, or keeps it with its error. @param {string} key */
 function endUpload(key, error = "") {
   forms.delete(key);
   if (activeUpload?.key === key) activeUpload.controller.abort();
-  saveValue("videoUploads", listUploads().flatMap((upload) => (upload.key !== key ? upload : error ? { ...upload, error } : [])));
+  if (error) queue.updateValue(key, { error });
+  else queue.deleteValue(key);
 }
 
 async function sendNextUpload() {
@@ -67,10 +71,12 @@ async function sendNextUpload() {
   const { key, parameters } = upload;
   const progress = (activeUpload = { key, sentShare: 0, controller: new AbortController() });
   try {
-    const video = await uploadForm(`${state.basePath}/videos?${formatQuery(parameters)}`, key, forms.get(key), progress.controller.signal, (sentShare) => {
+    const isWithdrawn = isBatchWithdrawn(parameters.batch);
+    const video = await uploadForm(`${state.basePath}/videos?${formatQuery({ ...parameters, report: !isWithdrawn })}`, key, forms.get(key), progress.controller.signal, (sentShare) => {
       progress.sentShare = sentShare;
       scheduleRender();
     });
+    if (!isWithdrawn && isBatchWithdrawn(parameters.batch)) await repeatWithdrawal(String(parameters.batch));
     videos = [video, ...videos.filter(({ id }) => id !== video.id)];
     endUpload(key);
   } catch (error) {
@@ -100,7 +106,7 @@ async function changeVideo({ id }, method, suffix = "") {
 
 /** @param {Video} video */
 function createProgress(video) {
-  const stopScan = async () => confirm("Stop, and leave the rest of the video unscanned?") && changeVideo(video, "POST", "/stop");
+  const stopScan = async () => await askConfirmation("Stop, and leave the rest of the video unscanned?") && changeVideo(video, "POST", "/stop");
   return [
     video.duration_s > 0 && createNode("progress", { value: video.progress_s / video.duration_s, "aria-label": "Scan" }),
     createNode("p", {}, `Scanned up to ${formatOffset(video.progress_s)}. Its frames appear below. The scan continues if you close this page.`),
