@@ -21,12 +21,16 @@ const (
 type SurvivorReport struct {
 	JobID string `json:"job_id"`
 	// IsWithdrawn cancels the earlier report of JobID.
-	IsWithdrawn    bool      `json:"withdrawn,omitempty"`
-	Kind           string    `json:"kind"`
-	ImageName      string    `json:"image_name,omitempty"`
-	SubmittedBy    string    `json:"submitted_by,omitempty"` // the callsign of the phone that submitted the image
-	Batch          string    `json:"batch,omitempty"`        // the job's batch label, which is specific to its sender
-	CapturedAt     time.Time `json:"captured_at,omitzero"`   // when the image was taken, if it says so
+	IsWithdrawn bool      `json:"withdrawn,omitempty"`
+	Kind        string    `json:"kind"`
+	ImageName   string    `json:"image_name,omitempty"`
+	SubmittedBy string    `json:"submitted_by,omitempty"` // the callsign of the phone that submitted the image
+	Batch       string    `json:"batch,omitempty"`        // the job's batch label, which is specific to its sender
+	CapturedAt  time.Time `json:"captured_at,omitzero"`   // when the image was taken, if it says so
+	// CameraTime replaces CapturedAt if the image does not name its time zone; see Scan.
+	CameraTime string `json:"camera_time,omitempty"`
+	// ImageDigest is the same for reports of the same file.
+	ImageDigest    string    `json:"image_digest,omitempty"`
 	DetectionCount int       `json:"detection_count"`
 	Confidence     float64   `json:"confidence"`            // of the most confident detection, 0 to 1
 	Probability    float64   `json:"probability,omitempty"` // the highest of People; see GetProbability

@@ -22,6 +22,7 @@ type Membership struct {
 	revoked     map[mesh.NodeID]bool
 	revocations map[mesh.NodeID][]byte
 	teamChanges map[mesh.NodeID]teamChange // the latest
+	teamHistory []Device                   // the ID and the team of each change
 
 	keyEpoch        int
 	keyBulletins    []KeyBulletin
@@ -79,6 +80,7 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 	case kind == bulletinTeamChange:
 		// Diverged copies of the authority may sign one revision twice. All nodes then select the same team.
 		latest := m.teamChanges[certificate.ID]
+		m.teamHistory = append(m.teamHistory, Device{ID: certificate.ID, Team: change.team})
 		if cmp.Or(cmp.Compare(change.revision, latest.revision), cmp.Compare(change.team, latest.team)) > 0 {
 			m.teamChanges[certificate.ID] = change
 		}
@@ -89,6 +91,22 @@ func (m *Membership) ApplyBulletin(signed []byte) (isNew bool, err error) {
 		m.enrollments[certificate.ID] = enrollment{certificate, signed}
 	}
 	return true, nil
+}
+
+// ListTeamHistory returns, for each device that has changed teams, every team that it was ever in.
+func (m *Membership) ListTeamHistory() map[mesh.NodeID][]string {
+	history := map[mesh.NodeID][]string{}
+	for _, change := range m.teamHistory {
+		if history[change.ID] == nil {
+			certificate, isFound := m.roster.Get(change.ID)
+			if !isFound {
+				certificate = m.enrollments[change.ID].certificate
+			}
+			history[change.ID] = []string{certificate.Team}
+		}
+		history[change.ID] = append(history[change.ID], change.Team)
+	}
+	return history
 }
 
 // applyTeamChange returns certificate with its device's present team.

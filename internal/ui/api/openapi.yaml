@@ -1016,6 +1016,8 @@ components:
         warnings: {type: array, items: {type: string}}
         batch: {type: string, description: "The job's batch label, which is specific to its sender."}
         captured_at: {type: string, format: date-time}
+        camera_time: {type: string, description: "The camera's clock, if the image does not name its time zone."}
+        image_digest: {type: string, description: It is the same for reports of the same file.}
         probability: {type: number, description: The highest of people.}
         thumbnail_attachment: {type: string, description: The reference of a JPEG around the most confident detection.}
         crops_attachment: {type: string, description: "The reference of crop_count JPEGs. Part i shows people[i]."}
@@ -1079,6 +1081,7 @@ components:
         addressees: {type: array, items: {type: object}, description: "The persons of command posts who have a private incident: handheld and phone."}
         maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, after, all_hands, origin, sent_at and received_at."}
         end_states: {type: object, additionalProperties: {type: string}, description: "The end_state that a command post has announced, by message ID."}
+        channel: {type: string, description: That of an urgent message.}
         deleted_by: {type: string, description: The handheld that deleted a marker.}
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}
@@ -1130,6 +1133,8 @@ components:
         handheld: {type: string}
         batch: {type: string}
         captured_at: {type: string, format: date-time}
+        camera_time: {type: string}
+        image_digest: {type: string}
         thumbnail_attachment: {type: string}
         crops_attachment: {type: string}
         crop_count: {type: integer}

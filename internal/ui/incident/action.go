@@ -104,8 +104,8 @@ func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *B
 		}
 		isFound = isFound || isAssignment
 	}
-	// The command post has added a sighting to an assigned finding, which this handheld may have grouped differently.
-	if !isFound && update.ActionID != "" && !update.IsMayday && i.Kind != KindMessage {
+	// The assigned team has a new member, or the finding a sighting that this handheld has grouped differently.
+	if !isFound && update.ActionID != "" && taken.Briefing != nil && (i.Kind == KindReference || i.Kind == KindSurvivor) {
 		taken.MessageID = update.ActionID
 		i.addAction(taken)
 	}

@@ -171,7 +171,7 @@ func (t *transaction) applyUrgentText(cause input) error {
 		return nil
 	}
 	record := t.newIncident(KindMessage, cause)
-	record.Text = string(cause.Body)
+	record.Text, record.Channel = string(cause.Body), cause.Channel
 	t.locateSender(record)
 	t.saveWithMessage(record, cause)
 	return nil

@@ -84,6 +84,11 @@ func (t *transaction) getSentAudience(sent message.Status) Audience {
 	} else if sent.ContentType == client.ContentTypeSurvivor && (t.self.ID.IsCamera() || sent.Channel != "" && sent.Channel == t.self.Team) {
 		readers = nil
 	}
+	// The default audience of a report or a marker includes the command posts, also while the mission has none.
+	isMapContent := sent.ContentType == client.ContentTypeSurvivor || sent.ContentType == client.ContentTypeMarker
+	if isMapContent && readers == nil && sent.Channel == "" {
+		return Audience{}
+	}
 	audience := t.newPrivateAudience(t.self.ID, sent.Content, readers)
 	for _, recipient := range sent.Recipients {
 		contact := t.roster.GetContact(recipient)

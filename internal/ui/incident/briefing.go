@@ -39,7 +39,7 @@ func (b *Briefing) getDestination() *client.Position { return cmp.Or(b.SenderPos
 
 // keepMessageID returns b with the MessageID of previous if b only adds the text, since another ID announces a movement.
 func (b *Briefing) keepMessageID(previous *Briefing) *Briefing {
-	if previous == nil || previous.Subject == b.Subject || hasMoved(previous.getDestination(), b.getDestination()) {
+	if previous == nil || previous.Subject == b.Subject || HasMoved(previous.getDestination(), b.getDestination()) {
 		return b
 	}
 	kept := *b
@@ -63,7 +63,7 @@ func (i *Incident) isBriefingOutdated() bool {
 		return i.IsOpen()
 	case told.EndState != "":
 		return false
-	case i.State != StateActive, destination != nil && hasMoved(told.getDestination(), destination):
+	case i.State != StateActive, destination != nil && HasMoved(told.getDestination(), destination):
 		return true
 	case i.hasPrivateText() && told.Subject == i.getSharedSubject():
 		return true
@@ -80,12 +80,14 @@ func (i *Incident) isBriefingOutdated() bool {
 	return true
 }
 
-// needsBriefing reports whether this command post must send the assignee an update. That is the post of
-// the deciding action or, if that one is revoked, the first of the roster.
 func (t *transaction) needsBriefing(record *Incident) bool {
-	if !t.self.IsCommandPost || record.Kind == KindReference || record.Assignee == "" || record.Status == client.ResponseClosed || !record.isBriefingOutdated() {
-		return false
-	}
+	return t.self.IsCommandPost && record.Kind != KindReference && record.Assignee != "" && record.Status != client.ResponseClosed &&
+		record.isBriefingOutdated() && t.isResponsible(record)
+}
+
+// isResponsible reports whether this command post keeps the assignee informed. That is the post of
+// the deciding action or, if that one is revoked, the first of the roster.
+func (t *transaction) isResponsible(record *Incident) bool {
 	actionID, _ := message.ParseID(getLast(record.Actions).MessageID) // an invalid ID names no post
 	author := t.roster.GetContact(actionID.Sender.ID)
 	if index := slices.IndexFunc(t.roster.Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }); author.IsRevoked && index >= 0 {
@@ -97,9 +99,15 @@ func (t *transaction) needsBriefing(record *Incident) bool {
 // sendBriefings sends the updates that are due. Each sets Incident.Briefing when it is read from the outbox.
 func (l *Log) sendBriefings(ctx context.Context) (err error) {
 	t := l.beginTransaction(ctx)
+	maps.Copy(l.dueBriefingIDs, l.forcedBriefingIDs)
 	for _, id := range slices.Sorted(maps.Keys(l.dueBriefingIDs)) {
 		record := t.getIncident(id)
-		if record == nil {
+		if t.err != nil {
+			break
+		}
+		if record == nil || record.Assignee == "" {
+			delete(l.dueBriefingIDs, id)
+			delete(l.forcedBriefingIDs, id)
 			continue
 		}
 		last := getLast(record.Actions)
@@ -108,6 +116,7 @@ func (l *Log) sendBriefings(ctx context.Context) (err error) {
 		})
 		if sendErr == nil {
 			delete(l.dueBriefingIDs, id)
+			delete(l.forcedBriefingIDs, id)
 		} else {
 			err = fmt.Errorf("update the assignee %s: %w", last.Assignee, sendErr)
 		}

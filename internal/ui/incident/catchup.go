@@ -26,8 +26,8 @@ const (
 
 	// snapshotInterval paces a large answer, so that it does not queue ahead of the handheld's other messages.
 	snapshotInterval = 100 * time.Millisecond
-	// markerAnswerCount is about the number of handhelds that answer for another author's marker to all hands.
-	markerAnswerCount = 32
+	// sharedAnswerCount is about the number of handhelds that answer for another author's markers and texts to all hands.
+	sharedAnswerCount = 32
 )
 
 // RequestCatchUp asks every handheld for the open incidents. A repeated idempotencyKey asks nobody again.
@@ -123,12 +123,12 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 	entries := l.filterEntries(func(e *entry) bool {
 		isAuthorAbsent := e.author == post || roster.GetContact(e.author).IsRevoked || isPartial
 		switch {
-		case isPartial && e.author != revoked:
+		case isPartial && !e.hasAuthor(revoked):
 			return false
 		case e.kind == KindReference:
 			return e.hasCancellations() && (e.isOwn || self.IsCommandPost)
 		}
-		return e.isOpen() && (e.isOwn || self.IsCommandPost || isAuthorAbsent && e.kind != KindMessage)
+		return e.isOpen() && (e.isOwn || self.IsCommandPost || isAuthorAbsent)
 	})
 	getOrder := func(e *entry) int {
 		return slices.Index([]bool{e.kind == KindReference, e.kind == KindMayday, true}, true)
@@ -136,13 +136,15 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(getOrder(a)-getOrder(b), compareByChange(b, a)) })
 	digest := fnv.New32a()
 	digest.Write(fmt.Append(nil, idText, self.ID))
-	answersForMarkers := self.IsCommandPost || int(digest.Sum32()>>1)%max(1, len(roster.Contacts)) < markerAnswerCount
+	isSelected := int(digest.Sum32()>>1)%max(1, len(roster.Contacts)) < sharedAnswerCount
 	for chunk := range slices.Chunk(entries, readChunkLength) {
 		records, err := l.readEntries(ctx, chunk)
 		if err == nil {
 			err = l.sendSnapshot(ctx, post, slices.DeleteFunc(records, func(record *Incident) bool {
-				isLeftToOthers := record.Kind == KindMarker && record.IsAllHands && record.SenderID != self.ID && !answersForMarkers
-				return isLeftToOthers || record.Kind != KindReference && !record.admitsPost(roster, post)
+				isAllHands, isForeign := record.IsAllHands || record.Channel == message.AllHands, record.SenderID != self.ID && !self.IsCommandPost
+				isLeftToOthers := isForeign && isAllHands && (record.Kind == KindMarker || record.Kind == KindMessage) && !isSelected
+				// A recipient cannot tell whether another text also went to the command posts.
+				return isLeftToOthers || isForeign && record.Kind == KindMessage && !isAllHands || record.Kind != KindReference && !record.admitsPost(roster, post)
 			}))
 		}
 		if err != nil {

@@ -84,6 +84,13 @@ func getJobKey(address, jobID string) string { return fmt.Sprintf("job/%s/%.200s
 // getAnyPhoneAddress stands for all phones of handheld in a job key.
 func getAnyPhoneAddress(handheld mesh.NodeID) string { return "@" + handheld.String() }
 
+// hasAuthor reports whether handheld sent the incident, or one of its sightings.
+func (e *entry) hasAuthor(handheld mesh.NodeID) bool {
+	return e.author == handheld || slices.ContainsFunc(e.groupKeys, func(key string) bool {
+		return strings.HasPrefix(key, getJobKey(handheld.String(), "")) || strings.HasPrefix(key, getJobKey(getAnyPhoneAddress(handheld), ""))
+	})
+}
+
 // listKeys returns the message IDs, besides its own ID, by which later messages find the incident.
 func (i *Incident) listKeys() (keys []string) {
 	for _, id := range i.MessageIDs {

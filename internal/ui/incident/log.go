@@ -78,27 +78,31 @@ type Log struct {
 	responseMutex    sync.Mutex // makes each response see the previous one
 
 	// Only the goroutine of Run changes the next fields. It reads them without the mutex.
-	mutex     sync.RWMutex
-	index     index
-	coverage  coverageMap
-	summary   summary
-	unwritten map[string]*Incident           // by ID; nil for a deleted incident
-	recent    ordered.Map[string, *Incident] // the latest changes, written or not
-	err       error                          // of the latest pass
-	changed   chan struct{}                  // closed and replaced after each pass
+	mutex            sync.RWMutex
+	index            index
+	coverage         coverageMap
+	summary          summary
+	unwritten        map[string]*Incident           // by ID; nil for a deleted incident
+	recent           ordered.Map[string, *Incident] // the latest changes, written or not
+	err              error                          // of the latest pass
+	revokedAssignees []string                       // the names of those that have an open assignment and no replacement
+	changed          chan struct{}                  // closed and replaced after each pass
 
 	// The remaining fields belong to the goroutine of Run.
-	otherWrites    []store.Operation // to be written with unwritten
-	unwrittenCount int               // of the messages that were applied since the last write
-	acknowledged   uint64            // the inbox cursor
-	writeErr       error
-	trackedAt      time.Time
-	trackedIDs     map[string]bool         // see Incident.isTracked
-	dueBriefingIDs map[string]bool         // see transaction.needsBriefing
-	isCameraAsked  map[mesh.NodeID]bool    // for each camera that was heard from
-	askedRoster    *service.Roster         // whose members have all been asked for a catch-up, or nil
-	repeats        map[string]*repeatState // by incident ID
-	repeatRoster   *service.Roster         // whose members have been sent the maydays as they are now, or nil
+	otherWrites       []store.Operation // to be written with unwritten
+	unwrittenCount    int               // of the messages that were applied since the last write
+	acknowledged      uint64            // the inbox cursor
+	writeErr          error
+	trackedAt         time.Time
+	trackedIDs        map[string]bool          // see Incident.isTracked
+	dueBriefingIDs    map[string]bool          // see transaction.needsBriefing
+	isCameraAsked     map[mesh.NodeID]bool     // for each camera that was heard from
+	assigneeRoster    *service.Roster          // with which the assignees as they are now were compared, or nil
+	forcedBriefingIDs map[string]bool          // the incidents whose assigned team has a new member
+	briefedMembers    map[string][]mesh.NodeID // by the ID of a team's assignment; see briefNewMembers
+	askedRoster       *service.Roster          // whose members have all been asked for a catch-up, or nil
+	repeats           map[string]*repeatState  // by incident ID
+	repeatRoster      *service.Roster          // whose members have been sent the maydays as they are now, or nil
 }
 
 // New returns a log that is empty until Run has loaded it.
@@ -109,7 +113,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, groups: map[string][]*entry{}, cells: map[gridCell][]*entry{}},
 		coverage:  coverageMap{tiles: map[gridCell]*tile{}},
 		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{}, isCameraAsked: map[mesh.NodeID]bool{},
-		repeats: map[string]*repeatState{},
+		forcedBriefingIDs: map[string]bool{}, repeats: map[string]*repeatState{},
 	}
 }
 
@@ -160,7 +164,7 @@ func (l *Log) followMessages(ctx context.Context) {
 		case id := <-l.unreadableIDs:
 			l.beginTransaction(ctx).getIncident(id) // records the loss
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx), l.askCameras(ctx), l.askNewMembers(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx), l.askCameras(ctx), l.askNewMembers(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -175,7 +179,7 @@ func (l *Log) followMessages(ctx context.Context) {
 			maintenance = time.After(retryDelay)
 		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0 || l.repeatRoster == nil:
 			maintenance = time.After(writeDelay)
-		case len(l.trackedIDs) > 0 || l.summary.CatchUpSequence != 0: // both also follow the roster
+		case len(l.trackedIDs) > 0 || l.handheld.GetContact().IsCommandPost: // both also follow the roster
 			maintenance = time.After(trackingInterval)
 		}
 	}
@@ -327,6 +331,9 @@ func (l *Log) GetProgress() Progress {
 	}
 	if l.summary.lostRecordCount > 0 {
 		progress.Faults = append(progress.Faults, "The incident log lost "+FormatCount(l.summary.lostRecordCount, "record")+" to disk damage")
+	}
+	for _, name := range l.revokedAssignees {
+		progress.Faults = append(progress.Faults, "The assignee "+name+" is revoked and has no replacement: assign its open incidents to somebody else")
 	}
 	if l.summary.HasLostMessages {
 		progress.Faults = append(progress.Faults, "The incident log lacks messages that were lost to disk damage")

@@ -270,7 +270,7 @@ func (i *Incident) summarizeMaydays() {
 	// Tracking may have found a later position.
 	switch {
 	case i.PositionSource == "" && i.Position != nil:
-		if previous.PositionAt.Equal(i.PositionAt) && !hasMoved(previous.Position, i.Position) {
+		if previous.PositionAt.Equal(i.PositionAt) && !HasMoved(previous.Position, i.Position) {
 			i.SenderStart, i.SenderPosition = cmp.Or(i.SenderStart, previous.SenderStart), previous.SenderPosition
 		}
 	case previous.PositionSource == PositionSourceLastKnown && previous.PositionAt.After(i.PositionAt) && i.PositionSource != client.PositionSourcePairedHandheld:

@@ -134,9 +134,12 @@ func (t *transaction) upgradeThirdFormat(record *Incident) (isChanged bool) {
 		for _, phone := range record.Readers {
 			record.Addressees = append(record.Addressees, Addressee{t.self.ID, phone})
 		}
-	} else if record.Readers != nil && record.SenderID == t.self.ID && record.Kind != KindMarker {
-		if sent, isFound := t.findSentMessage(record.getLatestMessageID()); isFound {
+	} else if record.SenderID == t.self.ID && (record.Readers != nil && record.Kind != KindMarker || record.IsPrivate && record.Readers == nil && record.Kind != KindReference) {
+		// A report or a marker for the default audience was marked as private while the mission had no command post.
+		if sent, isFound := t.findSentMessage(record.ID); isFound {
 			record.Audience = t.getSentAudience(sent)
+		} else if record.Readers == nil {
+			record.IsPrivate = false
 		}
 	}
 	record.summarizeActions()

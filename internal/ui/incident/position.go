@@ -56,8 +56,8 @@ func getGridCell(point geo.Point, sideM float64) gridCell {
 	return gridCell{int(math.Floor(point.X / sideM)), int(math.Floor(point.Y / sideM))}
 }
 
-// hasMoved reports whether only one of the positions is known, or they are at least minMovementM apart.
-func hasMoved(from, to *client.Position) bool {
+// HasMoved reports whether only one of the positions is known, or they are at least minMovementM apart.
+func HasMoved(from, to *client.Position) bool {
 	if from == nil || to == nil {
 		return from != to
 	}
@@ -119,7 +119,7 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 		return false
 	}
 	if record.Position == nil || record.PositionSource != "" {
-		isChanged = hasMoved(record.Position, known.position) || known.reportedAt.Sub(record.PositionAt) >= positionRefreshInterval
+		isChanged = HasMoved(record.Position, known.position) || known.reportedAt.Sub(record.PositionAt) >= positionRefreshInterval
 		record.Position, record.PositionSource, record.PositionAt, record.SenderPosition = known.position, PositionSourceLastKnown, known.reportedAt, nil
 		return isChanged
 	}
@@ -128,10 +128,10 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 		return true
 	}
 	// A handheld may lie elsewhere than its owner, so only its movement counts.
-	if !hasMoved(record.Position, known.position) || !hasMoved(record.SenderStart, known.position) {
+	if !HasMoved(record.Position, known.position) || !HasMoved(record.SenderStart, known.position) {
 		known.position = nil
 	}
-	isChanged, record.SenderPosition = hasMoved(record.SenderPosition, known.position), known.position
+	isChanged, record.SenderPosition = HasMoved(record.SenderPosition, known.position), known.position
 	return isChanged
 }
 

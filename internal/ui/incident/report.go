@@ -24,6 +24,7 @@ func (t *transaction) applySurvivorReport(cause input, report client.SurvivorRep
 	seen := Sighting{
 		JobID: report.JobID, ImageName: report.ImageName, Batch: report.Batch, DetectionCount: report.DetectionCount, Confidence: report.Confidence,
 		Position: report.Position, PositionSource: report.PositionSource, Warnings: report.Warnings, CapturedAt: report.CapturedAt,
+		CameraTime: report.CameraTime, ImageDigest: report.ImageDigest,
 		ThumbnailAttachment: report.ThumbnailAttachment, CropsAttachment: report.CropsAttachment, CropCount: report.CropCount,
 	}
 	if len(report.People) == 0 {

@@ -167,6 +167,9 @@ func listResponseRecipients(roster *service.Roster, records []*Incident, assigne
 	for sender := range senders {
 		addresses[client.AddressTeamPrefix+sender.Team] = true // the sender may have changed teams, or have none
 		recipients = append(recipients, roster.GetAudience(sender.SenderID)...)
+		if records[0].Kind == KindSurvivor { // a report does not name its recipients
+			recipients = append(recipients, roster.ListFormerTeamMates(sender.SenderID)...)
+		}
 	}
 	for address := range addresses {
 		assigned, _ := resolveAssignee(roster, address) // a revoked assignee needs no notice

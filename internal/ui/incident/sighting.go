@@ -17,6 +17,7 @@ const (
 	AlarmProbability = executor.AlarmProbability
 	// independenceInterval is the time between two images of one handheld from which they are separate views.
 	independenceInterval = 30 * time.Second
+	cameraTimeLayout     = "2006-01-02T15:04:05"
 )
 
 // Sighting is one survivor report.
@@ -35,6 +36,8 @@ type Sighting struct {
 	CropsAttachment     string           `json:"crops_attachment,omitempty"`
 	CropCount           int              `json:"crop_count,omitempty"`
 	CapturedAt          time.Time        `json:"captured_at,omitzero"`
+	CameraTime          string           `json:"camera_time,omitempty"`
+	ImageDigest         string           `json:"image_digest,omitempty"`
 	SentAt              time.Time        `json:"sent_at"`
 	WithdrawnAt         time.Time        `json:"withdrawn_at,omitzero"`
 }
@@ -54,6 +57,14 @@ func (s Sighting) isWithdrawn() bool { return !s.WithdrawnAt.IsZero() }
 
 // isSameView reports whether two sightings are one image, or belong to one pass of one handheld's camera.
 func (s Sighting) isSameView(other Sighting) bool {
+	if s.ImageDigest != "" && s.ImageDigest == other.ImageDigest {
+		return true
+	}
+	first, firstErr := time.Parse(cameraTimeLayout, s.CameraTime)
+	second, secondErr := time.Parse(cameraTimeLayout, other.CameraTime)
+	if firstErr == nil && secondErr == nil { // a copy may have been compressed again
+		s.CapturedAt, other.CapturedAt = first, second
+	}
 	if s.CapturedAt.IsZero() || other.CapturedAt.IsZero() {
 		return s.ImageName != "" && s.ImageName == other.ImageName || s.SenderID == other.SenderID && s.SentAt.Sub(other.SentAt).Abs() < independenceInterval
 	}

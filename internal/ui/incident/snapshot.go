@@ -167,8 +167,8 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 			valid := seen
 			valid.WithdrawnAt = time.Time{}
 			t.addSighting(cause, valid)
-		case record.Kind == KindMessage && level == trustFull:
-			cause.Body = []byte(record.Text)
+		case record.Kind == KindMessage && (level == trustFull || record.Channel == message.AllHands):
+			cause.Body, cause.Channel = []byte(record.Text), record.Channel
 			_ = t.applyUrgentText(cause) // it accepts any text
 		}
 		if t.hasKey(messageID) || record.Kind == KindReference {
@@ -210,7 +210,7 @@ func (i *Incident) importPosition(told *Briefing) {
 	case i.Kind != KindMayday && i.Kind != KindMessage || position == nil:
 	case i.Position == nil || i.PositionSource != "" && told.PositionSource == PositionSourceLastKnown && slices.Contains(told.MessageIDs, i.getLatestMessageID()):
 		i.Position, i.PositionSource = position, told.PositionSource
-	case i.SenderPosition == nil && !hasMoved(i.Position, position):
+	case i.SenderPosition == nil && !HasMoved(i.Position, position):
 		i.SenderPosition = getValidPosition(told.SenderPosition)
 	}
 }

@@ -72,6 +72,9 @@ func (t *transaction) indexIncident(record *Incident, isChanged bool) {
 	if record.Kind == KindMayday {
 		l.repeatRoster = nil
 	}
+	if record.AssigneeAddress != "" || l.revokedAssignees != nil {
+		l.assigneeRoster = nil
+	}
 	setMembership(l.dueBriefingIDs, record.ID, t.needsBriefing(record))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -47,6 +47,7 @@ type Roster struct {
 	byCallsign   map[string]mesh.NodeID
 	teams        map[string][]mesh.NodeID // with revoked members
 	commandPosts []mesh.NodeID
+	teamHistory  map[mesh.NodeID][]string // see identity.Membership.ListTeamHistory
 
 	correspondents *correspondentTable // shared with the other rosters of the process; may be nil
 }
@@ -143,4 +144,18 @@ func (r *Roster) GetAudience(id mesh.NodeID) []mesh.NodeID {
 		}
 	}
 	return audience
+}
+
+// ListFormerTeamMates returns the handhelds that were ever in a team that id was ever in. Some may be revoked.
+func (r *Roster) ListFormerTeamMates(id mesh.NodeID) (mates []mesh.NodeID) {
+	for _, team := range append(slices.Clip(r.teamHistory[id]), r.GetContact(id).Team) {
+		team = identity.FoldCallsign(team)
+		mates = append(mates, r.teams[team]...)
+		for moved, teams := range r.teamHistory {
+			if _, isKnown := r.byID[moved]; isKnown && team != "" && slices.ContainsFunc(teams, func(other string) bool { return identity.FoldCallsign(other) == team }) {
+				mates = append(mates, moved)
+			}
+		}
+	}
+	return mates
 }

@@ -23,3 +23,8 @@ func (s *RecordStore) SaveState(name string, value []byte) {
 		s.member.Store.Write(nil, store.Operation{Key: statePrefix + name, Value: value, UseReserve: true})
 	})
 }
+
+// WriteState is SaveState that returns once value is on disk.
+func (s *RecordStore) WriteState(ctx context.Context, name string, value []byte) error {
+	return s.WriteRecords(ctx, []store.Operation{{Key: statePrefix + name, Value: value, UseReserve: true}})
+}

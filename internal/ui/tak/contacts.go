@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,6 +34,7 @@ type announcement struct {
 	observedAt, writtenAt time.Time
 	position              *client.Position
 	teamColor             string
+	contact               service.Contact
 }
 
 // getUID returns the UID of a contact. That of a phone ends in its callsign in hexadecimal.
@@ -80,6 +82,14 @@ func (s *session) forwardPositions(ctx context.Context) error {
 	}
 }
 
+// getOutsiderColor returns the team color of the contacts outside the team of a device with ownColor.
+func getOutsiderColor(ownColor string) string {
+	if ownColor == "White" {
+		return "Yellow"
+	}
+	return "White"
+}
+
 // announceContact writes a position event for other unless the device already has that information. A
 // contact without a position exists so that it can be written to; it never replaces a known position.
 func (s *session) announceContact(other service.Contact, position *client.Position, observedAt, now time.Time) error {
@@ -94,15 +104,12 @@ func (s *session) announceContact(other service.Contact, position *client.Positi
 		position != nil && previous.position != nil && *position == *previous.position && isCurrent && observedAt.Sub(previous.observedAt) < observationTolerance:
 		return nil
 	}
-	s.announcements[getUID(other)] = announcement{observedAt, now, position, teamColor}
+	s.announcements[getUID(other)] = announcement{observedAt, now, position, teamColor, other}
 
 	// TAK's teams are colors. The roster's team takes the device's own color, so that its team chat works.
 	membership := group{Name: teamColor, Role: "Team Member"}
 	if other.Team == "" || !strings.EqualFold(other.Team, self.Team) {
-		membership.Name = "White"
-		if teamColor == "White" {
-			membership.Name = "Yellow"
-		}
+		membership.Name = getOutsiderColor(teamColor)
 	}
 	if other.IsCommandPost {
 		membership.Role = "HQ"
@@ -132,6 +139,13 @@ func (s *session) resolveAddress(ctx context.Context, name string) string {
 	for _, report := range reports {
 		if name != "" && strings.EqualFold(report.DeviceCallsign, name) || formatName(report.Contact) == name {
 			matches = append(matches, report.Address())
+		}
+	}
+	s.announcementMutex.Lock()
+	defer s.announcementMutex.Unlock()
+	for _, announced := range s.announcements { // a phone of another team becomes a contact by writing
+		if address := announced.contact.Address(); formatName(announced.contact) == name && !slices.Contains(matches, address) {
+			matches = append(matches, address)
 		}
 	}
 	if len(matches) == 1 {

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"errors"
 	"net"
 	"net/netip"
 	"regexp"
@@ -20,23 +19,21 @@ const interfacePollInterval = 2 * time.Second
 
 // credentials is the TLS configuration for one address of the gateway.
 type credentials struct {
-	host      netip.Addr
-	tlsConfig *tls.Config
+	host        netip.Addr
+	tlsConfig   *tls.Config
+	hasPackages bool // the data packages name host
 }
 
 // refreshCredentials loads or creates the gateway's authority and writes the data packages, unless
 // they name the present address. Earlier packages remain valid for as long as the authority's file exists.
 func (g *Gateway) refreshCredentials() error {
-	if g.config.CredentialDirectory == "" {
-		return errors.New("CredentialDirectory is empty")
-	}
 	address := g.listener.Addr().(*net.TCPAddr).AddrPort()
 	interfaceAddresses, err := g.listInterfaceAddresses()
 	if err != nil {
 		return err
 	}
 	host := g.selectHost(address.Addr().Unmap(), interfaceAddresses)
-	if current := g.credentials.Load(); current != nil && (current.host == host || host.IsLoopback()) {
+	if current := g.credentials.Load(); current != nil && current.hasPackages && (current.host == host || host.IsLoopback()) {
 		return nil // an interface that is down leaves the packages as they are
 	}
 	self := g.config.Handheld.GetContact()
@@ -49,19 +46,25 @@ func (g *Gateway) refreshCredentials() error {
 	if err != nil {
 		return err
 	}
-	if err := writeDataPackages(pathPrefix, getUID(self), issuer, netip.AddrPortFrom(host, address.Port())); err != nil {
-		return err
-	}
-	g.credentials.Store(&credentials{host, tlsConfig})
-	return nil
+	err = writeDataPackages(pathPrefix, getUID(self), issuer, netip.AddrPortFrom(host, address.Port()))
+	g.credentials.Store(&credentials{host, tlsConfig, err == nil})
+	return err
 }
 
-// followInterfaces rewrites the data packages when the devices' interface comes up or changes its address.
+// updateCredentials makes a failure a fault, since a full or damaged disk must not stop the handheld.
+func (g *Gateway) updateCredentials() {
+	detail := ""
+	if err := g.refreshCredentials(); err != nil {
+		detail = "cannot update the TAK gateway's credentials or data packages: " + err.Error()
+	}
+	g.config.Handheld.PostFault("tak", detail)
+}
+
+// followInterfaces rewrites the data packages when the devices' interface comes up or changes its address, and
+// after a failure.
 func (g *Gateway) followInterfaces(ctx context.Context) {
 	for realtime.Sleep(ctx, interfacePollInterval) {
-		if err := g.refreshCredentials(); err != nil {
-			g.config.Logger.Warn("cannot update the TAK data packages", "error", err.Error())
-		}
+		g.updateCredentials()
 	}
 }
 

@@ -2,91 +2,161 @@ package tak
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
-	"fmt"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (
-	// alertStateName identifies the active alerts in the handheld's store.
+	// alertStateName identifies the alerts in the handheld's store.
 	alertStateName = "tak-alerts"
 	maxAlertCount  = 64
 	// maxMaydayTextBytes leaves space for JSON escapes within message.MaxAllHandsBodyBytes.
 	maxMaydayTextBytes = 600
 	// emergencyUIDSuffix ends the UID of an alert of TAK's emergency tool.
 	emergencyUIDSuffix = "-9-1-1"
+	otherMaydayNotice  = "The alert has ended. Your mayday from the rescuer page stays open until you cancel it there."
 )
 
-// alert is an emergency of a TAK device that is not cancelled.
+// alert is an emergency that a TAK device has not cancelled. It lasts while the incident log shows its mayday open.
 type alert struct {
 	UID      string           `json:"uid"`
 	Text     string           `json:"text"`
 	Position *client.Position `json:"position,omitempty"`
+	DeviceID string           `json:"device_id,omitempty"` // see session.getDeviceID
+	// Origin is that of the latest mayday that named the alert: a device's ID, a slash and a random text.
+	Origin string `json:"origin,omitempty"`
+	// IsMigrated marks an alert of format 3, whose first maydays have no origin.
+	IsMigrated bool `json:"migrated,omitempty"`
+}
+
+func (a alert) isNamedBy(mayday incident.MaydayMessage) bool {
+	if mayday.Origin == "" {
+		return a.IsMigrated && strings.Contains(mayday.Text, a.Text)
+	}
+	return mayday.Origin == a.Origin
 }
 
 // alertSet holds a gateway's alerts across connections and restarts. A handheld has one mayday, which
 // stands for all of them.
 type alertSet struct {
-	mutex    sync.Mutex
-	alerts   []alert // oldest first
-	isLoaded bool
+	alerts atomic.Pointer[[]alert] // oldest first; nil until it is loaded
+
+	mutex       sync.Mutex // makes each change wait for the previous one's mayday
+	cancelledAt time.Time
 }
 
-// applyAlert raises, updates or cancels changed, and returns the handheld's mayday after that, or nil if the
-// cancellation names no alert. The caller holds the mutex.
-func (a *alertSet) applyAlert(ctx context.Context, handheld service.User, changed alert, isCancel bool) (*client.Mayday, error) {
-	if !a.isLoaded {
+func (a *alertSet) loadAlerts(ctx context.Context, handheld service.User) ([]alert, error) {
+	if a.alerts.Load() == nil {
 		saved, err := handheld.Records.LoadState(ctx, alertStateName)
 		if err != nil {
 			return nil, err
 		}
-		_ = json.Unmarshal(saved, &a.alerts) // there is none before the first alert
-		a.isLoaded = true
+		var alerts []alert
+		_ = json.Unmarshal(saved, &alerts) // there is none before the first alert
+		for index, stored := range alerts {
+			alerts[index].IsMigrated = stored.IsMigrated || stored.Origin == ""
+		}
+		a.alerts.CompareAndSwap(nil, &alerts)
 	}
-	index := slices.IndexFunc(a.alerts, func(active alert) bool { return active.UID == changed.UID })
-	switch {
-	case isCancel && index >= 0:
-		a.alerts = slices.Delete(a.alerts, index, index+1)
-	case isCancel && (len(a.alerts) > 0 || !strings.HasSuffix(changed.UID, emergencyUIDSuffix)):
-		return nil, nil
-	case isCancel: // the emergency tool cancels a mayday that this gateway has no record of
-	case index >= 0:
-		a.alerts[index] = changed
-	case len(a.alerts) < maxAlertCount:
-		a.alerts = append(a.alerts, changed)
-	default:
-		a.alerts[maxAlertCount-1] = changed
-	}
-	saved, err := json.Marshal(a.alerts)
+	return *a.alerts.Load(), nil
+}
+
+func (a *alertSet) saveAlerts(handheld service.User, alerts []alert) {
+	a.alerts.Store(&alerts)
+	saved, _ := json.Marshal(alerts) // a valid position has finite coordinates
 	handheld.Records.SaveState(alertStateName, saved)
-	if len(a.alerts) == 0 {
-		return &client.Mayday{Cancel: true, Text: changed.Text, Position: changed.Position}, err
+}
+
+// emergencyState is the rescuer's emergency as the incident log shows it.
+type emergencyState struct {
+	isOpen bool
+	alerts []alert
+	// other is the latest open mayday that no TAK device has raised, or nil. It counts as a further alert.
+	other *incident.MaydayMessage
+}
+
+func newEmergencyState(stored []alert, open []*incident.Incident) emergencyState {
+	var maydays []incident.MaydayMessage
+	for _, record := range open {
+		maydays = append(maydays, record.Maydays...)
 	}
-	mayday := &client.Mayday{Position: a.alerts[0].Position}
-	var texts []string
-	for _, active := range a.alerts {
-		texts = append(texts, active.Text)
-		if strings.HasSuffix(active.UID, emergencyUIDSuffix) {
-			mayday.Position = active.Position // the rescuer's own, whereas a geofence alert may be about anything
+	state := emergencyState{isOpen: len(open) > 0}
+	state.alerts = slices.DeleteFunc(slices.Clone(stored), func(known alert) bool { return !slices.ContainsFunc(maydays, known.isNamedBy) })
+	for _, mayday := range maydays {
+		if mayday.Origin == "" && !slices.ContainsFunc(stored, func(known alert) bool { return known.isNamedBy(mayday) }) {
+			state.other = &mayday
 		}
 	}
-	mayday.Text = truncateText(strings.Join(texts, "; "))
-	return mayday, err
+	return state
+}
+
+// applyAlert raises, updates or cancels changed, and reports whether that needs a message.
+func (e *emergencyState) applyAlert(changed alert, isCancel bool) bool {
+	index := slices.IndexFunc(e.alerts, func(active alert) bool { return active.UID == changed.UID })
+	switch {
+	case isCancel && index >= 0:
+		e.alerts = slices.Delete(e.alerts, index, index+1)
+	case isCancel: // the emergency tool also cancels an alert that this gateway has no record of
+		return len(e.alerts) == 0 && e.other == nil && strings.HasSuffix(changed.UID, emergencyUIDSuffix)
+	case index >= 0 && e.alerts[index].Text == changed.Text && (changed.Position == nil || !incident.HasMoved(e.alerts[index].Position, changed.Position)):
+		return false
+	case index >= 0:
+		changed.IsMigrated = e.alerts[index].IsMigrated
+		e.alerts[index] = changed
+	default:
+		e.alerts = append(e.alerts[:min(len(e.alerts), maxAlertCount-1)], changed)
+	}
+	return true
+}
+
+// buildMayday returns the mayday that stands for all alerts, or else a cancellation that names ended.
+func (e *emergencyState) buildMayday(ended alert) client.Mayday {
+	alerts := e.alerts
+	if e.other != nil && e.other.IsAllHands {
+		alerts = append([]alert{{UID: emergencyUIDSuffix, Text: e.other.Text, Position: e.other.Position}}, alerts...)
+	}
+	if len(alerts) == 0 {
+		return client.Mayday{Cancel: true, Text: ended.Text, Position: ended.Position}
+	}
+	var mayday client.Mayday
+	var texts []string
+	for _, active := range alerts {
+		texts = append(texts, active.Text)
+		// An alert of the emergency tool has the rescuer's own position, whereas a geofence alert may be about anything.
+		if mayday.Position == nil || active.Position != nil && strings.HasSuffix(active.UID, emergencyUIDSuffix) {
+			mayday.Position = active.Position
+		}
+	}
+	mayday.Text = truncateText(strings.Join(slices.DeleteFunc(texts, func(text string) bool { return text == "" }), "; "))
+	return mayday
 }
 
 func truncateText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxMaydayTextBytes)], "")
 }
 
-// relayEmergency sends a mayday to all hands, whatever destinations the event names.
+// relayEmergency sends a mayday to all hands, whatever destinations the event names, unless the incident log
+// shows the same alert open at the same position.
 func (s *session) relayEmergency(ctx context.Context, received *event) (err error) {
 	details := received.Detail.Emergency.value
-	changed := alert{received.UID, truncateText(strings.Trim(details.Type+": "+received.Detail.Remarks.value.Text, ": ")), received.getPosition()}
+	isCancel := received.Type == typeEmergencyCancel || details.Cancel == "true"
+	if strings.HasPrefix(received.UID, uidPrefix) && isCancel {
+		return errors.New("only its sender or a command post can end this emergency")
+	} else if strings.HasPrefix(received.UID, uidPrefix) {
+		return nil // an echo
+	}
+	text := truncateText(strings.Trim(details.Type+": "+received.Detail.Remarks.value.Text, ": "))
+	changed := alert{UID: received.UID, Text: text, Position: received.getPosition(), DeviceID: s.getDeviceID()}
 	if changed.Position == nil {
 		changed.Position, err = s.getOwnPosition(ctx)
 		if err != nil {
@@ -95,18 +165,53 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 	}
 	s.alerts.mutex.Lock()
 	defer s.alerts.mutex.Unlock()
-	mayday, err := s.alerts.applyAlert(ctx, s.handheld, changed, received.Type == typeEmergencyCancel || details.Cancel == "true")
-	if mayday == nil || err != nil {
+	stored, err := s.alerts.loadAlerts(ctx, s.handheld)
+	if err != nil {
 		return err
 	}
-	content, err := client.NewContent(*mayday)
+	open, err := s.incidents.ListOwnMaydays(ctx)
+	state := newEmergencyState(stored, open)
+	if err != nil && isCancel {
+		return err
+	} else if err != nil { // without the log, no alert counts as ended or as a repetition
+		state.alerts = slices.DeleteFunc(slices.Clone(stored), func(known alert) bool { return known.UID == changed.UID })
+	}
+	if !state.applyAlert(changed, isCancel) || isCancel && !state.isOpen && time.Since(s.alerts.cancelledAt) < repeatInterval {
+		return nil
+	}
+	mayday, origin := state.buildMayday(changed), changed.DeviceID+"/"+rand.Text()
+	for index := range state.alerts {
+		state.alerts[index].Origin = origin
+	}
+	s.alerts.saveAlerts(s.handheld, state.alerts) // durable with the message
+	if !mayday.Cancel || state.other == nil {
+		err = s.sendMayday(ctx, mayday, origin)
+	}
+	switch {
+	case err != nil:
+		s.alerts.saveAlerts(s.handheld, stored)
+	case len(state.alerts) == 0 && state.other != nil:
+		return s.writeEvent(newNotice(rand.Text(), otherMaydayNotice))
+	case mayday.Cancel:
+		s.alerts.cancelledAt = time.Now()
+	default:
+		s.alerts.cancelledAt = time.Time{}
+	}
+	return err
+}
+
+// sendMayday returns once the message is on the handheld's disk.
+func (s *session) sendMayday(ctx context.Context, mayday client.Mayday, origin string) error {
+	content, err := client.NewContent(mayday)
 	if err != nil {
 		return err
 	}
 	request, err := s.handheld.GetRoster().AddressMessage(s.handheld.GetContact(), []string{client.AddressAllHands})
-	if err == nil {
-		s.relayIfChanged(ctx, "", fmt.Sprint(mayday.Cancel, mayday.Text), content, request)
+	if err != nil {
+		return err
 	}
+	request.ContentType, request.Body, request.Urgent, request.IdempotencyKey = content.ContentType, content.Data, true, incident.NewOriginKey(origin)
+	_, err = s.handheld.Outbox.SendMessage(ctx, request)
 	return err
 }
 

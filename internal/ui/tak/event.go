@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/xml"
 	"errors"
@@ -210,7 +211,7 @@ type eventReader struct {
 
 func newEventReader(stream io.Reader) *eventReader {
 	limited := &io.LimitedReader{R: stream}
-	return &eventReader{limited, xml.NewDecoder(limited)}
+	return &eventReader{limited, xml.NewDecoder(&surrogateJoiner{Reader: bufio.NewReader(limited)})}
 }
 
 // readEvent returns io.EOF at the end of the stream. Any other error leaves the stream unusable.

@@ -2,6 +2,7 @@ package tak
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,10 @@ const (
 	maxUnlocatedFindings = 20
 	redARGB, yellowARGB  = "-65536", "-256"
 
+	// findingUIDPrefix begins the UIDs of the survivor markers, which only the gateway may set.
+	findingUIDPrefix = "survivor-"
+	// stateWriteTimeout bounds how long a stalled disk delays the device's other events.
+	stateWriteTimeout = 500 * time.Millisecond
 	// findingStateName identifies the uidHistory in the handheld's store.
 	findingStateName   = "tak-findings"
 	maxRememberedCount = 5 * maxFindingMarkers
@@ -37,7 +42,7 @@ type uidHistory struct {
 	uids  []string // most recently sent last; nil until it is loaded
 }
 
-// addUIDs returns all remembered UIDs.
+// addUIDs returns all remembered UIDs, once those of current are on disk or that has failed.
 func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current map[string]client.Marker) ([]string, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -53,7 +58,9 @@ func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current
 	if len(others)+len(current) > len(h.uids) {
 		h.uids = slices.AppendSeq(others[max(0, len(others)+len(current)-maxRememberedCount):], maps.Keys(current))
 		saved, _ := json.Marshal(h.uids) // strings always encode
-		handheld.Records.SaveState(findingStateName, saved)
+		writeCtx, cancel := context.WithTimeout(ctx, stateWriteTimeout)
+		defer cancel()
+		_ = handheld.Records.WriteState(writeCtx, findingStateName, saved) // a marker is worth more than its later deletion
 	}
 	return h.uids, nil
 }
@@ -101,26 +108,38 @@ func (m *mapState) sendFindings(ctx context.Context) error {
 	return errors.Join(err, m.sendUnlocatedFindings(ctx))
 }
 
-// sendUnlocatedFindings sends the likely findings without a position as chat. TAK shows a repeated message ID once.
+// sendUnlocatedFindings sends the most probable of the likely findings without a position as chat, and their
+// withdrawals. TAK shows a repeated message ID once.
 func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
+	query := incident.Query{
+		Kind: incident.KindSurvivor, Status: incident.StatusOpen, IsUnlocated: true, MinProbability: incident.AlarmProbability, ChangedAfter: m.findingChangeCount,
+		Order: incident.OrderProbability, Group: incident.GroupBatch, Limit: maxUnlocatedFindings,
+	}
+	err := m.sendFindingChat(ctx, query)
+	if query.Status = incident.StatusEnded; err == nil && m.isConnected {
+		err = m.sendFindingChat(ctx, query)
+	}
+	return err
+}
+
+func (m *mapState) sendFindingChat(ctx context.Context, query incident.Query) error {
 	s := m.session
-	list, err := s.incidents.ListIncidents(ctx, incident.Query{
-		Kind: incident.KindSurvivor, IsUnlocated: true, MinProbability: incident.AlarmProbability, ChangedAfter: m.findingChangeCount,
-		Group: incident.GroupBatch, Limit: maxUnlocatedFindings,
-	})
+	list, err := s.incidents.ListIncidents(ctx, query)
 	for _, record := range slices.Backward(list.Incidents) {
 		id, text, sender := record.ID, describeFinding(record), record.GetContact(s.handheld.GetRoster())
+		if record.State == incident.StateWithdrawn {
+			id, text = id+"-withdrawn", "Survivor report withdrawn. "+describeScan(record)+"."
+		}
 		if record.Batch != nil {
 			text += fmt.Sprintf(" Its batch has %d more.", record.Batch.IncidentCount-1)
-		}
-		if record.State == incident.StateWithdrawn && m.isConnected {
-			id, text = id+"-withdrawn", "Survivor report withdrawn. "+describeScan(record)+"."
-		} else if !record.IsOpen() {
-			continue
 		}
 		if now := time.Now(); err == nil {
 			err = errors.Join(s.announceContact(sender, nil, now, now), s.writeEvent(newChat(sender, s.getRoom(""), id, text, record.ReceivedAt)))
 		}
+	}
+	if omittedCount := list.MatchCount - len(list.Incidents); err == nil && omittedCount > 0 && time.Since(m.unlocatedNoticeAt) >= repeatInterval {
+		m.unlocatedNoticeAt = time.Now()
+		err = s.writeEvent(newNotice(rand.Text(), fmt.Sprintf("The chat omits news of %s without a position. The rescuer page lists every finding.", incident.FormatCount(omittedCount, "likely finding"))))
 	}
 	return err
 }
@@ -129,7 +148,7 @@ func (m *mapState) sendUnlocatedFindings(ctx context.Context) error {
 func convertFinding(record *incident.Incident, cluster incident.Cluster) client.Marker {
 	first := record.Sightings[0]
 	marker := client.Marker{
-		UID: "survivor-" + first.SenderID.String() + "-" + first.JobID, Name: fmt.Sprintf("Survivor? x%d %s", record.DetectionCount, formatProbability(record.Probability)),
+		UID: findingUIDPrefix + first.SenderID.String() + "-" + first.JobID, Name: fmt.Sprintf("Survivor? x%d %s", record.DetectionCount, formatProbability(record.Probability)),
 		Position: record.Position, Color: yellowARGB, Remarks: describeFinding(record),
 	}
 	if cluster.Probability >= incident.AlarmProbability {

@@ -71,9 +71,10 @@ func Listen(config Config) (*Gateway, error) {
 		return g, nil
 	}
 	g.dataPackages = GetDataPackagePattern(config.CredentialDirectory, config.Handheld.GetContact().ID)
-	if err := g.refreshCredentials(); err != nil {
-		return nil, errors.Join(fmt.Errorf("configure TLS for TAK clients: %w", err), listener.Close())
+	if config.CredentialDirectory == "" {
+		return nil, errors.Join(errors.New("configure TLS for TAK clients: CredentialDirectory is empty"), listener.Close())
 	}
+	g.updateCredentials()
 	return g, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -14,11 +15,12 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (
-	// repeatInterval is how often an unchanged emergency or marker is relayed. TAK repeats them every
+	// repeatInterval is how often an unchanged marker is relayed. TAK repeats them every
 	// few seconds because its own transports lose events; the swarm does not.
 	repeatInterval = time.Minute
 	// maxTrackedCount bounds the UIDs that a connection remembers.
@@ -34,8 +36,8 @@ var uuidSuffix = regexp.MustCompile(`[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdi
 
 // relayedContent identifies what was last relayed for one UID.
 type relayedContent struct {
-	digest [sha256.Size]byte
-	at     time.Time
+	digest      [sha256.Size]byte
+	at, staleAt time.Time
 }
 
 // handleEvent relays an event of the device. Its error is shown to the rescuer.
@@ -112,7 +114,7 @@ func (s *session) relayChat(ctx context.Context, received *event) error {
 		identity = fmt.Append(identity, phone)
 	}
 	request.IdempotencyKey = fmt.Sprintf("tak/%x", sha256.Sum256(identity))
-	s.postMessage(ctx, request, chatID)
+	s.postMessage(request, chatID)
 	return nil
 }
 
@@ -121,7 +123,7 @@ func (s *session) getChatAddresses(ctx context.Context, received *event) (addres
 	switch room := cmp.Or(header.ID, header.Room); {
 	case room == allChatRooms || room == "All Streaming" || room == "Streaming":
 		return []string{client.AddressAllHands}
-	case slices.Contains(teamColors, room):
+	case slices.Contains(teamColors, room) && room != getOutsiderColor(s.device.Load().teamColor):
 		return []string{client.AddressOwnTeam}
 	}
 	for _, attribute := range header.Group.Attributes {
@@ -162,6 +164,13 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 			CoTType: received.Type, Color: details.Color.value.ARGB, Icon: details.Icon.value.Path,
 		}
 	}
+	if strings.HasPrefix(marker.UID, findingUIDPrefix) {
+		select {
+		case s.changedFindings <- marker.UID:
+		default: // the device has all its markers pending
+		}
+		return errors.New("a survivor marker follows its finding, which only its sender or a command post can end")
+	}
 	if marker.Position == nil && received.Type == typeCasevac {
 		marker.Position, err = s.getOwnPosition(ctx)
 		if err != nil {
@@ -187,25 +196,31 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 		addCasevacRequest(&marker, details.Medevac)
 		request.Urgent = true
 	}
-	marker.StaleAt, _ = time.Parse(time.RFC3339, received.Stale) // without a valid time, the marker does not go stale
+	staleAt, _ := time.Parse(time.RFC3339, received.Stale) // without a valid time, the marker does not go stale
+	marker.StaleAt = staleAt.UTC()
+	return s.relayIfChanged(marker, request)
+}
+
+// relayIfChanged sends marker unless the same was sent within repeatInterval. A repetition has a later stale time,
+// which is no change as long as the earlier one outlasts the next relayed repetition.
+func (s *session) relayIfChanged(marker client.Marker, request message.Request) error {
 	content, err := client.NewContent(marker)
 	if err != nil {
 		return err
 	}
-	s.relayIfChanged(ctx, marker.UID, fmt.Sprint(string(content.Data), request.Recipients), content, request)
-	return nil
-}
-
-// relayIfChanged sends content unless the same fingerprint was sent for uid within repeatInterval.
-func (s *session) relayIfChanged(ctx context.Context, uid, fingerprint string, content client.Content, request message.Request) {
 	if s.hasSendFailed.Swap(false) || len(s.relayed) >= maxTrackedCount {
 		clear(s.relayed)
 	}
-	digest := sha256.Sum256([]byte(fingerprint))
-	if previous := s.relayed[uid]; previous.digest == digest && time.Since(previous.at) < repeatInterval {
-		return
+	staleAt := marker.StaleAt
+	marker.StaleAt = time.Time{}
+	fingerprint, _ := json.Marshal([]any{marker, request.Recipients, request.RecipientPhones}) // marker was just encoded
+	digest, previous := sha256.Sum256(fingerprint), s.relayed[marker.UID]
+	isStaleTimeKept := staleAt.Equal(previous.staleAt) || staleAt.Sub(previous.staleAt).Abs() <= repeatInterval && time.Until(previous.staleAt) > repeatInterval
+	if previous.digest == digest && time.Since(previous.at) < repeatInterval && isStaleTimeKept {
+		return nil
 	}
-	s.relayed[uid] = relayedContent{digest, time.Now()}
-	request.ContentType, request.Body, request.Urgent = content.ContentType, content.Data, content.Urgent || request.Urgent
-	s.postMessage(ctx, request, "")
+	s.relayed[marker.UID] = relayedContent{digest, time.Now(), staleAt}
+	request.ContentType, request.Body, request.IdempotencyKey = content.ContentType, content.Data, incident.NewOriginKey(s.getDeviceID())
+	s.postMessage(request, "")
+	return nil
 }

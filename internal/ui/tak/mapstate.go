@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -20,13 +21,17 @@ type mapState struct {
 	isConnected bool   // the device has had the state from before its connection
 	changeCount uint64 // of the log, when emergencies and markers were last sent
 	// emergencies holds the last event of each address, because a repetition may sound the device's alarm again.
-	emergencies    map[string]*client.Mayday
-	markerRevision uint64 // of the last marker that was sent
+	emergencies map[string]*client.Mayday
+	// markerRevisions holds those of the latest update, since a marker that changes during one is listed again.
+	markerRevisions map[string]uint64
+	cancelledOrigin string // that of the device's own alerts that it was last told to end
 	// findings holds the survivor markers that the device has, by UID. It is nil until the first update.
 	findings           map[string]client.Marker
 	findingChangeCount uint64
 	findingsSentAt     time.Time
 	hasOmissionNotice  bool
+	unlocatedNoticeAt  time.Time
+	hasChangedFinding  bool // the device has changed a survivor marker
 }
 
 func newMapState(s *session) *mapState {
@@ -38,9 +43,9 @@ func (m *mapState) sendUpdates(ctx context.Context, changeCount uint64) (err err
 	if changeCount != m.changeCount {
 		err = errors.Join(m.sendEmergencies(ctx), m.sendMarkers(ctx))
 	}
-	if err == nil && (changeCount != m.findingChangeCount || !m.isConnected) && time.Since(m.findingsSentAt) >= findingInterval {
+	if err == nil && (changeCount != m.findingChangeCount || !m.isConnected || m.hasChangedFinding) && time.Since(m.findingsSentAt) >= findingInterval {
 		err = m.sendFindings(ctx)
-		m.findingChangeCount, m.findingsSentAt = changeCount, time.Now()
+		m.findingChangeCount, m.findingsSentAt, m.hasChangedFinding = changeCount, time.Now(), false
 	}
 	m.changeCount, m.isConnected = changeCount, true
 	return err
@@ -48,13 +53,17 @@ func (m *mapState) sendUpdates(ctx context.Context, changeCount uint64) (err err
 
 func (m *mapState) waitForChange(ctx context.Context, progress incident.Progress) error {
 	var findingsDue <-chan time.Time
-	if m.findingChangeCount != progress.ChangeCount {
+	if m.findingChangeCount != progress.ChangeCount || m.hasChangedFinding {
 		findingsDue = time.After(findingInterval - time.Since(m.findingsSentAt))
 		time.Sleep(findingInterval / 10) // bounds the queries during a flood of reports
 	}
 	select {
 	case <-progress.Changed:
 	case <-findingsDue:
+	case uid := <-m.session.changedFindings:
+		if m.findings[uid].UID != "" {
+			m.findings[uid], m.hasChangedFinding = client.Marker{UID: uid}, true
+		}
 	case <-ctx.Done():
 	}
 	return ctx.Err()
@@ -73,21 +82,26 @@ func (m *mapState) sendEmergencies(ctx context.Context) error {
 		return err
 	}
 	open, err := m.session.incidents.ListIncidents(ctx, incident.Query{Kind: incident.KindMayday, Status: incident.StatusOpen})
-	isSent := map[string]bool{m.session.handheld.GetContact().Address(): true} // the device shows its own emergency
+	self, isSent := m.session.handheld.GetContact().Address(), map[string]bool{}
 	for _, record := range changed {
+		if record.Address == self && !record.IsOpen() && m.isConnected && err == nil {
+			err = m.cancelOwnAlerts(ctx, record)
+		}
 		if isSent[record.Address] || err != nil {
 			continue
 		}
 		isSent[record.Address] = true
 		mayday := &client.Mayday{Cancel: true}
 		if index := slices.IndexFunc(open.Incidents, func(other *incident.Incident) bool { return other.Address == record.Address }); index >= 0 {
-			current := open.Incidents[index]
-			mayday = &client.Mayday{Text: current.LatestText, Position: current.Position, PositionSource: current.PositionSource}
-			if current.PositionSource == incident.PositionSourceLastKnown {
+			record = open.Incidents[index]
+			mayday = &client.Mayday{Text: record.LatestText, Position: record.Position, PositionSource: record.PositionSource}
+			if record.PositionSource == incident.PositionSourceLastKnown {
 				mayday.Text = "The position is the last known one. " + mayday.Text
 			}
 		}
-		if !reflect.DeepEqual(mayday, m.emergencies[record.Address]) {
+		// A device shows the emergency that it has raised itself.
+		isRaised := slices.ContainsFunc(record.Maydays, func(sent incident.MaydayMessage) bool { return m.session.isOrigin(sent.Origin) })
+		if previous := m.emergencies[record.Address]; (!isRaised || previous != nil && !previous.Cancel) && !reflect.DeepEqual(mayday, previous) {
 			m.emergencies[record.Address] = mayday
 			err = m.session.writeEvent(newEmergency(record.GetContact(m.session.handheld.GetRoster()), mayday, time.Now()))
 		}
@@ -95,15 +109,35 @@ func (m *mapState) sendEmergencies(ctx context.Context) error {
 	return err
 }
 
-func (m *mapState) sendMarkers(ctx context.Context) error {
-	changed, err := m.listChanged(ctx, incident.KindMarker)
-	for _, record := range slices.Backward(changed) {
-		sender, marker := record.GetContact(m.session.handheld.GetRoster()), record.GetMarker()
-		// A marker from this rescuer's own device is not sent back, because the device's copy has more detail.
-		isOwn := sender == m.session.handheld.GetContact() && marker.CoTType != "" && record.Cursor == 0
-		if outgoing := newMarker(sender, marker, time.Now()); err == nil && outgoing != nil && !isOwn && record.Revision > m.markerRevision {
-			m.markerRevision, err = record.Revision, m.session.writeEvent(outgoing)
+// cancelOwnAlerts tells the device that the alerts that it raised in ended are over, so that it stops repeating them.
+// A new connection is not told, because the device may have raised them again in the meantime.
+func (m *mapState) cancelOwnAlerts(ctx context.Context, ended *incident.Incident) error {
+	s, previousOrigin := m.session, m.cancelledOrigin
+	alerts, err := s.alerts.loadAlerts(ctx, s.handheld)
+	for _, raised := range alerts {
+		if err == nil && s.isOrigin(raised.DeviceID) && raised.Origin != previousOrigin && slices.ContainsFunc(ended.Maydays, raised.isNamedBy) {
+			cancellation := newEmergency(s.handheld.GetContact(), &client.Mayday{Cancel: true}, time.Now())
+			cancellation.UID, m.cancelledOrigin = raised.UID, raised.Origin
+			err = s.writeEvent(cancellation)
 		}
 	}
+	return err
+}
+
+func (m *mapState) sendMarkers(ctx context.Context) error {
+	changed, err := m.listChanged(ctx, incident.KindMarker)
+	revisions := map[string]uint64{}
+	for _, record := range slices.Backward(changed) {
+		revisions[record.ID] = record.Revision
+		marker := record.GetMarker()
+		// A marker is not sent back to the device that it came from, whose copy has more detail.
+		if m.session.isOrigin(record.Origin) || strings.HasPrefix(marker.UID, findingUIDPrefix) || m.markerRevisions[record.ID] == record.Revision {
+			continue
+		}
+		if outgoing := newMarker(record.GetContact(m.session.handheld.GetRoster()), marker, time.Now()); err == nil && outgoing != nil {
+			err = m.session.writeEvent(outgoing)
+		}
+	}
+	m.markerRevisions = revisions
 	return err
 }

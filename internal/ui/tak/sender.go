@@ -16,10 +16,10 @@ type pendingSend struct {
 
 // postMessage does not wait for the disk, so that a burst of markers does not delay an emergency by
 // one sync for each.
-func (s *session) postMessage(ctx context.Context, request message.Request, chatID string) {
+func (s *session) postMessage(request message.Request, chatID string) {
 	select {
 	case s.sends <- pendingSend{s.handheld.Outbox.PostMessage(request), chatID}:
-	case <-ctx.Done():
+	case <-s.outputDone:
 	}
 }
 

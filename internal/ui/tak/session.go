@@ -3,11 +3,14 @@ package tak
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +23,8 @@ import (
 
 const (
 	writeTimeout = 30 * time.Second
+	// drainTimeout is how long the events that a device has sent are still read after the output to it has failed.
+	drainTimeout = 10 * time.Second
 	// identityTimeout is how long the output waits for the device's first position event, whose UID a
 	// direct chat message must name.
 	identityTimeout = 2 * time.Second
@@ -52,7 +57,14 @@ type session struct {
 	// writtenCursor is the inbox cursor up to which events were written to the connection.
 	writtenCursor atomic.Uint64
 
+	// anonymousID stands for the device until it has sent its UID.
+	anonymousID string
+	// changedFindings has the UIDs of the survivor markers that the device has moved or deleted.
+	changedFindings chan string
+
 	writeMutex sync.Mutex
+	writeErr   error // the first failure, after which the stream may end within an event
+	outputDone <-chan struct{}
 
 	// announcements describes the latest position event written for each contact, by UID.
 	announcements     map[string]announcement
@@ -72,6 +84,7 @@ func newSession(g *Gateway, connection net.Conn, logger *slog.Logger) *session {
 	s := &session{
 		handheld: service.User{Handheld: g.config.Handheld}, incidents: g.config.Incidents, alerts: &g.alerts, findingUIDs: &g.findingUIDs,
 		connection: connection, logger: logger, identified: make(chan struct{}), sends: make(chan pendingSend, maxPendingSends),
+		anonymousID: rand.Text(), changedFindings: make(chan string, maxFindingMarkers),
 		announcements: map[string]announcement{}, relayed: map[string]relayedContent{}, refused: map[string]bool{},
 	}
 	s.device.Store(&device{teamColor: defaultTeamColor})
@@ -79,11 +92,31 @@ func newSession(g *Gateway, connection net.Conn, logger *slog.Logger) *session {
 	return s
 }
 
-// serveConnection serves the connection and returns the cause of its end.
-func (s *session) serveConnection(ctx context.Context, recordActivity func()) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, func() { _ = s.connection.Close() })
-	tasks.Go(func() error { return s.readEvents(ctx, recordActivity) })
+// getDeviceID returns a short text without a slash that identifies the device across connections.
+func (s *session) getDeviceID() string {
+	if uid := s.device.Load().uid; uid != "" && uid != unknownUID {
+		return fmt.Sprintf("%.8x", sha256.Sum256([]byte(uid)))
+	}
+	return s.anonymousID
+}
+
+// isOrigin reports whether the device sent the message with origin; see incident.NewOriginKey.
+func (s *session) isOrigin(origin string) bool {
+	id, _, _ := strings.Cut(origin, "/")
+	return id == s.getDeviceID() || id == s.anonymousID
+}
+
+// serveConnection serves the connection and returns the cause of its end. A failed write does not end the
+// reading at once, because a device may have sent an emergency just before it left.
+func (s *session) serveConnection(gatewayCtx context.Context, recordActivity func()) error {
+	defer context.AfterFunc(gatewayCtx, func() { _ = s.connection.Close() })()
+	tasks, ctx := errgroup.WithContext(gatewayCtx)
+	s.outputDone = ctx.Done()
+	context.AfterFunc(ctx, func() { _ = s.connection.SetReadDeadline(time.Now().Add(drainTimeout)) }) // it fails once the connection is closed
+	tasks.Go(func() error {
+		defer func() { _ = s.connection.Close() }()
+		return s.readEvents(gatewayCtx, recordActivity)
+	})
 	tasks.Go(func() error { return s.confirmSends(ctx) })
 	tasks.Go(func() error {
 		select {
@@ -115,9 +148,7 @@ func (s *session) readEvents(ctx context.Context, recordActivity func()) error {
 		}
 		recordActivity()
 		if err := s.handleEvent(ctx, received); err != nil {
-			if err := s.reportFailure(err); err != nil {
-				return err
-			}
+			_ = s.reportFailure(err) // the output ends with its next write
 		}
 	}
 }
@@ -130,6 +161,11 @@ func (s *session) reportFailure(cause error) error {
 // saveCursor runs when the device shows that it is still connected. A successful write shows nothing:
 // chat that went into a dead connection is sent again on the next one.
 func (s *session) saveCursor(ctx context.Context) {
+	select {
+	case <-s.outputDone: // the device sent the event before the failure
+		return
+	default:
+	}
 	if cursor := s.writtenCursor.Load(); cursor != 0 && cursor != s.savedCursor {
 		s.savedCursor = cursor
 		s.handheld.Records.SaveState(cursorName, binary.AppendUvarint(nil, cursor))
@@ -148,9 +184,11 @@ func (s *session) writeEvent(outgoing *event) error {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if err := s.connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return err
+	if s.writeErr == nil {
+		s.writeErr = s.connection.SetWriteDeadline(time.Now().Add(writeTimeout))
 	}
-	_, err = s.connection.Write(encoded)
-	return err
+	if s.writeErr == nil {
+		_, s.writeErr = s.connection.Write(encoded)
+	}
+	return s.writeErr
 }

@@ -68,9 +68,13 @@ func (g *Gateway) authenticateConnection(ctx context.Context, connection net.Con
 	if g.config.Protocol == ProtocolTCP {
 		return connection, nil
 	}
+	current := g.credentials.Load()
+	if current == nil {
+		return nil, errors.New("the gateway has no credentials; see the fault tak")
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	stream := tls.Server(connection, g.credentials.Load().tlsConfig)
+	stream := tls.Server(connection, current.tlsConfig)
 	err := stream.HandshakeContext(ctx)
 	if headerErr, ok := errors.AsType[tls.RecordHeaderError](err); ok && headerErr.Conn != nil && headerErr.RecordHeader[0] == '<' {
 		sendTLSNotice(connection)

@@ -133,8 +133,10 @@ func TestDataPackageIsValidUntilTheAuthorityIsDeleted(t *testing.T) {
 
 	authorityPath := filepath.Join(config.CredentialDirectory, "tak-h0-authority.pem")
 	require.NoError(t, os.Truncate(authorityPath, 100))
-	_, err := Listen(config)
-	require.ErrorContains(t, err, "delete the file to create a new authority")
+	refusing := serveGateway(t, config)
+	require.Contains(t, getGatewayFault(t, config), "delete the file to create a new authority")
+	_, err := io.ReadAll(dialGateway(t, refusing).connection)
+	require.NoError(t, err, "a gateway without credentials closes each connection")
 	require.NoError(t, os.Remove(authorityPath))
 	address := serveGateway(t, config)
 	_, second := loadDataPackage(t, config.CredentialDirectory, "atak")

@@ -1,0 +1,71 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+func TestHandheldReplacesTheFieldsThatOrderMessages(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	send := func(key, contentType, body string) client.Message {
+		sent, err := f.Connect(inprocess.Alpha1).SendMessage(t.Context(), client.MessageRequest{
+			To: []string{"all"}, Content: client.Content{ContentType: contentType, Data: []byte(body)}, IdempotencyKey: key,
+		})
+		require.NoError(t, err)
+		return sent
+	}
+	const otherID = "m-h0-0000000000000001-9"
+	require.JSONEq(t, `{"text":"a"}`, string(send("", client.ContentTypeMayday, fmt.Sprintf(`{"text":"a","Repeat_Of":%q,"after":[%[1]q]}`, otherID)).Data))
+	require.JSONEq(t, `{"job_id":"j"}`, string(send("", client.ContentTypeSurvivor, fmt.Sprintf(`{"job_id":"j","repeat_of":%q}`, otherID)).Data))
+
+	const marker = `{"uid":"a","deleted":true,"version":1}`
+	first, second := send("first", client.ContentTypeMarker, marker), send("second", client.ContentTypeMarker, marker)
+	require.Greater(t, first.Decode().(*client.Marker).Version, int64(1))
+	require.Greater(t, second.Decode().(*client.Marker).Version, first.Decode().(*client.Marker).Version)
+	require.Equal(t, first.ID, send("first", client.ContentTypeMarker, marker).ID)
+
+	const frame = `{"uid":"","deleted":true}`
+	largest := fmt.Sprintf(`{"uid":%q,"deleted":true}`, strings.Repeat("a", message.MaxAllHandsBodyBytes-len(frame)))
+	require.JSONEq(t, largest, string(send("", client.ContentTypeMarker, largest).Data))
+}
+
+func TestRepeatOfAMaydayIsNotEncodedAgain(t *testing.T) {
+	original := message.Status{ID: message.ID{Sender: mesh.Peer{ID: mesh.HandheldID(1)}, Sequence: 1}}
+	original.ContentType, original.Body = client.ContentTypeMayday, []byte(`{"text":"`+strings.Repeat("<", 12_000)+`"}`)
+	body := service.BuildCopyBody(original)
+	require.Less(t, len(body), len(original.Body)+100)
+	var mayday client.Mayday
+	require.NoError(t, json.Unmarshal(body, &mayday))
+	require.Equal(t, original.ID.String(), mayday.RepeatOf)
+}
+
+func TestResendGivesEachReplacementOneCopy(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	ctx, post, callsigns := inprocess.NewContext(t), f.Connect(inprocess.CommandPost), []string{inprocess.Alpha1, inprocess.Alpha2}
+	for _, callsign := range callsigns {
+		f.SetCoverage(callsign, false)
+	}
+	order, err := post.SendMessage(ctx, client.MessageRequest{To: callsigns, Content: client.Content{Text: "order"}})
+	require.NoError(t, err)
+	for index, callsign := range callsigns {
+		replacement := mesh.HandheldID(4 + index)
+		f.Revoke(callsign)
+		f.Enroll(identity.Device{ID: replacement, Callsign: callsign, Team: "Alpha"})
+		for resent := (client.Message{}); len(resent.Recipients) != 1 || resent.Recipients[0].Address != replacement.String(); {
+			require.NoError(t, ctx.Err())
+			resent, _ = post.ResendMessage(ctx, order.ID) // it fails until the roster has the replacement
+			require.LessOrEqual(t, len(resent.Recipients), 1)
+		}
+	}
+}

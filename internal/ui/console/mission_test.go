@@ -1,0 +1,224 @@
+package console
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// mission connects the logs of the posts h0 and firstPost and of the rescuers h1 to h3, in virtual time.
+type mission struct {
+	t           *testing.T
+	nodes       map[int]*commandPost
+	contacts    []service.Contact
+	now         time.Duration
+	clockSteps  map[mesh.NodeID]time.Duration
+	erasedIDs   map[mesh.NodeID]bool
+	erasedSent  []message.Status // they are on the drones
+	isDelivered map[deliveryKey]bool
+}
+
+type deliveryKey struct {
+	id        message.ID
+	recipient mesh.NodeID
+}
+
+// stream holds the undelivered messages of one incarnation to one recipient.
+type stream struct {
+	recipient *commandPost
+	messages  []message.Status
+}
+
+func runMission(t *testing.T, run func(*mission)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { run(newMission(t)) })
+}
+
+func newMission(t *testing.T) *mission {
+	time.Sleep(time.Until(testTime.Add(time.Hour))) // virtual time starts before testTime
+	m := &mission{t: t, nodes: map[int]*commandPost{}, clockSteps: map[mesh.NodeID]time.Duration{}, erasedIDs: map[mesh.NodeID]bool{}, isDelivered: map[deliveryKey]bool{}}
+	m.contacts = slices.DeleteFunc(newRoster(firstPost).Contacts, func(contact service.Contact) bool { return contact.ID == mesh.HandheldID(4) })
+	for _, contact := range m.contacts {
+		m.startNode(contact.ID)
+	}
+	return m
+}
+
+func (m *mission) startNode(id mesh.NodeID) *commandPost {
+	p := newHandheld(m.t, id.Index(), service.NewRoster(testOrigin, m.contacts))
+	m.nodes[id.Index()] = p
+	m.restart(p)
+	return p
+}
+
+func (m *mission) listNodes() (nodes []*commandPost) {
+	for _, index := range slices.Sorted(maps.Keys(m.nodes)) {
+		if p := m.nodes[index]; !p.GetContact().IsRevoked {
+			nodes = append(nodes, p)
+		}
+	}
+	return nodes
+}
+
+// waitUntilIdle lets every log write its changes and send what is due.
+func waitUntilIdle() {
+	time.Sleep(3 * time.Second)
+	synctest.Wait()
+}
+
+// restart keeps the disk of p, and gives it a new incarnation.
+func (m *mission) restart(p *commandPost) {
+	p.stop()
+	maydayIDs := map[string][]string{}
+	if p.stamper != nil {
+		maydayIDs = p.stamper.MaydayIDs
+	}
+	p.incarnation, p.stamper = p.incarnation+1, &service.Stamper{MaydayIDs: maydayIDs}
+	p.startConsole(false)
+	synctest.Wait()
+}
+
+func (m *mission) eraseDisk(p *commandPost) {
+	p.stop()
+	m.erasedSent, m.erasedIDs[p.self] = append(m.erasedSent, p.outbox...), true
+	p.inbox, p.outbox, p.records, p.stamper, p.acknowledged = nil, nil, map[string]service.Record{}, nil, 0
+	m.restart(p)
+}
+
+func (m *mission) publishRoster() {
+	for _, p := range m.nodes {
+		p.laterRoster.Store(service.NewRoster(testOrigin, m.contacts))
+	}
+}
+
+func (m *mission) enroll(contact service.Contact) *commandPost {
+	m.contacts = append(m.contacts, contact)
+	m.publishRoster()
+	return m.startNode(contact.ID)
+}
+
+func (m *mission) revoke(index int) {
+	m.contacts[slices.IndexFunc(m.contacts, func(contact service.Contact) bool { return contact.ID.Index() == index })].IsRevoked = true
+	m.publishRoster()
+}
+
+// send returns the ID of a new message. A string is an urgent text. No addresses select the sender's default audience.
+func (m *mission) send(p *commandPost, phone string, payload any, addresses ...string) string {
+	roster := p.GetRoster()
+	request, err := message.Request{Recipients: roster.GetAudience(p.self)}, error(nil)
+	if len(addresses) > 0 {
+		request, err = roster.AddressMessage(roster.GetPhone(p.self, phone), addresses)
+		require.NoError(m.t, err)
+	}
+	request.SenderPhone, request.Urgent = phone, true
+	request.Body, err = json.Marshal(payload)
+	require.NoError(m.t, err)
+	switch payload := payload.(type) {
+	case client.Mayday:
+		request.ContentType = client.ContentTypeMayday
+	case client.SurvivorReport:
+		request.ContentType = client.ContentTypeSurvivor
+	case client.Marker:
+		request.ContentType = client.ContentTypeMarker
+	case string:
+		request.Body = []byte(payload)
+	}
+	synctest.Wait()
+	m.now += time.Minute
+	p.applyChange(func() { p.clockOffset = m.now + m.clockSteps[p.self] - time.Duration(len(p.outbox))*time.Minute })
+	sent, err := p.SendMessage(m.t.Context(), request)
+	require.NoError(m.t, err)
+	return sent.ID.String()
+}
+
+func (m *mission) respond(post *commandPost, messageID string, status client.ResponseStatus, assignee string) {
+	request := incident.ResponseRequest{Incident: post.listIncidents("message_id=" + messageID)[0].ID, Status: status}
+	if assignee != "" {
+		request.Assignee = &assignee
+	}
+	_, err := post.log.Respond(m.t.Context(), request, "")
+	require.NoError(m.t, err)
+}
+
+func (m *mission) listAllSent() []message.Status {
+	all := slices.Clone(m.erasedSent)
+	for _, index := range slices.Sorted(maps.Keys(m.nodes)) {
+		all = append(all, m.nodes[index].listSent()...)
+	}
+	return all
+}
+
+func (m *mission) listStreams() (streams []stream) {
+	synctest.Wait()
+	for _, sent := range m.listAllSent() {
+		for _, id := range sent.Audience {
+			recipient := m.nodes[id.Index()]
+			if id == sent.ID.Sender.ID || m.isDelivered[deliveryKey{sent.ID, id}] || recipient.GetContact().IsRevoked || recipient.GetRoster().GetContact(sent.ID.Sender.ID).IsRevoked {
+				continue
+			}
+			index := slices.IndexFunc(streams, func(other stream) bool {
+				return other.recipient == recipient && other.messages[0].ID.Sender == sent.ID.Sender
+			})
+			if index < 0 {
+				index, streams = len(streams), append(streams, stream{recipient: recipient})
+			}
+			streams[index].messages = append(streams[index].messages, sent)
+		}
+	}
+	return streams
+}
+
+func convertToDelivery(sent message.Status) message.Delivery {
+	return message.Delivery{ID: sent.ID, Content: sent.Content, SentAt: sent.SentAt, ReceivedAt: time.Now()}
+}
+
+// newRepeat returns a copy of sent in another stream.
+func newRepeat(sent message.Status) message.Delivery {
+	repeat := convertToDelivery(sent)
+	repeat.Body, repeat.ID.Sender.Incarnation, repeat.ID.Sequence = service.BuildCopyBody(sent), ^sent.ID.Sender.Incarnation, sent.ID.Sequence+1
+	return repeat
+}
+
+func (m *mission) deliver(sent message.Status, recipient *commandPost) {
+	m.isDelivered[deliveryKey{sent.ID, recipient.self}] = true
+	recipient.addDelivery(convertToDelivery(sent))
+}
+
+// deliverAll returns once the handhelds other than absent have exchanged all their messages.
+func (m *mission) deliverAll(absent ...*commandPost) {
+	for round := 0; ; round++ {
+		require.Less(m.t, round, 20, "the handhelds keep sending")
+		waitUntilIdle()
+		streams := slices.DeleteFunc(m.listStreams(), func(pending stream) bool {
+			return slices.Contains(absent, pending.recipient) || slices.Contains(absent, m.nodes[pending.messages[0].ID.Sender.ID.Index()])
+		})
+		if len(streams) == 0 {
+			return
+		}
+		for _, pending := range streams {
+			for _, sent := range pending.messages {
+				m.deliver(sent, pending.recipient)
+			}
+		}
+	}
+}
+
+// listAssignments returns the incidents that the rescuer page shows to the owner of p as "Assigned to you".
+func listAssignments(p *commandPost) []*incident.Incident {
+	self := p.GetContact()
+	return slices.DeleteFunc(p.getAlerts("").Answered, func(record *incident.Incident) bool {
+		isOwn := record.AssigneeAddress == self.Address() || record.AssigneeAddress == client.AddressTeamPrefix+self.Team
+		return !isOwn || !record.IsOpen() || record.Briefing != nil && record.Briefing.EndState != ""
+	})
+}
