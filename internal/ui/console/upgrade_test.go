@@ -48,7 +48,12 @@ func TestRecordsOfTheThirdFormatOpenWhole(t *testing.T) {
 		require.NoError(m.t, json.Unmarshal(stored["incident/summary"], &summary))
 		p := m.nodes[0]
 		p.stop()
-		p.inbox, p.outbox = make([]message.Delivery, summary.Cursor), make([]message.Status, summary.OutboxSequence)
+		p.inbox = make([]message.Delivery, summary.Cursor)
+		for index := range summary.OutboxSequence { // the responses
+			id := message.ID{Sender: mesh.Peer{ID: p.self, Incarnation: 1}, Sequence: uint64(index + 1)}
+			p.outbox = append(p.outbox, message.Status{ID: id, Audience: []mesh.NodeID{mesh.HandheldID(3)}})
+			m.isDelivered[deliveryKey{id, mesh.HandheldID(3)}] = true
+		}
 		for key, value := range stored {
 			p.PostRecords([]store.Operation{{Key: key, Value: value}})
 		}

@@ -1,11 +1,13 @@
 package tak
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -125,22 +127,43 @@ func TestSecondDeviceGetsTheEmergencyAndTheMarkersOfTheFirst(t *testing.T) {
 	require.Equal(t, []string{"swarmnet-h0-9-1-1", "c1"}, []string{other.expectEvent(typeEmergency).UID, other.expectEvent(typeCasevac).UID})
 }
 
-func TestNewConnectionGetsEveryMarkerWhileOldOnesMove(t *testing.T) {
-	t.Parallel()
-	const markerCount = 1000
-	swarm := inprocess.Start(t, inprocess.Options{})
-	address := startGateway(t, swarm, inprocess.Alpha1)
-	mover := connectDevice(t, startGateway(t, swarm, inprocess.Alpha2), "mover")
-	for round := range 5 {
-		d := connectDevice(t, address, fmt.Sprint("device", round))
-		for index := range markerCount {
-			mover.sendEvent(fmt.Sprint(index), typeSpotMarker, fmt.Sprintf("<remarks>%d</remarks>", round))
-		}
-		for isCurrent := map[string]bool{}; len(isCurrent) < markerCount; {
-			if received := d.expectEvent(typeSpotMarker); received.Detail.Remarks.value.Text == fmt.Sprint(round) {
-				isCurrent[received.UID] = true
-			}
-		}
+// observedHandheld calls beforeRead before the incident log reads the records of a listing.
+type observedHandheld struct {
+	incident.Handheld
+	beforeRead func()
+}
+
+func (h observedHandheld) ReadRecords(ctx context.Context, keys []string) ([]service.Record, error) {
+	if len(keys) > 1 {
+		h.beforeRead()
+	}
+	return h.Handheld.ReadRecords(ctx, keys)
+}
+
+func TestNewConnectionGetsEveryMarkerWhileAnOldOneMoves(t *testing.T) {
+	const markerCount = 300 // more than one read returns
+	swarm, _, mover := startPair(t)
+	for index := range markerCount {
+		mover.sendEvent(fmt.Sprint(index), typeSpotMarker, "")
+	}
+	handheld := swarm.GetHandheld(inprocess.Alpha1)
+	require.Eventually(t, func() bool {
+		stored, err := handheld.Records.ReadRecords(t.Context(), []string{fmt.Sprint("incident/record/marker-", markerCount-1)})
+		return err == nil && stored[0].Err == nil
+	}, inprocess.Timeout, 10*time.Millisecond)
+
+	isReading, hasMoved := make(chan struct{}), make(chan struct{})
+	log := incident.New(observedHandheld{incident.AdaptHandheld(handheld), sync.OnceFunc(func() { close(isReading); <-hasMoved })}, inprocess.Logger)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { log.Run(t.Context()) })
+	t.Cleanup(tasks.Wait)
+	d := connectDevice(t, serveGateway(t, Config{Handheld: handheld, Incidents: log, Protocol: ProtocolTCP, Logger: inprocess.Logger}), "new")
+	<-isReading
+	sendPayload(t, swarm, client.Marker{UID: "0", Position: &client.Position{Latitude: 1}})
+	require.NoError(t, log.Refresh(t.Context()))
+	close(hasMoved)
+	for isShown := map[string]bool{}; len(isShown) < markerCount; {
+		isShown[d.expectEvent(typeSpotMarker).UID] = true
 	}
 }
 
