@@ -150,6 +150,31 @@ test("reopens no mayday by an acknowledgement that has not seen its closure", as
   assert.equal((await getIncident(incident)).status, "closed");
 });
 
+test("gives a further mayday its own age", async () => {
+  const incident = await createMayday("h1", "Further");
+  await sendResponse(incident, { status: "acknowledged" });
+  await swarm.sendMayday("h1", COMMAND_POST, { text: "It is getting worse" });
+  await awaitIncident("worse");
+  const [page, view] = [await openConsole(swarm), await swarm.request("/v1/console/map")];
+  const [pinned] = view.pinned;
+  const getEarlierTime = (minutes) => new Date(Date.parse(view.time) - minutes * 60_000).toISOString();
+  for (const [message, minutes] of [[pinned, 20], [pinned.maydays[0], 20], [pinned.maydays[1], 2]]) Object.assign(message, { sent_at: getEarlierTime(minutes), received_at: getEarlierTime(minutes) });
+  await page.route("**/v1/console/map", (route) => route.fulfill({ json: view }));
+  await expectText(page.locator("#pinned"), "Not acknowledged · received 2 min ago · first 20 min ago");
+});
+
+test("ends a reopened mayday and its sender's later one with one cancellation", async () => {
+  const first = await createMayday("h17", "Earlier-one");
+  await sendResponse(first, { status: "closed" });
+  await createMayday("h17", "Later-one");
+  const page = await openConsole(swarm);
+  await pressButton(page.locator("#incidents .entry", { hasText: "Earlier-one" }), "Mayday from h17");
+  await pressButton(page, "Reopen");
+  await expectText(page.locator("#mayday-summary"), /^2$/);
+  await swarm.sendMayday("h17", COMMAND_POST, { cancel: true });
+  await expectText(page.locator("#mayday-summary"), /^0$/);
+});
+
 test("sounds a mayday while a question is open", async () => {
   await createFindings(2);
   const page = await openConsole(swarm);

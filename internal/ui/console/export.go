@@ -10,6 +10,7 @@ import (
 	"path"
 	"strings"
 	"time"
+	"unicode/utf16"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
@@ -119,6 +120,27 @@ func (c *Console) newExport(contentType string, write func(context.Context, io.W
 	}
 }
 
+// maxCellLength is below the 32,767 UTF-16 units beyond which Excel breaks a cell into further rows.
+const maxCellLength = 32_000
+
+// lineBreakReplacer keeps a carriage return as a line break, since csv.Writer drops it.
+var lineBreakReplacer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// formatCell replaces the middle of a text that exceeds maxCellLength with a note.
+func formatCell(value any) string {
+	text, isText := value.(string)
+	if !isText {
+		return batch.FormatCell(value)
+	}
+	letters := []rune(lineBreakReplacer.Replace(text))
+	cell := batch.FormatCell(string(letters))
+	for keptCount := min(len(letters), maxCellLength) / 2; len(utf16.Encode([]rune(cell)))+strings.Count(cell, "\n") > maxCellLength; {
+		keptCount = keptCount * 9 / 10
+		cell = batch.FormatCell(string(letters[:keptCount]) + " [… the GeoJSON export has the whole text …] " + string(letters[len(letters)-keptCount:]))
+	}
+	return cell
+}
+
 // writeIncidentRows writes RFC 4180 CSV with a byte order mark, without which Excel does not read UTF-8.
 func (c *Console) writeIncidentRows(ctx context.Context, writer io.Writer, query incident.Query) error {
 	_, markErr := io.WriteString(writer, "\ufeff")
@@ -131,7 +153,7 @@ func (c *Console) writeIncidentRows(ctx context.Context, writer io.Writer, query
 	err := c.config.Incidents.VisitIncidents(ctx, query, func(records []*incident.Incident) error {
 		for _, record := range records {
 			for index, column := range exportColumns {
-				row[index] = batch.FormatCell(column.getValue(record))
+				row[index] = formatCell(column.getValue(record))
 			}
 			_ = table.Write(row)
 		}

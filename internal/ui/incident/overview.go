@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
@@ -71,12 +72,17 @@ func (l *Log) GetOverview(ctx context.Context) (overview Overview, err error) {
 		return slices.Index([]bool{record.Kind == KindMayday && record.Status == client.ResponseNew, record.Status == client.ResponseNew, true}, true)
 	}
 	slices.SortFunc(overview.Pinned, func(a, b *Incident) int {
-		return cmp.Or(cmp.Compare(getOrder(a), getOrder(b)), b.ReceivedAt.Compare(a.ReceivedAt), cmp.Compare(b.Revision, a.Revision))
+		return cmp.Or(cmp.Compare(getOrder(a), getOrder(b)), b.getLatestArrival().Compare(a.getLatestArrival()), cmp.Compare(b.Revision, a.Revision))
 	})
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	overview.FootprintCount = l.coverage.footprintCount
 	return overview, err
+}
+
+// getLatestArrival returns when the incident's newest mayday arrived, or else ReceivedAt.
+func (i *Incident) getLatestArrival() time.Time {
+	return cmp.Or(getLast(i.Maydays).ReceivedAt, i.ReceivedAt)
 }
 
 // Alerts is what one person must not miss.

@@ -100,6 +100,7 @@ interface Incident extends Sender, Handling {
   detection_count?: number;
   probability?: number;
   warnings?: string[];
+  maydays?: { sent_at: string; received_at: string }[];
   sightings?: Sighting[];
   actions?: IncidentAction[];
   message_ids?: string[];

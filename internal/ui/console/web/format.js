@@ -41,10 +41,11 @@ export function formatText(incident) {
 
 /** Returns the incident's status or end, and its age. @param {Incident} incident */
 export function formatHandling(incident) {
-  const [received, sent] = [incident.received_at, incident.sent_at].map(getAgeSeconds);
+  const latest = incident.maydays?.at(-1) ?? incident;
+  const [received, sent] = [latest.received_at, latest.sent_at].map(getAgeSeconds);
   const age = `received ${formatAge(received)}${sent - received > DELAY_THRESHOLD_SECONDS ? `, sent ${formatAge(sent)}` : ""}`;
   const end = incident.state !== "active" && incident.state[0].toUpperCase() + incident.state.slice(1) + (incident.ended_at ? ` at ${formatTime(incident.ended_at)}` : "");
-  return joinParts(end || incident.kind !== "marker" && formatStatus(incident), age);
+  return joinParts(end || incident.kind !== "marker" && formatStatus(incident), age, (incident.maydays?.length ?? 0) > 1 && `first ${formatAge(getAgeSeconds(incident.received_at))}`);
 }
 
 /** @param {Incident} incident */

@@ -41,7 +41,8 @@ export function selectReports(changes, filterName = getFilterName()) {
 
 /** @param {Incident} incident */
 export function createOrigin(incident) {
-  return createNode("p.muted", {}, createNode("bdi", {}, formatName(incident)), ` · ${formatTime(incident.sent_at)}`);
+  const further = incident.maydays?.slice(1).at(-1);
+  return createNode("p.muted", {}, createNode("bdi", {}, formatName(incident)), ` · ${formatTime(incident.sent_at)}`, further && `, again at ${formatTime(further.sent_at)}`);
 }
 
 /** @param {Sighting} sighting */

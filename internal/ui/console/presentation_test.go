@@ -1,0 +1,59 @@
+package console
+
+import (
+	"encoding/csv"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf16"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
+)
+
+// getExportedCell returns a column of the first row of the CSV export.
+func (p *commandPost) getExportedCell(column string) string {
+	rows, err := csv.NewReader(p.callEndpoint(http.MethodGet, "incidents.csv", "").Body).ReadAll()
+	require.NoError(p.t, err)
+	require.Contains(p.t, rows[0], column)
+	return rows[1][slices.Index(rows[0], column)]
+}
+
+func TestCSVExportKeepsACarriageReturnAsALineBreak(t *testing.T) {
+	p := newCommandPost(t, false)
+	p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "floor 2\r3 people\r\n=1+1\r=2+2"})
+	require.Equal(t, "floor 2\n3 people\n=1+1\n=2+2", strings.ReplaceAll(p.getExportedCell("text"), "'", ""))
+}
+
+func TestCSVExportFitsALongTextIntoASpreadsheetCell(t *testing.T) {
+	const maxExcelUnits = 32_767
+	for _, filler := range []string{strings.Repeat("a", 40_000), strings.Repeat("a😀", 9000), strings.Repeat(";=", 16_000), strings.Repeat("a\n", 15_000)} {
+		p := newCommandPost(t, false)
+		p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "first " + filler + " last"})
+		cell := p.getExportedCell("text")
+		require.LessOrEqual(t, len(utf16.Encode([]rune(strings.ReplaceAll(cell, "\n", "\r\n")))), maxExcelUnits)
+		require.Regexp(t, `(?s)^first .* last$`, cell)
+		isWhole := strings.ReplaceAll(cell, "'", "") == "first "+filler+" last"
+		require.Equal(t, !isWhole, strings.Contains(cell, "the GeoJSON export has the whole text"))
+	}
+}
+
+func TestFurtherMaydayIsPinnedByItsOwnArrival(t *testing.T) {
+	p := newCommandPost(t, false)
+	first := p.receiveMessage(1, client.ContentTypeMayday, client.Mayday{Text: "stuck"})
+	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: first, Status: client.ResponseAcknowledged}))
+	for index, senderIndex := range []int{2, 1} {
+		arrival := testTime.Add(time.Duration(index+1) * time.Minute)
+		p.addDelivery(message.Delivery{
+			ID:      message.ID{Sender: mesh.Peer{ID: mesh.HandheldID(senderIndex)}, Sequence: 100},
+			Content: message.Content{ContentType: client.ContentTypeMayday, Body: []byte("{}")}, SentAt: arrival, ReceivedAt: arrival,
+		})
+	}
+	require.Equal(t, first, p.getMap().Pinned[0].ID)
+}
