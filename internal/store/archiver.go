@@ -28,9 +28,13 @@ type archiver struct {
 
 // moveFullBatch starts a move ahead of its time, unless the archive is failing.
 func (a *archiver) moveFullBatch() {
-	if a.engine.log.GetArchivedBytes() >= a.engine.config.SegmentBytes/2 && a.err == nil {
+	if a.hasFullBatch() && a.err == nil {
 		a.startMove()
 	}
+}
+
+func (a *archiver) hasFullBatch() bool {
+	return a.engine.log.GetArchivedBytes() >= a.engine.config.SegmentBytes/2
 }
 
 // moveIfDue runs once per checkInterval.
@@ -38,7 +42,7 @@ func (a *archiver) moveIfDue() {
 	e := a.engine
 	isDue := a.hasMoreWork || a.err != nil || e.config.Scheduler.Now() >= a.dueAt
 	if !isDue && e.space.isScarce() {
-		isDue = e.space.getDiskSpace() == 0 || slices.ContainsFunc(a.listArchived(), func(item *wal.Item) bool { return item.Kind == entry.Deletion })
+		isDue = e.space.getDiskSpace() == 0 || slices.ContainsFunc(e.log.ListArchived(), func(item *wal.Item) bool { return item.Kind == entry.Deletion })
 	}
 	if isDue {
 		a.startMove()
@@ -52,15 +56,12 @@ func (a *archiver) drawInterval() time.Duration {
 	return a.engine.config.ArchiveInterval / 512 * (512 - time.Duration(draw[0]))
 }
 
-func (a *archiver) listArchived() []*wal.Item {
-	return slices.DeleteFunc(a.engine.log.GetTable().Values(), func(item *wal.Item) bool { return !item.IsArchived })
-}
-
-// applyItems runs off the event loop.
+// applyItems runs off the event loop. It sorts items by key.
 func (a *archiver) applyItems(items []*wal.Item, checkpoint uint64) error {
 	if len(items) == 0 {
 		return nil
 	}
+	slices.SortFunc(items, func(a, b *wal.Item) int { return cmp.Compare(a.Key, b.Key) })
 	batch := make([]entry.Entry, len(items))
 	for index, item := range items {
 		batch[index] = item.Entry
@@ -68,48 +69,101 @@ func (a *archiver) applyItems(items []*wal.Item, checkpoint uint64) error {
 	return a.engine.archive.Apply(batch, checkpoint)
 }
 
-// moveItems returns those of items that the archive has taken. On a full disk it still takes deletions.
-func (a *archiver) moveItems(items []*wal.Item, checkpoint uint64) ([]*wal.Item, error) {
+// moveItems returns those of oldestFirst that the archive has taken, in key order. On a nearly full disk those are the
+// deletions and the oldest values that fit, whose segments the log can then free.
+func (a *archiver) moveItems(oldestFirst []*wal.Item, checkpoint uint64) ([]*wal.Item, error) {
+	items := slices.Clone(oldestFirst)
 	err := a.applyItems(items, checkpoint)
 	if err == nil {
 		return items, nil
 	}
-	deletions := slices.DeleteFunc(items, func(item *wal.Item) bool { return item.Kind != entry.Deletion })
-	deletionErr := a.applyItems(deletions, 0)
-	if deletionErr != nil {
-		return nil, deletionErr
+	var availableBytes int64
+	if errors.Is(err, files.ErrNoSpace) {
+		availableBytes = a.engine.archive.GetAvailableBytes()
 	}
-	return deletions, err
+	items = items[:0]
+	for _, item := range oldestFirst {
+		if item.Kind != entry.Deletion {
+			availableBytes -= item.GetSizeBytes()
+		}
+		if item.Kind == entry.Deletion || availableBytes >= 0 {
+			items = append(items, item)
+		}
+	}
+	partialErr := a.applyItems(items, 0)
+	if partialErr != nil {
+		return nil, partialErr
+	}
+	return items, err
 }
 
 func (a *archiver) startMove() {
-	e := a.engine
-	if a.isRunning {
-		return
+	if !a.isRunning {
+		work, done := a.planMove()
+		a.engine.offloadWork(work, func() {
+			done()
+			a.moveFullBatch()
+		})
 	}
+}
+
+// planMove returns a move's disk work, and what follows it on the event loop.
+func (a *archiver) planMove() (work, done func()) {
+	e := a.engine
 	a.isRunning, a.hasMoreWork, a.dueAt = true, false, e.config.Scheduler.Now()+a.drawInterval()
-	items, checkpoint := a.listArchived(), e.log.GetCheckpoint()
+	items, checkpoint := e.log.ListArchived(), e.log.GetCheckpoint()
 	isDiskScarce := e.space.getDiskSpace() < e.GetUsedBytes()/4
 	var moveErr, compactionErr error
 	var hasCompacted bool
 	var archiveUsage archive.Usage
 	var freeBytes int64
-	e.offloadWork(func() {
+	var generation uint64
+	work = func() {
 		items, moveErr = a.moveItems(items, checkpoint)
+		generation = e.archive.GetGeneration()
 		hasCompacted, compactionErr = e.archive.Compact(isDiskScarce)
 		archiveUsage, freeBytes = e.archive.GetUsage(), e.space.takeSample()
-	}, func() {
-		for _, item := range items {
-			e.log.ReleaseItem(item)
-		}
+	}
+	return work, func() {
+		e.log.ReleaseItems(items, generation)
 		e.config.Counters["store_archived_records"] += uint64(len(items))
 		e.prefetcher.discardOutdated(items)
 		e.space.archiveUsage = archiveUsage
 		e.space.recordSample(freeBytes)
 		a.isRunning, a.hasMoreWork = false, a.hasMoreWork || hasCompacted
 		a.handleError(moveErr, compactionErr)
-		a.moveFullBatch()
-	})
+	}
+}
+
+// restoreReleased gives the archive those of released that it lacks, during Open.
+func (a *archiver) restoreReleased(released []wal.ReleasedItem) {
+	e := a.engine
+	var batch []entry.Entry
+	var err error
+	for _, item := range released {
+		if item.IsAfterCheckpoint {
+			batch = append(batch, item.Entry)
+		} else if item.Kind == entry.Value {
+			isIntact, readErr := e.archive.HasIntactRecord(item.Key)
+			if readErr == nil && !isIntact {
+				batch = append(batch, item.Entry)
+			}
+		}
+	}
+	if len(batch) > 0 {
+		err = e.archive.Apply(batch, 0)
+	}
+	if err != nil {
+		e.monitor.logLoss = cmp.Or(e.monitor.logLoss, "the archive lacks records and cannot be written: "+err.Error())
+	}
+}
+
+// rewriteRemovedFiles runs during Close, which ends the access to such files.
+func (a *archiver) rewriteRemovedFiles() (err error) {
+	for hasWork := a.engine.archive.VerifyNames(); hasWork; {
+		hasWork, err = a.engine.archive.Compact(false)
+	}
+	return err
 }
 
 func (a *archiver) handleError(moveErr, compactionErr error) {

@@ -12,6 +12,10 @@ const (
 	lazySyncDelay = 500 * time.Millisecond
 	// retryDelay is the time between the attempts of a commit after an I/O error.
 	retryDelay = 500 * time.Millisecond
+	// After maxIsolatedFailureCount failures on a disk that works, a commit moves to another segment.
+	maxIsolatedFailureCount = 3
+	// shrinkDelay is the time without a commit of writes after which the log counts as idle.
+	shrinkDelay = 500 * time.Millisecond
 	// syncSampleLifetime ends an estimate that no later sync corrects, because the node is avoided.
 	syncSampleLifetime = time.Second
 )
@@ -23,6 +27,9 @@ type committer struct {
 	// runAttempt runs the present attempt of job once, so that Close can run it or wait for it.
 	runAttempt func() error
 	isFailing  bool // the latest attempt of a commit had an I/O error
+	probeDisk  func() error
+	// isolatedFailureCount counts the latest attempts of job that failed although the disk then passed a probe.
+	isolatedFailureCount int
 
 	isStepScheduled, isLazyTimerSet, isLazyDue, isCheckDue bool
 	// isSyncRequested is set from a write with SyncNow until the start of its commit.
@@ -33,6 +40,7 @@ type committer struct {
 	intervalCount uint64
 
 	jobStart, commitEnd, meanCommitDuration time.Duration
+	lastWriteAt                             time.Duration
 }
 
 // isCommitDue reports whether the queue should be committed without waiting for the lazy timer.
@@ -134,9 +142,13 @@ func (c *committer) planJob() *wal.Job {
 	if c.isCommitDue() {
 		items, writeCount := e.queue.selectBatch(e.log.GetCommitLimit())
 		job = e.log.PlanCommit(items, func() { c.finishWrites(writeCount) })
+		c.lastWriteAt = e.config.Scheduler.Now()
 	}
-	if job == nil && len(e.queue.writes) > 0 || job == nil && !e.isClosed {
+	if job == nil && (len(e.queue.writes) > 0 || !e.isClosed || e.log.HasDamagedSegment()) {
 		job = e.log.PlanMaintenance()
+	}
+	if job == nil && !e.isClosed && e.config.Scheduler.Now()-c.lastWriteAt >= shrinkDelay {
+		job = e.log.PlanShrink(e.space.getUnallocatedBytes)
 	}
 	if job == nil && isCheckDue && e.config.Scheduler.Now()-c.commitEnd >= checkInterval {
 		job = e.log.PlanSeal(false)
@@ -153,15 +165,30 @@ func (c *committer) startAttempt() {
 	e, job, runAttempt := c.engine, c.job, sync.OnceValue(c.job.Run)
 	c.runAttempt = runAttempt
 	var err error
-	e.offloadWork(func() { err = runAttempt() }, func() {
+	isIsolated := false
+	e.offloadWork(func() {
+		err = runAttempt()
+		isIsolated = job.IsCommit && err != nil && c.probeDisk() == nil
+	}, func() {
+		if c.job != job { // drainQueue has completed it
+			return
+		}
 		c.isFailing = job.IsCommit && err != nil
+		c.isolatedFailureCount++
+		if !isIsolated {
+			c.isolatedFailureCount = 0
+		}
+		if c.isolatedFailureCount == maxIsolatedFailureCount {
+			c.abandonJob(err)
+			return
+		}
 		if c.isFailing {
 			// A failed sync may have discarded the dirty pages, so the retry writes the frame again.
 			e.config.Counters["store_write_errors"]++
 			e.config.Logger.Error("store write failed and will be retried", "error", err)
 			c.runAttempt = job.Run
 			e.config.Scheduler.After(retryDelay, func() {
-				if !e.isClosed {
+				if !e.isClosed && c.job == job {
 					c.startAttempt()
 				}
 			})
@@ -178,18 +205,28 @@ func (c *committer) startAttempt() {
 	})
 }
 
+// abandonJob leaves the writes of a commit in the queue, for a job on another segment.
+func (c *committer) abandonJob(err error) {
+	c.engine.config.Logger.Warn("segment cannot be written and will be replaced", "error", err)
+	c.engine.monitor.recordIncident()
+	c.job.Abandon()
+	c.job, c.isFailing, c.isolatedFailureCount = nil, false, 0
+	c.scheduleStep()
+}
+
 func (c *committer) completeJob(job *wal.Job, err error) {
-	wasDiskFull := c.engine.log.IsDiskFull()
+	log := c.engine.log
+	wasDiskFull, lackedLargeSegment := log.IsDiskFull(), log.LacksLargeSegment()
 	job.Complete(err)
-	if c.engine.log.IsDiskFull() && !wasDiskFull {
+	if log.IsDiskFull() && !wasDiskFull || log.LacksLargeSegment() && !lackedLargeSegment {
 		c.engine.readmitQueue()
 	}
 }
 
-// drainQueue commits the queue and seals the log on the calling goroutine, while the event loop is not running.
+// drainQueue commits the queue, and empties damaged segments, on the calling goroutine.
 func (c *committer) drainQueue() error {
 	e := c.engine
-	for c.isCheckDue = false; c.job != nil || len(e.queue.writes) > 0; c.job = nil {
+	for c.isCheckDue = false; c.job != nil || len(e.queue.writes) > 0 || e.log.HasDamagedSegment(); c.job = nil {
 		if c.job == nil {
 			c.isLazyDue = true
 			c.job = c.planJob()
@@ -202,12 +239,22 @@ func (c *committer) drainQueue() error {
 		if err != nil && c.job.IsCommit {
 			return err
 		}
+		c.isFailing = false
 		c.completeJob(c.job, err)
 	}
 	if len(e.queue.writes) > 0 {
 		return ErrFull
 	}
-	seal := e.log.PlanSeal(true)
+	return nil
+}
+
+// drainAndSeal runs while the event loop does not.
+func (c *committer) drainAndSeal() error {
+	err := c.drainQueue()
+	if err != nil {
+		return err
+	}
+	seal := c.engine.log.PlanSeal(true)
 	if seal != nil {
 		return seal.Run()
 	}

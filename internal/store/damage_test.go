@@ -35,6 +35,7 @@ type faultyDirectory struct {
 	random                        *rand.Rand
 	limitBytes                    int64
 	readErrorRate, writeErrorRate float64
+	failingExtension              string // of the files that cannot be created
 }
 
 func (d *faultyDirectory) drawError(rate float64) error {
@@ -61,7 +62,15 @@ func (d *faultyDirectory) GetFreeBytes() (int64, error) {
 func (d *faultyDirectory) Sync() error { return d.drawError(d.writeErrorRate) }
 
 func (d *faultyDirectory) Open(name string) (files.File, error) {
+	if d.failingExtension != "" && strings.HasSuffix(name, d.failingExtension) {
+		return nil, syscall.EIO
+	}
 	file, err := d.System.Open(name)
+	return faultyFile{file, d}, err
+}
+
+func (d *faultyDirectory) OpenUncached(name string) (files.File, error) {
+	file, err := d.System.OpenUncached(name)
 	return faultyFile{file, d}, err
 }
 

@@ -25,6 +25,9 @@ type Engine struct {
 	prefetcher prefetcher
 	monitor    monitor
 	isClosed   bool
+	// isBlocking is set during WriteBlocking, which leaves the callbacks of other writes in deferredWrites.
+	isBlocking     bool
+	deferredWrites []write
 }
 
 // Open recovers the store in config.FileSystem, converts an earlier format, or creates an empty store. It
@@ -32,7 +35,8 @@ type Engine struct {
 func Open(config Config) (*Engine, error) {
 	e := &Engine{config: config.applyDefaults(), queue: writeQueue{latest: map[string]*wal.Item{}}}
 	e.space.engine, e.committer.engine, e.archiver.engine, e.prefetcher.engine, e.monitor.engine = e, e, e, e, e
-	e.meter = &meteredFileSystem{System: files.WithSalvage(config.FileSystem, &e.monitor.readFailureCount)}
+	salvaging := files.WithSalvage(config.FileSystem, &e.monitor.readFailureCount)
+	e.meter, e.committer.probeDisk = &meteredFileSystem{System: salvaging}, salvaging.ProbeDisk
 	err := e.recoverFiles()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), config.FileSystem.Close())
@@ -53,13 +57,22 @@ func (e *Engine) recoverFiles() error {
 	if err != nil {
 		return err
 	}
-	e.archive, err = archive.Open(archive.Config{FileSystem: e.meter, FileBytes: config.SegmentBytes, BlockBytes: config.BlockBytes}, recovery.HasCurrentFormat())
+	err = e.checkConversionSpace(recovery)
 	if err != nil {
 		return errors.Join(err, recovery.Close())
 	}
+	e.archive, err = archive.Open(archive.Config{FileSystem: e.meter, FileBytes: config.SegmentBytes, BlockBytes: config.BlockBytes}, recovery.HasArchiveFormat())
+	if err != nil {
+		return errors.Join(err, recovery.Close())
+	}
+	generation := e.archive.GetGeneration()
+	e.archive.RepairManifest()
 	err = e.archive.MigrateFormat2()
 	if err == nil {
-		e.log, e.monitor.logLoss, err = recovery.Replay(e.archive.GetCheckpoint())
+		e.log, e.monitor.logLoss, err = recovery.Replay(wal.ArchiveState{Checkpoint: e.archive.GetCheckpoint(), Generation: generation, IsTruncated: e.archive.IsTruncated()})
+	}
+	if err == nil {
+		e.archiver.restoreReleased(recovery.ListReleased())
 	}
 	if err != nil {
 		return errors.Join(err, recovery.Close(), e.archive.Close())
@@ -76,13 +89,16 @@ func (e *Engine) GetUsedBytes() int64 {
 // GetFileBytes returns the size of the files, including garbage and spare segments.
 func (e *Engine) GetFileBytes() int64 { return e.log.GetFileBytes() + e.space.archiveUsage.FileBytes }
 
-// Close syncs the queued writes without running their callbacks, and releases the files.
+// Close syncs the queued writes without running their callbacks, writes the records of removed files again, and
+// releases the files.
 func (e *Engine) Close() error {
 	if e.isClosed {
 		return nil
 	}
 	e.isClosed = true
-	return errors.Join(e.committer.drainQueue(), e.archive.Close(), e.log.Close(), e.config.FileSystem.Close())
+	check := e.log.PlanScrub(false, func() {})
+	check.Complete(check.Run())
+	return errors.Join(e.committer.drainAndSeal(), e.archiver.rewriteRemovedFiles(), e.archive.Close(), e.log.Close(), e.config.FileSystem.Close())
 }
 
 // offloadWork is Scheduler.Offload, except that done is not called after Close.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Every checkInterval the store samples the disk's free space and verifies one segment of the log. Every
-	// checksPerArchiveFile checks it verifies one file of the archive.
+	// Every checkInterval the store samples the disk's free space, and verifies the names of its files and one segment
+	// of the log. Every checksPerArchiveFile checks it verifies one file of the archive.
 	checkInterval        = time.Second
 	checksPerArchiveFile = 10
 	// stallThreshold is the sync delay above which the disk counts as stalled.
@@ -39,11 +39,15 @@ func (m *monitor) runCheck() {
 		return
 	}
 	m.checkCount++
-	scrub, verifiesArchive := e.log.PlanScrub(m.recordIncident), m.checkCount%checksPerArchiveFile == 0 && !e.archiver.isRunning
+	scrub, isArchiveIdle := e.log.PlanScrub(true, m.recordIncident), !e.archiver.isRunning
+	verifiesArchive := isArchiveIdle && m.checkCount%checksPerArchiveFile == 0
 	var scrubErr error
 	var freeBytes int64
 	e.offloadWork(func() {
 		scrubErr = scrub.Run()
+		if isArchiveIdle {
+			e.archive.VerifyNames()
+		}
 		if verifiesArchive {
 			e.archive.Verify()
 		}
@@ -53,6 +57,7 @@ func (m *monitor) runCheck() {
 		e.space.recordSample(freeBytes)
 		m.observeDamage()
 		e.archiver.moveIfDue()
+		e.log.RetryLargeSegment()
 		e.committer.isCheckDue = true
 		e.committer.scheduleStep()
 		m.scheduleCheck()

@@ -16,12 +16,20 @@ type prefixStore struct {
 }
 
 func (s *prefixStore) Write(done func(error), operations ...Operation) {
+	s.base.Write(done, s.addPrefix(operations)...)
+}
+
+func (s *prefixStore) WriteBlocking(operations ...Operation) error {
+	return s.base.WriteBlocking(s.addPrefix(operations)...)
+}
+
+func (s *prefixStore) addPrefix(operations []Operation) []Operation {
 	prefixed := make([]Operation, len(operations))
 	for index, operation := range operations {
 		operation.Key = s.prefix + operation.Key
 		prefixed[index] = operation
 	}
-	s.base.Write(done, prefixed...)
+	return prefixed
 }
 
 func (s *prefixStore) Get(key string) ([]byte, error) { return s.base.Get(s.prefix + key) }

@@ -47,6 +47,9 @@ func (b *spaceBudget) recordSample(freeBytes int64) {
 	b.poolBytes = freeBytes + b.engine.log.GetFileBytes()
 }
 
+// getUnallocatedBytes returns the disk's free space, without that in the log's files.
+func (b *spaceBudget) getUnallocatedBytes() int64 { return b.poolBytes - b.engine.log.GetFileBytes() }
+
 // getDiskSpace returns how many more bytes of records the disk can hold. A quarter is added to each for
 // garbage and padding. A remainder that is too small for a job's input counts as none.
 func (b *spaceBudget) getDiskSpace() int64 {
@@ -89,11 +92,13 @@ func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
 	} else if next.usesReserve {
 		reserveCount = 1
 	}
-	limitBytes := min(
-		config.CapacityBytes+reserveCount*(config.CapacityBytes/capacityReserveDivisor),
-		b.exhaustedAtBytes+reserveCount*(config.SegmentBytes/diskReserveDivisor))
+	limitBytes := b.exhaustedAtBytes + reserveCount*(config.SegmentBytes/diskReserveDivisor)
+	if !next.isBlocking {
+		limitBytes = min(limitBytes, config.CapacityBytes+reserveCount*(config.CapacityBytes/capacityReserveDivisor))
+	}
 	// An overwrite adds nothing, but needs space in the log.
-	isTooLarge := b.isBlocked() && valueBytes > config.SegmentBytes/8 || b.engine.log.IsDiskFull() && next.commitBytes > config.SegmentBytes
+	isTooLarge := b.isBlocked() && valueBytes > config.SegmentBytes/8 || b.engine.log.IsDiskFull() && next.commitBytes > config.SegmentBytes ||
+		next.commitBytes > b.engine.log.GetCommitLimit() && valueBytes > 0 && !b.engine.log.CanPlace(next.items, b.getUnallocatedBytes)
 	return !isTooLarge && !b.isQueueFull(next.usesReserve || next.urgentCount > 0 || valueBytes == 0) && (next.growthBytes <= 0 || usedBytes+next.growthBytes <= limitBytes)
 }
 

@@ -121,3 +121,43 @@ func TestArchiveGetsTheSpaceOfTheLogsSpareSegments(t *testing.T) {
 	f.Advance(time.Minute)
 	require.Empty(t, f.GetFault())
 }
+
+func TestRepeatedLargeWriteThatNoSegmentCanTakeBlocksNoOtherWrite(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.disk.LimitBytes = f.disk.GetSizeBytes() + 4*segmentBytes
+	for range 50 {
+		f.Write(func(err error) { require.ErrorIs(t, err, store.ErrFull) }, store.Operation{Key: "large", Value: make([]byte, 4*segmentBytes)})
+		require.NoError(t, f.commit(newPut(fmt.Sprint(f.Now()), "value")))
+		require.Empty(t, f.GetFault())
+		f.Advance(100 * time.Millisecond)
+	}
+}
+
+func TestArchiveTakesABacklogThatIsLargerThanTheFreeSpace(t *testing.T) {
+	f := newRealFixture(t, 1, store.Config{SegmentBytes: 128 << 10, Counters: mesh.Counters{}})
+	f.directory.failingExtension = ".data"
+	for index := range 400 {
+		require.NoError(t, f.commit(store.Operation{Key: fmt.Sprint(index), Value: make([]byte, 10_000), Archive: true}))
+	}
+	f.directory.failingExtension, f.directory.limitBytes = "", f.directory.getSizeBytes()+2<<20
+	f.Advance(time.Minute)
+	require.Empty(t, f.GetFault())
+	require.EqualValues(t, 400, f.config.Counters["store_archived_records"])
+}
+
+func TestIdleLogRemovesItsDeadFiles(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	var deletions []store.Operation
+	for index := range 10 {
+		require.NoError(t, f.commit(store.Operation{Key: fmt.Sprint("input/", index), Value: make([]byte, 6*segmentBytes)}, newPut(fmt.Sprint(index), "kept")))
+		deletions = append(deletions, newDelete(fmt.Sprint("input/", index)))
+	}
+	require.NoError(t, f.commit(deletions...))
+	f.Advance(10 * time.Second)
+	require.Less(t, f.disk.GetSizeBytes(), int64(20*segmentBytes))
+	commitCount := f.config.Counters["store_commits"]
+	f.Advance(time.Minute)
+	require.Equal(t, commitCount, f.config.Counters["store_commits"])
+	f.cutPowerAndReopen()
+	require.Len(t, scanAll(f), 10)
+}

@@ -31,6 +31,11 @@ func (s *countingSystem) Open(name string) (files.File, error) {
 	return countingFile{file, s}, err
 }
 
+func (s *countingSystem) OpenUncached(name string) (files.File, error) {
+	file, err := s.System.OpenUncached(name)
+	return countingFile{file, s}, err
+}
+
 type countingFile struct {
 	files.File
 	system *countingSystem

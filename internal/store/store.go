@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/store/entry"
 	"github.com/vuhara/swarmnet/internal/store/files"
 	"github.com/vuhara/swarmnet/internal/store/wal"
 )
@@ -33,6 +34,10 @@ const (
 	MaxUrgentBytes      = 4<<10 + 512
 	urgentOverheadBytes = 768
 )
+
+// BackupMarker is a part of the key of each record that repeats another one. The store keeps such values on pages
+// of their own, so one bad sector cannot cost both.
+const BackupMarker = entry.BackupMarker
 
 // Record is a key and its value, which the reader must not modify.
 type Record struct {
@@ -107,6 +112,9 @@ type Store interface {
 	// are synced to disk, or with an error if they were not applied. A write with a nil done starts no
 	// sync of its own and becomes durable within about a second. Deletions succeed on a full store.
 	Write(done func(error), operations ...Operation)
+	// WriteBlocking is Write for a Migration: it blocks until operations are synced or refused, and ignores the
+	// capacity. It is called only while a node starts. After an error, that start must fail.
+	WriteBlocking(operations ...Operation) error
 	// Get returns the value of the latest write to key, synced or not, which the caller must not modify.
 	// Only ErrNotFound means that there is none; the other errors are ErrCorrupt and ErrUnreadable.
 	Get(key string) ([]byte, error)

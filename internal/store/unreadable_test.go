@@ -30,6 +30,11 @@ func (s failingReadSystem) Open(name string) (files.File, error) {
 	return failingReadFile{file, s, name}, err
 }
 
+func (s failingReadSystem) OpenUncached(name string) (files.File, error) {
+	file, err := s.System.OpenUncached(name)
+	return failingReadFile{file, s, name}, err
+}
+
 type failingReadFile struct {
 	files.File
 	system failingReadSystem

@@ -14,6 +14,7 @@ type write struct {
 	err   error
 	// isAwaited makes the write start a commit.
 	isAwaited, usesReserve bool
+	isBlocking             bool // see WriteBlocking
 	urgentCount            int64
 	// commitBytes is the write's share of a commit, and growthBytes its change to the size of the live records.
 	commitBytes, growthBytes int64
@@ -75,7 +76,13 @@ func (q *writeQueue) selectBatch(limitBytes int64) (items []*wal.Item, writeCoun
 // Write implements Store. The only error that done receives is ErrFull: an I/O error is retried,
 // because the operations may have reached the disk.
 func (e *Engine) Write(done func(error), operations ...Operation) {
-	next, syncsNow := write{items: make([]*wal.Item, len(operations)), done: done, isAwaited: done != nil, queuedAt: e.config.Scheduler.Now()}, false
+	next, syncsNow := e.newWrite(done, operations)
+	e.enqueueWrite(next)
+	e.committer.scheduleCommit(syncsNow && next.isAwaited)
+}
+
+func (e *Engine) newWrite(done func(error), operations []Operation) (next write, syncsNow bool) {
+	next = write{items: make([]*wal.Item, len(operations)), done: done, isAwaited: done != nil, queuedAt: e.config.Scheduler.Now()}
 	for index, operation := range operations {
 		item := &wal.Item{Entry: entry.Entry{Key: operation.Key, Value: operation.Value}, IsArchived: operation.Archive}
 		if operation.Delete {
@@ -87,8 +94,7 @@ func (e *Engine) Write(done func(error), operations ...Operation) {
 		next.items[index], next.isAwaited = item, next.isAwaited && !operation.IsLazy
 		next.usesReserve, syncsNow = next.usesReserve || operation.UseReserve, syncsNow || operation.SyncNow
 	}
-	e.enqueueWrite(next)
-	e.committer.scheduleCommit(syncsNow && next.isAwaited)
+	return next, syncsNow
 }
 
 // enqueueWrite admits or refuses next. A refused write with a callback stays queued to keep the order of callbacks.
@@ -107,7 +113,7 @@ func (e *Engine) enqueueWrite(next write) {
 	}
 	if !e.space.admitsWrite(&next, valueBytes) {
 		e.config.Counters["store_refused_writes"]++
-		next = write{done: next.done, err: ErrFull, isAwaited: next.done != nil, queuedAt: next.queuedAt}
+		next = write{done: next.done, err: ErrFull, isAwaited: next.done != nil, isBlocking: next.isBlocking, queuedAt: next.queuedAt}
 	}
 	if next.done != nil || len(next.items) > 0 {
 		e.queue.pushWrite(next)
@@ -124,8 +130,15 @@ func (e *Engine) readmitQueue() {
 // finishWrites removes the first count writes, which are synced or refused, and runs their callbacks.
 func (e *Engine) finishWrites(count int) {
 	finished := e.queue.popWrites(count)
+	if len(e.deferredWrites) > 0 {
+		finished, e.deferredWrites = append(e.deferredWrites, finished...), nil
+	}
 	for _, queued := range finished {
-		if queued.done != nil && !e.isClosed {
+		switch {
+		case queued.done == nil || e.isClosed:
+		case e.isBlocking && !queued.isBlocking:
+			e.deferredWrites = append(e.deferredWrites, queued)
+		default:
 			queued.done(queued.err)
 		}
 	}

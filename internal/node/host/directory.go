@@ -4,9 +4,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -105,6 +107,15 @@ func (d directory) Open(name string) (files.File, error) {
 	return storeFile{handle}, nil
 }
 
+func (d directory) OpenUncached(name string) (files.File, error) {
+	handle, err := os.Open(filepath.Join(d.Name(), name))
+	if err != nil {
+		return nil, err
+	}
+	bypassPageCache(handle)
+	return uncachedFile{storeFile{handle}}, nil
+}
+
 func (d directory) Remove(name string) error { return os.Remove(filepath.Join(d.Name(), name)) }
 
 func (d directory) Rename(oldName, newName string) error {
@@ -131,4 +142,34 @@ func (f storeFile) GetSize() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+// uncachedChunkBytes bounds one direct read, for which a sync may have to wait.
+const uncachedChunkBytes = 128 << 10
+
+var uncachedChunks = sync.Pool{New: func() any { return (*[uncachedChunkBytes]byte)(files.NewAlignedBuffer(uncachedChunkBytes)) }}
+
+// uncachedFile reads any range of a file with direct I/O, which takes only whole pages.
+type uncachedFile struct{ storeFile }
+
+func (f uncachedFile) ReadAt(buffer []byte, offset int64) (count int, _ error) {
+	chunk := uncachedChunks.Get().(*[uncachedChunkBytes]byte)
+	defer uncachedChunks.Put(chunk)
+	for count < len(buffer) {
+		start := offset + int64(count)
+		skippedBytes := start % files.PageBytes
+		pages := chunk[:min(uncachedChunkBytes, files.AlignUp(skippedBytes+int64(len(buffer)-count), files.PageBytes))]
+		readBytes, err := unix.Pread(int(f.Fd()), pages, start-skippedBytes)
+		switch {
+		case errors.Is(err, unix.EINTR):
+		case errors.Is(err, unix.EINVAL) && restorePageCache(f.File): // the disk has larger blocks
+		case err != nil:
+			return count, &os.PathError{Op: "read", Path: f.Name(), Err: err}
+		case int64(readBytes) <= skippedBytes:
+			return count, io.EOF
+		default:
+			count += copy(buffer[count:], pages[skippedBytes:readBytes])
+		}
+	}
+	return count, nil
 }

@@ -32,5 +32,23 @@ func syncData(file *os.File) error {
 	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
 }
 
-// bypassPageCache has no effect on a file system without direct I/O.
-func bypassPageCache(file *os.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+// bypassPageCache turns direct I/O on. On a file system without it, the file's clean pages are evicted instead.
+func bypassPageCache(file *os.File) {
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
+		evictPages(file)
+	}
+}
+
+// restorePageCache turns direct I/O off, and reports whether it was on.
+func restorePageCache(file *os.File) bool {
+	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+	if err != nil || flags&unix.O_DIRECT == 0 {
+		return false
+	}
+	evictPages(file)
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags&^unix.O_DIRECT)
+	return err == nil
+}
+
+// evictPages has no effect on a file system without a page cache.
+func evictPages(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }

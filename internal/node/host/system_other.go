@@ -19,3 +19,5 @@ func readSuspendedTime() time.Duration { return 0 }
 func syncData(file *os.File) error { return file.Sync() }
 
 func bypassPageCache(*os.File) {}
+
+func restorePageCache(*os.File) bool { return false }

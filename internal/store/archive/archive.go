@@ -45,6 +45,9 @@ type Archive struct {
 	verifyCount int
 	// unreadableFiles are the data files that Compact skips until the next Verify.
 	unreadableFiles []uint64
+	// unwritableFile is the latest data file on which an append failed with an I/O error. It takes no more records.
+	unwritableFile uint64
+	isTruncated    bool
 
 	hasRecords    atomic.Bool
 	loss          atomic.Pointer[string]
@@ -60,10 +63,17 @@ func Open(config Config, mustExist bool) (*Archive, error) {
 		return nil, errors.Join(err, a.Close())
 	}
 	a.publishVersion(a.current)
-	if !a.manifest.hadEqualCopies {
-		_ = a.saveManifest() // On a full disk the archive is readable all the same, and Apply repeats this.
-	}
 	return a, nil
+}
+
+// RepairManifest makes both copies of the manifest equal after Open. On a full disk the archive is readable all the
+// same, and Apply repeats this.
+func (a *Archive) RepairManifest() {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	if !a.manifest.hadEqualCopies {
+		_ = a.saveManifest()
+	}
 }
 
 // Usage is the size of an archive.
@@ -95,6 +105,16 @@ func (a *Archive) GetCheckpoint() uint64 {
 	return a.current.checkpoint
 }
 
+// GetGeneration returns the number of the durable version. It grows with each change.
+func (a *Archive) GetGeneration() uint64 {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	return a.manifest.savedGeneration
+}
+
+// IsTruncated reports whether Open found a data file missing, or too short for its live records.
+func (a *Archive) IsTruncated() bool { return a.isTruncated }
+
 // HasRecords reports whether a read would access the disk. It does not block.
 func (a *Archive) HasRecords() bool { return a.hasRecords.Load() }
 
@@ -115,30 +135,6 @@ func (a *Archive) countIncident(err error) {
 	if err != nil {
 		a.incidentCount.Add(1)
 	}
-}
-
-// Verify reads the next file in turn, the newest data file first, so that damage is found before a reader meets it.
-func (a *Archive) Verify() {
-	a.writeMutex.Lock()
-	defer a.writeMutex.Unlock()
-	dataFiles, indexes := a.current.dataFiles, a.current.indexes
-	if a.isClosed {
-		return
-	}
-	a.unreadableFiles = nil
-	_ = a.saveManifest() // Apply reports a failure that lasts.
-	if len(dataFiles) == 0 {
-		return
-	}
-	position := a.verifyCount % (len(dataFiles) + len(indexes))
-	a.verifyCount++
-	var err error
-	if position < len(dataFiles) {
-		_, _, err = a.readLiveRecords(dataFiles[len(dataFiles)-1-position])
-	} else {
-		err = a.visitReferences(indexes[position-len(dataFiles):][:1], "", false, func(reference) bool { return true })
-	}
-	a.countIncident(err)
 }
 
 // publishVersion shows next to readers. It is durable after saveManifest.

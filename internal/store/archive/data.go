@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/vuhara/swarmnet/internal/store/entry"
@@ -74,44 +75,63 @@ func (a *Archive) reportDamage(file *dataFile) {
 }
 
 // readRecord returns the live record of target, which has the kind Lost if it is damaged.
-func (a *Archive) readRecord(target reference) (entry.Entry, error) {
+func (a *Archive) readRecord(target reference) (_ entry.Entry, isIntact bool, _ error) {
 	file, data := a.current.findDataFile(target.address.getFileNumber()), make([]byte, target.sizeBytes)
 	err := files.ReadPadded(file.file, data, target.address.getOffset())
 	if err != nil {
-		return entry.Entry{}, err
+		return entry.Entry{}, false, err
 	}
 	record, isIntact := decodeRecord(data, target.address)
 	if !isIntact || record.Key != target.key {
 		a.reportDamage(file)
-		return entry.Entry{Key: target.key, Kind: entry.Lost}, nil
+		return entry.Entry{Key: target.key, Kind: entry.Lost}, false, nil
 	}
-	return record.Entry, nil
+	return record.Entry, true, nil
 }
 
 // readLiveRecords returns the intact live records of file, and whether they are all of its live records.
 func (a *Archive) readLiveRecords(file dataFile) (records []locatedEntry, isComplete bool, err error) {
-	data := make([]byte, file.sizeBytes)
-	err = files.ReadPadded(file.file, data, 0)
+	records, isComplete, err = file.decodeLiveRecords(file.file)
+	if err == nil && !isComplete {
+		a.reportDamage(&file)
+	}
+	return records, isComplete, err
+}
+
+// decodeLiveRecords is readLiveRecords for the contents of source, without a report.
+func (f *dataFile) decodeLiveRecords(source files.File) (records []locatedEntry, isComplete bool, err error) {
+	data := make([]byte, f.sizeBytes)
+	err = files.ReadPadded(source, data, 0)
 	if err != nil {
 		return nil, false, err
 	}
-	missingBytes := file.getLiveBytes()
-	for offset := int64(0); offset < file.sizeBytes; {
-		record, isIntact := decodeRecord(data[offset:], newAddress(file.number, offset))
+	missingBytes := f.getLiveBytes()
+	for offset := int64(0); offset < f.sizeBytes; {
+		record, isIntact := decodeRecord(data[offset:], newAddress(f.number, offset))
 		if !isIntact {
 			offset++
 			continue
 		}
 		sizeBytes := record.getReference().sizeBytes
-		if file.isLive(offset) {
+		if f.isLive(offset) {
 			records, missingBytes = append(records, record), missingBytes-sizeBytes
 		}
 		offset += sizeBytes
 	}
-	if missingBytes > 0 {
-		a.reportDamage(&file)
-	}
 	return records, missingBytes == 0, nil
+}
+
+// appendSorted is appendRecords with the backups in blocks of their own. The references are sorted too.
+func (a *Archive) appendSorted(next *version, sorted []entry.Entry) (references []reference, _ error) {
+	for _, isBackup := range []bool{false, true} {
+		selected := slices.DeleteFunc(slices.Clone(sorted), func(candidate entry.Entry) bool { return candidate.IsBackup() != isBackup })
+		added, err := a.appendRecords(next, selected)
+		if err != nil {
+			return nil, err
+		}
+		references = append(references, added...)
+	}
+	return selectNewest(references), nil
 }
 
 // appendRecords writes entries to the newest data file of next, and to new ones, and syncs them.
@@ -130,8 +150,12 @@ func (a *Archive) appendRecords(next *version, entries []entry.Entry) (reference
 		padding := extent{writer.getOffset(), files.AlignUp(writer.getOffset(), a.config.BlockBytes)}
 		target.sizeBytes = padding.end
 		target.markDead(padding)
+		writer.buffer = files.PadToBlock(writer.buffer, writer.flushedBytes, a.config.BlockBytes)
 		err = writer.flushChunk()
 		if err != nil {
+			if !files.IsDiskFull(a.config.FileSystem, err) {
+				a.unwritableFile = target.number
+			}
 			return nil, err
 		}
 	}
@@ -144,7 +168,7 @@ func (a *Archive) openTail(next *version) (*dataFile, error) {
 		tail := &next.dataFiles[count-1]
 		// After a newer file was deleted, an append to this one would fall into the addresses of an index.
 		isNewest := len(next.indexes) == 0 || next.indexes[len(next.indexes)-1].lastAddress < newAddress(tail.number, tail.sizeBytes)
-		if isNewest && tail.sizeBytes < a.config.FileBytes && tail.getLiveBytes() > 0 && !tail.isDamaged.Load() {
+		if isNewest && tail.sizeBytes < a.config.FileBytes && tail.getLiveBytes() > 0 && !tail.isDamaged.Load() && tail.number != a.unwritableFile {
 			return tail, nil
 		}
 	}

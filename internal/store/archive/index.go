@@ -122,9 +122,13 @@ func (w *indexWriter) appendRoot() (rootOffset int64) {
 	return rootOffset
 }
 
+func (f *indexFile) getRoot() reference {
+	return reference{address: address(f.rootOffset), sizeBytes: f.sizeBytes - f.rootOffset}
+}
+
 // loadRoot sets the source of index, whose blocks are in file.
 func (a *Archive) loadRoot(index *indexFile, file files.File) error {
-	blocks, err := readBlock(file, reference{address: address(index.rootOffset), sizeBytes: index.sizeBytes - index.rootOffset})
+	blocks, err := readBlock(file, index.getRoot())
 	contents := &indexContents{reader: file, blocks: blocks}
 	index.source = newIndexSource(contents)
 	if err != nil {

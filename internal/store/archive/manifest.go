@@ -20,7 +20,10 @@ const manifestSlackBlockCount = 8
 type manifest struct {
 	config     Config
 	generation uint64
-	fileBytes  [2]int64
+	// savedGeneration is the latest one that was loaded, or that both copies have had.
+	savedGeneration uint64
+	hasBadPage      [2]bool
+	fileBytes       [2]int64
 	// newestCopy is known to be intact, so it is overwritten second.
 	newestCopy int
 	// isCurrent is set while both copies hold the published version, and isListed once their names are durable.
@@ -83,13 +86,8 @@ func (m *manifest) loadNewest(names []string) (newest *version, err error) {
 		if !slices.Contains(names, name) {
 			continue
 		}
-		file, err := m.config.FileSystem.Open(name)
-		if err != nil {
-			return nil, err
-		}
-		data, _, readErr := files.ReadAll(file)
-		readErrors = errors.Join(readErrors, readErr, file.Close())
-		decoded, generation := decodeVersion(data)
+		decoded, generation, readErr := m.readCopy(position)
+		readErrors = errors.Join(readErrors, readErr)
 		m.hadEqualCopies = decoded != nil && generation == m.generation
 		if generation > m.generation {
 			newest, m.generation, m.newestCopy = decoded, generation, position
@@ -98,11 +96,32 @@ func (m *manifest) loadNewest(names []string) (newest *version, err error) {
 	if newest == nil {
 		return nil, readErrors
 	}
-	m.isNewestUnsynced = true
+	m.isNewestUnsynced, m.savedGeneration = true, m.generation
 	if m.hadEqualCopies {
 		return newest, nil
 	}
 	return newest, m.syncNewest()
+}
+
+// readCopy reads the medium, because the page cache keeps the data of a failed sync.
+func (m *manifest) readCopy(position int) (v *version, generation uint64, err error) {
+	data, badPageOffsets, err := files.ReadAllUncached(m.config.FileSystem, manifestNames[position])
+	m.hasBadPage[position] = len(badPageOffsets) > 0
+	v, generation = decodeVersion(data)
+	return v, generation, err
+}
+
+// verifyCopies makes the next save replace a copy that is damaged or missing, before it touches the other.
+func (m *manifest) verifyCopies() {
+	if !m.isCurrent {
+		return
+	}
+	for position := range manifestNames {
+		if _, generation, _ := m.readCopy(position); generation != m.generation {
+			m.isCurrent, m.isListed, m.newestCopy = false, false, 1-position
+		}
+		m.isCurrent = m.isCurrent && !m.hasBadPage[position]
+	}
 }
 
 func (m *manifest) syncNewest() error {
@@ -123,19 +142,37 @@ func (m *manifest) saveVersion(v *version) error {
 		return err
 	}
 	m.generation++
-	data := encodeVersion(v, m.generation)
+	data := files.PadToBlock(encodeVersion(v, m.generation), 0, m.config.BlockBytes)
 	for range manifestNames {
 		err = m.writeCopy(1-m.newestCopy, data)
+		if err != nil || m.hasBadPage[1-m.newestCopy] {
+			err = m.replaceCopy(1-m.newestCopy, data, err)
+		}
+		if err == nil && !m.isListed {
+			err = m.config.FileSystem.Sync()
+		}
 		if err != nil {
 			return err
 		}
 		m.newestCopy = 1 - m.newestCopy
 	}
-	if !m.isListed {
-		err = m.config.FileSystem.Sync()
+	m.isCurrent, m.isListed, m.savedGeneration = true, true, m.generation
+	return nil
+}
+
+// replaceCopy writes a copy to a new file, since the old one may have a bad sector. On a full disk it keeps the old
+// file, whose space another program could take, and returns writeErr, which is the result of the write to that file.
+func (m *manifest) replaceCopy(position int, data []byte, writeErr error) error {
+	fileSystem := m.config.FileSystem
+	freeBytes, err := fileSystem.GetFreeBytes()
+	if err != nil || freeBytes < int64(len(data))+m.config.FileBytes || files.IsDiskFull(fileSystem, writeErr) {
+		return writeErr
 	}
-	m.isCurrent, m.isListed = err == nil, err == nil
-	return err
+	m.isListed, m.hasBadPage[position] = false, false
+	if fileSystem.Remove(manifestNames[position]) != nil {
+		return writeErr
+	}
+	return m.writeCopy(position, data)
 }
 
 func (m *manifest) writeCopy(position int, data []byte) error {
@@ -175,7 +212,7 @@ func (a *Archive) removeUnlisted() (err error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
 		delete(a.openFiles, name)
-		err = errors.Join(err, unlisted[name].Close(), a.config.FileSystem.Remove(name))
+		err = errors.Join(err, unlisted[name].Close(), files.RemoveIfPresent(a.config.FileSystem, name))
 	}
 	return err
 }

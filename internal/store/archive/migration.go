@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -45,6 +46,18 @@ type boltImport struct {
 	batch       map[string]entry.Entry
 	batchBytes  int64
 	err         error
+}
+
+// GetFormat2Bytes returns the size of the format 2 archive in fileSystem, or 0 if there is none.
+func GetFormat2Bytes(fileSystem files.System) (sizeBytes int64, err error) {
+	err = files.ReadUncached(fileSystem, boltName, func(file files.File) (err error) {
+		sizeBytes, err = file.GetSize()
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return sizeBytes, err
 }
 
 // MigrateFormat2 moves the records of a format 2 archive, if there is one, into a. After an error or a

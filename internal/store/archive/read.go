@@ -130,17 +130,28 @@ func (a *Archive) visitReferences(indexes []indexFile, start string, isDescendin
 
 // Get returns the state of key. Its kind is Deletion if the key has no record. The only error is
 // files.ErrUnreadable.
-func (a *Archive) Get(key string) (found entry.Entry, err error) {
+func (a *Archive) Get(key string) (entry.Entry, error) {
+	found, _, err := a.findRecord(key)
+	return found, err
+}
+
+// HasIntactRecord reports whether key has a value, or a record that says that its value was lost earlier.
+func (a *Archive) HasIntactRecord(key string) (bool, error) {
+	_, isIntact, err := a.findRecord(key)
+	return isIntact, err
+}
+
+func (a *Archive) findRecord(key string) (found entry.Entry, isIntact bool, err error) {
 	found = entry.Entry{Key: key, Kind: entry.Deletion}
 	err = a.runRead(func() error {
 		// A descending cursor never reads a second block to find that a key is absent.
 		live, index, err := a.findLive(a.newCursors(a.current.indexes, true), key)
 		if index != nil {
-			found, err = a.readRecord(live)
+			found, isIntact, err = a.readRecord(live)
 		}
 		return err
 	})
-	return found, err
+	return found, isIntact, err
 }
 
 // ReadBatch returns the records from start on, inclusively, for as long as accept returns true for their key
@@ -156,7 +167,7 @@ func (a *Archive) ReadBatch(start string, isDescending bool, accept func(key str
 				return false
 			}
 			var record entry.Entry
-			record, recordErr = a.readRecord(next)
+			record, _, recordErr = a.readRecord(next)
 			if recordErr == nil {
 				batch = append(batch, record)
 			}

@@ -66,6 +66,11 @@ func (a *Archive) openListed() (err error) {
 		if err != nil {
 			return err
 		}
+		sizeBytes, err := listed.file.GetSize()
+		if err != nil {
+			return err
+		}
+		a.isTruncated = a.isTruncated || sizeBytes < listed.getLiveEnd()
 	}
 	for position := range a.current.indexes {
 		listed := &a.current.indexes[position]

@@ -92,3 +92,11 @@ func (f *dataFile) isLive(offset int64) bool {
 }
 
 func (f *dataFile) getLiveBytes() int64 { return f.sizeBytes - f.deadBytes }
+
+// getLiveEnd returns the offset after the last live record.
+func (f *dataFile) getLiveEnd() int64 {
+	if last := len(f.dead) - 1; last >= 0 && f.dead[last].end == f.sizeBytes {
+		return f.dead[last].start
+	}
+	return f.sizeBytes
+}

@@ -79,10 +79,16 @@ func (a *Archive) runWrite(change func(next *version) error) error {
 	return a.saveManifest()
 }
 
+// GetAvailableBytes returns the size of the entries that Apply would take now.
+func (a *Archive) GetAvailableBytes() int64 {
+	spareBytes, _ := a.checkSpace(nil, 0) // after an error it is negative
+	return spareBytes - a.config.FileBytes
+}
+
 // checkSpace returns the free space that adding entries would leave, or files.ErrNoSpace if that is less than keptBytes.
 func (a *Archive) checkSpace(entries []entry.Entry, keptBytes int64) (int64, error) {
 	spareBytes, err := a.config.FileSystem.GetFreeBytes()
-	spareBytes -= 2 * a.config.BlockBytes
+	spareBytes -= 3 * a.config.BlockBytes
 	for _, added := range entries {
 		spareBytes -= added.GetSizeBytes()
 	}
@@ -112,7 +118,7 @@ func (a *Archive) removeKeys(next *version, sorted []entry.Entry) error {
 
 // addEntries writes sorted and its index. It merges older indexes into that, as far as spareBytes allows.
 func (a *Archive) addEntries(next *version, sorted []entry.Entry, spareBytes int64) error {
-	references, err := a.appendRecords(next, sorted)
+	references, err := a.appendSorted(next, sorted)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 // Package entry defines the state of one key, as the log and the archive store it.
 package entry
 
+import "strings"
+
 // Kind says what an Entry holds. The values are part of the disk format.
 type Kind byte
 
@@ -24,3 +26,10 @@ type Entry struct {
 
 // GetSizeBytes returns the space that e takes on disk.
 func (e *Entry) GetSizeBytes() int64 { return int64(2*len(e.Key)+len(e.Value)) + overheadBytes }
+
+// BackupMarker is a part of the key of each record that repeats another one. No page holds both a value with such a
+// key and one without, so one bad sector cannot cost both.
+const BackupMarker = "backup/"
+
+// IsBackup reports whether the key has BackupMarker.
+func (e *Entry) IsBackup() bool { return strings.Contains(e.Key, BackupMarker) }

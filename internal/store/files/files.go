@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -23,6 +25,9 @@ type System interface {
 	List() ([]string, error)
 	// Open opens a file for reading and writing, and creates it if it does not exist.
 	Open(name string) (File, error)
+	// OpenUncached opens an existing file for reads that bypass the page cache, which can hide damage to the medium
+	// and still has the data of a failed sync. A missing file gives fs.ErrNotExist.
+	OpenUncached(name string) (File, error)
 	// Rename changes the name of a file, which may be open.
 	Rename(oldName, newName string) error
 	// Remove deletes a file.
@@ -46,6 +51,48 @@ type File interface {
 	GetSize() (int64, error)
 	// Sync makes earlier writes durable.
 	Sync() error
+}
+
+// ReadUncached calls read with the file of System.OpenUncached.
+func ReadUncached(system System, name string, read func(File) error) error {
+	file, err := system.OpenUncached(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(file), file.Close())
+}
+
+// ReadAllUncached is ReadAll for the file of System.OpenUncached.
+func ReadAllUncached(system System, name string) (data []byte, badPageOffsets []int64, err error) {
+	err = ReadUncached(system, name, func(file File) (err error) {
+		data, badPageOffsets, err = ReadAll(file)
+		return err
+	})
+	return data, badPageOffsets, err
+}
+
+// ListPresent returns a function that reports whether system has a file now. If the directory cannot be read, every
+// file counts as present.
+func ListPresent(system System) (isPresent func(name string) bool) {
+	names, err := system.List()
+	return func(name string) bool {
+		_, isListed := slices.BinarySearch(names, name)
+		return isListed || err != nil && !errors.Is(err, fs.ErrNotExist)
+	}
+}
+
+// RemoveIfPresent is System.Remove, for which a missing file is no error.
+func RemoveIfPresent(system System, name string) error {
+	err := system.Remove(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// IsDiskFull reports whether err means that system lacks space.
+func IsDiskFull(system System, err error) bool {
+	return errors.Is(err, ErrNoSpace) || system.IsNoSpaceError(err)
 }
 
 // ReadPadded fills buffer from offset, with zeros for bad pages and beyond the end of the file. Both
@@ -106,6 +153,13 @@ func ParseName(name, extension string) (number uint64, isValid bool) {
 // AlignUp rounds sizeBytes up to a multiple of blockBytes.
 func AlignUp(sizeBytes, blockBytes int64) int64 {
 	return (sizeBytes + blockBytes - 1) / blockBytes * blockBytes
+}
+
+// PadToBlock appends zeros to data, which belongs at offset, up to a multiple of blockBytes in the file. A write of a
+// part of a page must read the page first, so it fails on a bad sector, which a write of the whole page replaces.
+func PadToBlock(data []byte, offset, blockBytes int64) []byte {
+	end := offset + int64(len(data))
+	return append(data, make([]byte, AlignUp(end, blockBytes)-end)...)
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -28,41 +28,69 @@ func (e *BadPagesError) Error() string {
 	return fmt.Sprintf("%d pages are unreadable, the first at offset %d", len(e.Offsets), e.Offsets[0])
 }
 
-func newAlignedPage() []byte {
-	buffer := make([]byte, 2*PageBytes)
-	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%PageBytes:][:PageBytes]
+// NewAlignedBuffer returns a buffer that direct I/O accepts.
+func NewAlignedBuffer(sizeBytes int) []byte {
+	buffer := make([]byte, sizeBytes+PageBytes)
+	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%PageBytes:][:sizeBytes]
 }
 
 // WithSalvage returns a view of system whose reads tell bad pages from a disk that fails for a while. The former
 // give a *BadPagesError, and the latter its own error. A read that fails at first increments failureCount, even
 // if a retry succeeds. See journal/storage-engine.md.
-func WithSalvage(system System, failureCount *atomic.Uint64) System {
-	return &salvagingSystem{System: system, failureCount: failureCount}
+func WithSalvage(system System, failureCount *atomic.Uint64) *SalvagingSystem {
+	return &SalvagingSystem{System: system, failureCount: failureCount}
 }
 
-type salvagingSystem struct {
+// SalvagingSystem is the result of WithSalvage.
+type SalvagingSystem struct {
 	System
 	failureCount *atomic.Uint64
 	probeMutex   sync.Mutex
 }
 
-func (s *salvagingSystem) Open(name string) (File, error) {
-	file, err := s.System.Open(name)
+// Open implements System.
+func (s *SalvagingSystem) Open(name string) (File, error) {
+	return s.wrapFile(s.System.Open, name)
+}
+
+// OpenUncached implements System.
+func (s *SalvagingSystem) OpenUncached(name string) (File, error) {
+	return s.wrapFile(s.System.OpenUncached, name)
+}
+
+func (s *SalvagingSystem) wrapFile(open func(string) (File, error), name string) (File, error) {
+	file, err := open(name)
 	if err != nil {
 		return nil, err
 	}
-	return salvagingFile{file, s}, nil
+	return salvagingFile{file, s, name}, nil
 }
 
-// probeDisk writes a page, syncs it and reads it back.
-func (s *salvagingSystem) probeDisk() error {
+// isDiskWorking tests the disk apart from the file suspectName. A full disk cannot take the probe, so the first page
+// of another file is read instead.
+func (s *SalvagingSystem) isDiskWorking(suspectName string) bool {
+	err := s.ProbeDisk()
+	if !s.IsNoSpaceError(err) {
+		return err == nil
+	}
+	names, _ := s.List() // without names, the test fails
+	readFirstPage := func(file File) error {
+		_, err := file.ReadAt(make([]byte, PageBytes), 0)
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == suspectName })
+	return slices.ContainsFunc(names, func(name string) bool { return ReadUncached(s.System, name, readFirstPage) == nil })
+}
+
+// ProbeDisk writes a page, syncs it and reads it back.
+func (s *SalvagingSystem) ProbeDisk() error {
 	s.probeMutex.Lock()
 	defer s.probeMutex.Unlock()
 	file, err := s.System.Open(ProbeName)
 	if err != nil {
 		return err
 	}
-	page := newAlignedPage()
+	page := NewAlignedBuffer(PageBytes)
 	writeErr := WriteAndSync(file, page, 0)
 	_, readErr := file.ReadAt(page, 0)
 	return errors.Join(writeErr, readErr, file.Close(), s.Remove(ProbeName))
@@ -70,7 +98,8 @@ func (s *salvagingSystem) probeDisk() error {
 
 type salvagingFile struct {
 	File
-	system *salvagingSystem
+	system *SalvagingSystem
+	name   string
 }
 
 func isReadFailure(err error) bool { return err != nil && !errors.Is(err, io.EOF) }
@@ -120,5 +149,5 @@ func (f salvagingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 // passesProbe reports whether the disk works, and the file answers a read that needs none of its pages.
 func (f salvagingFile) passesProbe(sizeBytes int64) bool {
 	_, err := f.File.ReadAt(make([]byte, 1), AlignUp(sizeBytes, PageBytes))
-	return !isReadFailure(err) && f.system.probeDisk() == nil
+	return !isReadFailure(err) && f.system.isDiskWorking(f.name)
 }

@@ -27,13 +27,29 @@ func (l *Log) getRequiredBytes(items []*Item) int64 {
 		frameBytes += item.getInventoryBytes() + int64(len(item.Value))
 		sealBytes += item.getInventoryBytes()
 	}
+	if slices.ContainsFunc(items, (*Item).IsBackup) {
+		frameBytes += files.PageBytes
+	}
 	return l.alignToBlock(frameBytes) + l.alignToBlock(sealBytes)
+}
+
+// CanPlace reports whether items fit a segment of the usual size or one that exists, or else whether a disk with
+// getFreeBytes can take a segment for them.
+func (l *Log) CanPlace(items []*Item, getFreeBytes func() int64) bool {
+	requiredBytes := l.getRequiredBytes(items)
+	return !l.isOversized(requiredBytes) || l.findSegment(requiredBytes) != nil ||
+		!l.lacksLargeSegment && l.getFirstFrameOffset()+requiredBytes <= getFreeBytes()
 }
 
 // PlanCommit returns a job that appends items as one frame, adds them to the table and calls done; or a job
 // that makes space for that, and does not call done. It returns nil if the disk is full and nothing fits.
 func (l *Log) PlanCommit(items []*Item, done func()) *Job {
-	relocations, relocationBytes := l.selectRelocations()
+	return l.planCommitWith(l.getRelocationLimit(), items, done)
+}
+
+// planCommitWith is PlanCommit that also moves about relocationLimitBytes of the oldest items.
+func (l *Log) planCommitWith(relocationLimitBytes int64, items []*Item, done func()) *Job {
+	relocations, relocationBytes := l.selectRelocations(relocationLimitBytes)
 	combined := slices.Concat(relocations, items)
 	requiredBytes := l.getRequiredBytes(combined)
 	// Moving a wholly live segment frees nothing. Items must not join such moves while they draw on the reserve,
@@ -42,6 +58,12 @@ func (l *Log) PlanCommit(items []*Item, done func()) *Job {
 	if target := l.findSegment(requiredBytes); target != nil && !isRestoringReserve {
 		l.relocationDebtBytes = max(0, max(l.relocationDebtBytes, relocationBytes)-l.getBackgroundRateBytes())
 		return l.planFrame(target, combined, len(relocations), done)
+	}
+	if !l.isDiskFull && l.lacksLargeSegment && len(relocations) > 0 && l.isOversized(requiredBytes) {
+		if len(items) == 0 {
+			return nil
+		}
+		return l.planCommitWith(0, items, done)
 	}
 	if !l.isDiskFull {
 		return l.planGrowth(requiredBytes)
@@ -56,7 +78,7 @@ func (l *Log) PlanCommit(items []*Item, done func()) *Job {
 }
 
 func (l *Log) newFrame(target *segment, items []*Item) *frame {
-	header := frameHeader{target.tail, l.getOldestNeeded().sequence, target.sequence, l.lastFrameNumber + 1, target.frameCount}
+	header := frameHeader{target.tail, l.getOldestNeeded().sequence, target.sequence, l.lastFrameNumber + 1, target.frameCount, l.archiveGeneration}
 	return &frame{frameHeader: header, items: items, previousInventory: l.lastInventory}
 }
 
@@ -70,17 +92,29 @@ func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, don
 	next, maxBytes := l.newFrame(target, items), l.getRequiredBytes(items)
 	hasStaleHeaders := l.hasStaleHeaders && !previousHead.isDamaged
 	var checksum uint32
+	var hasHeaderFailed bool
 	run := func() (err error) {
 		data := l.encodeFrame(target, next, maxBytes)
 		next.end, checksum = next.offset+int64(len(data)), files.UpdateChecksum(target.checksum, data)
 		if hasStaleHeaders && target == previousHead {
-			_, err = target.file.WriteAt(target.encodeHeaders(), 0)
+			_, err = target.file.WriteAt(l.encodeHeaderBlock(target), 0)
 		} else if hasStaleHeaders {
-			err = previousHead.writeHeaders()
+			err = l.writeHeaders(previousHead)
+			hasHeaderFailed = err != nil
 		}
-		return errors.Join(err, files.WriteAndSync(target.file, data, next.offset))
+		err = errors.Join(err, files.WriteAndSync(target.file, data, next.offset))
+		if err == nil && len(items) > 0 {
+			l.watermark.raiseTo(next.number)
+		}
+		return err
 	}
-	return &Job{Run: run, IsCommit: true, Complete: func(error) {
+	abandon := func() {
+		target.isDamaged = true
+		if hasHeaderFailed {
+			previousHead.isDamaged = true
+		}
+	}
+	return &Job{Run: run, IsCommit: true, Abandon: abandon, Complete: func(error) {
 		l.config.Counters["store_commits"]++
 		l.config.Counters["store_relocated_records"] += uint64(relocationCount)
 		target.tail, target.checksum, target.frameCount = next.end, checksum, next.index+1
@@ -104,7 +138,7 @@ func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, don
 // encodeFrame returns the bytes to write for next, which are at most maxBytes. It runs within a job.
 func (l *Log) encodeFrame(target *segment, next *frame, maxBytes int64) []byte {
 	data := next.appendTo(slices.Grow(l.buffer[:0], int(maxBytes)), target.salt)
-	data = append(data, make([]byte, l.alignToBlock(int64(len(data)))-int64(len(data)))...)
+	data = files.PadToBlock(data, next.offset, l.config.BlockBytes)
 	if int64(cap(data)) <= l.config.SegmentBytes {
 		l.buffer = data
 	}
@@ -112,7 +146,8 @@ func (l *Log) encodeFrame(target *segment, next *frame, maxBytes int64) []byte {
 }
 
 // PlanSeal returns a job that writes an empty frame after the latest one, or nil if that is unnecessary. The
-// seal tells recovery that the frame before it was not torn, and names its keys. The next commit overwrites it.
+// seal tells recovery that the frame before it was not torn, and names its keys. The next commit takes its number,
+// and overwrites it unless that commit starts a segment.
 func (l *Log) PlanSeal(shouldSync bool) *Job {
 	head := l.getHead()
 	if l.isSealed || head == nil || l.findSegment(l.getRequiredBytes(nil)) != head {
@@ -122,7 +157,7 @@ func (l *Log) PlanSeal(shouldSync bool) *Job {
 	return &Job{Complete: func(error) { l.isSealed = true }, Run: func() error {
 		_, err := head.file.WriteAt(l.encodeFrame(head, seal, maxBytes), seal.offset)
 		if err == nil && hasStaleHeaders {
-			_, err = head.file.WriteAt(head.encodeHeaders(), 0)
+			_, err = head.file.WriteAt(l.encodeHeaderBlock(head), 0)
 		}
 		if err != nil || !shouldSync {
 			return err

@@ -11,17 +11,19 @@ const (
 	// live data. It moves 1/backgroundRateDivisor of a segment per commit, so commits stay small.
 	backgroundGarbageDivisor = 8
 	backgroundRateDivisor    = 64
+	// An idle log shrinks until the segments before its head take twice the live data plus this slack.
+	idleSlackSegmentCount = 3
 )
 
 // PlanMaintenance returns a job that frees space on a full disk, empties a damaged segment or removes a
 // file, or nil. Routine compaction has no job: it is appended to commits.
 func (l *Log) PlanMaintenance() *Job {
-	if len(l.active) > 0 && (l.isDiskFull || l.hasDamagedSegment()) {
+	if len(l.active) > 0 && (l.isDiskFull || l.HasDamagedSegment()) {
 		target := l.findSegment(l.getRequiredBytes(nil))
 		if target != nil && l.active[0] != l.getOldestNeeded() {
 			return l.planFrame(target, nil, 0, func() {})
 		}
-		if l.hasDamagedSegment() || l.getRelocationLimit() > 0 {
+		if l.HasDamagedSegment() || l.getRelocationLimit() > 0 {
 			job := l.PlanCommit(nil, func() {})
 			if job != nil {
 				return job
@@ -31,14 +33,42 @@ func (l *Log) PlanMaintenance() *Job {
 	return l.planRemoval()
 }
 
-func (l *Log) hasDamagedSegment() bool {
+// PlanShrink returns a job that gives space of an idle log back, or nil. Such a log has no commits that compaction
+// could join, and no use for large spares.
+func (l *Log) PlanShrink(getFreeBytes func() int64) *Job {
+	if l.isDiskFull || len(l.active) == 0 {
+		return nil
+	}
+	if oldest := l.getOldestNeeded(); sumSizes(l.active[:len(l.active)-1]) > 2*l.liveBytes+idleSlackSegmentCount*l.config.SegmentBytes {
+		if oldest != l.active[0] {
+			return l.planCommitWith(0, nil, func() {})
+		}
+		if oldest.sequence <= l.sweepSequence {
+			return l.planCommitWith(l.config.SegmentBytes/4, nil, func() {})
+		}
+	}
+	if sumSizes(l.spares) <= maxSpareSegmentCount*l.config.SegmentBytes {
+		return nil
+	}
+	if len(l.spares) > ReserveSegmentCount {
+		l.ReleaseSpare()
+		return l.planRemoval()
+	}
+	if getFreeBytes() < 2*l.config.SegmentBytes {
+		return nil
+	}
+	return l.planGrowth(0) // replaces a large spare in the reserve
+}
+
+// HasDamagedSegment reports whether PlanMaintenance has live items to write again.
+func (l *Log) HasDamagedSegment() bool {
 	return slices.ContainsFunc(l.active, func(candidate *segment) bool { return candidate.isDamaged })
 }
 
 // getRelocationLimit returns how many bytes of the oldest segment's live items should move to the head
 // with the next commit.
 func (l *Log) getRelocationLimit() int64 {
-	oldest, isDamaged := l.getOldestNeeded(), l.hasDamagedSegment()
+	oldest, isDamaged := l.getOldestNeeded(), l.HasDamagedSegment()
 	if oldest == l.getHead() || l.isDiskFull && oldest.sequence > l.sweepSequence && !isDamaged {
 		return 0
 	}
@@ -61,8 +91,7 @@ func (l *Log) getRelocationLimit() int64 {
 func (l *Log) getBackgroundRateBytes() int64 { return l.config.SegmentBytes / backgroundRateDivisor }
 
 // selectRelocations returns the live items that move with the next commit, and their size.
-func (l *Log) selectRelocations() (items []*Item, sizeBytes int64) {
-	limitBytes := l.getRelocationLimit()
+func (l *Log) selectRelocations(limitBytes int64) (items []*Item, sizeBytes int64) {
 	if limitBytes == 0 {
 		return nil, 0
 	}

@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store/entry"
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
-// Disk format, version 3; migration.go has the differences of versions 1 and 2. Fixed-width integers are
+// Disk format, version 4; migration.go has the differences of versions 1 to 3. Fixed-width integers are
 // little-endian and checksums are CRC-32C.
 //
 // A segment starts with two copies of its header, at offsets 0 and 512:
@@ -24,13 +25,13 @@ import (
 //
 //	salt (8) | checksum (4) | directory length (4) | directory | values
 //
-// The checksum covers the directory. The directory holds, as varints, the fields of frameHeader, the number
+// The checksum covers the directory, and starts from the version. The directory holds, as varints, the fields of frameHeader, the number
 // of records, and for each record its key, its flags, and the length and checksum of its value. It ends with
 // the inventory of the previous frame: the offset of its values and a copy of its list of records, so a
 // damaged directory costs nothing. The salt is drawn anew whenever a file is recycled, so neither the file's
 // previous contents nor the bytes of a value can pass for a frame.
 const (
-	formatVersion      = 3
+	formatVersion      = 4
 	segmentMagic       = "SWARMLOG"
 	segmentHeaderBytes = 32
 	secondHeaderOffset = 512
@@ -40,14 +41,22 @@ const (
 	frameOverheadBytes = framePrefixBytes + 7*8
 	// recordOverheadBytes bounds the directory bytes of a record, not counting its key.
 	recordOverheadBytes = 1 + 3*binary.MaxVarintLen32
-	// archivedFlag is combined with the entry.Kind of a record.
-	archivedFlag = 0x80
+	// These flags are combined with the entry.Kind of a record. With newPageFlag, its value starts at the next page
+	// boundary. The first backup of a frame has it, and the backups follow all other records.
+	archivedFlag, newPageFlag = 0x80, 0x40
 )
 
 // ErrUnknownVersion reports a store that was written in a later format.
 var ErrUnknownVersion = errors.New("unknown store format version")
 
 func computeChecksum(data []byte) uint32 { return files.UpdateChecksum(0, data) }
+
+func computeDirectoryChecksum(directory []byte, version uint32) uint32 {
+	if version <= numberedVersion {
+		return computeChecksum(directory)
+	}
+	return files.UpdateChecksum(version, directory)
+}
 
 // segmentHeader identifies one use of a segment file. A zero sequence marks an unused file, and a zero
 // version one without an intact header.
@@ -106,6 +115,8 @@ type frameHeader struct {
 	sequence       uint64 // of the frame's segment
 	// number counts all frames of the log from 1, and index those of the segment from 0.
 	number, index uint64
+	// archiveGeneration identifies the archive that has the archived items of the segments before oldestSequence.
+	archiveGeneration uint64
 }
 
 // frame is one group commit.
@@ -122,10 +133,14 @@ type frame struct {
 func (f *frame) appendTo(data []byte, salt [8]byte) []byte {
 	start := len(data)
 	buffer := wire.Buffer(append(data, salt[:]...)).Fixed64(0).Uint(uint64(f.offset)).Uint(f.oldestSequence)
-	buffer = buffer.Uint(f.sequence).Uint(f.number).Uint(f.index).Size(len(f.items))
+	buffer = buffer.Uint(f.sequence).Uint(f.number).Uint(f.index).Uint(f.archiveGeneration).Size(len(f.items))
+	items, firstBackup := moveBackupsLast(f.items)
 	listStart := len(buffer)
-	for _, item := range f.items {
+	for _, item := range items {
 		flags := byte(item.Kind)
+		if item == firstBackup {
+			flags |= newPageFlag
+		}
 		if item.IsArchived {
 			flags |= archivedFlag
 		}
@@ -137,12 +152,30 @@ func (f *frame) appendTo(data []byte, salt [8]byte) []byte {
 	f.inventory = encodeInventory(f.offset+int64(len(buffer)-start+len(f.previousInventory)), buffer[listStart:])
 	buffer = append(buffer, f.previousInventory...)
 	directory := buffer[start+framePrefixBytes:]
-	binary.LittleEndian.PutUint32(buffer[start+8:], computeChecksum(directory))
+	binary.LittleEndian.PutUint32(buffer[start+8:], computeDirectoryChecksum(directory, formatVersion))
 	binary.LittleEndian.PutUint32(buffer[start+12:], uint32(len(directory)))
-	for _, item := range f.items {
+	for _, item := range items {
+		if item == firstBackup {
+			buffer = files.PadToBlock(buffer, f.offset-int64(start), files.PageBytes)
+		}
 		buffer = append(buffer, item.Value...)
 	}
 	return buffer
+}
+
+// moveBackupsLast keeps the order of the items of each key. firstBackup is nil if there is none.
+func moveBackupsLast(items []*Item) (ordered []*Item, firstBackup *Item) {
+	index := slices.IndexFunc(items, (*Item).IsBackup)
+	if index < 0 {
+		return items, nil
+	}
+	ordered = slices.DeleteFunc(slices.Clone(items), (*Item).IsBackup)
+	for _, item := range items[index:] {
+		if item.IsBackup() {
+			ordered = append(ordered, item)
+		}
+	}
+	return ordered, items[index]
 }
 
 func encodeInventory(valuesOffset int64, list []byte) []byte {
@@ -153,7 +186,10 @@ func encodeInventory(valuesOffset int64, list []byte) []byte {
 func (f *frame) readItems(reader *wire.Reader, maxCount int, segment []byte) {
 	for len(f.items) < maxCount && reader.More() && reader.Err() == nil {
 		key, flags := reader.Text(), reader.Byte()
-		item := &Item{Entry: entry.Entry{Key: key, Kind: entry.Kind(flags &^ archivedFlag)}, IsArchived: flags&archivedFlag != 0}
+		item := &Item{Entry: entry.Entry{Key: key, Kind: entry.Kind(flags &^ (archivedFlag | newPageFlag))}, IsArchived: flags&archivedFlag != 0}
+		if flags&newPageFlag != 0 {
+			f.end = files.AlignUp(f.end, files.PageBytes)
+		}
 		if item.Kind == entry.Value {
 			start, length, checksum := f.end, int64(reader.Size()), uint32(reader.Uint())
 			f.end += length
@@ -188,14 +224,18 @@ func decodeFrame(segment []byte, offset int64, version uint32) (frame, bool) {
 		return frame{}, false
 	}
 	directoryEnd := getDirectoryEnd(data)
-	if directoryEnd > int64(len(data)) || computeChecksum(data[framePrefixBytes:directoryEnd]) != binary.LittleEndian.Uint32(data[8:]) {
+	if directoryEnd > int64(len(data)) || computeDirectoryChecksum(data[framePrefixBytes:directoryEnd], version) != binary.LittleEndian.Uint32(data[8:]) {
 		return frame{}, false
 	}
 	reader := wire.NewReader(data[framePrefixBytes:directoryEnd])
 	decoded, itemCount := frame{end: offset + directoryEnd}, math.MaxInt
 	decoded.offset, decoded.oldestSequence = int64(reader.Uint()), reader.Uint()
-	if version == formatVersion {
-		decoded.sequence, decoded.number, decoded.index, itemCount = reader.Uint(), reader.Uint(), reader.Uint(), reader.Size()
+	if version >= numberedVersion {
+		decoded.sequence, decoded.number, decoded.index = reader.Uint(), reader.Uint(), reader.Uint()
+		if version > numberedVersion {
+			decoded.archiveGeneration = reader.Uint()
+		}
+		itemCount = reader.Size()
 	}
 	list := reader.Rest()
 	listReader := wire.NewReader(list)

@@ -48,8 +48,11 @@ type Job struct {
 	Run func() error
 	// Complete follows it on the goroutine of the Log.
 	Complete func(error)
-	// IsCommit marks the write of a frame. It must be run until it succeeds.
+	// IsCommit marks the write of a frame. It must be run until it succeeds, or be abandoned.
 	IsCommit bool
+	// Abandon replaces Complete for a commit that has failed, and gives up the segment on which it did. The next
+	// commit has the same number, which tells recovery to skip this one.
+	Abandon func()
 }
 
 // Log is an open log.
@@ -57,6 +60,9 @@ type Log struct {
 	segmentSet
 	table                    Table
 	liveBytes, archivedBytes int64 // of table, and of its archived items
+
+	watermark         watermark
+	archiveGeneration uint64
 
 	lastFrameNumber uint64
 	lastInventory   []byte // of the latest frame
@@ -112,12 +118,28 @@ func (l *Log) chargeItem(item *Item, sign int64) {
 	}
 }
 
-// ReleaseItem removes an item that the archive has from the table, unless a later one has replaced it.
-func (l *Log) ReleaseItem(item *Item) {
-	if item.segment != nil {
-		l.table.Delete(item.Key)
-		item.segment.removeItem(item)
-		l.chargeItem(item, -1)
+// ListArchived returns the live items that wait for the archive, oldest first.
+func (l *Log) ListArchived() (items []*Item) {
+	for _, current := range l.active {
+		for _, item := range current.items {
+			if item != nil && item.IsArchived {
+				items = append(items, item)
+			}
+		}
+	}
+	return items
+}
+
+// ReleaseItems removes the items that the archive has since archiveGeneration from the table, unless later ones have
+// replaced them.
+func (l *Log) ReleaseItems(items []*Item, archiveGeneration uint64) {
+	for _, item := range items {
+		l.archiveGeneration = archiveGeneration
+		if item.segment != nil {
+			l.table.Delete(item.Key)
+			item.segment.removeItem(item)
+			l.chargeItem(item, -1)
+		}
 	}
 }
 
@@ -126,5 +148,5 @@ func (l *Log) Close() (err error) {
 	for _, opened := range slices.Concat(l.active, l.spares, l.discarded) {
 		err = errors.Join(err, opened.file.Close())
 	}
-	return err
+	return errors.Join(err, l.watermark.closeFile())
 }

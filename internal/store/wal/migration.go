@@ -6,8 +6,13 @@ import (
 	"github.com/vuhara/swarmnet/internal/store/entry"
 )
 
-// Segments of versions 1 and 2 are read until compaction has recycled them. Their frames have only the
-// offset and oldestSequence of frameHeader, no record count, no keys of the previous frame, and no archivedFlag.
+// numberedVersion is the first version whose frames have numbers. They have no archiveGeneration and no newPageFlag,
+// and the checksum of their directory starts from 0. Segments of earlier versions are read until compaction has
+// recycled them.
+const numberedVersion = 3
+
+// The frames of versions 1 and 2 have only the offset and oldestSequence of frameHeader, no record count, no keys
+// of the previous frame, and no archivedFlag.
 //
 // Version 2 stored an archived record under version2Prefix, after one byte that is 0 for a deletion. Once the
 // archive had the record, it deleted that key.
@@ -24,4 +29,20 @@ func convertVersion2(item *Item) {
 	default:
 		item.Value = item.Value[1:]
 	}
+}
+
+// GetUnconvertedBytes returns the size of the records in a log of version 1 or 2, garbage included. It is 0 once
+// the conversion has begun.
+func (r *Recovery) GetUnconvertedBytes() (sizeBytes int64) {
+	if r.hasArchiveFormat {
+		return 0
+	}
+	for _, frames := range r.frames {
+		for _, decoded := range frames {
+			for _, item := range decoded.items {
+				sizeBytes += item.GetSizeBytes()
+			}
+		}
+	}
+	return sizeBytes
 }

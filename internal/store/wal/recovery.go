@@ -11,7 +11,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
-// Recovery is a log that has been read but not yet changed.
+// Recovery is a log that has been read but not yet changed. It reads the medium, because the page cache keeps the
+// data of a failed sync, which no later sync writes.
 type Recovery struct {
 	log    *Log
 	data   map[*segment][]byte
@@ -21,9 +22,20 @@ type Recovery struct {
 	// headerless files are damaged, or were never used by an earlier format.
 	headerless []*segment
 	// lostItems holds the items that damage has cost, of which later writes may have replaced some.
-	lostItems                []*Item
-	loss                     string
-	hasCurrentFormat, isTorn bool
+	lostItems        []*Item
+	loss             string
+	hasArchiveFormat bool
+	// tornOffset is that of the head's last frame, if a crash may have torn it, or else 0. frames lacks it.
+	tornOffset int64
+
+	watermarkNumber   uint64
+	isWatermarkIntact bool
+	// lastSequence is that of the segment of the latest replayed frame.
+	lastSequence uint64
+	// retired holds the segments that are no longer needed, in ascending sequence.
+	retired []*segment
+	// released is nil unless the archive may lack items; see ListReleased.
+	released map[string]ReleasedItem
 }
 
 // Read decodes the segments of config.FileSystem that are still needed, and the headers of the others. It writes nothing.
@@ -36,6 +48,9 @@ func Read(config Config) (*Recovery, error) {
 			err = r.openSegment(name)
 		}
 	}
+	if slices.Contains(names, watermarkName) {
+		r.watermarkNumber, r.isWatermarkIntact = readWatermark(config.FileSystem)
+	}
 	if err == nil {
 		err = r.readNeeded()
 	}
@@ -45,19 +60,19 @@ func Read(config Config) (*Recovery, error) {
 	return r, nil
 }
 
-// HasCurrentFormat reports whether the directory has been opened in the present format before.
-func (r *Recovery) HasCurrentFormat() bool { return r.hasCurrentFormat }
+// HasArchiveFormat reports whether the directory has been opened in a format whose archive has manifests.
+func (r *Recovery) HasArchiveFormat() bool { return r.hasArchiveFormat }
 
 // Close abandons the recovery.
 func (r *Recovery) Close() error { return r.log.Close() }
 
-// readHeader sets the header and the size of s from its file, whose first frame is at offset.
-func (s *segment) readHeader(offset int64) (err error) {
-	s.sizeBytes, err = s.file.GetSize()
+// readHeader sets the header and the size of s from file, whose first frame is at offset.
+func (s *segment) readHeader(file files.File, offset int64) (err error) {
+	s.sizeBytes, err = file.GetSize()
 	if err != nil {
 		return err
 	}
-	data, badPageOffsets, readErr := files.ReadPrefix(s.file, offset+framePrefixBytes)
+	data, badPageOffsets, readErr := files.ReadPrefix(file, offset+framePrefixBytes)
 	s.isDamaged = len(badPageOffsets) > 0
 	s.segmentHeader, err = decodeSegmentHeader(data)
 	salt := [8]byte(data[offset:])
@@ -66,10 +81,12 @@ func (s *segment) readHeader(offset int64) (err error) {
 	}
 	// No value can lie at the offset of the first frame, so that frame is a third copy of the header. Until
 	// the next write it is the only one with the new salt.
-	data, _, err = files.ReadPrefix(s.file, min(s.sizeBytes, offset+getDirectoryEnd(data[offset:])))
-	first, isIntact := decodeFrame(data, offset, formatVersion)
-	if isIntact && first.index == 0 && first.sequence > s.sequence {
-		s.segmentHeader = segmentHeader{formatVersion, first.sequence, salt}
+	data, _, err = files.ReadPrefix(file, min(s.sizeBytes, offset+getDirectoryEnd(data[offset:])))
+	for version := uint32(numberedVersion); version <= formatVersion; version++ {
+		first, isIntact := decodeFrame(data, offset, version)
+		if isIntact && first.index == 0 && first.sequence > s.sequence {
+			s.segmentHeader = segmentHeader{version, first.sequence, salt}
+		}
 	}
 	return err
 }
@@ -81,13 +98,13 @@ func (r *Recovery) openSegment(name string) error {
 		return err
 	}
 	current := &segment{name: name, file: file}
-	err = current.readHeader(l.getFirstFrameOffset())
+	err = files.ReadUncached(l.config.FileSystem, name, func(file files.File) error { return current.readHeader(file, l.getFirstFrameOffset()) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("segment %s: %w", name, err), file.Close())
 	}
 	header := current.segmentHeader
 	current.isDamaged = current.isDamaged || current.sizeBytes < l.config.SegmentBytes
-	r.hasCurrentFormat = r.hasCurrentFormat || header.version == formatVersion
+	r.hasArchiveFormat = r.hasArchiveFormat || header.version >= numberedVersion
 	if header.version == 0 {
 		r.headerless = append(r.headerless, current)
 	}
@@ -103,21 +120,30 @@ func (r *Recovery) openSegment(name string) error {
 func (r *Recovery) readNeeded() error {
 	l := r.log
 	slices.SortStableFunc(l.active, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
-	var oldestSequence uint64
+	var oldestSequence, laterNumber uint64
 	for _, current := range slices.Backward(l.active) {
 		if current.sequence < oldestSequence {
 			break
 		}
-		data, badPageOffsets, err := files.ReadAll(current.file)
+		data, badPageOffsets, err := files.ReadAllUncached(l.config.FileSystem, current.name)
 		if err != nil {
 			return fmt.Errorf("segment %s: %w", current.name, err)
 		}
 		r.data[current], r.frames[current], r.badPageOffsets[current] = data, decodeFrames(data, current.segmentHeader), badPageOffsets
 		current.isDamaged = current.isDamaged || len(badPageOffsets) > 0
+		r.dropAbandoned(current, laterNumber)
+		if frames := r.frames[current]; len(frames) > 0 {
+			laterNumber = frames[0].number - frames[0].index
+		}
+		if frames := r.frames[current]; current == l.getHead() && len(frames) > 0 && r.mayBeTorn(current, frames[len(frames)-1]) {
+			l.config.Counters["store_torn_frames"]++
+			r.frames[current], r.tornOffset = frames[:len(frames)-1], frames[len(frames)-1].offset
+		}
 		for _, decoded := range r.frames[current] {
 			oldestSequence = max(oldestSequence, min(decoded.oldestSequence, current.sequence))
 		}
 	}
+	r.retired = slices.DeleteFunc(slices.Clone(l.active), func(candidate *segment) bool { return candidate.sequence >= oldestSequence })
 	l.retireSegments(oldestSequence)
 	if oldestSequence > 0 && l.active[0].sequence > oldestSequence {
 		r.reportLoss("the log file before %s is missing or damaged", l.active[0].name)
@@ -125,22 +151,38 @@ func (r *Recovery) readNeeded() error {
 	return nil
 }
 
-// Replay returns the log, without the archived items up to checkpoint, and a description of what damage has
+// dropAbandoned removes the last frame of current if it has items, and a later segment starts with laterNumber again.
+func (r *Recovery) dropAbandoned(current *segment, laterNumber uint64) {
+	frames := r.frames[current]
+	if last := len(frames) - 1; last >= 0 && laterNumber > 0 && frames[last].number == laterNumber && len(frames[last].items) > 0 {
+		r.frames[current], current.isDamaged = frames[:last], true
+	}
+}
+
+// Replay returns the log, without the archived items up to the archive's checkpoint, and a description of what damage has
 // cost, or "". After an error the caller closes r.
 //
 // The last frame is applied only if it is wholly intact, because a crash may have torn it. In an earlier
 // frame, a damaged value or directory makes its items entry.Lost.
-func (r *Recovery) Replay(checkpoint uint64) (l *Log, loss string, err error) {
-	l = r.log
+func (r *Recovery) Replay(archive ArchiveState) (l *Log, loss string, err error) {
+	l, checkpoint := r.log, archive.Checkpoint
+	err = r.compareArchive(archive)
+	if err != nil {
+		return nil, "", err
+	}
 	for _, current := range l.active {
 		r.replaySegment(current, checkpoint)
 	}
 	r.checkCompleteness(checkpoint)
+	l.watermark = openWatermark(l.config, r.isWatermarkIntact)
+	if r.isBelowWatermark() {
+		err = l.watermark.lowerTo(0)
+	}
 	l.lastFrameNumber = max(l.lastFrameNumber, checkpoint)
 	for _, item := range l.table.Values() {
 		item.Value = bytes.Clone(item.Value) // releases the contents of the file
 	}
-	err = r.repairFiles()
+	err = errors.Join(err, r.repairFiles())
 	for err == nil && len(l.active)+len(l.spares) < initialSegmentCount && !l.isDiskFull {
 		job := l.planGrowth(0)
 		job.Complete(job.Run())
@@ -155,16 +197,13 @@ func (r *Recovery) reportLoss(format string, arguments ...any) {
 // replaySegment applies the frames of current and sets its tail.
 func (r *Recovery) replaySegment(current *segment, checkpoint uint64) {
 	l, frames, data := r.log, r.frames[current], r.data[current]
-	if count := len(frames); count > 0 && current == l.getHead() && r.mayBeTorn(current, frames[count-1]) {
-		l.config.Counters["store_torn_frames"]++
-		frames, r.isTorn = frames[:count-1], true
-	}
 	current.tail = l.getFirstFrameOffset()
 	for _, decoded := range frames {
 		r.replayMissing(current, decoded, checkpoint)
 		r.replayFrame(current, decoded, checkpoint)
 		current.tail, current.frameCount = l.alignToBlock(decoded.end), decoded.index+1
 		l.lastFrameNumber, l.lastInventory, l.isSealed = decoded.number, decoded.inventory, len(decoded.items) == 0
+		r.lastSequence = current.sequence
 	}
 	// With the header as it should be, the scrub finds a damaged copy.
 	if len(data) >= bothHeadersBytes {
@@ -175,7 +214,7 @@ func (r *Recovery) replaySegment(current *segment, checkpoint uint64) {
 
 // mayBeTorn reports whether a crash is the only known cause of damage to last, the last frame of head.
 func (r *Recovery) mayBeTorn(head *segment, last frame) bool {
-	return last.isDamaged && head.sizeBytes >= r.log.config.SegmentBytes && !r.hasBadPage(head, last.offset, last.end)
+	return last.isDamaged && (last.number == 0 || last.number > r.watermarkNumber) && head.sizeBytes >= r.log.config.SegmentBytes && !r.hasBadPage(head, last.offset, last.end)
 }
 
 // hasBadPage reports whether a byte of current from start to before end is unreadable.
@@ -187,8 +226,13 @@ func (r *Recovery) hasBadPage(current *segment, start, end int64) bool {
 func (r *Recovery) replayMissing(current *segment, next frame, checkpoint uint64) {
 	missingCount, position := next.index, slices.Index(r.log.active, current)
 	if last := r.log.lastFrameNumber; last > 0 {
+		// A commit that starts a segment has the number of the seal before it.
+		startsAtSeal := current.sequence > r.lastSequence && next.number-next.index <= last
+		if r.log.isSealed && (startsAtSeal || current.sequence > r.lastSequence+1) {
+			last--
+		}
 		missingCount = max(next.number, last+1) - last - 1
-	} else if position > 0 && r.log.active[position-1].version == formatVersion {
+	} else if position > 0 && r.log.active[position-1].version >= numberedVersion {
 		missingCount += 2 // an unknown number: the previous segment has no intact frame
 	}
 	if missingCount == 0 {
@@ -210,9 +254,12 @@ func (r *Recovery) replayFrame(current *segment, decoded frame, checkpoint uint6
 		current.isDamaged = true
 	}
 	for _, item := range decoded.items {
-		if current.version < formatVersion {
+		if current.version < numberedVersion {
 			convertVersion2(item)
-		} else if item.IsArchived && decoded.number <= checkpoint {
+		}
+		isReleased := current.version >= numberedVersion && item.IsArchived && decoded.number <= checkpoint
+		r.recordReleased(item, isReleased, false)
+		if isReleased {
 			item = &Item{Entry: entry.Entry{Key: item.Key, Kind: entry.Deletion}}
 		}
 		if decoded.isDamaged && item.Kind == entry.Lost {
@@ -236,7 +283,7 @@ func (r *Recovery) checkCompleteness(checkpoint uint64) {
 	}
 	// A log whose files are all empty shows no format. The unused files of an earlier format have their full size.
 	isEmptied := head == nil && len(l.spares) == 0
-	if len(r.headerless) > 0 && (isEmptied || r.hasCurrentFormat && (head == nil || head.version == formatVersion)) {
+	if len(r.headerless) > 0 && (isEmptied || r.hasArchiveFormat && (head == nil || head.version >= numberedVersion)) {
 		r.reportLoss("the log file %s has no intact header", r.headerless[0].name)
 	}
 	if l.lastFrameNumber < checkpoint {
@@ -247,6 +294,15 @@ func (r *Recovery) checkCompleteness(checkpoint uint64) {
 			head.isDamaged = true
 		}
 	}
+	if r.isBelowWatermark() {
+		r.reportLoss("the newest commits of the log are damaged or missing")
+	}
+}
+
+// isBelowWatermark reports whether a synced commit follows the replayed frames. A seal may have its number.
+func (r *Recovery) isBelowWatermark() bool {
+	last := r.log.lastFrameNumber
+	return last < r.watermarkNumber || last > 0 && last == r.watermarkNumber && r.log.isSealed
 }
 
 // repairFiles makes the disk state what Replay has decided, so that no later recovery decides otherwise.
@@ -256,17 +312,17 @@ func (r *Recovery) repairFiles() (err error) {
 	for _, spare := range r.headerless {
 		if !spare.isDamaged {
 			spare.version = formatVersion
-			err = errors.Join(err, spare.writeHeaders())
+			err = errors.Join(err, l.writeHeaders(spare))
 		}
 	}
 	// The headers of a segment are written with the frame after its first, which may be in the next segment.
 	for _, current := range l.active {
 		if !current.isDamaged && (current == head || current.frameCount == 1) {
-			err = errors.Join(err, current.repairHeaders())
+			err = errors.Join(err, current.repairHeaders(l.config.FileSystem))
 		}
 	}
-	if r.isTorn {
-		_, eraseErr := head.file.WriteAt(zeroPage[:framePrefixBytes], r.frames[head][len(r.frames[head])-1].offset)
+	if r.tornOffset > 0 {
+		_, eraseErr := head.file.WriteAt(make([]byte, l.config.BlockBytes), r.tornOffset)
 		err = errors.Join(err, eraseErr)
 	}
 	// What a killed process left in the page cache is about to be treated as durable. Only the last
@@ -284,10 +340,10 @@ func (r *Recovery) repairFiles() (err error) {
 }
 
 // repairHeaders rewrites each copy of the header that a crash has torn, and does not touch an intact one.
-func (s *segment) repairHeaders() error {
+func (s *segment) repairHeaders(fileSystem files.System) error {
 	var actual [bothHeadersBytes]byte
 	expected := s.encodeHeaders()
-	err := files.ReadPadded(s.file, actual[:], 0)
+	err := files.ReadUncached(fileSystem, s.name, func(file files.File) error { return files.ReadPadded(file, actual[:], 0) })
 	for _, offset := range []int64{0, secondHeaderOffset} {
 		if header := expected[offset:][:segmentHeaderBytes]; err == nil && !bytes.HasPrefix(actual[offset:], header) {
 			err = files.WriteAndSync(s.file, header, offset)

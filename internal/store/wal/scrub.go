@@ -17,6 +17,7 @@ const (
 
 var (
 	errChecksumMismatch = errors.New("checksum mismatch")
+	errFileRemoved      = errors.New("the file was removed")
 	scrubBuffers        = sync.Pool{New: func() any { return new([scrubChunkBytes]byte) }}
 )
 
@@ -26,6 +27,7 @@ type segmentCheck struct {
 	sequence         uint64
 	tail             int64
 	checksum         uint32
+	readsContents    bool
 	err              error
 	unwrittenHeaders []byte // replace those of the file
 }
@@ -49,21 +51,30 @@ func (l *Log) selectScrubTargets() (targets []*segment) {
 	return targets
 }
 
-// PlanScrub returns a job that verifies a part of the log. The job only reads, and may run beside another. If a
-// segment is damaged or unreadable it calls onDamage, and compaction then writes the segment's live items
-// again from memory.
-func (l *Log) PlanScrub(onDamage func()) *Job {
+// PlanScrub returns a job that verifies the names of all segments, and with readsContents a part of the log on the
+// medium. The job only reads, and may run beside another. If a segment is missing, damaged or unreadable it calls
+// onDamage, and compaction then writes the segment's live items again from memory.
+func (l *Log) PlanScrub(readsContents bool, onDamage func()) *Job {
 	var checks []*segmentCheck
-	for _, target := range l.selectScrubTargets() {
-		check := &segmentCheck{target: target, sequence: target.sequence, tail: target.tail, checksum: target.checksum}
+	var targets []*segment
+	if readsContents {
+		targets = l.selectScrubTargets()
+	}
+	for _, target := range slices.Concat(l.active, l.spares) {
+		check := &segmentCheck{target: target, sequence: target.sequence, tail: target.tail, checksum: target.checksum, readsContents: slices.Contains(targets, target)}
 		if target.frameCount == 1 && l.hasStaleHeaders && !l.isSealed {
 			check.unwrittenHeaders = target.encodeHeaders()
 		}
 		checks = append(checks, check)
 	}
 	run := func() error {
+		isPresent := files.ListPresent(l.config.FileSystem)
 		for _, check := range checks {
-			check.err = check.verifyFile()
+			if !isPresent(check.target.name) {
+				check.err = errFileRemoved
+			} else if check.readsContents {
+				check.err = files.ReadUncached(l.config.FileSystem, check.target.name, check.verifyFile)
+			}
 		}
 		return nil
 	}
@@ -88,14 +99,14 @@ func (s *segmentSet) markDamaged(target *segment) bool {
 	return position >= 0 || slices.Contains(s.active, target)
 }
 
-func (c *segmentCheck) verifyFile() error {
-	sizeBytes, err := c.target.file.GetSize()
+func (c *segmentCheck) verifyFile(file files.File) error {
+	sizeBytes, err := file.GetSize()
 	buffer := scrubBuffers.Get().(*[scrubChunkBytes]byte)
 	defer scrubBuffers.Put(buffer)
 	var actual uint32
 	for offset := int64(0); offset < c.tail && err == nil; offset += scrubChunkBytes {
 		chunk := buffer[:min(scrubChunkBytes, c.tail-offset)]
-		err = files.ReadPadded(c.target.file, chunk, offset)
+		err = files.ReadPadded(file, chunk, offset)
 		if offset == 0 {
 			copy(chunk, c.unwrittenHeaders)
 		}

@@ -42,7 +42,7 @@ var zeroPage [4096]byte
 
 // createFile creates the file and fills it with zeros, so that later syncs change no file system
 // metadata. On an error it removes the file.
-func (s *segment) createFile(fileSystem files.System) (err error) {
+func (s *segment) createFile(fileSystem files.System, headerBlock []byte) (err error) {
 	s.file, err = fileSystem.Open(newSegmentName)
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func (s *segment) createFile(fileSystem files.System) (err error) {
 		_, err = s.file.WriteAt(zeroPage[:min(int64(len(zeroPage)), s.sizeBytes-offset)], offset)
 	}
 	if err == nil {
-		err = s.writeHeaders()
+		err = files.WriteAndSync(s.file, headerBlock, 0)
 	}
 	if err == nil {
 		err = fileSystem.Rename(newSegmentName, s.name)
@@ -72,15 +72,13 @@ func (s *segment) encodeHeaders() []byte {
 	return headers
 }
 
-func (s *segment) writeHeaders() error { return files.WriteAndSync(s.file, s.encodeHeaders(), 0) }
-
 // resetContents leaves only the headers for the scrub to verify.
 func (s *segment) resetContents() {
 	s.items, s.tail, s.checksum = s.items[:0], bothHeadersBytes, computeChecksum(s.encodeHeaders())
 }
 
 func (s *segment) removeFile(fileSystem files.System) error {
-	err := errors.Join(s.file.Close(), fileSystem.Remove(s.name))
+	err := errors.Join(s.file.Close(), files.RemoveIfPresent(fileSystem, s.name))
 	if s.isDamaged {
 		err = errors.Join(err, fileSystem.Sync()) // or a power loss restores the file, and its loss is reported again
 	}
@@ -107,6 +105,27 @@ type segmentSet struct {
 	nextSequence, nextFileNumber uint64
 	isDiskFull                   bool
 	hasGrowthFailed              bool // the latest creation of a segment had an error other than a lack of space
+	// lacksLargeSegment is set if the disk had no space for a segment above the usual size, until RetryLargeSegment.
+	lacksLargeSegment bool
+}
+
+// LacksLargeSegment reports whether a commit that needs a segment above the usual size has to wait.
+func (s *segmentSet) LacksLargeSegment() bool { return s.lacksLargeSegment }
+
+// RetryLargeSegment ends LacksLargeSegment.
+func (s *segmentSet) RetryLargeSegment() { s.lacksLargeSegment = false }
+
+func (s *segmentSet) isOversized(requiredBytes int64) bool {
+	return s.getFirstFrameOffset()+requiredBytes > s.config.SegmentBytes
+}
+
+// encodeHeaderBlock returns the bytes of target before its first frame.
+func (s *segmentSet) encodeHeaderBlock(target *segment) []byte {
+	return files.PadToBlock(target.encodeHeaders(), 0, s.config.BlockBytes)
+}
+
+func (s *segmentSet) writeHeaders(target *segment) error {
+	return files.WriteAndSync(target.file, s.encodeHeaderBlock(target), 0)
 }
 
 // IsDiskFull reports whether the log needs a segment that it could not create. It then uses its reserve.
@@ -116,11 +135,15 @@ func (s *segmentSet) IsDiskFull() bool { return s.isDiskFull }
 func (s *segmentSet) IsGrowthFailing() bool { return s.isDiskFull && s.hasGrowthFailed }
 
 // GetFileBytes returns the size of the segment files, including garbage and spare segments.
-func (s *segmentSet) GetFileBytes() (fileBytes int64) {
-	for _, current := range slices.Concat(s.active, s.spares, s.discarded) {
-		fileBytes += current.sizeBytes
+func (s *segmentSet) GetFileBytes() int64 {
+	return sumSizes(s.active) + sumSizes(s.spares) + sumSizes(s.discarded) + s.alignToBlock(watermarkBytes)
+}
+
+func sumSizes(segments []*segment) (sizeBytes int64) {
+	for _, current := range segments {
+		sizeBytes += current.sizeBytes
 	}
-	return fileBytes
+	return sizeBytes
 }
 
 // ReleaseSpare gives the space of a spare segment beyond the reserve back to the disk. If there is none, the
@@ -170,8 +193,7 @@ func (s *segmentSet) activateSegment(spare *segment) {
 	if err != nil {
 		panic("store: Config.Entropy failed: " + err.Error())
 	}
-	headerBlock := make([]byte, s.getFirstFrameOffset())
-	spare.encodeTo(headerBlock)
+	headerBlock := s.encodeHeaderBlock(spare)
 	spare.tail, spare.checksum, spare.frameCount = int64(len(headerBlock)), computeChecksum(headerBlock), 0
 }
 
@@ -207,7 +229,8 @@ func (s *segmentSet) addSpare(spare *segment) {
 	}
 }
 
-// planGrowth returns a job that adds a spare segment with space for requiredBytes. If it fails, IsDiskFull holds.
+// planGrowth returns a job that adds a spare segment with space for requiredBytes. If it fails, IsDiskFull
+// holds, or at first only LacksLargeSegment.
 func (s *segmentSet) planGrowth(requiredBytes int64) *Job {
 	added := &segment{
 		segmentHeader: segmentHeader{version: formatVersion}, name: files.FormatName(s.nextFileNumber, segmentExtension),
@@ -220,14 +243,17 @@ func (s *segmentSet) planGrowth(requiredBytes int64) *Job {
 		if err == nil && freeBytes < added.sizeBytes {
 			return files.ErrNoSpace
 		}
-		return added.createFile(s.config.FileSystem)
+		return added.createFile(s.config.FileSystem, s.encodeHeaderBlock(added))
 	}
 	return &Job{Run: run, Complete: func(err error) {
-		s.hasGrowthFailed = err != nil && !errors.Is(err, files.ErrNoSpace) && !s.config.FileSystem.IsNoSpaceError(err)
-		if err == nil {
+		s.hasGrowthFailed = err != nil && !files.IsDiskFull(s.config.FileSystem, err)
+		switch {
+		case err == nil:
 			s.config.Counters["store_segments_created"]++
 			s.addSpare(added)
-		} else if !s.isDiskFull {
+		case s.isOversized(requiredBytes) && !s.hasGrowthFailed && !s.lacksLargeSegment:
+			s.lacksLargeSegment = true
+		case !s.isDiskFull:
 			s.config.Counters["store_disk_full"]++
 			s.config.Logger.Warn("cannot add a segment; the store refuses new data", "error", err)
 			s.isDiskFull = true
@@ -263,7 +289,7 @@ func (s *segmentSet) planRemoval() *Job {
 	}
 	run := func() (err error) {
 		for _, spare := range older {
-			err = errors.Join(err, spare.writeHeaders())
+			err = errors.Join(err, s.writeHeaders(spare))
 		}
 		return errors.Join(err, removed.removeFile(s.config.FileSystem))
 	}

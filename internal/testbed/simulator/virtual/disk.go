@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -180,6 +181,14 @@ func (d *Disk) Open(name string) (files.File, error) {
 			return nil, err
 		}
 		d.files[name] = &file{disk: d}
+	}
+	return d.files[name], nil
+}
+
+// OpenUncached implements files.System.
+func (d *Disk) OpenUncached(name string) (files.File, error) {
+	if d.files[name] == nil {
+		return nil, fs.ErrNotExist
 	}
 	return d.files[name], nil
 }

@@ -1,0 +1,94 @@
+package store_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
+)
+
+// restoreSlowCopy copies the files of the running store one at a time, calls pause after each, and opens the copy.
+func (f *fixture) restoreSlowCopy(names []string, pause func()) {
+	backup := virtual.NewDisk()
+	for _, name := range names {
+		if slices.Contains(listNames(f.disk), name) {
+			_, err := mustOpen(backup, name).WriteAt(readFile(f.disk, name), 0)
+			require.NoError(f.t, err)
+		}
+		pause()
+	}
+	f.process.Kill()
+	f.disk = backup.Clone()
+	require.NoError(f.t, f.open())
+}
+
+func (f *fixture) addEntries(count int) {
+	for range count {
+		require.NoError(f.t, f.commit(newArchivePut(fmt.Sprintf("inbox/%015d", f.Now()), strings.Repeat("v", 300)), newPut("cursor", fmt.Sprint(f.Now()))))
+	}
+}
+
+func TestSlowCopyHasEveryEarlierRecordUnlessTheLogWasRecycled(t *testing.T) {
+	for seed := range uint64(200) {
+		f, random := newFixture(t, seed, 0), rand.New(rand.NewPCG(seed, 1))
+		f.addEntries(1 + random.IntN(8))
+		expected, names := f.readRecords(), listNames(f.disk)
+		if seed > 0 {
+			random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+		}
+		f.restoreSlowCopy(names, func() { f.Advance(5 * time.Second) })
+		for range 2 {
+			require.Equal(t, expected, f.readRecords(), "seed %d", seed)
+			f.Advance(time.Minute)
+			f.cutPowerAndReopen()
+		}
+	}
+}
+
+func TestCopyWhoseManifestsAreOlderThanItsLogHasEveryRecord(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.addEntries(1)
+	names := listNames(f.disk)
+	slices.Reverse(names)
+	var expected map[string]string
+	pauseCount := 0
+	f.restoreSlowCopy(names, func() {
+		pauseCount++
+		if pauseCount == 2 {
+			f.addEntries(40)
+			expected = f.readRecords()
+		}
+	})
+	require.Equal(t, expected, f.readRecords())
+	require.Empty(t, f.GetFault())
+}
+
+func TestSlowCopyOfABusyStoreLacksNoEarlierRecordWithoutAFault(t *testing.T) {
+	incompleteCount := 0
+	for seed := range uint64(500) {
+		f, random := newFixture(t, seed, 0), rand.New(rand.NewPCG(seed, 1))
+		require.NoError(t, f.commit(newPut("resident", "value")))
+		f.addEntries(random.IntN(200))
+		expected, names := f.readRecords(), listNames(f.disk)
+		if seed%2 == 0 {
+			random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+		}
+		f.restoreSlowCopy(names, func() { f.addEntries(random.IntN(2 + int(seed%30))) })
+		fault, actual := f.GetFault(), f.readRecords()
+		for key, value := range expected {
+			if actual[key] != value && key != "cursor" {
+				require.Contains(t, fault, "were lost", "seed %d, key %s", seed, key)
+				incompleteCount++
+				break
+			}
+		}
+		f.addEntries(20)
+	}
+	t.Logf("%d copies were incomplete", incompleteCount)
+}

@@ -1,0 +1,67 @@
+package store_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// commitAfterIdleTime leaves a seal at the end of one segment, and writes "revoked" as the first commit of the next.
+func (f *fixture) commitAfterIdleTime() {
+	require.NoError(f.t, f.commit(newPut("token", "valid"), newPut("filler", strings.Repeat("v", segmentBytes*3/4))))
+	f.Advance(3 * time.Second)
+	require.NoError(f.t, f.commit(newPut("token", "revoked"), newPut("second filler", strings.Repeat("v", segmentBytes/2))))
+}
+
+func TestDamagedFirstCommitAfterASealIsRecovered(t *testing.T) {
+	for _, laterBytes := range []int{1, segmentBytes * 3 / 4} { // the next commit is in the same segment, or in a third
+		f := newFixture(t, 1, 0)
+		f.commitAfterIdleTime()
+		name, offset := findText(t, f.disk, ".segment", "second filler")
+		require.NoError(t, f.commit(newPut("later", strings.Repeat("v", laterBytes))))
+		clearBytes(f.disk, name, offset, 1)
+		f.cutPowerAndReopen()
+		require.Equal(t, "revoked", scanAll(f)["token"])
+		require.Empty(t, f.GetFault())
+	}
+}
+
+func TestLossOfTheNewestCommitIsReportedOnce(t *testing.T) {
+	for _, damage := range []string{"revoked", "second filler", "removal"} {
+		f := newFixture(t, 1, 0)
+		f.commitAfterIdleTime()
+		f.process.Kill()
+		if damage == "removal" {
+			name, _ := findText(t, f.disk, ".segment", "revoked")
+			require.NoError(t, f.disk.Remove(name))
+		} else {
+			f.corruptText(damage)
+		}
+		require.NoError(t, f.open())
+		require.True(t, f.HasLostWrites(), damage)
+		require.Equal(t, damage == "revoked", scanAll(f)["token"] == lostValue)
+		f.Advance(3 * time.Second)
+		f.cutPowerAndReopen()
+		require.Empty(t, f.GetFault(), damage)
+	}
+}
+
+func TestPowerCutDuringTheFirstCommitOfASegmentReportsNoLoss(t *testing.T) {
+	var tornCount uint64
+	for seed := range uint64(300) {
+		f := newFixture(t, seed, 0)
+		require.NoError(t, f.commit(newArchivePut("outcome", strings.Repeat("v", segmentBytes/2))))
+		f.Advance(time.Minute)
+		f.Write(func(error) {}, store.Operation{Key: "input", Value: fmt.Appendf(nil, "%5000d", 1)})
+		f.Advance(time.Millisecond)
+		f.cutPowerAndReopen()
+		require.Empty(t, f.GetFault(), "seed %d", seed)
+		tornCount += f.config.Counters["store_torn_frames"]
+	}
+	require.Positive(t, tornCount)
+}

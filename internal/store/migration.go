@@ -1,0 +1,91 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vuhara/swarmnet/internal/store/archive"
+	"github.com/vuhara/swarmnet/internal/store/wal"
+)
+
+const (
+	// migrationBatchBytes is the size at which a Migration writes. A full disk can still take such a write.
+	migrationBatchBytes = DefaultSegmentBytes / 16
+	// conversionGrowthFactor bounds the space that the new form of a record of format 1 or 2 needs beside the old one.
+	conversionGrowthFactor = 3
+)
+
+// Migration converts the records of an earlier format while a node starts. Its steps are synced in order and each is
+// atomic, so the next start continues a conversion that has failed.
+type Migration struct {
+	Store      Store
+	batch      []Operation
+	batchBytes int
+	err        error
+}
+
+// AddStep adds the operations that store the new form of a record and delete the old one.
+func (m *Migration) AddStep(operations ...Operation) {
+	for _, operation := range operations {
+		m.batch, m.batchBytes = append(m.batch, operation), m.batchBytes+len(operation.Key)+len(operation.Value)
+	}
+	if m.batchBytes >= migrationBatchBytes {
+		m.writeBatch()
+	}
+}
+
+func (m *Migration) writeBatch() {
+	if len(m.batch) > 0 && m.err == nil {
+		m.batch[0].UseReserve = true
+		m.err = m.Store.WriteBlocking(m.batch...)
+	}
+	m.batch, m.batchBytes = nil, 0
+}
+
+// Finish syncs the remaining steps. After an error the node must not start, because it would lack records.
+func (m *Migration) Finish() error {
+	m.writeBatch()
+	if errors.Is(m.err, ErrFull) {
+		return fmt.Errorf("convert the records of an earlier release, which needs more free disk space: %w", m.err)
+	}
+	if m.err != nil {
+		return fmt.Errorf("convert the records of an earlier release: %w", m.err)
+	}
+	return nil
+}
+
+// WriteBlocking implements Store.
+func (e *Engine) WriteBlocking(operations ...Operation) (result error) {
+	e.isBlocking = true
+	defer func() { e.isBlocking = false }()
+	e.committer.scheduleStep() // runs the deferred callbacks
+	e.space.recordSample(e.space.takeSample())
+	next, _ := e.newWrite(func(err error) { result = err }, operations)
+	next.isBlocking = true
+	e.enqueueWrite(next)
+	err := e.committer.drainQueue()
+	if err != nil {
+		return err
+	}
+	if e.archiver.hasFullBatch() && !e.archiver.isRunning {
+		work, done := e.archiver.planMove()
+		work()
+		done()
+	}
+	return result
+}
+
+// checkConversionSpace refuses a store of format 1 or 2 before anything is written, unless the disk has space for the
+// conversion of the archive and for every Migration. The earlier release can then still open it.
+func (e *Engine) checkConversionSpace(recovery *wal.Recovery) error {
+	logBytes := recovery.GetUnconvertedBytes()
+	if logBytes == 0 {
+		return nil
+	}
+	archiveBytes, err := archive.GetFormat2Bytes(e.meter)
+	requiredBytes := archiveBytes + conversionGrowthFactor*logBytes + overheadSegmentCount*e.config.SegmentBytes
+	if freeBytes := e.space.takeSample(); err == nil && freeBytes < requiredBytes {
+		err = fmt.Errorf("the conversion from an earlier format needs %d bytes of free disk space, and %d are free", requiredBytes, freeBytes)
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/vuhara/swarmnet/internal/store/files"
+)
+
+// The watermark file holds the number (8) of the latest synced frame with items, and its checksum (4). It is written
+// after that sync and has none of its own, so it may lag, but is never ahead of an intact log. Without it, a log that
+// has lost its end would look like one that a crash has interrupted. Its name sorts first, so that a copy of a running
+// store in name order does not have it ahead either.
+const (
+	watermarkName  = "0.watermark"
+	watermarkBytes = 12
+)
+
+// watermark is that file. The log works without it, so only lowerTo returns an error.
+type watermark struct {
+	file files.File // nil if it could not be created
+}
+
+// readWatermark returns the number in the file, and whether that is intact.
+func readWatermark(fileSystem files.System) (number uint64, isIntact bool) {
+	var data [watermarkBytes]byte
+	file, err := fileSystem.Open(watermarkName)
+	if err != nil {
+		return 0, false
+	}
+	err = errors.Join(files.ReadPadded(file, data[:], 0), file.Close())
+	if err != nil || computeChecksum(data[:8]) != binary.LittleEndian.Uint32(data[8:]) {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint64(data[:]), true
+}
+
+func encodeWatermark(number uint64) []byte {
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, watermarkBytes), number)
+	return binary.LittleEndian.AppendUint32(data, computeChecksum(data))
+}
+
+// openWatermark replaces a file that is not intact, because it may have a bad sector.
+func openWatermark(config Config, isIntact bool) watermark {
+	fileSystem := config.FileSystem
+	if !isIntact {
+		_ = fileSystem.Remove(watermarkName) // It may not exist.
+	}
+	file, err := fileSystem.Open(watermarkName)
+	if err != nil {
+		return watermark{}
+	}
+	if !isIntact {
+		_, _ = file.WriteAt(files.PadToBlock(encodeWatermark(0), 0, config.BlockBytes), 0) // The disk may be full.
+	}
+	return watermark{file}
+}
+
+func (w watermark) raiseTo(number uint64) {
+	if w.file != nil {
+		_, _ = w.file.WriteAt(encodeWatermark(number), 0) // After an error, it lags or is not intact.
+	}
+}
+
+// lowerTo follows a loss, after which the numbers are used again.
+func (w watermark) lowerTo(number uint64) error {
+	if w.file == nil {
+		return nil
+	}
+	return files.WriteAndSync(w.file, encodeWatermark(number), 0)
+}
+
+func (w watermark) closeFile() error {
+	if w.file == nil {
+		return nil
+	}
+	return w.file.Close()
+}
