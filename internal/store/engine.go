@@ -13,11 +13,12 @@ import (
 // Engine implements Store on one directory. A write waits in queue, is committed to log, and, if it is
 // archived, later moves to archive with many others. A read looks in that order.
 type Engine struct {
-	config  Config
-	meter   *meteredFileSystem
-	queue   writeQueue
-	log     *wal.Log
-	archive *archive.Archive
+	config    Config
+	meter     *meteredFileSystem
+	queue     writeQueue
+	postponed postponedWrites
+	log       *wal.Log
+	archive   *archive.Archive
 
 	space      spaceBudget
 	committer  committer
@@ -96,6 +97,7 @@ func (e *Engine) Close() error {
 		return nil
 	}
 	e.isClosed = true
+	e.repeatPostponed()
 	check := e.log.PlanScrub(false, func() {})
 	check.Complete(check.Run())
 	return errors.Join(e.committer.drainAndSeal(), e.archiver.rewriteRemovedFiles(), e.archive.Close(), e.log.Close(), e.config.FileSystem.Close())

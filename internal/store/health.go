@@ -58,6 +58,7 @@ func (m *monitor) runCheck() {
 		m.observeDamage()
 		e.archiver.moveIfDue()
 		e.log.RetryLargeSegment()
+		e.repeatPostponed()
 		e.committer.isCheckDue = true
 		e.committer.scheduleStep()
 		m.scheduleCheck()

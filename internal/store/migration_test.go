@@ -106,3 +106,30 @@ func FuzzFormat2Archive(fuzzer *testing.F) {
 		}
 	})
 }
+
+func TestLogOfAnEarlierFormatIsUnchangedWithoutSpaceForItsConversion(t *testing.T) {
+	f, data := newFixture(t, 1, 0), readVersionOneFixture(t)
+	f.disk = virtual.NewDisk()
+	f.writeFile("00000000.segment", data)
+	f.disk.LimitBytes = int64(len(data)) + 3*segmentBytes
+	require.ErrorContains(t, f.open(), "free disk space")
+	f.editSegments(func(_ string, contents []byte) { require.Equal(t, data, contents) })
+}
+
+func TestMigrationIgnoresTheCapacityAndDefersOtherCallbacks(t *testing.T) {
+	f, isDone := newFixture(t, 1, 1000), false
+	f.Write(func(err error) { isDone = err == nil }, newPut("in flight", "value"))
+	f.Advance(time.Millisecond)
+	migration := store.Migration{Store: f}
+	migration.AddStep(newArchivePut("converted", strings.Repeat("v", 5000)))
+	require.NoError(t, migration.Finish())
+	require.False(t, isDone)
+	synced := f.disk.Clone()
+	f.Advance(time.Second)
+	require.True(t, isDone)
+	require.NoError(t, f.commit(newDelete("in flight")))
+	f.process.Kill()
+	f.disk = synced
+	require.NoError(t, f.open())
+	require.Len(t, f.readRecords(), 2)
+}

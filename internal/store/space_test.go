@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -160,4 +161,21 @@ func TestIdleLogRemovesItsDeadFiles(t *testing.T) {
 	require.Equal(t, commitCount, f.config.Counters["store_commits"])
 	f.cutPowerAndReopen()
 	require.Len(t, scanAll(f), 10)
+}
+
+func TestRefusedReserveWriteWithoutCallbackIsRepeated(t *testing.T) {
+	f := newFixture(t, 1, 10_000)
+	fillerCount := f.fillStore(store.Operation{Key: "filler/", Value: make([]byte, 10), UseReserve: true})
+	for _, keyAndValue := range [][2]string{{"mayday", "old"}, {"cancelled", "old"}, {"mayday", "new"}} {
+		f.Write(nil, store.Operation{Key: keyAndValue[0], Value: []byte(keyAndValue[1] + strings.Repeat(" ", 100)), UseReserve: true})
+	}
+	require.NoError(t, f.commit(newDelete("cancelled")))
+	f.Advance(3 * time.Second)
+	require.NotContains(t, scanAll(f), "mayday")
+	for index := range fillerCount {
+		f.Write(nil, newDelete(fmt.Sprintf("filler/%06d", index)))
+	}
+	f.Advance(3 * time.Second)
+	f.cutPowerAndReopen()
+	require.Equal(t, map[string]string{"mayday": "new" + strings.Repeat(" ", 100)}, scanAll(f))
 }

@@ -111,6 +111,9 @@ type Store interface {
 	// done is called later, never from within Write, and in write order: with nil once the operations
 	// are synced to disk, or with an error if they were not applied. A write with a nil done starts no
 	// sync of its own and becomes durable within about a second. Deletions succeed on a full store.
+	//
+	// If a write with UseReserve and a nil done is refused, the store repeats it every second, without the keys that
+	// later writes have replaced. Any other write with a nil done must be one whose loss does no harm.
 	Write(done func(error), operations ...Operation)
 	// WriteBlocking is Write for a Migration: it blocks until operations are synced or refused, and ignores the
 	// capacity. It is called only while a node starts. After an error, that start must fail.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/store/entry"
@@ -113,8 +114,12 @@ func (e *Engine) enqueueWrite(next write) {
 	}
 	if !e.space.admitsWrite(&next, valueBytes) {
 		e.config.Counters["store_refused_writes"]++
+		if next.done == nil && next.usesReserve {
+			e.postponed.addWrite(next)
+		}
 		next = write{done: next.done, err: ErrFull, isAwaited: next.done != nil, isBlocking: next.isBlocking, queuedAt: next.queuedAt}
 	}
+	e.postponed.dropReplaced(next.items)
 	if next.done != nil || len(next.items) > 0 {
 		e.queue.pushWrite(next)
 	}
@@ -122,7 +127,8 @@ func (e *Engine) enqueueWrite(next write) {
 
 // readmitQueue applies the current limits to the queued writes. No commit may be in flight.
 func (e *Engine) readmitQueue() {
-	for _, queued := range e.queue.popWrites(len(e.queue.writes)) {
+	postponed := e.postponed.takeWrites() // they are newer than the queued writes of their keys
+	for _, queued := range slices.Concat(e.queue.popWrites(len(e.queue.writes)), postponed) {
 		e.enqueueWrite(queued)
 	}
 }

@@ -40,6 +40,9 @@ type DroneSnapshot struct {
 // NewDrone builds a drone, which recovers its copies from config.Store on the first Tick.
 func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 	environment := config.Environment
+	if err := job.MigrateRecords(config.Store); err != nil {
+		return nil, err
+	}
 	layers, err := NewStack(config)
 	if err != nil {
 		return nil, err

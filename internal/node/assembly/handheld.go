@@ -25,6 +25,9 @@ type Handheld struct {
 func NewHandheld(config Config) (*Handheld, error) {
 	environment := config.Environment
 	config.Store = wakingStore{config.Store, environment}
+	if err := job.MigrateRecords(config.Store); err != nil {
+		return nil, err
+	}
 	layers, err := NewStack(config)
 	if err != nil {
 		return nil, err

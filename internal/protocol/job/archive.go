@@ -14,7 +14,7 @@ import (
 const (
 	recordPrefix = "job-outcome/" // the record, by position
 	// backupPrefix holds a second copy of each finished record, because memory no longer has one.
-	backupPrefix = "job-backup/"
+	backupPrefix = "job-" + store.BackupMarker
 	inputPrefix  = "job-input/" // by ID, only for open jobs that allow a late result
 	keyPrefix    = "job-key/"   // a finished record's key, by idempotency key
 	// aliasPrefix gives the record's key by ID, for a migrated job whose sequence is not its position.

@@ -216,7 +216,6 @@ func (l *ledger) encodeReceipt(job *record) wire.Buffer {
 func (l *ledger) recoverLedger() {
 	var recovered []*record
 	l.visitResident(recordPrefix, decodeRecord, func(_ string, job *record) { recovered = append(recovered, job) })
-	recovered = append(recovered, l.migrateRecords()...)
 	slices.SortStableFunc(recovered, func(a, b *record) int { return cmp.Compare(a.position, b.position) })
 	for _, stored := range recovered {
 		l.lastPosition = max(l.lastPosition, stored.position)

@@ -2,6 +2,7 @@ package job
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -14,32 +15,52 @@ const (
 	version2OpenPrefix      = "job-open/"
 )
 
-// migrateRecords moves the records of earlier formats to their present keys, and returns them. After a
-// crash or a failed write, the next start repeats it.
-func (l *ledger) migrateRecords() (migrated []*record) {
-	migrateRecord := func(key string, job *record) {
-		operations := []store.Operation{{Key: key, Delete: true}}
-		// A job whose migration failed may have gone on under its present key.
-		if _, err := l.store.Get(getOrderedKey(recordPrefix, job.position)); errors.Is(err, store.ErrNotFound) {
-			operations, migrated = append(operations, job.getOperations(true)...), append(migrated, job)
-		} else if err != nil {
-			l.lastPosition = max(l.lastPosition, job.position)
-			l.environment.Logger.Error("job record cannot be migrated and stays on disk", "job", job.ID, "error", err)
-			return
-		}
-		l.store.Write(nil, operations...)
-	}
-	l.visitResident(version2OpenPrefix, decodeRecord, migrateRecord)
-	l.visitResident(version1Prefix, func(value []byte) (*record, error) { return readRecord(wire.NewReader(value), recordVersion1) }, migrateRecord)
-	return migrated
+// MigrateRecords moves the job records and tombstones of earlier formats to their present keys. It precedes
+// NewRequester and NewWorker, and after an error the node must not start.
+func MigrateRecords(disk store.Store) error {
+	migration := &store.Migration{Store: disk}
+	decodeVersion1 := func(value []byte) (*record, error) { return readRecord(wire.NewReader(value), recordVersion1) }
+	return errors.Join(
+		migrateLedger(migration, version2OpenPrefix, decodeRecord),
+		migrateLedger(migration, version1Prefix, decodeVersion1),
+		migrateTombstones(migration),
+		migration.Finish())
 }
 
-func (s *tombstones) migrateTombstones() {
-	for stored, err := range s.store.Read(store.KeyRange{Prefix: version1TombstonePrefix, IsResidentOnly: true}) {
+// migrateLedger leaves a lost record on disk.
+func migrateLedger(migration *store.Migration, prefix string, decode func([]byte) (*record, error)) error {
+	for stored, err := range migration.Store.Read(store.KeyRange{Prefix: prefix, IsResidentOnly: true}) {
+		var job *record
+		if err == nil {
+			job, err = decode(stored.Value)
+		}
+		if err != nil {
+			continue
+		}
+		operations := []store.Operation{{Key: stored.Key, Delete: true}}
+		// An earlier release may have gone on with the job under its present key, after a refused migration.
+		switch _, err := migration.Store.Get(getOrderedKey(recordPrefix, job.position)); {
+		case errors.Is(err, store.ErrUnreadable):
+			return fmt.Errorf("convert the job ledger: %w", err)
+		case errors.Is(err, store.ErrNotFound) || err != nil && job.State.IsFinal():
+			operations = append(operations, job.getOperations(true)...)
+		}
+		migration.AddStep(operations...)
+	}
+	return nil
+}
+
+func migrateTombstones(migration *store.Migration) error {
+	target := tombstones{store: migration.Store}
+	for stored, err := range migration.Store.Read(store.KeyRange{Prefix: version1TombstonePrefix, IsResidentOnly: true}) {
+		if !target.loadBounds() {
+			return fmt.Errorf("convert the tombstones: %w", store.ErrUnreadable)
+		}
 		operations := []store.Operation{{Key: stored.Key, Delete: true}}
 		if err == nil {
-			operations = append(operations, s.allocateTombstone(tombstonePrefix+stored.Key[len(version1TombstonePrefix):], stored.Value)...)
+			operations = append(operations, target.allocateTombstone(tombstonePrefix+stored.Key[len(version1TombstonePrefix):], stored.Value)...)
 		}
-		s.store.Write(nil, operations...)
+		migration.AddStep(operations...)
 	}
+	return nil
 }

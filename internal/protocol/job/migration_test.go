@@ -9,6 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
 // encodeVersion1Record returns the first stored form of an allow_late job, whose key ends with its state.
@@ -33,9 +34,14 @@ func TestVersion1LedgerAndTombstonesAreMigrated(t *testing.T) {
 	drone := s.drones[mesh.DroneID(0)]
 	drone.Store.Write(func(error) {}, store.Operation{Key: rolledBackID.getKey(version1TombstonePrefix), Value: committed.appendTo(nil).Bool(false)})
 	s.Run(time.Second)
-	s.startDrone(drone.Restart())
+	restartAndMigrate := func(node *harness.Node) *harness.Node {
+		node = node.Restart()
+		require.NoError(t, MigrateRecords(node.Store))
+		return node
+	}
+	s.startDrone(restartAndMigrate(drone.Node))
 	for range 2 {
-		s.startHandheld(s.handheld.Restart())
+		s.startHandheld(restartAndMigrate(s.handheld))
 		s.requireSuccess(openID)
 		require.Equal(t, committed.output, s.getStatus(finishedID).Output)
 		require.Equal(t, committed.output, s.getStatus(rolledBackID).Output)
@@ -51,4 +57,22 @@ func TestVersion1LedgerAndTombstonesAreMigrated(t *testing.T) {
 		listed = append(listed, status.ID)
 	}
 	require.Equal(t, []ID{newID, rolledBackID, openID, finishedID}, listed)
+}
+
+func TestMigrationOnAFullDiskFailsAndLaterKeepsEveryOutcome(t *testing.T) {
+	const jobCount = 600
+	s, requester := newTestSwarm(t, 2), mesh.Peer{ID: mesh.HandheldID(0), Incarnation: 7}
+	for sequence := uint64(1); sequence <= jobCount; sequence++ {
+		id := ID{requester, sequence}
+		s.handheld.Store.Write(nil, store.Operation{Key: id.getKey(version1Prefix), Value: encodeVersion1Record(id, sequence, Succeeded, make([]byte, 2000))})
+	}
+	s.Run(2 * time.Second)
+	s.handheld.Disk.LimitBytes = s.handheld.Disk.GetSizeBytes()
+	node := s.handheld.Restart()
+	require.ErrorIs(t, MigrateRecords(node.Store), store.ErrFull)
+	node.Disk.LimitBytes = 0
+	node = node.Restart()
+	require.NoError(t, MigrateRecords(node.Store))
+	s.startHandheld(node.Restart())
+	require.Len(t, s.listJobs(2*jobCount, ""), jobCount)
 }

@@ -37,7 +37,6 @@ func (s *tombstones) loadBounds() bool {
 	end, endErr := readFirstNumber(s.store, store.KeyRange{Prefix: tombstoneOrderPrefix, IsDescending: true})
 	if startErr == nil && endErr == nil {
 		s.start, s.end, s.isLoaded = start, end, true
-		s.migrateTombstones()
 	}
 	return s.isLoaded
 }

@@ -43,7 +43,9 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	}
 	tuning := config.Tuning.applyDefaults()
 	p := newPort(config.Environment, config.Network, config.Keyring)
-	migrateInbox(config.Store)
+	if err := migrateEndpoint(config.Store); err != nil {
+		return nil, err
+	}
 	sent, outboxErr := loadOutbox(p, config.Store, tuning)
 	received, inboxErr := loadInbox(p, config.Store, tuning)
 	if err := errors.Join(outboxErr, inboxErr); err != nil {

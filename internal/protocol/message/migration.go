@@ -20,33 +20,40 @@ const (
 	legacyMarkSlotPrefix = "m/g/" // the same with 8
 )
 
-// migrateOutbox moves the records under legacyRequestPrefix to sentPrefix, and returns their messages by
-// sequence number. A move that the store refuses is repeated at the next start.
-func migrateOutbox(disk store.Store) (map[uint64]*outgoing, error) {
-	messages := map[uint64]*outgoing{}
-	for record := range readResident(disk, legacyRequestPrefix) {
+// migrateEndpoint converts the outbox and the inbox of earlier releases.
+func migrateEndpoint(disk store.Store) error {
+	migration := &store.Migration{Store: disk}
+	migrateInbox(migration)
+	return errors.Join(migrateOutbox(migration), migration.Finish())
+}
+
+// migrateOutbox moves the records under legacyRequestPrefix to sentPrefix.
+func migrateOutbox(migration *store.Migration) error {
+	for record := range readResident(migration.Store, legacyRequestPrefix) {
 		m := decodeRequest(record.Value)
 		if m == nil {
 			continue
 		}
-		operations := []store.Operation{{Key: record.Key, Delete: true, UseReserve: true}}
-		switch _, err := disk.Get(formatKey(sentPrefix, m.id.Sequence)); {
-		case errors.Is(err, store.ErrUnreadable):
-			return nil, fmt.Errorf("convert the outbox: %w", err)
-		case err != nil: // otherwise it has been archived since
-			messages[m.id.Sequence], operations = m, append(operations, m.encodeCreation()...)
+		operations := []store.Operation{{Key: record.Key, Delete: true}}
+		// After a refused migration, an earlier release may have archived the message without its idempotency key.
+		for _, operation := range m.encodeCreation() {
+			switch _, err := migration.Store.Get(operation.Key); {
+			case errors.Is(err, store.ErrUnreadable):
+				return fmt.Errorf("convert the outbox: %w", err)
+			case err != nil:
+				operations = append(operations, operation)
+			}
 		}
-		disk.Write(nil, operations...)
+		migration.AddStep(operations...)
 	}
-	return messages, nil
+	return nil
 }
 
-// migrateInbox moves the records under legacyDeliveryPrefix to the archive. A move adds no bytes, so even a full
-// store takes it.
-func migrateInbox(disk store.Store) {
-	for _, record := range slices.Collect(readResident(disk, legacyDeliveryPrefix)) {
+// migrateInbox moves the records under legacyDeliveryPrefix to the archive. Without totals, loadInbox counts the entries.
+func migrateInbox(migration *store.Migration) {
+	for record := range readResident(migration.Store, legacyDeliveryPrefix) {
 		moved := store.Operation{Key: formatKey(deliveryPrefix, parseKeyNumber(record.Key)), Value: record.Value, Archive: true}
-		disk.Write(nil, moved, store.Operation{Key: record.Key, Delete: true})
+		migration.AddStep(moved, store.Operation{Key: record.Key, Delete: true}, store.Operation{Key: totalsKey, Delete: true})
 	}
 }
 

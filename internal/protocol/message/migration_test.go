@@ -1,6 +1,7 @@
 package message
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,4 +67,49 @@ func TestRecordWithOnlyACountNamesItsRevokedRecipients(t *testing.T) {
 	s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, 1), Value: m.encode(), Archive: true})
 	s.applyRevocation(2, s.handhelds[0].port)
 	require.Equal(t, []mesh.NodeID{mesh.HandheldID(2)}, s.getStatus(m.id).Revoked)
+}
+
+func TestMigrationKeepsMoreInboxEntriesThanTheStoreQueues(t *testing.T) {
+	const entryCount = 38_000
+	s, body := newSwarm(t, 1, 2, 2), make([]byte, 1750)
+	for number := range uint64(entryCount) {
+		id := ID{mesh.Peer{ID: mesh.HandheldID(0), Incarnation: 7}, number + 1}
+		record := encodeDelivery(Delivery{Cursor: 500 + number, ID: id, Content: Content{Body: body}}, false).Value
+		s.handhelds[1].Store.Write(nil, store.Operation{Key: formatKey(legacyDeliveryPrefix, 500+number), Value: record})
+		if number%1000 == 999 {
+			s.Run(time.Second)
+		}
+	}
+	s.restartHandheld(1, nil)
+	require.Equal(t, entryCount, len(s.readBodies(1)))
+}
+
+func TestMigrationOnAFullDiskFailsAndLaterKeepsEveryKey(t *testing.T) {
+	const messageCount = 3000
+	s := newSwarm(t, 1, 2, 2)
+	buildNumbered := func(sequence uint64) Request { return buildKeyedRequest(fmt.Sprintf("%0100d", sequence)) }
+	var ids []ID
+	for sequence := range uint64(messageCount) {
+		ids = append(ids, s.writeLegacyRequest(sequence+1, buildNumbered(sequence+1)))
+	}
+	s.fillDisk(0)
+	node := s.handhelds[0].Restart()
+	require.ErrorIs(t, migrateEndpoint(node.Store), store.ErrFull)
+	node.Disk.LimitBytes = 0
+	s.handhelds[0] = s.startHandheld(node.Restart())
+	for _, id := range ids {
+		require.Equal(t, id, s.sendRequest(0, buildNumbered(id.Sequence)))
+	}
+}
+
+func TestMigrationAddsTheKeyOfAMessageThatWasArchivedWithoutIt(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	m := &outgoing{Request: buildKeyedRequest("key"), progress: progress{state: Delivered}}
+	m.id = s.writeLegacyRequest(1, m.Request)
+	m.setRecipients(m.Recipients, nil)
+	s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, 1), Value: m.encode(), Archive: true})
+	s.Run(2 * time.Second)
+	s.restartHandheld(0, nil)
+	require.Equal(t, m.id, s.sendRequest(0, m.Request))
+	require.Equal(t, Delivered, s.getStatus(m.id).State)
 }

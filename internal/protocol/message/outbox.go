@@ -57,10 +57,7 @@ type messageTable = ordered.Map[uint64, *outgoing]
 
 func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
 	b := &outbox{port: p, store: disk, tuning: tuning, quota: newQuota(), ownerLanePhones: map[string]bool{}}
-	recovered, err := migrateOutbox(disk)
-	if err != nil {
-		return nil, err
-	}
+	recovered := map[uint64]*outgoing{}
 	for record := range readResident(disk, sentPrefix) {
 		if m := decodeSent(record.Value); m != nil {
 			recovered[m.id.Sequence] = m
