@@ -58,7 +58,7 @@ func (e *Engine) recoverFiles() error {
 	if err != nil {
 		return err
 	}
-	err = e.checkConversionSpace(recovery)
+	err = e.prepareConversion(recovery)
 	if err != nil {
 		return errors.Join(err, recovery.Close())
 	}
@@ -76,7 +76,7 @@ func (e *Engine) recoverFiles() error {
 		e.archiver.restoreReleased(recovery.ListReleased())
 	}
 	if err != nil {
-		return errors.Join(err, recovery.Close(), e.archive.Close())
+		return errors.Join(err, recovery.Close(), e.archive.Close(), e.undoConversion(recovery))
 	}
 	e.meter.moveCounts(map[string]uint64{}) // the counters cover the running store
 	return nil

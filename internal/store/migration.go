@@ -75,12 +75,21 @@ func (e *Engine) WriteBlocking(operations ...Operation) (result error) {
 	return result
 }
 
-// checkConversionSpace refuses a store of format 1 or 2 before anything is written, unless the disk has space for the
-// conversion of the archive and for every Migration. The earlier release can then still open it.
-func (e *Engine) checkConversionSpace(recovery *wal.Recovery) error {
-	logBytes := recovery.GetUnconvertedBytes()
-	if logBytes == 0 {
+// undoConversion gives the space of an unfinished conversion of format 2 back. The earlier release may change its
+// archive before the next attempt.
+func (e *Engine) undoConversion(recovery *wal.Recovery) error {
+	if recovery.HasArchiveFormat() {
 		return nil
+	}
+	return archive.RemovePartialConversion(e.meter)
+}
+
+// prepareConversion refuses a store of format 1 or 2 before anything is written, unless the disk has space for the
+// conversion of the archive and for every Migration. The earlier release can then still open it.
+func (e *Engine) prepareConversion(recovery *wal.Recovery) error {
+	logBytes, err := recovery.GetUnconvertedBytes(), e.undoConversion(recovery)
+	if logBytes == 0 || err != nil {
+		return err
 	}
 	archiveBytes, err := archive.GetFormat2Bytes(e.meter)
 	requiredBytes := archiveBytes + conversionGrowthFactor*logBytes + overheadSegmentCount*e.config.SegmentBytes

@@ -133,3 +133,29 @@ func TestMigrationIgnoresTheCapacityAndDefersOtherCallbacks(t *testing.T) {
 	require.NoError(t, f.open())
 	require.Len(t, f.readRecords(), 2)
 }
+
+func TestFailedConversionOfAFormat2ArchiveLeavesOnlyTheOldFile(t *testing.T) {
+	data, _ := readFormat2Archive(t)
+	f := newFormat2Fixture(t, data)
+	f.disk.LimitBytes = int64(len(data)) + 6*segmentBytes
+	require.ErrorContains(t, f.open(), "free disk space")
+	require.Equal(t, []string{"archive.db"}, listNames(f.disk))
+}
+
+// The earlier release may have deleted a record since an attempt that a crash interrupted.
+func TestConversionOfAFormat2ArchiveKeepsNothingOfAnEarlierAttempt(t *testing.T) {
+	data, expected := readFormat2Archive(t)
+	f := newFixture(t, 1, 0)
+	require.NoError(t, f.commit(newArchivePut("deleted", "value")))
+	f.Advance(time.Minute)
+	f.process.Kill()
+	for _, name := range listNames(f.disk) {
+		if strings.HasSuffix(name, ".segment") || name == "0.watermark" {
+			require.NoError(t, f.disk.Remove(name))
+		}
+	}
+	f.writeFile("archive.db", data)
+	require.NoError(t, f.open())
+	require.Equal(t, expected, f.readRecords())
+	require.Empty(t, f.GetFault())
+}

@@ -179,3 +179,67 @@ func TestRefusedReserveWriteWithoutCallbackIsRepeated(t *testing.T) {
 	f.cutPowerAndReopen()
 	require.Equal(t, map[string]string{"mayday": "new" + strings.Repeat(" ", 100)}, scanAll(f))
 }
+
+// newPinnedFixture returns a full disk whose oldest live value is larger than a segment, and whose later records are deleted.
+func newPinnedFixture(t *testing.T, seed uint64) (_ *fixture, expected map[string]string) {
+	f := newFixture(t, seed, 0)
+	expected = map[string]string{"input": "large" + strings.Repeat("v", 3*segmentBytes), "small": "kept"}
+	require.NoError(t, f.commit(newPut("input", expected["input"]), newPut("small", "kept"), newPut("deleted", "value")))
+	f.disk.LimitBytes = f.disk.GetSizeBytes() + 12*segmentBytes
+	f.Advance(2 * time.Second)
+	count := f.fillStore(store.Operation{Key: "message/", Value: make([]byte, 500)})
+	f.disk.LimitBytes = f.disk.GetSizeBytes()
+	require.NoError(t, f.commit(newDelete("deleted")))
+	for index := range count {
+		require.NoError(t, f.commit(newDelete(fmt.Sprintf("message/%06d", index))))
+	}
+	f.Advance(5 * time.Second)
+	return f, expected
+}
+
+func TestFullDiskGetsTheSpaceBehindALargeValueBack(t *testing.T) {
+	for seed := range uint64(20) {
+		f, expected := newPinnedFixture(t, seed)
+		for index := range 600 {
+			require.NoError(t, f.commit(newPut("message", fmt.Sprintf("%500d", index))), "write %d", index)
+			if index%97 == int(seed) {
+				f.Write(func(error) {}, newDelete("absent"))
+				f.Advance(time.Millisecond)
+				f.cutPowerAndReopen()
+			}
+		}
+		require.NoError(t, f.commit(newDelete("message")))
+		f.cutPowerAndReopen()
+		require.Equal(t, expected, scanAll(f))
+		require.Empty(t, f.GetFault())
+		require.NoError(t, f.commit(newDelete("input")))
+		f.Advance(5 * time.Second)
+		require.NoError(t, f.commit(store.Operation{Key: "next input", Value: make([]byte, 3*segmentBytes)}))
+		f.cutPowerAndReopen()
+		require.NotContains(t, scanAll(f), "input")
+	}
+}
+
+func TestDamageToALargeValueThatAFullDiskCannotMoveIsRepairedOrNamed(t *testing.T) {
+	for _, isRunning := range []bool{true, false} {
+		f, expected := newPinnedFixture(t, 1)
+		for index := range 300 {
+			require.NoError(t, f.commit(newPut("small", fmt.Sprintf("%500d", index))))
+		}
+		f.corruptText("large")
+		if isRunning {
+			f.Advance(time.Minute)
+			f.disk.LimitBytes = 0
+			f.Advance(time.Minute)
+		} else {
+			expected["input"] = lostValue
+		}
+		f.cutPowerAndReopen()
+		require.Equal(t, expected["input"], scanAll(f)["input"])
+		require.Equal(t, !isRunning, f.HasLostWrites())
+		f.Advance(time.Minute)
+		f.cutPowerAndReopen()
+		require.Equal(t, expected["input"], scanAll(f)["input"])
+		require.Empty(t, f.GetFault())
+	}
+}

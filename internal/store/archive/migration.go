@@ -60,6 +60,23 @@ func GetFormat2Bytes(fileSystem files.System) (sizeBytes int64, err error) {
 	return sizeBytes, err
 }
 
+// RemovePartialConversion removes what a failed MigrateFormat2 has written, while no Archive is open. It does nothing
+// once the format 2 archive is gone.
+func RemovePartialConversion(fileSystem files.System) error {
+	names, err := fileSystem.List()
+	if err != nil || !slices.Contains(names, boltName) {
+		return err
+	}
+	for _, name := range names {
+		_, isData := files.ParseName(name, dataExtension)
+		_, isIndex := files.ParseName(name, indexExtension)
+		if isData || isIndex || slices.Contains(manifestNames[:], name) {
+			err = errors.Join(err, fileSystem.Remove(name))
+		}
+	}
+	return err
+}
+
 // MigrateFormat2 moves the records of a format 2 archive, if there is one, into a. After an error or a
 // crash the old file is unchanged, and the next call starts again.
 func (a *Archive) MigrateFormat2() error {

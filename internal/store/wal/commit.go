@@ -19,7 +19,7 @@ func (l *Log) GetCommitLimit() int64 { return l.config.SegmentBytes / 2 }
 // getRequiredBytes returns the space that the next frame needs for items. It includes space for one empty
 // frame after it, with which the log can retire segments or seal its tail on a full disk.
 func (l *Log) getRequiredBytes(items []*Item) int64 {
-	frameBytes, sealBytes := frameOverheadBytes+int64(len(l.lastInventory)), int64(frameOverheadBytes)
+	frameBytes, sealBytes := frameOverheadBytes+l.getPinBytes()+int64(len(l.lastInventory)), frameOverheadBytes+l.getPinBytes()
 	if len(items) == 0 {
 		return l.alignToBlock(frameBytes)
 	}
@@ -44,12 +44,16 @@ func (l *Log) CanPlace(items []*Item, getFreeBytes func() int64) bool {
 // PlanCommit returns a job that appends items as one frame, adds them to the table and calls done; or a job
 // that makes space for that, and does not call done. It returns nil if the disk is full and nothing fits.
 func (l *Log) PlanCommit(items []*Item, done func()) *Job {
-	return l.planCommitWith(l.getRelocationLimit(), items, done)
+	l.pinOldest()
+	return l.planCommitWith(l.selectRelocations(l.getRelocationLimit()), items, done)
 }
 
-// planCommitWith is PlanCommit that also moves about relocationLimitBytes of the oldest items.
-func (l *Log) planCommitWith(relocationLimitBytes int64, items []*Item, done func()) *Job {
-	relocations, relocationBytes := l.selectRelocations(relocationLimitBytes)
+// planCommitWith is PlanCommit that also moves the live items of relocations.
+func (l *Log) planCommitWith(relocations, items []*Item, done func()) *Job {
+	var relocationBytes int64
+	for _, moved := range relocations {
+		relocationBytes += moved.GetSizeBytes()
+	}
 	combined := slices.Concat(relocations, items)
 	requiredBytes := l.getRequiredBytes(combined)
 	// Moving a wholly live segment frees nothing. Items must not join such moves while they draw on the reserve,
@@ -63,7 +67,7 @@ func (l *Log) planCommitWith(relocationLimitBytes int64, items []*Item, done fun
 		if len(items) == 0 {
 			return nil
 		}
-		return l.planCommitWith(0, items, done)
+		return l.planCommitWith(nil, items, done)
 	}
 	if !l.isDiskFull {
 		return l.planGrowth(requiredBytes)
@@ -78,7 +82,7 @@ func (l *Log) planCommitWith(relocationLimitBytes int64, items []*Item, done fun
 }
 
 func (l *Log) newFrame(target *segment, items []*Item) *frame {
-	header := frameHeader{target.tail, l.getOldestNeeded().sequence, target.sequence, l.lastFrameNumber + 1, target.frameCount, l.archiveGeneration}
+	header := frameHeader{target.tail, l.getOldestNeeded().sequence, target.sequence, l.lastFrameNumber + 1, target.frameCount, l.archiveGeneration, l.listPins()}
 	return &frame{frameHeader: header, items: items, previousInventory: l.lastInventory}
 }
 
@@ -131,6 +135,7 @@ func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, don
 			l.sweepSequence = target.sequence
 		}
 		l.retireSegments(next.oldestSequence)
+		l.releaseUnpinned(next.pins)
 		done()
 	}}
 }

@@ -18,6 +18,10 @@ const (
 // PlanMaintenance returns a job that frees space on a full disk, empties a damaged segment or removes a
 // file, or nil. Routine compaction has no job: it is appended to commits.
 func (l *Log) PlanMaintenance() *Job {
+	l.pinOldest()
+	if job := l.planUnpinning(); job != nil {
+		return job
+	}
 	if len(l.active) > 0 && (l.isDiskFull || l.HasDamagedSegment()) {
 		target := l.findSegment(l.getRequiredBytes(nil))
 		if target != nil && l.active[0] != l.getOldestNeeded() {
@@ -41,10 +45,10 @@ func (l *Log) PlanShrink(getFreeBytes func() int64) *Job {
 	}
 	if oldest := l.getOldestNeeded(); sumSizes(l.active[:len(l.active)-1]) > 2*l.liveBytes+idleSlackSegmentCount*l.config.SegmentBytes {
 		if oldest != l.active[0] {
-			return l.planCommitWith(0, nil, func() {})
+			return l.planCommitWith(nil, nil, func() {})
 		}
-		if oldest.sequence <= l.sweepSequence {
-			return l.planCommitWith(l.config.SegmentBytes/4, nil, func() {})
+		if relocations := l.selectRelocations(l.config.SegmentBytes / 4); len(relocations) > 0 && oldest.sequence <= l.sweepSequence {
+			return l.planCommitWith(relocations, nil, func() {})
 		}
 	}
 	if sumSizes(l.spares) <= maxSpareSegmentCount*l.config.SegmentBytes {
@@ -90,13 +94,14 @@ func (l *Log) getRelocationLimit() int64 {
 
 func (l *Log) getBackgroundRateBytes() int64 { return l.config.SegmentBytes / backgroundRateDivisor }
 
-// selectRelocations returns the live items that move with the next commit, and their size.
-func (l *Log) selectRelocations(limitBytes int64) (items []*Item, sizeBytes int64) {
+// selectRelocations returns the live items that move with the next commit.
+func (l *Log) selectRelocations(limitBytes int64) (items []*Item) {
 	if limitBytes == 0 {
-		return nil, 0
+		return nil
 	}
+	var sizeBytes int64
 	for _, candidate := range l.getOldestNeeded().items {
-		if candidate == nil {
+		if candidate == nil || l.isImmovable(candidate) {
 			continue
 		}
 		if len(items) > 0 && sizeBytes+candidate.GetSizeBytes() > limitBytes {
@@ -104,5 +109,5 @@ func (l *Log) selectRelocations(limitBytes int64) (items []*Item, sizeBytes int6
 		}
 		items, sizeBytes = append(items, candidate), sizeBytes+candidate.GetSizeBytes()
 	}
-	return items, sizeBytes
+	return items
 }

@@ -117,6 +117,7 @@ type frameHeader struct {
 	number, index uint64
 	// archiveGeneration identifies the archive that has the archived items of the segments before oldestSequence.
 	archiveGeneration uint64
+	pins              []pin
 }
 
 // frame is one group commit.
@@ -133,7 +134,8 @@ type frame struct {
 func (f *frame) appendTo(data []byte, salt [8]byte) []byte {
 	start := len(data)
 	buffer := wire.Buffer(append(data, salt[:]...)).Fixed64(0).Uint(uint64(f.offset)).Uint(f.oldestSequence)
-	buffer = buffer.Uint(f.sequence).Uint(f.number).Uint(f.index).Uint(f.archiveGeneration).Size(len(f.items))
+	buffer = buffer.Uint(f.sequence).Uint(f.number).Uint(f.index).Uint(f.archiveGeneration)
+	buffer = appendPins(buffer, f.pins).Size(len(f.items))
 	items, firstBackup := moveBackupsLast(f.items)
 	listStart := len(buffer)
 	for _, item := range items {
@@ -233,7 +235,7 @@ func decodeFrame(segment []byte, offset int64, version uint32) (frame, bool) {
 	if version >= numberedVersion {
 		decoded.sequence, decoded.number, decoded.index = reader.Uint(), reader.Uint(), reader.Uint()
 		if version > numberedVersion {
-			decoded.archiveGeneration = reader.Uint()
+			decoded.archiveGeneration, decoded.pins = reader.Uint(), readPins(reader)
 		}
 		itemCount = reader.Size()
 	}

@@ -63,6 +63,7 @@ type Log struct {
 
 	watermark         watermark
 	archiveGeneration uint64
+	pins              []pin
 
 	lastFrameNumber uint64
 	lastInventory   []byte // of the latest frame
@@ -120,7 +121,7 @@ func (l *Log) chargeItem(item *Item, sign int64) {
 
 // ListArchived returns the live items that wait for the archive, oldest first.
 func (l *Log) ListArchived() (items []*Item) {
-	for _, current := range l.active {
+	for _, current := range slices.Concat(l.pinned, l.active) {
 		for _, item := range current.items {
 			if item != nil && item.IsArchived {
 				items = append(items, item)
@@ -145,7 +146,7 @@ func (l *Log) ReleaseItems(items []*Item, archiveGeneration uint64) {
 
 // Close releases the segment files, but not the file system.
 func (l *Log) Close() (err error) {
-	for _, opened := range slices.Concat(l.active, l.spares, l.discarded) {
+	for _, opened := range slices.Concat(l.pinned, l.active, l.spares, l.discarded) {
 		err = errors.Join(err, opened.file.Close())
 	}
 	return errors.Join(err, l.watermark.closeFile())

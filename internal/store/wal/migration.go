@@ -6,7 +6,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store/entry"
 )
 
-// numberedVersion is the first version whose frames have numbers. They have no archiveGeneration and no newPageFlag,
+// numberedVersion is the first version whose frames have numbers. They have no archiveGeneration, pins or newPageFlag,
 // and the checksum of their directory starts from 0. Segments of earlier versions are read until compaction has
 // recycled them.
 const numberedVersion = 3

@@ -32,6 +32,7 @@ type Recovery struct {
 	isWatermarkIntact bool
 	// lastSequence is that of the segment of the latest replayed frame.
 	lastSequence uint64
+	pins         []pin // of the latest frame
 	// retired holds the segments that are no longer needed, in ascending sequence.
 	retired []*segment
 	// released is nil unless the archive may lack items; see ListReleased.
@@ -125,12 +126,9 @@ func (r *Recovery) readNeeded() error {
 		if current.sequence < oldestSequence {
 			break
 		}
-		data, badPageOffsets, err := files.ReadAllUncached(l.config.FileSystem, current.name)
-		if err != nil {
-			return fmt.Errorf("segment %s: %w", current.name, err)
+		if err := r.readSegment(current); err != nil {
+			return err
 		}
-		r.data[current], r.frames[current], r.badPageOffsets[current] = data, decodeFrames(data, current.segmentHeader), badPageOffsets
-		current.isDamaged = current.isDamaged || len(badPageOffsets) > 0
 		r.dropAbandoned(current, laterNumber)
 		if frames := r.frames[current]; len(frames) > 0 {
 			laterNumber = frames[0].number - frames[0].index
@@ -139,15 +137,31 @@ func (r *Recovery) readNeeded() error {
 			l.config.Counters["store_torn_frames"]++
 			r.frames[current], r.tornOffset = frames[:len(frames)-1], frames[len(frames)-1].offset
 		}
+		if frames := r.frames[current]; len(frames) > 0 && oldestSequence == 0 {
+			r.pins = frames[len(frames)-1].pins
+		}
 		for _, decoded := range r.frames[current] {
 			oldestSequence = max(oldestSequence, min(decoded.oldestSequence, current.sequence))
 		}
+	}
+	if err := r.readPinned(); err != nil {
+		return err
 	}
 	r.retired = slices.DeleteFunc(slices.Clone(l.active), func(candidate *segment) bool { return candidate.sequence >= oldestSequence })
 	l.retireSegments(oldestSequence)
 	if oldestSequence > 0 && l.active[0].sequence > oldestSequence {
 		r.reportLoss("the log file before %s is missing or damaged", l.active[0].name)
 	}
+	return nil
+}
+
+func (r *Recovery) readSegment(current *segment) error {
+	data, badPageOffsets, err := files.ReadAllUncached(r.log.config.FileSystem, current.name)
+	if err != nil {
+		return fmt.Errorf("segment %s: %w", current.name, err)
+	}
+	r.data[current], r.frames[current], r.badPageOffsets[current] = data, decodeFrames(data, current.segmentHeader), badPageOffsets
+	current.isDamaged = current.isDamaged || len(badPageOffsets) > 0
 	return nil
 }
 
@@ -170,6 +184,7 @@ func (r *Recovery) Replay(archive ArchiveState) (l *Log, loss string, err error)
 	if err != nil {
 		return nil, "", err
 	}
+	r.replayPins(checkpoint)
 	for _, current := range l.active {
 		r.replaySegment(current, checkpoint)
 	}
@@ -196,7 +211,7 @@ func (r *Recovery) reportLoss(format string, arguments ...any) {
 
 // replaySegment applies the frames of current and sets its tail.
 func (r *Recovery) replaySegment(current *segment, checkpoint uint64) {
-	l, frames, data := r.log, r.frames[current], r.data[current]
+	l, frames := r.log, r.frames[current]
 	current.tail = l.getFirstFrameOffset()
 	for _, decoded := range frames {
 		r.replayMissing(current, decoded, checkpoint)
@@ -205,11 +220,17 @@ func (r *Recovery) replaySegment(current *segment, checkpoint uint64) {
 		l.lastFrameNumber, l.lastInventory, l.isSealed = decoded.number, decoded.inventory, len(decoded.items) == 0
 		r.lastSequence = current.sequence
 	}
-	// With the header as it should be, the scrub finds a damaged copy.
+	l.sweepSequence = current.sequence
+	r.setChecksum(current)
+}
+
+// setChecksum takes the header as it should be, so that the scrub finds a damaged copy.
+func (r *Recovery) setChecksum(current *segment) {
+	data := r.data[current]
 	if len(data) >= bothHeadersBytes {
 		current.encodeTo(data)
 	}
-	current.checksum, l.sweepSequence = computeChecksum(data[:min(current.tail, current.sizeBytes)]), current.sequence
+	current.checksum = computeChecksum(data[:min(current.tail, current.sizeBytes)])
 }
 
 // mayBeTorn reports whether a crash is the only known cause of damage to last, the last frame of head.

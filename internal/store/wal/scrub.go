@@ -43,7 +43,8 @@ func (l *Log) selectScrubTargets() (targets []*segment) {
 	if len(l.active) == 0 || isBusy && l.scrubCount%busyScrubPeriod != 0 {
 		return targets
 	}
-	next := l.active[max(0, slices.IndexFunc(l.active, func(candidate *segment) bool { return candidate.sequence > l.scrubbedSequence }))]
+	needed := slices.Concat(l.pinned, l.active)
+	next := needed[max(0, slices.IndexFunc(needed, func(candidate *segment) bool { return candidate.sequence > l.scrubbedSequence }))]
 	l.scrubbedSequence = next.sequence
 	if next.frameCount > 0 {
 		targets = append(targets, next)
@@ -60,7 +61,7 @@ func (l *Log) PlanScrub(readsContents bool, onDamage func()) *Job {
 	if readsContents {
 		targets = l.selectScrubTargets()
 	}
-	for _, target := range slices.Concat(l.active, l.spares) {
+	for _, target := range slices.Concat(l.pinned, l.active, l.spares) {
 		check := &segmentCheck{target: target, sequence: target.sequence, tail: target.tail, checksum: target.checksum, readsContents: slices.Contains(targets, target)}
 		if target.frameCount == 1 && l.hasStaleHeaders && !l.isSealed {
 			check.unwrittenHeaders = target.encodeHeaders()
@@ -96,7 +97,7 @@ func (s *segmentSet) markDamaged(target *segment) bool {
 	if position >= 0 {
 		s.spares, s.discarded = slices.Delete(s.spares, position, position+1), append(s.discarded, target)
 	}
-	return position >= 0 || slices.Contains(s.active, target)
+	return position >= 0 || slices.Contains(s.active, target) || slices.Contains(s.pinned, target)
 }
 
 func (c *segmentCheck) verifyFile(file files.File) error {

@@ -34,6 +34,7 @@ type segment struct {
 	liveCount  int
 	// isDamaged makes compaction empty the segment at once, and then remove its file.
 	isDamaged bool
+	isPinned  bool // see pin
 }
 
 // zeroPage is the unit of preallocation. Writing whole pages one at a time keeps the page cache from
@@ -99,6 +100,7 @@ func (s *segment) removeItem(removed *Item) {
 type segmentSet struct {
 	config    Config
 	active    []*segment // in ascending sequence; the last one is the head
+	pinned    []*segment // retired, except for their pins
 	spares    []*segment // in ascending size
 	discarded []*segment // to be removed
 	// nextSequence and nextFileNumber are above every sequence and file number on disk.
@@ -136,7 +138,7 @@ func (s *segmentSet) IsGrowthFailing() bool { return s.isDiskFull && s.hasGrowth
 
 // GetFileBytes returns the size of the segment files, including garbage and spare segments.
 func (s *segmentSet) GetFileBytes() int64 {
-	return sumSizes(s.active) + sumSizes(s.spares) + sumSizes(s.discarded) + s.alignToBlock(watermarkBytes)
+	return sumSizes(s.pinned) + sumSizes(s.active) + sumSizes(s.spares) + sumSizes(s.discarded) + s.alignToBlock(watermarkBytes)
 }
 
 func sumSizes(segments []*segment) (sizeBytes int64) {
@@ -197,11 +199,11 @@ func (s *segmentSet) activateSegment(spare *segment) {
 	spare.tail, spare.checksum, spare.frameCount = int64(len(headerBlock)), computeChecksum(headerBlock), 0
 }
 
-// getOldestNeeded returns the oldest segment with a live item, or else the head. Earlier segments
+// getOldestNeeded returns the oldest segment with a live item that is not pinned, or else the head. Earlier segments
 // may be retired. Retiring strictly in order means that a deletion outlives the values it hides.
 func (s *segmentSet) getOldestNeeded() *segment {
 	for _, candidate := range s.active {
-		if candidate.liveCount > 0 {
+		if candidate.liveCount > 0 && !candidate.isPinned {
 			return candidate
 		}
 	}
@@ -211,7 +213,11 @@ func (s *segmentSet) getOldestNeeded() *segment {
 // retireSegments makes spares of the segments before oldestSequence, once a synced frame names it.
 func (s *segmentSet) retireSegments(oldestSequence uint64) {
 	for len(s.active) > 1 && s.active[0].sequence < oldestSequence {
-		s.addSpare(s.active[0])
+		if s.active[0].isPinned {
+			s.pinned = append(s.pinned, s.active[0])
+		} else {
+			s.addSpare(s.active[0])
+		}
 		s.active = s.active[1:]
 	}
 }
@@ -221,6 +227,7 @@ func (s *segmentSet) addSpare(spare *segment) {
 		s.discarded = append(s.discarded, spare)
 		return
 	}
+	spare.isPinned = false
 	spare.resetContents()
 	s.spares = append(s.spares, spare)
 	slices.SortStableFunc(s.spares, func(a, b *segment) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
