@@ -56,7 +56,7 @@ func (i *Inbox) recordCorrespondent(delivery message.Delivery) {
 		return
 	}
 	if i.service.correspondents.addPhone(message.Phone{Handheld: delivery.ID.Sender.ID, Callsign: delivery.SenderPhone}) {
-		i.member.Store.Write(nil, store.Operation{Key: correspondentPrefix + i.handheld.GetRoster().GetSender(delivery).Address()})
+		i.member.Store.Write(nil, store.Operation{Key: correspondentPrefix + i.handheld.GetRoster().GetSender(delivery).Address(), UseReserve: true})
 	}
 }
 

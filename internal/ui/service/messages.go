@@ -90,11 +90,14 @@ func (o *Outbox) awaitQueued(status message.Status, err error, done func(SendRes
 	})
 }
 
-// SendMessage sends a message and returns once it is on the handheld's disk.
+// SendMessage sends a message and returns once it is on the handheld's disk, or with store.ErrFull after syncTimeout.
 func (o *Outbox) SendMessage(ctx context.Context, request message.Request) (message.Status, error) {
 	select {
 	case result := <-o.PostMessage(request):
 		return result.Status, result.Err
+	case <-time.After(syncTimeout):
+		return message.Status{}, fmt.Errorf("%w: the handheld's disk has not stored the message within %v, so it has NOT been sent; it may be once the disk "+
+			"works, so repeat the request with the same idempotency key", store.ErrFull, syncTimeout)
 	case <-ctx.Done():
 		return message.Status{}, ctx.Err()
 	}
