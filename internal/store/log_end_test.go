@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -64,4 +65,39 @@ func TestPowerCutDuringTheFirstCommitOfASegmentReportsNoLoss(t *testing.T) {
 		tornCount += f.config.Counters["store_torn_frames"]
 	}
 	require.Positive(t, tornCount)
+}
+
+// The histories have seals, restarts and values of up to three segments, and end with a kill.
+func TestNoDamageToOneFileChangesARecordWithoutAFault(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		f, random := newFixture(t, seed, 0), rand.New(rand.NewPCG(seed, 1))
+		for index := range 1 + random.IntN(40) {
+			value := fmt.Sprint(index, strings.Repeat("v", random.IntN([]int{100, segmentBytes, 3 * segmentBytes}[random.IntN(3)])))
+			require.NoError(t, f.commit(store.Operation{Key: fmt.Sprint(random.IntN(8)), Value: []byte(value), Delete: random.IntN(4) == 0}))
+			f.Advance(time.Duration(random.IntN(2)) * 3 * time.Second)
+			if random.IntN(8) == 0 {
+				f.cutPowerAndReopen()
+			}
+		}
+		f.process.Kill()
+		expected, original := scanAll(f), f.disk
+		for _, name := range listNames(original) {
+			for attempt := range 8 {
+				f.process.Kill()
+				f.disk = original.Clone()
+				if data := readFile(f.disk, name); attempt == 0 {
+					require.NoError(t, f.disk.Remove(name))
+				} else if attempt < 4 {
+					clearBytes(f.disk, name, 576, int64(attempt*attempt*20)) // the first frame
+				} else {
+					offset := random.Int64N(int64(len(data)))
+					clearBytes(f.disk, name, offset, min(random.Int64N(segmentBytes), int64(len(data))-offset))
+				}
+				require.NoError(t, f.open())
+				if !f.HasLostWrites() {
+					require.Equal(t, expected, scanAll(f), "seed %d, %s, attempt %d", seed, name, attempt)
+				}
+			}
+		}
+	}
 }

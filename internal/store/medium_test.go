@@ -268,12 +268,15 @@ func TestCommitThatMovedToAnotherSegmentIsReplayedOnce(t *testing.T) {
 }
 
 func TestBadSectorOnAFullDiskPreventsNoStart(t *testing.T) {
-	f := newCachedFixture(t)
+	f, _ := newPagedFixture(t)
 	require.NoError(t, f.commit(newPut("mayday", "help")))
-	f.badName, _ = findText(t, f.medium, ".segment", "mayday")
-	f.badOffset, f.LimitBytes = 6*pageBytes, f.GetSizeBytes()
-	f.restartProcess()
-	require.Equal(t, map[string]string{"mayday": "help"}, f.readRecords())
+	badName, offset := findText(t, f.disk, ".segment", "mayday")
+	require.Less(t, offset, int64(7*pageBytes))
+	require.NoError(t, f.openWithFailingReads(f.disk, func(name string, start, end int64) bool {
+		f.disk.LimitBytes = f.disk.GetSizeBytes()
+		return name == badName && start < 8*pageBytes && 7*pageBytes < end
+	}))
+	require.Equal(t, "help", f.readRecords()["mayday"])
 }
 
 func TestOnePageNeverCostsARecordAndItsBackup(t *testing.T) {

@@ -31,8 +31,9 @@ type Recovery struct {
 	watermarkNumber   uint64
 	isWatermarkIntact bool
 	// lastSequence is that of the segment of the latest replayed frame.
-	lastSequence uint64
-	pins         []pin // of the latest frame
+	lastSequence     uint64
+	lastCommitNumber uint64 // of the latest replayed frame with items
+	pins             []pin  // of the latest frame
 	// retired holds the segments that are no longer needed, in ascending sequence.
 	retired []*segment
 	// released is nil unless the archive may lack items; see ListReleased.
@@ -198,6 +199,9 @@ func (r *Recovery) Replay(archive ArchiveState) (l *Log, loss string, err error)
 		item.Value = bytes.Clone(item.Value) // releases the contents of the file
 	}
 	err = errors.Join(err, r.repairFiles())
+	if err == nil && r.watermarkNumber < r.lastCommitNumber {
+		l.watermark.raiseTo(r.lastCommitNumber)
+	}
 	for err == nil && len(l.active)+len(l.spares) < initialSegmentCount && !l.isDiskFull {
 		job := l.planGrowth(0)
 		job.Complete(job.Run())
@@ -270,6 +274,9 @@ func (r *Recovery) replayMissing(current *segment, next frame, checkpoint uint64
 }
 
 func (r *Recovery) replayFrame(current *segment, decoded frame, checkpoint uint64) {
+	if len(decoded.items) > 0 {
+		r.lastCommitNumber = decoded.number
+	}
 	if decoded.isDamaged {
 		r.log.config.Counters["store_damaged_frames"]++
 		current.isDamaged = true
