@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
@@ -69,8 +70,8 @@ func TestCopyWhoseManifestsAreOlderThanItsLogHasEveryRecord(t *testing.T) {
 	require.Empty(t, f.GetFault())
 }
 
-func TestSlowCopyOfABusyStoreLacksNoEarlierRecordWithoutAFault(t *testing.T) {
-	incompleteCount := 0
+// countIncompleteCopies returns how many slow copies of a busy store lack an earlier record. Each must raise a fault.
+func countIncompleteCopies(t *testing.T) (incompleteCount int) {
 	for seed := range uint64(500) {
 		f, random := newFixture(t, seed, 0), rand.New(rand.NewPCG(seed, 1))
 		require.NoError(t, f.commit(newPut("resident", "value")))
@@ -90,5 +91,14 @@ func TestSlowCopyOfABusyStoreLacksNoEarlierRecordWithoutAFault(t *testing.T) {
 		}
 		f.addEntries(20)
 	}
-	t.Logf("%d copies were incomplete", incompleteCount)
+	return incompleteCount
+}
+
+func TestSlowCopyOfABusyStoreLacksNoEarlierRecordWithoutAFault(t *testing.T) {
+	t.Logf("%d copies were incomplete", countIncompleteCopies(t))
+}
+
+func TestKnownIssueSlowCopyOfABusyStoreLacksEarlierRecords(t *testing.T) {
+	knownissue.Expect(t, "a file-by-file copy of a node that recycles log files meanwhile lacks records from before the copy")
+	require.Zero(t, countIncompleteCopies(t))
 }

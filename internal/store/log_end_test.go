@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // commitAfterIdleTime leaves a seal at the end of one segment, and writes "revoked" as the first commit of the next.
@@ -100,4 +101,34 @@ func TestNoDamageToOneFileChangesARecordWithoutAFault(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueDamageToTheLastCommitAfterAPowerCutRaisesNoFault(t *testing.T) {
+	knownissue.Expect(t, "damage to the last commit looks like a torn write if a power cut has also lost the watermark")
+	f := newFixture(t, 1, 0)
+	require.NoError(t, f.commit(newPut("token", "valid")))
+	watermark := readFile(f.disk, "0.watermark")
+	require.NoError(t, f.commit(newPut("token", "revoked")))
+	f.process.Kill()
+	f.writeFile("0.watermark", watermark)
+	f.corruptText("revoked")
+	require.NoError(t, f.open())
+	require.True(t, f.HasLostWrites())
+}
+
+func TestKnownIssueDeletedRecordReturnsAfterDamageToBothManifests(t *testing.T) {
+	knownissue.Expect(t, "only the two manifests record the deletion of an archived record")
+	f := newFixture(t, 1, 0)
+	require.NoError(t, f.commit(newArchivePut("deleted", "value"), newArchivePut("kept", "value")))
+	f.Advance(time.Minute)
+	require.NoError(t, f.commit(store.Operation{Key: "deleted", Delete: true, Archive: true}))
+	for range 200 { // recycles the log
+		require.NoError(t, f.commit(newPut("filler", strings.Repeat("v", 700))))
+		f.Advance(time.Second)
+	}
+	f.process.Kill()
+	clearBytes(f.disk, "archive-a.manifest", 0, 64)
+	clearBytes(f.disk, "archive-b.manifest", 0, 64)
+	require.NoError(t, f.open())
+	require.NotEqual(t, "value", f.readRecords()["deleted"])
 }
