@@ -17,6 +17,14 @@ const backlogTime, minBacklogBytes = 10 * time.Millisecond, 3 * chunkBytes
 // maxChunkGap is the time after its latest chunk for which a stream with a backlog needs no probe.
 const maxChunkGap = 3 * statusInterval
 
+// A stream with a backlog sends one probe for probeGapBytes of airtime, and at least one in maxProbeGap. On a
+// narrow link, each probe may displace a chunk from the radio's queue.
+const probeGapBytes, maxProbeGap = 16 * chunkBytes, 8 * statusInterval
+
+// The first round repairs at most firstRepairCount chunks, and each further one twice as many. Chunks that seem
+// lost may only be queued, as on a link that has just become slow, and then arrive before the next round.
+const firstRepairCount, maxRepairDoublings = 32, 9
+
 // defaultBacklogBytes and defaultRepairDelay apply to a destination that is no neighbor.
 const defaultBacklogBytes, defaultRepairDelay = 32 << 10, 100 * time.Millisecond
 
@@ -38,6 +46,7 @@ type Outgoing struct {
 	round       int
 	sentAt      time.Duration // of the latest chunk or probe
 	chunkAt     time.Duration // of the latest chunk
+	probedAt    time.Duration
 	queuedAt    time.Duration // when chunks last waited on the next hop
 	heardAt     time.Duration
 	isDelivered bool
@@ -171,18 +180,20 @@ func (m *Manager) sendParity(o *Outgoing, parity parityBlock) {
 // sendProbe shows that the sender is alive. It asks for the missing chunks only when the links have had
 // the time to deliver all of them, since an earlier repair would duplicate their retransmissions.
 func (m *Manager) sendProbe(o *Outgoing, now time.Duration) {
-	round, repairDelay := 0, defaultRepairDelay
+	round, repairDelay, probeGap := 0, defaultRepairDelay, time.Duration(0)
 	if link, isLinked := m.network.GetLink(o.destination); isLinked {
-		repairDelay = min(link.Timeout, defaultRepairDelay+2*link.RoundTrip)
+		repairDelay, probeGap = min(link.Timeout, defaultRepairDelay+2*link.RoundTrip), min(link.GetAirtime(probeGapBytes), maxProbeGap)
 	}
-	isQueued := now-o.chunkAt < time.Second && m.network.GetBacklog(o.destination, mesh.ClassBulk) > 0
+	hasBacklog := m.network.GetBacklog(o.destination, mesh.ClassBulk) > 0
+	isQueued := hasBacklog && now-o.chunkAt < time.Second
 	if isQueued || o.getUnsentBytes() > 0 {
 		o.queuedAt = now
 	}
 	o.sentAt = now
-	if isQueued && now-o.chunkAt < maxChunkGap {
+	if hasBacklog && (now-o.chunkAt < maxChunkGap || now-o.probedAt < probeGap) {
 		return // its chunks are still leaving
 	}
+	o.probedAt = now
 	if now-o.queuedAt >= repairDelay {
 		round = o.round
 	}
@@ -210,9 +221,10 @@ func (m *Manager) handleStatus(source mesh.NodeID, stream StreamID, round int, r
 	if round != o.round || len(present) != len(o.blob.present) || !m.environment.TryRetry(mesh.ClassUrgent) {
 		return
 	}
+	repairLimit := firstRepairCount << min(o.round-1, maxRepairDoublings)
 	o.round++
 	for _, index := range o.blob.arrivals {
-		if !present.Has(int(index)) {
+		if !present.Has(int(index)) && len(o.repairs) < repairLimit {
 			o.repairs = append(o.repairs, index)
 		}
 	}

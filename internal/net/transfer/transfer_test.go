@@ -249,3 +249,21 @@ func FuzzHandleDatagram(f *testing.F) {
 		require.LessOrEqual(t, len(n.early), maxEarlyChunks)
 	})
 }
+
+// The link has taken all chunks at its old rate, and needs 20 s for them.
+func TestLinkThatBecomesSlowCarriesFewRepairsAndProbes(t *testing.T) {
+	const chunkCount = 400
+	w, counts := newTestNetwork(t), map[byte]int{}
+	w.filter = func(payload []byte) bool {
+		counts[payload[0]]++
+		return true
+	}
+	w.link.GrantedBytesPerSecond, w.link.RoundTrip = chunkCount*chunkBytes/20, time.Minute
+	stream, _ := w.startStream(source, relay, WrapBlob(w.makeData(chunkCount*chunkBytes)), 0)
+	w.runFor(10 * time.Millisecond)
+	require.Equal(t, chunkCount, counts[typeChunk])
+	w.link.BytesPerSecond, w.link.RoundTrip = w.link.GrantedBytesPerSecond, 2*linkDelay
+	w.runUntil(time.Minute, stream.IsDelivered)
+	require.Less(t, int(w.counters["transfer_repaired_chunks"]), chunkCount/4)
+	require.Less(t, counts[typeProbe], 50)
+}
