@@ -47,7 +47,7 @@ var mutations = []mutation{
 	{"refusal-forgotten-in-crash", jobTests, []edit{{"protocol/job/recovery.go", "s.IsRecovering && s.State == Pending && !s.AllowLate", "false"}}},
 	{"lease-without-progress", jobTests, []edit{{"protocol/job/progress.go", "canStall && reporter.IsStalled()", "canStall && reporter == nil"}}},
 	{"no-tombstone", jobTests, []edit{{"protocol/job/tombstone.go", "if !s.loadBounds() {\n\t\treturn // the partner", "if true {\nreturn // the partner"}}},
-	{"finished-job-taken-back", jobTests, []edit{{"protocol/job/worker.go", "return w.sendTombstone(h.id)", "_ = h\nreturn nil, false"}}},
+	{"finished-job-taken-back", jobTests, []edit{{"protocol/job/worker.go", "return w.sendTombstone(h.id, mesh.MaxPayloadBytes)", "_ = h\nreturn nil, false"}}},
 	{"part-of-another-division", jobTests, []edit{{"protocol/job/worker.go", " && stripCount == t.standbyStrips", ""}}},
 	{"no-outcome-backup", jobTests, []edit{{"protocol/job/archive.go", "{Key: getOrderedKey(backupPrefix, job.position), Value: value, Archive: true},", ""}}},
 	{"unreadable-job-key-is-unused", jobTests, []edit{{"protocol/job/archive.go", "l.store.Get(indexKey)\n\tif err != nil {", "l.store.Get(indexKey)\nif err != nil {\nerr = store.ErrNotFound"}}},

@@ -35,6 +35,7 @@ type Environment struct {
 	wakeTime time.Duration
 	retries  retryBucket
 	repairs  retryBucket
+	waiting  retryBucket
 }
 
 // SetFault reports a fault to the log, the counters, the health endpoint and the console. An empty

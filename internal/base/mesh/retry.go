@@ -35,6 +35,9 @@ func (e *Environment) GetRetryBudget() RetryBudget { return RetryBudget{e, &e.re
 // repairs may spend. They have a time limit, so they must not wait behind other retries.
 func (e *Environment) GetRepairBudget() RetryBudget { return RetryBudget{e, &e.repairs} }
 
+// GetWaitingBudget returns a third budget of the same size, for jobs that may wait without limit.
+func (e *Environment) GetWaitingBudget() RetryBudget { return RetryBudget{e, &e.waiting} }
+
 // GetRetryDelay is RetryBudget.GetRetryDelay for the shared budget.
 func (e *Environment) GetRetryDelay(class Class) time.Duration {
 	return e.GetRetryBudget().GetRetryDelay(class)

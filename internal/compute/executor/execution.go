@@ -4,15 +4,21 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
+	"github.com/vuhara/swarmnet/internal/compute/external"
 	"github.com/vuhara/swarmnet/internal/compute/rowstream"
 	"github.com/vuhara/swarmnet/internal/compute/sandbox"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
+
+// overrunFactor turns the time by which a command has exceeded its estimate into a guess of its remaining time.
+// Nothing can overtake a command, so the guess errs on the long side, which sends new jobs to other drones.
+const overrunFactor = 4
 
 // execution implements job.Execution.
 type execution struct {
@@ -24,8 +30,10 @@ type execution struct {
 	header       *rowstream.Header
 	isHeaderRead bool
 
-	progress       workmodel.Progress
-	availableBytes int
+	progress         workmodel.Progress
+	availableBytes   int
+	command          *external.Config // nil for a built-in kind
+	commandStartTime time.Time        // zero until the command runs; guarded by the runner's mutex
 
 	// These belong to the runner's goroutine.
 	scan       sandbox.Execution
@@ -38,6 +46,9 @@ type execution struct {
 // Start implements job.Runner. The caller must not modify the available part of the input, even after Stop.
 func (r *Runner) Start(task job.Task, done func(output []byte, err error)) job.Execution {
 	e := &execution{runner: r, done: done, scan: sandbox.Execution{Request: encodeRequest(task.Kind, task.Part), Input: task.Input}}
+	if index := slices.IndexFunc(r.config.Commands, func(command external.Config) bool { return command.Kind == task.Kind }); index >= 0 {
+		e.command = &r.config.Commands[index]
+	}
 	e.ctx, e.cancel = context.WithCancel(r.ctx)
 	e.progress = workmodel.Progress{Task: task, Estimate: r.Estimate(task.Kind, task.Work, task.Part).Total}
 	e.progress.Duration = e.progress.Estimate
@@ -88,7 +99,12 @@ func (e *execution) getArrivedRows(availableBytes int) int {
 func (e *execution) GetRemaining() time.Duration {
 	e.runner.mutex.Lock()
 	defer e.runner.mutex.Unlock()
-	return e.progress.GetRemaining(e.runner.getNow())
+	remaining := e.progress.GetRemaining(e.runner.getNow())
+	if e.commandStartTime.IsZero() {
+		return remaining
+	}
+	elapsed := time.Since(e.commandStartTime)
+	return max(remaining, min(overrunFactor*(elapsed-e.progress.Estimate), e.command.GetTimeout()-elapsed))
 }
 
 func (e *execution) GetRecord() *audit.Work {
@@ -147,19 +163,19 @@ func (e *execution) runPiece(piece workmodel.Piece[*execution]) {
 			return
 		}
 		e.Stop()
-		if e.err == nil {
+		if e.err == nil || e.command != nil && e.busyTime >= e.command.GetTimeout() {
 			r.estimator.recordSample(task.Kind, task.Work, task.Part, e.busyTime, time.Now())
 		}
 		e.done(e.output, e.err)
 	})
 }
 
-// recordOverrun records the time of a stopped scan as a sample if it already exceeds the estimate. A drone
-// whose scans all miss their deadlines would otherwise have no sample. The time of a file that is not
+// recordOverrun records the time of a stopped execution as a sample if it already exceeds the estimate. A drone
+// whose jobs all miss their deadlines would otherwise have no sample. The time of a scan that is not
 // streamed may be due to its content, and is left out.
 func (e *execution) recordOverrun() {
 	r, task, busyTime := e.runner, e.progress.Task, e.busyTime
-	if _, isBuiltIn := detectors[task.Kind]; isBuiltIn && task.Work.IsStreamed && busyTime > e.progress.Estimate && r.ctx.Err() == nil {
+	if (e.command != nil || task.Work.IsStreamed) && busyTime > e.progress.Estimate && r.ctx.Err() == nil {
 		r.config.Post(func() { r.estimator.recordSample(task.Kind, task.Work, task.Part, busyTime, time.Now()) })
 	}
 }
@@ -167,14 +183,15 @@ func (e *execution) recordOverrun() {
 // computeUpToShare does the real work up to maxShare.
 func (e *execution) computeUpToShare(maxShare float64) (output []byte, isDone bool, err error) {
 	r, task := e.runner, e.progress.Task
-	for _, command := range r.config.Commands {
-		if command.Kind == task.Kind {
-			input, err := restoreInput(task.Input)
-			if err == nil {
-				output, err = command.Run(e.ctx, input)
-			}
-			return output, true, err
+	if e.command != nil {
+		r.mutex.Lock()
+		e.commandStartTime = time.Now()
+		r.mutex.Unlock()
+		input, err := restoreInput(task.Input)
+		if err == nil {
+			output, err = e.command.Run(e.ctx, input)
 		}
+		return output, true, err
 	}
 	r.mutex.Lock()
 	availableBytes := e.availableBytes

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -26,6 +27,8 @@ const (
 	defaultMemoryMB = 512
 	maxMemoryMB     = 1 << 20
 	stderrTailBytes = 400
+	probeBytes      = 64 << 10
+	timeoutInterval = 100 * time.Millisecond
 	// pipeCloseTimeout bounds the wait for a background process that inherited the command's pipes.
 	pipeCloseTimeout = 500 * time.Millisecond
 )
@@ -33,7 +36,7 @@ const (
 // limitScript applies the limits that os/exec cannot, and then replaces itself with the command. It
 // limits the data segment to $0 KiB rather than the address space, which Go, Java and CUDA reserve
 // without using. It also disables core dumps.
-const limitScript = `ulimit -d "$0" && ulimit -c 0 && ` + platformScript + ` && exec "$@"`
+const limitScript = `ulimit -d "$0" && ulimit -c 0 && unset PWD OLDPWD && ` + platformScript + ` && exec "$@"`
 
 var kindPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]*$`)
 
@@ -76,18 +79,69 @@ func (c Config) Validate() error {
 	return nil
 }
 
+// GetTimeout returns the longest time for which the command runs.
+func (c Config) GetTimeout() time.Duration {
+	return time.Duration(cmp.Or(c.TimeoutS, defaultTimeoutS) * float64(time.Second))
+}
+
 // Run executes the command in an empty temporary directory and returns its stdout. The command's
-// process group is killed when it exits, exceeds a limit or ctx is canceled.
-func (c Config) Run(ctx context.Context, input []byte) (output []byte, err error) {
+// process group is killed when it exits, exceeds a limit or ctx is canceled. An error that is the
+// drone's and not the job's wraps job.ErrExecutorUnavailable or job.ErrExecutorDied.
+func (c Config) Run(ctx context.Context, input []byte) ([]byte, error) {
+	output, err := c.runCommand(ctx, input)
+	if err == nil || ctx.Err() != nil || errors.Is(err, job.ErrExecutorUnavailable) {
+		return output, err
+	}
+	if setupErr := c.checkSetup(); setupErr != nil {
+		return nil, c.wrapSetupError(setupErr)
+	}
+	return nil, err
+}
+
+func (c Config) wrapSetupError(err error) error {
+	return fmt.Errorf("job kind %q: %w: %w", c.Kind, job.ErrExecutorUnavailable, err)
+}
+
+// checkSetup reports a fault that would fail the command on any input: its program is gone, or the temporary
+// directory takes no file.
+func (c Config) checkSetup() error {
+	if _, err := exec.LookPath(c.Command[0]); err != nil {
+		return err
+	}
+	probe, err := os.CreateTemp("", "swarmnet-job-")
+	if err != nil {
+		return err
+	}
+	_, err = probe.Write(make([]byte, probeBytes))
+	return errors.Join(err, probe.Close(), os.Remove(probe.Name()))
+}
+
+// cancelAfter cancels ctx after timeout. It counts intervals rather than time, so that a pause of the drone
+// does not expire the timeout of a command that was paused too, or that has exited meanwhile.
+func cancelAfter(ctx context.Context, cancel context.CancelCauseFunc, timeout time.Duration) {
+	for remaining := timeout; remaining > 0; remaining -= timeoutInterval {
+		select {
+		case <-time.After(min(remaining, timeoutInterval)):
+		case <-ctx.Done():
+			return
+		}
+	}
+	cancel(fmt.Errorf("exceeded its timeout of %s", timeout))
+}
+
+// isKilledFromOutside reports whether the command died of a signal that an operator, a shutdown or the OOM killer sends.
+func isKilledFromOutside(state *os.ProcessState) bool {
+	status, _ := state.Sys().(syscall.WaitStatus)
+	return status.Signaled() && slices.Contains([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP}, status.Signal())
+}
+
+func (c Config) runCommand(ctx context.Context, input []byte) (output []byte, err error) {
 	workingDirectory, err := os.MkdirTemp("", "swarmnet-job-")
 	if err != nil {
-		return nil, fmt.Errorf("job kind %q: %w", c.Kind, err)
+		return nil, c.wrapSetupError(err)
 	}
 	defer func() { _ = os.RemoveAll(workingDirectory) }() // a leftover file does not invalidate the output
 
-	timeout := time.Duration(cmp.Or(c.TimeoutS, defaultTimeoutS) * float64(time.Second))
-	ctx, cancelTimeout := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("exceeded its timeout of %s", timeout))
-	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 
@@ -103,22 +157,26 @@ func (c Config) Run(ctx context.Context, input []byte) (output []byte, err error
 
 	runtime.LockOSThread() // Pdeathsig is delivered when the parent thread exits
 	defer runtime.UnlockOSThread()
-	err = command.Start()
-	if err == nil {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, sandbox.Niceness) // fails if the priority is lower already
-		// A command may sleep while a device works for it, so only a stopped one counts as stalled.
-		stopWatching := sandbox.WatchProcess(command.Process.Pid, func(activity sandbox.Activity) bool { return activity.IsStopped && activity.IsIdle },
-			func() { cancel(job.ErrExecutorStalled) })
-		err = command.Wait()
-		stopWatching()
-		_ = command.Cancel() // fails only if no background process remains
+	if err := command.Start(); err != nil {
+		return nil, cmp.Or(ctx.Err(), c.wrapSetupError(err))
 	}
+	go cancelAfter(ctx, cancel, c.GetTimeout())
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, sandbox.Niceness) // fails if the priority is lower already
+	// A command may sleep while a device works for it, so only a stopped one counts as stalled.
+	stopWatching := sandbox.WatchProcess(command.Process.Pid, func(activity sandbox.Activity) bool { return activity.IsStopped && activity.IsIdle },
+		func() { cancel(job.ErrExecutorStalled) })
+	err = command.Wait()
+	stopWatching()
+	_ = command.Cancel() // fails only if no background process remains
 	switch {
+	case err == nil:
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("job kind %q: %w", c.Kind, context.Cause(ctx))
+	case command.ProcessState != nil && isKilledFromOutside(command.ProcessState):
+		return nil, fmt.Errorf("job kind %q: %w: %w", c.Kind, job.ErrExecutorDied, err)
 	case errors.Is(err, exec.ErrWaitDelay):
 		return nil, fmt.Errorf("job kind %q: a background process kept stdout or stderr open after the command exited", c.Kind)
-	case err != nil:
+	default:
 		return nil, fmt.Errorf("job kind %q: %w (memory_mb: %d, stderr: %q)", c.Kind, err, memoryMB, strings.TrimSpace(string(stderr.data)))
 	}
 	return stdout.data, nil

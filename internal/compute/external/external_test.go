@@ -4,12 +4,15 @@ import (
 	"context"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
 func newScriptConfig(script string) Config {
@@ -91,4 +94,41 @@ func TestValidateNamesInvalidField(t *testing.T) {
 	} {
 		require.ErrorContains(t, config.Validate(), expected)
 	}
+}
+
+func TestFaultOfTheDroneIsNoErrorOfTheJob(t *testing.T) {
+	_, err := newScriptConfig("kill -KILL $$").Run(t.Context(), nil)
+	require.ErrorIs(t, err, job.ErrExecutorDied)
+	_, err = Config{Kind: "removed", Command: []string{filepath.Join(t.TempDir(), "program")}}.Run(t.Context(), nil)
+	require.ErrorIs(t, err, job.ErrExecutorUnavailable)
+	temporaryDirectory := filepath.Join(t.TempDir(), "tmp")
+	t.Setenv("TMPDIR", temporaryDirectory)
+	_, err = newScriptConfig("true").Run(t.Context(), nil)
+	require.ErrorIs(t, err, job.ErrExecutorUnavailable)
+	require.NoError(t, os.Mkdir(temporaryDirectory, 0o700))
+	_, err = Config{Kind: "remove", Command: []string{"sh", "-c", `rm -r "$0"; exit 1`, temporaryDirectory}}.Run(t.Context(), nil)
+	require.ErrorIs(t, err, job.ErrExecutorUnavailable, "the directory failed while the command ran")
+}
+
+// The command suspends the drone, which is a child of the test, and ends while that is paused.
+func TestPauseOfTheDroneExpiresNoTimeout(t *testing.T) {
+	const variable = "SWARMNET_TEST_PAUSED_DRONE"
+	if os.Getenv(variable) != "" {
+		config := newScriptConfig("kill -STOP $PPID; sleep 3; kill -CONT $PPID; sleep 0.2; echo done")
+		config.TimeoutS = 2.5
+		output, err := config.Run(t.Context(), nil)
+		require.NoError(t, err)
+		require.Equal(t, "done\n", string(output))
+		return
+	}
+	drone := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	drone.Env = append(os.Environ(), variable+"=1")
+	output, err := drone.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestEnvironmentHasOnlyTheDocumentedVariables(t *testing.T) {
+	output, err := Config{Kind: "env", Command: []string{"env"}}.Run(t.Context(), nil)
+	require.NoError(t, err)
+	require.NotContains(t, string(output), "PWD=")
 }

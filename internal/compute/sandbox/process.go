@@ -191,7 +191,7 @@ type Execution struct {
 // wraps job.ErrExecutorDied, and the other executions start over in their next step.
 func (p *Process) Step(ctx context.Context, execution *Execution, availableBytes int, maxShare float64) (output []byte, isDone bool, err error) {
 	if err := p.Start(); err != nil {
-		return nil, true, fmt.Errorf("%w: it could not be started: %w", job.ErrExecutorDied, err)
+		return nil, true, fmt.Errorf("%w: the scan process could not be started: %w", job.ErrExecutorUnavailable, err)
 	}
 	c, timeout, request := p.child, p.Limits.StepTimeout, []byte(nil)
 	if execution.child != c {

@@ -81,7 +81,8 @@ func (u *usage) getFreeBytes(sixteenths int64) int64 {
 func (u *usage) isOverQuota(item *Item) bool {
 	pair, origin, destination := item.listAccounts()
 	freeBytes := u.getFreeBytes(12)
-	return 5*u.byAccount[pair] >= freeBytes || u.byAccount[origin] >= freeBytes || item.Destination != 0 && u.byAccount[destination] >= freeBytes
+	// All jobs of a handheld share one pair, whose quota is less than one large input.
+	return item.Protocol != mesh.ProtocolJob && 5*u.byAccount[pair] >= freeBytes || u.byAccount[origin] >= freeBytes || item.Destination != 0 && u.byAccount[destination] >= freeBytes
 }
 
 func getChargeBytes(item *Item, bodyBytes int) int64 {

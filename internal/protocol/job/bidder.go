@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 )
 
@@ -13,6 +14,8 @@ const (
 	reservedUploadCount = 2
 	// overdueMargin covers the syncs and the confirmation, and the usual error of a plan.
 	overdueMargin = 100 * time.Millisecond
+	// maxStorageDelay is how long after its arrival an input may still wait for the transfer of its second copy.
+	maxStorageDelay = 2 * RefusalTimeout
 	// storageTurnCount is about how many turns of an event loop an input waits for. lagWeight already counts their lag.
 	storageTurnCount = 8
 )
@@ -27,7 +30,7 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	now, requester := b.getNow(), id.Requester.ID
 	p := &planner{bidder: b, specification: s, accessLinks: accessLinks, radioFactor: 1, best: bid{attempt: s.attempt, finish: time.Second}}
 	access, isLinked := b.network.GetLink(requester)
-	p.best.refusal = getCustodyRefusal(b.config.Custody.CheckAdmission(&custody.Item{Origin: requester, Destination: requester}, s.sizeBytes))
+	p.best.refusal = getCustodyRefusal(b.config.Custody.CheckAdmission(&custody.Item{Protocol: mesh.ProtocolJob, Origin: requester, Destination: requester}, s.sizeBytes))
 	switch {
 	case !isLinked:
 		p.best.refusal = ReasonUnstablePath
@@ -55,11 +58,13 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 }
 
 // measureOverdueTime returns how far the inputs of other jobs are behind their plans, which shows waits that no
-// backlog explains. It ignores the worst, since one broken link says nothing about the others.
+// backlog explains. It ignores the worst, since one broken link says nothing about the others. Nor does an
+// input that its partner has refused, or that has been complete for long: it waits for no transfer.
 func (b *bidder) measureOverdueTime(id ID, now time.Duration) time.Duration {
 	var worst, second time.Duration
 	for _, t := range b.tasks.All() {
-		if overdue := now - t.createdAt - t.plannedStorage; t.id != id && !t.isStored() && !t.copy.IsRecovered() {
+		isArriving := !t.copy.IsComplete() || t.copy.GetPartner() == t.plannedPartner && now-t.readyAt < maxStorageDelay
+		if overdue := now - t.createdAt - t.plannedStorage; t.id != id && isArriving && !t.isStored() && !t.copy.IsRecovered() {
 			worst, second = max(worst, overdue), max(second, min(worst, overdue))
 		}
 	}

@@ -66,7 +66,7 @@ func (l *crashLog) writeCount(id ID, count int, done func(error)) {
 // markRunning stores the next crash count, and reports whether t may start. The two parts of a split are one
 // try. The first execution of an arriving input does not wait, because its count is synced with the input.
 func (s *scheduler) markRunning(t *task, now time.Duration) bool {
-	if t.role != roleHolder || t.isMarked {
+	if t.role != roleHolder || t.isMarked || s.isDraining {
 		return s.isDue(t.markerDueAt, now)
 	}
 	t.isMarked = true

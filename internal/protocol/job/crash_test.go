@@ -1,12 +1,14 @@
 package job
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
@@ -86,4 +88,43 @@ func TestStalledExecutorCostsATakeover(t *testing.T) {
 	holder.runner.isStalled = false
 	s.Run(stallFaultDuration + time.Second)
 	require.Empty(t, holder.Environment.Faults)
+}
+
+func TestDeliberateStopsCountAsNoCrashes(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newLateRequest()
+	request.Work.Rows = int(5 * time.Second / rowTime)
+	s.drones[mesh.DroneID(1)].runner.kinds = []string{failingKind}
+	s.Run(time.Second)
+	id := s.submitJob(request)
+	for range 2 * maxCrashCount {
+		holder := s.drones[mesh.DroneID(0)]
+		require.True(t, s.RunUntil(10*time.Second, func() bool { return len(holder.runner.executions) > 0 }))
+		holder.custody.Drain()
+		s.Run(time.Second)
+		s.startDrone(holder.Restart())
+	}
+	require.Equal(t, Succeeded, s.waitForState(id, time.Minute, State.IsFinal).State)
+}
+
+func TestDroneThatCannotExecuteLeavesItsJobsToOthers(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.AllowLate = true
+	for _, drone := range s.drones {
+		drone.runner.getOutput = func(*digestExecution) ([]byte, error) {
+			return nil, fmt.Errorf("%w: no space left on device", ErrExecutorUnavailable)
+		}
+	}
+	first := s.submitJob(request)
+	s.Run(time.Minute)
+	require.Equal(t, Accepted, s.getStatus(first).State)
+	s.drones[mesh.DroneID(1)].runner.getOutput = nil
+	s.requireSuccess(first)
+	for range 30 {
+		require.Equal(t, mesh.DroneID(1), s.requireSuccess(s.submitJob(newRequest())).Placement.Holder)
+	}
+	broken := s.drones[mesh.DroneID(0)]
+	require.Contains(t, broken.Environment.Faults["executor"], "no space left on device")
+	broken.runner.getOutput = nil
+	s.Run(stallFaultDuration + time.Second)
+	require.Empty(t, broken.Environment.Faults)
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxDetailRunes bounds the error text of a failed execution.
-	maxDetailRunes = 1024
+	// maxDetailRunes bounds the error text of a failed execution. It holds a command's quoted standard error.
+	maxDetailRunes = 2048
 	// maxOpenExecutions bounds the executions that wait for their inputs, and so their memory. One that
 	// outranks them, or has the first complete input, is opened nevertheless.
 	maxOpenExecutions = 3
@@ -32,16 +32,18 @@ type computation struct {
 // execution is an open Execution of the Runner.
 type execution struct {
 	Execution
-	part     Part
-	input    []byte
-	unbilled time.Duration // the remaining work at the last call of collectWork
+	part      Part
+	startedAt time.Duration
+	input     []byte
+	unbilled  time.Duration // the remaining work at the last call of collectWork
 }
 
 // scheduler opens and closes a drone's executions.
 type scheduler struct {
 	*reporter
-	crashes  crashLog
-	doneWork time.Duration // since the last call of collectWork
+	crashes    crashLog
+	isDraining bool
+	doneWork   time.Duration // since the last call of collectWork
 }
 
 // feedInputs passes the bytes that have arrived to the open executions.
@@ -90,7 +92,7 @@ func (s *scheduler) openExecutions(now time.Duration) {
 
 // canStart reports whether t has the lease and the input to begin, and would block no earlier job for too long.
 func (s *scheduler) canStart(t *task, now time.Duration) bool {
-	if t.copy.Revision > 0 || !t.isRunnable(now) || now >= t.startUntil && !s.config.Tuning.DisableLeases || !s.isDue(t.retryAt, now) {
+	if t.copy.Revision > 0 || !t.isRunnable(now) || !s.offersKind(t.kind) || now >= t.startUntil && !s.config.Tuning.DisableLeases || !s.isDue(t.retryAt, now) {
 		return false
 	}
 	if !t.copy.IsComplete() && t.whole.Tail == t.whole.Total {
@@ -108,7 +110,7 @@ func (s *scheduler) startExecution(t *task, part Part, now time.Duration) {
 	}
 	input, availableBytes := t.copy.GetPrefix()
 	s.recordEvent(t, audit.Event{Kind: audit.Started, LeaseRemaining: t.startUntil - now})
-	started := &execution{part: part, input: input}
+	started := &execution{part: part, startedAt: now, input: input}
 	started.Execution = s.config.Runner.Start(
 		Task{JobID: t.copy.ID, Kind: t.kind, Work: t.work, Part: part, Input: input, AvailableBytes: availableBytes, Rank: t.rank},
 		func(output []byte, err error) { s.handleOutput(t, output, err) })
@@ -144,19 +146,24 @@ func (s *scheduler) stopExecution(t *task) {
 }
 
 func (s *scheduler) handleOutput(t *task, output []byte, err error) {
-	now, hasCrashed := s.getNow(), errors.Is(err, ErrExecutorDied)
-	closed := s.closeExecution(t, !hasCrashed)
+	now, hasCrashed, isUnavailable := s.getNow(), errors.Is(err, ErrExecutorDied), errors.Is(err, ErrExecutorUnavailable)
+	closed := s.closeExecution(t, !hasCrashed && !isUnavailable)
 	if err == nil && len(output) > MaxOutputBytes {
 		err = fmt.Errorf("the result has %d bytes; the limit is %d", len(output), MaxOutputBytes)
 	}
 	switch {
+	case isUnavailable:
+		s.crashes.clearRunning(t)
+		s.suspendKind(t.kind, err, now)
+	case hasCrashed && s.isDraining: // a shutdown may signal the drone's child processes too
+		t.retryAt = now + crashRetryDelay
 	case hasCrashed:
 		s.environment.Logger.Warn("job crashed its executor", "job", t.copy.ID, "error", err)
 		s.handleCrash(t, err, now)
-	case closed.part.IsWhole() || err != nil && t.role == roleHolder:
+	case closed.part.IsWhole():
 		s.finishExecution(t, getExecutionOutcome(output, err), now)
 	case err != nil:
-		s.forbidSplit(t) // the holder will meet the error itself
+		s.forbidSplit(t) // a part can fail where the whole job does not, as with an output above MaxOutputBytes
 	default:
 		s.addPartOutput(t, closed.part.Index, output, now)
 	}

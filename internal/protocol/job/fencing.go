@@ -38,22 +38,20 @@ func (job *openJob) recordToken(seen token, now time.Duration) {
 // two repairs or hand-overs neither custodian is its partner, so no lapsing lease would tell them.
 func (job *openJob) isHolderLost() bool { return job.missedHolderQueries > maxMissedQueries }
 
-// isCurrentCustodian reports whether drone is one of the accepted pair or, before that, the ingress.
-func (job *openJob) isCurrentCustodian(drone mesh.NodeID) bool {
-	return slices.Contains(job.Drones[:], drone) || job.State == Pending && drone == job.Placement.Ingress
-}
-
 // arbitrateToken commits, grants or fences, as the report of drone requires.
 func (r *Requester) arbitrateToken(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
 	isHolderSilent := now-job.holderHeardAt > getRequesterLeaseDuration(r.getTimeout(job.token.drone))
 	switch {
 	case received.result != nil:
+		job.removeSource(drone, now)
 		r.handleResult(job, drone, received, now)
+	case received.resultBytes > 0 && job.State == Accepted:
+		job.addSource(drone, received.resultBytes)
 	case job.State == Pending && received.token == job.token && (job.token.attempt < job.attempt || job.phase == phaseBackoff || job.phase == phaseOffering):
 		// A lease for this abandoned attempt would outrank the one that is being placed.
 	case received.requestsLease && received.token == job.token && (drone == job.token.drone || isHolderSilent):
 		r.grantLease(job, drone, received.sentAt, now)
-	case received.token != job.token || drone != job.token.drone && (job.isHolderLost() || !job.isCurrentCustodian(drone)):
+	case received.token != job.token || drone != job.token.drone && (job.isHolderLost() || received.isHolderElsewhere):
 		r.sendGrant(job, drone, false, 0)
 	}
 }
@@ -101,5 +99,6 @@ func (r *Requester) sendGrant(job *openJob, drone mesh.NodeID, hasLease bool, ec
 	if job.token == job.grantedToken && job.syncedToken.isBelow(job.token) {
 		return
 	}
-	r.sendControlMessage(drone, job.token.appendTo(r.beginMessage(typeGrant, job.ID)).Bool(hasLease).Duration(echo).Bool(job.isHolderLost()))
+	message := job.token.appendTo(r.beginMessage(typeGrant, job.ID)).Bool(hasLease).Duration(echo).Bool(job.isHolderLost())
+	r.sendControlMessage(drone, appendPair(message, job.Drones))
 }

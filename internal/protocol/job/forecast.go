@@ -15,6 +15,9 @@ const (
 	contendedStretch = 1.4
 	// contendedSlipFactor multiplies a slip on such a processor, whose load the drone can neither see nor limit.
 	contendedSlipFactor = 4
+	// standardDeadline is that of promise P5. A job with no more time has a long transfer only if its plan
+	// needs minLongTransfer even without a queue, and few uploads compete with it.
+	standardDeadline, minLongTransfer = 3 * time.Second, RefusalTimeout / 2
 	// unansweredDelay is the forecast of a drone that gives none, as behind a deep radio queue.
 	unansweredDelay = 4 * RefusalTimeout
 )
@@ -37,6 +40,10 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 		r.refuseJob(job)
 		return
 	}
+	if job.isAdmissionHeld && job.isDurable {
+		job.isAdmissionHeld = false
+		r.sendQueries(job, job.involvedDrones)
+	}
 	queryTime := min(minQueryTimeout+r.getUsualDelay(job.ingress), RefusalTimeout/2)
 	if job.phase != phaseUploading && job.phase != phaseWaiting || !r.isDue(refuseAt-queryTime, now) {
 		return
@@ -47,11 +54,26 @@ func (r *Requester) decideAdmission(job *openJob, now time.Duration) {
 		r.sendQueries(job, []mesh.NodeID{job.Placement.Holder, job.Placement.Standby})
 	}
 	isLastTurn := r.isDue(refuseAt-minTimeout-2*r.environment.GetLag(), now)
-	if isLastTurn && r.isInTime(job, r.forecastResult(job, now), now) {
+	if isLastTurn && r.mayAdmit(job, now) && r.isInTime(job, r.forecastResult(job, now), now) {
 		r.countEvent("job_long_uploads")
 		r.admitJob(job)
 		r.requestUpdate() // for the deadline's timer
 	}
+}
+
+// mayAdmit reports whether the last forecast may admit job. An input that is not yet on two drones may never get
+// there. Only a long transfer is therefore admitted before that, and only on evidence that it advances.
+func (r *Requester) mayAdmit(job *openJob, now time.Duration) bool {
+	switch {
+	case !job.isDurable || job.isStored:
+		return job.isDurable
+	case !job.isPlaced || job.isStallReported:
+		return false
+	case job.Deadline <= standardDeadline && (min(job.best.ready, job.best.service) < minLongTransfer || r.getLoad(job.ingress).uploadPressure >= 1):
+		return false
+	}
+	isUploading := !job.upload.IsDelivered() && now-job.upload.GetHeardAt() < RefusalTimeout/2
+	return isUploading || job.isArriving && job.forecasts[job.Placement.Holder] != 0 && job.forecasts[job.Placement.Standby] != 0
 }
 
 // forecastResult returns the time until the job's result. Only the sender of a

@@ -1,6 +1,8 @@
 package job
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -374,4 +376,9 @@ func TestUrgentJobsLeaveAnAcceptedJobTimeForASlowerProcessor(t *testing.T) {
 	s.drones[mesh.DroneID(0)].runner.speed = 0.6
 	s.requireSuccess(ids[0])
 	s.requireSuccess(ids[1])
+}
+
+func TestDetailKeepsTheEndOfAQuotedStandardError(t *testing.T) {
+	text := strings.Repeat(`\x1b`, 392) + "no model"
+	require.Equal(t, text, getExecutionOutcome(nil, errors.New(text)).detail)
 }

@@ -167,7 +167,7 @@ func (k *leaseKeeper) maintainLease(t *task, now time.Duration) {
 		return
 	}
 	t.requestAt = now + max(k.getTimeout(t.id.Requester.ID), min((now-t.leaseUntil)/4, maxReportDelay))
-	if k.environment.TryRetry(t.copy.Class) {
+	if k.tryReport(t, now) {
 		k.sendReport(t)
 	}
 }
@@ -176,6 +176,9 @@ func (k *leaseKeeper) maintainLease(t *task, now time.Duration) {
 func (k *leaseKeeper) hasLapsed(t *task, now time.Duration) bool {
 	if t.execution == nil || k.config.Tuning.DisableLeases || !k.isDue(t.leaseUntil, now) || !t.copy.IsComplete() {
 		return false
+	}
+	if t.isUninterruptible() && now-t.execution.startedAt > takeoverLeaseDuration+t.whole.Total {
+		return false // its remaining time is only a guess, and a repetition would take long
 	}
 	takeoverAt := t.leaseUntil + k.getGrace(t, now)
 	return now >= takeoverAt && now+t.execution.GetRemaining() >= max(takeoverAt, t.readyAt)+maxOverrun
@@ -217,7 +220,7 @@ func (k *leaseKeeper) handleGrant(t *task, granted token, hasLease bool, echo ti
 		}
 	case granted.drone == k.self:
 		if hasLease && echo <= now && echo+duration > t.leaseUntil {
-			k.environment.RecordSuccess(true)
+			k.getTaskBudget(t).RecordSuccess(true)
 			t.setLease(echo+duration, now)
 		}
 	case granted.drone == t.copy.GetPartner():

@@ -40,6 +40,10 @@ type openJob struct {
 	isRecovered    bool          // an earlier incarnation submitted it
 	syncedToken    token         // the token of the latest synced record
 	rewriteAt      time.Duration // non-zero after a failed write
+	firstTicket    *Ticket       // Ticket, also after the decision
+	onDiscard      func(Status)
+	// isAdmissionHeld reports that two drones have stored the job before the handheld has.
+	isAdmissionHeld bool
 }
 
 // Observe adds a function that is called when a job's Pending, Accepted or final state is durable.
@@ -100,6 +104,12 @@ func (l *ledger) writeRecord(job *openJob, then func()) {
 			job.rewriteAt, job.isInputWritten = l.getNow()+rewriteDelay, false
 			l.requestUpdate()
 		case job.AllowLate && !job.isDurable && !writesInput: // the write with the input failed and will be repeated
+		case !job.isDurable && !job.firstTicket.markDurable():
+			if written.State.IsFinal() {
+				l.discardJob(job)
+			} else if !job.State.IsFinal() {
+				l.refuseJob(job)
+			}
 		default:
 			job.syncedToken = writtenToken
 			l.publishStatus(job, written)
@@ -108,6 +118,24 @@ func (l *ledger) writeRecord(job *openJob, then func()) {
 			}
 		}
 	}, operations...)
+}
+
+// discardJob deletes a withdrawn job, whose refusal is synced.
+func (l *ledger) discardJob(job *openJob) {
+	var deletions []store.Operation
+	for _, written := range job.getOperations(true) {
+		deletions = append(deletions, store.Operation{Key: written.Key, Delete: true, Archive: true})
+	}
+	l.store.Write(func(error) {}, deletions...) // if they fail, the job stays refused
+	job.published = job.Status
+	l.open.Delete(job.ID)
+	delete(l.openByKey, job.IdempotencyKey)
+	for _, drone := range job.involvedDrones {
+		l.sendMessage(drone, l.beginMessage(typeReceipt, job.ID))
+	}
+	if job.onDiscard != nil {
+		job.onDiscard(job.published)
+	}
 }
 
 // writeHint stores a change that only shortens a recovery, such as a new drone, without a sync of its own.
@@ -124,6 +152,9 @@ func (l *ledger) publishStatus(job *openJob, written Status) {
 	if !job.isDurable {
 		job.isDurable = true
 		l.notifyObservers(previous)
+		if job.isAdmissionHeld {
+			l.requestUpdate()
+		}
 	}
 	if previous.State == Pending && written.State.IsFinal() && written.Drones[0] != 0 {
 		previous.State, previous.Drones = Accepted, written.Drones
@@ -245,7 +276,7 @@ func (l *ledger) reopenJob(stored *record) *openJob {
 	job := &openJob{record: *stored, isDurable: true, isRecovered: true, syncedToken: stored.token}
 	// A wrong wall clock can only move the deadline.
 	job.submittedAt = l.getNow() - max(0, l.environment.Clock.WallTime().Sub(job.SubmittedAt))
-	job.phase, job.IsRecovering, job.timerAt = phaseRecovering, true, l.getNow()
+	job.phase, job.IsRecovering = phaseRecovering, true
 	job.input, _ = l.store.Get(job.ID.getKey(inputPrefix)) // resident, so an error means that it is lost
 	return job
 }

@@ -1,7 +1,6 @@
 package job
 
 import (
-	"hash/fnv"
 	"math"
 	"time"
 
@@ -44,7 +43,7 @@ type load struct {
 	utilization    float64
 	mesh, access   radioLoad
 	freeBytes      int    // free space in custody
-	kinds          uint64 // Bloom filter
+	kindsDigest    uint64 // see addKindList
 }
 
 // radioLoad is the bulk traffic of one of a drone's radios.
@@ -100,7 +99,7 @@ func (l *load) encode() []byte {
 		buffer = buffer.Byte(byte(share * 100))
 	}
 	buffer = buffer.Byte(byte(min(l.uploadCount, math.MaxUint8))).Byte(byte(10 * l.uploadPressure)).Byte(l.mesh.channel).Byte(l.access.channel)
-	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kinds)
+	return buffer.Byte(encodeDuration(scaleDuration(time.Millisecond, l.stretch))).Size((min(l.freeBytes, MaxInputBytes+1<<20) + 1<<18 - 1) >> 18).Fixed64(l.kindsDigest)
 }
 
 func decodeLoad(status []byte) (l load, isValid bool) {
@@ -113,7 +112,7 @@ func decodeLoad(status []byte) (l load, isValid bool) {
 	}
 	l.uploadCount, l.uploadPressure, l.mesh.channel, l.access.channel = int(reader.Byte()), float64(reader.Byte())/10, reader.Byte(), reader.Byte()
 	l.stretch = max(1, float64(durationCodes[reader.Byte()])/float64(time.Millisecond))
-	l.freeBytes, l.kinds = reader.Size()<<18, reader.Fixed64()
+	l.freeBytes, l.kindsDigest = reader.Size()<<18, reader.Fixed64()
 	return l, reader.Err() == nil
 }
 
@@ -140,11 +139,4 @@ func (l *load) isLightlyLoaded() bool {
 	hasShortQueues := l.access.backlog <= l.access.airtime && l.mesh.backlog <= 2*l.access.airtime && l.work <= l.speed
 	return hasShortQueues && l.freeBytes > 0 && l.shedShare == 0 && l.utilization < maxProcessorUtilization &&
 		max(l.mesh.utilization, l.access.utilization) < maxRadioUtilization
-}
-
-func getKindBits(kind string) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(kind)) // a hash.Hash never fails
-	sum := hash.Sum64()
-	return 1<<(sum&63) | 1<<(sum>>16&63) | 1<<(sum>>32&63) | 1<<(sum>>48&63)
 }

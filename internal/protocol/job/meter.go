@@ -133,6 +133,7 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	own := m.measureLoad(now)
 	m.stretch.speed, m.stretch.bestSpeed = own.speed, min(own.speed, cmp.Or(m.stretch.bestSpeed, own.speed))
 	m.network.SetStatus(own.encode())
+	m.requestKindLists(now)
 }
 
 func (m *loadMeter) countUploads() (count int) {
@@ -152,13 +153,9 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 		slack:      m.getSlack(now, urgentKeptShare, func(t *task) bool { return !t.hasUrgentRank() }),
 		laterSlack: m.getSlack(now, 0, func(t *task) bool { return t.dueAt-now >= backgroundSlack }),
 	}
-	for index, kind := range m.config.Runner.GetKinds() {
-		if m.offersKind(kind) {
-			l.kinds |= getKindBits(kind)
-		}
-		if index == 0 {
-			l.speed = m.config.Runner.Estimate(kind, ReferenceWork, Part{}).Total
-		}
+	l.kindsDigest = m.addKindList(m.appendKindList(nil))
+	if kinds := m.config.Runner.GetKinds(); len(kinds) > 0 {
+		l.speed = m.config.Runner.Estimate(kinds[0], ReferenceWork, Part{}).Total
 	}
 	l.uploadCount, l.uploadPressure = m.countUploads(), m.uploadPressure
 	m.visitSchedule(now, func(t *task, release releaseTimes, work time.Duration) {

@@ -21,6 +21,9 @@ const (
 	maxRoundDelay     = 2 * time.Second
 	// lateDeadline is the remaining time that an overdue job which allows a late result claims.
 	lateDeadline = 30 * time.Second
+	// maxKindAbsence is how long a waiting job outlasts the absence of every drone with its kind, as in a
+	// battery swap. A job with a mistyped kind must not stay open for ever.
+	maxKindAbsence = time.Hour
 )
 
 // placement is the state of a job's bids and upload.
@@ -37,6 +40,12 @@ type placement struct {
 	best           bid         // of the current round
 	ingress        mesh.NodeID // the sender of best, and then the destination of upload
 	avoided        mesh.NodeID // the ingress that failed last
+	// unableDrones have refused the job for another reason than load. They rank last until all in range have.
+	unableDrones  []mesh.NodeID
+	hasNewRefusal bool // the current round has added to unableDrones
+	// mayKindExist reports that some answer, or the lack of one, has left it open whether a drone offers the kind.
+	mayKindExist  bool
+	kindDoubtedAt time.Duration // of the latest such answer
 
 	blob                 *transfer.Blob
 	upload, secondUpload *transfer.Outgoing
@@ -46,6 +55,16 @@ func (p *placement) closeUploads() {
 	p.upload.Close()
 	p.secondUpload.Close()
 	p.secondUpload = nil
+}
+
+// recordAnswer notes a drone's refusal, or with "" its plan.
+func (job *openJob) recordAnswer(drone mesh.NodeID, refusal Reason, now time.Duration) {
+	if refusal != ReasonUnknownKind {
+		job.mayKindExist, job.kindDoubtedAt = true, now
+	}
+	if refusal != "" && refusal != ReasonOverloaded && !slices.Contains(job.unableDrones, drone) {
+		job.unableDrones, job.hasNewRefusal = append(job.unableDrones, drone), true
+	}
 }
 
 // getRefusal returns why the round has no plan. A drone that is heard but does not answer is too busy.
@@ -61,7 +80,7 @@ func (r *Requester) describeAttempt(job *openJob, now time.Duration) specificati
 	s := specification{
 		attempt: max(job.attempt, job.token.attempt) + 1, kind: job.Kind, sizeBytes: len(job.input), work: job.work,
 		remaining: job.Deadline - age, uploadWithin: RefusalTimeout, isUrgent: job.Urgent, allowsLate: job.AllowLate,
-		isFrequent: r.submissions.isFrequent(now),
+		isFrequent: r.submissions.isFrequent(now), acceptedOn: job.Drones,
 	}
 	if job.AllowLate && (job.refusedRounds > 0 || job.roundCount > 1 || s.remaining < RefusalTimeout) {
 		s.remaining = max(s.remaining, lateDeadline)
@@ -117,6 +136,9 @@ func (r *Requester) rankCandidates(job *openJob, s *specification) (ranked []can
 		if link.IsSuspect || isValid && advertised.freeBytes == 0 {
 			c.penalty += RefusalTimeout
 		}
+		if slices.Contains(job.unableDrones, c.drone) {
+			c.penalty += MaxDeadline
+		}
 		channel := r.senseChannel(c.drone)
 		c.busyShare, c.isShared = channel.busyShare, channel.survey.ID != 0
 		c.penalty += scaleDuration(airtime, channel.busyShare)
@@ -136,10 +158,10 @@ func (r *Requester) repeatRound(job *openJob, now time.Duration) {
 	if job.AllowLate && !job.Urgent {
 		class = mesh.ClassMessage
 	}
-	if job.channelBackoff.startedAt != 0 || len(r.network.GetDroneLinks()) == 0 || r.environment.TryRetry(class) {
+	if budget := r.getJobBudget(job); job.channelBackoff.startedAt != 0 || len(r.network.GetDroneLinks()) == 0 || budget.TryRetry(class) {
 		r.beginRound(job, now)
 	} else {
-		job.phase, job.timerAt = phaseBackoff, now+r.environment.GetRetryDelay(class)
+		job.phase, job.timerAt = phaseBackoff, now+budget.GetRetryDelay(class)
 	}
 }
 
@@ -155,7 +177,7 @@ func (r *Requester) beginRound(job *openJob, now time.Duration) {
 	job.roundCount++
 	job.phase, job.timerAt, job.awaitedBidders = phaseOffering, now, job.awaitedBidders[:0]
 	job.best = bid{refusal: ReasonNoCoverage, finish: time.Second}
-	job.avoided, job.channelBackoff = 0, channelBackoff{}
+	job.avoided, job.channelBackoff, job.hasNewRefusal = 0, channelBackoff{}, false
 	for index := range candidates {
 		c := &candidates[index]
 		isFirst := index == 0 && job.roundCount == 1
@@ -209,6 +231,7 @@ func (r *Requester) handleBid(job *openJob, drone mesh.NodeID, received bid) {
 	if job.phase != phaseOffering || received.attempt <= job.attempt {
 		return
 	}
+	job.recordAnswer(drone, received.refusal, now)
 	if received.refusal != "" {
 		job.best.mergeRefusal(received.refusal, received.finish)
 	} else if job.best.refusal != "" || received.cost < job.best.cost {
@@ -229,7 +252,18 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 	}
 	refusal, age := job.getRefusal(), now-job.submittedAt
 	job.Ticket.setReason(refusal, job.best.finish)
-	if job.best.refusal == ReasonUnknownKind || job.best.refusal == ReasonOverloaded {
+	hasUnaskedDrone := slices.ContainsFunc(r.network.GetDroneLinks(), func(link mesh.Link) bool { return !slices.Contains(job.unableDrones, link.Peer.ID) })
+	if hasUnaskedDrone && job.hasNewRefusal && refusal != ReasonOverloaded {
+		job.phase, job.timerAt = phaseBackoff, now // the next round asks other drones
+		return
+	}
+	if !hasUnaskedDrone {
+		job.unableDrones = nil
+	}
+	if refusal != ReasonUnknownKind {
+		job.mayKindExist, job.kindDoubtedAt = true, now
+	}
+	if job.best.refusal == ReasonUnknownKind && !hasUnaskedDrone || job.best.refusal == ReasonOverloaded {
 		job.refusedRounds++
 	}
 	switch {
@@ -237,10 +271,11 @@ func (r *Requester) closeRound(job *openJob, now time.Duration) {
 	case job.Ticket != nil:
 		r.refuseJob(job)
 		return
-	case refusal == ReasonUnknownKind && age < RefusalTimeout && !job.isRecovered:
+	case refusal != ReasonUnknownKind || job.mayKindExist && now-job.kindDoubtedAt < maxKindAbsence:
+	case age < RefusalTimeout:
 		r.commitOutcome(job, newOutcome(Refused, refusal))
 		return
-	case refusal == ReasonUnknownKind:
+	default:
 		r.failJob(job, refusal)
 		return
 	}

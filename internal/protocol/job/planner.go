@@ -68,15 +68,16 @@ type transferPlan struct {
 type planner struct {
 	*bidder
 	*specification
-	own            load
-	estimate, half Estimate // on this drone
-	accessLinks    []accessLink
-	accessOverlap  float64       // the share of the neighbors' access radios that use this drone's mesh channel
-	roundTrip      time.Duration // to the requester
-	radioFactor    float64       // see ownQueueShare
-	extraWait      time.Duration // see measureOverdueTime and reservedUploadCount
-	best           bid
-	upload, second transferPlan // to this drone, and to the other drone of best
+	own               load
+	estimate, half    Estimate // on this drone
+	accessLinks       []accessLink
+	accessOverlap     float64       // the share of the neighbors' access radios that use this drone's mesh channel
+	roundTrip         time.Duration // to the requester
+	radioFactor       float64       // see ownQueueShare
+	extraWait         time.Duration // see measureOverdueTime and reservedUploadCount
+	best              bid
+	upload, second    transferPlan // to this drone, and to the other drone of best
+	isWithoutNeighbor bool         // see planWithoutNeighbor
 }
 
 // neighbor is a drone that could keep the job's other copy.
@@ -105,6 +106,9 @@ func (p *planner) planPairs(access *mesh.Link) {
 		if isValid && !link.IsSuspect {
 			p.planWithNeighbor(&neighbor{&link, advertised})
 		}
+	}
+	if p.best.refusal != "" && p.acceptedOn[0] != 0 && p.offersKind(p.kind) {
+		p.planWithoutNeighbor()
 	}
 }
 
@@ -151,9 +155,9 @@ func (p *planner) planWithNeighbor(n *neighbor) {
 		p.best.mergeRefusal(ReasonStoreFull, time.Second)
 		return
 	}
-	p.best.mergeRefusal(ReasonUnknownKind, time.Minute)
-	id, forward, kindBits, tuning := n.link.Peer.ID, p.predictForward(n), getKindBits(p.kind), &p.config.Tuning
-	canHold := p.own.kinds&kindBits == kindBits
+	id, forward, tuning := n.link.Peer.ID, p.predictForward(n), &p.config.Tuning
+	canHold := p.offersKind(p.kind)
+	canNeighborHold := p.checkKinds(n)
 	link, isHeard := p.findAccessLink(id)
 	if isHeard && canHold && tuning.SecondCopy != SecondCopyMesh {
 		p.planDirectCopy(link, n)
@@ -164,9 +168,34 @@ func (p *planner) planWithNeighbor(n *neighbor) {
 	if canHold {
 		p.considerPlan(bid{holder: p.self, standby: id}, n, &forward)
 	}
-	if n.kinds&kindBits == kindBits && tuning.Placement != PlacementNearest {
+	if canNeighborHold && tuning.Placement != PlacementNearest {
 		p.considerPlan(bid{holder: id, standby: p.self}, n, &forward)
 	}
+}
+
+// checkKinds records why neither this drone nor n might hold the job, and reports whether n can.
+func (p *planner) checkKinds(n *neighbor) bool {
+	own, other := p.getKindRefusal(&p.own, p.kind), p.getKindRefusal(&n.load, p.kind)
+	switch {
+	case own == "":
+	case own == ReasonOverloaded || other == ReasonOverloaded:
+		p.best.mergeRefusal(ReasonOverloaded, time.Second)
+	case other == ReasonUnknownKind:
+		p.best.mergeRefusal(ReasonUnknownKind, time.Minute)
+	}
+	return other == ""
+}
+
+// planWithoutNeighbor considers that this drone executes an accepted job although no neighbor can store it. Its
+// standby is then a drone of the accepted pair, which custody replaces if it does not answer.
+func (p *planner) planWithoutNeighbor() {
+	standby := p.acceptedOn[0]
+	if standby == p.self {
+		standby = p.acceptedOn[1]
+	}
+	p.considerPlan(bid{holder: p.self, standby: standby}, &neighbor{link: &mesh.Link{}}, &p.upload)
+	p.best.cost += breakPenalty // any other drone's pair is better
+	p.isWithoutNeighbor = true
 }
 
 // planDirectCopy considers that the requester uploads to the standby while this drone computes. That

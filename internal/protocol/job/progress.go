@@ -11,6 +11,9 @@ var ErrExecutorStalled = fmt.Errorf("%w: it made no progress and was killed", Er
 // stallFaultDuration is how long a stall stays among the drone's faults, so that a monitor sees it.
 const stallFaultDuration = 30 * time.Second
 
+// kindSuspension is how long a drone stops offering a kind after ErrExecutorUnavailable.
+const kindSuspension = 5 * time.Second
+
 // StallReporter is a Runner whose executions can stall.
 type StallReporter interface {
 	// IsStalled reports whether an execution makes no progress and its process has not yet been replaced.
@@ -29,13 +32,29 @@ func (d *taskTable) reportStall(now time.Duration) {
 	d.environment.SetFault("executor", "a process that executes jobs made no progress and is replaced; other drones take its jobs over")
 }
 
-// pollProgress updates isStalled and the drone's fault.
+// suspendKind leaves the jobs of kind to other drones, after an execution has failed with err.
+func (d *taskTable) suspendKind(kind string, err error, now time.Duration) {
+	if d.suspendedUntil == nil {
+		d.suspendedUntil = map[string]time.Duration{}
+	}
+	d.suspendedUntil[kind], d.stallFaultUntil = now+kindSuspension, now+stallFaultDuration
+	d.countEvent("job_kind_suspensions")
+	d.environment.SetFault("executor", err.Error()+"; other drones take these jobs over")
+}
+
+// pollProgress updates isStalled, the suspended kinds and the drone's fault.
 func (d *taskTable) pollProgress(now time.Duration) {
 	reporter, canStall := d.config.Runner.(StallReporter)
 	if isStalled := canStall && reporter.IsStalled(); isStalled != d.isStalled {
 		d.isStalled = isStalled
 		d.reportStall(now)
 		d.requestUpdate()
+	}
+	for kind, until := range d.suspendedUntil {
+		if now >= until {
+			delete(d.suspendedUntil, kind)
+			d.requestUpdate()
+		}
 	}
 	if d.stallFaultUntil != 0 && now >= d.stallFaultUntil && !d.isStalled {
 		d.stallFaultUntil = 0

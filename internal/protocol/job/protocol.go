@@ -11,18 +11,21 @@ import (
 
 // Message types. Those between a requester and a drone continue with the job ID.
 const (
-	typeOffer     byte = iota + 1 // requester: specification, its links; asks for a bid and reserves nothing
-	typeStart                     // requester: specification, stream ID, its links; the upload follows at once
-	typeQuery                     // requester: asks for a report
-	typeGrant                     // requester: the ledger's token, the echoed time if it carries a lease, and whether the holder is lost
-	typeReceipt                   // requester: the committed outcome, or nothing for an unknown job
-	typeBid                       // drone: answers an offer
-	typePlacement                 // drone: answers a start, in the form of a bid
-	typeReport                    // drone: its state of the job, with the result if it has one
-	typeTombstone                 // drone: the outcome that an earlier receipt named
-	typeRenewal                   // holder to standby: asks for a lease on the listed jobs
-	typeLease                     // standby to holder: answers a renewal
-	typePart                      // standby to holder: the job ID, the standby's number of strips and their output
+	typeOffer      byte = iota + 1 // requester: specification, its links; asks for a bid and reserves nothing
+	typeStart                      // requester: specification, stream ID, its links; the upload follows at once
+	typeQuery                      // requester: asks for a report or a tombstone; further job IDs may follow
+	typeGrant                      // requester: the ledger's token, the echoed time if it carries a lease, whether the holder is lost, and the accepted pair
+	typeReceipt                    // requester: the committed outcome, or nothing for an unknown job
+	typeBid                        // drone: answers an offer
+	typePlacement                  // drone: answers a start, in the form of a bid
+	typeReport                     // drone: its state of the job, with the result if it has one
+	typeTombstone                  // drone: the size of the outcome that an earlier receipt named, and that outcome unless it must be fetched
+	typeRenewal                    // holder to standby: asks for a lease on the listed jobs
+	typeLease                      // standby to holder: answers a renewal
+	typePart                       // standby to holder: the job ID, the standby's number of strips and their output
+	typeFetch                      // requester: the accepted pair; asks for the result or tombstone that a drone has announced
+	typeKindsQuery                 // drone to neighbor: asks for its kind list
+	typeKinds                      // drone to neighbor: its kind list
 )
 
 func (id ID) appendTo(buffer wire.Buffer) wire.Buffer {
@@ -42,12 +45,13 @@ type specification struct {
 	queuedBytes  int           // uploads of the same handheld that go first
 	isUrgent     bool
 	allowsLate   bool
-	isAdmitted   bool // it can no longer be refused, so any plan that meets the deadline is better than none
-	isFrequent   bool // see submissionMeter
+	isAdmitted   bool           // it can no longer be refused, so any plan that meets the deadline is better than none
+	isFrequent   bool           // see submissionMeter
+	acceptedOn   [2]mesh.NodeID // the pair on which an earlier attempt was accepted, or zeros
 }
 
 func (s *specification) appendTo(buffer wire.Buffer) wire.Buffer {
-	return s.work.AppendTo(s.appendVersion1(buffer)).Bool(s.isAdmitted).Bool(s.isFrequent)
+	return appendPair(s.work.AppendTo(s.appendVersion1(buffer)).Bool(s.isAdmitted).Bool(s.isFrequent), s.acceptedOn)
 }
 
 // appendVersion1 appends the fields that every stored header has.
@@ -58,7 +62,7 @@ func (s *specification) appendVersion1(buffer wire.Buffer) wire.Buffer {
 
 func readSpecification(reader *wire.Reader) specification {
 	s := readVersion1Specification(reader)
-	s.work, s.isAdmitted, s.isFrequent = ReadWork(reader), reader.Bool(), reader.Bool()
+	s.work, s.isAdmitted, s.isFrequent, s.acceptedOn = ReadWork(reader), reader.Bool(), reader.Bool(), readPair(reader)
 	return s
 }
 
@@ -220,12 +224,16 @@ type report struct {
 	isStalled     bool             // the disk of one of the two drones has stalled before the input was synced
 	crashCount    int              // of executions on this drone
 	queriedBy     mesh.Incarnation // see task.queriedBy
-	result        *result
+	resultBytes   int              // about the size of the drone's result, also if it is left out, or zero without one
+	// isHolderElsewhere marks a standby whose partner is not the holder. Only grants keep it from taking over.
+	isHolderElsewhere bool
+	isArriving        bool // the drone's copy of the input is incomplete
+	result            *result
 }
 
 func (r *report) appendTo(buffer wire.Buffer) wire.Buffer {
 	buffer = appendPair(r.token.appendTo(buffer).Bool(r.canFinish).Bool(r.requestsLease).Duration(r.sentAt), r.storedOn)
-	buffer = buffer.Duration(r.finish).Bool(r.isStalled).Size(r.crashCount).Uint(uint64(r.queriedBy))
+	buffer = buffer.Duration(r.finish).Bool(r.isStalled).Size(r.crashCount).Uint(uint64(r.queriedBy)).Size(r.resultBytes).Bool(r.isHolderElsewhere).Bool(r.isArriving)
 	if r.result != nil {
 		buffer = r.result.appendTo(buffer)
 	}
@@ -236,7 +244,7 @@ func readReport(reader *wire.Reader) report {
 	r := report{
 		token: readToken(reader), canFinish: reader.Bool(), requestsLease: reader.Bool(), sentAt: reader.Duration(),
 		storedOn: readPair(reader), finish: reader.Duration(), isStalled: reader.Bool(), crashCount: reader.Size(),
-		queriedBy: mesh.Incarnation(reader.Uint()),
+		queriedBy: mesh.Incarnation(reader.Uint()), resultBytes: reader.Size(), isHolderElsewhere: reader.Bool(), isArriving: reader.Bool(),
 	}
 	if reader.More() {
 		r.result = readResult(reader)

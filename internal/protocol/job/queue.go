@@ -1,7 +1,6 @@
 package job
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -32,11 +31,24 @@ func (s *specification) isDeferred() bool { return s.allowsLate && s.remaining >
 
 // exceedsBacklog reports whether a deferred job should wait on its handheld's disk. A queued job costs renewals,
 // reports and predictions for as long as it waits, and a longer queue would finish none sooner. A requester
-// with no job here is exempt, so that another's backlog does not keep it waiting for acceptance.
+// with no job here is exempt, so that another's backlog does not keep it waiting for acceptance. Urgent jobs have
+// room beyond the others. One requester's deferred inputs leave most of its quota to its jobs with a deadline.
 func (d *taskTable) exceedsBacklog(id ID, s *specification) bool {
-	const maxQueueLength = 64
-	return s.isDeferred() && !s.isUrgent && len(d.queue) >= maxQueueLength &&
-		slices.ContainsFunc(d.queue, func(t *task) bool { return t.id.Requester.ID == id.Requester.ID })
+	const maxQueueLength, maxUrgentQueueLength, freeBytesPerQueuedByte = 64, 80, 5
+	if !s.isDeferred() {
+		return false
+	}
+	hasJob, deferredBytes := false, int64(0)
+	for _, t := range d.queue {
+		if t.id.Requester.ID == id.Requester.ID && t.id != id {
+			hasJob = true
+			if t.isDeferred() {
+				deferredBytes += int64(t.sizeBytes)
+			}
+		}
+	}
+	isLong := len(d.queue) >= maxUrgentQueueLength || !s.isUrgent && len(d.queue) >= maxQueueLength
+	return hasJob && (isLong || !s.isUrgent && freeBytesPerQueuedByte*deferredBytes > d.config.Custody.GetFreeBytes())
 }
 
 // schedule accumulates jobs in the order of their execution. Its times are relative to now.

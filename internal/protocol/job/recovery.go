@@ -6,27 +6,45 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
-// A restarted handheld asks about each open job in recoveryRounds rounds, recoveryInterval apart. A
-// pause does not advance a count, unlike a timer. The rounds leave 0.8 s of the 2 s of promise P4 to the
-// start of the process and the outcome's sync.
+// A restarted handheld asks about its open jobs in rounds, recoveryInterval apart. A pause does not advance
+// a count, unlike a timer.
 const (
-	recoveryRounds   = 12
 	recoveryInterval = 100 * time.Millisecond
-	// Only the first query to a drone, and one round in every freeRoundPeriod, need no retry token. Many open jobs
-	// use up the budget, and the outcome must not depend on a single datagram.
-	freeRoundPeriod = 5
+	// recoveryRounds leaves 0.8 s of the 2 s of promise P4 to the start of the process and the outcome's sync.
+	recoveryRounds = 12
+	// maxRecoveryRounds applies to an accepted job for which no drone answers although the handheld has coverage.
+	// Some drone has its input, its result or its tombstone, and one outcome (P2) outranks the time limit.
+	maxRecoveryRounds = 100
+	maxRecoveryTime   = maxRecoveryRounds * recoveryInterval
 )
+
+// recoveryProgress counts the rounds, which all recovering jobs share.
+type recoveryProgress struct {
+	dueAt              time.Duration
+	count              int
+	coveredCount       int         // of the rounds with coverage
+	uninterruptedCount int         // since the last round without coverage
+	queriedPeers       []mesh.Peer // the drones in range at the latest query
+}
+
+// isFloodDue selects the rounds that ask every drone. A node may start five floods at once, and then one a second.
+func (p *recoveryProgress) isFloodDue() bool {
+	if p.uninterruptedCount > maxRecoveryRounds {
+		return p.uninterruptedCount%maxRecoveryRounds == 1
+	}
+	return p.uninterruptedCount%10 == 1 || p.uninterruptedCount == 3 || p.uninterruptedCount == 6
+}
 
 // recovery is the state of a job in phaseRecovering. A tombstone shows that the disk was rolled back, and
 // decides the job. Without one, the restart counts as a crash, and the disk as current.
 type recovery struct {
-	recoveryRoundCount int
-	coveredRoundCount  int           // since the last round without coverage
-	queriedPeers       []mesh.Peer   // the drones in range at the latest query
-	answeredDrones     []mesh.NodeID // those that still have the job, and so have no tombstone
-	resultDueAt        time.Duration // the deadline does not end the job before then
+	answeredDrones []mesh.NodeID // those that still have the job, and so have no tombstone
+	answeredAt     time.Duration // of the first of them
+	hasTombstone   bool          // a drone has announced one
 }
 
 // MayHaveBeenRefused reports whether a client may have seen a refusal that a crash kept from the disk; see
@@ -50,41 +68,102 @@ func (r *Requester) storeRefusalReason(job *openJob, now time.Duration) {
 	}
 }
 
-// advanceRecovery runs the rounds. A job that can still succeed waits for rounds with coverage.
-func (r *Requester) advanceRecovery(job *openJob, now time.Duration) {
-	links := r.network.GetDroneLinks()
-	isDecisionDue := job.MayHaveBeenRefused() || !job.AllowLate && now-job.submittedAt >= job.Deadline
-	switch {
-	case now < job.timerAt:
+// advanceRecovery runs the round that is due.
+func (r *Requester) advanceRecovery(now time.Duration) {
+	rounds := &r.rounds
+	if !r.isDue(rounds.dueAt, now) {
 		return
-	case job.coveredRoundCount >= recoveryRounds, isDecisionDue && job.recoveryRoundCount >= recoveryRounds:
-		r.endRecovery(job, now)
-		return
-	case len(links) == 0:
-		job.coveredRoundCount, job.queriedPeers = 0, nil
-	default:
-		job.coveredRoundCount++
-		hasNewPeer := slices.ContainsFunc(links, func(link mesh.Link) bool { return !slices.Contains(job.queriedPeers, link.Peer) })
-		if hasNewPeer || job.coveredRoundCount%freeRoundPeriod == 0 || r.environment.TryRetry(mesh.ClassUrgent) {
-			r.sendRecoveryQueries(job, links)
+	}
+	var jobs []*openJob
+	for _, job := range r.open.All() {
+		switch {
+		case job.phase != phaseRecovering || job.State.IsFinal():
+		case r.isRecoveryOver(job, now):
+			r.endRecovery(job, now)
+		default:
+			jobs = append(jobs, job)
 		}
 	}
-	job.recoveryRoundCount++
-	job.timerAt = max(job.timerAt+recoveryInterval, now+recoveryInterval/2) // the lags of the rounds must not add up
+	if len(jobs) == 0 {
+		rounds.dueAt = mesh.Never
+		return
+	}
+	rounds.count++
+	rounds.dueAt = max(cmp.Or(rounds.dueAt, now)+recoveryInterval, now+recoveryInterval/2) // the lags of the rounds must not add up
+	r.scheduleUpdate(rounds.dueAt)
+	links := r.network.GetDroneLinks()
+	if len(links) == 0 {
+		rounds.uninterruptedCount, rounds.queriedPeers = 0, nil
+		return
+	}
+	rounds.coveredCount++
+	rounds.uninterruptedCount++
+	if rounds.isFloodDue() {
+		r.flooder.FloodDrones(mesh.ProtocolJob, mesh.ClassUrgent, encodeQuery(jobs))
+	}
+	if rounds.isFloodDue() || slices.ContainsFunc(links, func(link mesh.Link) bool { return !slices.Contains(rounds.queriedPeers, link.Peer) }) {
+		r.sendRecoveryQueries(jobs, links)
+	}
 }
 
-// sendRecoveryQueries asks the job's drones and the drones in range. It also asks those that have reported,
-// because a report may have been under way since before the drone got its tombstone.
-func (r *Requester) sendRecoveryQueries(job *openJob, links []mesh.Link) {
-	drones := slices.Clone(job.involvedDrones)
-	job.queriedPeers = nil
-	for _, link := range links {
-		job.queriedPeers = append(job.queriedPeers, link.Peer)
-		if !slices.Contains(drones, link.Peer.ID) {
-			drones = append(drones, link.Peer.ID)
+// isRecoveryOver reports whether job has waited long enough for a tombstone. A job that can still succeed waits
+// for rounds with coverage.
+func (r *Requester) isRecoveryOver(job *openJob, now time.Duration) bool {
+	rounds, requiredCount := &r.rounds, recoveryRounds
+	switch {
+	case job.hasTombstone: // only that outcome is right, however long its drones are away
+		return false
+	case job.State != Accepted:
+	case len(job.answeredDrones) == 0 && rounds.coveredCount > 0:
+		requiredCount = maxRecoveryRounds
+	case len(job.answeredDrones) > 0 && now-job.answeredAt < recoveryInterval: // the answers of other drones may follow
+		return false
+	}
+	isDecisionDue := job.MayHaveBeenRefused() || !job.AllowLate && now-job.submittedAt >= job.Deadline
+	return isDecisionDue && rounds.count >= requiredCount || rounds.uninterruptedCount >= recoveryRounds && rounds.coveredCount >= requiredCount
+}
+
+func encodeQuery(jobs []*openJob) wire.Buffer {
+	message := wire.Buffer{typeQuery}
+	for _, job := range jobs {
+		message = job.ID.appendTo(message)
+	}
+	return message
+}
+
+// sendRecoveryQueries asks the jobs' drones and the drones in range, because a flood may be lost. It also asks
+// those that have reported, because a report may have been under way since before the drone got its tombstone.
+func (r *Requester) sendRecoveryQueries(jobs []*openJob, links []mesh.Link) {
+	var jobsByDrone ordered.Map[mesh.NodeID, []*openJob]
+	for _, job := range jobs {
+		for _, drone := range job.involvedDrones {
+			jobsByDrone.Set(drone, append(jobsByDrone.Get(drone), job))
 		}
 	}
-	r.sendQueries(job, drones)
+	r.rounds.queriedPeers = nil
+	for _, link := range links {
+		r.rounds.queriedPeers = append(r.rounds.queriedPeers, link.Peer)
+		jobsByDrone.Set(link.Peer.ID, jobs)
+	}
+	for drone, queried := range jobsByDrone.All() {
+		r.sendMessage(drone, encodeQuery(queried))
+	}
+}
+
+// handleTombstone adopts the outcome that a recovered job had before its disk was rolled back. If the drone
+// has only announced it, the job takes no other until it is fetched.
+func (r *Requester) handleTombstone(job *openJob, drone mesh.NodeID, reader *wire.Reader) {
+	switch sizeBytes := reader.Size(); {
+	case reader.More():
+		if committed, isLate := readOutcome(reader), reader.Bool(); reader.Err() == nil {
+			r.writeOutcome(job, committed, isLate)
+		}
+	case reader.Err() == nil:
+		job.closeUploads()
+		job.phase, job.hasTombstone = phaseRecovering, true
+		job.addSource(drone, sizeBytes)
+		r.rounds.dueAt = min(r.rounds.dueAt, r.getNow()+recoveryInterval)
+	}
 }
 
 // holdReport notes that a drone still has the job. The recovery ends at once if both of an accepted job's
@@ -93,9 +172,9 @@ func (r *Requester) sendRecoveryQueries(job *openJob, links []mesh.Link) {
 func (r *Requester) holdReport(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
 	job.recordToken(received.token, now)
 	if received.queriedBy == r.environment.Self.Incarnation && !slices.Contains(job.answeredDrones, drone) {
-		job.answeredDrones = append(job.answeredDrones, drone)
+		job.answeredDrones, job.answeredAt = append(job.answeredDrones, drone), cmp.Or(job.answeredAt, now)
 	}
-	if slices.Contains(job.answeredDrones, job.Drones[0]) && slices.Contains(job.answeredDrones, job.Drones[1]) {
+	if !job.hasTombstone && slices.Contains(job.answeredDrones, job.Drones[0]) && slices.Contains(job.answeredDrones, job.Drones[1]) {
 		r.endRecovery(job, now)
 	}
 }
@@ -111,9 +190,13 @@ func (r *Requester) endRecovery(job *openJob, now time.Duration) {
 		return
 	}
 	job.IsRecovering, job.published.IsRecovering = false, false
+	job.mayKindExist, job.kindDoubtedAt = true, now
 	job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
+	if len(job.answeredDrones) == 0 && job.input != nil {
+		job.phase, job.timerAt, job.roundCount = phaseBackoff, now, 1 // a placement then returns its retry token
+	}
 	// An early end leaves the rest of the rounds to the drones, which may have a result on its way.
-	job.resultDueAt = now + time.Duration(recoveryRounds-job.recoveryRoundCount)*recoveryInterval
+	job.resultDueAt = max(job.resultDueAt, now+time.Duration(recoveryRounds-r.rounds.count)*recoveryInterval)
 	if r.sendQueries(job, job.answeredDrones) { // a fenced result needs further round trips
 		job.resultDueAt = max(job.resultDueAt, now+regrantQueryCount*r.getQueryTimeout(job))
 	}

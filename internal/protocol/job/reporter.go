@@ -49,7 +49,21 @@ func (r *reporter) predictResult(t *task, now time.Duration) time.Duration {
 	return max(time.Millisecond, ready, t.holderFinishAt-now)
 }
 
+// sendReport only announces a large result to a restarted requester; see fetchResults.
 func (r *reporter) sendReport(t *task) {
+	r.sendReportWithin(t, getUnrequestedBytes(t.queriedBy != 0))
+}
+
+// getUnrequestedBytes returns the size of the largest result or tombstone that a requester gets without a fetch.
+func getUnrequestedBytes(hasRestarted bool) int {
+	if hasRestarted {
+		return maxUnrequestedBytes
+	}
+	return mesh.MaxPayloadBytes
+}
+
+// sendReportWithin sends a report that leaves out a result of more than maxResultBytes.
+func (r *reporter) sendReportWithin(t *task, maxResultBytes int) {
 	now := r.getNow()
 	t.scheduleReport(now, min(t.reportDelay*3/2, max(maxReportDelay, t.reportDelay)))
 	r.scheduleUpdate(t.reportAt)
@@ -57,9 +71,16 @@ func (r *reporter) sendReport(t *task) {
 		token: t.token, canFinish: r.canFinish(t), requestsLease: r.needsLease(t, now), sentAt: now,
 		isStalled: !t.isStored() && r.getSyncDelay(t) > 2*t.expectedSyncDelay+maxSyncOverrun,
 		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount, queriedBy: t.queriedBy,
+		isHolderElsewhere: t.role == roleStandby && t.token.drone != t.copy.GetPartner(), isArriving: !t.copy.IsComplete(),
+	}
+	if t.result != nil {
+		sent.resultBytes = 1 + len(t.result.output) + len(t.result.detail)
 	}
 	if t.isStored() {
-		sent.result, sent.finish = t.result, scaleDuration(sent.finish, r.stretch.getStretch())
+		sent.finish = scaleDuration(sent.finish, r.stretch.getStretch())
+		if sent.resultBytes <= maxResultBytes {
+			sent.result = t.result
+		}
 	} else if partner, isLinked := r.network.GetLink(t.copy.GetPartner()); !isLinked || partner.Silence > maxPartnerSilence {
 		sent.finish = 0 // the confirmation of the second copy may take any time
 	} else { // copies that were planned at the same moment may share the link
@@ -72,7 +93,19 @@ func (r *reporter) sendReport(t *task) {
 // publishResult sends the result to the requester. The input must be confirmed on two drones first (promise P1).
 func (r *reporter) publishResult(t *task) {
 	t.result.drones, t.reportDelay = t.storedOn, r.getTimeout(t.id.Requester.ID)
-	r.sendReport(t)
+	r.sendReportWithin(t, mesh.MaxPayloadBytes)
+}
+
+// adoptAcceptance takes the requester's word that the input has been on the two drones of pair, unless that is
+// zero. A drone forgets that in a restart, and may then have no neighbor to confirm it again.
+func (t *task) adoptAcceptance(pair [2]mesh.NodeID) {
+	if t.isStored() || pair[0] == 0 {
+		return
+	}
+	t.storedOn = pair
+	if t.result != nil {
+		t.result.drones = pair
+	}
 }
 
 // repeatReport asks for the receipt again. A result that has none yet replaces the input in custody, so
@@ -81,7 +114,7 @@ func (r *reporter) repeatReport(t *task, now time.Duration) {
 	if t.role == roleFinished && t.isStored() && t.copy.Revision == 0 {
 		r.config.Custody.Revise(t.copy.ID, t.copy.Header, t.result.appendTo(nil))
 	}
-	if r.environment.TryRetry(t.copy.Class) {
+	if r.tryReport(t, now) {
 		t.isReportRepeated = true
 		r.sendReport(t)
 	} else {

@@ -69,6 +69,8 @@ type Request struct {
 	Age time.Duration
 	// Ticket lets the caller refuse the job without the event loop. It is optional, and unused with AllowLate.
 	Ticket *Ticket
+	// OnDiscard, unless nil, is called in place of the observers when the ledger discards the job; see Ticket.Withdraw.
+	OnDiscard func(Status)
 }
 
 func (q *Request) validate() error {

@@ -22,10 +22,17 @@ const (
 	recordReserveBytes = 2 * MaxOutputBytes
 )
 
+// RequesterNetwork is a mesh.Network that can also reach every drone at once.
+type RequesterNetwork interface {
+	mesh.Network
+	// FloodDrones sends payload, best effort, to every reachable drone.
+	FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
+}
+
 // RequesterConfig holds a Requester's dependencies.
 type RequesterConfig struct {
 	Environment *mesh.Environment
-	Network     mesh.Network
+	Network     RequesterNetwork
 	Transfers   *transfer.Manager
 	Store       store.Store
 	Tuning      Tuning
@@ -34,6 +41,8 @@ type RequesterConfig struct {
 // Requester submits a handheld's jobs, places them and keeps their outcomes in its ledger.
 type Requester struct {
 	ledger
+	flooder     RequesterNetwork
+	rounds      recoveryProgress
 	transfers   *transfer.Manager
 	tuning      Tuning
 	channels    []channelMeter
@@ -58,11 +67,12 @@ type progress struct {
 	placement
 	supervision
 	recovery
+	fetch
 }
 
 // NewRequester recovers the ledger and registers a Requester with the network.
 func NewRequester(config RequesterConfig) *Requester {
-	r := &Requester{transfers: config.Transfers, tuning: config.Tuning}
+	r := &Requester{flooder: config.Network, transfers: config.Transfers, tuning: config.Tuning}
 	r.ledger = ledger{port: port{environment: config.Environment, network: config.Network}, store: config.Store, openByKey: map[string]*openJob{}}
 	config.Network.Handle(mesh.ProtocolJob, r.handleDatagram)
 	r.recoverLedger()
@@ -102,6 +112,7 @@ func (r *Requester) Submit(request Request) (Status, error) {
 	}
 	if !job.AllowLate {
 		job.Ticket = cmp.Or(request.Ticket, &Ticket{})
+		job.firstTicket, job.onDiscard = job.Ticket, request.OnDiscard
 	}
 	r.addJob(job)
 	r.submissions.addSubmission(now)
@@ -135,6 +146,7 @@ func (r *Requester) checkCapacity(request *Request) error {
 func (r *Requester) Tick() {
 	if now := r.getNow(); now >= r.updateAt || r.isUploading {
 		r.updateAt, r.isUploading = mesh.Never, false
+		r.advanceRecovery(now)
 		for _, job := range r.open.All() {
 			if job.rewriteAt != 0 && r.isDue(job.rewriteAt, now) {
 				r.writeRecord(job, nil)
@@ -143,6 +155,7 @@ func (r *Requester) Tick() {
 				r.advanceJob(job, now)
 			}
 		}
+		r.fetchResults(now)
 	}
 	r.environment.WakeBy(r.updateAt)
 }
@@ -150,7 +163,7 @@ func (r *Requester) Tick() {
 func (r *Requester) advanceJob(job *openJob, now time.Duration) {
 	switch {
 	case job.phase == phaseRecovering:
-		r.advanceRecovery(job, now)
+		return
 	case r.enforceDeadlines(job, now):
 	case job.phase == phaseUploading:
 		r.advanceUpload(job, now)
@@ -188,7 +201,7 @@ func (r *Requester) enforceDeadlines(job *openJob, now time.Duration) bool {
 		job.published.Late = job.Late
 	case job.Ticket != nil:
 		r.decideAdmission(job, now)
-	case r.isDue(max(job.submittedAt+job.Deadline-r.getPublicationDelay(job), job.resultDueAt), now):
+	case r.isDue(job.submittedAt+job.Deadline-r.getPublicationDelay(job), now) && !r.isOutcomeExpected(job, now):
 		r.failJob(job, ReasonDeadline)
 	}
 	return job.State.IsFinal()
@@ -198,7 +211,7 @@ func (r *Requester) enforceDeadlines(job *openJob, now time.Duration) bool {
 // timer and the sync each take a turn of the event loop.
 func (r *Requester) getPublicationDelay(job *openJob) time.Duration {
 	const toleratedDelay = 100 * time.Millisecond
-	return min(max(0, 2*r.environment.GetSustainedLag()-toleratedDelay), getDeadlineMargin(job.Deadline))
+	return min(max(0, 2*r.environment.GetSustainedLag()+r.store.GetSyncDelay()-toleratedDelay), getDeadlineMargin(job.Deadline))
 }
 
 func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
@@ -231,9 +244,8 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 			r.handleReport(job, origin.ID, &received)
 		}
 	case messageType == typeTombstone:
-		committed, isLate := readOutcome(reader), reader.Bool()
-		if reader.Err() == nil && job.isRecovered {
-			r.writeOutcome(job, committed, isLate)
+		if job.isRecovered {
+			r.handleTombstone(job, origin.ID, reader)
 		}
 	}
 	if reader.Err() != nil {

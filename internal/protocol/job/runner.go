@@ -12,6 +12,10 @@ import (
 // of an execution it is not final, because the cause may be the drone rather than the input.
 var ErrExecutorDied = errors.New("the process that executed the job died")
 
+// ErrExecutorUnavailable is wrapped by the error of an execution that the drone could not carry out, as with a
+// full temporary directory. It does not count against the job, and the drone stops offering the kind for a while.
+var ErrExecutorUnavailable = errors.New("the drone cannot execute jobs of this kind")
+
 // Work describes what an input costs to execute. The requester derives it and sends it with the job.
 type Work struct {
 	// Bytes is the size of the user's file, before any coding.
@@ -112,7 +116,7 @@ type Runner interface {
 	// Estimate returns the expected cost of one part of a job.
 	Estimate(kind string, work Work, part Part) Estimate
 	// Start begins an execution and does not block. Unless it is stopped first, done is called once,
-	// after the input is complete. An error other than ErrExecutorDied fails the job with its text.
+	// after the input is complete. An error other than ErrExecutorDied or ErrExecutorUnavailable fails the job with its text.
 	Start(task Task, done func(output []byte, err error)) Execution
 }
 

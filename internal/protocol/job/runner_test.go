@@ -27,11 +27,13 @@ const (
 // digestRunner hashes inputs. It gives each tick to the lowest rank that has input to work on, except
 // that it never interrupts an input without rows.
 type digestRunner struct {
-	node       *harness.Node
-	kinds      []string // nil offers all three
-	speed      float64  // relative to the estimates; zero means 1
-	onStart    func()
-	isStalled  bool
+	node      *harness.Node
+	kinds     []string // nil offers all three
+	speed     float64  // relative to the estimates; zero means 1
+	onStart   func()
+	isStalled bool
+	// getOutput, unless nil, replaces the output of an execution.
+	getOutput  func(e *digestExecution) ([]byte, error)
 	executions []*digestExecution
 }
 
@@ -92,7 +94,11 @@ func (r *digestRunner) runSlice() {
 		e.doneWork += scaleDuration(mesh.TickInterval, cmp.Or(r.speed, 1))
 		if isComplete && e.doneWork >= e.estimate.Total {
 			e.Stop()
-			e.done(e.getOutput())
+			if r.getOutput != nil {
+				e.done(r.getOutput(e))
+			} else {
+				e.done(e.getOutput())
+			}
 		}
 		return
 	}

@@ -25,9 +25,11 @@ type supervision struct {
 	missedHolderQueries int
 	holderHeardAt       time.Duration
 	// forecasts holds each drone's latest time until the result. queriedAt is zero until they are asked.
-	forecasts   map[mesh.NodeID]time.Duration
-	queriedAt   time.Duration
-	crashCounts map[mesh.NodeID]int
+	forecasts       map[mesh.NodeID]time.Duration
+	queriedAt       time.Duration
+	isStallReported bool // by a drone of the latest upload
+	isArriving      bool // a forecast has come from a drone that was still receiving the input
+	crashCounts     map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant
 	resultGrantedAt time.Duration
@@ -55,8 +57,8 @@ func (r *Requester) superviseDrones(job *openJob, now time.Duration) {
 		r.abandonAttempt(job, now)
 		return
 	}
-	if !r.environment.TryRetry(mesh.ClassUrgent) {
-		job.timerAt = now + r.environment.GetRetryDelay(mesh.ClassUrgent)
+	if budget := r.getJobBudget(job); !budget.TryRetry(mesh.ClassUrgent) {
+		job.timerAt = now + budget.GetRetryDelay(mesh.ClassUrgent)
 		return
 	}
 	if r.sendQueries(job, job.involvedDrones) || len(job.involvedDrones) == 0 {
@@ -69,11 +71,14 @@ func (r *Requester) superviseDrones(job *openJob, now time.Duration) {
 func (r *Requester) handleReport(job *openJob, drone mesh.NodeID, received *report) {
 	now := r.getNow()
 	job.addDrone(drone)
+	if job.isRecovered && received.resultBytes > 0 {
+		job.resultDueAt = now + maxRecoveryTime
+	}
 	if job.phase == phaseRecovering {
 		r.holdReport(job, drone, received, now)
 		return
 	}
-	if job.addCrashCount(drone, received.crashCount) >= maxCrashCount && received.result == nil {
+	if job.addCrashCount(drone, received.crashCount) >= maxCrashCount && received.resultBytes == 0 {
 		r.failJob(job, ReasonExecutorCrashed)
 		return
 	}
@@ -106,14 +111,15 @@ func (s *supervision) addCrashCount(drone mesh.NodeID, crashCount int) (total in
 }
 
 func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
+	job.isStallReported = job.isStallReported || received.isStalled && received.token.attempt == job.attempt
 	if job.queriedAt != 0 && received.finish > 0 {
-		job.forecasts[drone] = received.finish
+		job.forecasts[drone], job.isArriving = received.finish, job.isArriving || received.isArriving
 	}
 	if !received.canFinish || received.isStalled {
 		return
 	}
 	if job.missedQueries > 0 {
-		r.environment.RecordSuccess(true)
+		r.getJobBudget(job).RecordSuccess(true)
 	}
 	job.missedQueries = 0
 	// A drone that can finish the job makes a new attempt unnecessary, unless it still lacks a second copy.
@@ -138,6 +144,10 @@ func (r *Requester) acceptJob(job *openJob, drone mesh.NodeID, received *report,
 		job.phase, job.isStored, job.expectedAt = phaseWaiting, true, now+received.finish
 		job.Timing.Uploaded = cmp.Or(job.Timing.Uploaded, now-job.submittedAt)
 		r.postponeQueries(job, now)
+	}
+	if job.Ticket != nil && !job.isDurable {
+		job.isAdmissionHeld = true // if the disk has stalled, the job must stay refusable
+		return
 	}
 	// A standby only repeats the holder's forecast, which is too old for the last decision.
 	isStale := job.queriedAt != 0 && drone != job.token.drone

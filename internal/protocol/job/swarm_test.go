@@ -1,6 +1,8 @@
 package job
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,9 +59,22 @@ func (s *testSwarm) startDrone(node *harness.Node) {
 	s.drones[node.Environment.Self.ID] = &testDrone{node, copies, worker, runner}
 }
 
+// floodingNetwork floods by sending to each drone.
+type floodingNetwork struct {
+	mesh.Network
+	swarm *testSwarm
+}
+
+func (n floodingNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	for _, drone := range slices.Sorted(maps.Keys(n.swarm.drones)) {
+		n.Send(drone, protocol, class, payload)
+	}
+	return true
+}
+
 func (s *testSwarm) startHandheld(node *harness.Node) {
 	transfers := transfer.NewManager(node.Environment, node.Network)
-	requester := NewRequester(RequesterConfig{Environment: node.Environment, Network: node.Network, Transfers: transfers, Store: node.Store})
+	requester := NewRequester(RequesterConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, s}, Transfers: transfers, Store: node.Store})
 	requester.Observe(func(status Status) { s.observed = append(s.observed, status) })
 	node.OnTick = func() { requester.Tick(); transfers.Tick() }
 	s.handheld, s.requester = node, requester

@@ -43,9 +43,11 @@ type task struct {
 	isContended       bool          // another job is uploading nearby
 	plannedStorage    time.Duration // from createdAt to two synced copies
 	expectedSyncDelay time.Duration // at createdAt
+	plannedPartner    mesh.NodeID   // the partner that plannedStorage applies to, or zero once custody has replaced it
 
 	lease
 	computation
+	moveState
 
 	reportAt         time.Duration
 	reportDelay      time.Duration
@@ -102,10 +104,12 @@ func (t *task) predictInput(now time.Duration) (ready time.Duration, arrivedShar
 // taskTable holds a drone's tasks. It is the state that the parts of a Worker share.
 type taskTable struct {
 	port
-	config WorkerConfig
-	self   mesh.NodeID
-	tasks  ordered.Map[ID, *task]
+	config   WorkerConfig
+	self     mesh.NodeID
+	tasks    ordered.Map[ID, *task]
+	contacts ordered.Map[mesh.NodeID, contact] // by requester
 	stallState
+	kindState
 	// utilization is the recent share of time that the drone spent executing jobs.
 	utilization float64
 	stretch     stretchMeter
@@ -139,11 +143,6 @@ func (d *taskTable) recordEvent(t *task, event audit.Event) {
 		event.Item, event.Token = t.copy.ID, t.token.String()
 		d.environment.Record(event)
 	}
-}
-
-// offersKind reports whether this drone can execute kind at present.
-func (d *taskTable) offersKind(kind string) bool {
-	return !d.isStalled && slices.Contains(d.config.Runner.GetKinds(), kind)
 }
 
 // isIsolated reports whether no drone has been heard lately.

@@ -23,15 +23,18 @@ const (
 )
 
 // Ticket decides once whether a job is admitted or refused. It is safe for concurrent use, so a refusal
-// waits for neither the event loop nor the disk. No record has to precede it: the ledger writes an
-// acceptance only after the ticket is admitted, and a restart never accepts a job that had a ticket.
+// waits for neither the event loop nor the disk. No record of the refusal has to precede it: the ledger
+// writes an acceptance only after the ticket is admitted, and a restart never accepts a job that had a ticket.
+// But a restart knows only the jobs whose first record is synced, so until then see Withdraw.
 // The zero value is undecided.
 type Ticket struct {
-	mutex      sync.Mutex
-	state      ticketState
-	reason     Reason
-	retryAfter time.Duration
-	lagFactor  float64 // see lagSpread; only the event loop uses it
+	mutex       sync.Mutex
+	state       ticketState
+	isDurable   bool // the job's first record is synced
+	isWithdrawn bool
+	reason      Reason
+	retryAfter  time.Duration
+	lagFactor   float64 // see lagSpread; only the event loop uses it
 }
 
 // Refuse refuses the job for good unless it is admitted, and reports whether it is refused. In that case
@@ -49,6 +52,31 @@ func (t *Ticket) Refuse(status Status) (Status, bool) {
 	status.State, status.Reason, status.Ticket = Refused, cmp.Or(t.reason, ReasonOverloaded), nil
 	status.Detail, status.RetryAfter = reasonDetails[status.Reason], max(t.retryAfter, minRetryAfter)
 	return status, true
+}
+
+// Withdraw takes back a job that is not yet on disk, and reports whether it did. A crash could erase such a job, so no
+// client may see it refused. The ledger discards the job and frees its key. A nil ticket withdraws nothing.
+func (t *Ticket) Withdraw() bool {
+	if t == nil {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isDurable && t.state != ticketAdmitted {
+		t.state, t.isWithdrawn = ticketRefused, true
+	}
+	return t.isWithdrawn
+}
+
+// markDurable excludes a withdrawal, and reports whether it came first.
+func (t *Ticket) markDurable() bool {
+	if t == nil {
+		return true
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isDurable = !t.isWithdrawn
+	return t.isDurable
 }
 
 // admit excludes a refusal, and reports whether it came first. A nil ticket is always admitted.

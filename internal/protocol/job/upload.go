@@ -28,7 +28,7 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	job.hiddenLoad = estimateHiddenLoad(candidates) * getImpact(link.GetAirtime(s.sizeBytes))
 	job.attempt, job.phase, job.timerAt, job.missedQueries = s.attempt, phaseUploading, now, 0
 	job.startedAt, job.Placement.Ingress, job.isPlaced, job.isStored = now, job.ingress, false, false
-	job.queriedAt, job.forecasts = 0, map[mesh.NodeID]time.Duration{}
+	job.queriedAt, job.forecasts, job.isStallReported, job.isArriving = 0, map[mesh.NodeID]time.Duration{}, false, false
 	job.Attempts++
 	job.addDrone(job.ingress)
 	job.Ticket.setReason(ReasonUploadTimeout, 0)
@@ -46,12 +46,14 @@ func (r *Requester) handlePlacement(job *openJob, plan bid) {
 	case plan.refusal != "":
 		r.countEvent("job_starts_declined")
 		job.refusedRounds++
+		job.recordAnswer(job.ingress, plan.refusal, now)
 		job.closeUploads()
 		job.Ticket.setReason(plan.refusal, plan.finish)
 		job.best, job.phase, job.timerAt = plan, phaseBackoff, now
 	default:
 		job.blob.Release()
-		r.environment.RecordSuccess(job.roundCount > 1)
+		job.recordAnswer(job.ingress, "", now)
+		r.getJobBudget(job).RecordSuccess(job.roundCount > 1)
 		job.Timing.Placed = cmp.Or(job.Timing.Placed, now-job.submittedAt)
 		job.best, job.isPlaced = plan, true
 		if plan.isDirect && job.secondUpload == nil {

@@ -71,6 +71,9 @@ func (w *Worker) Tick() {
 		w.leases.resumedAt, w.updateAt = now, now
 	}
 	w.tickedAt = now
+	if w.config.Custody.IsDraining() && !w.scheduler.isDraining {
+		w.beginDrain()
+	}
 	w.pollProgress(now)
 	if now >= w.updateAt {
 		w.updateTasks(now)
@@ -87,6 +90,10 @@ func (w *Worker) updateTasks(now time.Duration) {
 	w.scheduler.crashes.trimCounts()
 	for _, t := range w.queue {
 		w.leases.maintainLease(t, now)
+		w.moveToDroneWithKind(t, now)
+		if t.copy.GetPartner() != t.plannedPartner {
+			t.plannedPartner = 0
+		}
 	}
 	for _, t := range w.tasks.All() {
 		switch {
@@ -100,6 +107,15 @@ func (w *Worker) updateTasks(now time.Duration) {
 	}
 	w.scheduler.openExecutions(now)
 	w.leases.sendRenewals(now)
+}
+
+// beginDrain prepares for a deliberate stop, which must not count as a crash of the jobs that are running then.
+func (w *Worker) beginDrain() {
+	w.scheduler.isDraining = true
+	for _, t := range w.queue {
+		w.scheduler.crashes.clearRunning(t)
+	}
+	w.config.Store.Write(func(error) {}, store.Operation{Key: crashPrefix, Delete: true}) // the callback starts a sync
 }
 
 // GetHeldJobCount returns the number of accepted, unfinished jobs whose holder is this drone.
@@ -128,7 +144,7 @@ func (w *Worker) getOrCreateTask(c *custody.Copy) *task {
 		return existing
 	}
 	now := w.getNow()
-	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, plannedStorage: h.ready}
+	t := &task{id: h.id, specification: h.specification, copy: c, createdAt: now, dueAt: now + h.remaining, plannedStorage: h.ready, plannedPartner: c.GetPartner()}
 	t.whole, t.half, t.retryAt = w.estimateWork(&t.specification, Part{}), w.estimateHalf(&t.specification), now
 	t.scheduleReport(now, idleReportDelay)
 	t.crashCount = w.scheduler.crashes.takeCount(t.id)
@@ -151,7 +167,7 @@ func (w *Worker) FindReceipt(offered *custody.Item) (receipt []byte, mayExist bo
 	if err != nil {
 		return nil, false
 	}
-	return w.sendTombstone(h.id)
+	return w.sendTombstone(h.id, mesh.MaxPayloadBytes)
 }
 
 // HandleReserved implements custody.StreamOwner.
@@ -239,6 +255,7 @@ func (w *Worker) handleDatagram(origin mesh.Peer, payload []byte) {
 	if origin.ID.IsDrone() {
 		w.handleDroneMessage(origin.ID, messageType, reader)
 	} else if id := readID(reader); id.Requester.ID == origin.ID {
+		w.setContact(origin.ID, contact{heardAt: w.getNow()})
 		w.handleRequesterMessage(origin.Incarnation, messageType, id, reader)
 	}
 	if reader.Err() != nil {
@@ -248,18 +265,20 @@ func (w *Worker) handleDatagram(origin mesh.Peer, payload []byte) {
 
 func (w *Worker) handleDroneMessage(origin mesh.NodeID, messageType byte, reader *wire.Reader) {
 	w.requestUpdate()
-	if messageType == typePart {
+	switch messageType {
+	case typeKindsQuery:
+		w.sendControlMessage(origin, w.appendKindList(w.scratch[:0].Byte(typeKinds)))
+	case typeKinds:
+		w.addKindList(reader.Rest())
+	case typePart:
 		t, stripCount, output := w.tasks.Get(readID(reader)), reader.Count(StripCount-1), reader.Rest()
 		if t != nil && t.role == roleHolder && stripCount > 0 && stripCount == t.standbyStrips && len(output) <= MaxOutputBytes {
 			w.scheduler.addPartOutput(t, standbyPart, output, w.getNow())
 		}
-		return
-	}
-	switch sentAt := reader.Duration(); messageType {
 	case typeRenewal:
-		w.leases.handleRenewal(origin, sentAt, reader)
+		w.leases.handleRenewal(origin, reader.Duration(), reader)
 	case typeLease:
-		w.leases.handleLease(origin, sentAt, reader)
+		w.leases.handleLease(origin, reader.Duration(), reader)
 	}
 }
 
@@ -277,34 +296,58 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 		if reader.Err() == nil {
 			w.admitJob(id, &started, stream, links)
 		}
-	case t == nil:
-		if messageType == typeQuery {
-			w.sendTombstone(id)
-		}
 	case messageType == typeQuery:
-		if incarnation != id.Requester.Incarnation {
-			t.queriedBy = incarnation
+		w.answerQuery(incarnation, id)
+		for count := 1; reader.More() && count < MaxOpenJobs; count++ {
+			if other := readID(reader); reader.Err() == nil && other.Requester.ID == id.Requester.ID {
+				w.answerQuery(incarnation, other)
+			}
 		}
-		w.reporter.sendReport(t)
+	case messageType == typeFetch && t == nil:
+		w.sendTombstone(id, mesh.MaxPayloadBytes)
+	case t == nil:
+	case messageType == typeFetch:
+		if pair := readPair(reader); reader.Err() == nil {
+			t.adoptAcceptance(pair)
+			w.reporter.sendReportWithin(t, mesh.MaxPayloadBytes)
+		}
 	case messageType == typeGrant:
-		granted, hasLease, echo, isHolderLost := readToken(reader), reader.Bool(), reader.Duration(), reader.Bool()
+		granted, hasLease, echo, isHolderLost, pair := readToken(reader), reader.Bool(), reader.Duration(), reader.Bool(), readPair(reader)
 		if reader.Err() == nil {
+			t.adoptAcceptance(pair)
 			w.leases.handleGrant(t, granted, hasLease, echo, isHolderLost)
 			w.requestUpdate()
 		}
 	case messageType == typeReceipt:
-		w.environment.RecordSuccess(t.isReportRepeated)
+		w.getTaskBudget(t).RecordSuccess(t.isReportRepeated)
 		w.releaseTask(t, reader.Rest())
 		w.requestUpdate()
 	}
 }
 
-// sendTombstone tells the requester the outcome that it once committed. It returns the receipt, and
-// whether there may be one, so that a failed read does not run a finished job again.
-func (w *Worker) sendTombstone(id ID) (receipt []byte, mayExist bool) {
+// answerQuery answers the incarnation of the requester of the job id, if this drone has the job or its tombstone.
+func (w *Worker) answerQuery(incarnation mesh.Incarnation, id ID) {
+	t, hasRestarted := w.tasks.Get(id), incarnation != id.Requester.Incarnation
+	if t == nil {
+		w.sendTombstone(id, getUnrequestedBytes(hasRestarted))
+		return
+	}
+	if hasRestarted {
+		t.queriedBy = incarnation
+	}
+	w.reporter.sendReport(t)
+}
+
+// sendTombstone tells the requester the outcome that it once committed, or only its size if that exceeds maxBytes. It
+// returns the receipt, and whether there may be one, so that a failed read does not run a finished job again.
+func (w *Worker) sendTombstone(id ID, maxBytes int) (receipt []byte, mayExist bool) {
 	receipt, err := w.tombstones.findReceipt(id)
 	if receipt != nil {
-		w.sendMessage(id.Requester.ID, append(w.beginMessage(typeTombstone, id), receipt...))
+		message := w.beginMessage(typeTombstone, id).Size(len(receipt))
+		if len(receipt) <= maxBytes {
+			message = append(message, receipt...)
+		}
+		w.sendMessage(id.Requester.ID, message)
 	}
 	return receipt, receipt != nil || err != nil
 }
@@ -320,7 +363,7 @@ func (w *Worker) getPathDelay(requester, holder mesh.NodeID) time.Duration {
 // admitJob plans the job again, now that the requester has chosen this drone, and reserves the plan.
 func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, accessLinks []accessLink) {
 	existing := w.tasks.Get(id)
-	_, mayBeFinished := w.sendTombstone(id)
+	_, mayBeFinished := w.sendTombstone(id, mesh.MaxPayloadBytes)
 	if mayBeFinished || existing != nil && existing.token.attempt >= s.attempt {
 		return
 	}
@@ -345,6 +388,9 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 			}
 			w.leases.adoptToken(existing, h.token)
 			existing.reportAt = now
+		}
+		if plan.refusal == "" && p.isWithoutNeighbor {
+			w.tasks.Get(id).adoptAcceptance(s.acceptedOn)
 		}
 	}
 	w.sendMessage(requester, plan.appendTo(w.beginMessage(typePlacement, id)))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // diskStall holds back the completion of every write while it lasts. It belongs to the event loop.
@@ -57,9 +59,10 @@ func TestRefusalNeedsNoDisk(t *testing.T) {
 	stall := &diskStall{}
 	f := newFixture(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return stallingDisk{disk, stall} }})
 	f.SetCoverage(inprocess.Alpha1, false)
-	f.CallOnLoop(func() { stall.isActive = true })
 	image := string(synthetic.Generate(1, imageBytes))
-	refused := decodeResponse[client.Job](t, f.sendRequest("POST", own+"/jobs?kind=hotspot", image, "Idempotency-Key", "k"), http.StatusOK)
+	location := f.sendRequest("POST", own+"/jobs?kind=hotspot", image, "Idempotency-Key", "k").header.Get("Location")
+	f.CallOnLoop(func() { stall.isActive = true })
+	refused := decodeResponse[client.Job](t, f.sendRequest("GET", location+"?wait=25s", ""), http.StatusOK)
 	require.Equal(t, []any{client.JobRefused, "no_coverage"}, []any{refused.State, refused.Reason})
 	requireSameOutcome := func() {
 		for _, again := range []client.Job{
@@ -75,6 +78,66 @@ func TestRefusalNeedsNoDisk(t *testing.T) {
 	f.waitForOpenJobCount(0)
 	f.Restart()
 	requireSameOutcome()
+}
+
+// A crash could erase a job that is not on disk, so its refusal must name no job and bind no key.
+func TestRefusalOnAStalledDiskCreatesNoJob(t *testing.T) {
+	for _, hasCoverage := range []bool{false, true} {
+		t.Run(strconv.FormatBool(hasCoverage), func(t *testing.T) {
+			stall := &diskStall{}
+			f := newFixture(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return stallingDisk{disk, stall} }})
+			f.SetCoverage(inprocess.Alpha1, hasCoverage)
+			f.CallOnLoop(func() { stall.isActive = true })
+			submitJob := func() response {
+				return f.sendRequest("POST", own+"/jobs?kind=hotspot&wait=25s", string(synthetic.Generate(1, imageBytes)), "Idempotency-Key", "k")
+			}
+			requireNoJob := func() {
+				require.Empty(t, decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs)
+			}
+			for range 2 {
+				require.Equal(t, "overloaded", decodeResponse[client.Problem](t, submitJob(), http.StatusTooManyRequests).Code)
+			}
+			requireNoJob()
+			f.CallOnLoop(stall.resumeWrites)
+			f.waitForOpenJobCount(0)
+			requireNoJob()
+			f.Restart()
+			requireNoJob()
+			late := f.sendRequest("POST", own+"/jobs?kind=hotspot&allow_late=true", "another input", "Idempotency-Key", "k")
+			require.Contains(t, []int{http.StatusOK, http.StatusAccepted}, late.status, "the key is free")
+		})
+	}
+}
+
+func TestListShowsNoJobAsPendingThatMayHaveBeenRefused(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.SetCoverage(inprocess.Alpha1, false)
+	f.sendRequest("POST", own+"/jobs?kind=hotspot", string(synthetic.Generate(1, imageBytes)))
+	f.Restart()
+	for _, listed := range decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs {
+		require.Equal(t, client.JobRefused, listed.State)
+	}
+}
+
+func TestRepeatedKeyGetsItsJobHoweverOldTheRequestIs(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.SetCoverage(inprocess.Alpha1, false)
+	owner, request := service.User{Handheld: f.GetHandheld(inprocess.Alpha1)}, service.JobRequest{}
+	request.Kind, request.Input, request.IdempotencyKey = "hotspot", synthetic.Generate(1, imageBytes), "k"
+	var first service.Job
+	require.Eventually(t, func() bool { // a busy host may answer ErrOverloaded
+		var err error
+		first, err = owner.SubmitJob(t.Context(), request)
+		return err == nil
+	}, inprocess.Timeout, 10*time.Millisecond)
+	request.ReceivedAt = time.Now().Add(-time.Minute)
+	require.Eventually(t, func() bool {
+		repeated, err := owner.SubmitJob(t.Context(), request)
+		return err == nil && repeated.ID == first.ID
+	}, 10*time.Second, 10*time.Millisecond)
+	request.IdempotencyKey = "other"
+	_, err := owner.SubmitJob(t.Context(), request)
+	require.ErrorIs(t, err, service.ErrOverloaded)
 }
 
 func TestRefusalNeedsNoEventLoop(t *testing.T) {

@@ -33,10 +33,30 @@ type JobTable struct {
 	waiters   waiterSet
 }
 
-// refuseJob refuses a job that is not admitted, on any goroutine.
-func refuseJob(current Job) (refused Job, isRefused bool) {
+// refuseJob refuses a job that is not admitted, on any goroutine. If the job is not on disk, a crash could free
+// its key for a second outcome. It is then withdrawn instead, and the error is ErrOverloaded.
+func refuseJob(current Job) (refused Job, isRefused bool, err error) {
+	if current.Ticket.Withdraw() {
+		return Job{}, true, ErrOverloaded
+	}
 	current.Status, isRefused = current.Ticket.Refuse(current.Status)
-	return current, isRefused
+	return current, isRefused, nil
+}
+
+// forgetJob undoes what StartJob has recorded about a withdrawn job, which retried the job retryOf unless that is empty.
+func (t *JobTable) forgetJob(status job.Status, retryOf string, wasDue bool) {
+	id := status.ID.String()
+	t.undecided.Delete(id)
+	t.waiters.notifyWaiters(id)
+	t.setDueFlag(status.IdempotencyKey, wasDue)
+	t.service.previews.finishJob(status)
+	if retried, isRetry := job.ParseID(retryOf); isRetry {
+		t.updateNote(retried, func(note *Note) {
+			if note.RetriedAs == id {
+				note.RetriedAs = ""
+			}
+		}, nil)
+	}
 }
 
 func (t *JobTable) findUndecided(id string) (undecidedJob, bool) {
@@ -82,13 +102,16 @@ func (u User) AwaitJob(ctx context.Context, id string, timeout time.Duration) (J
 		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return current, err
 		}
-		if refused, isRefused := refuseJob(undecided.Job); isRefused {
-			return refused, nil
+		if refused, isRefused, err := refuseJob(undecided.Job); isRefused {
+			return refused, err
 		}
 	}
 	current, err := awaitCondition(ctx, u.Handheld, u.Jobs.waiters, id, time.Until(deadline), poll)
 	if err == nil && current.MayHaveBeenRefused() {
-		return awaitCondition(ctx, u.Handheld, u.Jobs.waiters, id, syncTimeout, poll) // it must not appear as pending again
+		if _, err := u.Jobs.awaitRecovery(ctx, current.Status); err != nil {
+			return Job{}, err
+		}
+		return awaitCondition(ctx, u.Handheld, u.Jobs.waiters, id, 0, poll)
 	}
 	return current, err
 }
@@ -98,8 +121,8 @@ func (u User) getJob(id string) (Job, error) {
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return Job{}, fmt.Errorf("job %q: %w", id, err)
 	}
-	if err == nil {
-		current, err := u.Jobs.describeJob(u.Jobs.applyRefusal(status))
+	if status, exists := u.Jobs.applyRefusal(status); err == nil && exists {
+		current, err := u.Jobs.describeJob(status)
 		if err != nil {
 			return Job{}, err
 		}
@@ -110,12 +133,30 @@ func (u User) getJob(id string) (Job, error) {
 	return Job{}, fmt.Errorf("job %q %w in the ledger of %s", id, ErrNotFound, u.member.ID)
 }
 
-// applyRefusal shows a refusal that a client may have had before the ledger has synced it.
-func (t *JobTable) applyRefusal(status job.Status) job.Status {
+// applyRefusal shows a refusal that a client may have had before the ledger has synced it. A withdrawn job
+// does not exist.
+func (t *JobTable) applyRefusal(status job.Status) (current job.Status, exists bool) {
 	if undecided, isFound := t.findUndecided(status.ID.String()); isFound && !status.State.IsFinal() && time.Now().After(undecided.refuseAt) {
+		if undecided.Ticket.Withdraw() {
+			return status, false
+		}
 		status, _ = undecided.Ticket.Refuse(status)
 	}
-	return status
+	return status, true
+}
+
+// awaitRecovery returns the outcome of a job that may have been refused before a restart, so that it does not
+// appear as pending again.
+func (t *JobTable) awaitRecovery(ctx context.Context, status job.Status) (job.Status, error) {
+	id := status.ID.String()
+	status, err := awaitCondition(ctx, t.handheld, t.waiters, id, syncTimeout, func() (job.Status, bool, error) {
+		current, err := t.member.Jobs.Find(id)
+		return current, !current.MayHaveBeenRefused(), err
+	})
+	if err == nil && status.MayHaveBeenRefused() {
+		err = fmt.Errorf("%w: the handheld's disk has not stored the outcome of job %s within %v", store.ErrFull, id, syncTimeout)
+	}
+	return status, err
 }
 
 // VisitJobs calls visit with the user's jobs that query selects, newest first, until it returns false.
@@ -137,8 +178,13 @@ func (u User) VisitJobs(ctx context.Context, query client.JobQuery, visit func(J
 			if err != nil || ctx.Err() != nil {
 				return errors.Join(err, ctx.Err())
 			}
-			status = u.Jobs.applyRefusal(status)
-			if u.isSelected(query, status) {
+			if status.MayHaveBeenRefused() {
+				status, err = u.Jobs.awaitRecovery(ctx, status)
+			}
+			if err != nil {
+				return err
+			}
+			if status, exists := u.Jobs.applyRefusal(status); exists && u.isSelected(query, status) {
 				chunk = append(chunk, status)
 			}
 			if len(chunk) == listingChunkLength {

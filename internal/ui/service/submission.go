@@ -28,6 +28,8 @@ const (
 	minCheckedLag = 15 * time.Millisecond
 	// submitGrace is how long a request that is past job.RefusalTimeout waits for a submission that has begun.
 	submitGrace = 20 * time.Millisecond
+	// keyLookupTimeout is how long a request that is past job.RefusalTimeout waits to learn whether it repeats a job.
+	keyLookupTimeout = 200 * time.Millisecond
 	// syncTimeout limits the wait for the disk of a job that cannot be refused.
 	syncTimeout = 30 * time.Second
 	// retryKeyPrefix and the ID of a job form the idempotency key of its retry.
@@ -57,6 +59,7 @@ type JobRequest struct {
 	OnStart func(job.Status)
 
 	isDefaultDeadline bool
+	isRepeated        bool // its key is known
 }
 
 // PrepareFunc converts a user's file to the input of a job, as executor.Prepare does.
@@ -120,6 +123,8 @@ func (s *Submitter) StartJob(request JobRequest) (job.Status, error) {
 	request.Annotation = encodeRecord(request.Labels)
 	wasDue, openCount := s.handheld.Jobs.dueKeys[request.IdempotencyKey], s.member.Jobs.GetOpenCount()
 	s.handheld.Jobs.setDueFlag(request.IdempotencyKey, wasDue || request.ShouldReport)
+	retryOf := request.RetryOf
+	request.OnDiscard = func(status job.Status) { s.handheld.Jobs.forgetJob(status, retryOf, wasDue) }
 	status, err := s.member.Jobs.Submit(request.Request)
 	if errors.Is(err, job.ErrKeyConflict) {
 		status, err = s.findRepeatedJob(request)
@@ -188,18 +193,57 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 		defer cancel()
 		prepare, request.Ticket = prepareUntil(request.ReceivedAt.Add(prepareTimeout), prepare), &job.Ticket{}
 	}
-	var err error
+	submitted, synced, err := u.prepareAndPostJob(limited, request, prepare)
+	if errors.Is(err, ErrOverloaded) && u.isKeyKnown(request) { // a refusal would contradict that job
+		request.Ticket, request.isRepeated = &job.Ticket{}, true
+		submitted, synced, err = u.prepareAndPostJob(ctx, request, prepare)
+	}
+	if err != nil {
+		return Job{}, err
+	}
+	current, err := u.Submitter.awaitSync(ctx, submitted, synced)
+	if err == nil && current.MayHaveBeenRefused() {
+		return u.AwaitJob(ctx, current.ID.String(), 0)
+	}
+	return current, err
+}
+
+func (u User) prepareAndPostJob(ctx context.Context, request JobRequest, prepare PrepareFunc) (_ Job, _ <-chan syncResult, err error) {
+	if ctx.Err() != nil {
+		return Job{}, nil, context.Cause(ctx)
+	}
 	if len(request.Input) > 0 {
-		request, err = u.Submitter.prepareInTurn(limited, request, prepare)
+		request, err = u.Submitter.prepareInTurn(ctx, request, prepare)
 	}
 	if err != nil {
-		return Job{}, err
+		return Job{}, nil, err
 	}
-	submitted, synced, err := u.postJob(limited, request)
-	if err != nil {
-		return Job{}, err
+	return u.postJob(ctx, request)
+}
+
+// isKeyKnown reports whether request repeats a job that is on disk, as far as the loop answers within keyLookupTimeout.
+func (u User) isKeyKnown(request JobRequest) bool {
+	key := request.IdempotencyKey
+	if request.RetryOf != "" {
+		key = retryKeyPrefix + request.RetryOf
 	}
-	return u.Submitter.awaitSync(ctx, submitted, synced)
+	if key == "" {
+		return false
+	}
+	answers := make(chan bool, 1)
+	u.service.config.Loop.Post(func() {
+		var isKnown bool
+		u.member.Store.Prefetch(func() {
+			existing, err := u.member.Jobs.FindByKey(key)
+			isKnown = err == nil && u.member.Jobs.IsDurable(existing.ID)
+		}, func() { answers <- isKnown })
+	})
+	select {
+	case isKnown := <-answers:
+		return isKnown
+	case <-time.After(keyLookupTimeout):
+		return false
+	}
 }
 
 // prepareInTurn is PrepareJob in the order of arrival. A saturated handheld prepares no job that it would refuse.
@@ -207,7 +251,7 @@ func (s *Submitter) prepareInTurn(ctx context.Context, request JobRequest, prepa
 	slots := s.service.timedSlots
 	if request.AllowLate {
 		slots = s.service.lateSlots
-	} else if s.service.isLagging.Load() && s.isShedByLag(ctx, request) {
+	} else if !request.isRepeated && s.service.isLagging.Load() && s.isShedByLag(ctx, request) {
 		return request, ErrOverloaded
 	}
 	if slots.Acquire(ctx, 1) != nil {
@@ -269,8 +313,7 @@ func (u User) postJob(ctx context.Context, request JobRequest) (Job, <-chan sync
 		return submitted, synced, err
 	case <-time.After(submitGrace):
 	}
-	_, isRefused := request.Ticket.Refuse(job.Status{})
-	if isRefused { // the loop is stalled within the submission
+	if request.Ticket.Withdraw() { // the loop is stalled within the submission
 		return Job{}, nil, context.Cause(ctx)
 	}
 	err := <-started
@@ -370,13 +413,13 @@ func (s *Submitter) awaitSync(ctx context.Context, submitted Job, synced <-chan 
 			if result.isDurable {
 				return result.Job, nil
 			}
-			if refused, isRefused := refuseJob(submitted); isRefused {
+			if refused, isRefused, err := refuseJob(submitted); isRefused && err == nil {
 				return refused, nil
 			}
 			return Job{}, fmt.Errorf("%w: the handheld's disk refused job %s; repeat the request with the same idempotency key", store.ErrFull, submitted.ID)
 		case <-refusal:
-			if refused, isRefused := refuseJob(submitted); isRefused {
-				return refused, nil
+			if refused, isRefused, err := refuseJob(submitted); isRefused {
+				return refused, err
 			}
 		case <-timeout:
 			return Job{}, fmt.Errorf("%w: the handheld's disk has not stored job %s within %v; repeat the request with the same idempotency key",

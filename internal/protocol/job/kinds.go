@@ -1,0 +1,130 @@
+package job
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/wire"
+)
+
+// A beacon has room only for the digest of a drone's kind list. A neighbor asks for the list of a digest that it
+// does not know, so it never takes one kind for another.
+const (
+	maxKindLists       = 256
+	kindsQueryInterval = 100 * time.Millisecond
+	// minMoveDelay and maxMoveDelay bound the time between two moves of a job whose drones both lack its kind.
+	minMoveDelay, maxMoveDelay = 500 * time.Millisecond, 30 * time.Second
+)
+
+// kindList holds the kinds that a drone is configured with, and for each whether the drone can execute it at present.
+type kindList map[string]bool
+
+// kindState is what a drone knows of its own kinds and of its neighbors'.
+type kindState struct {
+	kindLists      ordered.Map[uint64, kindList] // by digest
+	kindsQueryAt   time.Duration
+	suspendedUntil map[string]time.Duration // by kind; see ErrExecutorUnavailable
+}
+
+// moveState paces the moves of one job; see moveToDroneWithKind.
+type moveState struct {
+	moveAt    time.Duration
+	moveCount int
+}
+
+// offersKind reports whether this drone can execute kind at present.
+func (d *taskTable) offersKind(kind string) bool {
+	_, isSuspended := d.suspendedUntil[kind]
+	return !d.isStalled && !isSuspended && slices.Contains(d.config.Runner.GetKinds(), kind)
+}
+
+func (d *taskTable) appendKindList(buffer wire.Buffer) wire.Buffer {
+	for _, kind := range d.config.Runner.GetKinds() {
+		buffer = buffer.Text(kind).Bool(d.offersKind(kind))
+	}
+	return buffer
+}
+
+// addKindList remembers the output of appendKindList, and returns its digest.
+func (d *taskTable) addKindList(encoded []byte) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write(encoded) // a hash.Hash never fails
+	digest := hash.Sum64()
+	if !d.kindLists.Has(digest) {
+		list := kindList{}
+		for reader := wire.NewReader(encoded); reader.More(); {
+			kind := reader.Text()
+			list[kind] = reader.Bool()
+		}
+		d.kindLists.Set(digest, list)
+		d.kindLists.Trim(maxKindLists, nil)
+	}
+	return digest
+}
+
+// requestKindLists asks the neighbors whose digests are unknown.
+func (d *taskTable) requestKindLists(now time.Duration) {
+	if now < d.kindsQueryAt {
+		return
+	}
+	d.kindsQueryAt = now + kindsQueryInterval
+	for _, link := range d.network.GetDroneLinks() {
+		if advertised, isValid := decodeLoad(link.Status); isValid && !d.kindLists.Has(advertised.kindsDigest) {
+			d.sendControlMessage(link.Peer.ID, d.scratch[:0].Byte(typeKindsQuery))
+		}
+	}
+}
+
+// getKindRefusal returns why a drone with that load cannot be the holder of a job of kind, or "".
+func (d *taskTable) getKindRefusal(drone *load, kind string) Reason {
+	list := d.kindLists.Get(drone.kindsDigest)
+	switch isOffered, isConfigured := list[kind]; {
+	case isOffered:
+		return ""
+	case isConfigured:
+		return ReasonOverloaded
+	case list == nil:
+		return ReasonNoStandby
+	}
+	return ReasonUnknownKind
+}
+
+// moveToDroneWithKind pairs with a neighbor that offers t's kind if neither of t's two drones does. Custody
+// chooses partners without regard to kinds, and the requester may be away or no longer have the input.
+func (d *taskTable) moveToDroneWithKind(t *task, now time.Duration) {
+	if d.offersKind(t.kind) || !t.isRunnable(now) || t.copy.Revision > 0 || !t.copy.IsConfirmed() {
+		return
+	}
+	// A partner that executes the job renews its lease.
+	partner, silence := d.getLoad(t.copy.GetPartner()), 2*nonPartnerTimeout
+	if refusal := d.getKindRefusal(&partner, t.kind); refusal == ReasonUnknownKind || refusal == ReasonOverloaded {
+		silence = minMoveDelay
+	} else if refusal == "" {
+		d.scheduleUpdate(now + minMoveDelay) // its kinds may change
+		return
+	}
+	if !d.isDue(max(t.partnerHeardAt+silence, t.moveAt), now) {
+		return
+	}
+	t.moveAt = now + minMoveDelay
+	best, bestSurvival := mesh.NodeID(0), 0.0
+	for _, link := range d.network.GetDroneLinks() {
+		advertised, _ := decodeLoad(link.Status)
+		if link.IsSuspect || advertised.freeBytes < t.sizeBytes || d.getKindRefusal(&advertised, t.kind) != "" {
+			continue
+		}
+		if survival := d.network.PredictSurvival(link.Peer.ID, maxHorizon); best == 0 || survival > bestSurvival {
+			best, bestSurvival = link.Peer.ID, survival
+		}
+	}
+	if best != 0 {
+		t.moveCount++
+		t.moveAt = now + d.environment.ComputeBackoff(minMoveDelay, t.moveCount, maxMoveDelay)
+		d.countEvent("job_moves_for_kind")
+		d.config.Custody.ReplacePartner(t.copy.ID, best)
+	}
+	d.scheduleUpdate(t.moveAt)
+}
