@@ -148,7 +148,7 @@ func (s *Swarm) reportOpenWork() {
 
 func (s *Swarm) listViolations(config checker.Config) []string {
 	config.SkipTiming, config.LeasesDisabled, config.Paced = true, s.tuning.Job.DisableLeases, s.Scenario
-	config.HasRandomOutputs = true
+	config.HasRandomOutputs, config.WasInReach = true, s.wasInReach
 	violations := slices.Clone(s.errors)
 	for _, violation := range checker.Check(s.Index, config) {
 		violations = append(violations, violation.Promise+": "+violation.Detail)

@@ -72,6 +72,8 @@ type Swarm struct {
 	loadStart         time.Duration
 	isLoadStarted     bool
 	isLoadStopped     bool
+	// wasInReach is checker.Config.WasInReach.
+	wasInReach func(handheld, drone mesh.NodeID, restartedAt history.Micros) bool
 	// errors lists what the history cannot show: failed starts and broken invariants.
 	errors []string
 }

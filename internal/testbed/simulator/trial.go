@@ -139,6 +139,7 @@ func (t *trial) runEpisodes() []string {
 	t.FilterPacket, t.FilterDatagram = t.filterPacket, t.filterDatagram
 	t.unreadUntil, t.readCursors = map[mesh.NodeID]time.Duration{}, map[mesh.NodeID]uint64{}
 	t.readInboxes()
+	t.trackReach()
 	for episode := range episodeCount {
 		t.injectFaults()
 		t.logLine("faults end")

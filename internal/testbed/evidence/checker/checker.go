@@ -53,6 +53,9 @@ type Config struct {
 	// IsAuditLost reports whether the audit log that drone kept at the given time was destroyed with its
 	// machine, so that a copy on it can be neither confirmed nor refuted. It may be nil.
 	IsAuditLost func(drone mesh.NodeID, at history.Micros) bool
+	// WasInReach reports whether handheld had a working path to drone, and drone a working disk, while handheld
+	// recovered from its restart at restartedAt. Nil means that it always had.
+	WasInReach func(handheld, drone mesh.NodeID, restartedAt history.Micros) bool
 	// Paced is the scenario whose pace the drones had to keep. Nil skips the rules of paced compute.
 	Paced *scenario.Scenario
 }

@@ -282,6 +282,20 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.addRecord(holder, 209*history.Second, audit.Event{Kind: audit.Synced, Item: "j0"})
 			crashAfterResultAndRollback(r, 4)
 		}},
+		{checker.P2, "then refused", func(r *run) { // a drone in reach has the tombstone, but no copy
+			r.releaseWithTombstone(otherDrone, history.Second)
+			redecideAfterRollback(r)
+			r.events[len(r.events)-1].Status = job.Refused
+		}},
+		{checker.P2, "then succeeded", func(r *run) {
+			r.releaseWithTombstone(otherDrone, history.Second)
+			succeedAgainAfterRollback(r, 2)
+		}},
+		{checker.P4, "neither accepted nor refused, and failed", func(r *run) {
+			r.refuseJob("j0", 3*history.Second)
+			failJob(r, "j0")
+			r.getEvent(history.JobFinished, "j0").Reason = new(string(job.ReasonDeadline))
+		}},
 		{checker.P2, "committed 3 outcomes", func(r *run) { succeedAfterTwoRollbacks(r).Digest = "other" }},
 		{checker.P1, "ended as unknown", func(r *run) { r.getEvent(history.JobFinished, "j0").Status = job.Unknown }},
 		{checker.P2, "then unknown", func(r *run) { succeedAfterFailureAndRollback(r).Status = job.Unknown }},
@@ -378,6 +392,11 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 		"second result from a drone that lost its tombstone with its disk": func(r *run) {
 			r.releaseWithTombstone(holder, history.Second)
 			r.restartDrone(holder, 250*history.Second, history.DiskEmpty)
+			succeedAgainAfterRollback(r, 2)
+		},
+		"second result while the drone with the tombstone is out of reach": func(r *run) {
+			r.releaseWithTombstone(otherDrone, history.Second)
+			r.config.WasInReach = func(_, drone mesh.NodeID, _ history.Micros) bool { return drone != otherDrone }
 			succeedAgainAfterRollback(r, 2)
 		},
 		"four crashes after a rollback without a tombstone": func(r *run) { crashAfterResultAndRollback(r, 4) },

@@ -113,9 +113,17 @@ func (c *checker) checkOutcomeTime(record *history.Job) {
 	case c.timeline.GetRestartTime(submitted.Handheld, submitted.Time, outcome.Time) >= outcome.Time-refusalLimit:
 	case outcome.Status == job.Refused && elapsed > refusalLimit:
 		c.addViolation(P4, "%s was refused after %v; the limit is %v", record.ID, elapsed.Duration(), refusalLimit.Duration())
+	case record.Accepted == nil && hasFailed(outcome, job.ReasonDeadline) && !c.isLongUploadInFaultRun(record):
+		c.addViolation(P4, "%s was neither accepted nor refused, and failed after %v", record.ID, elapsed.Duration())
 	case outcome.Status != job.Refused && !submitted.AllowLate && elapsed > record.GetDeadline()+commitAllowance:
 		c.addViolation(P4, "%s %s after %v, with no outcome at its deadline of %v", record.ID, outcome.Status, elapsed.Duration(), record.GetDeadline().Duration())
 	}
+}
+
+// isLongUploadInFaultRun reports whether the job may have been admitted during an upload of over 2 s, which a
+// later fault ended. Without that admission no large input could be accepted.
+func (c *checker) isLongUploadInFaultRun(record *history.Job) bool {
+	return len(c.index.Faults) > 0 && record.GetDeadline() > standardJobLimit
 }
 
 // checkLeases requires that each execution starts under a lease, and not under a token that the same

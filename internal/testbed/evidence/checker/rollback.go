@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -24,12 +26,12 @@ func isTimeout(outcome *history.Event) bool {
 }
 
 // isRollbackTakenForCrash reports whether later is what a crash requires of a handheld whose disk was rolled
-// back to before the event earlier. It asked in vain and then timed the job out, or it took the outcome from
+// back to before the event earlier, with no tombstone in reach. It asked in vain and then timed the job out, or it took the outcome from
 // drones without a tombstone. Only an accepted job has a result.
 func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *history.Event) bool {
 	requester := record.Submitted.Handheld
 	switch {
-	case later.Status == job.Unknown, !c.timeline.WasRolledBack(requester, earlier.Time, later.Time):
+	case later.Status == job.Unknown, !c.timeline.WasRolledBack(requester, earlier.Time, later.Time), c.wasTombstoneInReach(record, later.Time):
 		return false
 	case isTimeout(later):
 		return !record.Submitted.AllowLate && c.timeline.WasRolledBack(requester, earlier.Time, later.Time-minRecoveryTime)
@@ -41,6 +43,17 @@ func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *h
 		return hasFailed(later, job.ReasonExecutorCrashed) && c.timeline.CountCrashedExecutions(record, later.Time) >= minCrashedExecutions
 	}
 	return !record.Submitted.AllowLate && isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time
+}
+
+// wasTombstoneInReach reports whether the requester, at its last restart before end, could have asked a drone that had synced a tombstone.
+func (c *checker) wasTombstoneInReach(record *history.Job, end history.Micros) bool {
+	requester := record.Submitted.Handheld
+	restartedAt := c.timeline.GetRestartTime(requester, record.Submitted.Time, end)
+	return slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
+		return entry.Kind == audit.Tombstoned && entry.Time < restartedAt && !c.timeline.WasDroneDiskLost(entry.Drone, entry.Time, end) &&
+			c.timeline.WasDroneRunning(entry.Drone, restartedAt, min(end, restartedAt+minRecoveryTime)) &&
+			(c.WasInReach == nil || c.WasInReach(requester, entry.Drone, restartedAt))
+	})
 }
 
 // wasExecutedAgain reports whether more executions had completed by end than one result needs.
