@@ -8,8 +8,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
-// DefaultMinConfidence was chosen on the validation images; see journal/detector-training.md.
-const DefaultMinConfidence = 0.45
+// DefaultMinConfidence was chosen on the validation images, by the number of images with people that it clears; see
+// journal/bug-138-operating-point.md.
+const DefaultMinConfidence = 0.37
 
 // Detect returns the people in frame that have at least minConfidence, the most confident first. It
 // accepts white-hot and black-hot images.

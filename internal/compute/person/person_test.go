@@ -156,3 +156,11 @@ func TestDetectIgnoresOverlays(t *testing.T) {
 		requirePeopleAt(t, detectPeople(t, picture), pictureCenter)
 	}
 }
+
+func TestDefaultThresholdFindsAPersonWithATenthOfTheContrast(t *testing.T) {
+	picture, ground := loadPicture(t, "person-24px"), loadPicture(t, "nobody")
+	for index, level := range picture.Pix {
+		picture.Pix[index] = uint8((int(level) + 9*int(ground.Pix[index])) / 10)
+	}
+	requirePeopleAt(t, detectPeople(t, picture), pictureCenter)
+}
