@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 )
 
@@ -105,7 +106,8 @@ func TestRescuerChangesTeamAndHandheldInARunningMission(t *testing.T) {
 	require.Contains(t, string(output), "invalid signature")
 }
 
-func TestExportOnTwoDevicesIsNamedOnBothAndAtTheCommandPost(t *testing.T) {
+// startMissionWithCopiedExport runs the export of h1 a second time, in the directory h1-copy.
+func startMissionWithCopiedExport(t *testing.T) *exportedMission {
 	m := startExportedMission(t)
 	m.runSuccessfully("export", "--out=second", "Ana")
 	require.NoError(t, os.Rename(m.getPath("second/h1"), m.getPath("h1-copy")))
@@ -113,6 +115,22 @@ func TestExportOnTwoDevicesIsNamedOnBothAndAtTheCommandPost(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(m.getPath("h1-copy/handheld.yaml"), []byte(strings.Replace(string(config), ".253:", ".250:", 1)), 0o600))
 	m.startDevice("h1-copy")
+	return m
+}
+
+func TestKnownIssueExportOnTwoDevicesSplitsDeliveredOrders(t *testing.T) {
+	knownissue.Expect(t, "each of two devices with one export receives a part of the messages that read delivered")
+	const orderCount = 30
+	m := startMissionWithCopiedExport(t)
+	for range orderCount {
+		m.runOnDevice("h0", "send", "--timeout=1m", "--until=delivered", "Ana", "an order")
+	}
+	countOrders := func(directory string) int { return strings.Count(m.runOnDevice(directory, "inbox"), "an order") }
+	require.Contains(t, []int{countOrders("h1"), countOrders("h1-copy")}, orderCount)
+}
+
+func TestExportOnTwoDevicesIsNamedOnBothAndAtTheCommandPost(t *testing.T) {
+	m := startMissionWithCopiedExport(t)
 	m.waitForResponse("h1", "duplicate_key", "/healthz")
 	m.waitForResponse("h1-copy", "duplicate_key", "/healthz")
 	m.waitForResponse("h0", `Handheld Ana: [^"]*two devices run the key of h1`, "/v1/console/map")

@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -111,4 +112,11 @@ events: [{at_s: 0, kind: partition, line: [[2000, 0], [2000, 1000]]}]
 	f := startFixture(t, Config{Scenario: parsed})
 	f.ScheduleEvents()
 	f.requireFerryService()
+}
+
+func TestKnownIssueNoMessageCrossesAPartitionWithoutGPS(t *testing.T) {
+	knownissue.Expect(t, "drones choose a carrier by positions")
+	parsed, err := scenario.Load(shuttleScenario)
+	require.NoError(t, err)
+	startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireFerryService()
 }
