@@ -23,3 +23,6 @@ Making successors wait for any drone that has lately refused something would hav
 
 **Tests.** `custody.TestRepairProceedsAtTheRateOfTheLink`, `TestSequenceIsOfferedAgainWithItsFirstCopy`, `TestSequenceWhoseStatesWereLostIsConfirmedAtOnce`
 and `TestSecondaryThatMissedTheConfirmationRepairsBeyondTheQuota` all fail without the fix.
+
+**Later.** The jobs fixer, a model, saw 150 futile repairs a second of one copy that every neighbor refused. Such a copy now backs off, from 150 ms to 1 s
+(`custody.TestCopyThatEveryNeighborRefusesBacksOff`).

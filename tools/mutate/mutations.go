@@ -66,7 +66,7 @@ var mutations = []mutation{
 		"protocol/message/outbox.go", "(idempotencyPrefix + key)\n\tif errors.Is(err, store.ErrNotFound) {", "(idempotencyPrefix + key)\nif err != nil {",
 	}}},
 	{"backlog-overtaken", messageTests, []edit{{"protocol/message/quota.go", "case b.backlogs.Get(key).isActive():", "case false:"}}},
-	{"unreadable-backlog-skipped", messageTests, []edit{{"protocol/message/backlog.go", "errors.Is(err, store.ErrUnreadable) {", "errors.Is(err, store.ErrUnreadable) {\nbreak"}}},
+	{"unreadable-backlog-skipped", messageTests, []edit{{"protocol/message/backlog.go", "if errors.Is(err, store.ErrUnreadable) {", "if errors.Is(err, store.ErrUnreadable) {\nbreak"}}},
 	{"mayday-not-repeated", messageTests, []edit{{"protocol/message/outbox.go", "if len(lagging) > 0 {", "if false {"}}},
 	{"predecessor-ignored", messageTests, []edit{{"protocol/message/receiver.go", " && r.inbox.contains(current.predecessor)", ""}}},
 	{"private-message-shared", apiTests, []edit{{"ui/service/visibility.go", "slices.Contains(addressees, u.Phone)", "true"}}},

@@ -123,9 +123,11 @@ type Copy struct {
 	pairedAt          time.Duration
 	answeredAt        time.Duration // of the partner's latest state
 	queryAt           time.Duration
-	isRetried         bool // an unanswered query or repair has spent budget
-	isFirstAttempt    bool // the next query or offer follows an event, and not a timeout
-	wasRefused        bool // a drone has refused it since the last confirmation
+	isRetried         bool          // an unanswered query or repair has spent budget
+	isFirstAttempt    bool          // the next query or offer follows an event, and not a timeout
+	wasRefused        bool          // a drone has refused it since the last confirmation
+	refusedAt         time.Duration // of the first such refusal
+	retryAt           time.Duration // ends the backoff after every neighbor has refused it
 	handOver
 }
 

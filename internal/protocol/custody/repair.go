@@ -105,7 +105,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 			c.queryAt = max(c.queryAt, now+queryMinInterval)
 		}
 	}
-	if now < c.queryAt || !r.hasBudget(c) {
+	if now < c.queryAt || c.partnerState == partnerNeeded && c.wasRefused && now < c.retryAt || !r.hasBudget(c) {
 		return false
 	}
 	if c.bodyState == bodyWriteFailed {
@@ -119,6 +119,9 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 		case partnerID != 0:
 			r.replacePartner(c, partnerID)
 			return true
+		}
+		if c.wasRefused && len(c.rejected) > 0 {
+			c.retryAt = now + min(max((now-c.refusedAt)/2, queryMinInterval), queryMaxInterval)
 		}
 		c.rejected = nil
 	}

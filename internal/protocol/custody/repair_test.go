@@ -166,3 +166,15 @@ func TestSecondaryThatMissedTheConfirmationRepairsBeyondTheQuota(t *testing.T) {
 	primary.Crash()
 	s.requireSettled(repairTimeout, 2, s.drones[1:]...)
 }
+
+func TestCopyThatEveryNeighborRefusesBacksOff(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	for _, drone := range s.drones[1:] {
+		drone.Drain()
+	}
+	s.addSequence(1)
+	s.Run(10 * time.Second)
+	require.Less(t, s.drones[0].Environment.Counters["custody_repairs"], uint64(50))
+	s.drones[2].isDraining = false
+	s.requireSettled(2*time.Second, 2, s.drones...)
+}

@@ -156,7 +156,9 @@ func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received stat
 	case received.flags&flagAbsent != 0:
 		if received.pairing == c.pairing {
 			isRefused := received.flags&flagRefused != 0
-			c.wasRefused = c.wasRefused || isRefused
+			if isRefused && !c.wasRefused {
+				c.wasRefused, c.refusedAt, c.retryAt = true, r.getNow(), r.getNow()
+			}
 			r.resolveOrphan(c)
 			r.requestPartner(c, isRefused)
 		}

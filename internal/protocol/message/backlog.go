@@ -13,15 +13,33 @@ import (
 // backlogPrefix precedes a streamKey. The value holds the two sequence numbers of its backlog.
 const backlogPrefix = "m/w/"
 
+// The pages of all backlogs share maxDeferredTasks, of about 200 bytes each, but each page may have minPageTasks.
+const maxDeferredTasks, minPageTasks = 1 << 16, 16
+
 // backlog is the part of a stream that exceeds its share of the outbox. Its messages go to their other
 // recipients as if this one were not addressed, and leave memory. Once the recipient has everything before
-// them, the sender reads them back from its disk, a page at a time, and delivers them itself.
+// them, the sender announces them, a page at a time, and reads each from its disk when it is requested.
 type backlog struct {
 	streamKey
-	deliveredSequence uint64 // the recipient has every deferred message up to it
-	lastSequence      uint64 // of the newest deferred message
-	taskCount         int    // of the page that is being delivered
-	timer             timer.Timer
+	deliveredSequence      uint64          // the recipient has every deferred message up to it
+	syncedSequence         uint64          // the deliveredSequence that the disk has
+	lastSequence           uint64          // of the newest deferred message
+	page                   []*deferredTask // undelivered, ascending
+	unsynced               []uint64        // the sequence numbers of the delivered messages above syncedSequence
+	isWriting, isAbandoned bool
+	timer                  timer.Timer
+}
+
+// contains reports whether m, which may be nil, was deferred to q.
+func (q *backlog) contains(m *outgoing) bool {
+	return m != nil && m.lane == q.lane && containsID(m.deferred, q.recipient)
+}
+
+func (q *backlog) dropPage() {
+	for _, deferred := range q.page {
+		deferred.cancel()
+	}
+	q.page = nil
 }
 
 // isActive reports whether new messages of the stream must be deferred too. q may be nil.
@@ -39,6 +57,7 @@ func (b *outbox) loadBacklogs() {
 		if err != nil {
 			queue.lastSequence = b.lastSequence // everything is offered again, and the recipient drops what it has
 		}
+		queue.syncedSequence = queue.deliveredSequence
 		b.backlogs.Set(queue.streamKey, queue)
 		b.lastSequence = max(b.lastSequence, queue.lastSequence)
 	}
@@ -61,11 +80,10 @@ func (b *outbox) extendBacklogs(m *outgoing) (operations []store.Operation) {
 	return operations
 }
 
-// deferredTask is the payload of a message that is delivered from a backlog.
+// deferredTask is the payload of a message that is delivered from a backlog. Its content stays on the disk.
 type deferredTask struct {
 	task
 	sender   *sender
-	message  *outgoing
 	backlog  *backlog
 	previous ID // in its page
 }
@@ -78,64 +96,98 @@ func (d *deferredTask) getPredecessor() ID {
 }
 
 func (d *deferredTask) getEnvelope() *envelope {
-	e := &envelope{id: d.id, urgent: d.message.Urgent, slots: []slot{{recipient: d.recipient, predecessor: d.getPredecessor()}}}
-	d.sender.sealEnvelope(e, d.message)
+	m, err := d.sender.outbox.findMessage(d.id.Sequence)
+	if err != nil {
+		if !errors.Is(err, store.ErrUnreadable) {
+			d.sender.schedulePage(d.backlog) // which omits the lost record
+		}
+		return nil
+	}
+	e := &envelope{id: d.id, urgent: m.Urgent, slots: []slot{{recipient: d.recipient, predecessor: d.getPredecessor()}}}
+	d.sender.sealEnvelope(e, m)
 	return e
 }
 
+// finish applies a receipt, which covers everything before d in its page.
 func (d *deferredTask) finish(isDelivered bool) {
-	d.cancel()
-	d.backlog.taskCount--
-	if isDelivered {
-		d.sender.advanceBacklog(d.backlog, d.id.Sequence)
-	} else {
-		d.sender.onAbandoned(d.sender.outbox.getStatus(d.message), d.recipient)
+	queue := d.backlog
+	if !isDelivered {
+		queue.dropPage()
+		return
 	}
-	if d.message.state.IsFinal() {
-		d.sender.notifyObservers(d.message)
+	for len(queue.page) > 0 && queue.page[0].id.Sequence <= d.id.Sequence {
+		first := queue.page[0]
+		first.cancel()
+		queue.page, queue.unsynced = deleteElement(queue.page, 0, first), append(queue.unsynced, first.id.Sequence)
 	}
+	d.sender.advanceBacklog(queue, d.id.Sequence)
 }
 
 // resumeBacklog loads the next page of the backlog of a stream that has nothing else to deliver.
 func (s *sender) resumeBacklog(key streamKey) {
-	if queue := s.outbox.backlogs.Get(key); queue.isActive() && queue.taskCount == 0 && s.outbox.getStreamUsage(key).messageCount == 0 && !s.keyring.IsRevoked(key.recipient) {
-		queue.timer.Fire = func() { s.loadPage(queue) }
-		s.timers.ScheduleAfter(&queue.timer, mesh.TickInterval)
+	if queue := s.outbox.backlogs.Get(key); queue.isActive() && len(queue.page) == 0 && s.outbox.getStreamUsage(key).messageCount == 0 && !s.keyring.IsRevoked(key.recipient) {
+		s.schedulePage(queue)
 	}
 }
 
+func (s *sender) schedulePage(queue *backlog) {
+	queue.timer.Fire = func() { s.loadPage(queue) }
+	s.timers.ScheduleWithin(&queue.timer, mesh.TickInterval)
+}
+
+// loadPage replaces the page of queue.
 func (s *sender) loadPage(queue *backlog) {
+	queue.dropPage()
 	var previous ID
 	var budget scanBudget
-	end := min(queue.lastSequence, s.outbox.writtenSequence)
+	end, maxTaskCount := min(queue.lastSequence, s.outbox.writtenSequence), max(minPageTasks, maxDeferredTasks/s.outbox.backlogs.Len())
 	for record, err := range s.outbox.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, queue.deliveredSequence+1)}) {
 		if errors.Is(err, store.ErrUnreadable) {
-			if queue.taskCount == 0 {
+			if len(queue.page) == 0 {
 				s.timers.ScheduleAfter(&queue.timer, storeRetryDelay)
 			}
 			return
 		}
 		sequence := parseKeyNumber(record.Key)
-		if sequence > end || !budget.chargeRecord(record) {
+		if sequence > end || len(queue.page) == maxTaskCount || !budget.chargeRecord(record) {
 			end = min(end, sequence-1)
 			break
 		}
-		m := cmp.Or(s.outbox.open.Get(sequence), s.outbox.finished.Get(sequence), decodeSent(record.Value))
-		if m != nil && m.lane == queue.lane && containsID(m.deferred, queue.recipient) {
-			added := &deferredTask{task{id: m.id, recipient: queue.recipient, sizeBytes: len(m.Body), isUrgent: m.Urgent}, s, m, queue, previous}
+		if m := cmp.Or(s.outbox.open.Get(sequence), s.outbox.finished.Get(sequence), decodeSent(record.Value)); queue.contains(m) {
+			added := &deferredTask{task{id: m.id, recipient: queue.recipient, sizeBytes: len(m.Body), isUrgent: m.Urgent}, s, queue, previous}
 			s.dispatcher.addTask(&added.task, added, s.Clock.Now())
-			previous, queue.taskCount = m.id, queue.taskCount+1
+			previous, queue.page = m.id, append(queue.page, added)
 		}
 	}
-	if queue.taskCount == 0 && end > queue.deliveredSequence {
+	if len(queue.page) == 0 && end > queue.deliveredSequence {
 		s.advanceBacklog(queue, end)
 	}
 }
 
 func (s *sender) advanceBacklog(queue *backlog, sequence uint64) {
 	queue.deliveredSequence = max(queue.deliveredSequence, sequence)
-	if queue.taskCount == 0 {
-		s.outbox.store.Write(nil, queue.encode())
-		s.resumeBacklog(queue.streamKey)
+	s.outbox.saveBacklog(queue)
+	s.resumeBacklog(queue.streamKey)
+}
+
+// saveBacklog syncs the deliveredSequence of queue, and then reports the messages that it finishes.
+func (b *outbox) saveBacklog(queue *backlog) {
+	if queue.isWriting || queue.syncedSequence == queue.deliveredSequence {
+		return
 	}
+	written, operation := queue.deliveredSequence, queue.encode()
+	queue.isWriting, operation.UseReserve = true, true
+	b.store.Write(func(err error) {
+		queue.isWriting = false
+		if err != nil {
+			b.scheduleRetry(func() { b.saveBacklog(queue) })
+			return
+		}
+		for queue.syncedSequence = written; len(queue.unsynced) > 0 && queue.unsynced[0] <= written; queue.unsynced = queue.unsynced[1:] {
+			if m, _ := b.findMessage(queue.unsynced[0]); m != nil && m.getSyncedProgress().state.IsFinal() {
+				b.notifyObservers(m)
+			}
+		}
+		b.saveBacklog(queue)
+	}, operation)
 }

@@ -52,9 +52,9 @@ type Custodian struct {
 // NewCustodian registers a Custodian with config.Network and config.Custody.
 func NewCustodian(config CustodianConfig) *Custodian {
 	p := newPort(config.Environment, config.Network, config.Keyring)
-	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
+	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p, onRevoked: (*destination).abandonTasks}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks)
-	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.floodMarkQuery
+	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked
 	config.Custody.Register(mesh.ProtocolMessage, c)
 	config.Network.Handle(mesh.ProtocolMessage, c.handleDatagram)
 	config.Network.ObserveReachable(c.dispatcher.handleReachable)

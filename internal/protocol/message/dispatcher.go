@@ -31,7 +31,8 @@ type dispatcher struct {
 	*port
 	destinations ordered.Map[mesh.NodeID, *destination]
 	probeBudgets [probeRankCount]leakyBucket
-	onProbe      func(first *task) // is called with each probe of a silent destination
+	onProbe      func(first *task)  // is called with each probe of a silent destination
+	onRevoked    func(*destination) // is called in place of serving a revoked destination
 	// One estimate covers all destinations, because most see too few messages for their own.
 	roundTrip, roundTripDeviation time.Duration
 }
@@ -45,6 +46,7 @@ type destination struct {
 	pushedBytes int
 	carriers    []*carrier
 	reachability
+	revocationQueries
 }
 
 // addTask registers t, which carried embeds. An urgent task escalates the earlier ones of its stream, in
@@ -100,9 +102,7 @@ func (d *dispatcher) getTimeout() time.Duration {
 // serveTasks pushes or announces the tasks that are due. Retries need a token, or a new or urgent task to go with.
 func (t *destination) serveTasks() {
 	if t.keyring.IsRevoked(t.id) {
-		for len(t.tasks) > 0 {
-			t.tasks[0].payload.finish(false)
-		}
+		t.onRevoked(t)
 		return
 	}
 	if t.Self.ID.IsHandheld() && t.id != t.Self.ID && !t.hasCoverage() {

@@ -63,6 +63,7 @@ func (e *Endpoint) Tick() {
 			e.port.SetFault("revoked", ErrRevoked.Error())
 			e.sender.handleOwnRevocation()
 		}
+		e.sender.abandonBacklogs()
 		e.sender.dispatcher.abandonRevoked()
 	}
 	if now := e.port.Clock.Now(); now-e.reclaimedAt >= reclaimInterval {
@@ -132,25 +133,21 @@ func (e *Endpoint) SelectSent(sequence uint64) iter.Seq2[Status, error] {
 
 // GetOpenCount returns the number of messages that are not yet Delivered or Rejected. A backlog counts as one.
 func (e *Endpoint) GetOpenCount() int {
-	count := e.outbox.open.Len()
+	count := e.outbox.open.Len() + e.outbox.finished.Len()
 	for _, queue := range e.outbox.backlogs.All() {
-		if queue.isActive() && !e.port.keyring.IsRevoked(queue.recipient) {
+		if queue.isActive() && !e.port.keyring.IsRevoked(queue.recipient) || queue.isWriting {
 			count++
 		}
 	}
 	return count
 }
 
-// ObserveAbandoned sets the function that is called when the messages of one person to recipient, up to last,
-// are given up because recipient is revoked. It may be called again for the same person and recipient.
-func (e *Endpoint) ObserveAbandoned(observer func(last Status, recipient mesh.NodeID)) {
-	e.sender.onAbandoned = observer
-}
+// SetNoticeBuilder sets the source of the notices about revoked recipients. It must precede the first Tick.
+func (e *Endpoint) SetNoticeBuilder(buildNotice NoticeBuilder) { e.sender.buildNotice = buildNotice }
 
-// Observe adds an observer that is called once for each state after Pending, in order. After a restart,
-// Stored and Delivered may be reported again.
+// Observe adds an observer that is called once for each state after Pending, in order, when that is synced.
 func (e *Endpoint) Observe(observer func(Status)) {
-	e.sender.observers = append(e.sender.observers, observer)
+	e.outbox.observers = append(e.outbox.observers, observer)
 }
 
 // ObserveInbox adds an observer that is called once for each new inbox entry, in order, after its sync.

@@ -157,7 +157,7 @@ func TestRevocationReleasesCopiesWithoutClaimingDelivery(t *testing.T) {
 	require.Zero(t, s.handhelds[0].GetOpenCount())
 	require.Equal(t, Rejected, s.getStatus(direct).State)
 	status := s.getStatus(allHands)
-	require.Equal(t, []any{Delivered, 1, "1 of 2 recipients were revoked before delivery"}, []any{status.State, status.RecipientCount, status.Detail})
+	require.Equal(t, []any{Delivered, 1, "1 of 2 recipients were revoked before they confirmed delivery"}, []any{status.State, status.RecipientCount, status.Detail})
 }
 
 func TestOrderHoldsAcrossSenderRestart(t *testing.T) {
@@ -528,6 +528,7 @@ func TestSenderThatLearnsOfCustodyAfterARestartStillCollectsTheReceipt(t *testin
 	s.waitUntil("the message is acknowledged", func() bool { return acknowledgement.Payload != nil })
 	s.restartHandheld(0, nil)
 	s.handhelds[0].handleDatagram(acknowledgement.Origin, acknowledgement.Payload)
+	s.Run(4 * s.SyncLatency)
 	require.Equal(t, Stored, s.getStatus(id).State)
 	s.ConnectAll()
 	s.waitForState(id, Delivered)

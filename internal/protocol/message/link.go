@@ -63,22 +63,16 @@ func (l *link) getEnvelope() *envelope { return l.sender.getEnvelope(l.message) 
 
 // finish applies a receipt, which covers everything before l in its stream. A revocation ends the whole stream.
 func (l *link) finish(isDelivered bool) {
-	s, last := l.sender, l
+	s, end := l.sender, l.next
 	if !isDelivered {
-		last = s.tails[l.getStreamKey()]
+		s.abandonStream(s.tails[l.getStreamKey()])
+		return
 	}
 	for l.previous != nil {
 		l = l.previous
 	}
-	for end := last.next; l != end; l = l.next {
-		if m := l.message; !isDelivered {
-			m.revoked, m.revokedCount = slices.Sorted(slices.Values(append(m.revoked, l.recipient))), m.revokedCount+1
-			m.isCustodyUnavailable = m.isCustodyUnavailable || len(m.links) == 1
-		}
+	for ; l != end; l = l.next {
 		s.removeHead(l)
-	}
-	if !isDelivered {
-		s.onAbandoned(s.outbox.getStatus(last.message), last.recipient)
 	}
 }
 

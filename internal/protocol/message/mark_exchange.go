@@ -1,6 +1,7 @@
 package message
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -46,8 +47,8 @@ func (c *Custodian) handleBlocked(reply summary) {
 	}
 }
 
-// floodMarkQuery asks every drone about the predecessors of the blocked messages that are still undelivered.
-func (c *Custodian) floodMarkQuery() {
+// queryBlocked asks every drone about the predecessors of the blocked messages that are still undelivered.
+func (c *Custodian) queryBlocked() {
 	var queries []summary
 	for blocked := range c.blocked.All() {
 		c.blocked.Delete(blocked)
@@ -57,9 +58,13 @@ func (c *Custodian) floodMarkQuery() {
 			}
 		}
 	}
-	if len(queries) > 0 {
-		c.Counters["message_mark_queries"]++
-		c.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(c.beginDatagram(kindMarkQuery), queries))
+	c.floodMarkQuery(queries)
+}
+
+func (p *port) floodMarkQuery(queries []summary) {
+	for part := range slices.Chunk(queries, maxSummaryCount) {
+		p.Counters["message_mark_queries"]++
+		p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kindMarkQuery), part))
 	}
 }
 

@@ -12,14 +12,13 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
-	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
 	// sentPrefix precedes a sequence number. The record is resident while the message is open, and then archived.
 	sentPrefix = "m/s/"
-	// progressPrefix precedes the sequence number of an open message. Losing the record only repeats work.
+	// progressPrefix precedes the sequence number of an open message.
 	progressPrefix = "m/p/"
 	// idempotencyPrefix precedes an idempotency key. The value is the sequence number of its message.
 	idempotencyPrefix = "m/y/"
@@ -39,6 +38,7 @@ type outbox struct {
 	quota
 	store           store.Store
 	tuning          Tuning
+	observers       []func(Status)
 	lastSequence    uint64
 	writtenSequence uint64 // no message up to it is Pending
 	syncedSequence  uint64 // of the newest record, which stays so that the next run continues the sequence
@@ -162,6 +162,7 @@ func (b *outbox) registerMessage(m *outgoing) {
 
 // recordDelivery adds the undelivered recipient at index to m.delivered.
 func (b *outbox) recordDelivery(m *outgoing, index int) {
+	m.beginChange()
 	m.delivered.Add(index)
 	b.chargeRecipient(m, index, -1)
 }
@@ -173,33 +174,6 @@ func (b *outbox) rejectMessage(m *outgoing, cause error) {
 	b.chargeQuota(m, -1)
 	b.rejected.Set(m.id.Sequence, m)
 	b.rejected.Trim(maxRejected, nil)
-}
-
-func (b *outbox) saveProgress(m *outgoing) {
-	m.hasProgressRecord = true
-	b.store.Write(nil, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Value: m.encodeProgress()})
-}
-
-// retireMessage takes a finished message out of the quotas. It leaves memory once the archive has it.
-func (b *outbox) retireMessage(m *outgoing) {
-	b.open.Delete(m.id.Sequence)
-	b.chargeQuota(m, -1)
-	b.finished.Set(m.id.Sequence, m)
-	b.archiveMessage(m)
-}
-
-func (b *outbox) archiveMessage(m *outgoing) {
-	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), Archive: true, UseReserve: true, IsLazy: true}}
-	if m.hasProgressRecord {
-		operations = append(operations, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Delete: true})
-	}
-	b.store.Write(func(err error) {
-		if err != nil {
-			b.timers.ScheduleAfter(&timer.Timer{Fire: func() { b.archiveMessage(m) }}, storeRetryDelay)
-			return
-		}
-		b.finished.Delete(m.id.Sequence)
-	}, operations...)
 }
 
 // deleteOldest deletes finished messages if the store is nearly full or Tuning.SentRetentionMessages is
@@ -268,14 +242,21 @@ func (b *outbox) findByKey(key string) (m *outgoing, err error) {
 // selectSent implements Endpoint.SelectSent.
 func (b *outbox) selectSent(before uint64) iter.Seq2[Status, error] {
 	records := b.store.Read(store.KeyRange{Prefix: sentPrefix, Start: formatKey(sentPrefix, max(before, 1)-1), IsDescending: true})
+	synced := map[uint64]*unsyncedProgress{} // of the messages whose final record is not synced yet
+	for sequence, m := range b.finished.All() {
+		synced[sequence] = &unsyncedProgress{synced: m.getSyncedProgress().cloneProgress()}
+	}
 	return func(yield func(Status, error) bool) {
 		for record, err := range records {
 			if errors.Is(err, store.ErrUnreadable) {
 				yield(Status{}, err)
 				return
 			}
-			if m := decodeSent(record.Value); m != nil && !yield(m.getStatus(m.deferred, nil), nil) {
-				return
+			if m := decodeSent(record.Value); m != nil {
+				m.unsynced = synced[m.id.Sequence]
+				if !yield(m.getStatus(m.deferred, nil), nil) {
+					return
+				}
 			}
 		}
 	}
@@ -286,8 +267,8 @@ func (b *outbox) getStatus(m *outgoing) Status {
 	var waiting, revoked []mesh.NodeID
 	for _, recipient := range m.deferred {
 		switch queue := b.backlogs.Get(streamKey{m.lane, recipient}); {
-		case queue != nil && queue.deliveredSequence >= m.id.Sequence:
-		case b.keyring.IsRevoked(recipient):
+		case queue != nil && queue.syncedSequence >= m.id.Sequence:
+		case b.keyring.IsRevoked(recipient) && (queue == nil || queue.deliveredSequence < m.id.Sequence):
 			revoked = append(revoked, recipient)
 		default:
 			waiting = append(waiting, recipient)
@@ -295,8 +276,9 @@ func (b *outbox) getStatus(m *outgoing) Status {
 	}
 	status := m.getStatus(waiting, revoked)
 	status.Revoked = append(status.Revoked, b.listUnnamedRevoked(m)...)
-	if next := b.open.Get(m.id.Sequence + 1); next != nil && next.isRepeat() {
-		status.RepeatState = next.state
+	status.RepeatState = b.getRepeatState(m)
+	if len(waiting) > 0 && m.getSyncedProgress().state != Pending && b.keyring.IsRevoked(b.Self.ID) {
+		status.State, status.Detail = Rejected, ErrRevoked.Error()
 	}
 	return status
 }

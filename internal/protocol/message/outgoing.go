@@ -20,8 +20,10 @@ type outgoing struct {
 	detail string
 	// isContentLost marks a stored message whose record was damaged. Only its custodians can deliver
 	// it, but it stays in its streams, or a successor would move the recipient's cursor past it.
-	isContentLost     bool
-	hasProgressRecord bool
+	isContentLost      bool
+	hasProgressRecord  bool
+	unsynced           *unsyncedProgress // nil while the disk has the progress
+	progressWriteCount int               // in flight
 
 	transmission
 }
@@ -76,23 +78,36 @@ func (m *outgoing) listAllRecipients() []mesh.NodeID {
 	return slices.Sorted(slices.Values(slices.Concat(m.recipients, m.deferred)))
 }
 
+// isMissedByAll reports whether revokedCount covers every recipient other than the sender.
+func (m *outgoing) isMissedByAll(revokedCount int) bool {
+	otherCount := len(m.recipients) + len(m.deferred)
+	if self := m.id.Sender.ID; m.isAddressedTo(self) || containsID(m.deferred, self) {
+		otherCount--
+	}
+	return revokedCount > 0 && revokedCount >= otherCount
+}
+
 // getStatus takes the deferred recipients that still wait for m, and those that were revoked without it.
 func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
-	all, revokedCount := m.listAllRecipients(), m.revokedCount+len(revoked)
+	p := m.getSyncedProgress()
+	all, revokedCount := m.listAllRecipients(), p.revokedCount+len(revoked)
 	status := Status{
-		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: m.state, Drones: m.drones, Detail: m.detail, Audience: all, IsRepeat: m.isRepeat(),
-		RecipientCount: len(all) - revokedCount, Undelivered: slices.Clone(waiting), Revoked: slices.Concat(m.revoked, revoked),
+		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: p.state, Drones: p.drones, Detail: m.detail, Audience: all, IsRepeat: m.isRepeat(),
+		RecipientCount: len(all) - revokedCount, Undelivered: slices.Clone(waiting), Revoked: slices.Concat(p.revoked, revoked),
 	}
-	if m.state == Stored && len(m.deferred) > 0 || m.state == Delivered && len(waiting) > 0 {
+	switch {
+	case p.state == Stored && len(m.deferred) > 0 || p.state == Delivered && len(waiting) > 0:
 		status.State, status.Drones = Queued, [2]mesh.NodeID{} // no drone has it for the deferred recipients
+	case p.state == Delivered && m.isMissedByAll(revokedCount):
+		status.State = Rejected
 	}
-	if m.isSenderRevoked {
+	if p.isSenderRevoked {
 		status.Detail = ErrRevoked.Error()
 	} else if revokedCount > 0 && m.detail == "" {
-		status.Detail = fmt.Sprintf("%d of %d recipients were revoked before delivery", revokedCount, len(all))
+		status.Detail = fmt.Sprintf("%d of %d recipients were revoked before they confirmed delivery", revokedCount, len(all))
 	}
 	for index, recipient := range m.recipients {
-		if m.state != Delivered && !m.delivered.Has(index) {
+		if p.state != Delivered && !p.delivered.Has(index) {
 			status.Undelivered = append(status.Undelivered, recipient)
 		}
 	}
@@ -102,7 +117,7 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 
 // encodeCreation returns the operations that store a new message.
 func (m *outgoing) encodeCreation() []store.Operation {
-	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), IsUrgent: m.Urgent, SyncNow: m.Urgent}}
+	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), IsUrgent: m.Urgent, SyncNow: m.Urgent, UseReserve: m.isNotice}}
 	if m.IdempotencyKey != "" {
 		operations = append(operations, store.Operation{Key: idempotencyPrefix + m.IdempotencyKey, Value: beginRecord().Uint(m.id.Sequence), Archive: true, IsUrgent: m.Urgent})
 	}

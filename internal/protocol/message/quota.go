@@ -60,7 +60,7 @@ func newQuota() quota { return quota{byLane: map[string]usage{}, byStream: map[a
 // applyQuota returns the recipients that must get m from a backlog, or an error that wraps ErrOutboxFull.
 // A message that no recipient has capacity for is refused, unless one of them already has a backlog.
 func (b *outbox) applyQuota(m *outgoing, recipients []mesh.NodeID) (deferred []mesh.NodeID, err error) {
-	if !b.hasCapacity(m, len(recipients)) {
+	if !m.isNotice && !b.hasCapacity(m, len(recipients)) {
 		return nil, fmt.Errorf("%w: %d messages of %d bytes await %d deliveries", ErrOutboxFull, b.total.messageCount, b.total.sizeBytes, b.deliveryCount)
 	}
 	hasOtherRecipient, hasBacklog := false, false
@@ -74,7 +74,7 @@ func (b *outbox) applyQuota(m *outgoing, recipients []mesh.NodeID) (deferred []m
 			hasOtherRecipient = true
 		}
 	}
-	if !m.Urgent && !hasOtherRecipient && (!hasBacklog || b.store.GetFreeBytes() < minFreeBytes) {
+	if !m.Urgent && !m.isNotice && !hasOtherRecipient && (!hasBacklog || b.store.GetFreeBytes() < minFreeBytes) {
 		return nil, fmt.Errorf("%w: too many messages await delivery to %s", ErrOutboxFull, deferred[0])
 	}
 	return deferred, nil

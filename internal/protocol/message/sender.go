@@ -33,13 +33,12 @@ type sender struct {
 	dispatcher  *dispatcher
 	uplink      uplink
 	tails       map[streamKey]*link
-	observers   []func(Status)
-	onAbandoned func(last Status, recipient mesh.NodeID)
+	buildNotice NoticeBuilder
 }
 
 func newSender(p *port, box *outbox) *sender {
-	s := &sender{port: p, outbox: box, tails: map[streamKey]*link{}, onAbandoned: func(Status, mesh.NodeID) {}}
-	s.dispatcher, s.uplink.timer.Fire = &dispatcher{port: p, onProbe: s.queryCustodian}, s.submitWaiting
+	s := &sender{port: p, outbox: box, tails: map[streamKey]*link{}, buildNotice: func(Status, mesh.NodeID) (Request, bool) { return Request{}, false }}
+	s.dispatcher, s.uplink.timer.Fire = &dispatcher{port: p, onProbe: s.queryCustodian, onRevoked: s.settleRevoked}, s.submitWaiting
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	for _, m := range box.open.All() {
 		s.startMessage(m)
@@ -50,15 +49,6 @@ func newSender(p *port, box *outbox) *sender {
 	return s
 }
 
-// notifyObservers reports the new state of m, unless deferred recipients keep it Queued.
-func (s *sender) notifyObservers(m *outgoing) {
-	if status := s.outbox.getStatus(m); status.State == m.state {
-		for _, observer := range s.observers {
-			observer(status)
-		}
-	}
-}
-
 func (s *sender) handleWritten(m *outgoing) {
 	if m.state == Queued {
 		s.Counters["message_queued"]++
@@ -67,7 +57,7 @@ func (s *sender) handleWritten(m *outgoing) {
 	for _, recipient := range m.listAllRecipients() {
 		s.resumeBacklog(streamKey{m.lane, recipient})
 	}
-	s.notifyObservers(m)
+	s.outbox.notifyObservers(m)
 	if s.keyring.IsRevoked(s.Self.ID) {
 		s.handleOwnRevocation()
 	}
@@ -146,11 +136,12 @@ func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 // markStored makes m Stored. Two drones hold it, and its predecessors are stored or delivered.
 func (s *sender) markStored(m *outgoing) {
 	s.Counters["message_acknowledged"]++
+	m.beginChange()
 	m.state, m.drones, m.detail = Stored, m.heldBy, ""
 	if !m.isAllHands() {
 		m.envelope = nil // a backlog would otherwise take twice the memory
 	}
-	s.notifyObservers(m)
+	s.outbox.saveProgress(m)
 	s.advanceSuccessors(m)
 	s.scheduleReport(&m.progressTimer, len(m.links))
 }
@@ -187,27 +178,10 @@ func (s *sender) stopTransmission(m *outgoing) {
 
 func (s *sender) finishMessage(m *outgoing) {
 	s.stopTransmission(m)
+	m.beginChange()
 	m.state, m.detail = Delivered, ""
-	otherCount := len(m.recipients) + len(m.deferred)
-	if m.isAddressedTo(s.Self.ID) {
-		otherCount--
-	}
-	if m.isSenderRevoked || m.revokedCount > 0 && m.revokedCount >= otherCount {
+	if m.isSenderRevoked || m.isMissedByAll(m.revokedCount) {
 		m.state = Rejected
 	}
 	s.outbox.retireMessage(m)
-	s.notifyObservers(m)
-}
-
-// handleOwnRevocation rejects the messages that can no longer leave this handheld. Stored ones stay open,
-// because the drones still deliver them.
-func (s *sender) handleOwnRevocation() {
-	for _, m := range s.outbox.open.All() {
-		s.stopTransmission(m)
-		if m.state == Queued {
-			m.isSenderRevoked = true
-			s.finishMessage(m)
-		}
-	}
-	clear(s.tails)
 }

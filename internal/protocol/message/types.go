@@ -95,6 +95,8 @@ type Request struct {
 	// BuildRepeatBody, if set, returns the body of a repeat: a second message, to the recipients that are far behind
 	// in the sender's stream. Repeats have a stream of their own, so they wait for no backlog.
 	BuildRepeatBody func(original ID) []byte
+
+	isNotice bool // of a revocation, which no quota may refuse
 }
 
 // State is a message's position in pending → rejected, or pending → queued → stored → delivered.

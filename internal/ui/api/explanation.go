@@ -65,6 +65,9 @@ func explainMessage(status message.Status) string {
 	text := "Not yet on this handheld's disk."
 	switch status.State {
 	case message.Rejected:
+		if len(status.Revoked) > 0 {
+			return "Given up: " + status.Detail + "."
+		}
 		return "Not sent: " + status.Detail + "."
 	case message.Delivered:
 		if status.Detail != "" {

@@ -59,7 +59,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Phones.recoverPhones()
 	h.Outbox.recoverMaydayOrder()
 	h.Inbox.recoverCorrespondents()
-	member.Messages.ObserveAbandoned(h.Outbox.notifyAbandoned)
+	member.Messages.SetNoticeBuilder(h.Outbox.buildNotice)
 	observer := service.config.Observer
 	h.observeCoverage()
 	member.Jobs.Observe(func(status job.Status) {

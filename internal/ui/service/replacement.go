@@ -18,15 +18,15 @@ func isAutomatic(status message.Status) bool {
 	return status.IsRepeat || strings.HasPrefix(status.IdempotencyKey, AutomaticKeyPrefix)
 }
 
-// notifyAbandoned tells the author of last, once, that recipient will not get it or the messages before it.
-func (o *Outbox) notifyAbandoned(last message.Status, recipient mesh.NodeID) {
-	text := fmt.Sprintf("%s (%s) was revoked before it received all of your messages, the latest being %s. You can send them again to its replacement.",
+// buildNotice implements message.NoticeBuilder.
+func (o *Outbox) buildNotice(last message.Status, recipient mesh.NodeID) (message.Request, bool) {
+	text := fmt.Sprintf("%s (%s) was revoked before it confirmed all of your messages, the latest being %s. You can send them again to its replacement.",
 		o.handheld.GetRoster().GetContact(recipient).Callsign, recipient, last.ID)
-	o.sendInOrder(message.Request{
+	return message.Request{
 		Content:        message.Content{Body: []byte(text), RecipientPhones: []message.Phone{{Handheld: o.member.ID, Callsign: last.SenderPhone}}},
 		Recipients:     []mesh.NodeID{o.member.ID},
 		IdempotencyKey: fmt.Sprintf("%srevoked/%s/%s", AutomaticKeyPrefix, recipient, last.SenderPhone),
-	}, func(SendResult) {}) // the status of each message names the recipient too
+	}, !isInternal(last.Content) && !isAutomatic(last)
 }
 
 // ResendMessage sends a message again, to the handhelds that now have the callsigns of its revoked

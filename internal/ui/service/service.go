@@ -68,7 +68,7 @@ type Messages interface {
 	Observe(func(message.Status))
 	ObserveInbox(func(message.Delivery))
 	SelectInbox(start uint64, isDescending bool) iter.Seq2[message.Delivery, error]
-	ObserveAbandoned(func(last message.Status, recipient mesh.NodeID))
+	SetNoticeBuilder(message.NoticeBuilder)
 	ResolveCursor(reader string, after uint64) (cursor uint64, hasGap bool)
 	SetReaders(func(message.Delivery) []string)
 	Acknowledge(reader string, cursor uint64)

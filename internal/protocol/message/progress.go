@@ -1,0 +1,113 @@
+package message
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/timer"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// The protocol acts on a receipt or an acknowledgement at once. A status shows it only after its sync, so that no
+// restart takes back what a client has seen.
+
+// unsyncedProgress is the state of a message whose progress is ahead of the disk.
+type unsyncedProgress struct {
+	synced  progress
+	isDirty bool // no write has the latest change
+}
+
+func (p *progress) cloneProgress() progress {
+	cloned := *p
+	cloned.delivered = slices.Clone(p.delivered)
+	return cloned
+}
+
+// beginChange precedes each change to the progress of a message that is on the disk.
+func (m *outgoing) beginChange() {
+	if m.unsynced == nil {
+		m.unsynced = &unsyncedProgress{synced: m.cloneProgress()}
+	}
+	m.unsynced.isDirty = true
+}
+
+func (m *outgoing) getSyncedProgress() *progress {
+	if m.unsynced != nil {
+		return &m.unsynced.synced
+	}
+	return &m.progress
+}
+
+// saveProgress writes the changes to an open message.
+func (b *outbox) saveProgress(m *outgoing) {
+	if m.unsynced == nil || !m.unsynced.isDirty || m.state.IsFinal() {
+		return
+	}
+	written := m.cloneProgress()
+	m.hasProgressRecord, m.unsynced.isDirty = true, false
+	m.progressWriteCount++
+	b.store.Write(func(err error) {
+		m.progressWriteCount--
+		if err != nil {
+			m.unsynced.isDirty = true
+			b.scheduleRetry(func() { b.saveProgress(m) })
+			return
+		}
+		isNewState := written.state != m.unsynced.synced.state
+		m.unsynced.synced = written
+		if !m.unsynced.isDirty && m.progressWriteCount == 0 {
+			m.unsynced = nil
+		}
+		if isNewState {
+			b.notifyObservers(m)
+		}
+	}, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Value: m.encodeProgress(), IsUrgent: m.Urgent})
+}
+
+// scheduleRetry calls retry after a read or a write has failed.
+func (b *outbox) scheduleRetry(retry func()) {
+	b.timers.ScheduleAfter(&timer.Timer{Fire: retry}, storeRetryDelay)
+}
+
+// retireMessage takes a finished message out of the quotas. It leaves memory once the archive has it.
+func (b *outbox) retireMessage(m *outgoing) {
+	b.open.Delete(m.id.Sequence)
+	b.chargeQuota(m, -1)
+	b.finished.Set(m.id.Sequence, m)
+	b.archiveMessage(m)
+}
+
+func (b *outbox) archiveMessage(m *outgoing) {
+	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), Archive: true, UseReserve: true}}
+	if m.hasProgressRecord {
+		operations = append(operations, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Delete: true})
+	}
+	b.store.Write(func(err error) {
+		if err != nil {
+			b.scheduleRetry(func() { b.archiveMessage(m) })
+			return
+		}
+		b.finished.Delete(m.id.Sequence)
+		if m.unsynced != nil {
+			m.unsynced = nil
+			b.notifyObservers(m)
+		}
+	}, operations...)
+}
+
+// notifyObservers reports the new state of m, unless deferred recipients keep it Queued.
+func (b *outbox) notifyObservers(m *outgoing) {
+	if status := b.getStatus(m); status.State != Queued || m.getSyncedProgress().state == Queued {
+		for _, observer := range b.observers {
+			observer(status)
+		}
+	}
+}
+
+// getRepeatState returns the state of the repeat of m while that is undelivered, and otherwise "".
+func (b *outbox) getRepeatState(m *outgoing) State {
+	if next := cmp.Or(b.open.Get(m.id.Sequence+1), b.finished.Get(m.id.Sequence+1)); next != nil && next.isRepeat() && !next.getSyncedProgress().state.IsFinal() {
+		return next.getSyncedProgress().state
+	}
+	return ""
+}
