@@ -5,10 +5,27 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
 // absenceTimeout is how long an anchor must have had neither a link to a handheld nor a newer record to declare it absent.
 const absenceTimeout = 3 * time.Second
+
+// maxUnheardCount bounds the handhelds that one beacon names as unheard.
+const maxUnheardCount = 8
+
+// appendUnheard names some of d.unheard. Beacons alone keep a link up, so a handheld would not notice that its anchor cannot hear it.
+func (d *droneRole) appendUnheard(buffer wire.Buffer) wire.Buffer {
+	count, start := min(len(d.unheard), maxUnheardCount), 0
+	if len(d.unheard) > count {
+		start = d.environment.Random.IntN(len(d.unheard))
+	}
+	buffer = buffer.Size(count)
+	for index := range count {
+		buffer = buffer.Node(d.unheard[(start+index)%len(d.unheard)])
+	}
+	return buffer
+}
 
 // locateHandheld enters the neighbor n into the directory. Its anchor is the drone that it prefers most. If that
 // is dead, across a partition or not yet chosen, one of the drones that hear n stands in.
@@ -39,12 +56,16 @@ func (d *droneRole) locateHandheld(n *neighbor, preferred preferences, now time.
 // It also stands in for an anchor that has become unreachable, without waiting for the handheld's next beacon.
 func (d *droneRole) reviewRecords(now time.Duration) {
 	timeout := toLocationTime(absenceTimeout)
+	d.unheard = d.unheard[:0]
 	for index := range d.directory.records {
 		id, known := mesh.HandheldID(index), &d.directory.records[index]
 		isUsable := d.directory.isUsable(known.location)
+		isUnheard := isUsable && known.getAnchor() == d.routes.self && d.neighbors.getNeighbor(id) == nil
+		if isUnheard {
+			d.unheard = append(d.unheard, id)
+		}
 		switch {
-		case isUsable && known.getAnchor() == d.routes.self && toLocationTime(now)-known.time >= timeout &&
-			d.neighbors.getNeighbor(id) == nil && now-known.linkDownTime >= absenceTimeout:
+		case isUnheard && toLocationTime(now)-known.time >= timeout && now-known.linkDownTime >= absenceTimeout:
 			// The mark is dated soon after the last observation here, so that any later one elsewhere overrides it.
 			d.directory.observeLocation(id, location{time: known.time + timeout/2, anchor: known.anchor, isAbsent: true})
 			d.environment.Counters["route_absences_declared"]++

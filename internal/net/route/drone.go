@@ -38,6 +38,7 @@ type droneRole struct {
 	routes      routeTable
 	directory   directory
 	status      []byte
+	unheard     []mesh.NodeID // the handhelds whose anchor this is, and that have no link to it, as of the latest review
 
 	routeGrowth, directoryGrowth growthMeter
 	nextReviewTime               time.Duration
@@ -77,14 +78,15 @@ func (d *droneRole) handleLinkDown(n *neighbor) {
 }
 
 // A drone's beacon has a header: one parameter of the access channel, its status, and the number of drones
-// that it reaches. Handhelds then get its best mesh links. Drones get one parameter of the mesh channel, the
+// that it reaches. Handhelds then get its partition, those that it does not hear, and its best mesh links.
+// Drones get one parameter of the mesh channel, the
 // size of its directory, routes and directory records.
 func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interface, now time.Duration) wire.Buffer {
 	budget := int(d.neighbors.layer.GetControlBytesPerSecond(radioInterface) * beaconBudgetSeconds)
 	limit := len(buffer) + min(max(budget, minBeaconBytes), link.MaxBeaconBytes) - beaconReserveBytes
 	buffer = appendEstimate(buffer, d.neighbors.accessPredictor.TakeEstimate()).Bytes(d.status).Size(d.routes.reachableCount)
 	if radioInterface != link.InterfaceMesh {
-		return d.appendMeshLinks(buffer, now)
+		return d.appendMeshLinks(d.appendUnheard(buffer.Node(d.routes.getPartition())), now)
 	}
 	buffer = appendEstimate(buffer, d.neighbors.meshPredictor.TakeEstimate()).Size(d.directory.count)
 	routeLimit := limit

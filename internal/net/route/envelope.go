@@ -13,6 +13,7 @@ import (
 const (
 	kindRelayed = 0x80 + iota
 	kindFlood
+	kindProbe // has no content: it breaks a link that works in one direction only
 )
 
 const (

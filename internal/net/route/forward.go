@@ -148,7 +148,12 @@ func (f *forwarder) originateDatagram(destination mesh.NodeID, protocol mesh.Pro
 		f.exchangeLocations(&e)
 		e.trace = append(e.trace, f.environment.Self.ID)
 	}
-	return f.sendEnvelope(selected.next, &e, class, now)
+	isQueued := f.sendEnvelope(selected.next, &e, class, now)
+	for _, further := range f.role.listFurtherRelays(&f.query, selected.next, now) {
+		f.countEvent("route_partition_copies")
+		isQueued = f.sendEnvelope(further.next, &e, class, now) || isQueued
+	}
+	return isQueued
 }
 
 func (f *forwarder) sendEnvelope(next *neighbor, e *envelope, class mesh.Class, now time.Duration) bool {
@@ -244,7 +249,7 @@ func (f *forwarder) forwardEnvelope(e *envelope, class mesh.Class, now time.Dura
 
 // rerouteDatagram sends a datagram that a broken link to lost did not deliver over another link.
 func (f *forwarder) rerouteDatagram(lost *link.Neighbor, class mesh.Class, data []byte) {
-	if len(data) == 0 || data[0] == kindFlood || len(f.neighbors.drones) == 0 {
+	if len(data) == 0 || data[0] == kindFlood || data[0] == kindProbe || len(f.neighbors.drones) == 0 {
 		return
 	}
 	now := f.environment.Clock.Now()

@@ -92,19 +92,28 @@ func (h *handheldRole) appendBeacon(buffer wire.Buffer, _ link.Interface, now ti
 
 func (h *handheldRole) readBeacon(reader *wire.Reader, n *neighbor, _ time.Duration) {
 	h.neighbors.readDroneHeader(reader, n)
-	if reader.Err() == nil {
-		n.meshLinks = append(n.meshLinks[:0], reader.Rest()...)
+	partition, isUnheard := reader.Node(), false
+	for range reader.Count(maxUnheardCount) {
+		isUnheard = reader.Node() == h.neighbors.environment.Self.ID || isUnheard
+	}
+	if reader.Err() != nil {
+		return
+	}
+	n.partition, n.meshLinks = partition, append(n.meshLinks[:0], reader.Rest()...)
+	if isUnheard && n.link.GetBacklog(mesh.ClassControl) == 0 {
+		h.neighbors.layer.Send(n.link, mesh.ClassControl, []byte{kindProbe}, nil)
 	}
 }
 
-func (h *handheldRole) findRelay(q *query, maxCost float64, now time.Duration) (best hop) {
+// findRelayIn is role.findRelay among the drones of partition, or among all if that is 0.
+func (h *handheldRole) findRelayIn(partition mesh.NodeID, q *query, maxCost float64, now time.Duration) (best hop) {
 	largestComponent := h.getLargestComponent()
 	for _, n := range h.neighbors.drones {
 		cost, isAdvertised := findAdvertisedCost(n, q.destination)
 		if !isAdvertised {
 			cost = getIslandCost(n, largestComponent) + 1 + lastHopCost
 		}
-		if n.id == q.destination || cost+1 >= maxCost {
+		if n.id == q.destination || cost+1 >= maxCost || !n.isInPartition(partition) {
 			continue
 		}
 		cost += h.neighbors.getSendingCost(n, q, now)

@@ -30,7 +30,8 @@ type neighbor struct {
 	recordCount    int      // to drones: the size of its directory
 	meshLinks      []byte   // to handhelds: its best mesh links, decoded only on demand
 	status         []byte
-	reachableCount int // of drones
+	reachableCount int         // of drones
+	partition      mesh.NodeID // to handhelds: the lowest of those drones; 0 before its first beacon
 
 	// A neighboring handheld names this drone in its beacons, has it as its anchor, and has been registered by it.
 	isPreferred, isAnchor, isRegistered bool

@@ -42,6 +42,8 @@ type role interface {
 	readBeacon(reader *wire.Reader, from *neighbor, now time.Duration)
 	// findRelay returns the best hop to a drone other than the destination, if it costs less than maxCost.
 	findRelay(q *query, maxCost float64, now time.Duration) hop
+	// listFurtherRelays returns the hops that must also get a datagram that this node originates through first.
+	listFurtherRelays(q *query, first *neighbor, now time.Duration) []hop
 }
 
 // Router is the network layer of one drone or handheld. Only drones relay.
@@ -180,6 +182,7 @@ func (h *linkHandler) HandleDatagram(from *link.Neighbor, class mesh.Class, data
 		h.handleEnvelope(class, data[1:])
 	case data[0] == kindFlood:
 		h.handleFlood(from, class, data)
+	case data[0] == kindProbe:
 	default:
 		h.deliverPayload(from.Peer, mesh.Protocol(data[0]), data[1:])
 	}
