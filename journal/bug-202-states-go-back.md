@@ -12,6 +12,7 @@
 Writing at a graceful stop does nothing for a power cut.
 
 **Cost.** Each of the two states appears one sync later, and a sent message costs its handheld up to two more syncs, which concurrent messages share. On a disk that
-refuses the write, the earlier state stays. Throughput is not measured.
+refuses the write, the earlier state stays. The further syncs made overload trial 17, whose processes share 0.62 cores, miss 4 of 261 jobs after the overload,
+where it missed 3 before and 2 with lazy writes. So an ordinary message's progress starts no sync while the event loop lags by over 10 ms, and may then appear a second later.
 
 **Test.** `message.TestPowerCutTakesBackNoStateThatWasShown`.

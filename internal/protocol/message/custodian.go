@@ -39,6 +39,7 @@ type Custodian struct {
 	dispatcher *dispatcher
 	loader     *loader
 	ferry      *ferry
+	markPoll   *markPoll
 	held       map[ID]*heldMessage
 	blocked    ordered.Map[mark, struct{}] // the messages of the next mark query
 	queryTimer timer.Timer
@@ -54,6 +55,7 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	p := newPort(config.Environment, config.Network, config.Keyring)
 	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p, onRevoked: (*destination).abandonTasks}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks)
+	c.markPoll = newMarkPoll(c.dispatcher, c.marks, config.Topology)
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked
 	config.Custody.Register(mesh.ProtocolMessage, c)
 	config.Network.Handle(mesh.ProtocolMessage, c.handleDatagram)
@@ -89,7 +91,7 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 	case kind == kindProgress:
 		c.handleProgress(origin, readReport(reader))
 	case kind == kindMarkQuery:
-		c.sendSummaries(origin, kindReply, c.marks.listMarks(readSummaries(reader)))
+		c.handleMarkQuery(origin, readSummaries(reader))
 	case !origin.IsDrone():
 		reader.Fail()
 	case kind == kindAnnouncement:
@@ -111,6 +113,8 @@ func (c *Custodian) handleReply(origin mesh.NodeID, summaries []summary) {
 		switch {
 		case reply.verdict == verdictDelivered:
 			c.marks.raiseMark(reply.id, reply.recipient)
+		case reply.verdict == verdictHeld:
+			c.markPoll.recordHolder(origin, reply)
 		case reply.verdict >= verdictBlocked:
 			c.handleBlocked(reply)
 		case origin.IsDrone():

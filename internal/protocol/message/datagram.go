@@ -20,7 +20,7 @@ const (
 	kindFlood                          // sender to every handheld: an all-hands envelope
 	kindAnnouncement                   // holder to recipient or ferry: summaries
 	kindReply                          // recipient or drone to a holder: summaries with a verdict
-	kindMarkQuery                      // holder to drones: summaries, of which they answer only the delivered ones
+	kindMarkQuery                      // holder to drones: summaries, of which they answer only those that are delivered or held
 	kindItineraryQuery                 // custodian to every drone: no fields
 	kindItinerary                      // the reply: an itinerary
 	kindFerries                        // custodian to every drone: the itineraries that lead away
@@ -37,6 +37,7 @@ const (
 	verdictRequested                          // the holder should transmit it
 	verdictBlocked                            // no holder has announced its predecessor
 	verdictBlockedAfterRestart                // the same, and the recipient may have lost that with its disk
+	verdictHeld                               // to a drone's mark query: this drone has it in custody, undelivered
 )
 
 // maxSummaryCount summaries take about 4 KB, and go into one datagram.

@@ -61,6 +61,7 @@ func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) {
 		h.tasks = append(h.tasks, t)
 	}
 	h.countDeliveries(len(recipients))
+	c.markPoll.scheduleRound()
 	h.recordDeliveries(func(index int) bool { return c.marks.isDelivered(e.id, recipients[index]) })
 }
 

@@ -7,9 +7,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// A mark query goes out within markQueryDelay if the recipient has restarted, because the marks are not
-// repaired and must be found before their drones are lost. Otherwise a partition is the likelier cause, and
-// every drone would be asking.
+// A mark query goes out within markQueryDelay if the recipient has restarted, because it may have lost its disk.
+// Otherwise a partition is the likelier cause, and every drone would be asking.
 const markQueryDelay, slowMarkQueryDelay = time.Second, 20 * time.Second
 
 // listMarks returns a receipt with the mark of the stream of each of summaries, if that mark is at least its ID.
@@ -21,6 +20,16 @@ func (t *markTable) listMarks(summaries []summary) (receipts []summary) {
 		}
 	}
 	return receipts
+}
+
+func (c *Custodian) handleMarkQuery(origin mesh.NodeID, queries []summary) {
+	replies := c.marks.listMarks(queries)
+	for _, query := range queries {
+		if origin.IsDrone() && c.held[query.id] != nil && c.dispatcher.findTask(query.recipient, query.id) != nil {
+			replies = append(replies, query.buildReply(verdictHeld))
+		}
+	}
+	c.sendSummaries(origin, kindReply, replies)
 }
 
 // sendMarksToPartner sends, for each recipient that lacks the message, the mark of its predecessor's stream.

@@ -72,12 +72,25 @@ func (t *markTable) isDelivered(id ID, recipient mesh.NodeID) bool {
 
 // raiseMark records a receipt in memory. The caller calls writeDirtyPages before it deletes the copy.
 func (t *markTable) raiseMark(id ID, recipient mesh.NodeID) {
-	if raised := (mark{id, recipient}); !t.isDelivered(id, recipient) {
-		number := raised.getPageNumber()
-		others := slices.DeleteFunc(t.pages[number], raised.hasSameStream)
-		t.pages[number] = slices.Concat([]mark{raised}, others[:min(len(others), marksPerPage-1)])
-		t.dirtyPages.Set(number, struct{}{})
+	if !t.isDelivered(id, recipient) {
+		t.insertMark(mark{id, recipient})
 	}
+}
+
+// renewMark keeps the mark of the stream of needed from being dropped by newer ones.
+func (t *markTable) renewMark(needed mark) {
+	page := t.pages[needed.getPageNumber()]
+	if index := slices.IndexFunc(page, needed.hasSameStream); index >= marksPerPage/2 {
+		t.insertMark(page[index])
+	}
+}
+
+// insertMark makes newest the first of its page.
+func (t *markTable) insertMark(newest mark) {
+	number := newest.getPageNumber()
+	others := slices.DeleteFunc(t.pages[number], newest.hasSameStream)
+	t.pages[number] = slices.Concat([]mark{newest}, others[:min(len(others), marksPerPage-1)])
+	t.dirtyPages.Set(number, struct{}{})
 }
 
 // rewriteAfterFault is called in every tick. A store with a fault may have refused any page, and the

@@ -38,6 +38,9 @@ func (m *outgoing) getSyncedProgress() *progress {
 	return &m.progress
 }
 
+// canDelaySync lets the progress of an ordinary message wait for another write's sync while the processor is congested.
+func (b *outbox) canDelaySync(m *outgoing) bool { return !m.Urgent && b.GetSustainedLag() > maxLag/4 }
+
 // saveProgress writes the changes to an open message.
 func (b *outbox) saveProgress(m *outgoing) {
 	if m.unsynced == nil || !m.unsynced.isDirty || m.state.IsFinal() {
@@ -61,7 +64,7 @@ func (b *outbox) saveProgress(m *outgoing) {
 		if isNewState {
 			b.notifyObservers(m)
 		}
-	}, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Value: m.encodeProgress(), IsUrgent: m.Urgent})
+	}, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Value: m.encodeProgress(), IsUrgent: m.Urgent, IsLazy: b.canDelaySync(m)})
 }
 
 // scheduleRetry calls retry after a read or a write has failed.
@@ -78,7 +81,7 @@ func (b *outbox) retireMessage(m *outgoing) {
 }
 
 func (b *outbox) archiveMessage(m *outgoing) {
-	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), Archive: true, UseReserve: true}}
+	operations := []store.Operation{{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), Archive: true, UseReserve: true, IsLazy: b.canDelaySync(m)}}
 	if m.hasProgressRecord {
 		operations = append(operations, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Delete: true})
 	}
