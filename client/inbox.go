@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -28,6 +30,8 @@ type Delivery struct {
 	Content
 	SentAt     time.Time `json:"sent_at"` // by the sender's clock
 	ReceivedAt time.Time `json:"received_at"`
+	// IsRepeat marks the early copy of a mayday that waits behind its sender's other messages. The original follows in its turn.
+	IsRepeat bool `json:"repeat,omitempty"`
 }
 
 // InboxQuery selects a part of the inbox.
@@ -44,12 +48,20 @@ type InboxQuery struct {
 
 // InboxPage is a consecutive part of the inbox.
 type InboxPage struct {
-	Deliveries []Delivery `json:"deliveries"`
+	Deliveries []Delivery `json:"deliveries"` // each message once, and in its sender's order
+	Repeats    []Delivery `json:"repeats"`    // the entries with IsRepeat
 	NextCursor uint64     `json:"next_cursor"`
 	HasGap     bool       `json:"gap"`         // see ErrInboxGap
 	HasDamage  bool       `json:"damaged"`     // see ErrInboxDamage
 	HasMore    bool       `json:"more"`        // a page ends at 1 MiB of bodies, even if it is shorter than the limit
 	ReadCursor uint64     `json:"read_cursor"` // that the caller has acknowledged
+}
+
+// ListEntries returns Deliveries and Repeats together, in the order of their cursors.
+func (p InboxPage) ListEntries() []Delivery {
+	entries := slices.Concat(p.Deliveries, p.Repeats)
+	slices.SortFunc(entries, func(a, b Delivery) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	return entries
 }
 
 // GetGapError returns ErrInboxDamage or ErrInboxGap if the page does not continue the requested cursor.
@@ -103,10 +115,11 @@ type HistoryQuery struct {
 type DeliveryList struct {
 	HasMore    bool       `json:"more"`
 	Deliveries []Delivery `json:"deliveries"`
+	Repeats    []Delivery `json:"repeats"` // those that are newer than the last of Deliveries; they do not count against the limit
 }
 
 // ListDeliveries reads the inbox backwards, newest first. The last Cursor is the Before of the next page.
-// A page ends at 1 MiB of bodies, so only an empty one is the last.
+// A page ends at 1 MiB of bodies, so only an empty one is the last. It omits the repeats of maydays.
 func (h *Handheld) ListDeliveries(ctx context.Context, query HistoryQuery) ([]Delivery, error) {
 	values := url.Values{"content_type": {query.ContentType}}
 	if query.Before != 0 {
@@ -119,9 +132,10 @@ func (h *Handheld) ListDeliveries(ctx context.Context, query HistoryQuery) ([]De
 	return list.Deliveries, err
 }
 
-// FollowInbox yields every delivery after the cursor, in order and once, and then each new one. It
-// waits out restarts of the handheld. It ends after yielding an error other than ErrInboxGap, such
-// as that of ctx. It acknowledges what it has yielded, unless the cursor skips an unacknowledged entry.
+// FollowInbox yields every delivery after the cursor, in order and once, and then each new one. Between them it
+// yields the repeats of maydays, which have IsRepeat. It waits out restarts of the handheld. It ends after yielding an error
+// other than ErrInboxGap, such as that of ctx. It acknowledges what it has yielded, unless the cursor
+// skips an unacknowledged entry.
 func (h *Handheld) FollowInbox(ctx context.Context, after uint64) iter.Seq2[Delivery, error] {
 	return func(yield func(Delivery, error) bool) {
 		for hasReadEarlier := false; ; {
@@ -139,7 +153,7 @@ func (h *Handheld) FollowInbox(ctx context.Context, after uint64) iter.Seq2[Deli
 			if page.HasGap && !yield(Delivery{}, page.GetGapError()) {
 				return
 			}
-			for _, delivery := range page.Deliveries {
+			for _, delivery := range page.ListEntries() {
 				if !yield(delivery, nil) {
 					return
 				}

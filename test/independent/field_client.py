@@ -64,8 +64,8 @@ def get_original_id(delivery: dict) -> str:
     return delivery.get("data", {}).get("repeat_of") or delivery["id"]
 
 
-def list_deliveries(pages: list[dict]) -> list[dict]:
-    return [delivery for page in pages for delivery in page.get("deliveries", ())]
+def list_deliveries(pages: list[dict], name: str = "deliveries") -> list[dict]:
+    return [delivery for page in pages for delivery in page.get(name, ())]
 
 
 class FieldClient:
@@ -98,7 +98,8 @@ class FieldClient:
         if exchange.kind == "message":
             exchange.body.pop("text", None)
         elif "deliveries" in exchange.body:
-            exchange.body["deliveries"] = list(map(replace_text_with_digest, exchange.body["deliveries"]))
+            for name in ("deliveries", "repeats"):
+                exchange.body[name] = list(map(replace_text_with_digest, exchange.body.get(name, ())))
         self.exchanges.append(exchange)
         return exchange
 
@@ -154,10 +155,10 @@ class FieldClient:
         return list_deliveries(self.read_inbox_pages(person, cursor))
 
     def follow_inbox(self, person: str) -> list[dict]:
-        """Returns the deliveries since the last call. These are the reads that field_rules.py judges."""
+        """Returns the deliveries since the last call, and then the repeats. These are the reads that field_rules.py judges."""
         pages = self.read_inbox_pages(person, self.inbox_cursors[person], "inbox")
         self.inbox_cursors[person] = pages[-1].get("next_cursor", self.inbox_cursors[person])
-        return list_deliveries(pages)
+        return list_deliveries(pages) + list_deliveries(pages, "repeats")
 
     def acknowledge_inbox(self, person: str) -> None:
         """Acknowledges what follow_inbox has returned."""

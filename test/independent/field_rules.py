@@ -129,7 +129,7 @@ def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: 
     """Requires that each person reads each sender's messages once and in order, and nobody else's. A person's POSTs must not overlap.
 
     Of a destroyed sender, only the messages up to the last one that it reported as stored must arrive. A mayday may
-    also arrive as one repeat. The repeats keep their order among themselves, and do not replace their originals.
+    also arrive as one repeat, beside the list. The repeats keep their order among themselves, and do not replace their originals.
     """
     sent, acknowledged_counts, mayday_ids = collections.defaultdict(list), collections.Counter(), set()
     for group in group_by_key(exchanges, "message"):
@@ -144,11 +144,12 @@ def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: 
     for page in (exchange for exchange in exchanges if exchange.kind == "inbox"):
         may_have_gap = page.node in faults.rolled_back | faults.damaged
         evidence.require("api-inbox", page.status == 200 and (not page.body["gap"] or may_have_gap), "%s of %s has status %d or a gap", page.path, page.node, page.status)
-        for delivery in page.body.get("deliveries", ()):
-            if "survivor" not in delivery.get("content_type", "") and delivery["from"]["address"] not in faults.revoked | {page.node}:
-                original_id = get_original_id(delivery)
-                is_repeat = original_id != delivery["id"] and original_id in mayday_ids
-                received[delivery["from"]["address"], page.node, is_repeat].append((original_id if is_repeat else delivery["id"], delivery["digest"]))
+        for name, is_repeat in (("deliveries", False), ("repeats", True)):
+            for delivery in page.body.get(name, ()):
+                if "survivor" not in delivery.get("content_type", "") and delivery["from"]["address"] not in faults.revoked | {page.node}:
+                    message_id = get_original_id(delivery) if is_repeat else delivery["id"]
+                    evidence.require("P3-content", not is_repeat or message_id in mayday_ids, "%s received a repeat of %s, which is no mayday", page.node, message_id)
+                    received[delivery["from"]["address"], page.node, is_repeat].append((message_id, delivery["digest"]))
     for (sender, recipient, _), deliveries in received.items():
         indexes = {message: index for index, message in enumerate(sent[sender, recipient])}
         order = [indexes.get(delivery, -1) for delivery in deliveries]

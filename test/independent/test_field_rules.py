@@ -20,17 +20,18 @@ class FieldRecord:
         self.jobs = [Exchange("job", "h0", "jobs", "job", {"image": "a.tif"}, index, index + 0.5, 200, body) for index, body in enumerate(bodies)]
         self.messages = [Exchange("message", "h0", "messages", name, {"to": "h1", "digest": name}, index, index, 202, {"id": name, "state": "queued", "recipients": [{"id": "h1"}]}) for index, name in enumerate("ab")]
         self.deliveries = [{"id": name, "digest": name, "from": {"address": "h0"}} for name in "ab"]
+        self.repeats = []
         self.persons = ["h0", "h1", "Ana@h1"]
-        self.page, self.faults = Exchange("inbox", "h1", "inbox", status=200, body={"gap": False, "deliveries": self.deliveries}), Faults()
+        self.page, self.faults = Exchange("inbox", "h1", "inbox", status=200, body={"gap": False, "deliveries": self.deliveries, "repeats": self.repeats}), Faults()
 
     def finish_job(self, state: str, answered_s: float) -> None:
         del self.jobs[1:]
         self.jobs[0].answered_s, self.jobs[0].body["state"] = answered_s, state
 
     def add_repeat(self, original_id: str, is_mayday: bool = True) -> None:
-        """Puts a repeat of the message original_id first in the inbox."""
+        """Puts a repeat of the message original_id first among the repeats."""
         self.messages["ab".index(original_id)].request["is_mayday"] = is_mayday
-        self.deliveries.insert(0, {"id": f"repeat-{len(self.deliveries)}", "digest": original_id, "from": {"address": "h0"}, "data": {"repeat_of": original_id}})
+        self.repeats.insert(0, {"id": f"repeat-{len(self.repeats)}", "digest": original_id, "from": {"address": "h0"}, "data": {"repeat_of": original_id}})
 
     def find_violated_rules(self) -> set[str]:
         evidence, exchanges = Evidence(), [*self.jobs, *self.messages, self.page]
@@ -71,7 +72,8 @@ VIOLATIONS = [
     ("P3-content", lambda r: r.deliveries[0].update(digest="other")),
     ("P3-content", lambda r: r.messages.append(Exchange("inbox", "Ana@h1", "inbox", status=200, body=r.page.body))),
     ("P3-content", lambda r: r.add_repeat("b", is_mayday=False)),
-    ("P3-content", lambda r: (r.add_repeat("b"), r.deliveries[0].update(digest="other"))),
+    ("P3-content", lambda r: (r.add_repeat("b"), r.repeats[0].update(digest="other"))),
+    ("P3-content", lambda r: (r.add_repeat("b"), r.deliveries.insert(0, r.repeats.pop()))),
     ("P3-no-duplicate", lambda r: (r.add_repeat("b"), r.add_repeat("b"))),
     ("P3-no-duplicate", lambda r: r.deliveries.append(r.deliveries[1])),
     ("P3-no-loss", lambda r: r.deliveries.pop()),

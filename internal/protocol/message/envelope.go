@@ -129,11 +129,13 @@ func decodeEnvelope(data []byte) (*envelope, error) {
 const (
 	contentIsUrgent = 1 << iota
 	contentHasPhones
+	contentIsRepeat
 )
 
 // appendContent appends the plaintext of a message, which is also its form on a handheld's disk.
 func appendContent(buffer wire.Buffer, content Content, sentAt time.Time) wire.Buffer {
-	flags := encodeFlag(content.Urgent, contentIsUrgent) | encodeFlag(content.SenderPhone != "" || len(content.RecipientPhones) > 0, contentHasPhones)
+	flags := encodeFlag(content.Urgent, contentIsUrgent) | encodeFlag(content.SenderPhone != "" || len(content.RecipientPhones) > 0, contentHasPhones) |
+		encodeFlag(content.IsRepeat, contentIsRepeat)
 	buffer = buffer.Int(sentAt.UnixMilli()).Byte(flags).Text(content.Channel).Text(content.ContentType).Bytes(content.Body)
 	if flags&contentHasPhones != 0 {
 		buffer = buffer.Text(content.SenderPhone).Size(len(content.RecipientPhones))
@@ -147,7 +149,7 @@ func appendContent(buffer wire.Buffer, content Content, sentAt time.Time) wire.B
 func readContent(reader *wire.Reader) (content Content, sentAt time.Time) {
 	sentAt = time.UnixMilli(reader.Int())
 	flags := reader.Byte()
-	content = Content{Urgent: flags&contentIsUrgent != 0, Channel: reader.Text(), ContentType: reader.Text(), Body: reader.Bytes()}
+	content = Content{Urgent: flags&contentIsUrgent != 0, IsRepeat: flags&contentIsRepeat != 0, Channel: reader.Text(), ContentType: reader.Text(), Body: reader.Bytes()}
 	if flags&contentHasPhones != 0 {
 		content.SenderPhone = reader.Text()
 		for count := reader.Size(); len(content.RecipientPhones) < count && reader.Err() == nil; {

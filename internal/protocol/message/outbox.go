@@ -121,7 +121,7 @@ func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func
 	added, operations := []*outgoing{m}, b.createMessage(m, recipients, deferred)
 	if len(lagging) > 0 {
 		repeat := &outgoing{Request: Request{Content: m.Content}, sentAt: m.sentAt}
-		repeat.Body, repeat.lane = m.BuildRepeatBody(m.id), repeatLanePrefix+m.SenderPhone
+		repeat.Body, repeat.lane, repeat.IsRepeat = m.BuildRepeatBody(m.id), repeatLanePrefix+m.SenderPhone, true
 		added, operations = append(added, repeat), append(operations, b.createMessage(repeat, lagging, nil)...)
 	}
 	b.store.Write(func(err error) {

@@ -92,7 +92,7 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	p := m.getSyncedProgress()
 	all, revokedCount := m.listAllRecipients(), p.revokedCount+len(revoked)
 	status := Status{
-		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: p.state, Drones: p.drones, Detail: m.detail, Audience: all, IsRepeat: m.isRepeat(),
+		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: p.state, Drones: p.drones, Detail: m.detail, Audience: all,
 		RecipientCount: len(all) - revokedCount, Undelivered: slices.Clone(waiting), Revoked: slices.Concat(p.revoked, revoked),
 	}
 	switch {
@@ -147,6 +147,7 @@ func decodeSent(record []byte) *outgoing {
 		return nil
 	}
 	m.progress = saved
+	m.IsRepeat = m.isRepeat() // format 3 has only the lane
 	return m
 }
 

@@ -11,7 +11,7 @@ import (
 
 // normalizeRequest checks the limits of request and returns it with sorted, distinct recipients.
 func normalizeRequest(request Request) (Request, error) {
-	request.Recipients = slices.Compact(slices.Sorted(slices.Values(request.Recipients)))
+	request.Recipients, request.IsRepeat = slices.Compact(slices.Sorted(slices.Values(request.Recipients))), false
 	maxBodyBytes := min(MaxBodyBytes, maxEnvelopeBytes-len(request.Recipients)*maxUnsealedSlotBytes)
 	if request.Channel == AllHands {
 		maxBodyBytes = MaxAllHandsBodyBytes

@@ -72,6 +72,8 @@ type Content struct {
 	SenderPhone string
 	// RecipientPhones restricts the message, on each handheld that it names, to these persons.
 	RecipientPhones []Phone
+	// IsRepeat marks the repeat of a message that its recipient also gets; see Request.BuildRepeatBody. Send ignores it.
+	IsRepeat bool
 }
 
 // Phone is a phone that is paired with a handheld or, with an empty Callsign, its owner.
@@ -128,7 +130,6 @@ type Status struct {
 	Revoked        []mesh.NodeID  // the recipients that were
 	Undelivered    []mesh.NodeID  // the recipients whose receipt has not arrived, ascending
 	Detail         string         // the cause of Rejected, or of the latest refusal by a drone
-	IsRepeat       bool           // see Request.BuildRepeatBody
 	RepeatState    State          // of this message's repeat while that is undelivered, and otherwise empty
 }
 

@@ -44,8 +44,16 @@ func readInbox(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	var ordered, repeats []message.Delivery
+	for _, delivery := range page.Deliveries {
+		if delivery.IsRepeat {
+			repeats = append(repeats, delivery)
+		} else {
+			ordered = append(ordered, delivery)
+		}
+	}
 	return e.writeJSON(http.StatusOK, client.InboxPage{
-		Deliveries: e.convertDeliveries(page.Deliveries, isInlined), NextCursor: page.NextCursor, ReadCursor: page.ReadCursor,
+		Deliveries: e.convertDeliveries(ordered, isInlined), Repeats: e.convertDeliveries(repeats, false), NextCursor: page.NextCursor, ReadCursor: page.ReadCursor,
 		HasMore: page.HasMore, HasGap: page.HasGap, HasDamage: page.HasDamage,
 	})
 }
@@ -69,13 +77,18 @@ func listDeliveries(e *exchange) error {
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
+	var repeats []message.Delivery
 	deliveries, hasMore, err := e.user.ListDeliveries(e.request.Context(), before, limit, func(delivery message.Delivery) bool {
-		return strings.HasPrefix(strings.ToLower(getContentType(delivery.Content)), prefix)
+		isSelected := strings.HasPrefix(strings.ToLower(getContentType(delivery.Content)), prefix)
+		if isSelected && delivery.IsRepeat {
+			repeats = append(repeats, delivery)
+		}
+		return isSelected && !delivery.IsRepeat
 	})
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries, isInlined), HasMore: hasMore})
+	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries, isInlined), Repeats: e.convertDeliveries(repeats, false), HasMore: hasMore})
 }
 
 // streamInbox sends the inbox as server-sent events whose IDs are cursors.
@@ -117,7 +130,11 @@ func (e *exchange) sendInboxPage(stream *httpserver.EventStream, page service.In
 		return stream.SendKeepAlive()
 	}
 	for _, delivery := range e.convertDeliveries(page.Deliveries, isInlined) {
-		if err := stream.Send(strconv.FormatUint(delivery.Cursor, 10), "message", delivery); err != nil {
+		event := "message"
+		if delivery.IsRepeat {
+			event = "repeat"
+		}
+		if err := stream.Send(strconv.FormatUint(delivery.Cursor, 10), event, delivery); err != nil {
 			return err
 		}
 	}
@@ -136,7 +153,7 @@ func (e *exchange) convertDeliveries(deliveries []message.Delivery, isInlined bo
 		return client.Delivery{
 			Cursor: delivery.Cursor, ID: delivery.ID.String(), From: convertContact(roster.GetSender(delivery)),
 			To: addressees, Channel: delivery.Channel, Content: convertContent(delivery.Content),
-			SentAt: delivery.SentAt.UTC(), ReceivedAt: delivery.ReceivedAt.UTC(),
+			SentAt: delivery.SentAt.UTC(), ReceivedAt: delivery.ReceivedAt.UTC(), IsRepeat: delivery.IsRepeat,
 		}
 	})
 	if isInlined {

@@ -177,15 +177,27 @@ func TestRecipientThatIsFarBehindAlsoGetsARepeatOfAMayday(t *testing.T) {
 	require.Len(t, sent, backlogCount+1)
 
 	f.SetCoverage(inprocess.Bravo1, true)
-	var bodies []string
-	for page := (client.InboxPage{}); len(bodies) < 2; {
-		page, err = f.Connect(inprocess.Bravo1).ReadInbox(ctx, client.InboxQuery{After: page.NextCursor, Wait: inprocess.Timeout})
+	recipient := f.Connect(inprocess.Bravo1)
+	var deliveries, repeats []client.Delivery
+	for page := (client.InboxPage{}); len(deliveries)+len(repeats) < backlogCount+2; {
+		page, err = recipient.ReadInbox(ctx, client.InboxQuery{After: page.NextCursor, Limit: 1, Wait: inprocess.Timeout})
 		require.NoError(t, err)
-		for _, delivery := range page.Deliveries {
-			if delivery.ContentType == client.ContentTypeMayday {
-				bodies = append(bodies, string(delivery.Data))
-			}
+		deliveries, repeats = append(deliveries, page.Deliveries...), append(repeats, page.Repeats...)
+	}
+	require.Len(t, repeats, 1)
+	require.Equal(t, `{"text":"help","repeat_of":"`+mayday.ID+`"}`, string(repeats[0].Data))
+	require.Equal(t, `{"text":"help"}`, string(deliveries[backlogCount].Data))
+	history, err := recipient.ListDeliveries(ctx, client.HistoryQuery{})
+	require.NoError(t, err)
+	require.Len(t, history, len(sent))
+	for index, expected := range sent { // newest first
+		require.Equal(t, []string{expected.ID, expected.ID}, []string{deliveries[backlogCount-index].ID, history[index].ID})
+	}
+	for delivery, err := range recipient.FollowInbox(ctx, 0) {
+		require.NoError(t, err)
+		if delivery.IsRepeat {
+			require.Equal(t, repeats[0], delivery)
+			break
 		}
 	}
-	require.ElementsMatch(t, []string{`{"text":"help"}`, `{"text":"help","repeat_of":"` + mayday.ID + `"}`}, bodies)
 }

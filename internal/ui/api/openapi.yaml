@@ -408,7 +408,8 @@ paths:
       summary: Stream the inbox as server-sent events
       description: >-
         Event "start" opens the stream. Each "message" event has a Delivery as its data and the cursor as
-        its ID. Event "gap" says that entries after the requested cursor are gone. A comment is sent after 15 s of silence.
+        its ID. Event "repeat" is the same for the repeat of a mayday, which a reader must show too.
+        Event "gap" says that entries after the requested cursor are gone. A comment is sent after 15 s of silence.
       parameters:
         - {$ref: "#/components/parameters/attachments"}
         - {$ref: "#/components/parameters/after"}
@@ -966,10 +967,12 @@ components:
             channel: {type: string}
             sent_at: {type: string, format: date-time}
             received_at: {type: string, format: date-time}
+            repeat: {type: boolean, description: It is the early copy of a mayday that waits behind its sender's other messages.}
     DeliveryList:
       type: object
-      required: [deliveries, more]
+      required: [deliveries, repeats, more]
       properties:
+        repeats: {type: array, items: {$ref: "#/components/schemas/Delivery"}, description: The repeats of maydays in this part of the inbox. They do not count against the limit.}
         more: {type: boolean, description: "The page ended at its limit or at 1 MiB of bodies, so more entries may follow."}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
     InboxAcknowledgement:
@@ -979,8 +982,9 @@ components:
         cursor: {type: integer, format: int64}
     InboxPage:
       type: object
-      required: [deliveries, next_cursor, read_cursor, more, gap, damaged]
+      required: [deliveries, repeats, next_cursor, read_cursor, more, gap, damaged]
       properties:
+        repeats: {type: array, items: {$ref: "#/components/schemas/Delivery"}, description: "The repeats of maydays whose originals follow in deliveries in their turn. A repeat ends a wait, and a reader must show it."}
         more: {type: boolean, description: "The page ended at its limit or at 1 MiB of bodies, so more entries may follow."}
         read_cursor: {type: integer, format: int64, description: The caller has acknowledged every entry up to this cursor.}
         damaged: {type: boolean, description: The gap is due to a disk fault.}

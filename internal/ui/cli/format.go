@@ -146,6 +146,9 @@ func formatDelivery(delivery client.Delivery) string {
 	if delivery.Urgent {
 		heading += " [URGENT]"
 	}
+	if delivery.IsRepeat {
+		heading += " [REPEAT]"
+	}
 	lines := splitLines(formatContent(delivery))
 	return formatBlock(heading+": "+lines[0], lines[1:])
 }

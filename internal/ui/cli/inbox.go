@@ -129,10 +129,10 @@ func (o *inboxOptions) printBacklog(command *cobra.Command, handheld *client.Han
 		if page.HasGap {
 			command.PrintErrln("warning:", page.GetGapError())
 		}
-		if query == o.query && len(page.Deliveries) == 0 && !o.isJSON && !o.shouldFollow {
+		if query == o.query && len(page.Deliveries)+len(page.Repeats) == 0 && !o.isJSON && !o.shouldFollow {
 			command.PrintErrln("No messages.")
 		}
-		for _, delivery := range page.Deliveries {
+		for _, delivery := range page.ListEntries() {
 			if err := o.printDelivery(command, handheld, output, delivery); err != nil {
 				return 0, err
 			}

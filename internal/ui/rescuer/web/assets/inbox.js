@@ -111,7 +111,7 @@ export async function followInbox(onReceived) {
     cursor = page.next_cursor;
     state.hasInboxGap ||= page.gap;
     lists.forEach((list) => list.append(page.deliveries));
-    if (isLoaded) consumeLists(page.deliveries);
+    if (isLoaded) consumeLists(page.deliveries.concat(page.repeats ?? []));
     if (isLoaded) lists.forEach((list) => list.trim());
     scheduleRender();
     if (!page.more) await sleep(POLL_PAUSE_MS);
