@@ -526,7 +526,7 @@ paths:
     post:
       operationId: requestCatchUp
       tags: [console]
-      summary: Ask every handheld for the open incidents
+      summary: Ask every handheld for the open incidents, and for the end of those that this post has
       parameters: [{name: Idempotency-Key, in: header, schema: {type: string}}]
       responses:
         "202": {description: The request is in the outbox. Incidents appear as the answers arrive.}
@@ -999,6 +999,7 @@ components:
         text: {type: string}
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, description: "`paired_handheld` if a phone without a fix gives its handheld's position."}
+        team_only: {type: boolean, description: "The message went to a team and to no command post. The handheld discards a client's value."}
         repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later or is far behind. The original may arrive after it."}
         after: {type: array, items: {type: string}, description: "The person's latest mayday or cancellation from each of the handheld's last eight earlier runs. The handheld sets after, repeat_of and sender_start, and discards a client's values."}
         sender_start: {$ref: "#/components/schemas/Position"}
@@ -1009,6 +1010,7 @@ components:
       properties:
         job_id: {type: string}
         withdrawn: {type: boolean, description: Cancels the earlier report of job_id. A phone can cancel only its own.}
+        team_only: {type: boolean, description: "The message went to a team and to no command post. The handheld discards a client's value."}
         repeat_of: {type: string, description: "The ID of the original message, in a resent copy. The handheld discards a client's value."}
         kind: {type: string}
         image_name: {type: string}
@@ -1053,6 +1055,7 @@ components:
         icon: {type: string}
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
         patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
+        team_only: {type: boolean, description: "The message went to a team and to no command post. The handheld discards a client's value."}
         version: {type: integer, format: int64, description: "Of the edits of one uid, the highest holds. The sending handheld sets it, and discards a client's value."}
     ConsolePoint:
       type: object
@@ -1086,6 +1089,7 @@ components:
         maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, after, all_hands, origin, sent_at and received_at."}
         end_states: {type: object, additionalProperties: {type: string}, description: "The end_state that a command post has announced, by message ID."}
         channel: {type: string, description: That of an urgent message.}
+        imported: {type: boolean, description: The urgent message came with a catch-up.}
         deleted_by: {type: string, description: The handheld that deleted a marker.}
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}

@@ -198,7 +198,7 @@ func (p *commandPost) SendMessage(_ context.Context, request message.Request) (m
 		}
 	}
 	if _, err := message.ParseID(request.Address); err != nil && p.stamper != nil {
-		sent.Body = p.stamper.StampBody(request.Content, p.roster.GetPhone(p.self, request.SenderPhone), nil, sent.SentAt)
+		sent.Body = p.stamper.StampBody(request, p.GetRoster(), p.roster.GetPhone(p.self, request.SenderPhone), nil, sent.SentAt)
 		if request.ContentType == client.ContentTypeMayday {
 			p.stamper.RecordMayday(request.SenderPhone, id)
 		}

@@ -334,3 +334,19 @@ func TestSameImageUnderAnotherNameRaisesNoProbability(t *testing.T) {
 		require.InDelta(t, 0.79, p.listIncidents("")[0].Probability, 0.001, fields)
 	}
 }
+
+func TestHandheldAnswersForAnAuthorWhoseRevocationOnlyThePostKnows(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
+		m.deliverAll()
+		contact := service.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true}
+		outdated := service.NewRoster(testOrigin, append(slices.Clone(m.contacts), contact))
+		for _, index := range []int{0, 1, 3, firstPost} {
+			m.revoke(index)
+		}
+		post := m.enrollPost(contact.Callsign)
+		m.nodes[2].laterRoster.Store(outdated)
+		m.deliverAll()
+		require.Equal(m.t, []string{"mayday h1 active new trapped"}, summarizeIncidents(post.listIncidents("")))
+	})
+}

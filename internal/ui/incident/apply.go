@@ -27,10 +27,13 @@ type input struct {
 	message.Delivery
 	audience Audience
 	origin   string // see NewOriginKey
+	// originalID is the ID of the message that this handheld has resent as this one. Otherwise it names no message.
+	originalID string
 }
 
 func (t *transaction) convertSent(sent message.Status) input {
 	converted := input{Delivery: message.Delivery{ID: sent.ID, Content: sent.Content, SentAt: sent.SentAt, ReceivedAt: sent.SentAt}, audience: t.getSentAudience(sent)}
+	converted.originalID = sent.Address
 	if suffix, isFound := strings.CutPrefix(sent.IdempotencyKey, originKeyPrefix); isFound {
 		_, converted.origin, _ = strings.Cut(suffix, "/")
 	}
@@ -64,7 +67,7 @@ func getApplier(content message.Content) applier {
 		return newJSONApplier((*transaction).applyCoverage)
 	case mediaType == contentTypeCatchUp:
 		return (*transaction).applyCatchUpRequest
-	case mediaType == contentTypeSnapshot:
+	case mediaType == contentTypeSnapshot, mediaType == contentTypeEndedSnapshot:
 		return (*transaction).applySnapshot
 	case content.Urgent && strings.HasPrefix(mediaType, "text/") && utf8.Valid(content.Body):
 		return (*transaction).applyUrgentText
@@ -164,15 +167,4 @@ func truncateMiddle(text string, limit int) string {
 		return text
 	}
 	return strings.ToValidUTF8(text[:limit/2]+"…"+text[len(text)-limit/2:], "")
-}
-
-func (t *transaction) applyUrgentText(cause input) error {
-	if cause.ID.Sender.ID == t.self.ID && t.isFromCommandPost(cause) {
-		return nil
-	}
-	record := t.newIncident(KindMessage, cause)
-	record.Text, record.Channel = string(cause.Body), cause.Channel
-	t.locateSender(record)
-	t.saveWithMessage(record, cause)
-	return nil
 }

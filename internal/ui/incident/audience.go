@@ -71,7 +71,7 @@ func (t *transaction) getReceivedAudience(delivery message.Delivery) Audience {
 	if readers := t.log.handheld.ListAddressees(delivery); readers != nil {
 		return t.newPrivateAudience(delivery.ID.Sender.ID, delivery.Content, readers)
 	}
-	return Audience{IsPrivate: t.self.IsCommandPost && isTeamText(delivery.Content, t.self)} // its sender answers a catch-up
+	return Audience{IsPrivate: t.self.IsCommandPost && isTeamText(delivery.Content, t.self) || service.IsTeamOnly(delivery.Content)} // its sender answers a catch-up
 }
 
 func (t *transaction) getSentAudience(sent message.Status) Audience {

@@ -54,6 +54,11 @@ func (i *Incident) getEndState() string {
 	return i.State
 }
 
+// isEndUnannounced reports whether the senders have ended the incident, and no command post has told its assignee.
+func (i *Incident) isEndUnannounced() bool {
+	return i.State != StateActive && i.Assignee != "" && i.Status != client.ResponseClosed && i.isBriefingOutdated()
+}
+
 // isBriefingOutdated reports whether the assignee does not know that the incident has ended or moved, lacks its
 // text, or knows it by messages that no longer stand for it.
 func (i *Incident) isBriefingOutdated() bool {

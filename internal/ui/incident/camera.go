@@ -17,8 +17,6 @@ import (
 const (
 	contentTypeAnnouncement = client.ContentTypeInternalPrefix + "camera"
 	announcementInterval    = time.Minute
-	// cameraRequestBody marks a repeated request, which must not cause another.
-	cameraRequestBody = "camera"
 )
 
 // recordCamera is called with the sender of each message.
@@ -34,8 +32,8 @@ func (l *Log) askCameras(ctx context.Context) error {
 		if isAsked || l.summary.CatchUpSequence == 0 {
 			continue
 		}
-		request := newCatchUpRequest(fmt.Sprint("incident/catch-up/", id, "/", l.summary.CatchUpSequence))
-		request.Channel, request.Recipients, request.Body = "", []mesh.NodeID{id}, []byte(cameraRequestBody)
+		request := newCatchUpRequest(l.summary.getRepeatedRequestBody(), []mesh.NodeID{id})
+		request.IdempotencyKey = fmt.Sprint("incident/catch-up/", id, "/", l.summary.CatchUpSequence)
 		_, err := l.handheld.SendMessage(ctx, request)
 		if err != nil && !errors.Is(err, message.ErrRecipientRevoked) {
 			return fmt.Errorf("ask %s for its open findings: %w", id, err)

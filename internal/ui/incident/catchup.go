@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -21,8 +22,12 @@ import (
 // command post answers with all that it has.
 const (
 	contentTypeCatchUp = client.ContentTypeInternalPrefix + "catch-up"
-	// revokedRequestPrefix and a handheld's ID form the body of a request for only that handheld's incidents.
-	revokedRequestPrefix = "revoked "
+	// The body of a request consists of words. A repeated one begins with repeatedRequestWord, and causes no other.
+	openRequestWord, repeatedRequestWord = "open", "camera"
+	// endedRequestWord also asks for the ended incidents, which a restored post may have as open.
+	endedRequestWord = "ended"
+	// revokedRequestWord precedes the IDs of handhelds, and asks only for their incidents.
+	revokedRequestWord = "revoked"
 
 	// snapshotInterval paces a large answer, so that it does not queue ahead of the handheld's other messages.
 	snapshotInterval = 100 * time.Millisecond
@@ -30,9 +35,15 @@ const (
 	sharedAnswerCount = 32
 )
 
-// RequestCatchUp asks every handheld for the open incidents. A repeated idempotencyKey asks nobody again.
+// RequestCatchUp asks every handheld for the open incidents, and for the end of those that this command post
+// has. A repeated idempotencyKey asks nobody again.
 func (l *Log) RequestCatchUp(ctx context.Context, idempotencyKey string) error {
-	request := newCatchUpRequest(idempotencyKey)
+	return l.sendCatchUpRequest(ctx, idempotencyKey, openRequestWord+" "+endedRequestWord)
+}
+
+func (l *Log) sendCatchUpRequest(ctx context.Context, idempotencyKey, body string) error {
+	request := newCatchUpRequest(body, nil)
+	request.IdempotencyKey = idempotencyKey
 	_, err := l.handheld.SendMessage(ctx, request)
 	if errors.Is(err, message.ErrInvalidRequest) { // there is no other handheld, but askCameras needs the request
 		request.Channel, request.Recipients = "", []mesh.NodeID{l.handheld.GetContact().ID}
@@ -41,13 +52,25 @@ func (l *Log) RequestCatchUp(ctx context.Context, idempotencyKey string) error {
 	return err
 }
 
-func newCatchUpRequest(idempotencyKey string) message.Request {
-	return message.Request{Content: message.Content{Channel: message.AllHands, ContentType: contentTypeCatchUp, Body: []byte("open")}, IdempotencyKey: idempotencyKey}
+// newCatchUpRequest addresses all hands if recipients is nil.
+func newCatchUpRequest(body string, recipients []mesh.NodeID) message.Request {
+	request := message.Request{Content: message.Content{ContentType: contentTypeCatchUp, Body: []byte(body)}, Recipients: recipients}
+	if recipients == nil {
+		request.Channel = message.AllHands
+	}
+	return request
 }
 
-// RequestFirstCatchUp is RequestCatchUp once for each disk. It retries until ctx ends, and never fails.
+func (s *summary) getRepeatedRequestBody() string {
+	if s.IsEndedAsked {
+		return repeatedRequestWord + " " + endedRequestWord
+	}
+	return repeatedRequestWord
+}
+
+// RequestFirstCatchUp asks for the open incidents once for each disk. It retries until ctx ends, and never fails.
 func (l *Log) RequestFirstCatchUp(ctx context.Context) error {
-	for ctx.Err() == nil && l.RequestCatchUp(ctx, "incident/first-catch-up") != nil {
+	for ctx.Err() == nil && l.sendCatchUpRequest(ctx, "incident/first-catch-up", openRequestWord) != nil {
 		realtime.Sleep(ctx, retryDelay)
 	}
 	return nil
@@ -57,16 +80,14 @@ func (t *transaction) applyCatchUpRequest(cause input) error {
 	if !t.isFromCommandPost(cause) {
 		return errors.New("a catch-up request needs a command post as its sender")
 	}
-	revoked, isPartial := strings.CutPrefix(string(cause.Body), revokedRequestPrefix)
+	words := strings.Split(string(cause.Body), " ")
 	t.log.updateSummary(func(s *summary) {
 		switch {
-		case cause.ID.Sender.ID != t.self.ID && isPartial:
-			s.CatchUpIDs = getUnion(s.CatchUpIDs, []string{fmt.Sprintf("%s %.20s", cause.ID, revoked)})
 		case cause.ID.Sender.ID != t.self.ID:
-			s.CatchUpIDs = getUnion(s.CatchUpIDs, []string{cause.ID.String()})
-		case string(cause.Body) != cameraRequestBody && !isPartial:
+			s.CatchUpIDs = getUnion(s.CatchUpIDs, []string{fmt.Sprintf("%s %.*s", cause.ID, message.MaxAllHandsBodyBytes, cause.Body)})
+		case words[0] == openRequestWord:
 			s.CatchUpSequence, s.HasLostMessages, s.lostRecordCount = cause.ID.Sequence, false, 0 // the answers replace what is lost
-			s.AskedIDs, t.log.askedRoster = nil, nil
+			s.IsEndedAsked, s.AskedIDs, s.AskedRevokedIDs, t.log.askedRoster = slices.Contains(words, endedRequestWord), nil, nil, nil
 			for id := range t.log.isCameraAsked {
 				t.log.isCameraAsked[id] = false
 			}
@@ -116,31 +137,39 @@ func (l *Log) answerCatchUps(ctx context.Context) {
 // answerCatchUp takes one of summary.CatchUpIDs. The cancellations go first, so that a restored post does
 // not take a person's next mayday for a part of a cancelled one.
 func (l *Log) answerCatchUp(ctx context.Context, request string) error {
-	idText, revokedText, isPartial := strings.Cut(request, " ")
-	requestID, _ := message.ParseID(idText)     // applyCatchUpRequest formatted it
-	revoked, _ := mesh.ParseNodeID(revokedText) // an invalid ID names no author
+	words := strings.Split(request, " ")
+	requestID, _ := message.ParseID(words[0]) // applyCatchUpRequest formatted it
+	isPartial, includesEnded := slices.Contains(words, revokedRequestWord), slices.Contains(words, endedRequestWord)
+	var revokedIDs []mesh.NodeID
+	for _, word := range words[1:] {
+		if id, err := mesh.ParseNodeID(word); err == nil {
+			revokedIDs = append(revokedIDs, id)
+		}
+	}
 	roster, self, post := l.handheld.GetRoster(), l.handheld.GetContact(), requestID.Sender.ID
 	entries := l.filterEntries(func(e *entry) bool {
 		isAuthorAbsent := e.author == post || roster.GetContact(e.author).IsRevoked || isPartial
 		switch {
-		case isPartial && !e.hasAuthor(revoked):
+		case isPartial && !e.hasAuthor(revokedIDs):
 			return false
 		case e.kind == KindReference:
 			return e.hasCancellations() && (e.isOwn || self.IsCommandPost)
+		case !e.isOpen(): // the cancellations end a mayday
+			return (e.isOwn || self.IsCommandPost) && (e.isEndUnannounced || includesEnded && (e.kind != KindMayday || e.state == StateActive))
 		}
-		return e.isOpen() && (e.isOwn || self.IsCommandPost || isAuthorAbsent)
+		return e.isOwn || self.IsCommandPost || isAuthorAbsent
 	})
 	getOrder := func(e *entry) int {
-		return slices.Index([]bool{e.kind == KindReference, e.kind == KindMayday, true}, true)
+		return slices.Index([]bool{e.kind == KindReference, e.kind == KindMayday, e.isOpen(), true}, true)
 	}
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(getOrder(a)-getOrder(b), compareByChange(b, a)) })
 	digest := fnv.New32a()
-	digest.Write(fmt.Append(nil, idText, self.ID))
+	digest.Write(fmt.Append(nil, words[0], self.ID))
 	isSelected := int(digest.Sum32()>>1)%max(1, len(roster.Contacts)) < sharedAnswerCount
 	for chunk := range slices.Chunk(entries, readChunkLength) {
 		records, err := l.readEntries(ctx, chunk)
 		if err == nil {
-			err = l.sendSnapshot(ctx, post, slices.DeleteFunc(records, func(record *Incident) bool {
+			err = l.sendAnswer(ctx, post, slices.DeleteFunc(records, func(record *Incident) bool {
 				isAllHands, isForeign := record.IsAllHands || record.Channel == message.AllHands, record.SenderID != self.ID && !self.IsCommandPost
 				isLeftToOthers := isForeign && isAllHands && (record.Kind == KindMarker || record.Kind == KindMessage) && !isSelected
 				// A recipient cannot tell whether another text also went to the command posts.
@@ -154,11 +183,27 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 	return nil
 }
 
+// sendAnswer sends the ended ones of records first, so that a restored post adds no open message to them.
+func (l *Log) sendAnswer(ctx context.Context, post mesh.NodeID, records []*Incident) error {
+	var ended, others []*Incident
+	for _, record := range records {
+		if record.IsOpen() || record.Kind == KindReference || record.isEndUnannounced() {
+			others = append(others, record)
+		} else {
+			ended = append(ended, record)
+		}
+	}
+	if err := l.sendSnapshot(ctx, post, contentTypeEndedSnapshot, ended); err != nil {
+		return err
+	}
+	return l.sendSnapshot(ctx, post, contentTypeSnapshot, others)
+}
+
 // sendSnapshot sends records in as many messages as they need, and waits while the outbox is full.
-func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, records []*Incident) error {
+func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, contentType string, records []*Incident) error {
 	bodies, err := encodeSnapshots(records)
 	for delay := snapshotInterval; err == nil && len(bodies) > 0 && realtime.Sleep(ctx, delay); {
-		_, err = l.handheld.SendMessage(ctx, message.Request{Content: message.Content{ContentType: contentTypeSnapshot, Body: bodies[0]}, Recipients: []mesh.NodeID{post}})
+		_, err = l.handheld.SendMessage(ctx, message.Request{Content: message.Content{ContentType: contentType, Body: bodies[0]}, Recipients: []mesh.NodeID{post}})
 		if errors.Is(err, message.ErrOutboxFull) {
 			delay, err = retryDelay, nil
 		} else {
@@ -168,40 +213,61 @@ func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, records []*Inc
 	return cmp.Or(err, ctx.Err())
 }
 
-// askNewMembers repeats the latest catch-up request to the handhelds that this command post did not know at the
-// time. If a handheld is revoked before it has answered, the others are asked for its incidents.
-func (l *Log) askNewMembers(ctx context.Context) error {
+// completeCatchUp extends the latest catch-up request of this command post after a change of the roster.
+func (l *Log) completeCatchUp(ctx context.Context) error {
 	t := l.beginTransaction(ctx)
 	if l.summary.CatchUpSequence == 0 || l.askedRoster == t.roster {
 		return nil
 	}
-	page, _, err := l.handheld.ListAllMessages(ctx, message.ID{Sender: mesh.Peer{ID: t.self.ID}, Sequence: l.summary.CatchUpSequence + 1}.String(), 1)
+	err := t.askNewMembers()
+	revokedIDs := slices.DeleteFunc(t.roster.ListRevoked(), func(id mesh.NodeID) bool { return slices.Contains(l.summary.AskedRevokedIDs, id) })
+	if err == nil && len(revokedIDs) > 0 && len(t.roster.Contacts) > 1 {
+		if err = t.askForRevoked(revokedIDs, nil); err == nil {
+			l.updateSummary(func(s *summary) { s.AskedRevokedIDs = slices.Concat(s.AskedRevokedIDs, revokedIDs) })
+			l.requestSummaryWrite()
+		}
+	}
+	if err != nil && !errors.Is(err, message.ErrRevoked) {
+		return err
+	}
+	l.askedRoster = t.roster
+	return nil
+}
+
+// askNewMembers repeats the latest catch-up request to the handhelds that this command post did not know at the time.
+func (t *transaction) askNewMembers() error {
+	l := t.log
+	page, _, err := l.handheld.ListAllMessages(t.ctx, message.ID{Sender: mesh.Peer{ID: t.self.ID}, Sequence: l.summary.CatchUpSequence + 1}.String(), 1)
 	request := getLast(page)
 	if err != nil {
 		return fmt.Errorf("read the catch-up request: %w", err)
 	}
 	if request.ID.Sequence != l.summary.CatchUpSequence { // the outbox has deleted it
-		l.askedRoster = t.roster
 		return nil
 	}
-	name := fmt.Sprint("catch-up/", request.ID.Sequence)
 	for recipients := range slices.Chunk(listOtherMembers(t.roster, slices.Concat(request.Audience, l.summary.AskedIDs, []mesh.NodeID{t.self.ID})), maxRecipientCount) {
-		repeated := message.Request{Content: message.Content{ContentType: contentTypeCatchUp, Body: []byte(cameraRequestBody)}, Recipients: recipients}
-		if err := t.sendAutomatic(repeated, name); err != nil && !errors.Is(err, message.ErrRevoked) {
+		err = t.sendAutomatic(newCatchUpRequest(l.summary.getRepeatedRequestBody(), recipients), fmt.Sprint("catch-up/", request.ID.Sequence))
+		if err = errors.Join(err, t.askForRevoked(l.summary.AskedRevokedIDs, recipients)); err != nil {
 			return fmt.Errorf("ask %v for their open incidents: %w", recipients, err)
 		}
 		l.updateSummary(func(s *summary) { s.AskedIDs = slices.Concat(s.AskedIDs, recipients) })
 		l.requestSummaryWrite()
 	}
-	for _, id := range slices.Concat(request.Undelivered, request.Revoked) {
-		if !t.roster.GetContact(id).IsRevoked || len(t.roster.Contacts) < 2 {
-			continue
+	return nil
+}
+
+// askForRevoked asks recipients, or else all hands, for the open incidents of revoked handhelds. No state of the
+// first request shows that such a handheld has answered it, and the others may not yet know of the revocation.
+func (t *transaction) askForRevoked(revokedIDs, recipients []mesh.NodeID) error {
+	for chunk := range slices.Chunk(revokedIDs, maxRecipientCount) {
+		words := []string{revokedRequestWord}
+		for _, id := range chunk {
+			words = append(words, id.String())
 		}
-		partial := message.Request{Content: message.Content{Channel: message.AllHands, ContentType: contentTypeCatchUp, Body: fmt.Append(nil, revokedRequestPrefix, id)}}
-		if err := t.sendAutomatic(partial, fmt.Sprint(name, "/", id)); err != nil && !errors.Is(err, message.ErrRevoked) {
-			return fmt.Errorf("ask for the open incidents of %s: %w", id, err)
+		request := newCatchUpRequest(strings.Join(words, " "), recipients)
+		if err := t.sendAutomatic(request, fmt.Sprintf("catch-up/%d/%.8x", t.log.summary.CatchUpSequence, sha256.Sum256(request.Body))); err != nil {
+			return fmt.Errorf("ask for the open incidents of %v: %w", chunk, err)
 		}
 	}
-	l.askedRoster = t.roster
 	return nil
 }

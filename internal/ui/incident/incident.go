@@ -87,7 +87,8 @@ type Incident struct {
 	Actions        []Action         `json:"actions,omitempty"`     // the deciding one is last; see summarizeActions
 	MessageIDs     []string         `json:"message_ids,omitempty"` // oldest first; one for each of Sightings or Maydays
 	IsAllHands     bool             `json:"all_hands,omitempty"`
-	Channel        string           `json:"channel,omitempty"` // of an urgent message
+	Channel        string           `json:"channel,omitempty"`  // of an urgent message
+	IsImported     bool             `json:"imported,omitempty"` // the urgent message came in a snapshot
 	// EndStates holds the client.Response.EndState that a command post has announced, by message ID.
 	EndStates map[string]string `json:"end_states,omitempty"`
 	Audience

@@ -16,32 +16,33 @@ import (
 // entry is the part of an incident that stays in memory, so that a query reads only its results from disk.
 // It is immutable.
 type entry struct {
-	id, kind, state string
-	status          client.ResponseStatus
-	verdict         client.Verdict
-	address         string
-	assigneeAddress string
-	batchID         string // see Incident.getBatchID
-	text            string // folded, for searches
-	at              *Point
-	probability     float64
-	order           float64 // getRank if it is open, and otherwise -1
-	readers         []string
-	answered        []string // see Incident.listAnswered
-	keys            []string // see Incident.listKeys
-	groupKeys       []string // see Incident.listGroupKeys
-	assignees       []string // see Incident.listAssignees
-	actionID        string   // of the deciding action, if the incident has a Briefing
-	markerVersion   int64
-	author          mesh.NodeID
-	hasEndState     bool // see Briefing.EndState
-	people          []groundPoint
-	revision        uint64
-	cursor          uint64
-	sizeBytes       int64  // an estimate of the record's
-	changeNumber    uint64 // the index's changeCount at the entry's creation
-	isFull          bool   // it takes no further sighting
-	isOwn           bool   // this handheld sent one of its messages
+	id, kind, state  string
+	status           client.ResponseStatus
+	verdict          client.Verdict
+	address          string
+	assigneeAddress  string
+	batchID          string // see Incident.getBatchID
+	text             string // folded, for searches
+	at               *Point
+	probability      float64
+	order            float64 // getRank if it is open, and otherwise -1
+	readers          []string
+	answered         []string // see Incident.listAnswered
+	keys             []string // see Incident.listKeys
+	groupKeys        []string // see Incident.listGroupKeys
+	assignees        []string // see Incident.listAssignees
+	actionID         string   // of the deciding action, if the incident has a Briefing
+	markerVersion    int64
+	author           mesh.NodeID
+	hasEndState      bool // see Briefing.EndState
+	isEndUnannounced bool
+	people           []groundPoint
+	revision         uint64
+	cursor           uint64
+	sizeBytes        int64  // an estimate of the record's
+	changeNumber     uint64 // the index's changeCount at the entry's creation
+	isFull           bool   // it takes no further sighting
+	isOwn            bool   // this handheld sent one of its messages
 }
 
 func (e *entry) isOpen() bool { return e.state == StateActive && e.status != client.ResponseClosed }
@@ -84,10 +85,11 @@ func getJobKey(address, jobID string) string { return fmt.Sprintf("job/%s/%.200s
 // getAnyPhoneAddress stands for all phones of handheld in a job key.
 func getAnyPhoneAddress(handheld mesh.NodeID) string { return "@" + handheld.String() }
 
-// hasAuthor reports whether handheld sent the incident, or one of its sightings.
-func (e *entry) hasAuthor(handheld mesh.NodeID) bool {
-	return e.author == handheld || slices.ContainsFunc(e.groupKeys, func(key string) bool {
-		return strings.HasPrefix(key, getJobKey(handheld.String(), "")) || strings.HasPrefix(key, getJobKey(getAnyPhoneAddress(handheld), ""))
+// hasAuthor reports whether one of handhelds sent the incident, or one of its sightings.
+func (e *entry) hasAuthor(handhelds []mesh.NodeID) bool {
+	return slices.Contains(handhelds, e.author) || e.kind == KindSurvivor && slices.ContainsFunc(e.groupKeys, func(jobKey string) bool {
+		id, err := mesh.ParseNodeID(strings.TrimPrefix(strings.SplitN(jobKey, "/", 3)[1], "@"))
+		return err == nil && slices.Contains(handhelds, id)
 	})
 }
 
@@ -101,13 +103,16 @@ func (i *Incident) listKeys() (keys []string) {
 	return keys
 }
 
-// listGroupKeys returns the names by which a cancellation or a withdrawal finds the incident and others.
+// listGroupKeys returns the names by which a cancellation, a withdrawal or a copy finds the incident and others.
 func (i *Incident) listGroupKeys() (keys []string) {
 	for _, seen := range i.Sightings {
 		keys = getUnion(keys, seen.listJobKeys())
 	}
 	if i.Kind == KindMayday {
 		keys = append(keys, getMaydayKey(i.Address))
+	}
+	if i.Kind == KindMessage && i.IsOpen() && len(i.MessageIDs) == 1 {
+		keys = append(keys, getTextKey(i.Address, i.Text, i.IsImported))
 	}
 	return keys
 }
@@ -127,7 +132,7 @@ func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 		assigneeAddress: record.AssigneeAddress, batchID: record.getBatchID(), at: record.At, probability: record.Probability, readers: record.Readers,
 		answered: record.listAnswered(), keys: record.listKeys(), revision: record.Revision, cursor: record.Cursor,
 		isFull: len(record.Sightings) >= maxIncidentMessages, isOwn: record.SenderID == self, sizeBytes: record.estimateBytes(),
-		groupKeys: record.listGroupKeys(), assignees: record.listAssignees(), author: record.SenderID,
+		groupKeys: record.listGroupKeys(), assignees: record.listAssignees(), author: record.SenderID, isEndUnannounced: record.isEndUnannounced(),
 	}
 	if record.Briefing != nil {
 		added.actionID, added.hasEndState = getLast(record.Actions).MessageID, record.Briefing.EndState != ""

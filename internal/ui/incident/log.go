@@ -164,7 +164,7 @@ func (l *Log) followMessages(ctx context.Context) {
 		case id := <-l.unreadableIDs:
 			l.beginTransaction(ctx).getIncident(id) // records the loss
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx), l.askCameras(ctx), l.askNewMembers(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx), l.askCameras(ctx), l.completeCatchUp(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}

@@ -235,18 +235,31 @@ func (i *Incident) insertMayday(added MaydayMessage) {
 		index = successor
 	}
 	i.Maydays = slices.Insert(i.Maydays, index, added)
-	if len(i.Maydays) > maxIncidentMessages { // the first identifies the incident to an assignee
-		removed, next := i.Maydays[1], &i.Maydays[2]
-		if removed.IsAllHands == i.Maydays[0].IsAllHands {
-			i.Maydays[0].Text = truncateMiddle(joinTexts(i.Maydays[:2]), message.MaxBodyBytes)
-		}
-		if next.Position == nil && removed.Position != nil && removed.PositionSource == "" {
-			next.Position, next.PositionSource = removed.Position, PositionSourceLastKnown
-		}
-		i.Maydays = slices.Delete(i.Maydays, 1, 2)
+	if len(i.Maydays) > maxIncidentMessages {
+		i.removeMiddleMayday()
 	}
 	for index := 1; index < len(i.Maydays)-1 && countTextBytes(i.Maydays) > maxMaydayTextBytes; index++ {
 		i.Maydays[index].Text = truncateMiddle(i.Maydays[index].Text, maxAnswerBytes)
+	}
+}
+
+// removeMiddleMayday moves the text of one mayday to the first of the same channel and source. The first and the
+// latest of each stay: one identifies the incident to an assignee, and a gateway needs the other.
+func (i *Incident) removeMiddleMayday() {
+	for index, removed := range i.Maydays {
+		isSimilar := func(other MaydayMessage) bool {
+			return other.IsAllHands == removed.IsAllHands && (other.Origin == "") == (removed.Origin == "")
+		}
+		first := slices.IndexFunc(i.Maydays[:index], isSimilar)
+		if first < 0 || !slices.ContainsFunc(i.Maydays[index+1:], isSimilar) {
+			continue
+		}
+		i.Maydays[first].Text = truncateMiddle(joinTexts([]MaydayMessage{i.Maydays[first], removed}), message.MaxBodyBytes)
+		if next := &i.Maydays[index+1]; next.Position == nil && removed.Position != nil && removed.PositionSource != client.PositionSourcePairedHandheld {
+			next.Position, next.PositionSource = removed.Position, PositionSourceLastKnown
+		}
+		i.Maydays = slices.Delete(i.Maydays, index, index+1)
+		return
 	}
 }
 

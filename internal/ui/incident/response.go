@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -162,6 +163,9 @@ func listResponseRecipients(roster *service.Roster, records []*Incident, assigne
 		}
 		for _, taken := range record.Actions {
 			addresses[taken.AssigneeAddress] = true
+			if team, isTeam := strings.CutPrefix(taken.AssigneeAddress, client.AddressTeamPrefix); isTeam { // a member may return
+				recipients = append(recipients, roster.ListFormerMembers(team)...)
+			}
 		}
 	}
 	for sender := range senders {
@@ -197,7 +201,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	switch {
 	case len(records) == 1 && first.IsAllHands:
 		request.Channel, request.IncludesSender = message.AllHands, true
-	case response.IsUpdate && first.hasPrivateText():
+	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive:
 		request, response.Subject = addressAssignee(roster, self, response.AssigneeAddress), first.formatSubject(first.Text)
 	default:
 		request.Recipients = slices.Compact(slices.Sorted(slices.Values(append(listResponseRecipients(roster, records, response.AssigneeAddress), self))))

@@ -19,7 +19,9 @@ import (
 // its original identity, through the ordinary applier, so a snapshot may arrive at any time and repeatedly.
 const (
 	contentTypeSnapshot = client.ContentTypeInternalPrefix + "incidents+gzip" // a JSON array of Incident
-	maxSnapshotBytes    = 16 << 20                                            // after decompression
+	// contentTypeEndedSnapshot has ended incidents, of which the recipient takes only those that it knows.
+	contentTypeEndedSnapshot = client.ContentTypeInternalPrefix + "ended-incidents+gzip"
+	maxSnapshotBytes         = 16 << 20 // after decompression
 )
 
 // encodeSnapshots returns as many message bodies as records need.
@@ -85,6 +87,9 @@ func (t *transaction) applySnapshot(cause input) error {
 		return err
 	}
 	for _, record := range slices.DeleteFunc(records, isNil) {
+		if cause.ContentType == contentTypeEndedSnapshot && !t.hasKey(record.ID) && !slices.ContainsFunc(record.MessageIDs, t.hasKey) {
+			continue
+		}
 		if _, encodeErr := json.Marshal(record); encodeErr != nil { // see getValidTime
 			err = encodeErr
 		} else if t.self.IsCommandPost || record.Kind == KindMayday || record.Kind == KindReference {
@@ -139,13 +144,16 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 	record.deriveMessageFields()
 	if record.Kind == KindMarker {
 		cause, level := t.rebuildMessage(snapshot, message.ID{Sender: mesh.Peer{ID: record.SenderID}, Sequence: 1}.String(), record.Sender, record.SentAt, record.IsAllHands)
-		if level != trustNone && record.IsOpen() {
+		if level == trustFull || level == trustOpen && record.IsOpen() {
 			t.applyMarker(cause, *record.GetMarker())
 		}
 		return
 	}
 	for _, mayday := range record.Maydays {
 		cause, level := t.rebuildMessage(snapshot, mayday.ID, record.Sender, mayday.SentAt, mayday.IsAllHands)
+		if record.Kind == KindMayday && record.State != StateActive && !slices.ContainsFunc(t.getReference(getMaydayKey(record.Address)).Maydays, mayday.precedes) {
+			continue // without its cancellation it would count as open
+		}
 		if isCancel := record.Kind == KindReference; level == trustFull || level == trustOpen && !isCancel {
 			t.applyMayday(cause, client.Mayday{
 				Cancel: isCancel, Text: mayday.Text, Position: mayday.Position, PositionSource: mayday.PositionSource, After: mayday.After, SenderStart: mayday.SenderStart,
@@ -169,7 +177,8 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 			t.addSighting(cause, valid)
 		case record.Kind == KindMessage && (level == trustFull || record.Channel == message.AllHands):
 			cause.Body, cause.Channel = []byte(record.Text), record.Channel
-			_ = t.applyUrgentText(cause) // it accepts any text
+			cause.originalID = record.MessageIDs[0]
+			t.addUrgentText(cause, index == 0)
 		}
 		if t.hasKey(messageID) || record.Kind == KindReference {
 			levels[messageID] = level

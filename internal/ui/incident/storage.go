@@ -38,9 +38,12 @@ type summary struct {
 	Cursor          uint64   `json:"cursor"`          // of the last inbox entry that was applied
 	OutboxSequence  uint64   `json:"outbox_sequence"` // of the last sent message that was applied
 	Revision        uint64   `json:"revision"`
-	CatchUpIDs      []string `json:"catch_up_ids,omitempty"`      // the unanswered requests: a message ID, then any revoked author
+	CatchUpIDs      []string `json:"catch_up_ids,omitempty"`      // the unanswered requests: a message ID, a space and the body
 	CatchUpSequence uint64   `json:"catch_up_sequence,omitempty"` // of this command post's latest request to all hands
-	// AskedIDs lists the handhelds outside that request's audience that have been asked since.
+	IsEndedAsked    bool     `json:"ended_asked,omitempty"`       // that request has endedRequestWord
+	// AskedIDs lists the handhelds outside that request's audience that have been asked since, and AskedRevokedIDs
+	// the revoked ones for whose incidents all hands have been asked.
+	AskedRevokedIDs []mesh.NodeID `json:"asked_revoked_ids,omitempty"`
 	AskedIDs        []mesh.NodeID `json:"asked_ids,omitempty"`
 	Format          int           `json:"format,omitempty"` // of the records; absent up to format 3
 	HasLostMessages bool          `json:"has_lost_messages,omitempty"`

@@ -195,7 +195,9 @@ func (s *Service) refreshRoster() {
 			}
 		}
 		s.bulletinCount = bulletinCount
-		s.storeRoster(NewRoster(s.config.Origin, contacts))
+		roster := NewRoster(s.config.Origin, contacts)
+		roster.teamHistory = keyring.ListTeamHistory()
+		s.storeRoster(roster)
 	} else if phoneChangeCount != s.phoneChangeCount {
 		s.refreshPhones()
 	}

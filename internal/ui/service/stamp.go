@@ -25,9 +25,9 @@ const (
 
 // stampedFields lists, by content type, the JSON fields that only the sending handheld may set.
 var stampedFields = map[string][]string{
-	client.ContentTypeMayday:   {"after", "sender_start", "repeat_of"},
-	client.ContentTypeSurvivor: {"repeat_of"},
-	client.ContentTypeMarker:   {"version"},
+	client.ContentTypeMayday:   {"after", "sender_start", "repeat_of", "team_only"},
+	client.ContentTypeSurvivor: {"repeat_of", "team_only"},
+	client.ContentTypeMarker:   {"version", "team_only"},
 }
 
 // History is what the incident log knows of earlier messages. Its methods do not wait for the loop.
@@ -47,9 +47,12 @@ type Stamper struct {
 	lastVersion    int64
 }
 
-// StampBody returns the body of a new message of sender, who was last reported at position.
-func (s *Stamper) StampBody(content message.Content, sender Contact, position *client.Position, now time.Time) []byte {
-	fields := map[string]any{}
+// StampBody returns the body of a new request of sender, who was last reported at position.
+func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Contact, position *client.Position, now time.Time) []byte {
+	content, fields := request.Content, map[string]any{}
+	if hasTeamChannel(content) && !slices.ContainsFunc(request.Recipients, func(id mesh.NodeID) bool { return roster.GetContact(id).IsCommandPost }) && !sender.IsCommandPost {
+		fields["team_only"] = true
+	}
 	var mayday client.Mayday
 	var marker client.Marker
 	switch {
@@ -72,6 +75,18 @@ func (s *Stamper) StampBody(content message.Content, sender Contact, position *c
 		fields["version"] = s.lastVersion
 	}
 	return setFields(content.Body, stampedFields[content.ContentType], fields)
+}
+
+func hasTeamChannel(content message.Content) bool {
+	return content.Channel != "" && content.Channel != message.AllHands
+}
+
+// IsTeamOnly reports whether a mayday, report or marker went to a team and to no command post. Its envelope does not show that.
+func IsTeamOnly(content message.Content) bool {
+	var body struct {
+		IsTeamOnly bool `json:"team_only"`
+	}
+	return hasTeamChannel(content) && stampedFields[content.ContentType] != nil && json.Unmarshal(content.Body, &body) == nil && body.IsTeamOnly
 }
 
 // RecordMayday is called with each new mayday or cancellation of phone.
@@ -191,7 +206,7 @@ func (o *Outbox) sendStamped(request message.Request) (message.Status, error) {
 	}
 	phone := request.SenderPhone
 	sender, now := o.handheld.GetRoster().GetPhone(o.member.ID, phone), o.member.Environment.Clock.WallTime()
-	status, err := o.sendWithBody(request, o.stamper.StampBody(request.Content, sender, o.handheld.Positions.getReportedPosition(phone), now))
+	status, err := o.sendWithBody(request, o.stamper.StampBody(request, o.handheld.GetRoster(), sender, o.handheld.Positions.getReportedPosition(phone), now))
 	if errors.Is(err, message.ErrInvalidRequest) { // the added fields may have exceeded the body's limit
 		status, err = o.sendWithBody(request, setFields(request.Body, stampedFields[request.ContentType], nil))
 	}

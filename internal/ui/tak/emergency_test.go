@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
@@ -64,6 +66,28 @@ func TestCancellationLeavesTheMaydayOfThePageOpen(t *testing.T) {
 	}
 }
 
+func TestMaydayOfThePageOutlastsAnyNumberOfAlertUpdates(t *testing.T) {
+	for _, pageIndex := range []int{0, 1} {
+		t.Run(fmt.Sprint(pageIndex), func(t *testing.T) {
+			swarm, first, _ := startPair(t)
+			content, err := client.NewContent(client.Mayday{Text: "trapped"})
+			require.NoError(t, err)
+			for index := range 56 {
+				if index == pageIndex {
+					_, err = swarm.Connect(inprocess.Alpha1).SendMessage(t.Context(), client.MessageRequest{To: []string{client.AddressAllHands}, Content: content})
+					require.NoError(t, err)
+				}
+				first.sendEvent("fence", typeGeofenceAlert, fmt.Sprintf(`<emergency type="Geo-fence Breached"/><remarks>%d</remarks>`, index))
+				first.awaitPong()
+			}
+			first.sendEvent("fence", typeEmergencyCancel, cancellationDetail)
+			open := listOwnMaydays(t, swarm, first)
+			require.Len(t, open, 1)
+			require.Equal(t, "trapped", open[0].LatestText)
+		})
+	}
+}
+
 func TestAlertFollowsTheIncidentLog(t *testing.T) {
 	swarm, first, _ := startPair(t)
 	first.sendEvent("first-9-1-1", typeEmergency, alertDetail)
@@ -85,6 +109,60 @@ func TestAlertFollowsTheIncidentLog(t *testing.T) {
 	first.sendEvent("other-9-1-1", typeEmergency, alertDetail)
 	first.sendEvent("other-9-1-1", typeEmergencyCancel, cancellationDetail)
 	require.Empty(t, listOwnMaydays(t, swarm, first), "the closed alert does not return")
+}
+
+func TestDeviceThatReconnectsIsToldOfTheEndOfThePagesMayday(t *testing.T) {
+	swarm, first, _ := startPair(t)
+	content, err := client.NewContent(client.Mayday{Text: "trapped"})
+	require.NoError(t, err)
+	_, err = swarm.Connect(inprocess.Alpha1).SendMessage(t.Context(), client.MessageRequest{To: []string{client.AddressAllHands}, Content: content})
+	require.NoError(t, err)
+	uid := first.expectEvent(typeEmergency).UID
+	first.sendEvent("first-9-1-1", typeEmergency, alertDetail)
+	open := listOwnMaydays(t, swarm, first)
+	first = connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
+	sendContent(t, swarm, inprocess.Alpha1, client.Content{Text: "barrier"})
+	first.expectEvent(typeChat)
+	closeMayday(t, swarm, open[0])
+	require.ElementsMatch(t, []string{uid, "first-9-1-1"}, []string{first.expectEvent(typeEmergencyCancel).UID, first.expectEvent(typeEmergencyCancel).UID})
+}
+
+func TestEditThatRevertsAnotherDevicesEditIsRelayed(t *testing.T) {
+	_, first, second := startPair(t)
+	for _, text := range []string{"unsafe", "safe", "unsafe"} {
+		first.sendEvent("bridge", typeSpotMarker, "<remarks>"+text+"</remarks>")
+		require.Equal(t, text, second.expectEvent(typeSpotMarker).Detail.Remarks.value.Text)
+		first, second = second, first
+	}
+}
+
+// observedStore calls onWrite with each operation, and with whether its writer waits for the sync.
+type observedStore struct {
+	store.Store
+	onWrite func(operation store.Operation, isSynced bool)
+}
+
+func (s observedStore) Write(done func(error), operations ...store.Operation) {
+	for _, operation := range operations {
+		s.onWrite(operation, done != nil)
+	}
+	s.Store.Write(done, operations...)
+}
+
+func TestSurvivorMarkerIsRememberedWithASyncBeforeItIsSent(t *testing.T) {
+	t.Parallel()
+	var syncedUIDs atomic.Value
+	swarm := inprocess.Start(t, inprocess.Options{WrapStore: func(inner store.Store) store.Store {
+		return observedStore{inner, func(operation store.Operation, isSynced bool) {
+			if isSynced && strings.HasSuffix(operation.Key, findingStateName) {
+				syncedUIDs.Store(string(operation.Value))
+			}
+		}}
+	}})
+	d := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
+	sendPayload(t, swarm, newFinding("j", "", 0, 0.9))
+	uid := d.expectEvent(typeSpotMarker).UID
+	require.Contains(t, fmt.Sprint(syncedUIDs.Load()), uid)
 }
 
 func TestAlertOfTheThirdFormatCanBeCancelled(t *testing.T) {

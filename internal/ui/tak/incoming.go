@@ -201,13 +201,21 @@ func (s *session) relayMarker(ctx context.Context, received *event) (err error) 
 	return s.relayIfChanged(marker, request)
 }
 
-// relayIfChanged sends marker unless the same was sent within repeatInterval. A repetition has a later stale time,
-// which is no change as long as the earlier one outlasts the next relayed repetition.
 func (s *session) relayIfChanged(marker client.Marker, request message.Request) error {
 	content, err := client.NewContent(marker)
-	if err != nil {
+	if err != nil || !s.recordRelayed(marker, request) {
 		return err
 	}
+	request.ContentType, request.Body, request.IdempotencyKey = content.ContentType, content.Data, incident.NewOriginKey(s.getDeviceID())
+	s.postMessage(request, "")
+	return nil
+}
+
+// recordRelayed returns false if the same was sent within repeatInterval. A repetition has a later stale time,
+// which is no change as long as the earlier one outlasts the next relayed repetition.
+func (s *session) recordRelayed(marker client.Marker, request message.Request) (isChanged bool) {
+	s.relayedMutex.Lock()
+	defer s.relayedMutex.Unlock()
 	if s.hasSendFailed.Swap(false) || len(s.relayed) >= maxTrackedCount {
 		clear(s.relayed)
 	}
@@ -217,10 +225,15 @@ func (s *session) relayIfChanged(marker client.Marker, request message.Request) 
 	digest, previous := sha256.Sum256(fingerprint), s.relayed[marker.UID]
 	isStaleTimeKept := staleAt.Equal(previous.staleAt) || staleAt.Sub(previous.staleAt).Abs() <= repeatInterval && time.Until(previous.staleAt) > repeatInterval
 	if previous.digest == digest && time.Since(previous.at) < repeatInterval && isStaleTimeKept {
-		return nil
+		return false
 	}
 	s.relayed[marker.UID] = relayedContent{digest, time.Now(), staleAt}
-	request.ContentType, request.Body, request.IdempotencyKey = content.ContentType, content.Data, incident.NewOriginKey(s.getDeviceID())
-	s.postMessage(request, "")
-	return nil
+	return true
+}
+
+// forgetRelayed is called when the device gets another edit of uid, after which its earlier one is no repetition.
+func (s *session) forgetRelayed(uid string) {
+	s.relayedMutex.Lock()
+	defer s.relayedMutex.Unlock()
+	delete(s.relayed, uid)
 }

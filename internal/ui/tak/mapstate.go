@@ -91,17 +91,20 @@ func (m *mapState) sendEmergencies(ctx context.Context) error {
 			continue
 		}
 		isSent[record.Address] = true
+		// A device shows the emergency that it has raised itself. It may have any other from an earlier connection.
+		address := record.Address
+		needsEvent := func(other *incident.Incident) bool {
+			return other.Address == address && slices.ContainsFunc(other.Maydays, func(sent incident.MaydayMessage) bool { return !m.session.isOrigin(sent.Origin) })
+		}
 		mayday := &client.Mayday{Cancel: true}
-		if index := slices.IndexFunc(open.Incidents, func(other *incident.Incident) bool { return other.Address == record.Address }); index >= 0 {
+		if index := slices.IndexFunc(open.Incidents, needsEvent); index >= 0 {
 			record = open.Incidents[index]
 			mayday = &client.Mayday{Text: record.LatestText, Position: record.Position, PositionSource: record.PositionSource}
 			if record.PositionSource == incident.PositionSourceLastKnown {
 				mayday.Text = "The position is the last known one. " + mayday.Text
 			}
 		}
-		// A device shows the emergency that it has raised itself.
-		isRaised := slices.ContainsFunc(record.Maydays, func(sent incident.MaydayMessage) bool { return m.session.isOrigin(sent.Origin) })
-		if previous := m.emergencies[record.Address]; (!isRaised || previous != nil && !previous.Cancel) && !reflect.DeepEqual(mayday, previous) {
+		if (m.emergencies[address] != nil || slices.ContainsFunc(changed, needsEvent)) && !reflect.DeepEqual(mayday, m.emergencies[address]) {
 			m.emergencies[record.Address] = mayday
 			err = m.session.writeEvent(newEmergency(record.GetContact(m.session.handheld.GetRoster()), mayday, time.Now()))
 		}
@@ -135,6 +138,7 @@ func (m *mapState) sendMarkers(ctx context.Context) error {
 			continue
 		}
 		if outgoing := newMarker(record.GetContact(m.session.handheld.GetRoster()), marker, time.Now()); err == nil && outgoing != nil {
+			m.session.forgetRelayed(marker.UID)
 			err = m.session.writeEvent(outgoing)
 		}
 	}

@@ -70,14 +70,16 @@ type session struct {
 	announcements     map[string]announcement
 	announcementMutex sync.Mutex
 
+	relayed      map[string]relayedContent // by UID
+	relayedMutex sync.Mutex
+
 	sends          chan pendingSend
 	hasSendFailed  atomic.Bool // makes the reader forget what it has relayed
 	receiptWaiters errgroup.Group
 
 	// The remaining fields belong to the goroutine that reads the connection.
 	savedCursor uint64
-	relayed     map[string]relayedContent // by UID
-	refused     map[string]bool           // the type and UID of each event that the device was told is not relayed
+	refused     map[string]bool // the type and UID of each event that the device was told is not relayed
 }
 
 func newSession(g *Gateway, connection net.Conn, logger *slog.Logger) *session {

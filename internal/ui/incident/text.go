@@ -1,0 +1,51 @@
+package incident
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// getTextKey returns the group of the open urgent messages of address that have text, and no copy.
+func getTextKey(address, text string, isImported bool) string {
+	return fmt.Sprintf("text/%s/%.16x/%t", address, sha256.Sum256([]byte(text)), isImported)
+}
+
+func (t *transaction) applyUrgentText(cause input) error {
+	t.addUrgentText(cause, false)
+	return nil
+}
+
+// addUrgentText takes a text from the inbox or the outbox or, if isImported is set, from a snapshot.
+func (t *transaction) addUrgentText(cause input, isImported bool) {
+	if cause.ID.Sender.ID == t.self.ID && t.isFromCommandPost(cause) {
+		return
+	}
+	record := t.findResentText(cause, isImported)
+	switch {
+	case record == nil:
+		record = t.newIncident(KindMessage, cause)
+		record.Text, record.Channel, record.IsImported = string(cause.Body), cause.Channel, isImported
+	case isImported:
+		record.MessageIDs = append([]string{cause.ID.String()}, record.MessageIDs...)
+	}
+	t.locateSender(record)
+	t.saveWithMessage(record, cause)
+}
+
+// findResentText returns the open incident that has the original or the resent copy of cause, or nil. A text
+// cannot name its original, so a recipient pairs one from a snapshot with an equal later one from the inbox. That
+// may be a new message instead, and therefore needs a new acknowledgement.
+func (t *transaction) findResentText(cause input, isImported bool) *Incident {
+	if original := t.getIncident(cause.originalID); original != nil && original.IsOpen() {
+		return original
+	}
+	for _, record := range t.getIncidents(t.log.index.groups[getTextKey(t.getSender(cause).Address, string(cause.Body), !isImported)]) {
+		known, _ := message.ParseID(record.ID) // newIncident formatted it
+		if record.hasAudience(cause.audience) && isImported == (cause.ID.Sequence < known.Sequence) {
+			return record
+		}
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+package service
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
+)
+
+// ListRevoked returns the revoked handhelds, ascending.
+func (r *Roster) ListRevoked() []mesh.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.byID)), func(id mesh.NodeID) bool { return !r.byID[id].IsRevoked })
+}
+
+// ListFormerMembers returns the handhelds that are or ever were in team. Some may be revoked, or occur twice.
+func (r *Roster) ListFormerMembers(team string) []mesh.NodeID {
+	team = identity.FoldCallsign(team)
+	members := slices.Clone(r.teams[team])
+	for moved, teams := range r.teamHistory {
+		if _, isKnown := r.byID[moved]; isKnown && team != "" && slices.ContainsFunc(teams, func(other string) bool { return identity.FoldCallsign(other) == team }) {
+			members = append(members, moved)
+		}
+	}
+	return members
+}
