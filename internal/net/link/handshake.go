@@ -68,6 +68,16 @@ func (h *handshaker) removeSession(s *session) {
 	}
 }
 
+// retireSession discards the keys of n.session and keeps its index. Its packets that are still in flight
+// are thus not taken for those of a lost session, which would start another handshake.
+func (h *handshaker) retireSession(n *Neighbor) {
+	if n.session != nil {
+		h.removeSession(n.retired)
+		n.retired = &session{neighbor: n, localIndex: n.session.localIndex}
+		h.sessions[n.retired.localIndex] = n.retired
+	}
+}
+
 func (h *handshaker) receiveData(packet *radio.Packet) bool {
 	if len(packet.Data) < dataHeaderBytes+tagBytes {
 		return false
@@ -173,7 +183,8 @@ func (h *handshaker) requestHandshake(id mesh.NodeID, address radio.Address) {
 		h.reportRevocation(id, address)
 		return
 	}
-	if n.session != nil && h.now-n.session.startTime < handshakeHoldoff {
+	// Hints that the peer sent before it had the session arrive for one round trip.
+	if n.session != nil && h.now-n.session.startTime < min(max(handshakeHoldoff, 2*n.roundTrip.getMean()), handshakeLifetime) {
 		return
 	}
 	if !h.isInitiator(id) {

@@ -207,3 +207,22 @@ func TestMonitoredNeighborStaysAliveUntilItCrashes(t *testing.T) {
 	f.dropAllPackets()
 	f.runUntil(maxSilence+100*millisecond, isFailed)
 }
+
+func TestLinkThatLosesOnlyBroadcastsStillDeliversNewBeacons(t *testing.T) {
+	for _, isInUse := range []bool{false, true} {
+		f := newConnectedFixture(t, fixtureOptions{droneCount: 1, handheldCount: 1})
+		drone, handheld := f.getNode(d(0)), f.getNode(h(0))
+		f.filter = func(_ mesh.NodeID, packet radio.Packet) bool { return packet.Data[0] != packetAccessBeacon }
+		for _, position := range []string{"first position", "second position"} {
+			drone.beaconPayload, handheld.beaconPayload = position, position
+			for range 100 {
+				if isInUse {
+					require.True(t, handheld.sendTo(d(0), mesh.ClassMessage, []byte("text")))
+				}
+				f.run(100 * millisecond)
+			}
+			require.Equal(t, position, drone.beacons[h(0)])
+			require.Equal(t, position, handheld.beacons[d(0)])
+		}
+	}
+}

@@ -26,6 +26,7 @@ type Neighbor struct {
 	answeredTime time.Duration // the latest createdTime of an acknowledged segment
 
 	candidate  *session    // answered by this node and not yet used by the initiator
+	retired    *session    // the index of the previous session, without its keys
 	initiation *initiation // sent by this node and not yet answered
 	expiry     timer.Timer
 }

@@ -34,13 +34,14 @@ const (
 // The body of a data packet is flags (1) and a timestamp (2), followed by the parts that the flags
 // announce, in this order.
 const (
-	flagFloor        = 1 << iota // lowest sequence number that the sender has not abandoned (2)
-	flagAck                      // next expected sequence number (2), echo (2), hold time (1), grant (2), radio delay (1), run count (2), runs
-	flagRate                     // the sender's bulk rate (2) and its estimate of the link's capacity (2)
-	flagSegment                  // acknowledgement delay in milliseconds (1), sequence number (2), frames up to the end
-	flagGrantLimited             // no part; the sender would use a larger grant
-	flagEnding                   // no part; the sender's bulk flow will end within a round trip
-	flagAckNow                   // no part; a probe, which requests an acknowledgement without delay
+	flagFloor         = 1 << iota // lowest sequence number that the sender has not abandoned (2)
+	flagAck                       // next expected sequence number (2), echo (2), hold time (1), grant (2), radio delay (1), run count (2), runs
+	flagRate                      // the sender's bulk rate (2) and its estimate of the link's capacity (2)
+	flagSegment                   // acknowledgement delay in milliseconds (1), sequence number (2), frames up to the end
+	flagGrantLimited              // no part; the sender would use a larger grant
+	flagEnding                    // no part; the sender's bulk flow will end within a round trip
+	flagAckNow                    // no part; a probe, which requests an acknowledgement without delay
+	flagBeaconRequest             // no part; the receiver's broadcasts have stopped arriving, so it must send its latest beacon in a segment
 
 	ackHeaderBytes, rateBytes, segmentHeaderBytes = 10, 4, 3
 )

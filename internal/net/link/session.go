@@ -86,6 +86,9 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 		flags |= flagSegment
 		packet, controlBytes = content.appendTo(packet), content.controlBytes
 	}
+	if n.takeBeaconRequest() {
+		flags |= flagBeaconRequest
+	}
 	packet[dataHeaderBytes] = flags
 	packet = s.sealer.Seal(packet[:dataHeaderBytes], l.makeNonce(s.packetNumber), packet[dataHeaderBytes:], packet[:dataHeaderBytes])
 	if isControl {
@@ -158,6 +161,9 @@ func (n *Neighbor) processBody(content *body, airBytes int) bool {
 	// A peer sends acknowledgements and segments only if it has heard this node. A bare probe proves one direction only.
 	switch {
 	case n.isUp:
+		if content.flags&flagBeaconRequest != 0 {
+			n.queueLatestBeacon()
+		}
 	case content.flags&(flagAck|flagSegment) != 0 || n.isExpired:
 		n.local.table.setLinkUp(n)
 		n.queueLatestBeacon()
@@ -193,7 +199,7 @@ func (n *Neighbor) installSession(s *session) {
 	for _, d := range n.collectDatagrams() {
 		n.queues[d.class].pushDatagram(d)
 	}
-	l.handshaker.removeSession(n.session)
+	l.handshaker.retireSession(n)
 	s.startTime, s.initiation, s.response, s.receiver.gapReportTime = l.now, nil, nil, l.now
 	n.session, n.Peer.Incarnation, n.failureDetector = s, s.incarnation, newFailureDetector(&n.path)
 	n.serveBy(l.now)

@@ -58,6 +58,7 @@ func (t *neighborTable) setLinkUp(n *Neighbor) {
 	n.survey = n.GetChannel()
 	n.radio.hasCarrierSense = n.survey.ID != 0
 	n.session.beacon.delivered = max(n.session.beacon.delivered, 1) - 1 // the latest beacon is delivered again
+	n.session.beacon.renewalTime = t.local.now
 	t.up = slices.Insert(t.up, t.findUpIndex(n), n)
 	t.expireBy(n, n.heardTime+2*n.beaconInterval)
 	t.local.handler.HandleLinkUp(n)
@@ -144,6 +145,7 @@ func (t *neighborTable) removeNeighbor(n *Neighbor) {
 	t.setLinkDown(n)
 	t.local.handshaker.expireHandshakes(n, 0)
 	t.local.handshaker.removeSession(n.session)
+	t.local.handshaker.removeSession(n.retired)
 	t.expiries.Cancel(&n.expiry)
 	n.session = nil
 	delete(t.neighbors, n.Peer.ID)
