@@ -38,7 +38,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	}
 	own := e.getSlot(r.Self.ID)
 	described := summary{recipient: r.Self.ID, id: e.id, predecessor: own.predecessor, isUrgent: e.urgent}
-	r.completeRequest(e.id)
+	r.completeRequest(e.id, origin.id)
 	if r.inbox.contains(e.id) {
 		r.Counters["message_duplicates"]++
 		if !origin.isFlood {

@@ -11,6 +11,7 @@ type requestWindow struct {
 	senders   ordered.Map[mesh.Peer, struct{}] // those that may have a message to request, in turn
 	requested ordered.Map[ID, *arrival]
 	window
+	timeouts           requestTimeouts
 	timer, expiryTimer timer.Timer
 }
 
@@ -19,12 +20,17 @@ func (r *receiver) scheduleRequests(sender mesh.Peer) {
 	r.timers.ScheduleWithin(&r.requests.timer, 0)
 }
 
-// completeRequest adapts the window to the arrival of message id, if that was requested.
-func (r *receiver) completeRequest(id ID) {
-	if requested := r.requests.requested.Get(id); requested != nil {
-		r.requests.recordLatency(requested.request, r.requests.senders.Len() > 0)
-		r.endRequest(requested)
+// completeRequest adapts the window and the timeouts to the arrival of message id from holder, if that was requested.
+func (r *receiver) completeRequest(id ID, holder mesh.NodeID) {
+	w := &r.requests
+	requested := w.requested.Get(id)
+	if requested == nil {
+		w.timeouts.recordLateAnswer(id, holder, r.Clock.Now())
+		return
 	}
+	w.recordLatency(requested.request, w.senders.Len() > 0)
+	w.timeouts.recordTimelyAnswer(requested.request, r.Clock.Now())
+	r.endRequest(requested)
 }
 
 func (r *receiver) beginRequest(announced *arrival) {
@@ -34,6 +40,9 @@ func (r *receiver) beginRequest(announced *arrival) {
 	announced.requestCount++
 	w.beginFlight(&announced.request, announced.holder, announced.sizeBytes+summaryBytes, announced.isUrgent)
 	w.requested.Set(announced.id, announced)
+	if announced.request.isRepeated {
+		w.timeouts.trackRequest(announced.id, announced.request)
+	}
 	r.timers.ScheduleWithin(&w.expiryTimer, w.getTargetLatency(announced.request))
 }
 
@@ -48,11 +57,13 @@ func (r *receiver) expireRequests() {
 	w := &r.requests
 	for _, requested := range w.requested.All() {
 		timeout := 2*w.getTargetLatency(requested.request) + r.getPath().GetAirtime(w.usedBytes)
+		timeout = max(timeout, w.timeouts.getMinTimeout(requested.request, r.Clock.Now()))
 		if remaining := requested.request.startedAt + timeout - r.Clock.Now(); remaining > 0 {
 			r.timers.ScheduleWithin(&w.expiryTimer, min(remaining, minPathTimeout))
 			continue
 		}
 		r.Counters["message_requests_expired"]++
+		w.timeouts.trackRequest(requested.id, requested.request)
 		w.reduceLimit(requested.request.load / 2)
 		r.endRequest(requested)
 		if requested.requestCount > 1 {
