@@ -32,6 +32,7 @@ func (d *droneRole) appendUnheard(buffer wire.Buffer) wire.Buffer {
 func (d *droneRole) locateHandheld(n *neighbor, preferred preferences, now time.Duration) {
 	// A handheld that names fewer drones than it may has not ranked its newest links yet, and prefers them all.
 	n.isPreferred = slices.Contains(preferred[:], uint16(d.routes.self)) || slices.Contains(preferred[:], 0)
+	n.isOneWay = !slices.Contains(preferred[:], uint16(d.routes.self)) && slices.Contains(preferred[:], 0)
 	anchor := mesh.NodeID(preferred[0])
 	if !d.routes.isReachable(anchor) {
 		known := d.directory.getLocation(n.id)

@@ -72,3 +72,10 @@ func (t *neighborTable) IsAnchorOf(handheld mesh.NodeID) bool {
 	n := t.getNeighbor(handheld)
 	return n != nil && n.isAnchor
 }
+
+// IsUnheardBy reports whether handheld is a neighbor whose beacon shows that it has no link to this drone.
+// Beacons alone keep an idle link up at this end.
+func (t *neighborTable) IsUnheardBy(handheld mesh.NodeID) bool {
+	n := t.getNeighbor(handheld)
+	return n != nil && n.isOneWay
+}

@@ -35,6 +35,8 @@ type neighbor struct {
 
 	// A neighboring handheld names this drone in its beacons, has it as its anchor, and has been registered by it.
 	isPreferred, isAnchor, isRegistered bool
+	// isOneWay reports that the beacon of a neighboring handheld names all drones that it hears, and not this one.
+	isOneWay bool
 
 	motion       predict.Motion
 	predictor    *predict.Predictor

@@ -287,8 +287,24 @@ func (r *droneRecord) updateRates() {
 	}
 }
 
-// GetPicture returns everything that has been reported, with its age.
+// deleteRevoked forgets the devices that have left the mission, which would otherwise count as out of contact.
+func (c *Collector) deleteRevoked() {
+	c.members = slices.DeleteFunc(c.members, c.config.Keyring.IsRevoked)
+	for id := range c.drones.All() {
+		if c.config.Keyring.IsRevoked(id) {
+			c.drones.Delete(id)
+		}
+	}
+	for id := range c.handhelds.All() {
+		if c.config.Keyring.IsRevoked(id) {
+			c.handhelds.Delete(id)
+		}
+	}
+}
+
+// GetPicture returns everything that has been reported about the members, with its age.
 func (c *Collector) GetPicture() Picture {
+	c.deleteRevoked()
 	now := c.getTime()
 	picture := Picture{
 		Fix: c.config.Navigator.GetFix(), LinkCount: len(c.config.Network.GetDroneLinks()),

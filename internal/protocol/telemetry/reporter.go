@@ -28,6 +28,8 @@ type Network interface {
 	mesh.Network
 	FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 	GetHandheldLinks() []mesh.Link
+	IsAnchorOf(handheld mesh.NodeID) bool
+	IsUnheardBy(handheld mesh.NodeID) bool
 }
 
 // ReporterConfig holds the dependencies of a Reporter.
@@ -165,10 +167,14 @@ func (r *Reporter) buildReport() *Report {
 	return report
 }
 
-// addHandhelds leaves a handheld to a nearer neighbor, unless only this drone knows its condition.
+// addHandhelds leaves a handheld to a nearer neighbor, unless only this drone knows its condition. Its anchor
+// reports it too, because the nearer neighbor may not hear it.
 func (r *Reporter) addHandhelds(report *Report, neighbors []mesh.Link) {
 	now, faultyCount := r.config.Environment.Clock.Now(), 0
 	for _, heard := range r.config.Network.GetHandheldLinks() {
+		if r.config.Network.IsUnheardBy(heard.Peer.ID) {
+			continue
+		}
 		handheld, isNearest := Handheld{ID: heard.Peer.ID, Position: heard.Position}, true
 		if record := r.conditions.Get(handheld.ID); now < record.expiresAt {
 			handheld.Condition = record.Condition
@@ -184,7 +190,8 @@ func (r *Reporter) addHandhelds(report *Report, neighbors []mesh.Link) {
 		if faultyCount > maxFaultyHandhelds {
 			handheld.Faults = nil
 		}
-		if len(report.Handhelds) < maxReportedHandhelds && (isNearest || handheld.HasSingleLink || len(handheld.Faults) > 0) {
+		isResponsible := isNearest || r.config.Network.IsAnchorOf(handheld.ID)
+		if len(report.Handhelds) < maxReportedHandhelds && (isResponsible || handheld.HasSingleLink || len(handheld.Faults) > 0) {
 			report.Handhelds = append(report.Handhelds, handheld)
 		}
 	}

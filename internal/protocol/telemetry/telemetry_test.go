@@ -46,6 +46,9 @@ func (n testNode) GetHandheldLinks() (links []mesh.Link) {
 	return links
 }
 
+func (testNode) IsAnchorOf(mesh.NodeID) bool  { return false }
+func (testNode) IsUnheardBy(mesh.NodeID) bool { return false }
+
 // fixture is a chain of drones 1 km apart, with a command post at the first and a rescuer at the last.
 type fixture struct {
 	*harness.World
@@ -282,4 +285,18 @@ func FuzzReport(f *testing.F) {
 		require.LessOrEqual(t, len(report.Links), maxReportedLinks)
 		require.LessOrEqual(t, len(report.Handhelds), maxReportedHandhelds)
 	})
+}
+
+func TestRevokedDevicesLeaveThePicture(t *testing.T) {
+	f := newFixture(t, 2, Tuning{AlwaysOn: true})
+	f.Run(5 * time.Second)
+	require.Len(t, f.collector.GetPicture().Handhelds, 2)
+	for _, id := range []mesh.NodeID{rescuerID, mesh.DroneID(1)} {
+		_, err := f.collector.config.Keyring.ApplyBulletin(f.mission.Authority.Revoke(id))
+		require.NoError(t, err)
+	}
+	picture := f.collector.GetPicture()
+	require.Len(t, picture.Handhelds, 1)
+	require.Len(t, picture.Drones, 1)
+	require.Empty(t, picture.Unheard)
 }

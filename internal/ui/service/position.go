@@ -38,7 +38,13 @@ type devicePosition struct {
 type PositionTracker struct {
 	component
 	deviceReport    PositionReport            // see SetDeviceReport
+	deviceExpiry    time.Duration             // of deviceReport.Position
 	devicePositions map[string]devicePosition // by User.Phone
+}
+
+// hasDevicePosition reports whether the position of an attached TAK device is current.
+func (t *PositionTracker) hasDevicePosition() bool {
+	return t.deviceReport.Position != nil && t.handheld.getNow() < t.deviceExpiry
 }
 
 // getPosition returns the present position of a phone, or that of the handheld, and whose it is.
@@ -50,7 +56,7 @@ func (t *PositionTracker) getPosition(phone string) (position *client.Position, 
 		return &device.Position, client.PositionSourcePhone
 	case fix.Valid:
 		return t.unprojectPoint(fix.Position), client.PositionSourceHandheld
-	case t.deviceReport.Position != nil:
+	case t.hasDevicePosition():
 		return t.deviceReport.Position, client.PositionSourceHandheld
 	case isCurrent:
 		return &device.Position, client.PositionSourceHandheld
@@ -64,7 +70,7 @@ func (t *PositionTracker) getReportedPosition(phone string) *client.Position {
 	switch {
 	case phone != "" && source != client.PositionSourcePhone:
 		return nil
-	case phone == "" && t.deviceReport.Position != nil:
+	case phone == "" && t.hasDevicePosition():
 		return t.deviceReport.Position
 	}
 	return position
@@ -119,10 +125,10 @@ func (t *PositionTracker) listOwnPhones() (phones []presence.Phone) {
 }
 
 // SetDeviceReport publishes the Position and DeviceCallsign of an attached TAK device in place of the
-// handheld's own fix. The zero report returns to that fix.
-func (t *PositionTracker) SetDeviceReport(report PositionReport) {
+// handheld's own fix, to which the zero report or the end of positionLifetime returns.
+func (t *PositionTracker) SetDeviceReport(report PositionReport, positionLifetime time.Duration) {
 	t.service.config.Loop.Post(func() {
-		t.deviceReport = report
+		t.deviceReport, t.deviceExpiry = report, t.handheld.getNow()+positionLifetime
 		t.publishPosition()
 	})
 }

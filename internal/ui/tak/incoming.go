@@ -86,7 +86,17 @@ func (s *session) updateDevice(received *event) {
 	if callsign := received.Detail.Contact.value.Callsign; len(callsign) <= presence.MaxNameBytes {
 		report.DeviceCallsign = callsign
 	}
-	s.handheld.Positions.SetDeviceReport(report)
+	s.handheld.Positions.SetDeviceReport(report, received.getPositionLifetime())
+}
+
+// getPositionLifetime returns how long the position of e is current. It compares only times of the device's own clock.
+func (e *event) getPositionLifetime() time.Duration {
+	sentAt, timeErr := time.Parse(time.RFC3339, e.Time)
+	staleAt, staleErr := time.Parse(time.RFC3339, e.Stale)
+	if timeErr != nil || staleErr != nil || !staleAt.After(sentAt) {
+		return contactLifetime
+	}
+	return min(staleAt.Sub(sentAt), contactLifetime)
 }
 
 func (s *session) relayChat(ctx context.Context, received *event) error {

@@ -133,7 +133,7 @@ func (s *session) serveConnection(gatewayCtx context.Context, recordActivity fun
 	err := tasks.Wait()
 	_ = s.receiptWaiters.Wait() // they fail only because the session has ended
 	if s.device.Load().uid != "" {
-		s.handheld.Positions.SetDeviceReport(service.PositionReport{})
+		s.handheld.Positions.SetDeviceReport(service.PositionReport{}, 0)
 	}
 	return err
 }

@@ -1,0 +1,31 @@
+package tak
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+)
+
+func TestPositionOfASilentDeviceIsNotPublishedBeyondItsStaleTime(t *testing.T) {
+	swarm, first, _ := startPair(t)
+	teamMate := swarm.Connect(inprocess.Alpha2)
+	waitForPosition := func(isFromDevice bool) {
+		require.Eventually(t, func() bool {
+			reports, err := teamMate.ListPositions(t.Context())
+			return err == nil && slices.ContainsFunc(reports, func(report client.PositionReport) bool {
+				return report.Callsign == inprocess.Alpha1 && isFromDevice == (report.Position != nil && math.Abs(report.Position.Latitude-10.5) < 0.001)
+			})
+		}, time.Minute, 100*time.Millisecond)
+	}
+	waitForPosition(true)
+	// The device's clock is decades ahead.
+	first.sendText(`<event uid="first" type="a-f-G-U-C" time="2090-01-01T00:00:00Z" stale="2090-01-01T00:00:01Z"><point lat="10.5" lon="20.25"/>` +
+		`<detail><contact callsign="first" endpoint="*:-1:stcp"/></detail></event>`)
+	waitForPosition(false)
+}
