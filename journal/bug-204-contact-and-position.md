@@ -13,5 +13,8 @@
 **Rejected.** Letting only the anchor report would miss a handheld whose anchor changes between two reports. Expiring a beacon's position would have corrected the console, but left a
 drone's routes and load frozen in the same way. The two minutes of a browser's position are too short for a TAK device, which chooses its own reporting interval and states it in the stale time.
 
+**A wrong first version** kept the time of the latest beacon in the session. Each renewed session then asked for a beacon, and `TestRebootWithOldPacketsInFlightCausesNoStorm`
+failed with 1.56 times the idle control traffic, against 1.47 without the change. The time now belongs to the neighbor.
+
 **Cost.** A handheld can now be in two reports, at about 6 bytes each; the report interval adapts to the same budget. The request for a beacon is a new flag of packet version 5.
 While only broadcasts are lost, a position can be 4 to 16 beacon intervals older than the console says.

@@ -56,7 +56,6 @@ type beaconReader struct {
 	counter     uint32        // highest seen
 	delivered   uint32        // counter of the latest payload given to the Handler
 	receiveTime time.Duration // of the latest broadcast
-	renewalTime time.Duration // of the latest link-up, delivery or flagBeaconRequest
 }
 
 func (l *localNode) rotateBeaconKeys() error {
@@ -173,7 +172,7 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 
 func (n *Neighbor) deliverBeacon(counter uint32, content []byte) {
 	if b := &n.session.beacon; counter > b.delivered && len(content) >= beaconStatusBytes {
-		b.delivered, b.renewalTime = counter, n.local.now
+		b.delivered, n.beaconRenewalTime = counter, n.local.now
 		reader := wire.NewReader(content)
 		n.announcedGrant, n.stall, n.lag = readRate(reader), time.Duration(reader.Byte())*stallUnit, time.Duration(reader.Byte())*stallUnit
 		n.beaconInterval = time.Duration(max(reader.Byte(), 1)) * beaconIntervalUnit
@@ -184,12 +183,12 @@ func (n *Neighbor) deliverBeacon(counter uint32, content []byte) {
 // takeBeaconRequest reports whether the next packet must request a beacon. Unicasts alone keep a link up, and
 // the position, status and routes of the neighbor's last broadcast would otherwise count as current for ever.
 func (n *Neighbor) takeBeaconRequest() bool {
-	b, now := &n.session.beacon, n.local.now
+	now := n.local.now
 	// The comparison with beaconInterval spares most packets the logarithms of getSilenceTimeout.
-	if age := now - b.renewalTime; !n.isUp || age < 2*n.beaconInterval || age < n.getSilenceTimeout() {
+	if age := now - n.beaconRenewalTime; !n.isUp || age < 2*n.beaconInterval || age < n.getSilenceTimeout() {
 		return false
 	}
-	b.renewalTime = now
+	n.beaconRenewalTime = now
 	return true
 }
 

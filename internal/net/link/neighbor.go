@@ -23,7 +23,8 @@ type Neighbor struct {
 	upTime  time.Duration
 	session *session // nil until the first handshake completes
 
-	answeredTime time.Duration // the latest createdTime of an acknowledged segment
+	answeredTime      time.Duration // the latest createdTime of an acknowledged segment
+	beaconRenewalTime time.Duration // of the latest link-up, delivered beacon or flagBeaconRequest
 
 	candidate  *session    // answered by this node and not yet used by the initiator
 	retired    *session    // the index of the previous session, without its keys

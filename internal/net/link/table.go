@@ -58,7 +58,7 @@ func (t *neighborTable) setLinkUp(n *Neighbor) {
 	n.survey = n.GetChannel()
 	n.radio.hasCarrierSense = n.survey.ID != 0
 	n.session.beacon.delivered = max(n.session.beacon.delivered, 1) - 1 // the latest beacon is delivered again
-	n.session.beacon.renewalTime = t.local.now
+	n.beaconRenewalTime = t.local.now
 	t.up = slices.Insert(t.up, t.findUpIndex(n), n)
 	t.expireBy(n, n.heardTime+2*n.beaconInterval)
 	t.local.handler.HandleLinkUp(n)
