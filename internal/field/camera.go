@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	jobCheckInterval = 3 * time.Second
+	jobCheckInterval = time.Second
 	// detachTimeout is how long a stopping process waits for a call into the camera's file system.
 	detachTimeout = 2 * time.Second
 )
@@ -66,8 +66,15 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 		return err
 	}
 	p.recordPoses(poses, stackConfig.Navigator, vehicle)
-	submitter := &camera.Submitter{Requester: service.User{Handheld: handhelds.GetHandheld(id)}, Poses: poses}
-	directory := &camera.Directory{Path: config.Camera, Submit: submitter.SubmitImage, IsSubmitted: submitter.IsSubmitted, Logger: p.logger}
+	user := service.User{Handheld: handhelds.GetHandheld(id)}
+	reports, err := camera.LoadReportLog(filepath.Join(config.DataDirectory, roster.GetFingerprint()+"-camera-reports.txt"))
+	if err != nil {
+		p.logger.Warn("images that an earlier device ID reported may be reported again", "error", err.Error())
+	}
+	submitter, auditor := &camera.Submitter{Requester: user, Poses: poses, Reports: reports}, &camera.Auditor{Ledger: user, Reports: reports}
+	directory := &camera.Directory{
+		Path: config.Camera, Submit: submitter.SubmitImage, IsSubmitted: submitter.IsSubmitted, Segments: user.Records, Reports: reports, Logger: p.logger,
+	}
 	addMissionFault := func(err error) error {
 		if !slices.ContainsFunc(handhelds.GetRoster().Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }) {
 			err = errors.Join(err, errors.New("the mission has no command post to send findings to"))
@@ -87,7 +94,7 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 		p.startPolling("camera_video", time.Second, func() error { return detachCall(videos.SubmitFiles)(p.ctx) })
 	}
 	p.startPolling("camera", interval, func() error { return addMissionFault(submit(p.ctx)) })
-	p.startPolling("camera_scans", jobCheckInterval, func() error { return submitter.CheckJobs(p.ctx) })
+	p.startPolling("camera_scans", jobCheckInterval, func() error { return auditor.CheckJobs(p.ctx) })
 	p.loop.Every(time.Second, func() {
 		p.environment.SetFault("camera_jobs", strings.Join(slices.Sorted(maps.Values(stackConfig.Environment.Faults)), "; "))
 	})

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/field/camera"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 )
@@ -57,4 +59,32 @@ func TestBlockedCameraReadDoesNotOutlastAStop(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, detachCall(func(context.Context) error { return <-release })(ctx), context.DeadlineExceeded)
 	})
+}
+
+func TestDroneWithANewIDDoesNotReportItsCardAgain(t *testing.T) {
+	s := newCameraSwarm(t)
+	s.startDrone(1)
+	stopSpare, stopDrone := s.startDrone(2), s.startDrone(0)
+	s.startCommandPost()
+	writeFile(t, filepath.Join(s.directory, "DCIM", "person.jpg"), string(sampledata.PersonImage))
+	text := fmt.Sprintf("id: d2\nradio: {listen: %s, mesh_peers: [%s]}\ncamera: DCIM", s.addresses[2], s.addresses[1])
+	config, err := LoadDroneConfig(writeFile(t, filepath.Join(s.directory, "drone.yaml"), text))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(config.DataDirectory, "*-camera-reports.txt")) // the pattern is valid
+		return len(paths) > 0
+	}, testTimeout, 10*time.Millisecond)
+	stopDrone()
+	stopSpare()
+
+	older := writeFile(t, filepath.Join(s.directory, "DCIM", "older.jpg"), string(sampledata.EmptyImage))
+	require.NoError(t, os.Chtimes(older, time.Time{}, time.Now().Add(-time.Hour)))
+	s.startProcess(config.Config, true, func(p *process) error { return assembleDrone(context.Background(), p, config, &camera.PoseHistory{}) })
+	handheld := s.connectToLatest()
+	var jobs []client.Job
+	require.Eventually(t, func() bool {
+		jobs, _ = handheld.ListJobs(t.Context(), 10) // an error is no job
+		return len(jobs) > 0 && jobs[0].Name == "older.jpg"
+	}, testTimeout, 10*time.Millisecond)
+	require.Len(t, jobs, 1)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
@@ -186,4 +187,67 @@ func TestFileTooLargeForARowStreamIsScannedWithoutItsCaptureTime(t *testing.T) {
 	restored, err := restoreInput(prepared.Input)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(file, restored))
+}
+
+func TestFileWithErasedSectorsIsNotCleared(t *testing.T) {
+	empty := loadEmptyPicture(t)
+	for name, file := range map[string][]byte{
+		"JPEG": encodeNoisyJPEG(t, empty), "FFF": encodeFFFFrame(empty),
+		"8-bit TIFF": encodeStripTIFF(empty.Pix, 8, 1, nil), "16-bit TIFF": encodeStripTIFF(encodeCountSamples(empty), 16, 1, nil),
+	} {
+		copy(file[len(file)/2&^511:], bytes.Repeat([]byte{0xff}, len(file)/5&^511))
+		require.NotEqual(t, VerdictNobodyFound, getVerdictOrError(t, file), name)
+	}
+}
+
+func TestSmallSurfaceThatDiffersFromAUniformSceneIsSearched(t *testing.T) {
+	// The surface has the center of picture, and its darkest level lies offset counts above the scene.
+	encodeSurface := func(picture *image.Gray, side, offset int) []byte {
+		random, index := rand.New(rand.NewPCG(1, 2)), -1
+		return encodeStripTIFF(convertLevels(picture, func(x, level int) uint16 {
+			index++
+			count := 7200 + random.IntN(4)
+			if image.Pt(x, index/picture.Stride).In(image.Rect(320, 256, 320, 256).Inset(-side / 2)) {
+				return uint16(count + offset + level)
+			}
+			return uint16(count + x/64)
+		}), 16, 1, nil)
+	}
+	for _, side := range []int{60, 160} {
+		for _, offset := range []int{-300, 20, 100, 250} {
+			require.Equal(t, VerdictPeopleFound, getVerdictOrError(t, encodeSurface(loadPersonPicture(t), side, offset)), "side %d, offset %d", side, offset)
+		}
+		for _, offset := range []int{-2000, 600, 2000} {
+			require.NotEqual(t, VerdictNobodyFound, getVerdictOrError(t, encodeSurface(loadPersonPicture(t), side, offset)), "side %d, offset %d", side, offset)
+		}
+	}
+	require.Equal(t, VerdictNobodyFound, getVerdictOrError(t, encodeSurface(loadEmptyPicture(t), 160, 100)))
+}
+
+func TestDamagedFirstFrameDoesNotHideTheOthers(t *testing.T) {
+	header, _, _ := bytes.Cut(sampledata.EmptyImage, []byte{0xff, 0xc0})
+	require.Equal(t, VerdictPeopleFound, getVerdictOrError(t, slices.Concat(header, header, sampledata.PersonImage)))
+	require.Equal(t, VerdictInconclusive, getVerdictOrError(t, slices.Concat(header, sampledata.EmptyImage)))
+}
+
+func TestPaddingToABlockSizeIsNoLostFrame(t *testing.T) {
+	const blockBytes = 32 << 10
+	padded := slices.Concat(sampledata.EmptyImage, make([]byte, blockBytes-len(sampledata.EmptyImage)))
+	require.Equal(t, VerdictNobodyFound, getVerdictOrError(t, bytes.Repeat(padded, 2)))
+	require.Equal(t, VerdictInconclusive, getVerdictOrError(t, slices.Concat(padded, make([]byte, blockBytes))))
+}
+
+func TestFFFFrameIsIncompleteWithoutItsLastRecord(t *testing.T) {
+	order, frame := binary.BigEndian, encodeFFFFrame(loadEmptyPicture(t))
+	rawEntry, lastEntry := frame[order.Uint32(frame[24:]):][:32], make([]byte, 32)
+	order.PutUint16(lastEntry, 0x22)
+	order.PutUint32(lastEntry[12:], uint32(len(frame)+64))
+	order.PutUint32(lastEntry[16:], 100)
+	order.PutUint32(frame[24:], uint32(len(frame)))
+	order.PutUint32(frame[28:], 2)
+	for _, recordBytes := range []int{99, 100} {
+		file, err := thermal.Open(slices.Concat(frame, rawEntry, lastEntry, make([]byte, recordBytes)))
+		require.NoError(t, err)
+		require.Equal(t, recordBytes == 100, file.IsComplete(t.Context()))
+	}
 }

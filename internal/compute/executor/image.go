@@ -53,20 +53,25 @@ func (f frameInfo) getScanSize() (width, height int) {
 }
 
 // visitFrames decodes one frame of file at a time and passes it to visit as it is to be scanned. A
-// damaged frame is skipped, unless all are.
-func (d Detector) visitFrames(ctx context.Context, file *thermal.File, visit func(*thermal.Frame, frameInfo) error) (imageInfo, error) {
+// damaged frame is skipped, unless all are. So are the first scannedCount frames.
+func (d Detector) visitFrames(ctx context.Context, file *thermal.File, scannedCount int, visit func(*thermal.Frame, frameInfo) error) (imageInfo, error) {
 	image := imageInfo{Width: file.Width, Height: file.Height}
 	var decodeErrors []error
-	for _, page := range file.Pages {
+	for index, page := range file.Pages {
 		var info frameInfo
-		frame, err := page.Decode(ctx)
+		var frame *thermal.Frame
+		var err error
+		if index >= scannedCount {
+			frame, err = page.Decode(ctx)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return imageInfo{}, ctx.Err()
-		case err != nil:
-			decodeErrors = append(decodeErrors, err)
-			frame = &thermal.Frame{Width: 1, Height: 1, Pixels: []uint16{0}}
-			info.Skipped, info.MissWarnings = VerdictInconclusive, []string{err.Error()}
+		case frame == nil:
+			frame, info.Skipped = &thermal.Frame{Width: 1, Height: 1, Pixels: []uint16{0}}, VerdictInconclusive
+			if err != nil {
+				decodeErrors, info.MissWarnings = append(decodeErrors, err), []string{err.Error()}
+			}
 		default:
 			frame = d.prepareFrame(frame, &info)
 		}

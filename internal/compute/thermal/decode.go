@@ -75,9 +75,6 @@ func Open(data []byte) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("unreadable image: %w", err)
 	}
-	if file.Width == 0 {
-		file.Width, file.Height = file.Pages[0].Width, file.Pages[0].Height
-	}
 	if err := checkDimensions(file.Width, file.Height); err != nil {
 		return nil, err
 	}

@@ -31,10 +31,10 @@ const (
 var errInvalidFFF = errors.New("the FLIR FFF file has no complete raw data record; compressed CSQ frames are unsupported")
 
 func openFFF(data []byte) (*File, int, error) {
-	page, length, err := readFFFFrame(data)
+	file, length, err := readFFFFrame(data)
 	// A damaged record length must not hide the frames that follow.
 	length = 1 + format{signature: fffSignature, isStart: hasFFFVersion}.findStart(data[1:length])
-	return &File{Pages: []Page{page}}, length, err
+	return file, length, err
 }
 
 func isFFFVersion(version uint32) bool { return version >= 100 && version < 200 }
@@ -48,9 +48,9 @@ func hasFFFVersion(data []byte) bool {
 }
 
 // readFFFFrame reads the directory of the frame at the start of data, and returns the offset that follows its records.
-func readFFFFrame(data []byte) (page Page, end int, err error) {
+func readFFFFrame(data []byte) (file *File, end int, err error) {
 	if len(data) < fffHeaderBytes {
-		return Page{}, len(data), errInvalidFFF
+		return nil, len(data), errInvalidFFF
 	}
 	var order binary.ByteOrder = binary.BigEndian
 	if !isFFFVersion(order.Uint32(data[20:])) {
@@ -59,7 +59,7 @@ func readFFFFrame(data []byte) (page Page, end int, err error) {
 	var camera *Camera
 	var captureTime CaptureTime
 	var rawStart, rawEnd int
-	end = fffHeaderBytes
+	file, end = &File{}, fffHeaderBytes
 	entryStart, entryCount := int(order.Uint32(data[24:])), order.Uint32(data[28:])
 	for ; entryCount > 0 && entryStart+fffEntryBytes <= len(data); entryCount, entryStart = entryCount-1, entryStart+fffEntryBytes {
 		entry := data[entryStart:]
@@ -67,6 +67,7 @@ func readFFFFrame(data []byte) (page Page, end int, err error) {
 		recordEnd := recordStart + int(order.Uint32(entry[16:]))
 		end = max(end, entryStart+fffEntryBytes)
 		if recordType == 0 || recordEnd > len(data) {
+			file.isTruncated = file.isTruncated || recordType != 0
 			continue
 		}
 		end = max(end, recordEnd)
@@ -80,16 +81,17 @@ func readFFFFrame(data []byte) (page Page, end int, err error) {
 		}
 	}
 	if rawEnd == 0 {
-		return Page{}, end, errInvalidFFF
+		return nil, end, errInvalidFFF
 	}
 	raw, err := readFFFRawRecord(data, rawStart, rawEnd)
-	return Page{raw.Width, raw.Height, func(ctx context.Context) (*Frame, error) {
+	file.Pages = []Page{{raw.Width, raw.Height, func(ctx context.Context) (*Frame, error) {
 		decoded, err := raw.decode(ctx)
 		if err == nil {
 			decoded.Camera, decoded.CaptureTime = camera, captureTime
 		}
 		return decoded, err
-	}}, end, err
+	}}}
+	return file, end, err
 }
 
 // readFFFPosition reads a GPS record, which is little-endian in every file.
@@ -146,9 +148,9 @@ func newRawFrame(data []byte, start, width, height int, order binary.ByteOrder) 
 	return frame
 }
 
-const zeroFilledWarning = "a part of the image is filled with zeros, as by a damaged card or an interrupted copy"
+const zeroFilledWarning = "a part of the image is filled with zeros or 0xff, as by a damaged card or an interrupted copy"
 
-// newCountsFrame is newRawFrame for the samples of a sensor, which never reads zero for a whole sector.
+// newCountsFrame is newRawFrame for the samples of a sensor, which never reads zero or 0xffff for a whole sector.
 func newCountsFrame(data []byte, start, width, height int, order binary.ByteOrder) *Frame {
 	frame := newRawFrame(data, start, width, height, order)
 	if zerorun.FindRuns(data, start, start+2*width*height) != nil {

@@ -4,16 +4,17 @@ import "slices"
 
 // GetIntensityRange returns the intensities that map to black and white; low < high. The range omits
 // defective pixels and borders without data, and it is limited relative to the bulk of the scene so that a fire or
-// the sky does not take all of the contrast. training/dataset.py computes the same range for a frame without a border or a clipped region.
+// the sky does not take all of the contrast. training/dataset.py computes the same range for a frame without a border or a large outlying region.
 func (f *Frame) GetIntensityRange() (low, high float32) {
 	low, high, _ = f.measureScene()
 	return low, high
 }
 
 // ClippedWarning is the warning for a frame that HasClippedRegion.
-const ClippedWarning = "a large part of the image is much hotter or colder than the rest, as a fire or the sky is, and only the rest was searched"
+const ClippedWarning = "a part of the image is much hotter or colder than the rest, as a fire or the sky is, and only the rest was searched"
 
-// HasClippedRegion reports whether GetIntensityRange omits over a tenth of the scene, to leave the rest its contrast.
+// HasClippedRegion reports whether GetIntensityRange omits a surface on which a person could be, or over a tenth of the
+// scene, to leave the rest its contrast.
 func (f *Frame) HasClippedRegion() (isClipped bool) {
 	if f.IsRaw {
 		_, _, isClipped = f.measureScene()
@@ -21,14 +22,26 @@ func (f *Frame) HasClippedRegion() (isClipped bool) {
 	return isClipped
 }
 
+// The range of an outdoor scene is below 450 steps between neighbors, or below 50 widths of its densest part.
+const maxStepCount, maxBulkWidthCount = 600, 64
+
 func (f *Frame) measureScene() (low, high float32, isClipped bool) {
 	counts, pixelCount := f.countSceneLevels()
+	quantiles := counts.getQuantiles(pixelCount)
+	low, high, isClipped = f.measureBulk(counts, pixelCount)
+	if low <= quantiles[0] && high >= quantiles[3] {
+		return low, high, isClipped
+	}
+	widened, hasClippedSurface := f.includeSurfaces(levelRange{int(low), int(high)}, levelRange{int(quantiles[0]), int(quantiles[3])})
+	return float32(widened.low), float32(widened.high), isClipped || hasClippedSurface
+}
+
+// measureBulk returns the range that the histogram alone suggests. It changes counts.
+func (f *Frame) measureBulk(counts histogram, pixelCount int) (low, high float32, isClipped bool) {
 	low, high = counts.getRange(pixelCount)
 	if !f.IsRaw {
 		return low, high, false
 	}
-	// The range of an outdoor scene is below 450 steps between neighbors, or below 50 widths of its densest part.
-	const maxStepCount, maxBulkWidthCount = 600, 64
 	bulkLow, bulkHigh := counts.findBulk(pixelCount)
 	maxSpan := maxBulkWidthCount * (bulkHigh - bulkLow + 1)
 	if high-low > float32(maxSpan) {

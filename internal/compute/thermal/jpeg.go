@@ -152,8 +152,11 @@ func (f *jpegFile) findCounts() (counts Page, isFound bool) {
 			}
 		}
 	}
-	counts, _, err := readFFFFrame(slices.Concat(f.applicationData[markerAPP1]...))
-	return counts, err == nil
+	embedded, _, err := readFFFFrame(slices.Concat(f.applicationData[markerAPP1]...))
+	if err != nil {
+		return Page{}, false
+	}
+	return embedded.Pages[0], true
 }
 
 // decodeCounts prefers the counts to the picture, which has a palette, overlays and fewer levels.

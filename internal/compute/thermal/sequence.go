@@ -2,9 +2,11 @@ package thermal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/compute/jpegrows"
@@ -126,28 +128,42 @@ func (f format) isAtStartOf(data []byte) bool {
 
 // openSequence lists the pages of every image in data. Data that may be an image, but that it cannot read, becomes an
 // unreadable page, so that no scan of the other pages clears the file.
-func openSequence(data []byte) (file *File, err error) {
+func openSequence(data []byte) (*File, error) {
+	file, isReadable := &File{}, false
+	var firstErr error
 	for stored := range listImages(data) {
 		switch {
-		case file == nil && stored.err != nil:
-			return nil, stored.err
-		case file == nil:
-			file = stored.file
 		case stored.err != nil:
-			file.Pages = append(file.Pages, newUnreadablePage(stored.err))
-		default:
+			firstErr, file.Pages = cmp.Or(firstErr, stored.err), append(file.Pages, newUnreadablePage(stored.err))
+		case isReadable:
 			file.appendImage(stored.file)
+		default:
+			first := stored.file
+			first.Width, first.Height = cmp.Or(first.Width, first.Pages[0].Width), cmp.Or(first.Height, first.Pages[0].Height)
+			first.Pages = append(file.Pages, first.Pages...)
+			file, isReadable = first, true
 		}
-		unread := data[stored.End:stored.Next]
-		mayBeImage := len(unread) >= min(max((stored.End-stored.Start)/unreadDivisor, minUnreadBytes), maxUnreadBytes) || containsImageData(unread)
-		if mayBeImage && stored.err == nil {
+		if stored.err == nil && mayBeImage(data[stored.End:stored.Next], stored.End-stored.Start) {
 			file.Pages = append(file.Pages, newUnreadablePage(errUnreadData))
 		}
 		if len(file.Pages) > MaxFrameCount {
 			break
 		}
 	}
+	if !isReadable {
+		return nil, firstErr
+	}
 	return file, nil
+}
+
+// mayBeImage reports whether the unread data after an image of imageBytes may be what is left of another one.
+func mayBeImage(unread []byte, imageBytes int) bool {
+	// Some cameras fill the last block of each image with zeros. A lost frame of theirs is at least as long as the image.
+	blockBytes := 1 << bits.TrailingZeros(uint(imageBytes+len(unread)))
+	if len(unread) < min(blockBytes, imageBytes) && len(bytes.TrimLeft(unread, "\x00")) == 0 {
+		return false
+	}
+	return len(unread) >= min(max(imageBytes/unreadDivisor, minUnreadBytes), maxUnreadBytes) || containsImageData(unread)
 }
 
 func (f *File) appendImage(next *File) {

@@ -46,7 +46,7 @@ func (u *tiffUsage) addRange(file []byte, start, length int) int {
 	return length
 }
 
-// hasZeroedData reports whether zeros have replaced a part of the page's blocks.
+// hasZeroedData reports whether zeros or erased sectors have replaced a part of the page's blocks.
 func (p *tiffPage) hasZeroedData() bool {
 	isCompressed := p.compression == compressionLZW || p.compression == compressionPackBits // no encoder of these writes a run of zeros
 	if !isCompressed && p.compression > compressionNone {
@@ -59,7 +59,10 @@ func (p *tiffPage) hasZeroedData() bool {
 		for ; index < len(p.offsets) && p.offsets[index] == end; index++ {
 			end += p.byteCounts[index]
 		}
-		if slices.ContainsFunc(zerorun.FindRuns(p.file, int(start), int(end)), func(run zerorun.Run) bool { return !isZeroPlausible || run.IsSectorAligned(int64(end)) }) {
+		isDamage := func(run zerorun.Run) bool {
+			return isCompressed || !isZeroPlausible && !run.IsErased || run.IsSectorAligned(int64(end))
+		}
+		if slices.ContainsFunc(zerorun.FindRuns(p.file, int(start), int(end)), isDamage) {
 			return true
 		}
 	}

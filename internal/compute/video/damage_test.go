@@ -160,3 +160,29 @@ frame:0    pts:40      pts_time:0.04
 	require.Empty(t, readLog(strings.NewReader(log), samples))
 	require.Equal(t, sample{timestamp: 40 * time.Millisecond, trackCount: 2}, <-samples)
 }
+
+func TestErasedSectorsAreAGapButFillerDataIsNot(t *testing.T) {
+	clip := encodeStill(t, "empty.jpg", append(slices.Clone(h264Arguments), "a.mp4")...)
+	for percent := 60; percent < 90; percent += 10 {
+		damaged := slices.Clone(clip)
+		copy(damaged[len(clip)*percent/100&^511:], bytes.Repeat([]byte{0xff}, 1024))
+		requireGap(t, damaged, "damaged video data", 5.9)
+	}
+	stream := encodeStill(t, "empty.jpg", append(slices.Clone(h264Arguments), "a.ts")...)
+	requireGap(t, append(stream, bytes.Repeat([]byte{0xff}, 32<<10)...), "missing or unreadable", 6)
+
+	filled := encodeStill(t, "empty.jpg", "-pix_fmt", "yuv420p", "-preset", "ultrafast", "-b:v", "2M", "-minrate", "2M", "-maxrate", "2M", "-bufsize", "1M", "-nal-hrd", "cbr", "a.mkv")
+	require.True(t, bytes.Contains(filled, bytes.Repeat([]byte{0xff}, 4096)))
+	_, err := scanContent(t, filled, findNobody)
+	require.NoError(t, err)
+}
+
+func TestTrackThatStartsLateInATransportStreamIsAGap(t *testing.T) {
+	encodePart := func(pid string) []byte {
+		return encodeStill(t, "empty.jpg", "-t", "4", "-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset", "ultrafast", "-muxrate", "6M", "-mpegts_start_pid", pid, "a.ts")
+	}
+	part := encodePart("256")
+	report, err := scanContent(t, slices.Concat(part, part, part, encodePart("4113"), part, part), findNobody)
+	require.Error(t, err)
+	require.Contains(t, fmt.Sprint(report.Gaps), "video track")
+}

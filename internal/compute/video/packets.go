@@ -62,6 +62,8 @@ type packetReader struct {
 	track        probedStream
 	zeroRuns     []zerorun.Run // in ascending order
 	hasZeroedEnd bool
+	// hasLateTrack is set if a track that may be video starts after the part of the file that was probed.
+	hasLateTrack bool
 	// decodeOffset is that of the latest frame. joints holds those after which the timestamps start again.
 	decodeOffset time.Duration
 	joints       []time.Duration
@@ -89,6 +91,9 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 	for _, offset := range info.damagedFrames {
 		info.gaps = append(info.gaps, newGap(offset, info.findDamageEnd(offset), reasonDamaged))
 	}
+	if reader.hasLateTrack {
+		info.gaps = append(info.gaps, newGap(0, info.duration, "a further track starts within the file, and only the first video track is read"))
+	}
 	declaredDuration := convertSeconds(probed.Format.DurationS)
 	switch probed.Format.Name {
 	case "avi": // ffprobe scales the durations of a truncated file down
@@ -115,7 +120,7 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 	}
 	finder := zerorun.Finder{OnRun: func(run zerorun.Run) {
 		r.hasZeroedEnd = run.End == fileInfo.Size() && run.End-run.Start > maxTrailerBytes
-		if slices.Contains(compressedCodecs, r.track.Codec) || run.IsSectorAligned(fileInfo.Size()) {
+		if slices.Contains(compressedCodecs, r.track.Codec) && !run.IsErased || run.IsSectorAligned(fileInfo.Size()) {
 			r.zeroRuns = append(r.zeroRuns, run)
 		}
 	}}
@@ -132,7 +137,7 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 
 func (r *packetReader) readPackets(ctx context.Context, path string) error {
 	command, release, err := newCommand(ctx, "ffprobe", path, "-loglevel", "repeat+info", "-of", "compact=p=0",
-		"-show_entries", "packet=stream_index,pts_time,dts_time,duration_time,size,pos,flags")
+		"-show_entries", "packet=stream_index,pts_time,dts_time,duration_time,size,pos,flags:format=nb_streams")
 	if err != nil {
 		return err
 	}
@@ -213,13 +218,17 @@ func (r *packetReader) getOffset(timestamp time.Duration) time.Duration {
 	return max(timestamp-convertSeconds(r.probed.Format.StartS), 0)
 }
 
-// addPacket parses a line such as "stream_index=0|pts_time=1.6|dts_time=N/A|duration_time=0.1|size=28202|pos=564|flags=K_".
+// addPacket parses a line such as "stream_index=0|pts_time=1.6|dts_time=N/A|duration_time=0.1|size=28202|pos=564|flags=K_", or the last one, "nb_streams=1".
 func (r *packetReader) addPacket(line string) {
 	values := map[string]string{}
 	for field := range strings.SplitSeq(strings.TrimSpace(line), "|") {
 		if name, value, _ := strings.Cut(field, "="); value != "N/A" {
 			values[name] = value
 		}
+	}
+	if count := values["nb_streams"]; count != "" {
+		r.hasLateTrack = parseNumber(count) > float64(len(r.probed.Streams))
+		return
 	}
 	offset := r.getOffset(convertSeconds(parseNumber(cmp.Or(values["pts_time"], values["dts_time"]))))
 	end := offset + convertSeconds(parseNumber(values["duration_time"]))
@@ -251,6 +260,6 @@ func (r *packetReader) overlapsZeroRun(start, end int64) bool {
 		return false
 	}
 	run := r.zeroRuns[index]
-	isPadding := run.Start > start && max(run.End-end, end-run.End) <= packetSlackBytes && !run.IsSectorAligned(run.End+1)
+	isPadding := run.Start > start && max(run.End-end, end-run.End) <= packetSlackBytes && (run.IsErased || !run.IsSectorAligned(run.End+1))
 	return !isPadding
 }

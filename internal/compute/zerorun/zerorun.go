@@ -1,14 +1,16 @@
 // Package zerorun finds the runs of zero bytes that a power loss, a bad sector or an interrupted copy leaves in a
-// file. Most image and video decoders accept such bytes without an error.
+// file, and the runs of 0xff that erased flash memory reads as. Most image and video decoders accept such bytes without an error.
 package zerorun
-
-import "bytes"
 
 // SectorBytes is the smallest unit of a storage device, and so the length of the shortest Run.
 const SectorBytes = 512
 
-// Run is the range of offsets [Start, End). The bytes before and after it are not zero.
-type Run struct{ Start, End int64 }
+// Run is the range of offsets [Start, End). The bytes before and after it differ from its own.
+type Run struct {
+	Start, End int64
+	// IsErased is set if the bytes are 0xff. Unlike zeros, those also are a saturated sample, or an encoder's filler.
+	IsErased bool
+}
 
 // IsSectorAligned reports whether the run starts at a sector boundary, and ends at one or at dataEnd. That tells
 // lost sectors from the black areas of a picture.
@@ -21,24 +23,28 @@ func (r Run) IsSectorAligned(dataEnd int64) bool {
 type Finder struct {
 	OnRun func(Run)
 
-	// current ends at the offset of the next byte. It is empty unless the latest byte was zero.
+	// current ends at the offset of the next byte. It is empty unless the latest byte was zero or 0xff.
 	current Run
 }
 
 // Write never fails.
 func (f *Finder) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; {
-		zeroCount := len(rest) - len(bytes.TrimLeft(rest, "\x00"))
-		rest, f.current.End = rest[zeroCount:], f.current.End+int64(zeroCount)
-		if len(rest) == 0 {
-			break
+	for index := 0; index < len(data); {
+		start, value := index, data[index]
+		if value != 0 && value != 0xff {
+			for index < len(data) && data[index] != 0 && data[index] != 0xff {
+				index++
+			}
+			f.startRun(f.current.End + int64(index-start))
+			continue
 		}
-		nonzeroCount := bytes.IndexByte(rest, 0)
-		if nonzeroCount < 0 {
-			nonzeroCount = len(rest)
+		for index < len(data) && data[index] == value {
+			index++
 		}
-		rest = rest[nonzeroCount:]
-		f.startRun(f.current.End + int64(nonzeroCount))
+		if f.current.IsErased != (value != 0) {
+			f.startRun(f.current.End)
+		}
+		f.current.End, f.current.IsErased = f.current.End+int64(index-start), value != 0
 	}
 	return len(data), nil
 }
@@ -53,12 +59,12 @@ func (f *Finder) startRun(offset int64) {
 	if f.current.End-f.current.Start >= SectorBytes {
 		f.OnRun(f.current)
 	}
-	f.current = Run{offset, offset}
+	f.current = Run{Start: offset, End: offset}
 }
 
 // FindRuns returns the runs within file[start:end], by their offsets in file.
 func FindRuns(file []byte, start, end int) (runs []Run) {
-	finder := Finder{OnRun: func(run Run) { runs = append(runs, run) }, current: Run{int64(start), int64(start)}}
+	finder := Finder{OnRun: func(run Run) { runs = append(runs, run) }, current: Run{Start: int64(start), End: int64(start)}}
 	_, _ = finder.Write(file[start:end])
 	_ = finder.Close()
 	return runs

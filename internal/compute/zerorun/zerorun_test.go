@@ -14,7 +14,8 @@ func TestRunsDoNotDependOnTheSizeOfTheWrites(t *testing.T) {
 	clear(data[1023:2048])
 	clear(data[2100:2700])
 	clear(data[4096:])
-	expected := []Run{{1023, 2048}, {2100, 2700}, {4096, 5000}}
+	copy(data[2700:], bytes.Repeat([]byte{0xff}, 600))
+	expected := []Run{{1023, 2048, false}, {2100, 2700, false}, {2700, 3300, true}, {4096, 5000, false}}
 	require.Equal(t, expected, FindRuns(data, 5, len(data)))
 	for _, chunkBytes := range []int{1, 7, 512} {
 		var runs []Run
@@ -26,5 +27,5 @@ func TestRunsDoNotDependOnTheSizeOfTheWrites(t *testing.T) {
 		require.NoError(t, finder.Close())
 		require.Equal(t, expected, runs)
 	}
-	require.Equal(t, []bool{true, false, true}, []bool{expected[0].IsSectorAligned(5000), expected[1].IsSectorAligned(5000), expected[2].IsSectorAligned(5000)})
+	require.Equal(t, []bool{true, false, true}, []bool{expected[0].IsSectorAligned(5000), expected[1].IsSectorAligned(5000), expected[3].IsSectorAligned(5000)})
 }

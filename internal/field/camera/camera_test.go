@@ -28,6 +28,7 @@ func TestDirectorySubmitsEachCompleteFileOnceAndTheNewestFirst(t *testing.T) {
 		return refusal
 	}}
 	directory.IsSubmitted = func(context.Context, Digest) (bool, error) { return false, nil }
+	directory.Segments = newTestCamera(t)
 	pollDirectory := func() (err error) {
 		for range 5 {
 			directory.nextListing = time.Time{}

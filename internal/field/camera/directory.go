@@ -25,6 +25,8 @@ const (
 	listingFactor = 10
 	// maxListingInterval keeps a stalled listing from delaying the next one tenfold.
 	maxListingInterval = 10 * time.Second
+	// maxGrowthDelay is how long a file may wait for two listings that agree. A recording may grow between any two.
+	maxGrowthDelay = time.Second
 	// stallTimeout is how long a listing or a read may take before it is a fault.
 	stallTimeout = 8 * time.Second
 	// A file that cannot be read is tried again after a delay that doubles within these bounds.
@@ -37,7 +39,11 @@ type Directory struct {
 	Submit func(context.Context, Image) error
 	// IsSubmitted reports whether an Image with this Digest has a job.
 	IsSubmitted func(context.Context, Digest) (bool, error)
-	Logger      *slog.Logger
+	// Segments remembers the images that were submitted together.
+	Segments StateStore
+	// Reports may be nil.
+	Reports *ReportLog
+	Logger  *slog.Logger
 	// Clips, if set, selects the videos. They have a Directory of their own, so that no image waits for a long one.
 	Clips StateStore
 	// SetFault gets the faults that arise while SubmitFiles blocks. It must be safe for concurrent use.
@@ -54,16 +60,30 @@ type watchedFile struct {
 	sizeBytes  int64
 	modifiedAt time.Time
 	listedAt   time.Time // when it first had this size and time
+	changedAt  time.Time // when it was first listed with a change that has not been examined
 	fault      error     // why a part of it was not scanned
 	readError  error     // of the latest attempt
 	retryAt    time.Time
 	retryDelay time.Duration
 	isDone     bool
-	progress   recordingProgress
+	// isIncomplete is set once all but a partial image at its end has been submitted.
+	isIncomplete bool
+	progress     recordingProgress
 }
 
 func (f *watchedFile) isTIFF() bool {
 	return strings.HasPrefix(strings.ToLower(filepath.Ext(f.path)), ".tif")
+}
+
+// continueFrom takes over the state of previous, a shorter version of the file.
+func (f *watchedFile) continueFrom(previous *watchedFile) {
+	f.progress, f.readError = previous.progress.rewindSegment(), previous.readError
+	if f.progress.offset > 0 {
+		f.fault = previous.fault
+	}
+	if !previous.isDone && !previous.isIncomplete && previous.readError == nil && previous.sizeBytes > 0 {
+		f.changedAt = previous.changedAt
+	}
 }
 
 // setReadError records the outcome of an attempt to read or submit the file, and schedules the next one after an error.
@@ -111,7 +131,7 @@ func (d *Directory) SubmitFiles(ctx context.Context) error {
 	return d.listingError
 }
 
-// listFiles makes the files wait that are as the previous listing found them.
+// listFiles makes the files wait that are as the previous listing found them, or that have grown for maxGrowthDelay.
 func (d *Directory) listFiles(now time.Time) (listingError error) {
 	d.waiting = nil
 	if info, err := os.Stat(d.Path); err != nil || !info.IsDir() {
@@ -143,12 +163,12 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 		file := d.files[path]
 		switch {
 		case file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()):
-			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now}
+			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now, changedAt: now}
 			if file != nil && file.sizeBytes < info.Size() {
-				changed.progress = file.progress.rewindSegment()
-				if changed.progress.offset > 0 {
-					changed.fault = file.fault
-				}
+				changed.continueFrom(file)
+			}
+			if now.Sub(changed.changedAt) >= maxGrowthDelay {
+				d.waiting = append(d.waiting, changed)
 			}
 			file = changed
 		case file.sizeBytes == 0:
@@ -170,5 +190,12 @@ func (d *Directory) submitFile(ctx context.Context, file *watchedFile) error {
 	if d.Clips != nil {
 		return d.submitClip(ctx, file)
 	}
-	return d.submitSegment(ctx, file)
+	// After a change, a recording first skips up to two segments again. A listing between those would rewind it for ever.
+	const maxSegmentCount = 3
+	for range maxSegmentCount {
+		if isSkipped, err := d.submitSegment(ctx, file); !isSkipped || file.isDone {
+			return err
+		}
+	}
+	return nil
 }

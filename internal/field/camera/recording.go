@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
@@ -24,8 +25,8 @@ const (
 	maxSegmentBytes = 4 << 20
 	// maxSegmentPixelCount fits a job's input even at two bytes a pixel.
 	maxSegmentPixelCount = 7 << 20
-	// stackSettleDelay is how long a multi-page TIFF file must be unchanged. A further page changes its earlier bytes.
-	stackSettleDelay = 10 * time.Second
+	// maxPartialBytes is the longest segment of a JPEG file. The images that a truncated one embeds look like further frames.
+	maxPartialBytes = 64 << 10
 	// coarseTimeResolution is that of the modification times on a FAT card.
 	coarseTimeResolution = 2 * time.Second
 )
@@ -41,6 +42,10 @@ type recordingProgress struct {
 	segmentDigest            Digest
 	// submittedAt is the modification time of the latest version of the file that was submitted to its end, or zero.
 	submittedAt time.Time
+	// hadPartialImage is set if that version ended with a part of an image, which was taken before submittedAt.
+	hadPartialImage bool
+	// pageDigests are those of the submitted pages of a TIFF file, in which a further page changes the earlier bytes.
+	pageDigests []Digest
 }
 
 // rewindSegment returns the progress for a longer version of the file, in which the latest segment's last image may have grown a thumbnail.
@@ -54,10 +59,12 @@ type storedImage struct {
 	thermal.ImageRange
 	digest                Digest
 	pageCount, pixelCount int
-	isComplete            bool
+	// isComplete describes the image itself. isIntact also requires that no remains of another one follow it.
+	isComplete, isIntact bool
+	pageDigests          []Digest
 }
 
-// readWindow returns the bytes from the file's progress on: one more than a job may have, or else all.
+// readWindow returns the bytes from the file's progress on: one more than a job may have, or else all that were listed.
 func (f *watchedFile) readWindow() ([]byte, error) {
 	source, err := os.Open(f.path)
 	if err != nil {
@@ -66,7 +73,7 @@ func (f *watchedFile) readWindow() ([]byte, error) {
 	defer func() { _ = source.Close() }() // it was only read
 	var content bytes.Buffer
 	p := f.progress
-	if _, err := content.ReadFrom(io.NewSectionReader(source, p.segmentStart, p.offset-p.segmentStart+job.MaxInputBytes+1)); err != nil {
+	if _, err := content.ReadFrom(io.NewSectionReader(source, p.segmentStart, min(p.offset+job.MaxInputBytes+1, f.sizeBytes)-p.segmentStart)); err != nil {
 		return nil, err
 	}
 	if segmentBytes := int(p.segmentEnd - p.segmentStart); segmentBytes > 0 && (content.Len() <= segmentBytes || sha256.Sum256(content.Bytes()[:segmentBytes]) != p.segmentDigest) {
@@ -85,7 +92,7 @@ func (p recordingProgress) clonePrefix() hash.Cloner {
 }
 
 // listSegmentImages returns the first images of window, as many as one segment may have, and at least one.
-func (p recordingProgress) listSegmentImages(ctx context.Context, window []byte) (images []storedImage, err error) {
+func (p recordingProgress) listSegmentImages(ctx context.Context, window []byte, isTIFF bool) (images []storedImage, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // no file may end a drone's process
 			err = fmt.Errorf("reading the file panicked: %v", cause)
@@ -103,85 +110,96 @@ func (p recordingProgress) listSegmentImages(ctx context.Context, window []byte)
 			break
 		}
 		prefix.Write(window[hashedEnd:image.End])
-		hashedEnd, image.digest, image.isComplete = image.End, Digest(prefix.Sum(nil)), err == nil && file.IsComplete(ctx)
+		hashedEnd, image.digest, image.isIntact = image.End, Digest(prefix.Sum(nil)), err == nil && file.IsComplete(ctx)
+		image.isComplete = image.isIntact || image.End < image.Next && batch.IsDecodable(ctx, window[image.Start:image.End])
+		if isTIFF && len(images) == 0 && err == nil {
+			image.pageDigests = computePageDigests(ctx, file.Pages)
+		}
 		images = append(images, image)
 	}
 	return images, ctx.Err()
 }
 
-// countSubmitted returns the number of images up to the last one that ends a submitted segment.
-func (d *Directory) countSubmitted(ctx context.Context, images []storedImage) (int, error) {
-	for index, image := range slices.Backward(images) {
-		if isSubmitted, err := d.IsSubmitted(ctx, image.digest); isSubmitted || err != nil {
-			return index + 1, err
+// computePageDigests stops at a page that does not decode.
+func computePageDigests(ctx context.Context, pages []thermal.Page) (digests []Digest) {
+	for _, page := range pages {
+		frame, err := page.Decode(ctx)
+		if err != nil {
+			break
 		}
+		samples, _ := binary.Append(nil, binary.LittleEndian, frame.Pixels) // they have a fixed size
+		digests = append(digests, sha256.Sum256(samples))
 	}
-	return 0, nil
+	return digests
 }
 
-// countReady returns the number of images that need not wait for the camera.
-func (f *watchedFile) countReady(images []storedImage) int {
-	age := time.Since(f.listedAt)
-	if age >= batch.IncompleteTimeout {
+// countReady returns the number of images that need not wait for the camera. A damaged one before the end of window never heals.
+func (f *watchedFile) countReady(window []byte, images []storedImage) int {
+	timeoutAt := f.listedAt.Add(batch.IncompleteTimeout)
+	index := slices.IndexFunc(images, func(image storedImage) bool { return !image.isComplete && len(window)-image.Next < maxPartialBytes })
+	if index < 0 || time.Now().After(timeoutAt) {
 		return len(images)
 	}
-	for index, image := range images {
-		switch {
-		case !image.isComplete:
-			f.retryAt = f.listedAt.Add(batch.IncompleteTimeout)
-			return index
-		case f.isTIFF() && (image.pageCount > 1 && age < stackSettleDelay || batch.IsOpenForWriting(f.path)):
-			f.retryAt = time.Now().Add(time.Second)
-			return index
+	if index == 0 {
+		f.retryAt, f.isIncomplete = timeoutAt, true
+		if f.progress.offset > 0 {
+			f.progress.submittedAt, f.progress.hadPartialImage = f.modifiedAt, true
 		}
 	}
-	return len(images)
+	return index
 }
 
 // submitSegment submits the next images of a file, or skips those that have a job. It returns only the errors that
 // would hit the next file too.
-func (d *Directory) submitSegment(ctx context.Context, file *watchedFile) error {
+func (d *Directory) submitSegment(ctx context.Context, file *watchedFile) (isSkipped bool, err error) {
 	stopWatch := d.watchForStall(file.path)
 	window, err := file.readWindow()
 	stopWatch()
 	var images []storedImage
 	if err == nil {
-		images, err = file.progress.listSegmentImages(ctx, window)
+		images, err = file.progress.listSegmentImages(ctx, window, file.isTIFF() && file.progress.offset == 0)
 	}
 	if file.setReadError(err); err != nil {
-		return nil
+		return false, nil
 	}
 	if images[0].Next > job.MaxInputBytes {
 		file.isDone, file.fault = true, fmt.Errorf("%s is not scanned from byte %d on: an image there has over %d bytes", file.path, file.progress.offset, job.MaxInputBytes)
-		return nil
+		return false, nil
 	}
 	count, err := d.countSubmitted(ctx, images)
 	if err == nil && count == 0 && file.progress.offset == 0 && images[0].End < len(window) { // earlier releases knew a file by all of its bytes
 		file.isDone, err = d.IsSubmitted(ctx, sha256.Sum256(window))
 	}
-	if err != nil || file.isDone {
-		return err
+	switch {
+	case err != nil || file.isDone:
+		return false, err
+	case count > 0:
+		file.advanceProgress(window, images[:count])
+		return true, nil
 	}
-	if count == 0 {
-		count = file.countReady(images)
-		if count == 0 {
-			return nil
-		}
-		err = d.Submit(ctx, d.describeSegment(file, window, images[:count]))
+	return false, d.submitImages(ctx, file, window, d.Reports.alignSegment(images[:file.countReady(window, images)]))
+}
+
+func (d *Directory) submitImages(ctx context.Context, file *watchedFile, window []byte, images []storedImage) error {
+	if len(images) == 0 {
+		return nil
 	}
+	err := d.Submit(ctx, d.describeSegment(file, window, images, d.countScannedPages(ctx, file, images[0].pageDigests)))
 	switch {
 	case errors.Is(err, ErrImageRejected):
 		file.setReadError(err)
 	case err != nil:
 		return err
 	default:
-		file.advanceProgress(window, images[:count])
+		d.saveDigests(listDigests(images))
+		d.saveDigests(images[0].pageDigests)
+		file.advanceProgress(window, images)
 	}
 	return nil
 }
 
 // describeSegment dates the segment by the file's modification time, which is that of the file's last image.
-func (d *Directory) describeSegment(file *watchedFile, window []byte, images []storedImage) Image {
+func (d *Directory) describeSegment(file *watchedFile, window []byte, images []storedImage, scannedPageCount int) Image {
 	last, progress := images[len(images)-1], file.progress
 	name, _ := filepath.Rel(d.Path, file.path) // the file is below the directory
 	segment := Image{Name: name, File: window[:last.Next], Digest: last.digest, WrittenAt: file.modifiedAt}
@@ -189,9 +207,12 @@ func (d *Directory) describeSegment(file *watchedFile, window []byte, images []s
 		segment.Name = fmt.Sprintf("%s#byte=%d", name, progress.offset)
 	}
 	hasGrown := progress.offset > 0 && !progress.submittedAt.IsZero()
-	isLastFrame := len(images) == 1 && last.pageCount == 1 && last.Next == len(window)
+	if scannedPageCount > 0 {
+		segment.ScannedFrameCount, hasGrown = scannedPageCount, !progress.submittedAt.IsZero()
+	}
+	isLastFrame := len(images) == 1 && last.pageCount == segment.ScannedFrameCount+1 && last.Next == len(window)
 	switch {
-	case isLastFrame && (progress.offset == 0 || hasGrown):
+	case isLastFrame && (progress.offset == 0 || hasGrown && !progress.hadPartialImage):
 	case hasGrown:
 		segment.MaxEarlier = max(file.modifiedAt.Sub(progress.submittedAt), 0)
 	default:
@@ -206,12 +227,13 @@ func (d *Directory) describeSegment(file *watchedFile, window []byte, images []s
 
 // advanceProgress records that images, the first ones of window, have a job.
 func (f *watchedFile) advanceProgress(window []byte, images []storedImage) {
-	if slices.ContainsFunc(images, func(image storedImage) bool { return !image.isComplete }) {
+	if slices.ContainsFunc(images, func(image storedImage) bool { return !image.isIntact }) {
 		f.fault = fmt.Errorf("%s is damaged or in an unsupported format, so people in it may be missed; `swarmnet scan` names the cause", f.path)
 	}
 	segment := window[:images[len(images)-1].Next]
+	f.progress.pageDigests = images[0].pageDigests
 	if len(segment) == len(window) { // offset stays, because the start of a further image is not known yet
-		f.isDone, f.progress.submittedAt = true, f.modifiedAt
+		f.isDone, f.progress.submittedAt, f.progress.hadPartialImage = true, f.modifiedAt, false
 		return
 	}
 	p := &f.progress

@@ -2,11 +2,14 @@ package camera
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"image"
+	"image/jpeg"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -40,7 +43,10 @@ type testCamera struct {
 	requests  []service.JobRequest
 	states    map[string][]byte
 	errsByKey map[string]error
-	jobState  job.State
+	// jobState is that of the jobs that statesByIndex lacks.
+	jobState       job.State
+	statesByIndex  map[int]job.State
+	reportsByIndex map[int]*client.ReportStatus
 }
 
 func newTestCamera(t *testing.T) *testCamera {
@@ -52,7 +58,7 @@ func newTestCamera(t *testing.T) *testCamera {
 
 func (c *testCamera) restartDirectory() {
 	previous := c.directory
-	c.directory = &Directory{Path: c.path, Submit: c.submitter.SubmitImage, IsSubmitted: c.submitter.IsSubmitted, Logger: slog.New(slog.DiscardHandler), SetFault: func(error) {}}
+	c.directory = &Directory{Path: c.path, Submit: c.submitter.SubmitImage, IsSubmitted: c.submitter.IsSubmitted, Segments: c, Logger: slog.New(slog.DiscardHandler), SetFault: func(error) {}}
 	if previous != nil {
 		c.directory.Clips = previous.Clips
 	}
@@ -71,12 +77,30 @@ func (c *testCamera) SubmitJob(_ context.Context, request service.JobRequest) (s
 }
 
 func (c *testCamera) VisitJobs(_ context.Context, _ client.JobQuery, visit func(service.Job) bool) error {
-	for _, request := range slices.Backward(c.requests) {
-		if !visit(service.Job{Status: job.Status{IdempotencyKey: request.IdempotencyKey, State: c.jobState, SubmittedAt: time.Now()}, Labels: request.Labels}) {
+	for index := range slices.Backward(c.requests) {
+		if !visit(c.describeJob(index)) {
 			break
 		}
 	}
 	return nil
+}
+
+func (c *testCamera) AwaitJob(_ context.Context, id string, _ time.Duration) (service.Job, error) {
+	for index := range c.requests {
+		if current := c.describeJob(index); current.ID.String() == id {
+			current.Report = c.reportsByIndex[index]
+			return current, nil
+		}
+	}
+	return service.Job{}, service.ErrNotFound
+}
+
+func (c *testCamera) describeJob(index int) service.Job {
+	request := c.requests[index]
+	return service.Job{Labels: request.Labels, Status: job.Status{
+		ID: job.ID{Sequence: uint64(index + 1)}, IdempotencyKey: request.IdempotencyKey, SizeBytes: len(request.Input),
+		State: cmp.Or(c.statesByIndex[index], c.jobState), SubmittedAt: time.Now(),
+	}}
 }
 
 func (c *testCamera) LoadState(_ context.Context, name string) ([]byte, error) {
@@ -256,10 +280,17 @@ func TestDamagedJobKeyBlocksNoImage(t *testing.T) {
 func TestFailedScanIsAFault(t *testing.T) {
 	c := newTestCamera(t)
 	require.NoError(t, c.submitter.SubmitImage(t.Context(), Image{Name: "a.jpg", File: sampledata.EmptyImage}))
-	c.jobState = job.Succeeded
-	require.NoError(t, c.submitter.CheckJobs(t.Context()))
-	c.jobState = job.Failed
-	require.ErrorContains(t, c.submitter.CheckJobs(t.Context()), "a.jpg was not scanned")
+	auditor := &Auditor{Ledger: c}
+	c.jobState, c.statesByIndex = job.Succeeded, map[int]job.State{0: job.Pending}
+	require.NoError(t, auditor.CheckJobs(t.Context()))
+	for index := range 1000 {
+		require.NoError(t, c.submitter.SubmitImage(t.Context(), Image{File: fmt.Append(nil, index)}))
+	}
+	require.NoError(t, auditor.CheckJobs(t.Context()))
+	c.statesByIndex[0] = job.Failed
+	for _, current := range []*Auditor{auditor, auditor, {Ledger: c}} {
+		require.ErrorContains(t, current.CheckJobs(t.Context()), "a.jpg was not scanned")
+	}
 }
 
 func requireCovered(t *testing.T, result executor.Result, eastM float64) {
@@ -337,4 +368,126 @@ func TestVideoIsSubmittedOnceDespiteDamageCopiesAndRestarts(t *testing.T) {
 
 func newStreamFrame(content []byte, receivedAt time.Time, maxDelay time.Duration) video.Frame {
 	return video.Frame{JPEG: content, ReceivedAt: receivedAt, MaxDelay: maxDelay}
+}
+
+// encodeStack returns a TIFF file with one page for each of the JPEG images. Each page's directory precedes its samples.
+func encodeStack(t *testing.T, images ...[]byte) []byte {
+	const directoryBytes = 2 + 5*12 + 4
+	order, file := binary.LittleEndian, []byte("II*\x00\x08\x00\x00\x00")
+	for index, encoded := range images {
+		picture, err := jpeg.Decode(bytes.NewReader(encoded))
+		require.NoError(t, err)
+		samples, start := picture.(*image.Gray).Pix, len(file)+directoryBytes
+		file = order.AppendUint16(file, 5)
+		for _, field := range [][2]int{{256, 640}, {257, 512}, {258, 8}, {273, start}, {279, len(samples)}} {
+			file = order.AppendUint32(order.AppendUint32(order.AppendUint16(order.AppendUint16(file, uint16(field[0])), 4), 1), uint32(field[1]))
+		}
+		file = append(order.AppendUint32(file, uint32((start+len(samples))*min(len(images)-1-index, 1))), samples...)
+	}
+	return file
+}
+
+func TestEachPageOfAGrowingTIFFIsScannedOnce(t *testing.T) {
+	c := newTestCamera(t)
+	c.recordFlight()
+	pages := [][]byte{sampledata.PersonImage, sampledata.EmptyImage, sampledata.PersonImage}
+	for index := range pages {
+		c.writeFile("a.tif", encodeStack(t, pages[:index+1]...), flightStart.Add(time.Duration(index+1)*4*time.Second))
+		require.NoError(t, c.pollDirectory(0))
+	}
+	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(1).Verdict)
+	result := c.scanRequest(2)
+	require.Equal(t, []int{1, 2}, []int{len(result.Detections), result.Detections[0].Frame})
+	requireCovered(t, result, 15*12)
+	c.restartDirectory()
+	c.writeFile("a.tif", encodeStack(t, append(pages, sampledata.EmptyImage)...), time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(3).Verdict)
+}
+
+func TestFisheyeLensDoesNotFailTheScan(t *testing.T) {
+	c := newTestCamera(t)
+	c.submitter.Poses.Mount.HorizontalFOVDegrees = 165
+	c.recordFlight()
+	require.NoError(t, c.submitter.SubmitImage(t.Context(), Image{File: sampledata.PersonImage, WrittenAt: flightStart}))
+	require.Equal(t, executor.VerdictPeopleFound, c.scanRequest(0).Verdict)
+}
+
+func TestOnlyTheFramesOfDeliveredReportsAreSkippedWithANewStore(t *testing.T) {
+	c, path := newTestCamera(t), filepath.Join(t.TempDir(), "reports.txt")
+	for frameCount := 2; frameCount <= 8; frameCount += 2 {
+		c.writeFile("a.mjpeg", encodeRecording(frameCount), time.Now())
+		require.NoError(t, c.pollDirectory(0))
+	}
+	require.NoError(t, os.WriteFile(path, []byte("camera/torn 12"), 0o600))
+	log, err := LoadReportLog(path)
+	require.NoError(t, err)
+	auditor := &Auditor{Ledger: c, Reports: log}
+	c.reportsByIndex = map[int]*client.ReportStatus{1: {State: client.ReportDelivered, CommandPostHasSummary: true}, 2: {State: client.ReportStored}}
+	for _, c.jobState = range []job.State{job.Pending, job.Succeeded} {
+		require.NoError(t, auditor.CheckJobs(t.Context()))
+	}
+
+	c = newTestCamera(t)
+	log, err = LoadReportLog(path)
+	require.NoError(t, err)
+	c.submitter.Reports, c.directory.Reports = log, log
+	recording := encodeRecording(8)
+	c.writeFile("a.mjpeg", recording, time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	require.True(t, bytes.Equal(slices.Concat(recording[:len(recording)/4], recording[len(recording)/2:]), c.joinInputs()))
+}
+
+func encodeRecording(frameCount int) (recording []byte) {
+	for index := range frameCount {
+		recording = append(recording, encodeFrame(index)...)
+	}
+	return recording
+}
+
+func TestDamagedFrameDoesNotHoldBackTheFramesAfterIt(t *testing.T) {
+	c, recording := newTestCamera(t), slices.Concat(encodeFrame(0), encodeFrame(1)[:70_000], encodeFrame(2))
+	c.writeFile("a.mjpeg", recording, time.Now())
+	require.ErrorContains(t, c.pollDirectory(0), "damaged")
+	require.True(t, bytes.Equal(recording, c.joinInputs()))
+}
+
+func TestRecordingThatGrowsBetweenAnyTwoListingsIsScanned(t *testing.T) {
+	c, frameBytes := newTestCamera(t), len(encodeFrame(0))
+	c.recordFlight()
+	recording := slices.Concat(encodeRecording(9), sampledata.PersonImage, encodeRecording(30))
+	for second := 1; second <= 10; second++ { // a write never ends at the end of a frame
+		c.writeFile("a.mjpeg", recording[:3*second*frameBytes+500], flightStart.Add(time.Duration(second)*time.Second))
+		for _, file := range c.directory.files {
+			file.changedAt = file.changedAt.Add(-maxGrowthDelay)
+		}
+		require.NoError(t, c.directory.listFiles(time.Now()))
+		c.directory.nextListing = time.Now().Add(time.Hour)
+		require.NoError(t, c.directory.SubmitFiles(t.Context()))
+	}
+	require.Equal(t, 5, len(c.requests))
+	require.True(t, bytes.HasPrefix(recording, c.joinInputs()))
+	requireCovered(t, c.scanRequest(1), 15*3)
+}
+
+func TestIntactImageDoesNotWaitForTheDataAfterIt(t *testing.T) {
+	c := newTestCamera(t)
+	c.writeFile("a.jpg", slices.Concat(sampledata.PersonImage, make([]byte, 100_000)), time.Now())
+	require.ErrorContains(t, c.pollDirectory(0), "damaged")
+	require.Equal(t, 1, len(c.requests))
+}
+
+func TestSlowCopyOfARecordingIsNotSubmitted(t *testing.T) {
+	c, recording := newTestCamera(t), encodeRecording(70)
+	c.writeFile("a.mjpeg", recording, time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	c.restartDirectory()
+	for _, percent := range []int{2, 10, 25, 33, 40, 50, 77, 85, 90, 100} {
+		c.writeFile("copy.mjpeg", recording[:len(recording)*percent/100], time.Now())
+		require.NoError(t, c.pollDirectory(0))
+		require.True(t, bytes.Equal(recording, c.joinInputs()), "at %d%%", percent)
+	}
+	c.writeFile("copy.mjpeg", encodeRecording(72), time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	require.True(t, bytes.Equal(encodeRecording(72), c.joinInputs()))
 }

@@ -2,7 +2,6 @@
 package camera
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -22,9 +20,6 @@ const (
 	keyPrefix = "camera/"
 	// retryKeySuffix names the second job of an image whose first job's key record is damaged.
 	retryKeySuffix = "/retry"
-
-	// A failed scan is a fault for failureLifetime, while it is among the latest failureSearchCount jobs.
-	failureLifetime, failureSearchCount = time.Hour, 512
 
 	estimatedPositionWarning = "the position is approximate: the time of this frame within its recording is not known exactly, so the drone may have been far from there"
 	missingPositionWarning   = "no position: the drone's position at the time of this image is unknown"
@@ -46,6 +41,8 @@ type Image struct {
 	WrittenAt time.Time
 	// MaxEarlier and MaxLater bound the known error of WrittenAt.
 	MaxEarlier, MaxLater time.Duration
+	// ScannedFrameCount is the number of frames at the start of File that an earlier Image had.
+	ScannedFrameCount int
 	// Batch is the label under which the pages group its finding, or empty.
 	Batch string
 	// IsTimeEstimated is set if the error of WrittenAt has no bound, so that the camera's direction at that time says nothing.
@@ -56,13 +53,14 @@ type Image struct {
 type Requester interface {
 	HasJob(ctx context.Context, idempotencyKey string) (bool, error)
 	SubmitJob(context.Context, service.JobRequest) (service.Job, error)
-	VisitJobs(ctx context.Context, query client.JobQuery, visit func(service.Job) bool) error
 }
 
 // Submitter turns images into jobs.
 type Submitter struct {
 	Requester Requester
 	Poses     *PoseHistory
+	// Reports may be nil.
+	Reports *ReportLog
 }
 
 func formatKey(digest Digest) string { return fmt.Sprintf("%s%x", keyPrefix, digest) }
@@ -84,7 +82,12 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 	if isKnown, err := s.IsSubmitted(ctx, image.Digest); err != nil || isKnown {
 		return err
 	}
+	// A single image may have been reported before the camera had appended its thumbnail.
+	if sizeBytes := s.Reports.getReportedBytes(image.Digest); sizeBytes > 0 && (sizeBytes == len(image.File) || len(thermal.ListImageRanges(image.File)) == 1) {
+		return nil
+	}
 	options := s.describeCapture(image)
+	options.ScannedFrameCount = image.ScannedFrameCount
 	request := service.JobRequest{
 		Request: job.Request{Kind: executor.KindPerson, Input: image.File, AllowLate: true, IdempotencyKey: formatKey(image.Digest)},
 		Labels:  service.Labels{Name: strings.ToValidUTF8(image.Name[max(0, len(image.Name)-service.MaxNameBytes):], ""), Batch: image.Batch, ShouldReport: true},
@@ -114,20 +117,8 @@ func (s *Submitter) describeCapture(image Image) executor.PrepareOptions {
 		options.PositionWarning = missingPositionWarning
 	case image.IsTimeEstimated:
 		options.Camera, options.PositionWarning = &thermal.Camera{Position: options.Camera.Position}, estimatedPositionWarning
+	case options.Camera.Validate() != nil: // such as a fisheye lens, which must not fail the scan
+		options.Camera = &thermal.Camera{Position: options.Camera.Position}
 	}
 	return options
-}
-
-// CheckJobs returns an error if the scan of a recent image has failed. No user waits for the camera's jobs.
-func (s *Submitter) CheckJobs(ctx context.Context) (failure error) {
-	visitedCount := 0
-	err := s.Requester.VisitJobs(ctx, client.JobQuery{}, func(current service.Job) bool {
-		isRecent := time.Since(current.SubmittedAt) < failureLifetime
-		if isRecent && current.State.IsFinal() && current.State != job.Succeeded && strings.HasPrefix(current.IdempotencyKey, keyPrefix) {
-			failure = fmt.Errorf("%s was not scanned: job %s: %s %s", current.Name, current.State, current.Reason, current.Detail)
-		}
-		visitedCount++
-		return isRecent && failure == nil && visitedCount < failureSearchCount
-	})
-	return cmp.Or(failure, err)
 }
