@@ -31,3 +31,16 @@ If the union has more, `CompleteGroupKey` starts a later epoch. No table of a di
 
 By arithmetic, each revocation sends 48 KB more to each of 2,500 handhelds, and each export grows by as much. This was not timed. Packets keep their version.
 `publish` needs a handheld of this release, for `GET …/bulletins`. `TestGroupKeyRotates…` now expects a handheld to store two key bulletins instead of one.
+
+## What a second tester broke
+
+The second operator's tools tester, a model, found four faults in this fix.
+
+| Fault | Fix |
+|---|---|
+| After a restore, the operator enrolled a device under a used ID, revoked another, and deleted the files that `publish` named. The revocation's key table still had an entry for the deleted device, so the real owner of that ID adopted a wrong key, with no fault | The authority signs each table again and leaves out any that differs. A handheld cannot check its entry, and I had trusted any entry with the right ID |
+| A conflicting enrollment that had been revoked again passed the check, and its revocation locked out the real owner of the ID | The check covers revoked enrollments, and names every unpublished change of that ID |
+| `swarmnet members \| less` held the directory's lock, so `revoke` waited without a message | Output is written after the lock is released |
+| `publish` failed on a handheld of the previous release, which cannot list its bulletins | It warns and publishes, because a revocation must not wait for an upgrade |
+
+The tests are `identity.TestRemedyForAConflictingEnrollmentLeavesTheSwarmsDeviceUnchanged`, `TestUnreadListOfMembersBlocksNoRevocation` and `cli.TestPublishReachesAHandheldOfAnEarlierRelease`.

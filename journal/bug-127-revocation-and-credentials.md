@@ -22,3 +22,6 @@ into `mission/` would be simpler, but an upgrade would then ignore the edits tha
 that step has not been run on a booted system. Test: `packaging.TestInstallation…`.
 
 **Cost.** A second `revoke` of a replaced device is an error. Other users of a device can no longer read its configuration.
+
+**A fault of the fix.** The second operator's tools tester, a model, zeroed `credentials.mission`. The start took that for another mission and deleted the intact token and TAK authority.
+A file that holds no fingerprint now counts as missing, so the stores decide. `field.TestCredentialsAreReplacedOnlyInAnotherMissionOrAfterDamage` has the case.

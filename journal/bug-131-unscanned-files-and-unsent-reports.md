@@ -23,3 +23,13 @@ The inode alone is no identity, because FAT invents inode numbers at each mount.
 
 After a restart, `--watch` reads every file once more to compute its digest. This was not timed. A video that is scanned again with its telemetry reports its people again, now with positions.
 A video with a rebuilt record loses its name, its batch and its uploader, and may report a frame twice.
+
+## What a second tester broke
+
+The second operator's tools tester, a model, found three faults in this fix.
+
+| Fault | Fix | Test in `cli` |
+|---|---|---|
+| `--watch` scanned a partial video again, but its frames' keys returned the same failed jobs | Each run retries a failed frame once with `retry_of` | `TestWatchRetriesTheFailedFramesOfAnEarlierRun` |
+| Two cards at one path, with one idempotency key, had one label, so a withdrawal closed both | The label derives from the first file's path, not its directory | `TestBatchesHaveDifferentLabelsUnlessOneResumesTheOther` |
+| The separate journal of `--no-report` dropped the rows of the previous release | It starts as a copy of the shared journal | `TestRunWithoutReportsKeepsTheRowsOfTheSharedJournal` |

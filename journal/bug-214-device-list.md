@@ -22,3 +22,8 @@ My first plan was to change `FoldCallsign`. Phones are stored under that functio
 Both devices have the same key, so whichever a drone reaches can acknowledge a message. [The detector](duplicate-keys.md) raises `duplicate_key` on both. I considered two fixes and built neither.
 If both stopped acknowledging during the fault, `delivered` would be true, but neither rescuer would get an order or a mayday behind the stream's window. Delivering to both needs an identity for each
 device, and a cloned card has none that differs. Before the detection, and across a partition, no system can tell the two from one device that restarts.
+
+**A fault of the fix.** The second operator's tools tester, a model, showed that I had removed invisible characters from new names, but not from addresses. `resend` then missed the replacement of
+such a callsign, and a team's old spelling got 422. The test is `service.TestInvisibleCharactersOfAnEarlierReleaseChangeNoAddress`.
+
+`TestKnownIssueExportOnTwoDevicesSplitsDeliveredOrders` shows what stays open: in one run, 4 of 30 orders reached one device and 26 the other.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -63,7 +64,10 @@ func init() {
 func addRegistryCommand(command *cobra.Command, run func(io.Writer, *identity.Registry, []string) error) {
 	directory := cli.AddMissionFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return identity.UseRegistry(*directory, func(registry *identity.Registry) error { return run(command.OutOrStdout(), registry, arguments) })
+		var output bytes.Buffer // a slow reader must not keep the directory locked
+		err := identity.UseRegistry(*directory, func(registry *identity.Registry) error { return run(&output, registry, arguments) })
+		_, writeErr := output.WriteTo(command.OutOrStdout())
+		return errors.Join(err, writeErr)
 	}
 	rootCommand.AddCommand(command)
 }

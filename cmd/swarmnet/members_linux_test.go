@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -134,4 +135,20 @@ func TestExportOnTwoDevicesIsNamedOnBothAndAtTheCommandPost(t *testing.T) {
 	m.waitForResponse("h1", "duplicate_key", "/healthz")
 	m.waitForResponse("h1-copy", "duplicate_key", "/healthz")
 	m.waitForResponse("h0", `Handheld Ana: [^"]*two devices run the key of h1`, "/v1/console/map")
+}
+
+func TestUnreadListOfMembersBlocksNoRevocation(t *testing.T) {
+	runner := newSwarmnetRunner(t, "")
+	runner.runSuccessfully("init", "--origin=1,1", "--drones=1", "--handhelds=4000")
+	listing := runner.newCommand("members")
+	output, err := listing.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, listing.Start())
+	t.Cleanup(func() { _ = listing.Wait() })
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+	timeout := time.AfterFunc(time.Minute, func() { _ = output.Close() })
+	runner.runSuccessfully("revoke", "d0")
+	require.True(t, timeout.Stop(), "revoke waited for the reader of the listing")
+	require.NoError(t, output.Close())
 }

@@ -25,6 +25,8 @@ const credentialMissionFile = "credentials.mission"
 // storeDirectoryPattern matches the name of a device's store, and captures its mission's fingerprint.
 var storeDirectoryPattern = regexp.MustCompile(`^([0-9a-f]+)-[dh][0-9]+$`)
 
+var markerPattern = regexp.MustCompile(`^[0-9a-f]{16}\n$`)
+
 // resetForeignCredentials deletes the owner's default token and the TAK credentials in dataDirectory if they were issued in
 // another mission than that of fingerprint. It must run before the mission's store is created.
 func resetForeignCredentials(dataDirectory, fingerprint string, logger *slog.Logger) error {
@@ -41,7 +43,7 @@ func resetForeignCredentials(dataDirectory, fingerprint string, logger *slog.Log
 	if slices.Contains(missions, fingerprint) {
 		return nil
 	}
-	if err != nil { // earlier releases wrote no marker, but their stores name the missions
+	if err != nil || !markerPattern.Match(marker) { // the marker is damaged or an earlier release wrote none, but the stores name the missions
 		missions = listStoredMissions(entries)
 	}
 	if len(missions) > 0 && !slices.Contains(missions, fingerprint) {

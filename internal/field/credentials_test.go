@@ -42,6 +42,8 @@ func TestCredentialsAreReplacedOnlyInAnotherMissionOrAfterDamage(t *testing.T) {
 
 	first := readCredentials(0)
 	require.Equal(t, first, readCredentials(0))
+	writeFile(t, filepath.Join(directory, "data", "credentials.mission"), string(make([]byte, 17)))
+	require.Equal(t, first, readCredentials(0))
 	removeMarker() // as an earlier release leaves the directory
 	require.Equal(t, first, readCredentials(0))
 	removeMarker()

@@ -82,7 +82,7 @@ func (r *Registry) EnrollAll(devices []Device, report func(device Device, isNew 
 func (r *Registry) splitDeviceList(devices []Device) (knownDevices, newDevices []Device, err error) {
 	byCallsign, isListed := map[string]Device{}, map[string]bool{}
 	for _, certificate := range slices.AppendSeq(r.ListRevoked(), r.All()) {
-		byCallsign[FoldCallsign(normalizeDeviceName(certificate.Callsign))] = certificate.Device
+		byCallsign[FoldDeviceName(certificate.Callsign)] = certificate.Device
 	}
 	for _, device := range devices {
 		callsign := FoldCallsign(device.Callsign)

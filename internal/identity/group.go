@@ -3,6 +3,7 @@ package identity
 import (
 	"bytes"
 	"crypto/cipher"
+	"crypto/ecdh"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
@@ -52,27 +53,48 @@ type keyTable struct {
 	secrets   []groupSecret // wrapped
 }
 
-// RotateGroupKey returns the key bulletins for the handhelds among members. epoch is the number of revoked
-// handhelds, at least 1.
-func (a *Authority) RotateGroupKey(epoch int, members []Certificate) (bulletins [][]byte, err error) {
+// keyIssuer wraps the group secret of one epoch.
+type keyIssuer struct {
+	authority *Authority
+	epoch     int
+	secret    groupSecret
+	key       *ecdh.PrivateKey
+}
+
+func (a *Authority) newKeyIssuer(epoch int) keyIssuer {
 	root := expandKey(a.signingKey.Seed(), "swarmnet group root 1")
 	secret := groupSecret(root[:])
 	for range MaxBulletinCount - epoch {
 		secret = secret.getPrevious()
 	}
-	key := newPrivateKey(expandKey(a.signingKey.Seed(), string(wire.Buffer("swarmnet group epoch 1").Size(epoch))))
+	return keyIssuer{a, epoch, secret, newPrivateKey(expandKey(a.signingKey.Seed(), string(wire.Buffer("swarmnet group epoch 1").Size(epoch))))}
+}
+
+// signTable returns the key bulletin for handhelds. The same arguments give the same bytes.
+func (i keyIssuer) signTable(handhelds []Certificate) ([]byte, error) {
+	body := append(wire.Buffer{bulletinGroupKey}.Size(i.epoch), i.key.PublicKey().Bytes()...)
+	for _, member := range handhelds {
+		sharedSecret, err := ComputeSharedSecret(i.key, member.PublicKey[:])
+		if err != nil {
+			return nil, fmt.Errorf("wrap the group key for %s: %w", member.ID, err)
+		}
+		wrapped := i.secret.applyKeystream(sharedSecret)
+		body = append(body.Node(member.ID), wrapped[:]...)
+	}
+	return appendSignature(i.authority.signingKey, body), nil
+}
+
+// RotateGroupKey returns the key bulletins for the handhelds among members. epoch is the number of revoked
+// handhelds, at least 1.
+func (a *Authority) RotateGroupKey(epoch int, members []Certificate) (bulletins [][]byte, err error) {
+	issuer := a.newKeyIssuer(epoch)
 	handhelds := slices.DeleteFunc(slices.Clone(members), func(member Certificate) bool { return !member.ID.IsHandheld() })
 	for chunk := range slices.Chunk(handhelds, handheldsPerKeyBulletin) {
-		body := append(wire.Buffer{bulletinGroupKey}.Size(epoch), key.PublicKey().Bytes()...)
-		for _, member := range chunk {
-			sharedSecret, err := ComputeSharedSecret(key, member.PublicKey[:])
-			if err != nil {
-				return nil, fmt.Errorf("wrap the group key for %s: %w", member.ID, err)
-			}
-			wrapped := secret.applyKeystream(sharedSecret)
-			body = append(body.Node(member.ID), wrapped[:]...)
+		signed, err := issuer.signTable(chunk)
+		if err != nil {
+			return nil, err
 		}
-		bulletins = append(bulletins, appendSignature(a.signingKey, body))
+		bulletins = append(bulletins, signed)
 	}
 	return bulletins, nil
 }

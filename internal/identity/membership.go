@@ -179,9 +179,9 @@ func (m *Membership) All() iter.Seq[Certificate] {
 
 // FindCallsign returns the member with callsign, ignoring letter case and spacing. It takes linear time.
 func (m *Membership) FindCallsign(callsign string) (Certificate, bool) {
-	callsign = FoldCallsign(normalizeDeviceName(callsign))
+	callsign = FoldDeviceName(callsign)
 	for certificate := range m.All() {
-		if FoldCallsign(normalizeDeviceName(certificate.Callsign)) == callsign {
+		if FoldDeviceName(certificate.Callsign) == callsign {
 			return certificate, true
 		}
 	}

@@ -44,6 +44,9 @@ func FoldCallsign(name string) string {
 	return strings.ReplaceAll(normalizeName(cases.Fold().String(norm.NFKC.String(name))), "’", "'")
 }
 
+// FoldDeviceName is FoldCallsign without invisible characters. A callsign that an earlier release certified may have some.
+func FoldDeviceName(name string) string { return FoldCallsign(normalizeDeviceName(name)) }
+
 // validateNames checks the callsign and the team of a new device.
 func (d Device) validateNames() error {
 	for _, name := range []string{d.Callsign, d.Team} {
@@ -54,10 +57,10 @@ func (d Device) validateNames() error {
 	isReserved := func(name string) bool {
 		return slices.Contains(reservedNames, name) || strings.HasPrefix(name, "team:")
 	}
-	if callsign := FoldCallsign(normalizeDeviceName(d.Callsign)); isReserved(callsign) && callsign != d.Role.String() {
+	if callsign := FoldDeviceName(d.Callsign); isReserved(callsign) && callsign != d.Role.String() {
 		return fmt.Errorf("callsign %q is reserved as an address", normalizeName(d.Callsign))
 	}
-	if team := FoldCallsign(normalizeDeviceName(d.Team)); isReserved(team) && team != "default" {
+	if team := FoldDeviceName(d.Team); isReserved(team) && team != "default" {
 		return fmt.Errorf("team %q is reserved as an address", normalizeName(d.Team))
 	}
 	return nil

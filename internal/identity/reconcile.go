@@ -1,15 +1,20 @@
 package identity
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
 // UseRegistry opens a mission directory and calls use while no other caller does. A change is computed from all
@@ -66,10 +71,13 @@ func (r *Registry) ImportBulletins(bulletins [][]byte) (changes []string, err er
 			imported = append(imported, signed)
 		}
 	}
-	if len(imported) == 0 {
-		return nil, nil
+	if len(imported) > 0 {
+		_, err = r.saveDurably(imported)
 	}
-	_, err = r.saveDurably(imported)
+	if epoch := r.countRevokedHandhelds(); err == nil && epoch < swarm.keyEpoch {
+		err = fmt.Errorf("the handheld has the group key after %d revoked handhelds, but it and %s have only %d revocations: publish again once it has been in contact with the swarm",
+			swarm.keyEpoch, r.directory, epoch)
+	}
 	return r.describeChanges(previous), err
 }
 
@@ -81,21 +89,31 @@ func (r *Registry) checkEnrollments(swarm *Membership) (err error) {
 			byCallsign[FoldCallsign(member.Callsign)] = member
 		}
 	}
-	for own := range r.All() {
-		signed := r.GetEnrollment(own.ID)
-		if signed == nil || swarm.applied[string(signed)] {
+	for _, id := range slices.Sorted(maps.Keys(r.enrollments)) {
+		own := r.enrollments[id].certificate
+		if swarm.applied[string(r.GetEnrollment(id))] {
 			continue
 		}
-		other, isTaken := swarm.findCertificate(own.ID)
-		if !isTaken {
+		other, isTaken := swarm.findCertificate(id)
+		if !isTaken && !r.revoked[id] {
 			other, isTaken = byCallsign[FoldCallsign(own.Callsign)]
 		}
 		if isTaken {
-			err = errors.Join(err, fmt.Errorf("%s enrolls %q as %s, but another copy of it has enrolled %q as %s: do not install that export; delete %s and %s, publish, and enroll the device again",
-				r.directory, own.Callsign, own.ID, other.Callsign, other.ID, getBulletinPath(r.directory, signed), getCredentialPath(r.directory, own.ID)))
+			err = errors.Join(err, fmt.Errorf("%s enrolls %q as %s, but another copy of it has enrolled %q as %s: install no export that was made since; delete %s and %s, publish, and enroll the device again",
+				r.directory, own.Callsign, id, other.Callsign, other.ID, strings.Join(r.listUnpublishedPaths(id, swarm), ", "), getCredentialPath(r.directory, id)))
 		}
 	}
 	return err
+}
+
+// listUnpublishedPaths returns the files of the enrollment, team changes and revocation of id that swarm lacks.
+func (r *Registry) listUnpublishedPaths(id mesh.NodeID, swarm *Membership) (paths []string) {
+	for _, signed := range r.bulletins {
+		if wire.NewReader(signed[1:]).Node() == id && !swarm.applied[string(signed)] {
+			paths = append(paths, getBulletinPath(r.directory, signed))
+		}
+	}
+	return paths
 }
 
 func (r *Registry) describeChanges(previous map[mesh.NodeID]Device) (changes []string) {
@@ -119,28 +137,37 @@ func (r *Registry) describeChanges(previous map[mesh.NodeID]Device) (changes []s
 // It does nothing in a device's export.
 func (r *Registry) CompleteGroupKey() error {
 	epoch := r.countRevokedHandhelds()
-	if epoch == 0 || !r.HasAuthority() {
+	if max(epoch, r.keyEpoch) == 0 || !r.HasAuthority() {
 		return nil
-	}
-	if epoch < r.keyEpoch {
-		return fmt.Errorf("%s has the group key after %d revoked handhelds, but only %d revocations: run swarmnet publish with a handheld that is in contact with the swarm",
-			r.directory, r.keyEpoch, epoch)
-	}
-	hasEntry := map[mesh.NodeID]bool{}
-	if epoch == r.keyEpoch {
-		for _, keys := range r.keyBulletins {
-			for _, id := range keys.handhelds {
-				hasEntry[id] = true
-			}
-		}
 	}
 	authority, err := r.loadAuthority()
 	if err != nil {
 		return err
+	}
+	// A table of the directory is outdated once an unpublished enrollment or revocation has been deleted. A handheld
+	// cannot tell that its entry was wrapped for another device with its ID, so only the authority can leave it out.
+	issuer, hasEntry := authority.newKeyIssuer(epoch), map[mesh.NodeID]bool{}
+	r.keyEpoch, r.keyBulletins = epoch, slices.DeleteFunc(r.keyBulletins, func(keys KeyBulletin) bool { return !r.isKeyTableCurrent(keys, issuer) })
+	for _, keys := range r.keyBulletins {
+		for _, id := range keys.handhelds {
+			hasEntry[id] = true
+		}
 	}
 	bulletins, err := r.issueGroupKey(authority, func(id mesh.NodeID) bool { return !hasEntry[id] })
 	if err == nil && len(bulletins) > 0 {
 		_, err = r.saveDurably(bulletins)
 	}
 	return err
+}
+
+// isKeyTableCurrent reports whether issuer would sign keys for the present members.
+func (r *Registry) isKeyTableCurrent(keys KeyBulletin, issuer keyIssuer) bool {
+	var handhelds []Certificate
+	for _, id := range keys.handhelds {
+		if certificate, isMember := r.GetCertificate(id); isMember {
+			handhelds = append(handhelds, certificate)
+		}
+	}
+	expected, err := issuer.signTable(handhelds)
+	return err == nil && bytes.Equal(expected, keys.Signed)
 }

@@ -3,6 +3,7 @@ package identity
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -168,4 +169,38 @@ func TestExportThatWasInterruptedBeforeItsKeyCanBeRepeated(t *testing.T) {
 	require.NoError(t, registry.Export(directory, d(0)))
 	_, err := loadKeyring(directory, d(0))
 	require.NoError(t, err)
+}
+
+func TestRemedyForAConflictingEnrollmentLeavesTheSwarmsDeviceUnchanged(t *testing.T) {
+	conflicting, lostDevice := h(2*handheldsPerKeyBulletin), h(1)
+	for _, revoked := range [][]mesh.NodeID{{lostDevice}, {conflicting}, {conflicting, lostDevice}} {
+		lost, restored := createRegistryWithBackup(t)
+		_, _, err := lost.Enroll(RoleHandheld, "Medic", "north")
+		require.NoError(t, err)
+		_, _, err = restored.Enroll(RoleHandheld, "Diver", "")
+		require.NoError(t, err)
+		if len(revoked) > 1 {
+			require.NoError(t, restored.ChangeTeam(conflicting, "south"))
+		}
+		for _, id := range revoked {
+			_, err = restored.Revoke(id)
+			require.NoError(t, err)
+		}
+		_, err = restored.ImportBulletins(lost.ListAllBulletins())
+		require.Error(t, err)
+		for _, path := range regexp.MustCompile(`/\S+\.(pem|key)`).FindAllString(err.Error(), -1) {
+			require.NoError(t, os.Remove(path))
+		}
+
+		restored, err = OpenRegistry(restored.directory)
+		require.NoError(t, err)
+		_, err = restored.ImportBulletins(lost.ListAllBulletins())
+		require.NoError(t, err)
+		require.NoError(t, restored.CompleteGroupKey())
+		medic, err := restored.GetMember(conflicting)
+		require.NoError(t, err)
+		require.Equal(t, "north", medic.Team)
+		require.True(t, canReadGroupMessage(t, lost, h(0), conflicting, restored.ListAllBulletins()))
+		require.Equal(t, !slices.Contains(revoked, lostDevice), canReadGroupMessage(t, lost, h(0), lostDevice, restored.ListAllBulletins()))
+	}
 }

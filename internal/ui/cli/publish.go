@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -50,7 +51,10 @@ func (o *publishOptions) runCommand(command *cobra.Command, _ []string) error {
 		return err
 	}
 	held, err := handheld.ListBulletins(command.Context())
-	if err != nil {
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status == http.StatusMethodNotAllowed {
+		// A revocation must not wait for the end of an upgrade.
+		command.PrintErrf("warning: %s runs an earlier release, so %s cannot be compared with the swarm.\n", status.ID, *o.missionDirectory)
+	} else if err != nil {
 		return fmt.Errorf("read the bulletins of %s: %w", status.ID, err)
 	}
 	var bulletins [][]byte

@@ -91,6 +91,12 @@ func TestBatchesHaveDifferentLabelsUnlessOneResumesTheOther(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(card, "later.jpg"), sampledata.EmptyImage, 0o600))
 	submitCard("--idempotency-key=flight", card)
 	require.Equal(t, 5, countLabels())
+
+	for _, name := range []string{"a.jpg", "b.jpg", "later.jpg"} { // another card at the same path
+		require.NoError(t, os.Rename(filepath.Join(card, name), filepath.Join(card, "second-"+name)))
+	}
+	submitCard("--idempotency-key=flight", card)
+	require.Equal(t, 6, countLabels())
 }
 
 func TestMaydayReadsStandardInputAndCanBeRepeatedAfterAMove(t *testing.T) {

@@ -39,6 +39,8 @@ type submitOptions struct {
 	watchedDirectory, format string
 	parallelCount            int
 	retryCount               int
+	// retriesFailure submits a failed job once more, since its key would return the same failure in every later run.
+	retriesFailure bool
 	// jobSlots is a semaphore of parallelCount, which images and the frames of all videos share.
 	jobSlots chan struct{}
 }
@@ -114,7 +116,7 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	}
 	if len(paths) > 1 && o.request.Batch == "" {
 		path, _ := filepath.Abs(video.RedactSource(paths[0])) // without a working directory the label has no name
-		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)), o.deriveKey(filepath.Dir(path)))
+		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)), o.deriveKey(path))
 	}
 	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
@@ -229,7 +231,7 @@ func (o *submitOptions) submitContent(ctx context.Context, handheld *client.Hand
 		if problem, ok := errors.AsType[*client.Problem](err); ok && result.Job == nil {
 			delay = problem.RetryAfter
 		}
-		if submitted.State == client.JobRefused || submitted.State == client.JobUnknown {
+		if submitted.State == client.JobRefused || submitted.State == client.JobUnknown || submitted.State == client.JobFailed && o.retriesFailure && attempt == 0 {
 			request.RetryOf, delay = submitted.ID, cmp.Or(delay, time.Second)
 		}
 		if submitted.RetriedAs != "" { // an earlier run of the command has retried it

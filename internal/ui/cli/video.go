@@ -29,6 +29,7 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 	if frameOptions.request.Batch == "" {
 		frameOptions.request.Batch = service.FormatBatchLabel(name, key)
 	}
+	frameOptions.retriesFailure = o.watchedDirectory != ""
 	key = cmp.Or(key, client.NewIdempotencyKey())
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,6 +65,27 @@ func TestWatchContinuesAfterAVideoWhoseFramesFail(t *testing.T) {
 		}
 	})
 	require.Equal(t, "b.jpg", watchUntil(t, card, 2)[1].Name)
+}
+
+func TestWatchRetriesTheFailedFramesOfAnEarlierRun(t *testing.T) {
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
+	swarm, _ := startSwarm(t)
+	var retryCount atomic.Int32
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		query := request.URL.Query()
+		if request.Method == http.MethodPost && query.Get("retry_of") != "failed" {
+			_, _ = writer.Write([]byte(`{"id": "failed", "state": "failed", "reason": "executor_crashed"}`))
+			return
+		}
+		retryCount.Add(int32(len(query["retry_of"])))
+		query.Del("retry_of")
+		request.URL.RawQuery = query.Encode()
+		proxy.ServeHTTP(writer, request)
+	})
+	watchUntil(t, card, 1)
+	require.Positive(t, retryCount.Load())
+	require.NotEmpty(t, listJobs(t, swarm))
 }
 
 func TestSubmitScansAVideoWhoseDecoderWasKilled(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
 )
 
@@ -68,13 +69,21 @@ func (w *watcher) openJournal() (err error) {
 	if err := errors.Join(statusErr, directoryErr, profileErr, os.MkdirAll(filepath.Dir(profilePath), 0o700)); err != nil {
 		return err
 	}
-	scope := fmt.Appendf(nil, "%q %q %q %q", directory, status.Address, w.request.Kind, w.request.IdempotencyKey)
-	if w.request.NoReport { // a later run without the flag must still report the people in these files
-		scope = append(scope, " no-report"...)
+	getPath := func(suffix string) string {
+		name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q%s", directory, status.Address, w.request.Kind, w.request.IdempotencyKey, suffix))
+		return filepath.Join(filepath.Dir(profilePath), fmt.Sprintf("watch-%x.txt", name[:16]))
 	}
-	name := sha256.Sum256(scope)
-	path := filepath.Join(filepath.Dir(profilePath), fmt.Sprintf("watch-%x.txt", name[:16]))
+	path := getPath("")
 	content, _ := os.ReadFile(path) // there is none at the first start
+	// A run with --no-report continues a copy of the journal, so that a later run without the flag still reports its files.
+	if w.request.NoReport {
+		path = getPath(" no-report")
+		if own, err := os.ReadFile(path); err == nil {
+			content = own
+		} else if err := secretfile.Write(path, content); err != nil {
+			return err
+		}
+	}
 	entries, intactBytes := parseJournal(string(content))
 	if !w.isKnownToHandheld(entries) {
 		entries, intactBytes = nil, 0

@@ -39,11 +39,11 @@ type watchedCard struct {
 	markerCount          byte
 }
 
-func (c *watchedCard) startWatching() (stopWatching func()) {
+func (c *watchedCard) startWatching(flags ...string) (stopWatching func()) {
 	table, err := os.Create(c.tablePath)
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(c.t.Context())
-	root, finished := newRootCommand("submit", "--format=geojson", "--parallel=1", "--watch", c.directory), make(chan error, 1)
+	root, finished := newRootCommand(append([]string{"submit", "--format=geojson", "--parallel=1", "--watch", c.directory}, flags...)...), make(chan error, 1)
 	root.SetOut(table)
 	root.SetErr(io.Discard)
 	go func() { finished <- root.ExecuteContext(ctx) }()
@@ -109,5 +109,19 @@ func TestStalledOrMovedFileIsScannedOnceAndTheTableSurvivesARestart(t *testing.T
 			require.NoError(t, err)
 			require.Equal(t, 1+int(card.markerCount), summary.Total)
 		})
+	}
+}
+
+func TestRunWithoutReportsKeepsTheRowsOfTheSharedJournal(t *testing.T) {
+	startSwarm(t)
+	card := &watchedCard{t: t, directory: t.TempDir(), tablePath: filepath.Join(t.TempDir(), "table.geojson")}
+	path := filepath.Join(card.directory, "a.jpg")
+	require.NoError(t, os.WriteFile(path, sampledata.PersonImage, 0o600))
+	// An earlier release wrote this one journal with and without the flag.
+	for _, flags := range [][]string{nil, {"--no-report"}, {"--no-report"}} {
+		stopWatching := card.startWatching(flags...)
+		card.requireScans(1, 1)
+		stopWatching()
+		require.NoError(t, os.RemoveAll(path))
 	}
 }

@@ -97,7 +97,7 @@ func (r *Roster) resolveAddress(sender Contact, address string) (team string, co
 	}
 	contact, isFound := r.FindContact(name)
 	if !isFound {
-		if members := r.teams[identity.FoldCallsign(strings.TrimPrefix(name, client.AddressTeamPrefix))]; len(members) > 0 {
+		if members := r.teams[identity.FoldDeviceName(strings.TrimPrefix(name, client.AddressTeamPrefix))]; len(members) > 0 {
 			return r.resolveTeam(sender, members)
 		}
 		contact, err = r.findPhone(address)

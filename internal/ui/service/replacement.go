@@ -100,8 +100,8 @@ func (r *Roster) NewCopyRequest(original message.Status, recipients []mesh.NodeI
 
 // findReplacement returns the handheld that now has the callsign of the revoked one.
 func (r *Roster) findReplacement(revoked mesh.NodeID) (mesh.NodeID, bool) {
-	id, isFound := r.byCallsign[identity.FoldCallsign(r.GetContact(revoked).Callsign)]
-	return id, isFound && id != revoked && !r.byID[id].IsRevoked
+	contact, isFound := r.FindContact(r.GetContact(revoked).Callsign)
+	return contact.ID, isFound && contact.ID != revoked && !contact.IsRevoked
 }
 
 // ListReplacements returns the handhelds that now have the callsigns of the revoked ones among ids, ascending.
@@ -119,7 +119,7 @@ func (r *Roster) ListReplacements(ids []mesh.NodeID) (replacements []mesh.NodeID
 func (r *Roster) listSuccessors() (ids []mesh.NodeID) {
 	byCallsign := map[string][]mesh.NodeID{}
 	for id, contact := range r.byID {
-		callsign := identity.FoldCallsign(contact.Callsign)
+		callsign := identity.FoldDeviceName(contact.Callsign)
 		byCallsign[callsign] = append(byCallsign[callsign], id)
 	}
 	for _, sharing := range byCallsign {

@@ -123,6 +123,9 @@ func (r *Roster) GetSender(delivery message.Delivery) Contact {
 func (r *Roster) FindContact(name string) (Contact, bool) {
 	name = identity.FoldCallsign(name)
 	id, isCallsign := r.byCallsign[name] // a callsign spells only its own ID, or that of the device that it replaces
+	if visible, isFound := r.byCallsign[identity.FoldDeviceName(name)]; isFound && (!isCallsign || r.byID[id].IsRevoked) {
+		id, isCallsign = visible, true
+	}
 	if !isCallsign {
 		id, _ = mesh.ParseNodeID(name)
 	}
