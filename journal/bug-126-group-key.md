@@ -34,7 +34,7 @@ By arithmetic, each revocation sends 48 KB more to each of 2,500 handhelds, and 
 
 ## What a second tester broke
 
-The second operator's tools tester, a model, found four faults in this fix.
+The second operator's tools tester, a model, found five faults in this fix.
 
 | Fault | Fix |
 |---|---|
@@ -42,5 +42,6 @@ The second operator's tools tester, a model, found four faults in this fix.
 | A conflicting enrollment that had been revoked again passed the check, and its revocation locked out the real owner of the ID | The check covers revoked enrollments, and names every unpublished change of that ID |
 | `swarmnet members \| less` held the directory's lock, so `revoke` waited without a message | Output is written after the lock is released |
 | `publish` failed on a handheld of the previous release, which cannot list its bulletins | It warns and publishes, because a revocation must not wait for an upgrade |
+| A handheld that returned after one revocation and 2,500 enrollments got its key, and so a mayday, after 42 s | Revocations and their key tables go before the newest bulletins |
 
-The tests are `identity.TestRemedyForAConflictingEnrollmentLeavesTheSwarmsDeviceUnchanged`, `TestUnreadListOfMembersBlocksNoRevocation` and `cli.TestPublishReachesAHandheldOfAnEarlierRelease`.
+The tests are `bulletin.TestRevocationAndItsGroupKeyOvertakeABacklogOfLaterBulletins`, `identity.TestRemedyForAConflictingEnrollmentLeavesTheSwarmsDeviceUnchanged`, `TestUnreadListOfMembersBlocksNoRevocation` and `cli.TestPublishReachesAHandheldOfAnEarlierRelease`.

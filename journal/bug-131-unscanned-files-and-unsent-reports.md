@@ -26,10 +26,15 @@ A video with a rebuilt record loses its name, its batch and its uploader, and ma
 
 ## What a second tester broke
 
-The second operator's tools tester, a model, found three faults in this fix.
+The second operator's tools tester, a model, found eight faults in and around this fix.
 
 | Fault | Fix | Test in `cli` |
 |---|---|---|
 | `--watch` scanned a partial video again, but its frames' keys returned the same failed jobs | Each run retries a failed frame once with `retry_of` | `TestWatchRetriesTheFailedFramesOfAnEarlierRun` |
 | Two cards at one path, with one idempotency key, had one label, so a withdrawal closed both | The label derives from the first file's path, not its directory | `TestBatchesHaveDifferentLabelsUnlessOneResumesTheOther` |
 | The separate journal of `--no-report` dropped the rows of the previous release | It starts as a copy of the shared journal | `TestRunWithoutReportsKeepsTheRowsOfTheSharedJournal` |
+| A passing read error deleted a finished video's result. I had made the very mistake of taking a failure for an absence | Only a record that was read and is invalid is deleted | `clips.TestFinishedVideoOutlastsAFailedReadOfItsRecord` |
+| Late telemetry reported a withdrawn video again | The second scan of a withdrawn video sends no report | `TestLateTelemetryDoesNotReportAWithdrawnVideoAgain` |
+| Of three empty files, two were "already scanned" | Only scanned content counts as finished | `TestJournalRecognizesOnlyScannedContentUnderAnotherName` |
+| A video from the previous release's journal got a second row when it was moved | Telemetry is recognized by its size, which old entries have too | The same |
+| One video ended `--watch` with a custom kind | It is an error of that file | `TestWatchGivesEachFileThatItCannotScanARow` |

@@ -72,3 +72,6 @@ func (a *Authority) Revoke(id mesh.NodeID) []byte {
 func (a *Authority) ChangeTeam(id mesh.NodeID, revision int, team string) []byte {
 	return appendSignature(a.signingKey, wire.Buffer{bulletinTeamChange}.Node(id).Size(revision).Text(team))
 }
+
+// IsRevocation reports whether the verified bulletin signed revokes a device.
+func IsRevocation(signed []byte) bool { return signed[0] == bulletinRevocation }

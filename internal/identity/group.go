@@ -116,8 +116,7 @@ func readKeyTable(reader *wire.Reader) keyTable {
 
 // applyKeyBulletin keeps signed unless its epoch is superseded, and drops the bulletins that it supersedes.
 func (m *Membership) applyKeyBulletin(signed []byte) (isNew bool, err error) {
-	isHeld := slices.ContainsFunc(m.keyBulletins, func(held KeyBulletin) bool { return bytes.Equal(held.Signed, signed) })
-	if isHeld || wire.NewReader(signed[1:]).Size() < m.keyEpoch {
+	if m.appliedKeys[string(signed)] || wire.NewReader(signed[1:]).Size() < m.keyEpoch {
 		return false, nil
 	}
 	body, err := verifySignature(m.roster.authority, bytes.Clone(signed))
@@ -130,8 +129,12 @@ func (m *Membership) applyKeyBulletin(signed []byte) (isNew bool, err error) {
 		return false, reader.Err()
 	}
 	if table.epoch > m.keyEpoch {
-		m.keyEpoch, m.keyBulletins = table.epoch, nil
+		m.keyEpoch, m.keyBulletins, m.appliedKeys = table.epoch, nil, nil
 	}
+	if m.appliedKeys == nil {
+		m.appliedKeys = map[string]bool{}
+	}
+	m.appliedKeys[string(signed)] = true
 	m.keyBulletins = append(m.keyBulletins, KeyBulletin{bytes.Clone(signed), slices.Min(table.handhelds), slices.Max(table.handhelds), table.handhelds})
 	if m.observeKeyTable != nil {
 		m.observeKeyTable(&table)

@@ -26,6 +26,7 @@ type Membership struct {
 
 	keyEpoch        int
 	keyBulletins    []KeyBulletin
+	appliedKeys     map[string]bool // the key bulletins of keyEpoch
 	observeKeyTable func(*keyTable) // may be nil
 }
 

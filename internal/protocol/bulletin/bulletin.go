@@ -81,6 +81,14 @@ func (e *entry) isUrgentFor(node mesh.NodeID) bool {
 	return node.IsDrone() || e.First == 0 || e.First <= node && node <= e.Last
 }
 
+// getPriority returns 1 for a revocation and for a key table of several handhelds, and otherwise 0.
+func (e *entry) getPriority() int {
+	if e.First != e.Last || identity.IsRevocation(e.Signed) {
+		return 1
+	}
+	return 0
+}
+
 // NewReplicator applies the stored bulletins to the keyring.
 func NewReplicator(config Config) *Replicator {
 	r := &Replicator{config: config, stored: map[uint64]bool{}, groupKeyTime: config.Environment.Clock.Now()}
@@ -255,8 +263,8 @@ func (r *Replicator) confirmPeer(peer mesh.Peer) {
 	r.confirmed.Trim(maxConfirmationCount, nil)
 }
 
-// sendMissingBulletins sends one batch, newest first, so that a backlog does not delay a revocation.
-// Key bulletins come last. Those that a handheld only carries for others follow in a lower class, where they delay no mayday.
+// sendMissingBulletins sends one batch: first the revocations and their key tables, which a backlog must not delay, and then
+// the newest. Key bulletins that a handheld only carries for others follow in a lower class, where they delay no mayday.
 func (r *Replicator) sendMissingBulletins(peer mesh.Peer, inventory *wire.Reader, modulus, remainder uint64) {
 	isHeld := map[uint64]bool{}
 	for inventory.More() {
@@ -273,6 +281,7 @@ func (r *Replicator) sendMissingBulletins(peer mesh.Peer, inventory *wire.Reader
 	if urgent := slices.DeleteFunc(slices.Clone(missing), func(current entry) bool { return !current.isUrgentFor(peer.ID) }); len(urgent) > 0 {
 		missing, class = urgent, mesh.ClassUrgent
 	}
+	slices.SortStableFunc(missing, func(a, b entry) int { return a.getPriority() - b.getPriority() })
 	batch := wire.Buffer{kindBulletins}
 	for _, current := range slices.Backward(missing) {
 		if len(batch)+binary.MaxVarintLen16+len(current.Signed) <= maxBatchBytes {

@@ -1,6 +1,7 @@
 package bulletin_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -72,4 +73,20 @@ func TestGroupKeySpreadsInAMissionWithMoreBulletinsThanOneInventoryLists(t *test
 	f.Run(2 * time.Second)
 	f.getStack(d(1)).Router.Handle(mesh.ProtocolBulletin, func(mesh.Peer, []byte) { t.Error("datagram after convergence") })
 	f.Run(2 * time.Second)
+}
+
+func TestRevocationAndItsGroupKeyOvertakeABacklogOfLaterBulletins(t *testing.T) {
+	f := newFixture(t)
+	f.Kill(f.ids[2:20]...)
+	f.publishBulletin(t, d(0), f.authority.Revoke(h(1)))
+	keys, err := f.authority.RotateGroupKey(1, slices.Collect(f.getStack(d(0)).Keyring.All()))
+	require.NoError(t, err)
+	f.publishBulletin(t, d(0), keys[0])
+	for revision := range 2500 {
+		f.publishBulletin(t, d(0), f.authority.ChangeTeam(h(2), revision+1, "north"))
+	}
+	f.Run(2 * time.Second)
+	epoch, _ := f.getStack(h(0)).Keyring.GetKeyBulletins()
+	require.Equal(t, 1, epoch)
+	require.True(t, f.getStack(h(0)).Keyring.IsRevoked(h(1)))
 }

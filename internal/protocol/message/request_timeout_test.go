@@ -15,7 +15,7 @@ func TestBacklogBehindANarrowRelayLinkClearsAfterAnOutage(t *testing.T) {
 	const queueBytes, messageBytes = 512 << 10, 40_000
 	for _, bytesPerSecond := range []int{60_000, 125_000, 500_000} {
 		s, recipient := newSwarm(t, 1, 2, 2), mesh.HandheldID(1)
-		clock := s.handhelds[1].Node.Environment.Clock
+		clock := s.handhelds[1].Environment.Clock
 		getAirtime := func(sizeBytes int) time.Duration {
 			return time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond)
 		}
@@ -35,7 +35,7 @@ func TestBacklogBehindANarrowRelayLinkClearsAfterAnOutage(t *testing.T) {
 			s.Run(2 * getAirtime(messageBytes)) // half of the link
 		}
 		s.Run(time.Second)
-		counters := s.handhelds[1].Node.Environment.Counters
+		counters := s.handhelds[1].Environment.Counters
 		t.Logf("%d bytes/s: %d duplicates, %d expired requests", bytesPerSecond, counters["message_duplicates"], counters["message_requests_expired"])
 		require.Equal(t, Delivered, s.getStatus(last).State)
 		require.Less(t, counters["message_duplicates"], uint64(20))

@@ -55,7 +55,7 @@ type submitResult struct {
 
 	err          error
 	lastReported *client.Job // the latest job of a video that has a survivor report
-	frameJobID   string      // of any frame of a video
+	frameJobID   string      // of lastReported, or else of any frame of a video
 }
 
 func (r *submitResult) setError(err error) {

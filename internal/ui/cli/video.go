@@ -22,7 +22,7 @@ import (
 func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handheld, output *batchOutput, source, key string) submitResult {
 	result := submitResult{File: video.RedactSource(source)}
 	if o.isDetached || !slices.Contains(executor.GetBuiltInKinds(), o.request.Kind) {
-		result.setError(fmt.Errorf("%w: a video needs one of the kinds %v, and no --no-wait", errUsage, executor.GetBuiltInKinds()))
+		result.setError(fmt.Errorf("%w: a video needs one of the kinds %v, and no --no-wait", errInput, executor.GetBuiltInKinds()))
 		return result
 	}
 	frameOptions, name := *o, service.ShortenName(filepath.Base(result.File))
@@ -63,7 +63,7 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 		err = fmt.Errorf("%w: %w", errInput, err)
 	}
 	result.Video, result.lastReported = report, lastReported.Load()
-	if scanned := lastScanned.Load(); scanned != nil {
+	if scanned := cmp.Or(result.lastReported, lastScanned.Load()); scanned != nil {
 		result.frameJobID = scanned.ID
 	}
 	result.setError(err)

@@ -59,8 +59,10 @@ type watcher struct {
 	isFinished map[string]bool
 	// isJournaled holds the files that need no further notice. The digest is empty where the journal has none.
 	isJournaled map[journalKey]bool
-	// partialErrors holds, by content ID, why the latest row of a video does not cover all of it.
+	// partialErrors holds, by digest, why the latest row of a video does not cover all of it.
 	partialErrors map[string]string
+	// videoJobIDs holds, by digest, one job of each complete scan of a video. It has a report if any of that scan has one.
+	videoJobIDs map[string][]string
 	// incompleteSince holds when each file was first found to be incomplete.
 	incompleteSince map[fileState]time.Time
 }
@@ -71,6 +73,7 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 	}
 	w := &watcher{submitOptions: o, command: command, handheld: handheld, directory: o.watchedDirectory, output: output, isClaimed: map[fileState]bool{}}
 	w.isFinished, w.incompleteSince = map[string]bool{}, map[fileState]time.Time{}
+	w.videoJobIDs = map[string][]string{}
 	w.isSkipped, w.isJournaled, w.partialErrors = map[string]bool{}, map[journalKey]bool{}, map[string]string{}
 	if err := w.openJournal(); err != nil {
 		return fmt.Errorf("open the journal of --watch: %w", err)
@@ -184,9 +187,8 @@ func (w *watcher) readFile(path string, version fileVersion) (content []byte, en
 		return content, entry, err
 	}
 	for _, sidecarPath := range video.ListSidecarPaths(path) {
-		if digest, err := computeFileDigest(sidecarPath); err == nil { // the scan reports a sidecar that it cannot read
-			entry.SidecarDigest = digest
-		}
+		_, err := os.Stat(sidecarPath)
+		entry.hasSidecar = entry.hasSidecar || err == nil
 	}
 	entry.Digest, err = computeFileDigest(path)
 	return nil, entry, cmp.Or(err, video.CheckPrograms())
@@ -227,12 +229,14 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 		return nil
 	}
 	defer w.releaseContent(entry.getContentID())
-	options := sha256.Sum256(fmt.Appendf(nil, "%q %q %v %v %v", w.request.IdempotencyKey, w.request.Kind, w.request.Deadline, w.request.Urgent, w.request.NoReport))
+	scan := *w.submitOptions
+	scan.request.NoReport = scan.request.NoReport || w.isVideoWithdrawn(ctx, entry.Digest)
+	options := sha256.Sum256(fmt.Appendf(nil, "%q %q %v %v %v", w.request.IdempotencyKey, w.request.Kind, w.request.Deadline, w.request.Urgent, scan.request.NoReport))
 	key := fmt.Sprintf("watch/%x/%s", options, entry.Digest)
 	if !video.IsVideo(path) {
 		return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, key), state, entry)
 	}
-	result := w.submitVideo(ctx, w.handheld, w.output, path, key)
+	result := scan.submitVideo(ctx, w.handheld, w.output, path, key)
 	if current := w.readState(path); current.version != "" && current != state { // the frames may not be those of the digest
 		w.setClaimed(state, false)
 		return nil

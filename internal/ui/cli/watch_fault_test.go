@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
@@ -94,4 +95,27 @@ func TestSubmitScansAVideoWhoseDecoderWasKilled(t *testing.T) {
 	startSwarm(t)
 	samplevideo.FailNextDecoder(t, "kill -9 $$")
 	require.Contains(t, runCommand(t, 0, "submit", "--allow-late", "--format=csv", path), "people_found")
+}
+
+func TestLateTelemetryDoesNotReportAWithdrawnVideoAgain(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	watchUntil(t, card, 1, "--kind=person")
+	withdrawn := listJobs(t, swarm)
+	runCommand(t, 0, "withdraw", withdrawn[0].Batch)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1, "--kind=person")
+	jobs := listJobs(t, swarm)
+	require.Greater(t, len(jobs), len(withdrawn))
+	require.False(t, slices.ContainsFunc(jobs, func(job client.Job) bool { return job.Report != nil && !job.IsReportWithdrawn }))
+}
+
+func TestWatchGivesEachFileThatItCannotScanARow(t *testing.T) {
+	startSwarm(t)
+	card := t.TempDir()
+	for _, name := range []string{"a.mp4", "b.mp4"} {
+		require.NoError(t, os.WriteFile(filepath.Join(card, name), append(samplevideo.EncodeFlight(t, "person.jpg"), name...), 0o600))
+	}
+	watchUntil(t, card, 2, "--kind=custom")
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
+	"github.com/vuhara/swarmnet/internal/compute/video"
 )
 
 // journalEntry is a finished file of a watched directory. Its line is "JOB VERSION", a tab and the JSON.
@@ -22,8 +24,8 @@ type journalEntry struct {
 	version fileVersion
 	Digest  string     `json:"sha256"`
 	Row     *batch.Row `json:"row"` // nil for a copy of an earlier file
-	// SidecarDigest is that of a video's telemetry file, which gives its people their positions.
-	SidecarDigest string `json:"sidecar_sha256,omitempty"`
+	// hasSidecar reports that a video has a telemetry file, which gives its people their positions.
+	hasSidecar bool
 	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
 }
@@ -33,18 +35,49 @@ type journalKey struct {
 	digest  string
 }
 
-func (e journalEntry) getContentID() string { return e.Digest + e.SidecarDigest }
+// getContentID tells a video with a telemetry file from the same without it, or with a shorter one, by the size of both.
+func (e journalEntry) getContentID() string {
+	if fields := strings.Fields(string(e.version)); e.hasSidecar && len(fields) > 2 {
+		return e.Digest + " " + fields[len(fields)-2]
+	}
+	return e.Digest
+}
+
+// describeFailure returns what must differ for a partial scan to get another row.
+func (e journalEntry) describeFailure() string {
+	if e.Row.Result == nil {
+		return e.Row.Error
+	}
+	return fmt.Sprint(e.Row.Error, len(e.Row.Result.Detections))
+}
 
 // applyEntry updates the watcher with an entry of the journal.
 func (w *watcher) applyEntry(entry journalEntry) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if !entry.IsPartial && entry.Row != nil && video.IsVideo(entry.Row.File) && strings.HasPrefix(entry.jobID, "j-") {
+		w.videoJobIDs[entry.Digest] = append(w.videoJobIDs[entry.Digest], entry.jobID)
+	}
 	if entry.IsPartial && entry.Row != nil {
-		w.partialErrors[entry.getContentID()] = entry.Row.Error
+		w.partialErrors[entry.Digest] = entry.describeFailure()
 		return
 	}
-	// A copy of a video without its telemetry has nothing to add.
-	w.isJournaled[journalKey{entry.version, entry.Digest}], w.isFinished[entry.getContentID()], w.isFinished[entry.Digest] = true, true, true
+	w.isJournaled[journalKey{entry.version, entry.Digest}] = true
+	if entry.Row == nil || entry.Row.Error == "" || entry.Row.Result != nil { // each of several empty files needs its row
+		entry.hasSidecar = true // a copy of a video without its telemetry has nothing to add either
+		w.isFinished[entry.getContentID()], w.isFinished[entry.Digest] = true, true
+	}
+}
+
+// isVideoWithdrawn reports whether the reports of an earlier scan of the video with digest have been withdrawn.
+func (w *watcher) isVideoWithdrawn(ctx context.Context, digest string) bool {
+	w.mutex.Lock()
+	jobIDs := slices.Clone(w.videoJobIDs[digest])
+	w.mutex.Unlock()
+	return slices.ContainsFunc(jobIDs, func(id string) bool {
+		scanned, err := w.handheld.GetJob(ctx, id)
+		return err == nil && scanned.IsReportWithdrawn
+	})
 }
 
 func (w *watcher) isInJournal(key journalKey) bool {
@@ -57,7 +90,7 @@ func (w *watcher) isInJournal(key journalKey) bool {
 func (w *watcher) isRepeatedFailure(entry journalEntry) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return entry.IsPartial && w.partialErrors[entry.getContentID()] == entry.Row.Error
+	return entry.IsPartial && w.partialErrors[entry.Digest] == entry.describeFailure()
 }
 
 // openJournal restores the finished files and their rows. The journal lies beside the profile, because a

@@ -31,11 +31,11 @@ func startSwarm(t *testing.T) (swarm *inprocess.Swarm, profileDirectory string) 
 }
 
 // watchUntil runs submit --watch until it has printed count jobs.
-func watchUntil(t *testing.T, directory string, count int) (jobs []client.Job) {
+func watchUntil(t *testing.T, directory string, count int, flags ...string) (jobs []client.Job) {
 	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
 	defer cancel()
 	reader, writer := io.Pipe()
-	root := newRootCommand("submit", "--json", "--kind=hotspot", "--parallel=1", "--watch", directory)
+	root := newRootCommand(append([]string{"submit", "--json", "--kind=hotspot", "--parallel=1", "--watch", directory}, flags...)...)
 	root.SetOut(writer)
 	root.SetErr(io.Discard)
 	go func() { writer.CloseWithError(root.ExecuteContext(ctx)) }()

@@ -75,13 +75,14 @@ func Open(ctx context.Context, handheld *service.Handheld, directory string, log
 			l.removeFiles(child.Name(), "")
 			continue
 		}
+		wasRead := err == nil // a failed read may pass
 		err = errors.Join(err, json.Unmarshal(content, &stored))
 		if err != nil {
 			logger.Error("the record of a video is unreadable", "video", child.Name(), "error", err)
 			damagedIDs = append(damagedIDs, child.Name())
 			stored, err = l.rebuildRecord(child.Name())
 		}
-		if errors.Is(err, os.ErrNotExist) { // it was finished, and its jobs and reports remain
+		if wasRead && errors.Is(err, os.ErrNotExist) { // it was finished, and its jobs and reports remain
 			l.removeFiles(child.Name(), "")
 		}
 		if err != nil {
@@ -90,7 +91,7 @@ func Open(ctx context.Context, handheld *service.Handheld, directory string, log
 		records = append(records, stored)
 	}
 	if len(damagedIDs) > 0 {
-		handheld.PostFault("videos", "the disk has lost the records of the videos "+strings.Join(damagedIDs, ", ")+"; unfinished ones are scanned again for people, in the owner's name")
+		handheld.PostFault("videos", "the disk cannot read the records of the videos "+strings.Join(damagedIDs, ", ")+"; unfinished ones are scanned again for people, in the owner's name")
 	}
 	slices.SortFunc(records, func(a, b record) int { return a.SubmittedAt.Compare(b.SubmittedAt) })
 	l.mutex.Lock()

@@ -82,6 +82,23 @@ func TestVideoWithADamagedRecordIsScannedAndRaisesAFault(t *testing.T) {
 	require.Contains(t, status.Faults["videos"], id)
 }
 
+func TestFinishedVideoOutlastsAFailedReadOfItsRecord(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	library, closeLibrary := f.openLibrary()
+	id := f.uploadClip(library)
+	f.requirePeople(library, id)
+	closeLibrary()
+	path := filepath.Join(f.directory, id, "record.json")
+	require.NoError(t, os.Rename(path, path+".intact"))
+	require.NoError(t, os.Mkdir(path, 0o700)) // a read of a directory fails
+	_, closeLibrary = f.openLibrary()
+	closeLibrary()
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Rename(path+".intact", path))
+	library, _ = f.openLibrary()
+	f.requirePeople(library, id)
+}
+
 // limitedJobs refuses every job while isFull, as a handheld at its limit of open jobs does.
 type limitedJobs struct {
 	service.Jobs
