@@ -101,3 +101,15 @@ test("sends a team's answer although an outsider who wrote to it is gone", async
   const { deliveries } = await swarm.request("/v1/handhelds/h7/inbox?after=0&limit=1000");
   assert.ok(!deliveries.some(({ text }) => text === "We are at the gate"), "the owner of the guest's handheld does not get it");
 });
+
+test("tells a replaced assignee to stop, however many actions have followed", async () => {
+  await swarm.deliverMessage("h1", { to: ["command-post"], content_type: SURVIVOR, data: { job_id: "reassigned", image_name: "reassigned", detection_count: 1 } });
+  const [{ id }] = (await swarm.request("/v1/console/incidents?q=reassigned")).incidents;
+  for (const action of [{ status: "assigned", assignee: "h2" }, { status: "assigned", assignee: "h3" }, { status: "acknowledged", text: "Use the north door" }]) {
+    await swarm.request("/v1/console/responses", { incident: id, ...action });
+  }
+  await waitUntil("h2 has the last action", async () => JSON.stringify(await swarm.request("/v1/handhelds/h2/alerts")).includes("north door"));
+  const page = await openRescuerPage(swarm, "h2");
+  await expectText(page.locator(".banner.warning"), "Stop: no longer assigned to you");
+  await expectNoText(page.locator(".banner.warning"), "north door");
+});

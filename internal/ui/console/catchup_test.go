@@ -129,3 +129,32 @@ func TestNewPostTellsAnAssigneeOfAnEndThatTheLostPostMissed(t *testing.T) {
 		require.Empty(m.t, summarizeIncidents(post.listIncidents("")), "no later post announces the end again")
 	})
 }
+
+func TestPostsKeepTwoAssignmentsApartThatOneImageConnects(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, both := m.nodes[0], newReport("both", getPositionEast(0, 5), getPositionEast(100, 5))
+		both.People[1].Probability = 0.99
+		ids := []string{m.send(m.nodes[2], "", newReport("a", getPositionEast(0, 5))), m.send(m.nodes[3], "", newReport("b", getPositionEast(100, 5)))}
+		m.deliverAll(m.nodes[firstPost])
+		m.respond(post, ids[0], client.ResponseAssigned, "h2")
+		m.respond(post, ids[1], client.ResponseAssigned, "h3")
+		m.send(m.nodes[1], "", both)
+		m.deliverAll(m.nodes[2], m.nodes[3])
+		m.deliverAll()
+		replacement := m.enrollPost("new post")
+		m.deliverAll(post, m.nodes[firstPost])
+		m.deliverAll()
+		for _, p := range []*commandPost{post, m.nodes[firstPost], replacement} {
+			eastM := map[string]float64{}
+			for _, record := range p.listIncidents("") {
+				eastM[record.Assignee] = record.At.X
+			}
+			require.Equal(m.t, map[string]float64{"h2": 0, "h3": 100}, eastM, p.self.String())
+		}
+		m.respond(replacement, ids[1], client.ResponseClosed, "")
+		m.deliverAll()
+		require.Empty(m.t, listAssignments(m.nodes[3]))
+		require.Len(m.t, listAssignments(m.nodes[2]), 1)
+		require.Equal(m.t, getPositionEast(0, 5), listAssignments(m.nodes[2])[0].Briefing.Position)
+	})
+}

@@ -124,3 +124,31 @@ func TestMaydaysBeyondTheLimitKeepEveryTextOnce(t *testing.T) {
 		require.Equal(m.t, texts[len(texts)-1], record.LatestText)
 	})
 }
+
+func TestNewMemberOfAnAssignedTeamCausesNoNoticeOfAMovement(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "south")
+		member := m.enroll(service.Contact{ID: mesh.HandheldID(8), Callsign: "medic", Team: "south"})
+		m.deliverAll()
+		for _, p := range []*commandPost{m.nodes[3], member} {
+			card := listAssignments(p)[0]
+			require.Equal(m.t, card.Actions[0].MessageID, card.Briefing.MessageID)
+		}
+	})
+}
+
+func TestAlertsListAPersonsLaterMaydayBeforeAReopenedOne(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, firstID := m.nodes[0], m.send(m.nodes[1], "", client.Mayday{Text: "old"}, allHands)
+		m.deliverAll()
+		m.respond(post, firstID, client.ResponseClosed, "")
+		m.deliverAll()
+		m.send(m.nodes[1], "", client.Mayday{Text: "new"}, allHands)
+		m.deliverAll()
+		m.respond(post, firstID, client.ResponseAcknowledged, "")
+		m.deliverAll()
+		require.Equal(m.t, []string{"mayday h1 active new new", "mayday h1 active acknowledged old"}, summarizeIncidents(m.nodes[2].getAlerts("").Maydays))
+	})
+}

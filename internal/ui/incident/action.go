@@ -106,7 +106,8 @@ func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *B
 	}
 	// The assigned team has a new member, or the finding a sighting that this handheld has grouped differently.
 	if !isFound && update.ActionID != "" && taken.Briefing != nil && (i.Kind == KindReference || i.Kind == KindSurvivor) {
-		taken.MessageID = update.ActionID
+		first := *taken.Briefing
+		taken.MessageID, first.MessageID, taken.Briefing = update.ActionID, update.ActionID, &first
 		i.addAction(taken)
 	}
 }

@@ -37,9 +37,9 @@ func newBriefing(response client.Response, messageID string) *Briefing {
 
 func (b *Briefing) getDestination() *client.Position { return cmp.Or(b.SenderPosition, b.Position) }
 
-// keepMessageID returns b with the MessageID of previous if b only adds the text, since another ID announces a movement.
+// keepMessageID returns b with the MessageID of previous if b has the same destination, since another ID announces a movement.
 func (b *Briefing) keepMessageID(previous *Briefing) *Briefing {
-	if previous == nil || previous.Subject == b.Subject || HasMoved(previous.getDestination(), b.getDestination()) {
+	if previous == nil || HasMoved(previous.getDestination(), b.getDestination()) {
 		return b
 	}
 	kept := *b

@@ -51,6 +51,20 @@ func (m MaydayMessage) precedes(other MaydayMessage) bool {
 	})
 }
 
+// SortMaydays puts each person's later incident before an earlier one, which a command post may have reopened.
+// The others keep their indexes.
+func SortMaydays(records []*Incident) {
+	indexes := map[string][]int{}
+	for index, record := range records {
+		for _, earlier := range indexes[record.Address] {
+			if records[index].IsOpen() && getLast(records[earlier].Maydays).precedes(getLast(records[index].Maydays)) {
+				records[earlier], records[index] = records[index], records[earlier]
+			}
+		}
+		indexes[record.Address] = append(indexes[record.Address], index)
+	}
+}
+
 // includePredecessors marks each of maydays that isSelected, or that precedes a marked one.
 func includePredecessors(maydays []MaydayMessage, isSelected func(index int) bool) []bool {
 	isMarked := make([]bool, len(maydays))
@@ -343,14 +357,6 @@ func (i *Incident) selectMaydays(maydays []MaydayMessage) *Incident {
 	part := i.clone()
 	part.Maydays, part.SentAt, part.ReceivedAt = maydays, maydays[0].SentAt, maydays[0].ReceivedAt
 	part.summarizeMaydays()
-	if !slices.Contains(part.MessageIDs, part.ID) {
-		part.ID = part.MessageIDs[0]
-	}
-	part.Actions = slices.DeleteFunc(part.Actions, func(taken Action) bool {
-		return !slices.ContainsFunc(taken.MessageIDs, func(id string) bool { return slices.Contains(part.MessageIDs, id) })
-	})
-	if len(part.Actions) == 0 {
-		part.Briefing = nil
-	}
+	part.restrictToMessages()
 	return part
 }

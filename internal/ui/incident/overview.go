@@ -88,7 +88,7 @@ func (i *Incident) getLatestArrival() time.Time {
 // Alerts is what one person must not miss.
 type Alerts struct {
 	Totals
-	// Maydays holds every open mayday and the latest ended ones, most recently changed first.
+	// Maydays holds every open mayday and the latest ended ones, most recently changed first; see also SortMaydays.
 	Maydays []*Incident `json:"maydays"`
 	// Answered holds the person's open assignments, and the incidents that have changed after the requested
 	// cursor and have a response that concerns the person.
@@ -121,6 +121,7 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 	slices.SortFunc(answered, compareByChange)
 	var maydayErr, answerErr error
 	alerts.Maydays, maydayErr = l.readEntries(ctx, append(open, selectFirst(ended, maxEndedMaydays, compareByChange)...))
+	SortMaydays(alerts.Maydays)
 	alerts.Answered, answerErr = l.readEntries(ctx, selectOnePerAssignment(answered, isOwnAddress))
 	for index, record := range alerts.Answered {
 		alerts.Answered[index] = record.getAssigneeView(isOwnAddress, teamAddress)

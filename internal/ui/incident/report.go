@@ -67,7 +67,7 @@ func (t *transaction) addSighting(cause input, seen Sighting) {
 		record = t.newIncident(KindSurvivor, cause)
 	}
 	record.Sightings = append(record.Sightings, seen)
-	record.summarizeSightings(cause)
+	record.summarizeSightings(cause.ReceivedAt)
 	t.saveWithMessage(record, cause)
 }
 
@@ -100,7 +100,7 @@ func (t *transaction) withdrawReport(cause input, jobID string) {
 			}
 		}
 		if len(record.ListValidSightings()) < validCount {
-			record.summarizeSightings(cause)
+			record.summarizeSightings(cause.ReceivedAt)
 			t.saveIncident(record, cause.Cursor)
 		}
 	}

@@ -177,8 +177,9 @@ func (i *Incident) ListValidSightings() []Sighting {
 }
 
 // locateSightings returns the most precise position of the most probable person, and the sighting that gives it.
-// Without a person on the ground, it is that of the first sighting.
-func locateSightings(sightings []Sighting) (position *client.Position, source *Sighting) {
+// The people at assigned, if any, come first, so that no further person draws an assignee away. Without a person
+// on the ground, it is that of the first sighting.
+func locateSightings(sightings []Sighting, assigned *client.Position) (position *client.Position, source *Sighting) {
 	getUncertainty := func(seen Sighting) float64 {
 		if seen.PositionSource != client.PositionSourceGround || seen.Position == nil {
 			return math.Inf(1)
@@ -189,6 +190,15 @@ func locateSightings(sightings []Sighting) (position *client.Position, source *S
 	if len(people) == 0 || math.IsInf(getUncertainty(best), 1) {
 		return best.Position, &best
 	}
+	if assigned != nil {
+		origin := geo.Origin{Latitude: assigned.Latitude, Longitude: assigned.Longitude}
+		isAssigned := func(detected Detection) bool {
+			return newGroundPoint(origin, assigned).canMatch(newGroundPoint(origin, detected.Position))
+		}
+		if matches := slices.DeleteFunc(slices.Clone(people), func(p DistinctPerson) bool { return !slices.ContainsFunc(p.Detections, isAssigned) }); len(matches) > 0 {
+			people = matches
+		}
+	}
 	person := slices.MaxFunc(people, func(a, b DistinctPerson) int { return cmp.Compare(a.GetProbability(), b.GetProbability()) })
 	detected := slices.MinFunc(person.Detections, func(a, b Detection) int { return cmp.Compare(a.Position.UncertaintyM, b.Position.UncertaintyM) })
 	best = *detected.Sighting
@@ -196,16 +206,16 @@ func locateSightings(sightings []Sighting) (position *client.Position, source *S
 	return detected.Position, &best
 }
 
-// summarizeSightings derives the incident's fields from the valid sightings, after cause has changed them.
-func (i *Incident) summarizeSightings(cause input) {
+// summarizeSightings derives the incident's fields from the valid sightings, which changed at changedAt.
+func (i *Incident) summarizeSightings(changedAt time.Time) {
 	valid := i.ListValidSightings()
 	if len(valid) == 0 && i.State == StateActive {
-		i.State, i.EndedAt = StateWithdrawn, cause.ReceivedAt.UTC()
+		i.State, i.EndedAt = StateWithdrawn, changedAt.UTC()
 	}
 	if len(valid) == 0 {
 		return
 	}
-	position, best := locateSightings(valid)
+	position, best := locateSightings(valid, i.getAssignedPosition())
 	i.Position, i.PositionSource, i.JobID, i.Name = position, best.PositionSource, best.JobID, best.ImageName
 	i.DetectionCount, i.Confidence, i.Probability, i.Warnings = countPeople(valid), 0, 0, nil
 	for _, seen := range valid {

@@ -57,6 +57,15 @@ func (t *transaction) getIncidents(entries []*entry) (records []*Incident) {
 func (t *transaction) saveIncident(record *Incident, cursor uint64) {
 	record.Cursor, record.Revision = max(record.Cursor, cursor), t.log.summary.Revision+1
 	record.summarizeActions()
+	if other := record.findSeparateAssignment(); other != nil && t.self.IsCommandPost { // one closure must not end both
+		for _, part := range record.splitFinding(other) {
+			t.saveIncident(part, cursor)
+		}
+		return
+	}
+	if record.Kind == KindSurvivor && record.IsOpen() && record.Briefing != nil { // its position depends on the assignment
+		record.summarizeSightings(record.ReceivedAt)
+	}
 	t.indexIncident(record, true)
 }
 

@@ -127,6 +127,26 @@ func TestDeviceThatReconnectsIsToldOfTheEndOfThePagesMayday(t *testing.T) {
 	require.ElementsMatch(t, []string{uid, "first-9-1-1"}, []string{first.expectEvent(typeEmergencyCancel).UID, first.expectEvent(typeEmergencyCancel).UID})
 }
 
+func TestReopenedMaydayDoesNotReplaceALaterOne(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	sendMayday := func(text string) string {
+		content, err := client.NewContent(client.Mayday{Text: text})
+		require.NoError(t, err)
+		sent, err := swarm.Connect(inprocess.CommandPost).SendMessage(t.Context(), client.MessageRequest{To: []string{client.AddressAllHands}, Content: content})
+		require.NoError(t, err)
+		return sent.ID
+	}
+	log, firstID := swarm.Server.GetIncidentLog(swarm.GetHandheld(inprocess.CommandPost)), sendMayday("old")
+	_, err := log.Respond(t.Context(), incident.ResponseRequest{Incident: firstID, Status: client.ResponseClosed}, "")
+	require.NoError(t, err)
+	sendMayday("later")
+	_, err = log.Respond(t.Context(), incident.ResponseRequest{Incident: firstID, Status: client.ResponseAcknowledged}, "")
+	require.NoError(t, err)
+	d := connectDevice(t, startGateway(t, swarm, inprocess.CommandPost), "first")
+	require.Contains(t, d.expectEvent(typeEmergency).Detail.Remarks.value.Text, "later")
+}
+
 func TestEditThatRevertsAnotherDevicesEditIsRelayed(t *testing.T) {
 	_, first, second := startPair(t)
 	for _, text := range []string{"unsafe", "safe", "unsafe"} {

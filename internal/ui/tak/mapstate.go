@@ -82,6 +82,7 @@ func (m *mapState) sendEmergencies(ctx context.Context) error {
 		return err
 	}
 	open, err := m.session.incidents.ListIncidents(ctx, incident.Query{Kind: incident.KindMayday, Status: incident.StatusOpen})
+	incident.SortMaydays(open.Incidents)
 	self, isSent := m.session.handheld.GetContact().Address(), map[string]bool{}
 	for _, record := range changed {
 		if record.Address == self && !record.IsOpen() && m.isConnected && err == nil {

@@ -50,7 +50,7 @@ export function formatSubject(incident) {
 
 /** Returns why this rescuer's assignment has ended, or "" if it has not or there was none. @param {Incident} incident */
 export function formatRelease(incident) {
-  if (isOwnAssignment(incident) || !incident.actions?.slice(-2).some(isOwnAssignee)) return "";
+  if (isOwnAssignment(incident) || !incident.actions?.some(isOwnAssignee)) return "";
   return `Stop: ${getEndState(incident) ? `${getEndState(incident)} by its sender` : incident.status === "closed" ? "closed by the command post" : "no longer assigned to you"}`;
 }
 

@@ -6,7 +6,7 @@ import { openConversation } from "./chat.js";
 import { getDeliveryAddress, listUnread } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
 import { formatCount, formatName, formatStatus, formatTime, joinParts } from "./format.js";
-import { getEndState, isOpen, isOwnAssignment, log } from "./incidents.js";
+import { getEndState, isOpen, isOwnAssignee, isOwnAssignment, log } from "./incidents.js";
 import { getDirection } from "./location.js";
 import { createOwnMaydayBanner, isMaydayUnanswered, listCancellationNotices } from "./mayday.js";
 import { selectReports } from "./reports.js";
@@ -42,7 +42,15 @@ function isOutdatedAnswer(incident) {
 function describeAnswer(incident) {
   const { message_id: actionID = "", text: answer } = incident.actions?.at(-1) ?? {};
   const [text, open] = [joinParts(formatSubject(incident), answer), () => revealAlert(`answer-${incident.id}`)];
-  if (formatRelease(incident)) return { id: getEndState(incident) ? `${incident.id} release` : actionID, title: formatRelease(incident), text, style: "warning" };
+  if (formatRelease(incident)) {
+    const actions = incident.actions ?? [];
+    const ending = actions[Math.min(actions.map(isOwnAssignee).lastIndexOf(true) + 1, actions.length - 1)];
+    /** @type {Notice} */
+    const release = {
+      id: getEndState(incident) ? `${incident.id} release` : ending.message_id, title: formatRelease(incident), text: joinParts(formatSubject(incident), ending.text), style: "warning",
+    };
+    if (ending.message_id === actionID || isUnseen(release)) return release;
+  }
   if (!isOwnAssignment(incident)) {
     const title = isOwnMayday(incident) && isMaydayUnanswered() ? "Answer to an earlier mayday" : joinParts(formatTopic(incident), `Command post: ${formatStatus(incident)}`);
     return { id: actionID, title, text: answer ?? text, style: isMaydayUnanswered() || incident.status === "new" ? "neutral" : "good", isMinor: true };
