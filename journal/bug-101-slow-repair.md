@@ -26,3 +26,6 @@ and `TestSecondaryThatMissedTheConfirmationRepairsBeyondTheQuota` all fail witho
 
 **Later.** The jobs fixer, a model, saw 150 futile repairs a second of one copy that every neighbor refused. Such a copy now backs off, from 150 ms to 1 s
 (`custody.TestCopyThatEveryNeighborRefusesBacksOff`).
+
+That was not enough. The second core tester, a model, saw 200 copies offered to a neighbor with a failing disk without end, which took 7.8 Mbit/s even with the backoff. A drone that refuses a repair now gets only
+trial offers of that size until it confirms one (`custody.TestNeighborThatRefusesRepairsGetsOnlyTrialOffers`). The repair then resumes up to 2.5 s after that drone has recovered.

@@ -129,6 +129,7 @@ type Copy struct {
 	refusedAt         time.Duration // of the first such refusal
 	retryAt           time.Duration // ends the backoff after every neighbor has refused it
 	handOver
+	merge
 }
 
 // IsComplete reports whether the whole body is in memory.

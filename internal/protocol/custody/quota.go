@@ -19,12 +19,12 @@ const smallItemBytes = 8 << 10
 // The quotas of ordinary items follow the space that is left, so heavy users never fill it: one origin
 // or destination may hold as much as is left, and one pair of them a fifth of that.
 //
-// Urgent items have no such quotas. But a mayday makes its whole stream urgent, so a stream that has more than a
+// Urgent items have no such quotas. But a mayday makes its whole stream urgent, so a stream whose urgent items have more than a
 // 32nd of what is left of the urgent items' 14/16 gets no reserve, and exceeds the quotas only up to 11/16.
 type usage struct {
 	capacityBytes, totalBytes int64
 	byAccount                 map[account]int64
-	byStream                  map[stream]int64
+	byStream                  map[stream]int64 // of the items that arrived as urgent in this run
 }
 
 // account is an origin, a destination or a pair of them. It has the ID anyNode for the other.
@@ -62,7 +62,9 @@ func (u *usage) setCharge(c *Copy, chargeBytes int64) {
 	for _, charged := range [...]account{pair, origin, destination} {
 		addCharge(u.byAccount, charged, delta)
 	}
-	addCharge(u.byStream, c.getStream(), delta)
+	if c.IsUrgent {
+		addCharge(u.byStream, c.getStream(), delta)
+	}
 }
 
 func addCharge[Key comparable](totals map[Key]int64, key Key, delta int64) {

@@ -40,7 +40,7 @@ const (
 type repairer struct {
 	*copyStore
 	repairPacer
-	scanAt, verifyAt time.Duration
+	scanAt, verifyAt, lostQueryAt time.Duration
 }
 
 // scanCopies advances the unsettled copies and the partners' timers, at most once in scanInterval.
@@ -71,6 +71,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 	if now >= r.verifyAt {
 		r.verifyAt = now + verifyMinInterval/4
 		r.verifyCopies(now)
+		r.queryLostPartners(now)
 	}
 }
 
@@ -89,6 +90,9 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 		r.countEvent("custody_reservations_expired")
 		r.dropCopy(c, nil)
 		return false
+	}
+	if c.IsConfirmed() && c.mergeDrone != 0 {
+		return r.mergePairs(c)
 	}
 	if c.IsConfirmed() {
 		return r.advanceHandOver(c, now)
@@ -120,10 +124,13 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 			r.replacePartner(c, partnerID)
 			return true
 		}
-		if c.wasRefused && len(c.rejected) > 0 {
-			c.retryAt = now + min(max((now-c.refusedAt)/2, queryMinInterval), queryMaxInterval)
+		if c.wasRefused {
+			r.scheduleRetry(c, now)
 		}
 		c.rejected = nil
+		if r.areOffersSuspended(c, c.partner.ID) {
+			return false
+		}
 	}
 	return r.queryPartner(c, now)
 }
@@ -131,6 +138,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 func (r *repairer) replacePartner(c *Copy, partnerID mesh.NodeID) {
 	r.countEvent("custody_repairs")
 	r.spendBudget(c, c.chargeBytes)
+	r.recordTrial(c, partnerID)
 	r.pairWith(c, partnerID)
 }
 

@@ -61,6 +61,8 @@ func (r *repairer) chooseReplacement(c *Copy, excluded []mesh.NodeID) (partnerID
 	for _, current := range r.candidates {
 		switch {
 		case slices.Contains(excluded, current.id) || mustWait && current.score < minScore:
+		case r.areOffersSuspended(c, current.id):
+			c.markRefused(r.getNow())
 		case r.hasQueueCapacity(current.id, c.Class):
 			return current.id, false
 		case !mustWait:

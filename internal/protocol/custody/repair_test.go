@@ -178,3 +178,49 @@ func TestCopyThatEveryNeighborRefusesBacksOff(t *testing.T) {
 	s.drones[2].isDraining = false
 	s.requireSettled(2*time.Second, 2, s.drones...)
 }
+
+func TestNeighborThatRefusesRepairsGetsOnlyTrialOffers(t *testing.T) {
+	const itemCount = 200
+	s := newTestSwarm(t, 3, Tuning{})
+	s.storeOnFirstPair(itemCount, 4000)
+	s.drones[2].Drain()
+	s.drones[1].Crash()
+	s.Run(10 * time.Second)
+	sentBytes := 0
+	s.Filter = func(d harness.Datagram) bool {
+		sentBytes += len(d.Payload)
+		return true
+	}
+	s.Run(10 * time.Second)
+	require.Less(t, sentBytes, 200_000)
+	s.drones[2].isDraining = false
+	s.requireSettled(repairTimeout, 2*itemCount, s.drones[0], s.drones[2])
+}
+
+func TestPairsThatAPartitionHasMadeMergeAfterIt(t *testing.T) {
+	const droneCount, itemCount = 8, 300
+	s := newTestSwarm(t, droneCount, Tuning{})
+	s.storeOnFirstPair(itemCount, 1000)
+	for round := range 6 {
+		for first := range droneCount {
+			for second := range droneCount {
+				if (first^second)>>(round%3)&1 == 1 {
+					s.Disconnect(mesh.DroneID(first), mesh.DroneID(second))
+				}
+			}
+		}
+		s.Run(2 * repairTimeout)
+		s.ConnectAll()
+		s.RunUntil(2*repairTimeout, func() bool {
+			syncedCount := 0
+			for _, drone := range s.drones {
+				if c := drone.Get("0"); c != nil && c.isSynced() {
+					syncedCount++
+				}
+			}
+			require.GreaterOrEqual(t, syncedCount, 2)
+			return false
+		})
+		s.requireSettled(0, 2*itemCount, s.drones...)
+	}
+}

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"slices"
+
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
@@ -133,6 +135,8 @@ func (r *replicator) handleState(origin mesh.Peer, received state) {
 	}
 	if c != nil && origin.ID == c.partner.ID {
 		r.handlePartnerState(c, origin, received)
+	} else if c != nil && slices.Contains(c.lostPartners, origin.ID) {
+		r.handleLostPartnerState(c, origin.ID, received)
 	}
 }
 
@@ -156,8 +160,9 @@ func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received stat
 	case received.flags&flagAbsent != 0:
 		if received.pairing == c.pairing {
 			isRefused := received.flags&flagRefused != 0
-			if isRefused && !c.wasRefused {
-				c.wasRefused, c.refusedAt, c.retryAt = true, r.getNow(), r.getNow()
+			if isRefused {
+				c.markRefused(r.getNow())
+				r.suspendOffers(c, origin.ID)
 			}
 			r.resolveOrphan(c)
 			r.requestPartner(c, isRefused)

@@ -21,7 +21,9 @@ type copyTable struct {
 	budget   mesh.RetryBudget
 	partners ordered.Map[mesh.NodeID, *partner]
 	quotas
-	pairingCount uint64 // of this run
+	pairingCount     uint64                       // of this run
+	trialTimes       map[refusalKey]time.Duration // when a drone that has refused a repair may get the next
+	returnedPartners []mesh.NodeID                // the lost partners that have answered since the latest queries
 }
 
 // Get returns the copy of the item id, or nil.
@@ -67,6 +69,7 @@ func (t *copyTable) pairWith(c *Copy, partnerID mesh.NodeID) {
 
 func (t *copyTable) setPartner(c *Copy, partnerID mesh.NodeID, newPairing pairing) {
 	if c.partner != nil {
+		c.recordPartnerChange(partnerID)
 		c.partner.copyCount--
 		if c.partner.ID != partnerID {
 			c.previousPartner, c.isPartnerLeaving, c.isRequestSent = c.partner.Peer, false, false
@@ -85,7 +88,7 @@ func (t *copyTable) markUnconfirmed(c *Copy, queryDelay time.Duration) {
 	if c.partnerState == partnerSynced {
 		c.partnerState = partnerAwaited
 	}
-	c.pairedAt = t.getNow()
+	c.pairedAt, c.mergeDrone = t.getNow(), 0
 	c.queryAt, c.isFirstAttempt = c.pairedAt+queryDelay, queryDelay == 0
 	t.unsettled.Set(c.ID, c)
 }
@@ -97,6 +100,7 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 	}
 	t.budget.RecordSuccess(false)
 	t.resolveOrphan(c)
+	delete(t.trialTimes, c.getRefusalKey(c.partner.ID))
 	c.mayBeAcknowledged, c.wasOnTwoDrones, c.isRecovered, c.wasRefused = true, true, false, false
 	c.rejected, c.predecessors, c.Predecessors = nil, nil, nil
 	c.outgoing.Close()
