@@ -17,3 +17,8 @@ A lower bound than 11/16 would no longer store an urgent message behind one send
 **Cost.** On a drone that is over 11/16 full, an urgent message behind a long backlog stays `queued`, and its sender delivers it. Ordinary items may then have only 6 MiB left.
 
 **Tests.** `message.TestEscalatedBacklogsOfAnAbsentRecipientLeaveCapacityForOthers` and `TestEscalatedAllHandsMessagesLeaveOpenDeliveriesForOthers`.
+
+**A bug of the fix.** The second core tester, a model, lost a mayday behind 700 short team messages that were already stored. They made its stream long, so it had no reserve, and they were too small
+for a repeat. Now only what arrived as urgent counts toward a stream's length. The same loss was possible behind refused predecessors, for a recipient that was not far behind. So a mayday that
+full drones still refuse after 2 s is repeated for every other recipient that lacks it. A sender that restarts before this makes no such repeat, and its mayday reads `queued`.
+The tests are `message.TestMaydayBehindStoredMessagesGetsTheReserveOfFullDrones` and `TestMaydayWhosePredecessorsTheDronesRefuseIsRepeatedForEveryRecipientThatLacksIt`.

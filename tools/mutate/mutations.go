@@ -65,7 +65,7 @@ var mutations = []mutation{
 	{"unreadable-message-key-is-unused", messageTests, []edit{{
 		"protocol/message/outbox.go", "(idempotencyPrefix + key)\n\tif errors.Is(err, store.ErrNotFound) {", "(idempotencyPrefix + key)\nif err != nil {",
 	}}},
-	{"backlog-overtaken", messageTests, []edit{{"protocol/message/quota.go", "case b.backlogs.Get(key).isActive():", "case false:"}}},
+	{"backlog-overtaken", messageTests, []edit{{"protocol/message/quota.go", "b.backlogs.Get(key).isActive() || ", ""}}},
 	{"unreadable-backlog-skipped", messageTests, []edit{{"protocol/message/backlog.go", "if errors.Is(err, store.ErrUnreadable) {", "if errors.Is(err, store.ErrUnreadable) {\nbreak"}}},
 	{"mayday-not-repeated", messageTests, []edit{{"protocol/message/outbox.go", "if len(lagging) > 0 {", "if false {"}}},
 	{"predecessor-ignored", messageTests, []edit{{"protocol/message/receiver.go", " && r.inbox.contains(current.predecessor)", ""}}},

@@ -14,10 +14,15 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// maxCustodyDeliveries bounds the undelivered (message, recipient) pairs up to which a drone accepts an
-// all-hands message. The custody quota does not count their memory. For an urgent one the bound is twice that,
-// less the pairs of its own ID.Sender, so that escalated backlogs leave capacity for the maydays of others.
+// maxCustodyDeliveries bounds a drone's undelivered (message, recipient) pairs of messages with an audience, whose
+// memory the custody quota does not count. Urgent messages, and an ID.Sender with few pairs, may exceed it up to twofold.
 const maxCustodyDeliveries = 1 << 18
+
+// The causes of a refusal besides the errors of custody.Manager.Add.
+const (
+	causeOpenDeliveries = "the drone is at its limit of open deliveries"
+	causeCopyDropped    = "the drone could not keep the copy"
+)
 
 // CustodianConfig holds the dependencies of a Custodian.
 type CustodianConfig struct {
@@ -46,7 +51,7 @@ type Custodian struct {
 	throttle   throttle
 
 	acknowledgedCount uint64
-	deliveryCount     int               // of the tasks of held
+	deliveryCount     int               // of the tasks of the held messages with an audience
 	deliveryCounts    map[mesh.Peer]int // the same by ID.Sender
 }
 
@@ -56,6 +61,7 @@ func NewCustodian(config CustodianConfig) *Custodian {
 	c := &Custodian{port: p, custody: config.Custody, marks: loadMarks(config.Store), dispatcher: &dispatcher{port: p, onRevoked: (*destination).abandonTasks}, held: map[ID]*heldMessage{}, deliveryCounts: map[mesh.Peer]int{}}
 	c.loader, c.ferry = newLoader(c.dispatcher, config.Topology, config.Navigator), newFerry(c.dispatcher, c.marks)
 	c.markPoll = newMarkPoll(c.dispatcher, c.marks, config.Topology)
+	c.dispatcher.isReachable, c.dispatcher.onProbeSkipped = config.Topology.IsReachable, func() {}
 	c.dispatcher.onProbe, c.queryTimer.Fire = c.loader.handleSilence, c.queryBlocked
 	config.Custody.Register(mesh.ProtocolMessage, c)
 	config.Network.Handle(mesh.ProtocolMessage, c.handleDatagram)
@@ -92,6 +98,8 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 		c.handleProgress(origin, readReport(reader))
 	case kind == kindMarkQuery:
 		c.handleMarkQuery(origin, readSummaries(reader))
+	case kind == kindDirectoryQuery:
+		c.handleDirectoryQuery(origin, reader)
 	case !origin.IsDrone():
 		reader.Fail()
 	case kind == kindAnnouncement:
@@ -157,12 +165,8 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 		if len(item.Predecessors) > 0 && c.custody.AwaitPredecessors(item, func() { c.takeCustody(e, item) }) {
 			return
 		}
-		limit := maxCustodyDeliveries
-		if e.urgent {
-			limit = max(limit, 2*limit-c.deliveryCounts[e.id.Sender])
-		}
-		if e.hasAudience() && c.deliveryCount+len(e.listRecipients()) > limit {
-			c.sendRefusal(e, "the drone is at its limit of open deliveries")
+		if e.hasAudience() && !c.hasDeliveryCapacity(e) {
+			c.sendRefusal(e, causeOpenDeliveries)
 			return
 		}
 		_, err := c.custody.Add(*item) // calls HandleCopy
@@ -177,6 +181,20 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 			c.timers.ScheduleAfter(&h.reportTimer, 0)
 		}
 	}
+}
+
+// hasDeliveryCapacity reports whether the recipients of e fit within the bounds of maxCustodyDeliveries.
+func (c *Custodian) hasDeliveryCapacity(e *envelope) bool {
+	quarterCount := 4
+	switch hasFewPairs := c.deliveryCounts[e.id.Sender] <= maxCustodyDeliveries/32; {
+	case e.urgent && hasFewPairs:
+		quarterCount = 8
+	case e.urgent:
+		quarterCount = 6
+	case hasFewPairs:
+		quarterCount = 5
+	}
+	return c.deliveryCount+len(e.listRecipients()) <= maxCustodyDeliveries/4*quarterCount
 }
 
 func (c *Custodian) sendRefusal(e *envelope, cause string) {

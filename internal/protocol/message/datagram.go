@@ -26,6 +26,8 @@ const (
 	kindFerries                        // custodian to every drone: the itineraries that lead away
 	kindFerryCopy                      // custodian to ferry: a recipient, and a whole envelope
 	kindRecall                         // custodian to ferry: a recipient whose copies are not needed
+	kindDirectoryQuery                 // sender to drone: ranges of handhelds
+	kindDirectoryReply                 // the reply: those that are reachable
 )
 
 // verdict is what a reply says of a message.

@@ -29,10 +29,12 @@ const (
 // when the recipient requests it. A retry thus costs a few bytes, and the recipient paces its inflow.
 type dispatcher struct {
 	*port
-	destinations ordered.Map[mesh.NodeID, *destination]
-	probeBudgets [probeRankCount]leakyBucket
-	onProbe      func(first *task)  // is called with each probe of a silent destination
-	onRevoked    func(*destination) // is called in place of serving a revoked destination
+	destinations   ordered.Map[mesh.NodeID, *destination]
+	probeBudgets   [2 * probeRankCount]leakyBucket // the second half is for the destinations that isReachable reports
+	isReachable    func(mesh.NodeID) bool
+	onProbeSkipped func()             // is called when the budget denies a probe for which this node is responsible
+	onProbe        func(first *task)  // is called with each probe of a silent destination
+	onRevoked      func(*destination) // is called in place of serving a revoked destination
 	// One estimate covers all destinations, because most see too few messages for their own.
 	roundTrip, roundTripDeviation time.Duration
 }

@@ -223,6 +223,8 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		}
 	case kindReply:
 		e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader))
+	case kindDirectoryReply:
+		e.sender.handleDirectoryReply(origin.ID, readRanges(reader))
 	case kindAnnouncement:
 		e.receiver.handleAnnouncement(origin.ID, readSummaries(reader))
 	default:

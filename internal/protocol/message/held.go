@@ -67,6 +67,9 @@ func (c *Custodian) holdMessage(added *custody.Copy, e *envelope) {
 
 // countDeliveries adds delta to the custodian's open deliveries.
 func (h *heldMessage) countDeliveries(delta int) {
+	if !h.hasAudience() {
+		return
+	}
 	c := h.custodian
 	c.deliveryCount += delta
 	c.deliveryCounts[h.id.Sender] += delta
@@ -145,7 +148,7 @@ func (h *heldMessage) handleRemoved(isDelivered bool) {
 	if h.isSenderWaiting && isDelivered {
 		h.sendReport(h.id.Sender.ID, 0)
 	} else if h.isSenderWaiting {
-		h.custodian.sendRefusal(h.envelope, "the drone could not keep the copy")
+		h.custodian.sendRefusal(h.envelope, causeCopyDropped)
 	}
 	h.dropMessage()
 }

@@ -56,15 +56,17 @@ func TestAllHandsMessagesThatOneHandheldLacksTakeLittleQuotaAndMemory(t *testing
 
 func TestCustodianRefusesChannelMessagesBeyondItsOpenDeliveries(t *testing.T) {
 	const enrolledCount = 2500
-	s := newLargeMissionSwarm(t, enrolledCount, 2)
-	for range maxCustodyDeliveries / (enrolledCount - 1) {
-		s.waitForState(s.sendText(0, "all hands"), Stored)
+	s := newLargeMissionSwarm(t, enrolledCount, 3)
+	for number := range maxCustodyDeliveries / (enrolledCount - 1) {
+		s.waitForState(s.sendText(number%2, "all hands"), Stored)
 	}
 	refused := s.sendText(1, "all hands")
 	s.Run(time.Second)
 	require.Equal(t, Queued, s.getStatus(refused).State)
 	require.Contains(t, s.getStatus(refused).Detail, "open deliveries")
 	s.waitForState(s.sendText(0, "direct", 0), Delivered)
+	s.waitForState(s.sendText(2, "all hands"), Stored)
+	s.waitForState(s.sendMayday(0), Stored)
 }
 
 func TestTeamWithAnAbsentMemberCannotFillTheOutbox(t *testing.T) {

@@ -117,13 +117,18 @@ func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func
 		b.Counters["message_rejected"]++
 		return nil, err
 	}
-	lagging := b.listLagging(m, recipients)
+	lagging := b.listLagging(m, recipients, deferred)
 	added, operations := []*outgoing{m}, b.createMessage(m, recipients, deferred)
 	if len(lagging) > 0 {
-		repeat := &outgoing{Request: Request{Content: m.Content}, sentAt: m.sentAt}
-		repeat.Body, repeat.lane, repeat.IsRepeat = m.BuildRepeatBody(m.id), repeatLanePrefix+m.SenderPhone, true
-		added, operations = append(added, repeat), append(operations, b.createMessage(repeat, lagging, nil)...)
+		repeat, repeatOperations := b.createRepeat(m, lagging)
+		m.repeatRecipients, added, operations = lagging, append(added, repeat), append(operations, repeatOperations...)
 	}
+	b.writeMessages(added, operations, done)
+	return m, nil
+}
+
+// writeMessages applies the operations of the Pending messages added, and then calls done with each.
+func (b *outbox) writeMessages(added []*outgoing, operations []store.Operation, done func(*outgoing)) {
 	b.store.Write(func(err error) {
 		for _, written := range added {
 			written.state, b.writtenSequence = Queued, written.id.Sequence
@@ -135,7 +140,6 @@ func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func
 			done(written)
 		}
 	}, operations...)
-	return m, nil
 }
 
 // createMessage gives m the next ID, and returns the operations that store it.

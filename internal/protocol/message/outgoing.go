@@ -25,6 +25,7 @@ type outgoing struct {
 	unsynced           *unsyncedProgress // nil while the disk has the progress
 	progressWriteCount int               // in flight
 
+	repetition
 	transmission
 }
 

@@ -73,9 +73,15 @@ func (t *destination) probeIfDue(due []*task) {
 	if rank == probeBackup {
 		spacing *= 10
 	}
-	if budget := &t.probeBudgets[rank]; budget.addWork(now, 0) < 4*spacing && t.takeRetryToken(rank == probeUrgent) {
+	budget := &t.probeBudgets[rank]
+	if t.isReachable(t.id) {
+		budget = &t.probeBudgets[probeRankCount+rank]
+	}
+	if budget.addWork(now, 0) < 4*spacing && t.takeRetryToken(rank == probeUrgent) {
 		budget.addWork(now, spacing)
 		t.sendProbe()
+	} else if rank != probeBackup {
+		t.onProbeSkipped()
 	}
 	t.scheduleProbe()
 }

@@ -1,7 +1,6 @@
 package message
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/timer"
@@ -105,12 +104,4 @@ func (b *outbox) notifyObservers(m *outgoing) {
 			observer(status)
 		}
 	}
-}
-
-// getRepeatState returns the state of the repeat of m while that is undelivered, and otherwise "".
-func (b *outbox) getRepeatState(m *outgoing) State {
-	if next := cmp.Or(b.open.Get(m.id.Sequence+1), b.finished.Get(m.id.Sequence+1)); next != nil && next.isRepeat() && !next.getSyncedProgress().state.IsFinal() {
-		return next.getSyncedProgress().state
-	}
-	return ""
 }

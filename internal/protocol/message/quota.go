@@ -2,20 +2,14 @@ package message
 
 import (
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// maxOpenDeliveries bounds the undelivered (message, recipient) pairs that ordinary messages keep in the
-// outbox's memory. One drone can then hold them all when an urgent message escalates them.
+// maxOpenDeliveries is the number of undelivered (message, recipient) pairs in the outbox's memory beyond which long
+// streams get ordinary messages from a backlog. One drone can then hold them all when an urgent message escalates them.
 const maxOpenDeliveries = maxCustodyDeliveries
-
-// A recipient is far behind when it lacks more of a stream than maxLagBytes, or than the sender's link carries in maxLagAirtime.
-const (
-	maxLagBytes   = 256 << 10
-	maxLagAirtime = 100 * time.Millisecond
-)
 
 // usage counts messages and the bytes of their bodies.
 type usage struct{ messageCount, sizeBytes int }
@@ -58,52 +52,44 @@ type quota struct {
 func newQuota() quota { return quota{byLane: map[string]usage{}, byStream: map[account]usage{}} }
 
 // applyQuota returns the recipients that must get m from a backlog, or an error that wraps ErrOutboxFull.
-// A message that no recipient has capacity for is refused, unless one of them already has a backlog.
+// An ordinary message that no recipient has capacity for is refused, unless one of them already has a backlog.
 func (b *outbox) applyQuota(m *outgoing, recipients []mesh.NodeID) (deferred []mesh.NodeID, err error) {
-	if !m.isNotice && !b.hasCapacity(m, len(recipients)) {
+	if !m.isNotice && !b.hasCapacity(m) {
 		return nil, fmt.Errorf("%w: %d messages of %d bytes await %d deliveries", ErrOutboxFull, b.total.messageCount, b.total.sizeBytes, b.deliveryCount)
 	}
-	hasOtherRecipient, hasBacklog := false, false
-	for _, recipient := range recipients {
-		switch key := (streamKey{m.lane, recipient}); {
-		case b.backlogs.Get(key).isActive():
-			deferred, hasBacklog = append(deferred, recipient), true
-		case !m.Urgent && b.isOverShare(key, len(recipients)):
-			deferred = append(deferred, recipient)
-		case recipient != b.Self.ID || len(recipients) == 1:
-			hasOtherRecipient = true
-		}
+	deferred = b.listDeferred(m, recipients)
+	hasOtherRecipient := slices.ContainsFunc(recipients, func(id mesh.NodeID) bool { return id != b.Self.ID && !containsID(deferred, id) })
+	if len(deferred) == 0 || hasOtherRecipient || m.isSmallAndUrgent() || m.isNotice {
+		return deferred, nil
 	}
-	if !m.Urgent && !m.isNotice && !hasOtherRecipient && (!hasBacklog || b.store.GetFreeBytes() < minFreeBytes) {
+	hasBacklog := slices.ContainsFunc(deferred, func(id mesh.NodeID) bool { return b.backlogs.Get(streamKey{m.lane, id}).isActive() })
+	if !m.Urgent && !hasBacklog || b.store.GetFreeBytes() < minFreeBytes {
 		return nil, fmt.Errorf("%w: too many messages await delivery to %s", ErrOutboxFull, deferred[0])
 	}
 	return deferred, nil
 }
 
-// listLagging returns the recipients that should get a repeat of the new message m.
-func (b *outbox) listLagging(m *outgoing, recipients []mesh.NodeID) (lagging []mesh.NodeID) {
-	for index := 0; m.BuildRepeatBody != nil && index < len(recipients); index++ {
-		key := streamKey{m.lane, recipients[index]}
-		used := b.getStreamUsage(key)
-		lagBytes := used.sizeBytes + used.messageCount*summaryBytes
-		if b.backlogs.Get(key).isActive() || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
-			lagging = append(lagging, key.recipient)
+// listDeferred returns the recipients that must get the new message m from a backlog.
+func (b *outbox) listDeferred(m *outgoing, recipients []mesh.NodeID) (deferred []mesh.NodeID) {
+	for _, recipient := range recipients {
+		key := streamKey{m.lane, recipient}
+		used := b.byStream[account{key, len(recipients) > 1}]
+		if b.backlogs.Get(key).isActive() || b.isOverShare(m, used) || b.isOverDeliveryShare(m, used, len(recipients)) {
+			deferred = append(deferred, recipient)
 		}
 	}
-	return lagging
+	return deferred
 }
 
 func (b *outbox) getLimit() usage { return usage{b.tuning.MaxOutboxMessages, b.tuning.MaxOutboxBytes} }
 
 // hasCapacity lets one person hold 15 times what is left, so that the others always find capacity. Urgent
 // messages may exceed the limits by half, and small ones may double them.
-func (b *outbox) hasCapacity(m *outgoing, recipientCount int) bool {
+func (b *outbox) hasCapacity(m *outgoing) bool {
 	limit := b.getLimit()
 	switch {
 	case b.total.messageCount == 0:
 		return true
-	case b.deliveryCount+recipientCount > 2*maxOpenDeliveries:
-		return false
 	case m.isSmallAndUrgent():
 		limit = limit.scale(2, 1)
 	case m.Urgent:
@@ -113,14 +99,26 @@ func (b *outbox) hasCapacity(m *outgoing, recipientCount int) bool {
 }
 
 // isOverShare lets a stream hold as much as is left below seven eighths of the limits, and always a 256th
-// of them, so that absent recipients never fill the outbox. Near maxOpenDeliveries it may hold only a few.
-func (b *outbox) isOverShare(key streamKey, recipientCount int) bool {
-	const minShareCount = 4
-	limit, used := b.getLimit(), b.byStream[account{key, recipientCount > 1}]
-	if used.messageCount >= minShareCount && b.deliveryCount+recipientCount > maxOpenDeliveries {
-		return true
+// of them, so that absent recipients never fill the outbox. An urgent message fits while anything is left.
+func (b *outbox) isOverShare(m *outgoing, used usage) bool {
+	limit, charged := b.getLimit(), used.add(1, 1)
+	if m.Urgent {
+		charged = usage{1, 1}
 	}
-	return used.exceeds(limit.scale(1, 256)) && used.add(1, 1).exceeds(limit.scale(7, 8).subtract(b.total))
+	return used.exceeds(limit.scale(1, 256)) && charged.exceeds(limit.scale(7, 8).subtract(b.total))
+}
+
+// isOverDeliveryShare applies once the outbox has maxOpenDeliveries, half as many again for an urgent message, and twice
+// as many for a repeat. The recipients of m may then still have a 64th of maxOpenDeliveries together, and a few each.
+func (b *outbox) isOverDeliveryShare(m *outgoing, used usage, recipientCount int) bool {
+	const minShareCount = 4
+	limit := maxOpenDeliveries
+	if m.isRepeat() {
+		limit *= 2
+	} else if m.Urgent {
+		limit += limit / 2
+	}
+	return recipientCount > 1 && b.deliveryCount+recipientCount > limit && used.messageCount >= max(minShareCount, maxOpenDeliveries/64/recipientCount)
 }
 
 // getStreamUsage includes the messages that are still Pending.

@@ -21,6 +21,7 @@ type transmission struct {
 	floodCount    int
 	floodTimer    timer.Timer
 	progressTimer timer.Timer
+	repeatTimer   timer.Timer
 }
 
 // sender drives queued messages to Stored and Delivered.
@@ -32,13 +33,15 @@ type sender struct {
 	outbox      *outbox
 	dispatcher  *dispatcher
 	uplink      uplink
+	directory   directoryQuery
 	tails       map[streamKey]*link
 	buildNotice NoticeBuilder
 }
 
 func newSender(p *port, box *outbox) *sender {
 	s := &sender{port: p, outbox: box, tails: map[streamKey]*link{}, buildNotice: func(Status, mesh.NodeID) (Request, bool) { return Request{}, false }}
-	s.dispatcher, s.uplink.timer.Fire = &dispatcher{port: p, onProbe: s.queryCustodian, onRevoked: s.settleRevoked}, s.submitWaiting
+	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
+	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	for _, m := range box.open.All() {
 		s.startMessage(m)
@@ -82,6 +85,10 @@ func (s *sender) startMessage(m *outgoing) {
 	if m.isAllHands() && len(m.recipients) > 0 {
 		m.floodTimer.Fire = func() { s.floodMessage(m) }
 		s.timers.ScheduleAfter(&m.floodTimer, 0)
+	}
+	if m.BuildRepeatBody != nil {
+		m.repeatTimer.Fire = func() { s.repeatIfRefused(m) }
+		s.timers.ScheduleAfter(&m.repeatTimer, floodRepairDelay)
 	}
 	if m.Urgent {
 		s.escalatePredecessors(m)

@@ -28,6 +28,7 @@ type swarm struct {
 	custodyTuning custody.Tuning
 	drones        []*testDrone
 	handhelds     []*testHandheld
+	isReachable   func(mesh.NodeID) bool // what the drones' routers report; nil means true
 }
 
 type testDrone struct {
@@ -70,9 +71,12 @@ func (n floodingNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, p
 func (floodingNetwork) ObserveReachable(func(mesh.NodeID)) {}
 
 // unknownTopology is the router's and the navigator's knowledge on a drone without positions.
-type unknownTopology struct{}
+type unknownTopology struct{ swarm *swarm }
 
-func (unknownTopology) IsReachable(mesh.NodeID) bool                  { return true }
+func (t unknownTopology) IsReachable(id mesh.NodeID) bool {
+	return t.swarm.isReachable == nil || t.swarm.isReachable(id)
+}
+
 func (unknownTopology) IsCutOff(mesh.NodeID) bool                     { return false }
 func (unknownTopology) GetLastPosition(mesh.NodeID) (geo.Point, bool) { return geo.Point{}, false }
 func (unknownTopology) GetDirectorySize() (int, int)                  { return 0, 0 }
@@ -106,7 +110,7 @@ func (s *swarm) startDrone(node *harness.Node) *testDrone {
 	keyring, err := s.mission.NewKeyring(environment.Self.ID)
 	require.NoError(s.t, err)
 	custodian := NewCustodian(CustodianConfig{Environment: environment, Keyring: keyring, Network: floodingNetwork{node.Network, environment.Self.ID, s},
-		Topology: unknownTopology{}, Navigator: unknownTopology{}, Custody: copies, Store: node.Store})
+		Topology: unknownTopology{s}, Navigator: unknownTopology{}, Custody: copies, Store: node.Store})
 	node.OnTick = func() {
 		transfers.Tick()
 		copies.Tick()

@@ -23,6 +23,7 @@ type uplink struct {
 	ordinary, urgent submissionQueue
 	timer            timer.Timer
 	pacer            pacer
+	refusedUntil     time.Duration // refusalLifetime after a drone last had no capacity for an urgent submission
 }
 
 type submissionQueue struct {
@@ -246,6 +247,9 @@ func (s *sender) handleRefusal(drone mesh.NodeID, id ID, cause string) {
 		return
 	}
 	m.detail = drone.String() + ": " + cause
+	if m.queue == &s.uplink.urgent && (cause == custody.ErrFull.Error() || cause == causeOpenDeliveries || cause == causeCopyDropped) {
+		s.uplink.refusedUntil = s.Clock.Now() + refusalLifetime
+	}
 	// Another drone is tried at once. So is the same one, if the message has been escalated since it was sent.
 	if m.failureCount == 0 && len(s.network.GetDroneLinks()) > 1 || m.isUrgent && m.queue != &s.uplink.urgent {
 		s.failSubmission(m, 0)
