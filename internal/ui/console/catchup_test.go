@@ -158,3 +158,13 @@ func TestPostsKeepTwoAssignmentsApartThatOneImageConnects(t *testing.T) {
 		require.Equal(m.t, getPositionEast(0, 5), listAssignments(m.nodes[2])[0].Briefing.Position)
 	})
 }
+
+func TestNewPostGetsAMarkerThatWasLastSentToOnePerson(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Marker{UID: "casevac"})
+		m.send(m.nodes[1], "", client.Marker{UID: "casevac"}, "h3")
+		post := m.enrollPost("new post")
+		m.deliverAll(m.nodes[0], m.nodes[firstPost])
+		require.Len(m.t, post.listIncidents("kind=marker"), 1)
+	})
+}

@@ -5,8 +5,11 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
@@ -35,4 +38,25 @@ func BenchmarkRestart(b *testing.B) {
 	p.stop()
 	p.ServeMux, p.log, p.onSent, p.onReceived = nil, nil, nil, nil
 	b.ReportMetric((loadedBytes-measureHeapBytes())/incidentCount, "heap-bytes/incident")
+}
+
+func TestKnownIssueMemoryOfACommandPostGrowsWithItsIncidents(t *testing.T) {
+	knownissue.Expect(t, "a command post keeps an index entry of every incident in memory")
+	const incidentCount, maxGrowthBytes = 20_000, 2 << 20
+	p := newHandheld(t, 0, newRoster())
+	var logBytes [2]float64
+	for round := range logBytes {
+		for index := range incidentCount {
+			p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: fmt.Sprint(round, "-", index)})
+		}
+		p.deleteInbox()
+		p.restartConsole()
+		p.getAlerts("")
+		loadedBytes := measureHeapBytes()
+		p.stop()
+		p.ServeMux, p.log, p.onSent, p.onReceived = nil, nil, func() {}, func() {}
+		logBytes[round] = loadedBytes - measureHeapBytes()
+		p.startConsole(false)
+	}
+	require.Less(t, logBytes[1]-logBytes[0], float64(maxGrowthBytes))
 }

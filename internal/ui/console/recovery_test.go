@@ -172,6 +172,16 @@ func TestRescuersLogIsBoundedAndKeepsItsMayday(t *testing.T) {
 	require.InDelta(t, 9500, alerts.OpenSurvivorCount, 500)
 }
 
+func TestRescuersLogKeepsALikelyFindingBehindManyUnlikelyOnes(t *testing.T) {
+	p := newHandheld(t, 2, newRoster())
+	p.receiveMessage(1, client.ContentTypeSurvivor, newFinding("likely", "", 0, 0.9))
+	for index := range 11_000 {
+		p.receiveMessage(1, client.ContentTypeSurvivor, client.SurvivorReport{JobID: fmt.Sprint(index)})
+	}
+	p.deleteInbox()
+	require.Equal(t, 1, p.getAlerts("").LikelyCount)
+}
+
 func TestRecordsOfTheSecondFormatAreMigrated(t *testing.T) {
 	const maydayID, laterID = "m-h1-0000000000000000-1", "m-h2-0000000000000000-2"
 	const assignment = `{"message_id":"m-h0-0000000000000001-9","callsign":"Command","message_ids":["%s"],"sequence":1,"status":"assigned","assignee":"h3","assignee_address":"h3"}`

@@ -88,3 +88,17 @@ func TestRecordsOfTheThirdFormatOpenWhole(t *testing.T) {
 		require.Empty(m.t, p.listIncidents("status=open&kind=mayday"))
 	})
 }
+
+// The first releases stored no state for the repeats of a mayday.
+func TestMaydayThatOnlyTheOutboxHoldsReachesAnEnrolledHandheld(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+		sender.stop()
+		sender.records, sender.stamper = map[string]service.Record{}, nil
+		m.restart(sender)
+		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		m.deliverAll()
+		require.Equal(m.t, []string{"mayday h1 active new trapped"}, summarizeIncidents(enrolled.listIncidents("")))
+	})
+}

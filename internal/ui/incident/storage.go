@@ -190,15 +190,21 @@ func (l *Log) enforceLimits(ctx context.Context) error {
 	return nil
 }
 
-// pruneIncidents deletes incidents until the log is within both targets: the oldest without an answer first, and
-// never an open mayday, marker, assignment or confirmed finding, or a person's cancellations.
+// pruneIncidents deletes incidents until the log is within both targets: the oldest without an answer first, open
+// likely findings last, and never an open mayday, marker, assignment or confirmed finding, or a person's cancellations.
 func (l *Log) pruneIncidents(ctx context.Context, targetCount int, targetBytes int64) error {
 	candidates := l.filterEntries(func(e *entry) bool {
 		isNeeded := e.isOpen() && (e.kind == KindMayday || e.kind == KindMarker || len(e.assignees) > 0 || e.assigneeAddress != "" || e.verdict != "")
 		return !isNeeded && !e.hasCancellations()
 	})
+	getPriority := func(e *entry) int {
+		if e.kind == KindSurvivor && e.order >= AlarmProbability {
+			return 2
+		}
+		return min(len(e.answered), 1)
+	}
 	slices.SortFunc(candidates, func(a, b *entry) int {
-		return cmp.Or(min(len(a.answered), 1)-min(len(b.answered), 1), cmp.Compare(a.revision, b.revision))
+		return cmp.Or(getPriority(a)-getPriority(b), cmp.Compare(a.revision, b.revision))
 	})
 	var deletions []store.Operation
 	for _, pruned := range candidates {
