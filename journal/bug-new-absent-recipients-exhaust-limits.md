@@ -9,6 +9,7 @@
 | One phone's urgent messages to one absent handheld filled the outbox | Urgent messages had no share | They start a backlog once the outbox is 7/8 full |
 | The drones stored nobody's all-hands message | A drone's open deliveries included team messages, which that limit did not stop, and one sender could take all | Only messages that the byte quota does not cover count. Senders with few deliveries, and urgent messages, have reserves |
 | A post that returned got a mayday only after minutes | It shared the sender's 2.5 probes a second with 500 absent handhelds | Reachable recipients have a probe budget of their own. A sender that has to skip probes asks a drone which recipients are reachable |
+| A mayday did not cross a partition | 110 urgent all-hands texts for 1,250 absent handhelds had filled the ferry. Ordinary ones could take its urgent reserve too | A ferry keeps 4 MiB for senders that have little on it, and 4 MiB for recipients that are behind a partition |
 
 **Rejected.** More probes would only move the limit: 2,500 absent handhelds would need hundreds a second.
 

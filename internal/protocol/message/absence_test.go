@@ -186,3 +186,31 @@ func TestAbsentHandheldsDoNotTakeTheProbesOfOneThatReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestAllHandsMessagesForAbsentHandheldsLeaveAFerryCapacityForOthers(t *testing.T) {
+	const enrolledCount = 300
+	for _, isUrgent := range []bool{false, true} {
+		s := newLargeMissionSwarm(t, enrolledCount, 2)
+		f, custodian := s.drones[0].ferry, mesh.DroneID(1)
+		loadMessage := func(senderIndex int, sequence uint64) (loadedCount int) {
+			var recipients []mesh.NodeID
+			for index := 2; index < enrolledCount; index++ {
+				recipients = append(recipients, mesh.HandheldID(index))
+			}
+			e := &envelope{id: ID{s.handhelds[senderIndex].port.Self, sequence}, urgent: isUrgent, audience: appendRanges(nil, recipients)}
+			carried := &ferriedCopy{envelope: e, ferry: f, sizeBytes: summaryBytes}
+			for _, recipient := range recipients {
+				if carried.taskCount == 0 {
+					f.addRecipient(carried, custodian, recipient)
+				} else {
+					f.handleAnnouncement(custodian, []summary{{recipient: recipient, id: e.id, sizeBytes: summaryBytes, isUrgent: isUrgent}})
+				}
+			}
+			return carried.taskCount
+		}
+		s.Isolate(custodian)
+		for sequence := uint64(1); loadMessage(0, sequence) == enrolledCount-2; sequence++ {
+		}
+		require.Equal(t, enrolledCount-2, loadMessage(1, 1))
+	}
+}

@@ -28,6 +28,8 @@ type ferry struct {
 	copies      map[ID]*ferriedCopy
 	tasks       ordered.Map[mark, *ferriedTask]
 	totalBytes  int
+	topology    Topology
+	bySender    map[mesh.Peer]int
 	byRecipient map[mesh.NodeID]int // each recipient counts the whole of its messages
 	expiryTimer timer.Timer
 }
@@ -46,8 +48,8 @@ type ferriedTask struct {
 	copy *ferriedCopy
 }
 
-func newFerry(d *dispatcher, marks *markTable) *ferry {
-	f := &ferry{dispatcher: d, marks: marks, copies: map[ID]*ferriedCopy{}, byRecipient: map[mesh.NodeID]int{}}
+func newFerry(d *dispatcher, marks *markTable, topology Topology) *ferry {
+	f := &ferry{dispatcher: d, marks: marks, topology: topology, bySender: map[mesh.Peer]int{}, copies: map[ID]*ferriedCopy{}, byRecipient: map[mesh.NodeID]int{}}
 	f.expiryTimer.Fire = func() { f.removeTasks(func(t *ferriedTask) bool { return f.Clock.Now() > t.copy.expiresAt }) }
 	return f
 }
@@ -56,9 +58,11 @@ func newFerry(d *dispatcher, marks *markTable) *ferry {
 func (f *ferry) handleAnnouncement(custodian mesh.NodeID, summaries []summary) {
 	replies := f.marks.listMarks(summaries)
 	for index, s := range summaries {
-		if carried := f.copies[s.id]; carried != nil {
+		switch carried := f.copies[s.id]; {
+		case !f.tasks.Has(mark{s.id, s.recipient}) && !f.hasCapacity(s):
+		case carried != nil:
 			f.addRecipient(carried, custodian, s.recipient)
-		} else if !f.marks.isDelivered(s.id, s.recipient) && f.hasCapacity(s.recipient, s.sizeBytes, s.isUrgent) {
+		case !f.marks.isDelivered(s.id, s.recipient):
 			replies = append(replies, s.buildReply(verdictRequested))
 		}
 		if index == len(summaries)-1 {
@@ -68,12 +72,30 @@ func (f *ferry) handleAnnouncement(custodian mesh.NodeID, summaries []summary) {
 	f.sendSummaries(custodian, kindReply, replies)
 }
 
-// hasCapacity lets one recipient's ordinary messages take as much as is left, so that they never fill the ferry.
-func (f *ferry) hasCapacity(recipient mesh.NodeID, sizeBytes int, isUrgent bool) bool {
-	if isUrgent {
-		return f.totalBytes+sizeBytes <= maxFerriedBytes*3/2
+// hasCapacity lets one recipient's ordinary messages take as much as is left, so that they never fill the ferry. All-hands
+// messages for handhelds that are switched off would, so an eighth of maxFerriedBytes is kept for senders that have
+// little here, and another for recipients that are known to be behind a partition.
+func (f *ferry) hasCapacity(s summary) bool {
+	freeBytes := maxFerriedBytes*3/4 - f.totalBytes
+	if f.bySender[s.id.Sender] <= maxFerriedBytes/16 {
+		freeBytes += maxFerriedBytes / 8
 	}
-	return f.byRecipient[recipient]+sizeBytes <= maxFerriedBytes-f.totalBytes
+	if f.topology.IsCutOff(s.recipient) {
+		freeBytes += maxFerriedBytes / 8
+	}
+	if s.isUrgent {
+		return s.sizeBytes <= freeBytes+maxFerriedBytes/2
+	}
+	return f.byRecipient[s.recipient]+s.sizeBytes <= freeBytes
+}
+
+// chargeBytes adds sizeBytes, which may be negative, to the total and to that of sender.
+func (f *ferry) chargeBytes(sender mesh.Peer, sizeBytes int) {
+	f.totalBytes += sizeBytes
+	f.bySender[sender] += sizeBytes
+	if f.bySender[sender] == 0 {
+		delete(f.bySender, sender)
+	}
 }
 
 func (f *ferry) handleCopy(custodian mesh.NodeID, reader *wire.Reader) {
@@ -92,12 +114,13 @@ func (f *ferry) handleCopy(custodian mesh.NodeID, reader *wire.Reader) {
 func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.NodeID) {
 	carried.custodian, carried.expiresAt = custodian, f.Clock.Now()+ferriedCopyLifetime
 	key := mark{carried.id, recipient}
-	if f.tasks.Has(key) || f.marks.isDelivered(carried.id, recipient) || !f.hasCapacity(recipient, carried.sizeBytes, true) || !slices.Contains(carried.listRecipients(), recipient) {
+	if f.tasks.Has(key) || f.marks.isDelivered(carried.id, recipient) || f.totalBytes+carried.sizeBytes > maxFerriedBytes*3/2 || !slices.Contains(carried.listRecipients(), recipient) {
 		return
 	}
 	if carried.taskCount == 0 {
 		f.Counters["message_ferried"]++
-		f.copies[carried.id], f.totalBytes = carried, f.totalBytes+carried.sizeBytes
+		f.copies[carried.id] = carried
+		f.chargeBytes(carried.id.Sender, carried.sizeBytes)
 	}
 	added := &ferriedTask{carried.newTask(recipient), carried}
 	added.attemptCount = 2 // the recipient is silent, so both pushes would be wasted
@@ -110,7 +133,8 @@ func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.Nod
 // chargeFerry adds t to the ferry's usage with sign 1, and removes it with sign -1.
 func (t *ferriedTask) chargeFerry(sign int) {
 	f := t.copy.ferry
-	t.copy.taskCount, f.totalBytes = t.copy.taskCount+sign, f.totalBytes+sign*ferriedTaskBytes
+	t.copy.taskCount += sign
+	f.chargeBytes(t.id.Sender, sign*ferriedTaskBytes)
 	f.byRecipient[t.recipient] += sign * (t.copy.sizeBytes + ferriedTaskBytes)
 }
 
@@ -128,7 +152,7 @@ func (t *ferriedTask) finish(bool) {
 	f.tasks.Delete(mark{t.id, t.recipient})
 	if t.copy.taskCount == 0 {
 		delete(f.copies, t.id)
-		f.totalBytes -= t.copy.sizeBytes
+		f.chargeBytes(t.id.Sender, -t.copy.sizeBytes)
 	}
 }
 
