@@ -11,6 +11,9 @@ import (
 // Otherwise a partition is the likelier cause, and every drone would be asking.
 const markQueryDelay, slowMarkQueryDelay = time.Second, 20 * time.Second
 
+// maxFloodedQueries summaries of different streams fit into the 8 KiB of a flood.
+const maxFloodedQueries = 384
+
 // listMarks returns a receipt with the mark of the stream of each of summaries, if that mark is at least its ID.
 func (t *markTable) listMarks(summaries []summary) (receipts []summary) {
 	for _, s := range summaries {
@@ -23,6 +26,9 @@ func (t *markTable) listMarks(summaries []summary) (receipts []summary) {
 }
 
 func (c *Custodian) handleMarkQuery(origin mesh.NodeID, queries []summary) {
+	if len(queries) > 0 && queries[0].recipient == origin {
+		c.dispatcher.recordAnswer(origin)
+	}
 	replies := c.marks.listMarks(queries)
 	for _, query := range queries {
 		if origin.IsDrone() && c.held[query.id] != nil && c.dispatcher.findTask(query.recipient, query.id) != nil {
@@ -71,7 +77,7 @@ func (c *Custodian) queryBlocked() {
 }
 
 func (p *port) floodMarkQuery(queries []summary) {
-	for part := range slices.Chunk(queries, maxSummaryCount) {
+	for part := range slices.Chunk(queries, maxFloodedQueries) {
 		p.Counters["message_mark_queries"]++
 		p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kindMarkQuery), part))
 	}

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,11 +24,13 @@ type receiver struct {
 	replies    ordered.Map[mesh.NodeID, []summary] // by holder, to be sent in this tick
 	replyTimer timer.Timer
 	startedAt  time.Duration
+	checks     streamChecks
 }
 
 func newReceiver(p *port, box *inbox) *receiver {
 	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), requests: requestWindow{window: newWindow(p)}}
 	r.requests.timer.Fire, r.requests.expiryTimer.Fire, r.replyTimer.Fire = r.requestMessages, r.expireRequests, r.sendReplies
+	r.checks.isStarted, r.checks.queryTimer.Fire, r.checks.retryTimer.Fire = map[mesh.Peer]bool{}, r.sendChecks, r.retryChecked
 	return r
 }
 
@@ -82,10 +85,16 @@ func (r *receiver) acceptBuffered(handheld mesh.NodeID) {
 
 // acceptStream accepts what it can of arrivals, and sends the receipts of all that the inbox contains.
 func (r *receiver) acceptStream(sender mesh.Peer, arrivals []*arrival) {
+	var latest *streamProgress
 	for _, current := range arrivals {
-		if current.isReceived && !r.inbox.contains(current.id) && r.inbox.contains(current.predecessor) &&
+		latest = cmp.Or(latest, current.streamProgress)
+		if current.isReceived && !r.inbox.contains(current.id) && r.inbox.contains(current.predecessor) && !r.isCheckPending(current) &&
 			(r.reserveSpace(current, 0) || r.inbox.chargeAllowances(&current.delivery, current.sizeBytes)) {
 			r.inbox.appendDelivery(current.delivery, r.canUseReserve(current))
+			if r.checks.pending.Len() > 0 {
+				latest = &streamProgress{current.delivery, r.Clock.Now()}
+				latest.delivery.Body = nil
+			}
 		}
 	}
 	for ; len(arrivals) > 0 && r.inbox.contains(arrivals[0].id); arrivals = arrivals[1:] {
@@ -97,6 +106,7 @@ func (r *receiver) acceptStream(sender mesh.Peer, arrivals []*arrival) {
 	}
 	r.arrivals.setArrivals(sender, arrivals)
 	if len(arrivals) > 0 {
+		arrivals[0].streamProgress = latest
 		r.scheduleRequests(sender)
 	}
 }
@@ -143,6 +153,7 @@ func (r *receiver) recordAnnounced(holder mesh.NodeID, described summary) {
 	if recorded == nil {
 		return
 	}
+	recorded.wasAnnounced = true
 	// A drone is preferred to the sender, whose one link also carries its submissions.
 	if holder.IsDrone() || recorded.holder == 0 {
 		recorded.holder, recorded.requestCount = holder, 0

@@ -22,13 +22,15 @@ const (
 // arrival is a message that the recipient knows of and that is not yet in its inbox.
 type arrival struct {
 	summary
-	isReceived   bool
-	delivery     Delivery    // authenticated; it has its body only while isReceived
-	holder       mesh.NodeID // is asked for the message; 0 if none is known
-	requestCount int         // since the latest announcement
-	replyTargets []replyTarget
-	heardAt      time.Duration
-	request      flight // the latest one
+	isReceived     bool
+	wasAnnounced   bool
+	streamProgress *streamProgress // kept on the first arrival of a stream while a check is pending
+	delivery       Delivery        // authenticated; it has its body only while isReceived
+	holder         mesh.NodeID     // is asked for the message; 0 if none is known
+	requestCount   int             // since the latest announcement
+	replyTargets   []replyTarget
+	heardAt        time.Duration
+	request        flight // the latest one
 }
 
 // replyTarget is a holder that is owed a receipt.

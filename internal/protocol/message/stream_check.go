@@ -1,0 +1,131 @@
+package message
+
+import (
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/base/timer"
+)
+
+// Either end of a stream may have lost its disk, and neither can tell. So before a run of the recipient takes its first message
+// of a stream, it asks every drone about that message if it is old. The marks show whether a lost disk had it. The query also
+// makes the drones announce what else they hold, which shows the earlier messages that a sender with a lost disk cannot name.
+// Urgent messages never wait for this. See journal/bug-220-lost-disks.md.
+const (
+	// checkInterval leaves a handheld's flood rate to its maydays.
+	checkInterval = 1500 * time.Millisecond
+	// A message is old if it was sent before the recipient's start, or minCheckedAge ago. A pushed one is most likely
+	// new and from a wrong clock, so it is checked only up to maxPushCheckUptime.
+	minCheckedAge      = 10 * time.Second
+	maxPushCheckUptime = 30 * time.Second
+	// earlierStreamTimeout ends the wait for an earlier stream that makes no progress.
+	earlierStreamTimeout = 3 * time.Second
+	recheckInterval      = 50 * time.Millisecond
+)
+
+// streamChecks holds the streams whose first message in this run is delayed.
+type streamChecks struct {
+	isStarted              map[mesh.Peer]bool // the streams that need no check
+	pending                ordered.Map[mesh.Peer, *streamCheck]
+	queryAt                time.Duration // before which no query is sent
+	queryTimer, retryTimer timer.Timer
+}
+
+type streamCheck struct {
+	first      ID
+	answeredAt time.Duration // when the answers are due; mesh.Never before the query
+}
+
+// streamProgress describes the latest message that the inbox took from a stream.
+type streamProgress struct {
+	delivery   Delivery // without its body
+	acceptedAt time.Duration
+}
+
+// isCheckPending reports whether current, which is received and next in its stream, must wait.
+func (r *receiver) isCheckPending(current *arrival) bool {
+	c, sender, now := &r.checks, current.id.Sender, r.Clock.Now()
+	if c.isStarted[sender] {
+		return false
+	}
+	switch check := c.pending.Get(sender); {
+	case current.isUrgent || sender.ID == r.Self.ID:
+	case check == nil && r.isOld(current):
+		c.pending.Set(sender, &streamCheck{current.id, mesh.Never})
+		r.timers.ScheduleWithin(&c.queryTimer, max(c.queryAt-now, recheckInterval))
+		return true
+	case check != nil && (now < check.answeredAt || r.hasEarlierStream(current, check)):
+		return true
+	}
+	c.pending.Delete(sender)
+	c.isStarted[sender] = true
+	return false
+}
+
+func (r *receiver) isOld(current *arrival) bool {
+	age, uptime := r.Clock.WallTime().Sub(current.delivery.SentAt), r.Clock.Now()-r.startedAt
+	if current.wasAnnounced {
+		return age > min(uptime+time.Millisecond, minCheckedAge)
+	}
+	return age > uptime+time.Millisecond && uptime < maxPushCheckUptime // SentAt is rounded down
+}
+
+// hasEarlierStream reports whether another stream is arriving that the author of current may have sent before it. Only the
+// sender's clock orders two streams that do not name each other. If that is wrong, they arrive in the wrong order.
+func (r *receiver) hasEarlierStream(current *arrival, check *streamCheck) bool {
+	for sender, arrivals := range r.arrivals.bySender.All() {
+		if sender.ID != current.id.Sender.ID || sender == current.id.Sender || !r.inbox.contains(arrivals[0].predecessor) {
+			continue
+		}
+		other, progressAt := &arrivals[0].delivery, check.answeredAt
+		if latest := arrivals[0].streamProgress; latest != nil {
+			other, progressAt = &latest.delivery, max(progressAt, latest.acceptedAt)
+		}
+		isEarlier := other.SenderPhone == current.delivery.SenderPhone && other.SentAt.Before(current.delivery.SentAt)
+		if (isEarlier || other.ID == ID{}) && r.Clock.Now() < progressAt+earlierStreamTimeout {
+			return true
+		}
+	}
+	return false
+}
+
+// sendChecks asks about the streams that have had no query.
+func (r *receiver) sendChecks() {
+	var queries []summary
+	now := r.Clock.Now()
+	for _, check := range r.checks.pending.All() {
+		if check.answeredAt == mesh.Never {
+			check.answeredAt = now + 2*r.getPath().timeout
+			queries = append(queries, summary{recipient: r.Self.ID, id: check.first})
+		}
+	}
+	r.floodMarkQuery(queries)
+	r.checks.queryAt = now + checkInterval
+	r.timers.ScheduleWithin(&r.checks.retryTimer, recheckInterval)
+}
+
+// retryChecked considers the delayed messages again. It ends the check of a stream that has none left.
+func (r *receiver) retryChecked() {
+	for sender, check := range r.checks.pending.All() {
+		if r.Clock.Now() >= check.answeredAt {
+			r.acceptBuffered(sender.ID)
+			if !r.arrivals.bySender.Has(sender) {
+				r.checks.pending.Delete(sender)
+				r.checks.isStarted[sender] = true
+			}
+		}
+		r.timers.ScheduleWithin(&r.checks.retryTimer, recheckInterval)
+	}
+}
+
+// handleMarks takes the answer to a check. What a lost disk had counts as delivered.
+func (r *receiver) handleMarks(origin mesh.NodeID, replies []summary) {
+	for _, reply := range replies {
+		if origin.IsDrone() && reply.verdict == verdictDelivered && reply.recipient == r.Self.ID && r.checks.pending.Has(reply.id.Sender) {
+			r.Counters["message_marks_adopted"]++
+			r.inbox.raiseDurable(reply.id)
+			r.acceptBuffered(reply.id.Sender.ID)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package message
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
+)
+
+// deliverWithout delivers a stored message of handheld 0 to handheld 1 while the holder staleID is isolated.
+func (s *swarm) deliverWithout(staleID mesh.NodeID) {
+	s.Isolate(mesh.HandheldID(1))
+	s.waitForState(s.sendText(0, "first", 1), Stored)
+	s.ConnectAll()
+	s.Isolate(staleID)
+	s.Run(10 * time.Second)
+	require.Equal(s.t, []string{"first"}, s.readBodies(1))
+}
+
+func TestHolderThatMissedTheReceiptDeliversNothingAgainToALostDisk(t *testing.T) {
+	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
+		for _, staleID := range []mesh.NodeID{mesh.HandheldID(0), mesh.DroneID(0), mesh.DroneID(1)} {
+			for _, uptime := range []time.Duration{0, time.Minute} {
+				s := newSwarm(t, 1, 2, 2)
+				disk := captureDisk(s.handhelds[1])
+				s.deliverWithout(staleID)
+				s.restartHandheld(1, disk)
+				s.Run(uptime)
+				s.ConnectAll()
+				s.sendText(0, "second", 1)
+				s.waitUntilIdle()
+				require.Equal(t, []string{"second"}, s.readBodies(1), "staleID %s, uptime %s", staleID, uptime)
+			}
+		}
+	})
+}
+
+func TestReturningRecipientGetsTheMessagesOfALostSenderDiskFirst(t *testing.T) {
+	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
+		for seed := range uint64(10) {
+			s := newSwarm(t, seed, 4, 2)
+			disk := captureDisk(s.handhelds[0])
+			s.Isolate(mesh.HandheldID(1))
+			var bodies []string
+			for number := range 40 {
+				if number == 30 {
+					s.restartHandheld(0, disk)
+				}
+				bodies = append(bodies, fmt.Sprint(number))
+				s.waitForState(s.sendText(0, bodies[number], 1), Stored)
+			}
+			s.Run(time.Minute)
+			s.ConnectAll()
+			s.waitUntilIdle()
+			require.Equal(t, bodies, s.readBodies(1), "seed %d", seed)
+		}
+	})
+}
+
+func TestMaydayToARestartedRecipientWaitsForNoMarks(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.handhelds[1].Crash()
+	s.sendText(0, "first", 1)
+	s.waitForState(s.sendMayday(0, 1), Stored)
+	s.restartHandheld(1, nil)
+	s.waitUntilIdle()
+	require.Equal(t, []string{"first", "mayday"}, s.readBodies(1))
+	require.Zero(t, s.handhelds[1].Environment.Counters["message_mark_queries"])
+}
+
+func TestKnownIssueMessageArrivesAgainWhileItsMarksAreOutOfReach(t *testing.T) {
+	knownissue.Expect(t, "a recipient with a new disk gets a message again if no drone in reach has its receipt")
+	s := newSwarm(t, 1, 2, 2)
+	s.deliverWithout(mesh.DroneID(1))
+	s.restartHandheld(1, virtual.NewDisk())
+	s.Isolate(mesh.HandheldID(1))
+	s.Connect(mesh.HandheldID(1), mesh.DroneID(1))
+	s.Run(time.Minute)
+	require.Empty(t, s.readBodies(1))
+}
+
+func TestKnownIssueNewDiskOvertakesMessagesThatAreOutOfReach(t *testing.T) {
+	knownissue.Expect(t, "the messages of a sender with a new disk overtake its stored ones behind a partition")
+	s := newSwarm(t, 1, 3, 2)
+	s.Isolate(mesh.HandheldID(1))
+	for _, drone := range s.waitForState(s.sendText(0, "first", 1), Stored).Drones {
+		s.Isolate(drone)
+	}
+	s.restartHandheld(0, virtual.NewDisk())
+	s.Connect(mesh.HandheldID(1), s.handhelds[0].Network.GetDroneLinks()[0].Peer.ID)
+	s.sendText(0, "second", 1)
+	s.Run(time.Minute)
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
+}
