@@ -222,6 +222,16 @@ func TestSmallSurfaceThatDiffersFromAUniformSceneIsSearched(t *testing.T) {
 		}
 	}
 	require.Equal(t, VerdictNobodyFound, getVerdictOrError(t, encodeSurface(loadEmptyPicture(t), 160, 100)))
+
+	picture, index := loadPersonPicture(t), -1
+	levels := convertLevels(picture, func(x, level int) uint8 {
+		index++
+		if image.Pt(x, index/picture.Stride).In(image.Rect(240, 176, 400, 336)) {
+			return uint8(70 + level*2/3)
+		}
+		return uint8(x/80 + index*index%3)
+	})
+	require.Equal(t, VerdictPeopleFound, getVerdictOrError(t, encodeStripTIFF(levels, 8, 1, nil)))
 }
 
 func TestDamagedFirstFrameDoesNotHideTheOthers(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -260,6 +261,26 @@ func TestUnreadableFileIsAFaultAndIsTriedAgain(t *testing.T) {
 	c.directory.files[path].retryAt = time.Time{}
 	require.NoError(t, c.pollDirectory(0))
 	require.Len(t, c.requests, 1)
+}
+
+func TestStalledReadIsAFault(t *testing.T) {
+	t.Parallel()
+	c, pipePath := newTestCamera(t), filepath.Join(t.TempDir(), "pipe")
+	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
+	c.writeFile("a.jpg", sampledata.PersonImage, flightStart)
+	require.NoError(t, c.directory.listFiles(time.Now()))
+	c.directory.files[filepath.Join(c.path, "a.jpg")].path = pipePath // opening it blocks until it has a writer
+	faults, done := make(chan error, 2), make(chan error)
+	c.directory.SetFault = func(err error) { faults <- err }
+	go func() { done <- c.directory.SubmitFiles(t.Context()) }()
+	select {
+	case fault := <-faults:
+		require.ErrorContains(t, fault, "has not answered")
+	case <-time.After(stallTimeout + time.Minute):
+		t.Fatal("no fault was raised")
+	}
+	require.NoError(t, os.WriteFile(pipePath, nil, 0o600))
+	<-done
 }
 
 func TestDamagedJobKeyBlocksNoImage(t *testing.T) {
