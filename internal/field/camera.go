@@ -114,7 +114,8 @@ func (p *process) recordPoses(poses *camera.PoseHistory, navigator geo.Navigator
 		}
 		if fix := navigator.GetFix(); fix.Valid {
 			latitude, longitude := origin.Unproject(fix.Position)
-			poses.AddSample(time.Now(), thermal.Position{Latitude: latitude, Longitude: longitude}, pose)
+			// The fix is that of the tick's start. The process may have been paused since.
+			poses.AddSample(p.loop.Clock().WallTime(), thermal.Position{Latitude: latitude, Longitude: longitude}, pose)
 		}
 	})
 }

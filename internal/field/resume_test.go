@@ -16,7 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/field/camera"
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 )
@@ -87,4 +90,35 @@ func TestDroneWithANewIDDoesNotReportItsCardAgain(t *testing.T) {
 		return len(jobs) > 0 && jobs[0].Name == "older.jpg"
 	}, testTimeout, 10*time.Millisecond)
 	require.Len(t, jobs, 1)
+}
+
+// hookedNavigator has a fix at the origin.
+type hookedNavigator struct {
+	geo.Navigator
+	onFix func()
+}
+
+func (n hookedNavigator) GetFix() geo.Fix {
+	n.onFix()
+	return geo.Fix{Valid: true}
+}
+
+func TestPauseWithinATickDoesNotRedateThePose(t *testing.T) {
+	devices := identity.ListDevices(1, 0)
+	mission, err := identity.NewMission(devices)
+	require.NoError(t, err)
+	p, poses := &process{loop: host.NewLoop()}, &camera.PoseHistory{}
+	p.keyring, err = mission.NewKeyring(devices[0].ID)
+	require.NoError(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var fixTime time.Time
+	p.recordPoses(poses, hookedNavigator{onFix: func() {
+		fixTime = p.loop.Clock().WallTime()
+		time.Sleep(time.Second)
+		stop()
+	}}, nil)
+	p.loop.Run(ctx)
+	require.Nil(t, poses.FindCamera(time.Now(), 0, 0))
+	require.NotNil(t, poses.FindCamera(fixTime, 0, 0))
 }

@@ -81,6 +81,9 @@ func (v *Vehicle) RequestAttitude(needsGimbal bool) {
 func (v *Vehicle) GetPose() Pose {
 	state, now := &v.pose, v.clock.Now()
 	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
+	if !v.fixClock.isOffsetKnown() {
+		return pose
+	}
 	if attitude := state.attitude; attitude != nil && now-state.attitudeTime < attitudeTimeout {
 		pose.Attitude = validateRotation(geo.NewRotation(float64(attitude.Yaw), float64(attitude.Pitch), float64(attitude.Roll)))
 	}

@@ -152,3 +152,15 @@ func TestUDPClientAnnouncesItselfAndReadsEveryFrameOfADatagram(t *testing.T) {
 	require.NoError(t, connection.Run(ctx))
 	require.Equal(t, 42, f.GetBatteryPercent())
 }
+
+func TestFirstMessagesGiveNoDirectionBecauseTheyMayBeABacklog(t *testing.T) {
+	f := newFixture(testOrigin)
+	sendPose := func(timeBootMS uint32) Pose {
+		f.receiveMessages(makeCopterHeartbeat(5), &common.MessageGlobalPositionInt{TimeBootMs: timeBootMS}, &common.MessageAttitude{TimeBootMs: timeBootMS})
+		return f.GetPose()
+	}
+	require.Nil(t, sendPose(1000).Attitude)
+	require.Nil(t, sendPose(2000).Attitude)
+	f.now += time.Second
+	require.NotNil(t, sendPose(12_000).Attitude)
+}
