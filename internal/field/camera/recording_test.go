@@ -280,7 +280,7 @@ func TestStalledReadIsAFault(t *testing.T) {
 		t.Fatal("no fault was raised")
 	}
 	require.NoError(t, os.WriteFile(pipePath, nil, 0o600))
-	<-done
+	require.NoError(t, <-done)
 }
 
 func TestDamagedJobKeyBlocksNoImage(t *testing.T) {
