@@ -31,6 +31,8 @@ type Environment struct {
 	Processor *ProcessorLoad
 	// Faults maps the name of each present fault of the node, such as "autopilot", to its description.
 	Faults map[string]string
+	// JobShedShare is the share of job offers that this drone asks handhelds not to send, because it would refuse them.
+	JobShedShare float64
 
 	wakeTime time.Duration
 	retries  retryBucket

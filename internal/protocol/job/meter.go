@@ -133,6 +133,7 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	own := m.measureLoad(now)
 	m.stretch.speed, m.stretch.bestSpeed = own.speed, min(own.speed, cmp.Or(m.stretch.bestSpeed, own.speed))
 	m.network.SetStatus(own.encode())
+	m.environment.JobShedShare = own.shedShare
 	m.requestKindLists(now)
 }
 

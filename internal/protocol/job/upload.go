@@ -11,6 +11,8 @@ import (
 const (
 	// minHeldWait is the planned wait from which an upload begins only once its drone has confirmed it.
 	minHeldWait = 200 * time.Millisecond
+	// minHeldLag is the lag from which the same applies. The drone then declines many starts, whose bytes would add to the lag.
+	minHeldLag = 20 * time.Millisecond
 	// streamStatusPeriod is the longest period of a receiver's status.
 	streamStatusPeriod = 120 * time.Millisecond
 )
@@ -20,7 +22,9 @@ func (r *Requester) startUpload(job *openJob, now time.Duration) {
 	job.blob = transfer.HoldBlob(job.input)
 	// Behind a queue the bytes could not leave at once anyway, and another job may have taken its last slot.
 	link, _ := r.network.GetLink(job.ingress)
-	if r.getLoad(job.ingress).shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
+	ingress := r.getLoad(job.ingress)
+	isLagging := ingress.getLagDelay(r.environment.GetSustainedLag()) > minHeldLag
+	if !isLagging && ingress.shedShare == 0 && job.best.ready < link.GetAirtime(s.queuedBytes+s.sizeBytes)+minHeldWait {
 		job.blob.Release()
 	}
 	job.upload = r.transfers.Send(job.ingress, job.blob, s.getStreamDueTime(now))

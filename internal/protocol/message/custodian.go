@@ -154,8 +154,7 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 		item.Destination = e.slots[0].recipient
 	}
 	if !e.urgent {
-		link, _ := c.network.GetLink(sender) // a rerouted submission has none
-		c.throttle.recordSubmission(c.Clock.Now(), len(item.Body), max(senderLag, c.GetSustainedLag()), waitTime, &link)
+		c.throttleSubmission(e.id, len(item.Body), senderLag, waitTime)
 	}
 	c.takeCustody(e, &item)
 }

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"math"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -19,6 +20,12 @@ const (
 	minRadioShare, maxRadioShare = 0.05, 0.1
 	backlogAge                   = time.Second
 	maxThrottleInterval          = 2 * time.Second
+	// From fullShedShare of shed job offers on, submissions and their headers keep only minRadioShare of each congested radio.
+	fullShedShare = 0.25
+	// Throttled senders would release their backlogs together when a congestion ends, and renew it. A radio therefore counts as
+	// congested for radioHoldTime longer, which spans the gaps between uploads. After lagRiseTime of lag, the rate doubles only in each lagHalfLife.
+	radioHoldTime            = 2 * time.Second
+	lagRiseTime, lagHalfLife = 5 * time.Second, 8 * time.Second
 	// throttleBurstCount messages are not slowed, so a person who types never notices the interval.
 	throttleBurstCount = 4
 )
@@ -35,20 +42,69 @@ func (b *leakyBucket) addWork(now, cost time.Duration) time.Duration {
 // throttle is a drone's virtual queue of the ordinary submissions that meet congestion. It drains at their
 // guaranteed rate, and its length is the interval that the drone asks of each sender. The senders together
 // thus converge on that rate, in equal shares, and the excess waits on their disks.
-type throttle struct{ queue leakyBucket }
+type throttle struct {
+	queue leakyBucket
+	// lagWeight is the share of its cost under lag that a submission still has after the lag has ended.
+	lagWeight           float64
+	submittedAt         time.Duration
+	radioCongestedUntil time.Duration
+}
 
-// recordSubmission counts an ordinary submission over link, which has waited for waitTime at its sender. lag is
-// the greater of its sender's and this drone's.
-func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag, waitTime time.Duration, link *mesh.Link) {
-	var costSeconds float64
-	if lag > maxLag {
-		costSeconds = 1.0 / guaranteedSubmissionsPerSecond
+func isCongested(link *mesh.Link) bool {
+	return link.GrantedBytesPerSecond < minGrantedShare*link.BytesPerSecond
+}
+
+// getRadioCost returns the seconds that sizeBytes take at share of the radio of link.
+func getRadioCost(sizeBytes int, share float64, link *mesh.Link) float64 {
+	if link.RadioBytesPerSecond == 0 {
+		return 0
 	}
-	if link.GrantedBytesPerSecond < minGrantedShare*link.BytesPerSecond {
+	return float64(sizeBytes) / (share * link.RadioBytesPerSecond)
+}
+
+// getSheddingCost returns the least cost, in seconds, of a submission to a drone that sheds shedShare of its job
+// offers. Each message on a congested link of links then displaces a job.
+func getSheddingCost(sizeBytes int, shedShare float64, links ...*mesh.Link) (costSeconds float64) {
+	for _, link := range links {
+		if isCongested(link) {
+			costSeconds = max(costSeconds, getRadioCost(sizeBytes+summaryBytes, minRadioShare, link))
+		}
+	}
+	return costSeconds * min(1, shedShare/fullShedShare)
+}
+
+// recordSubmission counts an ordinary submission over link, which has waited for waitTime at its sender and costs
+// at least minCostSeconds. lag is the greater of its sender's and this drone's.
+func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag, waitTime time.Duration, link *mesh.Link, minCostSeconds float64) {
+	elapsed, weight := now-t.submittedAt, 1.0
+	t.submittedAt, t.lagWeight = now, t.lagWeight*math.Exp2(-max(elapsed, 0).Seconds()/lagHalfLife.Seconds())
+	if lag > maxLag {
+		t.lagWeight = min(1, t.lagWeight+min(max(elapsed, 0), lag).Seconds()/lagRiseTime.Seconds())
+	} else {
+		weight = t.lagWeight
+	}
+	costSeconds := max(minCostSeconds, weight/guaranteedSubmissionsPerSecond)
+	if isCongested(link) {
+		t.radioCongestedUntil = now + radioHoldTime
+	}
+	if now < t.radioCongestedUntil {
 		share := maxRadioShare - (maxRadioShare-minRadioShare)*min(max(waitTime.Seconds()/backlogAge.Seconds(), 0), 1)
-		costSeconds = max(costSeconds, float64(sizeBytes)/(share*link.RadioBytesPerSecond+1))
+		costSeconds = max(costSeconds, getRadioCost(sizeBytes, share, link))
 	}
 	t.queue.level = min(t.queue.addWork(now, time.Duration(costSeconds*float64(time.Second))), maxThrottleInterval)
+}
+
+// throttleSubmission passes an ordinary submission of the message id to the throttle. Successive messages sample
+// the mesh links in turn, because their partners and routes are not yet known.
+func (c *Custodian) throttleSubmission(id ID, sizeBytes int, senderLag, waitTime time.Duration) {
+	access, _ := c.network.GetLink(id.Sender.ID) // a rerouted submission has none
+	var minCostSeconds float64
+	if c.JobShedShare > 0 {
+		if links := c.network.GetDroneLinks(); len(links) > 0 {
+			minCostSeconds = getSheddingCost(sizeBytes, c.JobShedShare, &access, &links[id.Sequence%uint64(len(links))])
+		}
+	}
+	c.throttle.recordSubmission(c.Clock.Now(), sizeBytes, max(senderLag, c.GetSustainedLag()), waitTime, &access, minCostSeconds)
 }
 
 // getInterval returns 0 for a queue that a burst of throttleBurstCount explains.

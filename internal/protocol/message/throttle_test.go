@@ -20,7 +20,7 @@ func measureThrottledRates(offeredRates []float64, lag time.Duration, link mesh.
 			if sentCounts[index] >= offeredRate*now.Seconds() || pacers[index].acquireToken(now) > 0 {
 				continue
 			}
-			control.recordSubmission(now, sizeBytes, lag, now-time.Duration(sentCounts[index]/offeredRate*float64(time.Second)), &link)
+			control.recordSubmission(now, sizeBytes, lag, now-time.Duration(sentCounts[index]/offeredRate*float64(time.Second)), &link, 0)
 			pacers[index].setInterval(now, control.getInterval(now))
 			sentCounts[index]++
 			if now >= warmUp {
@@ -89,4 +89,31 @@ func TestPacerReleasesItsSenderSoonAfterTheCongestionEnds(t *testing.T) {
 		now += p.interval
 	}
 	require.Less(t, now, 3*maxThrottleInterval)
+}
+
+// measureSubmissionCost returns what one submission at now adds to the queue of control.
+func measureSubmissionCost(control *throttle, now, lag time.Duration, link mesh.Link) time.Duration {
+	control.queue = leakyBucket{}
+	control.recordSubmission(now, 1000, lag, 0, &link, 0)
+	return control.queue.level
+}
+
+func TestThrottleSpansTheGapBetweenTwoUploads(t *testing.T) {
+	var control throttle
+	congested := mesh.Link{BytesPerSecond: 1e6, RadioBytesPerSecond: 1e6}
+	idle := congested
+	idle.GrantedBytesPerSecond = idle.BytesPerSecond
+	cost := measureSubmissionCost(&control, 0, 0, congested)
+	require.Equal(t, cost, measureSubmissionCost(&control, time.Second, 0, idle))
+	require.Zero(t, measureSubmissionCost(&control, 3*time.Second, 0, idle))
+}
+
+func TestThrottleEndsGraduallyOnlyAfterALongLag(t *testing.T) {
+	for lagDuration, expectedRate := range map[time.Duration]float64{200 * time.Millisecond: 2500, time.Minute: 100} {
+		var control throttle
+		for now := time.Duration(0); now <= lagDuration; now += 20 * time.Millisecond {
+			measureSubmissionCost(&control, now, 2*maxLag, mesh.Link{})
+		}
+		require.InEpsilon(t, expectedRate, 1/measureSubmissionCost(&control, lagDuration+8*time.Second, 0, mesh.Link{}).Seconds(), 0.05)
+	}
 }

@@ -13,8 +13,8 @@ import (
 )
 
 func TestRandomOverloadTrials(t *testing.T) {
-	// The first seeds, and four that once failed: three on goodput with shared cores, one on admitted jobs.
-	for _, seed := range []uint64{1, 2, 3, 13, 17, 21, 25} {
+	// The first seeds, and five that once failed: three on goodput with shared cores, one on admitted jobs, one on a narrow mesh.
+	for _, seed := range []uint64{1, 2, 3, 13, 17, 21, 25, 18075} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var log strings.Builder
