@@ -20,6 +20,7 @@
 | Sectors of 0xff, as erased flash reads\* | They count like zeros | `executor.TestFileWithErasedSectorsIsNotCleared`, `video.TestErasedSectors…` |
 | A second RTSP track, or a track that starts late in a file\* | A gap | `video.TestLogOfAStreamGivesItsTrackCount`, `TestTrackThatStartsLate…` |
 | Gaps omitted unscanned parts\* | A gap reaches the next key frame, or the file's stated end | `video.TestGapOfATruncatedWMVReachesItsStatedEnd` |
+| Damage in a WMV file dropped frames without a message\* | A pause in the timestamps is a gap if unread bytes or zeroed sectors lie there | `video.TestZeroedSectorsAnywhereInAWMVAreAGap` |
 
 ## Wrong guesses
 
@@ -32,4 +33,5 @@ I expected ffprobe to list the packets of a late track. Version 5.1 omits them, 
 
 A video is read twice more before its first frame is scanned; this was not timed. A track that starts late is a gap even if it is audio.
 Of 909 sample files, none changed its verdict because of these checks, and 17 intact generated videos in different containers and codecs got no gap.
+One of nine further WMV files, with H.264 and silent uncompressed audio, got a false gap.
 A flipped bit in a format without a checksum can still go unnoticed.

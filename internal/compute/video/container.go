@@ -86,19 +86,27 @@ func parseASFObject(header []byte) (element, bool) {
 	return element{length: length, isStart: id == headerID}, length > 0
 }
 
-// readASFDuration returns the duration in the file properties, which ffprobe omits for a truncated file, or zero.
-func readASFDuration(file io.ReaderAt) time.Duration {
+// asfProperties is zero for another format.
+type asfProperties struct {
+	// ffprobe omits duration for a truncated file.
+	duration time.Duration
+	// blockBytes is the length of the data packets, over which the frames are spread.
+	blockBytes int64
+}
+
+func readASFProperties(file io.ReaderAt) asfProperties {
+	const blockBytesOffset = 96
 	const propertiesID, playDurationOffset, prerollOffset, tick = "\xa1\xdc\xab\x8c\x47\xa9\xcf\x11", 64, 80, 100 * time.Nanosecond
 	header := make([]byte, 64<<10)
 	_, _ = file.ReadAt(header, 0) // what is not read stays zero
-	start := bytes.Index(header[:len(header)-prerollOffset-8], []byte(propertiesID))
+	start := bytes.Index(header[:len(header)-blockBytesOffset-4], []byte(propertiesID))
 	if start < 0 {
-		return 0
+		return asfProperties{}
 	}
 	readField := func(offset int) time.Duration {
 		return time.Duration(binary.LittleEndian.Uint64(header[start+offset:]))
 	}
-	return readField(playDurationOffset)*tick - readField(prerollOffset)*time.Millisecond
+	return asfProperties{readField(playDurationOffset)*tick - readField(prerollOffset)*time.Millisecond, int64(binary.LittleEndian.Uint32(header[start+blockBytesOffset:]))}
 }
 
 // parseFLVTag includes the length field that follows each tag and the file's header.

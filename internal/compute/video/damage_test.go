@@ -186,3 +186,13 @@ func TestTrackThatStartsLateInATransportStreamIsAGap(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, fmt.Sprint(report.Gaps), "video track")
 }
+
+func TestZeroedSectorsAnywhereInAWMVAreAGap(t *testing.T) {
+	clip := encodeStill(t, "empty.jpg", "-g", "1", "-q:v", "2", "a.wmv")
+	for offset := len(clip) / 2 &^ 511; offset < len(clip)/2+32<<10; offset += 4096 {
+		damaged := slices.Clone(clip)
+		clear(damaged[offset:][:20<<10])
+		report, _ := scanContent(t, damaged, findNobody)
+		require.NotEmpty(t, report.Gaps, "offset %d", offset)
+	}
+}

@@ -67,6 +67,9 @@ type packetReader struct {
 	// decodeOffset is that of the latest frame. joints holds those after which the timestamps start again.
 	decodeOffset time.Duration
 	joints       []time.Duration
+	asf          asfProperties
+	// frameStart is the file offset of the latest frame.
+	frameStart int64
 }
 
 // inspectClip reads the whole file for evidence that ffmpeg's decoder does not give: lost packets, zeroed sectors, a
@@ -78,6 +81,9 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 	}
 	defer func() { _ = file.Close() }() // it was only read
 	reader := packetReader{probed: probed, track: track}
+	if probed.Format.Name == "asf" {
+		reader.asf = readASFProperties(file)
+	}
 	sizeBytes, err := reader.findZeroRuns(ctx, file)
 	if err != nil {
 		return err
@@ -99,7 +105,7 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 	case "avi": // ffprobe scales the durations of a truncated file down
 		declaredDuration = track.convertTicks(track.FrameCount)
 	case "asf":
-		declaredDuration = readASFDuration(file)
+		declaredDuration = reader.asf.duration
 	}
 	switch format := probed.Format.Name; {
 	case layout.isTruncated, format == "flv" && declaredDuration-reader.end > maxFrameInterval, strings.HasPrefix(format, "mpeg") && reader.hasZeroedEnd:
@@ -233,11 +239,16 @@ func (r *packetReader) addPacket(line string) {
 	offset := r.getOffset(convertSeconds(parseNumber(cmp.Or(values["pts_time"], values["dts_time"]))))
 	end := offset + convertSeconds(parseNumber(values["duration_time"]))
 	dataStart, dataEnd := int64(parseNumber(values["pos"])), int64(parseNumber(values["pos"])+parseNumber(values["size"]))
+	skippedBytes := dataStart - r.dataEnd
 	r.end, r.dataEnd = max(r.end, end), max(r.dataEnd, dataEnd)
 	if values["stream_index"] != strconv.Itoa(r.track.Index) {
 		return
 	}
-	r.videoEnd = max(r.videoEnd, end)
+	// The ASF demuxer silently skips the frames of damaged blocks. A pause in a variable frame rate has no bytes.
+	if r.asf.blockBytes > 0 && r.frameStart > 0 && 2*(offset-r.videoEnd) > end-offset && (skippedBytes > 2*r.asf.blockBytes+(r.dataEnd-r.frameStart)/8 || r.hasLostSector(r.frameStart, dataStart)) {
+		r.damagedFrames = appendBounded(r.damagedFrames, r.videoEnd)
+	}
+	r.videoEnd, r.frameStart = max(r.videoEnd, end), dataStart
 	if values["dts_time"] != "" {
 		decodeOffset := convertSeconds(parseNumber(values["dts_time"]) - r.probed.Format.StartS)
 		if decodeOffset < r.decodeOffset && r.decodeOffset > 0 {
@@ -251,6 +262,14 @@ func (r *packetReader) addPacket(line string) {
 	if values["pos"] != "" && r.overlapsZeroRun(dataStart, dataEnd) {
 		r.damagedFrames = appendBounded(r.damagedFrames, offset)
 	}
+}
+
+// hasLostSector reports whether a run of whole sectors starts in [start, end). The padding of a block is no such run.
+func (r *packetReader) hasLostSector(start, end int64) bool {
+	findRun := func(offset int64) int {
+		return sort.Search(len(r.zeroRuns), func(index int) bool { return r.zeroRuns[index].Start >= offset })
+	}
+	return slices.ContainsFunc(r.zeroRuns[findRun(start):findRun(max(start, end))], func(run zerorun.Run) bool { return run.IsSectorAligned(run.End + 1) })
 }
 
 // overlapsZeroRun reports whether zeros have replaced a part of the packet at [start, end).
