@@ -16,3 +16,6 @@ refuses the write, the earlier state stays. The further syncs made overload tria
 where it missed 3 before and 2 with lazy writes. So an ordinary message's progress starts no sync while the event loop lags by over 10 ms, and may then appear a second later.
 
 **Test.** `message.TestPowerCutTakesBackNoStateThatWasShown`.
+
+**The first fix missed the pictures.** The record tester's script then still failed in one of 14 runs. A report or photo reads `queued` while its picture does, and a picture counted as stored before the deletion of its
+queue record was synced. It now waits for that sync (`attachment.TestPowerCutMakesNoStoredAttachmentQueuedAgain`).

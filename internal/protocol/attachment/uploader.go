@@ -36,6 +36,7 @@ type upload struct {
 	failureCount             int
 	detail                   string
 	isLost                   bool
+	isFinishing              bool // it is stored, but the disk does not say so yet
 	timer                    timer.Timer
 }
 
@@ -99,7 +100,7 @@ func (u *uploader) addAttachment(sealed Sealed) error {
 
 // writeWhileQueued repeats a write that the disk refuses, until current is stored.
 func (u *uploader) writeWhileQueued(current *upload, operation store.Operation) {
-	if u.uploads.Get(current.id) != current {
+	if u.uploads.Get(current.id) != current || current.isFinishing {
 		return
 	}
 	u.archive.store.Write(func(err error) {
@@ -252,18 +253,38 @@ func (u *uploader) handleReceipt(origin mesh.NodeID, id ID, _ *wire.Reader) {
 	}
 }
 
+func (u *uploader) stopUpload(stopped *upload) {
+	u.endSubmission(stopped)
+	u.setAnnounced(&stopped.obligation, false)
+	u.setLost(stopped, false)
+	u.waiting.removeEntry(stopped.id)
+}
+
 func (u *uploader) removeUpload(removed *upload) {
-	u.endSubmission(removed)
-	u.setAnnounced(&removed.obligation, false)
-	u.setLost(removed, false)
-	u.waiting.removeEntry(removed.id)
+	u.stopUpload(removed)
 	u.uploads.Delete(removed.id)
 	u.queuedBytes -= removed.sizeBytes
 }
 
 func (u *uploader) finishUpload(stored *upload) {
-	u.removeUpload(stored)
-	// If this write is lost, the next start submits the attachment again, which is harmless.
-	u.archive.retainContent(stored.descriptor, store.Operation{Key: getQueuedKey(stored.id), Delete: true}, func(error) {})
-	u.onStored(stored.id)
+	if !stored.isFinishing {
+		stored.isFinishing = true
+		u.stopUpload(stored)
+		u.deleteQueuedRecord(stored)
+	}
+}
+
+// deleteQueuedRecord keeps stored queued until the deletion is synced, so that no restart takes back what a client has seen.
+func (u *uploader) deleteQueuedRecord(stored *upload) {
+	if u.uploads.Get(stored.id) != stored {
+		return
+	}
+	u.archive.retainContent(stored.descriptor, store.Operation{Key: getQueuedKey(stored.id), Delete: true, UseReserve: true}, func(err error) {
+		if err != nil {
+			u.timers.Add(u.Clock.Now()+minRetryInterval, func() { u.deleteQueuedRecord(stored) })
+		} else if u.uploads.Get(stored.id) == stored {
+			u.removeUpload(stored)
+			u.onStored(stored.id)
+		}
+	})
 }
