@@ -15,3 +15,6 @@ Each test named here failed on f086509, with stubs for the functions that it lac
 
 **Cost.** A plain text has no field for its original's ID, so the post pairs it by person and wording. It might be a new message with the same words. It therefore needs
 a new acknowledgement, and makes a new incident if the first is closed.
+
+**A regression that the scripts showed.** Since the fix of bug 201, a sender asks the drones for receipts before it names a recipient as revoked. Meanwhile `resend` answered that nobody had missed
+a message. It now waits for that query for up to 5 s, and then resends regardless. `cli.TestResendIncludesARevokedRecipientWhoseReceiptIsStillQueried` failed before the change.

@@ -63,6 +63,7 @@ type commandPost struct {
 	records            map[string]service.Record
 	freeBytes          int64 // zero means 1 GiB
 	writeErr           error
+	isSyncStalled      bool // a new message stays pending, and its request times out
 	positions          []service.PositionReport
 	onSent, onReceived func()
 }
@@ -205,6 +206,10 @@ func (p *commandPost) SendMessage(_ context.Context, request message.Request) (m
 	}
 	p.outbox = append(p.outbox, sent)
 	p.onSent()
+	if p.isSyncStalled {
+		p.outbox[id.Sequence-1].State = message.Pending
+		return message.Status{}, store.ErrFull
+	}
 	return p.outbox[id.Sequence-1], nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
@@ -35,6 +36,7 @@ var problemKinds = []struct {
 	{service.ErrUnknownRecipient, http.StatusUnprocessableEntity, "unknown_recipient"},
 	{message.ErrRecipientRevoked, http.StatusUnprocessableEntity, "unknown_recipient"},
 	{message.ErrKeyConflict, http.StatusUnprocessableEntity, "idempotency_key_conflict"},
+	{store.ErrFull, http.StatusInsufficientStorage, "store_full"},
 }
 
 // An operation writes its response, or else returns an error.

@@ -3,14 +3,17 @@ package console
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -150,5 +153,22 @@ func TestAlertsListAPersonsLaterMaydayBeforeAReopenedOne(t *testing.T) {
 		m.respond(post, firstID, client.ResponseAcknowledged, "")
 		m.deliverAll()
 		require.Equal(m.t, []string{"mayday h1 active new new", "mayday h1 active acknowledged old"}, summarizeIncidents(m.nodes[2].getAlerts("").Maydays))
+	})
+}
+
+func TestResponseFollowsAnEarlierOneThatTimedOut(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, id := m.nodes[0], m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.deliverAll()
+		post.applyChange(func() { post.isSyncStalled = true })
+		code := post.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseAssigned, Assignee: new("h2")})
+		post.applyChange(func() { post.isSyncStalled = false })
+		time.AfterFunc(time.Second, func() {
+			post.applyChange(func() { post.outbox[0].State = message.Queued; post.onSent() })
+		})
+		m.respond(post, id, client.ResponseClosed, "")
+		m.deliverAll()
+		require.Empty(m.t, summarizeIncidents(post.listIncidents("status=open")))
+		require.Equal(m.t, http.StatusInsufficientStorage, code)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -67,15 +68,16 @@ type Log struct {
 	handheld Handheld
 	logger   *slog.Logger
 
-	wakeups          chan struct{}
-	refreshRequests  chan chan error
-	catchUpWakeups   chan struct{}
-	answeredCatchUps chan string
-	unreadableIDs    chan string   // incidents that a query could not decode
-	loaded           chan struct{} // closed once the index is complete
-	hasOutboxChanged atomic.Bool
-	positionSource   atomic.Pointer[PositionSource]
-	responseMutex    sync.Mutex // makes each response see the previous one
+	wakeups            chan struct{}
+	refreshRequests    chan chan error
+	catchUpWakeups     chan struct{}
+	answeredCatchUps   chan string
+	unreadableIDs      chan string   // incidents that a query could not decode
+	loaded             chan struct{} // closed once the index is complete
+	hasOutboxChanged   atomic.Bool
+	hasPendingResponse atomic.Bool // the outbox has a response that waits for the disk
+	positionSource     atomic.Pointer[PositionSource]
+	responseMutex      sync.Mutex // makes each response see the previous one
 
 	// Only the goroutine of Run changes the next fields. It reads them without the mutex.
 	mutex            sync.RWMutex
@@ -246,9 +248,10 @@ func (l *Log) applySentMessages(t *transaction) error {
 			}
 		}
 	}
-	for _, sent := range slices.Backward(added) {
+	for index, sent := range slices.Backward(added) {
 		if sent.State == message.Pending {
-			break // its next state calls the observer
+			l.hasPendingResponse.Store(slices.ContainsFunc(added[:index+1], func(later message.Status) bool { return later.ContentType == client.ContentTypeResponse }))
+			return nil // its next state calls the observer
 		}
 		if sent.State != message.Rejected {
 			t.applyMessage(t.convertSent(sent))
@@ -258,6 +261,7 @@ func (l *Log) applySentMessages(t *transaction) error {
 		}
 		l.updateSummary(func(s *summary) { s.OutboxSequence = sent.ID.Sequence })
 	}
+	l.hasPendingResponse.Store(false)
 	return nil
 }
 

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -20,6 +22,8 @@ const (
 	maxAnswerBytes = 1000
 	// maxClosedMessages keeps the message IDs of a batch's closure within one message.
 	maxClosedMessages = 1000
+
+	pendingResponseTimeout, pendingResponsePollInterval = 30 * time.Second, 50 * time.Millisecond
 )
 
 // ErrChanged is wrapped by the error for a response whose author has not seen the incident as it is now.
@@ -103,7 +107,10 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	}
 	l.responseMutex.Lock()
 	defer l.responseMutex.Unlock()
-	record, err := l.getCurrentIncident(ctx, request.Incident)
+	if err := l.awaitSentResponses(ctx); err != nil {
+		return nil, err
+	}
+	record, err := l.GetIncident(ctx, "", request.Incident)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +132,21 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 		return nil, err
 	}
 	return l.getCurrentIncident(ctx, request.Incident)
+}
+
+// awaitSentResponses is applyPending that also waits for the responses that are not yet on disk. Their requests
+// may have ended, and a further response must not get the same sequence number.
+func (l *Log) awaitSentResponses(ctx context.Context) error {
+	for timeout := time.After(pendingResponseTimeout); ; {
+		if err := l.applyPending(ctx); err != nil || !l.hasPendingResponse.Load() {
+			return err
+		}
+		select {
+		case <-time.After(pendingResponsePollInterval):
+		case <-timeout:
+			return fmt.Errorf("%w: an earlier response has waited for the disk for %v, so this one was not sent", store.ErrFull, pendingResponseTimeout)
+		}
+	}
 }
 
 func (l *Log) getCurrentIncident(ctx context.Context, id string) (*Incident, error) {
@@ -238,7 +260,7 @@ func (l *Log) CloseBatch(ctx context.Context, closure BatchClosure) (closedCount
 	}
 	l.responseMutex.Lock()
 	defer l.responseMutex.Unlock()
-	err = l.applyPending(ctx)
+	err = l.awaitSentResponses(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -37,7 +37,8 @@ func (u User) ResendMessage(ctx context.Context, id string) (message.Status, err
 		return original, err
 	}
 	roster := u.GetRoster()
-	replacements := roster.ListReplacements(original.Revoked)
+	// A revoked recipient counts as undelivered until the drones have been asked for its receipt.
+	replacements := roster.ListReplacements(slices.Concat(original.Revoked, original.Undelivered))
 	if len(replacements) == 0 {
 		return original, fmt.Errorf("%w: message %s has %d revoked recipients, and no handheld is enrolled under the callsign of one", ErrConflict, id, len(original.Revoked))
 	}

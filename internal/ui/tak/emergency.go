@@ -25,6 +25,9 @@ const (
 	// emergencyUIDSuffix ends the UID of an alert of TAK's emergency tool.
 	emergencyUIDSuffix = "-9-1-1"
 	otherMaydayNotice  = "The alert has ended. Your mayday from the rescuer page stays open until you cancel it there."
+	// slowDiskNotice is sent once a mayday has waited for slowDiskDelay.
+	slowDiskDelay  = 5 * time.Second
+	slowDiskNotice = "Not yet sent: the emergency waits for the handheld's disk."
 )
 
 // alert is an emergency that a TAK device has not cancelled. It lasts while the incident log shows its mayday open.
@@ -188,6 +191,7 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 		err = s.sendMayday(ctx, mayday, origin)
 	}
 	switch {
+	case ctx.Err() != nil: // the message may yet reach the disk
 	case err != nil:
 		s.alerts.saveAlerts(s.handheld, stored)
 	case len(state.alerts) == 0 && state.other != nil:
@@ -200,7 +204,8 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 	return err
 }
 
-// sendMayday returns once the message is on the handheld's disk.
+// sendMayday returns once the message is on the handheld's disk, or is refused. It has no timeout, because
+// the stored alerts must agree with that outcome.
 func (s *session) sendMayday(ctx context.Context, mayday client.Mayday, origin string) error {
 	content, err := client.NewContent(mayday)
 	if err != nil {
@@ -211,8 +216,14 @@ func (s *session) sendMayday(ctx context.Context, mayday client.Mayday, origin s
 		return err
 	}
 	request.ContentType, request.Body, request.Urgent, request.IdempotencyKey = content.ContentType, content.Data, true, incident.NewOriginKey(origin)
-	_, err = s.handheld.Outbox.SendMessage(ctx, request)
-	return err
+	notice := time.AfterFunc(slowDiskDelay, func() { _ = s.writeEvent(newNotice(rand.Text(), slowDiskNotice)) }) // the output ends with its next write
+	defer notice.Stop()
+	select {
+	case result := <-s.handheld.Outbox.PostMessage(request):
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (s *session) getOwnPosition(ctx context.Context) (*client.Position, error) {

@@ -185,6 +185,45 @@ func TestSurvivorMarkerIsRememberedWithASyncBeforeItIsSent(t *testing.T) {
 	require.Contains(t, fmt.Sprint(syncedUIDs.Load()), uid)
 }
 
+// stallingStore collects the callbacks of its writes in held, unless that points to nil. It belongs to the loop.
+type stallingStore struct {
+	store.Store
+	held *[]func()
+}
+
+func (s stallingStore) Write(done func(error), operations ...store.Operation) {
+	if done == nil {
+		s.Store.Write(nil, operations...)
+		return
+	}
+	s.Store.Write(func(err error) {
+		if *s.held == nil {
+			done(err)
+		} else {
+			*s.held = append(*s.held, func() { done(err) })
+		}
+	}, operations...)
+}
+
+func TestAlertOutlastsAStalledDisk(t *testing.T) {
+	t.Parallel()
+	var held []func()
+	swarm := inprocess.Start(t, inprocess.Options{WrapStore: func(inner store.Store) store.Store { return stallingStore{inner, &held} }})
+	d := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first")
+	swarm.CallOnLoop(func() { held = []func(){} })
+	d.sendEvent("first-9-1-1", typeEmergency, alertDetail)
+	require.Equal(t, slowDiskNotice, d.expectEvent(typeChat).Detail.Remarks.value.Text)
+	swarm.CallOnLoop(func() {
+		for _, done := range held {
+			done()
+		}
+		held = nil
+	})
+	d.sendEvent("fence", typeGeofenceAlert, `<emergency type="Geo-fence Breached"/>`)
+	d.sendEvent("fence", typeEmergencyCancel, cancellationDetail)
+	require.Len(t, listOwnMaydays(t, swarm, d), 1)
+}
+
 func TestAlertOfTheThirdFormatCanBeCancelled(t *testing.T) {
 	t.Parallel()
 	swarm := inprocess.Start(t, inprocess.Options{})
