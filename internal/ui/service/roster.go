@@ -148,17 +148,3 @@ func (r *Roster) GetAudience(id mesh.NodeID) []mesh.NodeID {
 	}
 	return audience
 }
-
-// ListFormerTeamMates returns the handhelds that were ever in a team that id was ever in. Some may be revoked.
-func (r *Roster) ListFormerTeamMates(id mesh.NodeID) (mates []mesh.NodeID) {
-	for _, team := range append(slices.Clip(r.teamHistory[id]), r.GetContact(id).Team) {
-		team = identity.FoldCallsign(team)
-		mates = append(mates, r.teams[team]...)
-		for moved, teams := range r.teamHistory {
-			if _, isKnown := r.byID[moved]; isKnown && team != "" && slices.ContainsFunc(teams, func(other string) bool { return identity.FoldCallsign(other) == team }) {
-				mates = append(mates, moved)
-			}
-		}
-	}
-	return mates
-}
