@@ -11,6 +11,8 @@ import (
 const (
 	maxSampleCount     = 32 // per class
 	nearestSampleCount = 5
+	// minUnfinishedCount unfinished executions show a slow command. Fewer may be due to their inputs.
+	minUnfinishedCount = 3
 	// sampleLifetime ends an overestimate. While it lasts, jobs are refused and no new sample corrects it.
 	sampleLifetime = 2 * time.Minute
 	// A scan's rate varies with the computer's load, so it expires sooner. A drone that has been idle
@@ -35,12 +37,13 @@ type workClass struct {
 }
 
 type durationSample struct {
-	size     int // pixels of a built-in kind, and bytes of an external one
-	duration time.Duration
-	endTime  time.Time
+	size         int // pixels of a built-in kind, and bytes of an external one
+	duration     time.Duration
+	endTime      time.Time
+	isUnfinished bool // a command was stopped or timed out
 }
 
-// durationEstimator holds the recent successful executions of each class, the oldest first.
+// durationEstimator holds the recent executions of each class, the oldest first.
 type durationEstimator map[workClass][]durationSample
 
 // getPixelCount guesses for an input whose work is known only by its size.
@@ -53,7 +56,7 @@ func getPixelCount(work job.Work) int {
 
 // recordSample notes that part of a job took duration.
 func (e durationEstimator) recordSample(kind string, work job.Work, part job.Part, duration time.Duration, now time.Time) {
-	class, sample := workClass{kind, work.IsStreamed}, durationSample{work.Bytes, duration, now}
+	class, sample := workClass{kind, work.IsStreamed}, durationSample{size: work.Bytes, duration: duration, endTime: now}
 	if detector, isBuiltIn := detectors[kind]; isBuiltIn {
 		sample.size = work.Columns * work.Rows
 		if sample.size < minSampledPixelCount {
@@ -65,6 +68,13 @@ func (e durationEstimator) recordSample(kind string, work job.Work, part job.Par
 	}
 	samples := append(e[class], sample)
 	e[class] = samples[max(len(samples)-maxSampleCount, 0):]
+}
+
+// recordUnfinishedCommand notes that a command had not ended after duration.
+func (e durationEstimator) recordUnfinishedCommand(kind string, work job.Work, duration time.Duration, now time.Time) {
+	e.recordSample(kind, work, job.Part{}, duration, now)
+	samples := e[workClass{kind, work.IsStreamed}]
+	samples[len(samples)-1].isUnfinished = true
 }
 
 // hasSamples reports whether a streamed execution of kind has been timed, so that estimate uses no default rate.
@@ -123,9 +133,18 @@ func (e durationEstimator) estimateCommand(class workClass, sizeBytes int, now t
 	// The default is capped below the standard deadline, so that a large first job is admitted and yields a sample.
 	defaultDuration := min(max(workmodel.GetNominalDuration(sizeBytes, 1), minDefaultDuration), time.Second)
 	similar, scaled := make([]time.Duration, 0, nearestSampleCount), make([]time.Duration, 0, nearestSampleCount)
+	unfinishedCount := 0
+	for _, sample := range e[class] {
+		if sample.isUnfinished && now.Sub(sample.endTime) <= sampleLifetime {
+			unfinishedCount++
+		}
+	}
 	for _, sample := range slices.Backward(e[class]) {
 		if now.Sub(sample.endTime) > sampleLifetime || len(similar) == nearestSampleCount {
 			break
+		}
+		if sample.isUnfinished && unfinishedCount < minUnfinishedCount {
+			continue
 		}
 		sizeRatio := float64(sizeBytes+1) / float64(sample.size+1)
 		if sizeRatio >= 0.5 && sizeRatio <= 2 {

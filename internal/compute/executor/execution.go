@@ -163,8 +163,10 @@ func (e *execution) runPiece(piece workmodel.Piece[*execution]) {
 			return
 		}
 		e.Stop()
-		if e.err == nil || e.command != nil && e.busyTime >= e.command.GetTimeout() {
+		if e.err == nil {
 			r.estimator.recordSample(task.Kind, task.Work, task.Part, e.busyTime, time.Now())
+		} else if e.command != nil && e.busyTime >= e.command.GetTimeout() {
+			r.estimator.recordUnfinishedCommand(task.Kind, task.Work, e.busyTime, time.Now())
 		}
 		e.done(e.output, e.err)
 	})
@@ -175,7 +177,11 @@ func (e *execution) runPiece(piece workmodel.Piece[*execution]) {
 // streamed may be due to its content, and is left out.
 func (e *execution) recordOverrun() {
 	r, task, busyTime := e.runner, e.progress.Task, e.busyTime
-	if (e.command != nil || task.Work.IsStreamed) && busyTime > e.progress.Estimate && r.ctx.Err() == nil {
+	switch {
+	case busyTime <= e.progress.Estimate || r.ctx.Err() != nil:
+	case e.command != nil:
+		r.config.Post(func() { r.estimator.recordUnfinishedCommand(task.Kind, task.Work, busyTime, time.Now()) })
+	case task.Work.IsStreamed:
 		r.config.Post(func() { r.estimator.recordSample(task.Kind, task.Work, task.Part, busyTime, time.Now()) })
 	}
 }

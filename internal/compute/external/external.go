@@ -89,7 +89,7 @@ func (c Config) GetTimeout() time.Duration {
 // drone's and not the job's wraps job.ErrExecutorUnavailable or job.ErrExecutorDied.
 func (c Config) Run(ctx context.Context, input []byte) ([]byte, error) {
 	output, err := c.runCommand(ctx, input)
-	if err == nil || ctx.Err() != nil || errors.Is(err, job.ErrExecutorUnavailable) {
+	if err == nil || ctx.Err() != nil {
 		return output, err
 	}
 	if setupErr := c.checkSetup(); setupErr != nil {
@@ -108,12 +108,22 @@ func (c Config) checkSetup() error {
 	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return err
 	}
+	return probeTemporaryDirectory()
+}
+
+func probeTemporaryDirectory() error {
 	probe, err := os.CreateTemp("", "swarmnet-job-")
 	if err != nil {
 		return err
 	}
 	_, err = probe.Write(make([]byte, probeBytes))
 	return errors.Join(err, probe.Close(), os.Remove(probe.Name()))
+}
+
+// isOutOfSpace reports whether a failed command, whose files still exist, has filled the temporary directory. If it
+// has removed them, only its stderr tells.
+func isOutOfSpace(stderr []byte) bool {
+	return probeTemporaryDirectory() != nil || strings.Contains(strings.ToLower(string(stderr)), syscall.ENOSPC.Error())
 }
 
 // cancelAfter cancels ctx after timeout. It counts intervals rather than time, so that a pause of the drone
@@ -176,6 +186,8 @@ func (c Config) runCommand(ctx context.Context, input []byte) (output []byte, er
 		return nil, fmt.Errorf("job kind %q: %w: %w", c.Kind, job.ErrExecutorDied, err)
 	case errors.Is(err, exec.ErrWaitDelay):
 		return nil, fmt.Errorf("job kind %q: a background process kept stdout or stderr open after the command exited", c.Kind)
+	case isOutOfSpace(stderr.data):
+		return nil, c.wrapSetupError(fmt.Errorf("%w for lack of disk space: %w", job.ErrExecutorDied, err))
 	default:
 		return nil, fmt.Errorf("job kind %q: %w (memory_mb: %d, stderr: %q)", c.Kind, err, memoryMB, strings.TrimSpace(string(stderr.data)))
 	}

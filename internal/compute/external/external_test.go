@@ -132,3 +132,9 @@ func TestEnvironmentHasOnlyTheDocumentedVariables(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, string(output), "PWD=")
 }
+
+func TestCommandThatRunsOutOfSpaceGetsAnotherTry(t *testing.T) {
+	_, err := newScriptConfig("echo 'write error: No space left on device' >&2; exit 1").Run(t.Context(), nil)
+	require.ErrorIs(t, err, job.ErrExecutorUnavailable)
+	require.ErrorIs(t, err, job.ErrExecutorDied)
+}

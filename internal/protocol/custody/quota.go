@@ -27,8 +27,12 @@ type usage struct {
 	byStream                  map[stream]int64 // of the items that arrived as urgent in this run
 }
 
-// account is an origin, a destination or a pair of them. It has the ID anyNode for the other.
-type account struct{ origin, destination mesh.NodeID }
+// account is an origin, a destination or a pair of them. It has the ID anyNode for the other. Jobs have
+// accounts of their own, so that a handheld's inputs never keep out its messages.
+type account struct {
+	origin, destination mesh.NodeID
+	isJob               bool
+}
 
 // stream is the items to one destination whose IDs differ only in their sequence number.
 type stream struct {
@@ -50,7 +54,8 @@ func newUsage(capacityBytes int64) usage {
 }
 
 func (i *Item) listAccounts() (pair, origin, destination account) {
-	return account{i.Origin, i.Destination}, account{i.Origin, anyNode}, account{anyNode, i.Destination}
+	isJob := i.Protocol == mesh.ProtocolJob
+	return account{i.Origin, i.Destination, isJob}, account{i.Origin, anyNode, isJob}, account{anyNode, i.Destination, isJob}
 }
 
 // setCharge changes the bytes that c counts for.
@@ -84,7 +89,7 @@ func (u *usage) isOverQuota(item *Item) bool {
 	pair, origin, destination := item.listAccounts()
 	freeBytes := u.getFreeBytes(12)
 	// All jobs of a handheld share one pair, whose quota is less than one large input.
-	return item.Protocol != mesh.ProtocolJob && 5*u.byAccount[pair] >= freeBytes || u.byAccount[origin] >= freeBytes || item.Destination != 0 && u.byAccount[destination] >= freeBytes
+	return !pair.isJob && 5*u.byAccount[pair] >= freeBytes || u.byAccount[origin] >= freeBytes || item.Destination != 0 && u.byAccount[destination] >= freeBytes
 }
 
 func getChargeBytes(item *Item, bodyBytes int) int64 {

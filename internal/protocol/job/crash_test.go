@@ -128,3 +128,13 @@ func TestDroneThatCannotExecuteLeavesItsJobsToOthers(t *testing.T) {
 	s.Run(stallFaultDuration + time.Second)
 	require.Empty(t, broken.Environment.Faults)
 }
+
+func TestInputThatFillsEveryTemporaryDirectoryFails(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	for _, drone := range s.drones {
+		drone.runner.getOutput = func(*digestExecution) ([]byte, error) {
+			return nil, fmt.Errorf("%w: %w", ErrExecutorUnavailable, ErrExecutorDied)
+		}
+	}
+	require.Equal(t, ReasonExecutorCrashed, s.waitForState(s.submitJob(newLateRequest()), time.Minute, State.IsFinal).Reason)
+}

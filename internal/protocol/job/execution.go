@@ -151,10 +151,12 @@ func (s *scheduler) handleOutput(t *task, output []byte, err error) {
 	if err == nil && len(output) > MaxOutputBytes {
 		err = fmt.Errorf("the result has %d bytes; the limit is %d", len(output), MaxOutputBytes)
 	}
-	switch {
-	case isUnavailable:
-		s.crashes.clearRunning(t)
+	if isUnavailable {
 		s.suspendKind(t.kind, err, now)
+	}
+	switch {
+	case isUnavailable && !hasCrashed:
+		s.crashes.clearRunning(t)
 	case hasCrashed && s.isDraining: // a shutdown may signal the drone's child processes too
 		t.retryAt = now + crashRetryDelay
 	case hasCrashed:

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -39,4 +40,32 @@ func TestLargeLateJobLeavesRoomForOtherJobsOfItsHandheld(t *testing.T) {
 	large.Input, large.Work.Rows = make([]byte, 14<<20), int(time.Minute/rowTime)
 	s.waitForState(s.submitJob(large), 20*time.Second, func(state State) bool { return state == Accepted })
 	s.requireSuccess(s.submitJob(newImageRequest()))
+}
+
+// The second drone's usual sync ends after the last forecast.
+func TestJobWithALongDeadlineWaitsForAnExpectedSync(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	for _, drone := range s.drones {
+		drone.Process.GetSyncLatency = func() time.Duration { return 1700 * time.Millisecond }
+	}
+	for range 5 {
+		s.waitForState(s.submitJob(newLateRequest()), time.Minute, State.IsFinal)
+	}
+	request.Deadline = time.Minute
+	s.requireSuccess(s.submitJob(request))
+}
+
+func TestJobsOfAHandheldLeaveItsMessagesTheirQuota(t *testing.T) {
+	s, large, handheld := newTestSwarm(t, 2), newLateRequest(), mesh.HandheldID(0)
+	large.Input, large.Work.Rows, large.Urgent = make([]byte, 14<<20), 1, true
+	for _, drone := range s.drones {
+		drone.runner.speed = 1e-6
+	}
+	for range 3 {
+		s.waitForState(s.submitJob(large), time.Minute, func(state State) bool { return state == Accepted })
+	}
+	for _, route := range [][2]mesh.NodeID{{handheld, mesh.HandheldID(1)}, {mesh.HandheldID(1), handheld}} {
+		message := &custody.Item{Protocol: mesh.ProtocolMessage, Origin: route[0], Destination: route[1]}
+		require.NoError(t, s.drones[mesh.DroneID(0)].custody.CheckAdmission(message, 100))
+	}
 }

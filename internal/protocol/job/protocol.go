@@ -227,7 +227,7 @@ type report struct {
 	resultBytes   int              // about the size of the drone's result, also if it is left out, or zero without one
 	// isHolderElsewhere marks a standby whose partner is not the holder. Only grants keep it from taking over.
 	isHolderElsewhere bool
-	isArriving        bool // the drone's copy of the input is incomplete
+	isArriving        bool // the drone's copy of the input is incomplete, or its syncs are not yet overdue
 	result            *result
 }
 

@@ -64,14 +64,15 @@ func getUnrequestedBytes(hasRestarted bool) int {
 
 // sendReportWithin sends a report that leaves out a result of more than maxResultBytes.
 func (r *reporter) sendReportWithin(t *task, maxResultBytes int) {
-	now := r.getNow()
+	now, maxSyncDelay := r.getNow(), 2*t.expectedSyncDelay+maxSyncOverrun
 	t.scheduleReport(now, min(t.reportDelay*3/2, max(maxReportDelay, t.reportDelay)))
 	r.scheduleUpdate(t.reportAt)
 	sent := report{
 		token: t.token, canFinish: r.canFinish(t), requestsLease: r.needsLease(t, now), sentAt: now,
-		isStalled: !t.isStored() && r.getSyncDelay(t) > 2*t.expectedSyncDelay+maxSyncOverrun,
+		isStalled: !t.isStored() && r.getSyncDelay(t) > maxSyncDelay,
 		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount, queriedBy: t.queriedBy,
-		isHolderElsewhere: t.role == roleStandby && t.token.drone != t.copy.GetPartner(), isArriving: !t.copy.IsComplete(),
+		isHolderElsewhere: t.role == roleStandby && t.token.drone != t.copy.GetPartner(),
+		isArriving:        !t.copy.IsComplete() || !t.isStored() && now-t.readyAt < maxSyncDelay,
 	}
 	if t.result != nil {
 		sent.resultBytes = 1 + len(t.result.output) + len(t.result.detail)

@@ -13,7 +13,8 @@ import (
 var ErrExecutorDied = errors.New("the process that executed the job died")
 
 // ErrExecutorUnavailable is wrapped by the error of an execution that the drone could not carry out, as with a
-// full temporary directory. It does not count against the job, and the drone stops offering the kind for a while.
+// full temporary directory. The drone stops offering the kind for a while. It counts against the job only if the
+// error also wraps ErrExecutorDied, because the input may be the cause.
 var ErrExecutorUnavailable = errors.New("the drone cannot execute jobs of this kind")
 
 // Work describes what an input costs to execute. The requester derives it and sends it with the job.

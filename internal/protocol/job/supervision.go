@@ -28,7 +28,7 @@ type supervision struct {
 	forecasts       map[mesh.NodeID]time.Duration
 	queriedAt       time.Duration
 	isStallReported bool // by a drone of the latest upload
-	isArriving      bool // a forecast has come from a drone that was still receiving the input
+	isArriving      bool // a forecast has come from a drone that was still receiving or syncing the input
 	crashCounts     map[mesh.NodeID]int
 
 	grantedToken    token // the latest token that this requester issued in a grant

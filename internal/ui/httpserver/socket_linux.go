@@ -29,8 +29,9 @@ func (c *Connection) Read(buffer []byte) (count int, err error) {
 	}
 	var readErr error
 	err = socket.Read(func(descriptor uintptr) (isDone bool) {
-		readAt := time.Now() // a pause after this moment must count as a delay
-		info, infoErr := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		var info *unix.TCPInfo
+		var infoErr error
+		readAt := timeQuery(func() { info, infoErr = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO) })
 		for readErr = unix.EINTR; errors.Is(readErr, unix.EINTR); {
 			count, readErr = unix.Read(int(descriptor), buffer)
 		}
@@ -48,6 +49,20 @@ func (c *Connection) Read(buffer []byte) (count int, err error) {
 		return 0, io.EOF
 	}
 	return count, nil
+}
+
+// timeQuery runs query and returns when it did. It repeats a query that a pause interrupted, because the idle time
+// would include that pause although the returned time precedes it.
+func timeQuery(query func()) (startedAt time.Time) {
+	const maxDuration, maxAttemptCount = 5 * time.Millisecond, 10
+	for range maxAttemptCount {
+		startedAt = time.Now()
+		query()
+		if time.Since(startedAt) <= maxDuration {
+			break
+		}
+	}
+	return startedAt
 }
 
 // recordRead takes the time since data last arrived before a read of count bytes that began at readAt.

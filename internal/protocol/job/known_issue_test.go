@@ -1,0 +1,41 @@
+package job
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+)
+
+func TestKnownIssueFailureWaitsForASlowSync(t *testing.T) {
+	knownissue.Expect(t, "a handheld whose disk stalls shows deadline_exceeded only after the stall")
+	s := newTestSwarm(t, 2)
+	id := s.submitJob(newRequest())
+	s.waitUntilAccepted(id)
+	s.Isolate(mesh.HandheldID(0))
+	s.handheld.Process.GetSyncLatency = func() time.Duration { return 2 * time.Second }
+	s.waitForState(id, newRequest().Deadline+400*time.Millisecond, State.IsFinal)
+}
+
+func TestKnownIssueRefusalAfterARestartWaitsForASlowDisk(t *testing.T) {
+	knownissue.Expect(t, "a handheld that restarts on a slow disk refuses its open jobs after more than 2 s")
+	s := newTestSwarm(t, 2)
+	s.Isolate(mesh.HandheldID(0))
+	id := s.submitJob(newRequest())
+	s.Run(200 * time.Millisecond)
+	s.startHandheld(s.handheld.Restart())
+	s.handheld.Process.GetSyncLatency = func() time.Duration { return time.Second }
+	s.waitForState(id, 2*time.Second, State.IsFinal)
+}
+
+func TestKnownIssueRestartedHandheldWaitsForUnreachableDrones(t *testing.T) {
+	knownissue.Expect(t, "after a restart, an overdue job whose two drones do not answer fails after 10 s instead of 2 s")
+	s := newTestSwarm(t, 3)
+	id := s.submitJob(newRequest())
+	for _, drone := range s.waitUntilAccepted(id).Drones {
+		s.drones[drone].Crash()
+	}
+	s.restartHandheldLater()
+	s.waitForState(id, 2*time.Second, State.IsFinal)
+}
