@@ -22,6 +22,8 @@ const (
 	// confirmTimeout replaces a partner that answers but does not sync a delivered body. One that is alive
 	// and does not answer is busy, and a repair would only add load, so it gets busyTimeout.
 	confirmTimeout, busyTimeout = 3 * time.Second, 12 * time.Second
+	// firstRepairTimeout replaces confirmTimeout for the first choice after a partner's death, whose detection took most of the 5 s.
+	firstRepairTimeout = time.Second
 	// reservationTimeout ends a copy whose body is incomplete and whose senders are silent.
 	reservationTimeout = 1500 * time.Millisecond
 	// stallTimeout ends it although a sender is heard, because two partners with partial bodies can be
@@ -168,7 +170,11 @@ func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
 	if c.outgoing != nil && !c.outgoing.IsDelivered() {
 		c.pairedAt = max(c.pairedAt, c.outgoing.GetHeardAt())
 	}
-	return c.partner.isSuspect || c.IsComplete() && (now-c.pairedAt > busyTimeout || c.answeredAt > c.pairedAt && now-c.pairedAt > confirmTimeout)
+	timeout := confirmTimeout
+	if c.wasOnTwoDrones && len(c.rejected) == 1 && slices.Contains(c.lostPartners, c.rejected[0]) {
+		timeout = min(timeout, firstRepairTimeout+2*r.config.Store.GetSyncDelay())
+	}
+	return c.partner.isSuspect || c.IsComplete() && (now-c.pairedAt > busyTimeout || c.answeredAt > c.pairedAt && now-c.pairedAt > timeout)
 }
 
 func (r *repairer) verifyCopies(now time.Duration) {

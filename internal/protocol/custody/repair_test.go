@@ -224,3 +224,15 @@ func TestPairsThatAPartitionHasMadeMergeAfterIt(t *testing.T) {
 		s.requireSettled(0, 2*itemCount, s.drones...)
 	}
 }
+
+func TestRepairPassesANeighborWithAStalledDiskInTime(t *testing.T) {
+	for step := range 10 {
+		s := newTestSwarm(t, 4, Tuning{})
+		s.storeOnFirstPair(1, 100)
+		stalled, intact := s.drones[2+step%2], s.drones[3-step%2]
+		stalled.Process.GetSyncLatency = func() time.Duration { return time.Hour }
+		s.Run(time.Duration(step) * idlePingDelay / 10)
+		s.drones[1].Crash()
+		s.requireSettled(repairTimeout, 2, s.drones[0], intact)
+	}
+}
