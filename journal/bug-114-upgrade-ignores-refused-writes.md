@@ -25,3 +25,9 @@ Reading both forms of each record for as long as the conversion lasts was reject
 **Tests.** `TestMigrationKeepsMoreInboxEntriesThanTheStoreQueues`, `TestMigrationOnAFullDiskFailsAndLaterKeepsEveryKey`, `TestMigrationOnAFullDiskFailsAndLaterKeepsEveryOutcome`,
 `TestMigrationAddsTheKeyOfAMessageThatWasArchivedWithoutIt`, the conversion tests in `internal/store/migration_test.go`, and `TestRefusedReserveWriteWithoutCallbackIsRepeated`.
 The recorded mission of format 3 came from 97 commits before the release, and is now from f086509 itself.
+
+## A second upgrade could delete the converted archive
+
+The tester of the store and upgrades, a model, found this by reading. `archive.db` was removed before the log showed the new format. After a kill in between, the earlier release
+started with an empty `archive.db`, and the next upgrade removed the converted files as a partial conversion. The log now gets a segment of the new format first, which takes up to 2 MiB.
+`TestNewFormat2ArchiveDoesNotReplaceAConvertedOne` shows it. `job.TestStartOfANodeMigratesVersion1Records` shows that both kinds of node convert their job records when they start.

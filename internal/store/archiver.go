@@ -158,10 +158,20 @@ func (a *archiver) restoreReleased(released []wal.ReleasedItem) {
 	}
 }
 
-// rewriteRemovedFiles runs during Close, which ends the access to such files.
+// rewriteRemovedFiles runs during Close, which ends the access to such files. If another program has taken their
+// space, the log gives up spare segments.
 func (a *archiver) rewriteRemovedFiles() (err error) {
-	for hasWork := a.engine.archive.VerifyNames(); hasWork; {
-		hasWork, err = a.engine.archive.Compact(false)
+	e := a.engine
+	hasWork := e.archive.VerifyNames()
+	for ; e.archive.HasUnsavedFile(); e.archive.VerifyNames() {
+		removal := e.log.PlanSpareRemoval()
+		if removal == nil {
+			break
+		}
+		removal.Complete(removal.Run())
+	}
+	for hasWork {
+		hasWork, err = e.archive.Compact(false)
 	}
 	return err
 }

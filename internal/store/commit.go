@@ -144,7 +144,7 @@ func (c *committer) planJob() *wal.Job {
 		job = e.log.PlanCommit(items, func() { c.finishWrites(writeCount) })
 		c.lastWriteAt = e.config.Scheduler.Now()
 	}
-	if job == nil && (len(e.queue.writes) > 0 || !e.isClosed || e.log.HasDamagedSegment()) {
+	if job == nil && (len(e.queue.writes) > 0 || !e.isClosed || c.isRepairDue()) {
 		job = e.log.PlanMaintenance()
 	}
 	if job == nil && !e.isClosed && e.config.Scheduler.Now()-c.lastWriteAt >= shrinkDelay {
@@ -223,10 +223,18 @@ func (c *committer) completeJob(job *wal.Job, err error) {
 	}
 }
 
+func (c *committer) isRepairDue() bool {
+	return c.engine.log.HasDamagedSegment() || c.engine.log.HasUnsavedItems()
+}
+
 // drainQueue commits the queue, and empties damaged segments, on the calling goroutine.
 func (c *committer) drainQueue() error {
 	e := c.engine
-	for c.isCheckDue = false; c.job != nil || len(e.queue.writes) > 0 || e.log.HasDamagedSegment(); c.job = nil {
+	c.isCheckDue = e.log.HasUnsavedItems() // the disk may have space for them by now
+	if c.isCheckDue {
+		e.log.RetryLargeSegment()
+	}
+	for ; c.job != nil || len(e.queue.writes) > 0 || c.isRepairDue(); c.job = nil {
 		if c.job == nil {
 			c.isLazyDue = true
 			c.job = c.planJob()

@@ -52,7 +52,7 @@ func Open(config Config) (*Engine, error) {
 func (e *Engine) recoverFiles() error {
 	config := e.config
 	recovery, err := wal.Read(wal.Config{
-		FileSystem: e.meter, Entropy: config.Entropy, Counters: config.Counters, Logger: config.Logger,
+		FileSystem: e.meter, Entropy: config.Entropy, Counters: config.Counters, Logger: config.Logger, ProbeDisk: e.committer.probeDisk,
 		SegmentBytes: config.SegmentBytes, BlockBytes: config.BlockBytes,
 	})
 	if err != nil {
@@ -68,16 +68,18 @@ func (e *Engine) recoverFiles() error {
 	}
 	generation := e.archive.GetGeneration()
 	e.archive.RepairManifest()
-	err = e.archive.MigrateFormat2()
-	if err == nil {
-		e.log, e.monitor.logLoss, err = recovery.Replay(wal.ArchiveState{Checkpoint: e.archive.GetCheckpoint(), Generation: generation, IsTruncated: e.archive.IsTruncated()})
-	}
-	if err == nil {
-		e.archiver.restoreReleased(recovery.ListReleased())
-	}
+	removeFormat2, err := e.archive.MigrateFormat2()
 	if err != nil {
 		return errors.Join(err, recovery.Close(), e.archive.Close(), e.undoConversion(recovery))
 	}
+	e.log, e.monitor.logLoss, err = recovery.Replay(wal.ArchiveState{Checkpoint: e.archive.GetCheckpoint(), Generation: generation, IsTruncated: e.archive.IsTruncated()})
+	if err == nil && removeFormat2 != nil {
+		err = e.commitConversion(removeFormat2)
+	}
+	if err != nil {
+		return errors.Join(err, recovery.Close(), e.archive.Close())
+	}
+	e.archiver.restoreReleased(recovery.ListReleased())
 	e.meter.moveCounts(map[string]uint64{}) // the counters cover the running store
 	return nil
 }
@@ -100,7 +102,11 @@ func (e *Engine) Close() error {
 	e.repeatPostponed()
 	check := e.log.PlanScrub(false, func() {})
 	check.Complete(check.Run())
-	return errors.Join(e.committer.drainAndSeal(), e.archiver.rewriteRemovedFiles(), e.archive.Close(), e.log.Close(), e.config.FileSystem.Close())
+	err := errors.Join(e.committer.drainAndSeal(), e.archiver.rewriteRemovedFiles())
+	if e.log.HasUnsavedItems() || e.archive.HasUnsavedFile() {
+		err = errors.Join(err, errors.New("the records of a damaged or removed file could not be written again"))
+	}
+	return errors.Join(err, e.archive.Close(), e.log.Close(), e.config.FileSystem.Close())
 }
 
 // offloadWork is Scheduler.Offload, except that done is not called after Close.

@@ -89,6 +89,8 @@ func (m *monitor) observeDamage() {
 // describeCondition returns the fault that ends by itself, or "".
 func (m *monitor) describeCondition() string {
 	switch e := m.engine; {
+	case e.archive.HasUnsavedFile() || e.log.HasUnsavedItems() && (e.log.IsDiskFull() || e.log.LacksLargeSegment()):
+		return "the disk is full or failing, and the records of a damaged or removed file are only in memory; free disk space before you stop the node"
 	case e.committer.isFailing || e.log.IsGrowthFailing():
 		return "writes fail with an I/O error"
 	case e.space.getDiskSpace() == 0:

@@ -270,13 +270,15 @@ func TestCommitThatMovedToAnotherSegmentIsReplayedOnce(t *testing.T) {
 func TestBadSectorOnAFullDiskPreventsNoStart(t *testing.T) {
 	f, _ := newPagedFixture(t)
 	require.NoError(t, f.commit(newPut("mayday", "help")))
+	expected := f.readRecords()
 	badName, offset := findText(t, f.disk, ".segment", "mayday")
 	require.Less(t, offset, int64(7*pageBytes))
 	require.NoError(t, f.openWithFailingReads(f.disk, func(name string, start, end int64) bool {
 		f.disk.LimitBytes = f.disk.GetSizeBytes()
 		return name == badName && start < 8*pageBytes && 7*pageBytes < end
 	}))
-	require.Equal(t, "help", f.readRecords()["mayday"])
+	require.Equal(t, "help", expected["mayday"])
+	require.Equal(t, expected, f.readRecords())
 }
 
 func TestOnePageNeverCostsARecordAndItsBackup(t *testing.T) {

@@ -84,6 +84,15 @@ func (e *Engine) undoConversion(recovery *wal.Recovery) error {
 	return archive.RemovePartialConversion(e.meter)
 }
 
+// commitConversion calls removeFormat2 once the earlier release refuses the directory. That release would otherwise
+// start with an empty archive, for which the next undoConversion would remove the converted one.
+func (e *Engine) commitConversion(removeFormat2 func() error) error {
+	if err := e.log.RecordFormatVersion(); err != nil {
+		return fmt.Errorf("convert the log, which needs %d bytes of free disk space: %w", e.config.SegmentBytes, err)
+	}
+	return removeFormat2()
+}
+
 // prepareConversion refuses a store of format 1 or 2 before anything is written, unless the disk has space for the
 // conversion of the archive and for every Migration. The earlier release can then still open it.
 func (e *Engine) prepareConversion(recovery *wal.Recovery) error {

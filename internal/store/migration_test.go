@@ -159,3 +159,30 @@ func TestConversionOfAFormat2ArchiveKeepsNothingOfAnEarlierAttempt(t *testing.T)
 	require.Equal(t, expected, f.readRecords())
 	require.Empty(t, f.GetFault())
 }
+
+// interruptedDisk keeps a snapshot of the moment at which archive.db is removed.
+type interruptedDisk struct {
+	*virtual.Disk
+	snapshot *virtual.Disk
+}
+
+func (d *interruptedDisk) Remove(name string) error {
+	err := d.Disk.Remove(name)
+	if name == "archive.db" {
+		d.snapshot = d.Clone()
+	}
+	return err
+}
+
+// The release of format 2 creates an empty archive.db in a directory that has none.
+func TestNewFormat2ArchiveDoesNotReplaceAConvertedOne(t *testing.T) {
+	data, expected := readFormat2Archive(t)
+	f := newFormat2Fixture(t, data)
+	disk := &interruptedDisk{Disk: f.disk}
+	require.NoError(t, f.reopenOn(disk))
+	f.process.Kill()
+	f.disk = disk.snapshot
+	f.writeFile("archive.db", nil)
+	require.NoError(t, f.open())
+	require.Equal(t, expected, f.readRecords())
+}

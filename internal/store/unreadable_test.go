@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -49,14 +48,10 @@ func (f failingReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // openWithFailingReads opens a copy of original.
-func (f *fixture) openWithFailingReads(original *virtual.Disk, isFailing func(name string, start, end int64) bool) (err error) {
+func (f *fixture) openWithFailingReads(original *virtual.Disk, isFailing func(name string, start, end int64) bool) error {
 	f.process.Kill()
 	f.disk = original.Clone()
-	f.process = virtual.NewProcess(&f.Scheduler, f.disk, 1)
-	config := f.config
-	config.FileSystem, config.Scheduler, config.Entropy = failingReadSystem{f.disk, isFailing}, f.process, rand.Reader
-	f.Engine, err = store.Open(config)
-	return err
+	return f.reopenOn(failingReadSystem{f.disk, isFailing})
 }
 
 // newPagedFixture returns a store with segments of several pages, and with records in the log and in the archive.

@@ -49,9 +49,10 @@ type Archive struct {
 	unwritableFile uint64
 	isTruncated    bool
 
-	hasRecords    atomic.Bool
-	loss          atomic.Pointer[string]
-	incidentCount atomic.Uint64
+	hasRecords     atomic.Bool
+	hasUnsavedFile atomic.Bool
+	loss           atomic.Pointer[string]
+	incidentCount  atomic.Uint64
 }
 
 // Open opens the archive in config.FileSystem, or creates an empty one. With mustExist, a missing archive

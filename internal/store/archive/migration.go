@@ -77,17 +77,17 @@ func RemovePartialConversion(fileSystem files.System) error {
 	return err
 }
 
-// MigrateFormat2 moves the records of a format 2 archive, if there is one, into a. After an error or a
-// crash the old file is unchanged, and the next call starts again.
-func (a *Archive) MigrateFormat2() error {
+// MigrateFormat2 copies the records of a format 2 archive into a. The old file is unchanged until removeSource is
+// called, and the next call starts again. removeSource is nil if there is no such archive.
+func (a *Archive) MigrateFormat2() (removeSource func() error, _ error) {
 	fileSystem := a.config.FileSystem
 	names, err := fileSystem.List()
 	if err != nil || !slices.Contains(names, boltName) {
-		return err
+		return nil, err
 	}
 	file, err := fileSystem.Open(boltName)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	b := boltImport{archive: a, file: file, pageBytes: minBoltPageBytes, visitedPages: map[uint64]bool{}, batch: map[string]entry.Entry{}}
 	b.fileBytes, b.err = file.GetSize()
@@ -97,16 +97,14 @@ func (a *Archive) MigrateFormat2() error {
 		b.salvagePages()
 	}
 	err = errors.Join(b.err, file.Close())
-	switch {
-	case err != nil:
-		return fmt.Errorf("convert %s, which needs up to %d bytes of free disk space: %w", boltName, b.fileBytes+a.config.FileBytes, err)
-	case len(b.damaged) > 0:
-		a.reportLoss(fmt.Sprintf("%s was damaged, and is kept as %[1]s.damaged", boltName))
-		err = fileSystem.Rename(boltName, boltName+".damaged")
-	default:
-		err = fileSystem.Remove(boltName)
+	if err != nil {
+		return nil, fmt.Errorf("convert %s, which needs up to %d bytes of free disk space: %w", boltName, b.fileBytes+a.config.FileBytes, err)
 	}
-	return errors.Join(err, fileSystem.Sync())
+	if len(b.damaged) > 0 {
+		a.reportLoss(fmt.Sprintf("%s was damaged, and is kept as %[1]s.damaged", boltName))
+		return func() error { return errors.Join(fileSystem.Rename(boltName, boltName+".damaged"), fileSystem.Sync()) }, nil
+	}
+	return func() error { return errors.Join(fileSystem.Remove(boltName), fileSystem.Sync()) }, nil
 }
 
 func (b *boltImport) readBytes(offset, length int64) []byte {

@@ -65,25 +65,19 @@ func (a *Archive) verifyIndex(index *indexFile) {
 	a.countIncident(err)
 }
 
-// VerifyNames makes Compact write the files again that were removed from the directory. It reports whether there are any.
-func (a *Archive) VerifyNames() (hasMissingFile bool) {
+// VerifyNames writes the files again that were removed from the directory. It leaves an index to Compact, and reports that.
+func (a *Archive) VerifyNames() (hasMissingIndex bool) {
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
 	if a.isClosed {
 		return false
 	}
 	isPresent := files.ListPresent(a.config.FileSystem)
-	for _, file := range a.current.dataFiles {
-		if !isPresent(files.FormatName(file.number, dataExtension)) {
-			hasMissingFile = true
-			file.isDamaged.Store(true)
-			a.incidentCount.Add(1)
-		}
-	}
+	a.restoreDataFiles(isPresent)
 	for position := range a.current.indexes {
 		index := &a.current.indexes[position]
 		if contents := index.source.contents.Load(); !contents.isInMemory && !isPresent(files.FormatName(index.number, indexExtension)) {
-			hasMissingFile = true
+			hasMissingIndex = true
 			a.countIncident(a.rebuildIndex(index, contents))
 		}
 	}
@@ -91,5 +85,5 @@ func (a *Archive) VerifyNames() (hasMissingFile bool) {
 		a.manifest.verifyCopies()
 		_ = a.saveManifest() // Apply reports a failure that lasts.
 	}
-	return hasMissingFile
+	return hasMissingIndex
 }

@@ -15,6 +15,11 @@ const (
 	PageBytes = 4096
 	// salvageRoundCount is the number of rounds in which a page must fail while the disk passes a probe.
 	salvageRoundCount = 4
+	// The probes of the last two rounds need strictReadCount successful reads in a row. If reads fail at random, at any
+	// rate, a page is thus taken for a bad one with a probability below 1e-10.
+	strictReadCount = 32
+	// maxProbedFileCount bounds the files that are read on a full disk, since each is a further chance to pass.
+	maxProbedFileCount = 3
 	// ProbeName is a temporary file that a System should access with direct I/O, so that no cache hides a failing disk.
 	ProbeName = "disk.probe"
 )
@@ -66,24 +71,39 @@ func (s *SalvagingSystem) wrapFile(open func(string) (File, error), name string)
 	return salvagingFile{file, s, name}, nil
 }
 
-// isDiskWorking tests the disk apart from the file suspectName. A full disk cannot take the probe, so the first page
-// of another file is read instead.
-func (s *SalvagingSystem) isDiskWorking(suspectName string) bool {
-	err := s.ProbeDisk()
+// isDiskWorking tests the disk apart from the file suspectName, with readCount reads. A full disk cannot take the
+// probe, so the first page of another file is read instead.
+func (s *SalvagingSystem) isDiskWorking(suspectName string, readCount int) bool {
+	err := s.runProbe(readCount)
 	if !s.IsNoSpaceError(err) {
 		return err == nil
 	}
 	names, _ := s.List() // without names, the test fails
-	readFirstPage := func(file File) error {
-		_, err := file.ReadAt(make([]byte, PageBytes), 0)
-		return err
+	failedCount := 0
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == suspectName }) {
+		err = ReadUncached(s.System, name, func(file File) error { return repeatRead(file, make([]byte, 1), readCount) })
+		if isReadFailure(err) {
+			failedCount++
+		}
+		if err == nil || failedCount == maxProbedFileCount {
+			break
+		}
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == suspectName })
-	return slices.ContainsFunc(names, func(name string) bool { return ReadUncached(s.System, name, readFirstPage) == nil })
+	return err == nil
+}
+
+// repeatRead fills buffer from the start of file readCount times, and returns the first error.
+func repeatRead(file File, buffer []byte, readCount int) (err error) {
+	for ; readCount > 0 && err == nil; readCount-- {
+		_, err = file.ReadAt(buffer, 0)
+	}
+	return err
 }
 
 // ProbeDisk writes a page, syncs it and reads it back.
-func (s *SalvagingSystem) ProbeDisk() error {
+func (s *SalvagingSystem) ProbeDisk() error { return s.runProbe(1) }
+
+func (s *SalvagingSystem) runProbe(readCount int) error {
 	s.probeMutex.Lock()
 	defer s.probeMutex.Unlock()
 	file, err := s.System.Open(ProbeName)
@@ -92,7 +112,7 @@ func (s *SalvagingSystem) ProbeDisk() error {
 	}
 	page := NewAlignedBuffer(PageBytes)
 	writeErr := WriteAndSync(file, page, 0)
-	_, readErr := file.ReadAt(page, 0)
+	readErr := repeatRead(file, page, readCount)
 	return errors.Join(writeErr, readErr, file.Close(), s.Remove(ProbeName))
 }
 
@@ -133,7 +153,11 @@ func (f salvagingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		for range round {
 			badOffsets = slices.DeleteFunc(badOffsets, readPage)
 		}
-		if len(badOffsets) > 0 && !f.passesProbe(sizeBytes) {
+		readCount := 1
+		if round >= salvageRoundCount-1 {
+			readCount = strictReadCount
+		}
+		if len(badOffsets) > 0 && !f.passesProbe(sizeBytes, readCount) {
 			return 0, err
 		}
 	}
@@ -147,7 +171,7 @@ func (f salvagingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // passesProbe reports whether the disk works, and the file answers a read that needs none of its pages.
-func (f salvagingFile) passesProbe(sizeBytes int64) bool {
+func (f salvagingFile) passesProbe(sizeBytes int64, readCount int) bool {
 	_, err := f.File.ReadAt(make([]byte, 1), AlignUp(sizeBytes, PageBytes))
-	return !isReadFailure(err) && f.system.isDiskWorking(f.name)
+	return !isReadFailure(err) && f.system.isDiskWorking(f.name, readCount)
 }

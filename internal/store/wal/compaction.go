@@ -69,6 +69,12 @@ func (l *Log) HasDamagedSegment() bool {
 	return slices.ContainsFunc(l.active, func(candidate *segment) bool { return candidate.isDamaged })
 }
 
+// HasUnsavedItems reports whether a damaged segment, pinned or not, still has live items.
+func (l *Log) HasUnsavedItems() bool {
+	isUnsaved := func(candidate *segment) bool { return candidate.isDamaged && candidate.liveCount > 0 }
+	return slices.ContainsFunc(l.active, isUnsaved) || slices.ContainsFunc(l.pinned, isUnsaved)
+}
+
 // getRelocationLimit returns how many bytes of the oldest segment's live items should move to the head
 // with the next commit.
 func (l *Log) getRelocationLimit() int64 {

@@ -24,6 +24,7 @@ type Config struct {
 	Entropy    io.Reader // source of segment salts
 	Counters   mesh.Counters
 	Logger     *slog.Logger
+	ProbeDisk  func() error // tests the disk apart from the log's files
 	// SegmentBytes is the size of a segment file. A larger commit gets a segment of its own size.
 	SegmentBytes int64
 	// BlockBytes aligns frames, so that a write never touches a disk block that holds synced data.

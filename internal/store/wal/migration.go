@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/vuhara/swarmnet/internal/store/entry"
@@ -45,4 +46,15 @@ func (r *Recovery) GetUnconvertedBytes() (sizeBytes int64) {
 		}
 	}
 	return sizeBytes
+}
+
+// RecordFormatVersion adds a spare segment unless one has the present format, which earlier releases refuse. It blocks.
+func (l *Log) RecordFormatVersion() error {
+	if slices.ContainsFunc(l.spares, func(spare *segment) bool { return spare.version == formatVersion }) {
+		return nil
+	}
+	job := l.planGrowth(0)
+	err := job.Run()
+	job.Complete(err)
+	return err
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -29,6 +30,7 @@ type segmentCheck struct {
 	checksum         uint32
 	readsContents    bool
 	err              error
+	isDamaged        bool   // see needsReplacement
 	unwrittenHeaders []byte // replace those of the file
 }
 
@@ -54,7 +56,7 @@ func (l *Log) selectScrubTargets() (targets []*segment) {
 
 // PlanScrub returns a job that verifies the names of all segments, and with readsContents a part of the log on the
 // medium. The job only reads, and may run beside another. If a segment is missing, damaged or unreadable it calls
-// onDamage, and compaction then writes the segment's live items again from memory.
+// onDamage. Compaction then writes the live items of a segment that needsReplacement again from memory.
 func (l *Log) PlanScrub(readsContents bool, onDamage func()) *Job {
 	var checks []*segmentCheck
 	var targets []*segment
@@ -76,18 +78,31 @@ func (l *Log) PlanScrub(readsContents bool, onDamage func()) *Job {
 			} else if check.readsContents {
 				check.err = files.ReadUncached(l.config.FileSystem, check.target.name, check.verifyFile)
 			}
+			check.isDamaged = check.err != nil && l.needsReplacement(check)
 		}
 		return nil
 	}
 	return &Job{Run: run, Complete: func(error) {
 		for _, check := range checks {
-			if check.err != nil && check.target.sequence == check.sequence && l.markDamaged(check.target) {
+			if check.err != nil && !check.isDamaged {
+				onDamage()
+			} else if check.isDamaged && check.target.sequence == check.sequence && l.markDamaged(check.target) {
 				l.config.Counters["store_damaged_segments"]++
 				l.config.Logger.Warn("segment is damaged and will be replaced", "segment", check.target.name, "error", check.err)
 				onDamage()
 			}
 		}
 	}}
+}
+
+// needsReplacement follows a failed check, within its job. An I/O error may come from the whole disk or the process, and
+// may end. The segment is then given up only if the rest of the disk works and has space for a new one.
+func (l *Log) needsReplacement(check *segmentCheck) bool {
+	if errors.Is(check.err, errChecksumMismatch) || errors.Is(check.err, errFileRemoved) || errors.Is(check.err, fs.ErrNotExist) {
+		return true
+	}
+	freeBytes, err := l.config.FileSystem.GetFreeBytes()
+	return err == nil && freeBytes >= check.target.sizeBytes+ReserveSegmentCount*l.config.SegmentBytes && l.config.ProbeDisk() == nil
 }
 
 // markDamaged reports whether target is still a part of the log.

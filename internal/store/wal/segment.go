@@ -151,8 +151,8 @@ func sumSizes(segments []*segment) (sizeBytes int64) {
 // ReleaseSpare gives the space of a spare segment beyond the reserve back to the disk. If there is none, the
 // log compacts as on a full disk until there is.
 func (s *segmentSet) ReleaseSpare() {
-	if count := len(s.spares); count > ReserveSegmentCount {
-		s.spares, s.discarded = s.spares[:count-1], append(s.discarded, s.spares[count-1])
+	if len(s.spares) > ReserveSegmentCount {
+		s.discardLargestSpare()
 	} else {
 		s.isDiskFull, s.hasGrowthFailed = true, false
 	}
@@ -276,6 +276,19 @@ func (s *segmentSet) PlanProbe() *Job {
 		return nil
 	}
 	return s.planGrowth(0)
+}
+
+// PlanSpareRemoval returns a job that removes a segment without live items, even one of the reserve, or nil.
+func (s *segmentSet) PlanSpareRemoval() *Job {
+	if len(s.discarded) == 0 && len(s.spares) > 0 {
+		s.discardLargestSpare()
+	}
+	return s.planRemoval()
+}
+
+func (s *segmentSet) discardLargestSpare() {
+	last := len(s.spares) - 1
+	s.spares, s.discarded = s.spares[:last], append(s.discarded, s.spares[last])
 }
 
 // planRemoval returns a job that removes a discarded segment, or nil.
