@@ -143,6 +143,7 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 		l.handshaker.requestHandshake(id, packet.Source)
 		return true
 	}
+	n.addresses.recordAddress(l.now, packet.Source) // the copy from a second radio counts as a replay below
 	b := &n.session.beacon
 	if counter <= b.counter {
 		return false
@@ -159,7 +160,10 @@ func (l *localNode) receiveBeacon(packet *radio.Packet) bool {
 	b.counter, b.receiveTime = counter, l.now
 	n.radio.otherRate.addBytes(l.now, getAirBytes(data))
 	if !n.isUp {
-		n.address, n.isExpired = packet.Source, false
+		if canRevive || !n.isProbing { // a series of probes must pass through all addresses
+			n.address = packet.Source
+		}
+		n.isExpired = false
 		if !canRevive {
 			n.startResuming()
 			return true

@@ -183,6 +183,7 @@ func (h *handshaker) requestHandshake(id mesh.NodeID, address radio.Address) {
 		h.reportRevocation(id, address)
 		return
 	}
+	n.addresses.recordAddress(h.now, address)
 	// Hints that the peer sent before it had the session arrive for one round trip.
 	if n.session != nil && h.now-n.session.startTime < min(max(handshakeHoldoff, 2*n.roundTrip.getMean()), handshakeLifetime) {
 		return
@@ -223,6 +224,10 @@ func (h *handshaker) sendInitiation(n *Neighbor) time.Duration {
 	if i.remainingCount > 0 && h.now >= i.dueTime {
 		i.dueTime = h.now + h.environment.ComputeBackoff(handshakeRetryInterval, handshakeAttemptCount-i.remainingCount, maxProbeInterval)
 		i.remainingCount--
+		if n.unansweredAddress != nil {
+			i.address = n.addresses.selectNextAddress(h.now, *n.unansweredAddress)
+		}
+		n.unansweredAddress = new(i.address)
 		if surveyor, hasSurvey := h.radio.(radio.Surveyor); hasSurvey && surveyor.SurveyChannel(i.address).ID != 0 {
 			i.dueTime, i.remainingCount = h.now+sharedInitiationInterval, 0
 		}
@@ -300,7 +305,7 @@ func (h *handshaker) receiveResponse(packet *radio.Packet) bool {
 	}
 	s.setKeys(sending, receiving)
 	n.installSession(s)
-	n.address, n.heardTime = packet.Source, h.now
+	n.address, n.heardTime, n.unansweredAddress = packet.Source, h.now, nil
 	if !n.isUp {
 		h.table.setLinkUp(n)
 	}

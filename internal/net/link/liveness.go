@@ -33,8 +33,8 @@ const (
 	maxProbesPerSecond = 500
 	maxProbeInterval   = 200 * time.Millisecond
 
-	// resumeProbeCount is the length of a series that tries to bring a link up, and maxResumeDelay the
-	// longest pause between two of them.
+	// resumeProbeCount is the length of a series that tries to bring a link up, before one probe for each
+	// further address of the neighbor. maxResumeDelay is the longest pause between two series.
 	resumeProbeCount, maxResumeDelay = 3, time.Second
 	// revivalWindow is the silence up to which an expired link is assumed still to work in both directions.
 	revivalWindow = 30 * time.Second

@@ -23,6 +23,9 @@ type Neighbor struct {
 	upTime  time.Duration
 	session *session // nil until the first handshake completes
 
+	addresses         addressList
+	unansweredAddress *radio.Address // the destination of the latest initiation, until a response arrives
+
 	answeredTime      time.Duration // the latest createdTime of an acknowledged segment
 	beaconRenewalTime time.Duration // of the latest link-up, delivered beacon or flagBeaconRequest
 

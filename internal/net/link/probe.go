@@ -65,6 +65,9 @@ func (n *Neighbor) runProbeTimer() time.Duration {
 	if now < n.probeTime {
 		return n.probeTime
 	}
+	if !n.isUp && n.probeCount >= resumeProbeCount { // the answer moves both ends to the radio that carried it
+		n.address = n.addresses.selectNextAddress(now, n.address)
+	}
 	n.sendProbe()
 	n.probeCount++
 	n.silentProbeCount++
@@ -73,7 +76,7 @@ func (n *Neighbor) runProbeTimer() time.Duration {
 		return n.probeTime
 	}
 	n.probeTime = now + n.getRetransmissionTimeout()*time.Duration(n.probeCount)
-	if n.probeCount >= resumeProbeCount {
+	if n.probeCount >= resumeProbeCount+max(len(n.addresses)-1, 0) {
 		n.probeSeries = probeSeries{}
 		return mesh.Never
 	}
