@@ -147,3 +147,20 @@ func TestSmallRiseOfDelayCostsARadioNoCapacity(t *testing.T) {
 		assert.Greater(t, rate, 0.8*expectedRate)
 	}
 }
+
+func TestOverflowingRadioDoesNotReturnToItsHint(t *testing.T) {
+	const senderCount, mbit = 6, 2
+	for seed := uint64(101); seed <= 124; seed++ {
+		f := newConnectedFixture(t, fixtureOptions{droneCount: 1, handheldCount: senderCount, loss: 0.1, radioKeys: fmt.Sprint("rate_mbit: ", mbit), hasNoHints: true, seed: seed})
+		for start := f.now; f.now < start+8*time.Second; f.run(20 * millisecond) {
+			for index := range senderCount {
+				for f.getNode(h(index)).sendTo(d(0), mesh.ClassMessage, make([]byte, 4000)) {
+				}
+			}
+			if f.now > start+time.Second {
+				capacityMbit := f.getNode(d(0)).interfaces[InterfaceAccess].getCapacity() * 8 / 1e6
+				require.Less(t, capacityMbit, defaultAccessTotalMbit/2.0, "seed %d at %v", seed, f.now)
+			}
+		}
+	}
+}

@@ -91,10 +91,19 @@ func (c *sharedChannel) transmitFrames() {
 	}
 }
 
-func TestGoodputOfASharedChannelStaysFlatAsFlowsAreAdded(t *testing.T) {
+func TestGoodputOfASharedChannelStaysFlatAsFlowsAreAdded(t *testing.T) { checkSharedChannel(t, *seed) }
+
+// With these seeds, the uploads fill the queue of one drone with acknowledgements.
+func TestProbesOfADeferredNeighborCauseNoStormOfBreaks(t *testing.T) {
+	for _, seed := range []uint64{104, 105, 113} {
+		checkSharedChannel(t, seed)
+	}
+}
+
+func checkSharedChannel(t *testing.T, seed uint64) {
 	const droneCount, observation = 4, 10 * time.Second
 	for _, flowCount := range []int{1, 2, 4, 12} {
-		f := newConnectedFixture(t, fixtureOptions{droneCount: droneCount, handheldCount: 13, isContended: true, hasNoHints: true})
+		f := newConnectedFixture(t, fixtureOptions{droneCount: droneCount, handheldCount: 13, isContended: true, hasNoHints: true, seed: seed})
 		f.run(time.Second)
 		clear(f.counters)
 		end := f.now + observation

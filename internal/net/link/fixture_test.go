@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -34,6 +35,7 @@ type fixtureOptions struct {
 	hasNoHints                bool
 	hasSurvey                 bool // the radios report a shared channel
 	tuning                    Tuning
+	seed                      uint64 // replaces -seed unless it is 0
 }
 
 type fixture struct {
@@ -56,7 +58,8 @@ func (f *fixture) Now() time.Duration  { return f.now }
 func (f *fixture) WallTime() time.Time { panic("the link layer must not read the wall clock") }
 
 func newFixture(t testing.TB, options fixtureOptions) *fixture {
-	f := &fixture{TB: t, options: options, random: rand.New(rand.NewPCG(*seed, 2)), counters: mesh.Counters{}}
+	options.seed = cmp.Or(options.seed, *seed)
+	f := &fixture{TB: t, options: options, random: rand.New(rand.NewPCG(options.seed, 2)), counters: mesh.Counters{}}
 	keys := fmt.Sprintf("{loss: %v, shadowing_sigma_db: 0, correlation_time_s: 1, %s}", options.loss, options.radioKeys)
 	var err error
 	f.medium, err = channel.NewMediumFromText(fmt.Sprintf(`
@@ -65,7 +68,7 @@ duration_s: 10
 area: {width_m: 300, height_m: 300}
 drones: [{name: fleet, count: %d, speed_mps: [0, 0]}]
 handhelds: [{name: team, count: %d}]
-radio: {drone: %s, handheld: %s}`, *seed, options.droneCount, options.handheldCount+1, keys, keys), f.Now)
+radio: {drone: %s, handheld: %s}`, options.seed, options.droneCount, options.handheldCount+1, keys, keys), f.Now)
 	require.NoError(t, err)
 	if options.limits == (radio.Limits{}) && !options.hasNoHints {
 		f.options.limits = f.medium.Model.Scenario.GetLimits()

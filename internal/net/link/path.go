@@ -142,10 +142,14 @@ func (p *path) getRetransmissionTimeout() time.Duration {
 }
 
 // getContentionMargin returns how much longer a late answer is awaited on a shared channel, where it is
-// more often deferred than lost.
+// more often deferred than lost. Without a survey, late answers together with a recent queue reveal such a
+// channel, on which the answers to further probes would fill the neighbor's queue.
 func (p *path) getContentionMargin() time.Duration {
 	if p.survey.ID != 0 {
 		return max(busyDelay, p.radio.accessDelay.value)
+	}
+	if margin := min(p.radio.accessDelay.value, p.radio.peakDelay.value); margin > busyDelay {
+		return margin
 	}
 	return 0
 }

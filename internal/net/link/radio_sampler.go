@@ -97,6 +97,9 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 			sample.servedRate, sample.isLimited = min(servedRate, rate*(1+r.estimator.probeShare)), isContended && isNearLimit && excess < mesh.TickInterval/2
 		}
 		r.estimator.addSample(now, sample)
+		if s.hadDrops && s.hasDrops() { // a longer propagation delay drops nothing, so no rebase may undo this measurement
+			r.unqueuedCapacity = min(r.unqueuedCapacity, r.getCapacity())
+		}
 		if r.hasCarrierSense { // carrier sense divides the channel, and the grants only order the flows
 			r.estimator.rate = max(r.estimator.rate, r.typicalLinkRate)
 			r.estimator.capacity = max(r.estimator.capacity, r.typicalLinkRate)
