@@ -24,6 +24,7 @@ for architecture in "${architectures[@]}"; do
 	install -D "$binary" "$root/usr/bin/swarmnet"
 	install -D -t "$root/usr/sbin" packaging/swarmnet-install
 	install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/swarmnet@.service
+	install -D -m 644 -t "$root/usr/lib/udev/rules.d" packaging/90-swarmnet.rules
 	install -D -m 644 -t "$root/etc/swarmnet" packaging/{drone,handheld}.yaml
 	install -D -m 644 -t "$root/usr/share/doc/swarmnet" docs/*.md
 	install -m 644 LICENSE "$root/usr/share/doc/swarmnet/copyright"
