@@ -317,3 +317,17 @@ func TestAttachmentsReturnHalfOfTheirSpaceToAStoreThatFillsAtOnce(t *testing.T) 
 		assert.InDelta(t, pictureCount/2, len(kept), 2, "remainingBytes %d", remainingBytes)
 	}
 }
+
+func TestManyRecipientsDoNotKeepAFetchFromAskingTheDrones(t *testing.T) {
+	f := newFixture(t, 1, nil)
+	f.Isolate(recipient)
+	reference := f.sendPicture(0, 20_000, PriorityNormal, recipient)
+	f.waitUntilStored()
+	f.nodes[sender].Crash()
+	var absent []mesh.NodeID
+	for index := range maxSourceCount {
+		absent = append(absent, mesh.HandheldID(handheldCount+index))
+	}
+	f.endpoints[bystander].Fetch(reference, absent, 10*time.Second)
+	f.waitForAttachment(bystander, reference, 10*time.Second)
+}

@@ -98,13 +98,14 @@ func (e *Endpoint) GetCiphertext(id ID) ([]byte, error) {
 
 // Fetch requests an attachment ahead of all others, for up to timeout. The event Received follows once it is on
 // the disk, also if it was there before. It asks the nodes that have announced it, then the sender, then
-// recipients, and last the drones in range.
-func (e *Endpoint) Fetch(reference Reference, recipients []mesh.NodeID, timeout time.Duration) {
-	sources := slices.Concat([]mesh.NodeID{reference.Sender}, recipients)
+// recipients, then the drones in range, and last others. Many recipients do not displace the drones.
+func (e *Endpoint) Fetch(reference Reference, recipients []mesh.NodeID, timeout time.Duration, others ...mesh.NodeID) {
+	firstCount := min(len(recipients), maxSourceCount/2)
+	sources := slices.Concat([]mesh.NodeID{reference.Sender}, recipients[:firstCount])
 	for _, link := range e.archive.network.GetDroneLinks() {
 		sources = append(sources, link.Peer.ID)
 	}
-	e.downloader.openAttachment(reference.ID, sources, timeout)
+	e.downloader.openAttachment(reference.ID, slices.Concat(sources, recipients[firstCount:], others), timeout)
 }
 
 func (e *Endpoint) handleRequest(requester mesh.NodeID, id ID, reader *wire.Reader) {

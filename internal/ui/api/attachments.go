@@ -37,14 +37,15 @@ func getAttachment(e *exchange) error {
 	return nil
 }
 
-// fitPhoto replaces a picture that exceeds the message's limit by its thumbnail and an attachment.
-func (e *exchange) fitPhoto(request message.Request) (message.Request, error) {
+// attachPictures replaces a picture that exceeds the message's limit by its thumbnail and an attachment. A forwarded
+// photo or report gets attachments of its own.
+func (e *exchange) attachPictures(request message.Request) (message.Request, error) {
 	limitBytes := message.MaxBodyBytes
 	if request.Channel == message.AllHands {
 		limitBytes = message.MaxAllHandsBodyBytes
 	}
 	if len(request.Body) <= limitBytes || !isPhoto(request.ContentType) {
-		return request, nil
+		return e.user.Attachments.CopyAttachments(e.request.Context(), request)
 	}
 	picture, thumbnail, err := photo.Shrink(e.request.Context(), request.Body, attachment.MaxContentBytes, message.MaxAllHandsBodyBytes)
 	if err != nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -67,6 +68,26 @@ func (s *Server) reserveBody(e *exchange, limitBytes int64) (release func(), err
 		_, _ = io.CopyN(io.Discard, e.request.Body, limitBytes) // the refusal stands whatever fails here
 	}
 	return nil, errBusy
+}
+
+// isBodyLarger reports whether the body exceeds sizeBytes. It buffers that much of a body without a declared length.
+func (e *exchange) isBodyLarger(sizeBytes int64) (bool, error) {
+	if e.request.ContentLength >= 0 {
+		return e.request.ContentLength > sizeBytes, nil
+	}
+	if err := http.NewResponseController(e.writer).SetReadDeadline(time.Now().Add(bodyTimeout)); err != nil {
+		return false, err
+	}
+	head, err := io.ReadAll(io.LimitReader(e.request.Body, sizeBytes+1))
+	if err != nil {
+		return false, fmt.Errorf("%w: read body: %w", errBadRequest, err)
+	}
+	buffered := *e.request // the server inspects the original's body
+	buffered.Body = io.NopCloser(io.MultiReader(bytes.NewReader(head), e.request.Body))
+	buffered.Header = e.request.Header.Clone()
+	buffered.Header.Del("Expect") // the client is sending
+	e.request = &buffered
+	return int64(len(head)) > sizeBytes, nil
 }
 
 // readJSON decodes the request's body into value, and returns the body.

@@ -48,7 +48,11 @@ func (s *Server) sendMessage(e *exchange) error {
 
 func (s *Server) receiveMessage(e *exchange, key string) (request message.Request, err error) {
 	limitBytes := int64(maxPlainRequestBytes)
-	if e.request.ContentLength > limitBytes {
+	isLarge, err := e.isBodyLarger(limitBytes)
+	if err != nil {
+		return request, err
+	}
+	if isLarge {
 		limitBytes = maxPhotoRequestBytes
 		release, err := s.reserveBody(e, limitBytes)
 		if err != nil {
@@ -71,7 +75,7 @@ func (s *Server) receiveMessage(e *exchange, key string) (request message.Reques
 	if err != nil {
 		return request, err
 	}
-	return e.fitPhoto(request)
+	return e.attachPictures(request)
 }
 
 func (e *exchange) parseMessageWait() (until message.State, wait time.Duration) {

@@ -114,11 +114,19 @@ func resizeImage(source image.Image, side int, scaler draw.Scaler) *image.RGBA {
 	return resized
 }
 
-// readOrientation returns the EXIF orientation of a JPEG, or 1 if it has none.
+// metadataFormats maps the names of the image package to those formats that can have an EXIF orientation.
+var metadataFormats = map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG, "tiff": imagemeta.TIFF, "webp": imagemeta.WebP}
+
+// readOrientation returns the EXIF orientation of a file that decodeImage accepts, or 1 if it has none.
 func readOrientation(file []byte) (orientation int) {
 	orientation = 1
+	_, name, _ := image.DecodeConfig(bytes.NewReader(file))
+	format, hasMetadata := metadataFormats[name]
+	if !hasMetadata {
+		return orientation
+	}
 	_, _ = imagemeta.Decode(imagemeta.Options{ // corrupt metadata leaves the picture as it is
-		R: bytes.NewReader(file), ImageFormat: imagemeta.JPEG, Sources: imagemeta.EXIF,
+		R: bytes.NewReader(file), ImageFormat: format, Sources: imagemeta.EXIF,
 		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Tag == "Orientation" },
 		HandleTag: func(tag imagemeta.TagInfo) error {
 			if value, isShort := tag.Value.(uint16); isShort && value >= 1 && value <= 8 {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -18,6 +19,13 @@ import (
 
 // PhotoContentTypePrefix and a reference form the content type of a photo's thumbnail.
 const PhotoContentTypePrefix = "image/jpeg; attachment="
+
+const (
+	// fallbackHolderCount exceeds 1, so that a picture can be fetched while a holder is out of coverage.
+	fallbackHolderCount = 4
+	// copyTimeout is how long a forwarded or resent photo waits for a picture that the handheld must fetch.
+	copyTimeout = 10 * time.Second
+)
 
 // ErrAttachmentUnavailable reports an attachment that has not reached the handheld yet.
 var ErrAttachmentUnavailable = errors.New("the picture has not reached this handheld yet")
@@ -73,6 +81,25 @@ func (r *Roster) listPictureRecipients(sender mesh.NodeID) []mesh.NodeID {
 	return r.GetAudience(sender)
 }
 
+// listPictureHolders returns the handhelds that keep a picture which sender gives to all hands.
+func (r *Roster) listPictureHolders(sender mesh.NodeID) []mesh.NodeID {
+	if holders := r.listPictureRecipients(sender); slices.ContainsFunc(holders, func(id mesh.NodeID) bool { return id != sender }) {
+		return holders
+	}
+	return r.listFallbackHolders(sender)
+}
+
+// listFallbackHolders returns the holders of a sender with neither another command post nor a team mate.
+func (r *Roster) listFallbackHolders(sender mesh.NodeID) (holders []mesh.NodeID) {
+	for _, contact := range r.Contacts {
+		if contact.ID != sender {
+			holders = append(holders, contact.ID)
+		}
+	}
+	slices.Sort(holders)
+	return holders[:min(len(holders), fallbackHolderCount)]
+}
+
 // applyAttachmentState keeps a message queued, for its sender's clients, until its attachments are stored too.
 func (a *AttachmentStore) applyAttachmentState(status message.Status) message.Status {
 	if a.member.Attachments.GetQueuedCount() == 0 || status.State != message.Stored && status.State != message.Delivered {
@@ -87,35 +114,102 @@ func (a *AttachmentStore) applyAttachmentState(status message.Status) message.St
 }
 
 // AttachPhoto sends picture to the recipients of request, whose body is its thumbnail, and returns the request that
-// names it. Of all hands, only the command posts get the picture without asking.
+// names it.
 func (a *AttachmentStore) AttachPhoto(ctx context.Context, request message.Request, picture []byte) (message.Request, error) {
-	addressing := attachment.Addressing{Priority: attachment.PriorityNormal, Recipients: request.Recipients}
-	if request.Channel == message.AllHands {
-		addressing.Recipients = a.handheld.GetRoster().listPictureRecipients(a.member.ID)
+	first, isRepeated, err := a.findFirstContent(ctx, request)
+	reference := GetPhotoAttachment(first)
+	if err == nil && !isRepeated {
+		reference, err = a.sendParts(ctx, request, picture)
 	}
-	if request.Urgent {
-		addressing.Priority = attachment.PriorityHigh
+	request.ContentType = PhotoContentTypePrefix + reference
+	return request, err
+}
+
+// CopyAttachments returns request, which names the attachments of another message, with copies for its own recipients.
+// The drones release an attachment once its first recipients have it, so the reference alone would not be stored.
+//
+// A photo whose picture cannot be fetched gives ErrAttachmentUnavailable. A survivor report waits for no picture,
+// and keeps the reference of one that this handheld cannot send.
+func (a *AttachmentStore) CopyAttachments(ctx context.Context, request message.Request) (message.Request, error) {
+	references, isPhoto := ListAttachments(request.Content), GetPhotoAttachment(request.Content) != ""
+	if len(references) == 0 {
+		return request, nil
 	}
-	sealed, err := a.member.Attachments.SealParts(cmp.Or(request.IdempotencyKey, rand.Text()), addressing, picture)
+	first, isRepeated, err := a.findFirstContent(ctx, request)
 	if err != nil {
 		return request, err
 	}
+	firstReferences, timeout := ListAttachments(first), time.Duration(0)
+	if isPhoto {
+		timeout = copyTimeout
+	}
+	for index, reference := range references {
+		original, copied := reference.String(), ""
+		var parts [][]byte
+		if !isRepeated {
+			parts, err = a.GetAttachmentParts(ctx, original, timeout)
+		} else if index < len(firstReferences) {
+			copied = firstReferences[index].String()
+		} else if isPhoto {
+			return RemovePicture(request), nil
+		}
+		if parts != nil {
+			copied, err = a.sendParts(ctx, request, parts...)
+		}
+		switch {
+		case err != nil && (isPhoto || ctx.Err() != nil):
+			return request, err
+		case isPhoto:
+			request.ContentType = PhotoContentTypePrefix + copied
+		case err == nil && copied != "":
+			request.Body = bytes.ReplaceAll(request.Body, []byte(original), []byte(copied))
+		}
+	}
+	return request, nil
+}
+
+// RemovePicture returns a photo as only its thumbnail.
+func RemovePicture(photo message.Request) message.Request {
+	photo.ContentType, _, _ = strings.Cut(photo.ContentType, ";")
+	return photo
+}
+
+// findFirstContent returns the content of the message that has the idempotency key of request. A repeated request
+// takes its references, because they depend on the recipients, who may have changed since.
+func (a *AttachmentStore) findFirstContent(ctx context.Context, request message.Request) (_ message.Content, isFound bool, _ error) {
 	first, err := readOnLoop(ctx, a.handheld, func() (message.Status, error) {
 		first, _ := a.member.Messages.GetByKey(request.IdempotencyKey)
 		return first, nil
 	})
-	// The reference depends on the recipients, who may have changed since. The thumbnail identifies a repeated photo.
-	request.ContentType = PhotoContentTypePrefix + cmp.Or(GetPhotoAttachment(first.Content), sealed.String())
-	if err != nil || first.ID != (message.ID{}) {
-		return request, err
+	return first.Content, first.ID != (message.ID{}), err
+}
+
+// sendParts sends a new attachment for request, and returns its reference. If all hands, or more than an attachment
+// can name, get the message, the sender's holders keep the attachment for those who fetch it.
+func (a *AttachmentStore) sendParts(ctx context.Context, request message.Request, parts ...[]byte) (string, error) {
+	addressing := attachment.Addressing{Priority: attachment.PriorityNormal, Recipients: request.Recipients}
+	if request.Channel == message.AllHands || len(request.Recipients) > attachment.MaxRecipientCount {
+		holders := a.handheld.GetRoster().listPictureHolders(a.member.ID)
+		others := slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool { return slices.Contains(holders, id) })
+		addressing.Recipients = slices.Concat(holders, others)
 	}
-	return request, a.handheld.runUntilDone(ctx, func(done func(error)) { done(a.member.Attachments.Send(sealed)) })
+	if request.Urgent {
+		addressing.Priority = attachment.PriorityHigh
+	}
+	sealed, err := a.member.Attachments.SealParts(cmp.Or(request.IdempotencyKey, rand.Text()), addressing, parts...)
+	if err != nil {
+		return "", err
+	}
+	return sealed.String(), a.handheld.runUntilDone(ctx, func(done func(error)) { done(a.member.Attachments.Send(sealed)) })
 }
 
 // StartFetch requests an attachment ahead of all others, for up to timeout. It must be called on the loop. It returns
 // at once, and Observer.OnAttachment reports the arrival.
 func (a *AttachmentStore) StartFetch(reference attachment.Reference, timeout time.Duration) {
-	a.member.Attachments.Fetch(reference, a.handheld.GetRoster().listPictureRecipients(reference.Sender), timeout)
+	roster := a.handheld.GetRoster()
+	// The holders change with the roster, so the former ones and the own team are asked after the drones.
+	others := slices.Concat(roster.GetAudience(a.member.ID), roster.listFallbackHolders(reference.Sender), roster.GetAudience(reference.Sender))
+	a.member.Attachments.Fetch(reference, roster.listPictureHolders(reference.Sender), timeout, others...)
 }
 
 // GetAttachmentParts returns the parts of an attachment. It fetches one that the handheld lacks, for up to timeout.

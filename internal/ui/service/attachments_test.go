@@ -1,0 +1,91 @@
+package service_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/protocol/attachment"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+func newPhotoRequest(to string) client.MessageRequest {
+	photo := append(slices.Clone(sampledata.PersonImage), make([]byte, message.MaxBodyBytes)...)
+	return client.MessageRequest{To: []string{to}, Content: client.Content{ContentType: "image/jpeg", Bytes: photo}}
+}
+
+func sendUntilState(t *testing.T, sender *client.Handheld, request client.MessageRequest, expected client.MessageState) client.Message {
+	sent, err := sender.SendMessage(t.Context(), request)
+	require.NoError(t, err)
+	sent, err = sender.AwaitMessage(inprocess.NewContext(t), sent.ID, expected)
+	require.NoError(t, err)
+	return sent
+}
+
+// waitForPicture waits until the handheld has the picture without being asked for it.
+func waitForPicture(t *testing.T, swarm *inprocess.Swarm, callsign, reference string) {
+	require.Eventually(t, func() bool {
+		_, err := swarm.GetHandheld(callsign).Attachments.GetAttachment(t.Context(), reference, 0, 0)
+		return err == nil
+	}, inprocess.Timeout, 10*time.Millisecond)
+}
+
+func TestPhotoOfTheOnlyPostToAllHandsOutlivesIt(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	sent := sendUntilState(t, swarm.Connect(inprocess.CommandPost), newPhotoRequest("all"), client.MessageStored)
+	swarm.SetCoverage(inprocess.CommandPost, false)
+	for _, viewer := range []string{inprocess.Alpha1, inprocess.Alpha2, inprocess.Bravo1} {
+		_, err := swarm.Connect(viewer).GetAttachment(inprocess.NewContext(t), sent.Attachment, 0)
+		require.NoError(t, err)
+	}
+}
+
+func TestForwardedPhotoNeedsNeitherOfItsSenders(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	original := sendUntilState(t, swarm.Connect(inprocess.Alpha1), newPhotoRequest(inprocess.Alpha2), client.MessageDelivered)
+	expected, err := swarm.Connect(inprocess.Alpha2).GetAttachment(t.Context(), original.Attachment, 0)
+	require.NoError(t, err)
+	swarm.SetCoverage(inprocess.Alpha1, false)
+	swarm.SetCoverage(inprocess.Bravo1, false)
+	request := client.MessageRequest{To: []string{inprocess.Bravo1}, Content: original.Content, IdempotencyKey: "forward"}
+	forwarded := sendUntilState(t, swarm.Connect(inprocess.Alpha2), request, client.MessageStored)
+	require.Equal(t, forwarded.ID, sendUntilState(t, swarm.Connect(inprocess.Alpha2), request, client.MessageStored).ID)
+	swarm.SetCoverage(inprocess.Alpha2, false)
+	swarm.SetCoverage(inprocess.Bravo1, true)
+	waitForPicture(t, swarm, inprocess.Bravo1, forwarded.Attachment)
+	actual, err := swarm.Connect(inprocess.Bravo1).GetAttachment(t.Context(), forwarded.Attachment, 0)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestPhotoWithoutItsPictureIsNotForwarded(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	content := message.Content{ContentType: service.PhotoContentTypePrefix + attachment.Reference{Sender: mesh.HandheldID(1)}.String(), Body: []byte("thumbnail")}
+	_, err := swarm.GetHandheld(inprocess.Alpha1).Attachments.CopyAttachments(t.Context(), message.Request{Content: content, Recipients: []mesh.NodeID{mesh.HandheldID(2)}})
+	require.ErrorIs(t, err, service.ErrAttachmentUnavailable)
+}
+
+func TestPictureForMoreRecipientsThanAnAttachmentHasReachesTheCommandPost(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	for index := range attachment.MaxRecipientCount + 1 {
+		id := mesh.HandheldID(4 + index)
+		swarm.Enroll(identity.Device{ID: id, Callsign: id.String(), Team: "Large"})
+	}
+	require.Eventually(t, func() bool { return len(swarm.Service.GetRoster().Contacts) == 5+attachment.MaxRecipientCount }, inprocess.Timeout, 10*time.Millisecond)
+	request := newPhotoRequest("Large")
+	sent, err := swarm.Connect(inprocess.Alpha1).SendMessage(t.Context(), request)
+	require.NoError(t, err)
+	waitForPicture(t, swarm, inprocess.CommandPost, sent.Attachment)
+}
