@@ -74,7 +74,10 @@ type Note struct {
 	ReportMessageID   string `json:"report_message_id,omitempty"`
 	IsReported        bool   `json:"reported,omitempty"`
 	IsReportWithdrawn bool   `json:"withdrawn,omitempty"`
-	RetriedAs         string `json:"retried_as,omitempty"`
+	// ReportCopyID is the latest copy of a missed report, and IsReportMissed says that another is needed; see receiptTracker.
+	ReportCopyID   string `json:"report_copy_id,omitempty"`
+	IsReportMissed bool   `json:"missed,omitempty"`
+	RetriedAs      string `json:"retried_as,omitempty"`
 	// MigratedLabels stands in for the annotation of a job of format 1.
 	MigratedLabels *Labels `json:"labels,omitempty"`
 }

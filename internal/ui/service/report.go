@@ -14,6 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // reportRetryInterval is the delay before a blocked report is offered to the outbox again.
@@ -25,6 +26,7 @@ const reportKeyPrefix = "survivor-report/"
 // Reporter sends and withdraws the survivor reports of a handheld.
 type Reporter struct {
 	component
+	receiptTracker
 	// blocked holds the reports that the outbox or the disk has refused.
 	blocked          ordered.Map[job.ID, *preparedReport]
 	blockingError    error // the latest refusal
@@ -35,17 +37,16 @@ func (r *Reporter) observeReports() {
 	r.member.Messages.Observe(func(status message.Status) {
 		if id, isReport := strings.CutPrefix(status.IdempotencyKey, reportKeyPrefix); isReport {
 			r.handheld.Jobs.waiters.notifyWaiters(id)
+		} else if status.ContentType == client.ContentTypeSurvivor && isCopy(status.Request) {
+			r.handheld.Jobs.waiters.notifyAll()
+		}
+		if status.State.IsFinal() {
+			r.reviewReceipt(status.ID, &status)
 		}
 	})
 }
 
-// findReport returns the message that carries the report of a job.
-func (r *Reporter) findReport(id job.ID) (message.Status, bool) {
-	sent, isFound := r.member.Messages.GetByKey(reportKeyPrefix + id.String())
-	return sent, isFound && sent.State != message.Pending
-}
-
-// reportOutcome sends the survivor report of a final job if one is due, and then clears the job's flag.
+// reportOutcome sends the survivor report of a final job if one is due. The job's flag is cleared once a command post has it.
 func (r *Reporter) reportOutcome(status job.Status) {
 	if !r.handheld.Jobs.dueKeys[status.IdempotencyKey] {
 		return
@@ -53,30 +54,39 @@ func (r *Reporter) reportOutcome(status job.Status) {
 	cached := r.service.previews.inputs.Get(status.ID) // the cache may evict it before the disk has answered
 	var final Job
 	var sent message.Status
-	var isSent bool
-	var err error
+	var result executor.Result
+	var isReportable, isWithdrawn bool
+	var err, sentErr error
 	r.member.Store.Prefetch(func() {
 		final, err = r.handheld.Jobs.describeJob(status)
-		sent, isSent = r.findReport(status.ID)
+		if result, isReportable = r.getReportable(final); isReportable {
+			sent, sentErr = r.findReport(final)
+			isWithdrawn = r.isWithdrawn(final)
+		}
 	}, func() {
 		switch {
-		case err != nil:
+		case err != nil || errors.Is(sentErr, store.ErrUnreadable):
 			r.service.config.Loop.After(reportRetryInterval, func() { r.reportOutcome(status) })
-		case isSent: // before a restart
+		case !isReportable || isWithdrawn:
+			r.handheld.Jobs.setDueFlag(status.IdempotencyKey, false)
+		case final.IsReportMissed && len(r.handheld.GetRoster().commandPosts) == 0:
+			r.awaitPost(status)
+		case final.IsReportMissed:
+			r.buildReport(final, result, cached)
+		case sentErr == nil: // before a restart
 			r.notifyReportObserver(SentReport{Status: sent, Job: status.ID})
 			r.recordReport(status, sent)
+		case r.isMissed(final, sent, sentErr):
+			r.recordMiss(final)
+		case final.IsReported:
+			r.handheld.Jobs.setDueFlag(status.IdempotencyKey, false)
 		default:
-			r.buildReport(final, cached)
+			r.buildReport(final, result, cached)
 		}
 	})
 }
 
-func (r *Reporter) buildReport(final Job, cached *cachedInput) {
-	result, isReportable := r.getReportable(final)
-	if !isReportable || final.IsReported || final.IsReportWithdrawn {
-		r.handheld.Jobs.setDueFlag(final.IdempotencyKey, false)
-		return
-	}
+func (r *Reporter) buildReport(final Job, result executor.Result, cached *cachedInput) {
 	builder := reportBuilder{
 		Imaging: r.service.config.Imaging, final: final, result: result, previews: r.handheld.Jobs.selectPreviews(final.Status, listFrames(result)...),
 		sealer: r.member.Attachments.Sealer, recipients: r.handheld.GetRoster().listPictureRecipients(r.member.ID),
@@ -86,7 +96,10 @@ func (r *Reporter) buildReport(final Job, cached *cachedInput) {
 	}
 	var report *preparedReport
 	r.service.previews.offloadWork(func(ctx context.Context) { report = builder.prepareReport(ctx) }, func() {
-		r.member.Store.Prefetch(func() { r.findReport(final.ID) }, func() { r.sendReport(report) })
+		if final.IsReportMissed {
+			report.summary.RepeatOf = final.ReportMessageID
+		}
+		r.prefetchAndSend(report)
 		r.service.previews.requestPreview(final.ID)
 	})
 }
@@ -139,18 +152,44 @@ func (r *Reporter) sendPictures(report *preparedReport) error {
 	return nil
 }
 
-// sendReport makes the idempotent request for the current audience, and blocks the report if that fails.
-// A crash before the flag is cleared repeats the request, which the outbox recognizes by its key.
+// buildRequest addresses report to the current audience or, if it is a copy, to the current command posts. A copy has
+// the idempotency key that ResendMessage would give it.
+func (r *Reporter) buildRequest(report *preparedReport) message.Request {
+	request := r.newReportRequest(reportKeyPrefix+report.final.ID.String(), nil)
+	if first, err := message.ParseID(report.summary.RepeatOf); err == nil {
+		request.Recipients, request.Address, request.IdempotencyKey = slices.Clone(r.handheld.GetRoster().commandPosts), first.String(), ""
+		if len(request.Recipients) > 0 {
+			request.IdempotencyKey = getResendKey(first, slices.Max(request.Recipients))
+		}
+	}
+	return request
+}
+
+func (r *Reporter) prefetchAndSend(report *preparedReport) {
+	r.member.Store.Prefetch(func() { r.member.Messages.GetByKey(r.buildRequest(report).IdempotencyKey) }, func() { r.sendReport(report) })
+}
+
+// sendReport makes the idempotent request, and blocks the report if that fails.
+// A crash before the note is written repeats the request, which the outbox recognizes by its key.
 func (r *Reporter) sendReport(report *preparedReport) {
-	id := report.final.ID
+	id, request := report.final.ID, r.buildRequest(report)
 	if !r.handheld.Jobs.dueKeys[report.final.IdempotencyKey] { // it was withdrawn
 		r.unblockReport(id)
 		return
 	}
-	var status message.Status
-	err := r.sendPictures(report)
-	if err == nil {
-		status, err = r.handheld.Outbox.StartMessage(r.newReportRequest(reportKeyPrefix+id.String(), encodeRecord(report.summary)))
+	if isCopy(request) && len(request.Recipients) == 0 {
+		r.unblockReport(id)
+		r.awaitPost(report.final)
+		return
+	}
+	status, isSent := r.member.Messages.GetByKey(request.IdempotencyKey)
+	var err error
+	if !isSent {
+		err = r.sendPictures(report)
+	}
+	if !isSent && err == nil {
+		request.Body = encodeRecord(report.summary)
+		status, err = r.handheld.Outbox.StartMessage(request)
 	}
 	if err == nil {
 		r.notifyReportObserver(SentReport{status, id, report.pictureBytes})
@@ -173,29 +212,38 @@ type SentReport struct {
 }
 
 func (r *Reporter) notifyReportObserver(sent SentReport) {
-	if observe := r.service.config.Observer.OnReport; observe != nil {
+	if observe := r.service.config.Observer.OnReport; observe != nil && !isCopy(sent.Request) {
 		observe(r.member.ID, sent)
 	}
 }
 
-// recordReport notes that the report of final is in the outbox. A camera does so only once the report is stored.
+// recordReport notes that sent carries the report of final. A camera counts it as reported only once it is stored.
 func (r *Reporter) recordReport(final job.Status, sent message.Status) {
-	if r.member.ID.IsCamera() {
-		r.handheld.Outbox.awaitStored(sent, func() { r.writeReportNote(final, sent) })
-	} else {
-		r.writeReportNote(final, sent)
+	isCamera := r.member.ID.IsCamera()
+	if sent.ID == (message.ID{}) { // the key belongs to a message that the disk has lost
+		r.handheld.Jobs.updateNote(final.ID, func(note *Note) { note.IsReported, note.IsReportMissed = true, false }, func() {
+			r.handheld.Jobs.setDueFlag(final.IdempotencyKey, false)
+			r.handheld.Jobs.waiters.notifyWaiters(final.ID.String())
+		})
+		return
 	}
-}
-
-func (r *Reporter) writeReportNote(final job.Status, sent message.Status) {
 	r.handheld.Jobs.updateNote(final.ID, func(note *Note) {
-		note.IsReported = true
-		if sent.ID != (message.ID{}) {
-			note.ReportMessageID = sent.ID.String()
+		note.IsReported, note.IsReportMissed = note.IsReported || !isCamera, false
+		note.ReportMessageID = getFirstID(sent).String()
+		if isCopy(sent.Request) {
+			note.ReportCopyID = sent.ID.String()
 		}
 	}, func() {
-		r.handheld.Jobs.setDueFlag(final.IdempotencyKey, false)
+		r.trackReceipt(sent.ID, final.ID)
 		r.handheld.Jobs.waiters.notifyWaiters(final.ID.String())
+		if isCamera {
+			r.handheld.Outbox.awaitStored(sent, func() {
+				r.handheld.Jobs.updateNote(final.ID, func(note *Note) { note.IsReported = true }, func() {
+					r.reviewReceipt(sent.ID, nil)
+					r.handheld.Jobs.waiters.notifyWaiters(final.ID.String())
+				})
+			})
+		}
 	})
 }
 
@@ -221,6 +269,8 @@ func (r *Reporter) updateReportFault() {
 	var detail string
 	if count := r.blocked.Len(); count > 0 {
 		detail = fmt.Sprintf("survivor reports cannot be sent, and %d wait: %v", count, r.blockingError)
+	} else if count := r.missed.Len(); count > 0 {
+		detail = fmt.Sprintf("no command post is enrolled, and %d survivor reports wait for one", count)
 	}
 	r.member.Environment.SetFault("report", detail)
 	r.handheld.Jobs.waiters.notifyAll()
@@ -235,7 +285,7 @@ func (r *Reporter) scheduleReportRetry(delay time.Duration) {
 	r.service.config.Loop.After(delay, func() {
 		r.isRetryScheduled = false
 		for _, oldest := range r.blocked.All() {
-			r.member.Store.Prefetch(func() { r.findReport(oldest.final.ID) }, func() { r.sendReport(oldest) })
+			r.prefetchAndSend(oldest)
 			return
 		}
 	})

@@ -20,21 +20,37 @@ func (r *Reporter) getReportStatus(current Job) *client.ReportStatus {
 			return nil
 		}
 	}
-	switch sent, isSent := r.findReport(current.ID); {
-	case current.IsReportWithdrawn:
+	roster, isDue := r.handheld.GetRoster(), r.handheld.Jobs.dueKeys[current.IdempotencyKey]
+	sent, err := r.findReport(current)
+	isMissed := r.isMissed(current, sent, err)
+	if r.isWithdrawn(current) {
 		return &client.ReportStatus{State: client.ReportWithdrawn, Explanation: "The report was withdrawn."}
-	case isSent && (current.IsReported || r.member.ID.IsCamera()):
+	}
+	if isMissed && !isDue {
+		r.service.config.Loop.Post(func() { r.resumeReport(current.Status) })
+	}
+	switch {
+	case isMissed && len(roster.commandPosts) == 0:
+		return &client.ReportStatus{State: client.ReportBlocked, Explanation: "No command post has the report, and none is enrolled. The handheld sends it to the next one."}
+	case isMissed && r.blocked.Len() == 0:
+		return &client.ReportStatus{State: client.ReportPreparing, Explanation: "The handheld is preparing the report for the new command post."}
+	case isMissed:
+		return r.describeBlockedReport()
+	case err == nil && (current.IsReported || !isDue || r.member.ID.IsCamera()):
 		return r.describeSentReport(sent)
-	case current.IsReported: // the outbox forgets only finished messages
-		if _, err := r.member.Messages.ReadStatus(current.ReportMessageID); !errors.Is(err, store.ErrNotFound) {
-			return &client.ReportStatus{State: client.ReportQueued, Explanation: "The handheld's disk cannot say where the report is."}
-		}
-		return &client.ReportStatus{State: client.ReportDelivered, Explanation: "The report was delivered.", CommandPostHasSummary: true}
+	case current.IsReported && errors.Is(err, store.ErrNotFound): // the outbox forgets only finished messages
+		return &client.ReportStatus{State: client.ReportDelivered, Explanation: "The report was delivered.", CommandPostHasSummary: roster.hasHadPost()}
+	case current.IsReported:
+		return &client.ReportStatus{State: client.ReportQueued, Explanation: "The handheld's disk cannot say where the report is."}
 	case r.blocked.Len() > 0:
-		explanation := fmt.Sprintf("The report has NOT been sent: %v. The handheld keeps trying.", r.blockingError)
-		return &client.ReportStatus{State: client.ReportBlocked, Explanation: explanation}
+		return r.describeBlockedReport()
 	}
 	return &client.ReportStatus{State: client.ReportPreparing, Explanation: "The handheld is preparing the report."}
+}
+
+func (r *Reporter) describeBlockedReport() *client.ReportStatus {
+	explanation := fmt.Sprintf("The report has NOT been sent: %v. The handheld keeps trying.", r.blockingError)
+	return &client.ReportStatus{State: client.ReportBlocked, Explanation: explanation}
 }
 
 func (r *Reporter) describeSentReport(summary message.Status) *client.ReportStatus {
@@ -42,7 +58,7 @@ func (r *Reporter) describeSentReport(summary message.Status) *client.ReportStat
 	isCommandPost := func(id mesh.NodeID) bool { return slices.Contains(roster.commandPosts, id) }
 	whole := r.handheld.Attachments.applyAttachmentState(summary)
 	status := &client.ReportStatus{CommandPostHasSummary: summary.State != message.Rejected &&
-		slices.ContainsFunc(summary.Recipients, isCommandPost) && !slices.ContainsFunc(summary.Undelivered, isCommandPost)}
+		slices.ContainsFunc(roster.listReachedPosts(summary), isCommandPost) && !slices.ContainsFunc(summary.Undelivered, isCommandPost)}
 	switch {
 	case whole.State == message.Rejected:
 		status.State, status.Explanation = client.ReportBlocked, "The report has NOT been sent."
@@ -52,8 +68,10 @@ func (r *Reporter) describeSentReport(summary message.Status) *client.ReportStat
 		status.State, status.Explanation = client.ReportQueued, "The report waits on this handheld. The command post does not have it yet."
 	case status.CommandPostHasSummary:
 		status.State, status.Explanation = client.ReportDelivered, "The command post has the report."
+	case len(roster.listReachedPosts(summary)) > 0 && !slices.ContainsFunc(summary.Recipients, isCommandPost):
+		status.State, status.Explanation = client.ReportDelivered, "A command post had the report before it was revoked. The next one asks for it."
 	case whole.State == message.Delivered:
-		status.State, status.Explanation = client.ReportDelivered, "The team has the report. It was sent to no command post that is still enrolled."
+		status.State, status.Explanation = client.ReportDelivered, "The team has the report. The mission has no command post."
 	default:
 		status.State, status.Explanation = client.ReportStored, "The report is stored on two drones. The command post has not confirmed it yet."
 	}
