@@ -3,9 +3,13 @@ package api
 import (
 	"context"
 	"crypto/subtle"
+	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"time"
 
+	"github.com/vuhara/swarmnet/internal/protocol/presence"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -19,8 +23,17 @@ const (
 	accessPublic               // none
 )
 
-// phoneKey is the context key of the service.User of a request that has a phone's token.
+// maxPhoneReservationCount bounds the requests of one phone whose connections a full listener keeps. All phones of a
+// handheld thus leave half of the connections to the owner. Further requests are served while there is room.
+const maxPhoneReservationCount = httpserver.MaxConnectionCount / 2 / presence.MaxPhoneCount
+
+// phoneKey is the context key of the phoneSession of a request that has a phone's token.
 type phoneKey struct{}
+
+type phoneSession struct {
+	user     service.User
+	validity context.Context // ends when the token is revoked or replaced
+}
 
 // requireAccess serves handler to the clients whose token grants required.
 func (s *Server) requireAccess(required access, handler http.Handler) http.Handler {
@@ -33,24 +46,60 @@ func (s *Server) requireAccess(required access, handler http.Handler) http.Handl
 		if !strings.EqualFold(scheme, "Bearer") {
 			token = ""
 		}
-		if subtle.ConstantTimeCompare([]byte(token), []byte(s.config.Token)) != 1 {
-			user, session, isPhone := s.config.Service.FindPhone(token)
-			if !isPhone {
-				writeUnauthorized(writer)
-				return
-			}
-			if required == accessOwner {
-				httpserver.WriteProblem(writer, http.StatusForbidden, "forbidden", "this operation needs the handheld's own token, not a phone's")
-				return
-			}
-			ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), phoneKey{}, user))
-			defer cancel(nil)
-			defer context.AfterFunc(session, func() { cancel(errTokenRevoked) })()
-			request = request.WithContext(ctx)
+		if subtle.ConstantTimeCompare([]byte(token), []byte(s.config.Token)) == 1 {
+			defer httpserver.ReserveConnection(request)()
+			handler.ServeHTTP(writer, request)
+			return
 		}
-		defer httpserver.ReserveConnection(request)()
-		handler.ServeHTTP(writer, request)
+		switch user, session, isPhone := s.config.Service.FindPhone(token); {
+		case !isPhone:
+			writeUnauthorized(writer)
+		case required == accessOwner:
+			httpserver.WriteProblem(writer, http.StatusForbidden, "forbidden", "this operation needs the handheld's own token, not a phone's")
+		default:
+			s.servePhone(phoneSession{user, session}, handler, writer, request)
+		}
 	})
+}
+
+// servePhone ends the request when the phone's token is revoked or replaced.
+func (s *Server) servePhone(phone phoneSession, handler http.Handler, writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithCancel(context.WithValue(request.Context(), phoneKey{}, phone))
+	defer cancel()
+	defer context.AfterFunc(phone.validity, cancel)()
+	request = request.WithContext(ctx)
+	request.Body = revocableBody{request.Body, phone.validity, http.NewResponseController(writer)}
+	counter, _ := s.reservationCounts.LoadOrStore(phone.user, &atomic.Int32{})
+	if counter.(*atomic.Int32).Add(1) <= maxPhoneReservationCount {
+		defer counter.(*atomic.Int32).Add(-1)
+		defer httpserver.ReserveConnection(request)()
+	} else {
+		counter.(*atomic.Int32).Add(-1)
+	}
+	handler.ServeHTTP(writer, request)
+}
+
+// revocableBody fails once validity has ended, also in a read that is blocked or has just returned the last byte.
+type revocableBody struct {
+	io.ReadCloser
+	validity   context.Context
+	controller *http.ResponseController
+}
+
+func (b revocableBody) Read(buffer []byte) (int, error) {
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(b.validity, func() {
+		_ = b.controller.SetReadDeadline(time.Now()) // after a failure, the read ends at its own deadline
+		close(interrupted)
+	})
+	count, err := b.ReadCloser.Read(buffer)
+	if !stop() {
+		<-interrupted // the controller is invalid once the handler has returned
+	}
+	if b.validity.Err() != nil {
+		return 0, errTokenRevoked
+	}
+	return count, err
 }
 
 func writeUnauthorized(writer http.ResponseWriter) {
@@ -61,6 +110,12 @@ func writeUnauthorized(writer http.ResponseWriter) {
 
 // getPhone returns the user of a request that has a phone's token.
 func getPhone(request *http.Request) (service.User, bool) {
-	user, isPhone := request.Context().Value(phoneKey{}).(service.User)
-	return user, isPhone
+	phone, isPhone := request.Context().Value(phoneKey{}).(phoneSession)
+	return phone.user, isPhone
+}
+
+// isTokenRevoked reports whether the token of a phone has become invalid during its request.
+func isTokenRevoked(request *http.Request) bool {
+	phone, isPhone := request.Context().Value(phoneKey{}).(phoneSession)
+	return isPhone && phone.validity.Err() != nil
 }

@@ -41,3 +41,16 @@ func ServeAsRemote(t *testing.T, handhelds *service.Service, remoteAddress strin
 	t.Cleanup(func() { require.NoError(t, <-served) })
 	return server.listener.Addr().String()
 }
+
+// ServeWithConnectionLimit serves the API with at most limit connections, and returns its address.
+func ServeWithConnectionLimit(t *testing.T, handhelds *service.Service, token string, limit int) string {
+	server, err := Listen(Config{Service: handhelds, Token: token, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	require.NoError(t, server.listener.Close())
+	listener, err := httpserver.Listen("", limit)
+	require.NoError(t, err)
+	served := make(chan error)
+	go func() { served <- httpserver.Serve(t.Context(), listener, nil, server.mux, server.config.Logger) }()
+	t.Cleanup(func() { require.NoError(t, <-served) })
+	return listener.Addr().String()
+}

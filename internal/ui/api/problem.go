@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"os/exec"
@@ -65,7 +64,8 @@ var problemKinds = []struct {
 }
 
 func (e *exchange) writeError(err error) {
-	if errors.Is(context.Cause(e.request.Context()), errTokenRevoked) {
+	if isTokenRevoked(e.request) {
+		e.writer.Header().Set("Connection", "close") // its read deadline may have expired
 		writeUnauthorized(e.writer)
 		return
 	}
@@ -76,6 +76,5 @@ func (e *exchange) writeError(err error) {
 			return
 		}
 	}
-	e.setRetryAfter(time.Second)
 	httpserver.WriteProblem(e.writer, http.StatusServiceUnavailable, "unavailable", "the handheld is stopping: "+err.Error())
 }

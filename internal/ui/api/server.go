@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -56,6 +57,8 @@ type Server struct {
 	authority  *pki.Authority // nil on loopback
 	durations  *prometheus.HistogramVec
 	bodyBudget bodyBudget
+	// reservationCounts maps the service.User of a phone to an *atomic.Int32; see maxPhoneReservationCount.
+	reservationCounts sync.Map
 
 	incidentLogs map[*service.Handheld]*incident.Log
 	videos       map[*service.Handheld]*clips.Library

@@ -13,7 +13,12 @@ func WriteJSON(writer http.ResponseWriter, status int, value any) {
 }
 
 // WriteProblem writes an RFC 9457 problem details response. code is a stable machine-readable cause.
+// A temporary problem gets a Retry-After of 1 s, unless the caller has set that header.
 func WriteProblem(writer http.ResponseWriter, status int, code, detail string) {
+	isTemporary := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable || status == http.StatusInsufficientStorage
+	if isTemporary && writer.Header().Get("Retry-After") == "" {
+		writer.Header().Set("Retry-After", "1")
+	}
 	problem := client.Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: code, Detail: detail}
 	writeEncoded(writer, status, "application/problem+json", problem)
 }

@@ -96,11 +96,15 @@ func (r *Roster) resolveAddress(sender Contact, address string) (team string, co
 		return r.resolveTeam(sender, r.teams[identity.FoldCallsign(sender.Team)])
 	}
 	contact, isFound := r.FindContact(name)
+	members := r.teams[identity.FoldDeviceName(strings.TrimPrefix(name, client.AddressTeamPrefix))]
+	if meanings := r.listMeanings(sender, name); len(meanings) > 1 {
+		return "", nil, fmt.Errorf("%w %q: the name is ambiguous; expected one of %q", ErrUnknownRecipient, address, meanings)
+	}
 	if !isFound {
-		if members := r.teams[identity.FoldDeviceName(strings.TrimPrefix(name, client.AddressTeamPrefix))]; len(members) > 0 {
+		contact, err = r.findPhone(sender, address)
+		if len(members) > 0 && (err != nil || r.hasEnrolledMember(members)) {
 			return r.resolveTeam(sender, members)
 		}
-		contact, err = r.findPhone(address)
 		if err != nil {
 			return "", nil, err
 		}
@@ -126,29 +130,59 @@ func (r *Roster) resolveTeam(sender Contact, members []mesh.NodeID) (team string
 	return team, contacts, nil
 }
 
-// findPhone resolves PHONE@HANDHELD, or the callsign of a known phone. A handheld announces its phones
-// only to its team and the command post, so elsewhere any PHONE is accepted.
-func (r *Roster) findPhone(address string) (Contact, error) {
-	callsign, handheldName, isQualified := strings.Cut(canonicalizeName(address), phoneSeparator)
-	handheld, isHandheld := r.FindContact(handheldName)
-	var matches []Contact
-	var matchAddresses []string
-	for _, phone := range r.Phones {
-		if identity.FoldCallsign(phone.Phone) == identity.FoldCallsign(callsign) && (!isQualified || phone.ID == handheld.ID) {
-			matches, matchAddresses = append(matches, phone), append(matchAddresses, phone.Phone+phoneSeparator+phone.Handheld)
+func (r *Roster) hasEnrolledMember(members []mesh.NodeID) bool {
+	return slices.ContainsFunc(members, func(id mesh.NodeID) bool { return !r.byID[id].IsRevoked })
+}
+
+// listMeanings returns a distinct address for each handheld, team and known phone that has the normalized name. An ID
+// always means its handheld, and so does the callsign of a handheld that is named after its own team.
+func (r *Roster) listMeanings(sender Contact, name string) (addresses []string) {
+	handheld, isHandheld := r.FindContact(name)
+	if isHandheld {
+		addresses = append(addresses, handheld.ID.String())
+	}
+	if isHandheld && name == handheld.ID.String() {
+		return addresses
+	}
+	if members := r.teams[name]; r.hasEnrolledMember(members) && (!isHandheld || !slices.Contains(members, handheld.ID)) {
+		addresses = append(addresses, client.AddressTeamPrefix+r.byID[members[0]].Team)
+	}
+	for _, phone := range r.listAnnouncedPhones(name) {
+		addresses = append(addresses, phone.Phone+phoneSeparator+phone.Handheld)
+	}
+	// A handheld announces its phones only to its team and the command posts. A list from before a move is outdated.
+	for _, written := range r.correspondents.listPhones(name) {
+		phone := r.GetPhone(written.Handheld, written.Callsign)
+		isAnnounced := r.hasPhones(phone.ID) && (sender.ID == 0 || slices.Contains(r.GetAudience(phone.ID), sender.ID))
+		if address := phone.Phone + phoneSeparator + phone.Handheld; !phone.IsRevoked && !isAnnounced && phone.ID != sender.ID && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
 		}
 	}
-	for _, phone := range r.correspondents.listPhones(callsign) {
-		if other := r.GetPhone(phone.Handheld, phone.Callsign); !isQualified && !other.IsRevoked && !r.hasPhones(other.ID) {
-			matchAddresses = append(matchAddresses, other.Phone+phoneSeparator+other.Handheld)
+	return addresses
+}
+
+func (r *Roster) listAnnouncedPhones(callsign string) (phones []Contact) {
+	name := identity.FoldCallsign(callsign)
+	for _, phone := range r.Phones {
+		if identity.FoldCallsign(phone.Phone) == name {
+			phones = append(phones, phone)
+		}
+	}
+	return phones
+}
+
+// findPhone resolves PHONE@HANDHELD, or the callsign of an announced phone. Only the sender's own list of phones is
+// surely current, so any PHONE of another handheld is accepted. That handheld answers if it is not paired.
+func (r *Roster) findPhone(sender Contact, address string) (Contact, error) {
+	callsign, handheldName, isQualified := strings.Cut(canonicalizeName(address), phoneSeparator)
+	handheld, isHandheld := r.FindContact(handheldName)
+	for _, phone := range r.listAnnouncedPhones(callsign) {
+		if !isQualified || phone.ID == handheld.ID {
+			return phone, nil
 		}
 	}
 	switch {
-	case len(matches) == 1 && len(matchAddresses) == 1:
-		return matches[0], nil
-	case len(matchAddresses) > 1:
-		return Contact{}, fmt.Errorf("%w %q: several phones have that callsign; expected one of %q", ErrUnknownRecipient, address, matchAddresses)
-	case isHandheld && r.hasPhones(handheld.ID):
+	case isHandheld && handheld.ID == sender.ID:
 		return Contact{}, fmt.Errorf("%w %q: %s has no phone with that callsign", ErrUnknownRecipient, address, handheld.Callsign)
 	case isHandheld && callsign != "" && len(callsign) <= MaxPhoneCallsignBytes:
 		return r.GetPhone(handheld.ID, canonicalizeName(callsign)), nil

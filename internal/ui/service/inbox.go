@@ -22,14 +22,17 @@ type Inbox struct {
 	component
 	hasLog  bool // see RegisterLog
 	waiters waiterSet
+
+	pendingNoticeCount int // see notifyUnpaired
 }
 
 func newPageLimit(messageCount int) pageLimit { return pageLimit{messageCount, maxPageBytes} }
 
-// addMessage reports whether the page is full after content.
-func (l *pageLimit) addMessage(content message.Content) (isFull bool) {
+// addMessage reports whether content belongs on the page. The first that does not shows that another page follows.
+func (l *pageLimit) addMessage(content message.Content) (isAdded bool) {
+	isAdded = l.messageCount > 0 && l.sizeBytes > 0
 	l.messageCount, l.sizeBytes = l.messageCount-1, l.sizeBytes-len(content.Body)
-	return l.messageCount <= 0 || l.sizeBytes <= 0
+	return isAdded
 }
 
 // InboxPage is a consecutive part of an inbox.
@@ -102,12 +105,13 @@ func (i *Inbox) fillPage(page *InboxPage, reader string, entries iter.Seq2[messa
 		case err != nil:
 			return err
 		case reader == logReader || (User{i.handheld, reader}).canSeeDelivery(delivery):
-			page.Deliveries, page.HasMore = append(page.Deliveries, delivery), limit.addMessage(delivery.Content)
+			if !limit.addMessage(delivery.Content) {
+				page.HasMore = true
+				return nil
+			}
+			page.Deliveries = append(page.Deliveries, delivery)
 		}
 		page.NextCursor = delivery.Cursor
-		if page.HasMore {
-			break
-		}
 	}
 	return nil
 }
@@ -127,6 +131,10 @@ func (i *Inbox) acknowledgeCursor(ctx context.Context, reader string, cursor uin
 	return i.handheld.runUntilDone(ctx, func(done func(error)) {
 		hasGap := false
 		i.member.Store.Prefetch(func() { _, hasGap = i.member.Messages.ResolveCursor(reader, cursor) }, func() {
+			if reader == logReader && i.pendingNoticeCount > 0 {
+				done(errNoticePending)
+				return
+			}
 			if !hasGap {
 				i.member.Messages.Acknowledge(reader, cursor)
 			}
@@ -171,8 +179,11 @@ func (u User) GetInboxTailCursor(ctx context.Context, count int) (cursor uint64,
 func (u User) ListDeliveries(ctx context.Context, before uint64, limit int, matches func(message.Delivery) bool) (selected []message.Delivery, hasMore bool, err error) {
 	remaining := newPageLimit(limit)
 	err = u.visitBefore(ctx, before, func(delivery message.Delivery) bool {
-		if matches(delivery) {
-			selected, hasMore = append(selected, delivery), remaining.addMessage(delivery.Content)
+		if !matches(delivery) {
+			return true
+		}
+		if hasMore = !remaining.addMessage(delivery.Content); !hasMore {
+			selected = append(selected, delivery)
 		}
 		return !hasMore
 	})

@@ -174,6 +174,9 @@ func (o *Outbox) listSent(ctx context.Context, beforeID string, limit int, match
 		if err == nil && !matches(status) {
 			continue
 		}
+		if !remaining.addMessage(status.Content) {
+			return selected, true, nil
+		}
 		hasUnnamedRevoked := status.RecipientCount+len(status.Revoked) < len(status.Audience)
 		if id := status.ID.String(); err == nil && (!status.State.IsFinal() || hasUnnamedRevoked || len(ListAttachments(status.Content)) > 0) {
 			status, err = readOnLoop(ctx, o.handheld, func() (message.Status, error) { return o.readMessageStatus(id) })
@@ -182,9 +185,6 @@ func (o *Outbox) listSent(ctx context.Context, beforeID string, limit int, match
 			return nil, false, err
 		}
 		selected = append(selected, status)
-		if remaining.addMessage(status.Content) {
-			return selected, true, nil
-		}
 	}
 	return selected, false, nil
 }

@@ -49,10 +49,18 @@ type Phone struct {
 // phoneTable maps normalized callsigns to phones. It is immutable.
 type phoneTable map[string]*Phone
 
+// phoneChange is a pairing or a revocation. buildRecord checks it against the result of all earlier ones.
+type phoneChange struct {
+	buildRecord func() (*Phone, error)
+	done        func(error)
+}
+
 // PhoneRegistry holds the phones that are or were paired with a handheld.
 type PhoneRegistry struct {
 	component
 	phones, revokedPhones atomic.Pointer[phoneTable]
+	// changes holds the pairings and revocations in their order. The first is being written.
+	changes []phoneChange
 }
 
 // FindPhone returns the user that token belongs to, and a context that ends with the token's validity.
@@ -76,17 +84,20 @@ func (r *PhoneRegistry) ListPhones() []*Phone {
 
 // PairPhone returns a new token for callsign once the handheld's disk has it. An earlier token of
 // that callsign becomes invalid.
-func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string) (phone *Phone, token string, err error) {
-	if err := r.validateCallsign(callsign); err != nil {
+func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string) (*Phone, string, error) {
+	token := rand.Text()
+	digest := sha256.Sum256([]byte(token))
+	phone := &Phone{Callsign: canonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:]}
+	err := r.changePhone(ctx, func() (*Phone, error) {
+		if previous := r.findAddressee(callsign, 0); previous != nil {
+			phone.Callsign = previous.Callsign // its messages and jobs carry that spelling
+		}
+		return phone, r.validateCallsign(callsign)
+	})
+	if err != nil {
 		return nil, "", err
 	}
-	token = rand.Text()
-	digest := sha256.Sum256([]byte(token))
-	phone = &Phone{Callsign: canonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:]}
-	if previous := r.findAddressee(callsign, 0); previous != nil {
-		phone.Callsign = previous.Callsign // its messages and jobs carry that spelling
-	}
-	return phone, token, r.writePhone(ctx, identity.FoldCallsign(callsign), phone)
+	return phone, token, nil
 }
 
 func (r *PhoneRegistry) validateCallsign(callsign string) error {
@@ -129,11 +140,14 @@ func (r *Roster) findSimilarName(callsign string) string {
 
 // RevokePhone returns once the handheld's disk no longer has the token of callsign.
 func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error {
-	paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]
-	if paired == nil {
-		return fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
-	}
-	return r.writePhone(ctx, identity.FoldCallsign(callsign), &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt})
+	return r.changePhone(ctx, func() (*Phone, error) {
+		paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]
+		if paired == nil {
+			return nil, fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
+		}
+		_, lastCursor := r.member.Messages.GetInboxRange()
+		return &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt, LastCursor: lastCursor}, nil
+	})
 }
 
 // findAddressee returns the phone that had callsign when the delivery with cursor arrived, or has it now.
@@ -148,23 +162,38 @@ func (r *PhoneRegistry) findAddressee(callsign string, cursor uint64) *Phone {
 	return nil
 }
 
-func (r *PhoneRegistry) writePhone(ctx context.Context, name string, phone *Phone) error {
+func (r *PhoneRegistry) changePhone(ctx context.Context, buildRecord func() (*Phone, error)) error {
 	return r.handheld.runUntilDone(ctx, func(done func(error)) {
-		if phone.TokenDigest == nil {
-			_, phone.LastCursor = r.member.Messages.GetInboxRange()
+		r.changes = append(r.changes, phoneChange{buildRecord, done})
+		if len(r.changes) == 1 {
+			r.writeFirstChange()
 		}
-		operation := store.Operation{Key: phonePrefix + name, UseReserve: true}
-		operation.Value, _ = json.Marshal(phone) // strings and a present time always encode
-		r.member.Store.Write(func(err error) {
-			if err == nil {
-				r.setPhone(name, phone)
-				r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
-				r.service.refreshPhones()
-				r.handheld.Positions.publishPosition()
-			}
-			done(err)
-		}, operation)
 	})
+}
+
+func (r *PhoneRegistry) writeFirstChange() {
+	finish := func(err error) {
+		r.changes[0].done(err)
+		r.changes = r.changes[1:]
+		if len(r.changes) > 0 {
+			r.writeFirstChange()
+		}
+	}
+	phone, err := r.changes[0].buildRecord()
+	if err != nil {
+		finish(err)
+		return
+	}
+	name := identity.FoldCallsign(phone.Callsign)
+	r.member.Store.Write(func(err error) {
+		if err == nil {
+			r.setPhone(name, phone)
+			r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
+			r.service.refreshPhones()
+			r.handheld.Positions.publishPosition()
+		}
+		finish(err)
+	}, store.Operation{Key: phonePrefix + name, Value: encodeRecord(phone), UseReserve: true})
 }
 
 func (r *PhoneRegistry) setPhone(name string, phone *Phone) {
@@ -198,4 +227,5 @@ func (r *PhoneRegistry) recoverPhones() {
 		r.setPhone(name, phone)
 	}
 	r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
+	r.member.Messages.ObserveInbox(r.handheld.Inbox.notifyUnpaired)
 }

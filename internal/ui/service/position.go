@@ -101,6 +101,7 @@ func (t *PositionTracker) publishPosition() {
 		return
 	}
 	report := presence.Report{Callsign: t.deviceReport.DeviceCallsign, Phones: t.listOwnPhones()}
+	report.Phones = report.Phones[:min(len(report.Phones), presence.MaxPhoneCount)] // an earlier release could pair more
 	if position := t.getReportedPosition(""); position != nil {
 		report.Position, report.HasPosition = t.projectPosition(*position), true
 	}

@@ -17,16 +17,18 @@ func isInternal(content message.Content) bool {
 }
 
 // ListAddressees returns the persons of this handheld to whom delivery is addressed, as values of
-// User.Phone, or nil if it is for everybody. The owner stands in for a callsign that is not paired, because
-// the sender was told that the message is delivered. It may be called on the loop.
+// User.Phone, or nil if it is for everybody. A callsign that is not paired stays the addressee, unless
+// isShownToOwner holds. It may be called on the loop.
 func (i *Inbox) ListAddressees(delivery message.Delivery) (phones []string) {
 	for _, addressed := range delivery.RecipientPhones {
 		if addressed.Handheld != i.member.ID {
 			continue
 		}
-		phone := ""
+		phone := addressed.Callsign
 		if paired := i.handheld.Phones.findAddressee(addressed.Callsign, delivery.Cursor); paired != nil {
 			phone = paired.Callsign
+		} else if isShownToOwner(delivery.Content) {
+			phone = ""
 		}
 		phones = append(phones, phone)
 	}
@@ -73,6 +75,9 @@ func (i *Inbox) listReaders(delivery message.Delivery) (readers []string) {
 
 // RegisterLog makes the incident log a reader of every inbox entry.
 func (i *Inbox) RegisterLog(ctx context.Context) error {
+	if err := i.recoverNotices(ctx); err != nil {
+		return err
+	}
 	return i.service.config.Loop.Call(ctx, func() {
 		i.hasLog = true
 		i.member.Messages.SetReaders(i.listReaders)

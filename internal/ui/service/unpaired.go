@@ -1,0 +1,78 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// errNoticePending keeps the log's read cursor before a delivery whose notice a restart would have to send.
+var errNoticePending = errors.New("a notice about an unpaired phone is not yet on the handheld's disk")
+
+// isShownToOwner reports whether the owner stands in for an addressee that is not paired. Somebody must see a
+// mayday and the answer to one.
+func isShownToOwner(content message.Content) bool {
+	return content.ContentType == client.ContentTypeMayday || content.ContentType == client.ContentTypeResponse
+}
+
+// notifyUnpaired tells the author of delivery about the addressees that were not paired at its arrival. The author's
+// handheld cannot know that, and shows the message as delivered. It runs on the loop.
+func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
+	var callsigns []string
+	for _, addressed := range delivery.RecipientPhones {
+		if addressed.Handheld == i.member.ID && addressed.Callsign != "" && i.handheld.Phones.findAddressee(addressed.Callsign, delivery.Cursor) == nil {
+			callsigns = append(callsigns, addressed.Callsign)
+		}
+	}
+	sender := delivery.ID.Sender.ID
+	if len(callsigns) == 0 || isInternal(delivery.Content) || sender == i.member.ID && delivery.SenderPhone == "" {
+		return
+	}
+	effect := "It is shown to nobody else, and waits until that callsign is paired."
+	if isShownToOwner(delivery.Content) {
+		effect = "The handheld's owner has it instead."
+	}
+	text := fmt.Sprintf("%s is not paired with %s and has NOT received your message %s. %s",
+		strings.Join(callsigns, ", "), i.handheld.GetContact().Callsign, delivery.ID, effect)
+	i.pendingNoticeCount++
+	i.sendNotice(message.Request{
+		Content:    message.Content{Body: []byte(text), RecipientPhones: []message.Phone{{Handheld: sender, Callsign: delivery.SenderPhone}}},
+		Recipients: []mesh.NodeID{sender}, IdempotencyKey: AutomaticKeyPrefix + "unpaired/" + delivery.ID.String(),
+	})
+}
+
+// sendNotice tries until the disk has notice, or it is refused for good.
+func (i *Inbox) sendNotice(notice message.Request) {
+	i.handheld.Outbox.sendInOrder(notice, func(result SendResult) {
+		if errors.Is(result.Err, message.ErrOutboxFull) || errors.Is(result.Err, store.ErrUnreadable) {
+			i.service.config.Loop.After(rewriteInterval, func() { i.sendNotice(notice) })
+		} else {
+			i.pendingNoticeCount--
+		}
+	})
+}
+
+// recoverNotices repeats notifyUnpaired for the deliveries that the log has not acknowledged.
+func (i *Inbox) recoverNotices(ctx context.Context) error {
+	entries, err := callOnLoop(ctx, i.service, func() (iter.Seq2[message.Delivery, error], error) {
+		return i.member.Messages.SelectInbox(i.member.Messages.GetReadCursor(logReader)+1, false), nil
+	})
+	if err != nil {
+		return err
+	}
+	for delivery, err := range entries {
+		if err != nil {
+			i.service.config.Logger.Warn("an inbox entry was not checked for unpaired addressees", "cursor", delivery.Cursor, "error", err)
+		} else if len(delivery.RecipientPhones) > 0 {
+			i.service.config.Loop.Post(func() { i.notifyUnpaired(delivery) })
+		}
+	}
+	return nil
+}
