@@ -48,7 +48,7 @@ type Report struct {
 	Position    geo.Point
 	HasPosition bool
 	Callsign    string
-	Age         time.Duration // time since publication, without the transit time; set on read
+	Age         time.Duration // of Position; a read adds the time since publication, without the transit time
 	Phones      []Phone
 }
 
@@ -58,7 +58,7 @@ type Phone struct {
 	Position     geo.Point
 	HasPosition  bool
 	UncertaintyM int
-	Age          time.Duration // of Position, at the report's publication
+	Age          time.Duration // of Position, less Report.Age
 }
 
 // Config holds the dependencies of a Table.
@@ -160,7 +160,7 @@ func (t *Table) Tick() {
 		t.sendAt = mesh.Never
 		return
 	}
-	datagram := wire.Buffer{formatVersion}.Uint(t.own.sequence).Duration(age).Bool(report.HasPosition).
+	datagram := wire.Buffer{formatVersion}.Uint(t.own.sequence).Duration(age+report.Age).Bool(report.HasPosition).
 		Point(report.Position, positionUnit).Text(report.Callsign).Size(len(report.Phones))
 	for _, phone := range report.Phones {
 		datagram = datagram.Text(phone.Callsign).Bool(phone.HasPosition).Point(phone.Position, positionUnit).Size(phone.UncertaintyM).Duration(phone.Age)

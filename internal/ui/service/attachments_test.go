@@ -68,6 +68,25 @@ func TestForwardedPhotoNeedsNeitherOfItsSenders(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestResentPhotoOutlivesItsSender(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	sender := swarm.Connect(inprocess.Alpha1)
+	swarm.SetCoverage(inprocess.Bravo1, false)
+	original := sendUntilState(t, sender, newPhotoRequest(inprocess.Bravo1), client.MessageStored)
+	swarm.Revoke(inprocess.Bravo1)
+	swarm.Enroll(identity.Device{ID: mesh.HandheldID(4), Callsign: inprocess.Bravo1})
+	var resent client.Message
+	require.Eventually(t, func() bool {
+		var err error
+		resent, err = sender.ResendMessage(t.Context(), original.ID)
+		return err == nil
+	}, inprocess.Timeout, 50*time.Millisecond)
+	require.NotContains(t, []string{"", original.Attachment}, resent.Attachment, "the drones have released the attachment of the revoked recipient")
+	_, err := sender.AwaitMessage(inprocess.NewContext(t), resent.ID, client.MessageStored)
+	require.NoError(t, err)
+}
+
 func TestPhotoWithoutItsPictureIsNotForwarded(t *testing.T) {
 	t.Parallel()
 	swarm := inprocess.Start(t, inprocess.Options{})

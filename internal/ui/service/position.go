@@ -37,9 +37,9 @@ type devicePosition struct {
 // PositionTracker publishes the positions of a handheld and its phones, and lists those of others.
 type PositionTracker struct {
 	component
-	deviceReport    PositionReport            // see SetDeviceReport
-	deviceExpiry    time.Duration             // of deviceReport.Position
-	devicePositions map[string]devicePosition // by User.Phone
+	deviceReport             PositionReport            // see SetDeviceReport
+	deviceTime, deviceExpiry time.Duration             // of deviceReport.Position
+	devicePositions          map[string]devicePosition // by User.Phone
 }
 
 // hasDevicePosition reports whether the position of an attached TAK device is current.
@@ -104,6 +104,11 @@ func (t *PositionTracker) publishPosition() {
 	report.Phones = report.Phones[:min(len(report.Phones), presence.MaxPhoneCount)] // an earlier release could pair more
 	if position := t.getReportedPosition(""); position != nil {
 		report.Position, report.HasPosition = t.projectPosition(*position), true
+	} else if stale := t.deviceReport.Position; stale != nil { // a later mayday needs the last known position
+		report.Position, report.HasPosition, report.Age = t.projectPosition(*stale), true, t.handheld.getNow()-t.deviceTime
+		for index := range report.Phones {
+			report.Phones[index].Age -= report.Age
+		}
 	}
 	const maxPositionRecipients = 64 // the traffic of a team grows with the square of its size
 	audience := t.handheld.GetRoster().GetAudience(t.member.ID)
@@ -129,7 +134,8 @@ func (t *PositionTracker) listOwnPhones() (phones []presence.Phone) {
 // handheld's own fix, to which the zero report or the end of positionLifetime returns.
 func (t *PositionTracker) SetDeviceReport(report PositionReport, positionLifetime time.Duration) {
 	t.service.config.Loop.Post(func() {
-		t.deviceReport, t.deviceExpiry = report, t.handheld.getNow()+positionLifetime
+		now := t.handheld.getNow()
+		t.deviceReport, t.deviceTime, t.deviceExpiry = report, now, now+positionLifetime
 		t.publishPosition()
 	})
 }

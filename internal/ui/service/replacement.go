@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -59,6 +60,13 @@ func (u User) ResendMessage(ctx context.Context, id string) (message.Status, err
 	}
 	request := roster.NewCopyRequest(original, replacements)
 	request.IdempotencyKey = getResendKey(getFirstID(original), slices.Max(replacements))
+	request, err = u.Attachments.CopyAttachments(ctx, request)
+	if errors.Is(err, ErrAttachmentUnavailable) {
+		request, err = RemovePicture(request), nil
+	}
+	if err != nil {
+		return original, err
+	}
 	return u.Outbox.SendMessage(ctx, request)
 }
 
