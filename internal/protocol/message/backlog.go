@@ -125,6 +125,9 @@ func (d *deferredTask) finish(isDelivered bool) {
 
 // resumeBacklog loads the next page of the backlog of a stream that has nothing else to deliver.
 func (s *sender) resumeBacklog(key streamKey) {
+	if s.outbox.blockedLanes[key.lane] {
+		return
+	}
 	if queue := s.outbox.backlogs.Get(key); queue.isActive() && len(queue.page) == 0 && s.outbox.getStreamUsage(key).messageCount == 0 && !s.keyring.IsRevoked(key.recipient) {
 		s.schedulePage(queue)
 	}

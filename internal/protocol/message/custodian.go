@@ -98,6 +98,8 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 		c.handleProgress(origin, readReport(reader))
 	case kind == kindMarkQuery:
 		c.handleMarkQuery(origin, readSummaries(reader))
+	case kind == kindCopyQuery:
+		c.handleCopyQuery(origin, readSummaries(reader))
 	case kind == kindDirectoryQuery:
 		c.handleDirectoryQuery(origin, reader)
 	case !origin.IsDrone():

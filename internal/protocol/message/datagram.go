@@ -28,6 +28,7 @@ const (
 	kindRecall                         // custodian to ferry: a recipient whose copies are not needed
 	kindDirectoryQuery                 // sender to drone: ranges of handhelds
 	kindDirectoryReply                 // the reply: those that are reachable
+	kindCopyQuery                      // sender to every drone: summaries, which ask for the held messages between the predecessor and the ID
 )
 
 // verdict is what a reply says of a message.
@@ -39,7 +40,7 @@ const (
 	verdictRequested                          // the holder should transmit it
 	verdictBlocked                            // no holder has announced its predecessor
 	verdictBlockedAfterRestart                // the same, and the recipient may have lost that with its disk
-	verdictHeld                               // to a drone's mark query: this drone has it in custody, undelivered
+	verdictHeld                               // to a drone's mark query or a copy query: this drone has it in custody, undelivered
 )
 
 // maxSummaryCount summaries take about 4 KB, and go into one datagram.

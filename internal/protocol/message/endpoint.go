@@ -222,7 +222,9 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 			e.sender.handleRefusal(origin.ID, id, cause)
 		}
 	case kindReply:
-		e.receiver.handleMarks(origin.ID, e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader)))
+		replies := e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader))
+		e.receiver.handleMarks(origin.ID, replies)
+		e.sender.recordCopies(origin.ID, replies)
 	case kindDirectoryReply:
 		e.sender.handleDirectoryReply(origin.ID, readRanges(reader))
 	case kindAnnouncement:

@@ -79,8 +79,12 @@ func (c *Custodian) queryBlocked() {
 func (p *port) floodMarkQuery(queries []summary) {
 	for part := range slices.Chunk(queries, maxFloodedQueries) {
 		p.Counters["message_mark_queries"]++
-		p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kindMarkQuery), part))
+		p.floodSummaries(kindMarkQuery, part)
 	}
+}
+
+func (p *port) floodSummaries(kind byte, summaries []summary) (isSent bool) {
+	return p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kind), summaries))
 }
 
 // findPredecessor returns the predecessor of e for recipient, or the zero ID if that is known to be delivered.

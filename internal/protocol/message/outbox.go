@@ -50,6 +50,7 @@ type outbox struct {
 	audience        []mesh.NodeID // recipients of the latest all-hands message, shared with those that have the same
 	// ownerLanePhones had undelivered messages in the owner's lane at start, which their new ones must follow.
 	ownerLanePhones map[string]bool
+	blockedLanes    map[string]bool // transmit nothing during a copySearch
 }
 
 // messageTable holds messages by sequence number.

@@ -43,6 +43,8 @@ type progress struct {
 	// lane names the person in whose order the message is. Except in a repeat, it differs from SenderPhone
 	// only after an upgrade from a release in which the phones shared the owner's order.
 	lane string
+	// hasUnknownRecipients marks a message from a copySearch. The bitmaps of its drones do not match recipients.
+	hasUnknownRecipients bool
 }
 
 // repeatLanePrefix precedes the callsign in the lane of a person's repeats.
@@ -136,7 +138,11 @@ func (m *outgoing) encode() []byte {
 func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
 	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
-	return appendRanges(record, p.revoked).Text(p.lane)
+	record = appendRanges(record, p.revoked).Text(p.lane)
+	if p.hasUnknownRecipients {
+		record = record.Bool(true)
+	}
+	return record
 }
 
 // decodeSent returns the message of a record under sentPrefix, or nil if it is malformed.
@@ -182,6 +188,7 @@ func decodeProgress(record []byte) (_ progress, isValid bool) {
 	if reader.More() {
 		p.revoked, p.lane = readRanges(reader), reader.Text()
 	}
+	p.hasUnknownRecipients = reader.More() && reader.Bool()
 	return p, reader.Err() == nil
 }
 
@@ -199,6 +206,10 @@ func decodeLostMessage(record []byte) *outgoing {
 	if !isValid || saved.state == Queued {
 		return nil
 	}
+	return newLostMessage(saved)
+}
+
+func newLostMessage(saved progress) *outgoing {
 	return &outgoing{
 		Request: Request{Content: Content{SenderPhone: saved.lane}, Recipients: saved.recipients}, progress: saved, isContentLost: true, hasProgressRecord: true,
 		detail: "the handheld's disk lost the content; the drones have it",

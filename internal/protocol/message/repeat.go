@@ -30,7 +30,7 @@ func (b *outbox) listLagging(m *outgoing, recipients, deferred []mesh.NodeID) (l
 	for index := 0; m.BuildRepeatBody != nil && index < len(recipients); index++ {
 		used := b.getStreamUsage(streamKey{m.lane, recipients[index]})
 		lagBytes := used.sizeBytes + used.messageCount*summaryBytes
-		if containsID(deferred, recipients[index]) || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
+		if b.blockedLanes[m.lane] || containsID(deferred, recipients[index]) || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
 			lagging = append(lagging, recipients[index])
 		}
 	}

@@ -36,6 +36,7 @@ type sender struct {
 	directory   directoryQuery
 	tails       map[streamKey]*link
 	buildNotice NoticeBuilder
+	search      copySearch
 }
 
 func newSender(p *port, box *outbox) *sender {
@@ -43,6 +44,7 @@ func newSender(p *port, box *outbox) *sender {
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
+	s.startCopySearch()
 	for _, m := range box.open.All() {
 		s.startMessage(m)
 	}
@@ -68,6 +70,9 @@ func (s *sender) handleWritten(m *outgoing) {
 
 // startMessage appends a durable message to its recipients' streams and begins to transmit it.
 func (s *sender) startMessage(m *outgoing) {
+	if s.outbox.blockedLanes[m.lane] {
+		return // until finishCopySearch
+	}
 	m.isUrgent, m.queuedAt, m.isCustodyUnavailable = m.Urgent, s.Clock.Now(), len(m.recipients) == 0
 	m.progressTimer.Fire, m.submitTimer.Fire = func() { s.reportProgress(m) }, func() { s.handleSubmitTimer(m) }
 	for index := range m.recipients {
@@ -110,7 +115,7 @@ func (s *sender) floodMessage(m *outgoing) {
 
 // findOpen returns the transmitted, unfinished message id, or nil.
 func (s *sender) findOpen(id ID) *outgoing {
-	if m := s.outbox.open.Get(id.Sequence); m != nil && m.id == id && m.state != Pending {
+	if m := s.outbox.open.Get(id.Sequence); m != nil && m.id == id && m.state != Pending && !s.outbox.blockedLanes[m.lane] {
 		return m
 	}
 	return nil
@@ -126,7 +131,7 @@ func (s *sender) queryCustodian(first *task) {
 
 func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 	m := s.findOpen(progress.id)
-	if m == nil || !drone.IsDrone() {
+	if m == nil || !drone.IsDrone() || m.hasUnknownRecipients {
 		return
 	}
 	s.uplink.pacer.setInterval(s.Clock.Now(), progress.interval)

@@ -1,0 +1,162 @@
+package message
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// A damaged log may have lost both records of a Stored message. A successor that does not name it would move the recipient's
+// cursor past it. So the sender first asks every drone for its copies in the gaps of each stream, and takes them back
+// without content. Meanwhile it transmits nothing in those lanes, and a mayday gets a repeat.
+// See journal/bug-new-displaced-message.md.
+const (
+	// copySearchKey exists until the search has ended, because only the first start after the damage reports it.
+	copySearchKey = "m/l"
+	// Each round floods one datagram. Each query is sent copyQueryCount times, within maxCopySearchRounds.
+	copyQueryCount, maxCopySearchRounds = 3, 24
+	copyQueriesPerFlood                 = 256 // fit into 8 KiB
+	maxCopyReplyCount                   = 16 * maxSummaryCount
+)
+
+// copySearch is the state of that search. The zero value means that there is none.
+type copySearch struct {
+	streamLanes map[mark]string // by stream, with the sequence number 0
+	// queryBatches name the messages between the predecessor and the ID of each summary.
+	queryBatches [][]summary
+	roundCount   int
+	found        messageTable
+}
+
+// listGapQueries returns a query for each undelivered message that may follow an unknown one in its stream.
+func (s *sender) listGapQueries() (queries []summary) {
+	previous := map[mark]ID{}
+	addQuery := func(m *outgoing, recipient mesh.NodeID, unknownSequence uint64) {
+		stream := mark{ID{Sender: m.id.Sender}, recipient}
+		if previous[stream].Sequence < unknownSequence && !m.isRepeat() {
+			queries = append(queries, summary{recipient: recipient, id: m.id, predecessor: previous[stream]})
+			s.outbox.blockedLanes[m.lane], s.search.streamLanes[stream] = true, m.lane
+		}
+		previous[stream] = m.id
+	}
+	var openSequence, unknownSequence uint64
+	for sequence, m := range s.outbox.open.All() {
+		if sequence > openSequence+1 {
+			unknownSequence = sequence - 1
+		}
+		openSequence = sequence
+		for index, recipient := range m.recipients {
+			if !m.delivered.Has(index) {
+				addQuery(m, recipient, unknownSequence)
+			}
+		}
+	}
+	for _, queue := range s.outbox.backlogs.All() {
+		if !queue.isActive() {
+			continue
+		}
+		if first, _ := s.outbox.findMessage(queue.deliveredSequence + 1); queue.contains(first) { // nil after an error
+			addQuery(first, queue.recipient, queue.deliveredSequence)
+		}
+	}
+	return queries
+}
+
+// startCopySearch precedes the first startMessage of a run.
+func (s *sender) startCopySearch() {
+	isNeeded := s.outbox.store.HasLostWrites()
+	for range readResident(s.outbox.store, copySearchKey) {
+		isNeeded = true
+	}
+	if !isNeeded {
+		return
+	}
+	s.search.streamLanes, s.outbox.blockedLanes = map[mark]string{}, map[string]bool{}
+	s.search.queryBatches = slices.Collect(slices.Chunk(s.listGapQueries(), copyQueriesPerFlood))
+	hasQueries := len(s.search.queryBatches) > 0
+	s.outbox.store.Write(nil, store.Operation{Key: copySearchKey, Delete: !hasQueries, UseReserve: true, SyncNow: hasQueries})
+	if hasQueries {
+		s.timers.ScheduleAfter(&timer.Timer{Fire: s.runCopySearchRound}, 0)
+	}
+}
+
+func (s *sender) runCopySearchRound() {
+	delay := max(checkInterval, 2*s.getPath().timeout)
+	switch search := &s.search; {
+	case !s.hasCoverage():
+		delay = mesh.IdleTickInterval
+	case search.roundCount == min(copyQueryCount*len(search.queryBatches), maxCopySearchRounds):
+		s.finishCopySearch()
+		return
+	case s.floodSummaries(kindCopyQuery, search.queryBatches[search.roundCount%len(search.queryBatches)]):
+		search.roundCount++
+	}
+	s.timers.ScheduleAfter(&timer.Timer{Fire: s.runCopySearchRound}, delay)
+}
+
+// handleCopyQuery names the undelivered copies that queries select, to their sender only.
+func (c *Custodian) handleCopyQuery(origin mesh.NodeID, queries []summary) {
+	var replies []summary
+	for _, query := range queries {
+		target := c.dispatcher.destinations.Get(query.recipient)
+		if target == nil || query.id.Sender.ID != origin {
+			continue
+		}
+		start, end := target.findIndex(ID{query.id.Sender, query.predecessor.Sequence + 1}), target.findIndex(query.id)
+		for index := start; index < end && len(replies) < maxCopyReplyCount; index++ {
+			replies = append(replies, summary{recipient: query.recipient, id: target.tasks[index].id, verdict: verdictHeld})
+		}
+	}
+	c.sendSummaries(origin, kindReply, replies)
+}
+
+// recordCopies takes the replies of origin to a copy query.
+func (s *sender) recordCopies(origin mesh.NodeID, replies []summary) {
+	for _, reply := range replies {
+		lane, isQueried := s.search.streamLanes[mark{ID{Sender: reply.id.Sender}, reply.recipient}]
+		if !isQueried || reply.verdict != verdictHeld || !origin.IsDrone() || reply.id.Sequence > s.outbox.writtenSequence {
+			continue
+		}
+		if _, err := s.outbox.findMessage(reply.id.Sequence); !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
+			continue
+		}
+		m := s.search.found.Get(reply.id.Sequence)
+		if m == nil {
+			m = newLostMessage(progress{id: reply.id, state: Stored, drones: [2]mesh.NodeID{origin, origin}, lane: lane, hasUnknownRecipients: true})
+			s.search.found.Set(reply.id.Sequence, m)
+		}
+		if origin != m.drones[0] {
+			m.drones[1] = origin
+		}
+		if index, isKnown := slices.BinarySearch(m.Recipients, reply.recipient); !isKnown {
+			m.Recipients = slices.Insert(m.Recipients, index, reply.recipient)
+		}
+	}
+}
+
+func (s *sender) finishCopySearch() {
+	for _, m := range s.search.found.All() {
+		m.setRecipients(m.Recipients, nil)
+		s.outbox.registerMessage(m)
+		m.beginChange()
+		s.outbox.saveProgress(m)
+	}
+	blockedLanes := s.outbox.blockedLanes
+	s.search, s.outbox.blockedLanes = copySearch{}, nil
+	s.outbox.store.Write(nil, store.Operation{Key: copySearchKey, Delete: true})
+	if s.keyring.IsRevoked(s.Self.ID) {
+		return
+	}
+	for _, sequence := range slices.Sorted(maps.Keys(maps.Collect(s.outbox.open.All()))) {
+		if m := s.outbox.open.Get(sequence); blockedLanes[m.lane] && m.state != Pending {
+			s.startMessage(m)
+		}
+	}
+	for key := range s.outbox.backlogs.All() {
+		s.resumeBacklog(key)
+	}
+}

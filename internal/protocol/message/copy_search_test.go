@@ -1,0 +1,127 @@
+package message
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+)
+
+// restartWithoutRecords restarts handheld 0 with a damaged log that has lost both records of each of ids.
+func (s *swarm) restartWithoutRecords(ids ...ID) {
+	for _, id := range ids {
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, id.Sequence), Delete: true}, store.Operation{Key: formatKey(progressPrefix, id.Sequence), Delete: true})
+	}
+	s.Run(30 * time.Second)
+	node := restartNode(s.handhelds[0].Node, nil)
+	node.Store = truncatedStore{node.Store}
+	s.handhelds[0] = s.startHandheld(node)
+}
+
+// connectSenderFirst lets handheld 0 reach the other handhelds for 30 s before the drones' deliveries do.
+func (s *swarm) connectSenderFirst() {
+	s.ConnectAll()
+	s.Filter = func(d harness.Datagram) bool {
+		return !d.Origin.ID.IsDrone() || d.Destination.IsDrone() || d.Destination == mesh.HandheldID(0)
+	}
+	s.Run(30 * time.Second)
+	s.Filter = nil
+	s.waitUntilIdle()
+}
+
+func TestStoredMessageSurvivesTheLossOfBothOutboxRecords(t *testing.T) {
+	for lostMask := range uint64(16) {
+		for _, restartDelay := range []time.Duration{0, time.Second, 10 * time.Second} {
+			s := newSwarm(t, lostMask, 3, 2)
+			s.Isolate(mesh.HandheldID(1))
+			bodies, last := s.sendNumbered(0, 1, 5)
+			s.waitForState(last, Stored)
+			var lostIDs []ID
+			for index := range uint64(4) {
+				if lostMask>>index&1 == 1 {
+					lostIDs = append(lostIDs, ID{last.Sender, index + 1})
+				}
+			}
+			s.restartWithoutRecords(lostIDs...)
+			s.sendText(0, "after the restart", 1)
+			if restartDelay > 0 {
+				s.Run(restartDelay)
+				s.restartHandheld(0, nil)
+			}
+			s.connectSenderFirst()
+			require.Equal(t, append(bodies, "after the restart"), s.readBodies(1), "lostMask %b, restartDelay %v", lostMask, restartDelay)
+		}
+	}
+}
+
+// The first bit of the drones' report is that of handheld 1, whereas the first recipient of the recovered message is handheld 2.
+func TestReceiptOfAnotherRecipientDoesNotFinishARecoveredMessage(t *testing.T) {
+	s := newSwarm(t, 1, 3, 3)
+	s.Isolate(mesh.HandheldID(1))
+	s.Isolate(mesh.HandheldID(2))
+	lostID := s.sendText(0, "first", 1, 2)
+	s.waitForState(s.sendText(0, "second", 2), Stored)
+	s.restartWithoutRecords(lostID)
+	s.Run(10 * time.Second)
+	s.restartHandheld(0, nil)
+	s.ConnectAll()
+	s.Isolate(mesh.HandheldID(2))
+	s.Run(time.Minute)
+	require.Equal(t, []string{"first"}, s.readBodies(1))
+	s.connectSenderFirst()
+	require.Equal(t, []string{"first", "second"}, s.readBodies(2))
+}
+
+func TestBacklogDoesNotDisplaceAMessageWithoutRecords(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3, func(s *swarm) { s.tuning.MaxOutboxMessages = 20 })
+	s.Isolate(mesh.HandheldID(1))
+	var bodies []string
+	for number := range 30 {
+		bodies = append(bodies, fmt.Sprint(number))
+		s.sendText(0, bodies[number], 1, 2)
+		s.Run(300 * time.Millisecond)
+	}
+	s.Run(5 * time.Second)
+	var storedIDs []ID
+	for _, m := range s.handhelds[0].outbox.open.All() {
+		storedIDs = append(storedIDs, m.id)
+	}
+	require.Less(t, len(storedIDs), len(bodies))
+	s.restartWithoutRecords(storedIDs...)
+	s.connectSenderFirst()
+	require.Equal(t, bodies, s.readBodies(1))
+}
+
+func TestMaydayDoesNotWaitForTheCopySearch(t *testing.T) {
+	s := newSwarm(t, 1, 3, 3)
+	s.Isolate(mesh.HandheldID(1))
+	_, last := s.sendNumbered(0, 1, 2)
+	s.waitForState(last, Stored)
+	s.restartWithoutRecords(ID{last.Sender, 1})
+	request := buildRequest("mayday", 2)
+	request.Urgent, request.BuildRepeatBody = true, func(ID) []byte { return []byte("mayday") }
+	s.sendRequest(0, request)
+	s.Run(500 * time.Millisecond)
+	require.NotEmpty(t, s.handhelds[2].ReadInbox(0, 1))
+}
+
+func TestKnownIssueMessageWithoutRecordsIsDisplacedWhileItsDronesAreUnreachable(t *testing.T) {
+	knownissue.Expect(t, "a sender that has lost both records of a message cannot learn of it from unreachable drones")
+	s := newSwarm(t, 1, 4, 2)
+	s.Isolate(mesh.HandheldID(1))
+	bodies, last := s.sendNumbered(0, 1, 2)
+	s.waitForState(last, Stored)
+	s.restartWithoutRecords(ID{last.Sender, 1})
+	for _, index := range s.listHolders(ID{last.Sender, 1}) {
+		s.Isolate(mesh.DroneID(index))
+	}
+	s.Run(30 * time.Second)
+	s.connectSenderFirst()
+	require.Equal(t, bodies, s.readBodies(1))
+}
