@@ -15,3 +15,16 @@ its own reports and the responses to them. Setting `gap` and keeping the excepti
 
 **Test.** `api.TestFullInboxKeepsUnreadMarkersAndDrainsForAReaderThatAcknowledges`. Its first version waited for the fault `inbox`, and passed without
 the fix, because the fault also shows while the log lags. It now requires that the last marker is not delivered while the reader pauses.
+
+## An idle phone then stopped a post's reports
+
+The tester of the store and upgrades, a model, paired a phone with a post and did not use it. The console acknowledged everything, and still got only 30 of 60 reports at a limit of 30.
+The fix had made every phone a reader of every report.
+
+A finite inbox cannot both keep each report for an idle reader and take new ones. Admitting a report on any one reader's allowance only postpones the stop until the store is full.
+A full post now waits only for its owner and the incident log before it deletes a survivor report that names no person. A phone that had not acknowledged the report gets `gap`, and the incident stays in its list.
+Texts, markers, responses, and everything on a rescuer's handheld still wait for every person.
+
+**Cost.** That is an exception to the rule that every person must acknowledge an entry, and one record for each such phone.
+
+**Tests.** `api.TestIdlePhoneOfACommandPostBlocksNoReport` and `message.TestOptionalReaderIsToldOfADeletedEntryAfterARestart`.

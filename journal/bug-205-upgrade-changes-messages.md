@@ -12,3 +12,8 @@ The first test passed without the fix until it delayed "first"; the order had be
 
 **Cost.** If an old record counts one revoked recipient and two of its recipients are revoked by now, nothing says which one missed it. Both are named, because
 a replacement that gets a message twice is harmless beside one that never gets it. Speed is not measured.
+
+## A repeated photo
+
+The tester of the store and upgrades, a model, repeated a large photo that format 2 had queued, and got 422. That format stored a JPEG that fits the body, whereas the retry had become a thumbnail with an attachment.
+If the key's message is such a JPEG, the photo is now scaled in the old way before the comparison, so another photo still conflicts. `api.TestRepeatedPhotoMatchesARecordWithoutAttachment` shows it.

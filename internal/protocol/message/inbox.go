@@ -38,6 +38,7 @@ type inbox struct {
 	accepted map[mesh.Peer]uint64 // higher sequence numbers in writing and queued
 
 	retention
+	optionalReaders
 	recoveredCursor uint64 // lastCursor at the start of this run
 	lastCursor      uint64 // of the newest synced entry
 	nextCursor      uint64
@@ -63,6 +64,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	}
 	b.loadRetention()
 	b.loadAllowances()
+	b.loadOptionalReaders()
 	hasTotals, entryCount := b.retained != usage{}, 0
 	for record, err := range disk.Read(store.KeyRange{Prefix: deliveryPrefix, IsDescending: true}) {
 		if errors.Is(err, store.ErrUnreadable) {
@@ -222,6 +224,8 @@ func (b *inbox) selectEntries(start uint64, isDescending bool) iter.Seq2[Deliver
 // resolveCursor implements Endpoint.ResolveCursor.
 func (b *inbox) resolveCursor(reader string, after uint64) (cursor uint64, hasGap bool) {
 	switch {
+	case after < b.missedCursors[reader] && after < b.lastCursor:
+		return after, true
 	case after == 0 || after == b.lastCursor:
 		return after, false
 	case after > b.lastCursor:

@@ -147,12 +147,14 @@ func (b *inbox) evictAcknowledged(incoming usage) bool {
 			continue
 		}
 		b.retained, b.evictedCursor = b.retained.add(-1, -len(entry.Body)), max(b.evictedCursor, entry.Cursor)
+		b.recordMissed(entry)
 		deletions = append(deletions, store.Operation{Key: record.Key, Delete: true, Archive: true})
 	}
 	if len(deletions) > 0 {
 		// The deletions are a write of their own, because a full store never refuses that.
 		b.Counters["message_inbox_evictions"] += uint64(len(deletions))
-		b.store.Write(nil, encodeTotals(b.retained, b.lastCursor), store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true})
+		evicted := store.Operation{Key: evictedKey, Value: beginRecord().Uint(b.evictedCursor), UseReserve: true}
+		b.store.Write(nil, append(b.encodeMissedCursors(), encodeTotals(b.retained, b.lastCursor), evicted)...)
 		b.store.Write(nil, deletions...)
 	}
 	return b.hasSpace(incoming, unusedBytes, maxInboxToFreeRatio)

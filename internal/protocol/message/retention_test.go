@@ -214,3 +214,18 @@ func TestSentMessagesNeverFillTheStoreAndTheirKeysStayUsed(t *testing.T) {
 	_, err := s.handhelds[0].Send(request)
 	require.ErrorIs(t, err, ErrKeyConflict)
 }
+
+func TestOptionalReaderIsToldOfADeletedEntryAfterARestart(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2, func(s *swarm) { s.tuning.InboxRetentionMessages = 1 })
+	s.handhelds[1].SetOptionalReaders(func(Delivery) []string { return []string{"idle", "active"} })
+	s.waitForState(s.sendText(0, "first", 1), Delivered)
+	_, cursor := s.handhelds[1].GetInboxRange()
+	s.handhelds[1].Acknowledge("active", cursor)
+	s.handhelds[1].Acknowledge("", cursor)
+	s.waitForState(s.sendText(0, "second", 1), Delivered)
+	s.restartHandheld(1, nil)
+	for _, reader := range []string{"", "idle", "active"} {
+		_, hasGap := s.handhelds[1].ResolveCursor(reader, 0)
+		require.Equal(t, reader == "idle", hasGap, reader)
+	}
+}

@@ -47,6 +47,15 @@ func (e *exchange) attachPictures(request message.Request) (message.Request, err
 	if len(request.Body) <= limitBytes || !isPhoto(request.ContentType) {
 		return e.user.Attachments.CopyAttachments(e.request.Context(), request)
 	}
+	isInline, err := e.user.Attachments.RepeatsInlinePhoto(e.request.Context(), request)
+	if err != nil {
+		return request, err
+	}
+	if isInline {
+		request.ContentType = "image/jpeg"
+		request.Body, _, err = photo.Shrink(e.request.Context(), request.Body, limitBytes, limitBytes)
+		return request, err
+	}
 	picture, thumbnail, err := photo.Shrink(e.request.Context(), request.Body, attachment.MaxContentBytes, message.MaxAllHandsBodyBytes)
 	if err != nil {
 		return request, err

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -170,5 +171,21 @@ func TestResponseFollowsAnEarlierOneThatTimedOut(t *testing.T) {
 		m.deliverAll()
 		require.Empty(m.t, summarizeIncidents(post.listIncidents("status=open")))
 		require.Equal(m.t, http.StatusInsufficientStorage, code)
+	})
+}
+
+func TestReassignmentThatTimedOutIsNotSentAgain(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, id := m.nodes[0], m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseAssigned, "h2")
+		m.revoke(2)
+		m.deliverAll()
+		earlierCount := len(post.listSent())
+		post.applyChange(func() { post.isSyncStalled = true })
+		m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "h2", Team: "north"})
+		time.Sleep(10 * time.Second)
+		responses := slices.DeleteFunc(post.listSent()[earlierCount:], func(sent message.Status) bool { return sent.ContentType != client.ContentTypeResponse })
+		require.Equal(m.t, 1, len(responses))
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
 // followAssignees keeps the open assignments valid when the roster changes. The replacement of a revoked assignee
@@ -55,8 +56,8 @@ func (t *transaction) sendReassignment(record *Incident, address string) error {
 	response := client.Response{
 		Sequence: record.getLastSequence() + 1, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: address, Text: last.Text,
 	}
-	err := t.log.sendResponse(t.ctx, "", []*Incident{record}, response)
-	if err != nil {
+	err := t.log.sendResponse(t.ctx, fmt.Sprint("incident/reassignment/", last.MessageID, "/", response.Sequence), []*Incident{record}, response)
+	if err != nil && !errors.Is(err, message.ErrKeyConflict) { // an attempt that timed out has the key
 		return fmt.Errorf("assign the replacement of %s: %w", last.Assignee, err)
 	}
 	return nil

@@ -174,6 +174,13 @@ func RemovePicture(photo message.Request) message.Request {
 	return photo
 }
 
+// RepeatsInlinePhoto reports whether the idempotency key of request belongs to a JPEG without an attachment, which is
+// how store format 2 has a large photo.
+func (a *AttachmentStore) RepeatsInlinePhoto(ctx context.Context, request message.Request) (bool, error) {
+	first, _, err := a.findFirstContent(ctx, request)
+	return first.ContentType == "image/jpeg", err
+}
+
 // findFirstContent returns the content of the message that has the idempotency key of request. A repeated request
 // takes its references, because they depend on the recipients, who may have changed since.
 func (a *AttachmentStore) findFirstContent(ctx context.Context, request message.Request) (_ message.Content, isFound bool, _ error) {

@@ -96,7 +96,7 @@ func (o *Outbox) SendMessage(ctx context.Context, request message.Request) (mess
 	case result := <-o.PostMessage(request):
 		return result.Status, result.Err
 	case <-time.After(syncTimeout):
-		return message.Status{}, fmt.Errorf("%w: the handheld's disk has not stored the message within %v, so it has NOT been sent; it may be once the disk "+
+		return message.Status{}, fmt.Errorf("%w: the handheld's disk has not stored the message within %v, so it has NOT been sent yet; it stays queued and may leave once the disk "+
 			"works, so repeat the request with the same idempotency key", store.ErrFull, syncTimeout)
 	case <-ctx.Done():
 		return message.Status{}, ctx.Err()

@@ -71,6 +71,7 @@ type Messages interface {
 	SetNoticeBuilder(message.NoticeBuilder)
 	ResolveCursor(reader string, after uint64) (cursor uint64, hasGap bool)
 	SetReaders(func(message.Delivery) []string)
+	SetOptionalReaders(func(message.Delivery) []string)
 	Acknowledge(reader string, cursor uint64)
 	GetReadCursor(reader string) uint64
 	GetInboxRange() (evicted, last uint64)

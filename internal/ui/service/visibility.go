@@ -61,13 +61,24 @@ func (i *Inbox) listReaders(delivery message.Delivery) (readers []string) {
 			return readers // a camera has no person who could acknowledge its own reports and their answers
 		}
 	}
-	users := []User{{i.handheld, ""}}
+	users, optional := []User{{i.handheld, ""}}, i.listOptionalReaders(delivery)
 	for _, phone := range i.handheld.Phones.ListPhones() {
 		users = append(users, User{i.handheld, phone.Callsign})
 	}
 	for _, user := range users {
-		if user.canSeeDelivery(delivery) {
+		if user.canSeeDelivery(delivery) && !slices.Contains(optional, user.Phone) {
 			readers = append(readers, user.Phone)
+		}
+	}
+	return readers
+}
+
+// listOptionalReaders returns the phones of a command post for a survivor report that names no person. A post gets
+// the whole mission's reports, which an idle phone must not keep from its console.
+func (i *Inbox) listOptionalReaders(delivery message.Delivery) (readers []string) {
+	if i.hasLog && delivery.ContentType == client.ContentTypeSurvivor && i.handheld.GetContact().IsCommandPost && i.ListAddressees(delivery) == nil {
+		for _, phone := range i.handheld.Phones.ListPhones() {
+			readers = append(readers, phone.Callsign)
 		}
 	}
 	return readers
@@ -81,5 +92,6 @@ func (i *Inbox) RegisterLog(ctx context.Context) error {
 	return i.service.config.Loop.Call(ctx, func() {
 		i.hasLog = true
 		i.member.Messages.SetReaders(i.listReaders)
+		i.member.Messages.SetOptionalReaders(i.listOptionalReaders)
 	})
 }
