@@ -38,8 +38,11 @@ class Faults:
                 limit_s = max(limit_s, end_s + RESPONSE_LIMIT_S - sent_s)
         return limit_s
 
-    def was_paused(self, sent_s: float, answered_s: float) -> bool:
-        return any(start_s < answered_s and sent_s < end_s for start_s, end_s in self.pauses_s)
+    def was_paused_beyond_slack(self, sent_s: float, job: dict) -> bool:
+        """Tells whether pauses left job less time before its deadline than its placement had predicted."""
+        deadline_s = job["deadline_ms"] / 1000
+        paused_s = sum(max(0, min(end_s, sent_s + deadline_s) - max(start_s, sent_s)) for start_s, end_s in self.pauses_s)
+        return paused_s > max(0, deadline_s - job.get("placement", {}).get("predicted_finish_ms", 0) / 1000)
 
 
 def group_by_key(exchanges: list[Exchange], kind: str) -> list[list[Exchange]]:
@@ -90,7 +93,8 @@ def check_field_jobs(evidence: Evidence, exchanges: list[Exchange], faults: Faul
         elif not job["allow_late"]:
             limit_s = faults.extend_limit(sent_s, job["deadline_ms"] / 1000 + COMMIT_LIMIT_S)
             evidence.require("P4-deadline", elapsed_s <= limit_s, "%s %s after %.2f s, deadline %d ms", job["id"], job["state"], elapsed_s, job["deadline_ms"])
-        if job["state"] != "refused" and expected is not None and not faults.was_paused(sent_s, finals[0].answered_s):
+        is_exempt = job.get("reason") in (None, "deadline_exceeded") and faults.was_paused_beyond_slack(sent_s, job)
+        if job["state"] != "refused" and expected is not None and not is_exempt:
             admitted_count += 1
             if job["state"] != "succeeded":
                 failures.append((job["id"], job.get("reason"), job.get("detail")))

@@ -42,6 +42,8 @@ def run_trial(name: str, options: argparse.Namespace) -> bool:
     cores = sorted(os.sched_getaffinity(0))
     core = cores[options.trials.index(name) % len(cores)]  # trials that run at once must not pin their nodes to the same core
     trial = Trial(options.executable, directory, random.Random(f"{options.seed}/{name}"), options.images, core)
+    if options.replay_core_count:
+        trial.generator.randrange(options.replay_core_count)
     threading.excepthook = lambda failure: trial.require("evidence", False, "a client thread raised %r", failure.exc_value)
     print(f"\n== {name}: {TRIALS[name].__doc__}", flush=True)
     try:
@@ -79,6 +81,7 @@ def main() -> None:
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS), metavar="TRIAL", help="default: " + " ".join(TRIALS))
     parser.add_argument("--images", nargs="+", type=resolve_path, default=[], help="further inputs of the trials `crashes` and `bad_images`")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--replay-core-count", type=int, metavar="COUNT", help="gives pinned trials the jobs and stalls that --seed had before 23e3d6b, when each first drew one of COUNT cores")
     parser.add_argument("--parallel", type=int, default=1, metavar="COUNT", help="the number of trials that run at once")
     options = parser.parse_args()
     if TRIAL_VARIABLE in os.environ:

@@ -9,7 +9,7 @@ from field_client import Exchange
 from field_rules import Faults, check_field_jobs, check_field_messages
 
 RESULT = {"detections": []}
-JOB = {"id": "j1", "allow_late": False, "deadline_ms": 3000, "drones": ["d0", "d1"]}
+JOB = {"id": "j1", "allow_late": False, "deadline_ms": 3000, "drones": ["d0", "d1"], "placement": {"predicted_finish_ms": 1500}}
 
 
 class FieldRecord:
@@ -85,6 +85,9 @@ VIOLATIONS = [
     ("P3-order", lambda r: r.deliveries.reverse()),
     ("P4-admission", lambda r: r.finish_job("failed", 3)),
     ("P4-admission", lambda r: (r.faults.pauses_s.append((-2, -0.1)), r.finish_job("failed", 3))),
+    ("P4-admission", lambda r: (r.faults.pauses_s.append((1, 2.4)), r.finish_job("failed", 3))),
+    ("P4-admission", lambda r: (r.faults.pauses_s.append((2, 4)), r.finish_job("failed", 4.3))),
+    ("P4-admission", lambda r: (r.faults.pauses_s.append((1, 4)), r.finish_job("failed", 4.3), r.jobs[0].body.update(reason="executor_crashed"))),
     ("P4-deadline", lambda r: r.finish_job("failed", 3.6)),
     ("P4-deadline", lambda r: (r.faults.pauses_s.append((1, 3)), r.finish_job("failed", 3.6))),
     ("P4-refusal-time", lambda r: (r.faults.pauses_s.append((0.2, 1.5)), r.finish_job("refused", 2.1))),
