@@ -66,52 +66,39 @@ func (f *markFixture) requireSequence(t *testing.T, streamNumber int, expected u
 func TestMostRecentMarksAreKeptAcrossRestarts(t *testing.T) {
 	const streamCount = 4 * keptMarkCount
 	f, random := newMarkFixture(), rand.New(rand.NewPCG(1, 1))
-	var pages [markPageCount]ordered.Map[int, uint64]
 	var recent ordered.Map[int, uint64]
 	for range 4 {
 		for range keptMarkCount {
 			streamNumber, sequence := random.IntN(streamCount), 1+random.Uint64N(1000)
 			f.raiseMark(buildReceipt(streamNumber, sequence))
-			page := &pages[getPageNumber(streamNumber)]
-			if sequence <= page.Get(streamNumber) {
-				continue
-			}
-			for expected, limit := range map[*ordered.Map[int, uint64]]int{page: marksPerPage, &recent: keptMarkCount} {
-				expected.Delete(streamNumber)
-				expected.Set(streamNumber, sequence)
-				expected.Trim(limit, nil)
+			if sequence > recent.Get(streamNumber) {
+				recent.Delete(streamNumber)
+				recent.Set(streamNumber, sequence)
+				recent.Trim(maxMarkCount, nil)
 			}
 		}
 		f.syncAndRestart()
 		for streamNumber := range streamCount {
-			f.requireSequence(t, streamNumber, pages[getPageNumber(streamNumber)].Get(streamNumber))
+			f.requireSequence(t, streamNumber, recent.Get(streamNumber))
 		}
 	}
-	lostCount := 0
-	for streamNumber, sequence := range recent.All() {
-		if !f.isDelivered(buildReceipt(streamNumber, sequence)) {
-			lostCount++
-		}
-	}
-	t.Logf("%d of the latest %d marks are lost", lostCount, recent.Len())
-	require.Less(t, lostCount, keptMarkCount/1000)
+	require.Equal(t, maxMarkCount, recent.Len())
 	require.Equal(t, markPageCount, f.countRecords(""))
 }
 
-func TestFullMarkTableTakesLessThan48BytesPerMark(t *testing.T) {
-	const fullCount = markPageCount * marksPerPage
+func TestFullMarkTableTakesLessThan3MiB(t *testing.T) {
 	f := newMarkFixture()
 	initialBytes := measureHeapBytes()
 	f.markTable = loadMarks(f.node.Store)
-	for streamNumber := range 4 * fullCount {
+	for streamNumber := range 4 * maxMarkCount {
 		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
-	require.Less(t, measureHeapBytes()-initialBytes, 48*fullCount)
+	require.Less(t, measureHeapBytes()-initialBytes, 3<<20)
 	runtime.KeepAlive(f)
 }
 
 func TestSingleMarkRecordsAreConvertedToPages(t *testing.T) {
-	const streamCount = 3*marksPerPage + 1
+	const streamCount = 3*legacyMarkSetSize + 1
 	f := newMarkFixture()
 	for streamNumber := range streamCount {
 		id, recipient := buildReceipt(streamNumber, uint64(streamNumber+1))
@@ -147,7 +134,7 @@ func TestLostMarkPageCostsOnlyItsMarks(t *testing.T) {
 // BenchmarkRaiseInFullMarkTable raises new streams, each of which replaces the oldest mark.
 func BenchmarkRaiseInFullMarkTable(b *testing.B) {
 	f, streamNumber := newMarkFixture(), 0
-	for ; streamNumber < keptMarkCount; streamNumber++ {
+	for ; streamNumber < maxMarkCount; streamNumber++ {
 		f.raiseMark(buildReceipt(streamNumber, 1))
 	}
 	for ; b.Loop(); streamNumber++ {
@@ -156,13 +143,17 @@ func BenchmarkRaiseInFullMarkTable(b *testing.B) {
 }
 
 func TestPagesOfEarlierReleasesAreConverted(t *testing.T) {
-	for prefix, streamCount := range map[string]int{legacyMarkPagePrefix: 64, legacyMarkSlotPrefix: 8} {
+	for prefix, streamCount := range map[string]int{legacyMarkPagePrefix: 64, legacyMarkSlotPrefix: 8, legacyMarkSetPrefix: 16} {
 		f := newMarkFixture()
 		for pageNumber, sequence := range []uint64{4, 5, 3} { // a lost write could leave a stream in several pages
 			page := beginRecord()
 			for streamNumber := range streamCount {
 				id, recipient := buildReceipt(streamNumber, sequence)
-				page = page.Peer(id.Sender).Node(recipient).Uint(id.Sequence).Size(streamNumber)
+				if prefix == legacyMarkSetPrefix {
+					page = appendID(page, id).Node(recipient)
+				} else {
+					page = page.Peer(id.Sender).Node(recipient).Uint(id.Sequence).Size(streamNumber)
+				}
 			}
 			f.node.Store.Write(nil, store.Operation{Key: formatKey(prefix, uint64(pageNumber)), Value: page})
 		}

@@ -18,6 +18,8 @@ const (
 	legacyMarkPrefix     = "m/k/" // precedes a stream; the value is its mark
 	legacyMarkPagePrefix = "m/h/" // pages of 64 marks, each with a number that ascends with its time
 	legacyMarkSlotPrefix = "m/g/" // the same with 8
+	legacyMarkSetPrefix  = "m/t/" // pages of legacyMarkSetSize marks without numbers, newest first
+	legacyMarkSetSize    = 16
 )
 
 // migrateEndpoint converts the outbox and the inbox of earlier releases.
@@ -98,17 +100,16 @@ func (b *outbox) listUnnamedRevoked(m *outgoing) (revoked []mesh.NodeID) {
 
 // migrateMarks replaces the mark records of earlier releases with pages, in one atomic write.
 func (t *markTable) migrateMarks() {
-	type numberedMark struct {
-		mark
-		number uint64
-	}
 	var marks []numberedMark
 	var deletions []store.Operation
-	for _, prefix := range []string{legacyMarkPrefix, legacyMarkPagePrefix, legacyMarkSlotPrefix} {
+	for _, prefix := range []string{legacyMarkPrefix, legacyMarkPagePrefix, legacyMarkSlotPrefix, legacyMarkSetPrefix} {
 		for record := range readResident(t.store, prefix) {
 			reader := openRecord(record.Value)
 			if prefix == legacyMarkPrefix {
 				reader = wire.NewReader(wire.Buffer(record.Key[len(prefix):]).Uint(reader.Uint()).Uint(0))
+			}
+			for number := uint64(legacyMarkSetSize); prefix == legacyMarkSetPrefix && reader.More(); number-- {
+				marks = append(marks, numberedMark{mark{readID(reader), reader.Node()}, number})
 			}
 			for reader.More() {
 				sender, recipient := reader.Peer(), reader.Node()
