@@ -28,6 +28,8 @@ type Event struct {
 	Token          string        `json:"token,omitempty"`
 	LeaseRemaining time.Duration `json:"lease_remaining_ns,omitempty"`
 	Completed      bool          `json:"completed,omitempty"`
+	// HasReceipt is set on a Released event whose cause is the receipt of the destination.
+	HasReceipt bool `json:"has_receipt,omitempty"`
 	// Part is empty unless a Stopped event is about one part of a split job, such as "1/2".
 	Part string `json:"part,omitempty"`
 	// Work is what a paced execution did. Only a Stopped event has it.

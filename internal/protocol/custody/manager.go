@@ -150,7 +150,7 @@ func (m *Manager) Release(id string, receipt []byte) {
 	if c := m.copies.Get(id); c != nil {
 		m.sendRelease(c.partner.ID, c.Class, id, receipt)
 		m.rememberReceipt(id, receipt)
-		m.removeCopy(c)
+		m.removeCopy(c, receipt)
 	}
 }
 

@@ -191,7 +191,7 @@ func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 	}
 }
 
-func (s *copyStore) removeCopy(c *Copy) {
+func (s *copyStore) removeCopy(c *Copy, receipt []byte) {
 	c.bodyState, c.predecessors = bodyRemoved, nil
 	c.closeIncoming()
 	c.outgoing.Close()
@@ -203,13 +203,13 @@ func (s *copyStore) removeCopy(c *Copy) {
 	s.config.Store.Write(nil, c.appendPieceDeletions([]store.Operation{{Key: keyPrefix + c.ID, Delete: true}}, 0)...)
 	s.resolveOrphan(c)
 	if c.isOnDisk {
-		s.config.Environment.Record(audit.Event{Kind: audit.Released, Item: c.ID})
+		s.config.Environment.Record(audit.Event{Kind: audit.Released, Item: c.ID, HasReceipt: len(receipt) > 0})
 	}
 }
 
 // dropCopy removes c on the Manager's own initiative and tells the owner if it knows of c.
 func (s *copyStore) dropCopy(c *Copy, receipt []byte) {
-	s.removeCopy(c)
+	s.removeCopy(c, receipt)
 	if _, isStreamOwner := s.owners[c.Protocol].(StreamOwner); isStreamOwner || c.IsComplete() || c.isOnDisk {
 		s.owners[c.Protocol].HandleRemoved(c, receipt)
 	}

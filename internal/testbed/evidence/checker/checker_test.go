@@ -296,6 +296,16 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			failJob(r, "j0")
 			r.getEvent(history.JobFinished, "j0").Reason = new(string(job.ReasonDeadline))
 		}},
+		{checker.P2, "then succeeded", func(r *run) { // the drone had the receipt, and stored no tombstone
+			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0", HasReceipt: true})
+			succeedAgainAfterRollback(r, 2)
+		}},
+		{checker.P2, "committed 3 outcomes", func(r *run) { // the first timeout is decided anew beside the tombstone of the result
+			succeedAfterFailureAndRollback(r)
+			r.releaseWithTombstone(holder, 305*history.Second)
+			r.crashHandheld(sender, 310*history.Second, history.DiskStale)
+			r.repeatEvent(history.JobFinished, "j0", 312*history.Second)
+		}},
 		{checker.P2, "committed 3 outcomes", func(r *run) { succeedAfterTwoRollbacks(r).Digest = "other" }},
 		{checker.P1, "ended as unknown", func(r *run) { r.getEvent(history.JobFinished, "j0").Status = job.Unknown }},
 		{checker.P2, "then unknown", func(r *run) { succeedAfterFailureAndRollback(r).Status = job.Unknown }},
@@ -385,7 +395,12 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 		"result after a rollback from drones that never learned of the failure": func(r *run) {
 			succeedAfterFailureAndRollback(r)
 		},
-		"second result from a drone whose release stored no tombstone": func(r *run) {
+		"second result from a drone that restarted before the sync of its tombstone": func(r *run) {
+			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0", HasReceipt: true})
+			r.restartDrone(holder, 250*history.Second, history.DiskSame)
+			succeedAgainAfterRollback(r, 2)
+		},
+		"second result from a drone whose release had no receipt": func(r *run) {
 			r.addRecord(holder, history.Second, audit.Event{Kind: audit.Released, Item: "j0"})
 			succeedAgainAfterRollback(r, 2)
 		},

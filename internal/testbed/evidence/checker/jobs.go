@@ -92,7 +92,7 @@ func (c *checker) checkOutcome(record *history.Job) {
 }
 
 // isConsistentAfterRollback reports whether the outcome at index follows a rollback of the ledger and
-// has the status and the bytes of the first one, or differs from each earlier one only as isRollbackTakenForCrash allows.
+// adopts the first one from the drones, or differs from each earlier one only as isRollbackTakenForCrash allows.
 func (c *checker) isConsistentAfterRollback(record *history.Job, index int) bool {
 	later := &record.Outcomes[index]
 	isSame := func(earlier history.Event) bool {
@@ -102,7 +102,7 @@ func (c *checker) isConsistentAfterRollback(record *history.Job, index int) bool
 		return !isSame(earlier) && !c.isRollbackTakenForCrash(record, &earlier, later)
 	}
 	return c.timeline.WasRolledBack(record.Submitted.Handheld, record.Outcomes[index-1].Time, later.Time) &&
-		(isSame(record.Outcomes[0]) || !slices.ContainsFunc(record.Outcomes[:index], isContradicted))
+		(isSame(record.Outcomes[0]) && canAdoptFirstOutcome(record) || !slices.ContainsFunc(record.Outcomes[:index], isContradicted))
 }
 
 // checkOutcomeTime gives a handheld that was down when a limit passed refusalLimit from its restart.

@@ -45,14 +45,30 @@ func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *h
 	return !record.Submitted.AllowLate && isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time
 }
 
-// wasTombstoneInReach reports whether the requester, at its last restart before end, could have asked a drone that had synced a tombstone.
+// wasTombstoneInReach reports whether the requester, at its last restart before end, could have asked a drone with a tombstone.
 func (c *checker) wasTombstoneInReach(record *history.Job, end history.Micros) bool {
 	requester := record.Submitted.Handheld
 	restartedAt := c.timeline.GetRestartTime(requester, record.Submitted.Time, end)
 	return slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
-		return entry.Kind == audit.Tombstoned && entry.Time < restartedAt && !c.timeline.WasDroneDiskLost(entry.Drone, entry.Time, end) &&
+		return (entry.Kind == audit.Tombstoned || c.isReceiptKept(entry, end)) && entry.Time < restartedAt && !c.timeline.WasDroneDiskLost(entry.Drone, entry.Time, end) &&
 			c.timeline.WasDroneRunning(entry.Drone, restartedAt, min(end, restartedAt+minRecoveryTime)) &&
 			(c.WasInReach == nil || c.WasInReach(requester, entry.Drone, restartedAt))
+	})
+}
+
+// isReceiptKept reports whether entry is a release for a receipt, on a drone that did not restart before end.
+// That drone must have the tombstone, even if it recorded none.
+func (c *checker) isReceiptKept(entry history.AuditRecord, end history.Micros) bool {
+	return entry.HasReceipt && !c.timeline.WasDroneRestarted(entry.Drone, entry.Time, end)
+}
+
+// canAdoptFirstOutcome reports whether drones may know the first outcome of a job that has several. They
+// produce every outcome but a timeout, which only its receipt gives them.
+func canAdoptFirstOutcome(record *history.Job) bool {
+	first := &record.Outcomes[0]
+	changeIndex := slices.IndexFunc(record.Outcomes, func(outcome history.Event) bool { return outcome.Status != first.Status })
+	return !isTimeout(first) || changeIndex < 0 || slices.ContainsFunc(record.Audit, func(entry history.AuditRecord) bool {
+		return (entry.HasReceipt || entry.Kind == audit.Tombstoned) && entry.Time < record.Outcomes[changeIndex].Time
 	})
 }
 
@@ -83,6 +99,7 @@ func (c *checker) isHeldWithoutTombstone(record *history.Job, end history.Micros
 			hasTombstone[drone] = hasTombstone[drone] || isKept
 		case entry.Kind == audit.Released:
 			releasedAt[drone] = entry.Time
+			hasTombstone[drone] = hasTombstone[drone] || c.isReceiptKept(entry, end) && c.timeline.WasRolledBack(record.Submitted.Handheld, entry.Time, end)
 			hasCopy[drone] = hasCopy[drone] && entry.Time > end
 		case entry.Kind == audit.Synced && entry.Time <= end:
 			hasCopy[drone] = true
