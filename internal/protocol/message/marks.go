@@ -47,10 +47,12 @@ func (m mark) getPageNumber() uint64 {
 // Marks are most of a drone's long-lived state. They are kept in encoded pages, because a map entry and a store record
 // per mark take over ten times the memory. See journal/state-growth.md.
 type markTable struct {
-	store         store.Store
-	pages         [markPageCount][]byte
-	pageLengths   [markPageCount]uint8  // in marks
-	oldestNumbers [markPageCount]uint64 // of each page's last mark; math.MaxUint64 for an empty page
+	store       store.Store
+	pages       [markPageCount][]byte
+	pageLengths [markPageCount]uint8 // in marks
+	// oldestNumbers is a tournament tree with its root at index 1. Leaf markPageCount+i is the number of
+	// the last mark of page i, or math.MaxUint64 if that is empty.
+	oldestNumbers [2 * markPageCount]uint64
 	markCount     int
 	nextNumber    uint64
 	dirtyPages    []uint64
@@ -83,13 +85,28 @@ func decodeMarks(page []byte) iter.Seq[numberedMark] {
 // setPage replaces the content of a page in memory with marks, which are newest first.
 func (t *markTable) setPage(number uint64, marks []numberedMark) {
 	encoded := make(wire.Buffer, 0, 512)
-	t.oldestNumbers[number] = math.MaxUint64
+	oldest := uint64(math.MaxUint64)
 	for _, m := range marks {
 		encoded = appendID(encoded, m.ID).Node(m.recipient).Uint(m.number)
-		t.oldestNumbers[number], t.nextNumber = m.number, max(t.nextNumber, m.number+1)
+		oldest, t.nextNumber = m.number, max(t.nextNumber, m.number+1)
+	}
+	for index := markPageCount + number; index > 0; index /= 2 {
+		t.oldestNumbers[index] = oldest
+		oldest = min(oldest, t.oldestNumbers[index^1])
 	}
 	t.markCount += len(marks) - int(t.pageLengths[number])
 	t.pages[number], t.pageLengths[number] = slices.Clone(encoded), uint8(len(marks))
+}
+
+// findOldestPage returns the number of the page with the least recently raised mark.
+func (t *markTable) findOldestPage() uint64 {
+	index := uint64(1)
+	for index < markPageCount {
+		if index *= 2; t.oldestNumbers[index+1] < t.oldestNumbers[index] {
+			index++
+		}
+	}
+	return index - markPageCount
 }
 
 func (t *markTable) setPageDirty(number uint64) {
@@ -142,7 +159,7 @@ func (t *markTable) insertMark(newest mark) {
 	t.setPage(number, marks)
 	t.setPageDirty(number)
 	for t.markCount > maxMarkCount {
-		number = uint64(slices.Index(t.oldestNumbers[:], slices.Min(t.oldestNumbers[:])))
+		number = t.findOldestPage()
 		marks = slices.AppendSeq(marks[:0], decodeMarks(t.pages[number]))
 		t.setPage(number, marks[:len(marks)-1])
 		t.setPageDirty(number)
