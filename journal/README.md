@@ -136,3 +136,98 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [Measuring the streamed scan on one host](measurements-streaming.md)
 - [Measuring against the previous release on one host](measurements-one-host.md)
 - [Every reference scenario after late admission](release-measurements.md)
+
+## Bugs
+
+The first digit of a number is its rank: 1 for lost data or access, 2 for another wrong answer, and 3 for another broken promise. Later finds have no number.
+
+- [101: Repair was far slower than the link](bug-101-slow-repair.md)
+- [102: A hand-over did not finish, or moved nothing](bug-102-hand-over.md)
+- [103: An absent team mate blocked the stream to a present one](bug-103-absent-team-mate.md)
+- [103: The repeat of a long mayday blocked its stream](bug-103-oversized-mayday-repeat.md)
+- [104: Messages did not arrive although a path existed](bug-104-first-hop.md)
+- [105: A photo reads `stored` while its picture is on no drone](bug-105-photo-not-stored.md)
+- [106: A full inbox deleted unread reports, markers and responses](bug-106-full-inbox-deletes-unread-reports.md)
+- [107: Three maydays filled the drones](bug-107-escalated-backlogs.md)
+- [108: A full disk reset the message sequence, and refused a mayday of under 4 KiB](bug-108-full-disk-resets-sequence.md)
+- [109: A stored message was never delivered after its predecessor's marks were lost](bug-109-marks.md)
+- [110: A commit whose sync failed counted as synced after a restart](bug-110-failed-sync-counts-as-synced.md)
+- [111: Synced data vanished with no fault](bug-111-synced-data-vanishes-silently.md)
+- [112: The background check read the page cache](bug-112-check-reads-page-cache.md)
+- [113: One bad sector stopped a node, or cost both records of an outcome](bug-113-one-bad-sector.md)
+- [114: An upgrade ignored refused writes](bug-114-upgrade-ignores-refused-writes.md)
+- [115: A backup of a running node lacked older messages](bug-115-backup-of-running-node.md)
+- [118: Maydays and cancellations had no order across restarts](bug-118-order-of-maydays.md)
+- [119: An assignment was lost, closed or shown to the wrong rescuer](bug-119-status-of-grouped-messages.md)
+- [120: A new or restored post missed open incidents](bug-120-catch-up.md)
+- [121: A new device missed an open mayday, or kept a closed one](bug-121-maydays-for-new-devices.md)
+- [122: TAK dropped, ended or revived emergencies, and hid findings](bug-122-tak-alerts-and-findings.md)
+- [123: One timestamp broke the listings and destroyed a finding](bug-123-unencodable-time.md)
+- [124: Private texts reached other people](bug-124-private-texts.md)
+- [125: A phone could hide another person's mayday or report](bug-125-phone-hides-other-persons-incident.md)
+- [126: A device lacks the group key, or a revoked device keeps it](bug-126-group-key.md)
+- [127: Access outlives a revocation or a mission, and the installer exposes a password](bug-127-revocation-and-credentials.md)
+- [128: One damaged bulletin file prevents every start](bug-128-damaged-bulletin-file.md)
+- [129: A revoked phone still acts, and a private message reaches somebody else](bug-129-phone-access.md)
+- [130: `inbox --follow` ends, and a mayday loses its text](bug-130-follow-and-mayday-text.md)
+- [131: A file is never scanned, or its survivor is never reported](bug-131-unscanned-files-and-unsent-reports.md)
+- [132: A file that shows a person is cleared](bug-132-damaged-files-cleared.md)
+- [133: A drone's camera skips files or frames while `/healthz` is ok](bug-133-camera-skips-files.md)
+- [134: An unanswered mayday looked acknowledged](bug-134-answer-without-subject.md)
+- [134: A tab showed one person's chat under another's name](bug-134-token-of-another-tab.md)
+- [134: A mayday, a text or a photo stayed in the browser or vanished](bug-134-unsent-messages.md)
+- [135: A question stopped the alarm, and a message out of sight was marked read](bug-135-blocked-alarm-and-unseen-text.md)
+- [135: The console acknowledged, lost or repeated an action](bug-135-console-actions.md)
+- [135: Typing judged findings, and the grid did not follow them](bug-135-review-grid.md)
+- [136: Two tests failed on a busy host](bug-136-tests-fail-on-busy-host.md)
+- [137: A message that nobody received read `delivered`](bug-137-backlog-reads-delivered.md)
+- [138: The detector cleared more images with people than its predecessor](bug-138-operating-point.md)
+- [201: Wrong states and notices around a revocation](bug-201-revocation-states.md)
+- [202: `stored` and `delivered` went back to `queued`](bug-202-states-go-back.md)
+- [203: A mayday's repeat was a duplicate in the inbox](bug-203-repeat-in-the-inbox.md)
+- [204: The console shows a rescuer's contact or position wrongly](bug-204-contact-and-position.md)
+- [205: After an upgrade, messages were reordered, a retry was refused, and `resend` missed messages](bug-205-upgrade-changes-messages.md)
+- [206: A power cut reported a loss that did not happen](bug-206-power-cut-reports-false-loss.md)
+- [210: Marker edits were lost, and `resend` duplicated or reopened](bug-210-marker-edits-and-resends.md)
+- [211: Rescuers were sent to a wrong position, or were not told](bug-211-positions-and-notices.md)
+- [212: A survivor is placed outside the stated uncertainty](bug-212-misplaced-survivors.md)
+- [213: A TAK device's map was incomplete or out of date](bug-213-tak-map.md)
+- [214: Invisible characters and stray rows in a device list](bug-214-device-list.md)
+- [215: A retry makes a second job, or gives up](bug-215-client-retries.md)
+- [216: Withdraw all missed the images that were still in the browser](bug-216-withdrawal-misses-browser.md)
+- [216: A withdrawal misses part of its batch](bug-216-withdrawal-misses-part-of-batch.md)
+- [217: One revoked phone kept a team's chat from being sent](bug-217-absent-guest-blocks-team.md)
+- [217: A paired phone cannot be answered, even after its mayday](bug-217-phone-cannot-be-answered.md)
+- [218: A report's state is wrong, and a report can miss every command post](bug-218-report-state.md)
+- [219: One person is reported up to 20 times](bug-219-repeated-reports.md)
+- [220: Duplicates and overtaking after a handheld lost its disk](bug-220-lost-disks.md)
+- [221: Smaller wrong states on the pages](bug-221-wrong-states-on-pages.md)
+- [301: One handshake starts an endless series](bug-301-handshake-loop.md)
+- [301: Repeated requests fill a narrow link for ever](bug-301-request-timeout.md)
+- [302: Each backlog kept 2 MiB in memory](bug-302-backlog-memory.md)
+- [302: A post's memory grows with its incidents (open)](bug-302-memory-of-the-incident-log.md)
+- [303: A disk with free space counted as full, and the log kept dead files](bug-303-free-space-counts-as-full.md)
+- [307: `export` cannot be repeated, and accepts configurations that do not start](bug-307-export.md)
+- [308: Five small faults of the API](bug-308-api-faults.md)
+- [308: CSV passes control characters to a terminal](bug-308-csv-control-characters.md)
+- [309: The autopilot is mistaken, not heard or not asked](bug-309-autopilot.md)
+- [310: The link tests pass on their default seed only](bug-310-link-seeds.md)
+- [312: The documents contradict each other](bug-312-contradicting-documents.md)
+- [313: A job command or a video's decoder can read the device's key (open)](bug-313-commands-can-read-the-key.md)
+- [Absent recipients used up the limits of everybody](bug-new-absent-recipients-exhaust-limits.md)
+- [A long bulletin inventory starves the group key](bug-new-bulletin-inventory.md)
+- [A fire, or calm water, hid a person](bug-new-contrast-range.md)
+- [A damaged token stops a node for good](bug-new-damaged-credentials.md)
+- [A later message displaced a stored one whose outbox records were both damaged](bug-new-displaced-message.md)
+- [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
+- [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
+- [A new post merged two assigned findings](bug-new-merged-assignments.md)
+- [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
+- [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
+- [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
+- [Read errors on a full disk deleted records and the mayday reserve](bug-new-read-errors-delete-data.md)
+- [A file that was removed from a full disk was lost](bug-new-removed-file-on-full-disk.md)
+- [A replaced assignee never got the assignment](bug-new-replaced-assignee.md)
+- [A rescuer missed a later mayday, a stop notice or a likely finding](bug-new-rescuer-alerts.md)
+- [A message that timed out was taken for unsent](bug-new-send-timeout.md)
+- [Further faults of the TAK gateway](bug-new-tak-gateway.md)
