@@ -110,14 +110,22 @@ func ListKeys(directory string) ([]mesh.NodeID, error) {
 // LoadBulletins reads the bulletins of a mission directory without verifying them. After an error it
 // still returns those that it could read.
 func LoadBulletins(directory string) ([][]byte, error) {
-	directory = filepath.Join(directory, bulletinDirectory)
-	names, err := fs.Glob(os.DirFS(directory), "[^.]*.pem")
+	paths, err := listBulletinPaths(directory)
 	var bulletins [][]byte
-	for _, name := range names {
-		inFile, readErr := readBulletinFile(filepath.Join(directory, name))
+	for _, path := range paths {
+		inFile, readErr := readBulletinFile(path)
 		bulletins, err = append(bulletins, inFile...), errors.Join(err, readErr)
 	}
 	return bulletins, err
+}
+
+func listBulletinPaths(missionDirectory string) (paths []string, err error) {
+	directory := filepath.Join(missionDirectory, bulletinDirectory)
+	names, err := fs.Glob(os.DirFS(directory), "[^.]*.pem")
+	for _, name := range names {
+		paths = append(paths, filepath.Join(directory, name))
+	}
+	return paths, err
 }
 
 // readBulletinFile returns the intact bulletins of one file, and an error if it has a damaged block or none.

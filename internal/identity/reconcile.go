@@ -46,7 +46,7 @@ func (r *Registry) HasKey(id mesh.NodeID) bool {
 
 // ImportBulletins saves those of a running swarm's bulletins that the directory lacks, as a restored backup does.
 // It returns one description for each device that they change. If the directory and the swarm have different devices
-// under one ID, it changes nothing and returns an error, because the union of both would revoke that ID.
+// under one ID, it saves none of them and returns an error, because the union of both would revoke that ID.
 func (r *Registry) ImportBulletins(bulletins [][]byte) (changes []string, err error) {
 	swarm := Membership{roster: r.roster}
 	for _, signed := range bulletins {
@@ -54,8 +54,8 @@ func (r *Registry) ImportBulletins(bulletins [][]byte) (changes []string, err er
 			return nil, fmt.Errorf("the handheld has a bulletin that does not belong to mission %s: %w", r.roster.GetFingerprint(), err)
 		}
 	}
-	if err := r.checkEnrollments(&swarm); err != nil {
-		return nil, err
+	if conflicting, err := r.checkEnrollments(&swarm); err != nil {
+		return nil, errors.Join(err, r.reissueGroupKey(&swarm, conflicting))
 	}
 	previous := map[mesh.NodeID]Device{}
 	for member := range r.All() {
@@ -82,7 +82,8 @@ func (r *Registry) ImportBulletins(bulletins [][]byte) (changes []string, err er
 }
 
 // checkEnrollments refuses the directory's enrollments whose ID or callsign swarm has given to another device.
-func (r *Registry) checkEnrollments(swarm *Membership) (err error) {
+// It returns the bulletins whose files the error names for deletion.
+func (r *Registry) checkEnrollments(swarm *Membership) (conflicting [][]byte, err error) {
 	byCallsign := map[string]Certificate{}
 	for member := range swarm.All() {
 		if !r.revoked[member.ID] {
@@ -99,21 +100,37 @@ func (r *Registry) checkEnrollments(swarm *Membership) (err error) {
 			other, isTaken = byCallsign[FoldCallsign(own.Callsign)]
 		}
 		if isTaken {
+			var paths []string
+			for _, signed := range r.listUnpublished(id, swarm) {
+				conflicting, paths = append(conflicting, signed), append(paths, getBulletinPath(r.directory, signed))
+			}
 			err = errors.Join(err, fmt.Errorf("%s enrolls %q as %s, but another copy of it has enrolled %q as %s: install no export that was made since; delete %s and %s, publish, and enroll the device again",
-				r.directory, own.Callsign, id, other.Callsign, other.ID, strings.Join(r.listUnpublishedPaths(id, swarm), ", "), getCredentialPath(r.directory, id)))
+				r.directory, own.Callsign, id, other.Callsign, other.ID, strings.Join(paths, ", "), getCredentialPath(r.directory, id)))
 		}
 	}
-	return err
+	return conflicting, err
 }
 
-// listUnpublishedPaths returns the files of the enrollment, team changes and revocation of id that swarm lacks.
-func (r *Registry) listUnpublishedPaths(id mesh.NodeID, swarm *Membership) (paths []string) {
-	for _, signed := range r.bulletins {
-		if wire.NewReader(signed[1:]).Node() == id && !swarm.applied[string(signed)] {
-			paths = append(paths, getBulletinPath(r.directory, signed))
+// listUnpublished returns the enrollment, team changes and revocation of id that swarm lacks.
+func (r *Registry) listUnpublished(id mesh.NodeID, swarm *Membership) [][]byte {
+	return slices.DeleteFunc(slices.Clone(r.bulletins), func(signed []byte) bool {
+		return wire.NewReader(signed[1:]).Node() != id || swarm.applied[string(signed)]
+	})
+}
+
+// reissueGroupKey replaces the directory's key tables with those for the members that it and swarm have without the
+// conflicting bulletins. The operator may delete those and copy the other files to a device without a further command.
+func (r *Registry) reissueGroupKey(swarm *Membership, conflicting [][]byte) error {
+	resolved := &Registry{Membership: Membership{roster: r.roster}, directory: r.directory}
+	for _, signed := range slices.Concat(r.ListAllBulletins(), swarm.bulletins) {
+		if slices.ContainsFunc(conflicting, func(other []byte) bool { return bytes.Equal(signed, other) }) {
+			continue
+		}
+		if _, err := resolved.ApplyBulletin(signed); err != nil {
+			return err
 		}
 	}
-	return paths
+	return resolved.CompleteGroupKey()
 }
 
 func (r *Registry) describeChanges(previous map[mesh.NodeID]Device) (changes []string) {
@@ -146,8 +163,9 @@ func (r *Registry) CompleteGroupKey() error {
 	}
 	// A table of the directory is outdated once an unpublished enrollment or revocation has been deleted. A handheld
 	// cannot tell that its entry was wrapped for another device with its ID, so only the authority can leave it out.
-	issuer, hasEntry := authority.newKeyIssuer(epoch), map[mesh.NodeID]bool{}
+	issuer, hasEntry, tableCount := authority.newKeyIssuer(epoch), map[mesh.NodeID]bool{}, len(r.keyBulletins)
 	r.keyEpoch, r.keyBulletins = epoch, slices.DeleteFunc(r.keyBulletins, func(keys KeyBulletin) bool { return !r.isKeyTableCurrent(keys, issuer) })
+	hasOutdatedTable := len(r.keyBulletins) < tableCount
 	for _, keys := range r.keyBulletins {
 		for _, id := range keys.handhelds {
 			hasEntry[id] = true
@@ -157,7 +175,30 @@ func (r *Registry) CompleteGroupKey() error {
 	if err == nil && len(bulletins) > 0 {
 		_, err = r.saveDurably(bulletins)
 	}
+	if err == nil && hasOutdatedTable {
+		err = r.deleteOutdatedKeyTables()
+	}
 	return err
+}
+
+// deleteOutdatedKeyTables leaves no key bulletin but r.keyBulletins in the directory's files, which an operator may copy to a device.
+func (r *Registry) deleteOutdatedKeyTables() error {
+	isOutdated := func(signed []byte) bool {
+		return bytes.HasPrefix(signed, []byte{bulletinGroupKey}) && !slices.ContainsFunc(r.keyBulletins, func(keys KeyBulletin) bool { return bytes.Equal(keys.Signed, signed) })
+	}
+	paths, err := listBulletinPaths(r.directory)
+	for _, path := range paths {
+		bulletins, fileErr := readBulletinFile(path)
+		switch kept := slices.DeleteFunc(slices.Clone(bulletins), isOutdated); {
+		case fileErr != nil, len(kept) == len(bulletins):
+		case len(kept) == 0:
+			fileErr = os.Remove(path)
+		default:
+			fileErr = writeBulletinFile(path, kept)
+		}
+		err = errors.Join(err, fileErr)
+	}
+	return errors.Join(err, syncPath(filepath.Join(r.directory, bulletinDirectory)))
 }
 
 // isKeyTableCurrent reports whether issuer would sign keys for the present members.

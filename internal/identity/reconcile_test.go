@@ -192,8 +192,16 @@ func TestRemedyForAConflictingEnrollmentLeavesTheSwarmsDeviceUnchanged(t *testin
 			require.NoError(t, os.Remove(path))
 		}
 
+		// The operator may copy the remaining files to a device instead of publishing them.
+		copied, err := LoadBulletins(restored.directory)
+		require.NoError(t, err)
+		copied = append(lost.ListAllBulletins(), copied...)
+		assert.True(t, canReadGroupMessage(t, lost, h(0), conflicting, copied))
+		assert.Equal(t, !slices.Contains(revoked, lostDevice), canReadGroupMessage(t, lost, h(0), lostDevice, copied))
+
 		restored, err = OpenRegistry(restored.directory)
 		require.NoError(t, err)
+		assert.Equal(t, restored.countRevokedHandhelds(), restored.keyEpoch, "a file has the key that follows the next revocation")
 		_, err = restored.ImportBulletins(lost.ListAllBulletins())
 		require.NoError(t, err)
 		require.NoError(t, restored.CompleteGroupKey())
