@@ -12,4 +12,4 @@ The person on the tester's roof now has a confidence of 0.94. Both scenes are sy
 **Wrong guess.** The first fix used the histogram alone. A histogram cannot tell a roof from scattered hot objects, which may saturate without harm.
 
 **Cost.** A raw frame that shows a fire or the sky, and nobody, is often `inconclusive`. Of 909 sample files, one differs from f086509 at the same threshold: a FLIR sample gains the warning and a detection.
-A surface less than 27 pixels wide may still saturate. Finding the blocks takes two more passes over a frame whose range was limited; this was not timed.
+This fix caused [another bug](bug-new-surface-takes-contrast.md). Finding the blocks takes two more passes over a frame whose range was limited; this was not timed.

@@ -12,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
@@ -260,4 +262,45 @@ func TestFFFFrameIsIncompleteWithoutItsLastRecord(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, recordBytes == 100, file.IsComplete(t.Context()))
 	}
+}
+
+// encodeRoofScene returns a raw frame of uniform ground with a roof that is roofK warmer, and at its center a person who is personK warmer than their surroundings.
+func encodeRoofScene(t *testing.T, roof image.Rectangle, roofK, personK float64) []byte {
+	picture, random, index := loadPersonPicture(t), rand.New(rand.NewPCG(1, 2)), -1
+	return encodeStripTIFF(convertLevels(picture, func(x, level int) uint16 {
+		index++
+		point := image.Pt(x, index/picture.Stride)
+		kelvin := 299 + 0.3*math.Sin(float64(x)/70)*math.Cos(float64(point.Y)/90) + 0.05*random.NormFloat64()
+		if point.In(roof) {
+			kelvin += roofK + float64(x-roof.Min.X)/30
+		}
+		if point.In(image.Rect(313, 243, 328, 270)) {
+			kelvin += personK * float64(max(0, level-95)) / 115
+		}
+		return uint16(math.Round(25 * kelvin))
+	}), 16, 1, nil)
+}
+
+func TestHotOrColdSurfaceTakesNoContrastFromAFaintPerson(t *testing.T) {
+	for _, roof := range []image.Rectangle{image.Rect(60, 60, 120, 120), image.Rect(270, 206, 370, 306)} {
+		for _, roofK := range []float64{-30, 30, 40} {
+			assert.Equal(t, VerdictPeopleFound, getVerdictOrError(t, encodeRoofScene(t, roof, roofK, 1.5)), "roof %v at %v K", roof, roofK)
+			assert.Equal(t, VerdictNobodyFound, getVerdictOrError(t, encodeRoofScene(t, roof, roofK, 0)), "empty roof %v at %v K", roof, roofK)
+		}
+	}
+}
+
+func TestPersonOnANarrowSurfaceIsFound(t *testing.T) {
+	for _, width := range []int{16, 24} {
+		for _, dikeK := range []float64{-15, 5, 15} {
+			dike := image.Rect(321-width/2, 106, 321+width/2, 406)
+			assert.Equal(t, VerdictPeopleFound, getVerdictOrError(t, encodeRoofScene(t, dike, dikeK, 5)), "width %d at %v K", width, dikeK)
+			assert.Equal(t, VerdictNobodyFound, getVerdictOrError(t, encodeRoofScene(t, dike, dikeK, 0)), "empty, width %d at %v K", width, dikeK)
+		}
+	}
+}
+
+func TestKnownIssuePersonWhoFillsAColdSurfaceIsCleared(t *testing.T) {
+	knownissue.Expect(t, "the detector misses a person who is as wide as a much colder surface, and colder than its surroundings")
+	require.NotEqual(t, VerdictNobodyFound, getVerdictOrError(t, encodeRoofScene(t, image.Rect(315, 106, 327, 406), -15, 5)))
 }

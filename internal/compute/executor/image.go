@@ -35,11 +35,18 @@ type frameInfo struct {
 	Normalization *person.Normalization `json:"normalization,omitempty"`
 	Camera        *thermal.Camera       `json:"camera,omitempty"`
 	thermal.CaptureTime
+	// ExtraNormalizations are the further intensity ranges in which the frame is scanned.
+	ExtraNormalizations []person.Normalization `json:"extra_normalizations,omitempty"`
 	// Skipped is the verdict of a frame that is not scanned.
 	Skipped Verdict `json:"skipped,omitempty"`
 	// MissWarnings say that people may be missed. Notes are other warnings.
 	MissWarnings []string `json:"doubts,omitempty"`
 	Notes        []string `json:"notes,omitempty"`
+}
+
+// listNormalizations has the zero value for a missing Normalization, which person.NewScanner refuses.
+func (f frameInfo) listNormalizations() []person.Normalization {
+	return append([]person.Normalization{*cmp.Or(f.Normalization, &person.Normalization{})}, f.ExtraNormalizations...)
 }
 
 // getScanSize returns the resolution at which the person network scans the frame. It measures the work
@@ -147,5 +154,7 @@ func readStream(input []byte) (*rowstream.Header, imageInfo, error) {
 
 func (i imageInfo) isValid() bool {
 	return min(i.Width, i.Height, len(i.Frames)) > 0 && max(i.Width, i.Height) <= thermal.MaxSide && len(i.Frames) <= thermal.MaxFrameCount &&
-		!slices.ContainsFunc(i.Frames, func(frame frameInfo) bool { return min(frame.Width, frame.Height) <= 0 })
+		!slices.ContainsFunc(i.Frames, func(frame frameInfo) bool {
+			return min(frame.Width, frame.Height) <= 0 || len(frame.ExtraNormalizations) >= thermal.MaxRangeCount
+		})
 }

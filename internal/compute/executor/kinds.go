@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/compute/hotspot"
 	"github.com/vuhara/swarmnet/internal/compute/person"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
@@ -34,7 +35,7 @@ type Detector struct {
 	prepare    func(frame *thermal.Frame, info *frameInfo) *thermal.Frame
 	newScanner func(info frameInfo, part job.Part, minConfidence float64) (frameScanner, error)
 	// merge returns the detections of one frame from the outputs of its parts.
-	merge func(parts [][]byte) ([]thermal.Detection, error)
+	merge func(info frameInfo, parts [][]byte) ([]thermal.Detection, error)
 }
 
 // frameScanner scans one part of one frame.
@@ -45,7 +46,7 @@ type frameScanner interface {
 
 var detectors = map[string]Detector{
 	KindPerson:  {person.DefaultMinConfidence, KindPerson, true, preparePersonFrame, newPersonScanner, mergePersonParts},
-	KindHotspot: {hotspot.DefaultMinConfidence, KindHotspot, false, prepareHotspotFrame, newHotspotScanner, hotspot.Merge},
+	KindHotspot: {hotspot.DefaultMinConfidence, KindHotspot, false, prepareHotspotFrame, newHotspotScanner, mergeHotspotParts},
 }
 
 // GetBuiltInKinds returns the sorted names of the built-in job kinds.
@@ -62,8 +63,9 @@ func GetDetector(kind string) (Detector, error) {
 
 // preparePersonFrame reduces an enlarged picture to the resolution that the network scans, before its upload.
 func preparePersonFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
-	normalization := person.ComputeNormalization(frame)
-	info.Normalization = &normalization
+	normalizations := person.ListNormalizations(frame)
+	normalization := normalizations[0]
+	info.Normalization, info.ExtraNormalizations = &normalization, normalizations[1:]
 	if frame.HasClippedRegion() {
 		info.MissWarnings = append(info.MissWarnings, thermal.ClippedWarning)
 	}
@@ -73,33 +75,78 @@ func preparePersonFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
 	return frame
 }
 
-type personScanner struct{ *person.Scanner }
+// personScanner has one scanner for each of frameInfo.listNormalizations.
+type personScanner []*person.Scanner
 
 func newPersonScanner(info frameInfo, part job.Part, minConfidence float64) (frameScanner, error) {
 	task := person.Task{Width: info.Width, Height: info.Height, PartIndex: part.Index, PartCount: part.Count, PartShift: float64(part.Shift) / job.StripCount}
-	if info.Normalization != nil { // NewScanner refuses the zero value
-		task.Normalization = *info.Normalization
+	var scanners personScanner
+	for _, task.Normalization = range info.listNormalizations() {
+		scanner, err := person.NewScanner(task, minConfidence)
+		if err != nil {
+			return nil, err
+		}
+		scanners = append(scanners, scanner)
 	}
-	scanner, err := person.NewScanner(task, minConfidence)
-	return personScanner{scanner}, err
+	return scanners, nil
 }
 
+func (s personScanner) AddRows(ctx context.Context, pixels []uint16) error {
+	for _, scanner := range s {
+		if err := scanner.AddRows(ctx, pixels); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getOutput concatenates the scanners' parts. Each but the last has a length prefix.
 func (s personScanner) getOutput(ctx context.Context) ([]byte, error) {
-	part, err := s.Finish(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return part.MarshalBinary()
-}
-
-func mergePersonParts(encodedParts [][]byte) ([]thermal.Detection, error) {
-	parts := make([]person.Part, len(encodedParts))
-	for index, encoded := range encodedParts {
-		if err := parts[index].UnmarshalBinary(encoded); err != nil {
+	var prefixed wire.Buffer
+	var encoded []byte
+	for index, scanner := range s {
+		if index > 0 {
+			prefixed = prefixed.Bytes(encoded)
+		}
+		part, err := scanner.Finish(ctx)
+		if err == nil {
+			encoded, err = part.MarshalBinary()
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	return person.Merge(parts)
+	return append(prefixed, encoded...), nil
+}
+
+func mergePersonParts(info frameInfo, outputs [][]byte) (detections []thermal.Detection, _ error) {
+	partsByRange := make([][]person.Part, len(info.listNormalizations()))
+	for _, output := range outputs {
+		reader := wire.NewReader(output)
+		for index := range partsByRange {
+			readEncoded := reader.Bytes
+			if index == len(partsByRange)-1 {
+				readEncoded = reader.Rest
+			}
+			var part person.Part
+			if err := part.UnmarshalBinary(readEncoded()); err != nil {
+				return nil, err
+			}
+			partsByRange[index] = append(partsByRange[index], part)
+		}
+	}
+	for _, parts := range partsByRange {
+		found, err := person.Merge(parts)
+		if err != nil {
+			return nil, err
+		}
+		detections = person.JoinDetections(detections, found)
+	}
+	return detections, nil
+}
+
+func mergeHotspotParts(_ frameInfo, outputs [][]byte) ([]thermal.Detection, error) {
+	return hotspot.Merge(outputs)
 }
 
 func prepareHotspotFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {

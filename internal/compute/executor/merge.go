@@ -78,7 +78,7 @@ func (d Detector) buildResult(parts []findings) (Result, error) {
 		for partIndex, part := range parts {
 			outputs[partIndex] = part.frameOutputs[index]
 		}
-		detections, err := d.merge(outputs)
+		detections, err := d.merge(frame, outputs)
 		if err != nil {
 			return Result{}, err
 		}

@@ -64,7 +64,7 @@ type Prepared struct {
 	Work  job.Work
 }
 
-// Describe returns an upper bound of the work of file from its headers alone.
+// Describe returns an upper bound of the work of file from its headers alone, for one intensity range per frame.
 func Describe(kind string, file []byte) job.Work {
 	work := job.Work{Bytes: len(file)}
 	if _, isBuiltIn := detectors[kind]; !isBuiltIn {
@@ -87,15 +87,16 @@ func openFile(data []byte) (file *thermal.File, err error) {
 }
 
 func describeFrames(sizeBytes int, frames []frameInfo, isStreamed bool) job.Work {
-	columns, pixelCount := 1, 0
+	columns, pixelCount, scanCount := 1, 0, 0
 	for _, frame := range frames {
 		width, height := frame.getScanSize()
-		columns, pixelCount = max(columns, width), pixelCount+width*height
+		rangeCount := 1 + len(frame.ExtraNormalizations)
+		columns, pixelCount, scanCount = max(columns, width), pixelCount+rangeCount*width*height, scanCount+rangeCount
 	}
 	work := workmodel.DescribeImage(sizeBytes, columns, max(pixelCount/columns, 1))
-	// Every part of a whole file would decode all of it, and the parts of many frames could exceed job.MaxOutputBytes.
+	// Every part of a whole file would decode all of it, and the parts of many frames or ranges could exceed job.MaxOutputBytes.
 	work.IsStreamed = isStreamed
-	if !isStreamed || len(frames) > 1 {
+	if !isStreamed || scanCount > 1 {
 		work.MaxPartCount = 1
 	}
 	return work

@@ -30,17 +30,22 @@ type Normalization struct {
 	ScanWidth, ScanHeight uint16
 }
 
-// ComputeNormalization reads every pixel of frame. It undoes the enlargement of a picture.
-func ComputeNormalization(frame *thermal.Frame) Normalization {
-	normalization := GetDefaultNormalization(frame.Width, frame.Height)
-	low, high := frame.GetIntensityRange()
-	normalization.Low = uint16(min(low, math.MaxUint16-1))
-	normalization.High = uint16(min(high, math.MaxUint16))
+// ListNormalizations returns one element for each of frame.ListIntensityRanges, all with the same resolution. It reads
+// every pixel of frame, and undoes the enlargement of a picture.
+func ListNormalizations(frame *thermal.Frame) (normalizations []Normalization) {
+	normalization, ranges, minSpan := GetDefaultNormalization(frame.Width, frame.Height), frame.ListIntensityRanges(), math.Inf(1)
+	for _, intensities := range ranges {
+		minSpan = min(minSpan, float64(intensities.High-intensities.Low))
+	}
 	reduction := math.Sqrt(float64(len(frame.Pixels)) / trainingPixelCount)
-	if reduction >= minReduction && !hasDetail(frame, int(math.Round(reduction))/2, maxLostDetail*float64(high-low)) {
+	if reduction >= minReduction && !hasDetail(frame, int(math.Round(reduction))/2, maxLostDetail*minSpan) {
 		normalization.ScanWidth, normalization.ScanHeight = scaleSide(frame.Width, 1/reduction), scaleSide(frame.Height, 1/reduction)
 	}
-	return normalization
+	for _, intensities := range ranges {
+		normalization.Low, normalization.High = uint16(min(intensities.Low, math.MaxUint16-1)), uint16(min(intensities.High, math.MaxUint16))
+		normalizations = append(normalizations, normalization)
+	}
+	return normalizations
 }
 
 // hasDetail reports whether a horizontal high-pass filter exceeds amplitude anywhere. The filter passes
@@ -61,7 +66,7 @@ func hasDetail(frame *thermal.Frame, spacing int, amplitude float64) bool {
 }
 
 // GetDefaultNormalization returns the full intensity range and the highest resolution that
-// ComputeNormalization can choose for these dimensions. It serves estimates that precede decoding.
+// ListNormalizations can choose for these dimensions. It serves estimates that precede decoding.
 func GetDefaultNormalization(width, height int) Normalization {
 	scale := min(math.Sqrt(trainingPixelCount/float64(width*height)), maxEnlargement, thermal.MaxSide/float64(max(width, height)))
 	if scale < minEnlargement {

@@ -131,10 +131,10 @@ func TestComputeNormalizationReducesAnEnlargementButNotAMosaic(t *testing.T) {
 	ground, person := loadPicture(t, "nobody"), loadPicture(t, "person-24px")
 	large := image.NewGray(image.Rect(0, 0, 3200, 2560))
 	draw.CatmullRom.Scale(large, large.Rect, ground, ground.Rect, draw.Src, nil)
-	require.EqualValues(t, 640, ComputeNormalization(convertPicture(large)).ScanWidth)
+	require.EqualValues(t, 640, ListNormalizations(convertPicture(large))[0].ScanWidth)
 
 	draw.Draw(large, image.Rect(1580, 1260, 1620, 1300), person, pictureCenter.Sub(image.Pt(20, 20)), draw.Src)
-	require.EqualValues(t, 3200, ComputeNormalization(convertPicture(large)).ScanWidth)
+	require.EqualValues(t, 3200, ListNormalizations(convertPicture(large))[0].ScanWidth)
 	requirePeopleAt(t, detectPeople(t, large), image.Pt(1600, 1280))
 }
 

@@ -95,7 +95,7 @@ func TestStreamedPartsMergeToTheWholeScan(t *testing.T) {
 		{640, 512, 640, 512}, {333, 201, 333, 201}, {81, 59, 324, 236}, {1001, 733, 301, 220}, {8, 8, 32, 32}, {1500, 9, 1500, 9}, {9, 700, 9, 700},
 	} {
 		frame := createClutter(random, size.width, size.height)
-		task := Task{Width: size.width, Height: size.height, Normalization: ComputeNormalization(frame), PartCount: 1}
+		task := Task{Width: size.width, Height: size.height, Normalization: ListNormalizations(frame)[0], PartCount: 1}
 		task.Normalization.ScanWidth, task.Normalization.ScanHeight = uint16(size.scanWidth), uint16(size.scanHeight)
 		whole := scanPart(t, random, frame, task)
 		if min(size.width, size.height) > 50 {

@@ -48,7 +48,7 @@ func TestEveryPossiblePatchIsAvailableInEveryPart(t *testing.T) {
 
 func TestVerifierRatesAPersonAboveEmptyGround(t *testing.T) {
 	frame := convertPicture(loadPicture(t, "person-24px"))
-	scanner, err := NewScanner(Task{Width: frame.Width, Height: frame.Height, Normalization: ComputeNormalization(frame), PartCount: 1}, DefaultMinConfidence)
+	scanner, err := NewScanner(Task{Width: frame.Width, Height: frame.Height, Normalization: ListNormalizations(frame)[0], PartCount: 1}, DefaultMinConfidence)
 	require.NoError(t, err)
 	require.NoError(t, scanner.AddRows(t.Context(), frame.Pixels[:(pictureCenter.Y+patchSide)*frame.Width]))
 	rateCenter := func(center image.Point) int {

@@ -66,6 +66,8 @@ type File struct {
 type Page struct {
 	Width, Height int
 	decode        func(context.Context) (*Frame, error)
+	// IsExtraBand marks a further channel of the previous page's exposure. IsUnreadData marks data that belongs to no image.
+	IsExtraBand, IsUnreadData bool
 }
 
 // Open reads the headers of a TIFF, PNG, JPEG, radiometric JPEG, MJPEG, FLIR FFF or FLIR SEQ file. Pixel

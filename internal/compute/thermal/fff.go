@@ -84,7 +84,7 @@ func readFFFFrame(data []byte) (file *File, end int, err error) {
 		return nil, end, errInvalidFFF
 	}
 	raw, err := readFFFRawRecord(data, rawStart, rawEnd)
-	file.Pages = []Page{{raw.Width, raw.Height, func(ctx context.Context) (*Frame, error) {
+	file.Pages = []Page{{Width: raw.Width, Height: raw.Height, decode: func(ctx context.Context) (*Frame, error) {
 		decoded, err := raw.decode(ctx)
 		if err == nil {
 			decoded.Camera, decoded.CaptureTime = camera, captureTime
@@ -121,23 +121,27 @@ func readFFFRawRecord(data []byte, start, end int) (Page, error) {
 	order := getFFFRecordOrder(data[start:])
 	width, height, samples := int(order.Uint16(data[start+2:])), int(order.Uint16(data[start+4:])), data[start+fffRawHeaderBytes:end]
 	if len(samples) == 2*width*height {
-		return Page{width, height, func(context.Context) (*Frame, error) {
-			return newCountsFrame(data, start+fffRawHeaderBytes, width, height, order), nil
-		}}, checkDimensions(width, height)
+		return Page{Width: width, Height: height, decode: func(context.Context) (*Frame, error) {
+				return newCountsFrame(data, start+fffRawHeaderBytes, width, height, order), nil
+			}},
+
+			checkDimensions(width, height)
 	}
 	embedded, _, err := openPNG(samples)
 	if err != nil {
 		return Page{}, errInvalidFFF
 	}
 	page := embedded.Pages[0]
-	return Page{page.Width, page.Height, func(ctx context.Context) (*Frame, error) {
-		frame, err := page.decode(ctx)
-		if err != nil || !frame.IsRaw {
-			return nil, cmp.Or(err, errInvalidFFF)
-		}
-		correctByteOrder(frame.Pixels)
-		return frame, nil
-	}}, checkDimensions(page.Width, page.Height)
+	return Page{Width: page.Width, Height: page.Height, decode: func(ctx context.Context) (*Frame, error) {
+			frame, err := page.decode(ctx)
+			if err != nil || !frame.IsRaw {
+				return nil, cmp.Or(err, errInvalidFFF)
+			}
+			correctByteOrder(frame.Pixels)
+			return frame, nil
+		}},
+
+		checkDimensions(page.Width, page.Height)
 }
 
 // newRawFrame reads the uncompressed 16-bit samples at offset start of data.

@@ -6,8 +6,24 @@ import "slices"
 // defective pixels and borders without data, and it is limited relative to the bulk of the scene so that a fire or
 // the sky does not take all of the contrast. training/dataset.py computes the same range for a frame without a border or a large outlying region.
 func (f *Frame) GetIntensityRange() (low, high float32) {
-	low, high, _ = f.measureScene()
-	return low, high
+	widest := f.ListIntensityRanges()[0]
+	return widest.Low, widest.High
+}
+
+// IntensityRange holds the intensities that map to black and white; Low < High.
+type IntensityRange struct{ Low, High float32 }
+
+// MaxRangeCount bounds the result of ListIntensityRanges.
+const MaxRangeCount = 6
+
+// ListIntensityRanges returns the ranges in which the frame must be searched. The first is that of GetIntensityRange. If a
+// hot or cold surface has widened it, a person may have too little contrast in it, so the ranges of the bulk and the surfaces follow.
+func (f *Frame) ListIntensityRanges() (ranges []IntensityRange) {
+	levelRanges, _ := f.measureScene()
+	for _, levels := range levelRanges {
+		ranges = append(ranges, IntensityRange{float32(levels.low), float32(levels.high)})
+	}
+	return ranges
 }
 
 // ClippedWarning is the warning for a frame that HasClippedRegion.
@@ -17,7 +33,7 @@ const ClippedWarning = "a part of the image is much hotter or colder than the re
 // scene, to leave the rest its contrast.
 func (f *Frame) HasClippedRegion() (isClipped bool) {
 	if f.IsRaw {
-		_, _, isClipped = f.measureScene()
+		_, isClipped = f.measureScene()
 	}
 	return isClipped
 }
@@ -25,15 +41,17 @@ func (f *Frame) HasClippedRegion() (isClipped bool) {
 // The range of an outdoor scene is below 450 steps between neighbors, or below 50 widths of its densest part.
 const maxStepCount, maxBulkWidthCount = 600, 64
 
-func (f *Frame) measureScene() (low, high float32, isClipped bool) {
+func (f *Frame) measureScene() (ranges []levelRange, isClipped bool) {
 	counts, pixelCount := f.countSceneLevels()
 	quantiles := counts.getQuantiles(pixelCount)
-	low, high, isClipped = f.measureBulk(counts, pixelCount)
+	low, high, isClipped := f.measureBulk(counts, pixelCount)
+	bulk := levelRange{int(low), int(high)}
 	if low <= quantiles[0] && high >= quantiles[3] {
-		return low, high, isClipped
+		return []levelRange{bulk}, isClipped
 	}
-	widened, hasClippedSurface := f.includeSurfaces(levelRange{int(low), int(high)}, levelRange{int(quantiles[0]), int(quantiles[3])})
-	return float32(widened.low), float32(widened.high), isClipped || hasClippedSurface
+	extremes := levelRange{int(quantiles[0]), int(quantiles[3])}
+	ranges, hasClippedSurface := f.includeSurfaces(bulk, extremes)
+	return append(ranges, f.listNarrowSurfaces(ranges[0], extremes)...), isClipped || hasClippedSurface
 }
 
 // measureBulk returns the range that the histogram alone suggests. It changes counts.

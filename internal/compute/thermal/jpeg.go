@@ -106,9 +106,9 @@ func (f *jpegFile) listPages() (*File, error) {
 		if f.pictureSize == (image.Point{}) {
 			return nil, errors.New("invalid or unsupported jpeg header: it has no Huffman-coded frame")
 		}
-		return &File{Pages: []Page{{f.pictureSize.X, f.pictureSize.Y, f.decodePicture}}}, nil
+		return &File{Pages: []Page{{Width: f.pictureSize.X, Height: f.pictureSize.Y, decode: f.decodePicture}}}, nil
 	}
-	opened := &File{Pages: []Page{{counts.Width, counts.Height, func(ctx context.Context) (*Frame, error) { return f.decodeCounts(ctx, counts) }}}}
+	opened := &File{Pages: []Page{{Width: counts.Width, Height: counts.Height, decode: func(ctx context.Context) (*Frame, error) { return f.decodeCounts(ctx, counts) }}}}
 	// Results keep the picture's coordinates wherever the counts can be laid over it.
 	if f.hasAspectOf(counts) && checkDimensions(f.pictureSize.X, f.pictureSize.Y) == nil {
 		opened.Width, opened.Height = f.pictureSize.X, f.pictureSize.Y
@@ -146,9 +146,11 @@ func (f *jpegFile) findCounts() (counts Page, isFound bool) {
 		}
 		for _, size := range append([]image.Point{f.pictureSize, f.pictureSize.Div(2)}, djiSensorSizes...) {
 			if byteCount == 2*size.X*size.Y && checkDimensions(size.X, size.Y) == nil {
-				return Page{size.X, size.Y, func(context.Context) (*Frame, error) {
-					return newCountsFrame(slices.Concat(f.applicationData[marker]...), 0, size.X, size.Y, binary.LittleEndian), nil
-				}}, true
+				return Page{Width: size.X, Height: size.Y, decode: func(context.Context) (*Frame, error) {
+						return newCountsFrame(slices.Concat(f.applicationData[marker]...), 0, size.X, size.Y, binary.LittleEndian), nil
+					}},
+
+					true
 			}
 		}
 	}

@@ -60,7 +60,7 @@ func openPNG(data []byte) (*File, int, error) {
 	p.data = data[:length]
 	file := &File{}
 	for index := range max(len(p.frames), 1) {
-		file.Pages = append(file.Pages, Page{config.Width, config.Height, func(ctx context.Context) (*Frame, error) { return p.decodeFrame(ctx, index) }})
+		file.Pages = append(file.Pages, Page{Width: config.Width, Height: config.Height, decode: func(ctx context.Context) (*Frame, error) { return p.decodeFrame(ctx, index) }})
 	}
 	if control := p.chunks["acTL"]; control != nil && (p.chunks["IEND"] == nil || len(control) >= 4 && binary.BigEndian.Uint32(control) > uint32(len(p.frames))) {
 		file.Pages = append(file.Pages, newUnreadablePage(errors.New("the animated png is truncated or lacks a frame")))

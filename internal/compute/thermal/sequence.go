@@ -217,5 +217,5 @@ func (f format) findStart(data []byte) int {
 
 // newUnreadablePage stands for a damaged frame among others, as in a recording that a power loss ended.
 func newUnreadablePage(err error) Page {
-	return Page{MinSide, MinSide, func(context.Context) (*Frame, error) { return nil, err }}
+	return Page{Width: MinSide, Height: MinSide, decode: func(context.Context) (*Frame, error) { return nil, err }, IsUnreadData: errors.Is(err, errUnreadData)}
 }

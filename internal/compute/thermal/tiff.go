@@ -55,7 +55,7 @@ func openTIFF(data []byte) (file *File, length int, err error) {
 			if err != nil {
 				return nil, len(data), err
 			}
-			file.Pages = append(append(file.Pages, Page{page.width, page.height, page.decode}), page.listExtraBands()...)
+			file.Pages = append(append(file.Pages, Page{Width: page.width, Height: page.height, decode: page.decode}), page.listExtraBands()...)
 			directoryCount, smallestPageBytes = directoryCount+1, min(smallestPageBytes, blockBytes)
 		}
 		for _, offset := range append(directory.getValues(tagSubdirectories, maxDirectoryCount), uint32(directory.nextOffset)) {
@@ -102,7 +102,7 @@ func (p *tiffPage) listExtraBands() (pages []Page) {
 		if index := band - firstBand; index >= len(meanings) || meanings[index] == unspecifiedData {
 			extra := *p
 			extra.band, extra.photometric = band, photometricBlackIsZero
-			pages = append(pages, Page{p.width, p.height, extra.decode})
+			pages = append(pages, Page{Width: p.width, Height: p.height, decode: extra.decode, IsExtraBand: true})
 		}
 	}
 	return pages

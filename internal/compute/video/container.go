@@ -133,6 +133,7 @@ type containerLayout struct {
 func readLayout(file io.ReaderAt, sizeBytes int64, formatName string) (layout containerLayout, err error) {
 	demuxer, _, _ := strings.Cut(formatName, ",")
 	parseElement, hasStarted := elementParsers[demuxer], false
+	isClosed := false // set if no top-level element can add frames that the recording's index lacks
 	for offset, elementCount := int64(0), 0; parseElement != nil && offset < sizeBytes; elementCount++ {
 		header := make([]byte, elementHeaderBytes)
 		if _, err := file.ReadAt(header[:min(elementHeaderBytes, sizeBytes-offset)], offset); err != nil {
@@ -142,7 +143,7 @@ func readLayout(file io.ReaderAt, sizeBytes int64, formatName string) (layout co
 		remainingBytes := sizeBytes - offset
 		switch {
 		case !isValid || elementCount == maxElementCount:
-			layout.hasSurplusData = remainingBytes > maxTrailerBytes
+			layout.hasSurplusData = remainingBytes > maxTrailerBytes && (!isClosed || !isBlockPadding(file, offset, sizeBytes))
 			return layout, nil
 		case parsed.isStart && hasStarted:
 			layout.hasSurplusData = true
@@ -154,10 +155,39 @@ func readLayout(file io.ReaderAt, sizeBytes int64, formatName string) (layout co
 			layout.isTruncated = demuxer != "mov" || parsed.hasFrames || remainingBytes > maxTrailerBytes
 			return layout, nil
 		}
+		if parsed.isStart {
+			isClosed = demuxer != "flv" && (demuxer != "mov" || !isFragmented(file, offset, offset+parsed.length))
+		}
 		offset, hasStarted = offset+parsed.length, hasStarted || parsed.isStart
 		if parsed.hasFrames {
 			layout.framesEnd = offset
 		}
 	}
 	return layout, nil
+}
+
+// isFragmented reports whether the moov box at [start, end) announces fragments, or is unreadable.
+func isFragmented(file io.ReaderAt, start, end int64) bool {
+	const boxHeaderBytes = 8
+	header := make([]byte, elementHeaderBytes)
+	for offset := start + boxHeaderBytes; offset < end; {
+		_, err := file.ReadAt(header[:boxHeaderBytes], offset)
+		child, isValid := parseBox(header)
+		if err != nil || !isValid || child.length == 0 || string(header[4:8]) == "mvex" {
+			return true
+		}
+		offset += child.length
+	}
+	return false
+}
+
+// isBlockPadding reports whether the bytes from offset on are zeros that only fill the file's last block.
+func isBlockPadding(file io.ReaderAt, offset, sizeBytes int64) bool {
+	const maxBlockBytes = 1 << 20
+	if sizeBytes-offset >= min(sizeBytes&-sizeBytes, maxBlockBytes) {
+		return false
+	}
+	padding := make([]byte, sizeBytes-offset)
+	_, err := file.ReadAt(padding, offset)
+	return err == nil && len(bytes.TrimLeft(padding, "\x00")) == 0
 }

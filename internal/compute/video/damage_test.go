@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/zerorun"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
@@ -195,4 +196,43 @@ func TestZeroedSectorsAnywhereInAWMVAreAGap(t *testing.T) {
 		report, _ := scanContent(t, damaged, findNobody)
 		require.NotEmpty(t, report.Gaps, "offset %d", offset)
 	}
+}
+
+func TestZerosThatFillTheLastBlockAreNoGapUnlessFragmentsMayFollow(t *testing.T) {
+	const blockBytes = 1 << 20
+	padClip := func(clip []byte) []byte { return append(clip, make([]byte, blockBytes-len(clip)%blockBytes)...) }
+	for _, name := range []string{"a.avi", "a.mp4"} {
+		padded := padClip(encodeStill(t, "empty.jpg", name))
+		_, err := scanContent(t, padded, findNobody)
+		require.NoError(t, err, name)
+		requireGap(t, padClip(padded), "not in its index", 6)
+	}
+	requireGap(t, padClip(encodeStill(t, "empty.jpg", "-bf", "0", "-movflags", "frag_keyframe", "a.mp4")), "not in its index", 6)
+}
+
+func TestStuffingInAProgramStreamIsNoGapButTheLostEndOfAPackIs(t *testing.T) {
+	const packBytes = 2048
+	clip := encodeStill(t, "empty.jpg", "-t", "2", "-r", "25", "-c:v", "mpeg2video", "-b:v", "4M", "-minrate", "4M", "-maxrate", "4M", "-bufsize", "2M", "a.mpg")
+	runs := zerorun.FindRuns(clip, 0, len(clip))
+	// The first stuffing of each frame is made to start at a sector boundary. Zeros may also precede the frame's last slice.
+	aligned := slices.Clone(clip)
+	for _, run := range runs {
+		start, pack := int(run.Start%packBytes), aligned[run.Start/packBytes*packBytes:][:packBytes]
+		if slice := bytes.LastIndex(pack[:start], []byte("\x00\x00\x01\x20")); slice > 0 && run.End%packBytes == 2 {
+			copy(pack[slice:], slices.Concat(make([]byte, -start&(zerorun.SectorBytes-1)), pack[slice:start]))
+		}
+	}
+	require.False(t, bytes.Equal(clip, aligned))
+	_, err := scanContent(t, aligned, findNobody)
+	require.NoError(t, err)
+	for sectorCount := 1; sectorCount <= 3; sectorCount++ {
+		damaged, end := slices.Clone(clip), (1+sectorCount)*packBytes
+		clear(damaged[end-sectorCount*zerorun.SectorBytes : end])
+		requireGap(t, damaged, "damaged video data", 0.1)
+	}
+}
+
+func TestHotSurfaceInA16BitClipIsAGap(t *testing.T) {
+	clip := samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "-vf", "format=gray16le,geq='7200+mod(X*X+Y,5)+X/64+lt(X,60)*lt(Y,60)*(500+X)'", "-c:v", "ffv1", "counts.mkv")
+	requireGap(t, clip, "much hotter or colder", 0)
 }

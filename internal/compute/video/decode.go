@@ -42,7 +42,7 @@ type sample struct {
 	// isRescaled is set from the first change of the frame size or pixel format on. ffmpeg converts such frames to the
 	// size of the first, in which a person may be too small.
 	isRescaled bool
-	// isClipped is Frame.HasClippedRegion of 16-bit counts.
+	// isClipped is set if the 8 bits of picture cannot show all parts of a frame of 16-bit counts with their contrast.
 	isClipped bool
 	// trackCount is the number of video tracks of a stream, or zero for a clip.
 	trackCount int
@@ -190,5 +190,5 @@ func readCounts(reader io.Reader, picture *image.YCbCr) (isClipped bool, err err
 	for index := range picture.Cb {
 		picture.Cb[index], picture.Cr[index] = neutralChroma, neutralChroma
 	}
-	return frame.HasClippedRegion(), nil
+	return frame.HasClippedRegion() || len(frame.ListIntensityRanges()) > 1, nil
 }

@@ -9,6 +9,7 @@ import (
 	"image"
 	"image/jpeg"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,6 +49,18 @@ func (f Frame) FormatName(name string) string {
 	return fmt.Sprintf("%s#t=%.1f", name, f.Offset.Seconds())
 }
 
+// NameResolution is the step to which FormatName rounds an offset.
+const NameResolution = 100 * time.Millisecond
+
+// ParseFrameName reverses FormatName. It returns zero values for another name.
+func ParseFrameName(frameName string) (name string, offset time.Duration) {
+	index := strings.LastIndex(frameName, "#t=")
+	if index < 0 {
+		return "", 0
+	}
+	return frameName[:index], convertSeconds(parseNumber(frameName[index+len("#t="):]))
+}
+
 // Reader selects the frames of one clip or of one connection to a stream.
 type Reader struct {
 	Source string
@@ -76,6 +89,9 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 			return 0, err
 		}
 	}
+	for _, gap := range r.clip.gaps {
+		r.OnGap(gap)
+	}
 	var consumer sync.WaitGroup
 	consumer.Go(func() {
 		for frame := range r.queue {
@@ -89,9 +105,6 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 		r.selectLatest()
 	}
 	duration = max(r.clip.duration, r.latest.offset)
-	for _, gap := range r.clip.gaps {
-		r.OnGap(gap)
-	}
 	switch {
 	case r.isStream && err == nil:
 		err = ErrStreamEnded
@@ -120,7 +133,7 @@ func (r *Reader) addSample(next sample) {
 	case offset-previousOffset > maxFrameInterval:
 		r.OnGap(newGap(previousOffset, offset, "the video has no frames"))
 	case next.isClipped:
-		r.OnGap(newGap(previousOffset, offset, thermal.ClippedWarning))
+		r.OnGap(newGap(previousOffset, offset, reasonClipped))
 	case next.trackCount > 1:
 		r.OnGap(newGap(previousOffset, offset, fmt.Sprintf("the stream has %d video tracks, and only the first is read", next.trackCount)))
 	}

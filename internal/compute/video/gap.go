@@ -13,6 +13,7 @@ const (
 	reasonDamaged     = "damaged video data"
 	reasonTruncated   = "the rest of the file is missing or unreadable"
 	reasonRescaled    = "the size or format of the frames has changed"
+	reasonClipped     = "a part of the image is much hotter or colder than the rest, so people may be missed"
 )
 
 // Gap is a part of a video that was not scanned, in seconds from its start.
@@ -38,6 +39,21 @@ func FormatOffset(seconds float64) string {
 	tenths := int(math.Round(max(seconds, 0) * 10))
 	return fmt.Sprintf("%d:%02d.%d", tenths/600, tenths/10%60, tenths%10)
 }
+
+// IsRepeatedIn reports whether gaps, which are those of another reading of the same clip, have g too. Its cause then lies in
+// the file, and is no transient read error.
+func (g Gap) IsRepeatedIn(gaps []Gap) bool {
+	latestStartS := g.StartS + sampleInterval.Seconds()
+	if g.Reason == reasonDamaged { // the decoder's threads report an error at varying frames
+		latestStartS = g.EndS
+	}
+	return slices.ContainsFunc(gaps, func(other Gap) bool {
+		return other.Reason == g.Reason && other.StartS <= latestStartS && other.EndS >= g.StartS
+	})
+}
+
+// AddGap returns gaps with added, sorted and merged. It may reorder gaps.
+func AddGap(gaps []Gap, added Gap) []Gap { return mergeGaps(append(gaps, added), math.Inf(1)) }
 
 // mergeGaps sorts gaps, ends them at durationS, and joins those that touch and have the same reason.
 func mergeGaps(gaps []Gap, durationS float64) []Gap {

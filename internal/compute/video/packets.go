@@ -126,7 +126,7 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 	}
 	finder := zerorun.Finder{OnRun: func(run zerorun.Run) {
 		r.hasZeroedEnd = run.End == fileInfo.Size() && run.End-run.Start > maxTrailerBytes
-		if slices.Contains(compressedCodecs, r.track.Codec) && !run.IsErased || run.IsSectorAligned(fileInfo.Size()) {
+		if slices.Contains(compressedCodecs, r.track.Codec) && !run.IsErased || run.IsSectorAligned(fileInfo.Size()) && !r.isStuffing(run) {
 			r.zeroRuns = append(r.zeroRuns, run)
 		}
 	}}
@@ -139,6 +139,14 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 		return 0, err
 	}
 	return sizeBytes, finder.Close()
+}
+
+// isStuffing reports whether run may be the zeros with which constant-rate MPEG-1 or MPEG-2 fills the rest of a program
+// stream's pack. Those start at a sector boundary after one frame in a hundred. These decoders report a missing macroblock themselves.
+func (r *packetReader) isStuffing(run zerorun.Run) bool {
+	const packBytes, startCodeZeroCount = 2048, 2
+	return r.probed.Format.Name == "mpeg" && (r.track.Codec == "mpeg1video" || r.track.Codec == "mpeg2video") &&
+		run.End%packBytes == startCodeZeroCount && run.End-run.Start < packBytes
 }
 
 func (r *packetReader) readPackets(ctx context.Context, path string) error {

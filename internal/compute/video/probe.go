@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/input"
@@ -146,7 +147,7 @@ func ListSidecarPaths(clipPath string) []string {
 
 func readSidecar(clipPath string) (telemetry, error) {
 	for _, path := range ListSidecarPaths(clipPath) {
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		if info, err := os.Stat(path); errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENAMETOOLONG) || err == nil && !info.Mode().IsRegular() {
 			continue
 		}
 		content, err := input.ReadFile(path, MaxSidecarBytes)
