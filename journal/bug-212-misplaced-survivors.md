@@ -28,3 +28,6 @@ within a tick, so a pause inside a tick made an old position current (`field.Tes
 now gives no direction (`autopilot.TestFirstMessages…`).
 
 **Cost.** Uncertainties are larger: 39 m in place of 10 m for the FAT card at 15 m/s. A finished recording, and an aircraft with two gimbals, give no ground position unless the files have their own.
+
+**Still open.** A stream that falls behind gradually, and telemetry that stays late for over 5 s, get no larger uncertainty. By their times of arrival, they look like a slower camera and a slow clock.
+`video.TestKnownIssueGradualLagOfAStreamIsNotBounded` and `autopilot.TestKnownIssueTelemetryThatStaysLateIsTakenAsCurrent` show both.

@@ -54,6 +54,8 @@ func ParseEndpoint(text string) (gomavlib.EndpointConf, error) {
 	return nil, fmt.Errorf("invalid MAVLink endpoint %q: expected serial:DEVICE:BAUD, udpin:HOST:PORT, udpout:HOST:PORT or tcp:HOST:PORT", text)
 }
 
+var errOldTimestamp = errors.New("the signature's timestamp is not later than the previous one")
+
 // Connection feeds a Vehicle from an endpoint, and sends its messages.
 type Connection struct {
 	Endpoint gomavlib.EndpointConf
@@ -149,7 +151,10 @@ func (c *Connection) handleFrame(event *gomavlib.EventFrame) (update func()) {
 	var key *frame.V2Key
 	if len(c.SigningKeys) > 0 {
 		key, c.parseError = findSigningKey(event.Frame, c.SigningKeys)
-		if c.parseError != nil || !c.signer.acceptTimestamp(signed) {
+		if c.parseError == nil && !c.signer.acceptTimestamp(signed) {
+			c.parseError = errOldTimestamp
+		}
+		if c.parseError != nil {
 			return nil
 		}
 	}
@@ -171,6 +176,8 @@ func (c *Connection) describeProblem() string {
 		return err.Error()
 	}
 	switch {
+	case errors.Is(c.parseError, errOldTimestamp):
+		return fmt.Sprintf("frames are rejected (%v); if the autopilot has rebooted with an earlier time, restart this service", c.parseError)
 	case c.parseError != nil:
 		return fmt.Sprintf("frames are rejected (%v); check the baud rate and autopilot.signing_key_file", c.parseError)
 	case c.openCount > 0:

@@ -56,6 +56,8 @@ type mockAutopilot struct {
 
 	// groundStationLead, if not zero, is how far the timestamp of a ground station's one frame is ahead.
 	groundStationLead uint64
+	// resetsTimestamp makes the reboot lose the time.
+	resetsTimestamp bool
 
 	received      []*gomavlib.EventFrame
 	rejectedCount int
@@ -94,6 +96,9 @@ func (m *mockAutopilot) sendTelemetry() {
 			}
 			if elapsed > time.Minute && elapsed < time.Minute+8*time.Second {
 				batteryPercent, isStreamingBattery = 10, false
+				if m.resetsTimestamp {
+					m.timestamp = 0
+				}
 				continue
 			}
 			m.sendMessage(&m.heartbeat)
@@ -227,4 +232,10 @@ func TestPassphraseAlsoGivesTheKeyOfQGroundControl(t *testing.T) {
 	keys, err := ReadSigningKeys(path)
 	require.NoError(t, err)
 	require.Equal(t, "a691d12a1899f742fee26bcb0156b6de684b383cd5ae5f55308b5ad61471dadc", hex.EncodeToString(keys[1][:]))
+}
+
+func TestFaultNamesATimestampThatWentBack(t *testing.T) {
+	key := frame.NewV2Key([]byte("key"))
+	autopilot := &mockAutopilot{heartbeat: *makeCopterHeartbeat(3), resetsTimestamp: true}
+	require.Regexp(t, "timestamp.*restart this service", autopilot.startFixture(t, key, key).GetFault())
 }

@@ -37,6 +37,9 @@ type poseState struct {
 	attitudeClock senderClock
 	gimbals       map[deviceID]gimbalState
 	cameras       map[deviceID]cameraState
+	// relayMatchTime is when the only two entries of gimbals last looked like a gimbal and the autopilot's relay of it.
+	relayMatchTime time.Duration
+	hasRelayMatch  bool
 }
 
 // deviceID is the sender's component ID, and the ID of the device for which it reports.
@@ -64,12 +67,39 @@ func (v *Vehicle) handlePayloadMessage(componentID byte, received message.Messag
 		gimbal := v.pose.gimbals[id]
 		sendTime := gimbal.clock.getSendTime(m.TimeBootMs, v.clock.Now())
 		v.pose.gimbals[id] = gimbalState{m, sendTime, gimbal.clock}
+		if v.isRelayMatch(gimbal.status == nil) {
+			v.pose.relayMatchTime, v.pose.hasRelayMatch = sendTime, true
+		}
 		v.recordStream(m.GetID())
 	case *common.MessageCameraFovStatus:
 		if m.Hfov > 0 && m.Hfov < 180 { // NaN means unknown
 			v.pose.cameras[deviceID{componentID, m.CameraDeviceId}] = cameraState{float64(m.Hfov), v.clock.Now()}
 		}
 	}
+}
+
+// isRelayMatch reports whether the autopilot and one other component report the only gimbals, and agree. A new source
+// may match a silent one, because that silence makes TakeMessages request the relay.
+func (v *Vehicle) isRelayMatch(isSourceNew bool) bool {
+	if len(v.pose.gimbals) != 2 {
+		return false
+	}
+	var own, relayed *geo.Rotation
+	for id, gimbal := range v.pose.gimbals {
+		switch rotation := v.pose.getGimbalRotation(gimbal.status, v.pose.attitude != nil); {
+		case !isSourceNew && v.clock.Now()-gimbal.time >= attitudeTimeout:
+		case id[0] == v.componentID:
+			relayed = rotation
+		default:
+			own = rotation
+		}
+	}
+	return own != nil && relayed != nil && measureAngle(*own, *relayed) <= maxGimbalDifference
+}
+
+// isRedundant reports whether the other entry of s.gimbals described the same gimbal until this one's latest messages.
+func (s *poseState) isRedundant(gimbal gimbalState) bool {
+	return len(s.gimbals) == 2 && s.hasRelayMatch && gimbal.time-s.relayMatchTime < attitudeTimeout
 }
 
 // RequestAttitude makes the vehicle request the messages that GetPose needs.
@@ -89,6 +119,9 @@ func (v *Vehicle) GetPose() Pose {
 	}
 	// Nothing in MAVLink says which gimbal carries the thermal camera, and a silent one may.
 	for _, gimbal := range state.gimbals {
+		if now-gimbal.time >= attitudeTimeout && state.isRedundant(gimbal) {
+			continue
+		}
 		rotation := state.getGimbalRotation(gimbal.status, pose.Attitude != nil)
 		if rotation == nil || now-gimbal.time >= attitudeTimeout || pose.Gimbal != nil && measureAngle(*pose.Gimbal, *rotation) > maxGimbalDifference {
 			pose.Gimbal = nil

@@ -85,7 +85,7 @@ func (v *Vehicle) GetFault() string {
 	case now-v.streams[batteryStream].receiveTime >= streamFaultTimeout:
 		return "the autopilot sends no SYS_STATUS, so a low battery starts no hand-over; check that it accepts this computer's requests"
 	case v.needsGimbal && len(v.pose.gimbals) > 1 && v.GetPose().Gimbal == nil:
-		return "several gimbals report different directions, so an image without angles of its own gets no ground position"
+		return "several gimbals report different directions, or one has stopped reporting, so an image without angles of its own gets no ground position"
 	}
 	return ""
 }

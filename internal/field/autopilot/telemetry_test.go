@@ -164,3 +164,28 @@ func TestFirstMessagesGiveNoDirectionBecauseTheyMayBeABacklog(t *testing.T) {
 	f.now += time.Second
 	require.NotNil(t, sendPose(12_000).Attitude)
 }
+
+func TestSilentGimbalSourceIsIgnoredOnlyIfItWasARelayOfTheOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		silentID, activeID byte
+		silentPitch        float64
+		hasDirection       bool
+	}{
+		"the relay ends":                   {1, 154, -1, true},
+		"only the relay remains":           {154, 1, -1, true},
+		"the autopilot had another gimbal": {1, 154, -0.4, false},
+		"a parallel second gimbal":         {171, 154, -1, false},
+	} {
+		f := newFixture(testOrigin)
+		f.RequestAttitude(true)
+		f.hearVehicles(10*time.Second, 1)
+		f.HandleMessage(1, c.silentID, makeGimbalStatus(0, c.silentPitch))
+		f.HandleMessage(1, c.activeID, makeGimbalStatus(0, -1))
+		for _, pitch := range []float64{c.silentPitch, -0.7} {
+			f.hearVehicles(10*time.Second, 1)
+			f.HandleMessage(1, c.activeID, makeGimbalStatus(0, pitch))
+			require.Equal(t, c.hasDirection, f.GetPose().Gimbal != nil, name)
+			require.Equal(t, c.hasDirection, f.GetFault() == "", name)
+		}
+	}
+}

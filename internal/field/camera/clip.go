@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/batch"
@@ -20,8 +21,6 @@ import (
 const (
 	// clipSettleDelay is how long a video must be unchanged. A camera writes in bursts, and its subtitle file last.
 	clipSettleDelay = 3 * time.Second
-	// maxDecoderRetryDelay ends the attempts at a video whose decoder is killed each time.
-	maxDecoderRetryDelay = 16 * time.Second
 	// clipStatePrefix and a digest of a video's content name its clipState. With a digest of its name, size and time, they
 	// name a copy of its final state, which spares a restart the reading of the file.
 	clipStatePrefix = "camera-video/"
@@ -41,12 +40,21 @@ type clipState struct {
 	IsDone     bool          `json:"done,omitempty"`
 	// Fault says why a part was not scanned.
 	Fault string `json:"fault,omitempty"`
+	// Gaps are the parts that no reading has covered. The decoder does not tell a read error from damage, so a video's
+	// content is never done while it has any. A file is, once a further reading has repeated them.
+	Gaps []video.Gap `json:"gaps,omitempty"`
+	// LacksSidecar is set if a frame came from a file without a telemetry file.
+	LacksSidecar bool `json:"lacks_sidecar,omitempty"`
 }
 
-func (d *Directory) loadClipState(ctx context.Context, name string) (state clipState, err error) {
+// loadClipState returns the zero state if file has the telemetry that the submitted frames lacked.
+func (d *Directory) loadClipState(ctx context.Context, file *watchedFile, name string) (state clipState, err error) {
 	encoded, err := d.Clips.LoadState(ctx, name)
 	if len(encoded) > 0 && json.Unmarshal(encoded, &state) != nil {
 		state.IsDone = true // earlier releases stored only a mark
+	}
+	if state.LacksSidecar && file.hasSidecar {
+		state = clipState{}
 	}
 	return state, err
 }
@@ -79,11 +87,15 @@ func getContentStateName(ctx context.Context, path string) (string, error) {
 func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	name := service.ShortenName(filepath.Base(file.path))
 	fileStateName := fmt.Sprintf("%s%.16x", clipStatePrefix, sha256.Sum256(fmt.Appendln(nil, name, file.sizeBytes, file.modifiedAt.UnixNano())))
-	state, err := d.loadClipState(ctx, fileStateName)
+	state, err := d.loadClipState(ctx, file, fileStateName)
 	if err := cmp.Or(err, video.CheckPrograms()); err != nil {
 		return err
 	}
 	if !state.IsDone {
+		if d.isOriginalWaiting(file) {
+			file.retryAt = time.Now()
+			return nil
+		}
 		age := time.Since(file.listedAt)
 		if age < clipSettleDelay || age < batch.IncompleteTimeout && (batch.IsOpenForWriting(file.path) || !video.IsReadable(ctx, file.path)) {
 			file.retryAt = time.Now().Add(clipSettleDelay)
@@ -97,55 +109,44 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 			d.saveClipState(fileStateName, state)
 		}
 	}
-	file.isDone = true
+	// After the last attempt, a state without IsDone leaves the video to the next start.
+	file.attemptCount++
+	file.isDone, file.fault = state.IsDone || file.attemptCount == video.MaxDecoderAttemptCount, nil
+	file.retryAt = time.Now().Add(minRetryDelay << (file.attemptCount - 1))
 	if state.Fault != "" {
 		file.fault = fmt.Errorf("%s: %s", file.path, state.Fault)
 	}
 	return nil
 }
 
-// submitFrames returns an error if another attempt may read more of the video. A state without IsDone leaves that to the next start.
+func hasSidecarFile(clipPath string) bool {
+	return slices.ContainsFunc(video.ListSidecarPaths(clipPath), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() > 0
+	})
+}
+
+// isOriginalWaiting reports whether file may be a copy of a video that has a telemetry file and awaits its first attempt.
+func (d *Directory) isOriginalWaiting(file *watchedFile) bool {
+	for _, other := range d.files {
+		if !file.hasSidecar && other.hasSidecar && other.sizeBytes == file.sizeBytes && other.attemptCount == 0 && other.readError == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// submitFrames returns an error if the file or the store cannot be read, or a frame cannot be submitted. It returns a
+// state without IsDone if another attempt may decode more of the video.
 func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name string) (clipState, error) {
 	stateName, err := getContentStateName(ctx, file.path)
 	if err != nil {
 		return clipState{}, err
 	}
-	state, err := d.loadClipState(ctx, stateName)
+	state, err := d.loadClipState(ctx, file, stateName)
 	if state.IsDone || err != nil {
 		return state, err
 	}
-	var gapErr, frameErr error
-	label, resumeOffset := name+" "+file.modifiedAt.UTC().Format(time.DateTime), state.NextOffset
-	reader := video.Reader{
-		Source: file.path,
-		OnFrame: func(frame video.Frame) {
-			if frame.Offset < resumeOffset || frameErr != nil {
-				return
-			}
-			resumeOffset = 0 // the offsets of a joined video may start again
-			image := Image{Name: frame.FormatName(name), File: frame.JPEG, Batch: label, IsTimeEstimated: true}
-			if frame.ClipDuration > 0 {
-				image.WrittenAt = file.modifiedAt.Add(frame.Offset - frame.ClipDuration)
-			}
-			frameErr = submitUntilDone(ctx, d.Submit, image, d.SetFault)
-			if frameErr == nil && frame.Offset >= state.NextOffset {
-				state.NextOffset = frame.Offset + 1
-				d.saveClipState(stateName, state)
-			}
-		},
-		OnGap: func(gap video.Gap) { gapErr = cmp.Or(gapErr, fmt.Errorf("%v", gap)) },
-	}
-	_, err = reader.ReadFrames(ctx)
-	switch isKilled := errors.Is(err, video.ErrDecoderKilled); {
-	case ctx.Err() != nil, frameErr != nil, isKilled && file.retryDelay < maxDecoderRetryDelay:
-		return state, cmp.Or(ctx.Err(), frameErr, err)
-	case isKilled, err != nil && state.NextOffset == 0:
-		return clipState{Fault: err.Error()}, nil
-	}
-	if err := cmp.Or(gapErr, err); err != nil {
-		state.Fault = err.Error()
-	}
-	state.IsDone = true
-	d.saveClipState(stateName, state)
-	return state, nil
+	reading := clipReading{directory: d, file: file, name: name, stateName: stateName, state: state}
+	return reading.submitMissingFrames(ctx)
 }

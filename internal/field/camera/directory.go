@@ -69,6 +69,9 @@ type watchedFile struct {
 	// isIncomplete is set once all but a partial image at its end has been submitted.
 	isIncomplete bool
 	progress     recordingProgress
+	// hasSidecar is set for a video that has a telemetry file. attemptCount counts its attempts without a readError.
+	hasSidecar   bool
+	attemptCount int
 }
 
 func (f *watchedFile) isTIFF() bool {
@@ -160,10 +163,10 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 			}
 			continue
 		}
-		file := d.files[path]
+		file, hasSidecar := d.files[path], d.Clips != nil && hasSidecarFile(path)
 		switch {
-		case file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()):
-			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now, changedAt: now}
+		case file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()) || file.hasSidecar != hasSidecar:
+			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now, changedAt: now, hasSidecar: hasSidecar}
 			if file != nil && file.sizeBytes < info.Size() {
 				changed.continueFrom(file)
 			}

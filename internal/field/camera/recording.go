@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/compute/batch"
@@ -59,6 +60,7 @@ type storedImage struct {
 	thermal.ImageRange
 	digest                Digest
 	pageCount, pixelCount int
+	pages                 []thermal.Page // nil if it is unreadable
 	// isComplete describes the image itself. isIntact also requires that no remains of another one follow it.
 	isComplete, isIntact bool
 	pageDigests          []Digest
@@ -103,7 +105,7 @@ func (p recordingProgress) listSegmentImages(ctx context.Context, window []byte,
 		image := storedImage{ImageRange: imageRange, pageCount: 1}
 		file, err := thermal.Open(window[image.Start:image.Next])
 		if err == nil {
-			image.pageCount, image.pixelCount = len(file.Pages), file.GetPixelCount()
+			image.pages, image.pageCount, image.pixelCount = file.Pages, len(file.Pages), file.GetPixelCount()
 		}
 		pageCount, pixelCount = pageCount+image.pageCount, pixelCount+image.pixelCount
 		if len(images) > 0 && (image.Next > maxSegmentBytes || pageCount > thermal.MaxFrameCount || pixelCount > maxSegmentPixelCount) {
@@ -192,7 +194,7 @@ func (d *Directory) submitImages(ctx context.Context, file *watchedFile, window 
 		return err
 	default:
 		d.saveDigests(listDigests(images))
-		d.saveDigests(images[0].pageDigests)
+		d.savePageDigests(ctx, images[0].pageDigests)
 		file.advanceProgress(window, images)
 	}
 	return nil
@@ -210,7 +212,7 @@ func (d *Directory) describeSegment(file *watchedFile, window []byte, images []s
 	if scannedPageCount > 0 {
 		segment.ScannedFrameCount, hasGrown = scannedPageCount, !progress.submittedAt.IsZero()
 	}
-	isLastFrame := len(images) == 1 && last.pageCount == segment.ScannedFrameCount+1 && last.Next == len(window)
+	isLastFrame := len(images) == 1 && file.countExposures(last.pages[scannedPageCount:]) <= 1 && last.Next == len(window)
 	switch {
 	case isLastFrame && (progress.offset == 0 || hasGrown && !progress.hadPartialImage):
 	case hasGrown:
@@ -223,6 +225,17 @@ func (d *Directory) describeSegment(file *watchedFile, window []byte, images []s
 		segment.MaxLater = min(coarseTimeResolution, max(file.listedAt.Sub(file.modifiedAt), 0))
 	}
 	return segment
+}
+
+// countExposures counts data outside every image as a lost frame only in a recording. In a photo it is the vendor's.
+func (f *watchedFile) countExposures(pages []thermal.Page) (count int) {
+	isRecording := slices.Contains([]string{".mjpg", ".mjpeg", ".seq"}, strings.ToLower(filepath.Ext(f.path)))
+	for _, page := range pages {
+		if !page.IsExtraBand && (isRecording || !page.IsUnreadData) {
+			count++
+		}
+	}
+	return count
 }
 
 // advanceProgress records that images, the first ones of window, have a job.

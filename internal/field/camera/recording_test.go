@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
@@ -30,6 +31,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 	"github.com/vuhara/swarmnet/internal/ui/service"
@@ -511,4 +513,47 @@ func TestSlowCopyOfARecordingIsNotSubmitted(t *testing.T) {
 	c.writeFile("copy.mjpeg", encodeRecording(72), time.Now())
 	require.NoError(t, c.pollDirectory(0))
 	require.True(t, bytes.Equal(encodeRecording(72), c.joinInputs()))
+}
+
+func TestPhotoWithATrailerOrASecondBandGetsAGroundPosition(t *testing.T) {
+	const fieldCount, samplesStart = 6, 8 + 2 + 6*12 + 4
+	order, stack := binary.LittleEndian, encodeStack(t, sampledata.PersonImage)
+	bands := order.AppendUint16(slices.Clone(stack[:8]), fieldCount)
+	for _, field := range [fieldCount][2]uint32{{256, 640}, {257, 512}, {258, 8}, {273, samplesStart}, {277, 2}, {279, 2 * 640 * 512}} {
+		bands = order.AppendUint32(order.AppendUint32(order.AppendUint32(bands, 4<<16|field[0]), 1), field[1])
+	}
+	bands = order.AppendUint32(bands, 0)
+	for _, sample := range stack[len(stack)-640*512:] {
+		bands = append(bands, sample, sample/2)
+	}
+	trailed := slices.Concat(sampledata.PersonImage, bytes.Repeat([]byte("vendor"), 4000))
+	for name, content := range map[string][]byte{"a.tif": bands, "a.jpg": trailed, "a.mjpeg": trailed} {
+		c := newTestCamera(t)
+		c.recordFlight()
+		c.writeFile(name, content, flightStart.Add(4*time.Second))
+		_ = c.pollDirectory(0) // a trailer is a fault
+		assert.Equal(t, name != "a.mjpeg", c.scanRequest(0).Detections[0].Position != nil, name)
+	}
+}
+
+func TestFirstPageOfATIFFIsNotScannedAgainAfterARestart(t *testing.T) {
+	c := newTestCamera(t)
+	c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage), time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	c.restartDirectory()
+	c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage, sampledata.EmptyImage), time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(1).Verdict)
+}
+
+func TestKnownIssueGrownTIFFIsReportedAgainAfterANewEnrollment(t *testing.T) {
+	knownissue.Expect(t, "the log of delivered reports knows a TIFF file by its bytes, which a further page changes")
+	c, reported := newTestCamera(t), encodeStack(t, sampledata.PersonImage)
+	log, err := LoadReportLog(filepath.Join(t.TempDir(), "reports.txt"))
+	require.NoError(t, err)
+	require.NoError(t, log.addEntry(formatKey(sha256.Sum256(reported)), len(reported)))
+	c.submitter.Reports, c.directory.Reports = log, log
+	c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage, sampledata.EmptyImage), time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(0).Verdict)
 }

@@ -44,6 +44,13 @@ func (d *Directory) saveDigests(digests []Digest) {
 	}
 }
 
+// savePageDigests also stores a single page, because the file's own digest changes with the second one.
+func (d *Directory) savePageDigests(ctx context.Context, digests []Digest) {
+	if len(digests) > 0 && d.countSavedDigests(ctx, digests) < len(digests) {
+		d.Segments.SaveState(formatSegmentName(digests[0]), encodeDigests(digests))
+	}
+}
+
 // countSavedDigests counts an unreadable record as none, which costs at most a second report.
 func (d *Directory) countSavedDigests(ctx context.Context, digests []Digest) int {
 	encoded, _ := d.Segments.LoadState(ctx, formatSegmentName(digests[0]))

@@ -1,0 +1,93 @@
+package camera
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
+)
+
+func newVideoCamera(t *testing.T) *testCamera {
+	c := newTestCamera(t)
+	c.directory.Clips = c
+	return c
+}
+
+// finishAttempts returns the fault after the last attempt at each video.
+func (c *testCamera) finishAttempts() (fault error) {
+	for range video.MaxDecoderAttemptCount {
+		fault = c.pollDirectory(clipSettleDelay)
+	}
+	return fault
+}
+
+func (c *testCamera) hasPersonFrame() bool {
+	for index := range c.requests {
+		if result := c.scanRequest(index); result.Verdict == executor.VerdictPeopleFound && result.Detections[0].Confidence > 0.8 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestPartOfAVideoThatAReadErrorHidIsSubmittedLater(t *testing.T) {
+	clip := samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart")
+	garbled := slices.Clone(clip)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(garbled[len(clip)/5 : len(clip)*4/5])
+	for name, misread := range map[string][]byte{"start": nil, "middle": garbled, "end": clip[:len(clip)/5]} {
+		t.Run(name, func(t *testing.T) {
+			c, misreadPath := newVideoCamera(t), filepath.Join(t.TempDir(), "misread.mp4")
+			require.NoError(t, os.WriteFile(misreadPath, misread, 0o600))
+			samplevideo.FailNextDecoder(t, "exec <'"+misreadPath+"'")
+			c.writeFile("a.mp4", clip, flightStart)
+			require.Error(t, c.pollDirectory(clipSettleDelay))
+			require.False(t, c.hasPersonFrame())
+			if name == "middle" {
+				c.restartDirectory()
+			}
+			require.NoError(t, c.finishAttempts())
+			require.True(t, c.hasPersonFrame())
+		})
+	}
+}
+
+func TestFaultOfAVideoNamesEachGap(t *testing.T) {
+	c, clip := newVideoCamera(t), samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart")
+	clear(clip[len(clip)/5:][:4096])
+	c.writeFile("a.mp4", clip[:len(clip)*3/4], flightStart)
+	fault := c.finishAttempts()
+	require.ErrorContains(t, fault, "damaged video data")
+	require.ErrorContains(t, fault, "to 0:08.0: the rest of the file")
+}
+
+func TestCopyOfAVideoWithoutItsSidecarTakesNoPositions(t *testing.T) {
+	clip := samplevideo.EncodeFlight(t, "person.jpg", "-sn")
+	requireLocatedFrames := func(c *testCamera) {
+		require.NoError(t, c.finishAttempts())
+		require.NotEmpty(t, c.requests)
+		for _, request := range c.requests {
+			require.True(t, bytes.Contains(request.Input, []byte("Latitude")), request.Name)
+		}
+	}
+	c := newVideoCamera(t)
+	c.writeFile("a.mp4", clip, flightStart)
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart)
+	c.writeFile("copy.mp4", clip, time.Now())
+	requireLocatedFrames(c)
+
+	c = newVideoCamera(t)
+	c.writeFile("a.mp4", clip, flightStart)
+	require.NoError(t, c.finishAttempts())
+	c.requests = nil
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart)
+	requireLocatedFrames(c)
+}
