@@ -41,6 +41,8 @@ type submitOptions struct {
 	retryCount               int
 	// retriesFailure submits a failed job once more, since its key would return the same failure in every later run.
 	retriesFailure bool
+	// earlierReports keeps another scan of a watched video from repeating the withdrawn ones.
+	earlierReports []frameReport
 	// jobSlots is a semaphore of parallelCount, which images and the frames of all videos share.
 	jobSlots chan struct{}
 }

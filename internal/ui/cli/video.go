@@ -36,7 +36,11 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 	var lastReported, lastScanned atomic.Pointer[client.Job]
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
 		frameKey := fmt.Sprintf("frame/%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", key, frame.Offset, frame.JPEG)))
-		submitted := frameOptions.submitContent(ctx, handheld, frame.FormatName(name), frame.JPEG, frameKey)
+		jobOptions := frameOptions
+		if isSightingWithdrawn(o.earlierReports, frame) {
+			jobOptions.request.NoReport, frameKey = true, frameKey+"/no-report"
+		}
+		submitted := jobOptions.submitContent(ctx, handheld, frame.FormatName(name), frame.JPEG, frameKey)
 		scan, err := parseScan(submitted)
 		if err == nil {
 			lastScanned.Store(submitted.Job)

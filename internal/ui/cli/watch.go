@@ -36,9 +36,10 @@ type fileVersion string
 
 // fileState identifies the contents of a file for as long as it stays in the listing.
 type fileState struct {
-	version    fileVersion // empty for a missing file
-	inode      uint64
-	changeTime unix.Timespec
+	version           fileVersion // empty for a missing file
+	inode             uint64
+	changeTime        unix.Timespec
+	sidecarChangeTime unix.Timespec
 }
 
 // watcher submits each content in a directory once, under whichever name. The handheld recognizes it by its
@@ -61,7 +62,7 @@ type watcher struct {
 	isJournaled map[journalKey]bool
 	// partialErrors holds, by digest, why the latest row of a video does not cover all of it.
 	partialErrors map[string]string
-	// videoJobIDs holds, by digest, one job of each complete scan of a video. It has a report if any of that scan has one.
+	// videoJobIDs holds, by digest, one job of each scan of a video. Its batch has the others.
 	videoJobIDs map[string][]string
 	// incompleteSince holds when each file was first found to be incomplete.
 	incompleteSince map[fileState]time.Time
@@ -119,15 +120,15 @@ func (w *watcher) readState(path string) fileState {
 		return fileState{}
 	}
 	name, _ := filepath.Rel(w.directory, path) // path is below the directory
-	sizeBytes := info.Size
+	sizeBytes, sidecarChangeTime := info.Size, unix.Timespec{}
 	if video.IsVideo(path) { // it also waits while its telemetry is being copied
 		for _, sidecarPath := range video.ListSidecarPaths(path) {
-			if sidecar, err := os.Stat(sidecarPath); err == nil {
-				sizeBytes += sidecar.Size()
+			if sidecar := (unix.Stat_t{}); unix.Stat(sidecarPath, &sidecar) == nil {
+				sizeBytes, sidecarChangeTime = sizeBytes+sidecar.Size, sidecar.Ctim
 			}
 		}
 	}
-	return fileState{fileVersion(fmt.Sprintf("%q %d %d", name, sizeBytes, info.Mtim.Nano())), info.Ino, info.Ctim}
+	return fileState{fileVersion(fmt.Sprintf("%q %d %d", name, sizeBytes, info.Mtim.Nano())), info.Ino, info.Ctim, sidecarChangeTime}
 }
 
 // setClaimed reports whether it changed the claim of state.
@@ -187,8 +188,12 @@ func (w *watcher) readFile(path string, version fileVersion) (content []byte, en
 		return content, entry, err
 	}
 	for _, sidecarPath := range video.ListSidecarPaths(path) {
-		_, err := os.Stat(sidecarPath)
-		entry.hasSidecar = entry.hasSidecar || err == nil
+		if info, err := os.Stat(sidecarPath); err == nil && info.Mode().IsRegular() && !entry.hasSidecar {
+			entry.hasSidecar = true
+			if entry.SidecarDigest, err = computeFileDigest(sidecarPath); err != nil {
+				return nil, entry, err
+			}
+		}
 	}
 	entry.Digest, err = computeFileDigest(path)
 	return nil, entry, cmp.Or(err, video.CheckPrograms())
@@ -211,7 +216,7 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 	if err != nil {
 		return w.recordResult(ctx, submitResult{File: path, Error: err.Error(), err: err}, state, journalEntry{version: state.version})
 	}
-	if w.isInJournal(journalKey{state.version, entry.Digest}) {
+	if w.isInJournal(journalKey{state.version, entry.Digest}) || w.isInJournal(journalKey{state.version, entry.Digest + entry.SidecarDigest}) {
 		return nil
 	}
 	isComplete := isClosed && w.isDecodable(ctx, path, content)
@@ -229,12 +234,14 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 		return nil
 	}
 	defer w.releaseContent(entry.getContentID())
-	scan := *w.submitOptions
-	scan.request.NoReport = scan.request.NoReport || w.isVideoWithdrawn(ctx, entry.Digest)
-	options := sha256.Sum256(fmt.Appendf(nil, "%q %q %v %v %v", w.request.IdempotencyKey, w.request.Kind, w.request.Deadline, w.request.Urgent, scan.request.NoReport))
+	options := sha256.Sum256(fmt.Appendf(nil, "%q %q %v %v %v", w.request.IdempotencyKey, w.request.Kind, w.request.Deadline, w.request.Urgent, w.request.NoReport))
 	key := fmt.Sprintf("watch/%x/%s", options, entry.Digest)
 	if !video.IsVideo(path) {
 		return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, key), state, entry)
+	}
+	scan := *w.submitOptions
+	if scan.earlierReports, err = w.listFrameReports(ctx, entry.Digest); isTransientError(err) { // another error costs only a second report
+		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
 	result := scan.submitVideo(ctx, w.handheld, w.output, path, key)
 	if current := w.readState(path); current.version != "" && current != state { // the frames may not be those of the digest
@@ -245,15 +252,18 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 	return w.recordResult(ctx, result, state, entry)
 }
 
+func isTransientError(err error) bool {
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	_, isUnreadable := errors.AsType[*os.PathError](err)
+	return isProblem && problem.RetryAfter > 0 || isUnreadable || errors.Is(err, client.ErrUnreachable) || errors.Is(err, exec.ErrNotFound)
+}
+
 func (w *watcher) recordResult(ctx context.Context, result submitResult, state fileState, entry journalEntry) error {
-	problem, isProblem := errors.AsType[*client.Problem](result.err)
-	_, isUnreadable := errors.AsType[*os.PathError](result.err)
-	isTransient := isProblem && problem.RetryAfter > 0 || isUnreadable || errors.Is(result.err, client.ErrUnreachable) || errors.Is(result.err, exec.ErrNotFound)
 	isErrorOfFile := errors.Is(result.err, errFailed) || errors.Is(result.err, errRefused) || GetExitCode(result.err) == ExitUsage && !errors.Is(result.err, errUsage)
 	switch {
 	case ctx.Err() != nil:
 		return nil
-	case isTransient:
+	case isTransientError(result.err):
 		w.warnOnce(result.err)
 		w.setClaimed(state, false)
 		return nil

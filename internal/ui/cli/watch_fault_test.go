@@ -119,3 +119,52 @@ func TestWatchGivesEachFileThatItCannotScanARow(t *testing.T) {
 	}
 	watchUntil(t, card, 2, "--kind=custom")
 }
+
+func listOpenReports(jobs []client.Job) []client.Job {
+	return slices.DeleteFunc(jobs, func(job client.Job) bool { return job.Report == nil || job.IsReportWithdrawn })
+}
+
+func TestLateTelemetryIsReportedForTheFramesThatAreNotWithdrawn(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	watchUntil(t, card, 1, "--kind=person", "--parallel=1")
+	reported := listOpenReports(listJobs(t, swarm))
+	slices.SortFunc(reported, func(a, b client.Job) int { return strings.Compare(a.Name, b.Name) })
+	require.Greater(t, len(reported), 3)
+	for _, job := range reported[2:] {
+		runCommand(t, 0, "status", job.ID, "--withdraw")
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1, "--kind=person")
+	open := listOpenReports(listJobs(t, swarm))
+	require.Greater(t, len(open), 2)
+	for _, job := range open {
+		require.Less(t, job.Name, reported[3].Name)
+	}
+}
+
+func TestWithdrawalOfAPartlyScannedVideoIsRemembered(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card, clip := t.TempDir(), samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart")
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), clip[:len(clip)*9/10], 0o600))
+	watchUntil(t, card, 1, "--kind=person")
+	withdrawn := listJobs(t, swarm)
+	runCommand(t, 0, "withdraw", withdrawn[0].Batch)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1, "--kind=person")
+	require.Greater(t, len(listJobs(t, swarm)), len(withdrawn))
+	require.Empty(t, listOpenReports(listJobs(t, swarm)))
+}
+
+func TestWatchScansAVideoAgainWithACorrectedSidecarOfTheSameSize(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card, jobCount := t.TempDir(), 0
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	for _, height := range []string{"rel_alt: 60", "rel_alt: 70"} {
+		require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), []byte(strings.ReplaceAll(string(samplevideo.FormatTelemetry()), "rel_alt: 60", height)), 0o600))
+		watchUntil(t, card, 1)
+		require.Greater(t, len(listJobs(t, swarm)), jobCount)
+		jobCount = len(listJobs(t, swarm))
+	}
+}

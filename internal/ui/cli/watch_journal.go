@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -26,6 +25,8 @@ type journalEntry struct {
 	Row     *batch.Row `json:"row"` // nil for a copy of an earlier file
 	// hasSidecar reports that a video has a telemetry file, which gives its people their positions.
 	hasSidecar bool
+	// SidecarDigest is empty without a telemetry file, and in the entries of earlier releases.
+	SidecarDigest string `json:"sidecar_sha256,omitempty"`
 	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
 }
@@ -35,10 +36,10 @@ type journalKey struct {
 	digest  string
 }
 
-// getContentID tells a video with a telemetry file from the same without it, or with a shorter one, by the size of both.
+// getContentID tells a video with a telemetry file from the same without it, or with another one.
 func (e journalEntry) getContentID() string {
 	if fields := strings.Fields(string(e.version)); e.hasSidecar && len(fields) > 2 {
-		return e.Digest + " " + fields[len(fields)-2]
+		return e.Digest + " " + fields[len(fields)-2] + e.SidecarDigest
 	}
 	return e.Digest
 }
@@ -48,36 +49,25 @@ func (e journalEntry) describeFailure() string {
 	if e.Row.Result == nil {
 		return e.Row.Error
 	}
-	return fmt.Sprint(e.Row.Error, len(e.Row.Result.Detections))
+	return fmt.Sprint(e.Row.Error, len(e.Row.Result.Detections), e.SidecarDigest)
 }
 
 // applyEntry updates the watcher with an entry of the journal.
 func (w *watcher) applyEntry(entry journalEntry) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !entry.IsPartial && entry.Row != nil && video.IsVideo(entry.Row.File) && strings.HasPrefix(entry.jobID, "j-") {
+	if entry.Row != nil && video.IsVideo(entry.Row.File) && strings.HasPrefix(entry.jobID, "j-") {
 		w.videoJobIDs[entry.Digest] = append(w.videoJobIDs[entry.Digest], entry.jobID)
 	}
 	if entry.IsPartial && entry.Row != nil {
 		w.partialErrors[entry.Digest] = entry.describeFailure()
 		return
 	}
-	w.isJournaled[journalKey{entry.version, entry.Digest}] = true
+	w.isJournaled[journalKey{entry.version, entry.Digest + entry.SidecarDigest}] = true
 	if entry.Row == nil || entry.Row.Error == "" || entry.Row.Result != nil { // each of several empty files needs its row
 		entry.hasSidecar = true // a copy of a video without its telemetry has nothing to add either
 		w.isFinished[entry.getContentID()], w.isFinished[entry.Digest] = true, true
 	}
-}
-
-// isVideoWithdrawn reports whether the reports of an earlier scan of the video with digest have been withdrawn.
-func (w *watcher) isVideoWithdrawn(ctx context.Context, digest string) bool {
-	w.mutex.Lock()
-	jobIDs := slices.Clone(w.videoJobIDs[digest])
-	w.mutex.Unlock()
-	return slices.ContainsFunc(jobIDs, func(id string) bool {
-		scanned, err := w.handheld.GetJob(ctx, id)
-		return err == nil && scanned.IsReportWithdrawn
-	})
 }
 
 func (w *watcher) isInJournal(key journalKey) bool {
