@@ -134,8 +134,9 @@ func (r *Roster) hasEnrolledMember(members []mesh.NodeID) bool {
 	return slices.ContainsFunc(members, func(id mesh.NodeID) bool { return !r.byID[id].IsRevoked })
 }
 
-// listMeanings returns a distinct address for each handheld, team and known phone that has the normalized name. An ID
-// always means its handheld, and so does the callsign of a handheld that is named after its own team.
+// listMeanings returns a distinct address for the handheld or else the team that has the normalized name, and for
+// each known phone that has it. An ID always means its handheld. Phones that are not announced need
+// PHONE@HANDHELD anyway, so they do not make the name of a handheld or team ambiguous.
 func (r *Roster) listMeanings(sender Contact, name string) (addresses []string) {
 	handheld, isHandheld := r.FindContact(name)
 	if isHandheld {
@@ -144,10 +145,14 @@ func (r *Roster) listMeanings(sender Contact, name string) (addresses []string) 
 	if isHandheld && name == handheld.ID.String() {
 		return addresses
 	}
-	if members := r.teams[name]; r.hasEnrolledMember(members) && (!isHandheld || !slices.Contains(members, handheld.ID)) {
+	if members := r.teams[identity.FoldDeviceName(name)]; !isHandheld && r.hasEnrolledMember(members) {
 		addresses = append(addresses, client.AddressTeamPrefix+r.byID[members[0]].Team)
 	}
-	for _, phone := range r.listAnnouncedPhones(name) {
+	announced := r.listAnnouncedPhones(name)
+	if len(announced) == 0 && len(addresses) > 0 {
+		return addresses
+	}
+	for _, phone := range announced {
 		addresses = append(addresses, phone.Phone+phoneSeparator+phone.Handheld)
 	}
 	// A handheld announces its phones only to its team and the command posts. A list from before a move is outdated.

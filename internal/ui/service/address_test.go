@@ -17,13 +17,13 @@ func TestNameOfSeveralAddresseesIsRefused(t *testing.T) {
 		{ID: id(2), Callsign: "Maria", Team: "Supply"}, {ID: id(3), Callsign: "Medical", Team: "Supply"},
 		{ID: id(4), Callsign: "Dogs", Team: "Dogs"}, {ID: id(5), Callsign: "Bravo", Team: "Dogs"},
 	}).withPhones([]message.Phone{{Handheld: id(1), Callsign: "Maria"}, {Handheld: id(1), Callsign: "Supply"}, {Handheld: id(1), Callsign: "h5"}}, nil)
-	for address, expected := range map[string]string{"maria": `["h2" "Maria@Alpha"]`, "MEDICAL": `["h3" "team:Medical"]`, "supply": `["team:Supply" "Supply@Alpha"]`} {
+	for address, expected := range map[string]string{"maria": `["h2" "Maria@Alpha"]`, "supply": `["team:Supply" "Supply@Alpha"]`} {
 		_, err := roster.AddressMessage(roster.GetContact(id(0)), []string{address})
 		require.ErrorIs(t, err, ErrUnknownRecipient, address)
 		require.ErrorContains(t, err, expected)
 	}
 	for address, expected := range map[string][]mesh.NodeID{
-		"h2": {id(2)}, "Maria@Alpha": {id(1)}, "team:medical": {id(1)}, "dogs": {id(4)}, "team:dogs": {id(4), id(5)}, "h5": {id(5)},
+		"h2": {id(2)}, "MEDICAL": {id(3)}, "Maria@Alpha": {id(1)}, "team:medical": {id(1)}, "dogs": {id(4)}, "team:dogs": {id(4), id(5)}, "h5": {id(5)},
 	} {
 		request, err := roster.AddressMessage(roster.GetContact(id(0)), []string{address})
 		require.NoError(t, err)
@@ -47,4 +47,28 @@ func TestOutdatedPhoneListRefusesNoQualifiedAddress(t *testing.T) {
 		_, err := roster.AddressMessage(roster.GetContact(id(0)), []string{address})
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestPhoneThatNeedsAQualifiedAddressHidesNoHandheldOrTeam(t *testing.T) {
+	id := mesh.HandheldID
+	var correspondents correspondentTable
+	roster := NewRoster(geo.Origin{}, []Contact{
+		{ID: id(0), Callsign: "One", Team: "Red"}, {ID: id(1), Callsign: "Two", Team: "Red"}, {ID: id(2), Callsign: "Three", Team: "Blue"},
+	}).withPhones(nil, &correspondents)
+	for _, address := range []string{"Two", "Red"} {
+		correspondents.addPhone(message.Phone{Handheld: id(2), Callsign: address})
+		request, err := roster.AddressMessage(roster.GetContact(id(0)), []string{address})
+		require.NoError(t, err)
+		require.Equal(t, []mesh.NodeID{id(1)}, request.Recipients)
+	}
+}
+
+func TestInvisibleCharacterHidesNoAmbiguity(t *testing.T) {
+	const name = "Red\u200e"
+	id := mesh.HandheldID
+	roster := NewRoster(geo.Origin{}, []Contact{
+		{ID: id(0), Callsign: "Post", IsCommandPost: true}, {ID: id(1), Callsign: "One", Team: "Red"}, {ID: id(2), Callsign: "Two"},
+	}).withPhones([]message.Phone{{Handheld: id(2), Callsign: name}}, nil)
+	_, err := roster.AddressMessage(roster.GetContact(id(0)), []string{name})
+	require.ErrorContains(t, err, "ambiguous")
 }

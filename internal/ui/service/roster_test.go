@@ -22,7 +22,7 @@ func TestAddressesSelectChannelAndRecipients(t *testing.T) {
 		recipients []mesh.NodeID
 	}{
 		{[]string{" two "}, "", []mesh.NodeID{id(1)}},
-		{[]string{"h2"}, "", []mesh.NodeID{id(2)}},
+		{[]string{"red"}, "", []mesh.NodeID{id(2)}},
 		{[]string{"Team:RED"}, "Red", []mesh.NodeID{id(1)}},
 		{[]string{"team"}, "Red", []mesh.NodeID{id(1)}},
 		{[]string{"solo"}, "Solo", []mesh.NodeID{id(2)}},
@@ -33,7 +33,7 @@ func TestAddressesSelectChannelAndRecipients(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []any{test.channel, test.recipients}, []any{request.Channel, request.Recipients}, test.addresses)
 	}
-	for _, address := range []string{"", "d0", "h4", "team", "team:", "red"} {
+	for _, address := range []string{"", "d0", "h4", "team", "team:"} {
 		_, err := roster.AddressMessage(roster.GetContact(id(3)), []string{address})
 		require.ErrorIs(t, err, ErrUnknownRecipient, address)
 	}
