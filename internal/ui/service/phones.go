@@ -150,6 +150,10 @@ func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error 
 	})
 }
 
+func (r *PhoneRegistry) isPaired(callsign string) bool {
+	return (*r.phones.Load())[identity.FoldCallsign(callsign)] != nil
+}
+
 // findAddressee returns the phone that had callsign when the delivery with cursor arrived, or has it now.
 func (r *PhoneRegistry) findAddressee(callsign string, cursor uint64) *Phone {
 	name := identity.FoldCallsign(callsign)

@@ -1,7 +1,9 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -25,6 +27,10 @@ func isShownToOwner(content message.Content) bool {
 // notifyUnpaired tells the author of delivery about the addressees that were not paired at its arrival. The author's
 // handheld cannot know that, and shows the message as delivered. It runs on the loop.
 func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
+	if notice, isDue := i.buildAssigneeNotice(delivery); isDue {
+		i.queueNotice(notice)
+		return
+	}
 	var callsigns []string
 	for _, addressed := range delivery.RecipientPhones {
 		if addressed.Handheld == i.member.ID && addressed.Callsign != "" && i.handheld.Phones.findAddressee(addressed.Callsign, delivery.Cursor) == nil {
@@ -41,11 +47,40 @@ func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
 	}
 	text := fmt.Sprintf("%s is not paired with %s and has NOT received your message %s. %s",
 		strings.Join(callsigns, ", "), i.handheld.GetContact().Callsign, delivery.ID, effect)
+	i.queueNotice(newNotice(delivery, "unpaired/"+delivery.ID.String(), text))
+}
+
+// buildAssigneeNotice returns an urgent notice if delivery assigns a phone of this handheld that is not paired. A response
+// names its assignee only in its body. An action and its updates share one idempotency key, and so cause one notice.
+func (i *Inbox) buildAssigneeNotice(delivery message.Delivery) (_ message.Request, isDue bool) {
+	var response client.Response
+	if delivery.ContentType != client.ContentTypeResponse || json.Unmarshal(delivery.Body, &response) != nil ||
+		response.Status != client.ResponseAssigned || response.EndState != "" {
+		return message.Request{}, false
+	}
+	callsign, isOwnPhone := strings.CutSuffix(response.AssigneeAddress, phoneSeparator+i.member.ID.String())
+	if !isOwnPhone || i.handheld.Phones.isPaired(callsign) {
+		return message.Request{}, false
+	}
+	text := fmt.Sprintf("%s is not paired with %s and has NOT received your assignment or its update (%s). Assign somebody else, or have that phone paired.",
+		callsign, i.handheld.GetContact().Callsign, response.Subject)
+	notice := newNotice(delivery, "unpaired-assignee/"+cmp.Or(response.ActionID, delivery.ID.String()), text)
+	notice.Urgent = true // the console pins it
+	return notice, true
+}
+
+// newNotice returns an automatic message to the author of delivery.
+func newNotice(delivery message.Delivery, key, text string) message.Request {
+	author := message.Phone{Handheld: delivery.ID.Sender.ID, Callsign: delivery.SenderPhone}
+	return message.Request{
+		Content:    message.Content{Body: []byte(text), RecipientPhones: []message.Phone{author}},
+		Recipients: []mesh.NodeID{author.Handheld}, IdempotencyKey: AutomaticKeyPrefix + key,
+	}
+}
+
+func (i *Inbox) queueNotice(notice message.Request) {
 	i.pendingNoticeCount++
-	i.sendNotice(message.Request{
-		Content:    message.Content{Body: []byte(text), RecipientPhones: []message.Phone{{Handheld: sender, Callsign: delivery.SenderPhone}}},
-		Recipients: []mesh.NodeID{sender}, IdempotencyKey: AutomaticKeyPrefix + "unpaired/" + delivery.ID.String(),
-	})
+	i.sendNotice(notice)
 }
 
 // sendNotice tries until the disk has notice, or it is refused for good.
@@ -70,7 +105,7 @@ func (i *Inbox) recoverNotices(ctx context.Context) error {
 	for delivery, err := range entries {
 		if err != nil {
 			i.service.config.Logger.Warn("an inbox entry was not checked for unpaired addressees", "cursor", delivery.Cursor, "error", err)
-		} else if len(delivery.RecipientPhones) > 0 {
+		} else if len(delivery.RecipientPhones) > 0 || delivery.ContentType == client.ContentTypeResponse {
 			i.service.config.Loop.Post(func() { i.notifyUnpaired(delivery) })
 		}
 	}

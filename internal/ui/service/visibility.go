@@ -61,6 +61,10 @@ func (i *Inbox) listReaders(delivery message.Delivery) (readers []string) {
 			return readers // a camera has no person who could acknowledge its own reports and their answers
 		}
 	}
+	if addressees := i.ListAddressees(delivery); addressees != nil { // includes the callsigns that are not paired now
+		slices.Sort(addressees)
+		return append(readers, slices.Compact(addressees)...)
+	}
 	users, optional := []User{{i.handheld, ""}}, i.listOptionalReaders(delivery)
 	for _, phone := range i.handheld.Phones.ListPhones() {
 		users = append(users, User{i.handheld, phone.Callsign})

@@ -1,0 +1,69 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+)
+
+func TestFullInboxKeepsTheMessagesOfAnUnpairedPhone(t *testing.T) {
+	var options inprocess.Options
+	options.Tuning.Message.InboxRetentionMessages = 4
+	f := newFixture(t, options)
+	sender, owner := f.Connect(inprocess.Bravo1), f.Connect(inprocess.Alpha1)
+	f.pairPhone("h0", "Maria")
+	deliverContent(t, sender, "Maria@h0", client.Content{Text: "before the revocation"})
+	require.NoError(t, owner.RevokePhone(t.Context(), "Maria"))
+	deliverContent(t, sender, "maria@h0", client.Content{Text: "after the revocation"})
+	ctx, later := inprocess.NewContext(t), deliverContent(t, sender, "h0", client.Content{Text: "for the owner"})
+	for index, isDeleted := 0, false; !isDeleted; index++ {
+		deliverContent(t, sender, "h0", client.Content{Text: fmt.Sprint("text ", index)})
+		page, err := owner.ReadInbox(ctx, client.InboxQuery{})
+		require.NoError(t, err)
+		require.NoError(t, owner.AcknowledgeInbox(ctx, page.NextCursor))
+		isDeleted = page.Deliveries[0].ID != later.ID
+	}
+	require.Equal(t, []string{"h2: before the revocation", "h2: after the revocation"}, listInbox(t, f.connectPhone(f.pairPhone("h0", "Maria"))))
+}
+
+func TestPostIsToldOnceOfAnAssigneeThatIsNotPaired(t *testing.T) {
+	for callsign, id := range map[string]string{inprocess.Alpha1: "h0", inprocess.CommandPost: "h3"} {
+		t.Run(callsign, func(t *testing.T) {
+			f := newFixture(t, inprocess.Options{})
+			post, owner := f.Connect(inprocess.CommandPost), f.Connect(callsign)
+			sendAssignment := func(phone, subject, actionID string) string {
+				data, err := json.Marshal(client.Response{
+					Status: client.ResponseAssigned, Assignee: phone, AssigneeAddress: phone + "@" + id, Subject: subject, IsUpdate: actionID != "", ActionID: actionID,
+				})
+				require.NoError(t, err)
+				return deliverContent(t, post, id, client.Content{ContentType: client.ContentTypeResponse, Data: data}).ID
+			}
+			f.pairPhone(id, "Maria")
+			sendAssignment("Maria", "received", "")
+			actionID := sendAssignment("Maria", "moved", "")
+			require.NoError(t, owner.RevokePhone(t.Context(), "Maria"))
+			sendAssignment("Maria", "moved", actionID)
+			sendAssignment("Maria", "new", sendAssignment("Maria", "new", ""))
+			sendAssignment("Mraia", "mistyped", "")
+			expected := [][2]string{{"Maria", "moved"}, {"Maria", "new"}, {"Mraia", "mistyped"}}
+			for delivery, err := range post.FollowInbox(inprocess.NewContext(t), 0) {
+				require.NoError(t, err)
+				if delivery.Text == "" {
+					continue
+				}
+				require.True(t, delivery.Urgent)
+				require.Regexp(t, fmt.Sprintf(`^%s is not paired with %s .*\(%s\)`, expected[0][0], callsign, expected[0][1]), delivery.Text)
+				expected = expected[1:]
+				if len(expected) == 0 {
+					break
+				}
+			}
+			require.Empty(t, expected)
+		})
+	}
+}
