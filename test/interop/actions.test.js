@@ -140,6 +140,20 @@ test("sends an answer once when its response is lost, also after a reload", asyn
   assert.equal((await getIncident(incident)).actions.length, 1);
 });
 
+test("assigns again after a lost response and another operator's release, and sends the answer once", async () => {
+  const [incident, page] = [await createMayday("h7", "Released"), await openMayday("h7")];
+  await page.route("**/responses", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.getByLabel("Answer to the sender").fill("Hurry");
+  await page.getByLabel("Assign to a rescuer or team").fill("h15");
+  await pressButton(page, "Assign h15");
+  await expectText(page, "Assignment failed");
+  await sendResponse(incident, { status: "acknowledged", assignee: "", text: "Stand by" });
+  await expectText(page.locator("#details"), "“Stand by”");
+  await pressButton(page, "Assign h15");
+  await waitUntil("the answer is sent", async () => (await page.getByLabel("Answer to the sender").inputValue()) === "");
+  assert.deepEqual((await getIncident(incident)).actions.map(({ status, text }) => [status, text]), [["assigned", "Hurry"], ["acknowledged", "Stand by"], ["assigned", undefined]]);
+});
+
 test("reopens no mayday by an acknowledgement that has not seen its closure", async () => {
   const [incident, page] = [await createMayday("h8", "Closed-elsewhere"), await openConsole(swarm)];
   await expectText(page, "1 new mayday");
@@ -230,6 +244,34 @@ test("gives a key's verdict to the finding that the details show", async () => {
   await expectText(page.locator("#details"), findings[1].name);
   await page.keyboard.press("p");
   await expectHandling(findings[1], "acknowledged", "person");
+  assert.equal((await listIncidents("status=new&kind=survivor")).length, 2);
+});
+
+test("opens the current tile on Enter, whichever button was clicked or had the focus before", async () => {
+  const findings = await createFindings(3);
+  const page = await openReview(findings);
+  await pressButton(getTile(page, findings[0]), "Not a person");
+  await expectHandling(findings[0], "closed", "not_person");
+  await page.keyboard.press("Enter");
+  await expectText(page.locator("#details"), findings[1].name);
+  await getTile(page, findings[0]).getByRole("button", { name: "Not a person" }).focus();
+  for (const key of ["u", "p"]) await page.keyboard.press(key);
+  await expectHandling(findings[0], "acknowledged", "person");
+  await page.keyboard.press("Enter");
+  await expectText(page.locator("#details"), findings[1].name);
+  assert.equal((await getIncident(findings[0])).verdict, "person");
+});
+
+test("judges no finding by the rest of an answer that a reload has interrupted", async () => {
+  const findings = await createFindings(3);
+  const page = await openReview(findings);
+  await pressButton(getTile(page, findings[0]), "Details of");
+  await page.getByLabel("Answer to the sender").fill("h15 is ");
+  await page.reload();
+  for (const finding of findings) await expectDecoded(getTile(page, finding).getByRole("img"));
+  await page.keyboard.type("coming now");
+  await pressButton(getTile(page, findings[2]), /^Person/);
+  await expectHandling(findings[2], "acknowledged", "person");
   assert.equal((await listIncidents("status=new&kind=survivor")).length, 2);
 });
 

@@ -56,7 +56,9 @@ function saveRequest(incidentID, request) {
 /**
  * Posts a response that the command post refuses unless actionID is the incident's latest action. A repeat of an
  * unanswered request is that same request, also if it has a text that the page has meanwhile shown as sent.
+ * If later actions have followed that request, the repeat is then a new action without the text.
  * @param {Incident} incident @param {Response} response @param {string} actionID
+ * @returns {Promise<Incident>}
  */
 async function postResponse(incident, response, actionID) {
   const fields = { incident: incident.id, latest_message_id: incident.message_ids?.at(-1), ...response };
@@ -64,16 +66,16 @@ async function postResponse(incident, response, actionID) {
   const isRepeat = previous?.intent === intent && (response.text || previous.actionID === actionID);
   const request = previous && isRepeat ? previous : { intent, actionID, key: createKey(), body: JSON.stringify({ ...fields, latest_action_id: actionID }) };
   saveRequest(incident.id, request);
-  try {
-    /** @type {Incident} */
-    const updated = await requestJSON("/v1/console/responses", { method: "POST", headers: { "Idempotency-Key": request.key }, body: request.body });
-    saveRequest(incident.id);
-    if ((updated.actions?.at(-2)?.message_id ?? "") === request.actionID && getActionID(updated) !== request.actionID) ownSuccessors.set(`${incident.id} ${request.actionID}`, getActionID(updated));
-    return updated;
-  } catch (error) {
+  /** @type {Incident} */
+  const updated = await requestJSON("/v1/console/responses", { method: "POST", headers: { "Idempotency-Key": request.key }, body: request.body }).catch((error) => {
     if (isRefusal(error) && error.status < 500) saveRequest(incident.id);
     throw error;
-  }
+  });
+  saveRequest(incident.id);
+  const isLatest = (updated.actions?.at(-2)?.message_id ?? "") === request.actionID && getActionID(updated) !== request.actionID;
+  if (isLatest) ownSuccessors.set(`${incident.id} ${request.actionID}`, getActionID(updated));
+  const isOnlyAnswer = response.assignee === undefined && response.verdict === undefined && (response.status === "closed") === (updated.status === "closed");
+  return isRepeat && !isLatest && !isOnlyAnswer ? postResponse(incident, { ...response, text: undefined }, actionID) : updated;
 }
 
 /** An acknowledgement may follow actions that the page has not shown, since it undoes none but a closure. @param {Incident} incident @param {Response} response */

@@ -38,9 +38,11 @@ const review = {
   /** @type {Judgement[]} the latest ones, for undo */
   history: [],
   turnedAt: -Infinity, // when the page last turned without a verdict of the grid
+  isFocusRequested: false, // by the operator; a grid that a reload shows must not get the keys of an interrupted text
 };
 
 const isShown = () => getRoute().pane === "review";
+const focusGrid = () => getElement("review").focus({ preventScroll: true });
 
 export const reviewPoller = createIncidentPoller(
   () => isShown() && `/v1/console/incidents?${formatQuery({ kind: "survivor", status: "open", verdict: "none", order: "probability", ...review.scope, offset: review.offset, limit: TILE_COUNT })}`,
@@ -93,7 +95,8 @@ export function openReview(scope) {
   selectIncident("");
   loadPage();
   getElement("stage").scrollIntoView({ block: "end" });
-  getElement("review").focus({ preventScroll: true }); // renderReview does this for a grid that is still hidden
+  review.isFocusRequested = getElement("review").hidden === true; // renderReview focuses a grid that is still hidden
+  focusGrid();
 }
 
 /** Returns the crops of a tile, and whether they show every person of the incident. @param {Incident} incident */
@@ -202,8 +205,9 @@ function createTile({ incident, verdict, error }, index) {
 function renderReview() {
   render(getElement("review-count"), createCount(swarm.view?.likely_count ?? 0));
   const grid = getElement("review");
-  const isFocusDue = grid.hidden || grid.contains(document.activeElement);
+  const isFocusDue = review.isFocusRequested || grid.contains(document.activeElement);
   grid.hidden = !isShown();
+  if (isShown()) review.isFocusRequested = false;
   document.body.classList.toggle("reviewing", isShown());
   getElement("review-open").setAttribute("aria-pressed", String(isShown()));
   const unjudged = review.tiles.filter((tile) => !isSettled(tile));
@@ -221,7 +225,7 @@ function renderReview() {
       review.tiles.map(createTile)),
   ]);
   // A focused button that is removed or disabled would take the keys with it.
-  if (isShown() && isFocusDue && (!grid.contains(document.activeElement) || document.activeElement?.matches(":disabled"))) grid.focus({ preventScroll: true });
+  if (isShown() && isFocusDue && (!grid.contains(document.activeElement) || document.activeElement?.matches(":disabled"))) focusGrid();
 }
 
 /** Whether the middle of the current tile's picture is on the screen, with nothing over it. */
@@ -250,6 +254,7 @@ function handleKey(event) {
   }[event.key.toLowerCase()];
   if (!step && !action) return;
   event.preventDefault();
+  focusGrid(); // Enter must not press a button of the tile that was current before
   if (step && review.tiles[review.index + step]) selectTile(review.index + step);
   if (!event.repeat) action?.();
   getElement("tiles").children[review.index]?.scrollIntoView({ block: "nearest" });
@@ -258,4 +263,6 @@ function handleKey(event) {
 
 getElement("review-open").addEventListener("click", () => (isShown() && !review.scope.batch && !review.scope.bounds ? leaveRoute("pane") : openReview({})));
 getElement("review").addEventListener("keydown", handleKey);
+// A clicked button gives up the focus, so that Enter and Space do not repeat it. One that a key has pressed has no click count.
+getElement("review").addEventListener("click", ({ detail: clickCount }) => clickCount > 0 && focusGrid(), { capture: true });
 onChange(renderReview);
