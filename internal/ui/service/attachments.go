@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,10 @@ const (
 	fallbackHolderCount = 4
 	// copyTimeout is how long a forwarded or resent photo waits for a picture that the handheld must fetch.
 	copyTimeout = 10 * time.Second
+	// reportCopyTimeout is copyTimeout for all pictures of a survivor report, whose summary is sent in any case.
+	reportCopyTimeout = 3 * time.Second
+	// unstoredPicturesWarning marks the copy of a survivor report that lacks an attachment of its own.
+	unstoredPicturesWarning = "pictures not stored: the handheld that sent this copy could not include them"
 )
 
 // ErrAttachmentUnavailable reports an attachment that has not reached the handheld yet.
@@ -128,8 +133,8 @@ func (a *AttachmentStore) AttachPhoto(ctx context.Context, request message.Reque
 // CopyAttachments returns request, which names the attachments of another message, with copies for its own recipients.
 // The drones release an attachment once its first recipients have it, so the reference alone would not be stored.
 //
-// A photo whose picture cannot be fetched gives ErrAttachmentUnavailable. A survivor report waits for no picture,
-// and keeps the reference of one that this handheld cannot send.
+// A photo whose picture cannot be fetched gives ErrAttachmentUnavailable. A survivor report keeps the reference
+// of a picture that this handheld cannot fetch or send, and gets unstoredPicturesWarning.
 func (a *AttachmentStore) CopyAttachments(ctx context.Context, request message.Request) (message.Request, error) {
 	references, isPhoto := ListAttachments(request.Content), GetPhotoAttachment(request.Content) != ""
 	if len(references) == 0 {
@@ -139,15 +144,16 @@ func (a *AttachmentStore) CopyAttachments(ctx context.Context, request message.R
 	if err != nil {
 		return request, err
 	}
-	firstReferences, timeout := ListAttachments(first), time.Duration(0)
+	firstReferences, deadline := ListAttachments(first), time.Now().Add(reportCopyTimeout)
 	if isPhoto {
-		timeout = copyTimeout
+		deadline = time.Now().Add(copyTimeout)
 	}
+	needsWarning := !isPhoto && slices.Contains(listWarnings(first.Body), unstoredPicturesWarning)
 	for index, reference := range references {
 		original, copied := reference.String(), ""
 		var parts [][]byte
 		if !isRepeated {
-			parts, err = a.GetAttachmentParts(ctx, original, timeout)
+			parts, err = a.GetAttachmentParts(ctx, original, max(0, time.Until(deadline)))
 		} else if index < len(firstReferences) {
 			copied = firstReferences[index].String()
 		} else if isPhoto {
@@ -163,9 +169,33 @@ func (a *AttachmentStore) CopyAttachments(ctx context.Context, request message.R
 			request.ContentType = PhotoContentTypePrefix + copied
 		case err == nil && copied != "":
 			request.Body = bytes.ReplaceAll(request.Body, []byte(original), []byte(copied))
+		case err != nil:
+			needsWarning = true
 		}
 	}
+	if needsWarning {
+		request.Body = addUnstoredWarning(request.Content)
+	}
 	return request, nil
+}
+
+func listWarnings(reportBody []byte) []string {
+	var report client.SurvivorReport
+	_ = json.Unmarshal(reportBody, &report) // another body has none
+	return report.Warnings
+}
+
+// addUnstoredWarning returns the body of report with unstoredPicturesWarning, unless that exceeds the body's limit.
+func addUnstoredWarning(report message.Content) []byte {
+	warnings, limitBytes := listWarnings(report.Body), message.MaxBodyBytes
+	if report.Channel == message.AllHands {
+		limitBytes = message.MaxAllHandsBodyBytes
+	}
+	body := setFields(report.Body, []string{"warnings"}, map[string]any{"warnings": append(warnings, unstoredPicturesWarning)})
+	if slices.Contains(warnings, unstoredPicturesWarning) || len(body) > limitBytes {
+		return report.Body
+	}
+	return body
 }
 
 // RemovePicture returns a photo as only its thumbnail.
@@ -243,6 +273,20 @@ func (a *AttachmentStore) GetAttachmentParts(ctx context.Context, referenceText 
 		return nil, fmt.Errorf("attachment %w: %w", ErrNotFound, err)
 	}
 	return parts, nil
+}
+
+// readLocalParts returns the parts of an attachment on this handheld's disk, or nil. It reads as store.Store.Get does.
+func (a *AttachmentStore) readLocalParts(referenceText string) [][]byte {
+	reference, err := attachment.ParseReference(referenceText)
+	if err != nil {
+		return nil
+	}
+	ciphertext, err := a.member.Attachments.GetCiphertext(reference.ID)
+	if err != nil {
+		return nil
+	}
+	parts, _ := reference.OpenParts(ciphertext) // a failure returns none
+	return parts
 }
 
 // GetAttachment is GetAttachmentParts for one part.

@@ -1,6 +1,8 @@
 package service_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -107,4 +109,38 @@ func TestPictureForMoreRecipientsThanAnAttachmentHasReachesTheCommandPost(t *tes
 	sent, err := swarm.Connect(inprocess.Alpha1).SendMessage(t.Context(), request)
 	require.NoError(t, err)
 	waitForPicture(t, swarm, inprocess.CommandPost, sent.Attachment)
+}
+
+// forwardReport sends report from Alpha2 to Bravo1, checks that a repeated request is the same message, and returns its body.
+func forwardReport(t *testing.T, swarm *inprocess.Swarm, report *client.SurvivorReport, idempotencyKey string) *client.SurvivorReport {
+	data, err := json.Marshal(report)
+	require.NoError(t, err)
+	request := client.MessageRequest{To: []string{inprocess.Bravo1}, Content: client.Content{ContentType: client.ContentTypeSurvivor, Data: data}, IdempotencyKey: idempotencyKey}
+	sent := sendUntilState(t, swarm.Connect(inprocess.Alpha2), request, client.MessageStored)
+	require.Equal(t, sent.ID, sendUntilState(t, swarm.Connect(inprocess.Alpha2), request, client.MessageStored).ID)
+	return sent.Decode().(*client.SurvivorReport)
+}
+
+func TestForwardedReportGetsPicturesThatItsSenderHasNotOpened(t *testing.T) {
+	t.Parallel()
+	swarm, ctx := inprocess.Start(t, inprocess.Options{}), inprocess.NewContext(t)
+	waitForReport(t, swarm, runScan(t, swarm, newScanRequest()).ID)
+	original := listReports(t, swarm, inprocess.Alpha2)[0]
+	forwarded := forwardReport(t, swarm, original, "forward")
+	for attempt := 0; len(forwarded.Warnings) > len(original.Warnings); attempt++ { // the fetch has timed out on a busy host
+		require.NoError(t, ctx.Err())
+		forwarded = forwardReport(t, swarm, original, fmt.Sprint("forward-", attempt))
+	}
+	waitForPicture(t, swarm, inprocess.Bravo1, forwarded.ThumbnailAttachment)
+	waitForPicture(t, swarm, inprocess.Bravo1, forwarded.CropsAttachment)
+}
+
+func TestReportIsForwardedWithAWarningIfItsPicturesAreUnavailable(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	original := &client.SurvivorReport{JobID: "job", CropsAttachment: attachment.Reference{Sender: mesh.HandheldID(0)}.String(), Warnings: []string{"earlier"}}
+	forwarded := forwardReport(t, swarm, original, "forward")
+	require.Equal(t, original.CropsAttachment, forwarded.CropsAttachment)
+	require.Len(t, forwarded.Warnings, 2)
+	require.Contains(t, forwarded.Warnings[1], "pictures not stored")
 }

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,6 +56,7 @@ func (r *Reporter) reportOutcome(status job.Status) {
 	var final Job
 	var sent message.Status
 	var result executor.Result
+	var sentPictures reportPictures
 	var isReportable, isWithdrawn bool
 	var err, sentErr error
 	r.member.Store.Prefetch(func() {
@@ -62,6 +64,9 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		if result, isReportable = r.getReportable(final); isReportable {
 			sent, sentErr = r.findReport(final)
 			isWithdrawn = r.isWithdrawn(final)
+		}
+		if final.IsReportMissed {
+			sentPictures = r.readPictures(sent)
 		}
 	}, func() {
 		switch {
@@ -72,7 +77,7 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		case final.IsReportMissed && len(r.handheld.GetRoster().commandPosts) == 0:
 			r.awaitPost(status)
 		case final.IsReportMissed:
-			r.buildReport(final, result, cached)
+			r.buildReport(final, result, cached, sentPictures)
 		case sentErr == nil: // before a restart
 			r.notifyReportObserver(SentReport{Status: sent, Job: status.ID})
 			r.recordReport(status, sent)
@@ -81,15 +86,22 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		case final.IsReported:
 			r.handheld.Jobs.setDueFlag(status.IdempotencyKey, false)
 		default:
-			r.buildReport(final, result, cached)
+			r.buildReport(final, result, cached, sentPictures)
 		}
 	})
 }
 
-func (r *Reporter) buildReport(final Job, result executor.Result, cached *cachedInput) {
+// readPictures returns the pictures of the report sent that the handheld's disk still has.
+func (r *Reporter) readPictures(sent message.Status) reportPictures {
+	var report client.SurvivorReport
+	_ = json.Unmarshal(sent.Body, &report) // a deleted message has no body
+	return reportPictures{r.handheld.Attachments.readLocalParts(report.ThumbnailAttachment), r.handheld.Attachments.readLocalParts(report.CropsAttachment)}
+}
+
+func (r *Reporter) buildReport(final Job, result executor.Result, cached *cachedInput, sentPictures reportPictures) {
 	builder := reportBuilder{
 		Imaging: r.service.config.Imaging, final: final, result: result, previews: r.handheld.Jobs.selectPreviews(final.Status, listFrames(result)...),
-		sealer: r.member.Attachments.Sealer, recipients: r.handheld.GetRoster().listPictureRecipients(r.member.ID),
+		sealer: r.member.Attachments.Sealer, recipients: r.handheld.GetRoster().listPictureRecipients(r.member.ID), sentPictures: sentPictures,
 	}
 	if cached != nil {
 		builder.previews.input = cached.input
@@ -98,6 +110,9 @@ func (r *Reporter) buildReport(final Job, result executor.Result, cached *cached
 	r.service.previews.offloadWork(func(ctx context.Context) { report = builder.prepareReport(ctx) }, func() {
 		if final.IsReportMissed {
 			report.summary.RepeatOf = final.ReportMessageID
+			if len(report.pictures) == 0 {
+				report.summary.Warnings = append(report.summary.Warnings, unstoredPicturesWarning)
+			}
 		}
 		r.prefetchAndSend(report)
 		r.service.previews.requestPreview(final.ID)

@@ -50,7 +50,13 @@ type reportBuilder struct {
 	previews   *previewSource
 	sealer     attachment.Sealer
 	recipients []mesh.NodeID // of the pictures
+
+	// sentPictures are those of the message that the report is a copy of. They outlast the job's input and preview.
+	sentPictures reportPictures
 }
+
+// reportPictures holds the parts of a report's two attachments. Either may be nil.
+type reportPictures struct{ thumbnail, crops [][]byte }
 
 func listCropped(result executor.Result) []thermal.Detection {
 	return result.Detections[:min(len(result.Detections), maxCropCount)]
@@ -73,13 +79,20 @@ func (b reportBuilder) prepareReport(ctx context.Context) *preparedReport {
 	for _, frame := range listFrames(b.result) {
 		previews[frame] = b.loadFrame(ctx, frame)
 	}
-	summary.ThumbnailAttachment = b.attachPictures(report, attachment.PriorityHigh, b.encodeCrops(ctx, previews, b.result.Detections[:1], thumbnailSidePixels))
+	thumbnail := b.sentPictures.thumbnail
+	if thumbnail == nil {
+		thumbnail = b.encodeCrops(ctx, previews, b.result.Detections[:1], thumbnailSidePixels)
+	}
+	summary.ThumbnailAttachment = b.attachPictures(report, attachment.PriorityHigh, thumbnail)
 	priority := attachment.PriorityLow
 	if summary.GetProbability() >= likelyProbability {
 		priority = attachment.PriorityNormal
 	}
 	for _, side := range cropSidePixels {
-		crops := b.encodeCrops(ctx, previews, listCropped(b.result), side)
+		crops := b.sentPictures.crops
+		if crops == nil {
+			crops = b.encodeCrops(ctx, previews, listCropped(b.result), side)
+		}
 		summary.CropsAttachment = b.attachPictures(report, priority, crops)
 		if summary.CropsAttachment != "" {
 			summary.CropCount = len(crops)

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"iter"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -166,4 +167,31 @@ func TestReportKeepsItsStateWithoutOneOfItsRecords(t *testing.T) {
 		}
 		fault.Store(false)
 	}
+}
+
+// previewLosingDisk has no preview, as if later jobs had taken every slot.
+type previewLosingDisk struct{ store.Store }
+
+func (d previewLosingDisk) Read(keys store.KeyRange) iter.Seq2[store.Record, error] {
+	if strings.HasPrefix(keys.Prefix, "service/preview-slot/") {
+		return func(func(store.Record, error) bool) {}
+	}
+	return d.Store.Read(keys)
+}
+
+func TestCopyForTheNextPostNeedsNoPreview(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) { member.Store = previewLosingDisk{member.Store} }})
+	swarm.SetCoverage(inprocess.CommandPost, false)
+	sender, final := swarm.Connect(inprocess.Alpha1), runScan(t, swarm, newScanRequest())
+	waitForReportState(t, sender, final.ID, client.ReportStored)
+	swarm.CallOnLoop(swarm.Service.ClearInputCache)
+	revokePost(t, swarm)
+	waitForReportState(t, sender, final.ID, client.ReportBlocked)
+	swarm.Enroll(nextPost)
+	waitForReportState(t, sender, final.ID, client.ReportStored)
+	copies := listReportsToNextPost(t, swarm)
+	require.Len(t, copies, 1)
+	swarm.SetCoverage(inprocess.Alpha1, false)
+	requirePictures(t, swarm.Connect(inprocess.Bravo1), copies[0])
 }
