@@ -142,7 +142,9 @@ func cancelAfter(ctx context.Context, cancel context.CancelCauseFunc, timeout ti
 // isKilledFromOutside reports whether the command died of a signal that an operator, a shutdown or the OOM killer sends.
 func isKilledFromOutside(state *os.ProcessState) bool {
 	status, _ := state.Sys().(syscall.WaitStatus)
-	return status.Signaled() && slices.Contains([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP}, status.Signal())
+	const killedChildStatus = 128 + int(syscall.SIGKILL) // as a shell reports it
+	return state.ExitCode() == killedChildStatus ||
+		status.Signaled() && slices.Contains([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP}, status.Signal())
 }
 
 func (c Config) runCommand(ctx context.Context, input []byte) (output []byte, err error) {

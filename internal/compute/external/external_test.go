@@ -99,6 +99,8 @@ func TestValidateNamesInvalidField(t *testing.T) {
 func TestFaultOfTheDroneIsNoErrorOfTheJob(t *testing.T) {
 	_, err := newScriptConfig("kill -KILL $$").Run(t.Context(), nil)
 	require.ErrorIs(t, err, job.ErrExecutorDied)
+	_, err = newScriptConfig(`sh -c 'kill -KILL $$'; exit`).Run(t.Context(), nil)
+	require.ErrorIs(t, err, job.ErrExecutorDied, "a script's child was killed")
 	_, err = Config{Kind: "removed", Command: []string{filepath.Join(t.TempDir(), "program")}}.Run(t.Context(), nil)
 	require.ErrorIs(t, err, job.ErrExecutorUnavailable)
 	temporaryDirectory := filepath.Join(t.TempDir(), "tmp")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
@@ -107,6 +108,18 @@ func TestRefusalOnAStalledDiskCreatesNoJob(t *testing.T) {
 			require.Contains(t, []int{http.StatusOK, http.StatusAccepted}, late.status, "the key is free")
 		})
 	}
+}
+
+func TestKnownIssueCrashDuringADiskStallLeavesARefusedJob(t *testing.T) {
+	knownissue.Expect(t, "after the status 429 and a crash, the request's key may belong to a refused job")
+	stall := &diskStall{}
+	f := newFixture(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return stallingDisk{disk, stall} }})
+	f.CallOnLoop(func() { stall.isActive = true })
+	answer := f.sendRequest("POST", own+"/jobs?kind=hotspot", string(synthetic.Generate(1, imageBytes)), "Idempotency-Key", "k")
+	require.Equal(t, http.StatusTooManyRequests, answer.status)
+	f.Restart()
+	f.CallOnLoop(func() { *stall = diskStall{} })
+	require.Empty(t, decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs)
 }
 
 func TestListShowsNoJobAsPendingThatMayHaveBeenRefused(t *testing.T) {

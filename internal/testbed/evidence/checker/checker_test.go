@@ -306,6 +306,13 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			r.crashHandheld(sender, 310*history.Second, history.DiskStale)
 			r.repeatEvent(history.JobFinished, "j0", 312*history.Second)
 		}},
+		{checker.P4, "neither accepted nor refused, and failed", func(r *run) { // an unrelated fault excuses no long deadline
+			r.restartDrone(otherDrone, 250*history.Second, history.DiskSame)
+			r.getEvent(history.JobSubmitted, "j0").DeadlineMS = 15_000
+			r.refuseJob("j0", 15*history.Second)
+			failJob(r, "j0")
+			r.getEvent(history.JobFinished, "j0").Reason = new(string(job.ReasonDeadline))
+		}},
 		{checker.P2, "committed 3 outcomes", func(r *run) { succeedAfterTwoRollbacks(r).Digest = "other" }},
 		{checker.P1, "ended as unknown", func(r *run) { r.getEvent(history.JobFinished, "j0").Status = job.Unknown }},
 		{checker.P2, "then unknown", func(r *run) { succeedAfterFailureAndRollback(r).Status = job.Unknown }},

@@ -121,9 +121,11 @@ func (c *checker) checkOutcomeTime(record *history.Job) {
 }
 
 // isLongUploadInFaultRun reports whether the job may have been admitted during an upload of over 2 s, which a
-// later fault ended. Without that admission no large input could be accepted.
+// fault ended. Without that admission no large input could be accepted. For a small input, the fault must have begun meanwhile.
 func (c *checker) isLongUploadInFaultRun(record *history.Job) bool {
-	return len(c.index.Faults) > 0 && record.GetDeadline() > standardJobLimit
+	return record.GetDeadline() > standardJobLimit && slices.ContainsFunc(c.index.Faults, func(fault history.Event) bool {
+		return fault.Time <= record.GetOutcome().Time && (fault.Time >= record.Submitted.Time || record.Submitted.SizeBytes > standardJobBytes)
+	})
 }
 
 // checkLeases requires that each execution starts under a lease, and not under a token that the same
