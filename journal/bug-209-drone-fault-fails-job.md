@@ -1,0 +1,19 @@
+# A drone's own fault became the job's final error
+
+**Found by** the jobs tester, a model.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| 13 of 20 jobs of `damage-v2` failed on drones that offered `damage-v1` | Beacons carried the kinds in a Bloom filter | A beacon carries the digest of the kind list, and a neighbor asks for an unknown list. A drone never starts a kind that it lacks |
+| A command that had finished in time "exceeded its timeout" | The timeout ran on while the drone was paused | It counts intervals of 100 ms, and a successful exit wins |
+| One full temporary directory failed 20 of 20 jobs | A setup error was the job's error, and so was a kill by another process | The drone suspends the kind for 5 s and raises the fault `executor`. A killed command counts as a crash |
+| Four graceful restarts gave `executor_crashed` | A stop left the count that is written before each execution | A draining drone takes that count back |
+
+**The first fix was incomplete.** It tested the temporary directory with 64 KiB, after the command's files were deleted. A second tester left 200 KB free, and 12 of 12 jobs failed again.
+The drone now also tests the directory before the deletion, and reads the command's standard error. Such a failure moves the job, but counts as a crash,
+because an input that fills every drone's directory must end.
+
+**Cost.** The beacon changed, in packet version 5. A new neighbor with other kinds can hold a job only after one more round trip.
+
+**Tests.** These fail without the fixes: `TestJobRunsOnlyOnADroneWithExactlyItsKind`, `TestDroneThatCannotExecuteLeavesItsJobsToOthers`, `TestDeliberateStopsCountAsNoCrashes` and
+`TestInputThatFillsEveryTemporaryDirectoryFails` in `job`; `TestFaultOfTheDroneIsNoErrorOfTheJob`, `TestPauseOfTheDroneExpiresNoTimeout` and `TestCommandThatRunsOutOfSpaceGetsAnotherTry` in `external`.
