@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 	minCheckedLag = 15 * time.Millisecond
 	// submitGrace is how long a request that is past job.RefusalTimeout waits for a submission that has begun.
 	submitGrace = 20 * time.Millisecond
-	// keyLookupTimeout is how long a request that is past job.RefusalTimeout waits to learn whether it repeats a job.
+	// keyLookupTimeout is how long a request that would be refused waits to learn whether it repeats a job.
 	keyLookupTimeout = 200 * time.Millisecond
 	// syncTimeout limits the wait for the disk of a job that cannot be refused.
 	syncTimeout = 30 * time.Second
@@ -193,8 +194,13 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 		defer cancel()
 		prepare, request.Ticket = prepareUntil(request.ReceivedAt.Add(prepareTimeout), prepare), &job.Ticket{}
 	}
+	// The lookup of a request that is about to be refused starts early, so that it does not delay the refusal.
+	original := request
+	isKeyKnown := sync.OnceValue(func() bool { return u.isKeyKnown(original) })
+	lookup := time.AfterFunc(time.Until(request.ReceivedAt.Add(job.RefusalTimeout-keyLookupTimeout)), func() { isKeyKnown() })
 	submitted, synced, err := u.prepareAndPostJob(limited, request, prepare)
-	if errors.Is(err, ErrOverloaded) && u.isKeyKnown(request) { // a refusal would contradict that job
+	lookup.Stop()
+	if errors.Is(err, ErrOverloaded) && isKeyKnown() { // a refusal would contradict that job
 		request.Ticket, request.isRepeated = &job.Ticket{}, true
 		submitted, synced, err = u.prepareAndPostJob(ctx, request, prepare)
 	}
