@@ -1,6 +1,6 @@
 # Bug 312: the documents contradict each other
 
-**Found by** the reviewer of the promises, a model, who listed sixteen pairs.
+**Found by** a model that read the promises and listed sixteen pairs.
 
 **Cause.** A promise stood in one page and its exception in another, or a figure was not updated with the code.
 
