@@ -6,7 +6,7 @@
 
 **Cause.** Since that fix, a sender accepts any `PHONE@HANDHELD` and relies on the other handheld's notice. The notice looked only at the envelope, but a response names its assignee in its body. The assignee's address also kept the typed spelling, and was compared exactly.
 
-**Fix.** The assignee's handheld answers an assignment of a phone that is not paired with an urgent message, once for each action. Refusing the assignment again was rejected: the post's list of phones is late, and a phone can be revoked while the response travels. The spelling is still open: `console.TestKnownIssuePhoneGetsItsAssignmentInAnyLetterCase`.
+**Fix.** The assignee's handheld answers an assignment of a phone that is not paired with an urgent message, once for each action. Refusing the assignment again was rejected: the post's list of phones is late, and a phone can be revoked while the response travels. `GetAlerts` compares a phone's address in any letter case, and returns the phone's own spelling: `console.TestPhoneGetsItsAssignmentInAnyLetterCase`.
 
 **Tests.** `api.TestPostIsToldOnceOfAnAssigneeThatIsNotPaired`.
 

@@ -8,6 +8,6 @@
 | After 2,048 further jobs, the [copy for the next post](bug-218-report-state.md) had neither pictures nor a warning | They were cut again from the preview, whose slot a later job had taken | The copy takes the original's attachments from the disk. Without them and the preview, it has a warning | `service.TestCopyForTheNextPostNeedsNoPreview` |
 
 A new post can also learn of a report from the catch-up before the copy arrives. Its finding then kept the original's references, which the drones had released, so 30 of 30 crops gave 503 once the sender was off.
-This is still open: `console.TestKnownIssueCopyOfAKnownReportReplacesItsPictures`.
+The copy now replaces those references: `console.TestCopyOfAKnownReportReplacesItsPictures`.
 
 **Cost.** Forwarding a report whose pictures are out of reach takes 3 s longer.

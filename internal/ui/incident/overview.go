@@ -102,8 +102,13 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 	progress := l.GetProgress()
 	alerts := Alerts{Totals: Totals{AlarmProbability: AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults}
 	address, teamAddress := person.Address(), client.AddressTeamPrefix+person.Team
+	phoneSuffix := "@" + person.ID.String()
 	isOwnAddress := func(other string) bool {
-		return other == address || strings.HasPrefix(other, client.AddressTeamPrefix) && identity.FoldCallsign(other) == identity.FoldCallsign(teamAddress)
+		if strings.HasPrefix(other, client.AddressTeamPrefix) {
+			return identity.FoldCallsign(other) == identity.FoldCallsign(teamAddress)
+		}
+		// A command post that has not heard of a phone keeps its operator's spelling.
+		return other == address || strings.HasSuffix(other, phoneSuffix) && identity.FoldCallsign(other) == identity.FoldCallsign(address)
 	}
 	var open, ended []*entry
 	answered := l.filterEntries(func(e *entry) bool {
@@ -124,7 +129,7 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 	SortMaydays(alerts.Maydays)
 	alerts.Answered, answerErr = l.readEntries(ctx, selectOnePerAssignment(answered, isOwnAddress))
 	for index, record := range alerts.Answered {
-		alerts.Answered[index] = record.getAssigneeView(isOwnAddress, teamAddress)
+		alerts.Answered[index] = record.getAssigneeView(isOwnAddress, address, teamAddress)
 	}
 	return alerts, errors.Join(maydayErr, answerErr)
 }
@@ -149,8 +154,8 @@ func selectOnePerAssignment(entries []*entry, isOwnAddress func(string) bool) []
 }
 
 // getAssigneeView returns a copy that shows the person's own assignment, if the incident has one, and that spells
-// the person's team as teamAddress does.
-func (i *Incident) getAssigneeView(isOwnAddress func(string) bool, teamAddress string) *Incident {
+// the person and the team as ownAddress and teamAddress do.
+func (i *Incident) getAssigneeView(isOwnAddress func(string) bool, ownAddress, teamAddress string) *Incident {
 	view := i.clone()
 	for _, taken := range i.listAssignments() {
 		if isOwnAddress(taken.AssigneeAddress) && !isOwnAddress(view.AssigneeAddress) {
@@ -164,6 +169,8 @@ func (i *Incident) getAssigneeView(isOwnAddress func(string) bool, teamAddress s
 	for _, address := range addresses {
 		if strings.HasPrefix(*address, client.AddressTeamPrefix) && isOwnAddress(*address) {
 			*address = teamAddress
+		} else if isOwnAddress(*address) {
+			*address = ownAddress
 		}
 	}
 	return view

@@ -19,6 +19,7 @@ func (t *transaction) applySurvivorReport(cause input, report client.SurvivorRep
 		return
 	}
 	if t.hasKey(cause.ID.String()) {
+		t.replaceAttachments(cause, report)
 		return
 	}
 	seen := Sighting{
@@ -48,6 +49,26 @@ func (t *transaction) applySurvivorReport(cause input, report client.SurvivorRep
 		t.log.handheld.PostRecords(pictures) // apart from the records, so that a nearly full store loses only pictures
 	}
 	t.addSighting(cause, seen)
+}
+
+// replaceAttachments gives a known sighting the pictures of its report's copy. Those of the original were addressed
+// to other handhelds, so the drones may have released them.
+func (t *transaction) replaceAttachments(cause input, copied client.SurvivorReport) {
+	if copied.RepeatOf == "" || copied.CropsAttachment == "" {
+		return
+	}
+	record := t.getIncident(cause.ID.String())
+	if record == nil {
+		return
+	}
+	for index := range record.Sightings {
+		if seen := &record.Sightings[index]; seen.Address == t.getSender(cause).Address && seen.JobID == copied.JobID && seen.CropsAttachment != copied.CropsAttachment {
+			seen.ThumbnailAttachment, seen.CropsAttachment, seen.CropCount = copied.ThumbnailAttachment, copied.CropsAttachment, copied.CropCount
+			record.summarizeSightings(cause.ReceivedAt)
+			t.saveIncident(record, record.Cursor) // a higher cursor would repeat the alarm
+			return
+		}
+	}
 }
 
 // addSighting adds seen to the open incident of the same people, or to a new one.
