@@ -157,6 +157,8 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [113: One bad sector stopped a node, or cost both records of an outcome](bug-113-one-bad-sector.md)
 - [114: An upgrade ignored refused writes](bug-114-upgrade-ignores-refused-writes.md)
 - [115: A backup of a running node lacked older messages](bug-115-backup-of-running-node.md)
+- [116: An accepted job failed after ordinary restarts](bug-116-accepted-job-fails-after-restarts.md)
+- [117: The most crowded image failed, and waiting jobs blocked others](bug-117-crowded-image-and-waiting-jobs.md)
 - [118: Maydays and cancellations had no order across restarts](bug-118-order-of-maydays.md)
 - [119: An assignment was lost, closed or shown to the wrong rescuer](bug-119-status-of-grouped-messages.md)
 - [120: A new or restored post missed open incidents](bug-120-catch-up.md)
@@ -188,6 +190,9 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [204: The console shows a rescuer's contact or position wrongly](bug-204-contact-and-position.md)
 - [205: After an upgrade, messages were reordered, a retry was refused, and `resend` missed messages](bug-205-upgrade-changes-messages.md)
 - [206: A power cut reported a loss that did not happen](bug-206-power-cut-reports-false-loss.md)
+- [207: A refusal was forgotten in a crash](bug-207-refusal-forgotten-in-crash.md)
+- [208: A restored handheld got a second outcome although the tombstones were reachable](bug-208-second-outcome-after-rollback.md)
+- [209: A drone's own fault became the job's final error](bug-209-drone-fault-fails-job.md)
 - [210: Marker edits were lost, and `resend` duplicated or reopened](bug-210-marker-edits-and-resends.md)
 - [211: Rescuers were sent to a wrong position, or were not told](bug-211-positions-and-notices.md)
 - [212: A survivor is placed outside the stated uncertainty](bug-212-misplaced-survivors.md)
@@ -207,27 +212,45 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [302: Each backlog kept 2 MiB in memory](bug-302-backlog-memory.md)
 - [302: A post's memory grows with its incidents (open)](bug-302-memory-of-the-incident-log.md)
 - [303: A disk with free space counted as full, and the log kept dead files](bug-303-free-space-counts-as-full.md)
+- [304: A job was neither accepted nor refused, or was admitted without a chance](bug-304-job-neither-accepted-nor-refused.md)
+- [305: A failure or refusal waits for a slow disk (open)](bug-305-outcome-waits-for-sync.md)
+- [306: Feasible jobs were refused or dropped](bug-306-feasible-jobs-refused.md)
 - [307: `export` cannot be repeated, and accepts configurations that do not start](bug-307-export.md)
 - [308: Five small faults of the API](bug-308-api-faults.md)
 - [308: CSV passes control characters to a terminal](bug-308-csv-control-characters.md)
 - [309: The autopilot is mistaken, not heard or not asked](bug-309-autopilot.md)
 - [310: The link tests pass on their default seed only](bug-310-link-seeds.md)
+- [310: Jobs lost their goodput in an overload](bug-310-overload-trials.md)
+- [311: Checker rules and tests that were loosened](bug-311-loosened-rules.md)
 - [312: The documents contradict each other](bug-312-contradicting-documents.md)
 - [313: A job command or a video's decoder can read the device's key (open)](bug-313-commands-can-read-the-key.md)
 - [Absent recipients used up the limits of everybody](bug-new-absent-recipients-exhaust-limits.md)
+- [An assignment to a phone read `assigned`, and nobody was told](bug-new-assignee-not-told.md)
 - [A long bulletin inventory starves the group key](bug-new-bulletin-inventory.md)
+- [A transient read error made a drone's camera abandon a video](bug-new-camera-video-read-error.md)
+- [Keys closed findings, and a repeated assignment did nothing](bug-new-console-focus-and-repeats.md)
 - [A fire, or calm water, hid a person](bug-new-contrast-range.md)
+- [The remedy for a conflicting enrollment left a wrong key table on disk](bug-new-copied-key-table.md)
 - [A damaged token stops a node for good](bug-new-damaged-credentials.md)
 - [A later message displaced a stored one whose outbox records were both damaged](bug-new-displaced-message.md)
+- [Intact videos got gaps](bug-new-false-video-gaps.md)
 - [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
 - [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
 - [A new post merged two assigned findings](bug-new-merged-assignments.md)
 - [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
 - [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
+- [One withdrawn report kept a watched video's late positions from the command post](bug-new-one-withdrawn-frame.md)
 - [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
+- [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
 - [Read errors on a full disk deleted records and the mayday reserve](bug-new-read-errors-delete-data.md)
 - [A file that was removed from a full disk was lost](bug-new-removed-file-on-full-disk.md)
 - [A replaced assignee never got the assignment](bug-new-replaced-assignee.md)
+- [The copy of a survivor report had no pictures](bug-new-report-copy-pictures.md)
 - [A rescuer missed a later mayday, a stop notice or a likely finding](bug-new-rescuer-alerts.md)
 - [A message that timed out was taken for unsent](bug-new-send-timeout.md)
+- [The end of a relay of the gimbal removed all later ground positions](bug-new-silent-gimbal-relay.md)
+- [A hot roof elsewhere in a frame hid a faint person](bug-new-surface-takes-contrast.md)
 - [Further faults of the TAK gateway](bug-new-tak-gateway.md)
+- [A full inbox deleted the messages of a phone that was not paired](bug-new-unpaired-phone-message-deleted.md)
+- [A video's copy without subtitles took the original's positions](bug-new-video-copy-without-subtitles.md)
+- [Waiting jobs starved messages, and a split pair never finished its job](bug-new-waiting-jobs-and-split-pairs.md)
