@@ -11,6 +11,7 @@ confirmed pair, the two pair again, at the pace of a repair. The other two drone
 
 **Rejected.** Letting the lower pair delete its copies needs a new rule for deletion, and if only one of its drones hears of it, the other repairs again.
 
-**Cost.** No packet changes. A merged item travels once or twice more. The list is in memory, so the surplus pair stays until delivery if both former partners restart, or one hands over, during the partition.
+**Cost.** No packet changes. A merged item travels once or twice more. The list is in memory, so the surplus pair stays until delivery if a former partner hands over during the partition
+(`custody.TestKnownIssueSurplusPairStaysAfterAHandOverDuringAPartition`). The same was expected after a restart of both, but the pairs merged in a test of that.
 
 **Test.** `custody.TestPairsThatAPartitionHasMadeMergeAfterIt`.

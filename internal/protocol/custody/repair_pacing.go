@@ -81,7 +81,8 @@ func (c *Copy) getBudgetClass() mesh.Class {
 }
 
 // canShareToken reports whether the next datagram about c is no retry, and is subject to the time limit of a repair.
-func (c *Copy) canShareToken() bool { return c.isFirstAttempt && c.mayBeAcknowledged && !c.wasRefused }
+// The offers to a drone that refuses are limited by copyTable.trialTimes instead, so that they do not slow those to other drones.
+func (c *Copy) canShareToken() bool { return c.isFirstAttempt && c.mayBeAcknowledged }
 
 func (r *repairer) hasBudget(c *Copy) bool {
 	return c.canShareToken() && r.creditBytes >= c.chargeBytes || r.budget.GetRetryDelay(c.getBudgetClass()) == 0

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -235,4 +236,43 @@ func TestRepairPassesANeighborWithAStalledDiskInTime(t *testing.T) {
 		s.drones[1].Crash()
 		s.requireSettled(repairTimeout, 2, s.drones[0], intact)
 	}
+}
+
+func TestNeighborThatRefusesRepairsDoesNotSlowTheRepairToAnother(t *testing.T) {
+	const itemCount = 16_000
+	for refusingIndex := range 2 {
+		s := newTestSwarm(t, 4, Tuning{})
+		s.storeOnFirstPair(itemCount, 250)
+		refusing, intact := s.drones[2+refusingIndex], s.drones[3-refusingIndex]
+		refusing.Drain()
+		intact.Process.GetSyncLatency = func() time.Duration { return 50 * time.Millisecond }
+		s.drones[1].Crash()
+		s.requireSettled(repairTimeout, 2*itemCount, s.drones[0], intact)
+	}
+}
+
+func TestKnownIssueRepairMeetsSeveralNeighborsWithStalledDisks(t *testing.T) {
+	knownissue.Expect(t, "a repair that meets two neighbors with stalled disks in a row takes more than 5 s")
+	s := newTestSwarm(t, 5, Tuning{})
+	s.storeOnFirstPair(1, 100)
+	for _, stalled := range s.drones[2:4] {
+		stalled.Process.GetSyncLatency = func() time.Duration { return time.Hour }
+	}
+	s.drones[1].Crash()
+	s.requireSettled(repairTimeout, 2, s.drones[0], s.drones[4])
+}
+
+func TestKnownIssueSurplusPairStaysAfterAHandOverDuringAPartition(t *testing.T) {
+	knownissue.Expect(t, "the surplus pair of a partition stays until delivery if a former partner hands over during it")
+	s := newTestSwarm(t, 5, Tuning{})
+	s.storeOnFirstPair(1, 100)
+	for _, evenIndex := range []int{0, 2, 4} {
+		s.Disconnect(mesh.DroneID(evenIndex), mesh.DroneID(1))
+		s.Disconnect(mesh.DroneID(evenIndex), mesh.DroneID(3))
+	}
+	s.Run(2 * repairTimeout)
+	s.drones[0].Drain()
+	s.Run(2 * repairTimeout)
+	s.ConnectAll()
+	s.requireSettled(2*verifyMaxInterval, 2, s.drones...)
 }
