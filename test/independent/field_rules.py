@@ -153,6 +153,7 @@ def check_field_messages(evidence: Evidence, exchanges: list[Exchange], faults: 
                 if "survivor" not in delivery.get("content_type", "") and delivery["from"]["address"] not in faults.revoked | {page.node}:
                     message_id = get_original_id(delivery) if is_repeat else delivery["id"]
                     evidence.require("P3-content", not is_repeat or message_id in mayday_ids, "%s received a repeat of %s, which is no mayday", page.node, message_id)
+                    evidence.require("P3-no-duplicate", not is_repeat or message_id != delivery["id"], "%s received %s as its own repeat", page.node, message_id)
                     received[delivery["from"]["address"], page.node, is_repeat].append((message_id, delivery["digest"]))
     for (sender, recipient, _), deliveries in received.items():
         indexes = {message: index for index, message in enumerate(sent[sender, recipient])}

@@ -75,6 +75,7 @@ VIOLATIONS = [
     ("P3-content", lambda r: (r.add_repeat("b"), r.repeats[0].update(digest="other"))),
     ("P3-content", lambda r: (r.add_repeat("b"), r.deliveries.insert(0, r.repeats.pop()))),
     ("P3-no-duplicate", lambda r: (r.add_repeat("b"), r.add_repeat("b"))),
+    ("P3-no-duplicate", lambda r: (r.add_repeat("b"), r.repeats[0].update(id="b", data={}))),
     ("P3-no-duplicate", lambda r: r.deliveries.append(r.deliveries[1])),
     ("P3-no-loss", lambda r: r.deliveries.pop()),
     ("P3-no-loss", lambda r: (r.faults.destroyed.add("h0"), r.messages[1].body.update(state="stored"), r.deliveries.pop(0))),

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -67,6 +68,30 @@ func TestCustodianRefusesChannelMessagesBeyondItsOpenDeliveries(t *testing.T) {
 	s.waitForState(s.sendText(0, "direct", 0), Delivered)
 	s.waitForState(s.sendText(2, "all hands"), Stored)
 	s.waitForState(s.sendMayday(0), Stored)
+}
+
+func TestNewSendersAndUrgentMessagesStayWithinTheBoundsOfOpenDeliveries(t *testing.T) {
+	const enrolledCount = 2500
+	for _, load := range []struct {
+		isUrgent                                    bool
+		senderCount, messageCount, maxDeliveryCount int
+	}{
+		{false, 150, 150, maxCustodyDeliveries * 5 / 4},
+		{true, 8, 180, maxCustodyDeliveries * 3 / 2},
+		{true, 230, 230, maxCustodyDeliveries * 2},
+	} {
+		s := newLargeMissionSwarm(t, enrolledCount, 4)
+		for number := range load.messageCount {
+			request := buildRequest("all hands")
+			request.Urgent, request.SenderPhone = load.isUrgent, fmt.Sprint("phone ", number%load.senderCount)
+			s.sendRequest(number%len(s.handhelds), request)
+			s.Run(20 * time.Millisecond)
+		}
+		for _, drone := range s.drones {
+			require.LessOrEqual(t, drone.deliveryCount, load.maxDeliveryCount, "load %+v", load)
+			require.Greater(t, drone.deliveryCount, load.maxDeliveryCount-enrolledCount, "load %+v", load)
+		}
+	}
 }
 
 func TestTeamWithAnAbsentMemberCannotFillTheOutbox(t *testing.T) {

@@ -185,6 +185,8 @@ func TestRecipientThatIsFarBehindAlsoGetsARepeatOfAMayday(t *testing.T) {
 		deliveries, repeats = append(deliveries, page.Deliveries...), append(repeats, page.Repeats...)
 	}
 	require.Len(t, repeats, 1)
+	require.Equal(t, client.ContentTypeMayday, repeats[0].ContentType)
+	require.Equal(t, client.ContentTypeMayday, deliveries[backlogCount].ContentType)
 	require.Equal(t, `{"text":"help","repeat_of":"`+mayday.ID+`"}`, string(repeats[0].Data))
 	require.Equal(t, `{"text":"help"}`, string(deliveries[backlogCount].Data))
 	history, err := recipient.ListDeliveries(ctx, client.HistoryQuery{})
