@@ -25,6 +25,19 @@ func (t *copyTable) linkPredecessors(c *Copy) {
 	}
 }
 
+// EscalateItem makes the copy of the item id urgent if it is provisional, so that its next offer may exceed the partner's quotas.
+func (t *copyTable) EscalateItem(id string) {
+	if c := t.copies.Get(id); c.isProvisional() && !c.IsUrgent {
+		charged, chargeBytes := t.getUsage(&c.Item), c.chargeBytes
+		charged.setCharge(c, 0)
+		c.IsUrgent, c.retryAt = true, t.getNow()
+		charged.setCharge(c, chargeBytes)
+		for _, predecessor := range c.Predecessors {
+			t.EscalateItem(predecessor)
+		}
+	}
+}
+
 // linkRecovered links the copies that were read in the order of their IDs, and lists each after its predecessors.
 func (t *copyTable) linkRecovered() {
 	isVisited := map[*Copy]bool{}

@@ -214,3 +214,27 @@ func TestAllHandsMessagesForAbsentHandheldsLeaveAFerryCapacityForOthers(t *testi
 		require.Equal(t, enrolledCount-2, loadMessage(1, 1))
 	}
 }
+
+func TestAbsentTeamDoesNotTakeTheProbesOfARecipientThatOnlyTheSenderReaches(t *testing.T) {
+	const presentCount, handheldCount = 4, 65
+	s, isolated := newSwarm(t, 1, 3, handheldCount), mesh.DroneID(2)
+	s.isReachable = func(id mesh.NodeID) bool { _, isLinked := s.drones[2].Network.GetLink(id); return isLinked }
+	s.Isolate(isolated)
+	var indices []int
+	for index := 1; index < handheldCount; index++ {
+		s.Isolate(mesh.HandheldID(index))
+		indices = append(indices, index)
+	}
+	s.sendText(0, "team", indices[presentCount:]...)
+	for _, index := range indices[:presentCount] {
+		s.waitForState(s.sendText(0, "direct", index), Stored)
+	}
+	s.Run(20 * time.Second)
+	for index := range presentCount + 1 {
+		s.Connect(mesh.HandheldID(index), isolated)
+	}
+	s.Run(4 * directoryQueryInterval)
+	for _, index := range indices[:presentCount] {
+		require.Equal(t, []string{"direct"}, s.readBodies(index), "handheld %d", index)
+	}
+}

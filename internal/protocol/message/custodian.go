@@ -162,6 +162,11 @@ func (c *Custodian) handleSubmit(sender mesh.NodeID, reader *wire.Reader) {
 }
 
 func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
+	if e.urgent { // the sender may have escalated copies that this drone took as ordinary
+		for _, id := range append([]string{item.ID}, item.Predecessors...) {
+			c.custody.EscalateItem(id)
+		}
+	}
 	if c.held[e.id] == nil {
 		if len(item.Predecessors) > 0 && c.custody.AwaitPredecessors(item, func() { c.takeCustody(e, item) }) {
 			return

@@ -14,20 +14,22 @@ const directoryQueryInterval = 2 * time.Second
 
 // directoryQuery is a sender's knowledge of its silent recipients.
 type directoryQuery struct {
-	reachable []mesh.NodeID // by the latest reply, ascending
-	nextAt    time.Duration
+	reachable  []mesh.NodeID // by the latest reply, ascending
+	nextAt     time.Duration
+	queryCount int
 }
 
 func (q *directoryQuery) isReachable(id mesh.NodeID) bool { return containsID(q.reachable, id) }
 
-// queryDirectory asks a random drone, because the drones in range may belong to different partitions.
+// queryDirectory asks the drones in range in turn, because they may belong to different partitions.
 func (s *sender) queryDirectory() {
 	now, links := s.Clock.Now(), s.network.GetDroneLinks()
 	if now < s.directory.nextAt || len(links) == 0 {
 		return
 	}
 	s.directory.nextAt = now + directoryQueryInterval
-	drone := links[s.Random.IntN(len(links))].Peer.ID
+	s.directory.queryCount++
+	drone := links[(s.Self.ID.Index()+s.directory.queryCount)%len(links)].Peer.ID
 	var silent []mesh.NodeID
 	for id, target := range s.dispatcher.destinations.All() {
 		if target.isSilent() {

@@ -32,7 +32,7 @@ type dispatcher struct {
 	destinations   ordered.Map[mesh.NodeID, *destination]
 	probeBudgets   [2 * probeRankCount]leakyBucket // the second half is for the destinations that isReachable reports
 	isReachable    func(mesh.NodeID) bool
-	onProbeSkipped func()             // is called when the budget denies a probe for which this node is responsible
+	onProbeSkipped func()             // is called when the budget denies a probe
 	onProbe        func(first *task)  // is called with each probe of a silent destination
 	onRevoked      func(*destination) // is called in place of serving a revoked destination
 	// One estimate covers all destinations, because most see too few messages for their own.

@@ -145,6 +145,9 @@ func (e *Endpoint) GetOpenCount() int {
 // SetNoticeBuilder sets the source of the notices about revoked recipients. It must precede the first Tick.
 func (e *Endpoint) SetNoticeBuilder(buildNotice NoticeBuilder) { e.sender.buildNotice = buildNotice }
 
+// SetRepeatBuilder sets the source of the repeats of the messages that an earlier run queued. It must precede the first Tick.
+func (e *Endpoint) SetRepeatBuilder(buildBody RepeatBuilder) { e.sender.buildRepeatBody = buildBody }
+
 // Observe adds an observer that is called once for each state after Pending, in order, when that is synced.
 func (e *Endpoint) Observe(observer func(Status)) {
 	e.outbox.observers = append(e.outbox.observers, observer)

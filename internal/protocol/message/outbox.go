@@ -110,6 +110,7 @@ func (b *outbox) getLaneSender(lane string) mesh.Peer {
 // when it has become Queued or Rejected.
 func (b *outbox) addMessage(request Request, recipients []mesh.NodeID, done func(*outgoing)) (*outgoing, error) {
 	m := &outgoing{Request: request, sentAt: time.UnixMilli(b.Clock.WallTime().UnixMilli())}
+	m.isRepeatable = request.BuildRepeatBody != nil
 	if !b.ownerLanePhones[request.SenderPhone] {
 		m.lane = request.SenderPhone
 	}

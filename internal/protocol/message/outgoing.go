@@ -132,7 +132,11 @@ func (m *outgoing) encode() []byte {
 	record := slices.Grow(beginRecord(), len(m.Body)+len(m.IdempotencyKey)+summaryBytes).Bytes(m.encodeProgress())
 	record = appendID(record.Byte(formatVersion), m.id).Text(m.IdempotencyKey)
 	record = appendContent(appendRanges(record, m.listAllRecipients()), m.Content, m.sentAt)
-	return appendRanges(record.Text(m.Address), m.deferred)
+	record = appendRanges(record.Text(m.Address), m.deferred)
+	if m.isRepeatable {
+		record = record.Uint(m.lateRepeatSequence)
+	}
+	return record
 }
 
 func (p *progress) encodeProgress() []byte {
@@ -167,6 +171,9 @@ func decodeRequest(record []byte) *outgoing {
 	m.Content, m.sentAt = readContent(reader)
 	if reader.More() {
 		m.Address, m.deferred = reader.Text(), readRanges(reader)
+	}
+	if reader.More() {
+		m.isRepeatable, m.lateRepeatSequence = true, reader.Uint()
 	}
 	if reader.Err() != nil {
 		return nil

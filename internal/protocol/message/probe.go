@@ -80,7 +80,7 @@ func (t *destination) probeIfDue(due []*task) {
 	if budget.addWork(now, 0) < 4*spacing && t.takeRetryToken(rank == probeUrgent) {
 		budget.addWork(now, spacing)
 		t.sendProbe()
-	} else if rank != probeBackup {
+	} else {
 		t.onProbeSkipped()
 	}
 	t.scheduleProbe()

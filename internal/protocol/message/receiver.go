@@ -94,6 +94,7 @@ func (r *receiver) acceptStream(sender mesh.Peer, arrivals []*arrival) {
 			if r.checks.pending.Len() > 0 {
 				latest = &streamProgress{current.delivery, r.Clock.Now()}
 				latest.delivery.Body = nil
+				r.recordProgress(&current.delivery)
 			}
 		}
 	}

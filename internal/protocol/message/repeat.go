@@ -9,7 +9,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// A mayday gets a repeat at once for the recipients that are far behind. If the drones then refuse it or its
+// A mayday gets a repeat at once for the recipients that are far behind. If the drones then do not store it or its
 // predecessors, it gets another for the other recipients that still lack it.
 const (
 	// A recipient is far behind when it lacks more of a stream than maxLagBytes, or than the sender's link carries in maxLagAirtime.
@@ -17,10 +17,17 @@ const (
 	maxLagAirtime = 100 * time.Millisecond
 	// refusalLifetime is how long a refusal counts. It exceeds the time between two attempts.
 	refusalLifetime = 2 * maxRetryInterval
+	// maxStallCount checks in a row count as a refusal, because the sender is not told of a refusal by its custodian's partner.
+	maxStallCount = 2
 )
 
-// repetition records the repeats that this run has made of a message.
+// RepeatBuilder replaces Request.BuildRepeatBody for the messages of an earlier run.
+type RepeatBuilder func(original Status) []byte
+
+// repetition records the repeats of a message. Its record has isRepeatable and lateRepeatSequence.
 type repetition struct {
+	isRepeatable       bool          // it was sent with Request.BuildRepeatBody
+	stallCount         int           // of the latest checks in a row at which isStalled held
 	repeatRecipients   []mesh.NodeID // of the first, ascending
 	lateRepeatSequence uint64        // of the second, or 0
 }
@@ -44,13 +51,34 @@ func (b *outbox) createRepeat(m *outgoing, recipients []mesh.NodeID) (*outgoing,
 	return repeat, b.createMessage(repeat, recipients, b.listDeferred(repeat, recipients))
 }
 
+// recoverRepeatRecipients reads the recipients of the first repeat of m. If that is unreadable, they may get a second one.
+func (b *outbox) recoverRepeatRecipients(m *outgoing) {
+	if repeat, _ := b.findMessage(m.id.Sequence + 1); repeat.isRepeatOf(m) {
+		m.repeatRecipients = repeat.listAllRecipients()
+	}
+}
+
+// isRepeatOf reports whether m, which may be nil, is a repeat of original.
+func (m *outgoing) isRepeatOf(original *outgoing) bool {
+	return m != nil && m.isRepeat() && original.Urgent && !original.isRepeat() && m.sentAt.Equal(original.sentAt)
+}
+
+// isStalled reports whether m waits for a predecessor despite coverage, or its submissions get no answer.
+func (s *sender) isStalled(m *outgoing) bool {
+	return s.hasCoverage() && (len(m.listPredecessors()) > 0 || m.failureCount > 1 && m.detail == "")
+}
+
 // repeatIfRefused is called while the mayday m is open, from when its present recipients have sent their receipts.
 func (s *sender) repeatIfRefused(m *outgoing) {
 	if m.state != Queued {
 		return
 	}
 	s.timers.ScheduleAfter(&m.repeatTimer, time.Second)
-	if m.lateRepeatSequence != 0 || s.Clock.Now() >= s.uplink.refusedUntil {
+	m.stallCount++
+	if !s.isStalled(m) {
+		m.stallCount = 0
+	}
+	if m.lateRepeatSequence != 0 || s.Clock.Now() >= s.uplink.refusedUntil && m.stallCount < maxStallCount {
 		return
 	}
 	var recipients []mesh.NodeID
@@ -64,6 +92,7 @@ func (s *sender) repeatIfRefused(m *outgoing) {
 	}
 	repeat, operations := s.outbox.createRepeat(m, recipients)
 	m.lateRepeatSequence = repeat.id.Sequence
+	operations = append(operations, store.Operation{Key: formatKey(sentPrefix, m.id.Sequence), Value: m.encode(), IsUrgent: m.Urgent})
 	s.outbox.writeMessages([]*outgoing{repeat}, operations, func(*outgoing) {
 		if repeat.state == Rejected {
 			m.lateRepeatSequence = 0
@@ -77,7 +106,7 @@ func (b *outbox) getRepeatState(m *outgoing) State {
 	var states []State
 	for _, sequence := range [...]uint64{m.id.Sequence + 1, m.lateRepeatSequence} {
 		repeat := cmp.Or(b.open.Get(sequence), b.finished.Get(sequence))
-		if repeat != nil && repeat.isRepeat() && m.Urgent && !m.isRepeat() && repeat.sentAt.Equal(m.sentAt) {
+		if repeat.isRepeatOf(m) {
 			states = append(states, b.getStatus(repeat).State)
 		}
 	}

@@ -30,13 +30,14 @@ type transmission struct {
 // when no drone takes it, or when it has had no receipt for a while.
 type sender struct {
 	*port
-	outbox      *outbox
-	dispatcher  *dispatcher
-	uplink      uplink
-	directory   directoryQuery
-	tails       map[streamKey]*link
-	buildNotice NoticeBuilder
-	search      copySearch
+	outbox          *outbox
+	dispatcher      *dispatcher
+	uplink          uplink
+	directory       directoryQuery
+	tails           map[streamKey]*link
+	buildNotice     NoticeBuilder
+	buildRepeatBody RepeatBuilder
+	search          copySearch
 }
 
 func newSender(p *port, box *outbox) *sender {
@@ -44,8 +45,13 @@ func newSender(p *port, box *outbox) *sender {
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
+	s.buildRepeatBody = func(original Status) []byte { return original.Body }
 	s.startCopySearch()
 	for _, m := range box.open.All() {
+		if m.isRepeatable && m.state == Queued {
+			m.BuildRepeatBody = func(ID) []byte { return s.buildRepeatBody(box.getStatus(m)) }
+			box.recoverRepeatRecipients(m)
+		}
 		s.startMessage(m)
 	}
 	for key := range box.backlogs.All() {

@@ -33,8 +33,10 @@ type streamChecks struct {
 }
 
 type streamCheck struct {
-	first      ID
-	answeredAt time.Duration // when the answers are due; mesh.Never before the query
+	first       ID
+	answeredAt  time.Duration // when the answers are due; mesh.Never before the query
+	senderPhone string        // of first
+	progressAt  time.Duration // when the inbox last took a message of the same person
 }
 
 // streamProgress describes the latest message that the inbox took from a stream.
@@ -52,8 +54,7 @@ func (r *receiver) isCheckPending(current *arrival) bool {
 	switch check := c.pending.Get(sender); {
 	case current.isUrgent || sender.ID == r.Self.ID:
 	case check == nil && r.isOld(current):
-		c.pending.Set(sender, &streamCheck{current.id, mesh.Never})
-		r.timers.ScheduleWithin(&c.queryTimer, max(c.queryAt-now, recheckInterval))
+		r.startCheck(current)
 		return true
 	case check != nil && (now < check.answeredAt || r.hasEarlierStream(current, check)):
 		return true
@@ -61,6 +62,34 @@ func (r *receiver) isCheckPending(current *arrival) bool {
 	c.pending.Delete(sender)
 	c.isStarted[sender] = true
 	return false
+}
+
+func (r *receiver) startCheck(first *arrival) {
+	r.checks.pending.Set(first.id.Sender, &streamCheck{first: first.id, answeredAt: mesh.Never, senderPhone: first.delivery.SenderPhone})
+	r.timers.ScheduleWithin(&r.checks.queryTimer, max(r.checks.queryAt-r.Clock.Now(), recheckInterval))
+}
+
+// startSuccessorChecks starts the checks of the streams that wait for one with a pending check. Each restart of a sender
+// begins such a stream, and they share one query.
+func (r *receiver) startSuccessorChecks() {
+	c := &r.checks
+	for previousCount := 0; previousCount != c.pending.Len(); {
+		previousCount = c.pending.Len()
+		for sender, arrivals := range r.arrivals.bySender.All() {
+			if first := arrivals[0]; c.pending.Has(first.predecessor.Sender) && !c.pending.Has(sender) && !c.isStarted[sender] && first.isReceived {
+				r.startCheck(first)
+			}
+		}
+	}
+}
+
+// recordProgress restarts the earlierStreamTimeout of the other streams of the person who sent accepted.
+func (r *receiver) recordProgress(accepted *Delivery) {
+	for sender, check := range r.checks.pending.All() {
+		if sender.ID == accepted.ID.Sender.ID && check.senderPhone == accepted.SenderPhone {
+			check.progressAt = r.Clock.Now()
+		}
+	}
 }
 
 func (r *receiver) isOld(current *arrival) bool {
@@ -78,12 +107,13 @@ func (r *receiver) hasEarlierStream(current *arrival, check *streamCheck) bool {
 		if sender.ID != current.id.Sender.ID || sender == current.id.Sender || !r.inbox.contains(arrivals[0].predecessor) {
 			continue
 		}
-		other, progressAt := &arrivals[0].delivery, check.answeredAt
+		other, progressAt := &arrivals[0].delivery, max(check.answeredAt, check.progressAt)
 		if latest := arrivals[0].streamProgress; latest != nil {
 			other, progressAt = &latest.delivery, max(progressAt, latest.acceptedAt)
 		}
 		isEarlier := other.SenderPhone == current.delivery.SenderPhone && other.SentAt.Before(current.delivery.SentAt)
-		if (isEarlier || other.ID == ID{}) && r.Clock.Now() < progressAt+earlierStreamTimeout {
+		isAwaitingCheck := isEarlier && arrivals[0].isReceived && r.checks.pending.Has(sender)
+		if isAwaitingCheck || (isEarlier || other.ID == ID{}) && r.Clock.Now() < progressAt+earlierStreamTimeout {
 			return true
 		}
 	}
@@ -94,6 +124,8 @@ func (r *receiver) hasEarlierStream(current *arrival, check *streamCheck) bool {
 func (r *receiver) sendChecks() {
 	var queries []summary
 	now := r.Clock.Now()
+	r.startSuccessorChecks()
+	r.timers.Cancel(&r.checks.queryTimer)
 	for _, check := range r.checks.pending.All() {
 		if check.answeredAt == mesh.Never {
 			check.answeredAt = now + 2*r.getPath().timeout
@@ -105,14 +137,17 @@ func (r *receiver) sendChecks() {
 	r.timers.ScheduleWithin(&r.checks.retryTimer, recheckInterval)
 }
 
-// retryChecked considers the delayed messages again. It ends the check of a stream that has none left.
+// retryChecked considers the delayed messages again. It ends the check of a stream that has none left. A stream whose
+// predecessor is missing for another cause than a check is checked again when that arrives.
 func (r *receiver) retryChecked() {
 	for sender, check := range r.checks.pending.All() {
 		if r.Clock.Now() >= check.answeredAt {
 			r.acceptBuffered(sender.ID)
-			if !r.arrivals.bySender.Has(sender) {
+			if arrivals := r.arrivals.bySender.Get(sender); len(arrivals) == 0 {
 				r.checks.pending.Delete(sender)
 				r.checks.isStarted[sender] = true
+			} else if awaited := arrivals[0].predecessor; !r.inbox.contains(awaited) && !r.checks.pending.Has(awaited.Sender) {
+				r.checks.pending.Delete(sender)
 			}
 		}
 		r.timers.ScheduleWithin(&r.checks.retryTimer, recheckInterval)

@@ -62,6 +62,28 @@ func TestReturningRecipientGetsTheMessagesOfALostSenderDiskFirst(t *testing.T) {
 	})
 }
 
+func TestRestartsOfASenderNeitherDelayNorReorderItsStoredMessages(t *testing.T) {
+	const runCount = 8
+	for seed := range uint64(10) {
+		s := newSwarm(t, seed, 4, 2)
+		s.handhelds[1].Crash()
+		var bodies []string
+		for number := range runCount {
+			var disk *virtual.Disk
+			if number == runCount-1 {
+				disk = virtual.NewDisk()
+			}
+			s.restartHandheld(0, disk)
+			bodies = append(bodies, fmt.Sprint(number))
+			s.waitForState(s.sendText(0, bodies[number], 1), Stored)
+		}
+		s.Run(2 * time.Second)
+		s.restartHandheld(1, nil)
+		s.Run(3 * checkInterval)
+		require.Equal(t, bodies, s.readBodies(1), "seed %d", seed)
+	}
+}
+
 func TestMaydayToARestartedRecipientWaitsForNoMarks(t *testing.T) {
 	s := newSwarm(t, 1, 2, 2)
 	s.handhelds[1].Crash()

@@ -125,6 +125,7 @@ func (s *swarm) startHandheld(node *harness.Node) *testHandheld {
 	require.NoError(s.t, err)
 	endpoint, err := NewEndpoint(EndpointConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, id, s}, Keyring: keyring, Store: node.Store, Tuning: s.tuning})
 	require.NoError(s.t, err)
+	endpoint.SetRepeatBuilder(func(original Status) []byte { return buildRepeatedMayday().BuildRepeatBody(original.ID) })
 	node.OnTick = endpoint.Tick
 	handheld := &testHandheld{node, endpoint, map[ID][]State{}}
 	endpoint.Observe(func(status Status) {

@@ -95,6 +95,9 @@ func (s *sender) advanceSubmission(m *outgoing) {
 			m.queue = &s.uplink.urgent
 		}
 		m.element = m.queue.waiting.PushBack(m)
+		if m.isRepeat() && m.isSmallAndUrgent() {
+			m.queue.waiting.MoveToFront(m.element) // the predecessors of its original may fill the window
+		}
 		s.timers.ScheduleWithin(&s.uplink.timer, 0)
 	default:
 		// The recipients that are not the cause of the wait get the message from the sender.
@@ -305,7 +308,12 @@ func (s *sender) escalatePredecessors(m *outgoing) {
 		}
 		earlier.isUrgent, earlier.envelope = true, nil
 		s.escalatePredecessors(earlier)
-		if earlier.submissionState == submissionWaiting || earlier.submissionState == submissionFailed {
+		// After a failure, its custodian may keep it as an ordinary copy that no partner takes.
+		isRetried := earlier.submissionState == submissionInFlight && earlier.failureCount > 0
+		if isRetried {
+			s.blockSuccessors(earlier)
+		}
+		if isRetried || earlier.submissionState == submissionWaiting || earlier.submissionState == submissionFailed {
 			earlier.failureCount = 0
 			s.restartSubmission(earlier)
 		}
