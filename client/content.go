@@ -41,6 +41,8 @@ type Mayday struct {
 	Cancel   bool      `json:"cancel,omitempty"`
 	Text     string    `json:"text,omitempty"`
 	Position *Position `json:"position,omitempty"` // nil if the sender has no fix
+	// Except holds the message IDs of the sender's open maydays that a cancellation leaves open.
+	Except []string `json:"except,omitempty"`
 	// PositionSource is empty, or PositionSourcePairedHandheld.
 	PositionSource string `json:"position_source,omitempty"`
 	// RepeatOf is the message ID of the original, if the handheld has sent this copy to one that was enrolled

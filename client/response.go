@@ -48,7 +48,8 @@ type Response struct {
 	RequestDigest string `json:"request_digest,omitempty"`
 	// IsUpdate marks a response that is no action: it only tells the assignee that the fields below have changed.
 	IsUpdate bool `json:"update,omitempty"`
-	// ActionID is the message ID of the response whose assignment an update concerns.
+	// ActionID is the message ID of the response whose assignment an update concerns. A response that has it
+	// and is no update is a copy of that one, and counts under that ID. It may name the assignee's replacement.
 	ActionID string `json:"action_id,omitempty"`
 	// IsMayday is set if the response has an assignee and MessageIDs names maydays.
 	IsMayday bool `json:"mayday,omitempty"`

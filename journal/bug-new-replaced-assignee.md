@@ -10,6 +10,8 @@ the console names that fault.
 **What the first fix broke.** The clients tester, a model, found that the update told the team "new position" although nothing had moved. A briefing now keeps its ID
 unless its destination changes.
 
+The repeated action also [overruled operators](bug-new-reassignment-overrules-operator.md).
+
 **Cost.** A post that restarts sends that update once more.
 
 **Tests.** `console.TestAssignmentFollowsTheRoster` fails without the repeated action, and `TestNewMemberOfAnAssignedTeamCausesNoNoticeOfAMovement` failed before the second change.

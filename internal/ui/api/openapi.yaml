@@ -996,6 +996,7 @@ components:
       description: The data of application/vnd.swarmnet.mayday+json. It is always sent as urgent.
       properties:
         cancel: {type: boolean}
+        except: {type: array, items: {type: string}, description: The IDs of the sender's open maydays that a cancellation leaves open.}
         text: {type: string}
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, description: "`paired_handheld` if a phone without a fix gives its handheld's position."}
@@ -1090,6 +1091,7 @@ components:
         end_states: {type: object, additionalProperties: {type: string}, description: "The end_state that a command post has announced, by message ID."}
         channel: {type: string, description: That of an urgent message.}
         imported: {type: boolean, description: The urgent message came with a catch-up.}
+        deletion_private: {type: boolean, description: The marker's deletion was not addressed to the command posts as a group.}
         deleted_by: {type: string, description: The handheld that deleted a marker.}
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}
@@ -1175,6 +1177,7 @@ components:
         status: {type: string}
         verdict: {type: string}
         request_digest: {type: string}
+        reassigned: {type: boolean, description: The assignment has passed to the replacement of a revoked assignee.}
         assignee: {type: string}
         assignee_address: {type: string}
         text: {type: string}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +69,28 @@ func TestResendGivesEachReplacementOneCopy(t *testing.T) {
 			require.LessOrEqual(t, len(resent.Recipients), 1)
 		}
 	}
+}
+
+func TestResendReturnsTheAutomaticCopyOfAMayday(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	ctx, sender, handheld := inprocess.NewContext(t), f.Connect(inprocess.Alpha1), f.GetHandheld(inprocess.Alpha1)
+	f.SetCoverage(inprocess.Alpha2, false)
+	content, err := client.NewContent(client.Mayday{Text: "trapped"})
+	require.NoError(t, err)
+	mayday, err := sender.SendMessage(ctx, client.MessageRequest{To: []string{client.AddressOwnTeam}, Content: content})
+	require.NoError(t, err)
+	sent, _, err := handheld.Outbox.ListAllMessages(ctx, "", 1)
+	require.NoError(t, err)
+	replacement := mesh.HandheldID(4)
+	f.Revoke(inprocess.Alpha2)
+	f.Enroll(identity.Device{ID: replacement, Callsign: inprocess.Alpha2, Team: "Alpha"})
+	for len(handheld.GetRoster().ListReplacements(sent[0].Recipients)) == 0 {
+		require.NoError(t, ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	automatic, err := handheld.Outbox.SendMessage(ctx, handheld.GetRoster().NewAutomaticCopyRequests(sent[0], []mesh.NodeID{replacement})[0])
+	require.NoError(t, err)
+	resent, err := sender.ResendMessage(ctx, mayday.ID)
+	require.NoError(t, err)
+	require.Equal(t, automatic.ID.String(), resent.ID)
 }

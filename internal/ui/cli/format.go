@@ -157,6 +157,9 @@ func formatContent(delivery client.Delivery) string {
 	content := delivery.Content
 	switch decoded := content.Decode().(type) {
 	case *client.Mayday:
+		if decoded.Cancel && len(decoded.Except) > 0 {
+			return "Alert cancelled; another mayday of this sender stays open. " + decoded.Text
+		}
 		if decoded.Cancel {
 			return "Mayday cancelled. " + decoded.Text
 		}

@@ -189,3 +189,26 @@ func TestReassignmentThatTimedOutIsNotSentAgain(t *testing.T) {
 		require.Equal(m.t, 1, len(responses))
 	})
 }
+
+func TestCancellationLeavesAnExceptedMaydayOpenAndAssigned(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender, other := m.nodes[1], m.nodes[firstPost]
+		id := m.send(sender, "", client.Mayday{Text: "chest pain"}, client.AddressCommandPost)
+		m.send(sender, "", client.Mayday{Text: "911"}, allHands)
+		m.deliverAll(other)
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll(other)
+		m.send(sender, "", client.Mayday{Cancel: true, Except: []string{id}}, allHands)
+		for _, sent := range sender.listSent()[1:3] { // they overtake the excepted mayday
+			other.addDelivery(newRepeat(sent))
+		}
+		m.deliverAll()
+		enrolled := m.enrollPost("new post")
+		m.deliverAll()
+		for _, post := range []*commandPost{m.nodes[0], other, enrolled} {
+			require.Equal(m.t, []string{"mayday h1 active assigned h3 chest pain"}, summarizeIncidents(post.listIncidents("status=open")), post.self.String())
+		}
+		require.Len(m.t, listAssignments(m.nodes[3]), 1)
+		m.requireNothingOpen(m.nodes[2])
+	})
+}

@@ -23,6 +23,8 @@ type Action struct {
 	Text            string                `json:"text,omitempty"`
 	RequestDigest   string                `json:"request_digest,omitempty"`
 	SentAt          time.Time             `json:"sent_at"`
+	// IsReassigned is set once AssigneeAddress has changed to the replacement of a revoked assignee.
+	IsReassigned bool `json:"reassigned,omitempty"`
 	// Briefing is what the assignee was last told. It is dropped once later actions name all of MessageIDs.
 	Briefing *Briefing `json:"briefing,omitempty"`
 }
@@ -34,7 +36,8 @@ func compareActions(a, b Action) int {
 
 func (a Action) isOpen() bool { return a.Status != client.ResponseClosed }
 
-// addAction reports whether the incident lacked taken, or one of the messages that it names.
+// addAction reports whether the incident lacked taken, one of the messages that it names, or its assignee's
+// replacement. A replacement is enrolled later, and so has the higher ID.
 func (i *Incident) addAction(taken Action) (isChanged bool) {
 	index := slices.IndexFunc(i.Actions, func(known Action) bool { return known.MessageID == taken.MessageID })
 	if index < 0 {
@@ -44,7 +47,12 @@ func (i *Incident) addAction(taken Action) (isChanged bool) {
 	known := &i.Actions[index]
 	namedCount := len(known.MessageIDs)
 	known.MessageIDs, known.Briefing = getUnion(known.MessageIDs, taken.MessageIDs), cmp.Or(known.Briefing, taken.Briefing)
-	return len(known.MessageIDs) > namedCount
+	known.Text = cmp.Or(known.Text, taken.Text) // an update has none
+	_, knownID := splitAddress(known.AssigneeAddress)
+	if _, takenID := splitAddress(taken.AssigneeAddress); takenID > knownID {
+		known.AssigneeAddress, known.IsReassigned, isChanged = taken.AssigneeAddress, true, true
+	}
+	return isChanged || len(known.MessageIDs) > namedCount
 }
 
 // getLastSequence returns the highest sequence number of the actions.
@@ -71,6 +79,9 @@ func (i *Incident) setEndState(messageIDs []string, state string) {
 func (t *transaction) applyResponse(cause input, response client.Response) {
 	if !t.isFromCommandPost(cause) || !slices.Contains(actionStatuses, response.Status) || len(response.MessageIDs) == 0 {
 		return
+	}
+	if originalID, err := message.ParseID(response.ActionID); err == nil && !response.IsUpdate {
+		cause.ID = originalID
 	}
 	taken := Action{
 		MessageID: cause.ID.String(), Callsign: t.getSender(cause).Callsign, Sequence: response.Sequence, Status: response.Status, Verdict: response.Verdict,
@@ -105,7 +116,7 @@ func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *B
 		isFound = isFound || isAssignment
 	}
 	// The assigned team has a new member, or the finding a sighting that this handheld has grouped differently.
-	if !isFound && update.ActionID != "" && taken.Briefing != nil && (i.Kind == KindReference || i.Kind == KindSurvivor) {
+	if !isFound && update.ActionID != "" && taken.Briefing != nil && i.Kind != KindMayday {
 		first := *taken.Briefing
 		taken.MessageID, first.MessageID, taken.Briefing = update.ActionID, update.ActionID, &first
 		i.addAction(taken)
@@ -115,6 +126,9 @@ func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *B
 // updateNamedIncidents calls update with each incident of messageIDs, since two handhelds may group the messages
 // differently, and saves those that it has changed. A message that has not arrived has its reference instead.
 func (t *transaction) updateNamedIncidents(messageIDs []string, status client.ResponseStatus, cause input, update func(record *Incident, namedIDs []string) (isChanged bool)) {
+	if status != client.ResponseClosed {
+		t.mergeNamedMaydays(messageIDs, cause)
+	}
 	var groups ordered.Map[string, []string]
 	latestMaydayID := ""
 	for _, messageID := range messageIDs {
@@ -135,10 +149,11 @@ func (t *transaction) updateNamedIncidents(messageIDs []string, status client.Re
 		if record == nil {
 			record = t.getReference(key)
 		}
-		// The sender's later mayday stands for a closed one that the response also names.
-		isSuperseded := record.Kind == KindMayday && key != latestMaydayID && !record.IsOpen() && status != client.ResponseClosed
-		if !isSuperseded && update(record, namedIDs) {
+		// The sender's later mayday stands for a cancelled one that the response also names.
+		isSuperseded := record.Kind == KindMayday && key != latestMaydayID && record.State != StateActive && status != client.ResponseClosed
+		if previous := record.clone(); !isSuperseded && update(record, namedIDs) {
 			t.saveIncident(record, cause.Cursor)
+			t.scheduleForwarding(previous, record, cause)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,8 +27,7 @@ func (l *Log) followAssignees(ctx context.Context) (err error) {
 			briefedMembers[found.actionID] = t.briefNewMembers(found)
 			continue
 		}
-		separator := strings.LastIndex(found.assigneeAddress, "@") + 1
-		id, _ := mesh.ParseNodeID(found.assigneeAddress[separator:]) // an invalid ID is not revoked
+		phonePrefix, id := splitAddress(found.assigneeAddress)
 		if !t.roster.GetContact(id).IsRevoked {
 			continue
 		}
@@ -35,8 +35,8 @@ func (l *Log) followAssignees(ctx context.Context) (err error) {
 		case record == nil:
 		case len(replacements) == 0:
 			revokedNames = getUnion(revokedNames, []string{record.Assignee})
-		case t.isResponsible(record):
-			err = errors.Join(err, t.sendReassignment(record, found.assigneeAddress[:separator]+replacements[0].String()))
+		default: // every post does, since the assigning one may be down
+			err = errors.Join(err, t.sendReassignment(record, phonePrefix+replacements[0].String()))
 		}
 	}
 	slices.Sort(revokedNames)
@@ -49,16 +49,36 @@ func (l *Log) followAssignees(ctx context.Context) (err error) {
 	return err
 }
 
-// sendReassignment repeats the deciding action for the assignee's new address. It acknowledges no later message.
+// splitAddress returns the part of a person's address before the handheld's ID, and that ID. It is zero for a team.
+func splitAddress(address string) (phonePrefix string, handheld mesh.NodeID) {
+	separator := strings.LastIndex(address, "@") + 1
+	handheld, _ = mesh.ParseNodeID(address[separator:])
+	return address[:separator], handheld
+}
+
+// sendReassignment gives the deciding action to the assignee's new address. The update with a private text
+// goes first, because nothing is retried once the log has applied the copy.
 func (t *transaction) sendReassignment(record *Incident, address string) error {
+	if record.hasPrivateText() {
+		if err := t.sendActionCopy(record, address, true); err != nil {
+			return err
+		}
+	}
+	return t.sendActionCopy(record, address, false)
+}
+
+// sendActionCopy sends the deciding action again, once for each assigneeAddress. The copy keeps the action's ID,
+// sequence and messages, so it overrules no action that this post lacks, and acknowledges no later message.
+func (t *transaction) sendActionCopy(record *Incident, assigneeAddress string, isUpdate bool) error {
 	last := getLast(record.Actions)
 	record.MessageIDs = slices.DeleteFunc(record.MessageIDs, func(id string) bool { return !slices.Contains(last.MessageIDs, id) })
 	response := client.Response{
-		Sequence: record.getLastSequence() + 1, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: address, Text: last.Text,
+		IsUpdate: isUpdate, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict,
+		Assignee: last.Assignee, AssigneeAddress: assigneeAddress, Text: last.Text,
 	}
-	err := t.log.sendResponse(t.ctx, fmt.Sprint("incident/reassignment/", last.MessageID, "/", response.Sequence), []*Incident{record}, response)
+	err := t.log.sendResponse(t.ctx, fmt.Sprintf("incident/copy/%.16x", sha256.Sum256(fmt.Appendln(nil, record.ID, last.MessageID, assigneeAddress, isUpdate))), []*Incident{record}, response)
 	if err != nil && !errors.Is(err, message.ErrKeyConflict) { // an attempt that timed out has the key
-		return fmt.Errorf("assign the replacement of %s: %w", last.Assignee, err)
+		return fmt.Errorf("send the action %s to an assignee's replacement: %w", last.MessageID, err)
 	}
 	return nil
 }

@@ -74,6 +74,8 @@ func (i *Incident) isBriefingOutdated() bool {
 		return true
 	case len(told.MessageIDs) == 0:
 		return false
+	case i.Kind == KindMayday && !i.IsAllHands && len(told.MessageIDs) > len(i.MessageIDs): // those that the assignee received are cancelled
+		return true
 	case i.Kind != KindSurvivor:
 		return !slices.Contains(i.MessageIDs, told.MessageIDs[0])
 	}
@@ -101,9 +103,23 @@ func (t *transaction) isResponsible(record *Incident) bool {
 	return author.ID == t.self.ID
 }
 
+// scheduleInheritedBriefings finds the updates for which the revocation of another post has made this one responsible.
+func (t *transaction) scheduleInheritedBriefings() {
+	if !t.self.IsCommandPost || t.log.briefingRoster == t.roster {
+		return
+	}
+	for _, record := range t.getIncidents(t.log.filterEntries(func(e *entry) bool { return e.isEndUnannounced || e.isOpen() && e.assigneeAddress != "" })) {
+		setMembership(t.log.dueBriefingIDs, record.ID, t.needsBriefing(record))
+	}
+	if t.err == nil {
+		t.log.briefingRoster = t.roster
+	}
+}
+
 // sendBriefings sends the updates that are due. Each sets Incident.Briefing when it is read from the outbox.
 func (l *Log) sendBriefings(ctx context.Context) (err error) {
 	t := l.beginTransaction(ctx)
+	t.scheduleInheritedBriefings()
 	maps.Copy(l.dueBriefingIDs, l.forcedBriefingIDs)
 	for _, id := range slices.Sorted(maps.Keys(l.dueBriefingIDs)) {
 		record := t.getIncident(id)

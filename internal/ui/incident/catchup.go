@@ -147,6 +147,8 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 		}
 	}
 	roster, self, post := l.handheld.GetRoster(), l.handheld.GetContact(), requestID.Sender.ID
+	// Another handheld may answer with these ended incidents as open, before or after this answer.
+	tombstoneIDs := map[string]bool{}
 	entries := l.filterEntries(func(e *entry) bool {
 		isAuthorAbsent := e.author == post || roster.GetContact(e.author).IsRevoked || isPartial
 		switch {
@@ -154,6 +156,10 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 			return false
 		case e.kind == KindReference:
 			return e.hasCancellations() && (e.isOwn || self.IsCommandPost)
+		case !e.isOpen() && e.kind == KindMessage && self.IsCommandPost && isAuthorAbsent,
+			e.deletedBy != 0 && (self.IsCommandPost || e.deletedBy == self.ID) && (isAuthorAbsent || e.deletedBy != e.author):
+			tombstoneIDs[e.id] = true
+			return true
 		case !e.isOpen(): // the cancellations end a mayday
 			return (e.isOwn || self.IsCommandPost) && (e.isEndUnannounced || includesEnded && (e.kind != KindMayday || e.state == StateActive))
 		}
@@ -169,9 +175,9 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 	for chunk := range slices.Chunk(entries, readChunkLength) {
 		records, err := l.readEntries(ctx, chunk)
 		if err == nil {
-			err = l.sendAnswer(ctx, post, slices.DeleteFunc(records, func(record *Incident) bool {
+			err = l.sendAnswer(ctx, post, tombstoneIDs, slices.DeleteFunc(records, func(record *Incident) bool {
 				isAllHands, isForeign := record.IsAllHands || record.Channel == message.AllHands, record.SenderID != self.ID && !self.IsCommandPost
-				isLeftToOthers := isForeign && isAllHands && (record.Kind == KindMarker || record.Kind == KindMessage) && !isSelected
+				isLeftToOthers := isForeign && isAllHands && (record.Kind == KindMarker || record.Kind == KindMessage) && !isSelected && !tombstoneIDs[record.ID]
 				// A recipient cannot tell whether another text also went to the command posts.
 				return isLeftToOthers || isForeign && record.Kind == KindMessage && !isAllHands || record.Kind != KindReference && !record.admitsPost(roster, post)
 			}))
@@ -184,10 +190,10 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 }
 
 // sendAnswer sends the ended ones of records first, so that a restored post adds no open message to them.
-func (l *Log) sendAnswer(ctx context.Context, post mesh.NodeID, records []*Incident) error {
+func (l *Log) sendAnswer(ctx context.Context, post mesh.NodeID, tombstoneIDs map[string]bool, records []*Incident) error {
 	var ended, others []*Incident
 	for _, record := range records {
-		if record.IsOpen() || record.Kind == KindReference || record.isEndUnannounced() {
+		if record.IsOpen() || record.Kind == KindReference || record.isEndUnannounced() || tombstoneIDs[record.ID] {
 			others = append(others, record)
 		} else {
 			ended = append(ended, record)

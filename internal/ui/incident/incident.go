@@ -92,6 +92,9 @@ type Incident struct {
 	// EndStates holds the client.Response.EndState that a command post has announced, by message ID.
 	EndStates map[string]string `json:"end_states,omitempty"`
 	Audience
+	// IsDeletionPrivate is Audience.IsPrivate of a marker's deletion alone.
+	IsDeletionPrivate bool `json:"deletion_private,omitempty"`
+
 	DeletedBy  mesh.NodeID `json:"deleted_by,omitempty"` // the sender of a marker's deletion
 	Origin     string      `json:"origin,omitempty"`     // of a marker's latest edit; see NewOriginKey
 	SentAt     time.Time   `json:"sent_at"`              // by the sender's clock

@@ -34,7 +34,8 @@ type entry struct {
 	actionID         string   // of the deciding action, if the incident has a Briefing
 	markerVersion    int64
 	author           mesh.NodeID
-	hasEndState      bool // see Briefing.EndState
+	deletedBy        mesh.NodeID // zero unless the deletion went to the command posts
+	hasEndState      bool        // see Briefing.EndState
 	isEndUnannounced bool
 	people           []groundPoint
 	revision         uint64
@@ -139,6 +140,9 @@ func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 	}
 	if record.Kind == KindMarker {
 		added.markerVersion = record.GetMarker().Version
+	}
+	if !record.IsDeletionPrivate {
+		added.deletedBy = record.DeletedBy
 	}
 	texts := []string{record.Callsign, formatTeam(record.Team), record.Name, record.Text, record.Assignee, record.AssigneeAddress}
 	for _, taken := range record.Actions {

@@ -98,6 +98,7 @@ type Log struct {
 	trackedAt         time.Time
 	trackedIDs        map[string]bool          // see Incident.isTracked
 	dueBriefingIDs    map[string]bool          // see transaction.needsBriefing
+	briefingRoster    *service.Roster          // with which dueBriefingIDs was last completed
 	isCameraAsked     map[mesh.NodeID]bool     // for each camera that was heard from
 	assigneeRoster    *service.Roster          // with which the assignees as they are now were compared, or nil
 	forcedBriefingIDs map[string]bool          // the incidents whose assigned team has a new member
@@ -166,7 +167,8 @@ func (l *Log) followMessages(ctx context.Context) {
 		case id := <-l.unreadableIDs:
 			l.beginTransaction(ctx).getIncident(id) // records the loss
 		case <-maintenance:
-			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx), l.askCameras(ctx), l.completeCatchUp(ctx))
+			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx),
+				l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -179,7 +181,7 @@ func (l *Log) followMessages(ctx context.Context) {
 		case maintenance != nil:
 		case l.err != nil:
 			maintenance = time.After(retryDelay)
-		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0 || l.repeatRoster == nil:
+		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0 || len(l.summary.DueRecords) > 0 || l.repeatRoster == nil:
 			maintenance = time.After(writeDelay)
 		case len(l.trackedIDs) > 0 || l.handheld.GetContact().IsCommandPost: // both also follow the roster
 			maintenance = time.After(trackingInterval)

@@ -28,6 +28,7 @@ const (
 type MaydayMessage struct {
 	ID             string           `json:"id"`
 	After          []string         `json:"after,omitempty"`
+	Except         []string         `json:"except,omitempty"`
 	Text           string           `json:"text,omitempty"`
 	Position       *client.Position `json:"position,omitempty"`
 	PositionSource string           `json:"position_source,omitempty"`
@@ -169,6 +170,7 @@ func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
 		ID: cause.ID.String(), After: mayday.After[max(0, len(mayday.After)-maxAfterCount):], SentAt: getSentTime(cause), ReceivedAt: cause.ReceivedAt.UTC(),
 	}
 	if mayday.Cancel {
+		added.Except = mayday.Except
 		t.applyCancellation(cause, added)
 		return
 	}
@@ -201,10 +203,12 @@ func (t *transaction) restoreChannel(original MaydayMessage, cause input) {
 func (t *transaction) addMayday(cause input, added MaydayMessage) {
 	address := t.getSender(cause).Address
 	records := t.getMaydayIncidents(address)
-	isCancelled := slices.ContainsFunc(t.getReference(getMaydayKey(address)).Maydays, added.precedes) ||
+	cancellations := t.getReference(getMaydayKey(address)).Maydays
+	isCancelled := slices.ContainsFunc(cancellations, added.precedes) ||
 		slices.ContainsFunc(records, func(known *Incident) bool {
 			return known.State != StateActive && slices.ContainsFunc(known.Maydays, added.precedes)
 		})
+	isCancelled = isCancelled && !slices.ContainsFunc(cancellations, func(known MaydayMessage) bool { return slices.Contains(known.Except, added.ID) })
 	record := selectMaydayIncident(slices.DeleteFunc(records, func(known *Incident) bool {
 		return isCancelled == (known.State == StateActive) || !known.hasAudience(cause.audience)
 	}), added)
@@ -237,6 +241,40 @@ func selectMaydayIncident(records []*Incident, added MaydayMessage) (selected *I
 		return records[index]
 	}
 	return selected
+}
+
+// mergeNamedMaydays joins a person's closed incidents among messageIDs to the latest one. The post that names them
+// in one open action has them in one incident, and each later action of this handheld must name them all too.
+func (t *transaction) mergeNamedMaydays(messageIDs []string, cause input) {
+	var entries []*entry
+	for _, id := range messageIDs {
+		if found := t.log.index.findEntry(id); found != nil && found.kind == KindMayday && found.state == StateActive {
+			entries = getUnion(entries, []*entry{found})
+		}
+	}
+	if len(entries) < 2 {
+		return
+	}
+	for _, earlier := range t.getIncidents(entries[:len(entries)-1]) {
+		latest := t.getIncident(getLast(entries).id)
+		if latest == nil || earlier.IsOpen() || earlier.Address != latest.Address || !earlier.hasAudience(latest.Audience) {
+			continue
+		}
+		for _, mayday := range earlier.Maydays {
+			latest.insertMayday(mayday)
+			latest.setEndState([]string{mayday.ID}, earlier.EndStates[mayday.ID])
+		}
+		for _, taken := range earlier.Actions {
+			latest.addAction(taken)
+		}
+		latest.SentAt, latest.ReceivedAt = latest.Maydays[0].SentAt, latest.Maydays[0].ReceivedAt
+		latest.summarizeMaydays()
+		t.locateSender(latest)
+		if t.err == nil {
+			t.log.deleteIncident(earlier.ID)
+			t.saveIncident(latest, cause.Cursor)
+		}
+	}
 }
 
 // insertMayday keeps Maydays in order and within its limits. The sender's clock orders what nothing else does.
@@ -318,6 +356,9 @@ func (t *transaction) applyCancellation(cause input, cancellation MaydayMessage)
 			mayday := record.Maydays[index]
 			return mayday.precedes(cancellation) || !cancellation.precedes(mayday) && mayday.SentAt.Before(cancellation.SentAt)
 		})
+		for index, mayday := range record.Maydays {
+			isCancelled[index] = isCancelled[index] && !slices.Contains(cancellation.Except, mayday.ID)
+		}
 		if record.State == StateActive && slices.Contains(isCancelled, true) {
 			t.cancelMaydays(record, isCancelled, cause)
 		}
@@ -328,7 +369,7 @@ func (t *transaction) applyCancellation(cause input, cancellation MaydayMessage)
 	t.saveIncident(reference, cause.Cursor)
 }
 
-// cancelMaydays ends record. Its maydays that followed the cancellation, and have overtaken it, become an incident of their own.
+// cancelMaydays ends record. Its maydays that have overtaken the cancellation, or that it excepts, become an incident of their own.
 func (t *transaction) cancelMaydays(record *Incident, isCancelled []bool, cause input) {
 	parts := []*Incident{record}
 	if slices.Contains(isCancelled, false) {

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -139,7 +140,7 @@ func (t *transaction) findOwnMayday(record *Incident, messageID string) (message
 func digestHandling(record *Incident) string {
 	digest := sha256.New()
 	for _, taken := range record.Actions {
-		digest.Write([]byte(taken.MessageID))
+		digest.Write([]byte(taken.MessageID + taken.AssigneeAddress))
 	}
 	return fmt.Sprintf("%s/%.8x", record.State, digest.Sum(nil))
 }
@@ -181,8 +182,11 @@ func (t *transaction) sendMaydayRepeat(record *Incident, recipients []mesh.NodeI
 		sent.Body, _ = json.Marshal(client.Mayday{Text: latest.Text, Position: latest.Position, PositionSource: latest.PositionSource, After: latest.After, SenderStart: latest.SenderStart})
 	}
 	lacking := slices.DeleteFunc(slices.Clone(recipients), func(id mesh.NodeID) bool { return slices.Contains(sent.Audience, id) })
-	if sent.Body != nil && len(lacking) > 0 {
-		if err := t.sendAutomatic(t.roster.NewCopyRequest(sent, lacking), latest.ID); err != nil {
+	if sent.Body == nil {
+		lacking = nil
+	}
+	for _, request := range t.roster.NewAutomaticCopyRequests(sent, lacking) {
+		if err := t.sendAutomatic(request, latest.ID); err != nil {
 			return err
 		}
 	}
@@ -214,9 +218,9 @@ func (t *transaction) sendMaydayRecord(record *Incident, recipients []mesh.NodeI
 	return errors.Join(err, t.err)
 }
 
-// sendAutomatic sends request once for each name and list of recipients, and returns once it is on disk.
+// sendAutomatic sends request once for its key, or else for each name and list of recipients, and returns once it is on disk.
 func (t *transaction) sendAutomatic(request message.Request, name string) error {
-	request.IdempotencyKey = fmt.Sprintf("%s%s/%.16x", service.AutomaticKeyPrefix, name, sha256.Sum256(fmt.Append(nil, request.Recipients)))
+	request.IdempotencyKey = cmp.Or(request.IdempotencyKey, fmt.Sprintf("%s%s/%.16x", service.AutomaticKeyPrefix, name, sha256.Sum256(fmt.Append(nil, request.Recipients))))
 	_, err := t.log.handheld.SendMessage(t.ctx, request)
 	if errors.Is(err, message.ErrKeyConflict) { // it was sent before a restart, with a position that has since changed
 		return nil

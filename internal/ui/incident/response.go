@@ -198,8 +198,9 @@ func listResponseRecipients(roster *service.Roster, records []*Incident, assigne
 		}
 	}
 	for address := range addresses {
-		assigned, _ := resolveAssignee(roster, address) // a revoked assignee needs no notice
-		recipients = append(recipients, assigned.handhelds...)
+		assigned, _ := resolveAssignee(roster, address) // a revoked assignee needs no notice, but its replacement may
+		_, handheld := splitAddress(address)
+		recipients = slices.Concat(recipients, assigned.handhelds, roster.ListReplacements([]mesh.NodeID{handheld}))
 	}
 	return slices.DeleteFunc(recipients, func(id mesh.NodeID) bool { return roster.GetContact(id).IsRevoked })
 }
@@ -225,6 +226,8 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 		request.Channel, request.IncludesSender = message.AllHands, true
 	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive:
 		request, response.Subject = addressAssignee(roster, self, response.AssigneeAddress), first.formatSubject(first.Text)
+	case first.Channel == message.AllHands && !response.IsUpdate && (response.Status == client.ResponseClosed || first.Status == client.ResponseClosed):
+		request.Channel, request.IncludesSender = message.AllHands, true // any recipient of the text may answer a catch-up with it
 	default:
 		request.Recipients = slices.Compact(slices.Sorted(slices.Values(append(listResponseRecipients(roster, records, response.AssigneeAddress), self))))
 	}

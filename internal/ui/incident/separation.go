@@ -6,7 +6,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 )
 
-// findSeparateAssignment returns an open assignment of a finding that the deciding action has not replaced, or nil.
+// findSeparateAssignment returns an open action of a finding that the deciding action has not replaced, or nil.
 // The post that made it had the sightings in separate findings.
 func (i *Incident) findSeparateAssignment() *Action {
 	if i.Kind != KindSurvivor || !i.IsOpen() || len(i.Actions) < 2 {
@@ -14,8 +14,7 @@ func (i *Incident) findSeparateAssignment() *Action {
 	}
 	deciding := getLast(i.Actions)
 	for index, winner := range i.listWinners() {
-		isOther := winner != nil && winner.isOpen() && winner.AssigneeAddress != "" && winner.AssigneeAddress != i.AssigneeAddress
-		if isOther && !i.Sightings[index].isWithdrawn() && !slices.ContainsFunc(winner.MessageIDs, func(id string) bool { return slices.Contains(deciding.MessageIDs, id) }) {
+		if winner != nil && winner.isOpen() && !i.Sightings[index].isWithdrawn() && !slices.ContainsFunc(winner.MessageIDs, func(id string) bool { return slices.Contains(deciding.MessageIDs, id) }) {
 			return winner
 		}
 	}

@@ -144,7 +144,7 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 	record.deriveMessageFields()
 	if record.Kind == KindMarker {
 		cause, level := t.rebuildMessage(snapshot, message.ID{Sender: mesh.Peer{ID: record.SenderID}, Sequence: 1}.String(), record.Sender, record.SentAt, record.IsAllHands)
-		if level == trustFull || level == trustOpen && record.IsOpen() {
+		if level == trustFull || level == trustOpen && record.IsOpen() || !record.IsOpen() && record.DeletedBy == snapshot.ID.Sender.ID {
 			t.applyMarker(cause, *record.GetMarker())
 		}
 		return
@@ -157,6 +157,7 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 		if isCancel := record.Kind == KindReference; level == trustFull || level == trustOpen && !isCancel {
 			t.applyMayday(cause, client.Mayday{
 				Cancel: isCancel, Text: mayday.Text, Position: mayday.Position, PositionSource: mayday.PositionSource, After: mayday.After, SenderStart: mayday.SenderStart,
+				Except: mayday.Except,
 			})
 		}
 	}
@@ -178,7 +179,9 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 		case record.Kind == KindMessage && (level == trustFull || record.Channel == message.AllHands):
 			cause.Body, cause.Channel = []byte(record.Text), record.Channel
 			cause.originalID = record.MessageIDs[0]
-			t.addUrgentText(cause, index == 0)
+			if original := t.log.index.findEntry(cause.originalID); original == nil || original.isOpen() {
+				t.addUrgentText(cause, index == 0)
+			}
 		}
 		if t.hasKey(messageID) || record.Kind == KindReference {
 			levels[messageID] = level
@@ -194,11 +197,15 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 
 // importActions applies the actions of source to the messages that levels trusts it with.
 func (t *transaction) importActions(snapshot input, source *Incident, levels map[string]trust) {
-	for index, taken := range source.Actions {
+	actions := slices.Clone(source.Actions)
+	if source.Kind == KindSurvivor { // an action without its successor would count as separate; see findSeparateAssignment
+		slices.Reverse(actions)
+	}
+	for _, taken := range actions {
 		if !slices.Contains(actionStatuses, taken.Status) {
 			continue
 		}
-		if index == len(source.Actions)-1 && taken.Assignee != "" {
+		if taken.MessageID == getLast(source.Actions).MessageID && taken.Assignee != "" {
 			taken.Briefing = cmp.Or(taken.Briefing, source.Briefing)
 		}
 		named := slices.DeleteFunc(slices.Clone(taken.MessageIDs), func(id string) bool { return levels[id] == trustNone || levels[id] == trustOpen && !taken.isOpen() })

@@ -47,6 +47,9 @@ type summary struct {
 	AskedIDs        []mesh.NodeID `json:"asked_ids,omitempty"`
 	Format          int           `json:"format,omitempty"` // of the records; absent up to format 3
 	HasLostMessages bool          `json:"has_lost_messages,omitempty"`
+	// DueActionIDs holds the incident IDs for forwardActions, and DueRecords the work of forwardRecords.
+	DueActionIDs    []string    `json:"due_action_ids,omitempty"`
+	DueRecords      []dueRecord `json:"due_records,omitempty"`
 	lostRecordCount int
 }
 

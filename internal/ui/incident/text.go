@@ -13,7 +13,10 @@ func getTextKey(address, text string, isImported bool) string {
 }
 
 func (t *transaction) applyUrgentText(cause input) error {
-	t.addUrgentText(cause, false)
+	// No response can name a resent copy that went to no command post.
+	if _, err := message.ParseID(cause.originalID); err != nil || !cause.audience.IsPrivate || cause.audience.Addressees != nil {
+		t.addUrgentText(cause, false)
+	}
 	return nil
 }
 

@@ -57,7 +57,7 @@ interface Message<Data = any> extends Content<Data> {
   revoked?: Contact[];
 }
 
-interface Mayday { cancel?: boolean; text?: string; position?: Position; position_source?: string }
+interface Mayday { cancel?: boolean; except?: string[]; text?: string; position?: Position; position_source?: string }
 interface Person { confidence: number; probability?: number; frame?: number; position?: Position; picture?: string; track?: { best_s: number; job_id?: string } }
 interface Point { x: number; y: number }
 interface Sender { sender: string; address: string; callsign: string; handheld?: string; team?: string }

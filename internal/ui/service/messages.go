@@ -114,10 +114,12 @@ func (u User) AwaitMessage(ctx context.Context, id string, until message.State, 
 
 func (u User) getMessage(id string) (message.Status, error) {
 	status, err := u.Outbox.readMessageStatus(id)
+	// ResendMessage may return the incident log's copy, which no listing has.
+	isOwnCopy := status.SenderPhone == u.Phone && strings.HasPrefix(status.IdempotencyKey, AutomaticKeyPrefix+resendKeyPrefix)
 	switch {
 	case errors.Is(err, store.ErrCorrupt):
 		return status, fmt.Errorf("message %q %w: %w", id, ErrNotFound, err)
-	case errors.Is(err, store.ErrNotFound) || err == nil && !u.canSeeMessage(status):
+	case errors.Is(err, store.ErrNotFound) || err == nil && !u.canSeeMessage(status) && !isOwnCopy:
 		return status, fmt.Errorf("message %q %w in the outbox of %s", id, ErrNotFound, u.member.ID)
 	}
 	return status, err

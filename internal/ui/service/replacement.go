@@ -15,6 +15,8 @@ import (
 // AutomaticKeyPrefix begins the idempotency keys of the notices and repeats that no user wrote.
 const AutomaticKeyPrefix = "\x00automatic/"
 
+const resendKeyPrefix = "resend/"
+
 func isAutomatic(status message.Status) bool {
 	return status.IsRepeat || strings.HasPrefix(status.IdempotencyKey, AutomaticKeyPrefix)
 }
@@ -72,16 +74,38 @@ func (u User) ResendMessage(ctx context.Context, id string) (message.Status, err
 
 // getResendKey returns the idempotency key of the copy of first whose highest recipient is recipient.
 func getResendKey(first message.ID, recipient mesh.NodeID) string {
-	return fmt.Sprint("resend/", first, "/", recipient)
+	return fmt.Sprint(resendKeyPrefix, first, "/", recipient)
 }
 
-// listCopies returns the messages that ResendMessage has made of first. Their recipients have replaced other handhelds.
+// NewAutomaticCopyRequests returns the requests that give original to recipients. Each replacement gets its own,
+// under a key that ResendMessage finds. The request for the other recipients has no key.
+func (r *Roster) NewAutomaticCopyRequests(original message.Status, recipients []mesh.NodeID) (requests []message.Request) {
+	var others []mesh.NodeID
+	successors := r.listSuccessors()
+	for _, recipient := range recipients {
+		if !slices.Contains(successors, recipient) {
+			others = append(others, recipient)
+			continue
+		}
+		request := r.NewCopyRequest(original, []mesh.NodeID{recipient})
+		request.IdempotencyKey = AutomaticKeyPrefix + getResendKey(getFirstID(original), recipient)
+		requests = append(requests, request)
+	}
+	if others != nil {
+		requests = append(requests, r.NewCopyRequest(original, others))
+	}
+	return requests
+}
+
+// listCopies returns the messages that ResendMessage and the incident log have made of first. Their recipients have replaced other handhelds.
 func (o *Outbox) listCopies(ctx context.Context, first message.ID) ([]message.Status, error) {
 	recipients := o.handheld.GetRoster().listSuccessors()
 	return readOnLoop(ctx, o.handheld, func() (copies []message.Status, _ error) {
 		for _, recipient := range recipients {
-			if sent, isFound := o.member.Messages.GetByKey(getResendKey(first, recipient)); isFound {
-				copies = append(copies, sent)
+			for _, prefix := range []string{"", AutomaticKeyPrefix} {
+				if sent, isFound := o.member.Messages.GetByKey(prefix + getResendKey(first, recipient)); isFound {
+					copies = append(copies, sent)
+				}
 			}
 		}
 		return copies, nil

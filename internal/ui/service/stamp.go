@@ -152,7 +152,10 @@ func hasSameClientFields(first, second message.Content) bool {
 // BuildCopyBody returns the body of a copy of the message original, which an incident log counts as that message.
 func BuildCopyBody(original message.Status) []byte {
 	var marker client.Marker
+	var response client.Response
 	switch {
+	case original.ContentType == client.ContentTypeResponse && json.Unmarshal(original.Body, &response) == nil && response.ActionID == "" && !response.IsUpdate:
+		return setFields(original.Body, []string{"action_id"}, map[string]any{"action_id": getFirstID(original).String()})
 	case original.ContentType == client.ContentTypeMayday || original.ContentType == client.ContentTypeSurvivor:
 		return setFields(original.Body, []string{"repeat_of"}, map[string]any{"repeat_of": getFirstID(original).String()})
 	case original.ContentType == client.ContentTypeMarker && json.Unmarshal(original.Body, &marker) == nil && marker.Version == 0:
@@ -199,6 +202,11 @@ func (o *Outbox) SetHistory(history History) {
 // sendStamped sends a request whose content type has stampedFields. A retry gets the fields of the first request.
 func (o *Outbox) sendStamped(request message.Request) (message.Status, error) {
 	if isCopy(request) {
+		if key, isAutomatic := strings.CutPrefix(request.IdempotencyKey, AutomaticKeyPrefix); isAutomatic {
+			if resent, isFound := o.member.Messages.GetByKey(key); isFound && resent.State != message.Rejected { // ResendMessage came first
+				return resent, nil
+			}
+		}
 		return o.sendWithBody(request, request.Body)
 	}
 	if first, isRetry := o.member.Messages.GetByKey(request.IdempotencyKey); isRetry && hasSameClientFields(first.Content, request.Content) {

@@ -84,8 +84,10 @@ func (a *alertSet) saveAlerts(handheld service.User, alerts []alert) {
 type emergencyState struct {
 	isOpen bool
 	alerts []alert
-	// other is the latest open mayday that no TAK device has raised, or nil. It counts as a further alert.
+	// other is the latest open mayday to all hands that no TAK device has raised, or nil. It counts as a further alert.
 	other *incident.MaydayMessage
+	// directedIDs holds the open maydays that did not go to all hands, which a cancellation leaves open.
+	directedIDs []string
 }
 
 func newEmergencyState(stored []alert, open []*incident.Incident) emergencyState {
@@ -96,8 +98,12 @@ func newEmergencyState(stored []alert, open []*incident.Incident) emergencyState
 	state := emergencyState{isOpen: len(open) > 0}
 	state.alerts = slices.DeleteFunc(slices.Clone(stored), func(known alert) bool { return !slices.ContainsFunc(maydays, known.isNamedBy) })
 	for _, mayday := range maydays {
-		if mayday.Origin == "" && !slices.ContainsFunc(stored, func(known alert) bool { return known.isNamedBy(mayday) }) {
+		switch {
+		case mayday.Origin != "" || slices.ContainsFunc(stored, func(known alert) bool { return known.isNamedBy(mayday) }):
+		case mayday.IsAllHands:
 			state.other = &mayday
+		default:
+			state.directedIDs = append(state.directedIDs, mayday.ID)
 		}
 	}
 	return state
@@ -110,7 +116,7 @@ func (e *emergencyState) applyAlert(changed alert, isCancel bool) bool {
 	case isCancel && index >= 0:
 		e.alerts = slices.Delete(e.alerts, index, index+1)
 	case isCancel: // the emergency tool also cancels an alert that this gateway has no record of
-		return len(e.alerts) == 0 && e.other == nil && strings.HasSuffix(changed.UID, emergencyUIDSuffix)
+		return len(e.alerts) == 0 && e.other == nil && e.directedIDs == nil && strings.HasSuffix(changed.UID, emergencyUIDSuffix)
 	case index >= 0 && e.alerts[index].Text == changed.Text && (changed.Position == nil || !incident.HasMoved(e.alerts[index].Position, changed.Position)):
 		return false
 	case index >= 0:
@@ -129,7 +135,7 @@ func (e *emergencyState) buildMayday(ended alert) client.Mayday {
 		alerts = append([]alert{{UID: emergencyUIDSuffix, Text: e.other.Text, Position: e.other.Position}}, alerts...)
 	}
 	if len(alerts) == 0 {
-		return client.Mayday{Cancel: true, Text: ended.Text, Position: ended.Position}
+		return client.Mayday{Cancel: true, Except: e.directedIDs, Text: ended.Text, Position: ended.Position}
 	}
 	var mayday client.Mayday
 	var texts []string
@@ -187,14 +193,12 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 		state.alerts[index].Origin = origin
 	}
 	s.alerts.saveAlerts(s.handheld, state.alerts) // durable with the message
-	if !mayday.Cancel || state.other == nil {
-		err = s.sendMayday(ctx, mayday, origin)
-	}
+	err = s.sendMayday(ctx, mayday, origin)
 	switch {
 	case ctx.Err() != nil: // the message may yet reach the disk
 	case err != nil:
 		s.alerts.saveAlerts(s.handheld, stored)
-	case len(state.alerts) == 0 && state.other != nil:
+	case len(state.alerts) == 0 && (state.other != nil || state.directedIDs != nil):
 		return s.writeEvent(newNotice(rand.Text(), otherMaydayNotice))
 	case mayday.Cancel:
 		s.alerts.cancelledAt = time.Now()

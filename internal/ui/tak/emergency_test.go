@@ -66,6 +66,21 @@ func TestCancellationLeavesTheMaydayOfThePageOpen(t *testing.T) {
 	}
 }
 
+func TestCancellationEndsTheAlertBesideADirectedMayday(t *testing.T) {
+	swarm, first, second := startPair(t)
+	content, err := client.NewContent(client.Mayday{Text: "chest pain"})
+	require.NoError(t, err)
+	sent, err := swarm.Connect(inprocess.Alpha1).SendMessage(t.Context(), client.MessageRequest{To: []string{client.AddressCommandPost}, Content: content})
+	require.NoError(t, err)
+	first.sendEvent("first-9-1-1", typeEmergency, alertDetail)
+	second.expectEvent(typeEmergency)
+	first.sendEvent("first-9-1-1", typeEmergencyCancel, cancellationDetail)
+	open := listOwnMaydays(t, swarm, first)
+	require.Len(t, open, 1)
+	require.Equal(t, []string{sent.ID}, open[0].MessageIDs)
+	second.expectEvent(typeEmergencyCancel)
+}
+
 func TestMaydayOfThePageOutlastsAnyNumberOfAlertUpdates(t *testing.T) {
 	for _, pageIndex := range []int{0, 1} {
 		t.Run(fmt.Sprint(pageIndex), func(t *testing.T) {

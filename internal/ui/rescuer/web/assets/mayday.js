@@ -32,7 +32,12 @@ export const maydayPoller = new Poller(async () => {
 }, (message) => void (unlistedMayday = message));
 
 /** @returns {Message<Mayday> | undefined} */
-const findLatestMayday = () => listUnsent().filter(isMayday).at(-1) ?? state.outbox.find(isMayday) ?? unlistedMayday;
+function findLatestMayday() {
+  /** @type {Message<Mayday> | undefined} */
+  const latest = listUnsent().filter(isMayday).at(-1) ?? state.outbox.find(isMayday) ?? unlistedMayday;
+  const exceptedID = latest?.data?.cancel && latest.data.except?.at(-1);
+  return exceptedID ? state.outbox.filter(isMayday).find(({ id }) => id === exceptedID) : latest;
+}
 
 /** Returns the notice of a cancellation that this browser did not send, if that is the latest word on this person's mayday. */
 export function listCancellationNotices() {

@@ -1,0 +1,355 @@
+package console
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// replaceRescuer revokes the handheld at index, and enrolls newIndex under its callsign.
+func (m *mission) replaceRescuer(index, newIndex int) *commandPost {
+	contact := m.nodes[index].GetContact()
+	m.revoke(index)
+	return m.enroll(service.Contact{ID: mesh.HandheldID(newIndex), Callsign: contact.Callsign, Team: contact.Team})
+}
+
+// enrollEmptyPost enrolls a post that makes only the automatic catch-up of a first start.
+func (m *mission) enrollEmptyPost(callsign string) *commandPost {
+	post := m.enroll(service.Contact{ID: mesh.HandheldID(secondPost), Callsign: callsign, IsCommandPost: true})
+	require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+	return post
+}
+
+func (m *mission) createBackup(p *commandPost) (restoreBackup func()) {
+	unlock := p.lockState()
+	records, inbox, outbox := maps.Clone(p.records), slices.Clone(p.inbox), slices.Clone(p.outbox)
+	unlock()
+	return func() {
+		p.stop()
+		p.records, p.inbox, p.outbox = records, inbox, outbox
+		m.restart(p)
+	}
+}
+
+func (m *mission) resendFirstMessage(sender, recipient *commandPost) {
+	_, err := sender.SendMessage(m.t.Context(), sender.GetRoster().NewCopyRequest(sender.listSent()[0], []mesh.NodeID{recipient.self}))
+	require.NoError(m.t, err)
+	m.deliverAll()
+}
+
+// closeWithInitialRoster closes an incident at a post that has learned of no enrollment or revocation.
+func (m *mission) closeWithInitialRoster(post *commandPost, messageID string) {
+	post.laterRoster.Store(nil)
+	m.respond(post, messageID, client.ResponseClosed, "")
+	m.publishRoster()
+}
+
+func (m *mission) requireNothingOpen(nodes ...*commandPost) {
+	m.t.Helper()
+	for _, p := range nodes {
+		require.Empty(m.t, summarizeIncidents(append(p.listIncidents("status=open"), listAssignments(p)...)), p.self.String())
+	}
+}
+
+func TestReassignmentByARestoredPostOverrulesNoLaterAction(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.revoke(firstPost)
+		ids := []string{m.send(m.nodes[1], "", client.Mayday{}, allHands), m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))}
+		m.deliverAll()
+		for _, id := range ids {
+			m.respond(post, id, client.ResponseAssigned, "h3")
+		}
+		m.deliverAll()
+		restoreBackup := m.createBackup(post)
+		m.respond(post, ids[0], client.ResponseClosed, "")
+		m.respond(post, ids[1], client.ResponseAssigned, "h2")
+		m.deliverAll()
+		replacement := m.replaceRescuer(3, 7)
+		restoreBackup()
+		m.deliverAll()
+		require.Len(m.t, listAssignments(m.nodes[2]), 1)
+		require.Empty(m.t, m.nodes[1].listIncidents("status=open&kind=mayday"))
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		m.deliverAll()
+		m.requireNothingOpen(replacement)
+	})
+}
+
+func TestReassignmentYieldsToAnotherPostsClosure(t *testing.T) {
+	runMission(t, func(m *mission) {
+		other, id := m.nodes[firstPost], m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		m.respond(other, id, client.ResponseClosed, "")
+		replacement := m.replaceRescuer(3, 7)
+		m.deliverAll(other)
+		require.Len(m.t, listAssignments(replacement), 1)
+		m.restart(m.nodes[0])
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+	})
+}
+
+func TestReplacementGetsItsAssignmentWhileTheAssigningPostIsDown(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, id := m.nodes[0], m.send(m.nodes[1], "", "gas leak", client.AddressCommandPost)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		for _, indexes := range [][2]int{{3, 7}, {7, 8}} {
+			replacement := m.replaceRescuer(indexes[0], indexes[1])
+			m.deliverAll(post)
+			require.Len(m.t, listAssignments(replacement), 1)
+			require.Contains(m.t, listAssignments(replacement)[0].Briefing.Subject, "gas leak")
+		}
+		m.deliverAll()
+		require.Len(m.t, listAssignments(m.nodes[8])[0].Actions, 1)
+		require.False(m.t, canReadText(m.nodes[2], "", "gas leak"))
+	})
+}
+
+func TestNewTeamMemberGetsTheAssignmentOfATextThatItHas(t *testing.T) {
+	runMission(t, func(m *mission) {
+		member := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "east"})
+		id := m.send(m.nodes[1], "", "need carriers", allHands)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "south")
+		m.deliverAll()
+		m.contacts[slices.IndexFunc(m.contacts, func(contact service.Contact) bool { return contact.ID == member.self })].Team = "south"
+		m.publishRoster()
+		m.deliverAll()
+		member.applyChange(func() { member.roster = member.GetRoster() }) // getAlerts takes the team from it
+		require.Len(m.t, listAssignments(member), 1)
+	})
+}
+
+func TestClosureEndsMaydaysThatAnotherPostAssignedTogether(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, firstID := m.nodes[0], m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.deliverAll()
+		m.respond(post, firstID, client.ResponseClosed, "")
+		secondID := m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.deliverAll(post)
+		m.deliverAll()
+		m.respond(m.nodes[firstPost], secondID, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		m.restart(post)
+		require.Equal(m.t, []string{"mayday h1 active assigned h3"}, summarizeIncidents(post.listIncidents("status=open")))
+		m.respond(post, secondID, client.ResponseClosed, "")
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+	})
+}
+
+func TestNewPostKeepsSeparatelyHandledFindingsApart(t *testing.T) {
+	for _, firstAssignee := range []string{"", "h3"} {
+		t.Run("assignee "+firstAssignee, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, sender := m.nodes[0], m.nodes[1]
+				m.revoke(firstPost)
+				ids := []string{m.send(sender, "", newReport("a", getPositionEast(0, 5))), m.send(sender, "", newReport("b", getPositionEast(100, 5)))}
+				m.send(sender, "", newReport("both", getPositionEast(0, 5), getPositionEast(100, 5)))
+				m.deliverAll()
+				m.respond(post, ids[0], client.ResponseAcknowledged, firstAssignee)
+				m.respond(post, ids[1], client.ResponseAssigned, "h3")
+				m.deliverAll()
+				m.eraseDisk(post)
+				require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+				m.deliverAll()
+				m.respond(post, ids[1], client.ResponseClosed, "")
+				require.Len(m.t, post.listIncidents("status=open&message_id="+ids[0]), 1)
+			})
+		})
+	}
+}
+
+func TestNewPostDoesNotSplitAFindingThatWasAssignedAsAWhole(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.revoke(firstPost)
+		for index, assignee := range []string{"", "h2"} {
+			id := m.send(m.nodes[3-2*index], "", newReport("job "+assignee, getPositionEast(0, 5)))
+			m.deliverAll()
+			m.respond(post, id, client.ResponseAcknowledged, assignee)
+		}
+		m.deliverAll()
+		m.eraseDisk(post)
+		require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+		m.deliverAll(m.nodes[3])
+		m.deliverAll()
+		require.Len(m.t, post.listIncidents(""), 1)
+	})
+}
+
+func TestResendToATeamMateChangesNoStatus(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender, id := m.nodes[0], m.nodes[1], m.send(m.nodes[1], "", "gas leak", client.AddressOwnTeam, client.AddressCommandPost)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseAcknowledged, "")
+		m.resendFirstMessage(sender, m.replaceRescuer(2, 7))
+		require.Equal(m.t, []string{"message h1 active acknowledged gas leak"}, summarizeIncidents(sender.listIncidents("")))
+		m.respond(post, id, client.ResponseClosed, "")
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		m.deliverAll()
+		m.requireNothingOpen(post, sender)
+	})
+}
+
+func TestResentResponseIsNoFurtherAction(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, id := m.nodes[0], m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.deliverAll()
+		m.respond(post, id, client.ResponseAssigned, "h3")
+		m.resendFirstMessage(post, m.replaceRescuer(2, 7))
+		require.Len(m.t, post.listIncidents("")[0].Actions, 1)
+	})
+}
+
+func TestCatchUpRevivesNoClosedTextOrDeletedMarker(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", "gas leak", allHands)
+		m.send(m.nodes[0], "", client.Marker{UID: "post"}, allHands)
+		m.send(m.nodes[3], "", client.Marker{UID: "other team"}, allHands)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		for _, uid := range []string{"post", "other team"} {
+			m.send(m.nodes[2], "", client.Marker{UID: uid, Deleted: true})
+		}
+		m.deliverAll()
+		for _, index := range []int{0, firstPost, 1} {
+			m.revoke(index)
+		}
+		post := m.enrollEmptyPost("Command")
+		m.deliverAll()
+		m.requireNothingOpen(post)
+	})
+}
+
+func TestCatchUpOmitsADeletionThatWentToNoPost(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[3], "", client.Marker{UID: "casevac"}, allHands)
+		m.deliverAll()
+		m.send(m.nodes[1], "", client.Marker{UID: "casevac", Deleted: true}, client.AddressOwnTeam)
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll()
+		require.Len(m.t, post.listIncidents("status=open"), 1)
+	})
+}
+
+func TestNewPostGetsAReopenedFinding(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		m.deliverAll()
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll(m.nodes[1])
+		require.Equal(m.t, []string{"survivor h1 active assigned h3"}, summarizeIncidents(post.listIncidents("")))
+	})
+}
+
+func checkDelayedClosure(m *mission, isSenderRevoked bool) {
+	id := m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+	m.deliverAll()
+	if isSenderRevoked {
+		m.revoke(1)
+	}
+	post := m.enrollEmptyPost("new post")
+	m.deliverAll(m.nodes[0])
+	m.closeWithInitialRoster(m.nodes[0], id)
+	m.deliverAll()
+	m.requireNothingOpen(post)
+}
+
+func TestNewPostGetsTheClosureOfAPostThatDidNotKnowIt(t *testing.T) {
+	runMission(t, func(m *mission) { checkDelayedClosure(m, false) })
+}
+
+func TestSurvivingPostAnnouncesAWithdrawalFromBeforeTheRevocation(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.send(m.nodes[1], "", client.SurvivorReport{JobID: "a", IsWithdrawn: true}, client.AddressCommandPost)
+		m.nodes[0].stop()
+		m.deliverAll()
+		require.Len(m.t, listAssignments(m.nodes[3]), 1)
+		m.revoke(0)
+		m.deliverAll()
+		m.requireNothingOpen(m.nodes[3])
+	})
+}
+
+func TestKnownIssueNewPostMissesADelayedClosureOfARevokedSendersFinding(t *testing.T) {
+	knownissue.Expect(t, "only a finding's sender passes a closure on to a post that the closing post did not know")
+	runMission(t, func(m *mission) { checkDelayedClosure(m, true) })
+}
+
+func TestKnownIssueOnlyPostKeepsEndedIncidentsAfterARestore(t *testing.T) {
+	knownissue.Expect(t, "a restored post without another post keeps its deleted markers and a revoked handheld's ended incidents open")
+	runMission(t, func(m *mission) {
+		post, id := m.nodes[0], m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.revoke(firstPost)
+		m.send(post, "", client.Marker{UID: "zone"}, allHands)
+		m.deliverAll()
+		restoreBackup := m.createBackup(post)
+		m.send(post, "", client.Marker{UID: "zone", Deleted: true}, allHands)
+		m.respond(post, id, client.ResponseClosed, "")
+		m.deliverAll()
+		m.revoke(1)
+		restoreBackup()
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		m.deliverAll()
+		m.requireNothingOpen(post)
+	})
+}
+
+func TestKnownIssueCatchUpRevivesAMarkerWhoseDeletingHandheldIsLost(t *testing.T) {
+	knownissue.Expect(t, "a handheld that did not get a marker's deletion gives the marker to a new post")
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[0], "", client.Marker{UID: "zone"}, allHands)
+		m.send(m.nodes[0], "", client.Marker{UID: "zone", Deleted: true}, "north")
+		m.deliverAll()
+		m.revoke(0)
+		m.revoke(firstPost)
+		post := m.enrollEmptyPost("Command")
+		m.deliverAll()
+		m.requireNothingOpen(post)
+	})
+}
+
+func TestKnownIssueResentTextStaysOpenOnARescuersReplacement(t *testing.T) {
+	knownissue.Expect(t, "no response names the copy of an urgent text that was resent to a rescuer")
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", "gas leak", client.AddressOwnTeam, client.AddressCommandPost)
+		replacement := m.replaceRescuer(2, 7)
+		m.resendFirstMessage(m.nodes[1], replacement)
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		m.deliverAll()
+		m.requireNothingOpen(replacement)
+	})
+}
+
+func TestKnownIssueNewTeamMemberWaitsForTheAssigningPost(t *testing.T) {
+	knownissue.Expect(t, "while the assigning post is down and not revoked, a new member of the assigned team gets no assignment")
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "south")
+		m.deliverAll()
+		member := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
+		m.deliverAll(m.nodes[0])
+		require.Len(m.t, listAssignments(member), 1)
+	})
+}

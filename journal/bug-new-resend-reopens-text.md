@@ -1,0 +1,13 @@
+# `resend` reopened an urgent text, and duplicated a mayday
+
+**Found by** the incident log and TAK tester, a model. A text that was resent to a team mate's replacement became new on its sender, and a catch-up reopened it at the post.
+A replacement's inbox had a resent mayday twice.
+
+**Cause.** Since the fix of bug 210, the sender added the copy's ID to its incident, although no post could name it. `resend` and the log's repeat of a mayday used unrelated keys.
+
+**Fix.** The sender ignores a copy that went to no post, and a catch-up adds no copy to a closed text. Both copies of a mayday have a key for the original and the replacement, and each looks for the other.
+
+**Cost.** None was measured. The copy of a text stays open in the replacement's own log, because plain text has no field for its original's ID
+(`console.TestKnownIssueResentTextStaysOpenOnARescuersReplacement`). Adding one to the envelope was not tried.
+
+**Tests.** `console.TestResendToATeamMateChangesNoStatus` and `api.TestResendReturnsTheAutomaticCopyOfAMayday` fail without the fix.
