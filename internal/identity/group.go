@@ -22,6 +22,9 @@ const (
 	groupSecretBytes = 16
 	// handheldsPerKeyBulletin keeps a key bulletin within one packet.
 	handheldsPerKeyBulletin = 64
+	// digestEntryID is no device's ID. Its entry in a key table is the digest of the secret. The tables of earlier
+	// releases lack it.
+	digestEntryID mesh.NodeID = 0
 )
 
 type groupSecret [groupSecretBytes]byte
@@ -29,6 +32,11 @@ type groupSecret [groupSecretBytes]byte
 func (s groupSecret) getPrevious() groupSecret {
 	digest := sha256.Sum256(append([]byte("swarmnet group chain 1"), s[:]...))
 	return groupSecret(digest[:])
+}
+
+func (s groupSecret) computeDigest() []byte {
+	digest := expandKey(s[:], "swarmnet group digest 1")
+	return digest[:groupSecretBytes]
 }
 
 // applyKeystream encrypts or decrypts s under the X25519 secret of one handheld and one epoch's key.
@@ -51,6 +59,7 @@ type keyTable struct {
 	publicKey []byte // of the epoch
 	handhelds []mesh.NodeID
 	secrets   []groupSecret // wrapped
+	digest    []byte        // of the secret, or nil
 }
 
 // keyIssuer wraps the group secret of one epoch.
@@ -70,8 +79,13 @@ func (a *Authority) newKeyIssuer(epoch int) keyIssuer {
 	return keyIssuer{a, epoch, secret, newPrivateKey(expandKey(a.signingKey.Seed(), string(wire.Buffer("swarmnet group epoch 1").Size(epoch))))}
 }
 
-// signTable returns the key bulletin for handhelds. The same arguments give the same bytes.
-func (i keyIssuer) signTable(handhelds []Certificate) ([]byte, error) {
+// signTable returns the key bulletin with body and the secret's digest. The same body gives the same bytes.
+func (i keyIssuer) signTable(body wire.Buffer) []byte {
+	return appendSignature(i.authority.signingKey, append(body.Node(digestEntryID), i.secret.computeDigest()...))
+}
+
+// encodeTable returns the body of the key bulletin for handhelds, without the digest.
+func (i keyIssuer) encodeTable(handhelds []Certificate) (wire.Buffer, error) {
 	body := append(wire.Buffer{bulletinGroupKey}.Size(i.epoch), i.key.PublicKey().Bytes()...)
 	for _, member := range handhelds {
 		sharedSecret, err := ComputeSharedSecret(i.key, member.PublicKey[:])
@@ -81,7 +95,7 @@ func (i keyIssuer) signTable(handhelds []Certificate) ([]byte, error) {
 		wrapped := i.secret.applyKeystream(sharedSecret)
 		body = append(body.Node(member.ID), wrapped[:]...)
 	}
-	return appendSignature(i.authority.signingKey, body), nil
+	return body, nil
 }
 
 // RotateGroupKey returns the key bulletins for the handhelds among members. epoch is the number of revoked
@@ -90,11 +104,11 @@ func (a *Authority) RotateGroupKey(epoch int, members []Certificate) (bulletins 
 	issuer := a.newKeyIssuer(epoch)
 	handhelds := slices.DeleteFunc(slices.Clone(members), func(member Certificate) bool { return !member.ID.IsHandheld() })
 	for chunk := range slices.Chunk(handhelds, handheldsPerKeyBulletin) {
-		signed, err := issuer.signTable(chunk)
+		body, err := issuer.encodeTable(chunk)
 		if err != nil {
 			return nil, err
 		}
-		bulletins = append(bulletins, signed)
+		bulletins = append(bulletins, issuer.signTable(body))
 	}
 	return bulletins, nil
 }
@@ -104,7 +118,9 @@ func readKeyTable(reader *wire.Reader) keyTable {
 	table := keyTable{epoch: reader.Count(MaxBulletinCount), publicKey: reader.Raw(keyBytes)}
 	for reader.More() {
 		id, wrapped := reader.Node(), reader.Raw(groupSecretBytes)
-		if reader.Err() == nil {
+		if id == digestEntryID {
+			table.digest = wrapped
+		} else if reader.Err() == nil {
 			table.handhelds, table.secrets = append(table.handhelds, id), append(table.secrets, groupSecret(wrapped))
 		}
 	}
@@ -162,12 +178,36 @@ func (k *Keyring) IsGroupKeyOutdated() bool {
 	return k.groupEpoch < k.keyEpoch && k.self.ID.IsHandheld() && !k.self.ID.IsCamera() && !k.IsRevoked(k.self.ID)
 }
 
-// adoptGroupSecret unwraps this handheld's entry of table, if it has one.
+// secretCandidates are a handheld's unwrapped entries of one epoch. An entry is wrong if a diverged copy of the
+// mission directory wrapped it for another device with the same ID.
+type secretCandidates struct {
+	epoch   int
+	secrets []groupSecret
+	digest  []byte // nil until a table of epoch has one
+}
+
+// adoptGroupSecret unwraps this handheld's entry of table, if it has one, and selects the epoch's latest entry that
+// does not contradict the digest.
 func (k *Keyring) adoptGroupSecret(table *keyTable) {
+	candidates := &k.groupCandidates
+	if candidates.epoch != table.epoch {
+		*candidates = secretCandidates{epoch: table.epoch}
+	}
+	if table.digest != nil {
+		candidates.digest = table.digest
+	}
 	if index := slices.Index(table.handhelds, k.self.ID); index >= 0 {
 		if sharedSecret, err := ComputeSharedSecret(k.key, table.publicKey); err == nil { // the authority signs only valid keys
-			k.groupEpoch, k.groupSecret = table.epoch, table.secrets[index].applyKeystream(sharedSecret)
+			candidates.secrets = append(candidates.secrets, table.secrets[index].applyKeystream(sharedSecret))
 		}
+	}
+	candidates.secrets = slices.DeleteFunc(candidates.secrets, func(secret groupSecret) bool {
+		return candidates.digest != nil && !bytes.Equal(secret.computeDigest(), candidates.digest)
+	})
+	if count := len(candidates.secrets); count > 0 {
+		k.groupEpoch, k.groupSecret = table.epoch, candidates.secrets[count-1]
+	} else if k.groupEpoch == table.epoch {
+		k.groupEpoch = 0
 	}
 }
 

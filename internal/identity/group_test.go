@@ -68,3 +68,26 @@ func canOpen(keyring *Keyring, sender mesh.NodeID, nonce, ciphertext []byte) boo
 	}
 	return false
 }
+
+func TestKeyTableWithoutADigestIsValidUnlessADigestContradictsIt(t *testing.T) {
+	registry, _ := createRegistryWithBackup(t)
+	authority, err := registry.loadAuthority()
+	require.NoError(t, err)
+	issuer := authority.newKeyIssuer(1)
+	encodeTable := func(handheld Certificate) []byte {
+		body, err := issuer.encodeTable([]Certificate{handheld})
+		require.NoError(t, err)
+		return body
+	}
+	sender, _ := registry.GetCertificate(h(0))
+	recipient, _ := registry.GetCertificate(h(2))
+	conflicting := recipient
+	conflicting.PublicKey = sender.PublicKey
+	signWithoutDigest := func(handheld Certificate) []byte { return appendSignature(authority.signingKey, encodeTable(handheld)) }
+	correct, wrong, withDigest := signWithoutDigest(recipient), signWithoutDigest(conflicting), issuer.signTable(encodeTable(sender))
+
+	require.True(t, registry.isKeyTableCurrent(KeyBulletin{Signed: correct, handhelds: []mesh.NodeID{h(2)}}, issuer))
+	require.True(t, canReadGroupMessage(t, registry, h(0), h(2), [][]byte{signWithoutDigest(sender), correct}))
+	require.True(t, canReadGroupMessage(t, registry, h(0), h(2), [][]byte{correct, wrong, withDigest}))
+	require.True(t, canReadGroupMessage(t, registry, h(2), h(0), [][]byte{wrong, withDigest}))
+}

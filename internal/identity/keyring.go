@@ -44,14 +44,15 @@ const (
 // Keyring is one device's private key and its view of the membership. It is not safe for concurrent use.
 type Keyring struct {
 	Membership
-	self        Certificate
-	key         *ecdh.PrivateKey
-	groupKey    [keyBytes]byte // of epoch 0
-	groupEpoch  int
-	groupSecret groupSecret        // of groupEpoch
-	signingKey  ed25519.PrivateKey // derived at first use
-	secrets     ordered.Map[mesh.NodeID, []byte]
-	ciphers     ordered.Map[keyScope, cipher.AEAD]
+	self            Certificate
+	key             *ecdh.PrivateKey
+	groupKey        [keyBytes]byte // of epoch 0
+	groupEpoch      int
+	groupSecret     groupSecret // of groupEpoch
+	groupCandidates secretCandidates
+	signingKey      ed25519.PrivateKey // derived at first use
+	secrets         ordered.Map[mesh.NodeID, []byte]
+	ciphers         ordered.Map[keyScope, cipher.AEAD]
 }
 
 // keyScope identifies one of the keys that derive from a shared secret.

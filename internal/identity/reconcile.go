@@ -162,7 +162,7 @@ func (r *Registry) CompleteGroupKey() error {
 		return err
 	}
 	// A table of the directory is outdated once an unpublished enrollment or revocation has been deleted. A handheld
-	// cannot tell that its entry was wrapped for another device with its ID, so only the authority can leave it out.
+	// whose entry was wrapped for another device with its ID needs a new one.
 	issuer, hasEntry, tableCount := authority.newKeyIssuer(epoch), map[mesh.NodeID]bool{}, len(r.keyBulletins)
 	r.keyEpoch, r.keyBulletins = epoch, slices.DeleteFunc(r.keyBulletins, func(keys KeyBulletin) bool { return !r.isKeyTableCurrent(keys, issuer) })
 	hasOutdatedTable := len(r.keyBulletins) < tableCount
@@ -201,7 +201,7 @@ func (r *Registry) deleteOutdatedKeyTables() error {
 	return errors.Join(err, syncPath(filepath.Join(r.directory, bulletinDirectory)))
 }
 
-// isKeyTableCurrent reports whether issuer would sign keys for the present members.
+// isKeyTableCurrent reports whether keys has the entries that issuer would give the present members.
 func (r *Registry) isKeyTableCurrent(keys KeyBulletin, issuer keyIssuer) bool {
 	var handhelds []Certificate
 	for _, id := range keys.handhelds {
@@ -209,6 +209,6 @@ func (r *Registry) isKeyTableCurrent(keys KeyBulletin, issuer keyIssuer) bool {
 			handhelds = append(handhelds, certificate)
 		}
 	}
-	expected, err := issuer.signTable(handhelds)
-	return err == nil && bytes.Equal(expected, keys.Signed)
+	expected, err := issuer.encodeTable(handhelds)
+	return err == nil && len(handhelds) == len(keys.handhelds) && bytes.HasPrefix(keys.Signed, expected)
 }

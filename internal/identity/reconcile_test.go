@@ -212,3 +212,35 @@ func TestRemedyForAConflictingEnrollmentLeavesTheSwarmsDeviceUnchanged(t *testin
 		require.Equal(t, !slices.Contains(revoked, lostDevice), canReadGroupMessage(t, lost, h(0), lostDevice, restored.ListAllBulletins()))
 	}
 }
+
+func TestHandheldIgnoresAnEntryThatWasWrappedForAnotherDeviceWithItsID(t *testing.T) {
+	lost, restored := createRegistryWithBackup(t)
+	medic, _, err := lost.Enroll(RoleHandheld, "Medic", "")
+	require.NoError(t, err)
+	_, enrollmentPath, err := restored.Enroll(RoleHandheld, "Diver", "")
+	require.NoError(t, err)
+	_, err = restored.ImportBulletins(lost.ListAllBulletins())
+	require.ErrorContains(t, err, enrollmentPath)
+	_, err = restored.Revoke(h(1))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(enrollmentPath))
+	copied, err := LoadBulletins(restored.directory)
+	require.NoError(t, err)
+	copied = append(lost.ListAllBulletins(), copied...)
+
+	credential, err := loadCredential(lost.directory, medic)
+	require.NoError(t, err)
+	keyring, err := NewKeyring(lost.roster, credential, copied...)
+	require.NoError(t, err)
+	assert.True(t, keyring.IsGroupKeyOutdated())
+	assert.True(t, canReadGroupMessage(t, lost, medic, h(0), copied))
+
+	restored, err = OpenRegistry(restored.directory)
+	require.NoError(t, err)
+	_, err = restored.ImportBulletins(copied)
+	require.NoError(t, err)
+	require.NoError(t, restored.CompleteGroupKey())
+	published := restored.ListAllBulletins()
+	assert.True(t, canReadGroupMessage(t, lost, h(0), medic, slices.Concat(copied, published)))
+	assert.True(t, canReadGroupMessage(t, lost, h(0), medic, slices.Concat(published, copied)))
+}
