@@ -29,5 +29,8 @@ now gives no direction (`autopilot.TestFirstMessages…`).
 
 **Cost.** Uncertainties are larger: 39 m in place of 10 m for the FAT card at 15 m/s. A finished recording, and an aircraft with two gimbals, give no ground position unless the files have their own.
 
-**Still open.** A stream that falls behind gradually, and telemetry that stays late for over 5 s, get no larger uncertainty. By their times of arrival, they look like a slower camera and a slow clock.
-`video.TestKnownIssueGradualLagOfAStreamIsNotBounded` and `autopilot.TestKnownIssueTelemetryThatStaysLateIsTakenAsCurrent` show both.
+**Lasting delays.** The first fix took telemetry that stayed late for 5 s for a slow clock. Now only a possible reboot or a constant timestamp resets the clock's offset. The delay widens the uncertainty, and from 1.5 s on it is a fault
+(`autopilot.TestTelemetryThatStaysLateKeepsItsSendTime`, `camera.TestUncertaintyCoversTheDelayOfTelemetry`). An RTSP stream's own timestamps, which ffmpeg was told to replace, now measure a lag that grows without a stall
+(`video.TestDelayOfAnRTSPFrameCoversAGradualLag`). The cost is that a clock that really runs slow looks like a growing delay: by over 0.1% for an autopilot or a gimbal, as in a slow simulation, and by over 0.01% for a camera.
+
+**Still open.** An MJPEG stream that falls behind gradually gets no larger uncertainty. It has no timestamps, and its frames arrive exactly as those of a slower camera do (`video.TestKnownIssueGradualLagOfAStreamIsNotBounded`).

@@ -20,6 +20,27 @@ type streamClock struct {
 	frameInterval time.Duration // a running mean
 	// maxDelay bounds the delay of the frames up to the offset recoveryEnd.
 	maxDelay, recoveryEnd time.Duration
+	// timestamp is the camera's, of the latest frame. lag is how much longer than the fastest frame that one took to arrive.
+	timestamp, lag time.Duration
+}
+
+// getMaxDelay bounds the time from the capture of the latest frame to receivedAt.
+func (c *streamClock) getMaxDelay() time.Duration { return max(c.maxDelay, c.lag) }
+
+// addTimestampedFrame is addFrame for a frame with the camera's timestamp, which also shows a lag that grows without a stall.
+func (c *streamClock) addTimestampedFrame(decodedAt time.Time, timestamp time.Duration, connectedAt time.Time) {
+	// The camera's clock may run slow by one part in maxClockDriftDivisor.
+	const maxClockDriftDivisor = 10_000
+	isFirst, previousOffset, previousPlayTime, interval := c.receivedAt.IsZero(), c.offset, c.playTime, timestamp-c.timestamp
+	c.addFrame(decodedAt)
+	c.timestamp = timestamp
+	if isFirst { // ffmpeg holds the first frames back while it analyzes the stream
+		c.maxDelay = decodedAt.Sub(connectedAt)
+		c.recoveryEnd = c.maxDelay
+	} else if interval > 0 {
+		c.lag = max(c.lag+c.offset-previousOffset-interval-interval/maxClockDriftDivisor, 0)
+		c.playTime = max(c.playTime, previousPlayTime+interval)
+	}
 }
 
 func (c *streamClock) addFrame(receivedAt time.Time) {

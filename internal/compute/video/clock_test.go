@@ -33,3 +33,16 @@ func TestSlowStreamIsNoStall(t *testing.T) {
 	}
 	require.Zero(t, clock.maxDelay)
 }
+
+func TestCameraTimestampsBoundALagUntilTheLinkCatchesUp(t *testing.T) {
+	start := time.Unix(1000, 0)
+	var clock streamClock
+	for capturedAt := time.Duration(0); capturedAt < 100*time.Second; capturedAt += 100 * time.Millisecond {
+		lag, timestamp := max(min(capturedAt/2, 5*time.Second, (90*time.Second-capturedAt)/2), 0), capturedAt
+		if capturedAt < 40*time.Second { // the camera's timestamps then go back
+			timestamp += time.Hour
+		}
+		clock.addTimestampedFrame(start.Add(capturedAt+lag), timestamp, start)
+		require.InDelta(t, lag.Seconds(), clock.getMaxDelay().Seconds(), 0.02)
+	}
+}

@@ -159,7 +159,9 @@ frame:0    pts:40      pts_time:0.04
 `
 	samples := make(chan sample, 1)
 	require.Empty(t, readLog(strings.NewReader(log), samples))
-	require.Equal(t, sample{timestamp: 40 * time.Millisecond, trackCount: 2}, <-samples)
+	actual := <-samples
+	require.NotZero(t, actual.decodedAt)
+	require.Equal(t, sample{decodedAt: actual.decodedAt, timestamp: 40 * time.Millisecond, trackCount: 2}, actual)
 }
 
 func TestErasedSectorsAreAGapButFillerDataIsNot(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// clipFilter keeps the frames of a clip at sampleInterval. Reader does that for a stream, whose timestamps are times of arrival.
+	// clipFilter keeps the frames of a clip at sampleInterval. Reader does that for a stream, whose frames may arrive in bursts.
 	clipFilter = `select='isnan(prev_selected_t)+gte(abs(t-prev_selected_t),%v)',`
 	// timestampFilter prints each frame's timestamp in milliseconds to standard error, in order with the decoder's errors.
 	// It then renumbers the frames, because the muxer rejects equal timestamps.
@@ -37,6 +37,7 @@ var (
 type sample struct {
 	picture   *image.YCbCr
 	timestamp time.Duration
+	decodedAt time.Time
 	// followsError is set if ffmpeg reported an error since the previous sample.
 	followsError bool
 	// isRescaled is set from the first change of the frame size or pixel format on. ffmpeg converts such frames to the
@@ -122,7 +123,7 @@ func readLog(log io.Reader, announced chan<- sample) (message string) {
 				formatCount++
 			}
 			milliseconds, parseErr := strconv.ParseInt(match[2], 10, 64)
-			announced <- sample{timestamp: time.Duration(milliseconds) * time.Millisecond, followsError: message != "" || parseErr != nil, isRescaled: formatCount > 1, trackCount: trackCount}
+			announced <- sample{timestamp: time.Duration(milliseconds) * time.Millisecond, decodedAt: time.Now(), followsError: message != "" || parseErr != nil, isRescaled: formatCount > 1, trackCount: trackCount}
 			message = ""
 		} else if !strings.HasSuffix(line, "sampled=1\n") {
 			if level := levelPattern.FindStringSubmatch(line); level != nil { // another line continues the previous one

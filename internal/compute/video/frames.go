@@ -34,7 +34,7 @@ type Frame struct {
 	Offset, PreviousOffset time.Duration
 	// ReceivedAt is zero for a clip.
 	ReceivedAt time.Time
-	// MaxDelay is how long a stall may have held back a stream's frame before ReceivedAt.
+	// MaxDelay is how long a stall or a slow link may have held back a stream's frame before ReceivedAt.
 	MaxDelay time.Duration
 	// JPEG has a clip's telemetry as XMP.
 	JPEG []byte
@@ -73,6 +73,7 @@ type Reader struct {
 
 	clip             clipInfo
 	isStream         bool
+	startedAt        time.Time
 	queue            chan Frame
 	clock            streamClock
 	latest, selected view
@@ -81,7 +82,7 @@ type Reader struct {
 
 // ReadFrames returns the video's duration after the last call of OnFrame. The error of a stream is never nil.
 func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err error) {
-	r.isStream, r.queue = IsStream(r.Source), make(chan Frame, streamQueueLength)
+	r.isStream, r.startedAt, r.queue = IsStream(r.Source), time.Now(), make(chan Frame, streamQueueLength)
 	if !r.isStream {
 		r.queue = make(chan Frame)
 		r.clip, err = probeClip(ctx, r.Source)
@@ -121,7 +122,11 @@ func (r *Reader) addSample(next sample) {
 	offset, playTime, previousOffset := next.timestamp, next.timestamp, r.latest.offset
 	if r.isStream {
 		previousOffset = r.clock.offset
-		r.clock.addFrame(getArrivalTime(next.timestamp))
+		if isRTSP(r.Source) {
+			r.clock.addTimestampedFrame(next.decodedAt, next.timestamp, r.startedAt)
+		} else {
+			r.clock.addFrame(getArrivalTime(next.timestamp))
+		}
 		offset, playTime = r.clock.offset, r.clock.playTime
 		next.followsError = next.followsError && r.latestPicture != nil // a stream is joined between two key frames
 	}
@@ -156,11 +161,11 @@ func getArrivalTime(timestamp time.Duration) time.Time {
 	if receivedAt := time.Unix(0, int64(timestamp)); time.Since(receivedAt).Abs() <= streamTimeout {
 		return receivedAt
 	}
-	return time.Now() // the first frame of an RTSP stream has the timestamp 0
+	return time.Now()
 }
 
 func (r *Reader) selectLatest() {
-	frame := Frame{Offset: r.latest.offset, PreviousOffset: r.selected.offset, ReceivedAt: r.clock.receivedAt, MaxDelay: r.clock.maxDelay, ClipDuration: r.clip.duration}
+	frame := Frame{Offset: r.latest.offset, PreviousOffset: r.selected.offset, ReceivedAt: r.clock.receivedAt, MaxDelay: r.clock.getMaxDelay(), ClipDuration: r.clip.duration}
 	if r.selected.detail != nil {
 		frame.shift = r.selected.findShift(r.latest, 2*maxShift, minTrackingCorrelation)
 	}

@@ -20,7 +20,7 @@ func TestKnownIssueSilentUncompressedAudioIsTakenForDamage(t *testing.T) {
 }
 
 func TestKnownIssueGradualLagOfAStreamIsNotBounded(t *testing.T) {
-	knownissue.Expect(t, "by their arrival, the frames of a link that is slower than its stream look like those of a slower camera")
+	knownissue.Expect(t, "MJPEG has no timestamps, and by their arrival, the frames of a link that is slower than its stream look like those of a slower camera")
 	const interval, duration = 100 * time.Millisecond, 10 * time.Second
 	var clock streamClock
 	for capturedAt := time.Duration(0); capturedAt <= duration; capturedAt += interval {

@@ -170,6 +170,18 @@ func TestRTSPFramesHaveTheirArrivalTime(t *testing.T) {
 	require.Equal(t, executor.VerdictPeopleFound, report.Verdict)
 }
 
+func TestDelayOfAnRTSPFrameCoversAGradualLag(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	reader := Reader{Source: samplevideo.ServeRTSPAtRate(t, 0.5), OnGap: func(Gap) {}, OnFrame: func(frame Frame) {
+		if frame.Offset >= 6*time.Second && frame.MaxDelay > frame.Offset/3 {
+			cancel()
+		}
+	}}
+	_, err := reader.ReadFrames(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
 func TestStreamErrorsOmitCredentials(t *testing.T) {
 	if CheckPrograms() != nil {
 		t.Skip("ffmpeg is not installed")

@@ -52,6 +52,11 @@ var (
 // IsStream reports whether source is the URL of an RTSP stream, or of an MJPEG stream over HTTP.
 func IsStream(source string) bool { return streamScheme.MatchString(source) }
 
+// isRTSP reports whether source is a stream whose frames have the camera's timestamps.
+func isRTSP(source string) bool {
+	return strings.HasPrefix(strings.ToLower(streamScheme.FindString(source)), "rtsp")
+}
+
 // IsVideo reports whether source is a stream or has one of FileExtensions.
 func IsVideo(source string) bool {
 	return IsStream(source) || slices.Contains(FileExtensions, strings.ToLower(filepath.Ext(source)))
@@ -83,13 +88,13 @@ func listInputArguments(source string) []string {
 	if scheme == "" {
 		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-threads", strconv.Itoa(clipThreadCount), "-i", inputURL}
 	}
-	arguments := []string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "mpjpeg"}
-	if strings.HasPrefix(scheme, "rtsp") {
+	arguments := []string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "mpjpeg", "-use_wallclock_as_timestamps", "1"}
+	if isRTSP(source) {
 		arguments = []string{"-protocol_whitelist", "tcp,tls", "-f", "rtsp", "-rtsp_transport", "tcp", "-allowed_media_types", "video"}
 	}
-	// A frame's timestamp is the Unix time of its arrival. Each further decoder thread would delay it by one frame.
+	// An MJPEG frame's timestamp is the Unix time of its arrival. Each further decoder thread would delay it by one frame.
 	return append(arguments, "-timeout", strconv.FormatInt(streamTimeout.Microseconds(), 10), "-threads", "1", "-fpsprobesize", "0",
-		"-analyzeduration", "500000", "-use_wallclock_as_timestamps", "1", "-copyts", "-i", scheme+source[len(scheme):])
+		"-analyzeduration", "500000", "-copyts", "-i", scheme+source[len(scheme):])
 }
 
 // CheckPrograms returns an error that wraps exec.ErrNotFound if ffmpeg or ffprobe is not installed.

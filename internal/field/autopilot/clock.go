@@ -3,12 +3,13 @@ package autopilot
 import "time"
 
 const (
-	// maxClockDriftDivisor allows the sender's clock to run slow by one part in so many.
-	maxClockDriftDivisor = 1000
-	// Messages that keep arriving late for maxBacklogDuration are no backlog. The sender's clock is slow, as in a simulation.
-	maxBacklogDuration = 5 * time.Second
-	// maxTimelyDelay is the delay up to which a message is not late, and the pause that ends a series of late ones.
-	maxTimelyDelay = 2 * time.Second
+	// The sender's clock may run slow by one part in maxClockDriftDivisor. While messages are late, only the drift of
+	// a crystal is allowed, because the allowance also reduces the measured delay.
+	maxClockDriftDivisor, crystalDriftDivisor = 1000, 10_000
+	// maxTimelyDelay is the delay up to which a message is not late.
+	maxTimelyDelay = 250 * time.Millisecond
+	// resetTimeout is how long messages count as late if a reboot or a constant timestamp explains their delay too.
+	resetTimeout = 5 * time.Second
 	// backlogReadTime is how long the reading of the buffers may take.
 	backlogReadTime = 500 * time.Millisecond
 )
@@ -19,8 +20,10 @@ type senderClock struct {
 	uptime, receiveTime time.Duration // of the latest message
 	// offset is the least difference between a message's receiveTime and uptime.
 	offset time.Duration
-	// timelyTime is when a message was last timely, or ended a pause.
-	timelyTime time.Duration
+	// mayHaveRebooted is set from a pause that exceeds the next uptime until a message is timely.
+	mayHaveRebooted bool
+	// resetDeadline is resetTimeout after that pause, or else after the latest change of uptime.
+	resetDeadline time.Duration
 	// resetTime is when offset was taken from a single message.
 	resetTime time.Duration
 }
@@ -28,18 +31,25 @@ type senderClock struct {
 // getSendTime returns when the message with timeBootMS was sent, on the clock of now.
 func (c *senderClock) getSendTime(timeBootMS uint32, now time.Duration) time.Duration {
 	uptime, pause := time.Duration(timeBootMS)*time.Millisecond, now-c.receiveTime
-	c.offset = min(c.offset+pause/maxClockDriftDivisor, now-uptime)
-	if pause > maxTimelyDelay || now-uptime-c.offset <= maxTimelyDelay {
-		c.timelyTime = now
+	drift, previousDelay := pause/maxClockDriftDivisor, c.getDelay()
+	if previousDelay > maxTimelyDelay {
+		drift = pause / crystalDriftDivisor
 	}
-	if c.uptime == 0 || uptime < c.uptime || now-c.timelyTime > maxBacklogDuration { // the sender has no clock, or has rebooted
+	c.offset = min(c.offset+drift, now-uptime)
+	if uptime != c.uptime && (!c.mayHaveRebooted || now-uptime-c.offset <= maxTimelyDelay) {
+		c.mayHaveRebooted, c.resetDeadline = uptime < pause+previousDelay, now+resetTimeout
+	}
+	if c.uptime == 0 || uptime < c.uptime || now > c.resetDeadline { // the sender has no clock, or has rebooted
 		c.offset, c.resetTime = now-uptime, now
 	}
 	c.uptime, c.receiveTime = uptime, now
 	return uptime + c.offset
 }
 
+// getDelay returns how much longer than the fastest message the latest one took to arrive.
+func (c *senderClock) getDelay() time.Duration { return c.receiveTime - c.uptime - c.offset }
+
 // isOffsetKnown is false while all of the messages so far may have been old ones.
 func (c *senderClock) isOffsetKnown() bool {
-	return c.uptime == 0 || c.receiveTime-c.resetTime >= backlogReadTime
+	return c.uptime == 0 || c.receiveTime > c.resetDeadline || c.receiveTime-c.resetTime >= backlogReadTime
 }

@@ -25,6 +25,8 @@ type Pose struct {
 	Attitude, Gimbal *geo.Rotation
 	// SpeedMPS is over the ground.
 	SpeedMPS float64
+	// Delay is the longest time that one of the pose's messages took to arrive.
+	Delay time.Duration
 	// HorizontalFOVDegrees is zero unless a MAVLink camera reports it, and no other reports another.
 	HorizontalFOVDegrees float64
 }
@@ -110,12 +112,13 @@ func (v *Vehicle) RequestAttitude(needsGimbal bool) {
 // GetPose returns the present pose. It belongs to the position of GetFix.
 func (v *Vehicle) GetPose() Pose {
 	state, now := &v.pose, v.clock.Now()
-	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
+	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), Delay: v.fixClock.getDelay(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
 	if !v.fixClock.isOffsetKnown() {
 		return pose
 	}
 	if attitude := state.attitude; attitude != nil && now-state.attitudeTime < attitudeTimeout {
 		pose.Attitude = validateRotation(geo.NewRotation(float64(attitude.Yaw), float64(attitude.Pitch), float64(attitude.Roll)))
+		pose.Delay = max(pose.Delay, state.attitudeClock.getDelay())
 	}
 	// Nothing in MAVLink says which gimbal carries the thermal camera, and a silent one may.
 	for _, gimbal := range state.gimbals {
@@ -127,7 +130,7 @@ func (v *Vehicle) GetPose() Pose {
 			pose.Gimbal = nil
 			break
 		}
-		pose.Gimbal = rotation
+		pose.Gimbal, pose.Delay = rotation, max(pose.Delay, gimbal.clock.getDelay())
 	}
 	return pose
 }

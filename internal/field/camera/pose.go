@@ -85,12 +85,13 @@ type poseSample struct {
 	time     time.Time
 	camera   thermal.Camera
 	speedMPS float64
+	delay    time.Duration // of the telemetry
 }
 
 // AddSample records the present position and pose of the vehicle.
 func (h *PoseHistory) AddSample(now time.Time, position thermal.Position, vehicle autopilot.Pose) {
 	// Files have the time of day, so the samples must follow its jumps.
-	sample := poseSample{now.Round(0), thermal.Camera{Position: position, HeightM: vehicle.HeightM, Pose: h.Mount.computePose(vehicle)}, vehicle.SpeedMPS}
+	sample := poseSample{now.Round(0), thermal.Camera{Position: position, HeightM: vehicle.HeightM, Pose: h.Mount.computePose(vehicle)}, vehicle.SpeedMPS, vehicle.Delay}
 	if fovDegrees := cmp.Or(h.Mount.HorizontalFOVDegrees, vehicle.HorizontalFOVDegrees); fovDegrees > 0 {
 		sample.camera.FocalLength = thermal.ComputeFocalLength(fovDegrees)
 	}
@@ -108,6 +109,7 @@ func (h *PoseHistory) findIndex(at time.Time) int {
 
 // FindCamera returns the camera at the time of an exposure, or nil if the drone's position then is unknown. Its
 // position error covers how far the view moved from maxEarlier plus timingError before capturedAt until maxLater after it.
+// The delay of the telemetry extends that span in both directions.
 func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time.Duration) *thermal.Camera {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -117,6 +119,7 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 		return nil
 	}
 	nearest := h.samples[index]
+	earliest, latest = earliest.Add(-nearest.delay), latest.Add(nearest.delay)
 	camera, speedMPS := nearest.camera, 0.0
 	for _, other := range h.samples[findNearest(earliest) : findNearest(latest)+1] {
 		if other.time.After(latest.Add(maxSampleGap)) {

@@ -35,14 +35,17 @@ func ServeMJPEG(tb testing.TB, frames ...[]byte) string {
 }
 
 // ServeRTSP returns the URL of an endless H.264 stream of sampledata.PersonImage, for one client.
-func ServeRTSP(tb testing.TB) string {
+func ServeRTSP(tb testing.TB) string { return ServeRTSPAtRate(tb, 1) }
+
+// ServeRTSPAtRate is ServeRTSP over a link that delivers rate seconds of the stream each second.
+func ServeRTSPAtRate(tb testing.TB, rate float64) string {
 	packets, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(tb, err)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(tb, err)
 	_, port, err := net.SplitHostPort(packets.LocalAddr().String())
 	require.NoError(tb, err)
-	encoder := newCommand(tb, "-re", "-loop", "1", "-framerate", "10", "-i", "person.jpg", "-vf", "format=yuv420p,noise=c0s=3:c0f=t", "-c:v", "libx264", "-preset", "superfast",
+	encoder := newCommand(tb, "-readrate", fmt.Sprint(rate), "-loop", "1", "-framerate", "10", "-i", "person.jpg", "-vf", "format=yuv420p,noise=c0s=3:c0f=t", "-c:v", "libx264", "-preset", "superfast",
 		"-tune", "zerolatency", "-g", "10", "-threads", "1", "-f", "rtp", "-rtpflags", "skip_rtcp", "rtp://127.0.0.1:"+port+"?localaddr=127.0.0.1&rtcpport="+port)
 	var server sync.WaitGroup
 	tb.Cleanup(func() {
