@@ -46,6 +46,9 @@ func Open(config Config) (*Engine, error) {
 	e.space.recordSample(e.space.takeSample())
 	e.archiver.dueAt = e.config.Scheduler.Now() + firstMoveDelay
 	e.monitor.scheduleCheck()
+	if e.HasLostWrites() {
+		e.config.Scheduler.After(0, e.monitor.removeLossFile)
+	}
 	return e, nil
 }
 
@@ -73,6 +76,7 @@ func (e *Engine) recoverFiles() error {
 		return errors.Join(err, recovery.Close(), e.archive.Close(), e.undoConversion(recovery))
 	}
 	e.log, e.monitor.logLoss, err = recovery.Replay(wal.ArchiveState{Checkpoint: e.archive.GetCheckpoint(), Generation: generation, IsTruncated: e.archive.IsTruncated()})
+	err = errors.Join(err, e.monitor.reconcileLossFile())
 	if err == nil && removeFormat2 != nil {
 		err = e.commitConversion(removeFormat2)
 	}

@@ -53,6 +53,29 @@ func TestLossOfTheNewestCommitIsReportedOnce(t *testing.T) {
 	}
 }
 
+func TestLossIsReportedAgainAfterAStartWhoseEventLoopNeverRan(t *testing.T) {
+	for _, isClosed := range []bool{true, false} {
+		f := newFixture(t, 1, 0)
+		f.commitAfterIdleTime()
+		f.process.Kill()
+		f.corruptText("second filler")
+		require.NoError(t, f.open())
+		expectedFault := f.GetFault()
+		for range 2 {
+			require.NoError(t, f.WriteBlocking(newPut("converted", "value")))
+			if isClosed {
+				require.NoError(t, f.Close())
+			}
+			f.cutPowerAndReopen()
+			require.True(t, f.HasLostWrites(), "isClosed %t", isClosed)
+			require.Equal(t, expectedFault, f.GetFault())
+		}
+		f.Advance(3 * time.Second)
+		f.cutPowerAndReopen()
+		require.Empty(t, f.GetFault())
+	}
+}
+
 func TestPowerCutDuringTheFirstCommitOfASegmentReportsNoLoss(t *testing.T) {
 	var tornCount uint64
 	for seed := range uint64(300) {
