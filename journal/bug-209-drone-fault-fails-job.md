@@ -13,7 +13,13 @@
 The drone now also tests the directory before the deletion, and reads the command's standard error. Such a failure moves the job, but counts as a crash,
 because an input that fills every drone's directory must end.
 
-**Cost.** The beacon changed, in packet version 5. A new neighbor with other kinds can hold a job only after one more round trip.
+**The second fix caused a regression**, which the tester of the late fixes, a model, found. One input that filled an empty directory suspended its kind on the holder and then on the standby.
+The idle swarm refused 12 valid jobs, and the failed job lost its standard error. The drone now leaves only that job to other drones, and suspends the kind after three such failures
+with no success and less than 30 s between them. The drone that ends the job puts the standard error into its detail, but not into the fault, which others can read.
 
-**Tests.** These fail without the fixes: `TestJobRunsOnlyOnADroneWithExactlyItsKind`, `TestDroneThatCannotExecuteLeavesItsJobsToOthers`, `TestDeliberateStopsCountAsNoCrashes` and
+**Cost.** Three oversized inputs in a row still suspend the kind for 5 s (`TestKnownIssueThreeOversizedInputsSuspendTheirKind`). Without that limit, a drone with a nearly full directory would waste a try of every job.
+The beacon changed, in packet version 5. A new neighbor with other kinds can hold a job only after one more round trip.
+
+**Tests.** These fail without the fixes: `TestJobRunsOnlyOnADroneWithExactlyItsKind`, `TestDroneThatCannotExecuteLeavesItsJobsToOthers`, `TestDeliberateStopsCountAsNoCrashes`, `TestOversizedInputFailsOnlyItsJob`,
+`TestDroneThatRepeatedlyRunsOutOfSpaceSuspendsTheKind` and
 `TestInputThatFillsEveryTemporaryDirectoryFails` in `job`; `TestFaultOfTheDroneIsNoErrorOfTheJob`, `TestPauseOfTheDroneExpiresNoTimeout` and `TestCommandThatRunsOutOfSpaceGetsAnotherTry` in `external`.

@@ -16,8 +16,12 @@ The checker had passed a job that failed at its deadline without ever being acce
 - An input that had reached both drones and awaited a sync of 300 ms counted as stalled, so sizes from 475 to 650 KB were refused despite a deadline of 60 s. A sync that is not overdue now counts as progress.
 - One input that hung a command made the drone refuse that kind for 121 s. Unfinished commands now count only once there are three in two minutes.
 
+**The first of those corrections reopened the bug**, as the tester of the late fixes, a model, found. Jobs that were submitted 2 to 6 s into a drone's disk stall stayed pending for their deadline of 30 s.
+The expected sync time was the age of the stall, so the hung sync was not overdue. The earlier test had started the stall together with the job.
+A sync now counts as progress only if the disk's delay has grown by at most half of the time for which the drone has had the job.
+
 **Cost.** The first three jobs of a command that is too slow still fail at their deadline, and three hung inputs still cause refusals for up to two minutes.
 
 **Tests.** These fail without the fixes: `job.TestJobThatGetsNoSecondCopyIsRefusedWhateverItsDeadline`, `job.TestJobWithALongDeadlineWaitsForAnExpectedSync`,
-`executor.TestCommandThatOverrunsItsEstimateCountsAsLongWork`, `executor.TestOnlyRepeatedTimeoutsRaiseTheEstimateOfACommand`, `httpserver.TestPauseBeforeTheSocketQueryIsNotCountedTwice`
+`job.TestJobSubmittedDuringADiskStallIsRefused`, `executor.TestCommandThatOverrunsItsEstimateCountsAsLongWork`, `executor.TestOnlyRepeatedTimeoutsRaiseTheEstimateOfACommand`, `httpserver.TestPauseBeforeTheSocketQueryIsNotCountedTwice`
 and the new cases of `checker.TestCheckFindsEachViolation`.

@@ -189,7 +189,7 @@ func (c Config) runCommand(ctx context.Context, input []byte) (output []byte, er
 	case errors.Is(err, exec.ErrWaitDelay):
 		return nil, fmt.Errorf("job kind %q: a background process kept stdout or stderr open after the command exited", c.Kind)
 	case isOutOfSpace(stderr.data):
-		return nil, c.wrapSetupError(fmt.Errorf("%w for lack of disk space: %w", job.ErrExecutorDied, err))
+		return nil, c.wrapSetupError(fmt.Errorf("%w for lack of disk space: %w\nstderr: %q", job.ErrExecutorDied, err, bytes.TrimSpace(stderr.data)))
 	default:
 		return nil, fmt.Errorf("job kind %q: %w (memory_mb: %d, stderr: %q)", c.Kind, err, memoryMB, strings.TrimSpace(string(stderr.data)))
 	}

@@ -139,4 +139,5 @@ func TestCommandThatRunsOutOfSpaceGetsAnotherTry(t *testing.T) {
 	_, err := newScriptConfig("echo 'write error: No space left on device' >&2; exit 1").Run(t.Context(), nil)
 	require.ErrorIs(t, err, job.ErrExecutorUnavailable)
 	require.ErrorIs(t, err, job.ErrExecutorDied)
+	require.ErrorContains(t, err, "write error")
 }

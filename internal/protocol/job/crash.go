@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -30,6 +31,8 @@ type crashState struct {
 	isMarked          bool          // the stored count includes the present execution
 	markerDueAt       time.Duration // until then the execution waits for that count's sync
 	retryAt           time.Duration
+	suspendedUntil    time.Duration // until then the job is left to other drones
+	crashDetail       string        // the text of the latest ErrExecutorUnavailable that counted as a crash
 }
 
 // crashLog makes crash counts durable. It writes the next count before an execution and takes it back
@@ -115,7 +118,9 @@ func (s *scheduler) handleCrash(t *task, err error, now time.Duration) {
 func (s *scheduler) failAfterCrashes(t *task, now time.Duration) bool {
 	isExhausted := t.role == roleHolder && t.crashCount+t.partnerCrashCount >= maxCrashCount
 	if isExhausted && t.copy.IsComplete() {
-		s.finishExecution(t, newOutcome(Failed, ReasonExecutorCrashed), now)
+		failure := newOutcome(Failed, ReasonExecutorCrashed)
+		failure.detail = cmp.Or(t.crashDetail, failure.detail)
+		s.finishExecution(t, failure, now)
 	} else if isExhausted {
 		t.retryAt = now + crashRetryDelay
 	}

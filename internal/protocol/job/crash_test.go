@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
@@ -132,9 +133,53 @@ func TestDroneThatCannotExecuteLeavesItsJobsToOthers(t *testing.T) {
 func TestInputThatFillsEveryTemporaryDirectoryFails(t *testing.T) {
 	s := newTestSwarm(t, 2)
 	for _, drone := range s.drones {
-		drone.runner.getOutput = func(*digestExecution) ([]byte, error) {
-			return nil, fmt.Errorf("%w: %w", ErrExecutorUnavailable, ErrExecutorDied)
-		}
+		drone.runner.getOutput = failForLackOfSpace
 	}
 	require.Equal(t, ReasonExecutorCrashed, s.waitForState(s.submitJob(newLateRequest()), time.Minute, State.IsFinal).Reason)
+}
+
+func failForLackOfSpace(*digestExecution) ([]byte, error) {
+	return nil, fmt.Errorf("%w: %w: no space left on device\nstderr: private", ErrExecutorUnavailable, ErrExecutorDied)
+}
+
+func (s *testSwarm) runOversizedJob() Status {
+	for _, drone := range s.drones {
+		drone.runner.getOutput = failForLackOfSpace
+	}
+	status := s.waitForState(s.submitJob(newRequest()), time.Minute, State.IsFinal)
+	for _, drone := range s.drones {
+		drone.runner.getOutput = nil
+	}
+	return status
+}
+
+func TestOversizedInputFailsOnlyItsJob(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	for range 3 {
+		for range 2 {
+			status := s.runOversizedJob()
+			assert.Equal(t, ReasonExecutorCrashed, status.Reason)
+			assert.Contains(t, status.Detail, "no space left on device\nstderr: private")
+			s.requireSuccess(s.submitJob(newRequest()))
+		}
+		s.Run(stallFaultDuration + time.Second)
+	}
+}
+
+func TestDroneThatRepeatedlyRunsOutOfSpaceSuspendsTheKind(t *testing.T) {
+	s, failureCount := newTestSwarm(t, 2), 0
+	holder := s.drones[s.requireSuccess(s.submitJob(newRequest())).Placement.Holder]
+	holder.runner.getOutput = func(execution *digestExecution) ([]byte, error) {
+		failureCount++
+		return failForLackOfSpace(execution)
+	}
+	for jobCount := 0; jobCount < 50 && failureCount < 3; jobCount++ {
+		s.requireSuccess(s.submitJob(newRequest()))
+	}
+	for range 10 {
+		s.requireSuccess(s.submitJob(newRequest()))
+	}
+	require.Equal(t, 3, failureCount)
+	require.NotContains(t, holder.Environment.Faults["executor"], "private")
+	require.Contains(t, holder.Environment.Faults["executor"], "no space left on device")
 }

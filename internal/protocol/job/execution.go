@@ -92,7 +92,7 @@ func (s *scheduler) openExecutions(now time.Duration) {
 
 // canStart reports whether t has the lease and the input to begin, and would block no earlier job for too long.
 func (s *scheduler) canStart(t *task, now time.Duration) bool {
-	if t.copy.Revision > 0 || !t.isRunnable(now) || !s.offersKind(t.kind) || now >= t.startUntil && !s.config.Tuning.DisableLeases || !s.isDue(t.retryAt, now) {
+	if t.copy.Revision > 0 || !t.isRunnable(now) || !s.canExecute(t) || now >= t.startUntil && !s.config.Tuning.DisableLeases || !s.isDue(t.retryAt, now) {
 		return false
 	}
 	if !t.copy.IsComplete() && t.whole.Tail == t.whole.Total {
@@ -152,7 +152,9 @@ func (s *scheduler) handleOutput(t *task, output []byte, err error) {
 		err = fmt.Errorf("the result has %d bytes; the limit is %d", len(output), MaxOutputBytes)
 	}
 	if isUnavailable {
-		s.suspendKind(t.kind, err, now)
+		s.suspendExecution(t, err, now)
+	} else if err == nil {
+		delete(s.failureCounts, t.kind)
 	}
 	switch {
 	case isUnavailable && !hasCrashed:

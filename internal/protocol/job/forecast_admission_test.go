@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -67,5 +69,21 @@ func TestJobsOfAHandheldLeaveItsMessagesTheirQuota(t *testing.T) {
 	for _, route := range [][2]mesh.NodeID{{handheld, mesh.HandheldID(1)}, {mesh.HandheldID(1), handheld}} {
 		message := &custody.Item{Protocol: mesh.ProtocolMessage, Origin: route[0], Destination: route[1]}
 		require.NoError(t, s.drones[mesh.DroneID(0)].custody.CheckAdmission(message, 100))
+	}
+}
+
+func TestJobSubmittedDuringADiskStallIsRefused(t *testing.T) {
+	for _, sizeBytes := range []int{1 << 10, 100 << 10, 1 << 20, 4 << 20} {
+		for stallAge := time.Duration(0); stallAge < 12*time.Second; stallAge += 100*time.Millisecond + stallAge/2 {
+			s, request := newTestSwarm(t, 2), newRequest()
+			stalled := s.drones[mesh.DroneID(1)]
+			stalled.Process.GetSyncLatency = func() time.Duration { return time.Hour }
+			stalled.Store.Write(func(error) {}, store.Operation{Key: "unrelated", Value: []byte{1}, SyncNow: true})
+			s.Run(stallAge)
+			request.Input, request.Deadline = make([]byte, sizeBytes), time.Minute
+			id := s.submitJob(request)
+			s.Run(2 * time.Second)
+			assert.Equal(t, Refused, s.getStatus(id).State, "%d bytes, %v into the stall", sizeBytes, stallAge)
+		}
 	}
 }

@@ -27,6 +27,7 @@ type kindState struct {
 	kindLists      ordered.Map[uint64, kindList] // by digest
 	kindsQueryAt   time.Duration
 	suspendedUntil map[string]time.Duration // by kind; see ErrExecutorUnavailable
+	failureCounts  map[string]int           // by kind: executions that ended with that error since the last success, while the fault lasts
 }
 
 // moveState paces the moves of one job; see moveToDroneWithKind.
@@ -39,6 +40,11 @@ type moveState struct {
 func (d *taskTable) offersKind(kind string) bool {
 	_, isSuspended := d.suspendedUntil[kind]
 	return !d.isStalled && !isSuspended && slices.Contains(d.config.Runner.GetKinds(), kind)
+}
+
+// canExecute reports whether this drone can execute t at present.
+func (d *taskTable) canExecute(t *task) bool {
+	return d.offersKind(t.kind) && (t.suspendedUntil == 0 || d.isDue(t.suspendedUntil, d.getNow()))
 }
 
 func (d *taskTable) appendKindList(buffer wire.Buffer) wire.Buffer {
@@ -95,7 +101,7 @@ func (d *taskTable) getKindRefusal(drone *load, kind string) Reason {
 // moveToDroneWithKind pairs with a neighbor that offers t's kind if neither of t's two drones does. Custody
 // chooses partners without regard to kinds, and the requester may be away or no longer have the input.
 func (d *taskTable) moveToDroneWithKind(t *task, now time.Duration) {
-	if d.offersKind(t.kind) || !t.isRunnable(now) || t.copy.Revision > 0 || !t.copy.IsConfirmed() {
+	if d.canExecute(t) || !t.isRunnable(now) || t.copy.Revision > 0 || !t.copy.IsConfirmed() {
 		return
 	}
 	// A partner that executes the job renews its lease.

@@ -89,7 +89,7 @@ func (d *taskTable) getGrace(t *task, now time.Duration) time.Duration {
 // needsLease reports whether this drone could run t, and its partner has not renewed the lease in time.
 // A holder needs one an interval before its standby may take over.
 func (d *taskTable) needsLease(t *task, now time.Duration) bool {
-	if !d.isDue(t.leaseUntil-maxLeaseDuration, now) || !t.copy.IsComplete() || !t.isRunnable(now) || !d.offersKind(t.kind) {
+	if !d.isDue(t.leaseUntil-maxLeaseDuration, now) || !t.copy.IsComplete() || !t.isRunnable(now) || !d.canExecute(t) {
 		return false
 	}
 	dueAt, leadTime := t.leaseUntil, probeLead
@@ -187,7 +187,7 @@ func (k *leaseKeeper) hasLapsed(t *task, now time.Duration) bool {
 // mayHedge reports whether a standby may begin both parts ahead of its takeover.
 func (k *leaseKeeper) mayHedge(t *task) bool {
 	isUntried := t.crashCount+t.partnerCrashCount == 0 && !t.copy.IsRecovered()
-	return isUntried && !t.takesBoth && t.half.Total > 0 && t.copy.IsComplete() && t.token.drone == t.copy.GetPartner() && k.offersKind(t.kind)
+	return isUntried && !t.takesBoth && t.half.Total > 0 && t.copy.IsComplete() && t.token.drone == t.copy.GetPartner() && k.canExecute(t)
 }
 
 func (k *leaseKeeper) takeOver(t *task, now time.Duration) {

@@ -1,7 +1,9 @@
 package job
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -13,6 +15,9 @@ const stallFaultDuration = 30 * time.Second
 
 // kindSuspension is how long a drone stops offering a kind after ErrExecutorUnavailable.
 const kindSuspension = 5 * time.Second
+
+// maxFailureCount consecutive errors that may be due to their inputs suspend a kind. One job causes at most two.
+const maxFailureCount = maxCrashCount/executorCrashWeight + 1
 
 // StallReporter is a Runner whose executions can stall.
 type StallReporter interface {
@@ -32,14 +37,24 @@ func (d *taskTable) reportStall(now time.Duration) {
 	d.environment.SetFault("executor", "a process that executes jobs made no progress and is replaced; other drones take its jobs over")
 }
 
-// suspendKind leaves the jobs of kind to other drones, after an execution has failed with err.
-func (d *taskTable) suspendKind(kind string, err error, now time.Duration) {
+// suspendExecution leaves the jobs of t's kind to other drones, after t's execution has failed with
+// ErrExecutorUnavailable. If the input may be the cause, it leaves only t to them.
+func (d *taskTable) suspendExecution(t *task, err error, now time.Duration) {
 	if d.suspendedUntil == nil {
-		d.suspendedUntil = map[string]time.Duration{}
+		d.suspendedUntil, d.failureCounts = map[string]time.Duration{}, map[string]int{}
 	}
-	d.suspendedUntil[kind], d.stallFaultUntil = now+kindSuspension, now+stallFaultDuration
+	d.stallFaultUntil = now + stallFaultDuration
+	summary, _, _ := strings.Cut(err.Error(), "\n")
+	d.environment.SetFault("executor", summary+"; other drones take these jobs over")
+	d.failureCounts[t.kind]++
+	if errors.Is(err, ErrExecutorDied) {
+		t.suspendedUntil, t.crashDetail = now+kindSuspension, getExecutionOutcome(nil, err).detail
+		if d.failureCounts[t.kind] < maxFailureCount {
+			return
+		}
+	}
+	d.suspendedUntil[t.kind] = now + kindSuspension
 	d.countEvent("job_kind_suspensions")
-	d.environment.SetFault("executor", err.Error()+"; other drones take these jobs over")
 }
 
 // pollProgress updates isStalled, the suspended kinds and the drone's fault.
@@ -58,6 +73,7 @@ func (d *taskTable) pollProgress(now time.Duration) {
 	}
 	if d.stallFaultUntil != 0 && now >= d.stallFaultUntil && !d.isStalled {
 		d.stallFaultUntil = 0
+		clear(d.failureCounts)
 		d.environment.SetFault("executor", "")
 	}
 }

@@ -20,7 +20,7 @@ const (
 // needsRenewal is also true for a finished job until its result is on the way to the standby. A holder
 // that cannot execute the job renews nothing, so that its standby takes over.
 func (k *leaseKeeper) needsRenewal(t *task, now time.Duration) bool {
-	isProgressing := t.role != roleHolder || k.offersKind(t.kind)
+	isProgressing := t.role != roleHolder || k.canExecute(t)
 	return isProgressing && t.token.drone == k.self && t.copy.Revision == 0 && (t.allowsLate || now < t.dueAt+minRenewalInterval)
 }
 

@@ -27,7 +27,7 @@ func (t *task) scheduleReport(now, delay time.Duration) { t.reportAt, t.reportDe
 // canFinish reports whether the requester should keep waiting for this drone. A result counts only once
 // the input is on two drones, which takes a neighbor.
 func (r *reporter) canFinish(t *task) bool {
-	if t.role != roleFinished && (!t.copy.IsComplete() || !r.offersKind(t.kind)) {
+	if t.role != roleFinished && (!t.copy.IsComplete() || !r.canExecute(t)) {
 		return false
 	}
 	return t.isStored() || !r.isIsolated()
@@ -38,6 +38,12 @@ func (r *reporter) getSyncDelay(t *task) time.Duration {
 	link, _ := r.network.GetLink(t.copy.GetPartner())
 	partner, _ := decodeLoad(link.Status)
 	return max(partner.syncDelay, r.config.Store.GetSyncDelay())
+}
+
+// isSyncHung reports whether the sync delay has grown for most of t's lifetime. During a stall that delay is the
+// stall's age, and so is t.expectedSyncDelay. The delay of a disk that is only slow stays level.
+func (r *reporter) isSyncHung(t *task, now time.Duration) bool {
+	return r.getSyncDelay(t)-t.expectedSyncDelay > (now-t.createdAt)/2
 }
 
 // predictResult returns the time until the job's result as far as this drone can tell.
@@ -72,7 +78,7 @@ func (r *reporter) sendReportWithin(t *task, maxResultBytes int) {
 		isStalled: !t.isStored() && r.getSyncDelay(t) > maxSyncDelay,
 		storedOn:  t.storedOn, finish: r.predictResult(t, now), crashCount: t.crashCount, queriedBy: t.queriedBy,
 		isHolderElsewhere: t.role == roleStandby && t.token.drone != t.copy.GetPartner(),
-		isArriving:        !t.copy.IsComplete() || !t.isStored() && now-t.readyAt < maxSyncDelay,
+		isArriving:        !t.copy.IsComplete() || !t.isStored() && now-t.readyAt < maxSyncDelay && !r.isSyncHung(t, now),
 	}
 	if t.result != nil {
 		sent.resultBytes = 1 + len(t.result.output) + len(t.result.detail)
