@@ -225,32 +225,46 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [312: The documents contradict each other](bug-312-contradicting-documents.md)
 - [313: A job command or a video's decoder can read the device's key (open)](bug-313-commands-can-read-the-key.md)
 - [Absent recipients used up the limits of everybody](bug-new-absent-recipients-exhaust-limits.md)
+- [A text to an absent team delayed the sender's own deliveries](bug-new-absent-team-takes-backup-probes.md)
 - [An assignment to a phone read `assigned`, and nobody was told](bug-new-assignee-not-told.md)
 - [A long bulletin inventory starves the group key](bug-new-bulletin-inventory.md)
 - [A transient read error made a drone's camera abandon a video](bug-new-camera-video-read-error.md)
+- [A catch-up revived closed texts and deleted markers](bug-new-catch-up-revives-ended.md)
+- [A closed mayday stayed assigned everywhere but at the closing post](bug-new-closed-mayday-stays-assigned.md)
 - [Keys closed findings, and a repeated assignment did nothing](bug-new-console-focus-and-repeats.md)
 - [A fire, or calm water, hid a person](bug-new-contrast-range.md)
 - [The remedy for a conflicting enrollment left a wrong key table on disk](bug-new-copied-key-table.md)
 - [A damaged token stops a node for good](bug-new-damaged-credentials.md)
 - [A later message displaced a stored one whose outbox records were both damaged](bug-new-displaced-message.md)
+- [A failed start hid damage to the log](bug-new-failed-start-hides-loss.md)
 - [Intact videos got gaps](bug-new-false-video-gaps.md)
 - [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
 - [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
 - [A new post merged two assigned findings](bug-new-merged-assignments.md)
+- [A new post merged two confirmed findings](bug-new-merged-confirmed-findings.md)
 - [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
 - [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
 - [One withdrawn report kept a watched video's late positions from the command post](bug-new-one-withdrawn-frame.md)
 - [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
+- [A partner's refusal kept a mayday from being stored or repeated](bug-new-partner-refusal-blocks-mayday.md)
 - [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
+- [A new or surviving post missed later changes](bug-new-post-misses-later-actions.md)
 - [Read errors on a full disk deleted records and the mayday reserve](bug-new-read-errors-delete-data.md)
+- [An automatic reassignment overruled operators](bug-new-reassignment-overrules-operator.md)
+- [One refusing neighbor slowed the repair to an intact one](bug-new-refusing-neighbor-slows-repair.md)
 - [A file that was removed from a full disk was lost](bug-new-removed-file-on-full-disk.md)
 - [A replaced assignee never got the assignment](bug-new-replaced-assignee.md)
 - [The copy of a survivor report had no pictures](bug-new-report-copy-pictures.md)
 - [A rescuer missed a later mayday, a stop notice or a likely finding](bug-new-rescuer-alerts.md)
+- [`resend` reopened an urgent text, and duplicated a mayday](bug-new-resend-reopens-text.md)
+- [A restart cancelled the late repeat of a mayday](bug-new-restart-cancels-late-repeat.md)
 - [A message that timed out was taken for unsent](bug-new-send-timeout.md)
+- [Restarts of a sender delayed and reordered its stored messages](bug-new-serial-stream-checks.md)
 - [The end of a relay of the gimbal removed all later ground positions](bug-new-silent-gimbal-relay.md)
 - [A hot roof elsewhere in a frame hid a faint person](bug-new-surface-takes-contrast.md)
+- [TAK confirmed a cancellation that it never sent](bug-new-tak-cancellation-not-sent.md)
 - [Further faults of the TAK gateway](bug-new-tak-gateway.md)
 - [A full inbox deleted the messages of a phone that was not paired](bug-new-unpaired-phone-message-deleted.md)
+- [A handheld adopted a group key that was wrapped for another device](bug-new-unverified-group-key.md)
 - [A video's copy without subtitles took the original's positions](bug-new-video-copy-without-subtitles.md)
 - [Waiting jobs starved messages, and a split pair never finished its job](bug-new-waiting-jobs-and-split-pairs.md)
