@@ -51,6 +51,8 @@ type Response struct {
 	// ActionID is the message ID of the response whose assignment an update concerns. A response that has it
 	// and is no update is a copy of that one, and counts under that ID. It may name the assignee's replacement.
 	ActionID string `json:"action_id,omitempty"`
+	// IsSubjectOnly marks the update that accompanies a copy. It changes only the Subject of a known assignment.
+	IsSubjectOnly bool `json:"subject_only,omitempty"`
 	// IsMayday is set if the response has an assignee and MessageIDs names maydays.
 	IsMayday bool `json:"mayday,omitempty"`
 	// The remaining fields describe the incident to an assignee that did not receive it.

@@ -55,6 +55,11 @@ func (i *Incident) addAction(taken Action) (isChanged bool) {
 	return isChanged || len(known.MessageIDs) > namedCount
 }
 
+// hasClosure reports whether a command post has ever closed the incident.
+func (i *Incident) hasClosure() bool {
+	return slices.ContainsFunc(i.Actions, func(taken Action) bool { return !taken.isOpen() })
+}
+
 // getLastSequence returns the highest sequence number of the actions.
 func (i *Incident) getLastSequence() (sequence uint32) {
 	for _, taken := range i.Actions {
@@ -101,6 +106,7 @@ func (t *transaction) applyResponse(cause input, response client.Response) {
 		} else {
 			record.addAction(taken)
 		}
+		t.scheduleCorrection(record, response)
 		return true
 	})
 }
@@ -112,6 +118,10 @@ func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *B
 		isAssignment := known.MessageID == update.ActionID || update.ActionID == "" && known.Sequence == update.Sequence && known.AssigneeAddress == update.AssigneeAddress
 		if isAssignment && briefing != nil && (taken.Briefing != nil || known.Briefing != nil) {
 			i.Actions[index].Briefing = briefing.keepMessageID(known.Briefing)
+			if update.IsSubjectOnly && known.Briefing != nil { // its post may lack a later position
+				told := *known.Briefing
+				told.Subject, i.Actions[index].Briefing = briefing.Subject, &told
+			}
 		}
 		isFound = isFound || isAssignment
 	}
@@ -184,9 +194,9 @@ func (i *Incident) listWinners() []*Action {
 // selectDeciding returns one of winners, or nil. An open action beats a closure. Among equals, it is that of
 // the latest mayday, or the highest of a finding.
 func (i *Incident) selectDeciding(winners []*Action) (deciding *Action) {
-	for _, winner := range winners {
+	for index, winner := range winners {
 		switch {
-		case winner == nil:
+		case winner == nil, i.isObsoleteWinner(winners, index):
 		case deciding == nil, winner.isOpen() && !deciding.isOpen():
 			deciding = winner
 		case winner.isOpen() == deciding.isOpen() && (i.Kind != KindSurvivor || compareActions(*winner, *deciding) > 0):
@@ -194,6 +204,13 @@ func (i *Incident) selectDeciding(winners []*Action) (deciding *Action) {
 		}
 	}
 	return deciding
+}
+
+// isObsoleteWinner reports whether winners[index] is that of a withdrawn sighting, has no assignee, and is lower than
+// another winner. An assignment stays until a closure names it; see Log.listWithdrawnAssigned.
+func (i *Incident) isObsoleteWinner(winners []*Action, index int) bool {
+	return i.Kind == KindSurvivor && i.Sightings[index].isWithdrawn() && winners[index].Assignee == "" &&
+		slices.ContainsFunc(winners, func(other *Action) bool { return other != nil && compareActions(*other, *winners[index]) > 0 })
 }
 
 // isHandled reports whether the command posts have seen all that the incident says: every mayday or a later one,

@@ -29,6 +29,9 @@ type input struct {
 	origin   string // see NewOriginKey
 	// originalID is the ID of the message that this handheld has resent as this one. Otherwise it names no message.
 	originalID string
+	// groupIDs is set for a message of a snapshot whose incident was ever closed, and lists that incident's messages.
+	// The sender's other messages may have started another incident during the closure, which this one must not join.
+	groupIDs []string
 }
 
 func (t *transaction) convertSent(sent message.Status) input {

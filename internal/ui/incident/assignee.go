@@ -73,7 +73,7 @@ func (t *transaction) sendActionCopy(record *Incident, assigneeAddress string, i
 	last := getLast(record.Actions)
 	record.MessageIDs = slices.DeleteFunc(record.MessageIDs, func(id string) bool { return !slices.Contains(last.MessageIDs, id) })
 	response := client.Response{
-		IsUpdate: isUpdate, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict,
+		IsUpdate: isUpdate, IsSubjectOnly: isUpdate, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict,
 		Assignee: last.Assignee, AssigneeAddress: assigneeAddress, Text: last.Text,
 	}
 	err := t.log.sendResponse(t.ctx, fmt.Sprintf("incident/copy/%.16x", sha256.Sum256(fmt.Appendln(nil, record.ID, last.MessageID, assigneeAddress, isUpdate))), []*Incident{record}, response)

@@ -131,16 +131,24 @@ func (l *Log) sendBriefings(ctx context.Context) (err error) {
 			delete(l.forcedBriefingIDs, id)
 			continue
 		}
-		last := getLast(record.Actions)
-		sendErr := l.sendResponse(ctx, "", []*Incident{record}, client.Response{
-			IsUpdate: true, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: last.AssigneeAddress,
-		})
-		if sendErr == nil {
+		if sendErr := l.sendUpdate(ctx, record); sendErr == nil {
 			delete(l.dueBriefingIDs, id)
 			delete(l.forcedBriefingIDs, id)
 		} else {
-			err = fmt.Errorf("update the assignee %s: %w", last.Assignee, sendErr)
+			err = sendErr
 		}
 	}
 	return errors.Join(err, t.err)
+}
+
+// sendUpdate tells the assignee of the deciding action the state and the position of record.
+func (l *Log) sendUpdate(ctx context.Context, record *Incident) error {
+	last := getLast(record.Actions)
+	err := l.sendResponse(ctx, "", []*Incident{record}, client.Response{
+		IsUpdate: true, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: last.AssigneeAddress,
+	})
+	if err != nil {
+		return fmt.Errorf("update the assignee %s: %w", last.Assignee, err)
+	}
+	return nil
 }

@@ -168,7 +168,7 @@ func (l *Log) followMessages(ctx context.Context) {
 			l.beginTransaction(ctx).getIncident(id) // records the loss
 		case <-maintenance:
 			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx),
-				l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx))
+				l.sendCorrections(ctx), l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}

@@ -210,7 +210,8 @@ func (t *transaction) addMayday(cause input, added MaydayMessage) {
 		})
 	isCancelled = isCancelled && !slices.ContainsFunc(cancellations, func(known MaydayMessage) bool { return slices.Contains(known.Except, added.ID) })
 	record := selectMaydayIncident(slices.DeleteFunc(records, func(known *Incident) bool {
-		return isCancelled == (known.State == StateActive) || !known.hasAudience(cause.audience)
+		isSeparate := cause.groupIDs != nil && !slices.ContainsFunc(known.MessageIDs, func(id string) bool { return slices.Contains(cause.groupIDs, id) })
+		return isSeparate || isCancelled == (known.State == StateActive) || !known.hasAudience(cause.audience)
 	}), added)
 	if record == nil {
 		record = t.newIncident(KindMayday, cause)

@@ -127,11 +127,28 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 		return nil, err
 	}
 	response.RequestDigest = digest
+	if response.Status == client.ResponseClosed {
+		response.MessageIDs = l.listWithdrawnAssigned(record)
+	}
 	err = l.sendResponse(ctx, idempotencyKey, []*Incident{record}, response)
 	if err != nil {
 		return nil, err
 	}
 	return l.getCurrentIncident(ctx, request.Incident)
+}
+
+// listWithdrawnAssigned returns the messages that another post has assigned together with record, and that are in
+// a withdrawn finding here. They keep that assignment open unless the closure of record names them too.
+func (l *Log) listWithdrawnAssigned(record *Incident) []string {
+	if record.Briefing == nil {
+		return nil
+	}
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(record.Briefing.MessageIDs), func(id string) bool {
+		found := l.index.findEntry(id)
+		return found == nil || found.id == record.ID || found.state != StateWithdrawn
+	})
 }
 
 // awaitSentResponses is applyPending that also waits for the responses that are not yet on disk. Their requests

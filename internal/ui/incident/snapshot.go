@@ -124,7 +124,7 @@ func (t *transaction) getTrust(snapshot input, author mesh.NodeID) trust {
 func (t *transaction) rebuildMessage(snapshot input, messageID string, author Sender, sentAt time.Time, isAllHands bool) (rebuilt input, _ trust) {
 	id, err := message.ParseID(messageID)
 	rebuilt = input{Delivery: message.Delivery{ID: id, Cursor: snapshot.Cursor, SentAt: sentAt, ReceivedAt: snapshot.ReceivedAt}, audience: snapshot.audience}
-	rebuilt.SenderPhone = author.GetContact(t.roster).Phone
+	rebuilt.SenderPhone, rebuilt.groupIDs = author.GetContact(t.roster).Phone, snapshot.groupIDs
 	if isAllHands {
 		rebuilt.Channel = message.AllHands
 	}
@@ -142,6 +142,9 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 		return
 	}
 	record.deriveMessageFields()
+	if t.self.IsCommandPost && record.hasClosure() {
+		snapshot.groupIDs = record.MessageIDs
+	}
 	if record.Kind == KindMarker {
 		cause, level := t.rebuildMessage(snapshot, message.ID{Sender: mesh.Peer{ID: record.SenderID}, Sequence: 1}.String(), record.Sender, record.SentAt, record.IsAllHands)
 		if level == trustFull || level == trustOpen && record.IsOpen() || !record.IsOpen() && record.DeletedBy == snapshot.ID.Sender.ID {

@@ -48,9 +48,10 @@ type summary struct {
 	Format          int           `json:"format,omitempty"` // of the records; absent up to format 3
 	HasLostMessages bool          `json:"has_lost_messages,omitempty"`
 	// DueActionIDs holds the incident IDs for forwardActions, and DueRecords the work of forwardRecords.
-	DueActionIDs    []string    `json:"due_action_ids,omitempty"`
-	DueRecords      []dueRecord `json:"due_records,omitempty"`
-	lostRecordCount int
+	DueActionIDs     []string    `json:"due_action_ids,omitempty"`
+	DueRecords       []dueRecord `json:"due_records,omitempty"`
+	DueCorrectionIDs []string    `json:"due_correction_ids,omitempty"` // the incident IDs for sendCorrections
+	lostRecordCount  int
 }
 
 // decodeRecord returns nil for a record that is absent or damaged, and an error if a retry may succeed.

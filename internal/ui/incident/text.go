@@ -39,14 +39,17 @@ func (t *transaction) addUrgentText(cause input, isImported bool) {
 
 // findResentText returns the open incident that has the original or the resent copy of cause, or nil. A text
 // cannot name its original, so a recipient pairs one from a snapshot with an equal later one from the inbox. That
-// may be a new message instead, and therefore needs a new acknowledgement.
+// may be a new message instead, and therefore needs a new acknowledgement. A text that was ever closed is not paired.
 func (t *transaction) findResentText(cause input, isImported bool) *Incident {
 	if original := t.getIncident(cause.originalID); original != nil && original.IsOpen() {
 		return original
 	}
+	if len(cause.groupIDs) == 1 {
+		return nil
+	}
 	for _, record := range t.getIncidents(t.log.index.groups[getTextKey(t.getSender(cause).Address, string(cause.Body), !isImported)]) {
 		known, _ := message.ParseID(record.ID) // newIncident formatted it
-		if record.hasAudience(cause.audience) && isImported == (cause.ID.Sequence < known.Sequence) {
+		if !record.hasClosure() && record.hasAudience(cause.audience) && isImported == (cause.ID.Sequence < known.Sequence) {
 			return record
 		}
 	}
