@@ -111,6 +111,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 
 ## Testing and measuring
 
+- [What the fixes since f086509 cost at peak load](cost-of-the-fixes.md)
 - [Emulator: link state without a relay, at 400,000 packets/s](emulator.md)
 - [Simulator: the production code on virtual time](simulator.md)
 - [100,000 random fault trials](hundred-thousand-trials.md)
@@ -245,6 +246,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
 - [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
 - [One withdrawn report kept a watched video's late positions from the command post](bug-new-one-withdrawn-frame.md)
+- [An outdated post gave a replacement an ended assignment or an old position](bug-new-outdated-reassignment.md)
 - [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
 - [A partner's refusal kept a mayday from being stored or repeated](bug-new-partner-refusal-blocks-mayday.md)
 - [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
@@ -253,6 +255,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [An automatic reassignment overruled operators](bug-new-reassignment-overrules-operator.md)
 - [One refusing neighbor slowed the repair to an intact one](bug-new-refusing-neighbor-slows-repair.md)
 - [A file that was removed from a full disk was lost](bug-new-removed-file-on-full-disk.md)
+- [A new post merged a reopened incident with a later one](bug-new-reopened-incident-merged.md)
 - [A replaced assignee never got the assignment](bug-new-replaced-assignee.md)
 - [The copy of a survivor report had no pictures](bug-new-report-copy-pictures.md)
 - [A rescuer missed a later mayday, a stop notice or a likely finding](bug-new-rescuer-alerts.md)
@@ -268,3 +271,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A handheld adopted a group key that was wrapped for another device](bug-new-unverified-group-key.md)
 - [A video's copy without subtitles took the original's positions](bug-new-video-copy-without-subtitles.md)
 - [Waiting jobs starved messages, and a split pair never finished its job](bug-new-waiting-jobs-and-split-pairs.md)
+- [A withdrawn sighting kept a closed finding open](bug-new-withdrawn-sighting-stays-assigned.md)
