@@ -261,6 +261,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A rescuer missed a later mayday, a stop notice or a likely finding](bug-new-rescuer-alerts.md)
 - [`resend` reopened an urgent text, and duplicated a mayday](bug-new-resend-reopens-text.md)
 - [A restart cancelled the late repeat of a mayday](bug-new-restart-cancels-late-repeat.md)
+- [The first key on a new page of the review grid did nothing](bug-new-review-page-scroll.md)
 - [A message that timed out was taken for unsent](bug-new-send-timeout.md)
 - [Restarts of a sender delayed and reordered its stored messages](bug-new-serial-stream-checks.md)
 - [The end of a relay of the gimbal removed all later ground positions](bug-new-silent-gimbal-relay.md)

@@ -84,6 +84,7 @@ const listWaiting = () => (review.queue ?? []).filter(({ id }) => !review.tiles.
 
 function loadPage(offset = 0) {
   Object.assign(review, { tiles: [], queue: null, index: 0, offset });
+  document.getElementById("tiles")?.scrollTo(0, 0); // the next page may arrive before the empty list is rendered
   reviewPoller.refresh();
 }
 
