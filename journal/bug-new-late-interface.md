@@ -11,3 +11,6 @@ given `CAP_NET_ADMIN` to the process that parses all input.
 **Test.** `packaging.TestInterfaceThatAppearsLateGetsItsAddress` runs a real udev daemon in private namespaces, and fails without the rule. Neither systemd nor a real adapter was tried.
 
 **Cost.** One run of `ip` for each new interface. Bringing the radio up and joining its network remain the operator's setup, which must also run each time.
+
+**A fault of the fix.** The test failed once in CI. The kernel announces a rename before the new name resolves, so the rule's command could miss the interface.
+The rule now first runs `ip link set dev lo`, which changes nothing but waits for the rename's lock. In a loop of 2,400 renames, setting the address failed 14 times without that command, and never with it.
