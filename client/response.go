@@ -53,6 +53,8 @@ type Response struct {
 	ActionID string `json:"action_id,omitempty"`
 	// IsSubjectOnly marks the update that accompanies a copy. It changes only the Subject of a known assignment.
 	IsSubjectOnly bool `json:"subject_only,omitempty"`
+	// TeamDigest identifies the members of an assigned team that the sending command post knew.
+	TeamDigest string `json:"team_digest,omitempty"`
 	// IsMayday is set if the response has an assignee and MessageIDs names maydays.
 	IsMayday bool `json:"mayday,omitempty"`
 	// The remaining fields describe the incident to an assignee that did not receive it.

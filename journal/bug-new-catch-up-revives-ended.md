@@ -8,8 +8,7 @@
 
 **A wrong first attempt.** It also sent deletions that had gone to no post, so a new post lost an open marker. `console.TestCatchUpOmitsADeletionThatWentToNoPost` showed that.
 
-**Cost.** All hands see that closure and its answer, and a new post lists these ended records. A third party's word still ends nothing, since one faulty handheld could otherwise hide any incident.
-So if no post survives, and the post itself or a lost handheld ended the incident, it can appear open: `console.TestKnownIssueCatchUpRevivesAMarkerWhoseDeletingHandheldIsLost` and
-`TestKnownIssueOnlyPostKeepsEndedIncidentsAfterARestore`.
+**Cost.** All hands see that closure and its answer, and a new post lists these ended records. If no post survived, an incident that the post itself or a lost handheld had ended could still appear open.
+[A later fix](bug-new-ends-of-absent-authors.md) removed that.
 
 **Tests.** `console.TestCatchUpRevivesNoClosedTextOrDeletedMarker` failed before the change.

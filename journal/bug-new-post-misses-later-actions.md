@@ -8,7 +8,6 @@ Nobody told an assignee of a withdrawal between a post's loss and its revocation
 **Fix.** The reopening post and the sender send a reopened record to the other posts. After each action, a sender also sends its record to the posts that its message did not address.
 That work is stored with the log. A post checks its assignments after each change of the roster.
 
-**Cost.** Each such action takes one snapshot per later post. A revoked sender passes nothing on (`console.TestKnownIssueNewPostMissesADelayedClosureOfARevokedSendersFinding`).
-The closing post cannot tell which closures the new post lacks; sending all closed findings was rejected for their volume, and not tried.
+**Cost.** Each such action takes one snapshot per later post. A revoked sender passes nothing on, which [a later fix](bug-new-ends-of-absent-authors.md) covers.
 
 **Tests.** In `console`, `TestNewPostGetsAReopenedFinding`, `TestNewPostGetsTheClosureOfAPostThatDidNotKnowIt` and `TestSurvivingPostAnnouncesAWithdrawalFromBeforeTheRevocation` failed before the change.

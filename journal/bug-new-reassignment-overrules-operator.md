@@ -9,8 +9,7 @@ While the assigning post was down, the replacement got nothing, and `resend` at 
 A post that later learns of an overruling action sends a copy of that too, because its author may not have known the replacement. An update now also gives a new team member
 the assignment of a text that it already has.
 
-**Cost.** Each post's copy is a line of chat. A new team member still waits for the assigning post (`console.TestKnownIssueNewTeamMemberWaitsForTheAssigningPost`).
-Letting every post send that update was rejected by reasoning, not tried: an outdated post would hand out an ended assignment, and nothing would end it.
+**Cost.** Each post's copy is a line of chat. A new team member waited for the assigning post until [a later fix](bug-new-team-member-waits.md).
 
 **Tests.** In `console`, these failed before the change: `TestReassignmentByARestoredPostOverrulesNoLaterAction`, `TestReassignmentYieldsToAnotherPostsClosure`,
 `TestReplacementGetsItsAssignmentWhileTheAssigningPostIsDown`, `TestNewTeamMemberGetsTheAssignmentOfATextThatItHas` and `TestResentResponseIsNoFurtherAction`.

@@ -7,7 +7,6 @@ A replacement's inbox had a resent mayday twice.
 
 **Fix.** The sender ignores a copy that went to no post, and a catch-up adds no copy to a closed text. Both copies of a mayday have a key for the original and the replacement, and each looks for the other.
 
-**Cost.** None was measured. The copy of a text stays open in the replacement's own log, because plain text has no field for its original's ID
-(`console.TestKnownIssueResentTextStaysOpenOnARescuersReplacement`). Adding one to the envelope was not tried.
+**Cost.** None was measured. The copy of a text stayed open in the replacement's own log until [a later fix](bug-new-resent-text-stays-open.md).
 
 **Tests.** `console.TestResendToATeamMateChangesNoStatus` and `api.TestResendReturnsTheAutomaticCopyOfAMayday` fail without the fix.

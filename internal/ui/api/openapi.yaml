@@ -1092,6 +1092,9 @@ components:
         channel: {type: string, description: That of an urgent message.}
         imported: {type: boolean, description: The urgent message came with a catch-up.}
         deletion_private: {type: boolean, description: The marker's deletion was not addressed to the command posts as a group.}
+        deletion_addressees: {type: array, items: {type: object}, description: The addressees of a private deletion.}
+        deletion_directed: {type: boolean, description: The marker's deletion did not go to all hands.}
+        copies: {type: array, items: {type: object}, description: "The copies of an urgent message that this handheld has resent to rescuers: message_id and recipient."}
         deleted_by: {type: string, description: The handheld that deleted a marker.}
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}
@@ -1177,7 +1180,8 @@ components:
         status: {type: string}
         verdict: {type: string}
         request_digest: {type: string}
-        reassigned: {type: boolean, description: The assignment has passed to the replacement of a revoked assignee.}
+        reassigned: {type: boolean, description: "The assignment has passed to the replacement of a revoked assignee, or to other members of the team."}
+        team_digest: {type: string, description: Identifies the members of the assigned team that the command post knew.}
         assignee: {type: string}
         assignee_address: {type: string}
         text: {type: string}

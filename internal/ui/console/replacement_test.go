@@ -9,7 +9,6 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -291,13 +290,11 @@ func TestSurvivingPostAnnouncesAWithdrawalFromBeforeTheRevocation(t *testing.T) 
 	})
 }
 
-func TestKnownIssueNewPostMissesADelayedClosureOfARevokedSendersFinding(t *testing.T) {
-	knownissue.Expect(t, "only a finding's sender passes a closure on to a post that the closing post did not know")
+func TestNewPostGetsADelayedClosureOfARevokedSendersFinding(t *testing.T) {
 	runMission(t, func(m *mission) { checkDelayedClosure(m, true) })
 }
 
-func TestKnownIssueOnlyPostKeepsEndedIncidentsAfterARestore(t *testing.T) {
-	knownissue.Expect(t, "a restored post without another post keeps its deleted markers and a revoked handheld's ended incidents open")
+func TestOnlyPostLearnsOfEndedIncidentsAfterARestore(t *testing.T) {
 	runMission(t, func(m *mission) {
 		post, id := m.nodes[0], m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
 		m.revoke(firstPost)
@@ -315,8 +312,7 @@ func TestKnownIssueOnlyPostKeepsEndedIncidentsAfterARestore(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCatchUpRevivesAMarkerWhoseDeletingHandheldIsLost(t *testing.T) {
-	knownissue.Expect(t, "a handheld that did not get a marker's deletion gives the marker to a new post")
+func TestCatchUpRevivesNoMarkerWhoseDeletingHandheldIsLost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.send(m.nodes[0], "", client.Marker{UID: "zone"}, allHands)
 		m.send(m.nodes[0], "", client.Marker{UID: "zone", Deleted: true}, "north")
@@ -329,8 +325,7 @@ func TestKnownIssueCatchUpRevivesAMarkerWhoseDeletingHandheldIsLost(t *testing.T
 	})
 }
 
-func TestKnownIssueResentTextStaysOpenOnARescuersReplacement(t *testing.T) {
-	knownissue.Expect(t, "no response names the copy of an urgent text that was resent to a rescuer")
+func TestResentTextIsClosedOnARescuersReplacement(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", "gas leak", client.AddressOwnTeam, client.AddressCommandPost)
 		replacement := m.replaceRescuer(2, 7)
@@ -341,8 +336,7 @@ func TestKnownIssueResentTextStaysOpenOnARescuersReplacement(t *testing.T) {
 	})
 }
 
-func TestKnownIssueNewTeamMemberWaitsForTheAssigningPost(t *testing.T) {
-	knownissue.Expect(t, "while the assigning post is down and not revoked, a new member of the assigned team gets no assignment")
+func TestNewTeamMemberGetsItsAssignmentWhileTheAssigningPostIsDown(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
 		m.deliverAll()

@@ -23,8 +23,10 @@ type Action struct {
 	Text            string                `json:"text,omitempty"`
 	RequestDigest   string                `json:"request_digest,omitempty"`
 	SentAt          time.Time             `json:"sent_at"`
-	// IsReassigned is set once AssigneeAddress has changed to the replacement of a revoked assignee.
-	IsReassigned bool `json:"reassigned,omitempty"`
+	// IsReassigned is set once AssigneeAddress has changed to the replacement of a revoked assignee, or a copy or
+	// an update has had another TeamDigest.
+	IsReassigned bool   `json:"reassigned,omitempty"`
+	TeamDigest   string `json:"team_digest,omitempty"`
 	// Briefing is what the assignee was last told. It is dropped once later actions name all of MessageIDs.
 	Briefing *Briefing `json:"briefing,omitempty"`
 }
@@ -35,6 +37,11 @@ func compareActions(a, b Action) int {
 }
 
 func (a Action) isOpen() bool { return a.Status != client.ResponseClosed }
+
+// hasOtherMembers reports whether copied, a copy or an update of the action, went to other members of the assigned team.
+func (a Action) hasOtherMembers(copied Action) bool {
+	return a.isOpen() && copied.TeamDigest != "" && copied.TeamDigest != a.TeamDigest
+}
 
 // addAction reports whether the incident lacked taken, one of the messages that it names, or its assignee's
 // replacement. A replacement is enrolled later, and so has the higher ID.
@@ -51,6 +58,9 @@ func (i *Incident) addAction(taken Action) (isChanged bool) {
 	_, knownID := splitAddress(known.AssigneeAddress)
 	if _, takenID := splitAddress(taken.AssigneeAddress); takenID > knownID {
 		known.AssigneeAddress, known.IsReassigned, isChanged = taken.AssigneeAddress, true, true
+	}
+	if known.hasOtherMembers(taken) && !known.IsReassigned {
+		known.IsReassigned, isChanged = true, true
 	}
 	return isChanged || len(known.MessageIDs) > namedCount
 }
@@ -91,6 +101,7 @@ func (t *transaction) applyResponse(cause input, response client.Response) {
 	taken := Action{
 		MessageID: cause.ID.String(), Callsign: t.getSender(cause).Callsign, Sequence: response.Sequence, Status: response.Status, Verdict: response.Verdict,
 		Assignee: response.Assignee, AssigneeAddress: response.AssigneeAddress, Text: response.Text, RequestDigest: response.RequestDigest, SentAt: getSentTime(cause),
+		TeamDigest: response.TeamDigest,
 	}
 	briefing := newBriefing(response, cause.ID.String())
 	hasKnownMessage := slices.ContainsFunc(response.MessageIDs, t.hasKey)
@@ -100,13 +111,14 @@ func (t *transaction) applyResponse(cause input, response client.Response) {
 		if record.Kind == KindReference && response.IsMayday && (hasKnownMessage || namedIDs[0] != response.MessageIDs[0]) {
 			taken.Briefing = nil
 		}
+		hadEnded := record.getAnnouncedEndState() != ""
 		record.setEndState(namedIDs, response.EndState)
 		if response.IsUpdate {
 			record.applyUpdate(response, taken, briefing)
 		} else {
 			record.addAction(taken)
 		}
-		t.scheduleCorrection(record, response)
+		t.scheduleCorrection(record, response, hadEnded)
 		return true
 	})
 }
@@ -123,6 +135,7 @@ func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *B
 				told.Subject, i.Actions[index].Briefing = briefing.Subject, &told
 			}
 		}
+		i.Actions[index].IsReassigned = known.IsReassigned || isAssignment && known.hasOtherMembers(taken)
 		isFound = isFound || isAssignment
 	}
 	// The assigned team has a new member, or the finding a sighting that this handheld has grouped differently.

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -29,6 +30,7 @@ type input struct {
 	origin   string // see NewOriginKey
 	// originalID is the ID of the message that this handheld has resent as this one. Otherwise it names no message.
 	originalID string
+	recipients []mesh.NodeID // of a sent message
 	// groupIDs is set for a message of a snapshot whose incident was ever closed, and lists that incident's messages.
 	// The sender's other messages may have started another incident during the closure, which this one must not join.
 	groupIDs []string
@@ -36,7 +38,7 @@ type input struct {
 
 func (t *transaction) convertSent(sent message.Status) input {
 	converted := input{Delivery: message.Delivery{ID: sent.ID, Content: sent.Content, SentAt: sent.SentAt, ReceivedAt: sent.SentAt}, audience: t.getSentAudience(sent)}
-	converted.originalID = sent.Address
+	converted.originalID, converted.recipients = sent.Address, sent.Recipients
 	if suffix, isFound := strings.CutPrefix(sent.IdempotencyKey, originKeyPrefix); isFound {
 		_, converted.origin, _ = strings.Cut(suffix, "/")
 	}

@@ -11,10 +11,11 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // followAssignees keeps the open assignments valid when the roster changes. The replacement of a revoked assignee
-// gets its assignments, and a new member of an assigned team an update.
+// and a new member of an assigned team get them from every post, since the assigning one may be down.
 func (l *Log) followAssignees(ctx context.Context) (err error) {
 	t := l.beginTransaction(ctx)
 	if !t.self.IsCommandPost || l.assigneeRoster == t.roster {
@@ -23,8 +24,12 @@ func (l *Log) followAssignees(ctx context.Context) (err error) {
 	var revokedNames []string
 	briefedMembers := map[string][]mesh.NodeID{}
 	for _, found := range l.filterEntries(func(e *entry) bool { return e.isOpen() && e.assigneeAddress != "" && e.kind != KindReference }) {
-		if strings.HasPrefix(found.assigneeAddress, client.AddressTeamPrefix) {
-			briefedMembers[found.actionID] = t.briefNewMembers(found)
+		if name, isTeam := strings.CutPrefix(found.assigneeAddress, client.AddressTeamPrefix); isTeam {
+			team, _ := resolveAssignee(t.roster, found.assigneeAddress) // it fails only for a team without members
+			if team.handhelds == nil {
+				revokedNames = getUnion(revokedNames, []string{name})
+			}
+			briefedMembers[found.actionID], err = team.handhelds, errors.Join(err, t.briefNewMembers(found, team.handhelds))
 			continue
 		}
 		phonePrefix, id := splitAddress(found.assigneeAddress)
@@ -35,7 +40,7 @@ func (l *Log) followAssignees(ctx context.Context) (err error) {
 		case record == nil:
 		case len(replacements) == 0:
 			revokedNames = getUnion(revokedNames, []string{record.Assignee})
-		default: // every post does, since the assigning one may be down
+		default:
 			err = errors.Join(err, t.sendReassignment(record, phonePrefix+replacements[0].String()))
 		}
 	}
@@ -67,8 +72,8 @@ func (t *transaction) sendReassignment(record *Incident, address string) error {
 	return t.sendActionCopy(record, address, false)
 }
 
-// sendActionCopy sends the deciding action again, once for each assigneeAddress. The copy keeps the action's ID,
-// sequence and messages, so it overrules no action that this post lacks, and acknowledges no later message.
+// sendActionCopy sends the deciding action again, once for each assigneeAddress and its members. The copy keeps
+// the action's ID, sequence and messages, so it overrules no action that this post lacks, and acknowledges no later message.
 func (t *transaction) sendActionCopy(record *Incident, assigneeAddress string, isUpdate bool) error {
 	last := getLast(record.Actions)
 	record.MessageIDs = slices.DeleteFunc(record.MessageIDs, func(id string) bool { return !slices.Contains(last.MessageIDs, id) })
@@ -76,26 +81,43 @@ func (t *transaction) sendActionCopy(record *Incident, assigneeAddress string, i
 		IsUpdate: isUpdate, IsSubjectOnly: isUpdate, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict,
 		Assignee: last.Assignee, AssigneeAddress: assigneeAddress, Text: last.Text,
 	}
-	err := t.log.sendResponse(t.ctx, fmt.Sprintf("incident/copy/%.16x", sha256.Sum256(fmt.Appendln(nil, record.ID, last.MessageID, assigneeAddress, isUpdate))), []*Incident{record}, response)
+	err := t.log.sendResponse(t.ctx, fmt.Sprintf("incident/copy/%.16x", sha256.Sum256(fmt.Appendln(nil, record.ID, last.MessageID, assigneeAddress, digestTeam(t.roster, assigneeAddress), isUpdate))), []*Incident{record}, response)
 	if err != nil && !errors.Is(err, message.ErrKeyConflict) { // an attempt that timed out has the key
-		return fmt.Errorf("send the action %s to an assignee's replacement: %w", last.MessageID, err)
+		return fmt.Errorf("send the action %s to the assignee %q: %w", last.MessageID, assigneeAddress, err)
 	}
 	return nil
 }
 
-// briefNewMembers makes an update due if the assigned team has a member that was not sent the assignment. It
-// returns the members, which all will then have it.
-func (t *transaction) briefNewMembers(assigned *entry) []mesh.NodeID {
-	team, _ := resolveAssignee(t.roster, assigned.assigneeAddress) // a team without members needs no update
-	briefed := t.log.briefedMembers[assigned.actionID]
-	if briefed == nil {
-		sent, _ := t.findSentMessage(assigned.actionID) // without it, nobody counts as briefed
-		briefed = sent.Audience
+// digestTeam returns the client.Response.TeamDigest for address, or "" unless that names a team with members.
+func digestTeam(roster *service.Roster, address string) string {
+	if !strings.HasPrefix(address, client.AddressTeamPrefix) {
+		return ""
 	}
-	if slices.ContainsFunc(team.handhelds, func(id mesh.NodeID) bool { return !slices.Contains(briefed, id) }) {
-		if record := t.getIncident(assigned.id); record != nil && t.isResponsible(record) {
-			t.log.forcedBriefingIDs[assigned.id] = true
+	team, err := resolveAssignee(roster, address)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%.6x", sha256.Sum256(fmt.Append(nil, team.handhelds)))
+}
+
+// briefNewMembers gives the assignment to the team again if one of members may not have been sent it. The responsible post
+// sends an update. Another sends a copy, which changes no position that a member already has.
+func (t *transaction) briefNewMembers(assigned *entry, members []mesh.NodeID) error {
+	briefed, isKnown := t.log.briefedMembers[assigned.actionID]
+	if !isKnown {
+		if sent, isFound := t.findSentMessage(assigned.actionID); isFound {
+			briefed = sent.Audience
 		}
 	}
-	return team.handhelds
+	if !slices.ContainsFunc(members, func(id mesh.NodeID) bool { return !slices.Contains(briefed, id) }) {
+		return nil
+	}
+	switch record := t.getIncident(assigned.id); {
+	case record == nil, !isKnown && getLast(record.Actions).TeamDigest == digestTeam(t.roster, assigned.assigneeAddress):
+	case t.isResponsible(record):
+		t.log.forcedBriefingIDs[assigned.id] = true
+	case !assigned.hasEndState:
+		return t.sendReassignment(record, assigned.assigneeAddress)
+	}
+	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"slices"
 	"strings"
 	"time"
@@ -134,77 +133,6 @@ func (l *Log) answerCatchUps(ctx context.Context) {
 	}
 }
 
-// answerCatchUp takes one of summary.CatchUpIDs. The cancellations go first, so that a restored post does
-// not take a person's next mayday for a part of a cancelled one.
-func (l *Log) answerCatchUp(ctx context.Context, request string) error {
-	words := strings.Split(request, " ")
-	requestID, _ := message.ParseID(words[0]) // applyCatchUpRequest formatted it
-	isPartial, includesEnded := slices.Contains(words, revokedRequestWord), slices.Contains(words, endedRequestWord)
-	var revokedIDs []mesh.NodeID
-	for _, word := range words[1:] {
-		if id, err := mesh.ParseNodeID(word); err == nil {
-			revokedIDs = append(revokedIDs, id)
-		}
-	}
-	roster, self, post := l.handheld.GetRoster(), l.handheld.GetContact(), requestID.Sender.ID
-	// Another handheld may answer with these ended incidents as open, before or after this answer.
-	tombstoneIDs := map[string]bool{}
-	entries := l.filterEntries(func(e *entry) bool {
-		isAuthorAbsent := e.author == post || roster.GetContact(e.author).IsRevoked || isPartial
-		switch {
-		case isPartial && !e.hasAuthor(revokedIDs):
-			return false
-		case e.kind == KindReference:
-			return e.hasCancellations() && (e.isOwn || self.IsCommandPost)
-		case !e.isOpen() && e.kind == KindMessage && self.IsCommandPost && isAuthorAbsent,
-			e.deletedBy != 0 && (self.IsCommandPost || e.deletedBy == self.ID) && (isAuthorAbsent || e.deletedBy != e.author):
-			tombstoneIDs[e.id] = true
-			return true
-		case !e.isOpen(): // the cancellations end a mayday
-			return (e.isOwn || self.IsCommandPost) && (e.isEndUnannounced || includesEnded && (e.kind != KindMayday || e.state == StateActive))
-		}
-		return e.isOwn || self.IsCommandPost || isAuthorAbsent
-	})
-	getOrder := func(e *entry) int {
-		return slices.Index([]bool{e.kind == KindReference, e.kind == KindMayday, e.isOpen(), true}, true)
-	}
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(getOrder(a)-getOrder(b), compareByChange(b, a)) })
-	digest := fnv.New32a()
-	digest.Write(fmt.Append(nil, words[0], self.ID))
-	isSelected := int(digest.Sum32()>>1)%max(1, len(roster.Contacts)) < sharedAnswerCount
-	for chunk := range slices.Chunk(entries, readChunkLength) {
-		records, err := l.readEntries(ctx, chunk)
-		if err == nil {
-			err = l.sendAnswer(ctx, post, tombstoneIDs, slices.DeleteFunc(records, func(record *Incident) bool {
-				isAllHands, isForeign := record.IsAllHands || record.Channel == message.AllHands, record.SenderID != self.ID && !self.IsCommandPost
-				isLeftToOthers := isForeign && isAllHands && (record.Kind == KindMarker || record.Kind == KindMessage) && !isSelected && !tombstoneIDs[record.ID]
-				// A recipient cannot tell whether another text also went to the command posts.
-				return isLeftToOthers || isForeign && record.Kind == KindMessage && !isAllHands || record.Kind != KindReference && !record.admitsPost(roster, post)
-			}))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// sendAnswer sends the ended ones of records first, so that a restored post adds no open message to them.
-func (l *Log) sendAnswer(ctx context.Context, post mesh.NodeID, tombstoneIDs map[string]bool, records []*Incident) error {
-	var ended, others []*Incident
-	for _, record := range records {
-		if record.IsOpen() || record.Kind == KindReference || record.isEndUnannounced() || tombstoneIDs[record.ID] {
-			others = append(others, record)
-		} else {
-			ended = append(ended, record)
-		}
-	}
-	if err := l.sendSnapshot(ctx, post, contentTypeEndedSnapshot, ended); err != nil {
-		return err
-	}
-	return l.sendSnapshot(ctx, post, contentTypeSnapshot, others)
-}
-
 // sendSnapshot sends records in as many messages as they need, and waits while the outbox is full.
 func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, contentType string, records []*Incident) error {
 	bodies, err := encodeSnapshots(records)
@@ -267,6 +195,9 @@ func (t *transaction) askNewMembers() error {
 func (t *transaction) askForRevoked(revokedIDs, recipients []mesh.NodeID) error {
 	for chunk := range slices.Chunk(revokedIDs, maxRecipientCount) {
 		words := []string{revokedRequestWord}
+		if t.log.summary.IsEndedAsked {
+			words = append(words, endedRequestWord)
+		}
 		for _, id := range chunk {
 			words = append(words, id.String())
 		}

@@ -14,8 +14,9 @@ func (i *Incident) hasUnclosedAssignment() bool {
 }
 
 // scheduleCorrection schedules an update if response, which has been applied to record, leaves an assignee's replacement
-// without the incident's end or position. Every post sends a reassignment, including one that lacks later messages.
-func (t *transaction) scheduleCorrection(record *Incident, response client.Response) {
+// or a team's new member without the incident's end or position. Every post sends a reassignment, including one that lacks
+// later messages. hadEnded is set if an earlier response had announced the end.
+func (t *transaction) scheduleCorrection(record *Incident, response client.Response, hadEnded bool) {
 	if !t.self.IsCommandPost || response.ActionID == "" || record.Kind == KindReference {
 		return
 	}
@@ -28,7 +29,7 @@ func (t *transaction) scheduleCorrection(record *Incident, response client.Respo
 	if record.State != StateActive || record.getAnnouncedEndState() != "" { // an end is final, so any post may send it
 		_, addressedID := splitAddress(response.AssigneeAddress)
 		_, assigneeID := splitAddress(record.AssigneeAddress)
-		isOutdated = response.EndState == "" || addressedID < assigneeID
+		isOutdated = response.EndState == "" || addressedID < assigneeID || !hadEnded && response.TeamDigest != digestTeam(t.roster, record.AssigneeAddress)
 	} else if destination := cmp.Or(record.SenderPosition, record.Position); destination != nil && !response.IsUpdate {
 		isOutdated = HasMoved(cmp.Or(response.SenderPosition, response.Position), destination) && t.isResponsible(record)
 	}
@@ -47,7 +48,7 @@ func (l *Log) sendCorrections(ctx context.Context) (err error) {
 			continue
 		}
 		_, assigneeID := splitAddress(record.AssigneeAddress)
-		if _, resolveErr := resolveAssignee(t.roster, assigneeID.String()); resolveErr != nil && !t.roster.GetContact(assigneeID).IsRevoked {
+		if _, resolveErr := resolveAssignee(t.roster, assigneeID.String()); assigneeID != 0 && resolveErr != nil && !t.roster.GetContact(assigneeID).IsRevoked {
 			remainingIDs = append(remainingIDs, id)
 			continue
 		}

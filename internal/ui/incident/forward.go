@@ -16,7 +16,7 @@ import (
 // dueRecord names an incident that a command post may lack, or whose deciding action it may lack.
 type dueRecord struct {
 	IncidentID string      `json:"incident_id"`
-	Post       mesh.NodeID `json:"post"`
+	Post       mesh.NodeID `json:"post"` // or the recipient of a TextCopy
 }
 
 // getOverrulingActionID returns the ID of the deciding action if that has replaced a reassigned one, or else "".
@@ -38,7 +38,13 @@ func (t *transaction) scheduleForwarding(previous, record *Incident, cause input
 	if id := record.getOverrulingActionID(); t.self.IsCommandPost && id != "" && id != previous.getOverrulingActionID() && !isOwnAction {
 		t.log.updateSummary(func(s *summary) { s.DueActionIDs = getUnion(s.DueActionIDs, []string{record.ID}) })
 	}
-	if cause.ContentType != client.ContentTypeResponse || getLast(record.Actions).MessageID == getLast(previous.Actions).MessageID {
+	if getLast(record.Actions).MessageID == getLast(previous.Actions).MessageID {
+		return
+	}
+	for _, copied := range record.Copies {
+		t.scheduleRecord(record, copied.Recipient)
+	}
+	if cause.ContentType != client.ContentTypeResponse {
 		return
 	}
 	var posts []mesh.NodeID
@@ -54,6 +60,7 @@ func (t *transaction) scheduleForwarding(previous, record *Incident, cause input
 	var informed []mesh.NodeID
 	switch {
 	case !previous.IsOpen() && record.IsOpen() && (isOwnAction || ownIndex >= 0):
+	case t.self.IsCommandPost && responder != t.self.ID && record.Kind != KindMayday && t.roster.GetContact(record.SenderID).IsRevoked:
 	case len(posts) > 0 && ownIndex >= 0 && record.Kind != KindMayday: // see repeatMayday
 		if sent, isFound := t.findSentMessage(record.MessageIDs[ownIndex]); isFound {
 			informed = sent.Audience
@@ -63,12 +70,16 @@ func (t *transaction) scheduleForwarding(previous, record *Incident, cause input
 	}
 	for _, post := range posts {
 		if !slices.Contains(informed, post) {
-			t.log.updateSummary(func(s *summary) { s.DueRecords = append(s.DueRecords, dueRecord{record.ID, post}) })
+			t.scheduleRecord(record, post)
 		}
 	}
 }
 
-// forwardActions tells an assignee's replacement of an action whose post may not have known that handheld.
+func (t *transaction) scheduleRecord(record *Incident, recipient mesh.NodeID) {
+	t.log.updateSummary(func(s *summary) { s.DueRecords = append(s.DueRecords, dueRecord{record.ID, recipient}) })
+}
+
+// forwardActions tells an assignee's replacement, or a team's new member, of an action whose post may not have known that handheld.
 func (l *Log) forwardActions(ctx context.Context) (err error) {
 	t := l.beginTransaction(ctx)
 	for _, id := range l.summary.DueActionIDs {
@@ -89,6 +100,9 @@ func (l *Log) forwardRecords(ctx context.Context) (err error) {
 	var recordsByPost ordered.Map[mesh.NodeID, []*Incident]
 	for _, due := range l.summary.DueRecords[:count] {
 		if record := t.getIncident(due.IncidentID); record != nil && !t.roster.GetContact(due.Post).IsRevoked && !t.self.IsRevoked {
+			if slices.ContainsFunc(record.Copies, func(copied TextCopy) bool { return copied.Recipient == due.Post }) {
+				record = record.selectCopyStatus()
+			}
 			recordsByPost.Set(due.Post, append(recordsByPost.Get(due.Post), record))
 		}
 	}

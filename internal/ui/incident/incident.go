@@ -92,8 +92,11 @@ type Incident struct {
 	// EndStates holds the client.Response.EndState that a command post has announced, by message ID.
 	EndStates map[string]string `json:"end_states,omitempty"`
 	Audience
-	// IsDeletionPrivate is Audience.IsPrivate of a marker's deletion alone.
-	IsDeletionPrivate bool `json:"deletion_private,omitempty"`
+	// IsDeletionPrivate and DeletionAddressees are the Audience of a marker's deletion alone.
+	IsDeletionPrivate  bool        `json:"deletion_private,omitempty"`
+	DeletionAddressees []Addressee `json:"deletion_addressees,omitempty"`
+	IsDeletionDirected bool        `json:"deletion_directed,omitempty"` // the deletion did not go to all hands
+	Copies             []TextCopy  `json:"copies,omitempty"`            // only on the handheld that sent the urgent message
 
 	DeletedBy  mesh.NodeID `json:"deleted_by,omitempty"` // the sender of a marker's deletion
 	Origin     string      `json:"origin,omitempty"`     // of a marker's latest edit; see NewOriginKey

@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
 // entry is the part of an incident that stays in memory, so that a query reads only its results from disk.
@@ -34,8 +35,8 @@ type entry struct {
 	actionID         string   // of the deciding action, if the incident has a Briefing
 	markerVersion    int64
 	author           mesh.NodeID
-	deletedBy        mesh.NodeID // zero unless the deletion went to the command posts
-	hasEndState      bool        // see Briefing.EndState
+	deletedBy        mesh.NodeID
+	hasEndState      bool // see Briefing.EndState
 	isEndUnannounced bool
 	people           []groundPoint
 	revision         uint64
@@ -86,9 +87,9 @@ func getJobKey(address, jobID string) string { return fmt.Sprintf("job/%s/%.200s
 // getAnyPhoneAddress stands for all phones of handheld in a job key.
 func getAnyPhoneAddress(handheld mesh.NodeID) string { return "@" + handheld.String() }
 
-// hasAuthor reports whether one of handhelds sent the incident, or one of its sightings.
+// hasAuthor reports whether one of handhelds sent the incident, its deletion or one of its sightings.
 func (e *entry) hasAuthor(handhelds []mesh.NodeID) bool {
-	return slices.Contains(handhelds, e.author) || e.kind == KindSurvivor && slices.ContainsFunc(e.groupKeys, func(jobKey string) bool {
+	return slices.Contains(handhelds, e.author) || slices.Contains(handhelds, e.deletedBy) || e.kind == KindSurvivor && slices.ContainsFunc(e.groupKeys, func(jobKey string) bool {
 		id, err := mesh.ParseNodeID(strings.TrimPrefix(strings.SplitN(jobKey, "/", 3)[1], "@"))
 		return err == nil && slices.Contains(handhelds, id)
 	})
@@ -134,6 +135,7 @@ func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 		answered: record.listAnswered(), keys: record.listKeys(), revision: record.Revision, cursor: record.Cursor,
 		isFull: len(record.Sightings) >= maxIncidentMessages, isOwn: record.SenderID == self, sizeBytes: record.estimateBytes(),
 		groupKeys: record.listGroupKeys(), assignees: record.listAssignees(), author: record.SenderID, isEndUnannounced: record.isEndUnannounced(),
+		deletedBy: record.DeletedBy,
 	}
 	if record.Briefing != nil {
 		added.actionID, added.hasEndState = getLast(record.Actions).MessageID, record.Briefing.EndState != ""
@@ -141,8 +143,10 @@ func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 	if record.Kind == KindMarker {
 		added.markerVersion = record.GetMarker().Version
 	}
-	if !record.IsDeletionPrivate {
-		added.deletedBy = record.DeletedBy
+	if record.Kind == KindReference {
+		if id, err := message.ParseID(record.getLatestMessageID()); err == nil {
+			added.author = id.Sender.ID
+		}
 	}
 	texts := []string{record.Callsign, formatTeam(record.Team), record.Name, record.Text, record.Assignee, record.AssigneeAddress}
 	for _, taken := range record.Actions {

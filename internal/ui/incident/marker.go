@@ -61,7 +61,7 @@ func (t *transaction) applyMarker(cause input, marker client.Marker) {
 	}
 	if marker.Deleted { // a TAK device may have the marker from another source
 		record.Name, record.State, record.EndedAt, record.DeletedBy = cmp.Or(record.Name, marker.UID), StateCancelled, cause.ReceivedAt.UTC(), cause.ID.Sender.ID
-		record.IsDeletionPrivate = cause.audience.IsPrivate
+		record.IsDeletionPrivate, record.DeletionAddressees, record.IsDeletionDirected = cause.audience.IsPrivate, cause.audience.Addressees, cause.Channel != message.AllHands
 	}
 	record.IsAllHands, record.Origin = isAllHands, cause.origin
 	t.saveIncident(record, cause.Cursor)

@@ -258,7 +258,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	}
 	if response.Assignee != "" {
 		response.Position, response.PositionSource, response.SenderPosition, response.EndState = first.Position, first.PositionSource, first.SenderPosition, first.getEndState()
-		response.IsMayday = first.Kind == KindMayday
+		response.IsMayday, response.TeamDigest = first.Kind == KindMayday, digestTeam(roster, response.AssigneeAddress)
 	}
 	request.Body, _ = json.Marshal(response) // every number was decoded from JSON
 	_, err := l.handheld.SendMessage(ctx, request)

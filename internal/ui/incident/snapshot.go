@@ -105,9 +105,11 @@ type trust int
 const (
 	trustNone trust = iota
 	// trustOpen is that of any handheld for an author who cannot answer: a revoked one, or this command post.
-	// It may add to what is open, and end nothing.
+	// It may add to what is open, and ends only markers, which any handheld may delete.
 	trustOpen
-	trustFull // the snapshot comes from the author's handheld or from a command post
+	// trustFull is that of the author's handheld and of a command post. It replaces trustOpen once the operator
+	// has asked for the ended incidents, since a restored post may have no other source for them.
+	trustFull
 )
 
 func (t *transaction) getTrust(snapshot input, author mesh.NodeID) trust {
@@ -115,6 +117,9 @@ func (t *transaction) getTrust(snapshot input, author mesh.NodeID) trust {
 	case author == snapshot.ID.Sender.ID || t.isFromCommandPost(snapshot):
 		return trustFull
 	case t.self.IsCommandPost && (author == t.self.ID || t.roster.GetContact(author).IsRevoked):
+		if t.log.summary.IsEndedAsked {
+			return trustFull
+		}
 		return trustOpen
 	}
 	return trustNone
@@ -147,7 +152,7 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 	}
 	if record.Kind == KindMarker {
 		cause, level := t.rebuildMessage(snapshot, message.ID{Sender: mesh.Peer{ID: record.SenderID}, Sequence: 1}.String(), record.Sender, record.SentAt, record.IsAllHands)
-		if level == trustFull || level == trustOpen && record.IsOpen() || !record.IsOpen() && record.DeletedBy == snapshot.ID.Sender.ID {
+		if level == trustFull || level == trustOpen && record.IsOpen() || !record.IsOpen() && t.getTrust(snapshot, record.DeletedBy) != trustNone {
 			t.applyMarker(cause, *record.GetMarker())
 		}
 		return
@@ -175,6 +180,8 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 		case level == trustNone, seen.isWithdrawn() && level != trustFull:
 			continue
 		case t.hasKey(messageID):
+		case record.Kind == KindReference && level == trustFull:
+			t.linkTextCopies(cause, record.Copies)
 		case record.Kind == KindSurvivor: // a withdrawn one may hold the assignment
 			valid := seen
 			valid.WithdrawnAt = time.Time{}

@@ -4,8 +4,16 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
+
+// TextCopy is a resent urgent text that went to no command post. No response names it, so its sender passes on the
+// original's ID and actions.
+type TextCopy struct {
+	MessageID string      `json:"message_id"`
+	Recipient mesh.NodeID `json:"recipient"`
+}
 
 // getTextKey returns the group of the open urgent messages of address that have text, and no copy.
 func getTextKey(address, text string, isImported bool) string {
@@ -13,11 +21,36 @@ func getTextKey(address, text string, isImported bool) string {
 }
 
 func (t *transaction) applyUrgentText(cause input) error {
-	// No response can name a resent copy that went to no command post.
 	if _, err := message.ParseID(cause.originalID); err != nil || !cause.audience.IsPrivate || cause.audience.Addressees != nil {
 		t.addUrgentText(cause, false)
+	} else if original := t.getIncident(cause.originalID); original != nil {
+		for _, recipient := range cause.recipients {
+			original.Copies = getUnion(original.Copies, []TextCopy{{cause.ID.String(), recipient}})
+			t.scheduleRecord(original, recipient)
+		}
+		t.indexIncident(original, true)
 	}
 	return nil
+}
+
+// selectCopyStatus returns the status for the recipient of one of Copies. It has no answers, which are for the sender's team.
+func (i *Incident) selectCopyStatus() *Incident {
+	status := i.selectStatus()
+	status.Copies = i.Copies
+	for index := range status.Actions {
+		status.Actions[index].Text = ""
+	}
+	return status
+}
+
+// linkTextCopies adds the ID of original to the incident of the first of copies that this handheld has.
+func (t *transaction) linkTextCopies(original input, copies []TextCopy) {
+	for _, copied := range copies {
+		if record := t.getIncident(copied.MessageID); record != nil && record.Kind == KindMessage && record.SenderID == original.ID.Sender.ID {
+			t.saveWithMessage(record, original)
+			return
+		}
+	}
 }
 
 // addUrgentText takes a text from the inbox or the outbox or, if isImported is set, from a snapshot.

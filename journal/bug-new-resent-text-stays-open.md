@@ -1,0 +1,12 @@
+# A resent urgent text stayed open on a rescuer's replacement
+
+**Found by** the fixer of [a related bug](bug-new-resend-reopens-text.md), a model. The post closed the text, and the replacement still listed it as new.
+
+**Cause.** The copy has an ID of its own, and a post's responses name only the original.
+
+**Fix.** The sender's log stores the copy's ID. It sends the replacement both IDs with the actions, and does so again after each action. The replacement then has both IDs in one incident.
+A field for the original's ID in the envelope was rejected, because the replacement would still lack a closure from before its enrollment.
+
+**Cost.** Each action takes one internal message for each copy. If the sender is lost between the copy and the first such message, the copy stays open.
+
+**Tests.** In `console`, `TestResentTextIsClosedOnARescuersReplacement` and `TestResentTextFollowsTheStatusOfItsOriginal` failed before the change.
