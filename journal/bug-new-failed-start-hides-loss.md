@@ -16,4 +16,4 @@ and made no [copy search](bug-new-displaced-message.md), so the recipient never 
 
 **Test.** `store.TestLossIsReportedAgainAfterAStartWhoseEventLoopNeverRan` fails without the fix.
 
-**Cost.** Two more syncs in a start after a loss. If the file cannot be created, the node logs the loss and starts. The file is written just after recovery, so a power cut between the two can still hide the loss of the log's end.
+**Cost.** Two more syncs in a start after a loss. If the file cannot be created, the node logs the loss and starts. This version wrote the file after recovery's own repairs, which was [too late](bug-new-interrupted-start.md).

@@ -154,7 +154,7 @@ func (a *archiver) restoreReleased(released []wal.ReleasedItem) {
 		err = e.archive.Apply(batch, 0)
 	}
 	if err != nil {
-		e.monitor.logLoss = cmp.Or(e.monitor.logLoss, "the archive lacks records and cannot be written: "+err.Error())
+		e.monitor.recordLoss("the archive lacks records and cannot be written: " + err.Error())
 	}
 }
 

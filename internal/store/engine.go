@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -61,7 +62,7 @@ func (e *Engine) recoverFiles() error {
 	if err != nil {
 		return err
 	}
-	err = e.prepareConversion(recovery)
+	err = errors.Join(e.monitor.readLossFile(), e.prepareConversion(recovery))
 	if err != nil {
 		return errors.Join(err, recovery.Close())
 	}
@@ -70,20 +71,24 @@ func (e *Engine) recoverFiles() error {
 		return errors.Join(err, recovery.Close())
 	}
 	generation := e.archive.GetGeneration()
-	e.archive.RepairManifest()
 	removeFormat2, err := e.archive.MigrateFormat2()
 	if err != nil {
 		return errors.Join(err, recovery.Close(), e.archive.Close(), e.undoConversion(recovery))
 	}
-	e.log, e.monitor.logLoss, err = recovery.Replay(wal.ArchiveState{Checkpoint: e.archive.GetCheckpoint(), Generation: generation, IsTruncated: e.archive.IsTruncated()})
-	err = errors.Join(err, e.monitor.reconcileLossFile())
+	logLoss, err := recovery.Replay(wal.ArchiveState{Checkpoint: e.archive.GetCheckpoint(), Generation: generation, IsTruncated: e.archive.IsTruncated()})
+	if err == nil {
+		// Each step erases evidence that the steps before it need, and a start can end between any two.
+		e.monitor.recordLoss(cmp.Or(logLoss, e.archive.GetLoss()))
+		e.archiver.restoreReleased(recovery.ListReleased())
+		e.archive.RepairManifest()
+		e.log, err = recovery.OpenLog()
+	}
 	if err == nil && removeFormat2 != nil {
 		err = e.commitConversion(removeFormat2)
 	}
 	if err != nil {
 		return errors.Join(err, recovery.Close(), e.archive.Close())
 	}
-	e.archiver.restoreReleased(recovery.ListReleased())
 	e.meter.moveCounts(map[string]uint64{}) // the counters cover the running store
 	return nil
 }

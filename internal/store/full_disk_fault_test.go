@@ -3,6 +3,7 @@ package store_test
 import (
 	cryptorand "crypto/rand"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/store/files"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
@@ -143,6 +145,19 @@ func TestDataFileThatIsRemovedFromAFullDiskIsWrittenAgain(t *testing.T) {
 			require.NoError(t, f.commit(store.Operation{Key: "mayday", Value: []byte("help"), IsUrgent: true}))
 		})
 	}
+}
+
+func TestKnownIssueKillLosesAFileThatWasRemovedFromAFullDisk(t *testing.T) {
+	knownissue.Expect(t, "the records of a removed file are only in memory while another program takes all free space")
+	f, _ := newPagedFixture(t)
+	disk := &contendedDisk{Disk: f.disk, takesFreedSpace: true}
+	require.NoError(t, f.reopenOn(disk))
+	expected := f.readRecords()
+	name, _ := findText(t, f.disk, ".data", "<0>")
+	require.NoError(t, disk.Remove(name))
+	f.Advance(time.Minute)
+	f.cutPowerAndReopen()
+	require.True(t, maps.Equal(expected, f.readRecords()), f.GetFault())
 }
 
 func TestCloseRewritesARemovedPinnedSegmentOrFails(t *testing.T) {

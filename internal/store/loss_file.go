@@ -15,24 +15,29 @@ import (
 // See journal/bug-new-failed-start-hides-loss.md.
 const lossFileName = "unreported.loss"
 
-// reconcileLossFile takes the loss of a start that has failed, or else saves the present logLoss. A failed write is only
-// logged, because a node must start on a damaged disk.
-func (m *monitor) reconcileLossFile() error {
+// readLossFile takes over the loss of a start that has failed.
+func (m *monitor) readLossFile() error {
 	e := m.engine
 	names, err := e.meter.List()
-	switch {
-	case slices.Contains(names, lossFileName):
+	if slices.Contains(names, lossFileName) {
 		data, _, _ := files.ReadAllUncached(e.meter, lossFileName) // its existence is sufficient
 		if strings.ContainsFunc(string(data), func(character rune) bool { return character > unicode.MaxASCII || !unicode.IsPrint(character) }) {
 			data = nil
 		}
-		m.logLoss = cmp.Or(string(data), m.logLoss, "an earlier start found damage to the log")
-	case m.logLoss != "":
-		if writeErr := writeLossFile(e.meter, m.logLoss); writeErr != nil {
-			e.config.Logger.Error("stored records were lost, and the next start may not report it", "cause", m.logLoss, "error", writeErr)
-		}
+		m.logLoss = cmp.Or(string(data), "an earlier start found damage to the store")
 	}
 	return err
+}
+
+// recordLoss saves the first loss of a start, and ignores "". A failed write is only logged, because a node must start on a damaged disk.
+func (m *monitor) recordLoss(loss string) {
+	if loss == "" || m.logLoss != "" {
+		return
+	}
+	m.logLoss = loss
+	if err := writeLossFile(m.engine.meter, loss); err != nil {
+		m.engine.config.Logger.Error("stored records were lost, and the next start may not report it", "cause", loss, "error", err)
+	}
 }
 
 func writeLossFile(system files.System, loss string) error {

@@ -136,7 +136,7 @@ type Store interface {
 	GetSyncDelay() time.Duration
 	// GetFault describes what is wrong with the store or its disk, or returns "".
 	GetFault() string
-	// HasLostWrites reports whether the log was damaged at the start of this run, or at a failed start before it.
+	// HasLostWrites reports whether the start of this run, or a failed start before it, found a loss in the log or the archive.
 	// Synced writes may then be missing together with their keys, so that no read yields ErrCorrupt for them.
 	HasLostWrites() bool
 	// GetFreeBytes returns how many more bytes of values the store would accept. It is 0 while the disk is

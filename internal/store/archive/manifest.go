@@ -18,8 +18,11 @@ const manifestSlackBlockCount = 8
 
 // manifest reads and writes the two copies.
 type manifest struct {
-	config     Config
-	generation uint64
+	// numberedVersion is the version that has generation. Writing it again keeps that number, because the log takes
+	// a higher generation as proof of later records.
+	numberedVersion *version
+	config          Config
+	generation      uint64
 	// savedGeneration is the latest one that was loaded, or that both copies have had.
 	savedGeneration uint64
 	hasBadPage      [2]bool
@@ -96,7 +99,7 @@ func (m *manifest) loadNewest(names []string) (newest *version, err error) {
 	if newest == nil {
 		return nil, readErrors
 	}
-	m.isNewestUnsynced, m.savedGeneration = true, m.generation
+	m.isNewestUnsynced, m.savedGeneration, m.numberedVersion = true, m.generation, newest
 	if m.hadEqualCopies {
 		return newest, nil
 	}
@@ -141,7 +144,9 @@ func (m *manifest) saveVersion(v *version) error {
 	if err != nil {
 		return err
 	}
-	m.generation++
+	if v != m.numberedVersion {
+		m.generation, m.numberedVersion = m.generation+1, v
+	}
 	data := files.PadToBlock(encodeVersion(v, m.generation), 0, m.config.BlockBytes)
 	for range manifestNames {
 		err = m.writeCopy(1-m.newestCopy, data)

@@ -25,6 +25,7 @@ type Recovery struct {
 	lostItems        []*Item
 	loss             string
 	hasArchiveFormat bool
+	checkpoint       uint64 // of the archive
 	// tornOffset is that of the head's last frame, if a crash may have torn it, or else 0. frames lacks it.
 	tornOffset int64
 
@@ -174,27 +175,35 @@ func (r *Recovery) dropAbandoned(current *segment, laterNumber uint64) {
 	}
 }
 
-// Replay returns the log, without the archived items up to the archive's checkpoint, and a description of what damage has
-// cost, or "". After an error the caller closes r.
+// Replay applies the frames in memory, and returns a description of what damage has cost, or "". It writes nothing.
+// After an error the caller closes r.
 //
 // The last frame is applied only if it is wholly intact, because a crash may have torn it. In an earlier
 // frame, a damaged value or directory makes its items entry.Lost.
-func (r *Recovery) Replay(archive ArchiveState) (l *Log, loss string, err error) {
+func (r *Recovery) Replay(archive ArchiveState) (loss string, err error) {
 	l, checkpoint := r.log, archive.Checkpoint
 	err = r.compareArchive(archive)
 	if err != nil {
-		return nil, "", err
+		return "", err
 	}
 	r.replayPins(checkpoint)
 	for _, current := range l.active {
 		r.replaySegment(current, checkpoint)
 	}
 	r.checkCompleteness(checkpoint)
+	r.checkpoint = checkpoint
+	return r.loss, nil
+}
+
+// OpenLog follows Replay, and returns the log without the archived items up to the archive's checkpoint. Its writes erase
+// the evidence of a loss and of an outdated archive, so the caller has first stored both results. After an error the caller closes r.
+func (r *Recovery) OpenLog() (l *Log, err error) {
+	l = r.log
 	l.watermark = openWatermark(l.config, r.isWatermarkIntact)
 	if r.isBelowWatermark() {
 		err = l.watermark.lowerTo(0)
 	}
-	l.lastFrameNumber = max(l.lastFrameNumber, checkpoint)
+	l.lastFrameNumber = max(l.lastFrameNumber, r.checkpoint)
 	for _, item := range l.table.Values() {
 		item.Value = bytes.Clone(item.Value) // releases the contents of the file
 	}
@@ -206,7 +215,7 @@ func (r *Recovery) Replay(archive ArchiveState) (l *Log, loss string, err error)
 		job := l.planGrowth(0)
 		job.Complete(job.Run())
 	}
-	return l, r.loss, err
+	return l, err
 }
 
 func (r *Recovery) reportLoss(format string, arguments ...any) {

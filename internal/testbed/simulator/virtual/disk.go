@@ -146,8 +146,8 @@ func (f *file) loseUnsynced(random *rand.Rand, lossProbability float64) {
 	f.markSynced()
 }
 
-// runPartially runs work, of which only the first operationCount mutations take effect.
-func (d *Disk) runPartially(work func(), operationCount int) {
+// RunPartially runs work, of which only the first operationCount mutations take effect.
+func (d *Disk) RunPartially(work func(), operationCount int) {
 	d.isInterrupting, d.operationsLeft = true, operationCount
 	work()
 	d.isInterrupting = false

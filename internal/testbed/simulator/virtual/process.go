@@ -150,7 +150,7 @@ func (p *Process) RunDeferred() {
 // Kill ends the process at a random point of its disk jobs. Unsynced writes stay in the page cache.
 func (p *Process) Kill() {
 	for _, work := range p.diskWork {
-		p.disk.runPartially(*work, p.random.IntN(4))
+		p.disk.RunPartially(*work, p.random.IntN(4))
 	}
 	p.isDead, p.diskWork, p.deferred = true, nil, nil
 }
