@@ -10,6 +10,6 @@
 A frame of a 16-bit video travels as one 8-bit picture, so there it is a gap.
 
 **Test.** `executor.TestHotOrColdSurfaceTakesNoContrastFromAFaintPerson`, `executor.TestPersonOnANarrowSurfaceIsFound` and `video.TestHotSurfaceInA16BitClipIsAGap`.
-A person who fills the width of a surface 15 K colder than its surroundings is still missed (`executor.TestKnownIssuePersonWhoFillsAColdSurfaceIsCleared`).
+A person who fills the width of a surface 15 K colder than its surroundings was [still cleared](bug-new-person-fills-narrow-surface.md).
 
 **Cost.** Such a frame takes two to six scans and is not split among drones. The results for 330 sample files, 290 of them from HIT-UAV, are unchanged. False alarms in real raw frames with such surfaces were not measured.

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
@@ -300,7 +299,35 @@ func TestPersonOnANarrowSurfaceIsFound(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePersonWhoFillsAColdSurfaceIsCleared(t *testing.T) {
-	knownissue.Expect(t, "the detector misses a person who is as wide as a much colder surface, and colder than its surroundings")
+func TestPersonWhoFillsAColdSurfaceIsNotCleared(t *testing.T) {
 	require.NotEqual(t, VerdictNobodyFound, getVerdictOrError(t, encodeRoofScene(t, image.Rect(315, 106, 327, 406), -15, 5)))
+}
+
+func TestStripIsClearedOnlyWithoutASpot(t *testing.T) {
+	for _, strip := range []image.Rectangle{image.Rect(319, 106, 323, 406), image.Rect(317, 106, 325, 406), image.Rect(200, 246, 440, 256)} {
+		for _, stripK := range []float64{-30, -4, 15} {
+			assert.Contains(t, []Verdict{VerdictInconclusive, VerdictPeopleFound}, getVerdictOrError(t, encodeRoofScene(t, strip, stripK, 5)), "%v at %v K", strip, stripK)
+			assert.Equal(t, VerdictNobodyFound, getVerdictOrError(t, encodeRoofScene(t, strip, stripK, 0)), "empty %v at %v K", strip, stripK)
+		}
+	}
+}
+
+func TestSpotOnAStripOfAPictureIsNotClearedButACrosshairIs(t *testing.T) {
+	encodeStrip := func(sceneLevel, stripLevel, spotLevel int) []byte {
+		picture, random, index := loadEmptyPicture(t), rand.New(rand.NewPCG(1, 2)), -1
+		return encodeStripTIFF(convertLevels(picture, func(x, _ int) uint8 {
+			index++
+			level := sceneLevel + x/80
+			switch point := image.Pt(x, index/picture.Stride); {
+			case point.In(image.Rect(318, 244, 324, 268)):
+				level = spotLevel
+			case point.In(image.Rect(318, 106, 324, 406)):
+				level = stripLevel
+			}
+			return uint8(level + random.IntN(3))
+		}), 8, 1, nil)
+	}
+	assert.Equal(t, VerdictInconclusive, getVerdictOrError(t, encodeStrip(180, 20, 70)), "white-hot")
+	assert.Equal(t, VerdictInconclusive, getVerdictOrError(t, encodeStrip(70, 230, 180)), "black-hot")
+	assert.Equal(t, VerdictNobodyFound, getVerdictOrError(t, encodeStrip(70, 230, 74)), "crosshair with a gap")
 }

@@ -6,7 +6,7 @@ const minNarrowCellCount = 16
 // listNarrowSurfaces returns at most one range for each end of scanned: that of the connected regions that saturate there, and that
 // are large enough to carry a person but hold no block, such as a dike in flood water. It omits what is as hot as a fire.
 func (f *Frame) listNarrowSurfaces(scanned, extremes levelRange) (ranges []levelRange) {
-	cells, step := f.listCellRanges(), f.computeMedianStep()
+	cells, step := f.listCellRanges(cellSide), f.computeMedianStep()
 	for _, isNegated := range []bool{false, true} {
 		joined, span := emptyRange, scanned.high-scanned.low
 		isOutlying := func(cell levelRange) bool {

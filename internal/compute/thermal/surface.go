@@ -27,14 +27,14 @@ func (r levelRange) joinRange(other levelRange) levelRange {
 // negateLevels swaps hot and cold.
 func (r levelRange) negateLevels() levelRange { return levelRange{-r.high, -r.low} }
 
-// listCellRanges returns the range of each cell, in row-major order.
-func (f *Frame) listCellRanges() []levelRange {
-	columnCount, rowCount := f.Width/cellSide, f.Height/cellSide
+// listCellRanges returns the range of each square of side pixels, in row-major order.
+func (f *Frame) listCellRanges(side int) []levelRange {
+	columnCount, rowCount := f.Width/side, f.Height/side
 	cells := make([]levelRange, columnCount*rowCount)
 	for index := range cells {
-		cell, start := emptyRange, (index/columnCount*f.Width+index%columnCount)*cellSide
-		for y := range cellSide {
-			for _, sample := range f.Pixels[start+y*f.Width:][:cellSide] {
+		cell, start := emptyRange, (index/columnCount*f.Width+index%columnCount)*side
+		for y := range side {
+			for _, sample := range f.Pixels[start+y*f.Width:][:side] {
 				cell = cell.joinRange(levelRange{int(sample), int(sample)})
 			}
 		}
@@ -45,7 +45,7 @@ func (f *Frame) listCellRanges() []levelRange {
 
 // listBlockRanges returns the range of the block at each cell.
 func (f *Frame) listBlockRanges() []levelRange {
-	columnCount, rowCount, cells := f.Width/cellSide, f.Height/cellSide, f.listCellRanges()
+	columnCount, rowCount, cells := f.Width/cellSide, f.Height/cellSide, f.listCellRanges(cellSide)
 	blocks := cells[:0] // a block overwrites no cell that a later one needs
 	for row := range rowCount - blockSide + 1 {
 		for column := range columnCount - blockSide + 1 {

@@ -191,5 +191,5 @@ func readCounts(reader io.Reader, picture *image.YCbCr) (isClipped bool, err err
 	for index := range picture.Cb {
 		picture.Cb[index], picture.Cr[index] = neutralChroma, neutralChroma
 	}
-	return frame.HasClippedRegion() || len(frame.ListIntensityRanges()) > 1, nil
+	return frame.HasClippedRegion() || len(frame.ListIntensityRanges()) > 1 || frame.HasSpotOnStrip(), nil
 }
