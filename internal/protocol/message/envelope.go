@@ -130,20 +130,36 @@ const (
 	contentIsUrgent = 1 << iota
 	contentHasPhones
 	contentIsRepeat
+	contentHasNamedPhones
 )
 
 // appendContent appends the plaintext of a message, which is also its form on a handheld's disk.
 func appendContent(buffer wire.Buffer, content Content, sentAt time.Time) wire.Buffer {
 	flags := encodeFlag(content.Urgent, contentIsUrgent) | encodeFlag(content.SenderPhone != "" || len(content.RecipientPhones) > 0, contentHasPhones) |
-		encodeFlag(content.IsRepeat, contentIsRepeat)
+		encodeFlag(content.IsRepeat, contentIsRepeat) | encodeFlag(len(content.NamedPhones) > 0, contentHasNamedPhones)
 	buffer = buffer.Int(sentAt.UnixMilli()).Byte(flags).Text(content.Channel).Text(content.ContentType).Bytes(content.Body)
 	if flags&contentHasPhones != 0 {
-		buffer = buffer.Text(content.SenderPhone).Size(len(content.RecipientPhones))
-		for _, phone := range content.RecipientPhones {
-			buffer = buffer.Node(phone.Handheld).Text(phone.Callsign)
-		}
+		buffer = appendPhones(buffer.Text(content.SenderPhone), content.RecipientPhones)
+	}
+	if flags&contentHasNamedPhones != 0 {
+		buffer = appendPhones(buffer, content.NamedPhones)
 	}
 	return buffer
+}
+
+func appendPhones(buffer wire.Buffer, phones []Phone) wire.Buffer {
+	buffer = buffer.Size(len(phones))
+	for _, phone := range phones {
+		buffer = buffer.Node(phone.Handheld).Text(phone.Callsign)
+	}
+	return buffer
+}
+
+func readPhones(reader *wire.Reader) (phones []Phone) {
+	for count := reader.Size(); len(phones) < count && reader.Err() == nil; {
+		phones = append(phones, Phone{reader.Node(), reader.Text()})
+	}
+	return phones
 }
 
 func readContent(reader *wire.Reader) (content Content, sentAt time.Time) {
@@ -151,10 +167,10 @@ func readContent(reader *wire.Reader) (content Content, sentAt time.Time) {
 	flags := reader.Byte()
 	content = Content{Urgent: flags&contentIsUrgent != 0, IsRepeat: flags&contentIsRepeat != 0, Channel: reader.Text(), ContentType: reader.Text(), Body: reader.Bytes()}
 	if flags&contentHasPhones != 0 {
-		content.SenderPhone = reader.Text()
-		for count := reader.Size(); len(content.RecipientPhones) < count && reader.Err() == nil; {
-			content.RecipientPhones = append(content.RecipientPhones, Phone{reader.Node(), reader.Text()})
-		}
+		content.SenderPhone, content.RecipientPhones = reader.Text(), readPhones(reader)
+	}
+	if flags&contentHasNamedPhones != 0 {
+		content.NamedPhones = readPhones(reader)
 	}
 	return content, sentAt
 }

@@ -34,8 +34,8 @@ func normalizeRequest(request Request) (Request, error) {
 		return request, fmt.Errorf("%w: channel %q takes no recipients", ErrInvalidRequest, AllHands)
 	case request.Channel != AllHands && count == 0:
 		return request, fmt.Errorf("%w: 0 recipients, expected at least 1", ErrInvalidRequest)
-	case len(request.RecipientPhones) > MaxRecipientPhones:
-		return request, fmt.Errorf("%w: %d persons are addressed by name, expected at most %d", ErrInvalidRequest, len(request.RecipientPhones), MaxRecipientPhones)
+	case len(request.RecipientPhones)+len(request.NamedPhones) > MaxRecipientPhones:
+		return request, fmt.Errorf("%w: %d persons are addressed by name, expected at most %d", ErrInvalidRequest, len(request.RecipientPhones)+len(request.NamedPhones), MaxRecipientPhones)
 	}
 	return request, nil
 }

@@ -72,6 +72,8 @@ type Content struct {
 	SenderPhone string
 	// RecipientPhones restricts the message, on each handheld that it names, to these persons.
 	RecipientPhones []Phone
+	// NamedPhones were addressed by name, and their handhelds also as part of a group. They restrict nothing.
+	NamedPhones []Phone
 	// IsRepeat marks the repeat of a message that its recipient also gets; see Request.BuildRepeatBody. Send ignores it.
 	IsRepeat bool
 }

@@ -3,6 +3,7 @@ package api_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,4 +67,41 @@ func TestPostIsToldOnceOfAnAssigneeThatIsNotPaired(t *testing.T) {
 			require.Empty(t, expected)
 		})
 	}
+}
+
+// awaitText returns the first text in the inbox of reader that contains part.
+func awaitText(t *testing.T, reader *client.Handheld, part string) string {
+	for delivery, err := range reader.FollowInbox(inprocess.NewContext(t), 0) {
+		require.NoError(t, err)
+		if strings.Contains(delivery.Text, part) {
+			return delivery.Text
+		}
+	}
+	return ""
+}
+
+func TestSenderIsToldOfAnUnpairedPhoneThatItNamedBesideItsGroup(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	sender, owner, paired := f.Connect(inprocess.Bravo1), f.Connect(inprocess.Alpha1), f.connectPhone(f.pairPhone("h0", "Ana"))
+	for _, group := range []string{"Alpha", client.AddressAllHands} {
+		sent, err := sender.SendMessage(t.Context(), client.MessageRequest{To: []string{group, "Ana@h0", "Maria@h0"}, Content: client.Content{Text: "to " + group}})
+		require.NoError(t, err)
+		require.Regexp(t, "^Maria is not paired with Alpha-1 and has NOT received", awaitText(t, sender, sent.ID))
+		for _, reader := range []*client.Handheld{owner, paired} {
+			require.NotEmpty(t, awaitText(t, reader, "to "+group))
+		}
+	}
+}
+
+func TestPostIsToldWhenAnAssignedPhoneIsUnpaired(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	post, owner := f.Connect(inprocess.CommandPost), f.Connect(inprocess.Alpha1)
+	f.pairPhone("h0", "Maria")
+	data, err := json.Marshal(client.Response{
+		MessageIDs: []string{"m-h2-9f86d081884c7d65-1"}, Status: client.ResponseAssigned, Assignee: "Maria", AssigneeAddress: "Maria@h0", Subject: "gas leak",
+	})
+	require.NoError(t, err)
+	deliverContent(t, post, "h0", client.Content{ContentType: client.ContentTypeResponse, Data: data})
+	require.NoError(t, owner.RevokePhone(t.Context(), "Maria"))
+	require.Regexp(t, `^Maria is not paired with Alpha-1 .*\(gas leak\)`, awaitText(t, post, "Maria"))
 }

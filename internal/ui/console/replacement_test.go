@@ -347,3 +347,42 @@ func TestNewTeamMemberGetsItsAssignmentWhileTheAssigningPostIsDown(t *testing.T)
 		require.Len(m.t, listAssignments(member), 1)
 	})
 }
+
+func TestWipedPostKeepsAClosedSightingOutOfAnOpenFinding(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, other := m.nodes[0], m.nodes[firstPost]
+		rock := newReport("rock", getPositionEast(0, 20))
+		rock.People[0].Probability = 0.99
+		closedID := m.send(m.nodes[1], "", rock)
+		m.deliverAll()
+		m.respond(other, closedID, client.ResponseClosed, "")
+		openID := m.send(m.nodes[1], "", newReport("person", getPositionEast(15, 20))) // h1 lacks the closure, and groups both
+		m.deliverAll()
+		m.eraseDisk(post)
+		require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+		m.deliverAll()
+		m.respond(post, openID, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		require.Equal(m.t, getPositionEast(15, 20), listAssignments(m.nodes[3])[0].Briefing.Position)
+		for _, p := range []*commandPost{post, other} {
+			require.Equal(m.t, map[string]bool{openID: true}, listOpenMessages(p))
+		}
+		m.respond(post, openID, client.ResponseClosed, "")
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+	})
+}
+
+func TestReplacementGetsEveryAssignmentOfItsPredecessor(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.revoke(firstPost)
+		for _, payload := range []any{newFinding("a", "", 0, 0.9), newFinding("b", "", 500, 0.9), "gas leak", client.Mayday{}} {
+			id := m.send(m.nodes[1], "", payload)
+			m.deliverAll()
+			m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		}
+		replacement := m.replaceRescuer(3, 7)
+		m.deliverAll()
+		require.Len(m.t, listAssignments(replacement), 4)
+	})
+}

@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -132,7 +134,12 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 			return err
 		}
 	}
-	return nil
+	err := l.sendCoverage(ctx, answer)
+	if errors.Is(err, store.ErrUnreadable) { // a retry would send the incidents again, and block later requests
+		l.logger.Error("the answer to a catch-up request lacks footprints, which the command post shows as unsearched", "post", answer.post.String(), "error", err)
+		return nil
+	}
+	return err
 }
 
 // sendAnswer sends the ended ones of records first, so that a restored post adds no open message to them.

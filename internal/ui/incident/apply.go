@@ -70,6 +70,8 @@ func getApplier(content message.Content) applier {
 		return newJSONApplier((*transaction).applyResponse)
 	case mediaType == client.ContentTypeCoverage:
 		return newJSONApplier((*transaction).applyCoverage)
+	case mediaType == contentTypeCoverageSnapshot:
+		return (*transaction).applyCoverageSnapshot
 	case mediaType == contentTypeCatchUp:
 		return (*transaction).applyCatchUpRequest
 	case mediaType == contentTypeSnapshot, mediaType == contentTypeEndedSnapshot:

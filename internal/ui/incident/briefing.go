@@ -92,15 +92,19 @@ func (t *transaction) needsBriefing(record *Incident) bool {
 		record.isBriefingOutdated() && t.isResponsible(record)
 }
 
-// isResponsible reports whether this command post keeps the assignee informed. That is the post of
-// the deciding action or, if that one is revoked, the first of the roster.
+// isResponsible reports whether this command post keeps the assignee of the deciding action informed.
 func (t *transaction) isResponsible(record *Incident) bool {
-	actionID, _ := message.ParseID(getLast(record.Actions).MessageID) // an invalid ID names no post
+	return t.getResponsiblePost(getLast(record.Actions)).ID == t.self.ID
+}
+
+// getResponsiblePost returns the post of taken or, if that one is revoked, the first of the roster.
+func (t *transaction) getResponsiblePost(taken Action) service.Contact {
+	actionID, _ := message.ParseID(taken.MessageID) // an invalid ID names no post
 	author := t.roster.GetContact(actionID.Sender.ID)
 	if index := slices.IndexFunc(t.roster.Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }); author.IsRevoked && index >= 0 {
 		author = t.roster.Contacts[index]
 	}
-	return author.ID == t.self.ID
+	return author
 }
 
 // scheduleInheritedBriefings finds the updates for which the revocation of another post has made this one responsible.

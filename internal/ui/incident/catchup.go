@@ -133,9 +133,17 @@ func (l *Log) answerCatchUps(ctx context.Context) {
 	}
 }
 
-// sendSnapshot sends records in as many messages as they need, and waits while the outbox is full.
+// sendSnapshot sends records in as many messages as they need.
 func (l *Log) sendSnapshot(ctx context.Context, post mesh.NodeID, contentType string, records []*Incident) error {
 	bodies, err := encodeSnapshots(records)
+	if err != nil {
+		return err
+	}
+	return l.sendBodies(ctx, post, contentType, bodies)
+}
+
+// sendBodies paces the messages of an answer, and waits while the outbox is full.
+func (l *Log) sendBodies(ctx context.Context, post mesh.NodeID, contentType string, bodies [][]byte) (err error) {
 	for delay := snapshotInterval; err == nil && len(bodies) > 0 && realtime.Sleep(ctx, delay); {
 		_, err = l.handheld.SendMessage(ctx, message.Request{Content: message.Content{ContentType: contentType, Body: bodies[0]}, Recipients: []mesh.NodeID{post}})
 		if errors.Is(err, message.ErrOutboxFull) {

@@ -99,6 +99,7 @@ type Log struct {
 	trackedIDs        map[string]bool          // see Incident.isTracked
 	dueBriefingIDs    map[string]bool          // see transaction.needsBriefing
 	briefingRoster    *service.Roster          // with which dueBriefingIDs was last completed
+	isPhoneReported   map[string]bool          // for each incident that is assigned to an own phone; see reportUnpairedAssignees
 	isCameraAsked     map[mesh.NodeID]bool     // for each camera that was heard from
 	assigneeRoster    *service.Roster          // with which the assignees as they are now were compared, or nil
 	forcedBriefingIDs map[string]bool          // the incidents whose assigned team has a new member
@@ -114,9 +115,9 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		handheld: handheld, logger: logger, wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), catchUpWakeups: make(chan struct{}, 1),
 		loaded: make(chan struct{}), changed: make(chan struct{}), answeredCatchUps: make(chan string), unreadableIDs: make(chan string, 1),
 		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, groups: map[string][]*entry{}, cells: map[gridCell][]*entry{}},
-		coverage:  coverageMap{tiles: map[gridCell]*tile{}},
+		coverage:  coverageMap{tiles: map[gridCell]*tile{}, lastSequences: map[mesh.Peer]uint64{}},
 		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{}, isCameraAsked: map[mesh.NodeID]bool{},
-		forcedBriefingIDs: map[string]bool{}, repeats: map[string]*repeatState{},
+		forcedBriefingIDs: map[string]bool{}, repeats: map[string]*repeatState{}, isPhoneReported: map[string]bool{},
 	}
 }
 
@@ -168,7 +169,7 @@ func (l *Log) followMessages(ctx context.Context) {
 			l.beginTransaction(ctx).getIncident(id) // records the loss
 		case <-maintenance:
 			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx),
-				l.sendCorrections(ctx), l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx))
+				l.sendCorrections(ctx), l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx), l.reportUnpairedAssignees(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -183,7 +184,7 @@ func (l *Log) followMessages(ctx context.Context) {
 			maintenance = time.After(retryDelay)
 		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0 || len(l.summary.DueRecords) > 0 || l.repeatRoster == nil:
 			maintenance = time.After(writeDelay)
-		case len(l.trackedIDs) > 0 || l.handheld.GetContact().IsCommandPost: // both also follow the roster
+		case len(l.trackedIDs) > 0 || len(l.isPhoneReported) > 0 || l.handheld.GetContact().IsCommandPost: // these also follow the roster
 			maintenance = time.After(trackingInterval)
 		}
 	}

@@ -6,19 +6,30 @@ import (
 	"github.com/vuhara/swarmnet/client"
 )
 
-// findSeparateAssignment returns an open action of a finding that the deciding action has not replaced, or nil.
-// The post that made it had the sightings in separate findings.
+// findSeparateAssignment returns an open action of a finding that the deciding action has not replaced, or the closure
+// of a part of its valid sightings, or nil. The post that made it had the sightings in separate findings.
 func (i *Incident) findSeparateAssignment() *Action {
-	if i.Kind != KindSurvivor || !i.IsOpen() || len(i.Actions) < 2 {
+	if i.Kind != KindSurvivor || !i.IsOpen() || len(i.Actions) == 0 {
 		return nil
 	}
 	deciding := getLast(i.Actions)
+	var closure *Action
+	hasOpenSighting := false
 	for index, winner := range i.listWinners() {
-		if winner != nil && winner.isOpen() && !i.Sightings[index].isWithdrawn() && !slices.ContainsFunc(winner.MessageIDs, func(id string) bool { return slices.Contains(deciding.MessageIDs, id) }) {
+		switch {
+		case i.Sightings[index].isWithdrawn():
+		case winner != nil && !winner.isOpen():
+			closure = winner
+		case winner != nil && !slices.ContainsFunc(winner.MessageIDs, func(id string) bool { return slices.Contains(deciding.MessageIDs, id) }):
 			return winner
+		default:
+			hasOpenSighting = true
 		}
 	}
-	return nil
+	if !hasOpenSighting {
+		return nil
+	}
+	return closure
 }
 
 // splitFinding returns one finding with the sightings whose winner is assignment, and one with the others.

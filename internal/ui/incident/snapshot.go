@@ -26,6 +26,11 @@ const (
 
 // encodeSnapshots returns as many message bodies as records need.
 func encodeSnapshots(records []*Incident) ([][]byte, error) {
+	return encodeCompressed(records, splitSnapshot)
+}
+
+// encodeCompressed returns message bodies with JSON arrays of records. It calls split for those that exceed one message.
+func encodeCompressed[T any](records []T, split func([]T) (first, second []T)) ([][]byte, error) {
 	if len(records) == 0 {
 		return nil, nil
 	}
@@ -39,10 +44,19 @@ func encodeSnapshots(records []*Incident) ([][]byte, error) {
 	if err = errors.Join(err, writer.Close()); err != nil || body.Len() <= message.MaxBodyBytes && len(encoded) <= maxSnapshotBytes {
 		return [][]byte{body.Bytes()}, err
 	}
-	first, second := splitSnapshot(records)
-	firstBodies, firstErr := encodeSnapshots(first)
-	secondBodies, secondErr := encodeSnapshots(second)
+	first, second := split(records)
+	firstBodies, firstErr := encodeCompressed(first, split)
+	secondBodies, secondErr := encodeCompressed(second, split)
 	return append(firstBodies, secondBodies...), errors.Join(firstErr, secondErr)
+}
+
+// decodeCompressed takes one result of encodeCompressed.
+func decodeCompressed[T any](body []byte) (records []T, _ error) {
+	reader, err := gzip.NewReader(bytes.NewReader(body))
+	if err == nil {
+		err = json.NewDecoder(io.LimitReader(reader, maxSnapshotBytes)).Decode(&records)
+	}
+	return records, err
 }
 
 // splitSnapshot halves the records, the messages of a single one, or else its texts and history.
@@ -77,12 +91,7 @@ func (t *transaction) applySnapshot(cause input) error {
 	if cause.ID.Sender.ID == t.self.ID {
 		return nil
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(cause.Body))
-	if err != nil {
-		return err
-	}
-	var records []*Incident
-	err = json.NewDecoder(io.LimitReader(reader, maxSnapshotBytes)).Decode(&records)
+	records, err := decodeCompressed[*Incident](cause.Body)
 	if err != nil {
 		return err
 	}

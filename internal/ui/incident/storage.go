@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -77,11 +79,11 @@ func (l *Log) appendJSONWrite(operations []store.Operation, key string, value an
 }
 
 // loadDecoded calls visit with each intact record under prefix, and counts the others as lost.
-func loadDecoded[T any](ctx context.Context, l *Log, prefix string, visit func(*T)) error {
+func loadDecoded[T any](ctx context.Context, l *Log, prefix string, visit func(keySuffix string, value *T)) error {
 	return l.handheld.VisitRecords(ctx, prefix, func(record service.Record) error {
 		value, err := decodeRecord[T](record)
 		if value != nil {
-			visit(value)
+			visit(strings.TrimPrefix(record.Key, prefix), value)
 		} else if err == nil {
 			l.recordLoss(record.Key)
 		}
@@ -95,17 +97,20 @@ func (l *Log) recordLoss(key string) {
 }
 
 func (l *Log) loadRecords(ctx context.Context) error {
-	err := loadDecoded(ctx, l, summaryKey, func(loaded *summary) { l.updateSummary(func(s *summary) { *s = *loaded }) })
+	err := loadDecoded(ctx, l, summaryKey, func(_ string, loaded *summary) { l.updateSummary(func(s *summary) { *s = *loaded }) })
 	if err != nil {
 		return err
 	}
 	t := l.beginTransaction(ctx)
 	err = errors.Join(
-		loadDecoded(ctx, l, recordPrefix, func(record *Incident) {
+		loadDecoded(ctx, l, recordPrefix, func(_ string, record *Incident) {
 			t.indexIncident(record, l.summary.Format < recordFormat && t.upgradeThirdFormat(record))
 		}),
-		loadDecoded(ctx, l, coveragePrefix, func(coverage *storedCoverage) { t.addFootprints(coverage.Scans) }),
-		loadDecoded(ctx, l, repeatPrefix, func(state *repeatState) { l.repeats[state.IncidentID] = state }))
+		loadDecoded(ctx, l, coveragePrefix, func(messageID string, coverage *storedCoverage) {
+			id, _ := message.ParseID(messageID) // addCoverage formatted it
+			t.addFootprints(id, coverage.Scans)
+		}),
+		loadDecoded(ctx, l, repeatPrefix, func(_ string, state *repeatState) { l.repeats[state.IncidentID] = state }))
 	if err != nil || t.err != nil {
 		return cmp.Or(err, t.err)
 	}
@@ -230,5 +235,6 @@ func (l *Log) deleteIncident(id string) {
 	l.recent.Delete(id)
 	l.unwritten[id] = nil
 	delete(l.trackedIDs, id)
+	delete(l.isPhoneReported, id)
 	delete(l.dueBriefingIDs, id)
 }

@@ -78,6 +78,7 @@ func (t *transaction) indexIncident(record *Incident, isChanged bool) {
 	record.At = ProjectPosition(t.roster.Origin, record.Position)
 	added := newEntry(record, t.self.ID, t.roster.Origin)
 	setMembership(l.trackedIDs, record.ID, record.isTracked(t.self))
+	t.trackPhoneAssignment(added)
 	if record.Kind == KindMayday {
 		l.repeatRoster = nil
 	}

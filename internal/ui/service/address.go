@@ -51,6 +51,11 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 			}
 		}
 	}
+	for _, phone := range phones {
+		if phone.Callsign != "" && (isAllHands || slices.Contains(request.Recipients, phone.Handheld)) {
+			request.NamedPhones = append(request.NamedPhones, phone)
+		}
+	}
 	if isAllHands {
 		request.Channel, request.Recipients, request.IncludesSender = message.AllHands, nil, r.hasPhones(sender.ID)
 		return request, nil

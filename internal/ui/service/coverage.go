@@ -76,8 +76,11 @@ func (s *coverageSender) sendScans() {
 	h, scans := s.handheld, s.scans
 	s.scans, s.sizeBytes = nil, 0
 	posts := slices.Clone(h.GetRoster().commandPosts)
-	if len(scans) == 0 || len(posts) == 0 {
+	if len(scans) == 0 {
 		return
+	}
+	if len(posts) == 0 { // the outbox keeps them for the catch-up of the next command post
+		posts = append(posts, h.member.ID)
 	}
 	content := message.Content{ContentType: client.ContentTypeCoverage, Body: encodeRecord(client.Coverage{Scans: scans})}
 	h.Outbox.sendInOrder(message.Request{Content: content, Recipients: posts}, func(result SendResult) {

@@ -116,19 +116,25 @@ func (o *Outbox) listCopies(ctx context.Context, first message.ID) ([]message.St
 // One that replaces a recipient of original gets it for the same persons.
 func (r *Roster) NewCopyRequest(original message.Status, recipients []mesh.NodeID) message.Request {
 	request := message.Request{Content: original.Content, Recipients: recipients, Address: getFirstID(original).String()}
-	request.Body, request.RecipientPhones = BuildCopyBody(original), nil
+	request.Body = BuildCopyBody(original)
 	if len(request.Body) > message.MaxBodyBytes {
 		request.Body = original.Body
 	}
 	if request.Channel == message.AllHands {
 		request.Channel = ""
 	}
-	for _, phone := range original.RecipientPhones {
+	request.RecipientPhones, request.NamedPhones = r.replacePhones(original.RecipientPhones, recipients), r.replacePhones(original.NamedPhones, recipients)
+	return request
+}
+
+// replacePhones returns those of phones whose handhelds have a replacement among recipients, with that replacement.
+func (r *Roster) replacePhones(phones []message.Phone, recipients []mesh.NodeID) (replaced []message.Phone) {
+	for _, phone := range phones {
 		if replacement, isFound := r.findReplacement(phone.Handheld); isFound && slices.Contains(recipients, replacement) {
-			request.RecipientPhones = append(request.RecipientPhones, message.Phone{Handheld: replacement, Callsign: phone.Callsign})
+			replaced = append(replaced, message.Phone{Handheld: replacement, Callsign: phone.Callsign})
 		}
 	}
-	return request
+	return replaced
 }
 
 // findReplacement returns the handheld that now has the callsign of the revoked one.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/vuhara/swarmnet/client"
@@ -32,7 +33,7 @@ func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
 		return
 	}
 	var callsigns []string
-	for _, addressed := range delivery.RecipientPhones {
+	for _, addressed := range slices.Concat(delivery.RecipientPhones, delivery.NamedPhones) {
 		if addressed.Handheld == i.member.ID && addressed.Callsign != "" && i.handheld.Phones.findAddressee(addressed.Callsign, delivery.Cursor) == nil {
 			callsigns = append(callsigns, addressed.Callsign)
 		}
@@ -42,12 +43,14 @@ func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
 		return
 	}
 	effect := "It is shown to nobody else, and waits until that callsign is paired."
-	if isShownToOwner(delivery.Content) {
+	if i.ListAddressees(delivery) == nil {
+		effect = "The handheld's other persons have it."
+	} else if isShownToOwner(delivery.Content) {
 		effect = "The handheld's owner has it instead."
 	}
 	text := fmt.Sprintf("%s is not paired with %s and has NOT received your message %s. %s",
 		strings.Join(callsigns, ", "), i.handheld.GetContact().Callsign, delivery.ID, effect)
-	i.queueNotice(newNotice(delivery, "unpaired/"+delivery.ID.String(), text))
+	i.queueNotice(newNotice(getAuthor(delivery), "unpaired/"+delivery.ID.String(), text))
 }
 
 // buildAssigneeNotice returns an urgent notice if delivery assigns a phone of this handheld that is not paired. A response
@@ -62,16 +65,25 @@ func (i *Inbox) buildAssigneeNotice(delivery message.Delivery) (_ message.Reques
 	if !isOwnPhone || i.handheld.Phones.isPaired(callsign) {
 		return message.Request{}, false
 	}
-	text := fmt.Sprintf("%s is not paired with %s and has NOT received your assignment or its update (%s). Assign somebody else, or have that phone paired.",
-		callsign, i.handheld.GetContact().Callsign, response.Subject)
-	notice := newNotice(delivery, "unpaired-assignee/"+cmp.Or(response.ActionID, delivery.ID.String()), text)
-	notice.Urgent = true // the console pins it
-	return notice, true
+	phone := i.handheld.GetRoster().GetPhone(i.member.ID, callsign)
+	return NewAssigneeNotice(phone, getAuthor(delivery), cmp.Or(response.ActionID, delivery.ID.String()), response.Subject), true
 }
 
-// newNotice returns an automatic message to the author of delivery.
-func newNotice(delivery message.Delivery, key, text string) message.Request {
-	author := message.Phone{Handheld: delivery.ID.Sender.ID, Callsign: delivery.SenderPhone}
+// NewAssigneeNotice returns the urgent message that tells post that phone, the assignee of actionID, is not paired.
+func NewAssigneeNotice(phone Contact, post message.Phone, actionID, subject string) message.Request {
+	text := fmt.Sprintf("%s is not paired with %s and can NOT see your assignment or its updates (%s). Assign somebody else, or have that phone paired.",
+		phone.Callsign, phone.Handheld, subject)
+	notice := newNotice(post, "unpaired-assignee/"+actionID, text)
+	notice.Urgent = true // the console pins it
+	return notice
+}
+
+func getAuthor(delivery message.Delivery) message.Phone {
+	return message.Phone{Handheld: delivery.ID.Sender.ID, Callsign: delivery.SenderPhone}
+}
+
+// newNotice returns an automatic message to author.
+func newNotice(author message.Phone, key, text string) message.Request {
 	return message.Request{
 		Content:    message.Content{Body: []byte(text), RecipientPhones: []message.Phone{author}},
 		Recipients: []mesh.NodeID{author.Handheld}, IdempotencyKey: AutomaticKeyPrefix + key,
@@ -105,7 +117,7 @@ func (i *Inbox) recoverNotices(ctx context.Context) error {
 	for delivery, err := range entries {
 		if err != nil {
 			i.service.config.Logger.Warn("an inbox entry was not checked for unpaired addressees", "cursor", delivery.Cursor, "error", err)
-		} else if len(delivery.RecipientPhones) > 0 || delivery.ContentType == client.ContentTypeResponse {
+		} else if len(delivery.RecipientPhones)+len(delivery.NamedPhones) > 0 || delivery.ContentType == client.ContentTypeResponse {
 			i.service.config.Loop.Post(func() { i.notifyUnpaired(delivery) })
 		}
 	}
