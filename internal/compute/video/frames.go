@@ -52,6 +52,12 @@ func (f Frame) FormatName(name string) string {
 // NameResolution is the step to which FormatName rounds an offset.
 const NameResolution = 100 * time.Millisecond
 
+// RoundOffset returns offset as the name of its frame has it.
+func RoundOffset(offset time.Duration) time.Duration {
+	_, rounded := ParseFrameName(Frame{Offset: offset}.FormatName(""))
+	return rounded
+}
+
 // ParseFrameName reverses FormatName. It returns zero values for another name.
 func ParseFrameName(frameName string) (name string, offset time.Duration) {
 	index := strings.LastIndex(frameName, "#t=")
@@ -71,6 +77,7 @@ type Reader struct {
 	// FindCamera, if set, returns the camera of a stream's frame, or nil.
 	FindCamera func(receivedAt time.Time) *thermal.Camera
 
+	requiredOffsets  map[time.Duration]bool
 	clip             clipInfo
 	isStream         bool
 	startedAt        time.Time
@@ -152,7 +159,7 @@ func (r *Reader) addSample(next sample) {
 	}
 	means := computeMeans(next.picture)
 	r.latest = view{offset, playTime, means.computeDetail(), means.computeTexture(), camera}
-	if r.latest.needsScan(r.selected) {
+	if r.latest.needsScan(r.selected) || r.requiredOffsets[RoundOffset(offset)] {
 		r.selectLatest()
 	}
 }

@@ -38,6 +38,13 @@ type scannedFrame struct {
 // Scan runs scanFrame on the selected frames of source, parallelCount at a time. It returns an error if any part
 // could not be read or scanned. The report is nil only if there was no frame.
 func Scan(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner) (*Report, error) {
+	report, _, err := ScanSightings(ctx, source, parallelCount, scanFrame, nil)
+	return report, err
+}
+
+// ScanSightings is Scan, and also returns for each person the offsets of the frames that show them. It selects each frame
+// whose RoundOffset is in requiredOffsets.
+func ScanSightings(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner, requiredOffsets map[time.Duration]bool) (*Report, [][]time.Duration, error) {
 	var (
 		workers  errgroup.Group
 		readGaps []Gap
@@ -46,7 +53,7 @@ func Scan(ctx context.Context, source string, parallelCount int, scanFrame Frame
 	)
 	workers.SetLimit(parallelCount)
 	ordered := make(chan chan scannedFrame, 4*parallelCount)
-	reader := Reader{Source: source, OnGap: func(gap Gap) { readGaps = append(readGaps, gap) }, OnFrame: func(frame Frame) {
+	reader := Reader{Source: source, requiredOffsets: requiredOffsets, OnGap: func(gap Gap) { readGaps = append(readGaps, gap) }, OnFrame: func(frame Frame) {
 		pending := make(chan scannedFrame, 1)
 		ordered <- pending
 		workers.Go(func() error {
@@ -67,7 +74,7 @@ func Scan(ctx context.Context, source string, parallelCount int, scanFrame Frame
 		m.addFrame(<-pending)
 	}
 	if m.report.FrameCount == 0 {
-		return nil, cmp.Or(readErr, errors.New("the video has no frame"))
+		return nil, nil, cmp.Or(readErr, errors.New("the video has no frame"))
 	}
 	if reader.clip.hasForeignSidecar {
 		m.report.Warnings = append(m.report.Warnings, "the .SRT file is ignored because it is longer than the video; scan the untrimmed recording")
@@ -76,7 +83,7 @@ func Scan(ctx context.Context, source string, parallelCount int, scanFrame Frame
 	if err == nil && len(readGaps) > 0 {
 		err = fmt.Errorf("a part of the video was not scanned: %s", readGaps[0].Reason)
 	}
-	return m.finishReport(duration, readGaps), err
+	return m.finishReport(duration, readGaps), m.tracker.listSightingOffsets(), err
 }
 
 // merger builds a report from the results of the frames, in their order.

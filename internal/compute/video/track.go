@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
@@ -26,7 +27,8 @@ type trackedPerson struct {
 	ground       *geo.Point
 	uncertaintyM float64
 	// view is the expected position in the latest frame, as a share of its size. It is nil if that is unknown.
-	view *geo.Point
+	view    *geo.Point
+	offsets []time.Duration // of the sightings
 }
 
 // computeMismatch returns the distance of two sightings as a share of the largest one at which they match.
@@ -94,8 +96,9 @@ func (t *tracker) addDetections(result executor.Result, frameIndex int, offsetS 
 	}
 	matches := t.matchSightings(sightings)
 	for _, sighting := range sightings {
-		person := matches[sighting]
-		if person == nil {
+		person := cmp.Or(matches[sighting], sighting)
+		person.offsets = append(person.offsets, convertSeconds(offsetS))
+		if person == sighting {
 			t.people = append(t.people, sighting)
 			continue
 		}
@@ -106,6 +109,13 @@ func (t *tracker) addDetections(result executor.Result, frameIndex int, offsetS 
 		track := person.best.Track
 		person.view, track.FirstS, track.LastS, track.SightingCount = sighting.view, earlier.FirstS, offsetS, earlier.SightingCount+1
 	}
+}
+
+func (t *tracker) listSightingOffsets() (offsetsByPerson [][]time.Duration) {
+	for _, person := range t.people {
+		offsetsByPerson = append(offsetsByPerson, person.offsets)
+	}
+	return offsetsByPerson
 }
 
 // listDetections returns each person's most confident detection, the most confident first, and never nil.

@@ -34,10 +34,11 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var lastReported, lastScanned atomic.Pointer[client.Job]
+	filter := withdrawalFilter{reports: o.earlierReports}
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
 		frameKey := fmt.Sprintf("frame/%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", key, frame.Offset, frame.JPEG)))
 		jobOptions := frameOptions
-		if isSightingWithdrawn(o.earlierReports, frame) {
+		if filter.shouldMute(frame) {
 			jobOptions.request.NoReport, frameKey = true, frameKey+"/no-report"
 		}
 		submitted := jobOptions.submitContent(ctx, handheld, frame.FormatName(name), frame.JPEG, frameKey)
@@ -56,9 +57,9 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 		}
 		return scan, err
 	}
-	report, err := video.Scan(ctx, source, o.parallelCount, scanFrame)
+	report, err := filter.scanVideo(ctx, source, o.parallelCount, scanFrame)
 	for attempt := 1; errors.Is(err, video.ErrDecoderKilled) && !video.IsStream(source) && attempt < video.MaxDecoderAttemptCount && ctx.Err() == nil; attempt++ {
-		report, err = video.Scan(ctx, source, o.parallelCount, scanFrame) // the earlier frames find their jobs again
+		report, err = filter.scanVideo(ctx, source, o.parallelCount, scanFrame) // the earlier frames find their jobs again
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)

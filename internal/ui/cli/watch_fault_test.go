@@ -144,6 +144,27 @@ func TestLateTelemetryIsReportedForTheFramesThatAreNotWithdrawn(t *testing.T) {
 	}
 }
 
+func TestLateTelemetryReportsANewPersonBesideAWithdrawnFrame(t *testing.T) {
+	// The view seems to stand still, so only telemetry selects a frame from 2.4 s to 3.6 s.
+	const filter = "[1]crop=64:64:288:224,split[first][second];[0][first]overlay=60:60:enable='between(t,1.9,2.2)'[partial];" +
+		"[partial][second]overlay=500:400:enable='between(t,2.4,3.6)',format=yuv420p"
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "10", "-i", "empty.jpg", "-i", "person.jpg", "-filter_complex", filter, "-t", "8", "-crf", "8", "-threads", "1", "a.mp4")
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), clip, 0o600))
+	watchUntil(t, card, 1, "--kind=person")
+	reported := listOpenReports(listJobs(t, swarm))
+	require.Len(t, reported, 1)
+	runCommand(t, 0, "withdraw", reported[0].Batch)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1, "--kind=person")
+	open := listOpenReports(listJobs(t, swarm))
+	require.NotEmpty(t, open)
+	for _, job := range open {
+		require.GreaterOrEqual(t, job.Name, "a.mp4#t=2.4")
+	}
+}
+
 func TestWithdrawalOfAPartlyScannedVideoIsRemembered(t *testing.T) {
 	swarm, _ := startSwarm(t)
 	card, clip := t.TempDir(), samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart")

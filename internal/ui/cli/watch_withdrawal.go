@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -30,6 +31,45 @@ func isSightingWithdrawn(reports []frameReport, frame video.Frame) bool {
 	return getDistance(nearest) <= maxSightingDistance && !slices.ContainsFunc(reports, func(report frameReport) bool {
 		return !report.isWithdrawn && (getDistance(report) == getDistance(nearest) || report.offset > frame.PreviousOffset+video.NameResolution/2 && report.offset <= frame.Offset)
 	})
+}
+
+// withdrawalFilter decides which frames of a video send no report. It is safe for concurrent use.
+type withdrawalFilter struct {
+	reports []frameReport
+	// isMutedByOffset has the frames that isSightingWithdrawn.
+	isMutedByOffset sync.Map
+}
+
+func (f *withdrawalFilter) shouldMute(frame video.Frame) bool {
+	if !isSightingWithdrawn(f.reports, frame) {
+		return false
+	}
+	isMuted, _ := f.isMutedByOffset.LoadOrStore(frame.Offset, true)
+	return isMuted.(bool)
+}
+
+// scanVideo is video.Scan for a scanFrame that calls shouldMute. A muted frame may show somebody whom no withdrawn report
+// showed, so the frames of those reports are scanned too. A second pass reports every other person.
+func (f *withdrawalFilter) scanVideo(ctx context.Context, source string, parallelCount int, scanFrame video.FrameScanner) (*video.Report, error) {
+	withdrawnOffsets := map[time.Duration]bool{}
+	for _, report := range f.reports {
+		withdrawnOffsets[report.offset] = withdrawnOffsets[report.offset] || report.isWithdrawn
+	}
+	report, offsetsByPerson, err := video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets)
+	unreported := slices.DeleteFunc(offsetsByPerson, func(offsets []time.Duration) bool {
+		return slices.ContainsFunc(offsets, func(offset time.Duration) bool {
+			isMuted, _ := f.isMutedByOffset.Load(offset)
+			return isMuted != true || withdrawnOffsets[video.RoundOffset(offset)]
+		})
+	})
+	if len(unreported) == 0 || ctx.Err() != nil {
+		return report, err
+	}
+	for _, offset := range slices.Concat(unreported...) {
+		f.isMutedByOffset.Store(offset, false)
+	}
+	report, _, err = video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets) // the other frames find their jobs again
+	return report, err
 }
 
 // listFrameReports returns the reports of the earlier scans of the video with digest.
