@@ -46,6 +46,15 @@ func (c *senderClock) getSendTime(timeBootMS uint32, now time.Duration) time.Dur
 	return uptime + c.offset
 }
 
+// applySyncPoint removes the part of the latest message's delay that point disproves, and returns that part.
+func (c *senderClock) applySyncPoint(point syncPoint) (correction time.Duration) {
+	if point.requestTime > 0 {
+		correction = max(point.requestTime-max(point.uptime, c.uptime)-c.offset, 0)
+	}
+	c.offset += correction
+	return correction
+}
+
 // getDelay returns how much longer than the fastest message the latest one took to arrive.
 func (c *senderClock) getDelay() time.Duration { return c.receiveTime - c.uptime - c.offset }
 

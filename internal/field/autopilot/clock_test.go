@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+	"github.com/bluenviron/gomavlib/v3/pkg/message"
 	"github.com/stretchr/testify/require"
 )
 
@@ -42,4 +43,53 @@ func TestLateTelemetryGivesThePoseADelayAndThenAFault(t *testing.T) {
 		require.Equal(t, delay < attitudeTimeout, f.GetPose().Attitude != nil)
 		require.Equal(t, delay < attitudeTimeout, f.GetFault() == "")
 	}
+}
+
+// runTimeSyncLink runs an autopilot with a gimbal for two minutes. It answers TIMESYNC, and its messages arrive in order.
+func runTimeSyncLink(getDelay, getClockLag func(now time.Duration) time.Duration) *fixture {
+	type delivery struct {
+		dueTime  time.Duration
+		messages []message.Message
+	}
+	var queue []delivery
+	f := newFixture(testOrigin)
+	for ; f.now < 2*time.Minute; f.now += 100 * time.Millisecond {
+		uptime := time.Hour + f.now - getClockLag(f.now)
+		timeBootMS := uint32(uptime.Milliseconds())
+		messages := []message.Message{
+			makeCopterHeartbeat(5), &common.MessageSysStatus{BatteryRemaining: 90}, &common.MessageGlobalPositionInt{TimeBootMs: timeBootMS, Lat: 1, Lon: 1},
+			&common.MessageAttitude{TimeBootMs: timeBootMS}, &common.MessageGimbalDeviceAttitudeStatus{TimeBootMs: timeBootMS, Q: [4]float32{1}},
+			&common.MessageTimesync{Tc1: 1, Ts1: (f.now + time.Hour).Nanoseconds()}, // for a ground station
+		}
+		for _, sent := range f.TakeMessages() {
+			if request, isRequest := sent.(*common.MessageTimesync); isRequest {
+				messages = append(messages, &common.MessageTimesync{Tc1: uptime.Nanoseconds(), Ts1: request.Ts1})
+			}
+		}
+		for queue = append(queue, delivery{f.now + getDelay(f.now), messages}); len(queue) > 0 && queue[0].dueTime <= f.now; queue = queue[1:] {
+			f.receiveMessages(queue[0].messages...)
+		}
+	}
+	return f
+}
+
+func TestRoundTripBoundsADelayThatExistsFromTheStart(t *testing.T) {
+	f := runTimeSyncLink(func(time.Duration) time.Duration { return 3 * time.Second }, func(time.Duration) time.Duration { return 0 })
+	require.Equal(t, 3*time.Second, f.GetPose().Delay)
+}
+
+func TestRoundTripTellsASlewedClockFromAGrowingDelay(t *testing.T) {
+	getZero := func(time.Duration) time.Duration { return 0 }
+	getRamp := func(now time.Duration) time.Duration { return min(max(now-10*time.Second, 0)/12, 6*time.Second) }
+	slewed := runTimeSyncLink(getZero, getRamp)
+	require.True(t, slewed.GetFix().Valid)
+	require.NotNil(t, slewed.GetPose().Attitude)
+	require.NotNil(t, slewed.GetPose().Gimbal)
+	require.Less(t, slewed.GetPose().Delay, maxTimelyDelay)
+	require.Empty(t, slewed.GetFault())
+
+	delayed := runTimeSyncLink(getRamp, getZero)
+	require.False(t, delayed.GetFix().Valid)
+	require.GreaterOrEqual(t, delayed.GetPose().Delay, 6*time.Second)
+	require.Contains(t, delayed.GetFault(), "late")
 }

@@ -30,7 +30,7 @@ var usedMessages = &dialect.Dialect{Version: common.Dialect.Version, Messages: [
 	&common.MessageHeartbeat{}, &common.MessageSysStatus{}, &common.MessageGpsRawInt{}, &common.MessageGlobalPositionInt{},
 	&common.MessageMissionCurrent{}, &common.MessageMissionCount{}, &common.MessageMissionItem{}, &common.MessageMissionItemInt{},
 	&common.MessageMissionRequestList{}, &common.MessageMissionRequestInt{}, &common.MessageMissionAck{}, &common.MessageCommandLong{},
-	&common.MessageAttitude{}, &common.MessageGimbalDeviceAttitudeStatus{}, &common.MessageCameraFovStatus{},
+	&common.MessageAttitude{}, &common.MessageGimbalDeviceAttitudeStatus{}, &common.MessageCameraFovStatus{}, &common.MessageTimesync{},
 }}
 
 // ParseEndpoint parses serial:DEVICE:BAUD, udpin:HOST:PORT, udpout:HOST:PORT or tcp:HOST:PORT.

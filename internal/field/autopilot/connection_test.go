@@ -168,7 +168,7 @@ func TestDroneIsAComponentOfItsVehicleAndOnlyRequestsMissingMessages(t *testing.
 				}
 			}
 			require.ElementsMatch(t, []string{
-				"*minimal.MessageHeartbeat", "*common.MessageCommandLong",
+				"*minimal.MessageHeartbeat", "*common.MessageCommandLong", "*common.MessageTimesync",
 				"*common.MessageMissionRequestList", "*common.MessageMissionRequestInt", "*common.MessageMissionAck",
 			}, slices.Collect(maps.Keys(receivedTypes)))
 			require.LessOrEqual(t, requestCounts[(&common.MessageGlobalPositionInt{}).GetID()], 1, "only while the autopilot reboots")

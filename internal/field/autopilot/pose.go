@@ -25,7 +25,7 @@ type Pose struct {
 	Attitude, Gimbal *geo.Rotation
 	// SpeedMPS is over the ground.
 	SpeedMPS float64
-	// Delay is the longest time that one of the pose's messages took to arrive.
+	// Delay is the longest time that one of the pose's messages may have taken to arrive.
 	Delay time.Duration
 	// HorizontalFOVDegrees is zero unless a MAVLink camera reports it, and no other reports another.
 	HorizontalFOVDegrees float64
@@ -112,7 +112,8 @@ func (v *Vehicle) RequestAttitude(needsGimbal bool) {
 // GetPose returns the present pose. It belongs to the position of GetFix.
 func (v *Vehicle) GetPose() Pose {
 	state, now := &v.pose, v.clock.Now()
-	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), Delay: v.fixClock.getDelay(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
+	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
+	pose.Delay = max(v.fixClock.getDelay(), v.timeSync.getRoundTripTime())
 	if !v.fixClock.isOffsetKnown() {
 		return pose
 	}

@@ -66,7 +66,9 @@ func (v *Vehicle) TakeMessages() (due []message.Message) {
 	if !v.IsConnected() || v.config.SystemID == 0 && v.heartbeatTime-v.selectionTime < confirmationTime {
 		return nil
 	}
-	due = v.takeHeartbeat()
+	if due = v.takeHeartbeat(); due != nil {
+		due = append(due, v.timeSync.createRequest(now))
+	}
 	for index, expected := range streamIntervals {
 		if index == attitudeStream && !v.needsAttitude || index == gimbalStream && !v.needsGimbal {
 			continue

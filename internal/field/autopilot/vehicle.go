@@ -66,6 +66,7 @@ type telemetry struct {
 	// hasLanded is set from a disarming until the next arming.
 	hasLanded bool
 	streams   [len(streamIntervals)]stream
+	timeSync  timeSync
 
 	fix         geo.Fix
 	fixTime     time.Duration
@@ -112,6 +113,9 @@ func (v *Vehicle) HandleMessage(systemID, componentID byte, received message.Mes
 		v.handlePosition(m)
 	case *common.MessageAttitude:
 		v.pose.attitude, v.pose.attitudeTime = m, v.pose.attitudeClock.getSendTime(m.TimeBootMs, v.clock.Now())
+		v.pose.attitudeTime += v.pose.attitudeClock.applySyncPoint(v.timeSync.latest)
+	case *common.MessageTimesync:
+		v.timeSync.handleResponse(m, v.clock.Now())
 	case *common.MessageSysStatus:
 		v.handleBattery(int(m.BatteryRemaining))
 	default:
@@ -130,6 +134,12 @@ func (v *Vehicle) handlePosition(m *common.MessageGlobalPositionInt) {
 	// MAVLink's X points north and its Y east, in cm/s.
 	v.fix = geo.Fix{Valid: isValid, Position: position, Velocity: geo.Point{X: float64(m.Vy) / 100, Y: float64(m.Vx) / 100}}
 	v.fixTime, v.pose.heightM = v.fixClock.getSendTime(m.TimeBootMs, v.clock.Now()), float64(m.RelativeAlt)/1000
+	correction := v.fixClock.applySyncPoint(v.timeSync.latest)
+	v.fixTime += correction
+	for id, gimbal := range v.pose.gimbals { // a slew of this computer's clock shifts every offset alike
+		gimbal.clock.offset += min(correction, gimbal.clock.getDelay())
+		v.pose.gimbals[id] = gimbal
+	}
 	if speed := v.fix.Velocity.Length(); speed >= minCruiseSpeed && v.cruiseSpeed == 0 {
 		v.cruiseSpeed = speed
 	} else if speed >= minCruiseSpeed {

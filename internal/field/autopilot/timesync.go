@@ -1,0 +1,45 @@
+package autopilot
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
+)
+
+// maxOpenRequestCount bounds the requests that await a response, and so the longest round trip in heartbeat intervals.
+const maxOpenRequestCount = 64
+
+// timeSync measures round trips to the autopilot with TIMESYNC. Timestamps alone show no delay that exists from the first message on,
+// and cannot tell a later one from a clock that a time daemon has slewed.
+type timeSync struct {
+	openRequestTimes []time.Duration // in ascending order
+	latest           syncPoint
+	roundTripTimes   [2]time.Duration // the latest ones
+}
+
+// syncPoint says that a message that follows a response, and has at least the response's uptime, was sent after requestTime.
+type syncPoint struct{ requestTime, uptime time.Duration }
+
+func (s *timeSync) createRequest(now time.Duration) *common.MessageTimesync {
+	s.openRequestTimes = append(s.openRequestTimes[max(0, len(s.openRequestTimes)+1-maxOpenRequestCount):], now)
+	return &common.MessageTimesync{Ts1: now.Nanoseconds()}
+}
+
+// handleResponse knows a response to this computer by its ts1, because many autopilots name no target.
+func (s *timeSync) handleResponse(response *common.MessageTimesync, now time.Duration) {
+	requestTime, uptime := time.Duration(response.Ts1), time.Duration(response.Tc1)
+	index := slices.Index(s.openRequestTimes, requestTime)
+	if index < 0 || uptime <= 0 {
+		return
+	}
+	if uptime > math.MaxUint32*time.Millisecond { // MAVLink also allows Unix time
+		uptime = 0
+	}
+	s.openRequestTimes, s.latest = s.openRequestTimes[index+1:], syncPoint{requestTime, uptime}
+	s.roundTripTimes = [2]time.Duration{now - requestTime, s.roundTripTimes[0]}
+}
+
+// getRoundTripTime ignores a single slow response. It is zero until the second one.
+func (s *timeSync) getRoundTripTime() time.Duration { return slices.Min(s.roundTripTimes[:]) }
