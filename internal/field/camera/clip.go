@@ -43,8 +43,8 @@ type clipState struct {
 	// Gaps are the parts that no reading has covered. The decoder does not tell a read error from damage, so a video's
 	// content is never done while it has any. A file is, once a further reading has repeated them.
 	Gaps []video.Gap `json:"gaps,omitempty"`
-	// LacksSidecar is set if a frame came from a file without a telemetry file.
-	LacksSidecar bool `json:"lacks_sidecar,omitempty"`
+	// SidecarBytes is the least size of the telemetry file with which a frame was submitted. It is nil if that is unknown.
+	SidecarBytes *int64 `json:"sidecar_bytes,omitempty"`
 }
 
 // loadClipState returns the zero state if file has the telemetry that the submitted frames lacked.
@@ -53,7 +53,7 @@ func (d *Directory) loadClipState(ctx context.Context, file *watchedFile, name s
 	if len(encoded) > 0 && json.Unmarshal(encoded, &state) != nil {
 		state.IsDone = true // earlier releases stored only a mark
 	}
-	if state.LacksSidecar && file.hasSidecar {
+	if state.SidecarBytes != nil && *state.SidecarBytes < file.sidecarBytes {
 		state = clipState{}
 	}
 	return state, err
@@ -96,8 +96,8 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 			file.retryAt = time.Now()
 			return nil
 		}
-		age := time.Since(file.listedAt)
-		if age < clipSettleDelay || age < batch.IncompleteTimeout && (batch.IsOpenForWriting(file.path) || !video.IsReadable(ctx, file.path)) {
+		age, paths := time.Since(file.listedAt), append(video.ListSidecarPaths(file.path), file.path)
+		if age < clipSettleDelay || age < batch.IncompleteTimeout && (slices.ContainsFunc(paths, batch.IsOpenForWriting) || !video.IsReadable(ctx, file.path)) {
 			file.retryAt = time.Now().Add(clipSettleDelay)
 			return nil
 		}
@@ -119,17 +119,19 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	return nil
 }
 
-func hasSidecarFile(clipPath string) bool {
-	return slices.ContainsFunc(video.ListSidecarPaths(clipPath), func(path string) bool {
-		info, err := os.Stat(path)
-		return err == nil && info.Size() > 0
-	})
+func getSidecarBytes(clipPath string) int64 {
+	for _, path := range video.ListSidecarPaths(clipPath) {
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+			return info.Size()
+		}
+	}
+	return 0
 }
 
-// isOriginalWaiting reports whether file may be a copy of a video that has a telemetry file and awaits its first attempt.
+// isOriginalWaiting reports whether file may be a copy of a video that has more telemetry and awaits its first attempt.
 func (d *Directory) isOriginalWaiting(file *watchedFile) bool {
 	for _, other := range d.files {
-		if !file.hasSidecar && other.hasSidecar && other.sizeBytes == file.sizeBytes && other.attemptCount == 0 && other.readError == nil {
+		if other.sidecarBytes > file.sidecarBytes && other.sizeBytes == file.sizeBytes && other.attemptCount == 0 && other.readError == nil {
 			return true
 		}
 	}

@@ -91,3 +91,18 @@ func TestCopyOfAVideoWithoutItsSidecarTakesNoPositions(t *testing.T) {
 	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart)
 	requireLocatedFrames(c)
 }
+
+func TestRestOfASidecarThatWasIncompleteIsRead(t *testing.T) {
+	telemetry, c := samplevideo.FormatTelemetry(), newVideoCamera(t)
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	for _, sizeBytes := range []int{len(telemetry) / 4, len(telemetry) / 2, len(telemetry)} {
+		requestCount := len(c.requests)
+		c.writeFile("a.SRT", telemetry[:sizeBytes], flightStart)
+		if sizeBytes == len(telemetry) {
+			c.restartDirectory()
+		}
+		require.NoError(t, c.finishAttempts())
+		require.Greater(t, len(c.requests), requestCount)
+	}
+	require.True(t, bytes.Contains(c.requests[len(c.requests)-1].Input, []byte("Latitude")))
+}

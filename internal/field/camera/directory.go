@@ -69,8 +69,8 @@ type watchedFile struct {
 	// isIncomplete is set once all but a partial image at its end has been submitted.
 	isIncomplete bool
 	progress     recordingProgress
-	// hasSidecar is set for a video that has a telemetry file. attemptCount counts its attempts without a readError.
-	hasSidecar   bool
+	// sidecarBytes is the size of a video's telemetry file, or zero. attemptCount counts its attempts without a readError.
+	sidecarBytes int64
 	attemptCount int
 }
 
@@ -163,10 +163,13 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 			}
 			continue
 		}
-		file, hasSidecar := d.files[path], d.Clips != nil && hasSidecarFile(path)
+		file, sidecarBytes := d.files[path], int64(0)
+		if d.Clips != nil {
+			sidecarBytes = getSidecarBytes(path)
+		}
 		switch {
-		case file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()) || file.hasSidecar != hasSidecar:
-			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now, changedAt: now, hasSidecar: hasSidecar}
+		case file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()) || file.sidecarBytes != sidecarBytes:
+			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now, changedAt: now, sidecarBytes: sidecarBytes}
 			if file != nil && file.sizeBytes < info.Size() {
 				changed.continueFrom(file)
 			}
