@@ -24,5 +24,5 @@ Writing 13 real camera files in small steps showed the FFF case, which the gener
 ## Cost
 
 A video is read once more for its digest. A segment of several images stores 12 bytes for each.
-Where a record is missing, the drone reports twice rather than never. That happens to a grown TIFF file after a new enrollment (`TestKnownIssueGrownTIFFIsReportedAgainAfterANewEnrollment`).
+Where a record is missing, the drone reports twice rather than never. That happened to a grown TIFF file [after a new enrollment](bug-new-grown-tiff-after-enrollment.md).
 It also happened after a restart between the first and the second page, so each TIFF photo now costs a stored digest (`TestFirstPageOfATIFFIsNotScannedAgainAfterARestart`).

@@ -71,7 +71,8 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	if err != nil {
 		p.logger.Warn("images that an earlier device ID reported may be reported again", "error", err.Error())
 	}
-	submitter, auditor := &camera.Submitter{Requester: user, Poses: poses, Reports: reports}, &camera.Auditor{Ledger: user, Reports: reports}
+	submitter := &camera.Submitter{Requester: user, Poses: poses, Reports: reports, Pages: user.Records}
+	auditor := &camera.Auditor{Ledger: user, Reports: reports, Pages: user.Records}
 	directory := &camera.Directory{
 		Path: config.Camera, Submit: submitter.SubmitImage, IsSubmitted: submitter.IsSubmitted, Segments: user.Records, Reports: reports, Logger: p.logger,
 	}

@@ -60,15 +60,15 @@ func (f frameInfo) getScanSize() (width, height int) {
 }
 
 // visitFrames decodes one frame of file at a time and passes it to visit as it is to be scanned. A
-// damaged frame is skipped, unless all are. So are the first scannedCount frames.
-func (d Detector) visitFrames(ctx context.Context, file *thermal.File, scannedCount int, visit func(*thermal.Frame, frameInfo) error) (imageInfo, error) {
+// damaged frame is skipped, unless all are. So are those whose indexes are in skippedFrames.
+func (d Detector) visitFrames(ctx context.Context, file *thermal.File, skippedFrames []int, visit func(*thermal.Frame, frameInfo) error) (imageInfo, error) {
 	image := imageInfo{Width: file.Width, Height: file.Height}
 	var decodeErrors []error
 	for index, page := range file.Pages {
 		var info frameInfo
 		var frame *thermal.Frame
 		var err error
-		if index >= scannedCount {
+		if !slices.Contains(skippedFrames, index) {
 			frame, err = page.Decode(ctx)
 		}
 		switch {

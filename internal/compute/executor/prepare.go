@@ -50,8 +50,8 @@ type PrepareOptions struct {
 	// subtitles. Either may be zero. They travel in the input of a built-in kind, and so reach its Result.
 	Camera     *thermal.Camera
 	CapturedAt time.Time
-	// ScannedFrameCount is the number of frames at the start of the file that need no scan. The others keep their indexes.
-	ScannedFrameCount int
+	// SkippedFrames holds the indexes of the frames that need no scan. The others keep their indexes.
+	SkippedFrames []int
 	// PositionWarning, if not empty, becomes a warning of each frame that has no position of its own.
 	PositionWarning string
 }
@@ -151,7 +151,7 @@ func (d Detector) prepareStream(ctx context.Context, data []byte, options Prepar
 	if options.hasCapture() { // only a row stream has metadata
 		remainingBytes = job.MaxInputBytes
 	}
-	image, err := d.visitFrames(ctx, file, options.ScannedFrameCount, func(frame *thermal.Frame, _ frameInfo) (err error) {
+	image, err := d.visitFrames(ctx, file, options.SkippedFrames, func(frame *thermal.Frame, _ frameInfo) (err error) {
 		source := frame.Source
 		unlocatedCameras = append(unlocatedCameras, frame.UnlocatedCamera)
 		switch {

@@ -157,7 +157,7 @@ func (s *partScan) scanFile(ctx context.Context, input []byte) error {
 	if err != nil {
 		return err
 	}
-	s.image, err = s.visitFrames(ctx, file, 0, func(frame *thermal.Frame, info frameInfo) error {
+	s.image, err = s.visitFrames(ctx, file, nil, func(frame *thermal.Frame, info frameInfo) error {
 		return s.scanFrame(ctx, info, func(top, bottom int) ([]uint16, error) {
 			share := (float64(len(s.frameOutputs)) + float64(bottom)/float64(frame.Height)) / float64(len(file.Pages))
 			return frame.Pixels[top*frame.Width : bottom*frame.Width], s.wait(len(input), share)

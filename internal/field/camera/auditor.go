@@ -31,6 +31,8 @@ type Ledger interface {
 type Auditor struct {
 	Ledger  Ledger
 	Reports *ReportLog
+	// Pages is that of the Submitter.
+	Pages StateStore
 
 	newestID job.ID
 	// openIDs holds the jobs that lack their outcome, or the delivery of their report.
@@ -89,9 +91,21 @@ func (a *Auditor) pollJob(ctx context.Context, id job.ID) (isOpen bool, err erro
 		a.checkOutcome(current, time.Now())
 		return false, nil
 	case current.Report.State == client.ReportDelivered && current.Report.CommandPostHasSummary:
-		return false, a.Reports.addEntry(strings.TrimSuffix(current.IdempotencyKey, retryKeySuffix), current.SizeBytes)
+		return false, a.logReport(ctx, current)
 	}
 	return current.Report.State != client.ReportWithdrawn, nil
+}
+
+func (a *Auditor) logReport(ctx context.Context, reported service.Job) error {
+	jobKey := strings.TrimSuffix(reported.IdempotencyKey, retryKeySuffix)
+	pageKeys, err := a.Pages.LoadState(ctx, pageStatePrefix+jobKey)
+	if errors.Is(err, store.ErrCorrupt) { // that costs at most a second report
+		err = nil
+	}
+	for _, key := range append(strings.Fields(string(pageKeys)), jobKey) {
+		err = cmp.Or(err, a.Reports.addEntry(key, reported.SizeBytes))
+	}
+	return err
 }
 
 func (a *Auditor) checkOutcome(final service.Job, endedAt time.Time) {

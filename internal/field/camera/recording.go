@@ -204,7 +204,7 @@ func (d *Directory) submitImages(ctx context.Context, file *watchedFile, window 
 func (d *Directory) describeSegment(file *watchedFile, window []byte, images []storedImage, scannedPageCount int) Image {
 	last, progress := images[len(images)-1], file.progress
 	name, _ := filepath.Rel(d.Path, file.path) // the file is below the directory
-	segment := Image{Name: name, File: window[:last.Next], Digest: last.digest, WrittenAt: file.modifiedAt}
+	segment := Image{Name: name, File: window[:last.Next], Digest: last.digest, PageDigests: images[0].pageDigests, WrittenAt: file.modifiedAt}
 	if progress.offset > 0 {
 		segment.Name = fmt.Sprintf("%s#byte=%d", name, progress.offset)
 	}

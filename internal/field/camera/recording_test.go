@@ -31,7 +31,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 	"github.com/vuhara/swarmnet/internal/ui/service"
@@ -54,7 +53,7 @@ type testCamera struct {
 
 func newTestCamera(t *testing.T) *testCamera {
 	c := &testCamera{T: t, path: t.TempDir(), states: map[string][]byte{}, errsByKey: map[string]error{}}
-	c.submitter = &Submitter{Requester: c, Poses: &PoseHistory{Mount: Mount{HorizontalFOVDegrees: 45, PitchDegrees: new(-90.0)}}}
+	c.submitter = &Submitter{Requester: c, Pages: c, Poses: &PoseHistory{Mount: Mount{HorizontalFOVDegrees: 45, PitchDegrees: new(-90.0)}}}
 	c.restartDirectory()
 	return c
 }
@@ -445,7 +444,7 @@ func TestOnlyTheFramesOfDeliveredReportsAreSkippedWithANewStore(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("camera/torn 12"), 0o600))
 	log, err := LoadReportLog(path)
 	require.NoError(t, err)
-	auditor := &Auditor{Ledger: c, Reports: log}
+	auditor := &Auditor{Ledger: c, Reports: log, Pages: c}
 	c.reportsByIndex = map[int]*client.ReportStatus{1: {State: client.ReportDelivered, CommandPostHasSummary: true}, 2: {State: client.ReportStored}}
 	for _, c.jobState = range []job.State{job.Pending, job.Succeeded} {
 		require.NoError(t, auditor.CheckJobs(t.Context()))
@@ -546,14 +545,48 @@ func TestFirstPageOfATIFFIsNotScannedAgainAfterARestart(t *testing.T) {
 	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(1).Verdict)
 }
 
-func TestKnownIssueGrownTIFFIsReportedAgainAfterANewEnrollment(t *testing.T) {
-	knownissue.Expect(t, "the log of delivered reports knows a TIFF file by its bytes, which a further page changes")
-	c, reported := newTestCamera(t), encodeStack(t, sampledata.PersonImage)
-	log, err := LoadReportLog(filepath.Join(t.TempDir(), "reports.txt"))
+// growTIFFAndEnroll returns a camera with an empty store. Its predecessor scanned a TIFF file after each of pages, and delivered only the report of one.
+func growTIFFAndEnroll(t *testing.T, deliveredIndex int, pages ...[]byte) *testCamera {
+	c, path := newTestCamera(t), filepath.Join(t.TempDir(), "reports.txt")
+	for index := range pages {
+		c.writeFile("a.tif", encodeStack(t, pages[:index+1]...), time.Now())
+		require.NoError(t, c.pollDirectory(0))
+	}
+	log, err := LoadReportLog(path)
 	require.NoError(t, err)
-	require.NoError(t, log.addEntry(formatKey(sha256.Sum256(reported)), len(reported)))
+	c.reportsByIndex = map[int]*client.ReportStatus{deliveredIndex: {State: client.ReportDelivered, CommandPostHasSummary: true}}
+	auditor := &Auditor{Ledger: c, Reports: log, Pages: c}
+	for _, c.jobState = range []job.State{job.Pending, job.Succeeded} {
+		require.NoError(t, auditor.CheckJobs(t.Context()))
+	}
+	c = newTestCamera(t)
+	log, err = LoadReportLog(path)
+	require.NoError(t, err)
 	c.submitter.Reports, c.directory.Reports = log, log
+	return c
+}
+
+func TestGrownTIFFIsNotReportedAgainAfterANewEnrollment(t *testing.T) {
+	c := growTIFFAndEnroll(t, 0, sampledata.PersonImage)
 	c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage, sampledata.EmptyImage), time.Now())
 	require.NoError(t, c.pollDirectory(0))
 	require.Equal(t, executor.VerdictNobodyFound, c.scanRequest(0).Verdict)
+
+	c = growTIFFAndEnroll(t, 0, sampledata.PersonImage)
+	c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage), time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	require.Empty(t, c.requests)
+}
+
+func TestPageWithAnUndeliveredReportIsScannedAfterANewEnrollment(t *testing.T) {
+	for deliveredIndex := range 2 {
+		c := growTIFFAndEnroll(t, deliveredIndex, sampledata.PersonImage, sampledata.PersonImage)
+		c.writeFile("a.tif", encodeStack(t, sampledata.PersonImage, sampledata.PersonImage), time.Now())
+		require.NoError(t, c.pollDirectory(0))
+		if assert.Len(t, c.requests, 1) {
+			detections := c.scanRequest(0).Detections
+			assert.Len(t, detections, 1)
+			assert.Equal(t, 1-deliveredIndex, detections[0].Frame)
+		}
+	}
 }

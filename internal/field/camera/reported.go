@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,9 @@ import (
 
 // entryFormat ends with text, so that a torn line does not parse.
 const entryFormat = "%s %d bytes"
+
+// pageStatePrefix and a job's key name the log's keys for the TIFF pages that the job scans.
+const pageStatePrefix = "camera-pages/"
 
 // ReportLog lists the images whose survivor report has reached the command posts. The camera's store belongs to one
 // device ID, but this file to the mission, so a drone that is enrolled again does not repeat those reports. It is safe for
@@ -42,16 +46,30 @@ func LoadReportLog(path string) (*ReportLog, error) {
 
 // getReportedBytes returns the size of the reported Image with digest, or zero. The log may be nil.
 func (l *ReportLog) getReportedBytes(digest Digest) int {
-	if l == nil {
-		return 0
-	}
 	return l.getSize(formatKey(digest))
 }
 
 func (l *ReportLog) getSize(key string) int {
+	if l == nil {
+		return 0
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.sizesByKey[key]
+}
+
+// selectPages returns the indexes of the frames of image that have a job or a delivered report, and the keys of its other
+// pages. A page's key also covers the pages before it.
+func (l *ReportLog) selectPages(image Image) (skippedFrames []int, pageKeys []string) {
+	for index := range image.PageDigests {
+		key := fmt.Sprintf("page/%.16x", sha256.Sum256(encodeDigests(image.PageDigests[:index+1])))
+		if index < image.ScannedFrameCount || l.getSize(key) > 0 {
+			skippedFrames = append(skippedFrames, index)
+		} else {
+			pageKeys = append(pageKeys, key)
+		}
+	}
+	return skippedFrames, pageKeys
 }
 
 // alignSegment cuts images at the first bound of a reported segment, so that the recording is divided there as it was before.

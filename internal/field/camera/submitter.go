@@ -43,6 +43,8 @@ type Image struct {
 	MaxEarlier, MaxLater time.Duration
 	// ScannedFrameCount is the number of frames at the start of File that an earlier Image had.
 	ScannedFrameCount int
+	// PageDigests is set for a TIFF file, whose own digest changes with each further page.
+	PageDigests []Digest
 	// Batch is the label under which the pages group its finding, or empty.
 	Batch string
 	// IsTimeEstimated is set if the error of WrittenAt has no bound, so that the camera's direction at that time says nothing.
@@ -61,6 +63,8 @@ type Submitter struct {
 	Poses     *PoseHistory
 	// Reports may be nil.
 	Reports *ReportLog
+	// Pages remembers which pages of a TIFF file a job scans, for the Auditor.
+	Pages StateStore
 }
 
 func formatKey(digest Digest) string { return fmt.Sprintf("%s%x", keyPrefix, digest) }
@@ -82,12 +86,14 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 	if isKnown, err := s.IsSubmitted(ctx, image.Digest); err != nil || isKnown {
 		return err
 	}
-	// A single image may have been reported before the camera had appended its thumbnail.
-	if sizeBytes := s.Reports.getReportedBytes(image.Digest); sizeBytes > 0 && (sizeBytes == len(image.File) || len(thermal.ListImageRanges(image.File)) == 1) {
+	skippedFrames, pageKeys := s.Reports.selectPages(image)
+	if len(pageKeys) > 0 {
+		s.Pages.SaveState(pageStatePrefix+formatKey(image.Digest), []byte(strings.Join(pageKeys, " ")))
+	} else if s.isReported(image) {
 		return nil
 	}
 	options := s.describeCapture(image)
-	options.ScannedFrameCount = image.ScannedFrameCount
+	options.SkippedFrames = skippedFrames
 	request := service.JobRequest{
 		Request: job.Request{Kind: executor.KindPerson, Input: image.File, AllowLate: true, IdempotencyKey: formatKey(image.Digest)},
 		Labels:  service.Labels{Name: strings.ToValidUTF8(image.Name[max(0, len(image.Name)-service.MaxNameBytes):], ""), Batch: image.Batch, ShouldReport: true},
@@ -104,6 +110,12 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 		return fmt.Errorf("%w: %w", ErrImageRejected, err)
 	}
 	return err
+}
+
+// isReported allows that a single image was reported before the camera had appended its thumbnail.
+func (s *Submitter) isReported(image Image) bool {
+	sizeBytes := s.Reports.getReportedBytes(image.Digest)
+	return sizeBytes > 0 && (sizeBytes == len(image.File) || len(thermal.ListImageRanges(image.File)) == 1)
 }
 
 func (s *Submitter) describeCapture(image Image) executor.PrepareOptions {

@@ -1,0 +1,13 @@
+# A new enrollment repeated or lost the reports of a TIFF file that had grown
+
+**Found by** the authors of the fixes, who are models.
+
+**How it showed.** A drone that was enrolled again reported the first page of a TIFF file again if the file had gained a page. The fix showed the reverse too: if only the last page's report had been delivered, the whole file was skipped.
+
+**Cause.** The log of delivered reports knew a TIFF file by all of its bytes, although a job scans only its new pages.
+
+**Fix.** The camera stores which pages each job scans, and logs those pages when the job's report is delivered. A later job skips exactly the logged pages.
+
+**Test.** `camera.TestGrownTIFFIsNotReportedAgainAfterANewEnrollment` and `TestPageWithAnUndeliveredReportIsScannedAfterANewEnrollment`.
+
+**Cost.** Each TIFF job stores a record with 38 bytes a page, and each reported page adds a line to the log.
