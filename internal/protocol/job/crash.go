@@ -108,6 +108,7 @@ func (s *scheduler) handleCrash(t *task, err error, now time.Duration) {
 	}
 	s.countEvent("job_executor_crashes")
 	t.crashCount, t.isMarked, t.retryAt, t.split = t.crashCount+weight, false, now+crashRetryDelay, split{}
+	t.restartCount = 0 // the standby may claim the job again
 	s.crashes.writeCount(t.id, t.crashCount, nil)
 	if !s.failAfterCrashes(t, now) {
 		s.sendReport(t)

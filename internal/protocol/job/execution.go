@@ -24,6 +24,7 @@ type computation struct {
 	whole, half Estimate // half is zero unless the job can be split
 	execution   *execution
 	split
+	restartCount int // of executions that a change of the division has discarded
 	crashState
 	// tailWork is the work that remained when the input was complete.
 	tailWork time.Duration

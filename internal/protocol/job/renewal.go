@@ -51,6 +51,7 @@ func (k *leaseKeeper) renewLease(t *task, now time.Duration) *leaseEntry {
 	interval, duration := k.getLeaseTimes(t)
 	entry := &leaseEntry{id: t.id, token: t.token, duration: duration, division: t.division, crashCount: t.crashCount}
 	if t.role == roleHolder {
+		k.updateEstimates(t)
 		entry.finish = k.predictResult(t, now)
 		t.holderFinishAt = now + entry.finish
 	}

@@ -50,7 +50,8 @@ func (r *reporter) isSyncHung(t *task, now time.Duration) bool {
 func (r *reporter) predictResult(t *task, now time.Duration) time.Duration {
 	ready, _ := t.predictInput(now)
 	if t.role == roleHolder {
-		return max(r.predictFinish(t, t.getAssignedWork(), now), ready)
+		ahead := r.getScheduleBefore(t, now)
+		return max(ahead.predictFinish(t, t.getAssignedWork(), now), t.predictStandbyPart(&ahead, now), ready)
 	}
 	return max(time.Millisecond, ready, t.holderFinishAt-now)
 }

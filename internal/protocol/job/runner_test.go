@@ -27,11 +27,13 @@ const (
 // digestRunner hashes inputs. It gives each tick to the lowest rank that has input to work on, except
 // that it never interrupts an input without rows.
 type digestRunner struct {
-	node      *harness.Node
-	kinds     []string // nil offers all three
-	speed     float64  // relative to the estimates; zero means 1
-	onStart   func()
-	isStalled bool
+	node           *harness.Node
+	kinds          []string // nil offers all three
+	speed          float64  // relative to the estimates; zero means 1
+	estimateFactor float64  // multiplies the estimates, and so the time of later executions; zero means 1
+	onPrepare      func()   // unless nil, is called before an execution takes its estimate
+	onStart        func()
+	isStalled      bool
 	// getOutput, unless nil, replaces the output of an execution.
 	getOutput  func(e *digestExecution) ([]byte, error)
 	executions []*digestExecution
@@ -54,7 +56,7 @@ func (r *digestRunner) GetKinds() []string {
 }
 
 func (r *digestRunner) Estimate(_ string, work Work, part Part) Estimate {
-	total := cmp.Or(time.Duration(work.Rows)*rowTime, executionTime)
+	total := scaleDuration(cmp.Or(time.Duration(work.Rows)*rowTime, executionTime), cmp.Or(r.estimateFactor, 1))
 	if !part.IsWhole() {
 		left, right := part.GetBounds()
 		total = scaleDuration(total, right-left+0.1)
@@ -66,6 +68,9 @@ func (r *digestRunner) Estimate(_ string, work Work, part Part) Estimate {
 }
 
 func (r *digestRunner) Start(task Task, done func([]byte, error)) Execution {
+	if r.onPrepare != nil {
+		r.onPrepare()
+	}
 	execution := &digestExecution{Task: task, runner: r, estimate: r.Estimate(task.Kind, task.Work, task.Part), done: done}
 	execution.Advance(task.AvailableBytes)
 	r.executions = append(r.executions, execution)

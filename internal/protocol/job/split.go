@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	maxIdleWork = 200 * time.Millisecond
 	// maxHandOverTerm stops a job from being passed back and forth.
 	maxHandOverTerm = 3
+	// maxRestartCount is how many executions of a job a drone discards for a better division.
+	maxRestartCount = 2
 )
 
 // division says which drone executes what.
@@ -64,6 +67,14 @@ func (d *taskTable) estimateHalf(s *specification) Estimate {
 		return Estimate{}
 	}
 	return d.estimateWork(s, Part{Count: partCount})
+}
+
+// updateEstimates applies the drone's present speed to t. An execution starts with that speed, so by an older
+// and faster one, every division would seem better than the one that is running.
+func (d *taskTable) updateEstimates(t *task) {
+	if t.half.Total > 0 {
+		t.whole, t.half = d.estimateWork(&t.specification, Part{}), d.estimateHalf(&t.specification)
+	}
 }
 
 // estimateStrips returns the cost of stripCount adjacent strips. Any part has the halo of a half.
@@ -113,13 +124,14 @@ func (t *task) getSoleDivision() division {
 
 // isDivisionOpen reports whether the holder still follows its standby's choice.
 func (t *task) isDivisionOpen() bool {
-	return t.role == roleHolder && !t.takesBoth && t.outputs[holderPart] == nil
+	return t.role == roleHolder && !t.takesBoth && t.outputs[holderPart] == nil && t.restartCount < maxRestartCount
 }
 
 // setDivision discards the work that d makes useless.
 func (s *scheduler) setDivision(t *task, d division) {
 	if t.execution != nil && (d.standbyStrips != t.standbyStrips || !t.getOwedParts(d)[t.execution.part.Index]) {
 		s.stopExecution(t)
+		t.restartCount++
 	}
 	if d.standbyStrips != t.standbyStrips {
 		t.split = split{}
@@ -149,6 +161,15 @@ func (s *scheduler) isPartExpected(t *task, now time.Duration) bool {
 	work := t.estimateStrips(t.standbyStrips)
 	return t.partDueAt != 0 && t.partDueAt < now+s.predictFinish(t, work, now)+minSplitGain &&
 		!s.isDue(t.partDueAt+min(work.Total/2, s.getTimeout(t.copy.GetPartner())), now)
+}
+
+// predictStandbyPart returns the time until the holder has the standby's part, from whichever drone is faster,
+// or zero if it awaits none.
+func (t *task) predictStandbyPart(ahead *schedule, now time.Duration) time.Duration {
+	if t.standbyStrips == 0 || t.takesBoth || t.outputs[standbyPart] != nil {
+		return 0
+	}
+	return min(ahead.predictFinish(t, t.estimateRemaining(division{t.standbyStrips, true}), now), cmp.Or(t.partDueAt, mesh.Never)-now)
 }
 
 // addPartOutput takes the output of one part. It depends only on the input, so it is valid under any token.
@@ -242,6 +263,7 @@ func (s *scheduler) divideWork(t *task, renewal *leaseEntry, now time.Duration) 
 		s.setDivision(t, division{})
 		return 0
 	}
+	s.updateEstimates(t)
 	if t.division == (division{}) {
 		s.assignRank(t, now) // behind the jobs that cannot afford to wait for it
 	}

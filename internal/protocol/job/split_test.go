@@ -121,3 +121,45 @@ func TestStalledUploadLeavesTheProcessorToOtherJobs(t *testing.T) {
 	s.Filter = nil
 	s.requireSuccess(slowID)
 }
+
+// submitSplitJob returns a job of 1 s once both of its drones execute their parts.
+func (s *testSwarm) submitSplitJob() (id ID, holder, standby *testDrone) {
+	request := newImageRequest()
+	request.Work.Rows = int(time.Second / rowTime)
+	id = s.submitJob(request)
+	placement := s.waitUntilAccepted(id).Placement
+	holder, standby = s.drones[placement.Holder], s.drones[placement.Standby]
+	require.True(s.t, s.RunUntil(time.Second, func() bool { return holder.hasStarted(id) && standby.hasStarted(id) }))
+	return id, holder, standby
+}
+
+func TestDivisionConvergesAfterTheEstimateRises(t *testing.T) {
+	for slowIndex := range 2 {
+		s, request := newTestSwarm(t, 2), newImageRequest()
+		request.Work.Rows = int(time.Second / rowTime)
+		id, slow := s.submitJob(request), s.drones[mesh.DroneID(slowIndex)]
+		slow.runner.onPrepare = func() { slow.runner.estimateFactor = 2 }
+		s.requireSuccess(id)
+		require.LessOrEqual(t, s.countEvents(audit.Started), 2*partCount)
+	}
+}
+
+func TestAlternatingEstimatesCannotRestartAScanForEver(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newImageRequest()
+	request.Work.Rows, request.Deadline = int(time.Second/rowTime), 9*time.Second
+	for _, drone := range s.drones {
+		drone.runner.onPrepare = func() { drone.runner.estimateFactor = 3 }
+		drone.runner.onStart = func() { drone.runner.estimateFactor = 1 }
+	}
+	s.requireSuccess(s.submitJob(request))
+}
+
+func TestForecastIncludesThePartOfTheStandby(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	s.setTuning(Tuning{Split: SplitAlways})
+	id, holder, standby := s.submitSplitJob()
+	standby.runner.speed = 0.3
+	held := holder.worker.tasks.Get(id)
+	require.True(t, s.RunUntil(time.Second, func() bool { return held.outputs[holderPart] != nil }))
+	require.Greater(t, holder.worker.reporter.predictResult(held, holder.worker.getNow()), standby.runner.executions[0].GetRemaining()*3/4)
+}
