@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,5 +35,36 @@ func TestBlockedDecodersDelayNoRequestBeyondPrepareTimeout(t *testing.T) {
 		}
 		requests.Wait()
 		time.Sleep(time.Minute) // the decoders end
+	})
+}
+
+func TestSurgeWastesLittleTimeOnAbandonedPreparations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, interval, decodingTime = 400, 75 * time.Millisecond, 500 * time.Millisecond
+		submitter := &Submitter{component: component{service: &Service{timedSlots: semaphore.NewWeighted(maxPreparingCount)}}}
+		var startedCount, usedCount atomic.Int64
+		decodeSlowly := func(context.Context, string, []byte) (executor.Prepared, error) {
+			startedCount.Add(1)
+			time.Sleep(decodingTime)
+			return executor.Prepared{Input: []byte("prepared")}, nil
+		}
+		submitRequest := func() {
+			request := JobRequest{Request: job.Request{Kind: "person", Input: []byte("image")}, ReceivedAt: time.Now()}
+			prepared, err := submitter.prepareInTurn(t.Context(), request, prepareUntil(submitter.getPrepareDeadline(request), decodeSlowly))
+			assert.NoError(t, err)
+			if string(prepared.Input) == "prepared" {
+				usedCount.Add(1)
+			}
+		}
+		var requests sync.WaitGroup
+		for range requestCount {
+			requests.Go(submitRequest)
+			time.Sleep(interval)
+		}
+		requests.Wait()
+		assert.Less(t, startedCount.Load()-usedCount.Swap(0), int64(requestCount/4))
+		time.Sleep(prepareSuspension)
+		submitRequest()
+		assert.Equal(t, int64(1), usedCount.Load(), "the first request after the surge is not prepared")
 	})
 }

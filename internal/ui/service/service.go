@@ -146,7 +146,9 @@ type Service struct {
 	timedSlots, lateSlots *semaphore.Weighted
 	// isLagging is set if the event loop lagged at the latest submission.
 	isLagging atomic.Bool
-	previews  previewer
+	// prepareSuspendedUntil is the end of the latest prepareSuspension, or nil.
+	prepareSuspendedUntil atomic.Pointer[time.Time]
+	previews              previewer
 
 	correspondents correspondentTable
 }
