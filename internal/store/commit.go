@@ -18,6 +18,9 @@ const (
 	shrinkDelay = 500 * time.Millisecond
 	// syncSampleLifetime ends an estimate that no later sync corrects, because the node is avoided.
 	syncSampleLifetime = time.Second
+	// maxSyncExcess is the most by which the estimate exceeds the faster of the last two commits, so that a stall
+	// that has ended does not count as the disk's usual delay.
+	maxSyncExcess = 250 * time.Millisecond
 )
 
 // committer decides when the queue is committed, and runs the jobs of the log one at a time.
@@ -40,6 +43,7 @@ type committer struct {
 	intervalCount uint64
 
 	jobStart, commitEnd, meanCommitDuration time.Duration
+	lastCommitDuration                      time.Duration
 	lastWriteAt                             time.Duration
 }
 
@@ -195,8 +199,7 @@ func (c *committer) startAttempt() {
 			return
 		}
 		if job.IsCommit {
-			c.commitEnd = e.config.Scheduler.Now()
-			c.meanCommitDuration += (c.commitEnd - c.jobStart - c.meanCommitDuration) / 4
+			c.recordCommit(e.config.Scheduler.Now())
 		}
 		c.job = nil
 		c.completeJob(job, err)
@@ -267,6 +270,13 @@ func (c *committer) drainAndSeal() error {
 		return seal.Run()
 	}
 	return nil
+}
+
+// recordCommit adds the duration of the commit that has ended at now to the estimate.
+func (c *committer) recordCommit(now time.Duration) {
+	duration := now - c.jobStart
+	c.meanCommitDuration = min(c.meanCommitDuration+(duration-c.meanCommitDuration)/4, min(duration, c.lastCommitDuration)+maxSyncExcess)
+	c.commitEnd, c.lastCommitDuration = now, duration
 }
 
 // GetSyncDelay implements Store.

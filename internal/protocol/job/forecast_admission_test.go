@@ -87,3 +87,22 @@ func TestJobSubmittedDuringADiskStallIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestJobSubmittedAtTheStartOfASecondDiskStallIsRefused(t *testing.T) {
+	for _, latencies := range [][]time.Duration{{8 * time.Second}, {5 * time.Second, 5 * time.Second, time.Millisecond}} {
+		s, request := newTestSwarm(t, 2), newRequest()
+		stalled := s.drones[mesh.DroneID(1)]
+		for _, latency := range latencies {
+			isSynced := false
+			stalled.Process.GetSyncLatency = func() time.Duration { return latency }
+			stalled.Store.Write(func(error) { isSynced = true }, store.Operation{Key: "unrelated", Value: []byte{1}, SyncNow: true})
+			require.True(t, s.RunUntil(time.Minute, func() bool { return isSynced }))
+		}
+		s.Run(500 * time.Millisecond)
+		stalled.Process.GetSyncLatency = func() time.Duration { return time.Hour }
+		request.Deadline = time.Minute
+		id := s.submitJob(request)
+		s.Run(2 * time.Second)
+		assert.Equal(t, Refused, s.getStatus(id).State, "after syncs of %v", latencies)
+	}
+}
