@@ -180,7 +180,9 @@ func (k *leaseKeeper) hasLapsed(t *task, now time.Duration) bool {
 	if t.isUninterruptible() && now-t.execution.startedAt > takeoverLeaseDuration+t.whole.Total {
 		return false // its remaining time is only a guess, and a repetition would take long
 	}
-	takeoverAt := t.leaseUntil + k.getGrace(t, now)
+	// The standby may have shared this drone's pause, so its answer to the next renewal decides.
+	_, duration := k.getLeaseTimes(t)
+	takeoverAt := max(t.leaseUntil+k.getGrace(t, now), k.resumedAt+duration)
 	return now >= takeoverAt && now+t.execution.GetRemaining() >= max(takeoverAt, t.readyAt)+maxOverrun
 }
 

@@ -141,3 +141,18 @@ func TestLiveHolderKeepsABackgroundJobWhoseResultIsFarAway(t *testing.T) {
 	s.Filter = nil
 	s.requireSuccess(id)
 }
+
+func TestExecutionOutlastsAPauseOfBothDrones(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.Work.Rows = int(1500 * time.Millisecond / rowTime)
+	id := s.submitJob(request)
+	s.Run(1200 * time.Millisecond)
+	for _, isPaused := range []bool{true, false} {
+		for _, drone := range s.drones {
+			drone.Paused = isPaused
+		}
+		s.Run(900 * time.Millisecond)
+	}
+	s.requireSuccess(id)
+	require.Equal(t, 1, s.countEvents(audit.Started))
+}
