@@ -19,7 +19,7 @@ const (
 	JobSucceeded JobState = "succeeded" // the result is committed
 	JobFailed    JobState = "failed"    // there will be no result
 	JobRefused   JobState = "refused"   // the swarm did not accept the job
-	JobUnknown   JobState = "unknown"   // the handheld's damaged disk lost the input before a drone had it
+	JobUnknown   JobState = "unknown"   // the handheld's disk lost the input or the outcome, and no drone in reach has it
 )
 
 // IsFinal reports whether the state is a committed outcome, which never changes.

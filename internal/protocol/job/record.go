@@ -18,6 +18,8 @@ type record struct {
 	work           Work
 	token          token         // the highest recorded
 	involvedDrones []mesh.NodeID // those that may have a copy
+	// hasTombstone reports that a drone has announced the outcome of this open job. It is stored as ReasonOutcomeUnknown.
+	hasTombstone bool
 }
 
 func (t *Timing) getFields() []*time.Duration {
@@ -32,11 +34,15 @@ const (
 )
 
 func (job *record) encode() []byte {
+	reason := job.Reason
+	if job.hasTombstone && !job.State.IsFinal() {
+		reason = ReasonOutcomeUnknown
+	}
 	buffer := make(wire.Buffer, 0, 192+len(job.Annotation)+len(job.Output)).Byte(recordVersion2)
 	buffer = job.work.AppendTo(job.ID.appendTo(buffer).Uint(job.position)).Bytes(job.Annotation).Text(job.IdempotencyKey).Bytes(job.digest).
 		Text(job.Kind).Size(job.SizeBytes).Duration(job.Deadline).Bool(job.AllowLate).Bool(job.Urgent).Int(job.SubmittedAt.UnixMicro()).
 		Text(string(job.State)).Size(job.Attempts).Size(job.FencedResults).Bool(job.Late).
-		Bytes(job.Output).Text(string(job.Reason)).Text(job.Detail).Duration(job.RetryAfter)
+		Bytes(job.Output).Text(string(reason)).Text(job.Detail).Duration(job.RetryAfter)
 	placement := &job.Placement
 	buffer = appendPair(buffer, job.Drones).Node(placement.Ingress).Node(placement.Holder).Node(placement.Standby).Duration(placement.PredictedFinish)
 	buffer = job.token.appendTo(appendProbability(buffer, placement.PathSurvival))
@@ -71,6 +77,9 @@ func readRecord(reader *wire.Reader, version int) (*record, error) {
 	job.SubmittedAt, job.State = time.UnixMicro(reader.Int()), State(reader.Text())
 	job.Attempts, job.FencedResults, job.Late = reader.Size(), reader.Size(), reader.Bool()
 	job.Output, job.Reason, job.Detail, job.RetryAfter = readOptionalBytes(reader), Reason(reader.Text()), reader.Text(), reader.Duration()
+	if job.Reason == ReasonOutcomeUnknown && !job.State.IsFinal() {
+		job.Reason, job.hasTombstone = "", true
+	}
 	job.Drones = readPair(reader)
 	job.Placement = Placement{reader.Node(), reader.Node(), reader.Node(), reader.Duration(), readProbability(reader)}
 	job.token = readToken(reader)

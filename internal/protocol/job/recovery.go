@@ -20,6 +20,8 @@ const (
 	// Some drone has its input, its result or its tombstone, and one outcome (P2) outranks the time limit.
 	maxRecoveryRounds = 100
 	maxRecoveryTime   = maxRecoveryRounds * recoveryInterval
+	// maxTombstoneRounds with coverage may pass without an announcement before a tombstone counts as lost.
+	maxTombstoneRounds = 6 * maxRecoveryRounds
 )
 
 // recoveryProgress counts the rounds, which all recovering jobs share.
@@ -44,7 +46,7 @@ func (p *recoveryProgress) isFloodDue() bool {
 type recovery struct {
 	answeredDrones []mesh.NodeID // those that still have the job, and so have no tombstone
 	answeredAt     time.Duration // of the first of them
-	hasTombstone   bool          // a drone has announced one
+	announcedRound int           // recoveryProgress.coveredCount at the latest announcement of a tombstone
 }
 
 // MayHaveBeenRefused reports whether a client may have seen a refusal that a crash kept from the disk; see
@@ -111,8 +113,8 @@ func (r *Requester) advanceRecovery(now time.Duration) {
 func (r *Requester) isRecoveryOver(job *openJob, now time.Duration) bool {
 	rounds, requiredCount := &r.rounds, recoveryRounds
 	switch {
-	case job.hasTombstone: // only that outcome is right, however long its drones are away
-		return false
+	case job.hasTombstone: // only that outcome is right
+		return len(job.sources) == 0 && rounds.coveredCount-job.announcedRound >= maxTombstoneRounds
 	case job.State != Accepted:
 	case len(job.answeredDrones) == 0 && rounds.coveredCount > 0:
 		requiredCount = maxRecoveryRounds
@@ -160,7 +162,11 @@ func (r *Requester) handleTombstone(job *openJob, drone mesh.NodeID, reader *wir
 		}
 	case reader.Err() == nil:
 		job.closeUploads()
-		job.phase, job.hasTombstone = phaseRecovering, true
+		job.phase, job.announcedRound = phaseRecovering, r.rounds.coveredCount
+		if !job.hasTombstone {
+			job.hasTombstone = true
+			r.writeRecord(job, nil) // another restart must not decide the job again
+		}
 		job.addSource(drone, sizeBytes)
 		r.rounds.dueAt = min(r.rounds.dueAt, r.getNow()+recoveryInterval)
 	}
@@ -179,8 +185,14 @@ func (r *Requester) holdReport(job *openJob, drone mesh.NodeID, received *report
 	}
 }
 
-// endRecovery continues a job for which no drone has shown a tombstone.
+// endRecovery continues a job for which no drone has sent a tombstone.
 func (r *Requester) endRecovery(job *openJob, now time.Duration) {
+	if job.hasTombstone {
+		lost := newOutcome(Unknown, ReasonOutcomeUnknown)
+		lost.detail = "the handheld's restored disk lacks the job's outcome, and the drones that have it no longer answer"
+		r.writeOutcome(job, lost, false)
+		return
+	}
 	if job.MayHaveBeenRefused() {
 		r.writeOutcome(job, newOutcome(Refused, cmp.Or(job.Reason, ReasonUploadTimeout)), false)
 		return

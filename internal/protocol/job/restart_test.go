@@ -203,3 +203,44 @@ func TestOverdueJobFailsIfNoDroneEverAnswers(t *testing.T) {
 	s.restartHandheldLater()
 	require.Equal(t, ReasonDeadline, s.waitForState(id, 11*time.Second, State.IsFinal).Reason)
 }
+
+// loseDronesAfterAnnouncement rolls the handheld back to before a large result. Drones 0 and 1 announce their
+// tombstones, and become unreachable before the fetch.
+func loseDronesAfterAnnouncement(t *testing.T) (*testSwarm, ID) {
+	s := newTestSwarm(t, 2)
+	id := s.acceptJobsWithOutput(1, make([]byte, 40_000))[0]
+	staleDisk := s.handheld.Disk.Clone()
+	s.Run(20 * time.Second)
+	s.connectThroughRelays()
+	s.handheld.Crash()
+	s.handheld.Disk = staleDisk
+	s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeFetch) }
+	s.restartHandheldLater()
+	s.Run(500 * time.Millisecond)
+	require.True(t, s.requester.open.Get(id).hasTombstone)
+	s.Disconnect(mesh.DroneID(2), mesh.DroneID(1))
+	s.Filter = nil
+	return s, id
+}
+
+func TestJobIsUnknownIfItsAnnouncedTombstonesAreLost(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		s, id := loseDronesAfterAnnouncement(t)
+		if restartsAgain {
+			s.restartHandheldLater()
+		}
+		require.Empty(t, s.getStatus(id).Reason)
+		status := s.waitForState(id, 2*time.Minute, State.IsFinal)
+		require.Equal(t, []any{Unknown, ReasonOutcomeUnknown}, []any{status.State, status.Reason})
+	}
+}
+
+func TestAnnouncedTombstoneIsFetchedAfterARestartAndAnOutage(t *testing.T) {
+	s, id := loseDronesAfterAnnouncement(t)
+	s.restartHandheldLater()
+	s.Run(30 * time.Second)
+	s.Isolate(mesh.HandheldID(0))
+	s.Run(2 * time.Minute)
+	s.ConnectAll()
+	require.Equal(t, Succeeded, s.waitForState(id, 15*time.Second, State.IsFinal).State)
+}

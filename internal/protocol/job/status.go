@@ -16,7 +16,8 @@ const (
 	Succeeded State = "succeeded"
 	Failed    State = "failed"
 	Refused   State = "refused"
-	// Unknown ends a job whose input a damaged disk has lost, and that no drone has. An intact disk never gives it.
+	// Unknown ends a job whose input a damaged disk has lost, and that no drone has, or one whose outcome a
+	// rolled-back disk lacks and could not fetch. An intact disk never gives it.
 	Unknown State = "unknown"
 )
 
