@@ -183,3 +183,28 @@ func TestDroneThatRepeatedlyRunsOutOfSpaceSuspendsTheKind(t *testing.T) {
 	require.NotContains(t, holder.Environment.Faults["executor"], "private")
 	require.Contains(t, holder.Environment.Faults["executor"], "no space left on device")
 }
+
+func TestThreeOversizedInputsFailNoOtherJob(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	for range 3 {
+		s.runOversizedJob()
+	}
+	s.requireSuccess(s.submitJob(newRequest()))
+}
+
+func TestJobsAvoidTwoDronesThatRunOutOfSpace(t *testing.T) {
+	s, slowDrone := newTestSwarm(t, 3), mesh.DroneID(2)
+	s.drones[slowDrone].runner.estimateFactor = 3
+	s.Isolate(slowDrone)
+	for range maxFailureCount {
+		s.runOversizedJob()
+	}
+	s.ConnectAll()
+	s.Run(time.Second)
+	for index := range 2 {
+		s.drones[mesh.DroneID(index)].runner.getOutput = failForLackOfSpace
+	}
+	startedCount := s.countEvents(audit.Started)
+	s.requireSuccess(s.submitJob(newImageRequest()))
+	require.Equal(t, startedCount+1, s.countEvents(audit.Started))
+}

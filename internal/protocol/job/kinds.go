@@ -19,8 +19,11 @@ const (
 	minMoveDelay, maxMoveDelay = 500 * time.Millisecond, 30 * time.Second
 )
 
-// kindList holds the kinds that a drone is configured with, and for each whether the drone can execute it at present.
-type kindList map[string]bool
+// kindList holds the kinds that a drone is configured with.
+type kindList map[string]kindStatus
+
+// kindStatus holds the results of offersKind and isKindFailing.
+type kindStatus struct{ isOffered, isFailing bool }
 
 // kindState is what a drone knows of its own kinds and of its neighbors'.
 type kindState struct {
@@ -42,6 +45,10 @@ func (d *taskTable) offersKind(kind string) bool {
 	return !d.isStalled && !isSuspended && slices.Contains(d.config.Runner.GetKinds(), kind)
 }
 
+// isKindFailing reports whether the latest executions of kind have all failed in a way that may be due to this
+// drone or to their inputs. Plans then prefer other drones.
+func (d *taskTable) isKindFailing(kind string) bool { return d.failureCounts[kind] >= maxFailureCount }
+
 // canExecute reports whether this drone can execute t at present.
 func (d *taskTable) canExecute(t *task) bool {
 	return d.offersKind(t.kind) && (t.suspendedUntil == 0 || d.isDue(t.suspendedUntil, d.getNow()))
@@ -49,7 +56,7 @@ func (d *taskTable) canExecute(t *task) bool {
 
 func (d *taskTable) appendKindList(buffer wire.Buffer) wire.Buffer {
 	for _, kind := range d.config.Runner.GetKinds() {
-		buffer = buffer.Text(kind).Bool(d.offersKind(kind))
+		buffer = buffer.Text(kind).Bool(d.offersKind(kind)).Bool(d.isKindFailing(kind))
 	}
 	return buffer
 }
@@ -63,7 +70,7 @@ func (d *taskTable) addKindList(encoded []byte) uint64 {
 		list := kindList{}
 		for reader := wire.NewReader(encoded); reader.More(); {
 			kind := reader.Text()
-			list[kind] = reader.Bool()
+			list[kind] = kindStatus{reader.Bool(), reader.Bool()}
 		}
 		d.kindLists.Set(digest, list)
 		d.kindLists.Trim(maxKindLists, nil)
@@ -87,8 +94,8 @@ func (d *taskTable) requestKindLists(now time.Duration) {
 // getKindRefusal returns why a drone with that load cannot be the holder of a job of kind, or "".
 func (d *taskTable) getKindRefusal(drone *load, kind string) Reason {
 	list := d.kindLists.Get(drone.kindsDigest)
-	switch isOffered, isConfigured := list[kind]; {
-	case isOffered:
+	switch status, isConfigured := list[kind]; {
+	case status.isOffered:
 		return ""
 	case isConfigured:
 		return ReasonOverloaded

@@ -39,12 +39,3 @@ func TestKnownIssueRestartedHandheldWaitsForUnreachableDrones(t *testing.T) {
 	s.restartHandheldLater()
 	s.waitForState(id, 2*time.Second, State.IsFinal)
 }
-
-func TestKnownIssueThreeOversizedInputsSuspendTheirKind(t *testing.T) {
-	knownissue.Expect(t, "three consecutive inputs that fill the temporary directory cause refusals of their kind for 5 s")
-	s := newTestSwarm(t, 2)
-	for range 3 {
-		s.runOversizedJob()
-	}
-	s.requireSuccess(s.submitJob(newRequest()))
-}

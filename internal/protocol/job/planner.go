@@ -246,6 +246,9 @@ func (p *planner) considerPlan(plan bid, n *neighbor, second *transferPlan) {
 	if plan.holder != p.self {
 		plan.cost += n.link.RoundTrip // its lease begins one hop later, and its result may need a relay
 	}
+	if p.kindLists.Get(holder.kindsDigest)[p.kind].isFailing {
+		plan.cost += breakPenalty
+	}
 	if p.half.Total > 0 && hasSpareTime(p.own.utilization, n.utilization) { // a split lowers the cost, but admission does not rely on one
 		ownHalf, _ := p.predictExecution(&p.own, &p.upload, p.half)
 		otherHalf, _ := p.predictExecution(&n.load, second, p.half)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/wire"
 )
 
 // ErrExecutorStalled is ErrExecutorDied for a process that was killed because it made no progress.
@@ -16,7 +18,7 @@ const stallFaultDuration = 30 * time.Second
 // kindSuspension is how long a drone stops offering a kind after ErrExecutorUnavailable.
 const kindSuspension = 5 * time.Second
 
-// maxFailureCount consecutive errors that may be due to their inputs suspend a kind. One job causes at most two.
+// maxFailureCount consecutive errors that may be due to their inputs mark a kind as failing. One job causes at most two.
 const maxFailureCount = maxCrashCount/executorCrashWeight + 1
 
 // StallReporter is a Runner whose executions can stall.
@@ -49,12 +51,21 @@ func (d *taskTable) suspendExecution(t *task, err error, now time.Duration) {
 	d.failureCounts[t.kind]++
 	if errors.Is(err, ErrExecutorDied) {
 		t.suspendedUntil, t.crashDetail = now+kindSuspension, getExecutionOutcome(nil, err).detail
-		if d.failureCounts[t.kind] < maxFailureCount {
-			return
-		}
+	} else {
+		d.suspendKind(t.kind)
 	}
-	d.suspendedUntil[t.kind] = now + kindSuspension
+}
+
+func (d *taskTable) suspendKind(kind string) {
+	d.suspendedUntil[kind] = d.getNow() + kindSuspension
 	d.countEvent("job_kind_suspensions")
+}
+
+// attributeFailure suspends a failing kind if the receipt of t, which failed here, shows that its input was not the cause.
+func (d *taskTable) attributeFailure(t *task, receipt []byte) {
+	if t.crashDetail != "" && d.isKindFailing(t.kind) && readOutcome(wire.NewReader(receipt)).state == Succeeded {
+		d.suspendKind(t.kind)
+	}
 }
 
 // pollProgress updates isStalled, the suspended kinds and the drone's fault.

@@ -14,8 +14,8 @@ var ErrExecutorDied = errors.New("the process that executed the job died")
 
 // ErrExecutorUnavailable is wrapped by the error of an execution that the drone could not carry out, as with a
 // full temporary directory. The drone stops offering the kind for a while. If the error also wraps ErrExecutorDied,
-// the input may be the cause: it then counts against the job, and suspends the kind only if it recurs. The first
-// line of its text becomes the drone's public fault, so a command's stderr belongs on a later line.
+// the input may be the cause: it then counts against the job, and suspends the kind only if it recurs and
+// another drone succeeds. The first line of its text becomes the drone's public fault, so a command's stderr belongs on a later line.
 var ErrExecutorUnavailable = errors.New("the drone cannot execute jobs of this kind")
 
 // Work describes what an input costs to execute. The requester derives it and sends it with the job.

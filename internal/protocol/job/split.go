@@ -282,5 +282,5 @@ func (s *scheduler) canHelp(t *task, renewal *leaseEntry, now time.Duration) boo
 	for index := 0; !isMovable && ownWork < maxIdleWork && index < len(s.queue); index++ {
 		ownWork += s.queue[index].getAssignedWork().Total
 	}
-	return ownWork < maxIdleWork && s.canExecute(t) && s.config.Custody.GetFreeBytes() > 0
+	return ownWork < maxIdleWork && s.canExecute(t) && (!s.isKindFailing(t.kind) || renewal.crashCount > 0) && s.config.Custody.GetFreeBytes() > 0
 }

@@ -238,6 +238,7 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 	w.dequeueTask(t)
 	w.tasks.Delete(t.id)
 	if len(receipt) > 0 {
+		w.attributeFailure(t, receipt)
 		id := t.copy.ID // the callback must not keep the input in memory
 		w.tombstones.addTombstone(t.id, receipt, func(err error) {
 			if err == nil {
