@@ -19,6 +19,18 @@ const (
 	serverRenewalPeriod  = 24 * time.Hour
 )
 
+// releaseTime precedes every use of this release, whatever the handheld's clock says.
+var releaseTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// getValidityStart returns when a server certificate that is issued now becomes valid. A clock by which it would have
+// expired before releaseTime was never set.
+func getValidityStart() time.Time {
+	if now := time.Now(); now.Add(serverValidityMargin).After(releaseTime) {
+		return now.Add(-serverValidityMargin)
+	}
+	return releaseTime
+}
+
 // privateNetworks are the address ranges that no public server has.
 var privateNetworks = []string{"10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "169.254.0.0/16", "172.16.0.0/12", "192.168.0.0/16", "::1/128", "fc00::/7", "fe80::/10"}
 
@@ -54,11 +66,11 @@ func (a Authority) NewHTTPSConfig(hostNames []string) *tls.Config {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		now := time.Now()
-		if cached := certificates[host]; cached != nil && cached.Leaf.NotBefore.Add(serverValidityMargin).Sub(now).Abs() < serverRenewalPeriod {
+		validityStart := getValidityStart()
+		if cached := certificates[host]; cached != nil && cached.Leaf.NotBefore.Sub(validityStart).Abs() < serverRenewalPeriod {
 			return cached, nil
 		}
-		template.NotBefore, template.NotAfter = now.Add(-serverValidityMargin), now.Add(serverValidityMargin)
+		template.NotBefore, template.NotAfter = validityStart, validityStart.Add(2*serverValidityMargin)
 		issued, err := a.IssueCertificate(template)
 		if err != nil {
 			return nil, err
