@@ -19,8 +19,6 @@ const (
 	streamPrefix   = "m/c/"
 	// recentDeliveryCount deliveries are read at start, to repair the stream cursors that were damaged.
 	recentDeliveryCount = 256
-	// cursorGap separates the cursors of two runs, so that a stale disk reuses none whatever the clock says.
-	cursorGap = 1 << 20
 )
 
 // inbox is the durable log of delivered messages, with the cursor of every incoming stream. Only the
@@ -39,10 +37,10 @@ type inbox struct {
 
 	retention
 	optionalReaders
-	recoveredCursor uint64 // lastCursor at the start of this run
-	lastCursor      uint64 // of the newest synced entry
-	nextCursor      uint64
-	appendedCursor  uint64 // of the newest entry, synced or not
+	run            cursorRun
+	lastCursor     uint64 // of the newest synced entry
+	nextCursor     uint64
+	appendedCursor uint64 // of the newest entry, synced or not
 
 	writing, queued *inboxBatch
 	flushTimer      timer.Timer
@@ -66,11 +64,15 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	b.loadAllowances()
 	b.loadOptionalReaders()
 	hasTotals, entryCount := b.retained != usage{}, 0
+	var newest Delivery // intact
 	for record, err := range disk.Read(store.KeyRange{Prefix: deliveryPrefix, IsDescending: true}) {
 		if errors.Is(err, store.ErrUnreadable) {
 			return nil, fmt.Errorf("read the newest inbox entries: %w", err)
 		}
-		entry, _ := decodeDelivery(record) // a lost entry still has its cursor
+		entry, err := decodeDelivery(record) // a lost entry still has its cursor
+		if err == nil && newest.Cursor == 0 {
+			newest = entry
+		}
 		b.lastCursor, entryCount = max(b.lastCursor, entry.Cursor), entryCount+1
 		b.raiseDurable(entry.ID)
 		if !hasTotals {
@@ -80,9 +82,8 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 		}
 	}
 	b.lastCursor = max(b.lastCursor, b.evictedCursor)
-	b.recoveredCursor, b.appendedCursor = b.lastCursor, b.lastCursor
-	// Starting from the wall clock keeps a client's saved cursor valid after an empty disk.
-	b.nextCursor = max(b.lastCursor+cursorGap, uint64(max(p.Clock.WallTime().UnixMicro(), 0))%(1<<52))
+	b.appendedCursor = b.lastCursor
+	b.startRun(newest)
 	if disk.HasLostWrites() {
 		b.appendLostEntry()
 	}
@@ -101,6 +102,9 @@ func (b *inbox) appendLostEntry() {
 func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {
 	record := slices.Grow(beginRecord(), len(delivery.Body)+summaryBytes).Uint(delivery.Cursor).Int(delivery.ReceivedAt.UnixMilli())
 	record = appendContent(appendID(record, delivery.ID), delivery.Content, delivery.SentAt).Uint(delivery.Cursor - delivery.previousCursor)
+	if delivery.rewindDistance > 0 {
+		record = record.Uint(delivery.rewindDistance)
+	}
 	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent}
 }
 
@@ -111,6 +115,9 @@ func decodeDelivery(record store.Record) (Delivery, error) {
 	delivery.Content, delivery.SentAt = readContent(reader)
 	if reader.More() {
 		delivery.previousCursor = delivery.Cursor - reader.Uint()
+	}
+	if reader.More() {
+		delivery.rewindDistance = reader.Uint()
 	}
 	if reader.Err() != nil {
 		return Delivery{Cursor: parseKeyNumber(record.Key)}, store.ErrCorrupt
@@ -137,6 +144,7 @@ func (b *inbox) getQueuedBatch() *inboxBatch {
 func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool) {
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
 	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
+	delivery.rewindDistance = b.run.addDelivery(delivery, b.Clock.Now())
 	b.nextCursor++
 	b.accepted[delivery.ID.Sender] = delivery.ID.Sequence
 	batch := b.getQueuedBatch()
@@ -219,24 +227,4 @@ func (b *inbox) selectEntries(start uint64, isDescending bool) iter.Seq2[Deliver
 		}
 		reportLoss(lastCursor)
 	}
-}
-
-// resolveCursor implements Endpoint.ResolveCursor.
-func (b *inbox) resolveCursor(reader string, after uint64) (cursor uint64, hasGap bool) {
-	switch {
-	case after < b.missedCursors[reader] && after < b.lastCursor:
-		return after, true
-	case after == 0 || after == b.lastCursor:
-		return after, false
-	case after > b.lastCursor:
-		return b.recoveredCursor, true // the reader has had whatever the recovered disk shares with the lost one
-	case after <= b.evictedCursor:
-		return after, after < min(b.evictedCursor, b.readCursors[reader])
-	}
-	return after, b.isAbsent(after) && b.isAbsent(after+1)
-}
-
-func (b *inbox) isAbsent(cursor uint64) bool {
-	_, err := b.store.Get(formatKey(deliveryPrefix, cursor))
-	return errors.Is(err, store.ErrNotFound)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -132,6 +133,53 @@ func TestCursorAheadOfARolledBackInboxRepeatsAndHidesNothing(t *testing.T) {
 		s.waitForState(last, Delivered)
 		require.Len(t, readNew(), len(bodies))
 	}
+}
+
+// readAfterDiskChange reads a message on a disk that is then lost, with a clock that is wrong by lostOffset. It then delivers three
+// messages in each run on a backup or an empty disk, and returns how many entries follow the reader's cursor.
+func readAfterDiskChange(t *testing.T, isWiped bool, lostOffset time.Duration, runOffsets ...time.Duration) int {
+	s := newSwarm(t, 1, 2, 2)
+	runRecipient := func(disk *virtual.Disk, clockOffset time.Duration, messageCount int) {
+		node := restartNode(s.handhelds[1].Node, disk)
+		node.Process.SetSkew(clockOffset, 0)
+		s.handhelds[1] = s.startHandheld(node)
+		_, last := s.sendNumbered(0, 1, messageCount)
+		s.waitForState(last, Delivered)
+		s.waitUntilIdle()
+		s.Run(5 * time.Second)
+	}
+	runRecipient(s.handhelds[1].Disk, 0, 1)
+	s.Run(5 * time.Minute)
+	disk := s.handhelds[1].Disk.Clone()
+	if isWiped {
+		disk = virtual.NewDisk()
+	}
+	runRecipient(s.handhelds[1].Disk, lostOffset, 2)
+	_, saved := s.handhelds[1].GetInboxRange()
+	for _, offset := range runOffsets {
+		runRecipient(disk, offset, 3)
+	}
+	cursor, hasGap := s.handhelds[1].ResolveCursor("", saved)
+	require.True(t, hasGap)
+	return len(s.handhelds[1].ReadInbox(cursor, 100))
+}
+
+func TestSlowClockHidesNoEntryFromTheCursorOfALostDisk(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		for _, offset := range []time.Duration{-time.Hour, -3 * time.Minute} { // before and after the backup's newest cursor
+			t.Run(fmt.Sprint("isWiped=", isWiped, ",offset=", offset), func(t *testing.T) {
+				require.Equal(t, 3, readAfterDiskChange(t, isWiped, offset, offset))
+				require.Equal(t, 6, readAfterDiskChange(t, isWiped, 0, offset, 0))
+				require.Equal(t, 6, readAfterDiskChange(t, isWiped, 0, offset, offset))
+				require.Equal(t, 6, readAfterDiskChange(t, isWiped, 0, 0, 0))
+			})
+		}
+	}
+}
+
+func TestKnownIssueCursorOfAFastClockHidesEntriesAfterARestore(t *testing.T) {
+	knownissue.Expect(t, "a cursor that is ahead of all runs does not show which of them followed the restore")
+	require.Equal(t, 6, readAfterDiskChange(t, false, time.Hour, 0, 0))
 }
 
 func TestInboxOfAnEarlierReleaseMovesToTheArchiveWholeDespiteACrash(t *testing.T) {

@@ -1,0 +1,23 @@
+# After a restore with a slow clock, a saved cursor hid a mayday
+
+**Found by** the third operator's tools tester, a model. f086509 has the bug too.
+
+**How it showed.** A post's clock was ten minutes slow. After a restore, a reader with its saved cursor got one of four new messages, without `gap`. One of the hidden three was a mayday.
+On an empty disk the reader got `gap`, but still missed the whole first run.
+
+**Cause.** Order was taken from a wall clock. A run's cursors start at the clock, or at a fixed distance after the newest entry if that is later. Two runs from one backup
+therefore issued the same cursors. And an unknown cursor was assumed to follow only entries that its reader had seen.
+
+**Fix.** A run whose clock is behind its inbox starts at a random distance. Its entries also say where the last run with a right clock ended, and the reader of an unknown
+cursor continues there. A run counts as slow too if most of its messages were sent over a minute after its own time, which covers an empty disk and an old backup.
+The majority matters: with 2,500 senders, one always has a fast clock.
+
+I rejected a random base for each new disk. It identifies a wiped disk without any clock, but cursors would then decrease after half of all ordinary wipes, which existing programs may not expect.
+
+**Still open.** If the *lost* run's clock was fast, its cursor lies after every run of the restored disk. The reader continues at the present run, which is wrong if there were two. Going back to the
+start would repeat the whole inbox after every restore in which no message has arrived yet. See `message.TestKnownIssueCursorOfAFastClockHidesEntriesAfterARestore`.
+
+**Test.** `message.TestSlowClockHidesNoEntryFromTheCursorOfALostDisk`. All four cases fail without the fix.
+
+**Cost.** Up to 8 bytes for each entry of a slow run. If a handheld's clock was slow before its backup too, a reader gets those runs again after the restore, with `gap`.
+Two such runs with 1,000 entries each still share a cursor with a calculated probability of 1 in 130,000.
