@@ -32,8 +32,9 @@ type descriptor struct {
 // obligation is an attachment that this node may have to deliver.
 type obligation struct {
 	descriptor
-	recipients  []mesh.NodeID // those whose receipt has not arrived
-	isAnnounced bool
+	recipients                 []mesh.NodeID // those whose receipt has not arrived
+	substitutes                []mesh.NodeID // nil after a receipt
+	isAnnounced, isSubstituted bool
 }
 
 // announcer tells recipients which attachments this node holds for them. One announcement for each
@@ -71,6 +72,32 @@ func (a *announcer) setAnnounced(o *obligation, isAnnounced bool) {
 			a.removeFromBacklog(recipient, o.id)
 		}
 	}
+}
+
+// recordReceipt ends the obligation toward origin, or toward all substitutes if it is one.
+func (a *announcer) recordReceipt(o *obligation, origin mesh.NodeID) {
+	if slices.Contains(o.recipients, origin) {
+		o.substitutes = nil
+		a.removeRecipients(o, func(recipient mesh.NodeID) bool { return o.isSubstituted || recipient == origin })
+	}
+}
+
+// removeRevoked ends the obligation toward the revoked recipients. If none is left, it begins that toward the substitutes.
+func (a *announcer) removeRevoked(o *obligation, isRevoked func(mesh.NodeID) bool) {
+	a.removeRecipients(o, isRevoked)
+	if wasAnnounced := o.isAnnounced; len(o.recipients) == 0 {
+		o.recipients, o.substitutes = slices.DeleteFunc(o.substitutes, isRevoked), nil
+		o.isAnnounced, o.isSubstituted = false, true
+		a.setAnnounced(o, wasAnnounced)
+	}
+}
+
+// getAddressing returns what a drone needs to take o over. Substitutes without recipients are already in effect.
+func (o *obligation) getAddressing() Addressing {
+	if o.isSubstituted {
+		return Addressing{Priority: o.priority, Substitutes: o.recipients}
+	}
+	return Addressing{o.priority, o.recipients, o.substitutes}
 }
 
 // removeRecipients ends the obligation toward the recipients that match.

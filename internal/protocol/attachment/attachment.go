@@ -44,11 +44,19 @@ const (
 type Addressing struct {
 	Priority   Priority
 	Recipients []mesh.NodeID
+	// Substitutes become the recipients if all of those are revoked before one has the attachment. The first receipt
+	// of a substitute then releases it.
+	Substitutes []mesh.NodeID
 }
 
+// encode puts the node 0 before any substitutes.
 func (a Addressing) encode() []byte {
 	encoded := wire.Buffer{}.Byte(byte(a.Priority))
-	for _, recipient := range a.Recipients {
+	nodes := a.Recipients
+	if len(a.Substitutes) > 0 {
+		nodes = slices.Concat(nodes, []mesh.NodeID{0}, a.Substitutes)
+	}
+	for _, recipient := range nodes {
 		encoded = encoded.Node(recipient)
 	}
 	return encoded
@@ -57,10 +65,14 @@ func (a Addressing) encode() []byte {
 func decodeAddressing(encoded []byte) (Addressing, error) {
 	reader := wire.NewReader(encoded)
 	decoded := Addressing{Priority: readPriority(reader)}
-	for reader.More() {
+	for nodes := &decoded.Recipients; reader.More(); {
 		recipient := reader.Node()
-		decoded.Recipients = append(decoded.Recipients, recipient)
-		if !recipient.IsHandheld() || len(decoded.Recipients) > MaxRecipientCount {
+		if recipient == 0 && nodes == &decoded.Recipients {
+			nodes = &decoded.Substitutes
+			continue
+		}
+		*nodes = append(*nodes, recipient)
+		if !recipient.IsHandheld() || len(*nodes) > MaxRecipientCount {
 			reader.Fail()
 		}
 	}

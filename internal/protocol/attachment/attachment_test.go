@@ -18,7 +18,7 @@ import (
 func TestOnlyTheReferenceOpensAnAttachment(t *testing.T) {
 	f, parts := newFixture(t, 1, nil), [][]byte{newPicture(1, 64), {}, newPicture(2, 64)}
 	sealAs := func(handheld mesh.NodeID, scope string) Sealed {
-		sealed, err := f.endpoints[handheld].SealParts(scope, Addressing{PriorityHigh, []mesh.NodeID{recipient}}, parts...)
+		sealed, err := f.endpoints[handheld].SealParts(scope, Addressing{Priority: PriorityHigh, Recipients: []mesh.NodeID{recipient}}, parts...)
 		require.NoError(t, err)
 		return sealed
 	}
@@ -191,6 +191,26 @@ func TestRevocationReleasesTheCopies(t *testing.T) {
 	f.waitUntilReleased()
 }
 
+func TestSubstituteGetsAnAttachmentOnlyIfNoRecipientHadIt(t *testing.T) {
+	absent := mesh.HandheldID(handheldCount)
+	for _, recipients := range [][]mesh.NodeID{{absent}, {absent, recipient}, nil} {
+		f := newFixture(t, 1, nil)
+		sealed, err := f.endpoints[sender].SealParts("", Addressing{PriorityNormal, recipients, []mesh.NodeID{mesh.HandheldID(handheldCount + 1), bystander}}, newPicture(0, 100))
+		require.NoError(t, err)
+		require.NoError(t, f.endpoints[sender].Send(sealed))
+		f.waitUntilStored()
+		f.Isolate(sender)
+		for index := range droneCount {
+			f.restartNode(mesh.DroneID(index))
+		}
+		f.Run(time.Minute)
+		require.Equal(t, recipients == nil, f.hasAttachment(bystander, sealed.Reference))
+		f.revoked = absent
+		f.waitUntilReleased()
+		require.Equal(t, len(recipients) < 2, f.hasAttachment(bystander, sealed.Reference))
+	}
+}
+
 func TestOldestAttachmentsAreDeletedButNoQueuedOne(t *testing.T) {
 	for name, configure := range map[string]func(*fixture){
 		"retention":   func(f *fixture) { f.tuning.RetentionBytes = 500_000 },
@@ -238,7 +258,7 @@ func TestQueuedAttachmentsNeverFillTheStore(t *testing.T) {
 	f.Isolate(sender)
 	var sendErr error
 	for index := 0; sendErr == nil && index < 100; index++ {
-		sealed, err := f.endpoints[sender].SealParts("", Addressing{PriorityLow, []mesh.NodeID{recipient}}, newPicture(index, 20_000))
+		sealed, err := f.endpoints[sender].SealParts("", Addressing{Priority: PriorityLow, Recipients: []mesh.NodeID{recipient}}, newPicture(index, 20_000))
 		require.NoError(t, err)
 		sendErr = f.endpoints[sender].Send(sealed)
 		f.Run(20 * time.Millisecond)
@@ -288,7 +308,7 @@ func TestNoisyPathsDoNotCloseTheWindow(t *testing.T) {
 func FuzzDatagram(fuzzer *testing.F) {
 	content := []byte("content")
 	for kind := range kindReceipt + 1 {
-		fuzzer.Add([]byte(beginRecord(kind, computeID(content)).Bytes(Addressing{PriorityHigh, []mesh.NodeID{recipient}}.encode()).Bytes(content)))
+		fuzzer.Add([]byte(beginRecord(kind, computeID(content)).Bytes(Addressing{Priority: PriorityHigh, Recipients: []mesh.NodeID{recipient}}.encode()).Bytes(content)))
 	}
 	fuzzer.Fuzz(func(t *testing.T, payload []byte) {
 		f := newFixture(t, 1, nil)

@@ -67,7 +67,7 @@ func (c *Custodian) HandleReachable(recipient mesh.NodeID) {
 func (c *Custodian) handleSubmission(sender mesh.NodeID, id ID, reader *wire.Reader) {
 	header, ciphertext := reader.Bytes(), reader.Bytes()
 	addressing, err := decodeAddressing(header)
-	if err != nil || len(addressing.Recipients) == 0 || computeID(ciphertext) != id {
+	if err != nil || len(addressing.Recipients)+len(addressing.Substitutes) == 0 || computeID(ciphertext) != id {
 		reader.Fail()
 		return
 	}
@@ -97,7 +97,7 @@ func (c *Custodian) HandleCopy(added *custody.Copy) {
 	}
 	addressing, _ := decodeAddressing(added.Header) // handleSubmission has validated it
 	held := &heldAttachment{copy: added, obligation: obligation{
-		descriptor: descriptor{computeID(added.Body), len(added.Body), addressing.Priority}, recipients: addressing.Recipients,
+		descriptor: descriptor{computeID(added.Body), len(added.Body), addressing.Priority}, recipients: addressing.Recipients, substitutes: addressing.Substitutes,
 	}}
 	c.held.Set(added.ID, held)
 	c.timers.ScheduleWithin(&c.reviewTimer, reviewInterval)
@@ -153,13 +153,14 @@ func (c *Custodian) handleRequest(requester mesh.NodeID, id ID, reader *wire.Rea
 
 func (c *Custodian) handleReceipt(origin mesh.NodeID, id ID, _ *wire.Reader) {
 	if held := c.held.Get(id.String()); held != nil {
-		c.finishRecipients(held, func(recipient mesh.NodeID) bool { return recipient == origin })
+		c.recordReceipt(&held.obligation, origin)
+		c.releaseIfDone(held)
 	}
 }
 
-// finishRecipients releases held if all its remaining recipients match.
-func (c *Custodian) finishRecipients(held *heldAttachment, matches func(mesh.NodeID) bool) {
-	c.removeRecipients(&held.obligation, matches)
+// releaseIfDone releases held unless a recipient or substitute that is not revoked still needs it.
+func (c *Custodian) releaseIfDone(held *heldAttachment) {
+	c.removeRevoked(&held.obligation, c.config.IsRevoked)
 	if len(held.recipients) == 0 {
 		c.HandleRemoved(held.copy, custodyReceipt)
 		c.config.Custody.Release(held.copy.ID, custodyReceipt)
@@ -169,7 +170,7 @@ func (c *Custodian) finishRecipients(held *heldAttachment, matches func(mesh.Nod
 func (c *Custodian) reviewAttachments() {
 	for _, held := range c.held.All() {
 		c.setAnnounced(&held.obligation, held.copy.IsPrimary() || !held.copy.IsConfirmed())
-		c.finishRecipients(held, c.config.IsRevoked)
+		c.releaseIfDone(held)
 	}
 	if c.held.Len() > 0 {
 		c.timers.ScheduleAfter(&c.reviewTimer, reviewInterval)

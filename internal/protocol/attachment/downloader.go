@@ -14,7 +14,7 @@ import (
 const (
 	// maxWaitingCount bounds the downloads of each priority. The holder of a further one announces it again.
 	maxWaitingCount = 1 << 15
-	maxSourceCount  = 12
+	maxSourceCount  = 24
 	// openedWindowBytes bounds the requests in flight that users wait for. They are outside the adaptive window.
 	openedWindowBytes = 128 << 10
 	// assumedSizeBytes stands for the size of an attachment that has not been announced.

@@ -100,7 +100,7 @@ func (e *Endpoint) GetCiphertext(id ID) ([]byte, error) {
 // the disk, also if it was there before. It asks the nodes that have announced it, then the sender, then
 // recipients, then the drones in range, and last others. Many recipients do not displace the drones.
 func (e *Endpoint) Fetch(reference Reference, recipients []mesh.NodeID, timeout time.Duration, others ...mesh.NodeID) {
-	firstCount := min(len(recipients), maxSourceCount/2)
+	firstCount := min(len(recipients), maxSourceCount/4)
 	sources := slices.Concat([]mesh.NodeID{reference.Sender}, recipients[:firstCount])
 	for _, link := range e.archive.network.GetDroneLinks() {
 		sources = append(sources, link.Peer.ID)

@@ -84,7 +84,7 @@ func newPicture(index, sizeBytes int) []byte {
 }
 
 func (f *fixture) sendPicture(index, sizeBytes int, priority Priority, recipients ...mesh.NodeID) Reference {
-	sealed, err := f.endpoints[sender].SealParts("scope", Addressing{priority, recipients}, newPicture(index, sizeBytes))
+	sealed, err := f.endpoints[sender].SealParts("scope", Addressing{Priority: priority, Recipients: recipients}, newPicture(index, sizeBytes))
 	require.NoError(f.t, err)
 	require.NoError(f.t, f.endpoints[sender].Send(sealed))
 	return sealed.Reference

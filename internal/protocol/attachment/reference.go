@@ -95,14 +95,19 @@ func (s Sealer) SealParts(scope string, addressing Addressing, parts ...[]byte) 
 	if contentBytes > MaxContentBytes || len(parts) > MaxPartCount {
 		return Sealed{}, fmt.Errorf("the attachment has %d bytes in %d parts, expected at most %d in %d", contentBytes, len(parts), MaxContentBytes, MaxPartCount)
 	}
-	recipients := slices.DeleteFunc(slices.Clone(addressing.Recipients), func(id mesh.NodeID) bool { return id == s.sender })
-	addressing.Recipients = recipients[:min(len(recipients), MaxRecipientCount)]
+	addressing.Recipients, addressing.Substitutes = s.selectOthers(addressing.Recipients), s.selectOthers(addressing.Substitutes)
 	mac := hmac.New(sha256.New, s.secret[:])
-	mac.Write(wire.Buffer{}.Text(scope).Bytes(addressing.encode()))
+	mac.Write(wire.Buffer{}.Text(scope).Bytes(Addressing{Priority: addressing.Priority, Recipients: addressing.Recipients}.encode()))
 	mac.Write(plaintext)
 	sealed := Sealed{Reference: Reference{Sender: s.sender, key: [keyBytes]byte(mac.Sum(nil))}, Addressing: addressing}
 	aead, nonce := sealed.newCipher()
 	sealed.Ciphertext = aead.Seal(nil, nonce, plaintext, nil)
 	sealed.ID = computeID(sealed.Ciphertext)
 	return sealed, nil
+}
+
+// selectOthers returns the first MaxRecipientCount of handhelds that are not the sender.
+func (s Sealer) selectOthers(handhelds []mesh.NodeID) []mesh.NodeID {
+	others := slices.DeleteFunc(slices.Clone(handhelds), func(id mesh.NodeID) bool { return id == s.sender })
+	return others[:min(len(others), MaxRecipientCount)]
 }

@@ -114,7 +114,9 @@ func (u *uploader) writeWhileQueued(current *upload, operation store.Operation) 
 }
 
 func (u *uploader) createUpload(id ID, sizeBytes int, addressing Addressing) *upload {
-	created := &upload{obligation: obligation{descriptor: descriptor{id, sizeBytes, addressing.Priority}, recipients: slices.Clone(addressing.Recipients)}}
+	created := &upload{obligation: obligation{
+		descriptor: descriptor{id, sizeBytes, addressing.Priority}, recipients: slices.Clone(addressing.Recipients), substitutes: slices.Clone(addressing.Substitutes),
+	}}
 	created.timer.Fire = func() { u.handleTimer(created) }
 	u.uploads.Set(id, created)
 	u.queuedBytes += sizeBytes
@@ -132,7 +134,7 @@ func (u *uploader) submitWaiting() {
 		if u.inFlightBytes >= uploadWindowBytes {
 			return
 		}
-		u.removeRecipients(&next.obligation, u.isRevoked)
+		u.removeRevoked(&next.obligation, u.isRevoked)
 		if len(next.recipients) == 0 {
 			u.finishUpload(next)
 			continue
@@ -182,7 +184,7 @@ func (u *uploader) sendSubmission(current *upload, ciphertext []byte, readErr er
 		u.setLost(current, true)
 	default:
 		u.Counters["attachment_submissions"]++
-		header := Addressing{current.priority, current.recipients}.encode()
+		header := current.getAddressing().encode()
 		u.sendDatagram(current.custodian, transferClass, beginRecord(kindSubmission, current.id).Bytes(header).Bytes(ciphertext))
 		u.WakeBy(0)
 	}
@@ -247,7 +249,7 @@ func (u *uploader) handleReceipt(origin mesh.NodeID, id ID, _ *wire.Reader) {
 	if delivered == nil {
 		return
 	}
-	u.removeRecipients(&delivered.obligation, func(recipient mesh.NodeID) bool { return recipient == origin })
+	u.recordReceipt(&delivered.obligation, origin)
 	if len(delivered.recipients) == 0 {
 		u.finishUpload(delivered)
 	}

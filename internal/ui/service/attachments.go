@@ -105,6 +105,12 @@ func (r *Roster) listFallbackHolders(sender mesh.NodeID) (holders []mesh.NodeID)
 	return holders[:min(len(holders), fallbackHolderCount)]
 }
 
+// listSubstituteHolders returns the team mates that get a picture of sender whose command posts are all revoked before they have it.
+func (r *Roster) listSubstituteHolders(sender mesh.NodeID) []mesh.NodeID {
+	teamMates := slices.DeleteFunc(r.GetAudience(sender), func(id mesh.NodeID) bool { return id == sender || slices.Contains(r.commandPosts, id) })
+	return teamMates[:min(len(teamMates), fallbackHolderCount)]
+}
+
 // applyAttachmentState keeps a message queued, for its sender's clients, until its attachments are stored too.
 func (a *AttachmentStore) applyAttachmentState(status message.Status) message.Status {
 	if a.member.Attachments.GetQueuedCount() == 0 || status.State != message.Stored && status.State != message.Delivered {
@@ -226,9 +232,11 @@ func (a *AttachmentStore) findFirstContent(ctx context.Context, request message.
 func (a *AttachmentStore) sendParts(ctx context.Context, request message.Request, parts ...[]byte) (string, error) {
 	addressing := attachment.Addressing{Priority: attachment.PriorityNormal, Recipients: request.Recipients}
 	if request.Channel == message.AllHands || len(request.Recipients) > attachment.MaxRecipientCount {
-		holders := a.handheld.GetRoster().listPictureHolders(a.member.ID)
+		roster := a.handheld.GetRoster()
+		holders := roster.listPictureHolders(a.member.ID)
 		others := slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool { return slices.Contains(holders, id) })
 		addressing.Recipients = slices.Concat(holders, others)
+		addressing.Substitutes = slices.Concat(roster.listSubstituteHolders(a.member.ID), roster.listFallbackHolders(a.member.ID))
 	}
 	if request.Urgent {
 		addressing.Priority = attachment.PriorityHigh
@@ -244,8 +252,9 @@ func (a *AttachmentStore) sendParts(ctx context.Context, request message.Request
 // at once, and Observer.OnAttachment reports the arrival.
 func (a *AttachmentStore) StartFetch(reference attachment.Reference, timeout time.Duration) {
 	roster := a.handheld.GetRoster()
-	// The holders change with the roster, so the former ones and the own team are asked after the drones.
-	others := slices.Concat(roster.GetAudience(a.member.ID), roster.listFallbackHolders(reference.Sender), roster.GetAudience(reference.Sender))
+	// The holders change with the roster, so the substitutes, the former holders and the own team are asked after the drones.
+	others := slices.Concat(roster.listSubstituteHolders(a.member.ID), roster.listSubstituteHolders(reference.Sender), roster.listFallbackHolders(reference.Sender),
+		roster.GetAudience(a.member.ID), roster.GetAudience(reference.Sender))
 	a.member.Attachments.Fetch(reference, roster.listPictureHolders(reference.Sender), timeout, others...)
 }
 

@@ -51,6 +51,17 @@ func TestPhotoOfTheOnlyPostToAllHandsOutlivesIt(t *testing.T) {
 	}
 }
 
+func TestPhotoToAllHandsOutlivesItsSenderAndTheRevocationOfAnAbsentPost(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	swarm.SetCoverage(inprocess.CommandPost, false)
+	swarm.SetCoverage(inprocess.Alpha2, false)
+	sent := sendUntilState(t, swarm.Connect(inprocess.Alpha1), newPhotoRequest("all"), client.MessageStored)
+	swarm.SetCoverage(inprocess.Alpha1, false)
+	swarm.Revoke(inprocess.CommandPost)
+	waitForPicture(t, swarm, inprocess.Bravo1, sent.Attachment)
+}
+
 func TestForwardedPhotoNeedsNeitherOfItsSenders(t *testing.T) {
 	t.Parallel()
 	swarm := inprocess.Start(t, inprocess.Options{})

@@ -102,6 +102,7 @@ func (r *Reporter) buildReport(final Job, result executor.Result, cached *cached
 	builder := reportBuilder{
 		Imaging: r.service.config.Imaging, final: final, result: result, previews: r.handheld.Jobs.selectPreviews(final.Status, listFrames(result)...),
 		sealer: r.member.Attachments.Sealer, recipients: r.handheld.GetRoster().listPictureRecipients(r.member.ID), sentPictures: sentPictures,
+		substitutes: r.handheld.GetRoster().listSubstituteHolders(r.member.ID),
 	}
 	if cached != nil {
 		builder.previews.input = cached.input

@@ -45,11 +45,11 @@ var DefaultImaging = Imaging{executor.ParseResult, executor.EncodePreview, execu
 // reportBuilder encodes the survivor report of a job outside the loop.
 type reportBuilder struct {
 	*Imaging
-	final      Job
-	result     executor.Result
-	previews   *previewSource
-	sealer     attachment.Sealer
-	recipients []mesh.NodeID // of the pictures
+	final                   Job
+	result                  executor.Result
+	previews                *previewSource
+	sealer                  attachment.Sealer
+	recipients, substitutes []mesh.NodeID // of the pictures
 
 	// sentPictures are those of the message that the report is a copy of. They outlast the job's input and preview.
 	sentPictures reportPictures
@@ -119,7 +119,7 @@ func (b reportBuilder) loadFrame(ctx context.Context, frame int) image.Image {
 
 // attachPictures adds one attachment to report and returns its reference, or "" if pictures are missing or too large.
 func (b reportBuilder) attachPictures(report *preparedReport, priority attachment.Priority, pictures [][]byte) string {
-	sealed, err := b.sealer.SealParts(report.summary.JobID, attachment.Addressing{Priority: priority, Recipients: b.recipients}, pictures...)
+	sealed, err := b.sealer.SealParts(report.summary.JobID, attachment.Addressing{Priority: priority, Recipients: b.recipients, Substitutes: b.substitutes}, pictures...)
 	if err != nil || !slices.ContainsFunc(pictures, func(picture []byte) bool { return picture != nil }) {
 		return ""
 	}
