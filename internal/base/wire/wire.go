@@ -79,6 +79,9 @@ func (r *Reader) Fail() { r.data, r.err = nil, ErrMalformed }
 // More reports whether unread bytes remain.
 func (r *Reader) More() bool { return len(r.data) > 0 }
 
+// GetRemainingBytes returns the number of unread bytes.
+func (r *Reader) GetRemainingBytes() int { return len(r.data) }
+
 // Raw reads length bytes that have no length prefix.
 func (r *Reader) Raw(length int) []byte {
 	if length > len(r.data) {

@@ -63,7 +63,8 @@ type commandPost struct {
 	records            map[string]service.Record
 	freeBytes          int64 // zero means 1 GiB
 	writeErr           error
-	isSyncStalled      bool // a new message stays pending, and its request times out
+	writeErrPrefix     string // of the keys to which writeErr applies
+	isSyncStalled      bool   // a new message stays pending, and its request times out
 	positions          []service.PositionReport
 	onSent, onReceived func()
 }
@@ -254,7 +255,9 @@ func (p *commandPost) VisitRecords(ctx context.Context, prefix string, visit fun
 
 func (p *commandPost) WriteRecords(_ context.Context, operations []store.Operation) error {
 	defer p.lockState()()
-	if p.writeErr != nil && slices.ContainsFunc(operations, func(operation store.Operation) bool { return !operation.Delete }) {
+	if p.writeErr != nil && slices.ContainsFunc(operations, func(operation store.Operation) bool {
+		return !operation.Delete && strings.HasPrefix(operation.Key, p.writeErrPrefix)
+	}) {
 		return p.writeErr
 	}
 	for _, operation := range operations {

@@ -121,8 +121,8 @@ func (c *Console) listClusters(request *http.Request) (map[string]any, error) {
 		return nil, err
 	}
 	query.Limit = maxClusterCount
-	clusters, _ := c.config.Incidents.ListClusters(query, float64(cellSideM))
-	return map[string]any{"cell_m": cellSideM, "clusters": append([]incident.Cluster{}, clusters...)}, nil
+	clusters, _, err := c.config.Incidents.ListClusters(request.Context(), query, float64(cellSideM))
+	return map[string]any{"cell_m": cellSideM, "clusters": append([]incident.Cluster{}, clusters...)}, err
 }
 
 func (c *Console) getCoverage(request *http.Request) (map[string]any, error) {

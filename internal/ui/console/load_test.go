@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"net/http"
 	"runtime"
 	"testing"
 
@@ -9,7 +10,6 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
@@ -20,16 +20,21 @@ func measureHeapBytes() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-// BenchmarkRestart measures the start of a log with 100,000 incidents, without the disk.
-func BenchmarkRestart(b *testing.B) {
-	const incidentCount = 100_000
-	p := newHandheld(b, 0, newRoster())
+// receiveGrid returns once the log has written incidentCount findings of h1, which are 40 m apart.
+func (p *commandPost) receiveGrid(incidentCount int) {
 	for index := range incidentCount {
 		report := newFinding(fmt.Sprint("j-h1-9f86d081884c7d65-", index), "", 0, 0.5)
 		*report.Position, report.ImageName = *incident.UnprojectPoint(testOrigin, geo.Point{X: float64(index%300) * 40, Y: float64(index/300) * 40}), fmt.Sprint("DJI_", index, "_T.jpg")
 		p.receiveMessage(1, client.ContentTypeSurvivor, report)
 	}
 	p.deleteInbox()
+}
+
+// BenchmarkRestart measures the start of a log with 100,000 incidents, without the disk.
+func BenchmarkRestart(b *testing.B) {
+	const incidentCount = 100_000
+	p := newHandheld(b, 0, newRoster())
+	p.receiveGrid(incidentCount)
 	for b.Loop() {
 		p.restartConsole()
 		p.getAlerts("")
@@ -40,8 +45,7 @@ func BenchmarkRestart(b *testing.B) {
 	b.ReportMetric((loadedBytes-measureHeapBytes())/incidentCount, "heap-bytes/incident")
 }
 
-func TestKnownIssueMemoryOfACommandPostGrowsWithItsIncidents(t *testing.T) {
-	knownissue.Expect(t, "a command post keeps an index entry of every incident in memory")
+func TestCommandPostKeepsLittleMemoryForOlderFindings(t *testing.T) {
 	const incidentCount, maxGrowthBytes = 20_000, 2 << 20
 	p := newHandheld(t, 0, newRoster())
 	var logBytes [2]float64
@@ -59,4 +63,17 @@ func TestKnownIssueMemoryOfACommandPostGrowsWithItsIncidents(t *testing.T) {
 		p.startConsole(false)
 	}
 	require.Less(t, logBytes[1]-logBytes[0], float64(maxGrowthBytes))
+}
+
+// BenchmarkQueries measures the console's queries on a log with 100,000 incidents, without the disk.
+func BenchmarkQueries(b *testing.B) {
+	p := newHandheld(b, 0, newRoster())
+	p.receiveGrid(100_000)
+	for _, path := range []string{"incidents?status=open&order=probability&group=batch&limit=50", "incidents?q=dji_777&limit=50", "clusters?status=open&cell_m=500", "map"} {
+		b.Run(path, func(b *testing.B) {
+			for b.Loop() {
+				require.Equal(b, http.StatusOK, p.callEndpoint(http.MethodGet, path, "").Code)
+			}
+		})
+	}
 }

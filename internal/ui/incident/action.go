@@ -159,7 +159,7 @@ func (t *transaction) updateNamedIncidents(messageIDs []string, status client.Re
 			continue
 		}
 		key := messageID
-		if found := t.log.index.findEntry(messageID); found != nil {
+		if found := t.findEntry(messageID); found != nil {
 			key = found.id
 			if found.kind == KindMayday {
 				latestMaydayID = key

@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,19 +113,20 @@ func (i *Incident) selectStatus() *Incident {
 // not take a person's next mayday for a part of a cancelled one.
 func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 	answer, forms := l.parseCatchUpRequest(request), map[string]answerForm{}
-	entries := l.filterEntries(func(e *entry) bool {
-		form := answer.selectForm(e)
-		if form != formOmitted {
-			forms[e.id] = form
+	var matches []match
+	addEntry := func(e *entry) {
+		if form := answer.selectForm(e); form != formOmitted {
+			added := e.getMatch().cloneID()
+			added.order = float64(slices.Index([]bool{e.hasCancellations(), e.kind == KindMayday, e.isOpen(), true}, true))
+			matches, forms[added.id] = append(matches, added), form
 		}
-		return form != formOmitted
-	})
-	getOrder := func(e *entry) int {
-		return slices.Index([]bool{e.hasCancellations(), e.kind == KindMayday, e.isOpen(), true}, true)
 	}
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(getOrder(a)-getOrder(b), compareByChange(b, a)) })
-	for chunk := range slices.Chunk(entries, readChunkLength) {
-		records, err := l.readEntries(ctx, chunk)
+	if err := l.visitPages(ctx, l.visitResidentEntries(nil, addEntry), func(_ int, e *entry) { addEntry(e) }); err != nil {
+		return err
+	}
+	slices.SortFunc(matches, func(a, b match) int { return compareByRank(b, a) })
+	for chunk := range slices.Chunk(matches, readChunkLength) {
+		records, err := l.readMatches(ctx, chunk)
 		if err == nil {
 			err = l.sendAnswer(ctx, answer, forms, records)
 		}

@@ -51,7 +51,7 @@ func (l *Log) announceCamera(ctx context.Context) {
 		newest, _, err := l.handheld.ListAllMessages(ctx, "", 1)
 		isIdle := err == nil && getLast(newest).State != message.Queued && (previous.ID.Sequence == 0 || previous.ID == getLast(newest).ID)
 		previous = getLast(newest)
-		if isIdle && len(l.findMatches(Query{Status: StatusOpen})) > 0 {
+		if isIdle && len(l.filterEntries((&Query{Status: StatusOpen}).matchesEntry)) > 0 {
 			posts := l.handheld.GetRoster().GetAudience(l.handheld.GetContact().ID)[1:]
 			// A failure is repeated after the next interval.
 			previous, _ = l.handheld.SendMessage(ctx, message.Request{Content: message.Content{ContentType: contentTypeAnnouncement, Body: []byte("open")}, Recipients: posts})

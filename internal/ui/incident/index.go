@@ -14,7 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
-// entry is the part of an incident that stays in memory, so that a query reads only its results from disk.
+// entry is the part of an incident that the index holds, so that a query reads only the records of its results.
 // It is immutable.
 type entry struct {
 	id, kind, state  string
@@ -26,7 +26,7 @@ type entry struct {
 	text             string // folded, for searches
 	at               *Point
 	probability      float64
-	order            float64 // getRank if it is open, and otherwise -1
+	order            float64 // see getOrder
 	readers          []string
 	answered         []string // see Incident.listAnswered
 	keys             []string // see Incident.listKeys
@@ -69,6 +69,14 @@ func (e *entry) getRank() float64 {
 	return e.probability
 }
 
+// getOrder returns getRank for an open incident, and otherwise -1.
+func (e *entry) getOrder() float64 {
+	if !e.isOpen() {
+		return -1
+	}
+	return e.getRank()
+}
+
 // index finds incidents by key and by location.
 type index struct {
 	entries     []*entry       // in no order
@@ -76,8 +84,9 @@ type index struct {
 	byKey       map[string]*entry
 	groups      map[string][]*entry   // by entry.groupKeys, least recently indexed first
 	cells       map[gridCell][]*entry // the survivor incidents that take sightings, by the cells of their people
+	evicted     evictedIndex
 	changeCount uint64
-	sizeBytes   int64 // of all entries
+	sizeBytes   int64 // of all entries, including the evicted ones
 }
 
 func getMaydayKey(address string) string { return "mayday/" + address }
@@ -156,13 +165,10 @@ func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 		texts, added.isOwn = append(texts, seen.Callsign, formatTeam(seen.Team), seen.ImageName), added.isOwn || seen.SenderID == self
 	}
 	added.text = foldText(strings.Join(getUnion(nil, texts), "\x00"))
-	added.order = -1
 	if record.Marker != nil && record.Marker.CoTType == client.CoTTypeCasevac {
 		added.probability = 1
 	}
-	if added.isOpen() {
-		added.order = added.getRank()
-	}
+	added.order = added.getOrder()
 	if added.isOpen() && !added.isFull {
 		for _, tracked := range listPeople(record.Sightings) {
 			added.people = append(added.people, newGroundPoint(origin, tracked.Position))
@@ -189,7 +195,7 @@ func foldText(text string) string {
 	}, norm.NFKD.String(text))
 }
 
-// findEntry returns the entry that has key as its ID or among its keys, or nil.
+// findEntry returns the entry that has key as its ID or among its keys, or nil. It omits the evicted ones.
 func (x *index) findEntry(key string) *entry {
 	if slot, isFound := x.slots[key]; isFound {
 		return x.entries[slot]
@@ -199,7 +205,12 @@ func (x *index) findEntry(key string) *entry {
 
 func (x *index) setEntry(added *entry) {
 	x.changeCount++
-	added.changeNumber, x.sizeBytes = x.changeCount, x.sizeBytes+added.sizeBytes
+	added.changeNumber = x.changeCount
+	x.linkEntry(added)
+}
+
+func (x *index) linkEntry(added *entry) {
+	x.sizeBytes += added.sizeBytes
 	slot, isFound := x.slots[added.id]
 	if isFound {
 		x.unlinkEntry(x.entries[slot])
@@ -221,11 +232,14 @@ func (x *index) setEntry(added *entry) {
 }
 
 func (x *index) deleteEntry(id string) {
-	slot, isFound := x.slots[id]
-	if !isFound {
-		return
+	if _, isFound := x.slots[id]; isFound {
+		x.changeCount++
+		x.removeEntry(id)
 	}
-	x.changeCount++
+}
+
+func (x *index) removeEntry(id string) {
+	slot := x.slots[id]
 	x.unlinkEntry(x.entries[slot])
 	last := getLast(x.entries)
 	x.entries[slot], x.slots[last.id] = last, slot

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
@@ -35,37 +37,81 @@ func isNil(record *Incident) bool { return record == nil }
 
 func compareByChange(a, b *entry) int { return cmp.Compare(b.revision, a.revision) }
 
-func compareByRank(a, b *entry) int {
+// match is what a query keeps of a matching entry.
+type match struct {
+	id       string
+	order    float64
+	revision uint64
+}
+
+func (e *entry) getMatch() match { return match{e.id, e.order, e.revision} }
+
+// cloneID returns a match that keeps no page in memory.
+func (m match) cloneID() match { return match{strings.Clone(m.id), m.order, m.revision} }
+
+func compareByRevision(a, b match) int { return cmp.Compare(b.revision, a.revision) }
+
+func compareByRank(a, b match) int {
 	if a.order != b.order {
 		return cmp.Compare(b.order, a.order)
 	}
-	return compareByChange(a, b)
+	return compareByRevision(a, b)
 }
 
-// filterEntries returns the matching entries, approximately newest first.
-func (l *Log) filterEntries(matches func(*entry) bool) (selected []*entry) {
+// visitResidentEntries calls visit with each entry in memory, approximately newest first. It returns the pages of
+// the others or, unless keys is nil, those that have one of keys.
+func (l *Log) visitResidentEntries(keys []string, visit func(*entry)) (pages []*indexPage) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	for _, candidate := range slices.Backward(l.index.entries) {
-		if matches(candidate) {
-			selected = append(selected, candidate)
+	for _, e := range slices.Backward(l.index.entries) {
+		visit(e)
+	}
+	if keys == nil {
+		pages = slices.Clone(l.index.evicted.pages)
+		slices.Reverse(pages)
+	}
+	for _, key := range keys {
+		for _, location := range l.index.evicted.findByKey(key) {
+			if page := l.index.evicted.pages[location.getPageNumber()]; !slices.Contains(pages, page) {
+				pages = append(pages, page)
+			}
 		}
 	}
+	return pages
+}
+
+// filterEntries returns the matching entries, approximately newest first. It omits the evicted ones.
+func (l *Log) filterEntries(matches func(*entry) bool) (selected []*entry) {
+	selected, _ = l.filterWithPages(matches)
 	return selected
 }
 
-func (l *Log) findMatches(query Query) []*entry {
-	namedIDs := map[string]bool{}
-	l.mutex.RLock()
-	for _, messageID := range query.MessageIDs {
-		if found := l.index.findEntry(messageID); found != nil {
-			namedIDs[found.id] = true
+// filterWithPages is filterEntries that also returns the pages at that moment.
+func (l *Log) filterWithPages(matches func(*entry) bool) (selected []*entry, pages []*indexPage) {
+	pages = l.visitResidentEntries(nil, func(e *entry) {
+		if matches(e) {
+			selected = append(selected, e)
+		}
+	})
+	return selected, pages
+}
+
+// visitMatches calls visit with each entry that matches query. The entry is valid only during that call.
+func (l *Log) visitMatches(ctx context.Context, query Query, visit func(*entry)) error {
+	isNamed := map[string]bool{}
+	for _, id := range query.MessageIDs {
+		isNamed[id] = true
+	}
+	visitIfMatching := func(e *entry) {
+		if query.matchesEntry(e) && e.isVisibleTo(query.Reader) &&
+			(query.MessageIDs == nil || isNamed[e.id] || slices.ContainsFunc(e.keys, func(key string) bool { return isNamed[key] })) {
+			visit(e)
 		}
 	}
-	l.mutex.RUnlock()
-	return l.filterEntries(func(e *entry) bool {
-		return query.matchesEntry(e) && (query.MessageIDs == nil || namedIDs[e.id]) && e.isVisibleTo(query.Reader)
+	pages := slices.DeleteFunc(l.visitResidentEntries(query.MessageIDs, visitIfMatching), func(page *indexPage) bool {
+		return query.Kind != "" && query.Kind != KindSurvivor || page.changeNumber <= query.ChangedAfter || query.Status == StatusOpen && page.totals.OpenSurvivorCount == 0
 	})
+	return l.visitPages(ctx, pages, func(_ int, e *entry) { visitIfMatching(e) })
 }
 
 // selectFirst returns the first count of items in the order of compare. It overwrites items.
@@ -85,52 +131,67 @@ func selectFirst[T any](items []T, count int, compare func(a, b T) int) []T {
 	return selected[:min(len(selected), count)]
 }
 
-// groupBatches keeps the first entry of each batch in the order of compare.
-func groupBatches(entries []*entry, compare func(a, b *entry) int) (kept []*entry, batches map[string]*Batch) {
-	kept, batches = entries[:0], map[string]*Batch{}
-	slots := map[*Batch]int{}
-	for _, member := range entries {
-		batch := batches[member.batchID]
-		switch {
-		case member.batchID == "":
-			kept = append(kept, member)
-			continue
-		case batch == nil:
-			batch = &Batch{ID: member.batchID}
-			batches[member.batchID], slots[batch], kept = batch, len(kept), append(kept, member)
-		case compare(member, kept[slots[batch]]) < 0:
-			kept[slots[batch]] = member
-		}
-		batch.IncidentCount++
-		batch.Probability, batch.Revision = max(batch.Probability, member.probability), max(batch.Revision, member.revision)
-		if member.isOpen() {
-			batch.OpenCount++
-		}
-		if member.order >= AlarmProbability {
-			batch.LikelyCount++
+func (b *Batch) addEntry(member *entry) {
+	b.IncidentCount++
+	b.Probability, b.Revision = max(b.Probability, member.probability), max(b.Revision, member.revision)
+	if member.isOpen() {
+		b.OpenCount++
+	}
+	if member.order >= AlarmProbability {
+		b.LikelyCount++
+	}
+}
+
+// selectMatches returns the matches up to the end of the page of query, in order, and the number on all pages. In a
+// grouped listing, the first incident of each batch stands for it.
+func (l *Log) selectMatches(ctx context.Context, query Query) (selected []match, count int, batches map[string]*Batch, err error) {
+	compare, end := compareByRevision, math.MaxInt32/2
+	if query.Order == OrderProbability {
+		compare = compareByRank
+	}
+	if query.Limit != 0 {
+		end = int(min(uint64(end), query.Offset+query.Limit))
+	}
+	addMatch := func(added match) {
+		if count++; count <= 2*end || compare(added, selected[end-1]) < 0 {
+			if selected = append(selected, added.cloneID()); len(selected) == 2*end {
+				selected = selectFirst(selected, end, compare)
+			}
 		}
 	}
-	return kept, batches
+	batches, firstMatches := map[string]*Batch{}, map[*Batch]match{}
+	err = l.visitMatches(ctx, query, func(e *entry) {
+		if query.Group != GroupBatch || e.batchID == "" {
+			addMatch(e.getMatch())
+			return
+		}
+		batch := batches[e.batchID]
+		if batch == nil {
+			batch = &Batch{ID: strings.Clone(e.batchID)}
+			batches[batch.ID] = batch
+		}
+		if batch.addEntry(e); batch.IncidentCount == 1 || compare(e.getMatch(), firstMatches[batch]) < 0 {
+			firstMatches[batch] = e.getMatch().cloneID()
+		}
+	})
+	for _, first := range firstMatches {
+		addMatch(first)
+	}
+	return selectFirst(selected, end, compare), count, batches, err
 }
 
 // visitPage calls visit with consecutive parts of the page, and returns the page without its incidents.
 func (l *Log) visitPage(ctx context.Context, query Query, visit func([]*Incident) error) (List, error) {
-	entries, compare := l.findMatches(query), compareByChange
-	if query.Order == OrderProbability {
-		compare = compareByRank
+	matches, count, batches, err := l.selectMatches(ctx, query)
+	if err != nil {
+		return List{}, err
 	}
-	var batches map[string]*Batch
-	if query.Group == GroupBatch {
-		entries, batches = groupBatches(entries, compare)
+	list := List{MatchCount: count}
+	if len(matches) < count && query.Order != OrderProbability && query.Group != GroupBatch {
+		list.NextBefore = getLast(matches).revision
 	}
-	list := List{MatchCount: len(entries)}
-	end := int(min(uint64(len(entries)), query.Offset+cmp.Or(query.Limit, uint64(len(entries)))))
-	entries = selectFirst(entries, end, compare)[min(query.Offset, uint64(end)):]
-	if end < list.MatchCount && query.Order != OrderProbability && batches == nil {
-		list.NextBefore = getLast(entries).revision
-	}
-	for chunk := range slices.Chunk(entries, readChunkLength) {
-		records, err := l.readEntries(ctx, chunk)
+	for chunk := range slices.Chunk(matches[min(query.Offset, uint64(len(matches))):], readChunkLength) {
+		records, err := l.readMatches(ctx, chunk)
 		for index, record := range records {
 			if batch := batches[record.getBatchID()]; batch != nil && batch.IncidentCount > 1 {
 				records[index] = record.clone()
@@ -147,10 +208,18 @@ func (l *Log) visitPage(ctx context.Context, query Query, visit func([]*Incident
 	return list, nil
 }
 
-// readEntries omits the incidents that are damaged, or were deleted since the entries were selected.
 func (l *Log) readEntries(ctx context.Context, entries []*entry) ([]*Incident, error) {
-	ids := make([]string, len(entries))
+	matches := make([]match, len(entries))
 	for index, selected := range entries {
+		matches[index] = selected.getMatch()
+	}
+	return l.readMatches(ctx, matches)
+}
+
+// readMatches omits the incidents that are damaged, or were deleted since they were selected.
+func (l *Log) readMatches(ctx context.Context, matches []match) ([]*Incident, error) {
+	ids := make([]string, len(matches))
+	for index, selected := range matches {
 		ids[index] = selected.id
 	}
 	records, err := l.readIncidents(ctx, ids)
@@ -199,20 +268,20 @@ type Cluster struct {
 	At          Point   `json:"at"`
 	Count       int     `json:"count"`
 	Probability float64 `json:"probability"` // 1 if it is confirmed
-	best        *entry
+	best        match
 }
 
 // ListClusters returns the first query.Limit clusters in the order of rank, and the number of incidents in the others.
 // With GroupBatch, the incidents of a batch that are below AlarmProbability form one cluster, wherever they are.
-func (l *Log) ListClusters(query Query, cellSideM float64) (clusters []Cluster, omittedCount int) {
+func (l *Log) ListClusters(ctx context.Context, query Query, cellSideM float64) (clusters []Cluster, omittedCount int, err error) {
 	type clusterKey struct {
 		cell          gridCell
 		kind, batchID string
 	}
 	slots := map[clusterKey]int{}
-	for _, member := range l.findMatches(query) {
+	err = l.visitMatches(ctx, query, func(member *entry) {
 		if member.at == nil || member.kind != KindSurvivor && member.kind != KindMarker {
-			continue
+			return
 		}
 		key := clusterKey{getGridCell(geo.Point(*member.at), cellSideM), member.kind, ""}
 		if query.Group == GroupBatch && member.batchID != "" && member.getRank() < AlarmProbability {
@@ -220,22 +289,26 @@ func (l *Log) ListClusters(query Query, cellSideM float64) (clusters []Cluster, 
 		}
 		slot, isFound := slots[key]
 		if !isFound {
-			slot, slots[key], clusters = len(clusters), len(clusters), append(clusters, Cluster{best: member})
-		} else if member.order >= clusters[slot].best.order { // among equals the oldest, so that a marker stays
-			clusters[slot].best = member
+			key.batchID = strings.Clone(key.batchID)
+			slot, slots[key], clusters = len(clusters), len(clusters), append(clusters, Cluster{})
 		}
-		clusters[slot].Count++
+		cluster := &clusters[slot]
+		// Among equals it has the lowest ID, which is a sender's oldest, so that a marker stays.
+		if !isFound || cmp.Or(cmp.Compare(member.order, cluster.best.order), len(cluster.best.id)-len(member.id), cmp.Compare(cluster.best.id, member.id)) > 0 {
+			best := member.getMatch().cloneID()
+			*cluster = Cluster{best.id, member.kind, *member.at, cluster.Count, member.probability, best}
+			if member.verdict == client.VerdictPerson {
+				cluster.Probability = 1
+			}
+		}
+		cluster.Count++
 		omittedCount++
-	}
+	})
 	clusters = selectFirst(clusters, int(query.Limit), func(a, b Cluster) int { return compareByRank(a.best, b.best) })
-	for index, cluster := range clusters {
-		clusters[index] = Cluster{cluster.best.id, cluster.best.kind, *cluster.best.at, cluster.Count, cluster.best.probability, nil}
-		if cluster.best.verdict == client.VerdictPerson {
-			clusters[index].Probability = 1
-		}
+	for _, cluster := range clusters {
 		omittedCount -= cluster.Count
 	}
-	return clusters, omittedCount
+	return clusters, omittedCount, err
 }
 
 // ReadClusters returns the incident of each Cluster.ID, or nil in place of one that no longer exists.

@@ -95,6 +95,7 @@ type Log struct {
 	unwrittenCount    int               // of the messages that were applied since the last write
 	acknowledged      uint64            // the inbox cursor
 	writeErr          error
+	evictionThreshold int // the number of entries in memory at which evictEntries acts again
 	trackedAt         time.Time
 	trackedIDs        map[string]bool          // see Incident.isTracked
 	dueBriefingIDs    map[string]bool          // see transaction.needsBriefing

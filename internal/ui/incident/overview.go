@@ -43,6 +43,15 @@ func (t *Totals) addEntry(e *entry, reader string) {
 	}
 }
 
+func (t *Totals) addPages(pages []*indexPage) {
+	for _, page := range pages {
+		t.OpenSurvivorCount += page.totals.OpenSurvivorCount
+		t.UnreviewedCount += page.totals.UnreviewedCount
+		t.LikelyCount += page.totals.LikelyCount
+		t.LikelyCursor = max(t.LikelyCursor, page.totals.LikelyCursor)
+	}
+}
+
 // Overview is what the console shows at all times.
 type Overview struct {
 	Totals
@@ -56,7 +65,7 @@ type Overview struct {
 func (l *Log) GetOverview(ctx context.Context) (overview Overview, err error) {
 	self := l.handheld.GetContact().Address()
 	var messages []*entry
-	maydays := l.filterEntries(func(e *entry) bool {
+	maydays, pages := l.filterWithPages(func(e *entry) bool {
 		if !e.isOpen() || !e.isVisibleTo("") {
 			return false
 		}
@@ -66,6 +75,7 @@ func (l *Log) GetOverview(ctx context.Context) (overview Overview, err error) {
 		}
 		return e.kind == KindMayday
 	})
+	overview.addPages(pages)
 	overview.AlarmProbability, overview.OmittedMessageCount = AlarmProbability, max(0, len(messages)-maxPinnedMessages)
 	overview.Pinned, err = l.readEntries(ctx, append(maydays, selectFirst(messages, maxPinnedMessages, compareByChange)...))
 	getOrder := func(record *Incident) int {
@@ -111,7 +121,7 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 		return other == address || strings.HasSuffix(other, phoneSuffix) && identity.FoldCallsign(other) == identity.FoldCallsign(address)
 	}
 	var open, ended []*entry
-	answered := l.filterEntries(func(e *entry) bool {
+	answered, pages := l.filterWithPages(func(e *entry) bool {
 		if e.isVisibleTo(person.Phone) {
 			alerts.addEntry(e, address)
 			if e.kind == KindMayday && e.isOpen() {
@@ -122,6 +132,7 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 		}
 		return slices.ContainsFunc(e.assignees, isOwnAddress) || e.cursor > after && slices.ContainsFunc(e.answered, isOwnAddress)
 	})
+	alerts.addPages(pages)
 	slices.SortFunc(open, compareByChange)
 	slices.SortFunc(answered, compareByChange)
 	var maydayErr, answerErr error

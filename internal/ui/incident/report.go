@@ -103,11 +103,11 @@ func (s Sighting) listJobKeys() []string {
 // withdrawReport lets only the person who sent a report, or the owner of that handheld, withdraw it. If the
 // report has not arrived, a reference keeps the withdrawal for it.
 func (t *transaction) withdrawReport(cause input, jobID string) {
-	key, groups := getJobKey(t.getSender(cause).Address, jobID), t.log.index.groups
-	if phoneKey := getJobKey(getAnyPhoneAddress(cause.ID.Sender.ID), jobID); cause.SenderPhone == "" && groups[key] == nil && groups[phoneKey] != nil {
+	key := getJobKey(t.getSender(cause).Address, jobID)
+	if phoneKey := getJobKey(getAnyPhoneAddress(cause.ID.Sender.ID), jobID); cause.SenderPhone == "" && t.findGroup(key) == nil && t.findGroup(phoneKey) != nil {
 		key = phoneKey
 	}
-	records := t.getIncidents(groups[key])
+	records := t.getIncidents(t.findGroup(key))
 	if len(records) == 0 && !t.hasKey(referencePrefix+key) {
 		reference := t.getReference(key)
 		reference.State, reference.EndedAt = StateWithdrawn, cause.ReceivedAt.UTC()
@@ -139,7 +139,9 @@ func (t *transaction) findSightedIncident(seen Sighting, audience Audience) *Inc
 		point := newGroundPoint(t.roster.Origin, detected.Position)
 		center := getMatchCell(point)
 		for offset := range 9 {
-			for _, candidate := range slices.Clone(t.log.index.cells[gridCell{center.column + offset%3 - 1, center.row + offset/3 - 1}]) {
+			cell := gridCell{center.column + offset%3 - 1, center.row + offset/3 - 1}
+			t.restoreEntries(t.log.index.evicted.findByPerson(cell, point))
+			for _, candidate := range slices.Clone(t.log.index.cells[cell]) {
 				if !slices.ContainsFunc(candidate.people, point.canMatch) {
 					continue
 				}

@@ -15,12 +15,13 @@ import (
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
-// The keys of the log. All are archived, and all values but pictures are JSON.
+// The keys of the log. All are archived, and all values but pictures and pages are JSON.
 const (
 	summaryKey     = "incident/summary"
 	recordPrefix   = "incident/record/"   // incident ID: the Incident
 	coveragePrefix = "incident/coverage/" // message ID: a storedCoverage
 	repeatPrefix   = "incident/repeat/"   // incident ID: a repeatState
+	pagePrefix     = "incident/page/"     // indexPage.number: see newPageWrite
 	picturePrefix  = "console/picture/"   // picture ID: a JPEG that came within its report
 )
 
@@ -104,7 +105,11 @@ func (l *Log) loadRecords(ctx context.Context) error {
 	t := l.beginTransaction(ctx)
 	err = errors.Join(
 		loadDecoded(ctx, l, recordPrefix, func(_ string, record *Incident) {
+			if l.index.evicted.findByKey(record.ID) != nil { // an earlier attempt has loaded it
+				return
+			}
 			t.indexIncident(record, l.summary.Format < recordFormat && t.upgradeThirdFormat(record))
+			l.evictEntries(ctx)
 		}),
 		loadDecoded(ctx, l, coveragePrefix, func(messageID string, coverage *storedCoverage) {
 			id, _ := message.ParseID(messageID) // addCoverage formatted it
@@ -126,7 +131,7 @@ func (l *Log) readIncidents(ctx context.Context, ids []string) ([]*Incident, err
 	l.mutex.RLock()
 	for index, id := range ids {
 		records[index] = cmp.Or(l.unwritten[id], l.recent.Get(id))
-		if _, isIndexed := l.index.slots[id]; isIndexed && records[index] == nil {
+		if _, isIndexed := l.index.slots[id]; records[index] == nil && (isIndexed || l.index.evicted.findByKey(id) != nil) {
 			keys, indexes = append(keys, recordPrefix+id), append(indexes, index)
 		}
 	}
@@ -182,6 +187,9 @@ func (l *Log) writeChanges(ctx context.Context) {
 	}
 	if l.writeErr == nil && l.acknowledged != l.summary.Cursor && l.handheld.AcknowledgeLog(ctx, l.summary.Cursor) == nil {
 		l.acknowledged = l.summary.Cursor
+	}
+	if l.writeErr == nil {
+		l.evictEntries(ctx)
 	}
 }
 

@@ -22,11 +22,11 @@ func (l *Log) beginTransaction(ctx context.Context) *transaction {
 	return &transaction{log: l, ctx: ctx, self: l.handheld.GetContact(), roster: l.handheld.GetRoster()}
 }
 
-func (t *transaction) hasKey(key string) bool { return t.log.index.findEntry(key) != nil }
+func (t *transaction) hasKey(key string) bool { return t.findEntry(key) != nil }
 
 // getIncident returns a copy of the incident with key, or nil.
 func (t *transaction) getIncident(key string) *Incident {
-	found := t.log.index.findEntry(key)
+	found := t.findEntry(key)
 	if found == nil || t.err != nil {
 		return nil
 	}
@@ -92,10 +92,15 @@ func (t *transaction) indexIncident(record *Incident, isChanged bool) {
 	l.summary.Revision = max(l.summary.Revision, record.Revision)
 	if isChanged {
 		l.unwritten[record.ID] = record
-		l.recent.Delete(record.ID)
-		l.recent.Set(record.ID, record)
-		l.recent.Trim(maxRecentCount, func(string, *Incident) {})
+		l.cacheRecord(record)
 	}
+}
+
+// cacheRecord needs the mutex.
+func (l *Log) cacheRecord(record *Incident) {
+	l.recent.Delete(record.ID)
+	l.recent.Set(record.ID, record)
+	l.recent.Trim(maxRecentCount, func(string, *Incident) {})
 }
 
 func setMembership(set map[string]bool, id string, isMember bool) {

@@ -68,8 +68,11 @@ func (h *uidHistory) addUIDs(ctx context.Context, handheld service.User, current
 // sendFindings gives the device the most probable open findings, and deletes the markers of all others.
 func (m *mapState) sendFindings(ctx context.Context) error {
 	s := m.session
-	clusters, omittedCount := s.incidents.ListClusters(
+	clusters, omittedCount, err := s.incidents.ListClusters(ctx,
 		incident.Query{Kind: incident.KindSurvivor, Status: incident.StatusOpen, Group: incident.GroupBatch, Limit: maxFindingMarkers}, findingCellM)
+	if err != nil {
+		return err
+	}
 	records, err := s.incidents.ReadClusters(ctx, clusters)
 	if err != nil {
 		return err
