@@ -1,6 +1,6 @@
 # Two cases gave no notice about an unpaired phone
 
-**Found by** the tester of photos, phones, reports and the console, a model, as leads. Go tests on the in-process swarm showed both.
+**Found by** the tester of photos, phones, reports and the console, a model, as leads. Go tests on the in-process swarm showed both, and the second clients tester, a model, showed the first on processes.
 
 | Case | Cause | Fix | Test in `api` |
 |---|---|---|---|

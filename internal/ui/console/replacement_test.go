@@ -364,8 +364,8 @@ func TestWipedPostKeepsAClosedSightingOutOfAnOpenFinding(t *testing.T) {
 		m.respond(post, openID, client.ResponseAssigned, "h3")
 		m.deliverAll()
 		require.Equal(m.t, getPositionEast(15, 20), listAssignments(m.nodes[3])[0].Briefing.Position)
-		for _, p := range []*commandPost{post, other} {
-			require.Equal(m.t, map[string]bool{openID: true}, listOpenMessages(p))
+		for _, p := range []*commandPost{post, other, m.nodes[1], m.nodes[2]} {
+			require.Equal(m.t, map[string]bool{openID: true}, listOpenMessages(p), p.self.String())
 		}
 		m.respond(post, openID, client.ResponseClosed, "")
 		m.deliverAll()
@@ -384,5 +384,23 @@ func TestReplacementGetsEveryAssignmentOfItsPredecessor(t *testing.T) {
 		replacement := m.replaceRescuer(3, 7)
 		m.deliverAll()
 		require.Len(m.t, listAssignments(replacement), 4)
+	})
+}
+
+func TestSenderForwardsTheClosedPartOfAFinding(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		m.revoke(firstPost)
+		openID := m.send(sender, "", newFinding("a", "", 0, 0.9))
+		m.deliverAll()
+		m.respond(m.nodes[0], openID, client.ResponseClosed, "")
+		closedID := m.send(sender, "", newFinding("b", "", 0, 0.9))
+		m.deliver(sender.listSent()[1], m.nodes[0])
+		m.isDelivered[deliveryKey{m.nodes[0].listSent()[0].ID, sender.self}] = true // h1 keeps both in one finding
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll(m.nodes[0])
+		m.closeWithInitialRoster(m.nodes[0], closedID)
+		m.deliverAll()
+		require.False(m.t, listOpenMessages(post)[closedID])
 	})
 }

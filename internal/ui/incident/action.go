@@ -176,6 +176,9 @@ func (t *transaction) updateNamedIncidents(messageIDs []string, status client.Re
 		isSuperseded := record.Kind == KindMayday && key != latestMaydayID && record.State != StateActive && status != client.ResponseClosed
 		if previous := record.clone(); !isSuperseded && update(record, namedIDs) {
 			t.saveIncident(record, cause.Cursor)
+			if record.Kind == KindSurvivor { // the action may have split it
+				record = cmp.Or(t.getIncident(namedIDs[0]), record)
+			}
 			t.scheduleForwarding(previous, record, cause)
 		}
 	}

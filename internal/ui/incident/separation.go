@@ -6,9 +6,10 @@ import (
 	"github.com/vuhara/swarmnet/client"
 )
 
-// findSeparateAssignment returns an open action of a finding that the deciding action has not replaced, or the closure
-// of a part of its valid sightings, or nil. The post that made it had the sightings in separate findings.
-func (i *Incident) findSeparateAssignment() *Action {
+// findSeparateAssignment returns the closure of a part of a finding's valid sightings, or nil. If isCommandPost is set, it
+// also returns an open action that the deciding action has not replaced, since one closure must not end both.
+// The post that made either had the sightings in separate findings.
+func (i *Incident) findSeparateAssignment(isCommandPost bool) *Action {
 	if i.Kind != KindSurvivor || !i.IsOpen() || len(i.Actions) == 0 {
 		return nil
 	}
@@ -20,7 +21,7 @@ func (i *Incident) findSeparateAssignment() *Action {
 		case i.Sightings[index].isWithdrawn():
 		case winner != nil && !winner.isOpen():
 			closure = winner
-		case winner != nil && !slices.ContainsFunc(winner.MessageIDs, func(id string) bool { return slices.Contains(deciding.MessageIDs, id) }):
+		case isCommandPost && winner != nil && !slices.ContainsFunc(winner.MessageIDs, func(id string) bool { return slices.Contains(deciding.MessageIDs, id) }):
 			return winner
 		default:
 			hasOpenSighting = true

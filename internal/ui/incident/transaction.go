@@ -57,7 +57,7 @@ func (t *transaction) getIncidents(entries []*entry) (records []*Incident) {
 func (t *transaction) saveIncident(record *Incident, cursor uint64) {
 	record.Cursor, record.Revision = max(record.Cursor, cursor), t.log.summary.Revision+1
 	record.summarizeActions()
-	if other := record.findSeparateAssignment(); other != nil && t.self.IsCommandPost { // one closure must not end both
+	if other := record.findSeparateAssignment(t.self.IsCommandPost); other != nil {
 		for _, part := range record.splitFinding(other) {
 			t.saveIncident(part, cursor)
 		}
