@@ -33,4 +33,4 @@ now gives no direction (`autopilot.TestFirstMessages…`).
 (`autopilot.TestTelemetryThatStaysLateKeepsItsSendTime`, `camera.TestUncertaintyCoversTheDelayOfTelemetry`). An RTSP stream's own timestamps, which ffmpeg was told to replace, now measure a lag that grows without a stall
 (`video.TestDelayOfAnRTSPFrameCoversAGradualLag`). The cost is that a clock that really runs slow looks like a growing delay: by over 0.1% for an autopilot or a gimbal, as in a slow simulation, and by over 0.01% for a camera.
 
-**Still open.** An MJPEG stream that falls behind gradually gets no larger uncertainty. It has no timestamps, and its frames arrive exactly as those of a slower camera do (`video.TestKnownIssueGradualLagOfAStreamIsNotBounded`).
+Later fixes cover the [lag of an MJPEG stream](bug-new-mjpeg-lag.md) and the [autopilot's clock](bug-new-autopilot-clock-offset.md).

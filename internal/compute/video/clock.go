@@ -20,7 +20,8 @@ type streamClock struct {
 	frameInterval time.Duration // a running mean
 	// maxDelay bounds the delay of the frames up to the offset recoveryEnd.
 	maxDelay, recoveryEnd time.Duration
-	// timestamp is the camera's, of the latest frame. lag is how much longer than the fastest frame that one took to arrive.
+	// timestamp is the camera's, of the latest frame. lag is how much longer than the fastest frame that one took to arrive,
+	// or without timestamps the bound of a backlogMeter.
 	timestamp, lag time.Duration
 }
 

@@ -38,6 +38,8 @@ type sample struct {
 	picture   *image.YCbCr
 	timestamp time.Duration
 	decodedAt time.Time
+	// lag bounds the time for which the link has queued a frame of an MJPEG stream.
+	lag time.Duration
 	// followsError is set if ffmpeg reported an error since the previous sample.
 	followsError bool
 	// isRescaled is set from the first change of the frame size or pixel format on. ffmpeg converts such frames to the
@@ -61,12 +63,22 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 	if hasCounts {
 		pixelFormat = "gray16le"
 	}
-	command, release, err := newCommand(ctx, "ffmpeg", source, "-loglevel", "repeat+level+"+logLevel, "-map", "0:V:0", "-filter_threads", "1", "-vf", filter,
+	input := source
+	if IsStream(source) && !isRTSP(source) {
+		input = downloadSource
+	}
+	command, release, err := newCommand(ctx, "ffmpeg", input, "-loglevel", "repeat+level+"+logLevel, "-map", "0:V:0", "-filter_threads", "1", "-vf", filter,
 		"-fps_mode", "passthrough", "-pix_fmt", pixelFormat, "-strict", "unofficial", "-flush_packets", "1", "-f", "yuv4mpegpipe", "pipe:1")
 	if err != nil {
 		return err
 	}
 	defer release()
+	var stream download
+	if input == downloadSource {
+		if err := stream.startCopy(ctx, source, command); err != nil {
+			return err
+		}
+	}
 	pictures, picturesErr := command.StdoutPipe()
 	log, logErr := command.StderrPipe()
 	if err := errors.Join(picturesErr, logErr); err != nil {
@@ -92,7 +104,7 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 		if next.isRescaled && IsStream(source) { // a new connection has the new size
 			cancel(errors.New(reasonRescaled))
 		}
-		next.picture, next.isClipped = picture, isClipped
+		next.picture, next.isClipped, next.lag = picture, isClipped, time.Duration(stream.lag.Load())
 		visit(next)
 	})
 	_ = pictures.Close() // after a read error, this ends ffmpeg
@@ -100,9 +112,11 @@ func decodeSamples(ctx context.Context, source string, hasCounts bool, visit fun
 		readErr = cmp.Or(readErr, io.ErrUnexpectedEOF)
 	}
 	err = cmp.Or(command.Wait(), readErr)
-	switch {
+	switch downloadErr := stream.stopCopy(); {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	case downloadErr != nil:
+		return downloadErr
 	case checkSignal(err) != nil:
 		return checkSignal(err)
 	case lastMessage != "":

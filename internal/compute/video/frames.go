@@ -133,6 +133,7 @@ func (r *Reader) addSample(next sample) {
 			r.clock.addTimestampedFrame(next.decodedAt, next.timestamp, r.startedAt)
 		} else {
 			r.clock.addFrame(getArrivalTime(next.timestamp))
+			r.clock.lag = next.lag
 		}
 		offset, playTime = r.clock.offset, r.clock.playTime
 		next.followsError = next.followsError && r.latestPicture != nil // a stream is joined between two key frames

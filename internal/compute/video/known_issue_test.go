@@ -2,7 +2,6 @@ package video
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,14 +16,4 @@ func TestKnownIssueSilentUncompressedAudioIsTakenForDamage(t *testing.T) {
 		_, err := scanContent(t, clip, findNobody)
 		require.NoError(t, err, name)
 	}
-}
-
-func TestKnownIssueGradualLagOfAStreamIsNotBounded(t *testing.T) {
-	knownissue.Expect(t, "MJPEG has no timestamps, and by their arrival, the frames of a link that is slower than its stream look like those of a slower camera")
-	const interval, duration = 100 * time.Millisecond, 10 * time.Second
-	var clock streamClock
-	for capturedAt := time.Duration(0); capturedAt <= duration; capturedAt += interval {
-		clock.addFrame(time.Unix(1000, 0).Add(capturedAt * 3 / 2))
-	}
-	require.GreaterOrEqual(t, clock.maxDelay, duration/2)
 }

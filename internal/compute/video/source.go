@@ -35,6 +35,9 @@ const (
 	fileFormats = "mov,matroska,avi,mpegts,mpeg,asf,flv"
 	// inputURL names standard input as a seekable file, so that a file's name never reaches ffmpeg.
 	inputURL = "file:/dev/fd/0"
+	// downloadSource, which is no valid path, stands for the MJPEG stream that a download writes to standard input.
+	downloadSource     = "\x00download"
+	downloadChunkBytes = 64 << 10
 )
 
 // ErrDecoderKilled is wrapped by the error of a read that a signal to ffmpeg or ffprobe ended. Another attempt may succeed.
@@ -46,7 +49,7 @@ var FileExtensions = []string{".mp4", ".mov", ".m4v", ".mkv", ".webm", ".avi", "
 var (
 	streamScheme = regexp.MustCompile(`^(?i)(rtsps?|https?)://`)
 	// messagePrefix matches the component or the input with which ffmpeg starts a message, and any URL, which may hold a password.
-	messagePrefix = regexp.MustCompile(`\[[^\]]* @ \w+\] |` + inputURL + `:? ?|\w+://\S+ ?`)
+	messagePrefix = regexp.MustCompile(`\[[^\]]* @ \w+\] |(` + inputURL + `|pipe:0):? ?|\w+://\S+ ?`)
 )
 
 // IsStream reports whether source is the URL of an RTSP stream, or of an MJPEG stream over HTTP.
@@ -84,17 +87,19 @@ func ValidateStream(source string) error {
 }
 
 func listInputArguments(source string) []string {
+	// Each further decoder thread would delay a stream by one frame.
+	decoding := []string{"-threads", "1", "-fpsprobesize", "0", "-analyzeduration", "500000", "-copyts"}
 	scheme := strings.ToLower(streamScheme.FindString(source))
-	if scheme == "" {
+	connection := []string{"-timeout", strconv.FormatInt(streamTimeout.Microseconds(), 10), "-i", scheme + source[len(scheme):]}
+	switch {
+	case source == downloadSource: // a frame's timestamp is the Unix time of its arrival
+		return append(decoding, "-protocol_whitelist", "pipe", "-f", "mpjpeg", "-use_wallclock_as_timestamps", "1", "-i", "pipe:0")
+	case scheme == "":
 		return []string{"-protocol_whitelist", "file", "-format_whitelist", fileFormats, "-threads", strconv.Itoa(clipThreadCount), "-i", inputURL}
+	case isRTSP(source):
+		return slices.Concat([]string{"-protocol_whitelist", "tcp,tls", "-f", "rtsp", "-rtsp_transport", "tcp", "-allowed_media_types", "video"}, decoding, connection)
 	}
-	arguments := []string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "mpjpeg", "-use_wallclock_as_timestamps", "1"}
-	if isRTSP(source) {
-		arguments = []string{"-protocol_whitelist", "tcp,tls", "-f", "rtsp", "-rtsp_transport", "tcp", "-allowed_media_types", "video"}
-	}
-	// An MJPEG frame's timestamp is the Unix time of its arrival. Each further decoder thread would delay it by one frame.
-	return append(arguments, "-timeout", strconv.FormatInt(streamTimeout.Microseconds(), 10), "-threads", "1", "-fpsprobesize", "0",
-		"-analyzeduration", "500000", "-copyts", "-i", scheme+source[len(scheme):])
+	return append([]string{"-protocol_whitelist", "http,https,tcp,tls", "-f", "data", "-probesize", "32", "-raw_packet_size", strconv.Itoa(downloadChunkBytes)}, connection...)
 }
 
 // CheckPrograms returns an error that wraps exec.ErrNotFound if ffmpeg or ffprobe is not installed.
@@ -121,6 +126,9 @@ func newCommand(ctx context.Context, program, source string, outputArguments ...
 		return nil, nil, err
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // an interrupt must not look like the end of the input
+	if source == downloadSource {
+		return command, func() {}, nil
+	}
 	if IsStream(source) {
 		return command, func() {}, ValidateStream(source)
 	}

@@ -1,0 +1,71 @@
+package video
+
+import (
+	"bytes"
+	"time"
+)
+
+const (
+	// frameMarker is the end of a part's header and the start of its JPEG image.
+	frameMarker = "\n\xff\xd8\xff"
+	// boundaryBytes is how much of a frame's end a camera may buffer until it writes the next one.
+	boundaryBytes = 4096
+	minIdleTime   = time.Millisecond
+	// minIdleFrameCount consecutive frames must follow an idle link, because a busy one may pause between two frames by chance.
+	minIdleFrameCount = 3
+)
+
+// backlogMeter bounds the lag of an MJPEG stream, which has no timestamps. A link that keeps up is idle between frames. One with a
+// backlog pauses no longer there than within a frame, and all that it delivers was captured since it was last idle.
+type backlogMeter struct {
+	// lag is the time since the start of the latest frame that had no backlog before it.
+	lag  time.Duration
+	tail []byte // the latest bytes, which may start a frameMarker
+	// recentWaits lie within boundaryBytes of the latest byte. innerWait is the longest earlier one of the current frame.
+	recentWaits []readWait
+	innerWait   time.Duration
+	offset      int64
+	// missingIdleCount is the number of frames that must still follow an idle link.
+	missingIdleCount int
+}
+
+// readWait is the time for which the reader waited for the byte at offset.
+type readWait struct {
+	offset   int64
+	duration time.Duration
+}
+
+// addChunk records data that arrived elapsed after the previous chunk. Of that time, the reader spent wait waiting for it.
+func (m *backlogMeter) addChunk(data []byte, wait, elapsed time.Duration) {
+	m.lag, m.recentWaits = m.lag+elapsed, append(m.recentWaits, readWait{m.offset, wait})
+	m.offset, m.tail = m.offset+int64(len(data)), append(m.tail, data...)
+	for _, rest, isFound := bytes.Cut(m.tail, []byte(frameMarker)); isFound; _, rest, isFound = bytes.Cut(rest, []byte(frameMarker)) {
+		m.expireWaits(m.offset - int64(len(rest)))
+		m.startFrame()
+	}
+	m.expireWaits(m.offset)
+	m.tail = append(m.tail[:0], m.tail[max(0, len(m.tail)+1-len(frameMarker)):]...)
+}
+
+func (m *backlogMeter) expireWaits(offset int64) {
+	for ; len(m.recentWaits) > 0 && m.recentWaits[0].offset < offset-boundaryBytes; m.recentWaits = m.recentWaits[1:] {
+		m.innerWait = max(m.innerWait, m.recentWaits[0].duration)
+	}
+}
+
+func (m *backlogMeter) startFrame() {
+	var boundaryWait time.Duration
+	for _, wait := range m.recentWaits {
+		boundaryWait = max(boundaryWait, wait.duration)
+	}
+	switch {
+	case max(boundaryWait, m.innerWait) < minIdleTime: // it came in one burst with the previous frame
+	case boundaryWait < 2*m.innerWait:
+		m.missingIdleCount = minIdleFrameCount
+	case m.missingIdleCount > 1:
+		m.missingIdleCount--
+	default:
+		m.lag, m.missingIdleCount = 0, 0
+	}
+	m.recentWaits, m.innerWait = m.recentWaits[:0], 0
+}

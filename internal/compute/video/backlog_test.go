@@ -1,0 +1,87 @@
+package video
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+)
+
+const testFrameInterval = 100 * time.Millisecond
+
+// simulateLink sends ten minutes of frames over a link that needs about transferTime for each. The camera holds the last heldBytes
+// of a frame back until the next one. It calls visit with the measured and the true lag after each frame.
+func simulateLink(transferTime func(capturedAt time.Duration) time.Duration, heldBytes int, visit func(capturedAt, measured, actual time.Duration)) {
+	const frameBytes, packetBytes = 50_000, 1448
+	written, random := make([]byte, frameBytes), rand.New(rand.NewPCG(1, 2))
+	copy(written[heldBytes:], frameMarker)
+	var meter backlogMeter
+	var now time.Duration
+	for capturedAt := time.Duration(0); capturedAt < 10*time.Minute; capturedAt += testFrameInterval {
+		for packet := range slices.Chunk(written, packetBytes) {
+			wait := max(capturedAt-now, 0) + time.Duration(random.ExpFloat64()*float64(transferTime(capturedAt))*packetBytes/frameBytes)
+			meter.addChunk(packet, wait, wait)
+			now += wait
+		}
+		visit(capturedAt, meter.lag, now-capturedAt)
+	}
+}
+
+func TestGradualLagOfAStreamIsBounded(t *testing.T) {
+	for _, transferTime := range []time.Duration{testFrameInterval * 21 / 20, testFrameInterval * 3 / 2} {
+		simulateLink(func(time.Duration) time.Duration { return transferTime }, 0, func(_, measured, actual time.Duration) {
+			require.GreaterOrEqual(t, measured, actual-testFrameInterval)
+		})
+	}
+}
+
+func TestLinkThatHasCaughtUpHasNoLag(t *testing.T) {
+	getTransferTime := func(capturedAt time.Duration) time.Duration {
+		if capturedAt < 10*time.Second {
+			return 2 * testFrameInterval
+		}
+		return testFrameInterval / 3
+	}
+	for _, heldBytes := range []int{0, 1446, 4000} {
+		simulateLink(getTransferTime, heldBytes, func(capturedAt, measured, _ time.Duration) {
+			if capturedAt > 30*time.Second {
+				require.Less(t, measured, 5*testFrameInterval)
+			}
+		})
+	}
+}
+
+func TestDelayOfAnMJPEGFrameCoversASlowLink(t *testing.T) {
+	if CheckPrograms() != nil {
+		t.Skip("ffmpeg is not installed")
+	}
+	part := fmt.Appendf(nil, "--frame\r\nContent-Type: image/jpeg\r\nContent-Length: %d\r\n\r\n%s%30000s\r\n", len(sampledata.PersonImage)+30_000, sampledata.PersonImage, "")
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		for {
+			for packet := range slices.Chunk(part, len(part)/4+1) {
+				if _, err := writer.Write(packet); err != nil || http.NewResponseController(writer).Flush() != nil {
+					return
+				}
+				time.Sleep(30 * time.Millisecond)
+			}
+		}
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	reader := Reader{Source: server.URL, OnGap: func(Gap) {}, OnFrame: func(frame Frame) {
+		if frame.MaxDelay > 5*time.Second {
+			cancel()
+		}
+	}}
+	_, err := reader.ReadFrames(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+}
