@@ -11,6 +11,7 @@ import (
 
 const (
 	elementHeaderBytes = 32
+	asfDataHeaderBytes = 50
 	// maxTrailerBytes is what may follow the last element of a container, such as a camera's signature or padding.
 	maxTrailerBytes = 4 << 10
 	// maxElementCount is more than the tags of a day's FLV recording.
@@ -71,12 +72,12 @@ func parseEBMLElement(header []byte) (element, bool) {
 
 // parseASFObject knows an object by the first four bytes of its GUID.
 func parseASFObject(header []byte) (element, bool) {
-	const headerID, dataID, dataHeaderBytes = 0x75b22630, 0x75b22636, 50
+	const headerID, dataID = 0x75b22630, 0x75b22636
 	const simpleIndexID, indexID, mediaIndexID, timecodeIndexID = 0x33000890, 0xd6e229d3, 0xfeb103f8, 0x3cb73fd0
 	id, length := binary.LittleEndian.Uint32(header), int64(binary.LittleEndian.Uint64(header[16:]))
 	switch id {
 	case dataID:
-		if length <= dataHeaderBytes {
+		if length <= asfDataHeaderBytes {
 			return element{}, true
 		}
 	case headerID, simpleIndexID, indexID, mediaIndexID, timecodeIndexID:
@@ -90,8 +91,8 @@ func parseASFObject(header []byte) (element, bool) {
 type asfProperties struct {
 	// ffprobe omits duration for a truncated file.
 	duration time.Duration
-	// blockBytes is the length of the data packets, over which the frames are spread.
-	blockBytes int64
+	// blockBytes is the length of the data packets, over which the frames are spread. The first is at the file offset blocksStart.
+	blockBytes, blocksStart int64
 }
 
 func readASFProperties(file io.ReaderAt) asfProperties {
@@ -103,10 +104,14 @@ func readASFProperties(file io.ReaderAt) asfProperties {
 	if start < 0 {
 		return asfProperties{}
 	}
+	headerObject, _ := parseASFObject(header)
 	readField := func(offset int) time.Duration {
 		return time.Duration(binary.LittleEndian.Uint64(header[start+offset:]))
 	}
-	return asfProperties{readField(playDurationOffset)*tick - readField(prerollOffset)*time.Millisecond, int64(binary.LittleEndian.Uint32(header[start+blockBytesOffset:]))}
+	return asfProperties{
+		duration:   readField(playDurationOffset)*tick - readField(prerollOffset)*time.Millisecond,
+		blockBytes: int64(binary.LittleEndian.Uint32(header[start+blockBytesOffset:])), blocksStart: headerObject.length + asfDataHeaderBytes,
+	}
 }
 
 // parseFLVTag includes the length field that follows each tag and the file's header.

@@ -62,6 +62,8 @@ type packetReader struct {
 	track        probedStream
 	zeroRuns     []zerorun.Run // in ascending order
 	hasZeroedEnd bool
+	// finalRunStart is that of a run that ends the file, or zero.
+	finalRunStart int64
 	// hasLateTrack is set if a track that may be video starts after the part of the file that was probed.
 	hasLateTrack bool
 	// decodeOffset is that of the latest frame. joints holds those after which the timestamps start again.
@@ -70,6 +72,9 @@ type packetReader struct {
 	asf          asfProperties
 	// frameStart is the file offset of the latest frame.
 	frameStart int64
+	// The offsets of trackRuns count only the bytes of frames. trackEnd follows the latest frame.
+	trackRuns []zerorun.Run
+	trackEnd  int64
 }
 
 // inspectClip reads the whole file for evidence that ffmpeg's decoder does not give: lost packets, zeroed sectors, a
@@ -85,6 +90,9 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 		reader.asf = readASFProperties(file)
 	}
 	sizeBytes, err := reader.findZeroRuns(ctx, file)
+	if err == nil {
+		err = reader.findTrackRuns(ctx, path)
+	}
 	if err != nil {
 		return err
 	}
@@ -92,6 +100,7 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 	if err := cmp.Or(err, reader.readPackets(ctx, path)); err != nil {
 		return err
 	}
+	reader.markLostBlocks(cmp.Or(reader.finalRunStart, sizeBytes))
 	info.packetIndex, info.duration = reader.packetIndex, cmp.Or(info.duration, reader.videoEnd)
 	slices.Sort(info.keyFrames)
 	for _, offset := range info.damagedFrames {
@@ -126,6 +135,9 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 	}
 	finder := zerorun.Finder{OnRun: func(run zerorun.Run) {
 		r.hasZeroedEnd = run.End == fileInfo.Size() && run.End-run.Start > maxTrailerBytes
+		if run.End == fileInfo.Size() {
+			r.finalRunStart = run.Start
+		}
 		if slices.Contains(compressedCodecs, r.track.Codec) && !run.IsErased || run.IsSectorAligned(fileInfo.Size()) && !r.isStuffing(run) {
 			r.zeroRuns = append(r.zeroRuns, run)
 		}
@@ -144,7 +156,6 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 // isStuffing reports whether run may be the zeros with which constant-rate MPEG-1 or MPEG-2 fills the rest of a program
 // stream's pack. Those start at a sector boundary after one frame in a hundred. These decoders report a missing macroblock themselves.
 func (r *packetReader) isStuffing(run zerorun.Run) bool {
-	const packBytes, startCodeZeroCount = 2048, 2
 	return r.probed.Format.Name == "mpeg" && (r.track.Codec == "mpeg1video" || r.track.Codec == "mpeg2video") &&
 		run.End%packBytes == startCodeZeroCount && run.End-run.Start < packBytes
 }
@@ -256,7 +267,8 @@ func (r *packetReader) addPacket(line string) {
 	if r.asf.blockBytes > 0 && r.frameStart > 0 && 2*(offset-r.videoEnd) > end-offset && (skippedBytes > 2*r.asf.blockBytes+(r.dataEnd-r.frameStart)/8 || r.hasLostSector(r.frameStart, dataStart)) {
 		r.damagedFrames = appendBounded(r.damagedFrames, r.videoEnd)
 	}
-	r.videoEnd, r.frameStart = max(r.videoEnd, end), dataStart
+	r.markLostBlocks(dataStart)
+	r.videoEnd, r.frameStart = max(r.videoEnd, end), cmp.Or(dataStart, r.frameStart)
 	if values["dts_time"] != "" {
 		decodeOffset := convertSeconds(parseNumber(values["dts_time"]) - r.probed.Format.StartS)
 		if decodeOffset < r.decodeOffset && r.decodeOffset > 0 {
@@ -267,26 +279,33 @@ func (r *packetReader) addPacket(line string) {
 	if strings.HasPrefix(values["flags"], "K") {
 		r.keyFrames = appendBounded(r.keyFrames, offset)
 	}
-	if values["pos"] != "" && r.overlapsZeroRun(dataStart, dataEnd) {
+	trackStart := r.trackEnd
+	r.trackEnd += dataEnd - dataStart
+	if values["pos"] != "" && overlapsZeroRun(r.zeroRuns, dataStart, dataEnd) || overlapsZeroRun(r.trackRuns, trackStart, r.trackEnd) {
 		r.damagedFrames = appendBounded(r.damagedFrames, offset)
 	}
 }
 
 // hasLostSector reports whether a run of whole sectors starts in [start, end). The padding of a block is no such run.
 func (r *packetReader) hasLostSector(start, end int64) bool {
+	return slices.ContainsFunc(r.listRuns(start, end), func(run zerorun.Run) bool { return run.IsSectorAligned(run.End + 1) })
+}
+
+// listRuns returns the runs that start in [start, end).
+func (r *packetReader) listRuns(start, end int64) []zerorun.Run {
 	findRun := func(offset int64) int {
 		return sort.Search(len(r.zeroRuns), func(index int) bool { return r.zeroRuns[index].Start >= offset })
 	}
-	return slices.ContainsFunc(r.zeroRuns[findRun(start):findRun(max(start, end))], func(run zerorun.Run) bool { return run.IsSectorAligned(run.End + 1) })
+	return r.zeroRuns[findRun(start):findRun(max(start, end))]
 }
 
 // overlapsZeroRun reports whether zeros have replaced a part of the packet at [start, end).
-func (r *packetReader) overlapsZeroRun(start, end int64) bool {
-	index := sort.Search(len(r.zeroRuns), func(index int) bool { return r.zeroRuns[index].End > start+packetSlackBytes })
-	if index == len(r.zeroRuns) || r.zeroRuns[index].Start >= end-packetSlackBytes {
+func overlapsZeroRun(runs []zerorun.Run, start, end int64) bool {
+	index := sort.Search(len(runs), func(index int) bool { return runs[index].End > start+packetSlackBytes })
+	if index == len(runs) || runs[index].Start >= end-packetSlackBytes {
 		return false
 	}
-	run := r.zeroRuns[index]
+	run := runs[index]
 	isPadding := run.Start > start && max(run.End-end, end-run.End) <= packetSlackBytes && (run.IsErased || !run.IsSectorAligned(run.End+1))
 	return !isPadding
 }
