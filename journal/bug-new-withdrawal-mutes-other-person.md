@@ -10,4 +10,7 @@
 
 **Test.** `cli.TestLateTelemetryReportsANewPersonBesideAWithdrawnFrame`.
 
+**An interrupted scan** had the opposite bug, which the same tester found: it left no journal entry, so its withdrawn reports were sent again. The first frame's job is now journaled at once
+(`cli.TestWithdrawalOfAnInterruptedScanIsRemembered`). That job also shows whether `--batch` has put another video of the same name into the batch, in which case nothing is muted (`cli.TestWithdrawalDoesNotMuteAnotherVideoWithItsNameAndBatch`).
+
 **Cost.** Such a video is decoded once more. A frame that shows both the new person and the false alarm reports both.

@@ -32,6 +32,7 @@ var ErrStreamEnded = errors.New("the stream has ended")
 type Frame struct {
 	// Offset is the time since the start of the video. PreviousOffset is that of the previous selected frame.
 	Offset, PreviousOffset time.Duration
+	IsFirst                bool
 	// ReceivedAt is zero for a clip.
 	ReceivedAt time.Time
 	// MaxDelay is how long a stall or a slow link may have held back a stream's frame before ReceivedAt.
@@ -174,7 +175,7 @@ func getArrivalTime(timestamp time.Duration) time.Time {
 
 func (r *Reader) selectLatest() {
 	frame := Frame{Offset: r.latest.offset, PreviousOffset: r.selected.offset, ReceivedAt: r.clock.receivedAt, MaxDelay: r.clock.getMaxDelay(), ClipDuration: r.clip.duration}
-	if r.selected.detail != nil {
+	if frame.IsFirst = r.selected.detail == nil; !frame.IsFirst {
 		frame.shift = r.selected.findShift(r.latest, 2*maxShift, minTrackingCorrelation)
 	}
 	frame.JPEG, r.selected = encodeJPEG(r.latestPicture, r.clip.telemetry.findCapture(frame.Offset)), r.latest

@@ -20,6 +20,11 @@ import (
 
 // submitVideo runs one job for each selected frame of source. If key is not empty, the jobs' idempotency keys derive from it.
 func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handheld, output *batchOutput, source, key string) submitResult {
+	return o.submitVideoFrames(ctx, handheld, output, source, key, func(string) {})
+}
+
+// submitVideoFrames is submitVideo, and passes the ID of the first frame's job to onStart.
+func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.Handheld, output *batchOutput, source, key string, onStart func(jobID string)) submitResult {
 	result := submitResult{File: video.RedactSource(source)}
 	if o.isDetached || !slices.Contains(executor.GetBuiltInKinds(), o.request.Kind) {
 		result.setError(fmt.Errorf("%w: a video needs one of the kinds %v, and no --no-wait", errInput, executor.GetBuiltInKinds()))
@@ -42,6 +47,9 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 			jobOptions.request.NoReport, frameKey = true, frameKey+"/no-report"
 		}
 		submitted := jobOptions.submitContent(ctx, handheld, frame.FormatName(name), frame.JPEG, frameKey)
+		if submitted.Job != nil && frame.IsFirst {
+			onStart(submitted.ID)
+		}
 		scan, err := parseScan(submitted)
 		if err == nil {
 			lastScanned.Store(submitted.Job)

@@ -62,7 +62,7 @@ type watcher struct {
 	isJournaled map[journalKey]bool
 	// partialErrors holds, by digest, why the latest row of a video does not cover all of it.
 	partialErrors map[string]string
-	// videoJobIDs holds, by digest, one job of each scan of a video. Its batch has the others.
+	// videoJobIDs holds, by digest, the first and a later job of each scan of a video. Their batch has the others.
 	videoJobIDs map[string][]string
 	// incompleteSince holds when each file was first found to be incomplete.
 	incompleteSince map[fileState]time.Time
@@ -243,7 +243,7 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 	if scan.earlierReports, err = w.listFrameReports(ctx, entry.Digest); isTransientError(err) { // another error costs only a second report
 		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
-	result := scan.submitVideo(ctx, w.handheld, w.output, path, key)
+	result := scan.submitVideoFrames(ctx, w.handheld, w.output, path, key, func(jobID string) { w.recordVideoStart(entry.Digest, jobID) })
 	if current := w.readState(path); current.version != "" && current != state { // the frames may not be those of the digest
 		w.setClaimed(state, false)
 		return nil

@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
@@ -163,6 +166,54 @@ func TestLateTelemetryReportsANewPersonBesideAWithdrawnFrame(t *testing.T) {
 	for _, job := range open {
 		require.GreaterOrEqual(t, job.Name, "a.mp4#t=2.4")
 	}
+}
+
+// startInterruptibleWatch returns a function that watches card until a frame's name exceeds lastName.
+func startInterruptibleWatch(t *testing.T, swarm *inprocess.Swarm, card string) (watchUntilFrame func(lastName string, flags ...string)) {
+	var onFrame atomic.Pointer[func(name string)]
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if callback := onFrame.Load(); callback != nil {
+			(*callback)(request.URL.Query().Get("name"))
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+	return func(lastName string, flags ...string) {
+		ctx, cancel := context.WithCancel(inprocess.NewContext(t))
+		defer cancel()
+		onFrame.Store(new(func(name string) {
+			if name > lastName {
+				cancel()
+			}
+		}))
+		root := newRootCommand(append([]string{"submit", "--kind=person", "--parallel=1", "--watch", card}, flags...)...)
+		root.SetOut(io.Discard)
+		root.SetErr(io.Discard)
+		require.NoError(t, root.ExecuteContext(ctx))
+	}
+}
+
+func TestWithdrawalOfAnInterruptedScanIsRemembered(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	startInterruptibleWatch(t, swarm, card)("a.mp4#t=7")
+	runCommand(t, 0, "withdraw", listOpenReports(listJobs(t, swarm))[0].Batch)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1, "--kind=person")
+	require.Empty(t, listOpenReports(listJobs(t, swarm)))
+}
+
+func TestWithdrawalDoesNotMuteAnotherVideoWithItsNameAndBatch(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	watchUntilFrame := startInterruptibleWatch(t, swarm, card)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	watchUntil(t, card, 1, "--kind=person", "--batch=flight")
+	runCommand(t, 0, "withdraw", "flight")
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-crf", "9"), 0o600))
+	watchUntilFrame("a.mp4#t=0.0", "--batch=flight")
+	watchUntil(t, card, 1, "--kind=person", "--batch=flight")
+	require.NotEmpty(t, listOpenReports(listJobs(t, swarm)))
 }
 
 func TestWithdrawalOfAPartlyScannedVideoIsRemembered(t *testing.T) {

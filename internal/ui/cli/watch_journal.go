@@ -29,6 +29,8 @@ type journalEntry struct {
 	SidecarDigest string `json:"sidecar_sha256,omitempty"`
 	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
+	// StartedDigest is set, with only jobID, once the first frame of that video has a job. An interrupted scan has no other entry.
+	StartedDigest string `json:"started_sha256,omitempty"`
 }
 
 type journalKey struct {
@@ -56,6 +58,10 @@ func (e journalEntry) describeFailure() string {
 func (w *watcher) applyEntry(entry journalEntry) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if entry.StartedDigest != "" {
+		w.videoJobIDs[entry.StartedDigest] = append(w.videoJobIDs[entry.StartedDigest], entry.jobID)
+		return
+	}
 	if entry.Row != nil && video.IsVideo(entry.Row.File) && strings.HasPrefix(entry.jobID, "j-") {
 		w.videoJobIDs[entry.Digest] = append(w.videoJobIDs[entry.Digest], entry.jobID)
 	}
@@ -150,6 +156,15 @@ func (w *watcher) isKnownToHandheld(entries []journalEntry) bool {
 	_, err := w.handheld.GetJob(w.command.Context(), entries[index].jobID)
 	problem, isProblem := errors.AsType[*client.Problem](err)
 	return !isProblem || problem.Code != "not_found"
+}
+
+func (w *watcher) recordVideoStart(digest, jobID string) {
+	w.mutex.Lock()
+	isKnown := slices.Contains(w.videoJobIDs[digest], jobID)
+	w.mutex.Unlock()
+	if !isKnown {
+		w.warnOnce(w.appendToJournal(journalEntry{jobID: jobID, StartedDigest: digest}))
+	}
 }
 
 func (w *watcher) appendToJournal(entry journalEntry) error {

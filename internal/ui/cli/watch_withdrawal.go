@@ -77,26 +77,43 @@ func (w *watcher) listFrameReports(ctx context.Context, digest string) (reports 
 	w.mutex.Lock()
 	jobIDs := slices.Clone(w.videoJobIDs[digest])
 	w.mutex.Unlock()
+	isListed := map[[2]string]bool{}
 	for _, id := range jobIDs {
 		known, err := w.handheld.GetJob(ctx, id)
 		if err != nil {
 			return nil, err
 		}
 		videoName, _ := video.ParseFrameName(known.Name)
-		for query := (client.JobQuery{Batch: known.Batch}); ; {
-			page, err := w.handheld.QueryJobs(ctx, query)
+		if key := [2]string{known.Batch, videoName}; !isListed[key] {
+			listed, err := w.listBatchReports(ctx, known, jobIDs)
 			if err != nil {
 				return nil, err
 			}
-			for _, scanned := range page.Jobs {
-				if name, offset := video.ParseFrameName(scanned.Name); name == videoName && (scanned.Report != nil || scanned.IsReportWithdrawn) {
-					reports = append(reports, frameReport{offset, scanned.IsReportWithdrawn})
-				}
-			}
-			if query.Before = page.NextBefore; query.Before == "" {
-				break
-			}
+			reports, isListed[key] = append(reports, listed...), true
 		}
 	}
 	return reports, nil
+}
+
+// listBatchReports returns the reports of the frames with the batch and the video's name of first. It returns none if --batch may
+// have put another video of that name there, which shows as a job that has the name of first and is not among ownIDs.
+func (w *watcher) listBatchReports(ctx context.Context, first client.Job, ownIDs []string) (reports []frameReport, _ error) {
+	videoName, _ := video.ParseFrameName(first.Name)
+	for query := (client.JobQuery{Batch: first.Batch}); ; {
+		page, err := w.handheld.QueryJobs(ctx, query)
+		if err != nil {
+			return nil, err
+		}
+		for _, scanned := range page.Jobs {
+			if first.Batch == w.request.Batch && scanned.Name == first.Name && scanned.RetriedAs == "" && !slices.Contains(ownIDs, scanned.ID) {
+				return nil, nil
+			}
+			if name, offset := video.ParseFrameName(scanned.Name); name == videoName && (scanned.Report != nil || scanned.IsReportWithdrawn) {
+				reports = append(reports, frameReport{offset, scanned.IsReportWithdrawn})
+			}
+		}
+		if query.Before = page.NextBefore; query.Before == "" {
+			return reports, nil
+		}
+	}
 }
