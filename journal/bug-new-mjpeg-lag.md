@@ -15,6 +15,7 @@ The link counts as idle when, for three frames in a row, the pause before the fr
 The former test of the known issue gave only the frames' arrival times, so no code could pass both it and `TestSlowStreamIsNoStall` without assuming a frame rate.
 
 **Cost.** A second process for each MJPEG stream. The bound is loose: a camera that fills its link, and drops frames rather than queueing them, also gets a growing uncertainty.
+So does an RTSP camera with a slow clock. From 10 s on, that raises the fault `camera` (`camera.TestLongDelayOfAStreamIsAFaultWhileItLasts`).
 
 **What no receiver can measure.** A camera that is late by a constant time, or that queues whole frames internally and sends each at full speed, gives the same bytes at the same times as a punctual camera over other ground.
-The uncertainty covers half a second of that, and `delay_ms` states the rest.
+The uncertainty covers half a second of that, and `delay_ms` states the rest (`camera.TestKnownIssueUndeclaredCameraDelayIsNotCovered`).

@@ -1,11 +1,16 @@
 package autopilot
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// The sender's clock may run slow by one part in maxClockDriftDivisor. While messages are late, only the drift of
 	// a crystal is allowed, because the allowance also reduces the measured delay.
 	maxClockDriftDivisor, crystalDriftDivisor = 1000, 10_000
+	// gimbalDriftDivisor replaces maxClockDriftDivisor for a gimbal, which may have no crystal. A serial port tolerates about 3%.
+	gimbalDriftDivisor = 30
 	// maxTimelyDelay is the delay up to which a message is not late.
 	maxTimelyDelay = 250 * time.Millisecond
 	// resetTimeout is how long messages count as late if a reboot or a constant timestamp explains their delay too.
@@ -17,6 +22,7 @@ const (
 // senderClock dates the messages of one type by their time_boot_ms. After a pause of this process or of the link,
 // the buffers hold old messages, which the time of their reading would make current.
 type senderClock struct {
+	driftDivisor        time.Duration // zero selects maxClockDriftDivisor
 	uptime, receiveTime time.Duration // of the latest message
 	// offset is the least difference between a message's receiveTime and uptime.
 	offset time.Duration
@@ -31,7 +37,7 @@ type senderClock struct {
 // getSendTime returns when the message with timeBootMS was sent, on the clock of now.
 func (c *senderClock) getSendTime(timeBootMS uint32, now time.Duration) time.Duration {
 	uptime, pause := time.Duration(timeBootMS)*time.Millisecond, now-c.receiveTime
-	drift, previousDelay := pause/maxClockDriftDivisor, c.getDelay()
+	drift, previousDelay := pause/cmp.Or(c.driftDivisor, maxClockDriftDivisor), c.getDelay()
 	if previousDelay > maxTimelyDelay {
 		drift = pause / crystalDriftDivisor
 	}

@@ -93,3 +93,19 @@ func TestRoundTripTellsASlewedClockFromAGrowingDelay(t *testing.T) {
 	require.GreaterOrEqual(t, delayed.GetPose().Delay, 6*time.Second)
 	require.Contains(t, delayed.GetFault(), "late")
 }
+
+func TestGimbalWithASlowClockKeepsItsDirectionOrRaisesAFault(t *testing.T) {
+	for percent, hasDirection := range map[time.Duration]bool{99: true, 97: true, 90: false} {
+		f := newFixture(testOrigin)
+		f.RequestAttitude(true)
+		for ; f.now < 10*time.Minute; f.now += 100 * time.Millisecond {
+			uptime := time.Hour + f.now
+			timeBootMS := uint32(uptime.Milliseconds())
+			f.receiveMessages(makeCopterHeartbeat(5), &common.MessageSysStatus{BatteryRemaining: 90},
+				&common.MessageGlobalPositionInt{TimeBootMs: timeBootMS}, &common.MessageAttitude{TimeBootMs: timeBootMS},
+				&common.MessageGimbalDeviceAttitudeStatus{TimeBootMs: uint32((uptime * percent / 100).Milliseconds()), Q: [4]float32{1}})
+		}
+		require.Equal(t, hasDirection, f.GetPose().Gimbal != nil, "at %d%%", percent)
+		require.Equal(t, hasDirection, f.GetFault() == "", "at %d%%", percent)
+	}
+}

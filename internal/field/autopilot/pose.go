@@ -67,6 +67,7 @@ func (v *Vehicle) handlePayloadMessage(componentID byte, received message.Messag
 	case *common.MessageGimbalDeviceAttitudeStatus:
 		id := deviceID{componentID, m.GimbalDeviceId}
 		gimbal := v.pose.gimbals[id]
+		gimbal.clock.driftDivisor = gimbalDriftDivisor
 		sendTime := gimbal.clock.getSendTime(m.TimeBootMs, v.clock.Now())
 		v.pose.gimbals[id] = gimbalState{m, sendTime, gimbal.clock}
 		if v.isRelayMatch(gimbal.status == nil) {
@@ -102,6 +103,15 @@ func (v *Vehicle) isRelayMatch(isSourceNew bool) bool {
 // isRedundant reports whether the other entry of s.gimbals described the same gimbal until this one's latest messages.
 func (s *poseState) isRedundant(gimbal gimbalState) bool {
 	return len(s.gimbals) == 2 && s.hasRelayMatch && gimbal.time-s.relayMatchTime < attitudeTimeout
+}
+
+func (s *poseState) hasLateGimbal() bool {
+	for _, gimbal := range s.gimbals {
+		if gimbal.clock.getDelay() >= attitudeTimeout {
+			return true
+		}
+	}
+	return false
 }
 
 // RequestAttitude makes the vehicle request the messages that GetPose needs.

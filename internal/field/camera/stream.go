@@ -18,6 +18,8 @@ const (
 	ReconnectInterval = time.Second
 	// lossLifetime is how long lost frames remain a fault, so that an operator can see it.
 	lossLifetime = time.Minute
+	// minFaultDelay is the possible delay of a frame from which its position is too uncertain to go unnoticed.
+	minFaultDelay = 10 * time.Second
 )
 
 // Stream submits the selected frames of an RTSP or MJPEG stream.
@@ -26,13 +28,14 @@ type Stream struct {
 	Submit func(context.Context, Image) error
 	Poses  *PoseHistory
 	Logger *slog.Logger
-	// SetFault gets the cause while frames wait or were lost recently, and otherwise nil after each submitted frame. It must
+	// SetFault gets the cause while frames wait, are late or were lost recently, and otherwise nil after each submitted frame. It must
 	// be safe for concurrent use.
 	SetFault func(error)
 
 	mutex      sync.Mutex
 	lossReason string
 	lostAt     time.Time
+	maxDelay   time.Duration // of the latest frame
 }
 
 func (s *Stream) recordLoss(reason string) {
@@ -46,12 +49,15 @@ func (s *Stream) recordLoss(reason string) {
 	s.reportFault(nil)
 }
 
-// reportFault passes err to SetFault, or else a recent loss.
+// reportFault passes err to SetFault, or else a recent loss or a long delay.
 func (s *Stream) reportFault(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil && s.lossReason != "" && time.Since(s.lostAt) < lossLifetime {
 		err = errors.New("frames of the stream were lost: " + s.lossReason)
+	}
+	if err == nil && s.maxDelay >= minFaultDelay {
+		err = fmt.Errorf("the stream may be over %v late, so positions are uncertain: lower its bit rate, or check the camera's clock", minFaultDelay)
 	}
 	s.SetFault(err)
 }
@@ -75,6 +81,9 @@ func (s *Stream) findCamera(receivedAt time.Time) *thermal.Camera {
 }
 
 func (s *Stream) submitFrame(ctx context.Context, frame video.Frame) {
+	s.mutex.Lock()
+	s.maxDelay = frame.MaxDelay
+	s.mutex.Unlock()
 	receivedAt := frame.ReceivedAt.UTC()
 	image := Image{Name: receivedAt.Format("stream 2006-01-02 15:04:05.0 UTC"), File: frame.JPEG, WrittenAt: receivedAt, MaxEarlier: frame.MaxDelay}
 	if s.findCamera(receivedAt).Locate(0, 0) == nil { // such sightings do not merge, so the pages list each minute as one item
