@@ -61,7 +61,7 @@ func TestRandomReadErrorsAreNotTakenForBadSectors(t *testing.T) {
 // contendedDisk shares its space and the limit of file descriptors with another program.
 type contendedDisk struct {
 	*virtual.Disk
-	takesFreedSpace, lacksDescriptors bool
+	takesFreedSpace, lacksDescriptors, lacksInodes bool
 }
 
 func (d *contendedDisk) Remove(name string) error {
@@ -75,6 +75,9 @@ func (d *contendedDisk) Remove(name string) error {
 func (d *contendedDisk) Open(name string) (files.File, error) {
 	if d.lacksDescriptors {
 		return nil, syscall.EMFILE
+	}
+	if d.lacksInodes && !slices.Contains(listNames(d.Disk), name) {
+		return nil, syscall.ENOSPC
 	}
 	return d.Disk.Open(name)
 }
@@ -181,4 +184,20 @@ func TestCloseRewritesARemovedPinnedSegmentOrFails(t *testing.T) {
 		}
 		require.Contains(t, fault, "only in memory")
 	}
+}
+
+func TestRestartsWithoutFreeInodesKeepTheUrgentReserve(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	disk := &contendedDisk{Disk: f.disk, lacksInodes: true}
+	recordCount := 0
+	for restartCount := range 12 {
+		require.NoError(t, f.reopenOn(disk))
+		for f.commit(newArchivePut(fmt.Sprint("inbox/", recordCount), strings.Repeat("v", 300))) == nil {
+			recordCount++
+		}
+		f.Advance(10 * time.Second)
+		require.NoError(t, f.commit(store.Operation{Key: fmt.Sprint(restartCount), Value: make([]byte, 320), IsUrgent: true}), "restart %d", restartCount)
+		require.NoError(t, f.Close())
+	}
+	require.Positive(t, recordCount)
 }

@@ -211,7 +211,8 @@ func (r *Recovery) OpenLog() (l *Log, err error) {
 	if err == nil && r.watermarkNumber < r.lastCommitNumber {
 		l.watermark.raiseTo(r.lastCommitNumber)
 	}
-	for err == nil && len(l.active)+len(l.spares) < initialSegmentCount && !l.isDiskFull {
+	// A missing reserve shows that the disk was full. Only a new file shows whether it still is, since the free space ignores inodes and quotas.
+	for err == nil && (len(l.active)+len(l.spares) < initialSegmentCount || len(l.spares) < ReserveSegmentCount) && !l.isDiskFull {
 		job := l.planGrowth(0)
 		job.Complete(job.Run())
 	}
