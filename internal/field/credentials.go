@@ -12,10 +12,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/node/host"
+	"github.com/vuhara/swarmnet/internal/store/files"
 	"github.com/vuhara/swarmnet/internal/ui/tak"
 )
 
@@ -85,7 +87,8 @@ func renameDamagedCredentials(dataDirectory string) (fault string, err error) {
 	for _, name := range append(names, defaultTokenFile) {
 		path := filepath.Join(dataDirectory, name)
 		content, err := os.ReadFile(path)
-		if !errors.Is(err, syscall.EIO) && (err != nil || isCredentialIntact(name, content)) {
+		isDamaged := err == nil && !isCredentialIntact(name, content) || errors.Is(err, syscall.EIO) && hasBadSector(dataDirectory, name)
+		if !isDamaged {
 			continue
 		}
 		if err := os.Rename(path, path+".damaged"); err != nil {
@@ -97,6 +100,16 @@ func renameDamagedCredentials(dataDirectory string) (fault string, err error) {
 		return "", nil
 	}
 	return fmt.Sprintf("the damaged %s in %s had to be created again: give the clients the new credentials; a restart ends this fault", strings.Join(damagedNames, " and "), dataDirectory), nil
+}
+
+// hasBadSector applies the store's test, which a disk that fails for a while does not pass.
+func hasBadSector(directory, name string) bool {
+	system, err := host.OpenDirectory(directory)
+	if err != nil {
+		return false
+	}
+	_, badPageOffsets, err := files.ReadAllUncached(files.WithSalvage(system, new(atomic.Uint64)), name)
+	return errors.Join(err, system.Close()) == nil && len(badPageOffsets) > 0
 }
 
 // isCredentialIntact accepts any printable token, since the API names what is wrong with one that an operator typed.
