@@ -11,7 +11,8 @@ import (
 // partnerHorizon is how long the link to a new partner should last.
 const partnerHorizon = 5 * time.Second
 
-// candidate is a responsive neighbor. Its score is the durability of its link, less 1 if it is likely to refuse.
+// candidate is a responsive neighbor. Its score is the durability of its link, less 1 if it is likely to refuse,
+// and less 2 if its disk seems stalled, which costs more time than a refusal.
 type candidate struct {
 	id    mesh.NodeID
 	score float64
@@ -27,6 +28,9 @@ func (t *copyTable) rankCandidates() (candidates []candidate) {
 		score := t.config.Network.PredictSurvival(id, partnerHorizon) * (1 - link.Loss)
 		if link.IsSuspect || known != nil && t.getNow() < known.refusedUntil {
 			score--
+		}
+		if t.diskProbes.isOverdue(id, t.getNow()) {
+			score -= 2
 		}
 		candidates = append(candidates, candidate{id, score})
 	}

@@ -117,6 +117,9 @@ func (t *copyTable) pingIfDue(p *partner, now time.Duration) {
 		p.pingTimes = append(p.pingTimes, now)
 	}
 	p.isSuspect = len(p.pingTimes) == deadPingCount || !link.IsBusy && len(p.pingTimes) >= suspectPingCount
+	if suspectPingCount <= missedCount && missedCount < deadPingCount {
+		t.probeDisks(now)
+	}
 	if missedCount+1 == deadPingCount {
 		t.reconcilePartner(p, "custody_partners_lost")
 	}

@@ -15,6 +15,8 @@ const (
 	typeRelease                 // the destination's receipt
 	typePing
 	typePong
+	typeDiskProbe  // sync a write, and then answer
+	typeDiskSynced // that answer
 )
 
 const (

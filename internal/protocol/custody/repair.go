@@ -100,6 +100,9 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 		return r.advanceHandOver(c, now)
 	}
 	if c.partnerState == partnerAwaited && !r.orphans.Has(c) {
+		if c.mayBeAcknowledged && c.answeredAt > c.pairedAt && now-c.pairedAt > firstRepairTimeout/2 {
+			r.probeDisks(now) // the partner may time out
+		}
 		// A pairing that was read from disk was probably confirmed, so its partner is asked whatever the leader does.
 		switch leader := c.findLeader(); {
 		case r.isPartnerFailing(c, now):

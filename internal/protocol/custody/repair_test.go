@@ -251,8 +251,7 @@ func TestNeighborThatRefusesRepairsDoesNotSlowTheRepairToAnother(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRepairMeetsSeveralNeighborsWithStalledDisks(t *testing.T) {
-	knownissue.Expect(t, "a repair that meets two neighbors with stalled disks in a row takes more than 5 s")
+func TestRepairPassesSeveralNeighborsWithStalledDisks(t *testing.T) {
 	s := newTestSwarm(t, 5, Tuning{})
 	s.storeOnFirstPair(1, 100)
 	for _, stalled := range s.drones[2:4] {
@@ -260,6 +259,32 @@ func TestKnownIssueRepairMeetsSeveralNeighborsWithStalledDisks(t *testing.T) {
 	}
 	s.drones[1].Crash()
 	s.requireSettled(repairTimeout, 2, s.drones[0], s.drones[4])
+}
+
+func TestRepairFindsTheOnlyIntactDiskWheneverTheOthersStall(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		for stallDelay := time.Duration(0); stallDelay < 3*time.Second; stallDelay += 100 * time.Millisecond {
+			s := newTestSwarm(t, 9, Tuning{})
+			s.storeOnFirstPair(20, 100)
+			stallAt := s.Now() + stallDelay
+			s.drones[1].Crash()
+			if isWiped {
+				s.drones[1].Disk = virtual.NewDisk()
+				s.startDrone(s.drones[1].Restart())
+			}
+			for _, stalled := range s.drones[1:8] {
+				stalled.Process.GetSyncLatency = func() time.Duration {
+					if s.Now() < stallAt {
+						return s.SyncLatency
+					}
+					return time.Hour
+				}
+			}
+			s.Run(repairTimeout)
+			require.Positive(t, s.drones[0].Environment.Counters["custody_repairs"])
+			require.Zero(t, s.drones[0].GetUnconfirmedCount(), "isWiped %v, stallDelay %v", isWiped, stallDelay)
+		}
+	}
 }
 
 func TestKnownIssueSurplusPairStaysAfterAHandOverDuringAPartition(t *testing.T) {

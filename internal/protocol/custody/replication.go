@@ -40,6 +40,10 @@ func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 		r.sendDatagram(origin.ID, mesh.ClassControl, r.scratch[:0].Byte(typePong).Duration(reader.Duration()))
 	case typePong:
 		r.recordProofOfLife(origin, reader.Duration())
+	case typeDiskProbe:
+		r.handleDiskProbe(origin.ID)
+	case typeDiskSynced:
+		delete(r.diskProbes.unansweredSince, origin.ID)
 	default:
 		reader.Fail()
 	}

@@ -21,6 +21,7 @@ type copyTable struct {
 	budget   mesh.RetryBudget
 	partners ordered.Map[mesh.NodeID, *partner]
 	quotas
+	diskProbes       diskProbes
 	pairingCount     uint64                       // of this run
 	trialTimes       map[refusalKey]time.Duration // when a drone that has refused a repair may get the next
 	returnedPartners []mesh.NodeID                // the lost partners that have answered since the latest queries
