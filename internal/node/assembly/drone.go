@@ -49,6 +49,7 @@ func NewDrone(config Config, runner job.Runner) (*Drone, error) {
 	}
 	n := &Drone{Stack: layers}
 	n.custody = custody.NewManager(custody.Config{
+		FloodDrones: n.Router.FloodDrones,
 		Environment: environment, Network: n.Router, Transfers: n.Transfers, Store: config.Store, Tuning: config.Tuning.Custody,
 	})
 	merge := config.Merge

@@ -51,7 +51,15 @@ func newTestSwarm(t *testing.T, droneCount int, tuning Tuning) *testSwarm {
 
 func (s *testSwarm) startDrone(node *harness.Node) {
 	transfers := transfer.NewManager(node.Environment, node.Network)
-	drone := &testDrone{Node: node, Manager: NewManager(Config{node.Environment, node.Network, transfers, node.Store, s.tuning})}
+	floodDrones := func(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+		for index := range s.drones {
+			if id := mesh.DroneID(index); id != node.Environment.Self.ID {
+				node.Network.Send(id, protocol, class, payload)
+			}
+		}
+		return true
+	}
+	drone := &testDrone{Node: node, Manager: NewManager(Config{node.Environment, node.Network, transfers, node.Store, s.tuning, floodDrones})}
 	drone.Register(mesh.ProtocolMessage, drone)
 	node.OnTick = func() { drone.Tick(); transfers.Tick() }
 	s.drones[node.Environment.Self.ID.Index()] = drone

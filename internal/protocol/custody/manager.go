@@ -44,6 +44,8 @@ type Config struct {
 	Transfers   *transfer.Manager
 	Store       store.Store
 	Tuning      Tuning
+	// FloodDrones sends payload to every other drone. If it is nil, only pairs that know of each other merge.
+	FloodDrones func(protocol mesh.Protocol, class mesh.Class, payload []byte) bool
 }
 
 // Manager keeps the copies of one drone.

@@ -18,6 +18,9 @@ const (
 
 // merge is the state of a copy whose item may have another pair.
 type merge struct {
+	// mayHaveOtherPair is set by the loss of a partner and by a restart, and is passed on with each offer.
+	mayHaveOtherPair bool
+
 	lostPartners []mesh.NodeID
 	mergeDrone   mesh.NodeID // a lost partner that is in another pair, or 0
 	mergePairing pairing     // of that pair
@@ -25,10 +28,17 @@ type merge struct {
 
 // recordPartnerChange is called before c takes the partner partnerID.
 func (c *Copy) recordPartnerChange(partnerID mesh.NodeID) {
-	if c.partner.isSuspect && !slices.Contains(c.lostPartners, c.partner.ID) {
-		c.lostPartners = append(c.lostPartners[max(len(c.lostPartners)+1-maxLostPartners, 0):], c.partner.ID)
+	if c.partner.isSuspect {
+		c.addLostPartner(c.partner.ID)
 	}
 	c.forgetLostPartner(partnerID)
+}
+
+func (m *merge) addLostPartner(drone mesh.NodeID) {
+	m.mayHaveOtherPair = true
+	if !slices.Contains(m.lostPartners, drone) {
+		m.lostPartners = append(m.lostPartners[max(len(m.lostPartners)+1-maxLostPartners, 0):], drone)
+	}
 }
 
 func (m *merge) forgetLostPartner(drone mesh.NodeID) {

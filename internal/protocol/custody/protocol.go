@@ -17,6 +17,8 @@ const (
 	typePong
 	typeDiskProbe  // sync a write, and then answer
 	typeDiskSynced // that answer
+	typePairSearch // a flood with the IDs of items that may have another pair
+	typePairFound  // the sender is in such a pair
 )
 
 const (
@@ -50,8 +52,26 @@ const (
 	bodyFromOrigin            // as a stream from the item's origin
 )
 
+// The flags of an encoded offer.
+const (
+	offerIsRepair = 1 << iota
+	offerMayHaveOtherPair
+)
+
+func (c *Copy) getOfferFlags() (flags byte) {
+	if c.mayBeAcknowledged {
+		flags |= offerIsRepair
+	}
+	if c.mayHaveOtherPair {
+		flags |= offerMayHaveOtherPair
+	}
+	return flags
+}
+
 type offer struct {
 	Item
+	mayHaveOtherPair bool
+
 	pairing   pairing
 	isRepair  bool
 	isSynced  bool
@@ -70,7 +90,9 @@ type state struct {
 }
 
 func readOffer(reader *wire.Reader) offer {
-	o := offer{Item: readEnvelope(reader), pairing: pairing(reader.Uint()), isRepair: reader.Bool(), isSynced: reader.Bool(), source: bodySource(reader.Byte())}
+	o := offer{Item: readEnvelope(reader), pairing: pairing(reader.Uint())}
+	flags := reader.Byte()
+	o.isRepair, o.mayHaveOtherPair, o.isSynced, o.source = flags&offerIsRepair != 0, flags&offerMayHaveOtherPair != 0, reader.Bool(), bodySource(reader.Byte())
 	o.Header, o.IsUrgent, o.Predecessors = bytes.Clone(o.Header), reader.Bool(), readPredecessors(reader)
 	if o.source == bodyInline {
 		o.Body = bytes.Clone(reader.Rest())

@@ -151,7 +151,7 @@ func (s *copyStore) recoverCopy(record []byte, unusedPieces map[string][]byte) e
 	c.bodyState, c.isOnDisk, c.mayBeAcknowledged, c.isRecovered = bodySynced, true, true, true
 	c.pieces = storedPieces{count: pieceCount, hasRecord: true}
 	s.setPartner(c, partnerID, storedPairing)
-	c.pairingIndex, c.isFirstAttempt = 0, true
+	c.pairingIndex, c.isFirstAttempt, c.mayHaveOtherPair = 0, true, true
 	s.config.Environment.Record(audit.Event{Kind: audit.Synced, Item: c.ID})
 	return nil
 }

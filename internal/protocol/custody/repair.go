@@ -42,6 +42,7 @@ const (
 type repairer struct {
 	*copyStore
 	repairPacer
+	pairSearch
 	scanAt, verifyAt, lostQueryAt time.Duration
 }
 
@@ -74,6 +75,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 		r.verifyAt = now + verifyMinInterval/4
 		r.verifyCopies(now)
 		r.queryLostPartners(now)
+		r.searchOtherPairs(now)
 	}
 }
 

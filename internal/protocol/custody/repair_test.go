@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -287,8 +286,7 @@ func TestRepairFindsTheOnlyIntactDiskWheneverTheOthersStall(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSurplusPairStaysAfterAHandOverDuringAPartition(t *testing.T) {
-	knownissue.Expect(t, "the surplus pair of a partition stays until delivery if a former partner hands over during it")
+func TestSurplusPairMergesAfterAHandOverDuringAPartition(t *testing.T) {
 	s := newTestSwarm(t, 5, Tuning{})
 	s.storeOnFirstPair(1, 100)
 	for _, evenIndex := range []int{0, 2, 4} {
@@ -300,4 +298,31 @@ func TestKnownIssueSurplusPairStaysAfterAHandOverDuringAPartition(t *testing.T) 
 	s.Run(2 * repairTimeout)
 	s.ConnectAll()
 	s.requireSettled(2*verifyMaxInterval, 2, s.drones...)
+}
+
+func TestPairsMergeAfterAllTheirDronesHaveChanged(t *testing.T) {
+	const droneCount, itemCount = 8, 300
+	for _, isRestarted := range []bool{false, true} {
+		s := newTestSwarm(t, droneCount, Tuning{})
+		s.storeOnFirstPair(itemCount, 100)
+		for evenIndex := 0; evenIndex < droneCount; evenIndex += 2 {
+			for oddIndex := 1; oddIndex < droneCount; oddIndex += 2 {
+				s.Disconnect(mesh.DroneID(evenIndex), mesh.DroneID(oddIndex))
+			}
+		}
+		for _, leaving := range s.drones[:4] {
+			s.Run(2 * repairTimeout)
+			leaving.Drain()
+		}
+		s.Run(2 * pairSearchInterval)
+		s.requireSettled(0, 4*itemCount, s.drones[4:]...)
+		for _, drone := range s.drones {
+			if isRestarted {
+				s.startDrone(drone.Restart())
+			}
+		}
+		s.Run(2 * repairTimeout)
+		s.ConnectAll()
+		s.requireSettled(2*verifyMaxInterval, 2*itemCount, s.drones...)
+	}
 }

@@ -44,6 +44,10 @@ func (r *replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 		r.handleDiskProbe(origin.ID)
 	case typeDiskSynced:
 		delete(r.diskProbes.unansweredSince, origin.ID)
+	case typePairSearch:
+		r.handlePairSearch(origin.ID, reader)
+	case typePairFound:
+		r.handlePairFound(origin.ID)
 	default:
 		reader.Fail()
 	}
@@ -93,6 +97,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 		r.setPartner(c, origin.ID, offered.pairing)
 	}
 	c.mayBeAcknowledged = c.mayBeAcknowledged || offered.isRepair
+	c.mayHaveOtherPair = c.mayHaveOtherPair || offered.mayHaveOtherPair
 	if isStreamed && hasNewBody {
 		r.reserveBody(c, offered.sizeBytes)
 	}

@@ -35,7 +35,7 @@ func (s *sender) sendOffer(c *Copy) {
 }
 
 func (s *sender) sendOfferDatagram(c *Copy, source bodySource, stream transfer.StreamID) {
-	message := c.appendEnvelope(s.scratch[:0].Byte(typeOffer)).Uint(uint64(c.pairing)).Bool(c.mayBeAcknowledged).Bool(c.isSynced()).Byte(byte(source)).Bool(c.IsUrgent)
+	message := c.appendEnvelope(s.scratch[:0].Byte(typeOffer)).Uint(uint64(c.pairing)).Byte(c.getOfferFlags()).Bool(c.isSynced()).Byte(byte(source)).Bool(c.IsUrgent)
 	message = c.appendPredecessors(message)
 	if source == bodyInline {
 		message = append(message, c.Body...)
