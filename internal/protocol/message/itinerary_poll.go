@@ -35,15 +35,18 @@ const (
 	// minExcursion is the least itinerary.excursion that a poll lists.
 	minExcursion  = 0.25
 	maxFerryCount = 32
+	// A drone without a fix is listed if all its links break within isolationHorizon with at least minIsolationRisk.
+	isolationHorizon = 10 * time.Second
+	minIsolationRisk = 0.1
 )
 
 // itinerary is where a drone is and where it is going.
 type itinerary struct {
 	drone     mesh.NodeID
-	waypoints []geo.Waypoint // the first is its position
+	waypoints []geo.Waypoint // the first is its position; empty without a GPS fix
 	rangeM    float64        // the length of its longest link; in a poll result, the mean of all drones
 	// excursion is the greatest distance of a waypoint from every drone's position, in units of rangeM. Above
-	// 1, the drone will be out of reach by departureIn.
+	// 1, the drone will be out of reach by departureIn. Without waypoints, it is the probability that the drone loses all its links.
 	excursion   float64
 	departureIn time.Duration
 }
@@ -62,11 +65,15 @@ func readItinerary(reader *wire.Reader) itinerary {
 	for range reader.Count(maxWaypoints) {
 		i.waypoints = append(i.waypoints, geo.Waypoint{Position: reader.Point(waypointUnitM), DueIn: readSeconds()})
 	}
-	if !i.drone.IsDrone() || len(i.waypoints) == 0 {
+	if !i.drone.IsDrone() {
 		reader.Fail()
 	}
 	return i
 }
+
+func lacksPosition(i itinerary) bool { return len(i.waypoints) == 0 }
+
+func hasPosition(i itinerary) bool { return !lacksPosition(i) }
 
 // getClosestApproach returns the least distance between the route of i and target.
 func (i *itinerary) getClosestApproach(target geo.Point) float64 {
@@ -160,9 +167,22 @@ func (c *itineraryPoll) sampleMotion() {
 	}
 }
 
-// getItinerary reports false without a GPS fix.
+// predictIsolation returns the probability that all links of this drone break within isolationHorizon.
+func (c *itineraryPoll) predictIsolation() float64 {
+	risk := 1.0
+	for _, link := range c.network.GetDroneLinks() {
+		risk *= 1 - c.network.PredictSurvival(link.Peer.ID, isolationHorizon)
+	}
+	return risk
+}
+
+// getItinerary reports false for a drone that has no GPS fix and is not about to lose its links.
 func (c *itineraryPoll) getItinerary() (itinerary, bool) {
 	fix := c.navigator.GetFix()
+	if !fix.Valid {
+		risk := c.predictIsolation()
+		return itinerary{drone: c.Self.ID, excursion: risk}, risk >= minIsolationRisk
+	}
 	own := itinerary{drone: c.Self.ID, waypoints: []geo.Waypoint{{Position: fix.Position}}}
 	planned := c.navigator.AppendPlan(nil, planHorizon)
 	if len(planned) == 0 {
@@ -183,7 +203,7 @@ func (c *itineraryPoll) getItinerary() (itinerary, bool) {
 			own.rangeM = max(own.rangeM, link.Position.Distance(fix.Position))
 		}
 	}
-	return own, fix.Valid
+	return own, true
 }
 
 func (c *itineraryPoll) sendAnswer() {
@@ -196,7 +216,10 @@ func (c *itineraryPoll) publishResult() {
 	if own, isKnown := c.getItinerary(); isKnown {
 		c.answers[c.Self.ID] = own
 	}
-	ferries := selectFerries(slices.SortedFunc(maps.Values(c.answers), func(a, b itinerary) int { return cmp.Compare(a.drone, b.drone) }))
+	all := slices.SortedFunc(maps.Values(c.answers), func(a, b itinerary) int { return cmp.Compare(a.drone, b.drone) })
+	ferries := append(selectFerries(slices.DeleteFunc(slices.Clone(all), lacksPosition)), slices.DeleteFunc(all, hasPosition)...)
+	slices.SortStableFunc(ferries, func(a, b itinerary) int { return cmp.Compare(b.excursion, a.excursion) })
+	ferries = ferries[:min(len(ferries), maxFerryCount)]
 	c.answers = nil
 	if len(ferries) > 0 {
 		datagram := c.beginDatagram(kindFerries)
@@ -208,7 +231,7 @@ func (c *itineraryPoll) publishResult() {
 	}
 }
 
-// selectFerries returns the itineraries that lead farthest from the positions of all, farthest first.
+// selectFerries returns the itineraries that lead away from the positions of all.
 func selectFerries(all []itinerary) (ferries []itinerary) {
 	rangeSumM, linkedCount := 0.0, 0
 	for _, current := range all {
@@ -239,8 +262,7 @@ func selectFerries(all []itinerary) (ferries []itinerary) {
 			ferries = append(ferries, current)
 		}
 	}
-	slices.SortStableFunc(ferries, func(a, b itinerary) int { return cmp.Compare(b.excursion, a.excursion) })
-	return ferries[:min(len(ferries), maxFerryCount)]
+	return ferries
 }
 
 // findNearestDistance returns the distance from target to the nearest of points, which ascend by X.

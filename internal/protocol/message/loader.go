@@ -108,7 +108,9 @@ func (l *loader) watchSilentDestinations() {
 
 // assignFerries loads, for each silent recipient, the ferries that come closest to it, go farthest and leave
 // first. The last two matter because a ferry need only reach the recipient's part of the swarm, which may extend anywhere.
-func (l *loader) assignFerries(ferries []itinerary) {
+// Of the drones without a position, it loads the one that is likeliest to lose its links.
+func (l *loader) assignFerries(all []itinerary) {
+	ferries, unlocated := slices.DeleteFunc(slices.Clone(all), lacksPosition), slices.DeleteFunc(slices.Clone(all), hasPosition)
 	for _, target := range l.destinations.All() {
 		if !target.needsFerry(ferryDelay) {
 			continue
@@ -125,6 +127,7 @@ func (l *loader) assignFerries(ferries []itinerary) {
 		}
 		l.loadBest(target, leaving, func(ferry itinerary) float64 { return -ferry.excursion })
 		l.loadBest(target, leaving, func(ferry itinerary) float64 { return ferry.departureIn.Minutes() })
+		l.loadBest(target, unlocated, func(ferry itinerary) float64 { return -ferry.excursion })
 	}
 }
 

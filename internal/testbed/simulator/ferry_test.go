@@ -11,7 +11,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -114,8 +113,8 @@ events: [{at_s: 0, kind: partition, line: [[2000, 0], [2000, 1000]]}]
 	f.requireFerryService()
 }
 
-func TestKnownIssueNoMessageCrossesAPartitionWithoutGPS(t *testing.T) {
-	knownissue.Expect(t, "drones choose a carrier by positions")
+func TestMessagesCrossAPartitionWithoutGPS(t *testing.T) {
+	t.Parallel()
 	parsed, err := scenario.Load(shuttleScenario)
 	require.NoError(t, err)
 	startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireFerryService()
