@@ -40,7 +40,7 @@ const (
 	verdictRequested                          // the holder should transmit it
 	verdictBlocked                            // no holder has announced its predecessor
 	verdictBlockedAfterRestart                // the same, and the recipient may have lost that with its disk
-	verdictHeld                               // to a drone's mark query or a copy query: this drone has it in custody, undelivered
+	verdictHeld                               // to a holder's mark query or a copy query: this drone has it in custody, undelivered
 )
 
 // maxSummaryCount summaries take about 4 KB, and go into one datagram.

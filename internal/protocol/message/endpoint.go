@@ -228,6 +228,7 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		replies := e.sender.dispatcher.handleReply(origin.ID, readSummaries(reader))
 		e.receiver.handleMarks(origin.ID, replies)
 		e.sender.recordCopies(origin.ID, replies)
+		e.sender.recordHolder(origin.ID, replies)
 	case kindDirectoryReply:
 		e.sender.handleDirectoryReply(origin.ID, readRanges(reader))
 	case kindAnnouncement:

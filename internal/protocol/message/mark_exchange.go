@@ -31,7 +31,7 @@ func (c *Custodian) handleMarkQuery(origin mesh.NodeID, queries []summary) {
 	}
 	replies := c.marks.listMarks(queries)
 	for _, query := range queries {
-		if origin.IsDrone() && c.held[query.id] != nil && c.dispatcher.findTask(query.recipient, query.id) != nil {
+		if (origin.IsDrone() || origin == query.id.Sender.ID) && c.held[query.id] != nil && c.dispatcher.findTask(query.recipient, query.id) != nil {
 			replies = append(replies, query.buildReply(verdictHeld))
 		}
 	}

@@ -18,6 +18,7 @@ type transmission struct {
 	queuedAt time.Duration
 	envelope *envelope
 	submission
+	receiptQuery
 	floodCount    int
 	floodTimer    timer.Timer
 	progressTimer timer.Timer
@@ -38,10 +39,11 @@ type sender struct {
 	buildNotice     NoticeBuilder
 	buildRepeatBody RepeatBuilder
 	search          copySearch
+	receiptFloodAt  time.Duration // before which queryCustodian does not flood
 }
 
 func newSender(p *port, box *outbox) *sender {
-	s := &sender{port: p, outbox: box, tails: map[streamKey]*link{}, buildNotice: func(Status, mesh.NodeID) (Request, bool) { return Request{}, false }}
+	s := &sender{port: p, outbox: box, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, buildNotice: func(Status, mesh.NodeID) (Request, bool) { return Request{}, false }}
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
@@ -125,14 +127,6 @@ func (s *sender) findOpen(id ID) *outgoing {
 		return m
 	}
 	return nil
-}
-
-// queryCustodian accompanies the probe of a silent recipient. A custodian may have a receipt whose report was
-// lost, and that a recipient which has left or is beyond a partition cannot repeat.
-func (s *sender) queryCustodian(first *task) {
-	if m := s.findOpen(first.id); m != nil && m.state == Stored {
-		s.sendSummaries(m.drones[s.Random.IntN(len(m.drones))], kindMarkQuery, []summary{first.getSummary()})
-	}
 }
 
 func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
