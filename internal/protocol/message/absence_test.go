@@ -192,7 +192,7 @@ func TestAllHandsMessagesForAbsentHandheldsLeaveAFerryCapacityForOthers(t *testi
 	for _, isUrgent := range []bool{false, true} {
 		s := newLargeMissionSwarm(t, enrolledCount, 2)
 		f, custodian := s.drones[0].ferry, mesh.DroneID(1)
-		loadMessage := func(senderIndex int, sequence uint64) (loadedCount int) {
+		loadMessage := func(senderIndex int, sequence uint64, isUrgent bool) (loadedCount int) {
 			var recipients []mesh.NodeID
 			for index := 2; index < enrolledCount; index++ {
 				recipients = append(recipients, mesh.HandheldID(index))
@@ -201,7 +201,7 @@ func TestAllHandsMessagesForAbsentHandheldsLeaveAFerryCapacityForOthers(t *testi
 			carried := &ferriedCopy{envelope: e, ferry: f, sizeBytes: summaryBytes}
 			for _, recipient := range recipients {
 				if carried.taskCount == 0 {
-					f.addRecipient(carried, custodian, recipient)
+					f.addRecipient(carried, custodian, recipient, isUrgent)
 				} else {
 					f.handleAnnouncement(custodian, []summary{{recipient: recipient, id: e.id, sizeBytes: summaryBytes, isUrgent: isUrgent}})
 				}
@@ -209,9 +209,10 @@ func TestAllHandsMessagesForAbsentHandheldsLeaveAFerryCapacityForOthers(t *testi
 			return carried.taskCount
 		}
 		s.Isolate(custodian)
-		for sequence := uint64(1); loadMessage(0, sequence) == enrolledCount-2; sequence++ {
+		for sequence := uint64(1); loadMessage(0, sequence, isUrgent) == enrolledCount-2; sequence++ {
 		}
-		require.Equal(t, enrolledCount-2, loadMessage(1, 1))
+		require.Equal(t, enrolledCount-2, loadMessage(1, 1, isUrgent))
+		require.Equal(t, enrolledCount-2, loadMessage(1, 2, !isUrgent))
 	}
 }
 

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -12,7 +13,7 @@ import (
 
 // A damaged log may have lost both records of a Stored message. A successor that does not name it would move the recipient's
 // cursor past it. So the sender first asks every drone for its copies in the gaps of each stream, and takes them back
-// without content. Meanwhile it transmits nothing in those lanes, and a mayday gets a repeat.
+// without content, like those that a surviving record names. Meanwhile it transmits nothing in those lanes, and a mayday gets a repeat.
 // See journal/bug-new-displaced-message.md.
 const (
 	// copySearchKey exists until the search has ended, because only the first start after the damage reports it.
@@ -40,6 +41,9 @@ func (s *sender) listGapQueries() (queries []summary) {
 		if previous[stream].Sequence < unknownSequence && !m.isRepeat() {
 			queries = append(queries, summary{recipient: recipient, id: m.id, predecessor: previous[stream]})
 			s.outbox.blockedLanes[m.lane], s.search.streamLanes[stream] = true, m.lane
+			if id := m.findStoredPredecessor(recipient); id != (ID{}) {
+				s.recoverMessage(id, m.lane, recipient)
+			}
 		}
 		previous[stream] = m.id
 	}
@@ -121,21 +125,26 @@ func (s *sender) recordCopies(origin mesh.NodeID, replies []summary) {
 		if !isQueried || reply.verdict != verdictHeld || !origin.IsDrone() || reply.id.Sequence > s.outbox.writtenSequence {
 			continue
 		}
-		if _, err := s.outbox.findMessage(reply.id.Sequence); !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
-			continue
-		}
-		m := s.search.found.Get(reply.id.Sequence)
-		if m == nil {
-			m = newLostMessage(progress{id: reply.id, state: Stored, drones: [2]mesh.NodeID{origin, origin}, lane: lane, hasUnknownRecipients: true})
-			s.search.found.Set(reply.id.Sequence, m)
-		}
-		if origin != m.drones[0] {
-			m.drones[1] = origin
-		}
-		if index, isKnown := slices.BinarySearch(m.Recipients, reply.recipient); !isKnown {
-			m.Recipients = slices.Insert(m.Recipients, index, reply.recipient)
+		if m := s.recoverMessage(reply.id, lane, reply.recipient); m != nil && origin != m.drones[0] {
+			m.drones = [2]mesh.NodeID{cmp.Or(m.drones[0], origin), origin}
 		}
 	}
+}
+
+// recoverMessage notes that recipient may lack the Stored message id. It returns nil unless that has lost its records.
+func (s *sender) recoverMessage(id ID, lane string, recipient mesh.NodeID) *outgoing {
+	if _, err := s.outbox.findMessage(id.Sequence); !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
+		return nil
+	}
+	m := s.search.found.Get(id.Sequence)
+	if m == nil {
+		m = newLostMessage(progress{id: id, state: Stored, lane: lane, hasUnknownRecipients: true})
+		s.search.found.Set(id.Sequence, m)
+	}
+	if index, isKnown := slices.BinarySearch(m.Recipients, recipient); !isKnown {
+		m.Recipients = slices.Insert(m.Recipients, index, recipient)
+	}
+	return m
 }
 
 func (s *sender) finishCopySearch() {

@@ -111,8 +111,7 @@ func TestMaydayDoesNotWaitForTheCopySearch(t *testing.T) {
 	require.NotEmpty(t, s.handhelds[2].ReadInbox(0, 1))
 }
 
-func TestKnownIssueMessageWithoutRecordsIsDisplacedWhileItsDronesAreUnreachable(t *testing.T) {
-	knownissue.Expect(t, "a sender that has lost both records of a message cannot learn of it from unreachable drones")
+func TestMessageWithoutRecordsIsNotDisplacedWhileItsDronesAreUnreachable(t *testing.T) {
 	s := newSwarm(t, 1, 4, 2)
 	s.Isolate(mesh.HandheldID(1))
 	bodies, last := s.sendNumbered(0, 1, 2)
@@ -122,6 +121,75 @@ func TestKnownIssueMessageWithoutRecordsIsDisplacedWhileItsDronesAreUnreachable(
 		s.Isolate(mesh.DroneID(index))
 	}
 	s.Run(30 * time.Second)
+	s.connectSenderFirst()
+	require.Equal(t, bodies, s.readBodies(1))
+}
+
+// storeOutOfReach stores messageCount messages for the absent handheld 1, and then isolates their drones.
+func (s *swarm) storeOutOfReach(messageCount int) (bodies []string, ids []ID) {
+	s.Isolate(mesh.HandheldID(1))
+	s.Isolate(mesh.DroneID(2))
+	s.Isolate(mesh.DroneID(3))
+	for number := range messageCount {
+		bodies = append(bodies, fmt.Sprint(number))
+		ids = append(ids, s.waitForState(s.sendText(0, bodies[number], 1), Stored).ID)
+	}
+	s.Isolate(mesh.HandheldID(0))
+	return bodies, ids
+}
+
+func (s *swarm) connectThroughOtherDrones() {
+	s.Connect(mesh.DroneID(2), mesh.DroneID(3))
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
+	s.Run(30 * time.Second)
+}
+
+func TestQueuedMessageWaitsForUnreachablePredecessorsWithoutRecords(t *testing.T) {
+	for intactCount := range 3 {
+		s := newSwarm(t, 1, 4, 2)
+		bodies, ids := s.storeOutOfReach(3)
+		s.sendText(0, "queued", 1)
+		s.restartWithoutRecords(ids[intactCount:]...)
+		s.connectThroughOtherDrones()
+		s.restartHandheld(0, nil)
+		s.Run(30 * time.Second)
+		s.connectSenderFirst()
+		require.Equal(t, append(bodies, "queued"), s.readBodies(1), "intactCount %d", intactCount)
+	}
+}
+
+func TestMaydayBehindAnUnreachableMessageWithoutContentIsRepeated(t *testing.T) {
+	s := newSwarm(t, 1, 4, 2)
+	_, ids := s.storeOutOfReach(2)
+	s.restartWithoutRecords(ids[0])
+	s.connectThroughOtherDrones()
+	request := buildRequest("mayday", 1)
+	request.Urgent, request.BuildRepeatBody = true, func(ID) []byte { return []byte("repeat") }
+	s.sendRequest(0, request)
+	s.Run(500 * time.Millisecond)
+	require.Equal(t, []string{"repeat"}, s.readBodies(1))
+}
+
+// The record of the second message lies between the two records of the first, so this takes two separate losses.
+func TestKnownIssueMessageWithoutRecordsIsDisplacedByOneQueuedBeforeItWasStored(t *testing.T) {
+	knownissue.Expect(t, "no surviving record shows that the lost message was stored, and its drones are unreachable")
+	s := newSwarm(t, 1, 4, 2)
+	s.storeOutOfReach(0)
+	s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+	submissionCount := 0
+	s.Filter = func(d harness.Datagram) bool {
+		if getKind(d) == kindSubmit {
+			submissionCount++
+		}
+		return getKind(d) != kindSubmit || submissionCount == 1
+	}
+	bodies, last := s.sendNumbered(0, 1, 2)
+	first := s.waitForState(ID{last.Sender, 1}, Stored).ID
+	s.Isolate(mesh.HandheldID(0))
+	s.Filter = nil
+	s.restartWithoutRecords(first)
+	s.connectThroughOtherDrones()
 	s.connectSenderFirst()
 	require.Equal(t, bodies, s.readBodies(1))
 }

@@ -24,7 +24,7 @@ const (
 	kindItineraryQuery                 // custodian to every drone: no fields
 	kindItinerary                      // the reply: an itinerary
 	kindFerries                        // custodian to every drone: the itineraries that lead away
-	kindFerryCopy                      // custodian to ferry: a recipient, and a whole envelope
+	kindFerryCopy                      // custodian to ferry: a recipient, whether it is urgent or escalated, and a whole envelope
 	kindRecall                         // custodian to ferry: a recipient whose copies are not needed
 	kindDirectoryQuery                 // sender to drone: ranges of handhelds
 	kindDirectoryReply                 // the reply: those that are reachable

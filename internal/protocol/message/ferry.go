@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxFerriedBytes bounds the memory of a ferry's ordinary copies. Urgent ones may take half as much again.
+	// maxFerriedBytes bounds the memory of each ferryPool.
 	maxFerriedBytes = 32 << 20
 	// ferriedCopyLifetime is how long a ferry keeps a copy after its custodian last announced it.
 	ferriedCopyLifetime = time.Hour
@@ -24,18 +24,24 @@ const (
 // its own. The receipts become marks, which are on disk, and from which it answers those drones later.
 type ferry struct {
 	*dispatcher
-	marks       *markTable
-	copies      map[ID]*ferriedCopy
-	tasks       ordered.Map[mark, *ferriedTask]
-	totalBytes  int
-	topology    Topology
-	bySender    map[mesh.Peer]int
-	byRecipient map[mesh.NodeID]int // each recipient counts the whole of its messages
-	expiryTimer timer.Timer
+	marks            *markTable
+	copies           map[ID]*ferriedCopy
+	tasks            ordered.Map[mark, *ferriedTask]
+	ordinary, urgent ferryPool
+	topology         Topology
+	byRecipient      map[mesh.NodeID]int // each recipient counts the whole of its messages
+	expiryTimer      timer.Timer
+}
+
+// ferryPool accounts for the copies of one priority, so that neither priority takes the other's space.
+type ferryPool struct {
+	totalBytes int
+	bySender   map[mesh.Peer]int
 }
 
 type ferriedCopy struct {
 	*envelope
+	pool                 *ferryPool
 	ferry                *ferry
 	sizeBytes, taskCount int
 	custodian            mesh.NodeID
@@ -46,10 +52,12 @@ type ferriedCopy struct {
 type ferriedTask struct {
 	task
 	copy *ferriedCopy
+	pool *ferryPool
 }
 
 func newFerry(d *dispatcher, marks *markTable, topology Topology) *ferry {
-	f := &ferry{dispatcher: d, marks: marks, topology: topology, bySender: map[mesh.Peer]int{}, copies: map[ID]*ferriedCopy{}, byRecipient: map[mesh.NodeID]int{}}
+	f := &ferry{dispatcher: d, marks: marks, topology: topology, copies: map[ID]*ferriedCopy{}, byRecipient: map[mesh.NodeID]int{}}
+	f.ordinary.bySender, f.urgent.bySender = map[mesh.Peer]int{}, map[mesh.Peer]int{}
 	f.expiryTimer.Fire = func() { f.removeTasks(func(t *ferriedTask) bool { return f.Clock.Now() > t.copy.expiresAt }) }
 	return f
 }
@@ -61,7 +69,7 @@ func (f *ferry) handleAnnouncement(custodian mesh.NodeID, summaries []summary) {
 		switch carried := f.copies[s.id]; {
 		case !f.tasks.Has(mark{s.id, s.recipient}) && !f.hasCapacity(s):
 		case carried != nil:
-			f.addRecipient(carried, custodian, s.recipient)
+			f.addRecipient(carried, custodian, s.recipient, s.isUrgent)
 		case !f.marks.isDelivered(s.id, s.recipient):
 			replies = append(replies, s.buildReply(verdictRequested))
 		}
@@ -72,57 +80,65 @@ func (f *ferry) handleAnnouncement(custodian mesh.NodeID, summaries []summary) {
 	f.sendSummaries(custodian, kindReply, replies)
 }
 
+func (f *ferry) getPool(isUrgent bool) *ferryPool {
+	if isUrgent {
+		return &f.urgent
+	}
+	return &f.ordinary
+}
+
 // hasCapacity lets one recipient's ordinary messages take as much as is left, so that they never fill the ferry. All-hands
 // messages for handhelds that are switched off would, so an eighth of maxFerriedBytes is kept for senders that have
 // little here, and another for recipients that are known to be behind a partition.
 func (f *ferry) hasCapacity(s summary) bool {
-	freeBytes := maxFerriedBytes*3/4 - f.totalBytes
-	if f.bySender[s.id.Sender] <= maxFerriedBytes/16 {
+	pool := f.getPool(s.isUrgent)
+	freeBytes := maxFerriedBytes*3/4 - pool.totalBytes
+	if pool.bySender[s.id.Sender] <= maxFerriedBytes/16 {
 		freeBytes += maxFerriedBytes / 8
 	}
 	if f.topology.IsCutOff(s.recipient) {
 		freeBytes += maxFerriedBytes / 8
 	}
 	if s.isUrgent {
-		return s.sizeBytes <= freeBytes+maxFerriedBytes/2
+		return s.sizeBytes <= freeBytes
 	}
 	return f.byRecipient[s.recipient]+s.sizeBytes <= freeBytes
 }
 
 // chargeBytes adds sizeBytes, which may be negative, to the total and to that of sender.
-func (f *ferry) chargeBytes(sender mesh.Peer, sizeBytes int) {
-	f.totalBytes += sizeBytes
-	f.bySender[sender] += sizeBytes
-	if f.bySender[sender] == 0 {
-		delete(f.bySender, sender)
+func (p *ferryPool) chargeBytes(sender mesh.Peer, sizeBytes int) {
+	p.totalBytes += sizeBytes
+	p.bySender[sender] += sizeBytes
+	if p.bySender[sender] == 0 {
+		delete(p.bySender, sender)
 	}
 }
 
 func (f *ferry) handleCopy(custodian mesh.NodeID, reader *wire.Reader) {
-	recipient, data := reader.Node(), bytes.Clone(reader.Rest())
+	recipient, isUrgent, data := reader.Node(), reader.Bool(), bytes.Clone(reader.Rest())
 	switch e, err := decodeEnvelope(data); {
 	case err != nil:
 		reader.Fail()
 	case f.copies[e.id] != nil:
-		f.addRecipient(f.copies[e.id], custodian, recipient)
+		f.addRecipient(f.copies[e.id], custodian, recipient, isUrgent)
 	default:
-		f.addRecipient(&ferriedCopy{envelope: e, ferry: f, sizeBytes: len(data)}, custodian, recipient)
+		f.addRecipient(&ferriedCopy{envelope: e, ferry: f, sizeBytes: len(data)}, custodian, recipient, isUrgent)
 	}
 }
 
 // addRecipient makes this drone deliver carried to recipient.
-func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.NodeID) {
+func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.NodeID, isUrgent bool) {
 	carried.custodian, carried.expiresAt = custodian, f.Clock.Now()+ferriedCopyLifetime
-	key := mark{carried.id, recipient}
-	if f.tasks.Has(key) || f.marks.isDelivered(carried.id, recipient) || f.totalBytes+carried.sizeBytes > maxFerriedBytes*3/2 || !slices.Contains(carried.listRecipients(), recipient) {
+	key, pool := mark{carried.id, recipient}, f.getPool(isUrgent)
+	if f.tasks.Has(key) || f.marks.isDelivered(carried.id, recipient) || pool.totalBytes+carried.sizeBytes > maxFerriedBytes || !slices.Contains(carried.listRecipients(), recipient) {
 		return
 	}
 	if carried.taskCount == 0 {
 		f.Counters["message_ferried"]++
-		f.copies[carried.id] = carried
-		f.chargeBytes(carried.id.Sender, carried.sizeBytes)
+		f.copies[carried.id], carried.pool = carried, pool
+		pool.chargeBytes(carried.id.Sender, carried.sizeBytes)
 	}
-	added := &ferriedTask{carried.newTask(recipient), carried}
+	added := &ferriedTask{carried.newTask(recipient), carried, pool}
 	added.attemptCount = 2 // the recipient is silent, so both pushes would be wasted
 	added.chargeFerry(1)
 	f.tasks.Set(key, added)
@@ -134,7 +150,7 @@ func (f *ferry) addRecipient(carried *ferriedCopy, custodian, recipient mesh.Nod
 func (t *ferriedTask) chargeFerry(sign int) {
 	f := t.copy.ferry
 	t.copy.taskCount += sign
-	f.chargeBytes(t.id.Sender, sign*ferriedTaskBytes)
+	t.pool.chargeBytes(t.id.Sender, sign*ferriedTaskBytes)
 	f.byRecipient[t.recipient] += sign * (t.copy.sizeBytes + ferriedTaskBytes)
 }
 
@@ -152,7 +168,7 @@ func (t *ferriedTask) finish(bool) {
 	f.tasks.Delete(mark{t.id, t.recipient})
 	if t.copy.taskCount == 0 {
 		delete(f.copies, t.id)
-		f.chargeBytes(t.id.Sender, -t.copy.sizeBytes)
+		t.copy.pool.chargeBytes(t.id.Sender, -t.copy.sizeBytes)
 	}
 }
 

@@ -25,6 +25,9 @@ func (s *sender) addLink(m *outgoing, index int) {
 	if l.previous != nil {
 		l.previous.next = l
 	}
+	if m.state == Stored {
+		s.outbox.storedTails[l.getStreamKey()] = m.id
+	}
 	// The dispatcher would escalate only the messages of this incarnation.
 	for earlier := l.previous; m.Urgent && earlier != nil && !earlier.isUrgent; earlier = earlier.previous {
 		earlier.escalatePriority()
@@ -53,6 +56,10 @@ func (s *sender) resumeBackups(m *outgoing) {
 func (l *link) getStreamKey() streamKey { return streamKey{l.message.lane, l.recipient} }
 
 func (l *link) getPredecessor() ID {
+	if l.message.hasUnknownRecipients {
+		// Any lower sequence number may be a lost predecessor. The drones' announcements replace this one.
+		return ID{l.id.Sender, l.id.Sequence - 1}
+	}
 	if l.previous == nil {
 		return ID{}
 	}
@@ -81,6 +88,9 @@ func (s *sender) removeHead(head *link) {
 	m, next := head.message, head.next
 	s.outbox.recordDelivery(m, head.index)
 	head.cancel()
+	if s.outbox.storedTails[head.getStreamKey()] == m.id {
+		delete(s.outbox.storedTails, head.getStreamKey())
+	}
 	m.links = deleteElement(m.links, 0, head)
 	if next == nil {
 		delete(s.tails, head.getStreamKey())

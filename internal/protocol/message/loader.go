@@ -220,6 +220,6 @@ func (l *loader) handleReply(drone mesh.NodeID, reply summary) {
 		l.timers.ScheduleAfter(&l.stepTimer, 0)
 	case requested != nil:
 		c.isCurrent = false
-		l.sendDatagram(drone, false, requested.payload.getEnvelope().appendTo(l.beginDatagram(kindFerryCopy).Node(reply.recipient)))
+		l.sendDatagram(drone, false, requested.payload.getEnvelope().appendTo(l.beginDatagram(kindFerryCopy).Node(reply.recipient).Bool(reply.isUrgent)))
 	}
 }

@@ -84,6 +84,20 @@ func TestLocatedPredecessorCostsNoFurtherFloods(t *testing.T) {
 	require.Equal(t, floodCount, counters["message_mark_queries"])
 }
 
+// The running nodes end up in the same state as in TestKnownIssueMarksAreLostBehindAPartition, but here the second message must wait.
+func TestCopyWaitsForAPredecessorThatOnlyItsAbsentSenderHas(t *testing.T) {
+	s := newSplitStreamSwarm(t)
+	s.restartHandheld(1, virtual.NewDisk())
+	s.drones[1].Crash()
+	s.wipeInTurn(0, 1)
+	s.ConnectAll()
+	s.Run(3 * time.Minute)
+	require.Empty(t, s.readBodies(1))
+	s.restartHandheld(0, nil)
+	s.waitUntilIdle()
+	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
+}
+
 func TestKnownIssueMarksAreLostBehindAPartition(t *testing.T) {
 	knownissue.Expect(t, "a copy stays undelivered if every drone with its predecessor's mark is wiped during a partition")
 	s := newSplitStreamSwarm(t)

@@ -50,14 +50,15 @@ type outbox struct {
 	audience        []mesh.NodeID // recipients of the latest all-hands message, shared with those that have the same
 	// ownerLanePhones had undelivered messages in the owner's lane at start, which their new ones must follow.
 	ownerLanePhones map[string]bool
-	blockedLanes    map[string]bool // transmit nothing during a copySearch
+	blockedLanes    map[string]bool  // transmit nothing during a copySearch
+	storedTails     map[streamKey]ID // the latest Stored, undelivered message of each stream
 }
 
 // messageTable holds messages by sequence number.
 type messageTable = ordered.Map[uint64, *outgoing]
 
 func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
-	b := &outbox{port: p, store: disk, tuning: tuning, quota: newQuota(), ownerLanePhones: map[string]bool{}}
+	b := &outbox{port: p, store: disk, tuning: tuning, quota: newQuota(), ownerLanePhones: map[string]bool{}, storedTails: map[streamKey]ID{}}
 	recovered := map[uint64]*outgoing{}
 	for record := range readResident(disk, sentPrefix) {
 		if m := decodeSent(record.Value); m != nil {
@@ -149,6 +150,7 @@ func (b *outbox) createMessage(m *outgoing, recipients, deferred []mesh.NodeID) 
 	b.lastSequence++
 	m.id, m.state = ID{b.getLaneSender(m.lane), b.lastSequence}, Queued
 	m.setRecipients(recipients, deferred)
+	b.updateStoredPredecessors(m)
 	operations := slices.Concat(m.encodeCreation(), b.extendBacklogs(m), m.encodeOwnerLanePhone())
 	m.state = Pending
 	b.registerMessage(m)

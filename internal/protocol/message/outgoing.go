@@ -45,6 +45,7 @@ type progress struct {
 	lane string
 	// hasUnknownRecipients marks a message from a copySearch. The bitmaps of its drones do not match recipients.
 	hasUnknownRecipients bool
+	storedPredecessors   []storedPredecessor
 }
 
 // repeatLanePrefix precedes the callsign in the lane of a person's repeats.
@@ -143,8 +144,8 @@ func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
 	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
 	record = appendRanges(record, p.revoked).Text(p.lane)
-	if p.hasUnknownRecipients {
-		record = record.Bool(true)
+	if p.hasUnknownRecipients || len(p.storedPredecessors) > 0 {
+		record = p.appendStoredPredecessors(record.Bool(p.hasUnknownRecipients))
 	}
 	return record
 }
@@ -196,6 +197,7 @@ func decodeProgress(record []byte) (_ progress, isValid bool) {
 		p.revoked, p.lane = readRanges(reader), reader.Text()
 	}
 	p.hasUnknownRecipients = reader.More() && reader.Bool()
+	p.readStoredPredecessors(reader)
 	return p, reader.Err() == nil
 }
 

@@ -12,6 +12,7 @@ const (
 	// The probes of one drone and rank are droneProbeSpacing apart on average, and those of a handheld
 	// minProbeInterval, so that absent recipients leave most of the retry budget to present ones.
 	droneProbeSpacing = 50 * time.Millisecond
+	maxProbedStreams  = 16
 )
 
 // The ranks of silent destinations, by their most pressing task.
@@ -86,9 +87,14 @@ func (t *destination) probeIfDue(due []*task) {
 	t.scheduleProbe()
 }
 
+// sendProbe announces the first task of each stream of one handheld, so that the recipient can order those of a lost disk.
 func (t *destination) sendProbe() {
+	var heads []*task
+	for remaining := t.tasks; len(remaining) > 0 && remaining[0].id.Sender.ID == t.tasks[0].id.Sender.ID && len(heads) < maxProbedStreams; {
+		heads, remaining = append(heads, remaining[0]), remaining[len(t.listStream(remaining[0].id.Sender)):]
+	}
 	t.Counters["message_probes"]++
-	t.announceTasks(t.id, t.tasks[:1])
+	t.announceTasks(t.id, heads)
 	t.onProbe(t.tasks[0])
 }
 

@@ -46,10 +46,13 @@ type quota struct {
 	total         usage
 	byLane        map[string]usage
 	byStream      map[account]usage
-	deliveryCount int // undelivered recipients of the open messages
+	byLostStream  map[streamKey]usage // of the messages whose content is lost
+	deliveryCount int                 // undelivered recipients of the open messages
 }
 
-func newQuota() quota { return quota{byLane: map[string]usage{}, byStream: map[account]usage{}} }
+func newQuota() quota {
+	return quota{byLane: map[string]usage{}, byStream: map[account]usage{}, byLostStream: map[streamKey]usage{}}
+}
 
 // applyQuota returns the recipients that must get m from a backlog, or an error that wraps ErrOutboxFull.
 // An ordinary message that no recipient has capacity for is refused, unless one of them already has a backlog.
@@ -140,6 +143,9 @@ func (q *quota) chargeQuota(m *outgoing, sign int) {
 
 func (q *quota) chargeRecipient(m *outgoing, index, sign int) {
 	q.deliveryCount += sign
+	if m.isContentLost {
+		chargeAccount(q.byLostStream, streamKey{m.lane, m.recipients[index]}, m, sign)
+	}
 	chargeAccount(q.byStream, account{streamKey{m.lane, m.recipients[index]}, len(m.recipients)+len(m.deferred) > 1}, m, sign)
 }
 

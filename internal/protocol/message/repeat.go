@@ -35,9 +35,10 @@ type repetition struct {
 // listLagging returns the recipients that should get a repeat of the new message m.
 func (b *outbox) listLagging(m *outgoing, recipients, deferred []mesh.NodeID) (lagging []mesh.NodeID) {
 	for index := 0; m.BuildRepeatBody != nil && index < len(recipients); index++ {
-		used := b.getStreamUsage(streamKey{m.lane, recipients[index]})
+		key := streamKey{m.lane, recipients[index]}
+		used, needsDrones := b.getStreamUsage(key), b.blockedLanes[m.lane] || b.byLostStream[key].messageCount > 0
 		lagBytes := used.sizeBytes + used.messageCount*summaryBytes
-		if b.blockedLanes[m.lane] || containsID(deferred, recipients[index]) || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
+		if needsDrones || containsID(deferred, recipients[index]) || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
 			lagging = append(lagging, recipients[index])
 		}
 	}
@@ -65,7 +66,7 @@ func (m *outgoing) isRepeatOf(original *outgoing) bool {
 
 // isStalled reports whether m waits for a predecessor despite coverage, or its submissions get no answer.
 func (s *sender) isStalled(m *outgoing) bool {
-	return s.hasCoverage() && (len(m.listPredecessors()) > 0 || m.failureCount > 1 && m.detail == "")
+	return s.hasCoverage() && (len(m.listPredecessors()) > 0 || m.timeoutCount > 1)
 }
 
 // repeatIfRefused is called while the mayday m is open, from when its present recipients have sent their receipts.

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/custody"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
 // exceedPartnerQuota fills the quota of handheld 0 for the absent handheld 1 on drones 1 and 2. It then links handheld 0
@@ -73,4 +75,19 @@ func TestRestartsOfItsSenderNeitherCancelNorDuplicateTheRepeatsOfAMayday(t *test
 	for _, index := range []int{1, post} {
 		require.Equal(t, 1, strings.Count(fmt.Sprint(s.readBodies(index)), "repeat of "+mayday.String()), "handheld %d", index)
 	}
+}
+
+func TestEarlierRefusalDoesNotCancelTheRepeatOfAnUnansweredMayday(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.Isolate(mesh.HandheldID(1))
+	s.Isolate(mesh.DroneID(1))
+	mayday := s.sendRequest(0, buildRepeatedMayday(1))
+	s.Run(time.Second)
+	require.Contains(t, s.getStatus(mayday).Detail, custody.ErrNoPartner.Error())
+	s.Filter = func(d harness.Datagram) bool { // no partner confirms the original
+		return d.Protocol != mesh.ProtocolCustody || !strings.Contains(string(d.Payload), mayday.String())
+	}
+	s.Connect(mesh.DroneID(0), mesh.DroneID(1))
+	s.Run(30 * time.Second)
+	require.Equal(t, Stored, s.getStatus(mayday).RepeatState)
 }

@@ -150,6 +150,10 @@ func (s *sender) markStored(m *outgoing) {
 	s.Counters["message_acknowledged"]++
 	m.beginChange()
 	m.state, m.drones, m.detail = Stored, m.heldBy, ""
+	s.outbox.updateStoredPredecessors(m)
+	for _, l := range m.links {
+		s.outbox.storedTails[l.getStreamKey()] = m.id
+	}
 	if !m.isAllHands() {
 		m.envelope = nil // a backlog would otherwise take twice the memory
 	}
@@ -192,6 +196,9 @@ func (s *sender) finishMessage(m *outgoing) {
 	s.stopTransmission(m)
 	m.beginChange()
 	m.state, m.detail = Delivered, ""
+	if len(m.deferred) == 0 {
+		m.storedPredecessors = nil
+	}
 	if m.isSenderRevoked || m.isMissedByAll(m.revokedCount) {
 		m.state = Rejected
 	}

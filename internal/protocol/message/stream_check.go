@@ -1,6 +1,7 @@
 package message
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -15,10 +16,8 @@ import (
 const (
 	// checkInterval leaves a handheld's flood rate to its maydays.
 	checkInterval = 1500 * time.Millisecond
-	// A message is old if it was sent before the recipient's start, or minCheckedAge ago. A pushed one is most likely
-	// new and from a wrong clock, so it is checked only up to maxPushCheckUptime.
-	minCheckedAge      = 10 * time.Second
-	maxPushCheckUptime = 30 * time.Second
+	// A message is old if it was sent before the recipient's start, or if it is announced and was sent minCheckedAge ago.
+	minCheckedAge = 10 * time.Second
 	// earlierStreamTimeout ends the wait for an earlier stream that makes no progress.
 	earlierStreamTimeout = 3 * time.Second
 	recheckInterval      = 50 * time.Millisecond
@@ -55,6 +54,10 @@ func (r *receiver) isCheckPending(current *arrival) bool {
 	case current.isUrgent || sender.ID == r.Self.ID:
 	case check == nil && r.isOld(current):
 		r.startCheck(current)
+		return true
+	case check == nil && r.hasEarlierStream(current, &streamCheck{answeredAt: now}):
+		c.pending.Set(sender, &streamCheck{first: current.id, answeredAt: now, senderPhone: current.delivery.SenderPhone})
+		r.timers.ScheduleWithin(&c.retryTimer, recheckInterval)
 		return true
 	case check != nil && (now < check.answeredAt || r.hasEarlierStream(current, check)):
 		return true
@@ -94,10 +97,7 @@ func (r *receiver) recordProgress(accepted *Delivery) {
 
 func (r *receiver) isOld(current *arrival) bool {
 	age, uptime := r.Clock.WallTime().Sub(current.delivery.SentAt), r.Clock.Now()-r.startedAt
-	if current.wasAnnounced {
-		return age > min(uptime+time.Millisecond, minCheckedAge)
-	}
-	return age > uptime+time.Millisecond && uptime < maxPushCheckUptime // SentAt is rounded down
+	return age > uptime+time.Millisecond || current.wasAnnounced && age > minCheckedAge // SentAt is rounded down
 }
 
 // hasEarlierStream reports whether another stream is arriving that the author of current may have sent before it. Only the
@@ -120,7 +120,7 @@ func (r *receiver) hasEarlierStream(current *arrival, check *streamCheck) bool {
 	return false
 }
 
-// sendChecks asks about the streams that have had no query.
+// sendChecks asks about the streams that have had no query. A flood that the network refuses does not count as one.
 func (r *receiver) sendChecks() {
 	var queries []summary
 	now := r.Clock.Now()
@@ -128,11 +128,19 @@ func (r *receiver) sendChecks() {
 	r.timers.Cancel(&r.checks.queryTimer)
 	for _, check := range r.checks.pending.All() {
 		if check.answeredAt == mesh.Never {
-			check.answeredAt = now + 2*r.getPath().timeout
 			queries = append(queries, summary{recipient: r.Self.ID, id: check.first})
 		}
 	}
-	r.floodMarkQuery(queries)
+	for part := range slices.Chunk(queries, maxFloodedQueries) {
+		r.Counters["message_mark_queries"]++
+		if !r.floodSummaries(kindMarkQuery, part) {
+			r.timers.ScheduleAfter(&r.checks.queryTimer, checkInterval)
+			break
+		}
+		for _, query := range part {
+			r.checks.pending.Get(query.id.Sender).answeredAt = now + 2*r.getPath().timeout
+		}
+	}
 	r.checks.queryAt = now + checkInterval
 	r.timers.ScheduleWithin(&r.checks.retryTimer, recheckInterval)
 }

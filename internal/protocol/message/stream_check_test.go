@@ -2,6 +2,8 @@ package message
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,6 +95,75 @@ func TestMaydayToARestartedRecipientWaitsForNoMarks(t *testing.T) {
 	s.waitUntilIdle()
 	require.Equal(t, []string{"first", "mayday"}, s.readBodies(1))
 	require.Zero(t, s.handhelds[1].Environment.Counters["message_mark_queries"])
+}
+
+// floodLimitedNetwork refuses floods until refusedUntil, as a router does at its rate limit.
+type floodLimitedNetwork struct {
+	floodingNetwork
+	refusedUntil time.Duration
+}
+
+func (n floodLimitedNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	return n.swarm.Now() >= n.refusedUntil && n.floodingNetwork.FloodDrones(protocol, class, payload)
+}
+
+func TestRefusedMarkQueryIsNotTakenForAnUnansweredOne(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.deliverWithout(mesh.HandheldID(0))
+	s.restartHandheld(1, virtual.NewDisk())
+	recipient := s.handhelds[1].port
+	recipient.network = floodLimitedNetwork{recipient.network.(floodingNetwork), s.Now() + 10*time.Second}
+	s.ConnectAll()
+	s.waitUntilIdle()
+	require.Empty(t, s.readBodies(1))
+}
+
+func TestRecentMessageOfANewDiskWaitsForTheBacklogOfTheLostOne(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.Isolate(mesh.HandheldID(1))
+	const messageCount = 100
+	var last ID
+	for range messageCount {
+		last = s.sendText(0, strings.Repeat("x", 40_000), 1)
+	}
+	s.waitForState(last, Stored)
+	s.restartHandheld(0, virtual.NewDisk())
+	s.Run(time.Minute)
+	s.ConnectAll()
+	s.waitUntil("the backlog is arriving", func() bool { return len(s.readBodies(1)) > 0 })
+	s.sendText(0, "recent", 1)
+	s.waitUntilIdle()
+	require.Equal(t, messageCount, slices.Index(s.readBodies(1), "recent"))
+}
+
+func TestRecentStoredMessageOfANewDiskWaitsForAnOldOne(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSwarm(t, seed, 2, 2)
+		s.Isolate(mesh.HandheldID(1))
+		s.waitForState(s.sendText(0, "first", 1), Stored)
+		s.Run(12 * time.Second)
+		s.restartHandheld(0, virtual.NewDisk())
+		s.waitForState(s.sendText(0, "second", 1), Stored)
+		s.Run(4 * time.Second)
+		s.handhelds[0].Crash()
+		s.ConnectAll()
+		s.waitUntilIdle()
+		require.Equal(t, []string{"first", "second"}, s.readBodies(1), "seed %d", seed)
+	}
+}
+
+func TestRestartedSenderPushesNothingAgainToALostDisk(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.Isolate(mesh.HandheldID(1))
+	s.waitForState(s.sendText(0, "to all hands"), Stored)
+	s.handhelds[0].Crash()
+	s.ConnectAll()
+	s.waitUntilIdle()
+	s.restartHandheld(1, virtual.NewDisk())
+	s.Run(time.Minute)
+	s.restartHandheld(0, nil)
+	s.waitUntilIdle()
+	require.Empty(t, s.readBodies(1))
 }
 
 func TestKnownIssueMessageArrivesAgainWhileItsMarksAreOutOfReach(t *testing.T) {

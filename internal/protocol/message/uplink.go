@@ -59,6 +59,7 @@ type submission struct {
 	timedFrom            time.Duration
 	submitTimer          timer.Timer
 	failureCount         int
+	timeoutCount         int // the failures that were not refusals
 	isCustodyUnavailable bool
 }
 
@@ -241,6 +242,7 @@ func (s *sender) handleSubmitTimer(m *outgoing) {
 		return
 	}
 	s.Counters["message_submission_timeouts"]++
+	m.timeoutCount++
 	s.failSubmission(m, 0)
 }
 
