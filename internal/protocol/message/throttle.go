@@ -48,6 +48,13 @@ type throttle struct {
 	lagWeight           float64
 	submittedAt         time.Duration
 	radioCongestedUntil time.Duration
+	shedShare float64 // see updateShedShare
+}
+
+// updateShedShare returns the recent maximum of shedShare, which halves in each radioHoldTime. It precedes recordSubmission.
+func (t *throttle) updateShedShare(now time.Duration, shedShare float64) float64 {
+	t.shedShare = max(shedShare, t.shedShare*math.Exp2(-max(now-t.submittedAt, 0).Seconds()/radioHoldTime.Seconds()))
+	return t.shedShare
 }
 
 func isCongested(link *mesh.Link) bool {
@@ -63,13 +70,15 @@ func getRadioCost(sizeBytes int, share float64, link *mesh.Link) float64 {
 }
 
 // getSheddingCost returns the least cost, in seconds, of a submission to a drone that sheds shedShare of its job
-// offers. Each message on a congested link of links then displaces a job.
-func getSheddingCost(sizeBytes int, shedShare float64, links ...*mesh.Link) (costSeconds float64) {
-	for _, link := range links {
+// offers. Each message on a congested link then displaces a job. However slow meshLink is, submissions keep
+// guaranteedSubmissionsPerSecond or minRadioShare of the radio of access.
+func getSheddingCost(sizeBytes int, shedShare float64, access, meshLink *mesh.Link) (costSeconds float64) {
+	for _, link := range [...]*mesh.Link{access, meshLink} {
 		if isCongested(link) {
 			costSeconds = max(costSeconds, getRadioCost(sizeBytes+summaryBytes, minRadioShare, link))
 		}
 	}
+	costSeconds = min(costSeconds, max(1.0/guaranteedSubmissionsPerSecond, getRadioCost(sizeBytes+summaryBytes, minRadioShare, access)))
 	return costSeconds * min(1, shedShare/fullShedShare)
 }
 
@@ -99,9 +108,9 @@ func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag, waitT
 func (c *Custodian) throttleSubmission(id ID, sizeBytes int, senderLag, waitTime time.Duration) {
 	access, _ := c.network.GetLink(id.Sender.ID) // a rerouted submission has none
 	var minCostSeconds float64
-	if c.JobShedShare > 0 {
+	if shedShare := c.throttle.updateShedShare(c.Clock.Now(), c.JobShedShare); shedShare > 0 {
 		if links := c.network.GetDroneLinks(); len(links) > 0 {
-			minCostSeconds = getSheddingCost(sizeBytes, c.JobShedShare, &access, &links[id.Sequence%uint64(len(links))])
+			minCostSeconds = getSheddingCost(sizeBytes, shedShare, &access, &links[id.Sequence%uint64(len(links))])
 		}
 	}
 	c.throttle.recordSubmission(c.Clock.Now(), sizeBytes, max(senderLag, c.GetSustainedLag()), waitTime, &access, minCostSeconds)

@@ -117,3 +117,17 @@ func TestThrottleEndsGraduallyOnlyAfterALongLag(t *testing.T) {
 		require.InEpsilon(t, expectedRate, 1/measureSubmissionCost(&control, lagDuration+8*time.Second, 0, mesh.Link{}).Seconds(), 0.05)
 	}
 }
+
+func TestSlowMeshLeavesOrdinaryMessagesTheirGuaranteedRate(t *testing.T) {
+	access := mesh.Link{BytesPerSecond: 2.5e6, GrantedBytesPerSecond: 2.5e6, RadioBytesPerSecond: 6e6}
+	meshLink := mesh.Link{BytesPerSecond: 125e3, RadioBytesPerSecond: 375e3}
+	for _, sizeBytes := range []int{400, 4000} {
+		require.InDelta(t, 1.0/guaranteedSubmissionsPerSecond, getSheddingCost(sizeBytes, 1, &access, &meshLink), 1e-9, "sizeBytes %d", sizeBytes)
+	}
+}
+
+func TestSheddingCostEndsGradually(t *testing.T) {
+	var control throttle
+	control.updateShedShare(0, 0.8)
+	require.InDelta(t, 0.4, control.updateShedShare(radioHoldTime, 0), 1e-9)
+}
