@@ -31,4 +31,4 @@ That was not enough. The second core tester, a model, saw 200 copies offered to 
 trial offers of that size until it confirms one (`custody.TestNeighborThatRefusesRepairsGetsOnlyTrialOffers`). The repair then resumes up to 2.5 s after that drone has recovered.
 
 The same tester saw a repair take 5.8 s when the first neighbor chosen had a stalled disk. That first choice now has about 1 s to sync, where it had 3 s. Later choices keep 3 s, so that slow disks still
-finish a repair (`custody.TestRepairPassesANeighborWithAStalledDiskInTime`). Two stalled neighbors in a row still exceed 5 s (`TestKnownIssueRepairMeetsSeveralNeighborsWithStalledDisks`).
+finish a repair (`custody.TestRepairPassesANeighborWithAStalledDiskInTime`). Two stalled neighbors in a row needed [a further fix](bug-new-stalled-neighbors.md).

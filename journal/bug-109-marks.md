@@ -19,6 +19,10 @@ held the predecessor, or else its neighbors, and at a limited rate every drone. 
 **Still open.** If a partition separates the two pairs until both drones with the mark are wiped, and both handhelds lose their disks too, the copy stays. The
 surviving drones then cannot tell a delivered predecessor from one that is still behind the partition (`message.TestKnownIssueMarksAreLostBehindAPartition`).
 
+That argument ends with the partition, so I considered delivering the copy once every enrolled drone has denied holding the predecessor. It is unsafe. Take a second history: the first pair is wiped at once before it delivers,
+the sender is only switched off, and the recipient starts for the first time. Every running node then has the same state as in the first history. But here the sender returns and must deliver the first message before the second.
+No rule serves both histories, and waiting is the one that deletes nothing. `TestCopyWaitsForAPredecessorThatOnlyItsAbsentSenderHas` runs the second.
+
 **Cost.** One small datagram and its answer every 1.5 s for each pair of drones that share such a stream, and at most about two floods a second in the whole swarm. Replies have a new verdict.
 
 **Tests.** `message.TestCopyOutlivesEveryDroneThatDeliveredItsPredecessor` fails without the fix. `TestLocatedPredecessorCostsNoFurtherFloods` bounds the cost.

@@ -21,9 +21,23 @@ what it holds for that recipient. The message then waits while a stream is arriv
 the message was never delivered, and there they must deliver it. Likewise a sender with a new disk, whose stored messages are behind a partition, looks like one that never sent any. And if both drones and the
 sender are lost, no copy exists. `message.TestKnownIssueMessageArrivesAgainWhileItsMarksAreOutOfReach` and `TestKnownIssueNewDiskOvertakesMessagesThatAreOutOfReach` show the first two.
 
-**What is left by choice.** The query is sent once. A message that is under 10 s old and was sent after the recipient's start is not checked. Both the age and the order of two disks come from wall clocks,
+**What is left by choice.** The argument above does not cover these cases. Urgent messages are not checked. The query is sent once, so a lost one acts like a partition.
+A message that is under 10 s old and was sent after the recipient's start causes no query, because every new stream would then cost a flood. Both the age and the order of two disks come from wall clocks,
 because nothing else relates them. With wrong clocks the outcome can still be a duplicate or the wrong order, but never a loss.
 
 **Cost.** A handheld that restarts or returns to waiting messages sends at most one query every 1.5 s, and the first ordinary message of each such stream waits 0.35 to 1.8 s on fast links.
 
 **Tests.** `message.TestHolderThatMissedTheReceiptDeliversNothingAgainToALostDisk` and `TestReturningRecipientGetsTheMessagesOfALostSenderDiskFirst` fail without the fix.
+
+## Gaps in the check
+
+The third core tester, a model, showed the first two on real processes. The others were found by comparing the code with the argument above.
+
+| How it showed | Cause | Fix | Test, which fails without it |
+|---|---|---|---|
+| A recent message of a new disk overtook a stored one on the same drones | The check delayed only the old message | A recent message also waits while an earlier stream is arriving. A probe announces up to 16 streams of one handheld | `TestRecentStoredMessageOfANewDiskWaitsForAnOldOne` |
+| An all-hands text arrived again 35 s after a restore | A pushed message was checked only in the recipient's first 30 s | That limit is removed | `TestRestartedSenderPushesNothingAgainToALostDisk` |
+| A recent message overtook a backlog that was being delivered | As in the first row | As in the first row | `TestRecentMessageOfANewDiskWaitsForTheBacklogOfTheLostOne` |
+| A message arrived again although its marks were in reach | A flood that the router refused counted as unanswered | It is sent again | `TestRefusedMarkQueryIsNotTakenForAnUnansweredOne` |
+
+**Cost.** If a sender's clock is behind by more than the recipient's uptime, the first ordinary message of each of its streams now always waits for a check.

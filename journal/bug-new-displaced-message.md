@@ -15,10 +15,26 @@ A record carries the search over a further restart.
 
 The recovered message knows only some of its recipients, so it ignores the bitmaps in its drones' reports, and ends with a receipt or a mark.
 
-**What remains.** If no drone with a copy answers any of the queries, the message can still be displaced. The sender cannot tell that from a message that was never stored, and waiting for ever would
-block all later ones. `TestKnownIssueMessageWithoutRecordsIsDisplacedWhileItsDronesAreUnreachable` shows it. The search also covers at most 6,144 gaps, and no backlog whose first record is lost too.
+**Limits.** The search covers at most 6,144 gaps, and no backlog whose first record is lost too.
 
 **Cost.** After such a start, a person with undelivered messages sends only maydays for the first 4.5 s in coverage, or for up to 36 s with thousands of gaps (calculated; longer on slow links). The protocol has one more kind of datagram.
 
 **Tests.** `TestStoredMessageSurvivesTheLossOfBothOutboxRecords`, `TestBacklogDoesNotDisplaceAMessageWithoutRecords` and `TestReceiptOfAnotherRecipientDoesNotFinishARecoveredMessage` failed before the change.
 `TestMaydayDoesNotWaitForTheCopySearch` guards the repeat.
+
+## Drones out of reach
+
+If no drone with a copy answered, the message was still displaced. Both objections to storing the predecessor turned out to have an answer.
+
+**Fix.** Each record names, for each recipient, the latest earlier message that was `stored` and undelivered. A message that no drone had is thus never awaited. The search takes the named message back
+without any answer. A recovered message is announced behind the next lower sequence number, which only its drones can correct, so a broken chain displaces nothing either. A mayday behind a message without content gets a repeat.
+
+**What remains.** The successor may have been queued before the lost message was stored, and have no record of being stored itself. Its record then lies between the two lost ones, so this takes two separate losses, and unreachable drones.
+The surviving records are then the same as if the lost message had never been stored, and there the successor must not wait. So no system keeps both the order and the delivery.
+Delivering the lost message late and out of order is possible, but was not built: it needs receipts and marks with holes. `TestKnownIssueMessageWithoutRecordsIsDisplacedByOneQueuedBeforeItWasStored` shows the case.
+Records of earlier releases name nothing, and an urgent message's record names only what fits into the store's urgent reserve.
+
+**Cost.** A few bytes in each such record. If both records and both drones of a message are lost for good, its stream now waits for it, as it already did after the loss of one record and both drones.
+
+**Tests.** `TestMessageWithoutRecordsIsNotDisplacedWhileItsDronesAreUnreachable`, `TestQueuedMessageWaitsForUnreachablePredecessorsWithoutRecords` and
+`TestMaydayBehindAnUnreachableMessageWithoutContentIsRepeated` fail without the fix.

@@ -11,7 +11,17 @@ confirmed pair, the two pair again, at the pace of a repair. The other two drone
 
 **Rejected.** Letting the lower pair delete its copies needs a new rule for deletion, and if only one of its drones hears of it, the other repairs again.
 
-**Cost.** No packet changes. A merged item travels once or twice more. The list is in memory, so the surplus pair stays until delivery if a former partner hands over during the partition
-(`custody.TestKnownIssueSurplusPairStaysAfterAHandOverDuringAPartition`). The same was expected after a restart of both, but the pairs merged in a test of that.
+**Cost.** No packet changes. A merged item travels once or twice more.
 
 **Test.** `custody.TestPairsThatAPartitionHasMadeMergeAfterIt`.
+
+## Pairs that do not know of each other
+
+The list of lost partners is in memory, so a hand-over during the partition lost it, and the surplus pair stayed until delivery. Passing the list on with the copy would not suffice: after a hand-over on both sides, it names only drones without a copy.
+
+**Fix.** One bit travels with each offer, and says that the item may have another pair. A restart sets it too. About every 40 s, a primary floods the IDs of up to 32 such items. A drone that answers
+becomes a lost partner of all of them, and the merge above does the rest.
+
+**Cost.** Two kinds of datagram, and that flood in the background class for as long as such a copy waits, even if the lost partner was destroyed.
+
+**Tests.** `custody.TestSurplusPairMergesAfterAHandOverDuringAPartition` was the known issue. `TestPairsMergeAfterAllTheirDronesHaveChanged` replaces all four drones, and also restarts them.

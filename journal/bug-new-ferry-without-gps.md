@@ -1,0 +1,26 @@
+# No message crossed a partition without GPS
+
+**Found by** reading the documented limits.
+
+**Cause.** Ferries were chosen by positions, so a drone without a fix never answered the poll.
+
+**Fix.** Such a drone multiplies the predicted break probabilities of its links, which need only signal levels. It answers if the product is high enough, and the custodian loads the likeliest one.
+
+The table has `shuttle.yaml` without GPS on seeds 31 to 38, where about 830 messages cross. GPS needs one copy for each.
+
+| Horizon, threshold | Seeds on which every message took the next departure | Copies on those seeds |
+|---|---|---|
+| 10 s, 3% | 7 | 2,075 to 3,897 |
+| **10 s, 10%** | 7 | 1,342 to 2,676 |
+| 10 s, 20% | 4 | 1,340 to 2,161 |
+| 10 s, 35% | 2 | 819 to 1,754 |
+| 5 s, 5% | 6 | 1,026 to 2,510 |
+| 20 s, 40% | 3 | 1,340 to 2,161 |
+
+**Rejected.** The simulator keeps a flight plan without a fix, but a real autopilot gives none.
+
+**What remains.** A departure can be missed. A drone that leaves in a group, or whose links break without fading, is not predicted. Only copies on every drone would cover that.
+
+**Cost.** Drones without GPS at the edge of the swarm also get the backlogs of handhelds that are only switched off. An itinerary may have no waypoints.
+
+**Test.** `simulator.TestMessagesCrossAPartitionWithoutGPS` was the known issue. It makes 1,612 copies, of 1,674 that it allows.
