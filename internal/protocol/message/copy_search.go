@@ -13,7 +13,7 @@ import (
 
 // A damaged log may have lost both records of a Stored message. A successor that does not name it would move the recipient's
 // cursor past it. So the sender first asks every drone for its copies in the gaps of each stream, and takes them back
-// without content, like those that a surviving record names. Meanwhile it transmits nothing in those lanes, and a mayday gets a repeat.
+// without content, like those that a surviving record names. Meanwhile it transmits nothing to other handhelds in those lanes, and a mayday gets a repeat.
 // See journal/bug-new-displaced-message.md.
 const (
 	// copySearchKey exists until the search has ended, because only the first start after the damage reports it.
@@ -28,9 +28,10 @@ const (
 type copySearch struct {
 	streamLanes map[mark]string // by stream, with the sequence number 0
 	// queryBatches name the messages between the predecessor and the ID of each summary.
-	queryBatches [][]summary
-	roundCount   int
-	found        messageTable
+	queryBatches  [][]summary
+	localGapLanes []string // whose stream to this handheld has a gap
+	roundCount    int
+	found         messageTable
 }
 
 // listGapQueries returns a query for each undelivered message that may follow an unknown one in its stream.
@@ -41,6 +42,9 @@ func (s *sender) listGapQueries() (queries []summary) {
 		if previous[stream].Sequence < unknownSequence && !m.isRepeat() {
 			queries = append(queries, summary{recipient: recipient, id: m.id, predecessor: previous[stream]})
 			s.outbox.blockedLanes[m.lane], s.search.streamLanes[stream] = true, m.lane
+			if recipient == s.Self.ID {
+				s.search.localGapLanes = append(s.search.localGapLanes, m.lane)
+			}
 			if id := m.findStoredPredecessor(recipient); id != (ID{}) {
 				s.recoverMessage(id, m.lane, recipient)
 			}
@@ -86,6 +90,23 @@ func (s *sender) startCopySearch() {
 	if hasQueries {
 		s.timers.ScheduleAfter(&timer.Timer{Fire: s.runCopySearchRound}, 0)
 	}
+}
+
+// startLocalDelivery delivers a message of a blocked lane to the persons of this handheld, who need no coverage.
+func (s *sender) startLocalDelivery(m *outgoing) {
+	index, isLocal := slices.BinarySearch(m.recipients, s.Self.ID)
+	if !isLocal || m.delivered.Has(index) || slices.Contains(s.search.localGapLanes, m.lane) {
+		return
+	}
+	m.isUrgent = m.Urgent
+	m.progressTimer.Fire = func() {
+		if len(m.recipients) == 1 {
+			s.finishMessage(m)
+		} else {
+			s.outbox.saveProgress(m)
+		}
+	}
+	s.addLink(m, index)
 }
 
 func (s *sender) runCopySearchRound() {
@@ -160,8 +181,13 @@ func (s *sender) finishCopySearch() {
 	if s.keyring.IsRevoked(s.Self.ID) {
 		return
 	}
+	for lane := range blockedLanes {
+		delete(s.tails, streamKey{lane, s.Self.ID})
+	}
 	for _, sequence := range slices.Sorted(maps.Keys(maps.Collect(s.outbox.open.All()))) {
 		if m := s.outbox.open.Get(sequence); blockedLanes[m.lane] && m.state != Pending {
+			s.stopTransmission(m) // of startLocalDelivery
+			s.outbox.saveProgress(m)
 			s.startMessage(m)
 		}
 	}

@@ -125,6 +125,23 @@ func TestMessageWithoutRecordsIsNotDisplacedWhileItsDronesAreUnreachable(t *test
 	require.Equal(t, bodies, s.readBodies(1))
 }
 
+func TestLocalMessagesDoNotWaitForTheCopySearch(t *testing.T) {
+	for _, isLocalPathBroken := range []bool{false, true} {
+		s := newSwarm(t, 1, 4, 2)
+		bodies, ids := s.storeOutOfReach(2)
+		s.restartWithoutRecords(ids[0])
+		s.Filter = func(d harness.Datagram) bool { return !isLocalPathBroken || d.Origin.ID != d.Destination }
+		s.sendText(0, "team", 0, 1)
+		local := s.sendMayday(0, 0)
+		s.Run(time.Second)
+		require.Equal(t, !isLocalPathBroken, s.getStatus(local).State == Delivered)
+		s.connectThroughOtherDrones()
+		s.connectSenderFirst()
+		require.Equal(t, []string{"team", "mayday"}, s.readBodies(0))
+		require.Equal(t, append(bodies, "team"), s.readBodies(1))
+	}
+}
+
 // storeOutOfReach stores messageCount messages for the absent handheld 1, and then isolates their drones.
 func (s *swarm) storeOutOfReach(messageCount int) (bodies []string, ids []ID) {
 	s.Isolate(mesh.HandheldID(1))

@@ -79,6 +79,7 @@ func (s *sender) handleWritten(m *outgoing) {
 // startMessage appends a durable message to its recipients' streams and begins to transmit it.
 func (s *sender) startMessage(m *outgoing) {
 	if s.outbox.blockedLanes[m.lane] {
+		s.startLocalDelivery(m)
 		return // until finishCopySearch
 	}
 	m.isUrgent, m.queuedAt, m.isCustodyUnavailable = m.Urgent, s.Clock.Now(), len(m.recipients) == 0

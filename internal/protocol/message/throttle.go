@@ -48,7 +48,7 @@ type throttle struct {
 	lagWeight           float64
 	submittedAt         time.Duration
 	radioCongestedUntil time.Duration
-	shedShare float64 // see updateShedShare
+	shedShare           float64 // see updateShedShare
 }
 
 // updateShedShare returns the recent maximum of shedShare, which halves in each radioHoldTime. It precedes recordSubmission.

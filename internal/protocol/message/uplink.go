@@ -84,7 +84,7 @@ func (s *sender) setSubmissionState(m *outgoing, state submissionState) {
 // Only the next message of a stream waits in the queue, so the streams take turns.
 func (s *sender) advanceSubmission(m *outgoing) {
 	switch {
-	case m.state != Queued || len(m.recipients) == 0:
+	case m.state != Queued || len(m.recipients) == 0 || s.outbox.blockedLanes[m.lane]:
 	case m.submissionState == submissionInFlight:
 		s.startSubmitTimer(m)
 	case m.submissionState == submissionHeld && len(m.listPredecessors()) == 0:
