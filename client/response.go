@@ -57,6 +57,8 @@ type Response struct {
 	TeamDigest string `json:"team_digest,omitempty"`
 	// IsMayday is set if the response has an assignee and MessageIDs names maydays.
 	IsMayday bool `json:"mayday,omitempty"`
+	// FirstAssignedID is the first mayday for which the assignment holds, if another action has overruled it for the earlier ones.
+	FirstAssignedID string `json:"first_assigned_id,omitempty"`
 	// The remaining fields describe the incident to an assignee that did not receive it.
 	Subject        string    `json:"subject,omitempty"`
 	Position       *Position `json:"position,omitempty"`

@@ -1075,7 +1075,7 @@ components:
         status: {type: string, enum: [new, acknowledged, assigned, closed], description: What the command post did. A repeated mayday or a further person makes it new again.}
         assignee: {type: string}
         assignee_address: {type: string}
-        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, end_state, message_id and message_ids."}
+        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, end_state, message_id, message_ids and first_assigned_id."}
         verdict: {type: string, enum: [person, not_person]}
         probability: {type: number, description: "Of the most probable person, over all independent sightings."}
         batch: {$ref: "#/components/schemas/ConsoleBatch"}

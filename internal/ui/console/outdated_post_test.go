@@ -125,3 +125,35 @@ func TestClosureEndsAFindingThatAnotherPostGroupedWithAWithdrawnSighting(t *test
 		})
 	}
 }
+
+func TestAssigneeKeepsAMaydayWhoseFirstMessageAnotherPostClosed(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, outdated := m.nodes[0], m.nodes[firstPost]
+		sendMayday := func(eastM float64) string {
+			return m.send(m.nodes[1], "", client.Mayday{Text: "trapped", Position: getPositionEast(eastM, 0)}, client.AddressCommandPost)
+		}
+		requireAssignment := func(assignee *commandPost, eastM float64) {
+			m.t.Helper()
+			m.deliverAll()
+			require.Len(m.t, listAssignments(assignee), 1)
+			require.Equal(m.t, getPositionEast(eastM, 0), listAssignments(assignee)[0].Briefing.Position)
+			require.Contains(m.t, listAssignments(assignee)[0].Briefing.Subject, "trapped")
+		}
+		id := sendMayday(100)
+		m.deliverAll()
+		sendMayday(500)
+		m.deliverAll(outdated)
+		m.respond(outdated, id, client.ResponseAssigned, "h3")
+		m.respond(outdated, id, client.ResponseClosed, "")
+		m.respond(post, id, client.ResponseAssigned, "h3")
+		requireAssignment(m.nodes[3], 500)
+		replacement := m.replaceRescuer(3, 7)
+		requireAssignment(replacement, 500)
+		m.respond(outdated, id, client.ResponseAcknowledged, "")
+		id = sendMayday(900)
+		requireAssignment(replacement, 900)
+		m.respond(post, id, client.ResponseClosed, "")
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+	})
+}

@@ -108,7 +108,8 @@ func (t *transaction) applyResponse(cause input, response client.Response) {
 	t.updateNamedIncidents(response.MessageIDs, response.Status, cause, func(record *Incident, namedIDs []string) bool {
 		taken.MessageIDs, taken.Briefing = namedIDs, briefing
 		// Any sighting may be the one that keeps a finding open. Of many maydays, later responses name only the first for sure.
-		if record.Kind == KindReference && response.IsMayday && (hasKnownMessage || namedIDs[0] != response.MessageIDs[0]) {
+		holdsBriefing := namedIDs[0] == response.MessageIDs[0] || namedIDs[0] == response.FirstAssignedID || record.Briefing != nil
+		if record.Kind == KindReference && response.IsMayday && (hasKnownMessage || !holdsBriefing) {
 			taken.Briefing = nil
 		}
 		hadEnded := record.getAnnouncedEndState() != ""

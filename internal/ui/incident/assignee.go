@@ -76,11 +76,11 @@ func (t *transaction) sendReassignment(record *Incident, address string) error {
 // the action's ID, sequence and messages, so it overrules no action that this post lacks, and acknowledges no later message.
 func (t *transaction) sendActionCopy(record *Incident, assigneeAddress string, isUpdate bool) error {
 	last := getLast(record.Actions)
-	record.MessageIDs = slices.DeleteFunc(record.MessageIDs, func(id string) bool { return !slices.Contains(last.MessageIDs, id) })
 	response := client.Response{
 		IsUpdate: isUpdate, IsSubjectOnly: isUpdate, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict,
-		Assignee: last.Assignee, AssigneeAddress: assigneeAddress, Text: last.Text,
+		Assignee: last.Assignee, AssigneeAddress: assigneeAddress, Text: last.Text, FirstAssignedID: record.getFirstAssignedID(),
 	}
+	record.MessageIDs = slices.DeleteFunc(record.MessageIDs, func(id string) bool { return !slices.Contains(last.MessageIDs, id) })
 	err := t.log.sendResponse(t.ctx, fmt.Sprintf("incident/copy/%.16x", sha256.Sum256(fmt.Appendln(nil, record.ID, last.MessageID, assigneeAddress, digestTeam(t.roster, assigneeAddress), isUpdate))), []*Incident{record}, response)
 	if err != nil && !errors.Is(err, message.ErrKeyConflict) { // an attempt that timed out has the key
 		return fmt.Errorf("send the action %s to the assignee %q: %w", last.MessageID, assigneeAddress, err)

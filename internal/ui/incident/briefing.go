@@ -15,13 +15,14 @@ import (
 
 // Briefing is what a command post last told the assignee of an incident; see client.Response.
 type Briefing struct {
-	Subject        string           `json:"subject"`
-	Position       *client.Position `json:"position,omitempty"`
-	PositionSource string           `json:"position_source,omitempty"`
-	SenderPosition *client.Position `json:"sender_position,omitempty"`
-	EndState       string           `json:"end_state,omitempty"`
-	MessageID      string           `json:"message_id"`
-	MessageIDs     []string         `json:"message_ids,omitempty"` // those that the response named
+	Subject         string           `json:"subject"`
+	Position        *client.Position `json:"position,omitempty"`
+	PositionSource  string           `json:"position_source,omitempty"`
+	SenderPosition  *client.Position `json:"sender_position,omitempty"`
+	EndState        string           `json:"end_state,omitempty"`
+	MessageID       string           `json:"message_id"`
+	MessageIDs      []string         `json:"message_ids,omitempty"` // those that the response named
+	FirstAssignedID string           `json:"first_assigned_id,omitempty"`
 }
 
 // newBriefing returns nil for a response without an assignee.
@@ -32,6 +33,7 @@ func newBriefing(response client.Response, messageID string) *Briefing {
 	return &Briefing{
 		Subject: response.Subject, Position: getValidPosition(response.Position), PositionSource: response.PositionSource,
 		SenderPosition: getValidPosition(response.SenderPosition), MessageID: messageID, MessageIDs: response.MessageIDs[:min(len(response.MessageIDs), maxIncidentMessages)],
+		FirstAssignedID: response.FirstAssignedID,
 	}
 }
 
@@ -54,6 +56,19 @@ func (i *Incident) getEndState() string {
 	return i.State
 }
 
+// getFirstAssignedID returns the client.Response.FirstAssignedID of the deciding action. It is "" for a mayday to all
+// hands, since the assignee has those messages in one incident.
+func (i *Incident) getFirstAssignedID() string {
+	if i.Kind != KindMayday || i.IsAllHands || len(i.Actions) < 2 {
+		return ""
+	}
+	deciding := &i.Actions[len(i.Actions)-1]
+	if index := slices.Index(i.listWinners(), deciding); index > 0 && slices.Contains(deciding.MessageIDs, i.MessageIDs[index-1]) {
+		return i.MessageIDs[index]
+	}
+	return ""
+}
+
 // isEndUnannounced reports whether the senders have ended the incident, and no command post has told its assignee.
 func (i *Incident) isEndUnannounced() bool {
 	return i.State != StateActive && i.Assignee != "" && i.Status != client.ResponseClosed && i.isBriefingOutdated()
@@ -70,7 +85,7 @@ func (i *Incident) isBriefingOutdated() bool {
 		return false
 	case i.State != StateActive, destination != nil && HasMoved(told.getDestination(), destination):
 		return true
-	case i.hasPrivateText() && told.Subject == i.getSharedSubject():
+	case i.hasPrivateText() && told.Subject == i.getSharedSubject(), !slices.Contains([]string{"", told.FirstAssignedID}, i.getFirstAssignedID()):
 		return true
 	case len(told.MessageIDs) == 0:
 		return false
@@ -150,6 +165,7 @@ func (l *Log) sendUpdate(ctx context.Context, record *Incident) error {
 	last := getLast(record.Actions)
 	err := l.sendResponse(ctx, "", []*Incident{record}, client.Response{
 		IsUpdate: true, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: last.AssigneeAddress,
+		FirstAssignedID: record.getFirstAssignedID(),
 	})
 	if err != nil {
 		return fmt.Errorf("update the assignee %s: %w", last.Assignee, err)
