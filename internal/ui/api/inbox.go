@@ -88,6 +88,9 @@ func listDeliveries(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	for hasMore && len(repeats) > 0 && repeats[len(repeats)-1].Cursor < deliveries[len(deliveries)-1].Cursor { // the next page has it
+		repeats = repeats[:len(repeats)-1]
+	}
 	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries, isInlined), Repeats: e.convertDeliveries(repeats, false), HasMore: hasMore})
 }
 

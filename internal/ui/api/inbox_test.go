@@ -158,9 +158,8 @@ func TestReplacementOfARevokedHandheldGetsTheActiveMaydayAndResentOrders(t *test
 	require.Empty(t, maydays)
 }
 
-func TestRecipientThatIsFarBehindAlsoGetsARepeatOfAMayday(t *testing.T) {
-	const backlogCount = 8
-	f := newFixture(t, inprocess.Options{})
+// sendMaydayBehindBacklog takes Bravo1 out of coverage, and returns once the drones have the repeat of a mayday for it.
+func (f *fixture) sendMaydayBehindBacklog(t *testing.T, backlogCount int) (maydayID string) {
 	ctx, sender := inprocess.NewContext(t), f.Connect(inprocess.Alpha1)
 	f.SetCoverage(inprocess.Bravo1, false)
 	for range backlogCount {
@@ -172,6 +171,14 @@ func TestRecipientThatIsFarBehindAlsoGetsARepeatOfAMayday(t *testing.T) {
 		mayday, err = sender.GetMessage(ctx, mayday.ID)
 	}
 	require.NoError(t, err)
+	return mayday.ID
+}
+
+func TestRecipientThatIsFarBehindAlsoGetsARepeatOfAMayday(t *testing.T) {
+	const backlogCount = 8
+	f := newFixture(t, inprocess.Options{})
+	ctx, sender := inprocess.NewContext(t), f.Connect(inprocess.Alpha1)
+	maydayID := f.sendMaydayBehindBacklog(t, backlogCount)
 	sent, err := sender.ListMessages(ctx, 2*backlogCount)
 	require.NoError(t, err)
 	require.Len(t, sent, backlogCount+1)
@@ -187,7 +194,7 @@ func TestRecipientThatIsFarBehindAlsoGetsARepeatOfAMayday(t *testing.T) {
 	require.Len(t, repeats, 1)
 	require.Equal(t, client.ContentTypeMayday, repeats[0].ContentType)
 	require.Equal(t, client.ContentTypeMayday, deliveries[backlogCount].ContentType)
-	require.Equal(t, `{"text":"help","repeat_of":"`+mayday.ID+`"}`, string(repeats[0].Data))
+	require.Equal(t, `{"text":"help","repeat_of":"`+maydayID+`"}`, string(repeats[0].Data))
 	require.Equal(t, `{"text":"help"}`, string(deliveries[backlogCount].Data))
 	history, err := recipient.ListDeliveries(ctx, client.HistoryQuery{})
 	require.NoError(t, err)
