@@ -40,7 +40,8 @@ func TestBlockedDecodersDelayNoRequestBeyondPrepareTimeout(t *testing.T) {
 
 func TestSurgeWastesLittleTimeOnAbandonedPreparations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const requestCount, interval, decodingTime = 400, 75 * time.Millisecond, 500 * time.Millisecond
+		const requestCount, interval = 400, 75 * time.Millisecond
+		decodingTime := 500 * time.Millisecond
 		submitter := &Submitter{component: component{service: &Service{timedSlots: semaphore.NewWeighted(maxPreparingCount)}}}
 		var startedCount, usedCount atomic.Int64
 		decodeSlowly := func(context.Context, string, []byte) (executor.Prepared, error) {
@@ -48,23 +49,28 @@ func TestSurgeWastesLittleTimeOnAbandonedPreparations(t *testing.T) {
 			time.Sleep(decodingTime)
 			return executor.Prepared{Input: []byte("prepared")}, nil
 		}
+		limited := submitter.service.preparations.limitPreparation(decodeSlowly)
 		submitRequest := func() {
 			request := JobRequest{Request: job.Request{Kind: "person", Input: []byte("image")}, ReceivedAt: time.Now()}
-			prepared, err := submitter.prepareInTurn(t.Context(), request, prepareUntil(submitter.getPrepareDeadline(request), decodeSlowly))
+			prepared, err := submitter.prepareInTurn(t.Context(), request, prepareUntil(request.ReceivedAt.Add(prepareTimeout), limited))
 			assert.NoError(t, err)
 			if string(prepared.Input) == "prepared" {
 				usedCount.Add(1)
 			}
 		}
-		var requests sync.WaitGroup
-		for range requestCount {
-			requests.Go(submitRequest)
-			time.Sleep(interval)
+		offerSurge := func() {
+			var requests sync.WaitGroup
+			for range requestCount {
+				requests.Go(submitRequest)
+				time.Sleep(interval)
+			}
+			requests.Wait()
+			synctest.Wait()
 		}
-		requests.Wait()
-		assert.Less(t, startedCount.Load()-usedCount.Swap(0), int64(requestCount/4))
-		time.Sleep(prepareSuspension)
-		submitRequest()
-		assert.Equal(t, int64(1), usedCount.Load(), "the first request after the surge is not prepared")
+		offerSurge()
+		assert.Less(t, startedCount.Load()-usedCount.Swap(0), int64(requestCount/10))
+		decodingTime = interval / 2
+		offerSurge()
+		assert.Greater(t, usedCount.Load(), int64(requestCount*4/5), "a handheld that keeps up does not prepare its files")
 	})
 }

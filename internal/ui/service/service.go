@@ -145,10 +145,9 @@ type Service struct {
 	// timedSlots and lateSlots admit the preparations of jobs with and without a time limit.
 	timedSlots, lateSlots *semaphore.Weighted
 	// isLagging is set if the event loop lagged at the latest submission.
-	isLagging atomic.Bool
-	// prepareSuspendedUntil is the end of the latest prepareSuspension, or nil.
-	prepareSuspendedUntil atomic.Pointer[time.Time]
-	previews              previewer
+	isLagging    atomic.Bool
+	preparations prepareGate
+	previews     previewer
 
 	correspondents correspondentTable
 }

@@ -25,9 +25,6 @@ const (
 	// maxPreparingCount is how many requests are hashed and prepared at one time. More would only take the
 	// processor from the timers of refusals.
 	maxPreparingCount = 4
-	// prepareSuspension is how long files are uploaded as they are, after a queued request has missed prepareTimeout.
-	// A standing queue would start each preparation just before its timeout, and use none.
-	prepareSuspension = 3 * time.Second
 	// minCheckedLag is the sustained lag from which a request asks the event loop before it is prepared.
 	minCheckedLag = 15 * time.Millisecond
 	// submitGrace is how long a request that is past job.RefusalTimeout waits for a submission that has begun.
@@ -106,7 +103,7 @@ func prepareUntil(deadline time.Time, prepare PrepareFunc) PrepareFunc {
 		case prepared := <-results:
 			return prepared, nil
 		case <-limited.Done():
-			return executor.Prepared{Input: file, Work: executor.Describe(kind, file)}, context.Cause(ctx)
+			return skipPreparation(kind, file), context.Cause(ctx)
 		}
 	}
 }
@@ -195,7 +192,10 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 		var cancel func()
 		limited, cancel = context.WithDeadlineCause(ctx, request.ReceivedAt.Add(job.RefusalTimeout), ErrOverloaded)
 		defer cancel()
-		prepare, request.Ticket = prepareUntil(u.Submitter.getPrepareDeadline(request), prepare), &job.Ticket{}
+		if request.Prepare == nil { // a camera's function also adds the position
+			prepare = u.service.preparations.limitPreparation(prepare)
+		}
+		prepare, request.Ticket = prepareUntil(request.ReceivedAt.Add(prepareTimeout), prepare), &job.Ticket{}
 	}
 	// The lookup of a request that is about to be refused starts early, so that it does not delay the refusal.
 	original := request
@@ -263,31 +263,15 @@ func (s *Submitter) prepareInTurn(ctx context.Context, request JobRequest, prepa
 	} else if !request.isRepeated && s.service.isLagging.Load() && s.isShedByLag(ctx, request) {
 		return request, ErrOverloaded
 	}
-	s.recordQueuedRequest(request) // it may have waited in its socket
+	s.service.preparations.recordQueuedRequest(request) // it may have waited in its socket
 	if !slots.TryAcquire(1) {
-		defer s.recordQueuedRequest(request)
+		defer s.service.preparations.recordQueuedRequest(request)
 		if slots.Acquire(ctx, 1) != nil {
 			return request, context.Cause(ctx)
 		}
 	}
 	defer slots.Release(1)
 	return PrepareJob(ctx, request, prepare)
-}
-
-// recordQueuedRequest begins a prepareSuspension if request, which has waited for other work, is past prepareTimeout.
-func (s *Submitter) recordQueuedRequest(request JobRequest) {
-	if !request.AllowLate && time.Since(request.ReceivedAt) >= prepareTimeout {
-		s.service.prepareSuspendedUntil.Store(new(time.Now().Add(prepareSuspension)))
-	}
-}
-
-// getPrepareDeadline returns when the file of request is uploaded as it is. A request's own Prepare may add a
-// position, and is never suspended.
-func (s *Submitter) getPrepareDeadline(request JobRequest) time.Time {
-	if until := s.service.prepareSuspendedUntil.Load(); until != nil && request.Prepare == nil && time.Now().Before(*until) {
-		return request.ReceivedAt
-	}
-	return request.ReceivedAt.Add(prepareTimeout)
 }
 
 func (s *Submitter) isShedByLag(ctx context.Context, request JobRequest) bool {
