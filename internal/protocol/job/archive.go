@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -126,6 +129,27 @@ func (l *ledger) Find(id string) (Status, error) {
 
 // FindByKey is Find for an idempotency key.
 func (l *ledger) FindByKey(key string) (Status, error) { return getStatus(l.findByKey(key)) }
+
+// ReadKeys returns the idempotency keys of at least the present jobs. The iterator reads the disk and may run on
+// any goroutine. An error ends it.
+func (l *ledger) ReadKeys() iter.Seq2[string, error] {
+	openKeys, indexed := slices.Collect(maps.Keys(l.openByKey)), l.store.Read(store.KeyRange{Prefix: keyPrefix})
+	return func(yield func(string, error) bool) {
+		for _, key := range openKeys {
+			if !yield(key, nil) {
+				return
+			}
+		}
+		for stored, err := range indexed {
+			if errors.Is(err, store.ErrCorrupt) {
+				err = nil // only the value is lost
+			}
+			if !yield(strings.TrimPrefix(stored.Key, keyPrefix), err) || err != nil {
+				return
+			}
+		}
+	}
+}
 
 // loadLastPosition reads the highest position in use, unless it is known. A guess could overwrite an outcome.
 func (l *ledger) loadLastPosition() error {

@@ -3,6 +3,7 @@ package job
 import (
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -230,4 +231,14 @@ func TestResultDuringTheSyncOfAFailureDoesNotReplaceIt(t *testing.T) {
 	s.Run(time.Second)
 	s.startHandheld(s.handheld.Restart())
 	require.Equal(t, Failed, s.getStatus(id).State)
+}
+
+func TestReadKeysYieldsOpenAndFinishedJobsOfAnEarlierIncarnation(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.IdempotencyKey = "finished"
+	s.requireSuccess(s.submitJob(request))
+	request.IdempotencyKey = "open"
+	s.waitUntilAccepted(s.submitJob(request))
+	s.startHandheld(s.handheld.Restart())
+	require.Equal(t, map[string]error{"finished": nil, "open": nil}, maps.Collect(s.requester.ReadKeys()))
 }

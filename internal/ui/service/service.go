@@ -52,6 +52,7 @@ type Jobs interface {
 	IsDurable(job.ID) bool
 	Find(id string) (job.Status, error)
 	FindByKey(key string) (job.Status, error)
+	ReadKeys() iter.Seq2[string, error]
 	Read(beforeID string) (iter.Seq2[job.Status, error], error)
 	GetOpenJobs() iter.Seq2[job.Status, []byte]
 	GetOpenCount() int
@@ -147,6 +148,7 @@ type Service struct {
 	// isLagging is set if the event loop lagged at the latest submission.
 	isLagging    atomic.Bool
 	preparations prepareGate
+	jobKeys      keyFilter
 	previews     previewer
 
 	correspondents correspondentTable

@@ -70,6 +70,8 @@ type PrepareFunc func(ctx context.Context, kind string, file []byte) (executor.P
 type Submitter struct {
 	component
 	generatedKeyCount uint64
+	keyLoading        sync.Once
+	areKeysLoaded     atomic.Bool // see loadKeys
 }
 
 // PrepareJob does the part of a submission that takes time in proportion to the file. It returns the
@@ -120,6 +122,7 @@ func (s *Submitter) StartJob(request JobRequest) (job.Status, error) {
 	}
 	s.service.isLagging.Store(s.member.Environment.GetSustainedLag() > minCheckedLag)
 	s.generateKey(&request)
+	s.service.jobKeys.addKey(s.member.ID, request.IdempotencyKey)
 	request.InputSHA256 = request.InputDigest[:]
 	request.Annotation = encodeRecord(request.Labels)
 	wasDue, openCount := s.handheld.Jobs.dueKeys[request.IdempotencyKey], s.member.Jobs.GetOpenCount()
@@ -184,6 +187,7 @@ func (u User) SubmitJob(ctx context.Context, request JobRequest) (Job, error) {
 	}
 	request.ReceivedAt = cmp.Or(request.ReceivedAt, time.Now())
 	request.Phone, request.IdempotencyKey = u.Phone, u.ScopeKey(request.IdempotencyKey)
+	u.Submitter.keyLoading.Do(u.Submitter.loadKeys)
 	prepare, limited := request.Prepare, ctx
 	if prepare == nil {
 		prepare = prepareFile
@@ -236,7 +240,7 @@ func (u User) isKeyKnown(request JobRequest) bool {
 	if request.RetryOf != "" {
 		key = retryKeyPrefix + request.RetryOf
 	}
-	if key == "" {
+	if key == "" || u.Submitter.isKeyNew(key) {
 		return false
 	}
 	answers := make(chan bool, 1)
