@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	// reservedUploadCount is how many standard uploads a frequent requester leaves free in a shared radio's queue.
+	// reservedUploadCount is how many standard uploads a frequent requester leaves free in a shared radio's queue
+	// while an infrequent one that was refused may ask again. Otherwise it leaves the time of its own upload, because a
+	// shorter queue lets the radio idle.
 	reservedUploadCount = 2
 	// overdueMargin covers the syncs and the confirmation, and the usual error of a plan.
 	overdueMargin = 100 * time.Millisecond
@@ -23,6 +25,7 @@ const (
 // bidder answers offers with the best plan that this drone's links and queues allow.
 type bidder struct {
 	*loadMeter
+	reservedUntil time.Duration // see reservedUploadCount
 }
 
 // planJob finds the cheapest plan that the admission rule accepts.
@@ -48,12 +51,17 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	p.extraWait = b.measureOverdueTime(id, now)
 	hasCompetitor := slices.ContainsFunc(b.queue, func(t *task) bool { return t.id.Requester.ID != requester && !t.copy.IsComplete() })
 	switch {
-	case hasCompetitor && s.isFrequent:
+	case hasCompetitor && s.isFrequent && now < b.reservedUntil:
 		p.extraWait += reservedUploadCount * min(p.own.access.backlog, p.own.access.airtime)
+	case hasCompetitor && s.isFrequent:
+		p.extraWait += min(p.own.access.backlog, b.access.getAirtime(min(s.sizeBytes, standardInputBytes)))
 	case !hasCompetitor && (s.queuedBytes > 0 || b.tasks.Get(id) != nil):
 		p.radioFactor = ownQueueShare
 	}
 	p.planPairs(&access)
+	if !s.isFrequent && p.best.refusal == ReasonOverloaded {
+		b.reservedUntil = now + RefusalTimeout
+	}
 	return p
 }
 

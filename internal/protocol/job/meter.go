@@ -100,6 +100,7 @@ type loadMeter struct {
 	publishAt, sampledAt time.Duration
 	mesh, access         radioMeter
 	offers               offerMeter
+	uploadRate           uploadRateMeter
 	wasBusy              bool // at sampledAt
 	uploadPressure       float64
 }
@@ -125,6 +126,7 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	m.mesh.addSample(m.config.Transfers.DroneBytes, m.network.GetChannel(meshPeer), decay)
 	m.access.addSample(m.config.Transfers.HandheldBytes, m.network.GetChannel(mesh.HandheldID(0)), decay)
 	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/10.0) // both drones of a job count it
+	m.uploadRate.addReading(now, m.config.Transfers.HandheldBytes, m.countSenders())
 	m.offers.decayCounts(now - m.sampledAt)
 	m.publishAt, m.sampledAt = now+loadInterval, now
 	if len(m.queue) == 0 {
@@ -135,6 +137,18 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	m.network.SetStatus(own.encode())
 	m.environment.JobShedShare = own.shedShare
 	m.requestKindLists(now)
+}
+
+// countSenders returns the number of handhelds with an open stream to this drone.
+func (m *loadMeter) countSenders() int {
+	var senders []mesh.NodeID
+	for _, t := range m.queue {
+		sender := t.id.Requester.ID
+		if !t.copy.IsComplete() && !slices.Contains(senders, sender) && m.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == sender }) > 0 {
+			senders = append(senders, sender)
+		}
+	}
+	return len(senders)
 }
 
 func (m *loadMeter) countUploads() (count int) {
@@ -154,6 +168,7 @@ func (m *loadMeter) measureLoad(now time.Duration) load {
 		slack:      m.getSlack(now, urgentKeptShare, func(t *task) bool { return !t.hasUrgentRank() }),
 		laterSlack: m.getSlack(now, 0, func(t *task) bool { return t.dueAt-now >= backgroundSlack }),
 	}
+	l.access.backlog = scaleDuration(l.access.backlog, m.uploadRate.getSlowdown(m.access.bytesPerSecond*payloadShare))
 	l.kindsDigest = m.addKindList(m.appendKindList(nil))
 	if kinds := m.config.Runner.GetKinds(); len(kinds) > 0 {
 		l.speed = m.config.Runner.Estimate(kinds[0], ReferenceWork, Part{}).Total

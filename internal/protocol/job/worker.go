@@ -52,7 +52,7 @@ type Worker struct {
 func NewWorker(config WorkerConfig) *Worker {
 	table := &taskTable{port: port{environment: config.Environment, network: config.Network}, config: config, self: config.Environment.Self.ID}
 	w := &Worker{
-		taskTable: table, bidder: &bidder{&loadMeter{taskTable: table}}, reporter: &reporter{table},
+		taskTable: table, bidder: &bidder{loadMeter: &loadMeter{taskTable: table}}, reporter: &reporter{table},
 		tombstones: tombstones{store: config.Store, capacityBytes: maxTombstoneBytes},
 	}
 	w.scheduler = &scheduler{reporter: w.reporter, crashes: crashLog{store: config.Store}}
