@@ -25,12 +25,21 @@ type reporter struct {
 func (t *task) scheduleReport(now, delay time.Duration) { t.reportAt, t.reportDelay = now+delay, delay }
 
 // canFinish reports whether the requester should keep waiting for this drone. A result counts only once
-// the input is on two drones, which takes a neighbor.
+// the input is on two drones, which takes a neighbor that accepts it.
 func (r *reporter) canFinish(t *task) bool {
 	if t.role != roleFinished && (!t.copy.IsComplete() || !r.canExecute(t)) {
 		return false
 	}
-	return t.isStored() || !r.isIsolated()
+	return t.isStored() || !r.isIsolated() && r.isSecondCopyExpected(t)
+}
+
+// isSecondCopyExpected reports whether t's input has lately been on its way to this drone or to a partner.
+func (r *reporter) isSecondCopyExpected(t *task) bool {
+	now, partner := r.getNow(), t.copy.GetPartner()
+	if r.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == partner }) > 0 {
+		t.transferredAt = now
+	}
+	return now-max(t.readyAt, t.transferredAt) < max(maxStorageDelay, t.plannedStorage)+2*r.getSyncDelay(t)
 }
 
 // getSyncDelay returns the expected sync time of the slower of t's two drones.

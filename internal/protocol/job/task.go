@@ -40,6 +40,7 @@ type task struct {
 	airtime           time.Duration // the planned upload without its waits
 	missingBytes      int           // of the input, since progressAt
 	progressAt        time.Duration
+	transferredAt     time.Duration // the start of the latest further attempt, or when the input was last seen on its way to a partner
 	isContended       bool          // another job is uploading nearby
 	plannedStorage    time.Duration // from createdAt to two synced copies
 	expectedSyncDelay time.Duration // at createdAt

@@ -130,3 +130,26 @@ func TestUrgentLateJobsWaitOnTheHandheldToo(t *testing.T) {
 	}
 	require.True(t, s.RunUntil(time.Minute, func() bool { return s.requester.GetOpenCount() == 0 }))
 }
+
+func TestLateJobIsPlacedAgainIfTheOnlyNeighborOfItsDroneRefusesIt(t *testing.T) {
+	s, handheld, ingress, partner, relay := newTestSwarm(t, 5), mesh.HandheldID(0), mesh.DroneID(0), mesh.DroneID(1), mesh.DroneID(2)
+	for index := range 5 {
+		s.Isolate(mesh.DroneID(index))
+	}
+	for _, peer := range []mesh.NodeID{handheld, partner, relay} {
+		s.Connect(ingress, peer)
+	}
+	s.Connect(mesh.DroneID(3), mesh.DroneID(4))
+	s.drones[relay].custody.Drain()
+	s.Run(time.Second)
+	s.Filter = func(d harness.Datagram) bool { return d.Destination != partner }
+	id := s.submitJob(newLateRequest())
+	s.Run(50 * time.Millisecond)
+	s.Isolate(partner)
+	s.Run(time.Minute)
+	require.Equal(t, 1, s.drones[ingress].custody.GetCopyCount())
+	require.LessOrEqual(t, s.requester.open.Get(id).Attempts, 2)
+	s.Connect(handheld, mesh.DroneID(3))
+	require.Equal(t, Succeeded, s.waitForState(id, 15*time.Second, State.IsFinal).State)
+	s.requireEmptyStores()
+}

@@ -388,7 +388,7 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 				h.token.drone = w.self // the earlier pair is intact and keeps the job
 			}
 			w.leases.adoptToken(existing, h.token)
-			existing.reportAt = now
+			existing.reportAt, existing.transferredAt = now, now
 		}
 		if plan.refusal == "" && p.isWithoutNeighbor {
 			w.tasks.Get(id).adoptAcceptance(s.acceptedOn)
