@@ -35,6 +35,13 @@ done
 udevadm settle
 ip link set probe name wlan0
 wait_for_address wlan0 172.20.0.1
+ip address add 192.168.42.1/24 dev wlan0
+ip link set wlan0 name ap0
+ip link add name wlan0 type veth
+wait_for_address wlan0 172.20.0.1
+udevadm settle
+ip -o -4 address show dev ap0
+test "$(ip -o -4 address show dev ap0 | grep -o 'inet [0-9.]*')" = 'inet 192.168.42.1'
 `
 
 func runInNamespaces(script string) ([]byte, error) {
