@@ -17,3 +17,6 @@ and made no [copy search](bug-new-displaced-message.md), so the recipient never 
 **Test.** `store.TestLossIsReportedAgainAfterAStartWhoseEventLoopNeverRan` fails without the fix.
 
 **Cost.** Two more syncs in a start after a loss. If the file cannot be created, the node logs the loss and starts. This version wrote the file after recovery's own repairs, which was [too late](bug-new-interrupted-start.md).
+
+**A gap in the fix.** The second core tester, a model, saw 3 of 34 starts of a drone hide the loss when its `monitor` address was in use. The drone opened that port on another goroutine, so its event loop could run first.
+It now opens the port before the loop starts, as a handheld does. `field.TestDroneWhoseMonitorAddressIsInUseNeverRuns` fails without that change.

@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/field/camera"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
+	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 )
 
@@ -80,7 +81,11 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig, pos
 	p.addNode(s.node, p.environment)
 	p.loop.Every(supervisionInterval, s.superviseDrone)
 	if config.Monitor != "" {
-		p.startTask(func(ctx context.Context) error { return monitor.Serve(ctx, config.Monitor, s.getSample, p.logger) })
+		listener, err := httpserver.Listen(config.Monitor, httpserver.MaxConnectionCount)
+		if err != nil {
+			return err
+		}
+		p.startTask(func(ctx context.Context) error { return monitor.Serve(ctx, listener, s.getSample, p.logger) })
 	}
 	return nil
 }

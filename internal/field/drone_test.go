@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,4 +78,21 @@ func TestStopAbandonsTheHandOverAfterTenSeconds(t *testing.T) {
 		}
 	})
 	require.Contains(t, logs.String(), "stopping before the hand-over finished")
+}
+
+func TestDroneWhoseMonitorAddressIsInUseNeverRuns(t *testing.T) {
+	directory := t.TempDir()
+	mission, err := identity.NewMission(identity.ListDevices(1, 0))
+	require.NoError(t, err)
+	require.NoError(t, mission.Save(filepath.Join(directory, "mission")))
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	addresses := loopback.ReserveAddresses(t, 2)
+	text := fmt.Sprintf("monitor: %s\nradio: {listen: %s, mesh_peers: [%s]}", listener.Addr(), addresses[0], addresses[1])
+	config, err := LoadDroneConfig(writeFile(t, filepath.Join(directory, "drone.yaml"), text))
+	require.NoError(t, err)
+	var logs strings.Builder
+	require.ErrorIs(t, RunDrone(t.Context(), config, slog.New(slog.NewTextHandler(&logs, nil))), syscall.EADDRINUSE)
+	require.NotContains(t, logs.String(), "node started", "the event loop marks a loss of records as reported")
+	require.NoError(t, listener.Close())
 }

@@ -78,11 +78,7 @@ func (s Source) serveHealth(writer http.ResponseWriter, request *http.Request) {
 }
 
 // Serve serves NewHandler(source) on address until ctx ends. An empty host means loopback.
-func Serve(ctx context.Context, address string, source Source, logger *slog.Logger) error {
-	listener, err := httpserver.Listen(address, httpserver.MaxConnectionCount)
-	if err != nil {
-		return err
-	}
+func Serve(ctx context.Context, listener *httpserver.Listener, source Source, logger *slog.Logger) error {
 	logger.Info("serving metrics and health", "address", listener.Addr().String())
 	return httpserver.Serve(ctx, listener, nil, httpserver.GuardOrigin(NewHandler(source), nil), logger)
 }
