@@ -102,3 +102,31 @@ func TestKnownIssueSlowCopyOfABusyStoreLacksEarlierRecords(t *testing.T) {
 	knownissue.Expect(t, "a file-by-file copy of a node that recycles log files meanwhile lacks records from before the copy")
 	require.Zero(t, countIncompleteCopies(t))
 }
+
+func TestBackupThatIsCopiedOverANewerStoreIsRefused(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.addEntries(10)
+	f.Advance(time.Minute)
+	expected := f.readRecords()
+	require.NoError(t, f.Close())
+	backup := f.disk.Clone()
+	f.cutPowerAndReopen()
+	f.addEntries(100)
+	for index := range 100 { // the log gains files that the backup does not replace
+		require.NoError(t, f.commit(newPut(fmt.Sprint("backlog/", index), strings.Repeat("v", segmentBytes/4))))
+	}
+	require.NoError(t, f.Close())
+	for _, name := range listNames(backup) {
+		require.NoError(t, f.disk.Remove(name))
+		f.writeFile(name, readFile(backup, name))
+	}
+	for range 2 {
+		require.ErrorContains(t, f.open(), "restore the backup into an empty directory")
+	}
+	require.NoError(t, f.disk.Remove("0.watermark"))
+	require.NoError(t, f.open())
+	f.process.Kill()
+	f.disk = backup
+	require.NoError(t, f.open())
+	require.Equal(t, expected, f.readRecords())
+}

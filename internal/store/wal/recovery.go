@@ -29,8 +29,8 @@ type Recovery struct {
 	// tornOffset is that of the head's last frame, if a crash may have torn it, or else 0. frames lacks it.
 	tornOffset int64
 
-	watermarkNumber   uint64
-	isWatermarkIntact bool
+	watermarkNumber, closedNumber uint64
+	isWatermarkIntact             bool
 	// lastSequence is that of the segment of the latest replayed frame.
 	lastSequence     uint64
 	lastCommitNumber uint64 // of the latest replayed frame with items
@@ -52,7 +52,8 @@ func Read(config Config) (*Recovery, error) {
 		}
 	}
 	if slices.Contains(names, watermarkName) {
-		r.watermarkNumber, r.isWatermarkIntact = readWatermark(config.FileSystem)
+		r.watermarkNumber, r.isWatermarkIntact = readWatermark(config.FileSystem, 0)
+		r.closedNumber, _ = readWatermark(config.FileSystem, watermarkBytes)
 	}
 	if err == nil {
 		err = r.readNeeded()

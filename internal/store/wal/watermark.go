@@ -10,7 +10,7 @@ import (
 // The watermark file holds the number (8) of the latest synced frame with items, and its checksum (4). It is written
 // after that sync and has none of its own, so it may lag, but is never ahead of an intact log. Without it, a log that
 // has lost its end would look like one that a crash has interrupted. Its name sorts first, so that a copy of a running
-// store in name order does not have it ahead either.
+// store in name order does not have it ahead either. A second such record holds the number of the last frame at the latest Close.
 const (
 	watermarkName  = "0.watermark"
 	watermarkBytes = 12
@@ -21,14 +21,14 @@ type watermark struct {
 	file files.File // nil if it could not be created
 }
 
-// readWatermark returns the number in the file, and whether that is intact.
-func readWatermark(fileSystem files.System) (number uint64, isIntact bool) {
+// readWatermark returns the number in the record at offset, and whether that is intact.
+func readWatermark(fileSystem files.System, offset int64) (number uint64, isIntact bool) {
 	var data [watermarkBytes]byte
 	file, err := fileSystem.Open(watermarkName)
 	if err != nil {
 		return 0, false
 	}
-	err = errors.Join(files.ReadPadded(file, data[:], 0), file.Close())
+	err = errors.Join(files.ReadPadded(file, data[:], offset), file.Close())
 	if err != nil || computeChecksum(data[:8]) != binary.LittleEndian.Uint32(data[8:]) {
 		return 0, false
 	}
@@ -56,9 +56,11 @@ func openWatermark(config Config, isIntact bool) watermark {
 	return watermark{file}
 }
 
-func (w watermark) raiseTo(number uint64) {
+func (w watermark) raiseTo(number uint64) { w.writeRecord(number, 0) }
+
+func (w watermark) writeRecord(number uint64, offset int64) {
 	if w.file != nil {
-		_, _ = w.file.WriteAt(encodeWatermark(number), 0) // After an error, it lags or is not intact.
+		_, _ = w.file.WriteAt(encodeWatermark(number), offset) // After an error, it lags or is not intact.
 	}
 }
 

@@ -1,0 +1,15 @@
+# A backup that was copied over the data directory lost its messages
+
+**Found by** the third operator's tools tester, a model.
+
+**How it showed.** After `cp -a backup/. data/`, the post had none of the backup's 11 inbox entries, one of them a mayday. It raised the fault `disk`. No document said how to restore.
+
+**Cause.** A log file that was created after the backup stayed in the directory, became the newest one, and retired the backup's files.
+
+**Fix.** A clean stop writes its last commit number to the watermark file. A directory with that mark, later commits and an archive older than those commits cannot come from one history, so
+the node refuses to start and names the remedy. The manual now has the restore steps.
+
+Ignoring the newer files would give the backup's state, but would delete data on a guess. The refusal changes nothing, and deleting the watermark file overrides it.
+A backup of a running node, or one from f086509, has no mark and looks like a slow copy, so it still starts with the fault `disk`.
+
+**Test.** `store.TestBackupThatIsCopiedOverANewerStoreIsRefused` fails without the fix. **Cost.** One unsynced write of 12 bytes at a stop.
