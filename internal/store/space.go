@@ -86,20 +86,27 @@ func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
 	if writableBytes > 0 {
 		b.exhaustedAtBytes = usedBytes + writableBytes
 	}
-	var reserveCount int64
-	if next.growthBytes <= next.urgentCount*(MaxUrgentBytes+urgentOverheadBytes) {
-		reserveCount = 2
-	} else if next.usesReserve {
-		reserveCount = 1
-	}
-	limitBytes := b.exhaustedAtBytes + reserveCount*(config.SegmentBytes/diskReserveDivisor)
+	limitBytes := b.exhaustedAtBytes + next.getUsableReserve(config.SegmentBytes/diskReserveDivisor)
 	if !next.isBlocking {
-		limitBytes = min(limitBytes, config.CapacityBytes+reserveCount*(config.CapacityBytes/capacityReserveDivisor))
+		limitBytes = min(limitBytes, config.CapacityBytes+next.getUsableReserve(config.CapacityBytes/capacityReserveDivisor))
 	}
 	// An overwrite adds nothing, but needs space in the log.
 	isTooLarge := b.isBlocked() && valueBytes > config.SegmentBytes/8 || b.engine.log.IsDiskFull() && next.commitBytes > config.SegmentBytes ||
 		next.commitBytes > b.engine.log.GetCommitLimit() && valueBytes > 0 && !b.engine.log.CanPlace(next.items, b.getUnallocatedBytes)
 	return !isTooLarge && !b.isQueueFull(next.usesReserve || next.urgentCount > 0 || valueBytes == 0) && (next.growthBytes <= 0 || usedBytes+next.growthBytes <= limitBytes)
+}
+
+// getUsableReserve returns how far w may reach into the completion reserve and the urgent reserve, which each have reserveBytes.
+func (w *write) getUsableReserve(reserveBytes int64) int64 {
+	switch isUrgent := w.growthBytes <= w.urgentCount*(MaxUrgentBytes+urgentOverheadBytes); {
+	case isUrgent && w.isIncoming:
+		return 2*reserveBytes - reserveBytes/4
+	case isUrgent:
+		return 2 * reserveBytes
+	case w.usesReserve:
+		return reserveBytes
+	}
+	return 0
 }
 
 func (b *spaceBudget) isQueueFull(hasPriority bool) bool {

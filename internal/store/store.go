@@ -59,6 +59,9 @@ type Operation struct {
 	// IsUrgent lets the whole write use the urgent reserve, which no other write can take, if it adds at
 	// most MaxUrgentBytes for each such operation.
 	IsUrgent bool
+	// IsIncoming keeps an urgent write out of the last quarter of that reserve, so that other nodes cannot take the space
+	// for this node's own mayday.
+	IsIncoming bool
 	// SyncNow commits the whole write without waiting for Config.SyncInterval. It costs a sync of its own.
 	SyncNow bool
 	// IsLazy makes the whole write start no sync of its own, although it has a callback.

@@ -16,6 +16,7 @@ type write struct {
 	// isAwaited makes the write start a commit.
 	isAwaited, usesReserve bool
 	isBlocking             bool // see WriteBlocking
+	isIncoming             bool
 	urgentCount            int64
 	// commitBytes is the write's share of a commit, and growthBytes its change to the size of the live records.
 	commitBytes, growthBytes int64
@@ -90,7 +91,7 @@ func (e *Engine) newWrite(done func(error), operations []Operation) (next write,
 			item.Kind, item.Value = entry.Deletion, nil
 		}
 		if operation.IsUrgent {
-			next.urgentCount++
+			next.urgentCount, next.isIncoming = next.urgentCount+1, next.isIncoming || operation.IsIncoming
 		}
 		next.items[index], next.isAwaited = item, next.isAwaited && !operation.IsLazy
 		next.usesReserve, syncsNow = next.usesReserve || operation.UseReserve, syncsNow || operation.SyncNow

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // fillDisk leaves the disk of a handheld without free space.
@@ -54,6 +55,31 @@ func TestKeyOfAReusedSequenceNumberReturnsNoOtherMessage(t *testing.T) {
 	s.handhelds[0].Store.Write(nil, store.Operation{Key: idempotencyPrefix + "old", Value: beginRecord().Uint(id.Sequence), Archive: true})
 	_, err := s.handhelds[0].Send(buildKeyedRequest("old"))
 	require.ErrorIs(t, err, ErrKeyConflict)
+}
+
+// sendMaydayAfterUrgentTexts fills the disk of handheld 1, and its reserve with the urgent texts of handheld 0.
+func sendMaydayAfterUrgentTexts(t *testing.T, sender, recipient int) {
+	s := newSwarm(t, 1, 2, 3)
+	s.fillDisk(1)
+	sendUrgent := func(sizeBytes, sender, recipient int) ID {
+		request := buildRequest(strings.Repeat("x", sizeBytes), recipient)
+		request.Urgent = true
+		return s.sendRequest(sender, request)
+	}
+	for isDelivered := true; isDelivered; {
+		id := sendUrgent(2<<10, 0, 1)
+		isDelivered = s.RunUntil(10*time.Second, func() bool { return s.getStatus(id).State == Delivered })
+	}
+	s.waitForState(sendUrgent(4<<10, sender, recipient), Delivered)
+}
+
+func TestUrgentTextsOfOthersLeaveAFullDiskSpaceForItsOwnMayday(t *testing.T) {
+	sendMaydayAfterUrgentTexts(t, 1, 2)
+}
+
+func TestKnownIssueUrgentTextsUseTheReserveForAnIncomingMayday(t *testing.T) {
+	knownissue.Expect(t, "unacknowledged urgent texts and incoming maydays share the reserve of a full disk")
+	sendMaydayAfterUrgentTexts(t, 2, 1)
 }
 
 func TestFullDisksTakeAMaydayOf4KiB(t *testing.T) {

@@ -105,7 +105,7 @@ func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {
 	if delivery.rewindDistance > 0 {
 		record = record.Uint(delivery.rewindDistance)
 	}
-	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent}
+	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent, IsIncoming: true}
 }
 
 // decodeDelivery returns the entry of record, or only its cursor and store.ErrCorrupt.
