@@ -3,11 +3,13 @@ package api_test
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
 	"image"
 	"image/jpeg"
 	"image/png"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
@@ -123,6 +126,18 @@ func TestPhoneTokenIsLimitedAndRevocable(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, (<-waiting).status)
 	f.Restart()
 	require.Equal(t, http.StatusUnauthorized, sendAsPhone("GET", own).status)
+}
+
+func TestKnownIssueRestoreRevivesARevokedPhone(t *testing.T) {
+	knownissue.Expect(t, "only its handheld's store records the revocation of a phone")
+	f, backupDirectory := newFixture(t, inprocess.Options{}), t.TempDir()
+	phone := f.pairPhone("h1", "Maria")
+	f.RestartAfter(func(directory string) error { return os.CopyFS(backupDirectory, os.DirFS(directory)) })
+	require.NoError(t, f.Connect(inprocess.Alpha2).RevokePhone(t.Context(), "Maria"))
+	f.RestartAfter(func(directory string) error {
+		return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backupDirectory)))
+	})
+	require.Equal(t, http.StatusUnauthorized, f.sendRequest("GET", own, "", "Authorization", "Bearer "+phone.Token).status)
 }
 
 func TestRevocationKeepsThePhonesMessagesPrivate(t *testing.T) {

@@ -113,8 +113,12 @@ func Start(t testing.TB, options Options) *Swarm {
 }
 
 // Restart stops every node and starts it again on its disk. The API gets a new address.
-func (s *Swarm) Restart() {
+func (s *Swarm) Restart() { s.RestartAfter(func(string) error { return nil }) }
+
+// RestartAfter is Restart that calls editStore with the directory of all nodes' records while they are stopped.
+func (s *Swarm) RestartAfter(editStore func(directory string) error) {
 	s.stop()
+	require.NoError(s.t, editStore(filepath.Join(s.directory, "store")))
 	s.loop, s.radios = host.NewLoop(), map[mesh.NodeID]*switchedRadio{}
 	closeNodes := s.addNodes()
 	token, err := api.LoadOrCreateToken(filepath.Join(s.directory, "token"))
