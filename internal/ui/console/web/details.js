@@ -2,11 +2,13 @@
 
 import { openConversation } from "/assets/chat.js";
 import { foldText, getTitle, searchAddresses } from "/assets/contacts.js";
+import { askConfirmation } from "/assets/dialog.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { describeProgress, formatMissing, formatName, formatProbability, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
+import { describeProgress, formatCount, formatMissing, formatName, formatProbability, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
 import { createLocation, createSenderLocation, createSightingPeople } from "/assets/people.js";
 import { onChange, scheduleRender, state } from "/assets/state.js";
 import { createActionButton, createLabel, createWarnings, runAction } from "/assets/widgets.js";
+import { countUnseenCrops } from "./crops.js";
 import { formatHandling, formatPositionAge, formatTitle } from "./format.js";
 import { selectIncident, selection } from "./listing.js";
 import { map } from "./map.js";
@@ -63,8 +65,15 @@ function createAction(action) {
     sent && [createLabel(describeProgress(sent)), createNode("p.muted", {}, formatMissing(sent))]);
 }
 
+/** A crop may never arrive, so the operator can close a finding without it. @param {Incident} incident */
+async function confirmClosure(incident) {
+  const unseenCount = countUnseenCrops(incident);
+  return unseenCount === 0 || askConfirmation(`You have not seen ${formatCount(unseenCount, "picture")} of this finding. ${formatProbability(incident)}. Close it anyway?`);
+}
+
 /** The typed answer goes with whichever action is taken. @param {Incident} incident @param {Response} response */
 async function sendWithAnswer(incident, response) {
+  if (response.status === "closed" && incident.status !== "closed" && !await confirmClosure(incident)) return;
   const [sent, answerState] = [getDraft(incident), answerStates.get(incident.id) ?? {}];
   answerStates.set(incident.id, answerState);
   await sendResponse(incident, { ...response, text: sent.answer.trim() }, answerState);

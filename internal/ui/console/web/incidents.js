@@ -3,7 +3,7 @@
 import { formatQuery, requestBlob, requestJSON } from "/assets/api.js";
 import { askConfirmation } from "/assets/dialog.js";
 import { createNode, getElement, getInput, render } from "/assets/dom.js";
-import { formatBatch } from "/assets/format.js";
+import { formatBatch, formatProbability } from "/assets/format.js";
 import { isOpen } from "/assets/incidents.js";
 import { createSightingPeople, listSightings } from "/assets/people.js";
 import { onChange } from "/assets/state.js";
@@ -45,7 +45,7 @@ async function closeBatch({ id, revision }) {
   const query = formatQuery({ batch: id, status: "open", before: revision + 1, group: "batch", limit: 1 });
   /** @type {{incidents: Incident[]}} the filter may hide some of the batch */
   const { incidents: [first] } = await requestJSON(`/v1/console/incidents?${query}`);
-  if (!first || !await askConfirmation(`Close ${first.batch ? `all ${first.batch.incident_count} open findings of this batch? ${formatBatch(first.batch)}.` : "the last open finding of this batch?"}`)) return;
+  if (!first || !await askConfirmation(`Close ${first.batch ? `all ${first.batch.incident_count} open findings of this batch? ${formatBatch(first.batch)}.` : `the last open finding of this batch? ${formatProbability(first)}.`}`)) return;
   await requestJSON("/v1/console/batch-closures", { method: "POST", body: JSON.stringify({ batch: id, revision }) });
   refreshIncidents();
 }

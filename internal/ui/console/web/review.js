@@ -6,10 +6,10 @@ import { createNode, getElement, render } from "/assets/dom.js";
 import { formatCount, formatProbabilityPercent, formatStatus, joinParts } from "/assets/format.js";
 import { createIncidentPoller, isOpen } from "/assets/incidents.js";
 import { getRoute, leaveRoute, navigate } from "/assets/navigation.js";
-import { getCropPath, listSightings } from "/assets/people.js";
 import { onChange, scheduleRender } from "/assets/state.js";
 import { createLazyImage, isPictureLoaded } from "/assets/viewer.js";
 import { createCount } from "/assets/widgets.js";
+import { countUnseenCrops, isUncovered, listCropPaths } from "./crops.js";
 import { formatNumber } from "./format.js";
 import { selectIncident, selection } from "./listing.js";
 import { getActionID, getKnownActionID, requestIncident, sendResponse } from "./responses.js";
@@ -102,17 +102,17 @@ export function openReview(scope) {
 
 /** Returns the crops of a tile, and whether they show every person of the incident. @param {Incident} incident */
 function selectCrops(incident) {
-  const sightings = listSightings(incident);
-  const needed = sightings[0]?.people.length >= (incident.detection_count ?? 0) ? sightings.slice(0, 1) : sightings;
-  const paths = needed.flatMap((sighting) => sighting.people.map((_, index) => getCropPath(sighting, index)));
-  return { paths: paths.filter(Boolean).slice(0, MAX_TILE_CROPS), isComplete: paths.length <= MAX_TILE_CROPS && paths.length >= (incident.detection_count ?? 0) && paths.every(Boolean) };
+  const paths = listCropPaths(incident);
+  return { paths: paths.filter(Boolean).slice(0, MAX_TILE_CROPS), isComplete: paths.length <= MAX_TILE_CROPS && paths.every(Boolean) };
 }
 
 /** Returns why a finding cannot be dismissed yet, or "". @param {Incident} incident */
 function findUnseenReason(incident) {
   const { paths, isComplete } = selectCrops(incident);
-  if (selection.id === incident.id || isComplete && paths.every(isPictureLoaded)) return "";
-  return isComplete ? "Its pictures have not arrived yet." : "The tile does not show every detection. Open it first.";
+  if (!isComplete && selection.incident?.message_ids?.at(-1) !== incident.message_ids?.at(-1)) return "The tile does not show every detection. Open it first.";
+  const unseenCount = countUnseenCrops(incident);
+  if (unseenCount === 0) return "";
+  return paths.every(isPictureLoaded) ? `You have not seen ${formatCount(unseenCount, "picture")}. Scroll through its details.` : "Its pictures have not arrived yet.";
 }
 
 /** Shows verdict at once, and sends it after the tile's earlier ones. @param {Tile} tile @param {string} verdict @param {() => Promise<Incident>} send */
@@ -121,7 +121,9 @@ function setVerdict(tile, verdict, send) {
     try {
       tile.incident = await send();
     } catch (error) {
-      tile.incident = await requestIncident(tile.incident.id).catch(() => tile.incident);
+      const current = await requestIncident(tile.incident.id).catch(() => tile.incident);
+      if (current.message_ids?.at(-1) !== tile.incident.message_ids?.at(-1)) tile.changedAt = performance.now();
+      tile.incident = current;
       tile.error = `Failed: ${getErrorText(error)}`;
     }
     if (tile.request === request) Object.assign(tile, { request: undefined, verdict: tile.incident.verdict ?? "" });
@@ -229,16 +231,10 @@ function renderReview() {
   if (isShown() && isFocusDue && (!grid.contains(document.activeElement) || document.activeElement?.matches(":disabled"))) focusGrid();
 }
 
-/** Whether the middle of the current tile's picture is on the screen, with nothing over it. */
-function isCurrentTileShown() {
-  const tile = getElement("tiles").children[review.index];
-  const { x, y, width, height } = (tile?.firstElementChild ?? document.body).getBoundingClientRect();
-  return Boolean(tile?.contains(document.elementFromPoint(x + width / 2, y + height / 2)));
-}
-
 /** A key only reveals a tile that is out of sight, or whose details are not the open ones. @param {string} verdict */
 function judgeCurrentTile(verdict) {
-  if (isCurrentTileShown() && (!selection.id || selection.id === review.tiles[review.index]?.incident.id)) judgeTile(review.index, verdict);
+  const picture = getElement("tiles").children[review.index]?.firstElementChild;
+  if (picture && isUncovered(picture) && (!selection.id || selection.id === review.tiles[review.index]?.incident.id)) judgeTile(review.index, verdict);
   else selectTile(review.index);
 }
 

@@ -75,7 +75,7 @@ export const isBatchWithdrawn = (batch) => loadWithdrawnBatches().includes(Strin
 
 /** Also covers the images and videos that are still in the browser, which ask isBatchWithdrawn. @param {string} batch the label of the jobs */
 export async function withdrawBatch(batch) {
-  if (!await askConfirmation("Tell the team and the command post that every report of this batch is a false alarm?")) return;
+  if (!await askConfirmation("Tell the team and the command post that every report of this batch is a false alarm? This includes images that you have not seen, or that are still being scanned.")) return;
   saveValue("withdrawn-batches", [...loadWithdrawnBatches(), batch].slice(-MAX_WITHDRAWN_BATCHES));
   await requestJSON(getWithdrawalPath(batch), { method: "POST" });
   jobPoller.refresh();

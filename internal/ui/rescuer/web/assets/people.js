@@ -48,9 +48,10 @@ export function createSenderLocation(position, direction = "") {
   return position && [createNode("p.direction", {}, joinParts("Sender's present position", direction)), createCoordinates(position), createNode("p.muted", {}, "Position in the mayday:")];
 }
 
-/** Returns the sightings that are not withdrawn: the one with the most people first, then the most probable. @param {Incident} incident */
+/** Returns the sightings that are not withdrawn, the one with the most probable person first. @param {Incident} incident */
 export function listSightings({ sightings = [] }) {
-  return sightings.filter(({ withdrawn_at }) => !withdrawn_at).sort((a, b) => b.people.length - a.people.length || getProbability(b.people[0]) - getProbability(a.people[0]));
+  const getMaximum = (/** @type {Sighting} */ { people }) => Math.max(...people.map(getProbability));
+  return sightings.filter(({ withdrawn_at }) => !withdrawn_at).sort((a, b) => getMaximum(b) - getMaximum(a) || b.people.length - a.people.length);
 }
 
 /**

@@ -60,7 +60,8 @@ function createSighting(sighting) {
 function createReportCard(incident) {
   const isLikely = isOpen(incident) && (incident.verdict === "person" || (incident.probability ?? 0) >= (log.alerts?.alarm_probability ?? 0));
   const sightings = listSightings(incident);
-  const shownCount = expandedIDs.has(incident.id) ? sightings.length : 1;
+  const largest = sightings.reduce((best, sighting) => (sighting.people.length > best.people.length ? sighting : best), sightings[0]);
+  const shown = sightings.filter((sighting, index) => index === 0 || sighting === largest || expandedIDs.has(incident.id));
   const showAll = () => {
     expandedIDs.add(incident.id);
     scheduleRender();
@@ -68,8 +69,8 @@ function createReportCard(incident) {
   return createNode(`article.card.report.${isLikely ? "found" : ""}`, { key: `report ${incident.id}` },
     createNode("h3", {}, (incident.state === "withdrawn" ? "Withdrawn: " : "") + formatFinding(incident)),
     createNode("p", {}, sightings.length ? formatProbability(incident) : incident.name),
-    sightings.slice(0, shownCount).map(createSighting),
-    sightings.length > shownCount && createNode("button.small", { click: showAll }, `Show all ${sightings.length} sightings`),
+    shown.map(createSighting),
+    sightings.length > shown.length && createNode("button.small", { click: showAll }, `Show all ${sightings.length} sightings`),
     sightings.length && createWarnings(incident.warnings),
     createOrigin(incident),
     createResponses(incident));

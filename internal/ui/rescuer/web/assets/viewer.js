@@ -57,7 +57,7 @@ export const isPictureLoaded = (path) => Boolean(pictureURLs.get(path));
 
 /** Returns an image that is requested only while it is on the screen, because a request may cost airtime. @param {string} path @param {string} alt */
 export function createLazyImage(path, alt, placeholderURL = "") {
-  return isPictureLoaded(path) ? createNode("img", { src: getPictureURL(path), alt }) : createNode("img", { src: placeholderURL || undefined, alt: placeholderURL ? alt : "Loading", "data-path": path, "data-alt": alt });
+  return isPictureLoaded(path) ? createNode("img", { src: getPictureURL(path), alt, "data-loaded-path": path }) : createNode("img", { src: placeholderURL || undefined, alt: placeholderURL ? alt : "Loading", "data-path": path, "data-alt": alt });
 }
 
 /** @param {Element} element */
