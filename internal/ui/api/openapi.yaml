@@ -1099,7 +1099,7 @@ components:
         readers: {type: array, items: {type: string}, description: "The phones of this handheld that may see it, with an empty text for the owner. Absent for all."}
         private: {type: boolean, description: It was not addressed to the command posts as a group.}
         addressees: {type: array, items: {type: object}, description: "The persons of command posts who have a private incident: handheld and phone."}
-        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, after, all_hands, origin, sent_at and received_at."}
+        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, after, all_hands, origin, sent_at, received_at and repeated_at."}
         end_states: {type: object, additionalProperties: {type: string}, description: "The end_state that a command post has announced, by message ID."}
         channel: {type: string, description: That of an urgent message.}
         imported: {type: boolean, description: The urgent message came with a catch-up.}
@@ -1112,7 +1112,7 @@ components:
         address: {type: string, description: The sender's address.}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}
-        repeated_at: {type: string, format: date-time, deprecated: true, description: No longer set.}
+        repeated_at: {type: string, format: date-time, description: "When the latest repeat of a mayday was sent, by the sender's clock."}
         message_ids: {type: array, items: {type: string}}
         all_hands: {type: boolean}
         sightings: {type: array, items: {$ref: "#/components/schemas/ConsoleSighting"}}

@@ -350,3 +350,18 @@ func TestHandheldAnswersForAnAuthorWhoseRevocationOnlyThePostKnows(t *testing.T)
 		require.Equal(m.t, []string{"mayday h1 active new trapped"}, summarizeIncidents(post.listIncidents("")))
 	})
 }
+
+func TestIncidentHasTheTimeOfTheRepeatThatBroughtItsMayday(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		for _, mayday := range []client.Mayday{{Text: "old"}, {Cancel: true}, {Text: "trapped"}, {Text: "hurry"}} {
+			m.send(sender, "", mayday, allHands)
+		}
+		repeat := newRepeat(sender.listSent()[2])
+		post.addDelivery(repeat)
+		m.deliverAll()
+		m.restart(post)
+		require.Equal(m.t, repeat.SentAt, post.listIncidents("status=open")[0].RepeatedAt)
+		require.Zero(m.t, post.listIncidents("status=ended")[0].RepeatedAt)
+	})
+}

@@ -103,7 +103,7 @@ type Incident struct {
 	SentAt     time.Time   `json:"sent_at"`              // by the sender's clock
 	ReceivedAt time.Time   `json:"received_at"`
 	EndedAt    time.Time   `json:"ended_at,omitzero"`    // when the cancellation or the withdrawal arrived
-	RepeatedAt time.Time   `json:"repeated_at,omitzero"` // only in format 3; see upgradeThirdFormat
+	RepeatedAt time.Time   `json:"repeated_at,omitzero"` // the latest of those of Maydays
 	Cursor     uint64      `json:"cursor"`               // of the inbox entry that last changed it
 	Revision   uint64      `json:"revision"`             // ascends with every message that changes the log
 	// Batch is set in a grouped listing if the incident stands for several. It is not stored.

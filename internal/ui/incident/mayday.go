@@ -37,6 +37,7 @@ type MaydayMessage struct {
 	Origin         string           `json:"origin,omitempty"` // see NewOriginKey
 	SentAt         time.Time        `json:"sent_at"`
 	ReceivedAt     time.Time        `json:"received_at"`
+	RepeatedAt     time.Time        `json:"repeated_at,omitzero"` // the sending time of the repeat that brought it
 }
 
 // precedes reports whether m is known to have been sent before other. Neither precedes the other if their sender
@@ -165,6 +166,7 @@ func (t *transaction) getMaydayIncidents(address string) []*Incident {
 
 // applyMayday gives the same result in whichever order a person's maydays, cancellations and their repeats arrive.
 func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
+	deliveredID := cause.ID
 	cause.ID = getOriginalID(cause, mayday.RepeatOf)
 	added := MaydayMessage{
 		ID: cause.ID.String(), After: mayday.After[max(0, len(mayday.After)-maxAfterCount):], SentAt: getSentTime(cause), ReceivedAt: cause.ReceivedAt.UTC(),
@@ -178,6 +180,9 @@ func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
 	added.IsAllHands, added.Origin = cause.Channel == message.AllHands, cause.origin
 	if mayday.PositionSource == client.PositionSourcePairedHandheld || mayday.PositionSource == PositionSourceLastKnown {
 		added.PositionSource = mayday.PositionSource
+	}
+	if deliveredID != cause.ID {
+		added.RepeatedAt = added.SentAt
 	}
 	if t.hasKey(added.ID) {
 		t.restoreChannel(added, cause)
@@ -320,8 +325,11 @@ func (i *Incident) removeMiddleMayday() {
 func (i *Incident) summarizeMaydays() {
 	previous := *i
 	i.MessageIDs, i.Text, i.LatestText, i.IsAllHands = nil, truncateMiddle(joinTexts(i.Maydays), maxMaydayTextBytes), "", false
-	i.Position, i.PositionSource, i.PositionAt, i.SenderStart, i.SenderPosition = nil, "", time.Time{}, nil, nil
+	i.Position, i.PositionSource, i.PositionAt, i.SenderStart, i.SenderPosition, i.RepeatedAt = nil, "", time.Time{}, nil, nil, time.Time{}
 	for _, mayday := range i.Maydays {
+		if mayday.RepeatedAt.After(i.RepeatedAt) {
+			i.RepeatedAt = mayday.RepeatedAt
+		}
 		i.MessageIDs, i.LatestText, i.IsAllHands = append(i.MessageIDs, mayday.ID), cmp.Or(mayday.Text, i.LatestText), i.IsAllHands || mayday.IsAllHands
 		hasOwnPosition := i.Position != nil && i.PositionSource != client.PositionSourcePairedHandheld
 		switch {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"reflect"
 	"strings"
-	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -170,5 +169,5 @@ func (i *Incident) deriveMessageFields() {
 	if i.RepeatedAt.After(last.SentAt) {
 		last.SentAt = i.RepeatedAt
 	}
-	i.RepeatedAt = time.Time{}
+	last.RepeatedAt = i.RepeatedAt
 }
