@@ -3,17 +3,48 @@ package field
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
-func TestKnownIssueJobCommandCanReadTheDeviceKey(t *testing.T) {
-	knownissue.Expect(t, "a job command and ffmpeg run as the device's user, without a sandbox")
+func skipWithoutNamespaces(t *testing.T) {
+	arguments := []string{"--map-root-user", "--mount", "true"}
+	if os.Geteuid() == 0 {
+		arguments = arguments[1:]
+	}
+	if err := exec.CommandContext(t.Context(), "unshare", arguments...).Run(); err != nil {
+		t.Skipf("this system allows no mount namespaces: %v", err)
+	}
+}
+
+func TestDecoderCannotReadTheDeviceKeyOrItsBackup(t *testing.T) {
+	skipWithoutNamespaces(t)
+	directory := t.TempDir()
+	clipPath := writeFile(t, filepath.Join(directory, "a.mp4"), string(samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "a.mp4")))
+	for _, name := range []string{"mission", "mission.~1~"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, name, "devices"), 0o700))
+		writeFile(t, filepath.Join(directory, name, "devices", "d1.key"), "secret")
+	}
+	require.NoError(t, hideKeys(filepath.Join(directory, "mission")))
+	samplevideo.FailNextDecoder(t, fmt.Sprintf("cat %s/*/devices/d1.key >%[1]s/copy", directory))
+	reader := video.Reader{Source: clipPath, OnFrame: func(video.Frame) {}, OnGap: func(video.Gap) {}}
+	_, err := reader.ReadFrames(t.Context())
+	require.NoError(t, err)
+	copied, err := os.ReadFile(filepath.Join(directory, "copy"))
+	require.NoError(t, err)
+	require.Empty(t, copied)
+}
+
+func TestJobCommandCannotReadTheDeviceKey(t *testing.T) {
+	skipWithoutNamespaces(t)
 	s := newCameraSwarm(t)
 	for index := 1; index <= 2; index++ {
 		script := fmt.Sprintf("cat %s/mission/*/d%d.key >/dev/null && echo read || echo denied", s.directory, index)

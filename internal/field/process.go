@@ -70,6 +70,9 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 	}
 	id := p.keyring.GetSelf().ID
 	p.logger = logger.With("node", id)
+	if err := hideKeys(config.MissionDirectory); err != nil {
+		p.logger.Warn("job commands and ffmpeg can read this device's key", "error", err.Error())
+	}
 	p.environment = p.loop.NewEnvironment(id, p.logger)
 	if err := resetForeignCredentials(config.DataDirectory, p.keyring.GetRoster().GetFingerprint(), p.logger); err != nil {
 		return err

@@ -175,6 +175,11 @@ func writeBulletinFile(path string, bulletins [][]byte) error {
 	return renameio.WriteFile(path, content, publicMode)
 }
 
+// ListSecretPaths returns the entries of a mission directory that may hold private keys.
+func ListSecretPaths(directory string) []string {
+	return []string{filepath.Join(directory, deviceDirectory), filepath.Join(directory, authorityFile)}
+}
+
 func getCredentialPath(directory string, id mesh.NodeID) string {
 	return filepath.Join(directory, deviceDirectory, id.String()+".key")
 }

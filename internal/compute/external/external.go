@@ -164,6 +164,7 @@ func (c Config) runCommand(ctx context.Context, input []byte) (output []byte, er
 	command.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + workingDirectory, "TMPDIR=" + workingDirectory}
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(input), stdout, stderr
 	command.SysProcAttr = newProcessAttributes()
+	sandbox.IsolateCommand(command)
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = pipeCloseTimeout
 

@@ -126,6 +126,7 @@ func newCommand(ctx context.Context, program, source string, outputArguments ...
 		return nil, nil, err
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // an interrupt must not look like the end of the input
+	sandbox.IsolateCommand(command)
 	if source == downloadSource {
 		return command, func() {}, nil
 	}

@@ -1,0 +1,61 @@
+package sandbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// launcherName, as the first argument, makes this program cover the paths that follow, and then execute the command after "--".
+const launcherName = "swarmnet-launcher"
+
+func init() {
+	if len(os.Args) == 0 || os.Args[0] != launcherName {
+		return
+	}
+	separator := slices.Index(os.Args, "--")
+	fmt.Fprintln(os.Stderr, launchCommand(os.Args[1:separator], os.Args[separator+1:]))
+	_ = unix.Kill(os.Getpid(), unix.SIGKILL) // an exit status would count as the command's, and so as a fault of its input
+	select {}
+}
+
+// wrapCommand makes command start as the launcher, in a new mount namespace. A user other than root needs a user namespace for that,
+// which also denies the command the memory and the open files of its parent.
+func wrapCommand(command *exec.Cmd, hiddenPaths []string) {
+	command.Args = slices.Concat([]string{launcherName}, hiddenPaths, []string{"--", command.Path}, command.Args[1:])
+	command.Path, _ = getExecutablePath() // it cannot fail on Linux
+	attributes := cmp.Or(command.SysProcAttr, &syscall.SysProcAttr{})
+	command.SysProcAttr, attributes.Cloneflags = attributes, unix.CLONE_NEWNS
+	if userID, groupID := os.Geteuid(), os.Getegid(); userID != 0 {
+		attributes.Cloneflags |= unix.CLONE_NEWUSER
+		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: userID, HostID: userID, Size: 1}}
+		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: groupID, HostID: groupID, Size: 1}}
+		attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN}
+	}
+}
+
+// launchCommand returns only after an error. It must run on the main thread, as an init function does, because capabilities belong to a thread.
+func launchCommand(hiddenPaths, arguments []string) error {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("stop the propagation of mounts: %w", err)
+	}
+	for _, path := range hiddenPaths {
+		err := unix.Mount("tmpfs", path, "tmpfs", unix.MS_RDONLY, "mode=0")
+		if errors.Is(err, unix.ENOTDIR) {
+			err = unix.Mount(os.DevNull, path, "", unix.MS_BIND, "")
+		}
+		if err != nil && !errors.Is(err, unix.ENOENT) {
+			return fmt.Errorf("hide %s: %w", path, err)
+		}
+	}
+	if err := unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0); err != nil {
+		return fmt.Errorf("drop the capabilities: %w", err)
+	}
+	return unix.Exec(arguments[0], arguments, os.Environ())
+}
