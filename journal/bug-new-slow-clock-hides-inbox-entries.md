@@ -8,9 +8,11 @@ On an empty disk the reader got `gap`, but still missed the whole first run.
 **Cause.** Order was taken from a wall clock. A run's cursors start at the clock, or at a fixed distance after the newest entry if that is later. Two runs from one backup
 therefore issued the same cursors. And an unknown cursor was assumed to follow only entries that its reader had seen.
 
-**Fix.** A run whose clock is behind its inbox starts at a random distance. Its entries also say where the last run with a right clock ended, and the reader of an unknown
-cursor continues there. A run counts as slow too if most of its messages were sent over a minute after its own time, which covers an empty disk and an old backup.
-The majority matters: with 2,500 senders, one always has a fast clock.
+**Fix.** A run whose clock is behind its inbox starts at a random distance. The entries of a slow run also record when it started by the median of 15 other handhelds' clocks.
+The reader of an unknown cursor continues before the runs that really started after that cursor, or that were behind their inbox.
+
+My first version let each message vote on whether the run was slow, and went back before every slow run. The tester of the fix, a model, broke it both ways. One busy sender that was 90 s fast made a reader
+get the whole inbox again, and the handheld's own report outvoted its slow clock. `message.TestOwnMessagesAndFastSendersMisplaceNoCursorOfALostDisk` fails on that version.
 
 I rejected a random base for each new disk. It identifies a wiped disk without any clock, but cursors would then decrease after half of all ordinary wipes, which existing programs may not expect.
 
@@ -19,5 +21,5 @@ start would repeat the whole inbox after every restore in which no message has a
 
 **Test.** `message.TestSlowClockHidesNoEntryFromTheCursorOfALostDisk`. All four cases fail without the fix.
 
-**Cost.** Up to 8 bytes for each entry of a slow run. If a handheld's clock was slow before its backup too, a reader gets those runs again after the restore, with `gap`.
+**Cost.** Up to 18 bytes for each entry of a slow run. If a handheld's clock was slow before its backup too, a reader gets those runs again after the restore, with `gap`. So it does if most senders are fast by more than a run lasted, which looks the same; the tester's script, with one sender and a run of seconds, still shows that.
 Two such runs with 1,000 entries each still share a cursor with a calculated probability of 1 in 130,000.

@@ -64,15 +64,11 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	b.loadAllowances()
 	b.loadOptionalReaders()
 	hasTotals, entryCount := b.retained != usage{}, 0
-	var newest Delivery // intact
 	for record, err := range disk.Read(store.KeyRange{Prefix: deliveryPrefix, IsDescending: true}) {
 		if errors.Is(err, store.ErrUnreadable) {
 			return nil, fmt.Errorf("read the newest inbox entries: %w", err)
 		}
-		entry, err := decodeDelivery(record) // a lost entry still has its cursor
-		if err == nil && newest.Cursor == 0 {
-			newest = entry
-		}
+		entry, _ := decodeDelivery(record) // a lost entry still has its cursor
 		b.lastCursor, entryCount = max(b.lastCursor, entry.Cursor), entryCount+1
 		b.raiseDurable(entry.ID)
 		if !hasTotals {
@@ -83,7 +79,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 	}
 	b.lastCursor = max(b.lastCursor, b.evictedCursor)
 	b.appendedCursor = b.lastCursor
-	b.startRun(newest)
+	b.startRun()
 	if disk.HasLostWrites() {
 		b.appendLostEntry()
 	}
@@ -102,8 +98,8 @@ func (b *inbox) appendLostEntry() {
 func encodeDelivery(delivery Delivery, isUrgent bool) store.Operation {
 	record := slices.Grow(beginRecord(), len(delivery.Body)+summaryBytes).Uint(delivery.Cursor).Int(delivery.ReceivedAt.UnixMilli())
 	record = appendContent(appendID(record, delivery.ID), delivery.Content, delivery.SentAt).Uint(delivery.Cursor - delivery.previousCursor)
-	if delivery.rewindDistance > 0 {
-		record = record.Uint(delivery.rewindDistance)
+	if delivery.run.startBound > 0 {
+		record = record.Uint(delivery.run.startBound).Uint(delivery.run.recoveredCursor)
 	}
 	return store.Operation{Key: formatKey(deliveryPrefix, delivery.Cursor), Value: record, Archive: true, IsUrgent: isUrgent, IsIncoming: true}
 }
@@ -117,7 +113,7 @@ func decodeDelivery(record store.Record) (Delivery, error) {
 		delivery.previousCursor = delivery.Cursor - reader.Uint()
 	}
 	if reader.More() {
-		delivery.rewindDistance = reader.Uint()
+		delivery.run = slowRun{reader.Uint(), reader.Uint()}
 	}
 	if reader.Err() != nil {
 		return Delivery{Cursor: parseKeyNumber(record.Key)}, store.ErrCorrupt
@@ -144,7 +140,7 @@ func (b *inbox) getQueuedBatch() *inboxBatch {
 func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool) {
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
 	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
-	delivery.rewindDistance = b.run.addDelivery(delivery, b.Clock.Now())
+	delivery.run = b.compareClocks(delivery)
 	b.nextCursor++
 	b.accepted[delivery.ID.Sender] = delivery.ID.Sequence
 	batch := b.getQueuedBatch()

@@ -2,14 +2,18 @@ package message
 
 import (
 	"errors"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // The cursors of each run of a handheld start at its wall clock in microseconds. A cursor from a lost disk therefore lies
 // after the runs that both disks share, and before the later ones. A slow clock breaks that order, so the entries of such a
-// run say how far back the reader of an unknown cursor must go.
+// run record when it started by the senders' clocks.
 const (
 	// cursorGap is the least distance between the cursors of two runs.
 	cursorGap = 1 << 20
@@ -17,43 +21,56 @@ const (
 	randomCursorRange = 1 << 28
 	// maxClockLag is how far a clock may be behind a sender's without counting as slow. Replacing a disk takes longer.
 	maxClockLag = time.Minute
+	// maxClockSampleCount is the number of senders whose clocks are compared with this run's.
+	maxClockSampleCount = 15
 )
 
-// cursorRun tracks whether the cursors of this run are in the order of real time.
-type cursorRun struct {
-	// orderedCursor ends the latest earlier run whose clock was not slow.
-	orderedCursor uint64
-	// wallOrigin is the wall time of the monotonic time 0 at the start, which no later correction changes.
-	wallOrigin    time.Time
-	isBehindInbox bool
-	// slowVoteCount is the number of deliveries that were sent after this run's time, minus that of the others.
-	slowVoteCount int
+// slowRun describes the run of an entry. It is zero unless the clock of that run was slow.
+type slowRun struct {
+	// startBound is the least first cursor that a right clock would have given.
+	startBound uint64
+	// recoveredCursor ends the run before it.
+	recoveredCursor uint64
 }
 
-// startRun chooses the first cursor of this run. newest is the newest intact entry, if any.
-func (b *inbox) startRun(newest Delivery) {
-	wallTime := b.Clock.WallTime()
-	b.nextCursor = uint64(max(wallTime.UnixMicro(), 0)) % (1 << 52)
-	b.run = cursorRun{orderedCursor: b.lastCursor, wallOrigin: wallTime.Add(-b.Clock.Now()), isBehindInbox: b.nextCursor < b.lastCursor+cursorGap}
-	if newest.rewindDistance > 0 {
-		b.run.orderedCursor = newest.Cursor - newest.rewindDistance
-	}
-	if b.run.isBehindInbox {
+// cursorRun compares the clock of this run with those of other handhelds.
+type cursorRun struct {
+	recoveredCursor, clockCursor uint64
+	startedAt                    time.Duration
+	// startBounds holds, by sender, the latest start of this run that one of its messages proves.
+	startBounds map[mesh.NodeID]uint64
+}
+
+func convertToCursor(wallTime time.Time) uint64 {
+	return uint64(max(wallTime.UnixMicro(), 0)) % (1 << 52)
+}
+
+func (r *cursorRun) isBehindInbox() bool { return r.clockCursor < r.recoveredCursor+cursorGap }
+
+// startRun chooses the first cursor of this run.
+func (b *inbox) startRun() {
+	b.nextCursor = convertToCursor(b.Clock.WallTime())
+	b.run = cursorRun{b.lastCursor, b.nextCursor, b.Clock.Now(), map[mesh.NodeID]uint64{}}
+	if b.run.isBehindInbox() {
 		b.nextCursor = b.lastCursor + cursorGap + b.Random.Uint64N(randomCursorRange)
 	}
 }
 
-// addDelivery returns the rewindDistance of delivery.
-func (r *cursorRun) addDelivery(delivery Delivery, now time.Duration) uint64 {
-	if delivery.SentAt.After(r.wallOrigin.Add(now + maxClockLag)) {
-		r.slowVoteCount++
-	} else {
-		r.slowVoteCount--
+// compareClocks adds the evidence of delivery, and returns the median sender's view of this run.
+func (b *inbox) compareClocks(delivery Delivery) slowRun {
+	r, sender := &b.run, delivery.ID.Sender.ID
+	if r.isBehindInbox() {
+		return slowRun{math.MaxUint64, r.recoveredCursor}
 	}
-	if r.isBehindInbox || r.slowVoteCount > 0 {
-		return delivery.Cursor - r.orderedCursor
+	if bound, isKnown := r.startBounds[sender]; sender != b.Self.ID && (isKnown || len(r.startBounds) < maxClockSampleCount) {
+		r.startBounds[sender] = max(bound, convertToCursor(delivery.SentAt.Add(r.startedAt-b.Clock.Now())))
 	}
-	return 0
+	bounds := slices.AppendSeq(make([]uint64, 0, maxClockSampleCount), maps.Values(r.startBounds))
+	slices.Sort(bounds)
+	if len(bounds) == 0 || bounds[len(bounds)/2] <= r.clockCursor+uint64(maxClockLag.Microseconds()) {
+		return slowRun{}
+	}
+	return slowRun{bounds[len(bounds)/2], r.recoveredCursor}
 }
 
 // resolveCursor implements Endpoint.ResolveCursor.
@@ -62,9 +79,9 @@ func (b *inbox) resolveCursor(reader string, after uint64) (cursor uint64, hasGa
 	case after == b.lastCursor:
 		return after, false
 	case after > b.lastCursor:
-		return b.run.orderedCursor, true
+		return b.rewindCursor(after, b.run.recoveredCursor), true
 	case after > b.evictedCursor && b.isAbsent(after) && b.isAbsent(after+1):
-		return b.rewindCursor(after), true
+		return b.rewindCursor(after, after), true
 	}
 	return after, after < b.missedCursors[reader] || after > 0 && after < min(b.evictedCursor, b.readCursors[reader])
 }
@@ -74,13 +91,18 @@ func (b *inbox) isAbsent(cursor uint64) bool {
 	return errors.Is(err, store.ErrNotFound)
 }
 
-// rewindCursor moves unknown, which this disk never issued, before the runs with a slow clock that directly precede it.
+// rewindCursor moves cursor before the runs with a slow clock that really started after unknown, which this disk never issued.
 // It reads the disk on the event loop, which a reader needs only once after a restore.
-func (b *inbox) rewindCursor(unknown uint64) uint64 {
-	for entry, err := range b.selectEntries(unknown, true) {
-		if err == nil {
-			return entry.Cursor - entry.rewindDistance
+func (b *inbox) rewindCursor(unknown, cursor uint64) uint64 {
+	for entry, err := range b.selectEntries(cursor, true) {
+		switch {
+		case errors.Is(err, store.ErrUnreadable):
+			return 0
+		case entry.run.startBound > unknown:
+			return b.rewindCursor(unknown, min(entry.run.recoveredCursor, entry.Cursor-1))
+		case err == nil:
+			return cursor
 		}
 	}
-	return 0
+	return cursor
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -175,6 +176,36 @@ func TestSlowClockHidesNoEntryFromTheCursorOfALostDisk(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOwnMessagesAndFastSendersMisplaceNoCursorOfALostDisk(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	restartRecipient := func(disk *virtual.Disk, clockOffset time.Duration, senders ...int) (lastCursor uint64) {
+		s.Run(5 * time.Minute)
+		node := restartNode(s.handhelds[1].Node, disk)
+		node.Process.SetSkew(clockOffset, 0)
+		s.handhelds[1] = s.startHandheld(node)
+		for _, sender := range senders {
+			s.waitForState(s.sendText(sender, "text", 1), Delivered)
+		}
+		s.waitUntilIdle()
+		_, lastCursor = s.handhelds[1].GetInboxRange()
+		return lastCursor
+	}
+	countAfter := func(saved uint64) int {
+		cursor, _ := s.handhelds[1].ResolveCursor("", saved)
+		return len(s.handhelds[1].ReadInbox(cursor, 100))
+	}
+	s.handhelds[0].Process.SetSkew(90*time.Second, 0)
+	restartRecipient(nil, 0, 0, 0)
+	backup := s.handhelds[1].Disk.Clone()
+	saved := restartRecipient(nil, 0, 0)
+	restartRecipient(backup, 0, 0)
+	assert.Equal(t, 1, countAfter(saved), "the only sender's clock is fast")
+
+	restartRecipient(virtual.NewDisk(), -time.Hour, 0, 1, 1)
+	restartRecipient(nil, 0, 0)
+	assert.Equal(t, 4, countAfter(saved), "most messages of the slow run are the handheld's own")
 }
 
 func TestKnownIssueCursorOfAFastClockHidesEntriesAfterARestore(t *testing.T) {

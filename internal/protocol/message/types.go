@@ -145,5 +145,5 @@ type Delivery struct {
 	ReceivedAt time.Time
 
 	previousCursor uint64 // of the entry before it; 0 if there is none or it is unknown
-	rewindDistance uint64 // from Cursor back to cursorRun.orderedCursor if the run's clock was slow, or else 0
+	run            slowRun
 }
