@@ -8,7 +8,7 @@ Of the sectors whose loss changed the decoded video, 81 of 424 in the WMV file a
 **Cause.** A frame was taken to occupy as many bytes of the file as it has, from its position on. These formats spread it over blocks, with headers and audio in between.
 
 **Fix.** Runs of zeros are also sought in the video track's own bytes, as ffmpeg extracts them. A run that covers a block's header is damage, because the demuxer silently skips that block. Other runs in a file with uncompressed audio are silence.
-With silence all 810 sectors now give a gap. With the tone, one of the WMV file still does not; its cause was not examined.
+In a file without silence, a run of whole sectors within a block is damage too. All 810 sectors now give a gap, with the tone and with silence.
 
 **Wrong guess.** Ignoring the silence alone left 32 of the 810 without a gap.
 

@@ -30,9 +30,20 @@ func (r *packetReader) coversBlockHeader(run zerorun.Run) bool {
 	return blockBytes > 0 && run.End > headerOffset && (run.End-1-headerOffset)%blockBytes < run.End-run.Start
 }
 
-// markLostBlocks takes the latest frame for damaged if a block that starts before end has lost its header. The demuxer silently skips such a block.
+// endsWithinBlock is false for the padding of a block.
+func (r *packetReader) endsWithinBlock(run zerorun.Run) bool {
+	headerOffset, blockBytes := r.getBlockGrid()
+	return blockBytes > 0 && run.Start > headerOffset && !r.coversBlockHeader(zerorun.Run{Start: run.End, End: run.End + 1 + startCodeZeroCount})
+}
+
+// isSectorLoss reports whether run has destroyed a header: that of a block, or perhaps one between two payloads of a block.
+func (r *packetReader) isSectorLoss(run zerorun.Run) bool {
+	return r.coversBlockHeader(run) || !r.hasZeroPayloads && r.endsWithinBlock(run) && run.IsSectorAligned(run.End+1)
+}
+
+// markLostBlocks takes the latest frame for damaged if a block that starts before end has lost a header. The demuxer silently skips such a block.
 func (r *packetReader) markLostBlocks(end int64) {
-	if slices.ContainsFunc(r.listRuns(r.frameStart, end), r.coversBlockHeader) {
+	if slices.ContainsFunc(r.listRuns(r.frameStart, end), r.isSectorLoss) {
 		r.damagedFrames = appendBounded(r.damagedFrames, max(r.decodeOffset, 0))
 	}
 }
@@ -43,6 +54,7 @@ func (r *packetReader) findTrackRuns(ctx context.Context, path string) error {
 	if _, blockBytes := r.getBlockGrid(); blockBytes == 0 || len(r.zeroRuns) == 0 {
 		return nil
 	}
+	r.hasZeroPayloads = slices.ContainsFunc(r.zeroRuns, func(run zerorun.Run) bool { return r.endsWithinBlock(run) && !run.IsSectorAligned(run.End+1) })
 	command, release, err := newCommand(ctx, "ffmpeg", path, "-map", "0:"+strconv.Itoa(r.track.Index), "-c", "copy", "-copyinkf", "-f", "rawvideo", "pipe:1")
 	if err != nil {
 		return err
@@ -53,7 +65,7 @@ func (r *packetReader) findTrackRuns(ctx context.Context, path string) error {
 	err = cmp.Or(command.Run(), finder.Close())
 	hasRawAudio := slices.ContainsFunc(r.probed.Streams, func(stream probedStream) bool { return strings.HasPrefix(stream.Codec, "pcm_") })
 	if err == nil && hasRawAudio && len(r.trackRuns) == 0 {
-		r.zeroRuns = slices.DeleteFunc(r.zeroRuns, func(run zerorun.Run) bool { return !r.coversBlockHeader(run) })
+		r.zeroRuns = slices.DeleteFunc(r.zeroRuns, func(run zerorun.Run) bool { return !r.isSectorLoss(run) })
 	}
 	return cmp.Or(ctx.Err(), checkSignal(err)) // the decoder meets any other error too
 }

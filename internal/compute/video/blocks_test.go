@@ -30,7 +30,7 @@ func TestZeroedSectorOfAFrameThatIsInterleavedWithAudioIsAGap(t *testing.T) {
 				return string(samplevideo.RunFFmpeg(t, "-i", path, "-map", "0:v", "-c", "copy", "-f", "md5", "a.md5"))
 			}
 			intactDigest := computeDigest(clip)
-			for _, sector := range []int{21, 26, 39, 40, 45, 59, 109} {
+			for _, sector := range []int{21, 26, 39, 40, 45, 59, 109, 255} {
 				damaged := slices.Clone(clip)
 				clear(damaged[sector*512:][:512])
 				if computeDigest(damaged) != intactDigest {

@@ -62,6 +62,8 @@ type packetReader struct {
 	track        probedStream
 	zeroRuns     []zerorun.Run // in ascending order
 	hasZeroedEnd bool
+	// hasZeroPayloads is set if blocks hold runs that are no sectors, so that another may look like sectors by chance.
+	hasZeroPayloads bool
 	// finalRunStart is that of a run that ends the file, or zero.
 	finalRunStart int64
 	// hasLateTrack is set if a track that may be video starts after the part of the file that was probed.
