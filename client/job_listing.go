@@ -52,14 +52,6 @@ func (h *Handheld) SummarizeJobs(ctx context.Context, batch string) (JobSummary,
 	return requestJSON[JobSummary](ctx, h.client, call{path: h.path + "/jobs/summary", query: url.Values{"batch": {batch}}})
 }
 
-// FindJobsByKey returns the jobs that have one of keys as their idempotency key. It starts none.
-func (h *Handheld) FindJobsByKey(ctx context.Context, keys []string) (map[string]Job, error) {
-	if len(keys) == 0 {
-		return map[string]Job{}, nil
-	}
-	return requestJSON[map[string]Job](ctx, h.client, call{path: h.path + "/jobs/keys", query: url.Values{"key": keys}})
-}
-
 func joinNames[T ~string](names []T) (joined string) {
 	for index, name := range names {
 		if index > 0 {

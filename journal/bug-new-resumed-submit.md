@@ -1,18 +1,19 @@
-# A resumed submit split its batch, or created its jobs again
+# A resumed submit splits its batch if its first file differs
 
-**Found by** the second clients tester, a model. A new first file gave a resumed command a second batch, which one `withdraw` missed. An absolute path in place of a relative one created every job again.
+**Found by** the second clients tester, a model. A new first file gave a resumed command a second batch, which one `withdraw` missed. The command prints both labels.
+An absolute path in place of a relative one also creates every job again, as in f086509; that is not the same command.
 
-**Cause.** The command guessed what an earlier run had done. The label derived from the first path, and each job's key from the path as typed.
+**Cause.** The label derives from the first path, and each job's key from the path as typed.
 
-**Fix.** The command asks the handheld, through `GET …/jobs/keys`, for the keys of every way to write a file's path. It reuses a key whose job has the file's digest, and that job's label.
-A new image gets the key of the shortest unused suffix of its path, which every later run asks for. The formula of a key is unchanged, so the jobs of f086509 are found too. A video is
-looked up by its first frame. It keeps the key of its typed path otherwise, because a later frame may have a job although the first has none.
+**The fix was undone.** In 3e387a4 the command asked the handheld, through a new endpoint, for the jobs under every spelling of a file's path. It reused a job with the file's digest, and that job's label.
+The tester of that fix, a model, found three faults within ten minutes.
 
-**Rejected.** A label from the key and the directory joins two cards that are mounted in turn. A key from the absolute path repeats the jobs of f086509, and those of `submit .` on a
-remounted card. A key from the content would make the first run read the whole card before its first job.
+- Two cards with one key and one common file formed one batch, so withdrawing the second withdrew the first card's survivors. That is worse than the bug.
+- Two cards that were submitted at once chose the same keys, and 12 of 40 images got no result.
+- A second card was still scanned again at another mount point.
 
-**Tests.** The six tests of `internal/ui/cli/resume_test.go` failed before the fix. Three images and a video that f086509 had submitted also resumed without a new job,
-both before and after the upgrade of the handheld.
+The first fault is inherent. A card that has gained and lost files looks exactly like another card with some files in common, and joining two cards can cost a survivor, while splitting one leaves a false alarm open.
 
-**Cost.** A command with a key makes one request for each file, and decodes one frame of each video, before its first job; 5,000 files took 2.2 s on a busy host. A resumed one reads its finished images twice. A changed image is
-now scanned, where it was refused as a conflict. Two cards that share the key and a file with the same name and content form one batch.
+**Also rejected.** A label from the key and the directory joins two cards that are mounted in turn. A key from the absolute path repeats the jobs of f086509. A key from the content makes the first run read the whole card before its first job.
+
+**Tests.** `cli.TestKnownIssueResumedSubmitWithAnotherFirstFileSplitsItsBatch` shows the bug. `TestTwoCardsWithOneKeyAndACommonFileFormSeparateBatches` fails with the undone fix.

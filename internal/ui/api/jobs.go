@@ -180,26 +180,6 @@ func summarizeJobs(e *exchange) error {
 	return e.writeJSON(http.StatusOK, summary)
 }
 
-func findJobsByKey(e *exchange) error {
-	keys := e.unparsed["key"]
-	delete(e.unparsed, "key")
-	if len(keys) > client.MaxPageLimit || slices.ContainsFunc(keys, func(key string) bool { return key == "" || len(key) > job.MaxIdempotencyKeyBytes }) {
-		return fmt.Errorf("%w: expected at most %d values of key, each of 1 to %d bytes", errBadRequest, client.MaxPageLimit, job.MaxIdempotencyKeyBytes)
-	}
-	if err := e.checkParameters(); err != nil {
-		return err
-	}
-	jobs, err := e.user.FindJobsByKey(e.request.Context(), keys)
-	if err != nil {
-		return err
-	}
-	converted := map[string]client.Job{}
-	for key, current := range jobs {
-		converted[key] = convertJob(current)
-	}
-	return e.writeJSON(http.StatusOK, converted)
-}
-
 func withdrawReport(e *exchange) error {
 	withdrawn, err := e.user.WithdrawReport(e.request.Context(), e.request.PathValue("id"))
 	if err != nil {

@@ -181,18 +181,6 @@ paths:
           description: The counts.
           content: {application/json: {schema: {$ref: "#/components/schemas/JobSummary"}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/handhelds/{handheld}/jobs/keys:
-    parameters: [{$ref: "#/components/parameters/handheld"}]
-    get:
-      operationId: findJobsByKey
-      summary: Find the caller's jobs by their idempotency keys, without starting any
-      parameters:
-        - {name: key, in: query, schema: {type: array, maxItems: 1000, items: {type: string, minLength: 1, maxLength: 255}}}
-      responses:
-        "200":
-          description: The job of each key that has one.
-          content: {application/json: {schema: {type: object, additionalProperties: {$ref: "#/components/schemas/Job"}}}}
-        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/bulletins:
     parameters: [{$ref: "#/components/parameters/handheld"}]
     get:

@@ -191,24 +191,3 @@ func TestRevokedHandheldSaysSoAndCannotBeAddressed(t *testing.T) {
 	}
 	require.Contains(t, decodeResponse[client.Problem](t, f.sendRequest("POST", "/v1/handhelds/h2/messages", `{"to": ["team"], "text": "a"}`), 422).Detail, "no other member")
 }
-
-func TestKeyLookupFindsOnlyTheCallersJobs(t *testing.T) {
-	f := newFixture(t, inprocess.Options{})
-	maria, jose := f.connectPhone(f.pairPhone("h0", "Maria")), f.connectPhone(f.pairPhone("h0", "José"))
-	request := client.JobRequest{Input: sampledata.EmptyImage, AllowLate: true, IdempotencyKey: "a,b"}
-	for _, caller := range []*client.Handheld{f.Connect(inprocess.Alpha1), maria} {
-		submitted, err := caller.SubmitJob(t.Context(), request)
-		require.NoError(t, err)
-		jobs, err := caller.FindJobsByKey(t.Context(), []string{"a", "a,b"})
-		require.NoError(t, err)
-		require.Len(t, jobs, 1)
-		require.Equal(t, submitted.ID, jobs["a,b"].ID)
-	}
-	for _, keys := range [][]string{nil, {"a,b"}} {
-		jobs, err := jose.FindJobsByKey(t.Context(), keys)
-		require.NoError(t, err)
-		require.Empty(t, jobs)
-	}
-	require.Len(t, decodeResponse[map[string]client.Job](t, f.sendRequest("GET", own+"/jobs/keys?key=a,b", ""), http.StatusOK), 1)
-	require.Equal(t, http.StatusBadRequest, f.sendRequest("GET", own+"/jobs/keys?key=", "").status)
-}

@@ -129,7 +129,6 @@ func (s *Server) getRoutes() []route {
 		{pattern: "POST " + handheld + "/jobs", handler: s.newHandler(rejectRevoked(s.submitJob))},
 		{pattern: "GET " + handheld + "/jobs", handler: s.newHandler(listJobs)},
 		{pattern: "GET " + handheld + "/jobs/summary", handler: s.newHandler(summarizeJobs)},
-		{pattern: "GET " + handheld + "/jobs/keys", handler: s.newHandler(findJobsByKey)},
 		{pattern: "GET " + handheld + "/jobs/{id}", handler: s.newHandler(getJob)},
 		{pattern: "GET " + handheld + "/jobs/{id}/preview", handler: s.newHandler(getPreview)},
 		{pattern: "POST " + handheld + "/jobs/{id}/withdraw", handler: s.newHandler(rejectParameters(withdrawReport))},

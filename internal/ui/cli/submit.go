@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -115,6 +116,10 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	if (len(paths) != 1 || video.IsVideo(paths[0])) && !command.Flags().Changed("retries") {
 		o.retryCount = batchRetryCount
 	}
+	if len(paths) > 1 && o.request.Batch == "" {
+		path, _ := filepath.Abs(video.RedactSource(paths[0])) // without a working directory the label has no name
+		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)), o.deriveKey(path))
+	}
 	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
 		return err
@@ -168,22 +173,14 @@ func checkReport(command *cobra.Command, handheld *client.Handheld, reported *cl
 }
 
 func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Handheld, paths []string, output *batchOutput) error {
-	files, earlierBatch, err := o.resolveFiles(command.Context(), handheld, paths)
-	if err != nil {
-		return err
-	}
-	o.request.Batch = cmp.Or(o.request.Batch, earlierBatch)
-	if len(files) > 1 && o.request.Batch == "" {
-		o.request.Batch = o.formatBatchLabel(files[0])
-	}
 	group, ctx := errgroup.WithContext(command.Context())
 	group.SetLimit(o.parallelCount)
-	for _, file := range files {
+	for _, path := range paths {
 		if ctx.Err() != nil {
 			break
 		}
 		group.Go(func() error {
-			result := o.submitFile(ctx, handheld, output, file)
+			result := o.submitFile(ctx, handheld, output, path)
 			err := output.writeResult(result)
 			if err == nil && result.err != nil && GetExitCode(result.err) == ExitUnreachable {
 				return result.err
@@ -194,11 +191,16 @@ func (o *submitOptions) submitFiles(command *cobra.Command, handheld *client.Han
 	return errors.Join(group.Wait(), command.Context().Err())
 }
 
-func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, file inputFile) submitResult {
-	path, key := file.path, file.key
-	if file.err != nil {
-		return submitResult{File: path, Error: file.err.Error(), err: file.err}
+// deriveKey returns the idempotency key of path, or "" if the command has none.
+func (o *submitOptions) deriveKey(path string) string {
+	if o.request.IdempotencyKey == "" {
+		return ""
 	}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", o.request.IdempotencyKey, path)))
+}
+
+func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, path string) submitResult {
+	key := o.deriveKey(path)
 	if video.IsVideo(path) {
 		return o.submitVideo(ctx, handheld, output, path, key)
 	}

@@ -41,7 +41,7 @@ func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.
 	var lastReported, lastScanned atomic.Pointer[client.Job]
 	filter := withdrawalFilter{reports: o.earlierReports}
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
-		frameKey := deriveFrameKey(key, frame)
+		frameKey := fmt.Sprintf("frame/%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", key, frame.Offset, frame.JPEG)))
 		jobOptions := frameOptions
 		if filter.shouldMute(frame) {
 			jobOptions.request.NoReport, frameKey = true, frameKey+"/no-report"
