@@ -12,4 +12,7 @@ the node refuses to start and names the remedy. The manual now has the restore s
 Ignoring the newer files would give the backup's state, but would delete data on a guess. The refusal changes nothing, and deleting the watermark file overrides it.
 A backup of a running node, or one from f086509, has no mark and looks like a slow copy, so it still starts with the fault `disk`.
 
+**Still open.** The tester of the fix, a model, showed that a drone is not refused, because it archives nothing. Its directory has the same signs as one that was damaged in a power cut soon after a clean
+restart. Refusing both would ground a drone whose partners can give it its copies back, so I left it. See `store.TestKnownIssueBackupOverAStoreWithoutNewArchivedRecordsIsAccepted`.
+
 **Test.** `store.TestBackupThatIsCopiedOverANewerStoreIsRefused` fails without the fix. **Cost.** One unsynced write of 12 bytes at a stop.

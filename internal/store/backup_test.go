@@ -103,15 +103,13 @@ func TestKnownIssueSlowCopyOfABusyStoreLacksEarlierRecords(t *testing.T) {
 	require.Zero(t, countIncompleteCopies(t))
 }
 
-func TestBackupThatIsCopiedOverANewerStoreIsRefused(t *testing.T) {
-	f := newFixture(t, 1, 0)
-	f.addEntries(10)
-	f.Advance(time.Minute)
-	expected := f.readRecords()
+// copyBackupOverNewerStore stops the store for a backup, adds entryCount archived records and a backlog, and copies the backup over its files.
+func (f *fixture) copyBackupOverNewerStore(entryCount int) (backup *virtual.Disk) {
+	t := f.t
 	require.NoError(t, f.Close())
-	backup := f.disk.Clone()
+	backup = f.disk.Clone()
 	f.cutPowerAndReopen()
-	f.addEntries(100)
+	f.addEntries(entryCount)
 	for index := range 100 { // the log gains files that the backup does not replace
 		require.NoError(t, f.commit(newPut(fmt.Sprint("backlog/", index), strings.Repeat("v", segmentBytes/4))))
 	}
@@ -120,6 +118,23 @@ func TestBackupThatIsCopiedOverANewerStoreIsRefused(t *testing.T) {
 		require.NoError(t, f.disk.Remove(name))
 		f.writeFile(name, readFile(backup, name))
 	}
+	return backup
+}
+
+func TestKnownIssueBackupOverAStoreWithoutNewArchivedRecordsIsAccepted(t *testing.T) {
+	knownissue.Expect(t, "without a newer archive, a backup over newer log files looks like damage after a power cut")
+	f := newFixture(t, 1, 0)
+	require.NoError(t, f.commit(newPut("copy", "value")))
+	f.copyBackupOverNewerStore(0)
+	require.Error(t, f.open())
+}
+
+func TestBackupThatIsCopiedOverANewerStoreIsRefused(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.addEntries(10)
+	f.Advance(time.Minute)
+	expected := f.readRecords()
+	backup := f.copyBackupOverNewerStore(100)
 	for range 2 {
 		require.ErrorContains(t, f.open(), "restore the backup into an empty directory")
 	}
