@@ -13,7 +13,13 @@ which names no job. The ledger deletes the job when the disk answers. The job li
 **What remains.** A later tester killed the handheld during the stall. The record had reached the disk, so the job appeared as `refused` and kept its key. It never runs, so the client's
 answer stays true, but a retry needs `retry_of` or a new key. No order of writes can prevent this. A disk that has stored the record and not yet said so looks, after a crash, like one that
 said so just in time. In the second case the client has seen the job, so it must not be forgotten. A second record only moves the same doubt to that record.
-`api.TestKnownIssueCrashDuringADiskStallLeavesARefusedJob` shows it.
+`api.TestKnownIssueCrashDuringADiskStallLeavesARefusedJob` shows it. I examined three further options by reasoning, and built none.
+
+| Option | Why not |
+|---|---|
+| Write the deletion at the withdrawal | It waits behind the stalled sync. Only the test would pass, because its disk holds back confirmations and not writes |
+| Free the key of every job that a restart refuses | A client that saw `refused` could then get a success under the same key, which is this bug |
+| Answer 507, which leaves it open whether the job exists | The job would still reappear, and clients would lose the prompt refusal that they retry on |
 
 **Cost.** An acceptance also waits for the handheld's first sync.
 

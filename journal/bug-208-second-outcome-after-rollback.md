@@ -12,8 +12,14 @@ had synced a tombstone before the restart. Only the simulator, which samples the
 Seeds 9100000 to 9101499 pass with that rule.
 
 **Cost.** Each restart with open jobs floods a few queries. An overdue job whose drones are both gone fails 10 s after the restart instead of within 2 s, because one outcome
-outranks the time limit (`job.TestKnownIssueRestartedHandheldWaitsForUnreachableDrones`). If both drones are lost between the announcement of a large tombstone and its fetch,
-the job stays `recovering` until the next restart.
+outranks the time limit (`job.TestKnownIssueRestartedHandheldWaitsForUnreachableDrones`).
+
+No fix of that delay is possible. For the first 2 s, a handheld whose drones are destroyed gets the same packets as one whose drones are behind an outage of 8 s. The second must wait, because its
+drones have a result or a tombstone. Detecting a restore locally, as by a file's inode, would miss a restored disk image, and would still discard the result after an ordinary crash.
+
+**A remainder, fixed later.** If both drones were lost between the announcement of a large tombstone and its fetch, the job stayed `recovering`. A restart ended that, but with `deadline_exceeded`,
+a second outcome, because the announcement was only in memory. The ledger now stores it. After a minute of coverage without an announcement, the job ends as `unknown`, and can be retried.
+Drones that return later than that no longer change it. `job.TestJobIsUnknownIfItsAnnouncedTombstonesAreLost` and `TestAnnouncedTombstoneIsFetchedAfterARestartAndAnOutage` fail without the fix.
 
 **Tests.** `job.TestRollbackFindsTheTombstoneOfAJobThatItsDiskNeverPlaced`, `job.TestRollbackWaitsForTombstonesBehindAnOutage` and the new cases of
 `checker.TestCheckFindsEachViolation` fail without the changes.

@@ -17,7 +17,11 @@ because an input that fills every drone's directory must end.
 The idle swarm refused 12 valid jobs, and the failed job lost its standard error. The drone now leaves only that job to other drones, and suspends the kind after three such failures
 with no success and less than 30 s between them. The drone that ends the job puts the standard error into its detail, but not into the fault, which others can read.
 
-**Cost.** Three oversized inputs in a row still suspend the kind for 5 s (`TestKnownIssueThreeOversizedInputsSuspendTheirKind`). Without that limit, a drone with a nearly full directory would waste a try of every job.
+**That rule still failed valid jobs**, because three oversized inputs suspended the kind on every drone that tried them. Three such failures now only mark the kind as failing in the drone's kind list,
+and plans prefer other drones. The drone suspends the kind only when a receipt shows that such a job succeeded elsewhere. `TestThreeOversizedInputsFailNoOtherJob` fails without this, and
+`TestJobsAvoidTwoDronesThatRunOutOfSpace` without the preference.
+
+**Cost.** If every drone in reach has a nearly full directory, jobs fail with their standard error instead of being refused.
 The beacon changed, in packet version 5. A new neighbor with other kinds can hold a job only after one more round trip.
 
 **Tests.** These fail without the fixes: `TestJobRunsOnlyOnADroneWithExactlyItsKind`, `TestDroneThatCannotExecuteLeavesItsJobsToOthers`, `TestDeliberateStopsCountAsNoCrashes`, `TestOversizedInputFailsOnlyItsJob`,

@@ -20,6 +20,15 @@ The checker had passed a job that failed at its deadline without ever being acce
 The expected sync time was the age of the stall, so the hung sync was not overdue. The earlier test had started the stall together with the job.
 A sync now counts as progress only if the disk's delay has grown by at most half of the time for which the drone has had the job.
 
+The second tester of the core, a model, found two more ways to stay pending.
+
+| How it showed | Cause | Fix | Test in `job` |
+|---|---|---|---|
+| A job at the start of a second disk stall was admitted | The first stall had raised the mean sync time to 2 s | The mean exceeds the faster of the last two commits by at most 250 ms | `TestJobSubmittedAtTheStartOfASecondDiskStallIsRefused` |
+| An `allow_late` job had one copy for 150 s beside an idle pair | Its drone claimed that it could finish while it had any neighbor, even one that refused | That claim ends about 3 s after the input last moved | `TestLateJobIsPlacedAgainIfTheOnlyNeighborOfItsDroneRefusesIt` |
+
+[Another entry](bug-304-surge-with-stalls.md) has the misses of the field trials.
+
 **Cost.** The first three jobs of a command that is too slow still fail at their deadline, and three hung inputs still cause refusals for up to two minutes.
 
 **Tests.** These fail without the fixes: `job.TestJobThatGetsNoSecondCopyIsRefusedWhateverItsDeadline`, `job.TestJobWithALongDeadlineWaitsForAnExpectedSync`,

@@ -12,8 +12,8 @@ To see a margin, I repeated each run with slightly different delays or rates. Th
 | 25 | Under lag, drones declined 231 starts in 5 s, whose uploads had already begun | Such an upload waits for the drone's confirmation | The mean of 12 runs rose from 73 to 82 jobs/s |
 | The flood | A radio counted as saturated only during an upload. In each gap, the backlogs filled its queue | It counts as saturated for 2 s longer | The slowest mayday of 18 seeds fell from 1.52 to 0.46 s |
 
-Two of the 100 seeds still fail, 18025 and 18083. Both have more `upload_timeout` refusals after the overload than their control runs, which also miss jobs; I did not trace that.
-The lowest goodput is now 89% of the best instead of 60%. Of the seeds in `go test`, seed 3 has the least margin: 86 to 93% in 12 runs, against the limit of 85%. Its messages
+Two of the 100 seeds still failed, 18025 and 18083; see [below](#narrow-radios-without-a-configured-limit).
+The lowest goodput was then 89% of the best instead of 60%. Of the seeds in `go test`, seed 3 had the least margin: 86 to 93% in 12 runs, against the limit of 85%. Its messages
 are within their guaranteed share, and take about half of what it loses.
 
 | Wrong guess | Result |
@@ -30,3 +30,25 @@ the message p99 went from 591 and 411 ms to 608 and 453 ms, and the share of job
 
 **Tests.** `overload.TestRandomOverloadTrials` now includes seed 18075, which fails without the fix. `message.TestThrottleSpansTheGapBetweenTwoUploads` and
 `TestThrottleEndsGraduallyOnlyAfterALongLag` cover the two releases. No limit or seed was changed.
+
+## Narrow radios without a configured limit
+
+Seed 18025 passed again after unrelated changes. In 18083, the refusals were spread over the 50 s after the overload, so the swarm did not recover late at all. Drones planned uploads at 0.2 s
+that took 0.6 s, and queued three of them. The link layer's estimate of a radio returns to its hint within seconds, so that it probes. A drone now also measures how fast uploads
+arrive, and predicts its backlog from the fastest rate of the last minute, once two handhelds have uploaded at the same time.
+
+In seed 3, frequent requesters left room for two standard uploads, which no neighbor used. They now leave room for one of their own, and for two only after a neighbor's job was declined.
+
+Each figure is the mean of six or eight runs with slightly different loss.
+
+| Option | 18083: on time after the overload | 3: jobs/s in the overload; the limit was 33.4 |
+|---|---|---|
+| Before | 90.2% in the trial itself | 35.1 (34.3 to 35.9) |
+| The smaller reserve | 94.0% (90.6 to 96.3) | 35.5 |
+| The measured rate | | 35.2 |
+| **Both** | 98.4% (97.5 to 99.6) | 36.2 (35.5 to 36.9) |
+| Both, and a link raises its radio's estimate only by delivered bytes | 98.1% | 35.3 |
+| No reserve at all | | 37.1, but without room for one upload the test of a neighbor's jobs fails |
+| At most 80% of the offers are shed | | 35.0 |
+
+**Cost.** Beside 4 or 24 saturating cameras, 119 of a neighbor's 120 jobs succeeded instead of all. `TestRandomOverloadTrials` now includes seed 18083, which fails without the fix.
