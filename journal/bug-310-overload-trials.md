@@ -52,3 +52,8 @@ Each figure is the mean of six or eight runs with slightly different loss.
 | At most 80% of the offers are shed | | 35.0 |
 
 **Cost.** Beside 4 or 24 saturating cameras, 119 of a neighbor's 120 jobs succeeded instead of all. `TestRandomOverloadTrials` now includes seed 18083, which fails without the fix.
+
+**What remains.** With later changes of the link layer, seed 3 has 35.9 jobs/s, or 88% of its best. Its perturbed runs have 34.3 to 36.5 against a limit of 34.9, so another change can still fail it.
+Uploads that do not wait for the confirmation gave 34.9, no correction for overdue inputs 35.5, shedding the first offer too 36.1, and no weight for the upload pressure 36.3, against 35.8. I kept none.
+
+Of the seeds 18000 to 18039, only 18010 fails: three jobs are refused where two may be. They meet 60 ms of lag about 20 s after the overload, while the throttled messages are still draining.

@@ -1,0 +1,26 @@
+# Admitted jobs missed their deadline in a surge with stalls (partly open)
+
+**Found by** the field trials `long_stalls` and `short_stalls`, which run ten nodes on one core and stop them all every few seconds.
+
+I traced each job with a build that logged every execution and report. The host had a load average of 25 to 80 on 32 cores. Before the fixes, 10 of 11 runs failed there, most of them on late
+refusals or with fewer than 40 successes. A twelfth run is left out, because all of its processes ended during a stall, with no log entry.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Two drones restarted one scan about 30 times, with six and seven strips in turn, until its deadline | A task kept the estimate from its arrival, but an execution took the present one. After a slowdown, every division seemed better than the running one | Each renewal updates the estimates, and a holder follows at most two new divisions | `job.TestDivisionConvergesAfterTheEstimateRises`, `TestAlternatingEstimatesCannotRestartAScanForEver` |
+| A job was admitted on a forecast of 1 ms, although half of its scan had not begun | The holder's forecast left out the standby's part | It includes that part | `job.TestForecastIncludesThePartOfTheStandby` |
+| After a stall, a holder discarded a scan and began it again | Its lease had ended while both drones were stopped | It waits for the answer to one renewal | `job.TestExecutionOutlastsAPauseOfBothDrones` |
+| Only 20 to 50 jobs succeeded | In 88% of the uploads, the handheld had given up preparing the image after 0.6 s. Preparations took 42% of the handhelds' processor time | A handheld suspends preparations until one is shorter than the interval between requests. Then 220 to 460 jobs succeeded | `service.TestSurgeWastesLittleTimeOnAbandonedPreparations` |
+| The status 429 came 0.4 to 0.5 s after a stall | It waited 0.2 s or more for the event loop to look up the request's key | A Bloom filter shows that a key is new without the loop | `service.TestOnlyTheRefusalOfAPossiblyKnownKeyWaitsForTheLoop` |
+
+Each test fails without its fix. Afterwards, `long_stalls` passed six of six runs, including seeds 16301 and 27301. All 39 trials passed on seed 16301 and on the new seed 31417, each in its first run.
+
+**Wrong guesses.** A fixed suspension of 3 s ended on all handhelds at once, and delayed admitted jobs each time. When submissions waited for pending key lookups, only 11 and 37 jobs succeeded in two runs.
+
+**What remains.**
+
+- With `--seed 16101 --replay-core-count 26`, five of the six pinned trials passed. In `long_stalls`, one handheld answered two requests about 0.45 s after a stall, against the limit of 0.4 s. I did not find out why only that process was slow.
+- A job that is still running when a stall lasts past its deadline must fail. The rule excuses it only if the stall began before its predicted finish, which 15 to 40% of the jobs exceed.
+  That failed 4 of 18 runs of `long_stalls` on intermediate versions, once by 5 ms, and none of the last nine. Nothing prevents it. A padded prediction would pass the rule and save no job, so I left both as they are.
+
+**Cost.** While preparations are suspended, images travel uncompressed, and their scans are not split. The filter takes 128 KiB in each process, and a handheld reads its job keys once after a start.
