@@ -21,5 +21,6 @@ in the same process, so a busy host can exceed it, and 429 is then the documente
 The test now repeats the request after a 429, as a client does. A handheld that waited for the decoder would answer 429 every time, and still fail.
 The time limit moved to `service.TestBlockedDecodersDelayNoRequestBeyondPrepareTimeout`, on virtual time. It is stricter: the old test had two slow images for four
 slots, so it could never have blocked the third request. The new one has eight, and fails when `prepareUntil` waits for the decoder.
+A second model found that both tests passed if `SubmitJob` applied no limit, or one of 1.8 s. `service.TestRequestsWithBlockedDecodersReachTheLoopInHalfTheRefusalTimeout` fails in both cases.
 
 **Cost.** None; only tests changed.
