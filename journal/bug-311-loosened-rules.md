@@ -16,12 +16,20 @@ With the stricter checker, the fault trials 311000 to 311599 and 312000 to 31439
 
 ## What no system could meet
 
-- **A first outcome after a second rollback.** A handheld without coverage must time a job out, and no drone learns of that. The next rollback erases the only record of it. Every device is then
-  in the same state as after a single rollback, where adopting the tombstone's outcome is required.
-- **A second decision when no drone kept a receipt.** This covers the other cases of f10be6f. A job must end at its deadline even without coverage, so an outcome cannot always be on a drone before it is shown.
-  After the rollback, every device is in the same state as after a crash before the outcome. For results alone, a synced tombstone before each is shown would close the window, at the
-  price of failing finished jobs whose coverage ends just then. That was not built.
-- **A pause beyond a job's slack.** Nothing runs during it, and admission cannot foresee it. Only refusing feasible jobs would avoid the failure, and P4 limits failures without a fault.
+Three rules are not restored. For each exemption that remains, there are two runs that leave every surviving device in the same state. A promise requires in one what the old rule forbids in the other.
+These are arguments, and no test runs the pairs.
+
+| Exemption | The old rule forbids | A promise requires |
+|---|---|---|
+| ecd4acd: the first outcome returns | A handheld shows a result and is rolled back. Without coverage, it must time the job out (P4). A second rollback erases the only record of that, and it shows the result again | The same run, but both rollbacks precede the timeout. It must show the result (P2) |
+| f10be6f: `executor_crashed` follows a result | The standby is cut off. The holder cannot tell that from its destruction, so it must deliver the result (P1). The holder is destroyed, and the handheld is rolled back. The job then crashes its drones four times, and fails | The same run, but the holder is destroyed just before it finishes. The job must get an outcome (P1), and no execution gives a result |
+| f10be6f: a release without a receipt is no tombstone | A drone hands its copy over and never hears of the outcome. After a rollback, it takes the job again to replace a lost drone, and gives another outcome | The same run, but the handheld crashed before it showed an outcome. The job must get a second copy and an outcome (P1) |
+| f10be6f: a holder needs no audit event after the first outcome | A handheld without coverage times a job out and is rolled back. A drone that had finished sends its result, and both drones are destroyed before they record a release | The same run, but the drones survive, which the old rule accepted. The two differ only after the result is shown |
+| 087defb: a pause beyond a job's slack | A job that needs 1.5 of its 3 s is accepted, and all processes then stop for 2 s | The same run without the pause, in which the job must be on time (P5). The two differ only after the acceptance |
+
+A synced tombstone before each result is shown would make the second case rarer, but cannot remove it, because the only drone in reach may be the one that is destroyed.
+The pauses of the trial `long_stalls` last at most 2 s, so a system could pass the old rule there by refusing every job with less slack. It would refuse feasible jobs, and fail at the next longer pause.
+Every other trial records no pause and has the old rule unchanged.
 
 ## The marks
 
