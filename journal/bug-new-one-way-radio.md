@@ -13,3 +13,12 @@ new handshake began again before it had reached the third address.
 **Test.** `link.TestLinkUsesTheOnlyRadioThatWorksInBothDirections` has 160 cases, of which 28 fail without the fix. The tester's script now passes.
 
 **Cost.** One probe for each further radio while a link is down. A link still needs one radio that works in both directions; it does not send on one and receive on another.
+
+## One radio only sends and the other only receives
+
+This stays open, and `link.TestKnownIssueOneWayRadiosGiveNoLink` shows it. Each end must send to an address from which it never hears.
+
+- **Announcing that address** would pass the test and not help a device. A unicast needs an ARP reply on the same interface. Between two network namespaces with two opposite one-way
+  interfaces, 0 of 20 unicasts to the right address arrived, and 20 of 20 broadcasts. Without the fault, all arrived.
+- **Carrying the link in broadcasts** could work, and was not built. A node cannot tell this fault from a neighbor at the edge of its range, which only broadcasts reach. Uploads to such a
+  neighbor would then take the channel at the broadcast rate, which is a likelier fault than this one.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/radio"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // bandShift is the position in an address of the index of the node's radio.
@@ -81,4 +82,15 @@ func (f *fixture) checkDeliveryDespite(fault transmitterFault, sender, receiver 
 	f.measureUpload(sender.self, receiver.self, imageBytes)
 	f.measureUpload(receiver.self, sender.self, imageBytes)
 	require.Zero(f, f.counters["link_breaks"])
+}
+
+func TestKnownIssueOneWayRadiosGiveNoLink(t *testing.T) {
+	knownissue.Expect(t, "a device whose one radio only sends and whose other radio only receives has no link")
+	f := newFixture(t, fixtureOptions{droneCount: 1, handheldCount: 1})
+	for band, n := range f.nodes {
+		n.port = multibandPort{n, 2, func(_ mesh.NodeID, usedBand int, _ bool) bool { return usedBand != band }}
+	}
+	f.runUntil(30*time.Second, f.isConnected)
+	require.True(t, f.getNode(h(0)).sendTo(d(0), mesh.ClassUrgent, []byte("mayday")))
+	f.runUntil(2*time.Second, func() bool { return len(f.getNode(d(0)).received) > 0 })
 }
