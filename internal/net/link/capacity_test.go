@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -163,4 +164,31 @@ func TestOverflowingRadioDoesNotReturnToItsHint(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDelayOfOnlyTheAcknowledgementsEnlargesTheWindowOnlyIfItLasts(t *testing.T) {
+	const ackDelay, observation = 200 * millisecond, 4 * time.Second
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 2})
+	sender, receiver := f.nodes[0], f.nodes[1]
+	sender.startUpload(d(1), 1<<30)
+	f.run(time.Second)
+	delayedPackets := map[time.Duration][]radio.Packet{}
+	f.filter = func(destination mesh.NodeID, packet radio.Packet) bool {
+		if destination == d(0) {
+			packet.Data = bytes.Clone(packet.Data)
+			delayedPackets[f.now+ackDelay] = append(delayedPackets[f.now+ackDelay], packet)
+		}
+		return destination != d(0)
+	}
+	runWithDelay := func(duration time.Duration) {
+		for end := f.now + duration; f.now < end; f.runTick() {
+			sender.injectPackets(delayedPackets[f.now]...)
+		}
+	}
+	runWithDelay(2 * time.Second)
+	assert.Less(t, sender.GetNeighbor(d(1)).roundTrip.getBase(), ackDelay/3)
+	runWithDelay(10 * time.Second)
+	clear(receiver.bulkBytes)
+	runWithDelay(observation)
+	assert.Greater(t, float64(receiver.bulkBytes[d(0)])/observation.Seconds(), 0.8*getPayloadRate(20, 0))
 }

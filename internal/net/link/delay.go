@@ -96,9 +96,19 @@ func (e *roundTripEstimator) addSample(now, sample time.Duration, wasEmpty bool,
 func (e *roundTripEstimator) forgetQueue(now time.Duration) bool {
 	isStale := e.hasSample && now-e.sampleTime > staleSampleAge+e.smoothed
 	if isStale {
-		e.smoothed, e.deviation = e.base, min(e.deviation, e.base/8)
+		e.resetToBase()
 	}
 	return isStale
+}
+
+func (e *roundTripEstimator) resetToBase() {
+	e.smoothed, e.deviation = e.base, min(e.deviation, e.base/8)
+}
+
+// limitBase bounds the base by baselineSum, the sum of the one-way baselines. A queue of acknowledgements
+// in the neighbor's radio would otherwise count as propagation delay, and enlarge the window.
+func (e *roundTripEstimator) limitBase(baselineSum time.Duration) {
+	e.base = min(e.base, max(2*baselineSum, initialRoundTripTime))
 }
 
 func (e *roundTripEstimator) observeOffset(now time.Duration, offset uint16) {

@@ -99,7 +99,9 @@ func (p *path) measureFreeShare() float64 {
 
 // recordLoss updates the loss estimate with missingCount lost packets followed by the latest one.
 func (p *path) recordLoss(missingCount uint32, weight float64) {
-	if missingCount > maxLossGap || p.excessDelay > busyDelay+p.roundTrip.getJitter() || p.window.excess > minTargetDelay && p.local.now-p.window.ackTime < maxPause {
+	hasQueue := p.excessDelay > busyDelay+p.roundTrip.getJitter() || p.radio.getQueueDelay() > 0 ||
+		p.window.excess > minTargetDelay && p.local.now-p.window.ackTime < maxPause
+	if missingCount > maxLossGap || hasQueue {
 		return
 	}
 	// The first observations weigh more, because initialLoss is only a guess.

@@ -78,6 +78,8 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 	if s.witnessCount >= 2 && len(r.flows) >= 2 {
 		if excess > minTargetDelay+getAirtime(fullPacketAirBytes, rate) {
 			queueDelay = excess
+		} else if s.queueDelay > 0 && offeredRate < r.queuedRate {
+			s.lostBytes = 0 // the queue that dropped them has drained, so servedRate is below the capacity
 		}
 		sample := rateSample{span: span, offeredRate: offeredRate, isQueued: queueDelay > 0 || s.hasDrops()}
 		isNearLimit := offeredRate > rate*0.8
@@ -108,9 +110,9 @@ func (r *radioInterface) sampleCapacity(isContended bool) {
 	switch {
 	case len(r.flows) < 2 || s.witnessCount < 2 || max(excess, s.previousExcess) < mesh.TickInterval: // one short sample may be jitter
 		r.drainStartTime, r.queuedRate, r.unqueuedCapacity = now, 0, r.getCapacity()
-	case isSteady:
+	case isSteady || queueDelay == 0:
 		r.drainStartTime = now
-	case queueDelay > 0 && now-r.drainStartTime > 2*queueDelay+drainTime: // a queue would have drained by now
+	case now-r.drainStartTime > 2*queueDelay+drainTime: // a queue would have drained by now
 		r.rebaseTime, r.queuedRate, excess, queueDelay = now, 0, 0, 0
 		r.estimator.capacity = max(r.estimator.capacity, r.unqueuedCapacity)
 	}

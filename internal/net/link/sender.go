@@ -30,6 +30,7 @@ type segment struct {
 	// The latest transmission: when it was sent, when the pacing model had it leave, and congestionWindow.sentBytes after it.
 	sentTime, departureTime time.Duration
 	sentBytes               int64
+	idleDuration            time.Duration // congestionWindow.idleDuration at sentTime
 }
 
 func (s *segment) getAirBytes() int { return s.length + fullPacketAirBytes - maxSegmentBytes }
@@ -158,7 +159,7 @@ func (n *Neighbor) sendSegment(content *segment, ackDelay time.Duration) {
 	content.ackDelay = ackDelay
 	n.sendPacket(0, content, false)
 	s.ackDueTime = min(s.ackDueTime, content.getAckDueTime())
-	content.sentBytes = n.window.sentBytes
+	content.sentBytes, content.idleDuration = n.window.sentBytes, n.window.idleDuration
 	// A second copy of control frames would exceed the control budget. On a shared channel it costs others' airtime.
 	needsCopy := content.isRedundant && content.controlBytes == 0 && (n.survey.ID == 0 || content.isUrgent())
 	if needsCopy && n.radio.redundancy.getDelay(l.now) < redundancyBurst && n.getWait(mesh.ClassMessage) < 0 {
@@ -186,6 +187,7 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 			n.radio.accessDelay.addSample(now, min(now-echoTime-n.roundTrip.getMean(), maxChannelAccessDelay), accessDelayHalfLife)
 		}
 	}
+	wasProbing := n.isProbing
 	n.probeSeries = probeSeries{}
 	n.remoteGrant, n.peerRadioDelay, n.remoteGrantTime = ack.grant, ack.radioDelay, now
 	if len(s.window) > 0 || n.hasBacklog() {
@@ -194,19 +196,25 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	if ack.holdTime == maxHoldTime {
 		return
 	}
-	sample, wasEmpty := max(0, now-echoTime-ack.holdTime), false
+	sample, ackOffset, wasEmpty := max(0, now-echoTime-ack.holdTime), encodeTimestamp(now)-timestamp, false
 	if hasNewest {
 		var delay time.Duration
 		newest.arrival, newest.lostBytes = timestamp-encodeTimestamp(ack.holdTime), n.window.lostBytes
 		hasOtherQueue := n.hasOtherQueue() || n.radio.isNarrow() && n.radio.wasCongested()
-		delay, wasEmpty = n.window.measureDelay(&newest, &n.roundTrip, hasOtherQueue && n.roundTrip.getBase() <= n.roundTrip.base)
+		delay, wasEmpty = n.window.measureDelay(&newest, ackOffset, &n.roundTrip, hasOtherQueue && n.roundTrip.getBase() <= n.roundTrip.base)
 		sample -= min(newest.departureTime-echoTime, delay, sample/2)
 		n.updateWindow(&newest, delay)
 	}
 	if wasEmpty {
 		n.radio.recordAnswer(sample - n.roundTrip.getMean())
 	}
-	n.roundTrip.addSample(now, sample, wasEmpty, encodeTimestamp(now)-timestamp, n.excessDelay)
+	if wasProbing && n.outgoing.isListed && len(s.window) == 0 && sample < (n.roundTrip.base+n.roundTrip.smoothed)/2 {
+		n.roundTrip.resetToBase() // the upload's queue has drained, and this sample would postpone forgetQueue
+	}
+	n.roundTrip.addSample(now, sample, wasEmpty, ackOffset, n.excessDelay)
+	if hasNewest {
+		n.roundTrip.limitBase(n.window.sumBaselines(now, ackOffset-encodeTimestamp(n.excessDelay)))
+	}
 }
 
 // releaseSegments frees the segments that ack contains. It describes the last of them that was sent at echoTime, if any.
@@ -225,7 +233,7 @@ func (n *Neighbor) releaseSegments(ack *acknowledgement, echoTime time.Duration)
 			s.inFlightBytes -= sent.getAirBytes()
 		}
 		if (sent.sentTime-echoTime).Abs() < timestampUnit && sent.sentBytes > newest.sentBytes {
-			newest, hasNewest = delivery{sentTime: sent.sentTime, airBytes: sent.getAirBytes(), departureTime: sent.departureTime, sentBytes: sent.sentBytes}, true
+			newest, hasNewest = delivery{sentTime: sent.sentTime, airBytes: sent.getAirBytes(), departureTime: sent.departureTime, sentBytes: sent.sentBytes, idleDuration: sent.idleDuration}, true
 		}
 		n.window.ackedBytes += int64(sent.getAirBytes())
 		n.answeredTime = max(n.answeredTime, sent.createdTime)

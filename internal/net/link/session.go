@@ -100,6 +100,9 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 
 func (n *Neighbor) chargePacket(airBytes, controlBytes int, content *segment) {
 	now, r := n.local.now, n.radio
+	if gap := -n.pace.getDelay(now); gap > minSampleSpan {
+		n.window.idleDuration += gap
+	}
 	if content == nil { // at a low share, the acknowledgements of the opposite flow would take all of it
 		n.pace.charge(now, airBytes, max(n.linkRate, n.window.capacity))
 	} else {

@@ -28,6 +28,7 @@ type delivery struct {
 	arrival                 uint16 // the receiver's timestamp
 	airBytes                int
 	sentBytes, lostBytes    int64
+	idleDuration            time.Duration // congestionWindow.idleDuration at sentTime
 }
 
 // congestionWindow limits the rate and the bytes in flight of one link, so that the one-way queueing
@@ -38,6 +39,7 @@ type congestionWindow struct {
 	sentBytes, ackedBytes, lostBytes int64
 	excess                           time.Duration // of the latest queueing delay over the target
 	ackTime                          time.Duration
+	idleDuration                     time.Duration // the sum of all gaps of over minSampleSpan between paced packets
 	targetTime                       time.Duration // when the queue was last near its target
 	baselineRate                     float64       // the rate at baselineTime
 
@@ -99,6 +101,7 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 	if w.hasSpan && (span < max(minSampleSpan, 2*jitter) || sentBytes < minSampleBytes || d.departureTime <= start.departureTime) {
 		return sample, false
 	}
+	isValid = w.hasSpan && (start.sentTime >= w.pauseTime || d.sentTime < w.pauseTime)
 	if w.hasSpan {
 		// A packet that the radio loses takes airtime, and one that a full queue drops does not. Only a
 		// shortfall of several standard deviations of the radio's loss is taken for drops.
@@ -117,18 +120,22 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 		// ran empty has measured only itself.
 		exceedsShare := (w.excess > target || hasDrops) && sample.servedRate < offeredRate*3/4
 		sample.isLimited = (w.isLimited || exceedsShare) && (!sample.isQueued || wasBacklogged || offeredRate > w.rate*0.7)
-		if hasDrops {
+		switch {
+		case !isValid:
+		case hasDrops && !wasBacklogged && d.idleDuration-start.idleDuration > span/2:
+			// A burst overflowed the queue, which then ran empty, so servedRate is only a lower bound.
+			sample.servedRate = max(sample.servedRate, min(w.rate, offeredRate)/2)
+		case hasDrops:
 			ackedRate := ackedBytes / span.Seconds()
 			// A loss that outlasts a lower rate is that of the radio. A full queue would deliver as much as before.
 			if max(offeredRate/w.dropRate, ackedRate/w.dropAckedRate) < 0.85 {
 				w.startLoss = linkLoss
 			}
 			w.dropRate, w.dropAckedRate = offeredRate, ackedRate
-		} else if sample.isQueued { // the span may include a step of the delay
+		case sample.isQueued: // the span may include a step of the delay
 			sample.servedRate = max(sample.servedRate, min(w.rate, offeredRate)*minDrainFactor)
 		}
 	}
-	isValid = w.hasSpan && (start.sentTime >= w.pauseTime || d.sentTime < w.pauseTime)
 	w.spanStart, w.hasSpan, w.isLimited, w.minExcess = *d, true, false, w.excess
 	return sample, isValid
 }
