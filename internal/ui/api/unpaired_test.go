@@ -104,4 +104,18 @@ func TestPostIsToldWhenAnAssignedPhoneIsUnpaired(t *testing.T) {
 	deliverContent(t, post, "h0", client.Content{ContentType: client.ContentTypeResponse, Data: data})
 	require.NoError(t, owner.RevokePhone(t.Context(), "Maria"))
 	require.Regexp(t, `^Maria is not paired with Alpha-1 .*\(gas leak\)`, awaitText(t, post, "Maria"))
+
+	f.pairPhone("h0", "Maria")
+	require.NoError(t, owner.RevokePhone(t.Context(), "Maria"))
+	noticeCount := 0
+	for delivery, err := range post.FollowInbox(inprocess.NewContext(t), 0) {
+		require.NoError(t, err)
+		if strings.HasPrefix(delivery.Text, "Maria is not paired") {
+			noticeCount++
+		}
+		if noticeCount == 2 {
+			break
+		}
+	}
+	require.Equal(t, 2, noticeCount, "each revocation causes a notice")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -64,6 +65,7 @@ type commandPost struct {
 	freeBytes          int64 // zero means 1 GiB
 	writeErr           error
 	writeErrPrefix     string // of the keys to which writeErr applies
+	readErrPrefix      string // if set, reads of the keys with it fail with store.ErrUnreadable
 	isSyncStalled      bool   // a new message stays pending, and its request times out
 	positions          []service.PositionReport
 	onSent, onReceived func()
@@ -235,6 +237,9 @@ func (p *commandPost) ReadRecords(_ context.Context, keys []string) (records []s
 		if !isFound {
 			record = service.Record{Key: key, Err: store.ErrNotFound}
 		}
+		if p.readErrPrefix != "" && strings.HasPrefix(key, p.readErrPrefix) {
+			record = service.Record{Key: key, Err: store.ErrUnreadable}
+		}
 		records = append(records, record)
 	}
 	return records, nil
@@ -248,6 +253,9 @@ func (p *commandPost) listKeys(prefix string) []string {
 func (p *commandPost) VisitRecords(ctx context.Context, prefix string, visit func(service.Record) error) error {
 	records, err := p.ReadRecords(ctx, p.listKeys(prefix))
 	for index := 0; index < len(records) && err == nil; index++ {
+		if errors.Is(records[index].Err, store.ErrUnreadable) { // as store.Store.Read, without a key
+			return visit(service.Record{Err: records[index].Err})
+		}
 		err = visit(records[index])
 	}
 	return err
@@ -293,6 +301,7 @@ func (p *commandPost) GetRoster() *service.Roster {
 	return cmp.Or(p.laterRoster.Load(), p.roster)
 }
 
+func (p *commandPost) GetRevokedPairingID(string) string { return "" }
 func (p *commandPost) RegisterLog(context.Context) error { return nil }
 func (p *commandPost) GetContact() service.Contact       { return p.GetRoster().GetContact(p.self) }
 func (p *commandPost) Watch()                            { p.watchCount++ }

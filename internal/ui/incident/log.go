@@ -42,6 +42,7 @@ type Handheld interface {
 	ReadAllDeliveries(ctx context.Context, after uint64, limit int, timeout time.Duration) (service.InboxPage, error)
 	ListAllMessages(ctx context.Context, beforeID string, limit int) (statuses []message.Status, hasMore bool, err error)
 	ListAddressees(delivery message.Delivery) []string
+	GetRevokedPairingID(callsign string) string
 	SendMessage(ctx context.Context, request message.Request) (message.Status, error)
 	SetHistory(history service.History)
 	ListPositions(ctx context.Context) ([]service.PositionReport, error)
@@ -101,6 +102,7 @@ type Log struct {
 	dueBriefingIDs    map[string]bool          // see transaction.needsBriefing
 	briefingRoster    *service.Roster          // with which dueBriefingIDs was last completed
 	isPhoneReported   map[string]bool          // for each incident that is assigned to an own phone; see reportUnpairedAssignees
+	phoneRoster       *service.Roster          // to which isPhoneReported applies
 	isCameraAsked     map[mesh.NodeID]bool     // for each camera that was heard from
 	assigneeRoster    *service.Roster          // with which the assignees as they are now were compared, or nil
 	forcedBriefingIDs map[string]bool          // the incidents whose assigned team has a new member

@@ -38,6 +38,12 @@ func (t *transaction) trackPhoneAssignment(changed *entry) {
 // reportUnpairedAssignees tells the responsible command post of each open assignment whose phone is no longer paired.
 func (l *Log) reportUnpairedAssignees(ctx context.Context) (err error) {
 	t := l.beginTransaction(ctx)
+	if l.phoneRoster != t.roster { // a phone may have been paired and revoked again
+		l.phoneRoster = t.roster
+		for id := range l.isPhoneReported {
+			l.isPhoneReported[id] = false
+		}
+	}
 	for id, isReported := range l.isPhoneReported {
 		if isReported || t.self.IsRevoked || !slices.ContainsFunc(l.index.findEntry(id).assignees, t.isUnpairedPhone) {
 			continue
@@ -63,7 +69,8 @@ func (t *transaction) sendUnpairedNotices(record *Incident) (isSent bool, _ erro
 		if actionID, _ := message.ParseID(taken.MessageID); actionID.Sender.ID == post.ID && taken.Briefing != nil { // another post may not read it
 			subject = taken.Briefing.Subject
 		}
-		notice := service.NewAssigneeNotice(t.roster.GetPhone(t.self.ID, t.getOwnPhone(taken.AssigneeAddress)), message.Phone{Handheld: post.ID}, taken.MessageID, subject)
+		callsign := t.getOwnPhone(taken.AssigneeAddress)
+		notice := service.NewAssigneeNotice(t.roster.GetPhone(t.self.ID, callsign), t.log.handheld.GetRevokedPairingID(callsign), message.Phone{Handheld: post.ID}, taken.MessageID, subject)
 		if err := t.sendAutomatic(notice, ""); err != nil {
 			return false, fmt.Errorf("tell %s that the assignee %s is not paired: %w", post.ID, taken.AssigneeAddress, err)
 		}

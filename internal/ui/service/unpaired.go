@@ -12,6 +12,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -66,14 +67,23 @@ func (i *Inbox) buildAssigneeNotice(delivery message.Delivery) (_ message.Reques
 		return message.Request{}, false
 	}
 	phone := i.handheld.GetRoster().GetPhone(i.member.ID, callsign)
-	return NewAssigneeNotice(phone, getAuthor(delivery), cmp.Or(response.ActionID, delivery.ID.String()), response.Subject), true
+	return NewAssigneeNotice(phone, i.GetRevokedPairingID(callsign), getAuthor(delivery), cmp.Or(response.ActionID, delivery.ID.String()), response.Subject), true
+}
+
+// GetRevokedPairingID identifies the latest pairing of callsign, which is not paired. It returns "" if there was none.
+func (i *Inbox) GetRevokedPairingID(callsign string) string {
+	if revoked := (*i.handheld.Phones.revokedPhones.Load())[identity.FoldCallsign(callsign)]; revoked != nil {
+		return fmt.Sprint(revoked.PairedAt.UnixNano())
+	}
+	return ""
 }
 
 // NewAssigneeNotice returns the urgent message that tells post that phone, the assignee of actionID, is not paired.
-func NewAssigneeNotice(phone Contact, post message.Phone, actionID, subject string) message.Request {
+// Each pairingID has its own idempotency key.
+func NewAssigneeNotice(phone Contact, pairingID string, post message.Phone, actionID, subject string) message.Request {
 	text := fmt.Sprintf("%s is not paired with %s and can NOT see your assignment or its updates (%s). Assign somebody else, or have that phone paired.",
 		phone.Callsign, phone.Handheld, subject)
-	notice := newNotice(post, "unpaired-assignee/"+actionID, text)
+	notice := newNotice(post, "unpaired-assignee/"+actionID+"/"+pairingID, text)
 	notice.Urgent = true // the console pins it
 	return notice
 }
