@@ -9,6 +9,6 @@
 **A wrong first attempt.** It also sent deletions that had gone to no post, so a new post lost an open marker. `console.TestCatchUpOmitsADeletionThatWentToNoPost` showed that.
 
 **Cost.** All hands see that closure and its answer, and a new post lists these ended records. If no post survived, an incident that the post itself or a lost handheld had ended could still appear open.
-[A later fix](bug-new-ends-of-absent-authors.md) removed that.
+[A later fix](bug-new-ends-of-absent-authors.md) removed that for markers.
 
 **Tests.** `console.TestCatchUpRevivesNoClosedTextOrDeletedMarker` failed before the change.

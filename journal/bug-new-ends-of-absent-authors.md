@@ -11,12 +11,11 @@ A new post listed a marker that a lost handheld had deleted, and missed an isola
 |---|---|---|
 | A marker's deletion by an absent handheld | Its recipients; about 32 of them if it went to all hands | Always, since any handheld may delete any marker |
 | A closure, cancellation or withdrawal | Another post, in every answer. It also forwards a later action of a third post | Always |
-| The same | Any handheld, if the operator asked for the catch-up | Only after such a request |
 
 Writing the rule down showed a further bug: an operator's catch-up deleted a marker at the post that its author had deleted only for a team. A deletion now goes only to the posts that it addressed.
 
-**Cost.** After an operator's request, a captured handheld that is not yet revoked can end the incidents of revoked handhelds, and the post's own, at that post. Signed ends would prevent that, and were not built.
+**Cost.** At first a post also accepted these ends from any handheld after an operator's request. That [closed a live mayday](bug-new-stale-closure.md), and was undone.
 A post's answer has one small record for each ended incident of a revoked handheld, and the asking post keeps one for each such message. An end that reached only lost devices cannot be recovered.
 
-**Tests.** In `console`, three former known issues pass with their assertions unchanged: `TestOnlyPostLearnsOfEndedIncidentsAfterARestore`, `TestCatchUpRevivesNoMarkerWhoseDeletingHandheldIsLost` and
+**Tests.** In `console`, two former known issues pass with their assertions unchanged: `TestCatchUpRevivesNoMarkerWhoseDeletingHandheldIsLost` and
 `TestNewPostGetsADelayedClosureOfARevokedSendersFinding`. The first six tests of `absent_author_test.go` also failed before the change.

@@ -7,6 +7,6 @@
 **Fix.** The sender's log stores the copy's ID. It sends the replacement both IDs with the actions, and does so again after each action. The replacement then has both IDs in one incident.
 A field for the original's ID in the envelope was rejected, because the replacement would still lack a closure from before its enrollment.
 
-**Cost.** Each action takes one internal message for each copy. If the sender is lost between the copy and the first such message, the copy stays open.
+**Cost.** Each action takes one internal message for each copy. If the sender is lost between the copy and the first such message, the copy stays open (`console.TestKnownIssueResentTextStaysOpenIfItsSenderIsLost`).
 
 **Tests.** In `console`, `TestResentTextIsClosedOnARescuersReplacement` and `TestResentTextFollowsTheStatusOfItsOriginal` failed before the change.

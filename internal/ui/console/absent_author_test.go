@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -40,7 +41,8 @@ func (m *mission) restoreAfterRevokedSendersEnds() *commandPost {
 	return post
 }
 
-func TestRestoredPostLearnsEveryEndOfASenderThatIsRevokedLater(t *testing.T) {
+func TestKnownIssueOnlyPostKeepsEndedIncidentsOfASenderThatIsRevokedLater(t *testing.T) {
+	knownissue.Expect(t, "a restored post without another post learns no closure, cancellation or withdrawal of a revoked handheld")
 	runMission(t, func(m *mission) {
 		post := m.restoreAfterRevokedSendersEnds()
 		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,6 +79,22 @@ func TestFootprintThatFollowsItsCatchUpCountsOnce(t *testing.T) {
 		m.deliverAll(m.nodes[1])
 		m.requireFootprints(post, map[string]int{"h1": 1})
 		m.restart(post)
+		m.deliverAll()
+		m.requireFootprints(post, map[string]int{"h1": 1})
+	})
+}
+
+func TestTransientReadErrorOmitsNoFootprintFromACatchUp(t *testing.T) {
+	runMission(t, func(m *mission) {
+		answering := m.nodes[0]
+		m.sendFootprint(m.nodes[1], answering.self)
+		m.deliverAll()
+		m.revoke(1)
+		answering.applyChange(func() { answering.readErrPrefix = "incident/coverage/" })
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll()
+		answering.applyChange(func() { answering.readErrPrefix = "" })
+		time.Sleep(time.Minute)
 		m.deliverAll()
 		m.requireFootprints(post, map[string]int{"h1": 1})
 	})

@@ -111,3 +111,24 @@ func TestEvictionChangesNoAnswer(t *testing.T) {
 		require.Equal(t, openCount-1, evicting.getAlerts("").OpenSurvivorCount)
 	})
 }
+
+func TestReadErrorFailsAQueryAndKeepsTheEvictedFindings(t *testing.T) {
+	const findingCount = 19_000
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		p := newHandheld(t, 0, newRoster())
+		p.receiveGrid(findingCount)
+		waitUntilIdle()
+		require.NotEmpty(t, p.listKeys(indexPagePrefix))
+		for _, prefix := range []string{"incident/", "", indexPagePrefix, ""} {
+			p.applyChange(func() { p.readErrPrefix = prefix })
+			list, err := p.log.ListIncidents(t.Context(), incident.Query{Status: incident.StatusOpen, Limit: 1})
+			if prefix == "incident/" {
+				require.ErrorIs(t, err, store.ErrUnreadable)
+				continue
+			}
+			require.NoError(t, err)
+			require.Equal(t, findingCount, list.MatchCount)
+		}
+	})
+}

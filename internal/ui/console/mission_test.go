@@ -22,6 +22,7 @@ type mission struct {
 	t           *testing.T
 	nodes       map[int]*commandPost
 	contacts    []service.Contact
+	teamHistory map[mesh.NodeID][]string
 	now         time.Duration
 	clockSteps  map[mesh.NodeID]time.Duration
 	erasedIDs   map[mesh.NodeID]bool
@@ -48,6 +49,7 @@ func runMission(t *testing.T, run func(*mission)) {
 func newMission(t *testing.T) *mission {
 	time.Sleep(time.Until(testTime.Add(time.Hour))) // virtual time starts before testTime
 	m := &mission{t: t, nodes: map[int]*commandPost{}, clockSteps: map[mesh.NodeID]time.Duration{}, erasedIDs: map[mesh.NodeID]bool{}, isDelivered: map[deliveryKey]bool{}}
+	m.teamHistory = map[mesh.NodeID][]string{}
 	m.contacts = slices.DeleteFunc(newRoster(firstPost).Contacts, func(contact service.Contact) bool { return contact.ID == mesh.HandheldID(4) })
 	for _, contact := range m.contacts {
 		m.startNode(contact.ID)
@@ -56,7 +58,7 @@ func newMission(t *testing.T) *mission {
 }
 
 func (m *mission) startNode(id mesh.NodeID) *commandPost {
-	p := newHandheld(m.t, id.Index(), service.NewRoster(testOrigin, m.contacts))
+	p := newHandheld(m.t, id.Index(), m.buildRoster())
 	m.nodes[id.Index()] = p
 	m.restart(p)
 	return p
@@ -96,9 +98,22 @@ func (m *mission) eraseDisk(p *commandPost) {
 	m.restart(p)
 }
 
+func (m *mission) buildRoster() *service.Roster {
+	return service.NewRoster(testOrigin, m.contacts).WithTeamHistory(maps.Clone(m.teamHistory))
+}
+
+func (m *mission) moveRescuer(index int, team string) {
+	contact := &m.contacts[slices.IndexFunc(m.contacts, func(contact service.Contact) bool { return contact.ID.Index() == index })]
+	if m.teamHistory[contact.ID] == nil {
+		m.teamHistory[contact.ID] = []string{contact.Team}
+	}
+	contact.Team, m.teamHistory[contact.ID] = team, append(m.teamHistory[contact.ID], team)
+	m.publishRoster()
+}
+
 func (m *mission) publishRoster() {
 	for _, p := range m.nodes {
-		p.laterRoster.Store(service.NewRoster(testOrigin, m.contacts))
+		p.laterRoster.Store(m.buildRoster())
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -294,22 +295,33 @@ func TestNewPostGetsADelayedClosureOfARevokedSendersFinding(t *testing.T) {
 	runMission(t, func(m *mission) { checkDelayedClosure(m, true) })
 }
 
-func TestOnlyPostLearnsOfEndedIncidentsAfterARestore(t *testing.T) {
+func TestOnlyPostLearnsOfItsDeletedMarkerAfterARestore(t *testing.T) {
 	runMission(t, func(m *mission) {
-		post, id := m.nodes[0], m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
-		m.revoke(firstPost)
-		m.send(post, "", client.Marker{UID: "zone"}, allHands)
-		m.deliverAll()
-		restoreBackup := m.createBackup(post)
-		m.send(post, "", client.Marker{UID: "zone", Deleted: true}, allHands)
-		m.respond(post, id, client.ResponseClosed, "")
-		m.deliverAll()
-		m.revoke(1)
-		restoreBackup()
-		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
-		m.deliverAll()
-		m.requireNothingOpen(post)
+		require.Empty(m.t, m.restoreOnlyPost().listIncidents("status=open&kind=marker"))
 	})
+}
+
+func TestKnownIssueOnlyPostKeepsEndedIncidentsAfterARestore(t *testing.T) {
+	knownissue.Expect(t, "a restored post without another post keeps a revoked handheld's ended incidents open")
+	runMission(t, func(m *mission) { m.requireNothingOpen(m.restoreOnlyPost()) })
+}
+
+// restoreOnlyPost returns the only post after a catch-up. Its backup precedes its deletion of a marker, and its
+// closure of a revoked handheld's finding.
+func (m *mission) restoreOnlyPost() *commandPost {
+	post, id := m.nodes[0], m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+	m.revoke(firstPost)
+	m.send(post, "", client.Marker{UID: "zone"}, allHands)
+	m.deliverAll()
+	restoreBackup := m.createBackup(post)
+	m.send(post, "", client.Marker{UID: "zone", Deleted: true}, allHands)
+	m.respond(post, id, client.ResponseClosed, "")
+	m.deliverAll()
+	m.revoke(1)
+	restoreBackup()
+	require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+	m.deliverAll()
+	return post
 }
 
 func TestCatchUpRevivesNoMarkerWhoseDeletingHandheldIsLost(t *testing.T) {
@@ -332,6 +344,21 @@ func TestResentTextIsClosedOnARescuersReplacement(t *testing.T) {
 		m.resendFirstMessage(m.nodes[1], replacement)
 		m.respond(m.nodes[0], id, client.ResponseClosed, "")
 		m.deliverAll()
+		m.requireNothingOpen(replacement)
+	})
+}
+
+func TestKnownIssueResentTextStaysOpenIfItsSenderIsLost(t *testing.T) {
+	knownissue.Expect(t, "only the sender of a resent urgent text tells the replacement which message it repeats")
+	runMission(t, func(m *mission) {
+		sender, id := m.nodes[1], m.send(m.nodes[1], "", "gas leak", client.AddressOwnTeam, client.AddressCommandPost)
+		m.deliverAll()
+		replacement := m.replaceRescuer(2, 7)
+		resent, err := sender.SendMessage(m.t.Context(), sender.GetRoster().NewCopyRequest(sender.listSent()[0], []mesh.NodeID{replacement.self}))
+		require.NoError(m.t, err)
+		m.deliver(resent, replacement)
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		m.deliverAll(sender)
 		m.requireNothingOpen(replacement)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -63,13 +64,13 @@ func (a catchUpAnswer) selectForm(e *entry) answerForm {
 	switch {
 	case a.revokedIDs != nil && !e.hasAuthor(a.revokedIDs):
 	case e.hasCancellations():
-		if isAuthoritative || isAuthorAbsent && a.includesEnded {
+		if isAuthoritative {
 			return formWhole
 		}
 	case e.deletedBy != 0 && (a.isAbsent(e.deletedBy) || (isPost || e.deletedBy == a.self.ID) && (isAuthorAbsent || e.deletedBy != e.author)),
 		e.kind != KindReference && (e.isOpen() && (isAuthoritative || isAuthorAbsent) || e.isEndUnannounced && isAuthoritative):
 		return formWhole
-	case e.kind != KindMarker && isAuthorAbsent && (a.includesEnded || isPost && !e.isOpen()):
+	case e.kind != KindMarker && isAuthorAbsent && (a.includesEnded && (isAuthoritative || e.isOpen()) || isPost && !e.isOpen()):
 		return formStatus
 	case e.kind != KindReference && isAuthoritative && a.includesEnded:
 		return formEnded
@@ -135,7 +136,10 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 		}
 	}
 	err := l.sendCoverage(ctx, answer)
-	if errors.Is(err, store.ErrUnreadable) { // a retry would send the incidents again, and block later requests
+	for delay := retryDelay; errors.Is(err, store.ErrUnreadable) && delay <= maxCoverageRetryDelay && realtime.Sleep(ctx, delay); delay *= 2 {
+		err = l.sendCoverage(ctx, answer)
+	}
+	if errors.Is(err, store.ErrUnreadable) && ctx.Err() == nil { // a permanent error must not block later requests
 		l.logger.Error("the answer to a catch-up request lacks footprints, which the command post shows as unsearched", "post", answer.post.String(), "error", err)
 		return nil
 	}

@@ -17,6 +17,8 @@ const (
 	contentTypeCoverageSnapshot = client.ContentTypeInternalPrefix + "coverage+gzip"
 	// coverageChunkScanCount is the number of scans from which an answer sends the collected messages.
 	coverageChunkScanCount = 400
+	// maxCoverageRetryDelay is the last of the doubling delays after which an answer reads its footprints again.
+	maxCoverageRetryDelay = 16 * retryDelay
 )
 
 // coverageMessage is a client.Coverage with the ID of the message that carried it.

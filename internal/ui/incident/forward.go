@@ -16,7 +16,7 @@ import (
 // dueRecord names an incident that a command post may lack, or whose deciding action it may lack.
 type dueRecord struct {
 	IncidentID string      `json:"incident_id"`
-	Post       mesh.NodeID `json:"post"` // or the recipient of a TextCopy
+	Post       mesh.NodeID `json:"post"` // or a rescuer, who gets only Incident.selectCopyStatus
 }
 
 // getOverrulingActionID returns the ID of the deciding action if that has replaced a reassigned one, or else "".
@@ -46,6 +46,13 @@ func (t *transaction) scheduleForwarding(previous, record *Incident, cause input
 	}
 	if cause.ContentType != client.ContentTypeResponse {
 		return
+	}
+	if isOwnAction && previous.IsOpen() != record.IsOpen() && cause.Channel != message.AllHands {
+		for _, mate := range getUnion(nil, t.roster.ListFormerTeamMates(record.SenderID)) {
+			if !slices.Contains(cause.recipients, mate) && !t.roster.GetContact(mate).IsCommandPost {
+				t.scheduleRecord(record, mate)
+			}
+		}
 	}
 	var posts []mesh.NodeID
 	for _, id := range t.roster.GetAudience(t.self.ID) {
@@ -100,7 +107,7 @@ func (l *Log) forwardRecords(ctx context.Context) (err error) {
 	var recordsByPost ordered.Map[mesh.NodeID, []*Incident]
 	for _, due := range l.summary.DueRecords[:count] {
 		if record := t.getIncident(due.IncidentID); record != nil && !t.roster.GetContact(due.Post).IsRevoked && !t.self.IsRevoked {
-			if slices.ContainsFunc(record.Copies, func(copied TextCopy) bool { return copied.Recipient == due.Post }) {
+			if !t.roster.GetContact(due.Post).IsCommandPost || slices.ContainsFunc(record.Copies, func(copied TextCopy) bool { return copied.Recipient == due.Post }) {
 				record = record.selectCopyStatus()
 			}
 			recordsByPost.Set(due.Post, append(recordsByPost.Get(due.Post), record))

@@ -2,6 +2,7 @@ package incident
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -125,6 +126,9 @@ func (l *Log) readPages(ctx context.Context, pages []*indexPage) (map[int][]byte
 func (l *Log) rebuildEntries(ctx context.Context, entriesByPage map[int][]*entry) error {
 	self, origin := l.handheld.GetContact().ID, l.handheld.GetRoster().Origin
 	return l.handheld.VisitRecords(ctx, recordPrefix, func(stored service.Record) error {
+		if errors.Is(stored.Err, store.ErrUnreadable) { // it has no key, and ends the scan
+			return stored.Err
+		}
 		id := strings.TrimPrefix(stored.Key, recordPrefix)
 		l.mutex.RLock()
 		defer l.mutex.RUnlock()

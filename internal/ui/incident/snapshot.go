@@ -114,11 +114,9 @@ type trust int
 const (
 	trustNone trust = iota
 	// trustOpen is that of any handheld for an author who cannot answer: a revoked one, or this command post.
-	// It may add to what is open, and ends only markers, which any handheld may delete.
+	// It may add to what is open. It may have missed a reopening, so it ends only markers, which any handheld may delete.
 	trustOpen
-	// trustFull is that of the author's handheld and of a command post. It replaces trustOpen once the operator
-	// has asked for the ended incidents, since a restored post may have no other source for them.
-	trustFull
+	trustFull // the snapshot comes from the author's handheld or from a command post
 )
 
 func (t *transaction) getTrust(snapshot input, author mesh.NodeID) trust {
@@ -126,9 +124,6 @@ func (t *transaction) getTrust(snapshot input, author mesh.NodeID) trust {
 	case author == snapshot.ID.Sender.ID || t.isFromCommandPost(snapshot):
 		return trustFull
 	case t.self.IsCommandPost && (author == t.self.ID || t.roster.GetContact(author).IsRevoked):
-		if t.log.summary.IsEndedAsked {
-			return trustFull
-		}
 		return trustOpen
 	}
 	return trustNone

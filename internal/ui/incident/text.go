@@ -33,7 +33,7 @@ func (t *transaction) applyUrgentText(cause input) error {
 	return nil
 }
 
-// selectCopyStatus returns the status for the recipient of one of Copies. It has no answers, which are for the sender's team.
+// selectCopyStatus returns the status for the recipient of one of Copies, or a former team mate. It has no answers, which are for the sender's team.
 func (i *Incident) selectCopyStatus() *Incident {
 	status := i.selectStatus()
 	status.Copies = i.Copies

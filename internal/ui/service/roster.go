@@ -79,6 +79,13 @@ func NewRoster(origin geo.Origin, handhelds []Contact) *Roster {
 	return r
 }
 
+// WithTeamHistory returns a roster of the same handhelds with the result of identity.Membership.ListTeamHistory.
+func (r *Roster) WithTeamHistory(history map[mesh.NodeID][]string) *Roster {
+	updated := *r
+	updated.teamHistory = history
+	return &updated
+}
+
 // withPhones returns a roster of the same handhelds with phones.
 func (r *Roster) withPhones(phones []message.Phone, correspondents *correspondentTable) *Roster {
 	updated := *r

@@ -200,9 +200,7 @@ func (s *Service) refreshRoster() {
 			}
 		}
 		s.bulletinCount = bulletinCount
-		roster := NewRoster(s.config.Origin, contacts)
-		roster.teamHistory = keyring.ListTeamHistory()
-		s.storeRoster(roster)
+		s.storeRoster(NewRoster(s.config.Origin, contacts).WithTeamHistory(keyring.ListTeamHistory()))
 	} else if phoneChangeCount != s.phoneChangeCount {
 		s.refreshPhones()
 	}
