@@ -54,7 +54,7 @@ type Mayday struct {
 	// SenderStart is where the sender was reported at the time, so that a later report shows a movement.
 	// The sending handheld sets it, After and RepeatOf, and discards a client's values.
 	SenderStart *Position `json:"sender_start,omitempty"`
-	// IsTeamOnly is set by the sending handheld if the message went to a team and to no command post.
+	// IsTeamOnly is set by the sending handheld if the message went to teams, and to no command post other than by name.
 	IsTeamOnly bool `json:"team_only,omitempty"`
 }
 
@@ -89,7 +89,7 @@ type Marker struct {
 	Patients []map[string]string `json:"patients,omitempty"`
 	// Version exceeds that of every edit that the sending handheld had. That handheld sets it, and discards a client's value.
 	Version int64 `json:"version,omitempty"`
-	// IsTeamOnly is set by the sending handheld if the message went to a team and to no command post.
+	// IsTeamOnly is set by the sending handheld if the message went to teams, and to no command post other than by name.
 	IsTeamOnly bool `json:"team_only,omitempty"`
 }
 

@@ -68,10 +68,11 @@ func isTeamText(content message.Content, post service.Contact) bool {
 }
 
 func (t *transaction) getReceivedAudience(delivery message.Delivery) Audience {
-	if readers := t.log.handheld.ListAddressees(delivery); readers != nil {
+	isTeamOnly := service.IsTeamOnly(delivery.Content) || !t.self.IsCommandPost && service.MayLackTeamOnly(delivery.Content)
+	if readers := t.log.handheld.ListAddressees(delivery); readers != nil || isTeamOnly {
 		return t.newPrivateAudience(delivery.ID.Sender.ID, delivery.Content, readers)
 	}
-	return Audience{IsPrivate: t.self.IsCommandPost && isTeamText(delivery.Content, t.self) || service.IsTeamOnly(delivery.Content)} // its sender answers a catch-up
+	return Audience{IsPrivate: t.self.IsCommandPost && isTeamText(delivery.Content, t.self)} // its sender answers a catch-up
 }
 
 func (t *transaction) getSentAudience(sent message.Status) Audience {
@@ -86,7 +87,7 @@ func (t *transaction) getSentAudience(sent message.Status) Audience {
 	}
 	// The default audience of a report or a marker includes the command posts, also while the mission has none.
 	isMapContent := sent.ContentType == client.ContentTypeSurvivor || sent.ContentType == client.ContentTypeMarker
-	if isMapContent && readers == nil && sent.Channel == "" {
+	if isMapContent && readers == nil && sent.Channel == "" && !service.IsTeamOnly(sent.Content) {
 		return Audience{}
 	}
 	audience := t.newPrivateAudience(t.self.ID, sent.Content, readers)

@@ -50,7 +50,7 @@ type Stamper struct {
 // StampBody returns the body of a new request of sender, who was last reported at position.
 func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Contact, position *client.Position, now time.Time) []byte {
 	content, fields := request.Content, map[string]any{}
-	if hasTeamChannel(content) && !slices.ContainsFunc(request.Recipients, func(id mesh.NodeID) bool { return roster.GetContact(id).IsCommandPost }) && !sender.IsCommandPost {
+	if roster.isAddressedToTeams(request) {
 		fields["team_only"] = true
 	}
 	var mayday client.Mayday
@@ -77,16 +77,27 @@ func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Cont
 	return setFields(content.Body, stampedFields[content.ContentType], fields)
 }
 
-func hasTeamChannel(content message.Content) bool {
-	return content.Channel != "" && content.Channel != message.AllHands
+// isAddressedToTeams reports whether request addresses a group, and no command post other than by name. The default audience
+// has no Address, and includes the command posts also while the mission has none.
+func (r *Roster) isAddressedToTeams(request message.Request) bool {
+	groupMembers := slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool {
+		return slices.ContainsFunc(request.RecipientPhones, func(phone message.Phone) bool { return phone.Handheld == id })
+	})
+	return request.Address != "" && len(groupMembers) > 0 && !slices.ContainsFunc(groupMembers, func(id mesh.NodeID) bool { return r.GetContact(id).IsCommandPost })
 }
 
-// IsTeamOnly reports whether a mayday, report or marker went to a team and to no command post. Its envelope does not show that.
+// IsTeamOnly reports whether a mayday, report or marker went to teams, and to no command post other than those in
+// content.RecipientPhones. Its envelope does not show that.
 func IsTeamOnly(content message.Content) bool {
 	var body struct {
 		IsTeamOnly bool `json:"team_only"`
 	}
-	return hasTeamChannel(content) && stampedFields[content.ContentType] != nil && json.Unmarshal(content.Body, &body) == nil && body.IsTeamOnly
+	return content.Channel != message.AllHands && stampedFields[content.ContentType] != nil && json.Unmarshal(content.Body, &body) == nil && body.IsTeamOnly
+}
+
+// MayLackTeamOnly reports whether the body of content leaves no room for the field that IsTeamOnly reads.
+func MayLackTeamOnly(content message.Content) bool {
+	return stampedFields[content.ContentType] != nil && len(content.Body)+len(`,"team_only":true`) > message.MaxBodyBytes
 }
 
 // RecordMayday is called with each new mayday or cancellation of phone.
@@ -215,6 +226,9 @@ func (o *Outbox) sendStamped(request message.Request) (message.Status, error) {
 	phone := request.SenderPhone
 	sender, now := o.handheld.GetRoster().GetPhone(o.member.ID, phone), o.member.Environment.Clock.WallTime()
 	status, err := o.sendWithBody(request, o.stamper.StampBody(request, o.handheld.GetRoster(), sender, o.handheld.Positions.getReportedPosition(phone), now))
+	if errors.Is(err, message.ErrInvalidRequest) && o.handheld.GetRoster().isAddressedToTeams(request) {
+		status, err = o.sendWithBody(request, setFields(request.Body, stampedFields[request.ContentType], map[string]any{"team_only": true}))
+	}
 	if errors.Is(err, message.ErrInvalidRequest) { // the added fields may have exceeded the body's limit
 		status, err = o.sendWithBody(request, setFields(request.Body, stampedFields[request.ContentType], nil))
 	}

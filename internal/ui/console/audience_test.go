@@ -1,0 +1,81 @@
+package console
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
+)
+
+func TestCatchUpWidensNoAudienceThatLacksThePosts(t *testing.T) {
+	for name, test := range map[string]struct {
+		senderIndex        int
+		addresses          []string
+		expectedOwnerCount int
+	}{
+		"two teams":           {1, []string{"north", "south"}, 0},
+		"team and other post": {1, []string{"north", "post5"}, 0},
+		"team and this post":  {1, []string{"north", "Command"}, 3},
+		"from another post":   {firstPost, []string{"north"}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post := m.nodes[0]
+				for _, payload := range []any{client.Mayday{}, client.Marker{UID: "a"}, newFinding("a", "", 0, 0.9)} {
+					m.send(m.nodes[test.senderIndex], "", payload, test.addresses...)
+				}
+				m.deliverAll()
+				m.revoke(test.senderIndex)
+				m.eraseDisk(post)
+				require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+				m.deliverAll()
+				require.Len(m.t, post.listIncidents(""), test.expectedOwnerCount)
+				list, err := post.log.ListIncidents(m.t.Context(), incident.Query{Reader: "Clerk"})
+				require.NoError(m.t, err)
+				require.Empty(m.t, summarizeIncidents(list.Incidents))
+			})
+		})
+	}
+}
+
+func TestRevocationAppliesNoDeletionThatWentToTwoTeams(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[0], "", client.Marker{UID: "casevac"}, allHands)
+		m.deliverAll()
+		m.send(m.nodes[1], "", client.Marker{UID: "casevac", Deleted: true}, "north", "south")
+		m.deliverAll()
+		m.revoke(1)
+		require.NoError(m.t, m.nodes[0].log.RequestFirstCatchUp(m.t.Context()))
+		m.deliverAll()
+		require.Len(m.t, m.nodes[0].listIncidents("status=open"), 1)
+	})
+}
+
+func TestNewPostGetsWhatALostHandheldReportedWhileThereWasNoPost(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.revoke(0)
+		m.revoke(firstPost)
+		m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+		m.send(m.nodes[1], "", client.Marker{UID: "a"})
+		m.deliverAll()
+		m.revoke(1)
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll()
+		require.Len(m.t, post.listIncidents("status=open"), 2)
+	})
+}
+
+func TestTeamMatePassesOnNoMaydayThatIsTooLargeForTeamOnly(t *testing.T) {
+	runMission(t, func(m *mission) {
+		body := `{"text":"` + strings.Repeat("x", message.MaxBodyBytes-20) + `"}`
+		m.nodes[2].receiveContent(1, message.Content{Channel: "north", ContentType: client.ContentTypeMayday, Body: []byte(body)})
+		m.revoke(1)
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll()
+		require.Empty(m.t, post.listIncidents(""))
+	})
+}
