@@ -55,6 +55,8 @@ type Response struct {
 	IsSubjectOnly bool `json:"subject_only,omitempty"`
 	// TeamDigest identifies the members of an assigned team that the sending command post knew.
 	TeamDigest string `json:"team_digest,omitempty"`
+	// TeamChangeCount is set with TeamDigest. It is the number of the mission's team changes that the command post knew.
+	TeamChangeCount int `json:"team_change_count,omitempty"`
 	// IsMayday is set if the response has an assignee and MessageIDs names maydays.
 	IsMayday bool `json:"mayday,omitempty"`
 	// FirstAssignedID is the first mayday for which the assignment holds, if another action has overruled it for the earlier ones.

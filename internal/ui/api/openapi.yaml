@@ -1000,7 +1000,7 @@ components:
         text: {type: string}
         position: {$ref: "#/components/schemas/Position"}
         position_source: {type: string, description: "`paired_handheld` if a phone without a fix gives its handheld's position."}
-        team_only: {type: boolean, description: "The message went to a team and to no command post. The handheld discards a client's value."}
+        team_only: {type: boolean, description: "The message went to teams, and to no command post other than by name. The handheld discards a client's value."}
         repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later or is far behind. The original may arrive after it."}
         after: {type: array, items: {type: string}, description: "The person's latest mayday or cancellation from each of the handheld's last eight earlier runs. The handheld sets after, repeat_of and sender_start, and discards a client's values."}
         sender_start: {$ref: "#/components/schemas/Position"}
@@ -1011,7 +1011,7 @@ components:
       properties:
         job_id: {type: string}
         withdrawn: {type: boolean, description: Cancels the earlier report of job_id. A phone can cancel only its own.}
-        team_only: {type: boolean, description: "The message went to a team and to no command post. The handheld discards a client's value."}
+        team_only: {type: boolean, description: "The message went to teams, and to no command post other than by name. The handheld discards a client's value."}
         repeat_of: {type: string, description: "The ID of the original message, in a resent copy. The handheld discards a client's value."}
         kind: {type: string}
         image_name: {type: string}
@@ -1056,7 +1056,7 @@ components:
         icon: {type: string}
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
         patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
-        team_only: {type: boolean, description: "The message went to a team and to no command post. The handheld discards a client's value."}
+        team_only: {type: boolean, description: "The message went to teams, and to no command post other than by name. The handheld discards a client's value."}
         version: {type: integer, format: int64, description: "Of the edits of one uid, the highest holds. The sending handheld sets it, and discards a client's value."}
     ConsolePoint:
       type: object
@@ -1182,6 +1182,7 @@ components:
         request_digest: {type: string}
         reassigned: {type: boolean, description: "The assignment has passed to the replacement of a revoked assignee, or to other members of the team."}
         team_digest: {type: string, description: Identifies the members of the assigned team that the command post knew.}
+        team_change_count: {type: integer, description: The number of the mission's team changes that the command post knew when it assigned a team.}
         assignee: {type: string}
         assignee_address: {type: string}
         text: {type: string}

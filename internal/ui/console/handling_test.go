@@ -20,7 +20,7 @@ func (p *commandPost) setPosition(rescuerIndex int, eastM float64) {
 
 func (p *commandPost) getAlerts(phone string) incident.Alerts {
 	p.waitUntil("the log is loaded", func() bool { return p.log.Refresh(p.t.Context()) == nil })
-	alerts, err := p.log.GetAlerts(p.t.Context(), p.roster.GetPhone(p.self, phone), 0)
+	alerts, err := p.log.GetAlerts(p.t.Context(), p.GetRoster().GetPhone(p.self, phone), 0)
 	require.NoError(p.t, err)
 	return alerts
 }

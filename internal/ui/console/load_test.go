@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
@@ -46,7 +47,16 @@ func BenchmarkRestart(b *testing.B) {
 }
 
 func TestCommandPostKeepsLittleMemoryForOlderFindings(t *testing.T) {
-	const incidentCount, maxGrowthBytes = 20_000, 2 << 20
+	checkMemoryGrowth(t, 2<<20)
+}
+
+func TestKnownIssueMemoryOfACommandPostGrowsWithItsFindings(t *testing.T) {
+	knownissue.Expect(t, "a command post keeps the hashes of each evicted finding's keys in memory")
+	checkMemoryGrowth(t, 64<<10)
+}
+
+func checkMemoryGrowth(t *testing.T, maxGrowthBytes int) {
+	const incidentCount = 20_000
 	p := newHandheld(t, 0, newRoster())
 	var logBytes [2]float64
 	for round := range logBytes {

@@ -25,8 +25,9 @@ type Action struct {
 	SentAt          time.Time             `json:"sent_at"`
 	// IsReassigned is set once AssigneeAddress has changed to the replacement of a revoked assignee, or a copy or
 	// an update has had another TeamDigest.
-	IsReassigned bool   `json:"reassigned,omitempty"`
-	TeamDigest   string `json:"team_digest,omitempty"`
+	IsReassigned    bool   `json:"reassigned,omitempty"`
+	TeamDigest      string `json:"team_digest,omitempty"`
+	TeamChangeCount int    `json:"team_change_count,omitempty"`
 	// Briefing is what the assignee was last told. It is dropped once later actions name all of MessageIDs.
 	Briefing *Briefing `json:"briefing,omitempty"`
 }
@@ -101,7 +102,7 @@ func (t *transaction) applyResponse(cause input, response client.Response) {
 	taken := Action{
 		MessageID: cause.ID.String(), Callsign: t.getSender(cause).Callsign, Sequence: response.Sequence, Status: response.Status, Verdict: response.Verdict,
 		Assignee: response.Assignee, AssigneeAddress: response.AssigneeAddress, Text: response.Text, RequestDigest: response.RequestDigest, SentAt: getSentTime(cause),
-		TeamDigest: response.TeamDigest,
+		TeamDigest: response.TeamDigest, TeamChangeCount: response.TeamChangeCount,
 	}
 	briefing := newBriefing(response, cause.ID.String())
 	hasKnownMessage := slices.ContainsFunc(response.MessageIDs, t.hasKey)

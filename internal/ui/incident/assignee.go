@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -78,7 +79,7 @@ func (t *transaction) sendActionCopy(record *Incident, assigneeAddress string, i
 	last := getLast(record.Actions)
 	response := client.Response{
 		IsUpdate: isUpdate, IsSubjectOnly: isUpdate, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict,
-		Assignee: last.Assignee, AssigneeAddress: assigneeAddress, Text: last.Text, FirstAssignedID: record.getFirstAssignedID(),
+		Assignee: last.Assignee, AssigneeAddress: assigneeAddress, Text: last.Text, FirstAssignedID: record.getFirstAssignedID(), TeamChangeCount: last.TeamChangeCount,
 	}
 	record.MessageIDs = slices.DeleteFunc(record.MessageIDs, func(id string) bool { return !slices.Contains(last.MessageIDs, id) })
 	err := t.log.sendResponse(t.ctx, fmt.Sprintf("incident/copy/%.16x", sha256.Sum256(fmt.Appendln(nil, record.ID, last.MessageID, assigneeAddress, digestTeam(t.roster, assigneeAddress), isUpdate))), []*Incident{record}, response)
@@ -101,11 +102,12 @@ func digestTeam(roster *service.Roster, address string) string {
 }
 
 // briefNewMembers gives the assignment to the team again if one of members may not have been sent it. The responsible post
-// sends an update. Another sends a copy, which changes no position that a member already has.
+// sends an update. Another sends a copy, which changes no position that a member already has. The copy omits a private text, since
+// this post may be the one with the outdated members.
 func (t *transaction) briefNewMembers(assigned *entry, members []mesh.NodeID) error {
 	briefed, isKnown := t.log.briefedMembers[assigned.actionID]
-	if !isKnown {
-		if sent, isFound := t.findSentMessage(assigned.actionID); isFound {
+	if !isKnown { // the action's recipients got no private text with it
+		if sent, isFound := t.findSentMessage(assigned.actionID); isFound && !cmp.Or(t.getIncident(assigned.id), &Incident{}).hasPrivateText() {
 			briefed = sent.Audience
 		}
 	}
@@ -117,7 +119,7 @@ func (t *transaction) briefNewMembers(assigned *entry, members []mesh.NodeID) er
 	case t.isResponsible(record):
 		t.log.forcedBriefingIDs[assigned.id] = true
 	case !assigned.hasEndState:
-		return t.sendReassignment(record, assigned.assigneeAddress)
+		return t.sendActionCopy(record, assigned.assigneeAddress, false)
 	}
 	return nil
 }

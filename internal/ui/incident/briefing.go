@@ -150,6 +150,9 @@ func (l *Log) sendBriefings(ctx context.Context) (err error) {
 			delete(l.forcedBriefingIDs, id)
 			continue
 		}
+		if t.needsLaterRoster(record) {
+			continue
+		}
 		if sendErr := l.sendUpdate(ctx, record); sendErr == nil {
 			delete(l.dueBriefingIDs, id)
 			delete(l.forcedBriefingIDs, id)
@@ -160,12 +163,18 @@ func (l *Log) sendBriefings(ctx context.Context) (err error) {
 	return errors.Join(err, t.err)
 }
 
+// needsLaterRoster reports whether an update could give the private text of record to a former member of the assigned
+// team, because this post lacks a team change that the assigning one knew.
+func (t *transaction) needsLaterRoster(record *Incident) bool {
+	return record.hasPrivateText() && record.State == StateActive && t.roster.CountTeamChanges() < getLast(record.Actions).TeamChangeCount
+}
+
 // sendUpdate tells the assignee of the deciding action the state and the position of record.
 func (l *Log) sendUpdate(ctx context.Context, record *Incident) error {
 	last := getLast(record.Actions)
 	err := l.sendResponse(ctx, "", []*Incident{record}, client.Response{
 		IsUpdate: true, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: last.AssigneeAddress,
-		FirstAssignedID: record.getFirstAssignedID(),
+		FirstAssignedID: record.getFirstAssignedID(), TeamChangeCount: last.TeamChangeCount,
 	})
 	if err != nil {
 		return fmt.Errorf("update the assignee %s: %w", last.Assignee, err)

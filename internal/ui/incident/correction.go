@@ -53,7 +53,9 @@ func (l *Log) sendCorrections(ctx context.Context) (err error) {
 			continue
 		}
 		record.State = cmp.Or(record.getAnnouncedEndState(), record.State)
-		if sendErr := l.sendUpdate(ctx, record); sendErr != nil {
+		if t.needsLaterRoster(record) {
+			remainingIDs = append(remainingIDs, id)
+		} else if sendErr := l.sendUpdate(ctx, record); sendErr != nil {
 			remainingIDs, err = append(remainingIDs, id), sendErr
 		}
 	}

@@ -260,6 +260,9 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 		response.Position, response.PositionSource, response.SenderPosition, response.EndState = first.Position, first.PositionSource, first.SenderPosition, first.getEndState()
 		response.IsMayday, response.TeamDigest = first.Kind == KindMayday, digestTeam(roster, response.AssigneeAddress)
 	}
+	if response.TeamDigest != "" {
+		response.TeamChangeCount = max(roster.CountTeamChanges(), response.TeamChangeCount)
+	}
 	request.Body, _ = json.Marshal(response) // every number was decoded from JSON
 	_, err := l.handheld.SendMessage(ctx, request)
 	l.hasOutboxChanged.Store(true)

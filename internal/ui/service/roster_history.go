@@ -32,3 +32,11 @@ func (r *Roster) ListFormerTeamMates(id mesh.NodeID) (mates []mesh.NodeID) {
 	}
 	return mates
 }
+
+// CountTeamChanges returns the number of moves between teams. A roster with fewer than another is outdated.
+func (r *Roster) CountTeamChanges() (count int) {
+	for _, teams := range r.teamHistory {
+		count += len(teams) - 1
+	}
+	return count
+}
