@@ -62,6 +62,16 @@ func TestFullStoreTakesAMaydayAndGetsItsSpaceBack(t *testing.T) {
 	}
 }
 
+func TestFullStoreTakesIncomingMaydaysAndThenItsOwn(t *testing.T) {
+	f := newRealFixture(t, 1, store.Config{SegmentBytes: 256 << 10, CapacityBytes: 2 << 20})
+	f.fillStore(store.Operation{Key: "inbox/", Value: make([]byte, 5500), Archive: true})
+	f.fillStore(store.Operation{Key: "outcome/", Value: make([]byte, 300), Archive: true, UseReserve: true})
+	// The urgent reserve has 64 KiB, of which incoming writes may use 48 KiB.
+	mayday := make([]byte, 1000)
+	require.InDelta(t, 48, f.fillStore(store.Operation{Key: "incoming/", Value: mayday, Archive: true, IsUrgent: true, IsIncoming: true}), 6)
+	require.InDelta(t, 16, f.fillStore(store.Operation{Key: "outgoing/", Value: mayday, Archive: true, IsUrgent: true}), 3)
+}
+
 // The log must move the wholly live segments of the inputs before it reaches any garbage.
 func TestOverwritesBehindLongLivedRecordsDoNotDeadlockAFullDisk(t *testing.T) {
 	const segmentBytes, inputsBytes = 256 << 10, 4 << 20

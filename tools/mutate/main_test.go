@@ -1,15 +1,25 @@
 package main
 
 import (
+	"os/exec"
+	"path"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
-func TestEveryMutationMatchesTheSource(t *testing.T) {
+func TestEveryMutationMatchesTheSourceAndCompiles(t *testing.T) {
 	t.Chdir("../..")
 	for _, current := range mutations {
-		_, err := current.writeOverlay(t.TempDir())
-		assert.NoError(t, err, current.name)
+		t.Run(current.name, func(t *testing.T) {
+			overlayPath, err := current.writeOverlay(t.TempDir())
+			require.NoError(t, err)
+			arguments := []string{"build", "-overlay", overlayPath}
+			for _, change := range current.edits {
+				arguments = append(arguments, "./internal/"+path.Dir(change.path))
+			}
+			output, err := exec.Command("go", arguments...).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		})
 	}
 }

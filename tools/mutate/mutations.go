@@ -24,7 +24,7 @@ var (
 var mutations = []mutation{
 	{"acknowledge-before-sync", custodyTests, []edit{{
 		"protocol/custody/storage.go", "revisions[index] = c.Revision",
-		"c.bodyState = bodySynced\ns.sendState(c.partner.ID, c, 0)\nrevisions[index] = c.Revision",
+		"c.bodyState = bodySynced\ns.sendState(c.partner.Peer, c, 0)\nrevisions[index] = c.Revision",
 	}}},
 	{"refused-piece-ignored", custodyTests, []edit{{"protocol/custody/record.go", "s.handleWrite(c, revision, err)", "_ = revision"}}},
 	{"late-packet-proves-life", custodyTests, []edit{{"protocol/custody/partner.go", "link.Peer, link.AnsweredTime", "link.Peer, t.getNow()"}}},
@@ -84,5 +84,6 @@ var mutations = []mutation{
 	{"no-archive-checksum", storeTests, []edit{{"store/archive/data.go", " || binary.LittleEndian.Uint32(data[4:]) != files.UpdateChecksum(0, data[recordHeaderBytes:end])", ""}}},
 	{"no-log-repair", storeTests, []edit{{"store/wal/scrub.go", "target.isDamaged = true", ""}}},
 	{"release-after-failed-move", storeTests, []edit{{"store/archiver.go", "if err == nil {\n\t\treturn items, nil", "if true {\nreturn items, err"}}},
-	{"no-urgent-reserve", storeTests, []edit{{"store/space.go", "reserveCount = 2", "reserveCount = 1"}}},
+	{"no-urgent-reserve", storeTests, []edit{{"store/space.go", "return 2 * reserveBytes", "return reserveBytes"}}},
+	{"no-incoming-urgent-reserve", storeTests, []edit{{"store/space.go", "return 2*reserveBytes - reserveBytes/4", "return reserveBytes"}}},
 }
