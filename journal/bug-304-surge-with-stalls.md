@@ -17,6 +17,9 @@ Each test fails without its fix. Afterwards, `long_stalls` passed six of six run
 
 **Wrong guesses.** A fixed suspension of 3 s ended on all handhelds at once, and delayed admitted jobs each time. When submissions waited for pending key lookups, only 11 and 37 jobs succeeded in two runs.
 
+**A regression.** At first, one late request suspended the preparations. The tester of this fix, a model, showed that one pause or burst then cost 6 to 10 of the next 43 jobs on 20 Mbit/s links.
+It now takes a second late request that arrived after the first miss (`service.TestOneBatchOfLateRequestsSuspendsNoPreparation`). The other runs of this page predate this change. After it, both stall trials and `saturated_processor` passed on seeds 16301 and 27301.
+
 **What remains.**
 
 - With `--seed 16101 --replay-core-count 26`, five of the six pinned trials passed. In `long_stalls`, one handheld answered two requests about 0.45 s after a stall, against the limit of 0.4 s. I did not find out why only that process was slow.

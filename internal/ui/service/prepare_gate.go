@@ -16,16 +16,22 @@ const prepareProbeInterval = 3 * time.Second
 type prepareGate struct {
 	mutex        sync.Mutex
 	probedAt     time.Time // or the start of the suspension; zero without one
+	missedAt     time.Time // when a queued request last showed a new backlog
 	requestCount int       // since probedAt
 }
 
-// recordQueuedRequest suspends the preparations if request, which has waited for other work, is past prepareTimeout.
+// recordQueuedRequest suspends the preparations if request, which has waited for other work, is past prepareTimeout
+// and arrived after another such miss. One pause or burst leaves no standing queue.
 func (g *prepareGate) recordQueuedRequest(request JobRequest) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !request.AllowLate && time.Since(request.ReceivedAt) >= prepareTimeout {
+	if request.AllowLate || time.Since(request.ReceivedAt) < prepareTimeout || request.ReceivedAt.Before(g.missedAt) {
+		return
+	}
+	if time.Since(g.missedAt) < prepareProbeInterval {
 		g.probedAt, g.requestCount = time.Now(), 0
 	}
+	g.missedAt = time.Now()
 }
 
 // admitPreparation reports whether a file may be prepared. If so, the caller must call finish afterwards, which

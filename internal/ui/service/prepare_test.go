@@ -74,3 +74,19 @@ func TestSurgeWastesLittleTimeOnAbandonedPreparations(t *testing.T) {
 		assert.Greater(t, usedCount.Load(), int64(requestCount*4/5), "a handheld that keeps up does not prepare its files")
 	})
 }
+
+func TestOneBatchOfLateRequestsSuspendsNoPreparation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gate prepareGate
+		for range 2 {
+			request := JobRequest{ReceivedAt: time.Now()}
+			time.Sleep(time.Second)
+			for range 2 * maxPreparingCount {
+				gate.recordQueuedRequest(request)
+			}
+			_, isAdmitted := gate.admitPreparation()
+			assert.True(t, isAdmitted)
+			time.Sleep(prepareProbeInterval)
+		}
+	})
+}
