@@ -21,7 +21,10 @@ with no success and less than 30 s between them. The drone that ends the job put
 and plans prefer other drones. The drone suspends the kind only when a receipt shows that such a job succeeded elsewhere. `TestThreeOversizedInputsFailNoOtherJob` fails without this, and
 `TestJobsAvoidTwoDronesThatRunOutOfSpace` without the preference.
 
-**Cost.** If every drone in reach has a nearly full directory, jobs fail with their standard error instead of being refused.
+**That change caused a regression**, which its tester, a model, found. Without the suspension, 12 s of a nearly full directory used up the tries of 57 of 60 queued jobs. While a kind is failing,
+a job that can wait now waits for 5 s after each failure, or moves to a healthy neighbor. `TestShortLackOfSpaceFailsFewWaitingJobs` fails without this.
+
+**Cost.** If every drone in reach has a nearly full directory, jobs with short deadlines fail with their standard error instead of being refused.
 The beacon changed, in packet version 5. A new neighbor with other kinds can hold a job only after one more round trip.
 
 **Tests.** These fail without the fixes: `TestJobRunsOnlyOnADroneWithExactlyItsKind`, `TestDroneThatCannotExecuteLeavesItsJobsToOthers`, `TestDeliberateStopsCountAsNoCrashes`, `TestOversizedInputFailsOnlyItsJob`,

@@ -208,3 +208,29 @@ func TestJobsAvoidTwoDronesThatRunOutOfSpace(t *testing.T) {
 	s.requireSuccess(s.submitJob(newImageRequest()))
 	require.Equal(t, startedCount+1, s.countEvents(audit.Started))
 }
+
+func TestShortLackOfSpaceFailsFewWaitingJobs(t *testing.T) {
+	for _, hasHealthyNeighbor := range []bool{false, true} {
+		s, neighbor := newTestSwarm(t, 3), mesh.DroneID(2)
+		s.Isolate(neighbor)
+		ids := s.acceptJobsWithOutput(40, []byte{1})
+		setOutput := func(getOutput func(*digestExecution) ([]byte, error)) {
+			s.drones[mesh.DroneID(0)].runner.getOutput, s.drones[mesh.DroneID(1)].runner.getOutput = getOutput, getOutput
+		}
+		setOutput(failForLackOfSpace)
+		if hasHealthyNeighbor {
+			s.Connect(neighbor, mesh.DroneID(0))
+			s.Connect(neighbor, mesh.DroneID(1))
+		} else {
+			s.Run(12 * time.Second)
+			setOutput(nil)
+		}
+		failedCount := 0
+		for _, id := range ids {
+			if s.waitForState(id, time.Minute, State.IsFinal).State != Succeeded {
+				failedCount++
+			}
+		}
+		assert.LessOrEqual(t, failedCount, 5, "healthy neighbor: %v", hasHealthyNeighbor)
+	}
+}

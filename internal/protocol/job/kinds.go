@@ -30,6 +30,7 @@ type kindState struct {
 	kindLists      ordered.Map[uint64, kindList] // by digest
 	kindsQueryAt   time.Duration
 	suspendedUntil map[string]time.Duration // by kind; see ErrExecutorUnavailable
+	retryTimes     map[string]time.Duration // by kind: kindSuspension after the latest such error
 	failureCounts  map[string]int           // by kind: executions that ended with that error since the last success, while the fault lasts
 }
 
@@ -51,7 +52,14 @@ func (d *taskTable) isKindFailing(kind string) bool { return d.failureCounts[kin
 
 // canExecute reports whether this drone can execute t at present.
 func (d *taskTable) canExecute(t *task) bool {
-	return d.offersKind(t.kind) && (t.suspendedUntil == 0 || d.isDue(t.suspendedUntil, d.getNow()))
+	return d.offersKind(t.kind) && (t.suspendedUntil == 0 || d.isDue(t.suspendedUntil, d.getNow())) && !d.isPostponed(t)
+}
+
+// isPostponed reports whether t waits for the next try of its failing kind, so that a short fault of the drone does not
+// use up the tries of a whole queue. A job that cannot wait runs at once.
+func (d *taskTable) isPostponed(t *task) bool {
+	retryAt := d.retryTimes[t.kind]
+	return d.isKindFailing(t.kind) && (t.allowsLate || t.dueAt-retryAt > kindSuspension+t.whole.Total) && !d.isDue(retryAt, d.getNow())
 }
 
 func (d *taskTable) appendKindList(buffer wire.Buffer) wire.Buffer {
@@ -105,6 +113,14 @@ func (d *taskTable) getKindRefusal(drone *load, kind string) Reason {
 	return ReasonUnknownKind
 }
 
+// getMoveRefusal is getKindRefusal, except that a failing kind counts as suspended.
+func (d *taskTable) getMoveRefusal(drone *load, kind string) Reason {
+	if d.kindLists.Get(drone.kindsDigest)[kind].isFailing {
+		return ReasonOverloaded
+	}
+	return d.getKindRefusal(drone, kind)
+}
+
 // moveToDroneWithKind pairs with a neighbor that offers t's kind if neither of t's two drones does. Custody
 // chooses partners without regard to kinds, and the requester may be away or no longer have the input.
 func (d *taskTable) moveToDroneWithKind(t *task, now time.Duration) {
@@ -113,7 +129,7 @@ func (d *taskTable) moveToDroneWithKind(t *task, now time.Duration) {
 	}
 	// A partner that executes the job renews its lease.
 	partner, silence := d.getLoad(t.copy.GetPartner()), 2*nonPartnerTimeout
-	if refusal := d.getKindRefusal(&partner, t.kind); refusal == ReasonUnknownKind || refusal == ReasonOverloaded {
+	if refusal := d.getMoveRefusal(&partner, t.kind); refusal == ReasonUnknownKind || refusal == ReasonOverloaded {
 		silence = minMoveDelay
 	} else if refusal == "" {
 		d.scheduleUpdate(now + minMoveDelay) // its kinds may change
@@ -126,7 +142,7 @@ func (d *taskTable) moveToDroneWithKind(t *task, now time.Duration) {
 	best, bestSurvival := mesh.NodeID(0), 0.0
 	for _, link := range d.network.GetDroneLinks() {
 		advertised, _ := decodeLoad(link.Status)
-		if link.IsSuspect || advertised.freeBytes < t.sizeBytes || d.getKindRefusal(&advertised, t.kind) != "" {
+		if link.IsSuspect || advertised.freeBytes < t.sizeBytes || d.getMoveRefusal(&advertised, t.kind) != "" {
 			continue
 		}
 		if survival := d.network.PredictSurvival(link.Peer.ID, maxHorizon); best == 0 || survival > bestSurvival {

@@ -43,12 +43,13 @@ func (d *taskTable) reportStall(now time.Duration) {
 // ErrExecutorUnavailable. If the input may be the cause, it leaves only t to them.
 func (d *taskTable) suspendExecution(t *task, err error, now time.Duration) {
 	if d.suspendedUntil == nil {
-		d.suspendedUntil, d.failureCounts = map[string]time.Duration{}, map[string]int{}
+		d.suspendedUntil, d.retryTimes, d.failureCounts = map[string]time.Duration{}, map[string]time.Duration{}, map[string]int{}
 	}
 	d.stallFaultUntil = now + stallFaultDuration
 	summary, _, _ := strings.Cut(err.Error(), "\n")
 	d.environment.SetFault("executor", summary+"; other drones take these jobs over")
 	d.failureCounts[t.kind]++
+	d.retryTimes[t.kind] = now + kindSuspension
 	if errors.Is(err, ErrExecutorDied) {
 		t.suspendedUntil, t.crashDetail = now+kindSuspension, getExecutionOutcome(nil, err).detail
 	} else {
