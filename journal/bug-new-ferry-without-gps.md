@@ -19,7 +19,7 @@ The table has `shuttle.yaml` without GPS on seeds 31 to 38, where about 830 mess
 
 **Rejected.** The simulator keeps a flight plan without a fix, but a real autopilot gives none.
 
-**What remains.** A departure can be missed. A drone that leaves in a group, or whose links break without fading, is not predicted. Only copies on every drone would cover that.
+**What remains.** A departure can be missed: that happens on 2 of the seeds 31 to 46, which `TestKnownIssueMessageMissesAFerryWithoutGPS` runs. A drone that leaves in a group, or whose links break without fading, is not predicted. Only copies on every drone would cover that.
 
 **Cost.** Drones without GPS at the edge of the swarm also get the backlogs of handhelds that are only switched off. An itinerary may have no waypoints.
 

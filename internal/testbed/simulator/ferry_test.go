@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -46,10 +47,10 @@ func TestShuttleCarriesMessagesAndReceiptsAcrossAPermanentPartition(t *testing.T
 	}
 }
 
-// requireFerryService runs a scenario whose first drone shuttles along the X axis. Every acknowledged
+// requireTimelyCrossings runs a scenario whose first drone shuttles along the X axis. Every acknowledged
 // message must arrive within one crossing of the next departure from its sender's side, and its sender
 // must know that one crossing later.
-func (f *fixture) requireFerryService() {
+func (f *fixture) requireTimelyCrossings() (crossedCount, copyCount int) {
 	group := f.Scenario.Drones[0]
 	westX, eastX := group.Region[0], group.Region[2]
 	crossing := time.Duration((eastX - westX) / group.SpeedMPS[0] * float64(time.Second))
@@ -80,9 +81,14 @@ func (f *fixture) requireFerryService() {
 		require.Less(f.t, knownAt[record.ID], own[index]+2*crossing, "the receipt of %s", record.ID)
 		crossedCount, leastMargin = crossedCount+1, min(leastMargin, margin)
 	}
-	copyCount := int(f.GetCounters()["message_ferried"])
+	copyCount = int(f.GetCounters()["message_ferried"])
 	f.t.Logf("%d messages crossed with %d extra copies, at least %v early", crossedCount, copyCount, leastMargin)
 	require.Greater(f.t, crossedCount, 100)
+	return crossedCount, copyCount
+}
+
+func (f *fixture) requireFerryService() {
+	crossedCount, copyCount := f.requireTimelyCrossings()
 	require.LessOrEqual(f.t, copyCount, 2*crossedCount)
 }
 
@@ -118,4 +124,14 @@ func TestMessagesCrossAPartitionWithoutGPS(t *testing.T) {
 	parsed, err := scenario.Load(shuttleScenario)
 	require.NoError(t, err)
 	startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireFerryService()
+}
+
+func TestKnownIssueMessageMissesAFerryWithoutGPS(t *testing.T) {
+	knownissue.Expect(t, "without GPS, the signal levels may not predict a ferry's departure in time")
+	for seed := uint64(31); seed <= 46; seed++ {
+		parsed, err := scenario.Load(shuttleScenario)
+		require.NoError(t, err)
+		parsed.Seed = seed
+		startFixture(t, Config{Scenario: parsed, WrapNavigator: RemoveFix}).requireTimelyCrossings()
+	}
 }
