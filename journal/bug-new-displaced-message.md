@@ -34,7 +34,7 @@ The surviving records are then the same as if the lost message had never been st
 Delivering the lost message late and out of order is possible, but was not built: it needs receipts and marks with holes. `TestKnownIssueMessageWithoutRecordsIsDisplacedByOneQueuedBeforeItWasStored` shows the case.
 Records of earlier releases name nothing, and an urgent message's record names only what fits into the store's urgent reserve.
 
-**Cost.** A few bytes in each such record. If both records and both drones of a message are lost for good, its stream now waits for it, as it already did after the loss of one record and both drones.
+**Cost.** A few bytes in each such record. If both records and both drones of a message are lost for good, its stream waits [until a timeout](bug-new-blocked-stream.md).
 
 **Tests.** `TestMessageWithoutRecordsIsNotDisplacedWhileItsDronesAreUnreachable`, `TestQueuedMessageWaitsForUnreachablePredecessorsWithoutRecords` and
 `TestMaydayBehindAnUnreachableMessageWithoutContentIsRepeated` fail without the fix.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/timer"
@@ -22,16 +23,19 @@ const (
 	copyQueryCount, maxCopySearchRounds = 3, 24
 	copyQueriesPerFlood                 = 256 // fit into 8 KiB
 	maxCopyReplyCount                   = 16 * maxSummaryCount
+	// localGapTimeout ends the wait of local deliveries for a search that has no coverage, unless a record names the missing message.
+	localGapTimeout = 10 * time.Second
 )
 
 // copySearch is the state of that search. The zero value means that there is none.
 type copySearch struct {
 	streamLanes map[mark]string // by stream, with the sequence number 0
 	// queryBatches name the messages between the predecessor and the ID of each summary.
-	queryBatches  [][]summary
-	localGapLanes []string // whose stream to this handheld has a gap
-	roundCount    int
-	found         messageTable
+	queryBatches   [][]summary
+	localGapLanes  []string // whose stream to this handheld has a gap
+	localLossLanes []string // those in which a record names a lost message that the inbox lacks
+	roundCount     int
+	found          messageTable
 }
 
 // listGapQueries returns a query for each undelivered message that may follow an unknown one in its stream.
@@ -39,14 +43,16 @@ func (s *sender) listGapQueries() (queries []summary) {
 	previous := map[mark]ID{}
 	addQuery := func(m *outgoing, recipient mesh.NodeID, unknownSequence uint64) {
 		stream := mark{ID{Sender: m.id.Sender}, recipient}
-		if previous[stream].Sequence < unknownSequence && !m.isRepeat() {
+		isLocal := recipient == s.Self.ID
+		isGapDelivered := isLocal && s.inbox.contains(ID{m.id.Sender, unknownSequence})
+		if previous[stream].Sequence < unknownSequence && !m.isRepeat() && !isGapDelivered {
 			queries = append(queries, summary{recipient: recipient, id: m.id, predecessor: previous[stream]})
 			s.outbox.blockedLanes[m.lane], s.search.streamLanes[stream] = true, m.lane
-			if recipient == s.Self.ID {
+			if isLocal {
 				s.search.localGapLanes = append(s.search.localGapLanes, m.lane)
 			}
-			if id := m.findStoredPredecessor(recipient); id != (ID{}) {
-				s.recoverMessage(id, m.lane, recipient)
+			if id := m.findStoredPredecessor(recipient); id != (ID{}) && s.recoverMessage(id, m.lane, recipient) != nil && isLocal && !s.inbox.contains(id) {
+				s.search.localLossLanes = append(s.search.localLossLanes, m.lane)
 			}
 		}
 		previous[stream] = m.id
@@ -89,6 +95,18 @@ func (s *sender) startCopySearch() {
 	s.outbox.store.Write(nil, store.Operation{Key: copySearchKey, Delete: !hasQueries, UseReserve: true, SyncNow: hasQueries})
 	if hasQueries {
 		s.timers.ScheduleAfter(&timer.Timer{Fire: s.runCopySearchRound}, 0)
+		s.timers.ScheduleAfter(&timer.Timer{Fire: s.skipLocalGaps}, localGapTimeout)
+	}
+}
+
+// skipLocalGaps starts the local deliveries that still wait for the search, except in localLossLanes.
+func (s *sender) skipLocalGaps() {
+	gapLanes := s.search.localGapLanes
+	s.search.localGapLanes = s.search.localLossLanes
+	for _, m := range s.outbox.open.All() {
+		if m.state != Pending && slices.Contains(gapLanes, m.lane) && !s.keyring.IsRevoked(s.Self.ID) {
+			s.startLocalDelivery(m)
+		}
 	}
 }
 
@@ -181,6 +199,7 @@ func (s *sender) finishCopySearch() {
 	if s.keyring.IsRevoked(s.Self.ID) {
 		return
 	}
+	s.scheduleLostContentRound()
 	for lane := range blockedLanes {
 		delete(s.tails, streamKey{lane, s.Self.ID})
 	}

@@ -210,3 +210,59 @@ func TestKnownIssueMessageWithoutRecordsIsDisplacedByOneQueuedBeforeItWasStored(
 	s.connectSenderFirst()
 	require.Equal(t, bodies, s.readBodies(1))
 }
+
+func TestMaydayOfAnEarlierRunIsRepeatedBehindAMessageWithoutContent(t *testing.T) {
+	for _, state := range []State{Queued, Stored} {
+		s := newSwarm(t, 1, 4, 2)
+		_, ids := s.storeOutOfReach(1)
+		if state == Stored {
+			s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+		}
+		mayday := s.waitForState(s.sendRequest(0, buildRepeatedMayday(1)), state).ID
+		s.Isolate(mesh.HandheldID(0))
+		s.restartWithoutRecords(ids[0])
+		for range 2 {
+			s.connectThroughOtherDrones()
+			require.Equal(t, []string{"repeat of " + mayday.String()}, s.readBodies(1), "state %s", state)
+			s.restartHandheld(0, nil)
+		}
+	}
+}
+
+func TestRecoveredMessageIsNotReportedDeliveredWhileARecipientLacksIt(t *testing.T) {
+	s := newSwarm(t, 1, 3, 3)
+	s.Isolate(mesh.HandheldID(1))
+	s.Isolate(mesh.HandheldID(2))
+	lostID := s.sendText(0, "first", 1, 2)
+	second := s.waitForState(s.sendText(0, "second", 1), Stored).ID
+	s.restartWithoutRecords(lostID)
+	s.Run(10 * time.Second)
+	s.Connect(mesh.HandheldID(1), mesh.DroneID(0))
+	s.waitForState(second, Delivered)
+	s.Run(time.Second)
+	require.NotContains(t, s.handhelds[0].states[lostID], Delivered)
+	_, err := s.handhelds[0].ReadStatus(lostID.String())
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	s.connectSenderFirst()
+	require.Equal(t, []string{"first"}, s.readBodies(2))
+}
+
+func TestLostLocalReceiptDoesNotBlockLocalMessagesWithoutCoverage(t *testing.T) {
+	for isInInbox, timeout := range map[bool]time.Duration{true: time.Second, false: 11 * time.Second} {
+		s := newSwarm(t, 1, 2, 2)
+		s.Isolate(mesh.HandheldID(1))
+		s.waitForState(s.sendText(0, "finished", 0), Delivered)
+		s.Filter = func(d harness.Datagram) bool { return isInInbox || getEnvelopeID(d) == ID{} }
+		team := s.waitForState(s.sendText(0, "team", 0, 1), Stored).ID
+		s.Run(time.Second)
+		s.Isolate(mesh.HandheldID(0))
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(progressPrefix, team.Sequence), Delete: true})
+		s.restartWithoutRecords()
+		s.Filter = nil
+		s.sendMayday(0, 0)
+		s.Run(timeout)
+		require.Equal(t, []string{"finished", "team", "mayday"}, s.readBodies(0), "isInInbox %t", isInInbox)
+		s.connectSenderFirst()
+		require.Equal(t, []string{"team"}, s.readBodies(1))
+	}
+}

@@ -47,6 +47,8 @@ type destination struct {
 	tasks       []*task // ascending by compareIDs
 	pushedBytes int
 	carriers    []*carrier
+	// answerExpiresAt is when a destination that answers every retry will have answered again.
+	answerExpiresAt time.Duration
 	reachability
 	revocationQueries
 }

@@ -51,7 +51,7 @@ func NewEndpoint(config EndpointConfig) (*Endpoint, error) {
 	if err := errors.Join(outboxErr, inboxErr); err != nil {
 		return nil, err
 	}
-	e := &Endpoint{port: p, outbox: sent, inbox: received, sender: newSender(p, sent), receiver: newReceiver(p, received), reclaimedAt: p.Clock.Now()}
+	e := &Endpoint{port: p, outbox: sent, inbox: received, sender: newSender(p, sent, received), receiver: newReceiver(p, received), reclaimedAt: p.Clock.Now()}
 	config.Network.Handle(mesh.ProtocolMessage, e.handleDatagram)
 	return e, nil
 }

@@ -84,7 +84,12 @@ func (p *port) floodMarkQuery(queries []summary) {
 }
 
 func (p *port) floodSummaries(kind byte, summaries []summary) (isSent bool) {
-	return p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kind), summaries))
+	isSent = p.network.FloodDrones(mesh.ProtocolMessage, mesh.ClassMessage, appendSummaries(p.beginDatagram(kind), summaries))
+	p.floodReservedUntil = p.Clock.Now()
+	if !isSent && p.hasCoverage() {
+		p.floodReservedUntil += max(lostContentRoundInterval, checkInterval, 2*p.path.timeout) + minProbeInterval
+	}
+	return isSent
 }
 
 // findPredecessor returns the predecessor of e for recipient, or the zero ID if that is known to be delivered.

@@ -46,7 +46,17 @@ type progress struct {
 	// hasUnknownRecipients marks a message from a copySearch. The bitmaps of its drones do not match recipients.
 	hasUnknownRecipients bool
 	storedPredecessors   []storedPredecessor
+	abandoned            []mesh.NodeID // the recipients whose streams continue without this message, ascending
 }
+
+// The flags of an encoded progress.
+const (
+	progressHasUnknownRecipients = 1 << iota
+	progressHasAbandoned
+)
+
+// isOutcomeUnknown reports whether the known recipients have a message that may have others. It then has no status.
+func (p *progress) isOutcomeUnknown() bool { return p.hasUnknownRecipients && p.state == Delivered }
 
 // repeatLanePrefix precedes the callsign in the lane of a person's repeats.
 const repeatLanePrefix = "\x00"
@@ -107,11 +117,13 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	}
 	if p.isSenderRevoked {
 		status.Detail = ErrRevoked.Error()
+	} else if len(p.abandoned) > 0 {
+		status.Detail, status.IsAbandoned = detailAbandoned, true
 	} else if revokedCount > 0 && m.detail == "" {
 		status.Detail = fmt.Sprintf("%d of %d recipients were revoked before they confirmed delivery", revokedCount, len(all))
 	}
 	for index, recipient := range m.recipients {
-		if p.state != Delivered && !p.delivered.Has(index) {
+		if p.state != Delivered && !p.delivered.Has(index) || containsID(p.abandoned, recipient) {
 			status.Undelivered = append(status.Undelivered, recipient)
 		}
 	}
@@ -144,18 +156,22 @@ func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
 	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
 	record = appendRanges(record, p.revoked).Text(p.lane)
-	if p.hasUnknownRecipients || len(p.storedPredecessors) > 0 {
-		record = p.appendStoredPredecessors(record.Bool(p.hasUnknownRecipients))
+	flags := encodeFlag(p.hasUnknownRecipients, progressHasUnknownRecipients) | encodeFlag(len(p.abandoned) > 0, progressHasAbandoned)
+	if flags != 0 || len(p.storedPredecessors) > 0 {
+		record = record.Byte(flags)
 	}
-	return record
+	if len(p.abandoned) > 0 {
+		record = appendRanges(record, p.abandoned)
+	}
+	return p.appendStoredPredecessors(record)
 }
 
-// decodeSent returns the message of a record under sentPrefix, or nil if it is malformed.
+// decodeSent returns the message of a record under sentPrefix, or nil if it is malformed or its outcome is unknown.
 func decodeSent(record []byte) *outgoing {
 	reader := openRecord(record)
 	saved, isValid := decodeProgress(reader.Bytes())
 	m := decodeRequest(reader.Rest())
-	if m == nil || !isValid {
+	if m == nil || !isValid || saved.isOutcomeUnknown() {
 		return nil
 	}
 	m.progress = saved
@@ -196,7 +212,13 @@ func decodeProgress(record []byte) (_ progress, isValid bool) {
 	if reader.More() {
 		p.revoked, p.lane = readRanges(reader), reader.Text()
 	}
-	p.hasUnknownRecipients = reader.More() && reader.Bool()
+	if reader.More() {
+		flags := reader.Byte()
+		p.hasUnknownRecipients = flags&progressHasUnknownRecipients != 0
+		if flags&progressHasAbandoned != 0 {
+			p.abandoned = readRanges(reader)
+		}
+	}
 	p.readStoredPredecessors(reader)
 	return p, reader.Err() == nil
 }

@@ -37,6 +37,8 @@ type port struct {
 	buffer          wire.Buffer
 	path            pathEstimate
 	revocationCount int
+	// floodReservedUntil keeps all-hands messages from taking the flood token that a refused query needs for its retry.
+	floodReservedUntil time.Duration
 }
 
 // pathEstimate describes a path of several hops from this node, by its own links to drones.
@@ -48,7 +50,7 @@ type pathEstimate struct {
 
 func newPort(environment *mesh.Environment, network Network, keyring *identity.Keyring) *port {
 	path := pathEstimate{mesh.Link{BytesPerSecond: 1e6}, minPathTimeout, environment.Clock.Now()}
-	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path}
+	return &port{Environment: environment, timers: mesh.NewTimers(environment), network: network, keyring: keyring, path: path, floodReservedUntil: environment.Clock.Now()}
 }
 
 func (p *port) getPath() *pathEstimate {

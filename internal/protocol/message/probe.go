@@ -125,6 +125,7 @@ func (d *dispatcher) recordAnswer(id mesh.NodeID) {
 		if target.isRetried {
 			d.RecordSuccess(true)
 		}
+		target.answerExpiresAt = d.Clock.Now() + 2*maxRetryInterval
 		target.endSilence()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -36,13 +37,18 @@ type repetition struct {
 func (b *outbox) listLagging(m *outgoing, recipients, deferred []mesh.NodeID) (lagging []mesh.NodeID) {
 	for index := 0; m.BuildRepeatBody != nil && index < len(recipients); index++ {
 		key := streamKey{m.lane, recipients[index]}
-		used, needsDrones := b.getStreamUsage(key), b.blockedLanes[m.lane] || b.byLostStream[key].messageCount > 0
+		used := b.getStreamUsage(key)
 		lagBytes := used.sizeBytes + used.messageCount*summaryBytes
-		if needsDrones || containsID(deferred, recipients[index]) || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
+		if b.needsDrones(key) || containsID(deferred, recipients[index]) || lagBytes > maxLagBytes || b.getPath().GetAirtime(lagBytes) > maxLagAirtime {
 			lagging = append(lagging, recipients[index])
 		}
 	}
 	return lagging
+}
+
+// needsDrones reports whether the stream may contain a message that only the drones still have.
+func (b *outbox) needsDrones(key streamKey) bool {
+	return b.blockedLanes[key.lane] || b.byLostStream[key].messageCount > 0
 }
 
 // createRepeat returns a repeat of m, and the operations that store it.
@@ -82,10 +88,26 @@ func (s *sender) repeatIfRefused(m *outgoing) {
 	if m.lateRepeatSequence != 0 || s.Clock.Now() >= s.uplink.refusedUntil && m.stallCount < maxStallCount {
 		return
 	}
+	s.sendLateRepeat(m, func() {}) // repeatTimer retries
+}
+
+// repeatBlocked repeats the maydays of an earlier run that may follow a message without content.
+func (s *sender) repeatBlocked() {
+	retryTimer := &timer.Timer{Fire: s.repeatBlocked}
+	for _, m := range s.outbox.open.All() {
+		needsDrones := func(recipient mesh.NodeID) bool { return s.outbox.needsDrones(streamKey{m.lane, recipient}) }
+		if m.isRepeatable && m.state != Pending && m.lateRepeatSequence == 0 && slices.ContainsFunc(m.recipients, needsDrones) {
+			s.sendLateRepeat(m, func() { s.timers.ScheduleWithin(retryTimer, storeRetryDelay) })
+		}
+	}
+}
+
+// sendLateRepeat repeats m for the other handhelds that lack it and have no repeat. It calls onRejected if the disk refuses that.
+func (s *sender) sendLateRepeat(m *outgoing, onRejected func()) {
 	var recipients []mesh.NodeID
-	for _, l := range m.links {
-		if l.recipient != s.Self.ID && !containsID(m.repeatRecipients, l.recipient) {
-			recipients = append(recipients, l.recipient)
+	for index, recipient := range m.recipients {
+		if !m.delivered.Has(index) && recipient != s.Self.ID && !containsID(m.repeatRecipients, recipient) {
+			recipients = append(recipients, recipient)
 		}
 	}
 	if len(recipients) == 0 {
@@ -97,6 +119,7 @@ func (s *sender) repeatIfRefused(m *outgoing) {
 	s.outbox.writeMessages([]*outgoing{repeat}, operations, func(*outgoing) {
 		if repeat.state == Rejected {
 			m.lateRepeatSequence = 0
+			onRejected()
 		}
 		s.handleWritten(repeat)
 	})

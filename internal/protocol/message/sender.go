@@ -31,30 +31,38 @@ type transmission struct {
 // when no drone takes it, or when it has had no receipt for a while.
 type sender struct {
 	*port
-	outbox          *outbox
-	dispatcher      *dispatcher
-	uplink          uplink
-	directory       directoryQuery
-	tails           map[streamKey]*link
-	buildNotice     NoticeBuilder
-	buildRepeatBody RepeatBuilder
-	search          copySearch
-	receiptFloodAt  time.Duration // before which queryCustodian does not flood
+	outbox           *outbox
+	inbox            *inbox
+	dispatcher       *dispatcher
+	uplink           uplink
+	directory        directoryQuery
+	tails            map[streamKey]*link
+	buildNotice      NoticeBuilder
+	buildRepeatBody  RepeatBuilder
+	search           copySearch
+	receiptFloodAt   time.Duration // before which queryCustodian does not flood
+	contentWaits     map[streamKey]*contentWait
+	lostContentTimer timer.Timer
 }
 
-func newSender(p *port, box *outbox) *sender {
-	s := &sender{port: p, outbox: box, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, buildNotice: func(Status, mesh.NodeID) (Request, bool) { return Request{}, false }}
+func newSender(p *port, box *outbox, received *inbox) *sender {
+	s := &sender{port: p, outbox: box, inbox: received, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, buildNotice: func(Status, mesh.NodeID) (Request, bool) { return Request{}, false }}
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
 	s.buildRepeatBody = func(original Status) []byte { return original.Body }
+	s.contentWaits, s.lostContentTimer.Fire = map[streamKey]*contentWait{}, s.runLostContentRound
+	s.scheduleLostContentRound()
 	s.startCopySearch()
 	for _, m := range box.open.All() {
-		if m.isRepeatable && m.state == Queued {
+		if m.isRepeatable {
 			m.BuildRepeatBody = func(ID) []byte { return s.buildRepeatBody(box.getStatus(m)) }
 			box.recoverRepeatRecipients(m)
 		}
 		s.startMessage(m)
+	}
+	if len(box.blockedLanes)+len(box.byLostStream) > 0 {
+		s.timers.ScheduleAfter(&timer.Timer{Fire: s.repeatBlocked}, 0)
 	}
 	for key := range box.backlogs.All() {
 		s.resumeBacklog(key)
@@ -115,7 +123,8 @@ func (s *sender) floodMessage(m *outgoing) {
 	if m.floodCount == 3 || len(m.links) < len(m.recipients) && (!m.Urgent || m.floodCount == 2) {
 		return
 	}
-	if s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), s.getEnvelope(m).appendTo(s.beginDatagram(kindFlood))) {
+	canFlood := m.isRepeatable || s.Clock.Now() >= s.floodReservedUntil
+	if canFlood && s.network.Flood(mesh.ProtocolMessage, selectClass(m.Urgent), s.getEnvelope(m).appendTo(s.beginDatagram(kindFlood))) {
 		s.Counters["message_floods"]++
 		m.floodCount++
 	}
@@ -200,7 +209,7 @@ func (s *sender) finishMessage(m *outgoing) {
 	if len(m.deferred) == 0 {
 		m.storedPredecessors = nil
 	}
-	if m.isSenderRevoked || m.isMissedByAll(m.revokedCount) {
+	if m.isSenderRevoked || len(m.abandoned) > 0 || m.isMissedByAll(m.revokedCount) {
 		m.state = Rejected
 	}
 	s.outbox.retireMessage(m)

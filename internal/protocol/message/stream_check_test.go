@@ -192,3 +192,41 @@ func TestKnownIssueNewDiskOvertakesMessagesThatAreOutOfReach(t *testing.T) {
 	s.waitUntilIdle()
 	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
 }
+
+// rateLimitedNetwork allows one flood of either kind per second.
+type rateLimitedNetwork struct {
+	floodingNetwork
+	nextFloodAt time.Duration
+}
+
+func (n *rateLimitedNetwork) takeToken() bool {
+	if n.swarm.Now() < n.nextFloodAt {
+		return false
+	}
+	n.nextFloodAt = n.swarm.Now() + time.Second
+	return true
+}
+
+func (n *rateLimitedNetwork) Flood(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	return n.takeToken() && n.floodingNetwork.Flood(protocol, class, payload)
+}
+
+func (n *rateLimitedNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	return n.takeToken() && n.floodingNetwork.FloodDrones(protocol, class, payload)
+}
+
+func TestAllHandsMessagesLeaveAFloodForTheStreamCheck(t *testing.T) {
+	s := newSwarm(t, 1, 2, 3)
+	s.Isolate(mesh.HandheldID(0))
+	s.Isolate(mesh.HandheldID(2))
+	s.handhelds[0].port.network = &rateLimitedNetwork{floodingNetwork: s.handhelds[0].port.network.(floodingNetwork)}
+	s.waitForState(s.sendText(1, "old", 0), Stored)
+	s.Run(2 * minCheckedAge)
+	for range 40 {
+		s.sendMayday(0)
+		s.Run(10 * time.Millisecond)
+	}
+	s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+	s.Run(8 * time.Second)
+	require.Equal(t, []string{"old"}, s.readBodies(0))
+}
