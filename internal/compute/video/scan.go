@@ -42,9 +42,9 @@ func Scan(ctx context.Context, source string, parallelCount int, scanFrame Frame
 	return report, err
 }
 
-// ScanSightings is Scan, and also returns for each person the offsets of the frames that show them. It selects each frame
+// ScanSightings is Scan, and also returns each person's sightings. It selects each frame
 // whose RoundOffset is in requiredOffsets.
-func ScanSightings(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner, requiredOffsets map[time.Duration]bool) (*Report, [][]time.Duration, error) {
+func ScanSightings(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner, requiredOffsets map[time.Duration]bool) (*Report, [][]Sighting, error) {
 	var (
 		workers  errgroup.Group
 		readGaps []Gap
@@ -83,7 +83,7 @@ func ScanSightings(ctx context.Context, source string, parallelCount int, scanFr
 	if err == nil && len(readGaps) > 0 {
 		err = fmt.Errorf("a part of the video was not scanned: %s", readGaps[0].Reason)
 	}
-	return m.finishReport(duration, readGaps), m.tracker.listSightingOffsets(), err
+	return m.finishReport(duration, readGaps), m.tracker.listSightings(), err
 }
 
 // merger builds a report from the results of the frames, in their order.

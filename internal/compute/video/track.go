@@ -27,8 +27,20 @@ type trackedPerson struct {
 	ground       *geo.Point
 	uncertaintyM float64
 	// view is the expected position in the latest frame, as a share of its size. It is nil if that is unknown.
-	view    *geo.Point
-	offsets []time.Duration // of the sightings
+	view      *geo.Point
+	sightings []Sighting
+}
+
+// Sighting is a person's detection in the frame at Offset.
+type Sighting struct {
+	Offset time.Duration
+	ground *geo.Point
+}
+
+// IsAtPositionOf reports whether two sightings of one track would match even without any uncertainty. A track may join
+// different people who are further apart. Sightings without a ground position were matched in the view, which has no uncertainty.
+func (s Sighting) IsAtPositionOf(other Sighting) bool {
+	return s.ground == nil || other.ground == nil || s.ground.Distance(*other.ground) <= thermal.GetMatchDistance(0, 0)
 }
 
 // computeMismatch returns the distance of two sightings as a share of the largest one at which they match.
@@ -97,7 +109,7 @@ func (t *tracker) addDetections(result executor.Result, frameIndex int, offsetS 
 	matches := t.matchSightings(sightings)
 	for _, sighting := range sightings {
 		person := cmp.Or(matches[sighting], sighting)
-		person.offsets = append(person.offsets, convertSeconds(offsetS))
+		person.sightings = append(person.sightings, Sighting{convertSeconds(offsetS), sighting.ground})
 		if person == sighting {
 			t.people = append(t.people, sighting)
 			continue
@@ -111,11 +123,11 @@ func (t *tracker) addDetections(result executor.Result, frameIndex int, offsetS 
 	}
 }
 
-func (t *tracker) listSightingOffsets() (offsetsByPerson [][]time.Duration) {
+func (t *tracker) listSightings() (sightingsByPerson [][]Sighting) {
 	for _, person := range t.people {
-		offsetsByPerson = append(offsetsByPerson, person.offsets)
+		sightingsByPerson = append(sightingsByPerson, person.sightings)
 	}
-	return offsetsByPerson
+	return sightingsByPerson
 }
 
 // listDetections returns each person's most confident detection, the most confident first, and never nil.

@@ -55,21 +55,34 @@ func (f *withdrawalFilter) scanVideo(ctx context.Context, source string, paralle
 	for _, report := range f.reports {
 		withdrawnOffsets[report.offset] = withdrawnOffsets[report.offset] || report.isWithdrawn
 	}
-	report, offsetsByPerson, err := video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets)
-	unreported := slices.DeleteFunc(offsetsByPerson, func(offsets []time.Duration) bool {
-		return slices.ContainsFunc(offsets, func(offset time.Duration) bool {
-			isMuted, _ := f.isMutedByOffset.Load(offset)
-			return isMuted != true || withdrawnOffsets[video.RoundOffset(offset)]
-		})
-	})
+	report, sightingsByPerson, err := video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets)
+	var unreported []video.Sighting
+	for _, sightings := range sightingsByPerson {
+		unreported = append(unreported, f.listUnreportedSightings(sightings, withdrawnOffsets)...)
+	}
 	if len(unreported) == 0 || ctx.Err() != nil {
 		return report, err
 	}
-	for _, offset := range slices.Concat(unreported...) {
-		f.isMutedByOffset.Store(offset, false)
+	for _, sighting := range unreported {
+		f.isMutedByOffset.Store(sighting.Offset, false)
 	}
 	report, _, err = video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets) // the other frames find their jobs again
 	return report, err
+}
+
+// listUnreportedSightings returns nothing if one of a person's sightings has a report, and else those that no withdrawn frame shows at their position.
+func (f *withdrawalFilter) listUnreportedSightings(sightings []video.Sighting, withdrawnOffsets map[time.Duration]bool) (unreported []video.Sighting) {
+	for _, sighting := range sightings {
+		if isMuted, _ := f.isMutedByOffset.Load(sighting.Offset); isMuted != true {
+			return nil
+		}
+		if !slices.ContainsFunc(sightings, func(other video.Sighting) bool {
+			return withdrawnOffsets[video.RoundOffset(other.Offset)] && sighting.IsAtPositionOf(other)
+		}) {
+			unreported = append(unreported, sighting)
+		}
+	}
+	return unreported
 }
 
 // listFrameReports returns the reports of the earlier scans of the video with digest.
