@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
@@ -84,4 +85,57 @@ func TestDelayOfAnMJPEGFrameCoversASlowLink(t *testing.T) {
 	}}
 	_, err := reader.ReadFrames(ctx)
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+// measureBurstLag returns the lag after 1,000 bursts of burstBytes, one each testFrameInterval.
+func measureBurstLag(frameBytes, burstBytes int) time.Duration {
+	frame := make([]byte, frameBytes)
+	copy(frame, frameMarker)
+	var meter backlogMeter
+	var pending []byte
+	for range 1000 {
+		for len(pending) < burstBytes {
+			pending = append(pending, frame...)
+		}
+		meter.addChunk(pending[:burstBytes], testFrameInterval, testFrameInterval)
+		pending = pending[burstBytes:]
+	}
+	return meter.lag
+}
+
+func TestLinkThatDeliversInBurstsIsNotIdle(t *testing.T) {
+	for _, packetCount := range []int{4, 10, 14, 22, 32, 44} {
+		for _, frameBytes := range []int{11_000, 25_000} {
+			require.Greater(t, measureBurstLag(frameBytes, packetCount*1448), 990*testFrameInterval, "frames of %d bytes, bursts of %d packets", frameBytes, packetCount)
+		}
+	}
+}
+
+func TestKnownIssueBurstsOfOneFrameHideALag(t *testing.T) {
+	knownissue.Expect(t, "a congested link whose bursts have the size of a frame looks like a slow camera on an idle link")
+	require.Greater(t, measureBurstLag(25_000, 17*1448), 990*testFrameInterval)
+}
+
+func TestCameraThatWritesWholeBlocksHasNoLag(t *testing.T) {
+	frame := make([]byte, 100_000)
+	copy(frame, frameMarker)
+	for _, blockBytes := range []int{8 << 10, 16 << 10, 64 << 10} {
+		var meter backlogMeter
+		var pending []byte
+		for range 600 {
+			pending = append(pending, frame...)
+			end, wait := len(pending)-len(pending)%blockBytes, testFrameInterval
+			for packet := range slices.Chunk(pending[:end], 1448) {
+				meter.addChunk(packet, wait, wait)
+				wait = 100 * time.Microsecond
+			}
+			pending = pending[end:]
+			require.Less(t, meter.lag, 5*testFrameInterval, "blocks of %d bytes", blockBytes)
+		}
+	}
+}
+
+func TestKnownIssueCameraThatBuffersSeveralFramesCountsAsLate(t *testing.T) {
+	knownissue.Expect(t, "a timely camera whose write buffer exceeds a frame looks like a congested link that delivers in bursts")
+	require.Less(t, measureBurstLag(7_000, 16<<10), 5*testFrameInterval)
 }
