@@ -24,6 +24,8 @@ const (
 type senderClock struct {
 	driftDivisor        time.Duration // zero selects maxClockDriftDivisor
 	uptime, receiveTime time.Duration // of the latest message
+	// linkDelay is the delay that another clock measures for the same link. The drift allowance cannot hide that part.
+	linkDelay time.Duration
 	// offset is the least difference between a message's receiveTime and uptime.
 	offset time.Duration
 	// mayHaveRebooted is set from a pause that exceeds the next uptime until a message is timely.
@@ -38,7 +40,7 @@ type senderClock struct {
 func (c *senderClock) getSendTime(timeBootMS uint32, now time.Duration) time.Duration {
 	uptime, pause := time.Duration(timeBootMS)*time.Millisecond, now-c.receiveTime
 	drift, previousDelay := pause/cmp.Or(c.driftDivisor, maxClockDriftDivisor), c.getDelay()
-	if previousDelay > maxTimelyDelay {
+	if previousDelay > c.linkDelay+maxTimelyDelay {
 		drift = pause / crystalDriftDivisor
 	}
 	c.offset = min(c.offset+drift, now-uptime)
@@ -63,6 +65,11 @@ func (c *senderClock) applySyncPoint(point syncPoint) (correction time.Duration)
 
 // getDelay returns how much longer than the fastest message the latest one took to arrive.
 func (c *senderClock) getDelay() time.Duration { return c.receiveTime - c.uptime - c.offset }
+
+// getMaxAge bounds the time since the latest message was sent. Its timestamp may not show linkDelay.
+func (c *senderClock) getMaxAge(now, linkDelay time.Duration) time.Duration {
+	return now - c.receiveTime + max(c.getDelay(), linkDelay)
+}
 
 // isOffsetKnown is false while all of the messages so far may have been old ones.
 func (c *senderClock) isOffsetKnown() bool {

@@ -7,6 +7,8 @@ import (
 	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/bluenviron/gomavlib/v3/pkg/message"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 func TestTelemetryThatStaysLateKeepsItsSendTime(t *testing.T) {
@@ -108,4 +110,63 @@ func TestGimbalWithASlowClockKeepsItsDirectionOrRaisesAFault(t *testing.T) {
 		require.Equal(t, hasDirection, f.GetPose().Gimbal != nil, "at %d%%", percent)
 		require.Equal(t, hasDirection, f.GetFault() == "", "at %d%%", percent)
 	}
+}
+
+func TestDelayThatOnlyTheRoundTripShowsRemovesTheDirectionAndThenThePosition(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 3 * time.Second, 6 * time.Second} {
+		f := runTimeSyncLink(func(time.Duration) time.Duration { return delay }, func(time.Duration) time.Duration { return 0 })
+		require.Equal(t, delay < attitudeTimeout, f.GetPose().Attitude != nil, delay)
+		require.Equal(t, delay < attitudeTimeout, f.GetPose().Gimbal != nil, delay)
+		require.Equal(t, delay < attitudeTimeout, f.GetFault() == "", delay)
+		require.Equal(t, delay < staleTimeout, f.GetFix().Valid, delay)
+	}
+}
+
+// runReceiveOnlyLink runs an autopilot that answers no TIMESYNC for five minutes. Its gimbal's clock runs at gimbalRate.
+func runReceiveOnlyLink(gimbalRate float64, getDelay func(sentAt time.Duration) time.Duration) *fixture {
+	f := newFixture(testOrigin)
+	f.RequestAttitude(true)
+	for sentAt := time.Duration(0); sentAt < 5*time.Minute; sentAt += 100 * time.Millisecond {
+		f.now = max(f.now, sentAt+getDelay(sentAt))
+		timeBootMS := uint32((time.Hour + sentAt).Milliseconds())
+		f.receiveMessages(makeCopterHeartbeat(5), &common.MessageSysStatus{BatteryRemaining: 90},
+			&common.MessageGimbalDeviceAttitudeStatus{TimeBootMs: uint32(float64(timeBootMS) * gimbalRate), Q: [4]float32{1}},
+			&common.MessageGlobalPositionInt{TimeBootMs: timeBootMS}, &common.MessageAttitude{TimeBootMs: timeBootMS})
+	}
+	return f
+}
+
+func TestSlowGimbalHasItsDirectionOnlyAfterACongestion(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 3 * time.Second} {
+		for _, end := range []time.Duration{20 * time.Second, 4 * time.Minute, time.Hour} {
+			f := runReceiveOnlyLink(0.975, func(sentAt time.Duration) time.Duration {
+				if sentAt < 5*time.Second || sentAt > end {
+					return 0
+				}
+				return delay
+			})
+			hasDirection := delay < attitudeTimeout || end < time.Hour
+			require.Equal(t, hasDirection, f.GetPose().Gimbal != nil, "%v until %v", delay, end)
+			require.Equal(t, hasDirection, f.GetFault() == "", "%v until %v", delay, end)
+		}
+	}
+}
+
+func TestKnownIssueDelayWithoutTimeSyncIsNotCovered(t *testing.T) {
+	knownissue.Expect(t, "without TIMESYNC responses, nothing shows a delay that exists from the first message on")
+	f := runReceiveOnlyLink(1, func(time.Duration) time.Duration { return 3 * time.Second })
+	require.True(t, f.GetPose().Gimbal == nil || f.GetPose().Delay >= 3*time.Second)
+}
+
+func TestKnownIssueSlowGimbalStaysLateAfterItsOwnDelay(t *testing.T) {
+	knownissue.Expect(t, "while only a gimbal's messages are late, nothing tells the drift of its clock from a growing delay")
+	clock := senderClock{driftDivisor: gimbalDriftDivisor}
+	for sentAt := time.Duration(0); sentAt < 2*time.Minute; sentAt += time.Second {
+		now := sentAt
+		if sentAt > 5*time.Second && sentAt < 20*time.Second {
+			now += 400 * time.Millisecond
+		}
+		clock.getSendTime(uint32((time.Hour + sentAt*975/1000).Milliseconds()), now)
+	}
+	require.Less(t, clock.getDelay(), attitudeTimeout)
 }

@@ -35,7 +35,6 @@ type Pose struct {
 type poseState struct {
 	heightM       float64
 	attitude      *common.MessageAttitude
-	attitudeTime  time.Duration
 	attitudeClock senderClock
 	gimbals       map[deviceID]gimbalState
 	cameras       map[deviceID]cameraState
@@ -67,7 +66,7 @@ func (v *Vehicle) handlePayloadMessage(componentID byte, received message.Messag
 	case *common.MessageGimbalDeviceAttitudeStatus:
 		id := deviceID{componentID, m.GimbalDeviceId}
 		gimbal := v.pose.gimbals[id]
-		gimbal.clock.driftDivisor = gimbalDriftDivisor
+		gimbal.clock.driftDivisor, gimbal.clock.linkDelay = gimbalDriftDivisor, v.getLinkDelay()
 		sendTime := gimbal.clock.getSendTime(m.TimeBootMs, v.clock.Now())
 		v.pose.gimbals[id] = gimbalState{m, sendTime, gimbal.clock}
 		if v.isRelayMatch(gimbal.status == nil) {
@@ -114,6 +113,11 @@ func (s *poseState) hasLateGimbal() bool {
 	return false
 }
 
+// getLinkDelay bounds the delay that all of the vehicle's messages share.
+func (v *Vehicle) getLinkDelay() time.Duration {
+	return max(v.fixClock.getDelay(), v.timeSync.getRoundTripTime())
+}
+
 // RequestAttitude makes the vehicle request the messages that GetPose needs.
 func (v *Vehicle) RequestAttitude(needsGimbal bool) {
 	v.needsAttitude, v.needsGimbal = true, needsGimbal
@@ -123,21 +127,23 @@ func (v *Vehicle) RequestAttitude(needsGimbal bool) {
 func (v *Vehicle) GetPose() Pose {
 	state, now := &v.pose, v.clock.Now()
 	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
-	pose.Delay = max(v.fixClock.getDelay(), v.timeSync.getRoundTripTime())
+	linkDelay := v.getLinkDelay()
+	pose.Delay = linkDelay
 	if !v.fixClock.isOffsetKnown() {
 		return pose
 	}
-	if attitude := state.attitude; attitude != nil && now-state.attitudeTime < attitudeTimeout {
+	if attitude := state.attitude; attitude != nil && state.attitudeClock.getMaxAge(now, linkDelay) < attitudeTimeout {
 		pose.Attitude = validateRotation(geo.NewRotation(float64(attitude.Yaw), float64(attitude.Pitch), float64(attitude.Roll)))
 		pose.Delay = max(pose.Delay, state.attitudeClock.getDelay())
 	}
 	// Nothing in MAVLink says which gimbal carries the thermal camera, and a silent one may.
 	for _, gimbal := range state.gimbals {
-		if now-gimbal.time >= attitudeTimeout && state.isRedundant(gimbal) {
+		isStale := gimbal.clock.getMaxAge(now, linkDelay) >= attitudeTimeout
+		if isStale && state.isRedundant(gimbal) {
 			continue
 		}
 		rotation := state.getGimbalRotation(gimbal.status, pose.Attitude != nil)
-		if rotation == nil || now-gimbal.time >= attitudeTimeout || pose.Gimbal != nil && measureAngle(*pose.Gimbal, *rotation) > maxGimbalDifference {
+		if rotation == nil || isStale || pose.Gimbal != nil && measureAngle(*pose.Gimbal, *rotation) > maxGimbalDifference {
 			pose.Gimbal = nil
 			break
 		}

@@ -112,8 +112,9 @@ func (v *Vehicle) HandleMessage(systemID, componentID byte, received message.Mes
 	case *common.MessageGlobalPositionInt:
 		v.handlePosition(m)
 	case *common.MessageAttitude:
-		v.pose.attitude, v.pose.attitudeTime = m, v.pose.attitudeClock.getSendTime(m.TimeBootMs, v.clock.Now())
-		v.pose.attitudeTime += v.pose.attitudeClock.applySyncPoint(v.timeSync.latest)
+		v.pose.attitude = m
+		v.pose.attitudeClock.getSendTime(m.TimeBootMs, v.clock.Now())
+		v.pose.attitudeClock.applySyncPoint(v.timeSync.latest)
 	case *common.MessageTimesync:
 		v.timeSync.handleResponse(m, v.clock.Now())
 	case *common.MessageSysStatus:
@@ -178,7 +179,7 @@ func (v *Vehicle) GetBatteryPercent() int {
 // GetFix implements geo.Navigator. It extrapolates the latest report to the present.
 func (v *Vehicle) GetFix() geo.Fix {
 	age := v.clock.Now() - v.fixTime
-	if !v.fix.Valid || v.hasNoGPSFix || age >= staleTimeout {
+	if !v.fix.Valid || v.hasNoGPSFix || v.fixClock.getMaxAge(v.clock.Now(), v.getLinkDelay()) >= staleTimeout {
 		return geo.Fix{}
 	}
 	return geo.Fix{Valid: true, Position: v.fix.Position.Add(v.fix.Velocity.Scale(age.Seconds())), Velocity: v.fix.Velocity}
