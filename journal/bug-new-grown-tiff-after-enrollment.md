@@ -11,3 +11,5 @@
 **Test.** `camera.TestGrownTIFFIsNotReportedAgainAfterANewEnrollment` and `TestPageWithAnUndeliveredReportIsScannedAfterANewEnrollment`.
 
 **Cost.** Each TIFF job stores a record with 38 bytes a page, and each reported page adds a line to the log.
+
+**A regression.** The second devices tester, a model, found that a TIFF photo that was geotagged after its report got a job without frames, because a page's key covers only pixels. If every page has a report but the file has changed, its last page is now scanned again, as before this fix (`camera.TestTIFFWhoseMetadataChangesAfterItsReportIsScannedAgain`).

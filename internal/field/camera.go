@@ -74,7 +74,7 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	submitter := &camera.Submitter{Requester: user, Poses: poses, Reports: reports, Pages: user.Records}
 	auditor := &camera.Auditor{Ledger: user, Reports: reports, Pages: user.Records}
 	directory := &camera.Directory{
-		Path: config.Camera, Submit: submitter.SubmitImage, IsSubmitted: submitter.IsSubmitted, Segments: user.Records, Reports: reports, Logger: p.logger,
+		Path: config.Camera, Submit: submitter.SubmitImage, IsSubmitted: submitter.IsSubmitted, Segments: user.Records, Reports: reports, Poses: poses, Logger: p.logger,
 	}
 	addMissionFault := func(err error) error {
 		if !slices.ContainsFunc(handhelds.GetRoster().Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,8 +44,8 @@ type clipState struct {
 	// Gaps are the parts that no reading has covered. The decoder does not tell a read error from damage, so a video's
 	// content is never done while it has any. A file is, once a further reading has repeated them.
 	Gaps []video.Gap `json:"gaps,omitempty"`
-	// SidecarBytes is the least size of the telemetry file with which a frame was submitted. It is nil if that is unknown.
-	SidecarBytes *int64 `json:"sidecar_bytes,omitempty"`
+	// SidecarDigest identifies the telemetry file of the submitted frames. It is empty if one of them had none, and nil if that is unknown.
+	SidecarDigest *string `json:"sidecar_digest,omitempty"`
 }
 
 // loadClipState returns the zero state if file has the telemetry that the submitted frames lacked.
@@ -53,7 +54,7 @@ func (d *Directory) loadClipState(ctx context.Context, file *watchedFile, name s
 	if len(encoded) > 0 && json.Unmarshal(encoded, &state) != nil {
 		state.IsDone = true // earlier releases stored only a mark
 	}
-	if state.SidecarBytes != nil && *state.SidecarBytes < file.sidecarBytes {
+	if state.SidecarDigest != nil && file.sidecarDigest != "" && *state.SidecarDigest != file.sidecarDigest {
 		state = clipState{}
 	}
 	return state, err
@@ -64,8 +65,8 @@ func (d *Directory) saveClipState(name string, state clipState) {
 	d.Clips.SaveState(name, encoded)
 }
 
-// getContentStateName reads the whole file.
-func getContentStateName(ctx context.Context, path string) (string, error) {
+// computeFileDigest reads the whole file.
+func computeFileDigest(ctx context.Context, path string) (string, error) {
 	const chunkBytes = 16 << 20
 	source, err := os.Open(path)
 	if err != nil {
@@ -80,13 +81,14 @@ func getContentStateName(ctx context.Context, path string) (string, error) {
 	if !errors.Is(err, io.EOF) {
 		return "", err
 	}
-	return fmt.Sprintf("%s%x", clipStatePrefix, digest.Sum(nil)), nil
+	return hex.EncodeToString(digest.Sum(nil)), nil
 }
 
 // submitClip submits the selected frames of a complete video. It sets file.fault if a part cannot be read.
 func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	name := service.ShortenName(filepath.Base(file.path))
 	fileStateName := fmt.Sprintf("%s%.16x", clipStatePrefix, sha256.Sum256(fmt.Appendln(nil, name, file.sizeBytes, file.modifiedAt.UnixNano())))
+	file.sidecarDigest = file.sidecar.computeDigest(ctx)
 	state, err := d.loadClipState(ctx, file, fileStateName)
 	if err := cmp.Or(err, video.CheckPrograms()); err != nil {
 		return err
@@ -119,19 +121,37 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	return nil
 }
 
-func getSidecarBytes(clipPath string) int64 {
+// sidecarVersion is what a listing shows of a video's telemetry file. It is zero without one.
+type sidecarVersion struct {
+	path                    string
+	sizeBytes, modifiedAtNS int64
+}
+
+// computeDigest returns "" for a missing or empty file. A read error counts as a change, so that the video's reader tries again.
+func (s sidecarVersion) computeDigest(ctx context.Context) string {
+	if s.sizeBytes == 0 {
+		return ""
+	}
+	digest, err := computeFileDigest(ctx, s.path)
+	if err != nil {
+		return "unreadable"
+	}
+	return digest
+}
+
+func getSidecarVersion(clipPath string) sidecarVersion {
 	for _, path := range video.ListSidecarPaths(clipPath) {
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
-			return info.Size()
+			return sidecarVersion{path, info.Size(), info.ModTime().UnixNano()}
 		}
 	}
-	return 0
+	return sidecarVersion{}
 }
 
 // isOriginalWaiting reports whether file may be a copy of a video that has more telemetry and awaits its first attempt.
 func (d *Directory) isOriginalWaiting(file *watchedFile) bool {
 	for _, other := range d.files {
-		if other.sidecarBytes > file.sidecarBytes && other.sizeBytes == file.sizeBytes && other.attemptCount == 0 && other.readError == nil {
+		if other.sidecar.sizeBytes > file.sidecar.sizeBytes && other.sizeBytes == file.sizeBytes && other.attemptCount == 0 && other.readError == nil {
 			return true
 		}
 	}
@@ -141,10 +161,11 @@ func (d *Directory) isOriginalWaiting(file *watchedFile) bool {
 // submitFrames returns an error if the file or the store cannot be read, or a frame cannot be submitted. It returns a
 // state without IsDone if another attempt may decode more of the video.
 func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name string) (clipState, error) {
-	stateName, err := getContentStateName(ctx, file.path)
+	digest, err := computeFileDigest(ctx, file.path)
 	if err != nil {
 		return clipState{}, err
 	}
+	stateName := clipStatePrefix + digest
 	state, err := d.loadClipState(ctx, file, stateName)
 	if state.IsDone || err != nil {
 		return state, err

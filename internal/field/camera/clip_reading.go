@@ -43,7 +43,7 @@ func (r *clipReading) submitMissingFrames(ctx context.Context) (clipState, error
 		remaining := r.listRemainingGaps(earlier, repeated)
 		hasNewGap := slices.ContainsFunc(remaining, func(gap video.Gap) bool { return !gap.IsRepeatedIn(earlier.Gaps) })
 		if len(recovered) == 0 && !hasNewFrame && !hasNewGap {
-			return clipState{IsDone: true, Fault: describeGaps(remaining), SidecarBytes: earlier.SidecarBytes}, nil
+			return clipState{IsDone: true, Fault: describeGaps(remaining), SidecarDigest: earlier.SidecarDigest}, nil
 		}
 	}
 	var frameErr error
@@ -55,7 +55,7 @@ func (r *clipReading) submitMissingFrames(ctx context.Context) (clipState, error
 		}
 		if frameErr = r.submitFrame(ctx, frame); frameErr == nil {
 			r.state.NextOffset, r.state.Gaps = max(r.state.NextOffset, frame.Offset+1), r.listRemainingGaps(earlier, earlier.Gaps)
-			r.state.SidecarBytes = new(min(*cmp.Or(r.state.SidecarBytes, &r.file.sidecarBytes), r.file.sidecarBytes))
+			r.state.SidecarDigest = new(r.file.sidecarDigest)
 			r.directory.saveClipState(r.stateName, r.state)
 		}
 	})

@@ -106,3 +106,15 @@ func TestRestOfASidecarThatWasIncompleteIsRead(t *testing.T) {
 	}
 	require.True(t, bytes.Contains(c.requests[len(c.requests)-1].Input, []byte("Latitude")))
 }
+
+func TestSidecarThatReplacesAnotherIsReadOnlyIfItDiffers(t *testing.T) {
+	telemetry, c := samplevideo.FormatTelemetry(), newVideoCamera(t)
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	for index, content := range [][]byte{make([]byte, 2*len(telemetry)), make([]byte, len(telemetry)), telemetry, telemetry} {
+		c.requests = nil
+		c.writeFile("a.SRT", content, flightStart.Add(time.Duration(index)*time.Minute))
+		require.NoError(t, c.finishAttempts())
+		require.Equal(t, index < 3, len(c.requests) > 0, index)
+		require.Equal(t, index == 2, bytes.Contains(c.joinInputs(), []byte("Latitude")), index)
+	}
+}

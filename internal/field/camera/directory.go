@@ -43,7 +43,9 @@ type Directory struct {
 	Segments StateStore
 	// Reports may be nil.
 	Reports *ReportLog
-	Logger  *slog.Logger
+	// Poses may be nil. A file is deferred while its telemetry is in transit, because Submit would block the older files meanwhile.
+	Poses  *PoseHistory
+	Logger *slog.Logger
 	// Clips, if set, selects the videos. They have a Directory of their own, so that no image waits for a long one.
 	Clips StateStore
 	// SetFault gets the faults that arise while SubmitFiles blocks. It must be safe for concurrent use.
@@ -69,9 +71,10 @@ type watchedFile struct {
 	// isIncomplete is set once all but a partial image at its end has been submitted.
 	isIncomplete bool
 	progress     recordingProgress
-	// sidecarBytes is the size of a video's telemetry file, or zero. attemptCount counts its attempts without a readError.
-	sidecarBytes int64
-	attemptCount int
+	sidecar      sidecarVersion
+	// sidecarDigest is that of a video's latest attempt. attemptCount counts its attempts without a readError.
+	sidecarDigest string
+	attemptCount  int
 }
 
 func (f *watchedFile) isTIFF() bool {
@@ -163,13 +166,13 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 			}
 			continue
 		}
-		file, sidecarBytes := d.files[path], int64(0)
+		file, sidecar := d.files[path], sidecarVersion{}
 		if d.Clips != nil {
-			sidecarBytes = getSidecarBytes(path)
+			sidecar = getSidecarVersion(path)
 		}
 		switch {
-		case file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()) || file.sidecarBytes != sidecarBytes:
-			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now, changedAt: now, sidecarBytes: sidecarBytes}
+		case file == nil || file.sizeBytes != info.Size() || !file.modifiedAt.Equal(info.ModTime()) || file.sidecar != sidecar:
+			changed := &watchedFile{path: path, sizeBytes: info.Size(), modifiedAt: info.ModTime(), listedAt: now, changedAt: now, sidecar: sidecar}
 			if file != nil && file.sizeBytes < info.Size() {
 				changed.continueFrom(file)
 			}
@@ -181,7 +184,7 @@ func (d *Directory) listFiles(now time.Time) (listingError error) {
 			if now.Sub(file.listedAt) >= batch.IncompleteTimeout {
 				file.readError = fmt.Errorf("%s is empty; the camera's card may be full", path)
 			}
-		case !file.isDone && now.After(file.retryAt):
+		case !file.isDone && now.After(file.retryAt) && (d.Poses == nil || d.Poses.GetPendingDelay(file.listedAt) == 0):
 			d.waiting = append(d.waiting, file)
 		}
 		files[path], listingError = file, cmp.Or(listingError, file.readError, file.fault)

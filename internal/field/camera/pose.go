@@ -79,7 +79,11 @@ type PoseHistory struct {
 	Mount   Mount
 	mutex   sync.Mutex
 	samples []poseSample // in ascending time
+	// repeatedSpans holds the times of the samples that a backward step of the wall clock has removed.
+	repeatedSpans []timeSpan
 }
+
+type timeSpan struct{ start, end time.Time }
 
 type poseSample struct {
 	time     time.Time
@@ -98,7 +102,37 @@ func (h *PoseHistory) AddSample(now time.Time, position thermal.Position, vehicl
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	end := h.findIndex(sample.time)
+	if last := len(h.samples) - 1; last >= 0 && h.samples[last].time.After(sample.time) {
+		h.repeatedSpans = append(h.repeatedSpans[max(0, len(h.repeatedSpans)+1-maxSampleCount):], timeSpan{h.samples[end].time, h.samples[last].time})
+	}
 	h.samples = append(h.samples[max(0, end+1-maxSampleCount):end], sample)
+}
+
+// isTimeRepeated reports whether an image that was delivered at deliveredAt may be from either side of a backward step of the wall clock.
+func (h *PoseHistory) isTimeRepeated(deliveredAt time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.ContainsFunc(h.repeatedSpans, func(span timeSpan) bool {
+		return span.start.Sub(deliveredAt) <= coarseTimeResolution && h.Mount.getCaptureTime(deliveredAt).Sub(span.end) <= coarseTimeResolution
+	})
+}
+
+// GetPendingDelay returns how long the telemetry that has the camera's direction for an image delivered at deliveredAt may still be in transit.
+func (h *PoseHistory) GetPendingDelay(deliveredAt time.Time) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	capturedAt := h.Mount.getCaptureTime(deliveredAt)
+	index := h.findNearestIndex(capturedAt)
+	if index < 0 || h.samples[index].camera.Pose == nil || h.samples[index].time.Sub(capturedAt).Abs() > maxSampleGap {
+		return 0
+	}
+	delay := h.samples[index].delay
+	return max(min(time.Until(capturedAt.Add(delay)), delay), 0)
+}
+
+// findNearestIndex returns -1 if there is no sample.
+func (h *PoseHistory) findNearestIndex(at time.Time) int {
+	return min(h.findIndex(at.Add(-SampleInterval/2)), len(h.samples)-1)
 }
 
 // findIndex returns the index of the first sample that is not before at.
@@ -109,19 +143,18 @@ func (h *PoseHistory) findIndex(at time.Time) int {
 
 // FindCamera returns the camera at the time of an exposure, or nil if the drone's position then is unknown. Its
 // position error covers how far the view moved from maxEarlier plus timingError before capturedAt until maxLater after it.
-// The delay of the telemetry extends that span in both directions.
+// The delay of the telemetry extends that span in both directions, so the error is complete only after GetPendingDelay.
 func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time.Duration) *thermal.Camera {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	findNearest := func(at time.Time) int { return min(h.findIndex(at.Add(-SampleInterval/2)), len(h.samples)-1) }
-	index, earliest, latest := findNearest(capturedAt), capturedAt.Add(-maxEarlier-timingError), capturedAt.Add(maxLater)
+	index, earliest, latest := h.findNearestIndex(capturedAt), capturedAt.Add(-maxEarlier-timingError), capturedAt.Add(maxLater)
 	if index < 0 || h.samples[index].time.Sub(capturedAt).Abs() > maxSampleGap {
 		return nil
 	}
 	nearest := h.samples[index]
 	earliest, latest = earliest.Add(-nearest.delay), latest.Add(nearest.delay)
 	camera, speedMPS := nearest.camera, 0.0
-	for _, other := range h.samples[findNearest(earliest) : findNearest(latest)+1] {
+	for _, other := range h.samples[h.findNearestIndex(earliest) : h.findNearestIndex(latest)+1] {
 		if other.time.After(latest.Add(maxSampleGap)) {
 			break
 		}

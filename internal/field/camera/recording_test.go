@@ -590,3 +590,12 @@ func TestPageWithAnUndeliveredReportIsScannedAfterANewEnrollment(t *testing.T) {
 		}
 	}
 }
+
+func TestTIFFWhoseMetadataChangesAfterItsReportIsScannedAgain(t *testing.T) {
+	c := growTIFFAndEnroll(t, 0, sampledata.PersonImage)
+	changed := encodeStack(t, sampledata.PersonImage)
+	changed[12] = 3 // the type of the width field becomes SHORT
+	c.writeFile("a.tif", changed, time.Now())
+	require.NoError(t, c.pollDirectory(0))
+	require.Equal(t, executor.VerdictPeopleFound, c.scanRequest(0).Verdict)
+}

@@ -57,7 +57,7 @@ func (s *Stream) reportFault(err error) {
 		err = errors.New("frames of the stream were lost: " + s.lossReason)
 	}
 	if err == nil && s.maxDelay >= minFaultDelay {
-		err = fmt.Errorf("the stream may be over %v late, so positions are uncertain: lower its bit rate, or check the camera's clock", minFaultDelay)
+		err = fmt.Errorf("the stream may be over %v late, so positions are uncertain: lower its bit rate, make the camera send each frame at once, or check its clock", minFaultDelay)
 	}
 	s.SetFault(err)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/ui/realtime"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -22,6 +23,7 @@ const (
 	retryKeySuffix = "/retry"
 
 	estimatedPositionWarning = "the position is approximate: the time of this frame within its recording is not known exactly, so the drone may have been far from there"
+	repeatedTimeWarning      = "the position is approximate: the drone's clock was set back and showed the time of this image twice, so the drone may have been far from there"
 	missingPositionWarning   = "no position: the drone's position at the time of this image is unknown"
 )
 
@@ -87,10 +89,18 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 		return err
 	}
 	skippedFrames, pageKeys := s.Reports.selectPages(image)
-	if len(pageKeys) > 0 {
+	switch {
+	case len(pageKeys) > 0:
 		s.Pages.SaveState(pageStatePrefix+formatKey(image.Digest), []byte(strings.Join(pageKeys, " ")))
-	} else if s.isReported(image) {
+	case s.isReported(image):
 		return nil
+	case len(skippedFrames) > 0: // every page has a report, but the file has changed since, as by a geotag
+		skippedFrames = skippedFrames[:image.ScannedFrameCount]
+	}
+	if delay := s.Poses.GetPendingDelay(image.WrittenAt.Add(image.MaxLater)); delay > 0 && !image.IsTimeEstimated {
+		if realtime.Sleep(ctx, delay); ctx.Err() != nil {
+			return ctx.Err()
+		}
 	}
 	options := s.describeCapture(image)
 	options.SkippedFrames = skippedFrames
@@ -129,6 +139,8 @@ func (s *Submitter) describeCapture(image Image) executor.PrepareOptions {
 		options.PositionWarning = missingPositionWarning
 	case image.IsTimeEstimated:
 		options.Camera, options.PositionWarning = &thermal.Camera{Position: options.Camera.Position}, estimatedPositionWarning
+	case s.Poses.isTimeRepeated(image.WrittenAt):
+		options.Camera, options.PositionWarning = &thermal.Camera{Position: options.Camera.Position}, repeatedTimeWarning
 	case options.Camera.Validate() != nil: // such as a fisheye lens, which must not fail the scan
 		options.Camera = &thermal.Camera{Position: options.Camera.Position}
 	}
