@@ -21,3 +21,5 @@ The last one also passed with the service's empty capability set and `no_new_pri
 
 **Cost.** The launcher needed about 7 ms to start. Set-user-ID programs gain no privileges, as was already so under the service.
 Root can undo the mounts, the data directory stays readable, and a system without user namespaces only gets a warning.
+
+**An inaccessible backup.** The second devices tester, a model, found that one backup that the node could not enter turned all hiding off, and that `autopilot.signing_key_file` stayed readable. The launcher now covers such a directory as a whole, and that file too (`sandbox.TestUnprivilegedCommandLosesOnlyTheHiddenPaths`, `field.TestDecoderCannotReadTheDeviceKeyOrItsBackup`).

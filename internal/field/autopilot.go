@@ -8,7 +8,7 @@ import (
 )
 
 // startAutopilot returns the vehicle of config, which a task keeps up to date.
-func (p *process) startAutopilot(config AutopilotConfig) (*autopilot.Vehicle, error) {
+func (p *process) startAutopilot(config AutopilotConfig, missionDirectory string) (*autopilot.Vehicle, error) {
 	endpoint, err := autopilot.ParseEndpoint(config.Endpoint)
 	if err != nil {
 		return nil, err
@@ -28,6 +28,9 @@ func (p *process) startAutopilot(config AutopilotConfig) (*autopilot.Vehicle, er
 		connection.SigningKeys, err = autopilot.ReadSigningKeys(config.SigningKeyFile)
 		if err != nil {
 			return nil, fmt.Errorf("autopilot.signing_key_file: %w", err)
+		}
+		if err := hideKeys(missionDirectory, config.SigningKeyFile); err != nil {
+			p.logger.Warn("job commands and ffmpeg can read autopilot.signing_key_file", "error", err.Error())
 		}
 	}
 	p.startTask(connection.Run)

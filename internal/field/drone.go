@@ -54,7 +54,7 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig, pos
 	var navigator geo.Navigator = p.newFixNavigator(config.Position)
 	if config.Autopilot.Endpoint != "" {
 		var err error
-		s.vehicle, err = p.startAutopilot(config.Autopilot)
+		s.vehicle, err = p.startAutopilot(config.Autopilot, config.MissionDirectory)
 		if err != nil {
 			return err
 		}

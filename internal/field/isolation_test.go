@@ -32,9 +32,10 @@ func TestDecoderCannotReadTheDeviceKeyOrItsBackup(t *testing.T) {
 	for _, name := range []string{"mission", "mission.~1~"} {
 		require.NoError(t, os.MkdirAll(filepath.Join(directory, name, "devices"), 0o700))
 		writeFile(t, filepath.Join(directory, name, "devices", "d1.key"), "secret")
+		writeFile(t, filepath.Join(directory, name, "mavlink.key"), "secret")
 	}
-	require.NoError(t, hideKeys(filepath.Join(directory, "mission")))
-	samplevideo.FailNextDecoder(t, fmt.Sprintf("cat %s/*/devices/d1.key >%[1]s/copy", directory))
+	require.NoError(t, hideKeys(filepath.Join(directory, "mission"), filepath.Join(directory, "mission", "mavlink.key")))
+	samplevideo.FailNextDecoder(t, fmt.Sprintf("cat %s/*/devices/d1.key %[1]s/*/mavlink.key >%[1]s/copy", directory))
 	reader := video.Reader{Source: clipPath, OnFrame: func(video.Frame) {}, OnGap: func(video.Gap) {}}
 	_, err := reader.ReadFrames(t.Context())
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -46,11 +47,12 @@ func launchCommand(hiddenPaths, arguments []string) error {
 		return fmt.Errorf("stop the propagation of mounts: %w", err)
 	}
 	for _, path := range hiddenPaths {
+		path = findAccessibleAncestor(path)
 		err := unix.Mount("tmpfs", path, "tmpfs", unix.MS_RDONLY, "mode=0")
 		if errors.Is(err, unix.ENOTDIR) {
 			err = unix.Mount(os.DevNull, path, "", unix.MS_BIND, "")
 		}
-		if err != nil && !errors.Is(err, unix.ENOENT) {
+		if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENOTDIR) {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
 	}
@@ -58,4 +60,15 @@ func launchCommand(hiddenPaths, arguments []string) error {
 		return fmt.Errorf("drop the capabilities: %w", err)
 	}
 	return unix.Exec(arguments[0], arguments, os.Environ())
+}
+
+// findAccessibleAncestor returns path, or the directory that denies access to it. A command that owns that directory could change its mode.
+func findAccessibleAncestor(path string) string {
+	for path != "/" {
+		if _, err := os.Lstat(path); !errors.Is(err, unix.EACCES) {
+			break
+		}
+		path = filepath.Dir(path)
+	}
+	return path
 }

@@ -28,13 +28,15 @@ func TestUnprivilegedCommandLosesOnlyTheHiddenPaths(t *testing.T) {
 		t.Skipf("this system allows no user namespaces: %v", err)
 	}
 	t.Chdir(t.TempDir())
-	for _, path := range []string{"devices/d1.key", "authority.key", "model"} {
+	for _, path := range []string{"devices/d1.key", "authority.key", "model", "backup/authority.key"} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte(path+"\n"), 0o600))
 	}
-	require.NoError(t, HidePaths([]string{"devices", "authority.key", "absent"}))
+	require.NoError(t, os.Chmod("backup", 0))
+	defer func() { require.NoError(t, os.Chmod("backup", 0o700)) }()
+	require.NoError(t, HidePaths([]string{"devices", "authority.key", "absent", "backup/authority.key", "backup/devices", "model/devices"}))
 	command := exec.CommandContext(t.Context(), "/bin/sh", "-c",
-		`echo created >new; cat devices/d1.key authority.key /proc/$PPID/cwd/authority.key model new; grep CapPrm /proc/self/status; exec setpriv --dump`)
+		`echo created >new; chmod 700 backup; cat backup/authority.key devices/d1.key authority.key /proc/$PPID/cwd/authority.key model new; grep CapPrm /proc/self/status; exec setpriv --dump`)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	IsolateCommand(command)
 	output, err := command.Output()
