@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
 func submitWithKey(t *testing.T, paths ...string) {
@@ -55,4 +56,18 @@ func TestTwoCardsWithOneKeyAndACommonFileFormSeparateBatches(t *testing.T) {
 		submitWithKey(t, card)
 	}
 	requireJobCounts(t, swarm, 4, 2)
+}
+
+func TestTwoCardsWithOneKeyAndOneMountPointFormSeparateBatches(t *testing.T) {
+	for _, argument := range []string{".", "a.mp4"} {
+		swarm, _ := startSwarm(t)
+		t.Chdir(t.TempDir())
+		for _, name := range []string{"person.jpg", "empty.jpg", "empty.jpg"} {
+			for _, path := range []string{"a.mp4", "b.mp4"} {
+				require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, name), 0o600))
+			}
+			runCommand(t, 0, "submit", "--allow-late", "--idempotency-key=flight", argument)
+		}
+		requireJobCounts(t, swarm, len(listJobs(t, swarm)), 2)
+	}
 }

@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -118,7 +120,7 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	}
 	if len(paths) > 1 && o.request.Batch == "" {
 		path, _ := filepath.Abs(video.RedactSource(paths[0])) // without a working directory the label has no name
-		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)), o.deriveKey(path))
+		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)), deriveBatchKey(o.deriveKey(path), paths[0]))
 	}
 	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
@@ -197,6 +199,22 @@ func (o *submitOptions) deriveKey(path string) string {
 		return ""
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", o.request.IdempotencyKey, path)))
+}
+
+// deriveBatchKey adds the start of the file at path to a key other than "", so that two cards with equal paths form
+// separate batches. The scan of a file that cannot be read reports that error.
+func deriveBatchKey(key, path string) string {
+	const prefixBytes = 1 << 20
+	if info, err := os.Stat(path); key == "" || err != nil || !info.Mode().IsRegular() {
+		return key
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return key
+	}
+	defer func() { _ = file.Close() }()
+	prefix, _ := io.ReadAll(io.LimitReader(file, prefixBytes))
+	return key + string(prefix)
 }
 
 func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, path string) submitResult {

@@ -32,7 +32,7 @@ func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.
 	}
 	frameOptions, name := *o, service.ShortenName(filepath.Base(result.File))
 	if frameOptions.request.Batch == "" {
-		frameOptions.request.Batch = service.FormatBatchLabel(name, key)
+		frameOptions.request.Batch = service.FormatBatchLabel(name, deriveBatchKey(key, source))
 	}
 	frameOptions.retriesFailure = o.watchedDirectory != ""
 	key = cmp.Or(key, client.NewIdempotencyKey())
