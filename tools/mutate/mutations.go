@@ -52,6 +52,10 @@ var mutations = []mutation{
 	{"no-outcome-backup", jobTests, []edit{{"protocol/job/archive.go", "{Key: getOrderedKey(backupPrefix, job.position), Value: value, Archive: true},", ""}}},
 	{"unreadable-job-key-is-unused", jobTests, []edit{{"protocol/job/archive.go", "l.store.Get(indexKey)\n\tif err != nil {", "l.store.Get(indexKey)\nif err != nil {\nerr = store.ErrNotFound"}}},
 	{"unreadable-ledger-is-empty", jobTests, []edit{{"protocol/job/archive.go", "return 0, err", "return 0, nil"}}},
+	{"refusal-before-first-record", apiTests, []edit{{"protocol/job/ticket.go", "!t.isDurable && t.state != ticketAdmitted", "false"}}},
+	{"no-tombstone-flood", jobTests, []edit{{"protocol/job/recovery.go", "if rounds.isFloodDue() {", "if false {"}}},
+	{"no-tombstone-wait", jobTests, []edit{{"protocol/job/recovery.go", "requiredCount = maxRecoveryRounds", ""}}},
+	{"tombstone-announcement-unstored", jobTests, []edit{{"protocol/job/recovery.go", "r.writeRecord(job, nil) // another restart", "// another restart"}}},
 
 	{"no-duplicate-cursor", messageTests, []edit{
 		{"protocol/message/receiver.go", "if r.inbox.contains(e.id) {", "if false {"},
@@ -69,6 +73,11 @@ var mutations = []mutation{
 	{"unreadable-backlog-skipped", messageTests, []edit{{"protocol/message/backlog.go", "if errors.Is(err, store.ErrUnreadable) {", "if errors.Is(err, store.ErrUnreadable) {\nbreak"}}},
 	{"mayday-not-repeated", messageTests, []edit{{"protocol/message/outbox.go", "if len(lagging) > 0 {", "if false {"}}},
 	{"predecessor-ignored", messageTests, []edit{{"protocol/message/receiver.go", " && r.inbox.contains(current.predecessor)", ""}}},
+	{"status-before-sync", messageTests, []edit{{"protocol/message/progress.go", "return &m.unsynced.synced", ""}}},
+	{"no-stream-check", messageTests, []edit{{"protocol/message/stream_check.go", "if c.isStarted[sender] {", "if true {"}}},
+	{"marks-ignored", messageTests, []edit{{"protocol/message/stream_check.go", "r.inbox.raiseDurable(reply.id)", ""}}},
+	{"no-copy-search", messageTests, []edit{{"protocol/message/copy_search.go", "s.outbox.store.HasLostWrites()", "false"}}},
+	{"copy-search-forgotten-in-crash", messageTests, []edit{{"protocol/message/copy_search.go", "isNeeded = true", ""}}},
 	{"private-message-shared", apiTests, []edit{{"ui/service/visibility.go", "slices.Contains(addressees, u.Phone)", "true"}}},
 
 	{"attachment-receipt-without-write", attachmentTests, []edit{{"protocol/attachment/downloader.go", "d.removeDownload(current)\n\tif err != nil {", "d.removeDownload(current)\nif false {"}}},
@@ -83,6 +92,8 @@ var mutations = []mutation{
 	{"no-log-checksum", storeTests, []edit{{"store/wal/format.go", "computeChecksum(segment[start:f.end]) == checksum", "checksum == checksum"}}},
 	{"no-archive-checksum", storeTests, []edit{{"store/archive/data.go", " || binary.LittleEndian.Uint32(data[4:]) != files.UpdateChecksum(0, data[recordHeaderBytes:end])", ""}}},
 	{"no-log-repair", storeTests, []edit{{"store/wal/scrub.go", "target.isDamaged = true", ""}}},
+	{"no-watermark", storeTests, []edit{{"store/wal/watermark.go", "w.writeRecord(number, 0)", ""}}},
+	{"no-loss-file", storeTests, []edit{{"store/loss_file.go", "if slices.Contains(names, lossFileName) {", "if false && slices.Contains(names, lossFileName) {"}}},
 	{"release-after-failed-move", storeTests, []edit{{"store/archiver.go", "if err == nil {\n\t\treturn items, nil", "if true {\nreturn items, err"}}},
 	{"no-urgent-reserve", storeTests, []edit{{"store/space.go", "return 2 * reserveBytes", "return reserveBytes"}}},
 	{"no-incoming-urgent-reserve", storeTests, []edit{{"store/space.go", "return 2*reserveBytes - reserveBytes/4", "return reserveBytes"}}},
