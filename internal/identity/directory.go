@@ -232,12 +232,13 @@ func SyncDirectory(directory string) error {
 		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
 			return err
 		}
-		return syncPath(filepath.Join(directory, name))
+		return SyncPath(filepath.Join(directory, name))
 	})
-	return cmp.Or(err, syncPath(filepath.Join(directory, "..")))
+	return cmp.Or(err, SyncPath(filepath.Join(directory, "..")))
 }
 
-func syncPath(path string) error {
+// SyncPath makes the file at path, or the entries of that directory, durable.
+func SyncPath(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ func (r *Registry) Enroll(role Role, callsign, team string) (mesh.NodeID, string
 	}
 	// Exclusive creation of the key file reserves the ID against a concurrent enrollment.
 	keyPath := getCredentialPath(r.directory, device.ID)
-	if err := cmp.Or(saveCredential(r.directory, credential), syncPath(keyPath), syncPath(filepath.Dir(keyPath))); err != nil {
+	if err := cmp.Or(saveCredential(r.directory, credential), SyncPath(keyPath), SyncPath(filepath.Dir(keyPath))); err != nil {
 		return 0, "", err
 	}
 	path, err := r.publishBulletin(authority, bulletin, func(member mesh.NodeID) bool { return member == device.ID })

@@ -198,7 +198,7 @@ func (r *Registry) deleteOutdatedKeyTables() error {
 		}
 		err = errors.Join(err, fileErr)
 	}
-	return errors.Join(err, syncPath(filepath.Join(r.directory, bulletinDirectory)))
+	return errors.Join(err, SyncPath(filepath.Join(r.directory, bulletinDirectory)))
 }
 
 // isKeyTableCurrent reports whether keys has the entries that issuer would give the present members.

@@ -191,7 +191,7 @@ func (r *Registry) saveDurably(bulletins [][]byte) (string, error) {
 		return "", err
 	}
 	// An enrollment that a power loss undid would let the next one certify the same ID, which revokes it.
-	return path, cmp.Or(syncPath(filepath.Dir(path)), syncPath(r.directory))
+	return path, cmp.Or(SyncPath(filepath.Dir(path)), SyncPath(r.directory))
 }
 
 func (r *Registry) countRevokedHandhelds() (count int) {

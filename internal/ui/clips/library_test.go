@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -132,4 +133,16 @@ func TestWaitingFramesOfAWithdrawnVideoSendNoReport(t *testing.T) {
 		require.True(t, !current.ShouldReport || current.IsReportWithdrawn, current.Name)
 		return true
 	}))
+}
+
+func TestUploadOpensNoOtherFileOfTheDataDirectory(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	root, err := os.OpenRoot(f.directory)
+	require.NoError(t, err)
+	// This path exceeds PATH_MAX, so opening it fails for any user, as it does for lost+found or a file that the store has just removed.
+	require.NoError(t, root.MkdirAll(strings.Repeat(strings.Repeat("d", 250)+"/", 20), 0o700))
+	require.NoError(t, root.Close())
+	f.directory = filepath.Join(f.directory, "videos")
+	library, _ := f.openLibrary()
+	f.uploadClip(library)
 }

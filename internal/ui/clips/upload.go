@@ -126,7 +126,7 @@ func (u *Upload) Submit(user service.User, request Request) (id string, err erro
 		ID: id, State: client.VideoScanning, Kind: request.Kind, Name: name, Batch: cmp.Or(request.Batch, service.FormatBatchLabel(name, "")),
 		SubmittedBy: user.Phone, SubmittedAt: time.Now().UTC(), Urgent: request.IsUrgent,
 	}}
-	err = wrapDiskError(cmp.Or(os.Rename(u.directory, l.getPath(id, "")), identity.SyncDirectory(l.directory), identity.SyncDirectory(filepath.Dir(l.directory))))
+	err = wrapDiskError(cmp.Or(os.Rename(u.directory, l.getPath(id, "")), identity.SyncDirectory(l.getPath(id, "")), identity.SyncPath(filepath.Dir(l.directory))))
 	if err == nil {
 		err = l.saveRecord(added)
 	}
