@@ -211,9 +211,10 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [301: One handshake starts an endless series](bug-301-handshake-loop.md)
 - [301: Repeated requests fill a narrow link for ever](bug-301-request-timeout.md)
 - [302: Each backlog kept 2 MiB in memory](bug-302-backlog-memory.md)
-- [302: A post's memory grows with its incidents (open)](bug-302-memory-of-the-incident-log.md)
+- [302: A post's memory grew by 0.8 KB with each incident](bug-302-memory-of-the-incident-log.md)
 - [303: A disk with free space counted as full, and the log kept dead files](bug-303-free-space-counts-as-full.md)
 - [304: A job was neither accepted nor refused, or was admitted without a chance](bug-304-job-neither-accepted-nor-refused.md)
+- [304: Admitted jobs missed their deadline in a surge with stalls (partly open)](bug-304-surge-with-stalls.md)
 - [305: A failure or refusal waits for a slow disk (open)](bug-305-outcome-waits-for-sync.md)
 - [306: Feasible jobs were refused or dropped](bug-306-feasible-jobs-refused.md)
 - [307: `export` cannot be repeated, and accepts configurations that do not start](bug-307-export.md)
@@ -224,52 +225,104 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [310: Jobs lost their goodput in an overload](bug-310-overload-trials.md)
 - [311: Checker rules and tests that were loosened](bug-311-loosened-rules.md)
 - [312: The documents contradict each other](bug-312-contradicting-documents.md)
-- [313: A job command or a video's decoder can read the device's key (open)](bug-313-commands-can-read-the-key.md)
+- [313: A job command or a video's decoder can read the device's key](bug-313-commands-can-read-the-key.md)
 - [Absent recipients used up the limits of everybody](bug-new-absent-recipients-exhaust-limits.md)
 - [A text to an absent team delayed the sender's own deliveries](bug-new-absent-team-takes-backup-probes.md)
 - [An assignment to a phone read `assigned`, and nobody was told](bug-new-assignee-not-told.md)
+- [A slewed clock removed positions for hours, and a constant delay was not seen](bug-new-autopilot-clock-offset.md)
+- [A backup that was copied over the data directory lost its messages](bug-new-backup-over-data-directory.md)
+- [A message that was lost everywhere blocked its stream for ever](bug-new-blocked-stream.md)
 - [A long bulletin inventory starves the group key](bug-new-bulletin-inventory.md)
 - [A transient read error made a drone's camera abandon a video](bug-new-camera-video-read-error.md)
 - [A catch-up revived closed texts and deleted markers](bug-new-catch-up-revives-ended.md)
+- [A backward step of the clock misplaced a waiting image](bug-new-clock-step-misplaces-image.md)
 - [A closed mayday stayed assigned everywhere but at the closing post](bug-new-closed-mayday-stays-assigned.md)
+- [A closed sighting joined an open finding](bug-new-closed-sighting-joins-finding.md)
+- [A person at the end of a cold wall was cleared](bug-new-cold-surface-of-any-shape.md)
 - [Keys closed findings, and a repeated assignment did nothing](bug-new-console-focus-and-repeats.md)
 - [A fire, or calm water, hid a person](bug-new-contrast-range.md)
 - [The remedy for a conflicting enrollment left a wrong key table on disk](bug-new-copied-key-table.md)
+- [The copy search blocked messages within one handheld](bug-new-copy-search-blocks-local-messages.md)
 - [A damaged token stops a node for good](bug-new-damaged-credentials.md)
 - [A later message displaced a stored one whose outbox records were both damaged](bug-new-displaced-message.md)
+- [A post got an absent author's incidents, but not their ends](bug-new-ends-of-absent-authors.md)
 - [A failed start hid damage to the log](bug-new-failed-start-hides-loss.md)
 - [Intact videos got gaps](bug-new-false-video-gaps.md)
+- [No message crossed a partition without GPS](bug-new-ferry-without-gps.md)
+- [A new enrollment repeated or lost the reports of a TIFF file that had grown](bug-new-grown-tiff-after-enrollment.md)
+- [Two pages of the inbox's history listed the same repeat](bug-new-history-repeats-twice.md)
+- [A drone never read the rest of an .SRT file that was still being written](bug-new-incomplete-subtitles.md)
 - [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
+- [Audio between the parts of a frame made false gaps, and hid real ones](bug-new-interleaved-audio.md)
+- [An interrupted start lost records of a backup, or hid a loss](bug-new-interrupted-start.md)
 - [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
+- [A lost receipt blocked the messages between the persons of one handheld](bug-new-local-gap.md)
+- [A mayday of an earlier run got no repeat behind a recovered message](bug-new-mayday-behind-recovered-message.md)
 - [A new post merged two assigned findings](bug-new-merged-assignments.md)
 - [A new post merged two confirmed findings](bug-new-merged-confirmed-findings.md)
 - [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
+- [Bursts and write buffers misled the measurement of an MJPEG stream's lag](bug-new-mjpeg-bursts.md)
+- [The growing lag of an MJPEG stream misplaced findings](bug-new-mjpeg-lag.md)
 - [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
 - [One withdrawn report kept a watched video's late positions from the command post](bug-new-one-withdrawn-frame.md)
+- [An outdated post sent a private text to a former team member](bug-new-outdated-post-discloses-text.md)
 - [An outdated post gave a replacement an ended assignment or an old position](bug-new-outdated-reassignment.md)
+- [An assignee lost a mayday that both posts showed as assigned](bug-new-overruled-first-mayday.md)
 - [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
 - [A partner's refusal kept a mayday from being stored or repeated](bug-new-partner-refusal-blocks-mayday.md)
+- [A person who filled a narrow surface was cleared](bug-new-person-fills-narrow-surface.md)
 - [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
 - [A new or surviving post missed later changes](bug-new-post-misses-later-actions.md)
+- [A read error removed the evicted findings](bug-new-read-error-empties-index-pages.md)
+- [One read error replaced intact credentials](bug-new-read-error-replaces-credentials.md)
 - [Read errors on a full disk deleted records and the mayday reserve](bug-new-read-errors-delete-data.md)
 - [An automatic reassignment overruled operators](bug-new-reassignment-overrules-operator.md)
+- [A sender missed the receipt of a message that had moved](bug-new-receipt-after-hand-over.md)
+- [A recovered message read `delivered` while a recipient lacked it](bug-new-recovered-message-reads-delivered.md)
+- [One earlier refusal cancelled a mayday's late repeat](bug-new-refusal-cancels-late-repeat.md)
 - [One refusing neighbor slowed the repair to an intact one](bug-new-refusing-neighbor-slows-repair.md)
 - [A file that was removed from a full disk was lost](bug-new-removed-file-on-full-disk.md)
+- [A renamed interface kept the radio's address](bug-new-renamed-interface-keeps-address.md)
 - [A new post merged a reopened incident with a later one](bug-new-reopened-incident-merged.md)
+- [An incident no longer had `repeated_at`](bug-new-repeated-at.md)
 - [A replaced assignee never got the assignment](bug-new-replaced-assignee.md)
 - [The copy of a survivor report had no pictures](bug-new-report-copy-pictures.md)
 - [A rescuer missed a later mayday, a stop notice or a likely finding](bug-new-rescuer-alerts.md)
 - [`resend` reopened an urgent text, and duplicated a mayday](bug-new-resend-reopens-text.md)
+- [A resent urgent text stayed open on a rescuer's replacement](bug-new-resent-text-stays-open.md)
 - [A restart cancelled the late repeat of a mayday](bug-new-restart-cancels-late-repeat.md)
+- [Restarts without free inodes used up the mayday reserve](bug-new-restarts-use-the-reserve.md)
+- [A restore makes a revoked phone's token valid again](bug-new-restore-revives-a-phone.md)
+- [A resumed submit splits its batch if its first file differs](bug-new-resumed-submit.md)
 - [The first key on a new page of the review grid did nothing](bug-new-review-page-scroll.md)
+- [Revoking a destroyed post deleted a stored picture that nobody had](bug-new-revoked-post-releases-picture.md)
+- [A delay that only TIMESYNC showed kept a stale direction](bug-new-round-trip-keeps-direction.md)
+- [A new post lacked the searched ground](bug-new-searched-ground-lost.md)
+- [The second revocation of an assigned phone was silent](bug-new-second-revocation-of-phone.md)
 - [A message that timed out was taken for unsent](bug-new-send-timeout.md)
 - [Restarts of a sender delayed and reordered its stored messages](bug-new-serial-stream-checks.md)
 - [The end of a relay of the gimbal removed all later ground positions](bug-new-silent-gimbal-relay.md)
+- [After a restore with a slow clock, a saved cursor hid a mayday](bug-new-slow-clock-hides-inbox-entries.md)
+- [A catch-up closed a reopened mayday](bug-new-stale-closure.md)
+- [A repair tried neighbors with stalled disks in turn](bug-new-stalled-neighbors.md)
+- [All-hands messages starved a handheld's stream checks](bug-new-starved-stream-check.md)
 - [A hot roof elsewhere in a frame hid a faint person](bug-new-surface-takes-contrast.md)
 - [TAK confirmed a cancellation that it never sent](bug-new-tak-cancellation-not-sent.md)
 - [Further faults of the TAK gateway](bug-new-tak-gateway.md)
+- [A new team member waited for the assigning post](bug-new-team-member-waits.md)
+- [The throttle undercut its guaranteed rate on a slow mesh](bug-new-throttle-on-slow-mesh.md)
+- [Two cards at one mount point shared a batch](bug-new-two-cards-share-a-batch.md)
+- [An incident for two teams reached the post](bug-new-two-team-incident-reaches-post.md)
 - [A full inbox deleted the messages of a phone that was not paired](bug-new-unpaired-phone-message-deleted.md)
+- [Two cases gave no notice about an unpaired phone](bug-new-unpaired-phone-without-notice.md)
+- [N closed a survivor whose crop was never shown](bug-new-unseen-crops.md)
+- [A handheld's unset clock locked its phones out](bug-new-unset-clock-locks-out-phones.md)
 - [A handheld adopted a group key that was wrapped for another device](bug-new-unverified-group-key.md)
+- [A video upload failed because the store removed a file](bug-new-upload-syncs-the-store.md)
+- [Urgent texts kept ordinary messages off a ferry](bug-new-urgent-texts-fill-ferry.md)
+- [Other people's urgent texts used up a full disk's reserve for maydays](bug-new-urgent-texts-use-the-reserve.md)
 - [A video's copy without subtitles took the original's positions](bug-new-video-copy-without-subtitles.md)
 - [Waiting jobs starved messages, and a split pair never finished its job](bug-new-waiting-jobs-and-split-pairs.md)
+- [A withdrawn false alarm muted a person 7 m from it](bug-new-withdrawal-mutes-nearby-person.md)
+- [A withdrawn false alarm kept another person from being reported](bug-new-withdrawal-mutes-other-person.md)
 - [A withdrawn sighting kept a closed finding open](bug-new-withdrawn-sighting-stays-assigned.md)

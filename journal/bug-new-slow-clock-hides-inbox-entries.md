@@ -18,6 +18,8 @@ I rejected a random base for each new disk. It identifies a wiped disk without a
 
 **Still open.** If the *lost* run's clock was fast, its cursor lies after every run of the restored disk. The reader continues at the present run, which is wrong if there were two. Going back to the
 start would repeat the whole inbox after every restore in which no message has arrived yet. See `message.TestKnownIssueCursorOfAFastClockHidesEntriesAfterARestore`.
+A slow run that receives only messages from before the lost run is not recognized either, as a second tester showed. My first version caught that, but repeated the whole inbox of any handheld that is always
+two minutes slow, which is far more common. See `TestKnownIssueDelayedMessageHidesASlowClockFromALostCursor`. An exact answer needs a cursor that names its run and all earlier ones, and today's is one number.
 
 **Test.** `message.TestSlowClockHidesNoEntryFromTheCursorOfALostDisk`. All four cases fail without the fix.
 

@@ -8,4 +8,7 @@
 
 **Fix.** The label also derives from the first MiB of that file. The whole file would delay the first job of a large video, and would split the batch of a video whose copy is completed later.
 
+**Still open.** Two cards whose first files are identical too. The command cannot tell them from one card that has gained files, and a label from all files would split that card's batch.
+See `cli.TestKnownIssueTwoCardsWithOneKeyPathAndFirstFileFormOneBatch`.
+
 **Test.** `cli.TestTwoCardsWithOneKeyAndOneMountPointFormSeparateBatches` fails without the fix. **Cost.** One read of up to 1 MiB for each batch.

@@ -208,6 +208,28 @@ func TestOwnMessagesAndFastSendersMisplaceNoCursorOfALostDisk(t *testing.T) {
 	assert.Equal(t, 4, countAfter(saved), "most messages of the slow run are the handheld's own")
 }
 
+func TestKnownIssueDelayedMessageHidesASlowClockFromALostCursor(t *testing.T) {
+	knownissue.Expect(t, "a message that was sent before the lost run does not show that a slow run followed it")
+	s := newSwarm(t, 1, 2, 3)
+	restartRecipient := func(disk *virtual.Disk, clockOffset time.Duration) {
+		s.Run(5 * time.Minute)
+		node := restartNode(s.handhelds[1].Node, disk)
+		node.Process.SetSkew(clockOffset, 0)
+		s.handhelds[1] = s.startHandheld(node)
+	}
+	s.Isolate(mesh.HandheldID(0))
+	delayed := s.sendText(0, "delayed", 1)
+	restartRecipient(nil, 0)
+	s.waitForState(s.sendText(2, "read", 1), Delivered)
+	_, saved := s.handhelds[1].GetInboxRange()
+	restartRecipient(virtual.NewDisk(), -time.Hour)
+	s.ConnectAll()
+	s.waitForState(delayed, Delivered)
+	restartRecipient(nil, 0)
+	cursor, _ := s.handhelds[1].ResolveCursor("", saved)
+	require.Len(t, s.handhelds[1].ReadInbox(cursor, 100), 1)
+}
+
 func TestKnownIssueCursorOfAFastClockHidesEntriesAfterARestore(t *testing.T) {
 	knownissue.Expect(t, "a cursor that is ahead of all runs does not show which of them followed the restore")
 	require.Equal(t, 6, readAfterDiskChange(t, false, time.Hour, 0, 0))

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,14 +49,25 @@ func TestKnownIssueResumedSubmitWithAnotherFirstFileSplitsItsBatch(t *testing.T)
 }
 
 func TestTwoCardsWithOneKeyAndACommonFileFormSeparateBatches(t *testing.T) {
+	requireSeparateBatches(t, t.TempDir(), t.TempDir())
+}
+
+func TestKnownIssueTwoCardsWithOneKeyPathAndFirstFileFormOneBatch(t *testing.T) {
+	knownissue.Expect(t, "such a card looks like the first one with other files")
+	card := t.TempDir()
+	requireSeparateBatches(t, card, card)
+}
+
+// requireSeparateBatches submits a card at each of paths. The cards have only their first file in common.
+func requireSeparateBatches(t *testing.T, paths ...string) {
 	swarm, _ := startSwarm(t)
-	for variant := range byte(2) {
-		card := t.TempDir()
+	for index, card := range paths {
+		require.NoError(t, os.RemoveAll(card))
 		writeImageVariant(t, filepath.Join(card, "a.jpg"), 0)
-		writeImageVariant(t, filepath.Join(card, "b.jpg"), 1+variant)
+		writeImageVariant(t, filepath.Join(card, fmt.Sprint("b", index, ".jpg")), byte(1+index))
 		submitWithKey(t, card)
 	}
-	requireJobCounts(t, swarm, 4, 2)
+	requireJobCounts(t, swarm, 2+len(slices.Compact(paths)), 2)
 }
 
 func TestTwoCardsWithOneKeyAndOneMountPointFormSeparateBatches(t *testing.T) {
