@@ -33,5 +33,5 @@ I expected ffprobe to list the packets of a late track. Version 5.1 omits them, 
 
 A video is read twice more before its first frame is scanned; this was not timed. A track that starts late is a gap even if it is audio.
 Of 909 sample files, none changed its verdict because of these checks, and 17 intact generated videos in different containers and codecs got no gap.
-One of nine further WMV files, with H.264 and silent uncompressed audio, got a false gap, as an MPG file with such audio does (`video.TestKnownIssueSilentUncompressedAudioIsTakenForDamage`). Ignoring those zeros would also ignore a lost sector next to them.
+One of nine further WMV files, with H.264 and silent uncompressed audio, got a false gap, as an MPG file with such audio did. [A later fix](bug-new-interleaved-audio.md) removed that.
 A flipped bit in a format without a checksum can still go unnoticed.
