@@ -190,7 +190,7 @@ func (s *sender) finishCopySearch() {
 	for _, m := range s.search.found.All() {
 		m.setRecipients(m.Recipients, nil)
 		s.outbox.registerMessage(m)
-		m.beginChange()
+		s.outbox.beginChange(m)
 		s.outbox.saveProgress(m)
 	}
 	blockedLanes := s.outbox.blockedLanes

@@ -48,7 +48,7 @@ func (s *sender) runLostContentRound() {
 		case wait == nil || containsID(m.abandoned, head.recipient):
 		case wait.queryCount == holderQueryCount:
 			s.Counters["message_abandoned"]++
-			m.beginChange()
+			s.outbox.beginChange(m)
 			m.abandoned = slices.Sorted(slices.Values(slices.Concat(m.abandoned, []mesh.NodeID{head.recipient})))
 			s.outbox.saveProgress(m)
 		case len(queries) < maxFloodedQueries:

@@ -46,6 +46,7 @@ type outbox struct {
 	open            messageTable
 	finished        messageTable // until the archive has them
 	rejected        messageTable
+	unsaved         []uint64 // ascending sequence numbers of the Queued messages that may have unwritten progress
 	backlogs        ordered.Map[streamKey, *backlog]
 	audience        []mesh.NodeID // recipients of the latest all-hands message, shared with those that have the same
 	// ownerLanePhones had undelivered messages in the owner's lane at start, which their new ones must follow.
@@ -170,7 +171,7 @@ func (b *outbox) registerMessage(m *outgoing) {
 
 // recordDelivery adds the undelivered recipient at index to m.delivered.
 func (b *outbox) recordDelivery(m *outgoing, index int) {
-	m.beginChange()
+	b.beginChange(m)
 	m.delivered.Add(index)
 	b.chargeRecipient(m, index, -1)
 }

@@ -23,11 +23,26 @@ func (p *progress) cloneProgress() progress {
 }
 
 // beginChange precedes each change to the progress of a message that is on the disk.
-func (m *outgoing) beginChange() {
+func (b *outbox) beginChange(m *outgoing) {
 	if m.unsynced == nil {
 		m.unsynced = &unsyncedProgress{synced: m.cloneProgress()}
 	}
 	m.unsynced.isDirty = true
+	if index, isListed := slices.BinarySearch(b.unsaved, m.id.Sequence); !isListed && m.state == Queued {
+		b.unsaved = slices.Insert(b.unsaved, index, m.id.Sequence)
+	}
+}
+
+// saveEarlierProgress precedes each write of the progress of m, whose state may rest on the receipts of a Queued
+// predecessor. The store syncs in order, so no status shows m as Stored before those receipts.
+func (b *outbox) saveEarlierProgress(m *outgoing) {
+	for len(b.unsaved) > 0 && b.unsaved[0] <= m.id.Sequence {
+		earlier := b.open.Get(b.unsaved[0])
+		b.unsaved = b.unsaved[1:]
+		if earlier != nil && earlier != m {
+			b.saveProgress(earlier)
+		}
+	}
 }
 
 func (m *outgoing) getSyncedProgress() *progress {
@@ -45,6 +60,7 @@ func (b *outbox) saveProgress(m *outgoing) {
 	if m.unsynced == nil || !m.unsynced.isDirty || m.state.IsFinal() {
 		return
 	}
+	b.saveEarlierProgress(m)
 	written := m.cloneProgress()
 	m.hasProgressRecord, m.unsynced.isDirty = true, false
 	m.progressWriteCount++
@@ -73,6 +89,7 @@ func (b *outbox) scheduleRetry(retry func()) {
 
 // retireMessage takes a finished message out of the quotas. It leaves memory once the archive has it.
 func (b *outbox) retireMessage(m *outgoing) {
+	b.saveEarlierProgress(m)
 	b.open.Delete(m.id.Sequence)
 	b.chargeQuota(m, -1)
 	b.finished.Set(m.id.Sequence, m)

@@ -87,7 +87,7 @@ func (s *sender) abandonStream(tail *link) {
 	}
 	for l := head; l != nil; l = l.next {
 		m := l.message
-		m.beginChange()
+		s.outbox.beginChange(m)
 		m.revoked, m.revokedCount = slices.Sorted(slices.Values(append(m.revoked, l.recipient))), m.revokedCount+1
 		m.isCustodyUnavailable = m.isCustodyUnavailable || len(m.links) == 1
 		s.removeHead(l)
@@ -151,7 +151,7 @@ func (s *sender) handleOwnRevocation() {
 	for _, m := range s.outbox.open.All() {
 		s.stopTransmission(m)
 		if m.state == Queued {
-			m.beginChange()
+			s.outbox.beginChange(m)
 			m.isSenderRevoked = true
 			s.finishMessage(m)
 		}

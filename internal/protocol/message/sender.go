@@ -158,7 +158,7 @@ func (s *sender) handleProgress(drone mesh.NodeID, progress report) {
 // markStored makes m Stored. Two drones hold it, and its predecessors are stored or delivered.
 func (s *sender) markStored(m *outgoing) {
 	s.Counters["message_acknowledged"]++
-	m.beginChange()
+	s.outbox.beginChange(m)
 	m.state, m.drones, m.detail = Stored, m.heldBy, ""
 	s.outbox.updateStoredPredecessors(m)
 	for _, l := range m.links {
@@ -204,7 +204,7 @@ func (s *sender) stopTransmission(m *outgoing) {
 
 func (s *sender) finishMessage(m *outgoing) {
 	s.stopTransmission(m)
-	m.beginChange()
+	s.outbox.beginChange(m)
 	m.state, m.detail = Delivered, ""
 	if len(m.deferred) == 0 {
 		m.storedPredecessors = nil
