@@ -10,7 +10,8 @@
 and then announces the successor without a predecessor. The sync comes first because receipts are cumulative: the successor's would otherwise make the lost message `delivered`. The message ends as `rejected`, with an explanation.
 
 The timeouts are a judgement, not a measurement. Without either record, the last release skipped the message silently after 5 s; now it waits for 10 minutes, or 1 minute before an urgent message.
-With one record, that release waited for ever; now it waits for an hour, which is the lifetime of a ferry's copy.
+With one record it still waits without limit. The first version abandoned that message after an hour. A review of the promises showed that one bad sector and a long partition then
+lost a message which the last release delivered, so that part was undone. `TestMessagesWithOneRecordOutlastALongPartition` fails on that version.
 
 | Rejected option | Reason |
 |---|---|
@@ -18,8 +19,8 @@ With one record, that release waited for ever; now it waits for an hour, which i
 | Let the recipient or a drone time out | Neither knows that the content is lost, so every long partition would lose messages |
 | Tell the drones while the recipient is absent | That deletes a message that blocks nothing yet, and whose drones may return first |
 
-**What remains.** If the sender is lost too, or never has a path to the recipient, the stream still waits: `TestKnownIssueStreamBehindALostMessageWaitsForItsSender`.
+**What remains.** If the sender has one record, is lost too, or never has a path to the recipient, the stream still waits: `TestKnownIssueStreamBehindALostMessageWaitsForItsSender`.
 
 **Cost.** Drones that return after the timeout deliver nothing. The progress record has one more optional field.
 
-**Tests.** The four tests in `lost_content_test.go` that abandon a message fail without the fix. The two that keep one guard against an early timeout.
+**Tests.** The tests in `lost_content_test.go` that abandon one message fail without the fix. The two that keep one guard against an early timeout.

@@ -7,14 +7,12 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// Only drones can deliver a message whose content the sender has lost, and they may be lost too. So the sender abandons it
+// Only drones can deliver a message of which the sender has lost both records, and they may be lost too. So the sender abandons it
 // for a recipient that has answered for a timeout while later messages wait, unless a drone in reach has it.
 // See journal/bug-new-blocked-stream.md.
 const (
 	// recoveredTimeout applies to a message from a copySearch, and urgentRecoveredTimeout if an urgent one without a repeat follows it.
 	recoveredTimeout, urgentRecoveredTimeout = 10 * time.Minute, time.Minute
-	// lostContentTimeout applies to a message that still has its progress record.
-	lostContentTimeout = ferriedCopyLifetime
 	// After the timeout, holderQueryCount floods, one per round, must have no answer.
 	holderQueryCount         = 3
 	lostContentRoundInterval = 2 * time.Second
@@ -68,10 +66,10 @@ func (s *sender) runLostContentRound() {
 	s.scheduleLostContentRound()
 }
 
-// listLostHeads returns the links without content that are first in their streams.
+// listLostHeads returns the links without records that are first in their streams.
 func (s *sender) listLostHeads() (heads []*link) {
 	for _, m := range s.outbox.open.All() {
-		for index := 0; m.isContentLost && index < len(m.links); index++ {
+		for index := 0; m.hasUnknownRecipients && index < len(m.links); index++ {
 			if m.links[index].previous == nil {
 				heads = append(heads, m.links[index])
 			}
@@ -103,9 +101,6 @@ func (s *sender) updateContentWait(head *link) *contentWait {
 }
 
 func (l *link) getContentTimeout() time.Duration {
-	if !l.message.hasUnknownRecipients {
-		return lostContentTimeout
-	}
 	for later := l.next; later != nil; later = later.next {
 		if later.message.Urgent && !later.message.isRepeatable {
 			return urgentRecoveredTimeout

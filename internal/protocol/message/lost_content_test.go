@@ -85,7 +85,17 @@ func TestRecoveredMessageBehindAnAbandonedOneIsDelivered(t *testing.T) {
 	s.requireAbandoned(lostID)
 }
 
-func TestMessagesWithoutContentOrDronesShareOneTimeout(t *testing.T) {
+func TestMessagesWithoutRecordsOrDronesShareOneTimeout(t *testing.T) {
+	s := newSwarm(t, 1, 4, 2)
+	_, ids := s.storeOutOfReach(3)
+	s.sendText(0, "later", 1)
+	s.restartWithoutRecords(ids...)
+	s.connectThroughOtherDrones()
+	s.Run(12 * time.Minute)
+	require.Equal(t, []string{"later"}, s.readBodies(1))
+}
+
+func TestMessagesWithOneRecordOutlastALongPartition(t *testing.T) {
 	s := newSwarm(t, 1, 4, 2)
 	bodies, ids := s.storeOutOfReach(4)
 	for _, id := range ids[:3] {
@@ -93,13 +103,10 @@ func TestMessagesWithoutContentOrDronesShareOneTimeout(t *testing.T) {
 	}
 	s.restartWithoutRecords()
 	s.connectThroughOtherDrones()
-	s.Run(59 * time.Minute)
+	s.Run(2 * time.Hour)
 	require.Empty(t, s.readBodies(1))
-	s.Run(3 * time.Minute)
-	require.Equal(t, bodies[3:], s.readBodies(1))
-	for _, id := range ids[:3] {
-		s.requireAbandoned(id)
-	}
+	s.connectSenderFirst()
+	require.Equal(t, bodies, s.readBodies(1))
 }
 
 func TestKnownIssueStreamBehindALostMessageWaitsForItsSender(t *testing.T) {
