@@ -192,3 +192,26 @@ func TestDelayOfOnlyTheAcknowledgementsEnlargesTheWindowOnlyIfItLasts(t *testing
 	runWithDelay(observation)
 	assert.Greater(t, float64(receiver.bulkBytes[d(0)])/observation.Seconds(), 0.8*getPayloadRate(20, 0))
 }
+
+// A packet that waits in the socket for over half a timestamp period seems to have a negative delay.
+func TestDelayedLinkRegainsItsRateAfterAPauseOfAnyLength(t *testing.T) {
+	const settlingTime, observation = 5 * time.Second, 4 * time.Second
+	for _, pauseMS := range []time.Duration{3000, 4200, 4400, 4600, 6000, 8000, 8300, 8400, 8500, 8600, 8800, 15000} {
+		for pausedIndex := range 2 {
+			t.Run(fmt.Sprint(pauseMS*millisecond, d(pausedIndex)), func(t *testing.T) {
+				t.Parallel()
+				f := newConnectedFixture(t, fixtureOptions{droneCount: 2, radioKeys: "delay_ms: 100"})
+				sender, receiver := f.nodes[0], f.nodes[1]
+				sender.startUpload(d(1), 1<<30)
+				f.run(settlingTime)
+				f.nodes[pausedIndex].isPaused = true
+				f.run(pauseMS * millisecond)
+				f.nodes[pausedIndex].isPaused = false
+				f.run(settlingTime)
+				clear(receiver.bulkBytes)
+				f.run(observation)
+				assert.Greater(t, float64(receiver.bulkBytes[d(0)])/observation.Seconds()/getPayloadRate(20, 0), 0.8)
+			})
+		}
+	}
+}

@@ -73,11 +73,13 @@ func (m *queueDelayMeter) measureDelay(d *delivery, ackOffset uint16, roundTrip 
 // incomingBaseline is the recent minimum of the incoming direction, which includes a queue that has stood for a second.
 func (m *queueDelayMeter) sumBaselines(now time.Duration, incomingBaseline uint16) time.Duration {
 	rise, maxRise := subtractTimestamps(incomingBaseline, m.reverseBaseline), (now-m.reverseTime)/reverseRiseDivisor
-	sum := subtractTimestamps(m.baseline, -m.reverseBaseline) + min(rise, maxRise)
-	if rise <= maxRise {
-		m.reverseBaseline, m.reverseTime = incomingBaseline, now
+	sum := subtractTimestamps(m.baseline, -m.reverseBaseline)
+	// A negative sum is invalid: it comes from a packet whose wait for a paused process wrapped the timestamps.
+	if rise > maxRise && sum >= 0 {
+		return sum + maxRise
 	}
-	return sum
+	m.reverseBaseline, m.reverseTime = incomingBaseline, now
+	return sum + rise
 }
 
 // emptyQueue pauses the link for as long as a queue of delay needs to drain.
