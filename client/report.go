@@ -50,6 +50,8 @@ type SurvivorReport struct {
 	RepeatOf string `json:"repeat_of,omitempty"`
 	// IsTeamOnly is set by the sending handheld if the message went to teams, and to no command post other than by name.
 	IsTeamOnly bool `json:"team_only,omitempty"`
+	// IsForPosts is set by the sending handheld if the message went to the command posts as a group, and to others by name.
+	IsForPosts bool `json:"for_posts,omitempty"`
 }
 
 // GetProbability returns Probability, or Confidence for a report that has none.

@@ -79,3 +79,21 @@ func TestTeamMatePassesOnNoMaydayThatIsTooLargeForTeamOnly(t *testing.T) {
 		require.Empty(m.t, post.listIncidents(""))
 	})
 }
+
+func TestNamedRescuerPassesOnOnlyWhatAlsoWentToThePosts(t *testing.T) {
+	runMission(t, func(m *mission) {
+		for _, payload := range []any{client.Mayday{Text: "trapped"}, client.Marker{UID: "a"}, newFinding("a", "", 0, 0.9)} {
+			m.send(m.nodes[1], "", payload, client.AddressCommandPost, "h3")
+		}
+		m.send(m.nodes[1], "", client.Mayday{Text: "private", IsForPosts: true}, "h3")
+		m.send(m.nodes[1], "", client.Mayday{Text: "private"}, "h3", "Command", "post5")
+		m.deliverAll()
+		for _, index := range []int{0, 1, firstPost} {
+			m.revoke(index)
+		}
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll()
+		require.Len(m.t, post.listIncidents("status=open"), 3)
+		require.Equal(m.t, []string{"mayday h1 active new trapped"}, summarizeIncidents(post.listIncidents("kind=mayday")))
+	})
+}

@@ -34,6 +34,8 @@ type input struct {
 	// groupIDs is set for a message of a snapshot whose incident was ever closed, and lists that incident's messages.
 	// The sender's other messages may have started another incident during the closure, which this one must not join.
 	groupIDs []string
+	// isFromSnapshot is set for a message whose order of arrival says nothing about its age.
+	isFromSnapshot bool
 }
 
 func (t *transaction) convertSent(sent message.Status) input {

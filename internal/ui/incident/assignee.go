@@ -30,7 +30,7 @@ func (l *Log) followAssignees(ctx context.Context) (err error) {
 			if team.handhelds == nil {
 				revokedNames = getUnion(revokedNames, []string{name})
 			}
-			briefedMembers[found.actionID], err = team.handhelds, errors.Join(err, t.briefNewMembers(found, team.handhelds))
+			briefedMembers[t.getBriefedKey(found)], err = team.handhelds, errors.Join(err, t.briefNewMembers(found, team.handhelds))
 			continue
 		}
 		phonePrefix, id := splitAddress(found.assigneeAddress)
@@ -101,11 +101,17 @@ func digestTeam(roster *service.Roster, address string) string {
 	return fmt.Sprintf("%.6x", sha256.Sum256(fmt.Append(nil, team.handhelds)))
 }
 
+// getBriefedKey returns the key of assigned in Log.briefedMembers. It changes whenever this post may have become
+// responsible, because its earlier copies had no private text.
+func (t *transaction) getBriefedKey(assigned *entry) string {
+	return fmt.Sprint(assigned.actionID, t.listResponsibleCandidates(assigned.actionID))
+}
+
 // briefNewMembers gives the assignment to the team again if one of members may not have been sent it. The responsible post
 // sends an update. Another sends a copy, which changes no position that a member already has. The copy omits a private text, since
 // this post may be the one with the outdated members.
 func (t *transaction) briefNewMembers(assigned *entry, members []mesh.NodeID) error {
-	briefed, isKnown := t.log.briefedMembers[assigned.actionID]
+	briefed, isKnown := t.log.briefedMembers[t.getBriefedKey(assigned)]
 	if !isKnown { // the action's recipients got no private text with it
 		if sent, isFound := t.findSentMessage(assigned.actionID); isFound && !cmp.Or(t.getIncident(assigned.id), &Incident{}).hasPrivateText() {
 			briefed = sent.Audience

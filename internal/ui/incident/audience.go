@@ -69,7 +69,10 @@ func isTeamText(content message.Content, post service.Contact) bool {
 
 func (t *transaction) getReceivedAudience(delivery message.Delivery) Audience {
 	isTeamOnly := service.IsTeamOnly(delivery.Content) || !t.self.IsCommandPost && service.MayLackTeamOnly(delivery.Content)
-	if readers := t.log.handheld.ListAddressees(delivery); readers != nil || isTeamOnly {
+	switch readers := t.log.handheld.ListAddressees(delivery); {
+	case service.IsForPosts(delivery.Content):
+		return Audience{Readers: readers}
+	case readers != nil || isTeamOnly:
 		return t.newPrivateAudience(delivery.ID.Sender.ID, delivery.Content, readers)
 	}
 	return Audience{IsPrivate: t.self.IsCommandPost && isTeamText(delivery.Content, t.self)} // its sender answers a catch-up

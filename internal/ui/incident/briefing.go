@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -107,19 +108,34 @@ func (t *transaction) needsBriefing(record *Incident) bool {
 		record.isBriefingOutdated() && t.isResponsible(record)
 }
 
-// isResponsible reports whether this command post keeps the assignee of the deciding action informed.
+// isResponsible reports whether this command post keeps the assignee of the deciding action informed. That is the
+// post of the action or, if that one is revoked, the first of the roster that may read record.
 func (t *transaction) isResponsible(record *Incident) bool {
-	return t.getResponsiblePost(getLast(record.Actions)).ID == t.self.ID
+	candidates := t.listResponsibleCandidates(getLast(record.Actions).MessageID)
+	index := slices.Index(candidates, t.self.ID)
+	return index >= 0 && !slices.ContainsFunc(candidates[:index], func(post mesh.NodeID) bool { return record.admitsPost(t.roster, post) })
+}
+
+// listResponsibleCandidates returns the post that sent actionID or, if that one is revoked, the posts of the roster.
+// The result is never empty: without any such post, it has the revoked one.
+func (t *transaction) listResponsibleCandidates(actionID string) (posts []mesh.NodeID) {
+	id, _ := message.ParseID(actionID) // an invalid ID names no post
+	if t.roster.GetContact(id.Sender.ID).IsRevoked {
+		for _, contact := range t.roster.Contacts {
+			if contact.IsCommandPost {
+				posts = append(posts, contact.ID)
+			}
+		}
+	}
+	if posts == nil {
+		return []mesh.NodeID{id.Sender.ID}
+	}
+	return posts
 }
 
 // getResponsiblePost returns the post of taken or, if that one is revoked, the first of the roster.
 func (t *transaction) getResponsiblePost(taken Action) service.Contact {
-	actionID, _ := message.ParseID(taken.MessageID) // an invalid ID names no post
-	author := t.roster.GetContact(actionID.Sender.ID)
-	if index := slices.IndexFunc(t.roster.Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }); author.IsRevoked && index >= 0 {
-		author = t.roster.Contacts[index]
-	}
-	return author
+	return t.roster.GetContact(t.listResponsibleCandidates(taken.MessageID)[0])
 }
 
 // scheduleInheritedBriefings finds the updates for which the revocation of another post has made this one responsible.

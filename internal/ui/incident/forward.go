@@ -47,7 +47,7 @@ func (t *transaction) scheduleForwarding(previous, record *Incident, cause input
 	if cause.ContentType != client.ContentTypeResponse {
 		return
 	}
-	if isOwnAction && previous.IsOpen() != record.IsOpen() && cause.Channel != message.AllHands {
+	if isOwnAction && cause.Channel != message.AllHands { // any action may overrule a concurrent closure
 		for _, mate := range getUnion(nil, t.roster.ListFormerTeamMates(record.SenderID)) {
 			if !slices.Contains(cause.recipients, mate) && !t.roster.GetContact(mate).IsCommandPost {
 				t.scheduleRecord(record, mate)

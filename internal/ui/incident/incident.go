@@ -128,14 +128,6 @@ func (i *Incident) formatSubject(text string) string {
 	return strings.TrimSuffix(fmt.Sprintf("%s from %s: %.200s", cmp.Or(title, "Marker"), FormatName(i.Callsign, i.Handheld), text), ": ")
 }
 
-// getSharedSubject has only the texts that all hands received, since a response also reaches persons who lack the others.
-func (i *Incident) getSharedSubject() string {
-	return i.formatSubject(joinTexts(i.listAllHandsMaydays()))
-}
-
-// hasPrivateText reports whether an assignee needs a message of its own for the text.
-func (i *Incident) hasPrivateText() bool { return i.Text != "" && !i.IsAllHands }
-
 // FormatName distinguishes the phones of different handhelds, which may have the same callsign.
 func FormatName(callsign, handheld string) string {
 	if handheld == "" {

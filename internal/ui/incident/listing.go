@@ -193,6 +193,7 @@ func (l *Log) visitPage(ctx context.Context, query Query, visit func([]*Incident
 	for chunk := range slices.Chunk(matches[min(query.Offset, uint64(len(matches))):], readChunkLength) {
 		records, err := l.readMatches(ctx, chunk)
 		for index, record := range records {
+			records[index] = l.redactSubjects(record, query.Reader)
 			if batch := batches[record.getBatchID()]; batch != nil && batch.IncidentCount > 1 {
 				records[index] = record.clone()
 				records[index].Batch = batch
@@ -256,7 +257,7 @@ func (l *Log) GetIncident(ctx context.Context, reader, id string) (*Incident, er
 		return nil, err
 	}
 	if record := records[0]; record != nil && record.Kind != KindReference && hasReader(record.Readers, reader) {
-		return record, nil
+		return l.redactSubjects(record, reader), nil
 	}
 	return nil, fmt.Errorf("incident %q %w", id, service.ErrNotFound)
 }

@@ -106,7 +106,7 @@ type Log struct {
 	isCameraAsked     map[mesh.NodeID]bool     // for each camera that was heard from
 	assigneeRoster    *service.Roster          // with which the assignees as they are now were compared, or nil
 	forcedBriefingIDs map[string]bool          // the incidents whose assigned team has a new member
-	briefedMembers    map[string][]mesh.NodeID // by the ID of a team's assignment; see briefNewMembers
+	briefedMembers    map[string][]mesh.NodeID // by getBriefedKey; see briefNewMembers
 	askedRoster       *service.Roster          // whose members have all been asked for a catch-up, or nil
 	repeats           map[string]*repeatState  // by incident ID
 	repeatRoster      *service.Roster          // whose members have been sent the maydays as they are now, or nil

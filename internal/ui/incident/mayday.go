@@ -354,6 +354,7 @@ func (i *Incident) summarizeMaydays() {
 
 // applyCancellation ends the person's maydays that precede cancellation, and keeps it for those that have not arrived.
 // Where the order is lost with a disk, it ends only the maydays that have arrived and have an earlier time.
+// One from a snapshot may be of any age, so it ends none of those.
 func (t *transaction) applyCancellation(cause input, cancellation MaydayMessage) {
 	address := t.getSender(cause).Address
 	reference := t.getReference(getMaydayKey(address))
@@ -363,7 +364,7 @@ func (t *transaction) applyCancellation(cause input, cancellation MaydayMessage)
 	for _, record := range t.getMaydayIncidents(address) {
 		isCancelled := includePredecessors(record.Maydays, func(index int) bool {
 			mayday := record.Maydays[index]
-			return mayday.precedes(cancellation) || !cancellation.precedes(mayday) && mayday.SentAt.Before(cancellation.SentAt)
+			return mayday.precedes(cancellation) || !cause.isFromSnapshot && !cancellation.precedes(mayday) && mayday.SentAt.Before(cancellation.SentAt)
 		})
 		for index, mayday := range record.Maydays {
 			isCancelled[index] = isCancelled[index] && !slices.Contains(cancellation.Except, mayday.ID)

@@ -112,14 +112,7 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 	progress := l.GetProgress()
 	alerts := Alerts{Totals: Totals{AlarmProbability: AlarmProbability}, ChangeCount: progress.ChangeCount, Faults: progress.Faults}
 	address, teamAddress := person.Address(), client.AddressTeamPrefix+person.Team
-	phoneSuffix := "@" + person.ID.String()
-	isOwnAddress := func(other string) bool {
-		if strings.HasPrefix(other, client.AddressTeamPrefix) {
-			return identity.FoldCallsign(other) == identity.FoldCallsign(teamAddress)
-		}
-		// A command post that has not heard of a phone keeps its operator's spelling.
-		return other == address || strings.HasSuffix(other, phoneSuffix) && identity.FoldCallsign(other) == identity.FoldCallsign(address)
-	}
+	isOwnAddress := newAddressMatcher(person)
 	var open, ended []*entry
 	answered, pages := l.filterWithPages(func(e *entry) bool {
 		if e.isVisibleTo(person.Phone) {
@@ -140,9 +133,25 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 	SortMaydays(alerts.Maydays)
 	alerts.Answered, answerErr = l.readEntries(ctx, selectOnePerAssignment(answered, isOwnAddress))
 	for index, record := range alerts.Answered {
-		alerts.Answered[index] = record.getAssigneeView(isOwnAddress, address, teamAddress)
+		alerts.Answered[index] = l.redactSubjects(record.getAssigneeView(isOwnAddress, address, teamAddress), person.Phone)
+	}
+	for index, record := range alerts.Maydays {
+		alerts.Maydays[index] = l.redactSubjects(record, person.Phone)
 	}
 	return alerts, errors.Join(maydayErr, answerErr)
+}
+
+// newAddressMatcher returns a function that reports whether an address names person or its team.
+func newAddressMatcher(person service.Contact) func(string) bool {
+	address, teamAddress := person.Address(), client.AddressTeamPrefix+person.Team
+	phoneSuffix := "@" + person.ID.String()
+	return func(other string) bool {
+		if strings.HasPrefix(other, client.AddressTeamPrefix) {
+			return identity.FoldCallsign(other) == identity.FoldCallsign(teamAddress)
+		}
+		// A command post that has not heard of a phone keeps its operator's spelling.
+		return other == address || strings.HasSuffix(other, phoneSuffix) && identity.FoldCallsign(other) == identity.FoldCallsign(address)
+	}
 }
 
 // selectOnePerAssignment keeps one of the entries that a response has briefed together: an open incident,

@@ -66,6 +66,9 @@ func (t *transaction) getRepeatedPart(record *Incident) *Incident {
 		return nil
 	}
 	part := record.selectMaydays(maydays)
+	if part.IsAllHands { // an imported subject may quote a mayday that this handheld lacks
+		part = part.restrictSubjects(func(string) bool { return false })
+	}
 	if len(maydays) < len(record.Maydays) { // a subject may quote the others
 		part.Briefing = nil
 		for index := range part.Actions {

@@ -239,10 +239,10 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	var request message.Request
 	response.Subject = first.getSharedSubject()
 	switch {
+	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive:
+		request, response.Subject = addressAssignee(roster, self, response.AssigneeAddress), first.getAssigneeSubject()
 	case len(records) == 1 && first.IsAllHands:
 		request.Channel, request.IncludesSender = message.AllHands, true
-	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive:
-		request, response.Subject = addressAssignee(roster, self, response.AssigneeAddress), first.formatSubject(first.Text)
 	case first.Channel == message.AllHands && !response.IsUpdate && (response.Status == client.ResponseClosed || first.Status == client.ResponseClosed):
 		request.Channel, request.IncludesSender = message.AllHands, true // any recipient of the text may answer a catch-up with it
 	default:

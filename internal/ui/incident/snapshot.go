@@ -133,7 +133,7 @@ func (t *transaction) getTrust(snapshot input, author mesh.NodeID) trust {
 func (t *transaction) rebuildMessage(snapshot input, messageID string, author Sender, sentAt time.Time, isAllHands bool) (rebuilt input, _ trust) {
 	id, err := message.ParseID(messageID)
 	rebuilt = input{Delivery: message.Delivery{ID: id, Cursor: snapshot.Cursor, SentAt: sentAt, ReceivedAt: snapshot.ReceivedAt}, audience: snapshot.audience}
-	rebuilt.SenderPhone, rebuilt.groupIDs = author.GetContact(t.roster).Phone, snapshot.groupIDs
+	rebuilt.SenderPhone, rebuilt.groupIDs, rebuilt.isFromSnapshot = author.GetContact(t.roster).Phone, snapshot.groupIDs, true
 	if isAllHands {
 		rebuilt.Channel = message.AllHands
 	}

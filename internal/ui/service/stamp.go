@@ -25,9 +25,9 @@ const (
 
 // stampedFields lists, by content type, the JSON fields that only the sending handheld may set.
 var stampedFields = map[string][]string{
-	client.ContentTypeMayday:   {"after", "sender_start", "repeat_of", "team_only"},
-	client.ContentTypeSurvivor: {"repeat_of", "team_only"},
-	client.ContentTypeMarker:   {"version", "team_only"},
+	client.ContentTypeMayday:   {"after", "sender_start", "repeat_of", "team_only", "for_posts"},
+	client.ContentTypeSurvivor: {"repeat_of", "team_only", "for_posts"},
+	client.ContentTypeMarker:   {"version", "team_only", "for_posts"},
 }
 
 // History is what the incident log knows of earlier messages. Its methods do not wait for the loop.
@@ -52,6 +52,9 @@ func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Cont
 	content, fields := request.Content, map[string]any{}
 	if roster.isAddressedToTeams(request) {
 		fields["team_only"] = true
+	}
+	if roster.isAddressedToPostsAndPersons(request) {
+		fields["for_posts"] = true
 	}
 	var mayday client.Mayday
 	var marker client.Marker
@@ -80,20 +83,43 @@ func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Cont
 // isAddressedToTeams reports whether request addresses a group, and no command post other than by name. The default audience
 // has no Address, and includes the command posts also while the mission has none.
 func (r *Roster) isAddressedToTeams(request message.Request) bool {
-	groupMembers := slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool {
-		return slices.ContainsFunc(request.RecipientPhones, func(phone message.Phone) bool { return phone.Handheld == id })
-	})
+	groupMembers := listGroupMembers(request)
 	return request.Address != "" && len(groupMembers) > 0 && !slices.ContainsFunc(groupMembers, func(id mesh.NodeID) bool { return r.GetContact(id).IsCommandPost })
 }
 
+// isAddressedToPostsAndPersons reports whether request addresses every command post through a group, and somebody else by name.
+func (r *Roster) isAddressedToPostsAndPersons(request message.Request) bool {
+	groupMembers := listGroupMembers(request)
+	return len(request.RecipientPhones) > 0 && len(r.commandPosts) > 0 &&
+		!slices.ContainsFunc(r.commandPosts, func(id mesh.NodeID) bool { return !slices.Contains(groupMembers, id) })
+}
+
+// listGroupMembers returns the recipients of request that it does not address by name.
+func listGroupMembers(request message.Request) []mesh.NodeID {
+	return slices.DeleteFunc(slices.Clone(request.Recipients), func(id mesh.NodeID) bool {
+		return slices.ContainsFunc(request.RecipientPhones, func(phone message.Phone) bool { return phone.Handheld == id })
+	})
+}
+
+// audienceFields are the stampedFields that describe the recipients of a message.
+type audienceFields struct {
+	IsTeamOnly bool `json:"team_only"`
+	IsForPosts bool `json:"for_posts"`
+}
+
+func decodeAudienceFields(content message.Content) (fields audienceFields) {
+	if content.Channel != message.AllHands && stampedFields[content.ContentType] != nil {
+		_ = json.Unmarshal(content.Body, &fields) // an invalid field stays false
+	}
+	return fields
+}
+
+// IsForPosts reports whether a mayday, report or marker went to the command posts as a group, besides content.RecipientPhones.
+func IsForPosts(content message.Content) bool { return decodeAudienceFields(content).IsForPosts }
+
 // IsTeamOnly reports whether a mayday, report or marker went to teams, and to no command post other than those in
 // content.RecipientPhones. Its envelope does not show that.
-func IsTeamOnly(content message.Content) bool {
-	var body struct {
-		IsTeamOnly bool `json:"team_only"`
-	}
-	return content.Channel != message.AllHands && stampedFields[content.ContentType] != nil && json.Unmarshal(content.Body, &body) == nil && body.IsTeamOnly
-}
+func IsTeamOnly(content message.Content) bool { return decodeAudienceFields(content).IsTeamOnly }
 
 // MayLackTeamOnly reports whether the body of content leaves no room for the field that IsTeamOnly reads.
 func MayLackTeamOnly(content message.Content) bool {

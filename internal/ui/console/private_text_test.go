@@ -1,0 +1,160 @@
+package console
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
+)
+
+func (m *mission) requireSubject(assignee *commandPost, text string) {
+	m.t.Helper()
+	require.Len(m.t, listAssignments(assignee), 1)
+	require.Contains(m.t, listAssignments(assignee)[0].Briefing.Subject, text)
+}
+
+// assignNewIncident sends payload from h1 to address, assigns it at h0, and returns its message ID.
+func (m *mission) assignNewIncident(payload any, address, assignee string) string {
+	id := m.send(m.nodes[1], "", payload, address)
+	m.deliverAll()
+	m.respond(m.nodes[0], id, client.ResponseAssigned, assignee)
+	m.deliverAll()
+	return id
+}
+
+func TestAssigneeGetsAPrivateMaydayThatFollowsOneToAllHands(t *testing.T) {
+	for name, sharedText := range map[string]string{"short": "trapped", "longer than a subject": strings.Repeat("x", 300)} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				id := m.assignNewIncident(client.Mayday{Text: sharedText}, allHands, "h3")
+				m.send(m.nodes[1], "", client.Mayday{Text: "gas leak"}, client.AddressCommandPost)
+				m.deliverAll()
+				m.requireSubject(m.nodes[3], "gas leak")
+				m.respond(m.nodes[0], id, client.ResponseAssigned, "team:south")
+				m.deliverAll()
+				m.requireSubject(m.nodes[3], "gas leak")
+				m.send(m.nodes[1], "", client.Mayday{Cancel: true}, allHands)
+				m.deliverAll()
+				m.requireNothingOpen(m.listNodes()...)
+				m.requireTextNotSent(m.nodes[2], "gas leak")
+			})
+		})
+	}
+}
+
+func (m *mission) requireTextNotSent(recipient *commandPost, text string) {
+	m.t.Helper()
+	for _, sent := range m.listAllSent() {
+		if slices.Contains(sent.Audience, recipient.self) {
+			require.NotContains(m.t, string(sent.Body), text)
+		}
+	}
+}
+
+func TestOtherPersonsOfTheAssigneesHandheldReadNoPrivateSubject(t *testing.T) {
+	runMission(t, func(m *mission) {
+		p, id := m.nodes[3], m.assignNewIncident(client.Mayday{Text: "trapped"}, allHands, "h3")
+		m.send(m.nodes[1], "", client.Mayday{Text: "gas leak"}, client.AddressCommandPost)
+		m.deliverAll()
+		for _, phone := range []string{"", "Clerk"} {
+			list, err := p.log.ListIncidents(m.t.Context(), incident.Query{Reader: phone})
+			require.NoError(m.t, err)
+			record, err := p.log.GetIncident(m.t.Context(), phone, id)
+			require.NoError(m.t, err)
+			for _, view := range []any{list, record, p.getAlerts(phone)} {
+				encoded, err := json.Marshal(view)
+				require.NoError(m.t, err)
+				require.Equal(m.t, phone == "", strings.Contains(string(encoded), "gas leak"), "phone %q reads %s", phone, encoded)
+			}
+		}
+	})
+}
+
+func TestReplacementOfTheOnlyAddressedPostUpdatesTheAssignee(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)}, "Command", "team:south")
+		m.revoke(0)
+		m.enrollEmptyPost("Command")
+		m.deliverAll()
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, "Command")
+		m.deliverAll()
+		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+		m.moveRescuer(2, "south")
+		m.deliverAll()
+		m.requireSubject(m.nodes[2], "trapped")
+		m.send(m.nodes[1], "", client.Mayday{Cancel: true}, "Command")
+		m.deliverAll()
+		require.Empty(m.t, listAssignments(m.nodes[3]))
+	})
+}
+
+func TestNewTeamMemberGetsThePrivateTextOnceTheAssigningPostIsRevoked(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.revoke(firstPost)
+		m.assignNewIncident("gas leak", client.AddressCommandPost, "team:south")
+		m.enrollEmptyPost("new post")
+		m.deliverAll(m.nodes[1])
+		m.deliverAll()
+		m.moveRescuer(2, "south")
+		m.deliverAll(m.nodes[0])
+		m.revoke(0)
+		m.deliverAll()
+		m.requireSubject(m.nodes[2], "gas leak")
+	})
+}
+
+func TestTeamGetsALaterPrivateMaydayTextOnlyAfterAnAction(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveRescuer(2, "south")
+		post, id := m.nodes[0], m.assignNewIncident(client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)}, client.AddressCommandPost, "team:south")
+		outdatedRoster := post.GetRoster()
+		m.moveRescuer(2, "east")
+		post.laterRoster.Store(outdatedRoster)
+		m.send(m.nodes[1], "", client.Mayday{Text: "gas leak", Position: getPositionEast(900, 0)}, client.AddressCommandPost)
+		m.deliverAll()
+		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+		m.publishRoster()
+		m.respond(post, id, client.ResponseAcknowledged, "")
+		m.deliverAll()
+		m.requireSubject(m.nodes[3], "gas leak")
+		m.requireTextNotSent(m.nodes[2], "gas leak")
+	})
+}
+
+func TestPostRepeatsNoPrivateSubjectThatItGotFromTheAssignee(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Text: "trapped"}, allHands, "h3")
+		m.send(m.nodes[1], "", client.Mayday{Text: "gas leak"}, client.AddressCommandPost)
+		m.deliverAll()
+		for _, index := range []int{0, 1, firstPost} {
+			m.revoke(index)
+		}
+		m.enrollEmptyPost("new post")
+		m.deliverAll(m.nodes[2])
+		bystander := m.replaceRescuer(2, 20)
+		m.deliverAll()
+		require.Len(m.t, bystander.listIncidents("status=open"), 1)
+		defer bystander.lockState()()
+		for _, record := range bystander.records {
+			require.NotContains(m.t, string(record.Value), "gas leak")
+		}
+	})
+}
+
+func TestKnownIssueActionAtAnOutdatedPostGivesAPrivateTextToAFormerMember(t *testing.T) {
+	knownissue.Expect(t, "an action at a post that lacks the bulletin of a move gives the private text to the former member of the assigned team")
+	runMission(t, func(m *mission) {
+		m.moveRescuer(2, "south")
+		outdatedRoster := m.nodes[0].GetRoster()
+		m.moveRescuer(2, "east")
+		m.nodes[0].laterRoster.Store(outdatedRoster)
+		m.assignNewIncident(client.Mayday{Text: "gas leak"}, client.AddressCommandPost, "team:south")
+		m.requireTextNotSent(m.nodes[2], "gas leak")
+	})
+}

@@ -1,0 +1,57 @@
+package incident
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/vuhara/swarmnet/client"
+)
+
+// getSharedSubject has only the texts that all hands received, since a response also reaches persons who lack the others.
+func (i *Incident) getSharedSubject() string {
+	return i.formatSubject(joinTexts(i.listAllHandsMaydays()))
+}
+
+// getAssigneeSubject has the private texts first, since a subject is truncated. A team gets only those that the
+// deciding action names: a later mayday may have overtaken the bulletin that removes a member.
+func (i *Incident) getAssigneeSubject() string {
+	if len(i.Maydays) == 0 && !i.IsAllHands {
+		return i.formatSubject(i.Text)
+	}
+	deciding := getLast(i.Actions)
+	isTeam := strings.HasPrefix(deciding.AssigneeAddress, client.AddressTeamPrefix)
+	private := slices.DeleteFunc(slices.Clone(i.Maydays), func(mayday MaydayMessage) bool {
+		return mayday.IsAllHands || isTeam && !slices.Contains(deciding.MessageIDs, mayday.ID)
+	})
+	return i.formatSubject(joinTexts(append(private, i.listAllHandsMaydays()...)))
+}
+
+// hasPrivateText reports whether the assignee needs a message of its own for a text.
+func (i *Incident) hasPrivateText() bool { return i.getAssigneeSubject() != i.getSharedSubject() }
+
+// redactSubjects returns record as the phone reader, or the owner for "", may see it. The briefing of a mayday may
+// quote messages that this handheld did not receive, and only the assignee may read those.
+func (l *Log) redactSubjects(record *Incident, reader string) *Incident {
+	if record.Kind != KindMayday || l.handheld.GetContact().IsCommandPost || len(record.Actions) == 0 && record.Briefing == nil {
+		return record
+	}
+	return record.restrictSubjects(newAddressMatcher(l.handheld.GetRoster().GetPhone(l.handheld.GetContact().ID, reader)))
+}
+
+// restrictSubjects returns a copy whose briefings quote only Text, except those of the assignees that isExempt selects.
+func (i *Incident) restrictSubjects(isExempt func(assigneeAddress string) bool) *Incident {
+	redactBriefing := func(told *Briefing, assigneeAddress string) *Briefing {
+		if told == nil || isExempt(assigneeAddress) {
+			return told
+		}
+		redacted := *told
+		redacted.Subject = i.formatSubject(i.Text)
+		return &redacted
+	}
+	view := i.clone()
+	view.Briefing = redactBriefing(view.Briefing, view.AssigneeAddress)
+	for index, taken := range view.Actions {
+		view.Actions[index].Briefing = redactBriefing(taken.Briefing, taken.AssigneeAddress)
+	}
+	return view
+}
