@@ -10,4 +10,4 @@
 
 **Test.** `autopilot.TestDelayThatOnlyTheRoundTripShowsRemovesTheDirectionAndThenThePosition`, `TestSlowGimbalHasItsDirectionOnlyAfterACongestion` and `camera.TestImageWaitsForTheTelemetryOfItsExposure`.
 
-**Cost.** An image waits for up to 1.5 s. A link that is slow only toward the autopilot removes directions too. `TestKnownIssueDelayWithoutTimeSyncIsNotCovered` and `TestKnownIssueSlowGimbalStaysLateAfterItsOwnDelay` show what stays open.
+**Cost.** An image waits for up to 1.5 s. A link that is slow only toward the autopilot removed directions too, until [a later fix](bug-new-round-trip-removes-positions.md). `TestKnownIssueDelayWithoutTimeSyncIsNotCovered` and `TestKnownIssueSlowGimbalStaysLateAfterItsOwnDelay` show what stays open.

@@ -57,7 +57,7 @@ func (c *senderClock) getSendTime(timeBootMS uint32, now time.Duration) time.Dur
 // applySyncPoint removes the part of the latest message's delay that point disproves, and returns that part.
 func (c *senderClock) applySyncPoint(point syncPoint) (correction time.Duration) {
 	if point.requestTime > 0 {
-		correction = max(point.requestTime-max(point.uptime, c.uptime)-c.offset, 0)
+		correction = max(point.getMinOffset(c.uptime)-c.offset, 0)
 	}
 	c.offset += correction
 	return correction

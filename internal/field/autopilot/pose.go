@@ -115,7 +115,13 @@ func (s *poseState) hasLateGimbal() bool {
 
 // getLinkDelay bounds the delay that all of the vehicle's messages share.
 func (v *Vehicle) getLinkDelay() time.Duration {
-	return max(v.fixClock.getDelay(), v.timeSync.getRoundTripTime())
+	return v.timeSync.getMaxDelay(&v.fixClock)
+}
+
+// estimateLinkDelay attributes half of the delay that only round trips show to the requests. It decides whether a
+// direction is usable, while Pose.Delay has the whole bound.
+func (v *Vehicle) estimateLinkDelay() time.Duration {
+	return (v.fixClock.getDelay() + v.getLinkDelay()) / 2
 }
 
 // RequestAttitude makes the vehicle request the messages that GetPose needs.
@@ -127,8 +133,8 @@ func (v *Vehicle) RequestAttitude(needsGimbal bool) {
 func (v *Vehicle) GetPose() Pose {
 	state, now := &v.pose, v.clock.Now()
 	pose := Pose{HeightM: state.heightM, SpeedMPS: v.fix.Velocity.Length(), HorizontalFOVDegrees: state.getFOVDegrees(now)}
-	linkDelay := v.getLinkDelay()
-	pose.Delay = linkDelay
+	linkDelay := v.estimateLinkDelay()
+	pose.Delay = v.getLinkDelay()
 	if !v.fixClock.isOffsetKnown() {
 		return pose
 	}

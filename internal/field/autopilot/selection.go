@@ -84,7 +84,7 @@ func (v *Vehicle) GetFault() string {
 		return "no heartbeat from the autopilot: " + v.connectionProblem
 	case now-v.streams[batteryStream].receiveTime >= streamFaultTimeout:
 		return "the autopilot sends no SYS_STATUS, so a low battery starts no hand-over; check that it accepts this computer's requests"
-	case max(v.getLinkDelay(), v.pose.attitudeClock.getDelay()) >= attitudeTimeout:
+	case max(v.estimateLinkDelay(), v.pose.attitudeClock.getDelay()) >= attitudeTimeout:
 		return fmt.Sprintf("by their time_boot_ms or by TIMESYNC, the autopilot's messages arrive at least %v late, so images get no exact position: raise the link's rate, or lower that of its messages; "+
 			"if the autopilot does not answer TIMESYNC and this computer's clock was adjusted, restart this service", attitudeTimeout)
 	case v.needsGimbal && v.pose.hasLateGimbal() && v.GetPose().Gimbal == nil:

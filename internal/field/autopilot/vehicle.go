@@ -134,9 +134,13 @@ func (v *Vehicle) handlePosition(m *common.MessageGlobalPositionInt) {
 	position, isValid := v.projectCoordinate(float64(m.Lat)/1e7, float64(m.Lon)/1e7)
 	// MAVLink's X points north and its Y east, in cm/s.
 	v.fix = geo.Fix{Valid: isValid, Position: position, Velocity: geo.Point{X: float64(m.Vy) / 100, Y: float64(m.Vx) / 100}}
+	if time.Duration(m.TimeBootMs)*time.Millisecond < v.fixClock.uptime { // a reboot voids the offset bounds, so their result is kept
+		v.timeSync.roundTripTimes[0] = min(v.timeSync.roundTripTimes[0], v.getLinkDelay())
+	}
 	v.fixTime, v.pose.heightM = v.fixClock.getSendTime(m.TimeBootMs, v.clock.Now()), float64(m.RelativeAlt)/1000
 	correction := v.fixClock.applySyncPoint(v.timeSync.latest)
 	v.fixTime += correction
+	v.timeSync.updateOffsetBounds(&v.fixClock)
 	for id, gimbal := range v.pose.gimbals { // a slew of this computer's clock shifts every offset alike
 		gimbal.clock.offset += min(correction, gimbal.clock.getDelay())
 		v.pose.gimbals[id] = gimbal
