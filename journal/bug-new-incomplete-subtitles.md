@@ -12,4 +12,4 @@
 
 **Cost.** Each growth after a scan can repeat some of the video's reports.
 
-**A replaced file.** The second devices tester, a model, found that this fix ignored an .SRT file that replaced a larger one. The drone now stores the file's digest in place of its size (`camera.TestSidecarThatReplacesAnotherIsReadOnlyIfItDiffers`).
+**A replaced file.** The second devices tester, a model, found that this fix ignored an .SRT file that replaced a larger one. The drone now stores the file's digest in place of its size (`camera.TestSidecarThatReplacesAnotherIsReadOnlyIfItDiffers`). That caused [another bug](bug-new-next-flight-subtitles.md).

@@ -71,6 +71,8 @@ func ParseFrameName(frameName string) (name string, offset time.Duration) {
 // Reader selects the frames of one clip or of one connection to a stream.
 type Reader struct {
 	Source string
+	// IgnoresSidecar leaves a clip only the telemetry of its subtitle tracks.
+	IgnoresSidecar bool
 	// OnFrame gets the frames in order. While it blocks, a clip waits, and a stream loses the frames beyond streamQueueLength.
 	OnFrame func(Frame)
 	// OnGap gets the parts that could not be read. It may run concurrently with OnFrame.
@@ -93,7 +95,7 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 	r.isStream, r.startedAt, r.queue = IsStream(r.Source), time.Now(), make(chan Frame, streamQueueLength)
 	if !r.isStream {
 		r.queue = make(chan Frame)
-		r.clip, err = probeClip(ctx, r.Source)
+		r.clip, err = probeClip(ctx, r.Source, r.IgnoresSidecar)
 		if err != nil {
 			return 0, err
 		}

@@ -90,7 +90,7 @@ func readOutput(ctx context.Context, program, path string, arguments ...string) 
 }
 
 // probeClip prefers the telemetry of a sidecar file to that of a subtitle track.
-func probeClip(ctx context.Context, path string) (info clipInfo, err error) {
+func probeClip(ctx context.Context, path string, ignoresSidecar bool) (info clipInfo, err error) {
 	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "format=format_name,start_time,duration:"+
 		"stream=index,codec_type,codec_name,pix_fmt,time_base,duration,nb_frames:stream_disposition=attached_pic:stream_tags=DURATION")
 	if err != nil {
@@ -121,7 +121,9 @@ func probeClip(ctx context.Context, path string) (info clipInfo, err error) {
 		info.gaps = append(info.gaps, newGap(0, info.duration, fmt.Sprintf("the file has %d video tracks, and only the first is read", len(tracks))))
 	}
 	info.hasCounts = deepFormatPattern.MatchString(tracks[0].PixelFormat)
-	info.telemetry, err = readSidecar(path)
+	if !ignoresSidecar {
+		info.telemetry, err = readSidecar(path)
+	}
 	if info.telemetry.isLongerThan(info.duration) {
 		info.telemetry, info.hasForeignSidecar = nil, true
 	}

@@ -75,7 +75,12 @@ func parseSubtitles(content []byte) (cues telemetry) {
 
 // isLongerThan reports whether the cues span more than a clip's duration, beyond what the drift of two clocks explains.
 func (t telemetry) isLongerThan(duration time.Duration) bool {
-	return len(t) > 0 && t[len(t)-1].start-t[0].start > duration+duration/20+maxFrameInterval
+	return len(t) > 0 && exceedsDuration(t[len(t)-1].start-t[0].start, duration)
+}
+
+// exceedsDuration reports whether span is longer than duration by more than the tolerance for clock drift.
+func exceedsDuration(span, duration time.Duration) bool {
+	return span > duration+duration/20+maxFrameInterval
 }
 
 // capture is what a cue says about a frame.

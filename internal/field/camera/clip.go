@@ -46,16 +46,19 @@ type clipState struct {
 	Gaps []video.Gap `json:"gaps,omitempty"`
 	// SidecarDigest identifies the telemetry file of the submitted frames. It is empty if one of them had none, and nil if that is unknown.
 	SidecarDigest *string `json:"sidecar_digest,omitempty"`
+	// Sidecar is that of the latest frame that had one.
+	Sidecar video.SidecarIdentity `json:"sidecar,omitzero"`
 }
 
-// loadClipState returns the zero state if file has the telemetry that the submitted frames lacked.
-func (d *Directory) loadClipState(ctx context.Context, file *watchedFile, name string) (state clipState, err error) {
+// lacksSidecar reports whether file has a telemetry file that a submitted frame did not have.
+func (s clipState) lacksSidecar(file *watchedFile) bool {
+	return s.SidecarDigest != nil && file.sidecarDigest != "" && *s.SidecarDigest != file.sidecarDigest
+}
+
+func (d *Directory) loadClipState(ctx context.Context, name string) (state clipState, err error) {
 	encoded, err := d.Clips.LoadState(ctx, name)
 	if len(encoded) > 0 && json.Unmarshal(encoded, &state) != nil {
 		state.IsDone = true // earlier releases stored only a mark
-	}
-	if state.SidecarDigest != nil && file.sidecarDigest != "" && *state.SidecarDigest != file.sidecarDigest {
-		state = clipState{}
 	}
 	return state, err
 }
@@ -89,11 +92,11 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	name := service.ShortenName(filepath.Base(file.path))
 	fileStateName := fmt.Sprintf("%s%.16x", clipStatePrefix, sha256.Sum256(fmt.Appendln(nil, name, file.sizeBytes, file.modifiedAt.UnixNano())))
 	file.sidecarDigest = file.sidecar.computeDigest(ctx)
-	state, err := d.loadClipState(ctx, file, fileStateName)
+	state, err := d.loadClipState(ctx, fileStateName)
 	if err := cmp.Or(err, video.CheckPrograms()); err != nil {
 		return err
 	}
-	if !state.IsDone {
+	if !state.IsDone || state.lacksSidecar(file) {
 		if d.isOriginalWaiting(file) {
 			file.retryAt = time.Now()
 			return nil
@@ -117,6 +120,9 @@ func (d *Directory) submitClip(ctx context.Context, file *watchedFile) error {
 	file.retryAt = time.Now().Add(minRetryDelay << (file.attemptCount - 1))
 	if state.Fault != "" {
 		file.fault = fmt.Errorf("%s: %s", file.path, state.Fault)
+	}
+	if file.hasForeignSidecar {
+		file.fault = errors.Join(file.fault, fmt.Errorf("%s: %w", file.path, video.ErrForeignSidecar))
 	}
 	return nil
 }
@@ -166,9 +172,24 @@ func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name st
 		return clipState{}, err
 	}
 	stateName := clipStatePrefix + digest
-	state, err := d.loadClipState(ctx, file, stateName)
-	if state.IsDone || err != nil {
+	state, err := d.loadClipState(ctx, stateName)
+	if state.IsDone && !state.lacksSidecar(file) || err != nil {
 		return state, err
+	}
+	sidecar, err := video.IdentifySidecar(ctx, file.path)
+	if err != nil {
+		return state, err
+	}
+	file.hasForeignSidecar = state.lacksSidecar(file) && state.Sidecar.Excludes(sidecar, file.modifiedAt)
+	switch {
+	case file.hasForeignSidecar:
+		if state.IsDone {
+			return state, nil
+		}
+	case state.lacksSidecar(file):
+		state = clipState{Sidecar: sidecar}
+	default:
+		state.Sidecar = cmp.Or(state.Sidecar, sidecar)
 	}
 	reading := clipReading{directory: d, file: file, name: name, stateName: stateName, state: state}
 	return reading.submitMissingFrames(ctx)

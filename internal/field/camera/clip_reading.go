@@ -56,6 +56,9 @@ func (r *clipReading) submitMissingFrames(ctx context.Context) (clipState, error
 		if frameErr = r.submitFrame(ctx, frame); frameErr == nil {
 			r.state.NextOffset, r.state.Gaps = max(r.state.NextOffset, frame.Offset+1), r.listRemainingGaps(earlier, earlier.Gaps)
 			r.state.SidecarDigest = new(r.file.sidecarDigest)
+			if r.file.hasForeignSidecar {
+				r.state.SidecarDigest = new("")
+			}
 			r.directory.saveClipState(r.stateName, r.state)
 		}
 	})
@@ -73,7 +76,8 @@ func (r *clipReading) decodeFrames(ctx context.Context, visit func(video.Frame))
 	hasFrame := false
 	r.gaps = nil
 	reader := video.Reader{
-		Source: r.file.path,
+		Source:         r.file.path,
+		IgnoresSidecar: r.file.hasForeignSidecar,
 		OnFrame: func(frame video.Frame) {
 			hasFrame = true
 			visit(frame)

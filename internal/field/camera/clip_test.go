@@ -13,6 +13,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
@@ -117,4 +118,69 @@ func TestSidecarThatReplacesAnotherIsReadOnlyIfItDiffers(t *testing.T) {
 		require.Equal(t, index < 3, len(c.requests) > 0, index)
 		require.Equal(t, index == 2, bytes.Contains(c.joinInputs(), []byte("Latitude")), index)
 	}
+}
+
+func TestSidecarOfTheNextRecordingDoesNotPlaceAScannedVideo(t *testing.T) {
+	telemetry, c := samplevideo.FormatNextDayTelemetry(), newVideoCamera(t)
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart)
+	require.NoError(t, c.finishAttempts())
+	c.requests = nil
+	for _, sizeBytes := range []int{10, len(telemetry) / 2, len(telemetry)} {
+		c.writeFile("a.SRT", telemetry[:sizeBytes], flightStart.Add(time.Minute))
+		for range 2 {
+			fault := c.finishAttempts()
+			require.Zero(t, len(c.requests))
+			require.ErrorIs(t, fault, video.ErrForeignSidecar)
+			c.restartDirectory()
+		}
+	}
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart"), flightStart.Add(time.Minute))
+	require.NoError(t, c.finishAttempts())
+	require.True(t, c.hasNextDayFrame())
+}
+
+func (c *testCamera) hasNextDayFrame() bool {
+	return bytes.Contains(c.joinInputs(), []byte("2024-05-07"))
+}
+
+func TestRestOfAVideoIsScannedWithoutTheSidecarOfTheNextRecording(t *testing.T) {
+	clip, c := samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart"), newVideoCamera(t)
+	misreadPath := filepath.Join(t.TempDir(), "misread.mp4")
+	require.NoError(t, os.WriteFile(misreadPath, clip[:len(clip)/5], 0o600))
+	samplevideo.FailNextDecoder(t, "exec <'"+misreadPath+"'")
+	c.writeFile("a.mp4", clip, flightStart)
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart)
+	require.Error(t, c.pollDirectory(clipSettleDelay))
+	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
+	fault := c.finishAttempts()
+	require.True(t, c.hasPersonFrame())
+	require.False(t, c.hasNextDayFrame())
+	require.ErrorIs(t, fault, video.ErrForeignSidecar)
+
+	c.requests = nil
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart)
+	require.NoError(t, c.finishAttempts())
+	require.True(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
+}
+
+// scanWithStaleSidecar scans a video of the next day beside the sidecar file of the previous one.
+func scanWithStaleSidecar(t *testing.T) *testCamera {
+	c := newVideoCamera(t)
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-24*time.Hour))
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	require.NoError(t, c.finishAttempts())
+	return c
+}
+
+func TestOwnSidecarReplacesThatOfThePreviousRecording(t *testing.T) {
+	c := scanWithStaleSidecar(t)
+	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
+	require.NoError(t, c.finishAttempts())
+	require.True(t, c.hasNextDayFrame())
+}
+
+func TestKnownIssueStaleSidecarPlacesANewVideo(t *testing.T) {
+	knownissue.Expect(t, "at a video's first scan, only the name and the duration tie an .SRT file to it")
+	require.False(t, bytes.Contains(scanWithStaleSidecar(t).joinInputs(), []byte("Latitude")))
 }

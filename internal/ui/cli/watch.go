@@ -38,6 +38,7 @@ type fileVersion string
 type fileState struct {
 	version           fileVersion // empty for a missing file
 	inode             uint64
+	modificationTime  unix.Timespec
 	changeTime        unix.Timespec
 	sidecarChangeTime unix.Timespec
 }
@@ -64,6 +65,8 @@ type watcher struct {
 	partialErrors map[string]string
 	// videoJobIDs holds, by digest, the first and a later job of each scan of a video. Their batch has the others.
 	videoJobIDs map[string][]string
+	// sidecars holds, by digest, the telemetry file of the latest scan of a video that had one.
+	sidecars map[string]video.SidecarIdentity
 	// incompleteSince holds when each file was first found to be incomplete.
 	incompleteSince map[fileState]time.Time
 }
@@ -74,7 +77,7 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 	}
 	w := &watcher{submitOptions: o, command: command, handheld: handheld, directory: o.watchedDirectory, output: output, isClaimed: map[fileState]bool{}}
 	w.isFinished, w.incompleteSince = map[string]bool{}, map[fileState]time.Time{}
-	w.videoJobIDs = map[string][]string{}
+	w.videoJobIDs, w.sidecars = map[string][]string{}, map[string]video.SidecarIdentity{}
 	w.isSkipped, w.isJournaled, w.partialErrors = map[string]bool{}, map[journalKey]bool{}, map[string]string{}
 	if err := w.openJournal(); err != nil {
 		return fmt.Errorf("open the journal of --watch: %w", err)
@@ -128,7 +131,7 @@ func (w *watcher) readState(path string) fileState {
 			}
 		}
 	}
-	return fileState{fileVersion(fmt.Sprintf("%q %d %d", name, sizeBytes, info.Mtim.Nano())), info.Ino, info.Ctim, sidecarChangeTime}
+	return fileState{fileVersion(fmt.Sprintf("%q %d %d", name, sizeBytes, info.Mtim.Nano())), info.Ino, info.Mtim, info.Ctim, sidecarChangeTime}
 }
 
 // setClaimed reports whether it changed the claim of state.
@@ -238,6 +241,13 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 	key := fmt.Sprintf("watch/%x/%s", options, entry.Digest)
 	if !video.IsVideo(path) {
 		return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, key), state, entry)
+	}
+	if entry.Sidecar, err = video.IdentifySidecar(ctx, path); isTransientError(err) { // the scan reports any other error
+		return w.recordResult(ctx, submitResult{err: err}, state, entry)
+	}
+	if w.hasForeignSidecar(entry, time.Unix(state.modificationTime.Unix())) {
+		w.output.printNotice(fmt.Sprintf("%s: not scanned again: %v", path, video.ErrForeignSidecar))
+		return nil
 	}
 	scan := *w.submitOptions
 	if scan.earlierReports, err = w.listFrameReports(ctx, entry.Digest); isTransientError(err) { // another error costs only a second report

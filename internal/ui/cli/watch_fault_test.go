@@ -240,3 +240,27 @@ func TestWatchScansAVideoAgainWithACorrectedSidecarOfTheSameSize(t *testing.T) {
 		jobCount = len(listJobs(t, swarm))
 	}
 }
+
+func TestWatchIgnoresTheSidecarOfTheNextRecordingUntilTheVideoIsUpdated(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	setModificationTimes := func(modifiedAt time.Time) {
+		for _, name := range []string{"a.mp4", "a.SRT"} {
+			require.NoError(t, os.Chtimes(filepath.Join(card, name), time.Time{}, modifiedAt))
+		}
+	}
+	setModificationTimes(time.Now().Add(-time.Hour))
+	watchUntil(t, card, 1)
+	jobCount := len(listJobs(t, swarm))
+
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "b.jpg"), sampledata.EmptyImage, 0o600))
+	require.Equal(t, "b.jpg", watchUntil(t, card, 1)[0].Name)
+	require.Len(t, listJobs(t, swarm), jobCount+1)
+
+	setModificationTimes(time.Now())
+	watchUntil(t, card, 1)
+	require.Greater(t, len(listJobs(t, swarm)), jobCount+1)
+}

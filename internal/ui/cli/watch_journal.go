@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
@@ -27,6 +28,8 @@ type journalEntry struct {
 	hasSidecar bool
 	// SidecarDigest is empty without a telemetry file, and in the entries of earlier releases.
 	SidecarDigest string `json:"sidecar_sha256,omitempty"`
+	// Sidecar is set only in the entry of a scan.
+	Sidecar video.SidecarIdentity `json:"sidecar,omitzero"`
 	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
 	// StartedDigest is set, with only jobID, once the first frame of that video has a job. An interrupted scan has no other entry.
@@ -65,6 +68,9 @@ func (w *watcher) applyEntry(entry journalEntry) {
 	if entry.Row != nil && video.IsVideo(entry.Row.File) && strings.HasPrefix(entry.jobID, "j-") {
 		w.videoJobIDs[entry.Digest] = append(w.videoJobIDs[entry.Digest], entry.jobID)
 	}
+	if entry.Sidecar.RecordingID != "" && entry.Row != nil && entry.Row.Result != nil {
+		w.sidecars[entry.Digest] = entry.Sidecar
+	}
 	if entry.IsPartial && entry.Row != nil {
 		w.partialErrors[entry.Digest] = entry.describeFailure()
 		return
@@ -80,6 +86,13 @@ func (w *watcher) isInJournal(key journalKey) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.isJournaled[key]
+}
+
+// hasForeignSidecar reports whether the video of entry was scanned with the telemetry of another recording.
+func (w *watcher) hasForeignSidecar(entry journalEntry, modifiedAt time.Time) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return entry.hasSidecar && w.sidecars[entry.Digest].Excludes(entry.Sidecar, modifiedAt)
 }
 
 // isRepeatedFailure reports whether the table already has the row of a video that was scanned in part.

@@ -2,6 +2,7 @@
 package samplevideo
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -75,4 +76,9 @@ func FormatTelemetry() (subtitles []byte) {
 			"[gb_yaw: 0.0 gb_pitch: -90.0 gb_roll: 0.0] </font>\n\n", index+1, formatTime(index), formatTime(index+1), latitude, longitude)
 	}
 	return subtitles
+}
+
+// FormatNextDayTelemetry returns the subtitles of another recording of the same duration, dated 2024-05-07.
+func FormatNextDayTelemetry() []byte {
+	return bytes.ReplaceAll(FormatTelemetry(), []byte("2024-05-06"), []byte("2024-05-07"))
 }
