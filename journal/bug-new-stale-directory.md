@@ -1,0 +1,36 @@
+# A stale directory delayed urgent texts after a partition
+
+**Found by** a tester who followed up earlier leads, a model.
+
+**How it showed.** During a partition the recipients' anchor stopped, and they moved to another drone. With 2,000 directory records, urgent texts
+that were sent 3 s after the partition had healed took up to 15.6 s. With 9 records they took under 0.1 s.
+
+**Cause.** A change of anchor is announced once, so the other partition missed it. The fast rotation starts only for a neighbor that has fewer records.
+The slow one carries six records per beacon.
+
+**Fix.** A drone that gains a link to a drone that was unreachable replays its directory in the spare room of its beacons, latest change first.
+The receiver announces what is news to it, as it does any change. The replay has five passes that each start at the latest change, and the last has all records.
+The format and the size limit of a beacon are unchanged.
+
+**Test.** `route.TestAnchorChangesCrossAHealedPartition`: a plain heal, a heal between restarted drones, lost beacons, and a link that breaks again. All four failed before the fix.
+On real processes with 2,000 records, four heals gave delays of 4.6, 7.6, 0.4 and 5.0 s before the fix, and under 0.1 s after it (one run each).
+
+**Cost.** `routing-study` with seed 21, before and after. The largest control share of a link did not change in any of them.
+
+| Scenario | Control per drone (B/s) | Loss |
+|---|---|---|
+| `partition` | 4,494, then 4,589 | 0.25%, then 0.20% |
+| `sparse` | 4,515, then 4,564 | 0.86%, then 0.62% |
+| `storm` | 5,407, then 5,471 | 0.09%, then 0.07% |
+| `scenarios/large.yaml`, the first 4 s | 15,764 in both | 0.22% in both |
+
+**Wrong guesses.**
+
+- The first version put its passes back to back. The short ones then shared one beacon, and a loss of 350 ms defeated it. Each pass now starts in a new beacon.
+- Every link of a booting swarm also joins two partitions. A directory with no change older than 1 s is therefore not replayed.
+
+**Not built.** A fast rotation on every drone whose set of reachable drones grows would cost the whole swarm its directory for each drone that returns, and would send
+the changed records in no useful order. A replay of only the changes since the route was lost would fail after a restart, or if the link broke during the replay.
+
+**What remains.** The replay is not acknowledged, so a record whose copies are all lost waits for the slow rotation. While a neighbor lacks over 1% of the records,
+the fast rotation fills the beacons and the replay waits.
