@@ -56,4 +56,37 @@ Each figure is the mean of six or eight runs with slightly different loss.
 **What remains.** With later changes of the link layer, seed 3 has 35.9 jobs/s, or 88% of its best. Its perturbed runs have 34.3 to 36.5 against a limit of 34.9, so another change can still fail it.
 Uploads that do not wait for the confirmation gave 34.9, no correction for overdue inputs 35.5, shedding the first offer too 36.1, and no weight for the upload pressure 36.3, against 35.8. I kept none.
 
-Of the seeds 18000 to 18039, only 18010 fails: three jobs are refused where two may be. They meet 60 ms of lag about 20 s after the overload, while the throttled messages are still draining.
+Of the seeds 18000 to 18039, only 18010 then failed: three jobs were refused where two may be. They met 60 ms of lag about 20 s after the overload, while the throttled messages were still draining.
+
+## A third attempt, which changed nothing
+
+At commits fff40d5 and b52e583, 2 of the seeds 18000 to 18099 fail, both on recovery. 18010 passes again after unrelated changes. The traces and experiments below are from fff40d5.
+
+| Seed | Result | Trace |
+|---|---|---|
+| 18001 | Fails: 146 of 149 jobs on time afterwards | The backlog drains at 250 to 400 messages/s for 18 s, against 57 normally, on 0.77 shared cores. The mean lag reaches 28 ms instead of 7, and the refusals fall in that time. The throttle reacts only from 40 ms, where jobs are already shed |
+| 18011 | Fails: 236 of 241 | A gap of over 2 s between uploads ends the radio's throttle at once. One drone then takes 294 messages/s instead of 110, and four of the five misses follow within 6 s |
+| 3, 18011, 18056 | 90, 88 and 87% of the best goodput | Messages at about their guaranteed share of the access radio cost 9, 19 and 19% of the goodput that the run has without the extra messages |
+| 18075 | 91% | The submissions oscillate between 470 and 1,420 a second, and the jobs between 74 and 164. I did not isolate the cause |
+| 18083 | One miss afterwards, where three may be | Not traced again |
+
+Few random seeds build a backlog of messages. To judge changes, I therefore selected untuned seeds from 41000 on by their drawn parameters: overloaded messages, the highest
+number of messages per job, and either a narrow access radio (the first 24) or slow or shared cores (the first 24, or 36). 8 of the 48 fail:
+
+- 41125, 41325, 41355, 41415, 41466 and 41715 have narrow access radios and keep 77 to 84% of their best goodput. Without the extra messages, all six exceed 85%.
+  Submissions are guaranteed 5% of the radio and take about four times that with their deliveries and receipts, while the trial allows a loss of 15%.
+  A fix probably needs less airtime per message; a stricter throttle would break the guarantee.
+- 41176 (goodput) and 41236 (recovery) have shared cores. I did not trace them.
+
+| Change | On the traced seeds, three to seven runs each with slightly different loss | On untuned seeds |
+|---|---|---|
+| A throttled sender submits batches of four | 2 to 5% more goodput on 18011, 18056 and 18075, and 2% less on 3 | 6 of 48 fail instead of 8, one of them new. Narrow radios gain 0.8 points. The drone's virtual queue runs empty between batches, so the test of the guaranteed rate fails; in a second version, a lone sender got 24 of its 50 messages/s |
+| Lag restores the throttle 50 times faster for messages that have waited 1 s | 9 misses instead of 17 in seven runs of 18001 | 2 of 36 fail, as before. The mean of the message p99 rises from 22 to 29 s |
+| The throttle tightens from 10 ms of lag for such messages | 8 misses instead of 17 | Not run: a node that always lags by 15 ms might never drain its backlog |
+| The radio's throttle ends with a half-life of 8 s for such messages | 4 misses instead of 11 in five runs of 18011, and no effect on 18056 | Not run: none of the 24 narrow radios fails on recovery, so they could not confirm it |
+| The same, and their headers count | At most 2.5% more goodput | Not run |
+| The limit of a shedding drone lasts longer, or applies to idle radios too | No clear gain | Not run |
+| Uploads are planned at their mean rate instead of the fastest | 1 to 2% more on 18011 and 18056, and 1% less on 3 and 18091 | Not run |
+| No second copies of any packet, and a frequent requester's first offer is shed too | 2% more on 3 and 5% on 18091 | Not run: urgent messages need their copies |
+
+I kept none, because none was clearly better on untuned seeds.
