@@ -58,7 +58,7 @@ const (
 // isOutcomeUnknown reports whether the known recipients have a message that may have others. It then has no status.
 func (p *progress) isOutcomeUnknown() bool { return p.hasUnknownRecipients && p.state == Delivered }
 
-// repeatLanePrefix precedes the callsign in the lane of a person's repeats.
+// repeatLanePrefix precedes the callsign, once or more, in the lanes of a person's repeats.
 const repeatLanePrefix = "\x00"
 
 func (m *outgoing) isRepeat() bool { return strings.HasPrefix(m.lane, repeatLanePrefix) }
@@ -77,10 +77,15 @@ func containsID(ascending []mesh.NodeID, id mesh.NodeID) bool {
 	return found
 }
 
+// subtractIDs returns a copy of ids without the elements of excluded, which is ascending.
+func subtractIDs(ids, excluded []mesh.NodeID) []mesh.NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id mesh.NodeID) bool { return containsID(excluded, id) })
+}
+
 func (m *outgoing) setRecipients(all, deferred []mesh.NodeID) {
 	m.recipients, m.deferred = all, deferred
 	if len(deferred) > 0 {
-		m.recipients = slices.DeleteFunc(slices.Clone(all), func(id mesh.NodeID) bool { return containsID(deferred, id) })
+		m.recipients = subtractIDs(all, deferred)
 	}
 	m.delivered = wire.NewBitmap(len(m.recipients))
 }

@@ -30,7 +30,8 @@ type repetition struct {
 	isRepeatable       bool          // it was sent with Request.BuildRepeatBody
 	stallCount         int           // of the latest checks in a row at which isStalled held
 	repeatRecipients   []mesh.NodeID // of the first, ascending
-	lateRepeatSequence uint64        // of the second, or 0
+	lateRepeatSequence uint64        // of the latest other one, or 0
+	hasBlockedRepeat   bool          // at the start of this run, one may have waited for a message without content
 }
 
 // listLagging returns the recipients that should get a repeat of the new message m.
@@ -54,15 +55,41 @@ func (b *outbox) needsDrones(key streamKey) bool {
 // createRepeat returns a repeat of m, and the operations that store it.
 func (b *outbox) createRepeat(m *outgoing, recipients []mesh.NodeID) (*outgoing, []store.Operation) {
 	repeat := &outgoing{Request: Request{Content: m.Content}, sentAt: m.sentAt}
-	repeat.Body, repeat.lane, repeat.IsRepeat = m.BuildRepeatBody(m.id), repeatLanePrefix+m.SenderPhone, true
+	repeat.Body, repeat.lane, repeat.IsRepeat = m.BuildRepeatBody(m.id), b.selectRepeatLane(m.SenderPhone, recipients), true
 	return repeat, b.createMessage(repeat, recipients, b.listDeferred(repeat, recipients))
 }
 
-// recoverRepeatRecipients reads the recipients of the first repeat of m. If that is unreadable, they may get a second one.
-func (b *outbox) recoverRepeatRecipients(m *outgoing) {
-	if repeat, _ := b.findMessage(m.id.Sequence + 1); repeat.isRepeatOf(m) {
-		m.repeatRecipients = repeat.listAllRecipients()
+// selectRepeatLane returns the first lane for the repeats of phone in which no recipient waits for a message without content.
+func (b *outbox) selectRepeatLane(phone string, recipients []mesh.NodeID) string {
+	lane := repeatLanePrefix + phone
+	for slices.ContainsFunc(recipients, func(id mesh.NodeID) bool { return b.needsDrones(streamKey{lane, id}) }) {
+		lane = repeatLanePrefix + lane
 	}
+	return lane
+}
+
+// recoverRepeatRecipients reads the recipients of the repeats of m. They may get another if the first is unreadable,
+// or if theirs may wait for a message without content.
+func (b *outbox) recoverRepeatRecipients(m *outgoing) {
+	var blocked []mesh.NodeID
+	first, _ := b.findMessage(m.id.Sequence + 1)
+	if first != nil && first.isRepeat() { // isRepeatOf needs its content
+		blocked = b.listBlockedRecipients(first)
+	}
+	if first.isRepeatOf(m) {
+		m.repeatRecipients = subtractIDs(first.listAllRecipients(), blocked)
+	}
+	if late, _ := b.findMessage(m.lateRepeatSequence); late != nil {
+		blocked = append(subtractIDs(blocked, late.listAllRecipients()), b.listBlockedRecipients(late)...)
+	}
+	if m.hasBlockedRepeat = len(blocked) > 0; m.hasBlockedRepeat {
+		m.lateRepeatSequence = 0
+	}
+}
+
+// listBlockedRecipients returns the ascending recipients that lack m, and whose stream needs the drones.
+func (b *outbox) listBlockedRecipients(m *outgoing) []mesh.NodeID {
+	return slices.DeleteFunc(b.getStatus(m).Undelivered, func(id mesh.NodeID) bool { return !b.needsDrones(streamKey{m.lane, id}) })
 }
 
 // isRepeatOf reports whether m, which may be nil, is a repeat of original.
@@ -96,7 +123,7 @@ func (s *sender) repeatBlocked() {
 	retryTimer := &timer.Timer{Fire: s.repeatBlocked}
 	for _, m := range s.outbox.open.All() {
 		needsDrones := func(recipient mesh.NodeID) bool { return s.outbox.needsDrones(streamKey{m.lane, recipient}) }
-		if m.isRepeatable && m.state != Pending && m.lateRepeatSequence == 0 && slices.ContainsFunc(m.recipients, needsDrones) {
+		if m.isRepeatable && m.state != Pending && m.lateRepeatSequence == 0 && (m.hasBlockedRepeat || slices.ContainsFunc(m.recipients, needsDrones)) {
 			s.sendLateRepeat(m, func() { s.timers.ScheduleWithin(retryTimer, storeRetryDelay) })
 		}
 	}

@@ -2,6 +2,7 @@ package message
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -90,4 +93,61 @@ func TestEarlierRefusalDoesNotCancelTheRepeatOfAnUnansweredMayday(t *testing.T) 
 	s.Connect(mesh.DroneID(0), mesh.DroneID(1))
 	s.Run(30 * time.Second)
 	require.Equal(t, Stored, s.getStatus(mayday).RepeatState)
+}
+
+func TestNoMaydayWaitsBehindARepeatWithoutContent(t *testing.T) {
+	for _, isOriginalLost := range []bool{true, false} {
+		s := newSwarm(t, 1, 4, 2)
+		s.storeOutOfReach(0)
+		s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+		for range 7 {
+			s.sendText(0, strings.Repeat("x", 40_000), 1)
+		}
+		storeMayday := func() ID {
+			request := buildRepeatedMayday(1)
+			request.IdempotencyKey = ""
+			id := s.waitForState(s.sendRequest(0, request), Stored).ID
+			s.Run(500 * time.Millisecond)
+			return id
+		}
+		lost, earlier := storeMayday(), storeMayday()
+		s.Isolate(mesh.HandheldID(0))
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, lost.Sequence+1), Delete: true})
+		if isOriginalLost {
+			s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, lost.Sequence), Delete: true})
+		}
+		s.restartWithoutRecords()
+		s.connectThroughOtherDrones()
+		readRepeats := func() []string {
+			return slices.DeleteFunc(s.readBodies(1), func(body string) bool { return !strings.HasPrefix(body, "repeat") })
+		}
+		other, maydayCount := lost, 2
+		if isOriginalLost {
+			other, maydayCount = storeMayday(), 3
+		}
+		expected := []string{"repeat of " + earlier.String(), "repeat of " + other.String()}
+		require.ElementsMatch(t, expected, readRepeats(), "isOriginalLost %t", isOriginalLost)
+
+		s.restartHandheld(0, nil)
+		s.Run(30 * time.Second)
+		require.ElementsMatch(t, expected, readRepeats(), "a restart adds no repeat")
+		s.connectSenderFirst()
+		require.Contains(t, readRepeats(), "repeat of "+lost.String())
+		require.Equal(t, maydayCount, strings.Count(fmt.Sprint(s.readBodies(1)), "mayday"))
+	}
+}
+
+func TestKnownIssueMaydayWithoutContentWaitsBehindALostMessage(t *testing.T) {
+	knownissue.Expect(t, "only the sender can create a repeat, and it has lost the mayday's content too")
+	s := newSwarm(t, 1, 4, 2)
+	_, ids := s.storeOutOfReach(1)
+	s.Connect(mesh.DroneID(2), mesh.DroneID(3))
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+	mayday := s.waitForState(s.sendRequest(0, buildRepeatedMayday(1)), Stored).ID
+	for _, id := range []ID{ids[0], mayday} {
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, id.Sequence), Delete: true})
+	}
+	s.restartWithoutRecords()
+	s.connectThroughOtherDrones()
+	require.NotEmpty(t, s.readBodies(1))
 }
