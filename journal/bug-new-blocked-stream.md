@@ -6,21 +6,25 @@
 
 **Cause.** Only a copy, a receipt or a mark removed a message without content from its stream.
 
-**Fix.** The sender counts the time for which the recipient answers while a later message waits. After a timeout it asks all drones three times. If none has a copy, it syncs that it has abandoned the message for this recipient,
-and then announces the successor without a predecessor. The sync comes first because receipts are cumulative: the successor's would otherwise make the lost message `delivered`. The message ends as `rejected`, with an explanation.
+**Fix.** While the recipient answers and a later message waits, the sender asks all drones once a minute for a copy of a message without records. When every drone that is not revoked has denied it three times,
+the sender announces the successor without a predecessor. One poll could miss a copy that moves between drones; three is a judgement, not a measurement.
 
-The timeouts are a judgement, not a measurement. Without either record, the last release skipped the message silently after 5 s; now it waits for 10 minutes, or 1 minute before an urgent message.
-With one record it still waits without limit. The first version abandoned that message after an hour. A review of the promises showed that one bad sector and a long partition then
-lost a message which the last release delivered, so that part was undone. `TestMessagesWithOneRecordOutlastALongPartition` fails on that version.
+**Wrong attempts.** The first version took silence for absence, after 1 minute to 1 hour, and reported the message as `rejected`.
+
+- A review of the promises showed that one bad sector and a long partition then lost a message which the last release delivered. A message with one record therefore waits without limit again: `TestMessagesWithOneRecordOutlastALongPartition`.
+- A tester of the latest fixes, a model, lost a mayday without records in a partition of 85 s. An urgent text passed it, and that text's cumulative receipt deleted both intact copies. No timeout is safe, so the drones must now answer: `TestMessageWithoutRecordsOutlastsALongPartition`.
+- The state `rejected` could [follow `delivered`](bug-new-recovered-status.md).
 
 | Rejected option | Reason |
 |---|---|
 | Undo the previous fix | A partition of seconds would lose a stored message again, and nobody would be told |
 | Let the recipient or a drone time out | Neither knows that the content is lost, so every long partition would lose messages |
-| Tell the drones while the recipient is absent | That deletes a message that blocks nothing yet, and whose drones may return first |
+| Never abandon a message | An operator could not end the wait |
+| Deliver the message late and out of order | That breaks the order, and needs receipts and marks that are not cumulative |
 
 **What remains.** If the sender has one record, is lost too, or never has a path to the recipient, the stream still waits: `TestKnownIssueStreamBehindALostMessageWaitsForItsSender`.
+It also waits for any enrolled drone that is destroyed or switched off, until that is revoked: `TestKnownIssueStreamBehindALostMessageWaitsForMissingDrones`.
 
-**Cost.** Drones that return after the timeout deliver nothing. The progress record has one more optional field.
+**Cost.** One datagram kind and three verdicts. A sender with a blocked stream floods once a minute, and every drone answers.
 
-**Tests.** The tests in `lost_content_test.go` that abandon one message fail without the fix. The two that keep one guard against an early timeout.
+**Tests.** `lost_content_test.go` abandons messages after wiped disks and revocations, and keeps them in partitions.

@@ -100,6 +100,8 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 		c.handleMarkQuery(origin, readSummaries(reader))
 	case kind == kindCopyQuery:
 		c.handleCopyQuery(origin, readSummaries(reader))
+	case kind == kindAbsenceQuery:
+		c.handleAbsenceQuery(origin, readSummaries(reader))
 	case kind == kindDirectoryQuery:
 		c.handleDirectoryQuery(origin, reader)
 	case !origin.IsDrone():

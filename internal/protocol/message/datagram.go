@@ -29,6 +29,7 @@ const (
 	kindDirectoryQuery                 // sender to drone: ranges of handhelds
 	kindDirectoryReply                 // the reply: those that are reachable
 	kindCopyQuery                      // sender to every drone: summaries, which ask for the held messages between the predecessor and the ID
+	kindAbsenceQuery                   // sender to every drone: summaries, of which they answer all
 )
 
 // verdict is what a reply says of a message.
@@ -41,6 +42,9 @@ const (
 	verdictBlocked                            // no holder has announced its predecessor
 	verdictBlockedAfterRestart                // the same, and the recipient may have lost that with its disk
 	verdictHeld                               // to a holder's mark query or a copy query: this drone has it in custody, undelivered
+	verdictAbsent                             // to an absence query: this drone has neither it nor an earlier message of its stream
+	verdictHeldFirst                          // to the same: it has the message, and no earlier one
+	verdictHeldEarlier                        // to the same: it has an earlier one
 )
 
 // maxSummaryCount summaries take about 4 KB, and go into one datagram.

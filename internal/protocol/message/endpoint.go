@@ -109,7 +109,7 @@ func (e *Endpoint) Send(request Request) (Status, error) {
 // ReadStatus returns the status of a message of this handheld, or an error of store.Store.Get.
 func (e *Endpoint) ReadStatus(id string) (Status, error) {
 	parsed, _ := ParseID(id) // no message has the zero ID
-	m, err := e.outbox.findMessage(parsed.Sequence)
+	m, err := e.outbox.findVisibleMessage(parsed.Sequence)
 	if err != nil || m.id != parsed {
 		return Status{}, cmp.Or(err, store.ErrNotFound)
 	}
@@ -229,6 +229,7 @@ func (e *Endpoint) handleDatagram(origin mesh.Peer, payload []byte) {
 		e.receiver.handleMarks(origin.ID, replies)
 		e.sender.recordCopies(origin.ID, replies)
 		e.sender.recordHolder(origin.ID, replies)
+		e.sender.recordAbsences(origin.ID, replies)
 	case kindDirectoryReply:
 		e.sender.handleDirectoryReply(origin.ID, readRanges(reader))
 	case kindAnnouncement:

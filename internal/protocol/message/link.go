@@ -56,7 +56,7 @@ func (s *sender) resumeBackups(m *outgoing) {
 func (l *link) getStreamKey() streamKey { return streamKey{l.message.lane, l.recipient} }
 
 func (l *link) getPredecessor() ID {
-	if l.message.hasUnknownRecipients && (l.previous != nil || !l.sender.isContentWaitExpired(l.getStreamKey())) {
+	if l.message.hasUnknownRecipients && !l.isKnownFirst() {
 		// Any lower sequence number may be a lost predecessor. The drones' announcements replace this one.
 		return ID{l.id.Sender, l.id.Sequence - 1}
 	}

@@ -1,31 +1,30 @@
 package message
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// Only drones can deliver a message of which the sender has lost both records, and they may be lost too. So the sender abandons it
-// for a recipient that has answered for a timeout while later messages wait, unless a drone in reach has it.
+// Only drones can deliver a message of which the sender has lost both records, and they may be lost too. A successor's receipt
+// would delete its copies, so the sender abandons it only if every drone of the mission has denied having one.
 // See journal/bug-new-blocked-stream.md.
 const (
-	// recoveredTimeout applies to a message from a copySearch, and urgentRecoveredTimeout if an urgent one without a repeat follows it.
-	recoveredTimeout, urgentRecoveredTimeout = 10 * time.Minute, time.Minute
-	// After the timeout, holderQueryCount floods, one per round, must have no answer.
-	holderQueryCount         = 3
+	// absenceQueryInterval counts only while the recipient answers and a later message waits.
+	absenceQueryInterval = time.Minute
+	// A poll ends when every drone has answered. One could miss a copy that moves between two drones.
+	absencePollCount         = 3
 	lostContentRoundInterval = 2 * time.Second
-
-	detailAbandoned = "the handheld's disk lost the content, and no drone in reach has it; it may not have arrived, so send it again"
 )
 
-// contentWait is the state of a stream whose first message has no content. A restart of the sender resets it.
+// contentWait is the state of a stream whose first message has no records. A restart of the sender resets it.
 type contentWait struct {
-	head            ID
-	contactDuration time.Duration // for which the recipient has answered
-	isExpired       bool          // contactDuration has reached a timeout, and now carries over to the next head
-	queryCount      int           // of the unanswered queries about head
+	head       ID
+	queryDelay time.Duration
+	pollCount  int                  // of the complete polls
+	answered   map[mesh.NodeID]bool // the drones that have answered in the present poll
+	isHeld     bool                 // a drone has reported a copy of head in these polls
+	isFirst    bool                 // no drone has an earlier message with the ID.Sender of head
 }
 
 func (s *sender) scheduleLostContentRound() {
@@ -38,24 +37,20 @@ func (s *sender) runLostContentRound() {
 	var queried []*contentWait
 	var queries []summary
 	for _, head := range s.listLostHeads() {
-		m := head.message
 		switch wait := s.updateContentWait(head); {
-		case containsID(m.getSyncedProgress().abandoned, head.recipient):
-			// Before that sync, a restart would take the successor's receipt for the delivery of m.
-			s.removeHead(head)
-		case wait == nil || containsID(m.abandoned, head.recipient):
-		case wait.queryCount == holderQueryCount:
+		case wait == nil:
+		case wait.pollCount >= absencePollCount && wait.isHeld:
+			*wait = contentWait{head: head.id, queryDelay: absenceQueryInterval, isFirst: true}
+		case wait.pollCount >= absencePollCount:
 			s.Counters["message_abandoned"]++
-			s.outbox.beginChange(m)
-			m.abandoned = slices.Sorted(slices.Values(slices.Concat(m.abandoned, []mesh.NodeID{head.recipient})))
-			s.outbox.saveProgress(m)
+			s.removeHead(head)
 		case len(queries) < maxFloodedQueries:
 			queried, queries = append(queried, wait), append(queries, summary{recipient: head.recipient, id: head.id})
 		}
 	}
-	if len(queries) > 0 && s.floodSummaries(kindMarkQuery, queries) {
+	if len(queries) > 0 && s.floodSummaries(kindAbsenceQuery, queries) {
 		for _, wait := range queried {
-			wait.queryCount++
+			wait.queryDelay = absenceQueryInterval
 		}
 	}
 	for key := range s.contentWaits {
@@ -78,45 +73,87 @@ func (s *sender) listLostHeads() (heads []*link) {
 	return heads
 }
 
-// updateContentWait counts one round. It returns nil unless head has timed out and blocks a message to a recipient that answers.
+// updateContentWait counts one round. It returns nil unless queryDelay is over and head blocks a message to a recipient that answers.
 func (s *sender) updateContentWait(head *link) *contentWait {
 	key := head.getStreamKey()
 	wait := s.contentWaits[key]
-	if wait == nil || wait.head != head.id && !wait.isExpired {
-		wait = &contentWait{}
+	if wait == nil {
+		wait = &contentWait{queryDelay: absenceQueryInterval}
 		s.contentWaits[key] = wait
 	}
-	isBlocking := s.hasCoverage() && s.Clock.Now() < head.destination.answerExpiresAt && (head.next != nil || s.outbox.backlogs.Get(key).isActive())
-	if wait.head != head.id || !isBlocking {
-		wait.head, wait.queryCount = head.id, 0
+	if wait.head != head.id {
+		*wait = contentWait{head: head.id, queryDelay: wait.queryDelay}
 	}
+	isBlocking := s.hasCoverage() && s.Clock.Now() < head.destination.answerExpiresAt && (head.next != nil || s.outbox.backlogs.Get(key).isActive())
 	if !isBlocking {
 		return nil
 	}
-	if wait.contactDuration += lostContentRoundInterval; wait.contactDuration < head.getContentTimeout() {
+	if wait.queryDelay -= lostContentRoundInterval; wait.queryDelay > 0 {
 		return nil
 	}
-	wait.isExpired = true
 	return wait
 }
 
-func (l *link) getContentTimeout() time.Duration {
-	for later := l.next; later != nil; later = later.next {
-		if later.message.Urgent && !later.message.isRepeatable {
-			return urgentRecoveredTimeout
+// handleAbsenceQuery answers each query of a sender about its own message, with a receipt if this drone has one.
+func (c *Custodian) handleAbsenceQuery(origin mesh.NodeID, queries []summary) {
+	replies := c.marks.listMarks(queries)
+	for _, query := range queries {
+		switch stream := c.dispatcher.destinations.Get(query.recipient).listStream(query.id.Sender); {
+		case query.id.Sender.ID != origin:
+		case len(stream) > 0 && stream[0].id.Sequence < query.id.Sequence:
+			replies = append(replies, query.buildReply(verdictHeldEarlier))
+		case len(stream) > 0 && stream[0].id == query.id, c.held[query.id] == nil && c.custody.Get(query.id.String()) != nil:
+			replies = append(replies, query.buildReply(verdictHeldFirst))
+		default:
+			replies = append(replies, query.buildReply(verdictAbsent))
 		}
 	}
-	return recoveredTimeout
+	c.sendSummaries(origin, kindReply, replies)
 }
 
-// extendContentWait is called when a drone reports that it holds m for recipient.
-func (s *sender) extendContentWait(m *outgoing, recipient mesh.NodeID) {
-	if wait := s.contentWaits[streamKey{m.lane, recipient}]; wait != nil && wait.head == m.id && wait.queryCount > 0 {
-		wait.contactDuration, wait.queryCount = wait.contactDuration-urgentRecoveredTimeout, 0
+// recordAbsences takes the replies of origin to an absence query.
+func (s *sender) recordAbsences(origin mesh.NodeID, replies []summary) {
+	for _, reply := range replies {
+		if reply.verdict < verdictAbsent || !origin.IsDrone() {
+			continue
+		}
+		switch wait := s.findContentWait(reply.id, reply.recipient); {
+		case wait == nil:
+		case reply.verdict == verdictHeldEarlier:
+			*wait = contentWait{head: wait.head, queryDelay: absenceQueryInterval}
+		default:
+			wait.isHeld = wait.isHeld || reply.verdict != verdictAbsent
+			s.advancePoll(wait, origin)
+		}
 	}
 }
 
-func (s *sender) isContentWaitExpired(key streamKey) bool {
-	wait := s.contentWaits[key]
-	return wait != nil && wait.isExpired
+// advancePoll records the answer of drone. If that completes the poll, the next round continues without a delay.
+func (s *sender) advancePoll(wait *contentWait, drone mesh.NodeID) {
+	if wait.answered == nil {
+		wait.answered = map[mesh.NodeID]bool{}
+	}
+	wait.answered[drone] = true
+	for member := range s.keyring.All() {
+		if member.ID.IsDrone() && !wait.answered[member.ID] {
+			return
+		}
+	}
+	wait.pollCount, wait.queryDelay, wait.answered = wait.pollCount+1, 0, nil
+}
+
+// findContentWait returns nil unless the stream to recipient waits for id.
+func (s *sender) findContentWait(id ID, recipient mesh.NodeID) *contentWait {
+	if m := s.findOpen(id); m != nil {
+		if wait := s.contentWaits[streamKey{m.lane, recipient}]; wait != nil && wait.head == id {
+			return wait
+		}
+	}
+	return nil
+}
+
+// isKnownFirst reports whether nothing precedes l, whose message has no records.
+func (l *link) isKnownFirst() bool {
+	wait := l.sender.findContentWait(l.id, l.recipient)
+	return wait != nil && wait.isFirst
 }

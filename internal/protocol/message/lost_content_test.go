@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 // newBlockedSwarm returns a swarm in which "later" is Stored behind lostID, whose records are lost and whose drones are unreachable.
@@ -23,18 +24,78 @@ func newBlockedSwarm(t *testing.T) (s *swarm, lostID ID) {
 	return s, ids[0]
 }
 
-func (s *swarm) requireAbandoned(id ID) {
-	s.t.Helper()
-	status := s.getStatus(id)
-	require.Equal(s.t, Rejected, status.State)
-	require.Equal(s.t, []mesh.NodeID{mesh.HandheldID(1)}, status.Undelivered)
-	require.Contains(s.t, status.Detail, "may not have arrived")
+// wipeHolders gives the unreachable drones of storeOutOfReach empty disks, and connects all nodes.
+func (s *swarm) wipeHolders() {
+	for index := range 2 {
+		s.restartDrone(index, virtual.NewDisk())
+	}
+	s.ConnectAll()
 }
 
-func TestMessageWithoutRecordsOrDronesIsAbandonedAfterATimeout(t *testing.T) {
+func (s *swarm) requireNoStatus(id ID) {
+	s.t.Helper()
+	_, err := s.handhelds[0].ReadStatus(id.String())
+	require.ErrorIs(s.t, err, store.ErrCorrupt)
+	require.Empty(s.t, s.handhelds[0].states[id])
+}
+
+func (s *swarm) requireAbandoned(id ID) {
+	s.t.Helper()
+	require.False(s.t, s.handhelds[0].outbox.open.Has(id.Sequence))
+	s.requireNoStatus(id)
+}
+
+func TestMessageWithoutRecordsOutlastsALongPartition(t *testing.T) {
+	s, _ := newBlockedSwarm(t)
+	s.sendMayday(0, 1)
+	s.Run(15 * time.Minute)
+	s.connectSenderFirst()
+	require.Equal(t, []string{"0", "later", "mayday"}, s.readBodies(1))
+}
+
+func TestRevocationOfTheLastMissingDroneEndsTheWaitForALostMessage(t *testing.T) {
+	s, lostID := newBlockedSwarm(t)
+	for index := range 2 {
+		require.Empty(t, s.readBodies(1))
+		_, err := s.handhelds[0].port.keyring.ApplyBulletin(s.mission.Authority.Revoke(mesh.DroneID(index)))
+		require.NoError(t, err)
+		s.Run(90 * time.Second)
+	}
+	require.Equal(t, []string{"later"}, s.readBodies(1))
+	s.requireAbandoned(lostID)
+}
+
+func TestDeliveredMessageGetsNoOtherStateAfterTheLossOfItsRecord(t *testing.T) {
+	s := newSwarm(t, 1, 2, 2)
+	s.Isolate(mesh.HandheldID(1))
+	request := buildRequest("first", 1)
+	request.IdempotencyKey = "key"
+	first := s.waitForState(s.sendRequest(0, request), Stored).ID
+	second := s.waitForState(s.sendText(0, "second", 1), Stored).ID
+	s.Filter = func(d harness.Datagram) bool { return getEnvelopeID(d) != second }
+	s.ConnectAll()
+	s.waitForState(first, Delivered)
+	s.Filter = func(d harness.Datagram) bool { return getKind(d) == 0 }
+	s.restartWithoutRecords(first)
+	for range 2 {
+		s.Run(30 * time.Second)
+		s.requireNoStatus(first)
+		_, hasStatus := s.handhelds[0].GetByKey("key")
+		require.False(t, hasStatus)
+		_, err := s.handhelds[0].Send(request)
+		require.ErrorIs(t, err, ErrKeyConflict)
+		s.restartHandheld(0, nil)
+	}
+	s.connectSenderFirst()
+	s.requireNoStatus(first)
+	require.Equal(t, []string{"first", "second"}, s.readBodies(1))
+}
+
+func TestMessageWithoutRecordsOrDronesIsAbandonedOnceEveryDroneDeniesIt(t *testing.T) {
 	s, lostID := newBlockedSwarm(t)
 	s.Run(9 * time.Minute)
 	require.Empty(t, s.readBodies(1))
+	s.wipeHolders()
 	s.Run(90 * time.Second)
 	require.Equal(t, []string{"later"}, s.readBodies(1))
 	s.requireAbandoned(lostID)
@@ -44,10 +105,11 @@ func TestMessageWithoutRecordsOrDronesIsAbandonedAfterATimeout(t *testing.T) {
 	s.requireAbandoned(lostID)
 }
 
-func TestUrgentMessageShortensTheWaitForALostOneAcrossARestart(t *testing.T) {
+func TestWaitForALostMessageEndsAcrossARestart(t *testing.T) {
 	for restartDelay := 30 * time.Second; restartDelay < 56*time.Second; restartDelay += 2 * time.Second {
 		s, lostID := newBlockedSwarm(t)
 		s.sendMayday(0, 1)
+		s.wipeHolders()
 		s.Run(restartDelay)
 		s.restartHandheld(0, nil)
 		s.Run(90 * time.Second)
@@ -80,6 +142,7 @@ func TestRecoveredMessageBehindAnAbandonedOneIsDelivered(t *testing.T) {
 	held := s.sendText(0, "held", 1)
 	s.waitForState(s.sendMayday(0, 1), Stored)
 	s.restartWithoutRecords(held)
+	s.wipeHolders()
 	s.Run(2 * time.Minute)
 	require.Equal(t, []string{"later", "held", "mayday"}, s.readBodies(1))
 	s.requireAbandoned(lostID)
@@ -90,9 +153,15 @@ func TestMessagesWithoutRecordsOrDronesShareOneTimeout(t *testing.T) {
 	_, ids := s.storeOutOfReach(3)
 	s.sendText(0, "later", 1)
 	s.restartWithoutRecords(ids...)
-	s.connectThroughOtherDrones()
-	s.Run(12 * time.Minute)
+	s.Connect(mesh.HandheldID(0), mesh.DroneID(0)) // the record of "later" names only the last of ids
+	s.Run(10 * time.Second)
+	s.wipeHolders()
+	s.Run(110 * time.Second)
 	require.Equal(t, []string{"later"}, s.readBodies(1))
+	require.EqualValues(t, len(ids), s.handhelds[0].Environment.Counters["message_abandoned"])
+	for _, id := range ids {
+		s.requireAbandoned(id)
+	}
 }
 
 func TestMessagesWithOneRecordOutlastALongPartition(t *testing.T) {
@@ -113,6 +182,15 @@ func TestKnownIssueStreamBehindALostMessageWaitsForItsSender(t *testing.T) {
 	knownissue.Expect(t, "only the sender can abandon a message whose records and drones are all lost, and it must reach the recipient")
 	s, _ := newBlockedSwarm(t)
 	s.handhelds[0].Crash()
+	s.Run(15 * time.Minute)
+	require.Equal(t, []string{"later"}, s.readBodies(1))
+}
+
+func TestKnownIssueStreamBehindALostMessageWaitsForMissingDrones(t *testing.T) {
+	knownissue.Expect(t, "the sender cannot tell destroyed drones from distant ones until they are revoked")
+	s, _ := newBlockedSwarm(t)
+	s.drones[0].Crash()
+	s.drones[1].Crash()
 	s.Run(15 * time.Minute)
 	require.Equal(t, []string{"later"}, s.readBodies(1))
 }

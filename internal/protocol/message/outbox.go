@@ -228,6 +228,15 @@ func (b *outbox) findMessage(sequence uint64) (*outgoing, error) {
 	return nil, cmp.Or(err, store.ErrCorrupt)
 }
 
+// findVisibleMessage is findMessage for a client. A message from a copySearch reads as store.ErrCorrupt.
+func (b *outbox) findVisibleMessage(sequence uint64) (*outgoing, error) {
+	m, err := b.findMessage(sequence)
+	if err == nil && m.hasUnknownRecipients {
+		return nil, store.ErrCorrupt
+	}
+	return m, err
+}
+
 // findByKey returns the message with the idempotency key, or nil if the key is unused.
 func (b *outbox) findByKey(key string) (m *outgoing, err error) {
 	if key == "" {
@@ -238,7 +247,7 @@ func (b *outbox) findByKey(key string) (m *outgoing, err error) {
 		return nil, nil
 	}
 	if err == nil {
-		m, err = b.findMessage(openRecord(record).Uint())
+		m, err = b.findVisibleMessage(openRecord(record).Uint())
 	}
 	// After a loss of records, another message may have the sequence number.
 	isReused := err == nil && m.IdempotencyKey != key && !m.isContentLost

@@ -44,19 +44,10 @@ type progress struct {
 	// only after an upgrade from a release in which the phones shared the owner's order.
 	lane string
 	// hasUnknownRecipients marks a message from a copySearch. The bitmaps of its drones do not match recipients.
+	// It has no status, because a client may have seen a final one before the damage.
 	hasUnknownRecipients bool
 	storedPredecessors   []storedPredecessor
-	abandoned            []mesh.NodeID // the recipients whose streams continue without this message, ascending
 }
-
-// The flags of an encoded progress.
-const (
-	progressHasUnknownRecipients = 1 << iota
-	progressHasAbandoned
-)
-
-// isOutcomeUnknown reports whether the known recipients have a message that may have others. It then has no status.
-func (p *progress) isOutcomeUnknown() bool { return p.hasUnknownRecipients && p.state == Delivered }
 
 // repeatLanePrefix precedes the callsign, once or more, in the lanes of a person's repeats.
 const repeatLanePrefix = "\x00"
@@ -122,13 +113,11 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	}
 	if p.isSenderRevoked {
 		status.Detail = ErrRevoked.Error()
-	} else if len(p.abandoned) > 0 {
-		status.Detail, status.IsAbandoned = detailAbandoned, true
 	} else if revokedCount > 0 && m.detail == "" {
 		status.Detail = fmt.Sprintf("%d of %d recipients were revoked before they confirmed delivery", revokedCount, len(all))
 	}
 	for index, recipient := range m.recipients {
-		if p.state != Delivered && !p.delivered.Has(index) || containsID(p.abandoned, recipient) {
+		if p.state != Delivered && !p.delivered.Has(index) {
 			status.Undelivered = append(status.Undelivered, recipient)
 		}
 	}
@@ -161,14 +150,10 @@ func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
 	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
 	record = appendRanges(record, p.revoked).Text(p.lane)
-	flags := encodeFlag(p.hasUnknownRecipients, progressHasUnknownRecipients) | encodeFlag(len(p.abandoned) > 0, progressHasAbandoned)
-	if flags != 0 || len(p.storedPredecessors) > 0 {
-		record = record.Byte(flags)
+	if p.hasUnknownRecipients || len(p.storedPredecessors) > 0 {
+		record = p.appendStoredPredecessors(record.Bool(p.hasUnknownRecipients))
 	}
-	if len(p.abandoned) > 0 {
-		record = appendRanges(record, p.abandoned)
-	}
-	return p.appendStoredPredecessors(record)
+	return record
 }
 
 // decodeSent returns the message of a record under sentPrefix, or nil if it is malformed or its outcome is unknown.
@@ -176,7 +161,7 @@ func decodeSent(record []byte) *outgoing {
 	reader := openRecord(record)
 	saved, isValid := decodeProgress(reader.Bytes())
 	m := decodeRequest(reader.Rest())
-	if m == nil || !isValid || saved.isOutcomeUnknown() {
+	if m == nil || !isValid || saved.hasUnknownRecipients {
 		return nil
 	}
 	m.progress = saved
@@ -217,13 +202,7 @@ func decodeProgress(record []byte) (_ progress, isValid bool) {
 	if reader.More() {
 		p.revoked, p.lane = readRanges(reader), reader.Text()
 	}
-	if reader.More() {
-		flags := reader.Byte()
-		p.hasUnknownRecipients = flags&progressHasUnknownRecipients != 0
-		if flags&progressHasAbandoned != 0 {
-			p.abandoned = readRanges(reader)
-		}
-	}
+	p.hasUnknownRecipients = reader.More() && reader.Bool()
 	p.readStoredPredecessors(reader)
 	return p, reader.Err() == nil
 }

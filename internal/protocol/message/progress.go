@@ -116,7 +116,7 @@ func (b *outbox) archiveMessage(m *outgoing) {
 
 // notifyObservers reports the new state of m, unless deferred recipients keep it Queued.
 func (b *outbox) notifyObservers(m *outgoing) {
-	if m.getSyncedProgress().isOutcomeUnknown() {
+	if m.hasUnknownRecipients {
 		return
 	}
 	if status := b.getStatus(m); status.State != Queued || m.getSyncedProgress().state == Queued {

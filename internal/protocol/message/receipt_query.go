@@ -47,7 +47,6 @@ func (s *sender) recordHolder(origin mesh.NodeID, replies []summary) {
 	for _, reply := range replies {
 		if m := s.findOpen(reply.id); m != nil && origin.IsDrone() && (reply.verdict == verdictHeld || reply.verdict == verdictDelivered) {
 			m.receiptQuery = receiptQuery{holder: origin}
-			s.extendContentWait(m, reply.recipient)
 		}
 	}
 }

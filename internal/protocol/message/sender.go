@@ -209,7 +209,7 @@ func (s *sender) finishMessage(m *outgoing) {
 	if len(m.deferred) == 0 {
 		m.storedPredecessors = nil
 	}
-	if m.isSenderRevoked || len(m.abandoned) > 0 || m.isMissedByAll(m.revokedCount) {
+	if m.isSenderRevoked || m.isMissedByAll(m.revokedCount) {
 		m.state = Rejected
 	}
 	s.outbox.retireMessage(m)

@@ -111,7 +111,7 @@ type State string
 // The message states.
 const (
 	Pending   State = "pending"   // not yet on the sender's disk
-	Rejected  State = "rejected"  // the sender's disk refused or lost it, or the sender or all other recipients were revoked
+	Rejected  State = "rejected"  // the sender's disk refused it, or the sender or all other recipients were revoked
 	Queued    State = "queued"    // on the sender's disk
 	Stored    State = "stored"    // acknowledged: on two drones, like every earlier message to its recipients
 	Delivered State = "delivered" // on the disk of every recipient
@@ -132,7 +132,6 @@ type Status struct {
 	Revoked        []mesh.NodeID  // the recipients that were
 	Undelivered    []mesh.NodeID  // the recipients whose receipt has not arrived, ascending
 	Detail         string         // the cause of Rejected, or of the latest refusal by a drone
-	IsAbandoned    bool           // its content is lost, and the sender no longer waits for some of Undelivered
 	RepeatState    State          // of this message's repeat while that is undelivered, and otherwise empty
 }
 

@@ -65,7 +65,7 @@ func explainMessage(status message.Status) string {
 	text := "Not yet on this handheld's disk."
 	switch status.State {
 	case message.Rejected:
-		if len(status.Revoked) > 0 || status.IsAbandoned {
+		if len(status.Revoked) > 0 {
 			return "Given up: " + status.Detail + "."
 		}
 		return "Not sent: " + status.Detail + "."
@@ -79,9 +79,6 @@ func explainMessage(status message.Status) string {
 		return fmt.Sprintf("Delivered to all %d recipients.", status.RecipientCount)
 	case message.Stored:
 		text = fmt.Sprintf("Stored on drones %s and %s.", status.Drones[0], status.Drones[1])
-		if status.IsAbandoned {
-			text = "Given up for some recipients: " + status.Detail + "."
-		}
 	case message.Queued:
 		text = "Queued on this handheld; not yet stored on two drones."
 		if status.Detail != "" {
