@@ -20,6 +20,10 @@ Each test fails without its fix. Afterwards, `long_stalls` passed six of six run
 **A regression.** At first, one late request suspended the preparations. The tester of this fix, a model, showed that one pause or burst then cost 6 to 10 of the next 43 jobs on 20 Mbit/s links.
 It now takes a second late request that arrived after the first miss (`service.TestOneBatchOfLateRequestsSuspendsNoPreparation`). The other runs of this page predate this change. After it, both stall trials and `saturated_processor` passed on seeds 16301 and 27301.
 
+**A second regression.** Any two misses within 3 s still counted as a standing queue, as the second network tester, a model, found. Two pauses of 0.9 s cost 8 to 11 of the next 43 jobs in five runs.
+The gate had never checked whether the queue had drained. A request that gets a slot at once and ends in time now shows that, and cancels the earlier miss (`service.TestRepeatedPausesSuspendNoPreparation`).
+The pauses then cost 0 to 5 jobs in seven runs, as they do without a gate (0 to 5 in five runs). The surge test again requires that the first request after an idle time is prepared.
+
 **What remains.**
 
 - With `--seed 16101 --replay-core-count 26`, five of the six pinned trials passed. In `long_stalls`, one handheld answered two requests about 0.45 s after a stall, against the limit of 0.4 s. I did not find out why only that process was slow.

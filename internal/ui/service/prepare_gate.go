@@ -16,22 +16,27 @@ const prepareProbeInterval = 3 * time.Second
 type prepareGate struct {
 	mutex        sync.Mutex
 	probedAt     time.Time // or the start of the suspension; zero without one
-	missedAt     time.Time // when a queued request last showed a new backlog
+	missedAt     time.Time // when a queued request last showed a new backlog; zero once the queue has drained
 	requestCount int       // since probedAt
 }
 
-// recordQueuedRequest suspends the preparations if request, which has waited for other work, is past prepareTimeout
-// and arrived after another such miss. One pause or burst leaves no standing queue.
-func (g *prepareGate) recordQueuedRequest(request JobRequest) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if request.AllowLate || time.Since(request.ReceivedAt) < prepareTimeout || request.ReceivedAt.Before(g.missedAt) {
+// recordRequest suspends the preparations if the queue stands: a request that has waited for other work (isQueued) is
+// past prepareTimeout, it arrived after another such miss, and the queue has not drained since that miss.
+func (g *prepareGate) recordRequest(request JobRequest, isQueued bool) {
+	if request.AllowLate {
 		return
 	}
-	if time.Since(g.missedAt) < prepareProbeInterval {
-		g.probedAt, g.requestCount = time.Now(), 0
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch isLate := time.Since(request.ReceivedAt) >= prepareTimeout; {
+	case !isLate && !isQueued:
+		g.missedAt = time.Time{}
+	case isLate && isQueued && !request.ReceivedAt.Before(g.missedAt):
+		if time.Since(g.missedAt) < prepareProbeInterval {
+			g.probedAt, g.requestCount = time.Now(), 0
+		}
+		g.missedAt = time.Now()
 	}
-	g.missedAt = time.Now()
 }
 
 // admitPreparation reports whether a file may be prepared. If so, the caller must call finish afterwards, which

@@ -69,6 +69,11 @@ func TestSurgeWastesLittleTimeOnAbandonedPreparations(t *testing.T) {
 		}
 		offerSurge()
 		assert.Less(t, startedCount.Load()-usedCount.Swap(0), int64(requestCount/10))
+		time.Sleep(prepareProbeInterval)
+		submitRequest()
+		assert.Equal(t, int64(1), usedCount.Load(), "the first request after the surge is not prepared")
+		offerSurge() // the next surge starts with a suspended gate
+		usedCount.Store(0)
 		decodingTime = interval / 2
 		offerSurge()
 		assert.Greater(t, usedCount.Load(), int64(requestCount*4/5), "a handheld that keeps up does not prepare its files")
@@ -82,11 +87,36 @@ func TestOneBatchOfLateRequestsSuspendsNoPreparation(t *testing.T) {
 			request := JobRequest{ReceivedAt: time.Now()}
 			time.Sleep(time.Second)
 			for range 2 * maxPreparingCount {
-				gate.recordQueuedRequest(request)
+				gate.recordRequest(request, true)
 			}
 			_, isAdmitted := gate.admitPreparation()
 			assert.True(t, isAdmitted)
 			time.Sleep(prepareProbeInterval)
+		}
+	})
+}
+
+func TestRepeatedPausesSuspendNoPreparation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pauseDuration, interval = 900 * time.Millisecond, 200 * time.Millisecond
+		submitter := &Submitter{component: component{service: &Service{timedSlots: semaphore.NewWeighted(maxPreparingCount)}}}
+		limited := submitter.service.preparations.limitPreparation(func(context.Context, string, []byte) (executor.Prepared, error) {
+			time.Sleep(interval / 2)
+			return executor.Prepared{Input: []byte("prepared")}, nil
+		})
+		submitRequest := func(socketDelay time.Duration) string {
+			request := JobRequest{Request: job.Request{Kind: "person", Input: []byte("image")}, ReceivedAt: time.Now()}
+			time.Sleep(socketDelay)
+			prepared, err := submitter.prepareInTurn(t.Context(), request, prepareUntil(request.ReceivedAt.Add(prepareTimeout), limited))
+			assert.NoError(t, err)
+			return string(prepared.Input)
+		}
+		for pauseIndex := range 5 {
+			submitRequest(pauseDuration)
+			for range 5 {
+				time.Sleep(interval / 2)
+				assert.Equal(t, "prepared", submitRequest(0), "after pause %d", pauseIndex)
+			}
 		}
 	})
 }

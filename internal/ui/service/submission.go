@@ -267,12 +267,11 @@ func (s *Submitter) prepareInTurn(ctx context.Context, request JobRequest, prepa
 	} else if !request.isRepeated && s.service.isLagging.Load() && s.isShedByLag(ctx, request) {
 		return request, ErrOverloaded
 	}
-	s.service.preparations.recordQueuedRequest(request) // it may have waited in its socket
-	if !slots.TryAcquire(1) {
-		defer s.service.preparations.recordQueuedRequest(request)
-		if slots.Acquire(ctx, 1) != nil {
-			return request, context.Cause(ctx)
-		}
+	s.service.preparations.recordRequest(request, true) // it may have waited in its socket
+	isQueued := !slots.TryAcquire(1)
+	defer s.service.preparations.recordRequest(request, isQueued)
+	if isQueued && slots.Acquire(ctx, 1) != nil {
+		return request, context.Cause(ctx)
 	}
 	defer slots.Release(1)
 	return PrepareJob(ctx, request, prepare)
