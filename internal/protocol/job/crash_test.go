@@ -234,3 +234,66 @@ func TestShortLackOfSpaceFailsFewWaitingJobs(t *testing.T) {
 		assert.LessOrEqual(t, failedCount, 5, "healthy neighbor: %v", hasHealthyNeighbor)
 	}
 }
+
+func TestBatchOfOversizedInputsDelaysNoValidJob(t *testing.T) {
+	const oversizedCount = 40
+	for _, allowsLate := range []bool{true, false} {
+		t.Run(fmt.Sprintf("allow_late=%v", allowsLate), func(t *testing.T) {
+			s := newTestSwarm(t, 2)
+			for _, drone := range s.drones {
+				drone.runner.getOutput = func(execution *digestExecution) ([]byte, error) {
+					if string(execution.Input) == "oversized" {
+						return failForLackOfSpace(execution)
+					}
+					return execution.getOutput()
+				}
+			}
+			var oversizedIDs []ID
+			for range oversizedCount {
+				id := s.submitJob(Request{Kind: digestKind, Input: []byte("oversized"), Deadline: backgroundSlack - time.Second, AllowLate: true})
+				oversizedIDs = append(oversizedIDs, s.waitUntilAccepted(id).ID)
+			}
+			for _, drone := range s.drones {
+				drone.runner.speed = 100
+			}
+			s.Run(time.Second)
+			request := newRequest()
+			request.AllowLate = allowsLate
+			s.waitForState(s.submitJob(request), time.Second, func(state State) bool { return state == Succeeded })
+			for _, id := range oversizedIDs {
+				require.Equal(t, ReasonExecutorCrashed, s.waitForState(id, oversizedCount*kindSuspension, State.IsFinal).Reason)
+			}
+		})
+	}
+}
+
+// A standby that takes a job over does not yet know that it has failed on the holder.
+func TestLackOfSpaceOnBothDronesFailsFewQueuedOrArrivingJobs(t *testing.T) {
+	const jobCount, faultDuration = 40, 12 * time.Second
+	for _, interval := range []time.Duration{0, faultDuration / jobCount} {
+		s := newTestSwarm(t, 2)
+		s.SyncLatency = time.Millisecond
+		var ids []ID
+		if interval == 0 {
+			ids = s.acceptJobsWithOutput(jobCount, nil)
+		}
+		for _, drone := range s.drones {
+			drone.runner.speed, drone.runner.getOutput = 100, failForLackOfSpace
+		}
+		for len(ids) < jobCount {
+			ids = append(ids, s.submitJob(newLateRequest()))
+			s.Run(interval)
+		}
+		s.Run(faultDuration - jobCount*interval)
+		for _, drone := range s.drones {
+			drone.runner.getOutput = nil
+		}
+		failedCount := 0
+		for _, id := range ids {
+			if s.waitForState(id, time.Minute, State.IsFinal).State != Succeeded {
+				failedCount++
+			}
+		}
+		assert.LessOrEqual(t, failedCount, jobCount/5, "interval between submissions: %v", interval)
+	}
+}
