@@ -32,7 +32,7 @@ because its work had caused refusals on idle drones. `TestBatchOfOversizedInputs
 Only a job's first holder now counts a try as the first (`TestLackOfSpaceOnBothDronesFailsFewQueuedOrArrivingJobs`).
 
 **Cost.** If every drone in reach has a nearly full directory, jobs with short deadlines fail with their standard error instead of being refused.
-A lack of space uses up the first try of each queued job, and 12 s of it on both drones failed 4 of 60 jobs instead of 2. A valid job that was placed again or taken over still waits behind oversized inputs until any job of its kind succeeds.
+A lack of space uses up the first try of each queued job, and 12 s of it on both drones failed 4 and 2 of 60 jobs in two runs, against 2 in one run before. A valid job that was placed again or taken over still waits behind oversized inputs until any job of its kind succeeds.
 The beacon changed, in packet version 5. A new neighbor with other kinds can hold a job only after one more round trip.
 
 **Tests.** These fail without the fixes: `TestJobRunsOnlyOnADroneWithExactlyItsKind`, `TestDroneThatCannotExecuteLeavesItsJobsToOthers`, `TestDeliberateStopsCountAsNoCrashes`, `TestOversizedInputFailsOnlyItsJob`,

@@ -23,6 +23,8 @@ It now takes a second late request that arrived after the first miss (`service.T
 **A second regression.** Any two misses within 3 s still counted as a standing queue, as the second network tester, a model, found. Two pauses of 0.9 s cost 8 to 11 of the next 43 jobs in five runs.
 The gate had never checked whether the queue had drained. A request that gets a slot at once and ends in time now shows that, and cancels the earlier miss (`service.TestRepeatedPausesSuspendNoPreparation`).
 The pauses then cost 0 to 5 jobs in seven runs, as they do without a gate (0 to 5 in five runs). The surge test again requires that the first request after an idle time is prepared.
+On seed 16301, `short_stalls` and `saturated_processor` then passed twice each, and `long_stalls` five of eight times, at load averages of up to 90. It failed once on late refusals and twice on the admission rule.
+Without this change it passed five of six times, and failed once on late refusals.
 
 **What remains.**
 
