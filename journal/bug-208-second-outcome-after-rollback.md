@@ -21,5 +21,9 @@ drones have a result or a tombstone. Detecting a restore locally, as by a file's
 a second outcome, because the announcement was only in memory. The ledger now stores it. After a minute of coverage without an announcement, the job ends as `unknown`, and can be retried.
 Drones that return later than that no longer change it. `job.TestJobIsUnknownIfItsAnnouncedTombstonesAreLost` and `TestAnnouncedTombstoneIsFetchedAfterARestartAndAnOutage` fail without the fix.
 
+**A second remainder.** The bug's script failed in one of 51 runs on a busy host. An `allow_late` job that the backup had as `pending` still waited only 1.2 s. Pausing its two drones for 4 s gave all ten jobs a second outcome.
+Such a job now waits 10 s too, so after every restart the waiting `allow_late` jobs start up to 9 s later. `job.TestRollbackOfAPendingLateJobWaitsForPausedDrones` fails without the fix.
+`TestWaitingJobsArePlacedSoonAfterARestart` allowed 8 s for the wait of 1.2 s and the placements. It now allows the placements the same 6.8 s after the wait of 10 s.
+
 **Tests.** `job.TestRollbackFindsTheTombstoneOfAJobThatItsDiskNeverPlaced`, `job.TestRollbackWaitsForTombstonesBehindAnOutage` and the new cases of
 `checker.TestCheckFindsEachViolation` fail without the changes.

@@ -16,8 +16,8 @@ const (
 	recoveryInterval = 100 * time.Millisecond
 	// recoveryRounds leaves 0.8 s of the 2 s of promise P4 to the start of the process and the outcome's sync.
 	recoveryRounds = 12
-	// maxRecoveryRounds applies to an accepted job for which no drone answers although the handheld has coverage.
-	// Some drone has its input, its result or its tombstone, and one outcome (P2) outranks the time limit.
+	// maxRecoveryRounds applies to an accepted or allow_late job for which no drone answers although the handheld has coverage.
+	// Some drone may have its input, its result or its tombstone, and one outcome (P2) outranks the time limit.
 	maxRecoveryRounds = 100
 	maxRecoveryTime   = maxRecoveryRounds * recoveryInterval
 	// maxTombstoneRounds with coverage may pass without an announcement before a tombstone counts as lost.
@@ -115,7 +115,7 @@ func (r *Requester) isRecoveryOver(job *openJob, now time.Duration) bool {
 	switch {
 	case job.hasTombstone: // only that outcome is right
 		return len(job.sources) == 0 && rounds.coveredCount-job.announcedRound >= maxTombstoneRounds
-	case job.State != Accepted:
+	case job.MayHaveBeenRefused():
 	case len(job.answeredDrones) == 0 && rounds.coveredCount > 0:
 		requiredCount = maxRecoveryRounds
 	case len(job.answeredDrones) > 0 && now-job.answeredAt < recoveryInterval: // the answers of other drones may follow

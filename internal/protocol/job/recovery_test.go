@@ -399,3 +399,24 @@ func TestDroneThatCannotReadItsTombstoneStoresNoCopyOfTheJob(t *testing.T) {
 	disk.err = nil
 	s.requireEmptyStores()
 }
+
+func TestRollbackOfAPendingLateJobWaitsForPausedDrones(t *testing.T) {
+	s, request := newTestSwarm(t, 4), newRequest()
+	request.AllowLate = true
+	s.Isolate(mesh.HandheldID(0))
+	id := s.submitJob(request)
+	require.True(t, s.RunUntil(time.Second, func() bool { return s.requester.IsDurable(id) }))
+	staleDisk := s.handheld.Disk.Clone()
+	s.ConnectAll()
+	first := s.requireSuccess(id)
+	s.requireEmptyStores()
+	s.rollBack(staleDisk)
+	for _, isPaused := range []bool{true, false} {
+		for _, drone := range first.Drones {
+			s.drones[drone].Paused = isPaused
+		}
+		s.Run(6 * time.Second)
+		require.Equal(t, isPaused, s.getStatus(id).IsRecovering)
+	}
+	require.Equal(t, Succeeded, s.getStatus(id).State)
+}
