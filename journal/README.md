@@ -249,27 +249,36 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A failed start hid damage to the log](bug-new-failed-start-hides-loss.md)
 - [Intact videos got gaps](bug-new-false-video-gaps.md)
 - [No message crossed a partition without GPS](bug-new-ferry-without-gps.md)
+- [An assignee missed a private mayday that followed one to all hands](bug-new-further-private-text.md)
 - [A new enrollment repeated or lost the reports of a TIFF file that had grown](bug-new-grown-tiff-after-enrollment.md)
 - [Two pages of the inbox's history listed the same repeat](bug-new-history-repeats-twice.md)
 - [A drone never read the rest of an .SRT file that was still being written](bug-new-incomplete-subtitles.md)
+- [A new team member never got a private text](bug-new-inherited-private-text.md)
 - [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
 - [Audio between the parts of a frame made false gaps, and hid real ones](bug-new-interleaved-audio.md)
 - [An interrupted start lost records of a backup, or hid a loss](bug-new-interrupted-start.md)
 - [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
+- [The assigning post sent a later private text to a former team member](bug-new-later-text-to-former-member.md)
 - [A lost receipt blocked the messages between the persons of one handheld](bug-new-local-gap.md)
+- [A lost repeat blocked the repeats of later maydays](bug-new-lost-repeat.md)
 - [A mayday of an earlier run got no repeat behind a recovered message](bug-new-mayday-behind-recovered-message.md)
 - [A new post merged two assigned findings](bug-new-merged-assignments.md)
 - [A new post merged two confirmed findings](bug-new-merged-confirmed-findings.md)
 - [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
 - [Bursts and write buffers misled the measurement of an MJPEG stream's lag](bug-new-mjpeg-bursts.md)
 - [The growing lag of an MJPEG stream misplaced findings](bug-new-mjpeg-lag.md)
+- [A named rescuer withheld incidents from a new post](bug-new-named-rescuer-withholds.md)
+- [The next flight's .SRT file misplaced the previous video's survivor](bug-new-next-flight-subtitles.md)
+- [An old cancellation ended a live mayday at a new post](bug-new-old-cancellation-in-catch-up.md)
 - [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
 - [One withdrawn report kept a watched video's late positions from the command post](bug-new-one-withdrawn-frame.md)
 - [An outdated post sent a private text to a former team member](bug-new-outdated-post-discloses-text.md)
 - [An outdated post gave a replacement an ended assignment or an old position](bug-new-outdated-reassignment.md)
+- [An overruled closure hid an open mayday](bug-new-overruled-closure.md)
 - [An assignee lost a mayday that both posts showed as assigned](bug-new-overruled-first-mayday.md)
 - [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
 - [A partner's refusal kept a mayday from being stored or repeated](bug-new-partner-refusal-blocks-mayday.md)
+- [A pause of 6 s slows a delayed link for minutes](bug-new-pause-wraps-baseline.md)
 - [A person who filled a narrow surface was cleared](bug-new-person-fills-narrow-surface.md)
 - [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
 - [A new or surviving post missed later changes](bug-new-post-misses-later-actions.md)
@@ -279,6 +288,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [An automatic reassignment overruled operators](bug-new-reassignment-overrules-operator.md)
 - [A sender missed the receipt of a message that had moved](bug-new-receipt-after-hand-over.md)
 - [A recovered message read `delivered` while a recipient lacked it](bug-new-recovered-message-reads-delivered.md)
+- [A delivered message read `stored` and then `rejected`](bug-new-recovered-status.md)
 - [One earlier refusal cancelled a mayday's late repeat](bug-new-refusal-cancels-late-repeat.md)
 - [One refusing neighbor slowed the repair to an intact one](bug-new-refusing-neighbor-slows-repair.md)
 - [A file that was removed from a full disk was lost](bug-new-removed-file-on-full-disk.md)
@@ -286,6 +296,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A new post merged a reopened incident with a later one](bug-new-reopened-incident-merged.md)
 - [An incident no longer had `repeated_at`](bug-new-repeated-at.md)
 - [A replaced assignee never got the assignment](bug-new-replaced-assignee.md)
+- [Nobody updated an assignee after a post's replacement](bug-new-replacement-post-updates.md)
 - [The copy of a survivor report had no pictures](bug-new-report-copy-pictures.md)
 - [A rescuer missed a later mayday, a stop notice or a likely finding](bug-new-rescuer-alerts.md)
 - [`resend` reopened an urgent text, and duplicated a mayday](bug-new-resend-reopens-text.md)
@@ -297,6 +308,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The first key on a new page of the review grid did nothing](bug-new-review-page-scroll.md)
 - [Revoking a destroyed post deleted a stored picture that nobody had](bug-new-revoked-post-releases-picture.md)
 - [A delay that only TIMESYNC showed kept a stale direction](bug-new-round-trip-keeps-direction.md)
+- [Slow round trips removed the positions of timely telemetry](bug-new-round-trip-removes-positions.md)
 - [A new post lacked the searched ground](bug-new-searched-ground-lost.md)
 - [The second revocation of an assigned phone was silent](bug-new-second-revocation-of-phone.md)
 - [A message that timed out was taken for unsent](bug-new-send-timeout.md)
@@ -304,8 +316,10 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The end of a relay of the gimbal removed all later ground positions](bug-new-silent-gimbal-relay.md)
 - [After a restore with a slow clock, a saved cursor hid a mayday](bug-new-slow-clock-hides-inbox-entries.md)
 - [A catch-up closed a reopened mayday](bug-new-stale-closure.md)
+- [A stale directory delayed urgent texts after a partition](bug-new-stale-directory.md)
 - [A repair tried neighbors with stalled disks in turn](bug-new-stalled-neighbors.md)
 - [All-hands messages starved a handheld's stream checks](bug-new-starved-stream-check.md)
+- [A message showed as stored while its predecessor showed as queued](bug-new-status-order.md)
 - [A hot roof elsewhere in a frame hid a faint person](bug-new-surface-takes-contrast.md)
 - [TAK confirmed a cancellation that it never sent](bug-new-tak-cancellation-not-sent.md)
 - [Further faults of the TAK gateway](bug-new-tak-gateway.md)
