@@ -164,10 +164,14 @@ func (w *watcher) shouldAwaitRest(path string, state fileState) bool {
 	return time.Since(w.incompleteSince[state]) < batch.IncompleteTimeout
 }
 
-// claimContent reserves contentID for the caller if it is new.
-func (w *watcher) claimContent(contentID string) (isNew, isFinished bool) {
+// claimContent reserves the content of entry for the caller if it is new.
+func (w *watcher) claimContent(entry journalEntry) (isNew, isFinished bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	contentID := entry.getContentID()
+	if entry.SidecarDigest = ""; w.isFinished[entry.getContentID()] { // earlier releases journaled only the size
+		return false, true
+	}
 	isFinished, isKnown := w.isFinished[contentID]
 	w.isFinished[contentID] = isFinished
 	return !isKnown, isFinished
@@ -227,7 +231,7 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 		w.setClaimed(state, false)
 		return nil
 	}
-	isNew, isFinished := w.claimContent(entry.getContentID())
+	isNew, isFinished := w.claimContent(entry)
 	if isFinished {
 		w.output.printNotice(path + ": already scanned, under this or another name")
 		return w.appendToJournal(entry)

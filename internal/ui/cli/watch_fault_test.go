@@ -264,3 +264,22 @@ func TestWatchIgnoresTheSidecarOfTheNextRecordingUntilTheVideoIsUpdated(t *testi
 	watchUntil(t, card, 1)
 	require.Greater(t, len(listJobs(t, swarm)), jobCount+1)
 }
+
+func TestMovedVideoOfAnEarlierReleaseGetsNoSecondRow(t *testing.T) {
+	_, profileDirectory := startSwarm(t)
+	card := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1)
+	journalPaths, _ := filepath.Glob(filepath.Join(profileDirectory, "watch-*.txt")) // the pattern is valid
+	require.Len(t, journalPaths, 1)
+	journal, err := os.ReadFile(journalPaths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(journalPaths[0], []byte(strings.ReplaceAll(string(journal), `"sidecar`, `"unknown`)), 0o600))
+
+	for _, extension := range []string{".mp4", ".SRT"} {
+		require.NoError(t, os.Rename(filepath.Join(card, "a"+extension), filepath.Join(card, "b"+extension)))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(card, "c.jpg"), sampledata.EmptyImage, 0o600))
+	require.Equal(t, "c.jpg", watchUntil(t, card, 1)[0].Name)
+}
