@@ -57,6 +57,7 @@ type flow struct {
 	startTime, activeTime time.Duration
 	quantumBytes          int
 	unsampledBytes        int // since TakeMeasuredCapacity
+	bypassCount           int // see recordDelay
 }
 
 func (r *radioInterface) getMinFlowRate() float64 {
@@ -87,7 +88,7 @@ func (r *radioInterface) recordFlow(f *flow, airBytes int, report flowReport) {
 			r.queuedRate, r.unqueuedCapacity = 0, r.getCapacity()
 			r.allocatedTime, r.drainStartTime, r.spareRate = now, now, r.getCapacity()
 		}
-		f.isListed, f.startTime, f.quantumBytes = true, now, 0
+		f.isListed, f.startTime, f.quantumBytes, f.bypassCount = true, now, 0, 0
 		r.flows, r.spareRate = append(r.flows, f), max(r.spareRate-report.rate, r.getMinFlowRate())
 	}
 	f.activeTime, f.flowReport = now, report

@@ -91,6 +91,7 @@ func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 	airBytes := getAirBytes(packet.Data)
 	if len(r.flows) > 0 {
 		r.sampler.recordDelay(n.heardTime, n.excessDelay, n.roundTrip.getJitter())
+		n.incoming.recordDelay(n.excessDelay)
 		r.sampler.recordDelivery(airBytes, n.loss)
 	}
 	n.heardTime, n.silentProbeCount = now, 0

@@ -54,6 +54,31 @@ func (s *radioSampler) recordDelay(heardTime, excess, jitter time.Duration) {
 	}
 }
 
+// recordDelay takes the excess one-way delay of a packet of an incoming flow. If minBypassCount of them pass the queues
+// in which other flows wait, those queues belong to slow links and not to the radio, which then has room for f too.
+func (f *flow) recordDelay(excess time.Duration) {
+	const minBypassCount, maxFlowCount = 4, 4 // among more flows, the baseline of one often includes the queue
+	r := f.neighbor.radio
+	if !f.isListed || f.bypassCount >= minBypassCount || len(r.flows) < radioWitnessCount || len(r.flows) > maxFlowCount || r.kind == InterfaceMesh || r.hasCarrierSense {
+		return
+	}
+	now, queuedRate := r.local.now, 0.0
+	for _, other := range r.flows {
+		if other == &other.neighbor.incoming && other.neighbor.excessDelay-other.neighbor.roundTrip.getJitter() > minTargetDelay+2*excess {
+			queuedRate += other.getUsedRate(now)
+		}
+	}
+	if queuedRate < r.estimator.rate/3 {
+		f.bypassCount = 0
+		return
+	}
+	f.bypassCount++
+	if rate := min(queuedRate+f.neighbor.window.getCapacity(now), r.estimator.hint); f.bypassCount == minBypassCount && rate > 2*r.getCapacity() {
+		r.estimator.setCapacity(now, rate)
+		r.estimator.resetRate(now)
+	}
+}
+
 // getQueueDelay returns the standing queue of the whole radio.
 func (r *radioInterface) getQueueDelay() time.Duration {
 	if len(r.flows) < 2 {

@@ -50,6 +50,9 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 	p.own, p.estimate, p.half, p.roundTrip = b.measureLoad(now), b.estimateWork(s, Part{}), b.estimateHalf(s), access.RoundTrip
 	p.extraWait = b.measureOverdueTime(id, now)
 	hasCompetitor := slices.ContainsFunc(b.queue, func(t *task) bool { return t.id.Requester.ID != requester && !t.copy.IsComplete() })
+	if hasCompetitor && b.access.survey.ID == 0 {
+		p.planProbe(now, requester)
+	}
 	switch {
 	case hasCompetitor && s.isFrequent && now < b.reservedUntil:
 		p.extraWait += reservedUploadCount * min(p.own.access.backlog, p.own.access.airtime)
@@ -63,6 +66,17 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 		b.reservedUntil = now + RefusalTimeout
 	}
 	return p
+}
+
+// planProbe assumes that the access radio is as fast as the link of requester, if that at least halves
+// the backlog and uploadRateMeter.mayProbe allows it.
+func (p *planner) planProbe(now time.Duration, requester mesh.NodeID) {
+	link, isFound := p.findAccessLink(p.self)
+	radio := radioMeter{bytesPerSecond: link.bytesPerSecond, utilization: p.access.utilization}
+	assumed := radio.getLoad(p.config.Transfers.GetPendingBytes(mesh.NodeID.IsHandheld))
+	if isFound && 2*assumed.backlog < p.own.access.backlog && p.uploadRate.mayProbe(now, requester) {
+		p.own.access, p.isProbe = assumed, true
+	}
 }
 
 // measureOverdueTime returns how far the inputs of other jobs are behind their plans, which shows waits that no

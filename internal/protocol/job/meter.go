@@ -126,7 +126,7 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	m.mesh.addSample(m.config.Transfers.DroneBytes, m.network.GetChannel(meshPeer), decay)
 	m.access.addSample(m.config.Transfers.HandheldBytes, m.network.GetChannel(mesh.HandheldID(0)), decay)
 	m.uploadPressure = min(max(m.uploadPressure*decay, float64(uploadCount)/2-1), math.MaxUint8/10.0) // both drones of a job count it
-	m.uploadRate.addReading(now, m.config.Transfers.HandheldBytes, m.countSenders())
+	m.uploadRate.addReading(now, m.config.Transfers.HandheldBytes, m.listSenders())
 	m.offers.decayCounts(now - m.sampledAt)
 	m.publishAt, m.sampledAt = now+loadInterval, now
 	if len(m.queue) == 0 {
@@ -139,8 +139,8 @@ func (m *loadMeter) publishLoad(now, doneWork time.Duration) {
 	m.requestKindLists(now)
 }
 
-// countSenders returns the number of handhelds with an open stream to this drone.
-func (m *loadMeter) countSenders() int {
+// listSenders returns the handhelds with an open stream to this drone.
+func (m *loadMeter) listSenders() []mesh.NodeID {
 	var senders []mesh.NodeID
 	for _, t := range m.queue {
 		sender := t.id.Requester.ID
@@ -148,7 +148,7 @@ func (m *loadMeter) countSenders() int {
 			senders = append(senders, sender)
 		}
 	}
-	return len(senders)
+	return senders
 }
 
 func (m *loadMeter) countUploads() (count int) {

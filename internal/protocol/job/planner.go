@@ -78,6 +78,7 @@ type planner struct {
 	best              bid
 	upload, second    transferPlan // to this drone, and to the other drone of best
 	isWithoutNeighbor bool         // see planWithoutNeighbor
+	isProbe           bool         // see planProbe
 }
 
 // neighbor is a drone that could keep the job's other copy.

@@ -390,6 +390,9 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 			w.leases.adoptToken(existing, h.token)
 			existing.reportAt, existing.transferredAt = now, now
 		}
+		if plan.refusal == "" && p.isProbe {
+			w.bidder.uploadRate.recordProbe(now, requester)
+		}
 		if plan.refusal == "" && p.isWithoutNeighbor {
 			w.tasks.Get(id).adoptAcceptance(s.acceptedOn)
 		}

@@ -35,7 +35,7 @@ const (
 type Fault struct {
 	Event scenario.Event `json:"event"`
 	Start time.Duration  `json:"start_ns"`
-	Nodes []mesh.NodeID  `json:"nodes,omitempty"`
+	Nodes []mesh.NodeID  `json:"nodes,omitempty"` // a link_change without nodes applies to all links of its band
 }
 
 // IsLinkFault reports whether events of kind belong to the Model.
@@ -161,7 +161,7 @@ func (m *Model) getCondition(id mesh.NodeID, link *trace.Link, at time.Duration,
 				condition.jamLoss = max(condition.jamLoss, event.Loss)
 			}
 		case scenario.EventLinkChange:
-			if isMesh == (event.Links == scenario.LinksMesh) {
+			if isMesh == (event.Links == scenario.LinksMesh) && (len(fault.Nodes) == 0 || fault.hasNode(a) || fault.hasNode(b)) {
 				condition.delayMS, condition.rateMbit = cmp.Or(event.DelayMS, condition.delayMS), cmp.Or(event.RateMbit, condition.rateMbit)
 			}
 		case scenario.EventLinkStorm:

@@ -1,0 +1,54 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/net/radio"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
+)
+
+func TestUploadsOverWeakLinksLeaveTheRadioToAGoodLink(t *testing.T) {
+	const jobCount = 20
+	for _, weakCount := range []int{1, 2, 3} {
+		f := newReferenceFixture(t, 1+weakCount)
+		f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool { // all handhelds reach only drone 0
+			source := mesh.NodeID(packet.Source)
+			return source.IsDrone() == receiver.IsDrone() || source == mesh.DroneID(0) || receiver == mesh.DroneID(0)
+		}
+		f.Run(10 * time.Second)
+		weakJobs := make([]*history.Job, weakCount)
+		for index := range weakJobs {
+			f.Apply(scenario.Event{Kind: scenario.EventLinkChange, Links: scenario.LinksAccess, RateMbit: new(2.0), ForS: 60}, mesh.HandheldID(1+index))
+		}
+		runWithUploads := func(duration time.Duration) {
+			for end := f.Now() + duration; f.Now() < end; f.Run(20 * time.Millisecond) {
+				for index, record := range weakJobs {
+					if record == nil || record.GetOutcome() != nil {
+						weakJobs[index] = f.SubmitJob(mesh.HandheldID(1+index), standardJobBytes, standardDeadline, true)
+					}
+				}
+			}
+		}
+		runWithUploads(10 * time.Second)
+		var records []*history.Job
+		for range jobCount {
+			records = append(records, f.SubmitJob(mesh.HandheldID(0), standardJobBytes, standardDeadline, false))
+			runWithUploads(1500 * time.Millisecond)
+		}
+		runWithUploads(standardDeadline)
+		successCount := 0
+		for _, record := range records {
+			if record.GetOutcome().Status == job.Succeeded {
+				successCount++
+			}
+		}
+		t.Logf("%d weak links: %d of %d jobs succeeded", weakCount, successCount, jobCount)
+		assert.GreaterOrEqual(t, successCount, jobCount*9/10, "%d weak links", weakCount)
+	}
+}

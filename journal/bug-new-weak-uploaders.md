@@ -1,0 +1,18 @@
+# Uploads over weak links make a drone refuse a good link's jobs
+
+**Found by** a network tester, a model. While two handhelds uploaded over independent links of 2 Mbit/s, their drone refused all 20 jobs of a handheld with 20 Mbit/s.
+
+**Cause.** Two slow links show the same delays and rates as one slow radio. Both the link layer and the job protocol's meter assumed the radio, and the job that would have corrected them was refused.
+
+**Fix.** A drone admits a job from another handheld as a probe, unless that handheld's latest upload, or a probe of the last 5 s, has failed to raise the total rate.
+The link layer raises its estimate when four packets of the new flow pass the queues of the others. The script's jobs now succeed 18 to 20 times of 20.
+
+**Wrong guesses.** The probe alone did not help: the youngest flow gets what the older ones leave, so it timed out before the estimate rose. Ignoring the common delay meanwhile did not help either.
+Applied to any number of senders, the fix failed two overload trials and ten more of 200 link seeds. It is therefore limited to three weak senders.
+
+**Tests.** `simulator.TestUploadsOverWeakLinksLeaveTheRadioToAGoodLink` had 0 of 20 successes with two and with three weak links, and now has 20 and 19.
+`job.TestOnlyAProbeThatRaisesTheRateIsRepeated` covers the limits on probes.
+
+**Cost.** On a radio that really is slow, a probe wastes airtime. In 24 simulated overloads of one radio of 3 to 12 Mbit/s, 1,698 jobs succeeded instead of 1,713, and all others were refused.
+
+**Not covered.** Four or more handhelds that upload continuously over weak links are still taken for a slow radio.
