@@ -12,3 +12,12 @@ each timely answer. Urgent and ordinary requests are timed apart. The script now
 **Test.** `message.TestBacklogBehindANarrowRelayLinkClearsAfterAnOutage`. At 480 kbit/s it had 62 duplicates and did not clear; it now has 9.
 
 **Cost.** If an answer is lost on a path that has just been slow, its request is repeated later than before.
+
+## Second copies on the narrow link (open)
+
+A later tester, a model, saw the script fail in 3 of 7 runs. Further runs failed 4 of 18 times, and 1 of 10 times at fa08aad.
+Traces showed the link at about 70 to 100% of its capacity without any backlog, where the messages need 54%. The relay chooses its custody partner without regard to the rate,
+so second copies cross the narrow link too. The outage's backlog then drains slowly or not at all.
+
+**Attempt.** Lowering by 0.2 the score of a link with under a sixth of the best rate passed the script 14 times of 14. It was not kept, because overload trial 1 then missed its limit
+on recovery, with 588 of 630 jobs on time. That miss was not traced. `custody.TestKnownIssueSecondCopyTakesANarrowLink` shows the choice.
