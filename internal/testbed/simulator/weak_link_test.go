@@ -10,12 +10,20 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
-func TestUploadsOverWeakLinksLeaveTheRadioToAGoodLink(t *testing.T) {
+func TestUploadsOverWeakLinksLeaveTheRadioToAGoodLink(t *testing.T) { checkWeakUploads(t, 1, 2, 3) }
+
+func TestKnownIssueFourWeakUploadersBlockAGoodLink(t *testing.T) {
+	knownissue.Expect(t, "four uploads over weak links are taken for a slow radio")
+	checkWeakUploads(t, 4, 5)
+}
+
+func checkWeakUploads(t *testing.T, weakCounts ...int) {
 	const jobCount = 20
-	for _, weakCount := range []int{1, 2, 3} {
+	for _, weakCount := range weakCounts {
 		f := newReferenceFixture(t, 1+weakCount)
 		f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool { // all handhelds reach only drone 0
 			source := mesh.NodeID(packet.Source)
