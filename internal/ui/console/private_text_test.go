@@ -158,3 +158,24 @@ func TestKnownIssueActionAtAnOutdatedPostGivesAPrivateTextToAFormerMember(t *tes
 		m.requireTextNotSent(m.nodes[2], "gas leak")
 	})
 }
+
+func TestLaterAssigneesGetThePositionOfAPrivateMaydayThatFollowsOneToAllHands(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.assignNewIncident(client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)}, allHands, "team:south")
+		m.send(m.nodes[1], "", client.Mayday{Text: "gas leak", Position: getPositionEast(100, 0)}, client.AddressCommandPost)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAcknowledged, "")
+		m.deliverAll()
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, client.AddressCommandPost)
+		m.deliverAll()
+		m.requireSubject(m.nodes[3], "gas leak")
+		m.requireTextNotSent(m.nodes[2], "gas leak")
+		m.moveRescuer(2, "south")
+		replacement := m.replaceRescuer(3, 20)
+		m.deliverAll(m.nodes[0])
+		for _, assignee := range []*commandPost{m.nodes[2], replacement} {
+			require.Len(m.t, listAssignments(assignee), 1)
+			require.Equal(m.t, getPositionEast(900, 0), listAssignments(assignee)[0].Briefing.Position)
+		}
+	})
+}

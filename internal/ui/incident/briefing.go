@@ -103,6 +103,13 @@ func (i *Incident) isBriefingOutdated() bool {
 	return true
 }
 
+// needsAllHandsUpdate reports whether all hands lack the incident's destination, which any of them may need as a later
+// assignee. That update has the shared subject, so isBriefingOutdated then requires another for a private text.
+func (i *Incident) needsAllHandsUpdate() bool {
+	destination := cmp.Or(i.SenderPosition, i.Position)
+	return i.IsAllHands && destination != nil && (i.Briefing == nil || HasMoved(i.Briefing.getDestination(), destination))
+}
+
 func (t *transaction) needsBriefing(record *Incident) bool {
 	return t.self.IsCommandPost && record.Kind != KindReference && record.Assignee != "" && record.Status != client.ResponseClosed &&
 		record.isBriefingOutdated() && t.isResponsible(record)

@@ -239,7 +239,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	var request message.Request
 	response.Subject = first.getSharedSubject()
 	switch {
-	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive:
+	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive && (response.IsSubjectOnly || !first.needsAllHandsUpdate()):
 		request, response.Subject = addressAssignee(roster, self, response.AssigneeAddress), first.getAssigneeSubject()
 	case len(records) == 1 && first.IsAllHands:
 		request.Channel, request.IncludesSender = message.AllHands, true
