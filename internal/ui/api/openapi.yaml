@@ -1059,7 +1059,6 @@ components:
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
         patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
         team_only: {type: boolean, description: "The message went to teams, and to no command post other than by name. The handheld discards a client's value."}
-        for_posts: {type: boolean, description: "The message went to the command posts as a group, and to others by name. The handheld discards a client's value."}
         version: {type: integer, format: int64, description: "Of the edits of one uid, the highest holds. The sending handheld sets it, and discards a client's value."}
     ConsolePoint:
       type: object
