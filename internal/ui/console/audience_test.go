@@ -145,3 +145,16 @@ func TestKnownIssueNamedRescuerWithholdsAMarkerFromANewPost(t *testing.T) {
 		require.Len(m.t, m.replacePostsAfterSenderLoss().listIncidents("status=open"), 1)
 	})
 }
+
+func TestKnownIssueNamedRescuerGivesClosedIncidentsToANewPostAsOpen(t *testing.T) {
+	knownissue.Expect(t, "a named rescuer of another team gets no closure, and answers a catch-up for the revoked sender")
+	runMission(t, func(m *mission) {
+		for _, payload := range []any{client.Mayday{Text: "trapped"}, newFinding("a", "", 0, 0.9)} {
+			id := m.send(m.nodes[1], "", payload, client.AddressCommandPost, "h3")
+			m.deliverAll()
+			m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		}
+		m.deliverAll()
+		m.requireNothingOpen(m.replacePostsAfterSenderLoss())
+	})
+}
