@@ -179,3 +179,28 @@ func TestLaterAssigneesGetThePositionOfAPrivateMaydayThatFollowsOneToAllHands(t 
 		}
 	})
 }
+
+func TestFormerAssigneeReadsNoLaterPrivateText(t *testing.T) {
+	for _, addresses := range [][]string{{client.AddressCommandPost}, {client.AddressCommandPost, "Medic@h3"}} {
+		t.Run(strings.Join(addresses, ","), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				id := m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, addresses...)
+				m.deliverAll()
+				for _, assignee := range []string{"Porter@h3", "Medic@h3"} {
+					m.respond(m.nodes[0], id, client.ResponseAssigned, assignee)
+					m.deliverAll()
+				}
+				m.send(m.nodes[1], "", client.Mayday{Text: "hepatitis"}, addresses...)
+				m.deliverAll()
+				m.respond(m.nodes[0], id, client.ResponseAcknowledged, "")
+				m.deliverAll()
+				for _, phone := range []string{"Porter", "Medic"} {
+					encoded, err := json.Marshal(m.nodes[3].getAlerts(phone))
+					require.NoError(m.t, err)
+					require.Contains(m.t, string(encoded), "Mayday from h1")
+					require.Equal(m.t, phone == "Medic", strings.Contains(string(encoded), "hepatitis"), "phone %q reads %s", phone, encoded)
+				}
+			})
+		})
+	}
+}

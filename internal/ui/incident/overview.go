@@ -133,7 +133,13 @@ func (l *Log) GetAlerts(ctx context.Context, person service.Contact, after uint6
 	SortMaydays(alerts.Maydays)
 	alerts.Answered, answerErr = l.readEntries(ctx, selectOnePerAssignment(answered, isOwnAddress))
 	for index, record := range alerts.Answered {
-		alerts.Answered[index] = l.redactSubjects(record.getAssigneeView(isOwnAddress, address, teamAddress), person.Phone)
+		view := record.getAssigneeView(isOwnAddress, address, teamAddress)
+		if view.Kind == KindReference {
+			view = view.restrictSubjects(isOwnAddress)
+		} else if view.Kind == KindMayday && !hasReader(view.Readers, person.Phone) && !isOwnAddress(view.AssigneeAddress) {
+			view = view.restrictMaydayTexts().restrictSubjects(isOwnAddress)
+		}
+		alerts.Answered[index] = l.redactSubjects(view, person.Phone)
 	}
 	for index, record := range alerts.Maydays {
 		alerts.Maydays[index] = l.redactSubjects(record, person.Phone)

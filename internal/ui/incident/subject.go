@@ -46,12 +46,25 @@ func (i *Incident) restrictSubjects(isExempt func(assigneeAddress string) bool) 
 		}
 		redacted := *told
 		redacted.Subject = i.formatSubject(i.Text)
+		if i.Kind == KindReference { // only the subject has the kind and the sender
+			redacted.Subject, _, _ = strings.Cut(told.Subject, ": ")
+		}
 		return &redacted
 	}
 	view := i.clone()
 	view.Briefing = redactBriefing(view.Briefing, view.AssigneeAddress)
 	for index, taken := range view.Actions {
 		view.Actions[index].Briefing = redactBriefing(taken.Briefing, taken.AssigneeAddress)
+	}
+	return view
+}
+
+// restrictMaydayTexts returns a copy without the texts of Maydays.
+func (i *Incident) restrictMaydayTexts() *Incident {
+	view := i.clone()
+	view.Text, view.LatestText = "", ""
+	for index := range view.Maydays {
+		view.Maydays[index].Text = ""
 	}
 	return view
 }
