@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 func TestFormerTeamMateGetsTheActionThatOverrulesAClosure(t *testing.T) {
@@ -56,5 +57,25 @@ func TestKnownIssueRestoredPostKeepsAMaydayCancelledAfterADiskLoss(t *testing.T)
 		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
 		m.deliverAll()
 		m.requireNothingOpen(post)
+	})
+}
+
+func TestNewPostGetsTheAnswerAfterAFormerTeamMatesStatus(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, "team", "team:south", client.AddressCommandPost)
+		m.deliverAll()
+		m.moveRescuer(3, m.nodes[1].GetContact().Team)
+		m.moveRescuer(2, "east")
+		_, err := m.nodes[0].log.Respond(m.t.Context(), incident.ResponseRequest{Incident: id, Status: client.ResponseAcknowledged, Text: "boat"}, "")
+		require.NoError(m.t, err)
+		m.deliverAll()
+		for _, index := range []int{0, 1, firstPost} {
+			m.revoke(index)
+		}
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll(m.nodes[3])
+		m.deliverAll()
+		m.restart(post)
+		require.Equal(m.t, "boat", post.listIncidents("status=open")[0].Actions[0].Text)
 	})
 }

@@ -44,7 +44,7 @@ func (a Action) hasOtherMembers(copied Action) bool {
 	return a.isOpen() && copied.TeamDigest != "" && copied.TeamDigest != a.TeamDigest
 }
 
-// addAction reports whether the incident lacked taken, one of the messages that it names, or its assignee's
+// addAction reports whether the incident lacked taken, its text, one of the messages that it names, or its assignee's
 // replacement. A replacement is enrolled later, and so has the higher ID.
 func (i *Incident) addAction(taken Action) (isChanged bool) {
 	index := slices.IndexFunc(i.Actions, func(known Action) bool { return known.MessageID == taken.MessageID })
@@ -55,7 +55,9 @@ func (i *Incident) addAction(taken Action) (isChanged bool) {
 	known := &i.Actions[index]
 	namedCount := len(known.MessageIDs)
 	known.MessageIDs, known.Briefing = getUnion(known.MessageIDs, taken.MessageIDs), cmp.Or(known.Briefing, taken.Briefing)
-	known.Text = cmp.Or(known.Text, taken.Text) // an update has none
+	if known.Text == "" && taken.Text != "" { // an update and a forwarded status have none
+		known.Text, isChanged = taken.Text, true
+	}
 	_, knownID := splitAddress(known.AssigneeAddress)
 	if _, takenID := splitAddress(taken.AssigneeAddress); takenID > knownID {
 		known.AssigneeAddress, known.IsReassigned, isChanged = taken.AssigneeAddress, true, true
