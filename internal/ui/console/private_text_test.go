@@ -204,3 +204,46 @@ func TestFormerAssigneeReadsNoLaterPrivateText(t *testing.T) {
 		})
 	}
 }
+
+// moveMaydayOfTwoResponsiblePosts assigns h3 a mayday that h0 got through its team and two posts got by name.
+// It revokes the assigning post, and sends a further mayday to all hands from 900 m east.
+func (m *mission) moveMaydayOfTwoResponsiblePosts() {
+	assigning := m.enrollEmptyPost("third")
+	m.moveRescuer(0, m.nodes[1].GetContact().Team)
+	m.deliverAll()
+	id := m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, "team", "post5", "third")
+	m.deliverAll()
+	m.respond(assigning, id, client.ResponseAssigned, "h3")
+	m.deliverAll()
+	m.revoke(secondPost)
+	m.deliverAll()
+	m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
+	m.deliverAll()
+}
+
+func TestPostDoesNotOverwriteTheUpdateOfAnEarlierPost(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.moveMaydayOfTwoResponsiblePosts()
+		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+	})
+}
+
+func TestKnownIssueAssigneeMissesAMoveThatOnlyAnotherPostReceived(t *testing.T) {
+	knownissue.Expect(t, "only the responsible post updates the assignee, also if a further mayday went to another post alone")
+	runMission(t, func(m *mission) {
+		m.moveMaydayOfTwoResponsiblePosts()
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(1700, 0)}, "post5")
+		m.deliverAll()
+		require.Equal(m.t, getPositionEast(1700, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+	})
+}
+
+func TestKnownIssueAssigneeMissesAMoveInAMaydayWithOtherRecipients(t *testing.T) {
+	knownissue.Expect(t, "a post keeps a mayday to it by name and a further one to all hands as two incidents")
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, "Command", "h3")
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
+		m.deliverAll()
+		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+	})
+}

@@ -116,11 +116,15 @@ func (t *transaction) needsBriefing(record *Incident) bool {
 }
 
 // isResponsible reports whether this command post keeps the assignee of the deciding action informed. That is the
-// post of the action or, if that one is revoked, the first of the roster that may read record.
+// post of the action or, if that one is revoked, the first of the roster that may read record. The audience may not
+// show that an earlier post has record, but a briefing from that post does.
 func (t *transaction) isResponsible(record *Incident) bool {
 	candidates := t.listResponsibleCandidates(getLast(record.Actions).MessageID)
 	index := slices.Index(candidates, t.self.ID)
-	return index >= 0 && !slices.ContainsFunc(candidates[:index], func(post mesh.NodeID) bool { return record.admitsPost(t.roster, post) })
+	briefingID, _ := message.ParseID(cmp.Or(record.Briefing, &Briefing{}).MessageID) // an invalid ID names no post
+	return index >= 0 && !slices.ContainsFunc(candidates[:index], func(post mesh.NodeID) bool {
+		return post == briefingID.Sender.ID || record.admitsPost(t.roster, post)
+	})
 }
 
 // listResponsibleCandidates returns the post that sent actionID or, if that one is revoked, the posts of the roster.
