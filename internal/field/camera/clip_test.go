@@ -184,3 +184,58 @@ func TestKnownIssueStaleSidecarPlacesANewVideo(t *testing.T) {
 	knownissue.Expect(t, "at a video's first scan, only the name and the duration tie an .SRT file to it")
 	require.False(t, bytes.Contains(scanWithStaleSidecar(t).joinInputs(), []byte("Latitude")))
 }
+
+// truncateTelemetry returns the cues in the first third of subtitles.
+func truncateTelemetry(subtitles []byte) []byte {
+	return subtitles[:bytes.LastIndex(subtitles[:len(subtitles)/3], []byte("\n\n"))+2]
+}
+
+// scanWithSidecar scans a video and subtitles, both modified at flightStart.
+func scanWithSidecar(t *testing.T, subtitles []byte) *testCamera {
+	c := newVideoCamera(t)
+	c.writeFile("a.SRT", subtitles, flightStart)
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	require.NoError(t, c.finishAttempts())
+	return c
+}
+
+func TestShortSidecarReplacesAStaleOneOnceBothFilesAreTouched(t *testing.T) {
+	c := scanWithStaleSidecar(t)
+	c.writeFile("a.SRT", truncateTelemetry(samplevideo.FormatNextDayTelemetry()), flightStart.Add(time.Minute))
+	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
+	for _, name := range []string{"a.mp4", "a.SRT"} {
+		require.NoError(t, os.Chtimes(filepath.Join(c.path, name), time.Time{}, flightStart.Add(2*time.Minute)))
+	}
+	require.NoError(t, c.finishAttempts())
+	require.True(t, c.hasNextDayFrame())
+}
+
+func TestSidecarOfTheNextRecordingDoesNotReplaceAShortOne(t *testing.T) {
+	c := scanWithSidecar(t, truncateTelemetry(samplevideo.FormatTelemetry()))
+	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
+	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
+	require.False(t, c.hasNextDayFrame())
+}
+
+func TestSidecarThatIsTooLongOrEndsInItsFirstCueExcludesNoOther(t *testing.T) {
+	telemetry := samplevideo.FormatTelemetry()
+	for _, subtitles := range [][]byte{telemetry[:bytes.Index(telemetry, []byte("</font>"))], append(samplevideo.FormatTelemetry(), "999\n00:10:00,000 --> 00:10:01,000\ntext\n\n"...)} {
+		c := scanWithSidecar(t, subtitles)
+		c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
+		require.NoError(t, c.finishAttempts())
+		require.True(t, c.hasNextDayFrame())
+	}
+}
+
+func TestKnownIssueCopyOfAVideoTakesTheIgnoredSidecar(t *testing.T) {
+	knownissue.Expect(t, "a copy without modification times looks like the touch that enforces an .SRT file")
+	c := scanWithSidecar(t, samplevideo.FormatTelemetry())
+	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
+	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
+	clip, err := os.ReadFile(filepath.Join(c.path, "a.mp4"))
+	require.NoError(t, err)
+	c.writeFile("b.mp4", clip, flightStart.Add(2*time.Minute))
+	c.writeFile("b.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(2*time.Minute))
+	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
+	require.False(t, c.hasNextDayFrame())
+}
