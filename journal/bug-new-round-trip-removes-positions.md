@@ -6,7 +6,7 @@
 
 **Cause.** The latest round trip counted in full, and for ever, as the delay of the telemetry.
 
-**Fix.** A response bounds the offset of the autopilot's clock, so each position's timestamp gives that position's own bound. The tightest bound is kept. Half of the delay that the timestamps do not show counts toward the limit for a direction.
+**Fix.** A response bounds the offset of the autopilot's clock, so each position's timestamp gives that position's own bound. The tightest bound was kept, until that [hid a delay](bug-new-slew-hides-congestion.md). Half of the delay that the timestamps do not show counts toward the limit for a direction.
 All of it still enters the uncertainty and an image's wait. A timeout for round trips was rejected, because it would hide a delay that lasts.
 
 **Test.** `autopilot.TestSlowRoundTripKeepsThePoseOfTimelyTelemetry`. `TestPoseCoversAnInitialDelayForAsLongAsItLasts` guards the earlier fix.

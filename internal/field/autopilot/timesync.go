@@ -19,10 +19,8 @@ type timeSync struct {
 	roundTripTimes   [2]time.Duration // the latest ones
 	// isLatestPending is set from a response until the next position. hasOffsetBounds is set from the first such position on.
 	isLatestPending, hasOffsetBounds bool
-	// minOffset is the least true offset of the position's clock that the latest response allows.
+	// minOffset is the least true offset of the position's clock that the latest response allows. A slew voids the bounds of earlier ones.
 	minOffset time.Duration
-	// baseDelay is the tightest bound, of any response, on the delay that the position's clock does not show at baseOffset.
-	baseDelay, baseOffset time.Duration
 }
 
 // syncPoint says that a message that follows a response, and has at least the response's uptime, was sent after requestTime.
@@ -55,23 +53,18 @@ func (s *timeSync) handleResponse(response *common.MessageTimesync, now time.Dur
 
 // updateOffsetBounds must be called after clock has dated a position.
 func (s *timeSync) updateOffsetBounds(clock *senderClock) {
-	s.baseOffset = min(s.baseOffset, clock.offset) // baseDelay stays, because a slew lowers the offset too
 	if !s.isLatestPending {
 		return
 	}
 	s.minOffset = s.latest.getMinOffset(clock.uptime)
-	if delay := clock.offset - s.minOffset; !s.hasOffsetBounds || delay < s.baseDelay+clock.offset-s.baseOffset {
-		s.baseDelay, s.baseOffset = delay, clock.offset
-	}
 	s.isLatestPending, s.hasOffsetBounds = false, true
 }
 
-// getMaxDelay bounds the delay of clock's latest position. A round trip alone overstates it if the request
-// was the slow part, or if the link has recovered since.
+// getMaxDelay bounds the delay of clock's latest position. A round trip alone overstates it if the link has recovered since.
 func (s *timeSync) getMaxDelay(clock *senderClock) time.Duration {
 	delay := s.getRoundTripTime()
 	if s.hasOffsetBounds {
-		delay = min(delay, clock.getDelay()+clock.offset-max(s.minOffset, s.baseOffset-s.baseDelay))
+		delay = min(delay, clock.getDelay()+clock.offset-s.minOffset)
 	}
 	return max(delay, clock.getDelay())
 }

@@ -63,8 +63,7 @@ func TestSlowRoundTripKeepsThePoseOfTimelyTelemetry(t *testing.T) {
 		"no response after a congestion":     {[]linkPhase{{}, late, unanswered}, 0},
 		"no response after an initial delay": {[]linkPhase{late, unanswered}, 0},
 		"no response after a reboot":         {[]linkPhase{late, unanswered, {dropsRequests: true, hasReboot: true}}, 0},
-		"congested uplink":                   {[]linkPhase{{}, {uplinkDelay: 6 * time.Second}}, 0},
-		"symmetric congestion":               {[]linkPhase{{}, symmetric}, 800 * time.Millisecond},
+		"symmetric congestion":               {[]linkPhase{{}, symmetric}, 1600 * time.Millisecond},
 		"symmetric initial delay":            {[]linkPhase{symmetric}, 1600 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -91,6 +90,24 @@ func TestPoseCoversAnInitialDelayForAsLongAsItLasts(t *testing.T) {
 func TestTimelyRoundTripsBeforeARebootHideNoLaterDelay(t *testing.T) {
 	f := runLinkPhases(linkPhase{}, linkPhase{downlinkDelay: 4 * time.Second, hasReboot: true})
 	require.Equal(t, 4*time.Second, f.GetPose().Delay)
+}
+
+func TestClockSlewDuringACongestionHidesNoDelay(t *testing.T) {
+	const delay = 4 * time.Second
+	slewed := linkPhase{downlinkDelay: delay, clockGain: delay / 600}
+	f := runLinkPhases(linkPhase{}, slewed, slewed, linkPhase{downlinkDelay: delay})
+	require.InDelta(t, delay.Seconds(), f.GetPose().Delay.Seconds(), 0.2)
+	require.Nil(t, f.GetPose().Attitude)
+	require.NotEmpty(t, f.GetFault())
+}
+
+func TestKnownIssueCongestedUplinkRemovesPositions(t *testing.T) {
+	knownissue.Expect(t, "a slow uplink gives the same timestamps as a slow downlink after a clock slew")
+	f := runLinkPhases(linkPhase{}, linkPhase{uplinkDelay: 6 * time.Second})
+	require.True(t, f.GetFix().Valid)
+	require.NotNil(t, f.GetPose().Attitude)
+	require.Empty(t, f.GetFault())
+	require.Less(t, f.GetPose().Delay, maxTimelyDelay)
 }
 
 func TestKnownIssueInitialUplinkDelayRemovesPositions(t *testing.T) {
