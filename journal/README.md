@@ -249,6 +249,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A failed start hid damage to the log](bug-new-failed-start-hides-loss.md)
 - [Intact videos got gaps](bug-new-false-video-gaps.md)
 - [No message crossed a partition without GPS](bug-new-ferry-without-gps.md)
+- [A former assignee read a later private text](bug-new-former-assignee-reads-text.md)
 - [An assignee missed a private mayday that followed one to all hands](bug-new-further-private-text.md)
 - [A new enrollment repeated or lost the reports of a TIFF file that had grown](bug-new-grown-tiff-after-enrollment.md)
 - [Two pages of the inbox's history listed the same repeat](bug-new-history-repeats-twice.md)
@@ -258,6 +259,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Audio between the parts of a frame made false gaps, and hid real ones](bug-new-interleaved-audio.md)
 - [An interrupted start lost records of a backup, or hid a loss](bug-new-interrupted-start.md)
 - [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
+- [A later assignee got an old position](bug-new-later-assignee-old-position.md)
 - [The assigning post sent a later private text to a former team member](bug-new-later-text-to-former-member.md)
 - [A lost receipt blocked the messages between the persons of one handheld](bug-new-local-gap.md)
 - [A lost repeat blocked the repeats of later maydays](bug-new-lost-repeat.md)
@@ -267,7 +269,10 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
 - [Bursts and write buffers misled the measurement of an MJPEG stream's lag](bug-new-mjpeg-bursts.md)
 - [The growing lag of an MJPEG stream misplaced findings](bug-new-mjpeg-lag.md)
+- [A watched video that was moved after an upgrade got a second row](bug-new-moved-video-after-upgrade.md)
+- [A new post shows closed incidents as open](bug-new-named-rescuer-lacks-closure.md)
 - [A named rescuer withheld incidents from a new post](bug-new-named-rescuer-withholds.md)
+- [A new post lost the answer to an open mayday](bug-new-new-post-loses-answer.md)
 - [The next flight's .SRT file misplaced the previous video's survivor](bug-new-next-flight-subtitles.md)
 - [An old cancellation ended a live mayday at a new post](bug-new-old-cancellation-in-catch-up.md)
 - [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
@@ -282,6 +287,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A person who filled a narrow surface was cleared](bug-new-person-fills-narrow-surface.md)
 - [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
 - [A new or surviving post missed later changes](bug-new-post-misses-later-actions.md)
+- [A marker edit for one rescuer reached a post](bug-new-private-marker-edit.md)
 - [A read error removed the evicted findings](bug-new-read-error-empties-index-pages.md)
 - [One read error replaced intact credentials](bug-new-read-error-replaces-credentials.md)
 - [Read errors on a full disk deleted records and the mayday reserve](bug-new-read-errors-delete-data.md)
@@ -326,6 +332,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A new team member waited for the assigning post](bug-new-team-member-waits.md)
 - [The throttle undercut its guaranteed rate on a slow mesh](bug-new-throttle-on-slow-mesh.md)
 - [Two cards at one mount point shared a batch](bug-new-two-cards-share-a-batch.md)
+- [Two posts overwrote each other's updates](bug-new-two-responsible-posts.md)
 - [An incident for two teams reached the post](bug-new-two-team-incident-reaches-post.md)
 - [A full inbox deleted the messages of a phone that was not paired](bug-new-unpaired-phone-message-deleted.md)
 - [Two cases gave no notice about an unpaired phone](bug-new-unpaired-phone-without-notice.md)
@@ -337,6 +344,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Other people's urgent texts used up a full disk's reserve for maydays](bug-new-urgent-texts-use-the-reserve.md)
 - [A video's copy without subtitles took the original's positions](bug-new-video-copy-without-subtitles.md)
 - [Waiting jobs starved messages, and a split pair never finished its job](bug-new-waiting-jobs-and-split-pairs.md)
+- [Uploads over weak links make a drone refuse a good link's jobs](bug-new-weak-uploaders.md)
 - [A withdrawn false alarm muted a person 7 m from it](bug-new-withdrawal-mutes-nearby-person.md)
 - [A withdrawn false alarm kept another person from being reported](bug-new-withdrawal-mutes-other-person.md)
 - [A withdrawn sighting kept a closed finding open](bug-new-withdrawn-sighting-stays-assigned.md)

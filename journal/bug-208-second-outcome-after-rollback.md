@@ -22,8 +22,9 @@ a second outcome, because the announcement was only in memory. The ledger now st
 Drones that return later than that no longer change it. `job.TestJobIsUnknownIfItsAnnouncedTombstonesAreLost` and `TestAnnouncedTombstoneIsFetchedAfterARestartAndAnOutage` fail without the fix.
 
 **A second remainder.** The bug's script failed in one of 51 runs on a busy host. An `allow_late` job that the backup had as `pending` still waited only 1.2 s. Pausing its two drones for 4 s gave all ten jobs a second outcome.
-Such a job now waits 10 s too, so after every restart the waiting `allow_late` jobs start up to 9 s later. `job.TestRollbackOfAPendingLateJobWaitsForPausedDrones` fails without the fix.
-`TestWaitingJobsArePlacedSoonAfterARestart` allowed 8 s for the wait of 1.2 s and the placements. It now allows the placements the same 6.8 s after the wait of 10 s.
+Such a job now waits 5 s, so after every restart the waiting `allow_late` jobs start 4 s later. `job.TestRollbackOfAPendingLateJobWaitsForPausedDrones` fails without the fix.
+My first version waited 10 s, and I moved the limit of `TestWaitingJobsArePlacedSoonAfterARestart` to match. The tester who checked that showed that the jobs then missed a drone's pass of 8 s, so the test is unchanged again.
+A longer pause still gives a second outcome (`job.TestKnownIssueRestoredJobIsDecidedAgainDuringALongPause`). Every finite wait has such a pause, and an endless one would stop all waiting jobs after any restart.
 
 **Tests.** `job.TestRollbackFindsTheTombstoneOfAJobThatItsDiskNeverPlaced`, `job.TestRollbackWaitsForTombstonesBehindAnOutage` and the new cases of
 `checker.TestCheckFindsEachViolation` fail without the changes.

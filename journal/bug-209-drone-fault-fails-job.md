@@ -25,14 +25,13 @@ and plans prefer other drones. The drone suspends the kind only when a receipt s
 a job that can wait now waits for 5 s after each failure, or moves to a healthy neighbor. `TestShortLackOfSpaceFailsFewWaitingJobs` fails without this.
 
 **That wait caused a second regression**, which the second network tester, a model, found. Each of 20 oversized inputs held the whole queue for 5 s, so valid jobs waited for over 45 s.
-Only a success tells bad inputs from a faulty drone, and a first try cannot fail its job. First tries therefore no longer wait. A waiting `allow_late` job also moves to the idle-time tier,
-because its work had caused refusals on idle drones. `TestBatchOfOversizedInputsDelaysNoValidJob` fails without either change.
+50b1cbf let first tries run at once, since a first try cannot fail its job. **It was undone.** Its tester showed that a lack of space for 2 s then used a try of every queued job, so four such faults
+failed 9 of 60 valid jobs instead of none. A delay is the lesser fault, and `TestKnownIssueBatchOfOversizedInputsDelaysValidJobs` shows it. Not tried: forgetting a job's crash once the drone turns out to have been at fault.
 
 **A wrong guess** was to let every job without a known crash run at once. A standby starts a job before it learns the holder's crash count, so 12 s without space on both drones failed 49 of 60 jobs.
-Only a job's first holder now counts a try as the first (`TestLackOfSpaceOnBothDronesFailsFewQueuedOrArrivingJobs`).
+`TestLackOfSpaceOnBothDronesFailsFewQueuedOrArrivingJobs` guards against that.
 
 **Cost.** If every drone in reach has a nearly full directory, jobs with short deadlines fail with their standard error instead of being refused.
-A lack of space uses up the first try of each queued job, and 12 s of it on both drones failed 4 and 2 of 60 jobs in two runs, against 2 in one run before. A valid job that was placed again or taken over still waits behind oversized inputs until any job of its kind succeeds.
 The beacon changed, in packet version 5. A new neighbor with other kinds can hold a job only after one more round trip.
 
 **Tests.** These fail without the fixes: `TestJobRunsOnlyOnADroneWithExactlyItsKind`, `TestDroneThatCannotExecuteLeavesItsJobsToOthers`, `TestDeliberateStopsCountAsNoCrashes`, `TestOversizedInputFailsOnlyItsJob`,

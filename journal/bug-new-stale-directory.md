@@ -8,11 +8,15 @@ that were sent 3 s after the partition had healed took up to 15.6 s. With 9 reco
 **Cause.** A change of anchor is announced once, so the other partition missed it. The fast rotation starts only for a neighbor that has fewer records.
 The slow one carries six records per beacon.
 
-**Fix.** A drone that gains a link to a drone that was unreachable replays its directory in the spare room of its beacons, latest change first.
+**The fix in b0267f3, which was undone.** A drone that gains a link to a drone that was unreachable replays its directory in the spare room of its beacons, latest change first.
 The receiver announces what is news to it, as it does any change. The replay has five passes that each start at the latest change, and the last has all records.
 The format and the size limit of a beacon are unchanged.
 
-**Test.** `route.TestAnchorChangesCrossAHealedPartition`: a plain heal, a heal between restarted drones, lost beacons, and a link that breaks again. All four failed before the fix.
+**Why it was undone.** Its tester, a model, found a second cause. Drones that briefly hear a handheld in a partition later declare it absent. When they return, that newer record overwrites the valid one,
+and a drone with a still newer record does not announce it in reply. The replay spread such records at once: all 72 urgent texts waited 1.6 to 14.6 s, against 25 of 48 without it.
+Not tried: the replay together with announcing a record whenever a neighbor announces an older, different one.
+
+**Test.** `route.TestKnownIssueDirectoryIsStaleAfterAPartition`: a plain heal, a heal between restarted drones, lost beacons, and a link that breaks again. All four failed before the fix.
 On real processes with 2,000 records, four heals gave delays of 4.6, 7.6, 0.4 and 5.0 s before the fix, and under 0.1 s after it (one run each).
 
 **Cost.** `routing-study` with seed 21, before and after. The largest control share of a link did not change in any of them.

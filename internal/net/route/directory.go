@@ -90,7 +90,6 @@ type record struct {
 	location
 	preferred    preferences   // as of the handheld's latest beacon that this drone received
 	linkDownTime time.Duration // when this drone last lost its link to the handheld
-	changeTime   int32         // location.time of the first observation with the current anchor and absence
 	isQueued     bool
 	wasUsable    bool // at the latest review
 }
@@ -103,7 +102,6 @@ type directory struct {
 	count   int      // of known records
 	changes []int    // indexes of the records to announce, each at most once
 	cursor  int      // of the rotation
-	replay  replay
 }
 
 // getRecord returns the record of id, or nil if id is unknown.
@@ -150,11 +148,8 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) {
 	if !isNewer {
 		return
 	}
-	if observed.anchor != known.anchor || observed.isAbsent != known.isAbsent {
-		known.changeTime = observed.time
-		if !known.isQueued {
-			d.changes, known.isQueued = append(d.changes, id.Index()), true
-		}
+	if !known.isQueued && (observed.anchor != known.anchor || observed.isAbsent != known.isAbsent) {
+		d.changes, known.isQueued = append(d.changes, id.Index()), true
 	}
 	known.time, known.anchor, known.isAbsent = observed.time, observed.anchor, observed.isAbsent
 }

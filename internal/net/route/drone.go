@@ -101,8 +101,7 @@ func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interfa
 	if slices.ContainsFunc(d.neighbors.drones, func(n *neighbor) bool { return n.hasBeacon && isBehind(n.recordCount, d.directory.count) }) {
 		rotationCount = math.MaxInt
 	}
-	buffer = d.directory.appendRecords(buffer, limit, rotationCount, now)
-	return d.directory.appendReplay(buffer, limit, now)
+	return d.directory.appendRecords(buffer, limit, rotationCount, now)
 }
 
 // appendMeshLinks appends the IDs and distances of the best mesh links, for findAdvertisedCost.
@@ -124,9 +123,6 @@ func (d *droneRole) readBeacon(reader *wire.Reader, n *neighbor, now time.Durati
 			d.locateHandheld(n, preferred, now)
 		}
 		return
-	}
-	if isFirstBeacon := !n.getMetric(n.id).isValid; isFirstBeacon && !d.routes.isReachable(n.id) {
-		d.directory.startReplay(now)
 	}
 	d.neighbors.readDroneHeader(reader, n)
 	d.neighbors.meshPredictor.AddEstimate(readEstimate(reader))

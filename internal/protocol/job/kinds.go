@@ -56,25 +56,10 @@ func (d *taskTable) canExecute(t *task) bool {
 }
 
 // isPostponed reports whether t waits for the next try of its failing kind, so that a short fault of the drone does not
-// use up the tries of a whole queue. A job that cannot wait runs at once. So does a first try, which cannot fail its job.
+// use up the tries of a whole queue. A job that cannot wait runs at once.
 func (d *taskTable) isPostponed(t *task) bool {
 	retryAt := d.retryTimes[t.kind]
-	return d.isKindFailing(t.kind) && !d.isFirstTry(t) && (t.allowsLate || t.dueAt-retryAt > kindSuspension+t.whole.Total) && !d.isDue(retryAt, d.getNow())
-}
-
-// isFirstTry reports whether t has crashed on no drone. Only its first holder knows that: a drone that takes t over
-// may start it before it learns its partner's crash count.
-func (d *taskTable) isFirstTry(t *task) bool {
-	return t.token == token{attempt: 1, drone: d.self} && t.crashCount+t.partnerCrashCount == 0
-}
-
-// deferPostponedTask moves a postponed job that may be late to tierDeferred. Its work would otherwise count as a
-// queue ahead of new jobs, and cause their refusal on an idle drone.
-func (d *taskTable) deferPostponedTask(t *task, now time.Duration) {
-	if t.role == roleHolder && t.allowsLate && !t.isDeferred() && d.isPostponed(t) {
-		t.remaining = backgroundSlack
-		d.assignRank(t, now)
-	}
+	return d.isKindFailing(t.kind) && (t.allowsLate || t.dueAt-retryAt > kindSuspension+t.whole.Total) && !d.isDue(retryAt, d.getNow())
 }
 
 func (d *taskTable) appendKindList(buffer wire.Buffer) wire.Buffer {

@@ -162,7 +162,6 @@ func (k *leaseKeeper) maintainLease(t *task, now time.Duration) {
 		k.countEvent("job_hedges")
 		k.setDivision(t, division{cmp.Or(t.standbyStrips, StripCount/partCount), true})
 	}
-	k.deferPostponedTask(t, now)
 	k.mergeParts(t, now) // a new holder may have executed both as the standby
 	if k.failAfterCrashes(t, now) || !k.needsLease(t, now) || !k.isDue(t.requestAt, now) {
 		return

@@ -16,10 +16,12 @@ const (
 	recoveryInterval = 100 * time.Millisecond
 	// recoveryRounds leaves 0.8 s of the 2 s of promise P4 to the start of the process and the outcome's sync.
 	recoveryRounds = 12
-	// maxRecoveryRounds applies to an accepted or allow_late job for which no drone answers although the handheld has coverage.
-	// Some drone may have its input, its result or its tombstone, and one outcome (P2) outranks the time limit.
+	// maxRecoveryRounds applies to an accepted job for which no drone answers although the handheld has coverage.
+	// Some drone has its input, its result or its tombstone, and one outcome (P2) outranks the time limit.
 	maxRecoveryRounds = 100
 	maxRecoveryTime   = maxRecoveryRounds * recoveryInterval
+	// pendingRecoveryRounds applies to a pending allow_late job instead. No drone need know it, so every such job waits this long.
+	pendingRecoveryRounds = 50
 	// maxTombstoneRounds with coverage may pass without an announcement before a tombstone counts as lost.
 	maxTombstoneRounds = 6 * maxRecoveryRounds
 )
@@ -115,7 +117,9 @@ func (r *Requester) isRecoveryOver(job *openJob, now time.Duration) bool {
 	switch {
 	case job.hasTombstone: // only that outcome is right
 		return len(job.sources) == 0 && rounds.coveredCount-job.announcedRound >= maxTombstoneRounds
-	case job.MayHaveBeenRefused():
+	case job.State == Pending && job.AllowLate && len(job.answeredDrones) == 0:
+		requiredCount = pendingRecoveryRounds
+	case job.State != Accepted:
 	case len(job.answeredDrones) == 0 && rounds.coveredCount > 0:
 		requiredCount = maxRecoveryRounds
 	case len(job.answeredDrones) > 0 && now-job.answeredAt < recoveryInterval: // the answers of other drones may follow

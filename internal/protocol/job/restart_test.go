@@ -144,9 +144,7 @@ func TestWaitingJobsArePlacedSoonAfterARestart(t *testing.T) {
 	s.Run(time.Second)
 	s.startHandheld(s.handheld.Restart())
 	s.ConnectAll()
-	s.Run(10 * time.Second) // the wait for tombstones
-	require.Equal(t, MaxOpenJobs, s.requester.GetOpenCount())
-	require.True(t, s.RunUntil(6800*time.Millisecond, func() bool { return s.requester.GetOpenCount() == 0 }), "%d jobs are open", s.requester.GetOpenCount())
+	require.True(t, s.RunUntil(8*time.Second, func() bool { return s.requester.GetOpenCount() == 0 }), "%d jobs are open", s.requester.GetOpenCount())
 }
 
 // connectThroughRelays leaves the handheld only drone 3, from which drone 2 leads to drones 0 and 1.

@@ -10,6 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/radio"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -42,7 +43,8 @@ func newDivergedSwarm(t *testing.T) *testSwarm {
 	return w
 }
 
-func TestAnchorChangesCrossAHealedPartition(t *testing.T) {
+func TestKnownIssueDirectoryIsStaleAfterAPartition(t *testing.T) {
+	knownissue.Expect(t, "a change of anchor reaches another partition only with the slow rotation of the directory")
 	healPartition := func(w *testSwarm) { w.Apply(scenario.Event{Kind: scenario.EventHeal}) }
 	waitForRoute := func(w *testSwarm, isReachable bool) {
 		require.True(w.t, w.RunUntil(10*time.Second, func() bool { return w.getRouter(drone(3)).IsReachable(drone(4)) == isReachable }))
