@@ -258,6 +258,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
 - [Audio between the parts of a frame made false gaps, and hid real ones](bug-new-interleaved-audio.md)
 - [An interrupted start lost records of a backup, or hid a loss](bug-new-interrupted-start.md)
+- [A late datagram releases a message's second copy](bug-new-late-datagram-releases-copy.md)
 - [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
 - [A later assignee got an old position](bug-new-later-assignee-old-position.md)
 - [The assigning post sent a later private text to a former team member](bug-new-later-text-to-former-member.md)
@@ -319,7 +320,9 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The second revocation of an assigned phone was silent](bug-new-second-revocation-of-phone.md)
 - [A message that timed out was taken for unsent](bug-new-send-timeout.md)
 - [Restarts of a sender delayed and reordered its stored messages](bug-new-serial-stream-checks.md)
+- [An .SRT file that ended early lost against that of another flight](bug-new-short-subtitles.md)
 - [The end of a relay of the gimbal removed all later ground positions](bug-new-silent-gimbal-relay.md)
+- [A clock slew hid a congestion](bug-new-slew-hides-congestion.md)
 - [After a restore with a slow clock, a saved cursor hid a mayday](bug-new-slow-clock-hides-inbox-entries.md)
 - [A catch-up closed a reopened mayday](bug-new-stale-closure.md)
 - [A stale directory delayed urgent texts after a partition](bug-new-stale-directory.md)
