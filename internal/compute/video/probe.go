@@ -90,7 +90,7 @@ func readOutput(ctx context.Context, program, path string, arguments ...string) 
 }
 
 // probeClip prefers the telemetry of a sidecar file to that of a subtitle track.
-func probeClip(ctx context.Context, path string, ignoresSidecar bool) (info clipInfo, err error) {
+func probeClip(ctx context.Context, path string, ignoresSidecar bool, recordingID string) (info clipInfo, err error) {
 	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "format=format_name,start_time,duration:"+
 		"stream=index,codec_type,codec_name,pix_fmt,time_base,duration,nb_frames:stream_disposition=attached_pic:stream_tags=DURATION")
 	if err != nil {
@@ -123,6 +123,9 @@ func probeClip(ctx context.Context, path string, ignoresSidecar bool) (info clip
 	info.hasCounts = deepFormatPattern.MatchString(tracks[0].PixelFormat)
 	if !ignoresSidecar {
 		info.telemetry, err = readSidecar(path)
+	}
+	if recordingID != "" && info.telemetry.getRecordingID() != recordingID {
+		info.telemetry = nil
 	}
 	if info.telemetry.isLongerThan(info.duration) {
 		info.telemetry, info.hasForeignSidecar = nil, true

@@ -45,6 +45,8 @@ type submitOptions struct {
 	retriesFailure bool
 	// earlierReports keeps another scan of a watched video from repeating the withdrawn ones.
 	earlierReports []frameReport
+	// recordingID, if set, keeps the scan of a watched video from using the telemetry file of another recording.
+	recordingID string
 	// jobSlots is a semaphore of parallelCount, which images and the frames of all videos share.
 	jobSlots chan struct{}
 }

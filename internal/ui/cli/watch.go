@@ -67,6 +67,8 @@ type watcher struct {
 	videoJobIDs map[string][]string
 	// sidecars holds, by digest, the telemetry file of the latest scan of a video that had one.
 	sidecars map[string]video.SidecarIdentity
+	// scanningDigests serializes the scans of each video, so that a scan knows the telemetry file of the previous one.
+	scanningDigests sync.Map
 	// incompleteSince holds when each file was first found to be incomplete.
 	incompleteSince map[fileState]time.Time
 }
@@ -246,21 +248,41 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 	if !video.IsVideo(path) {
 		return w.recordResult(ctx, w.submitContent(ctx, w.handheld, path, content, key), state, entry)
 	}
+	if _, isScanning := w.scanningDigests.LoadOrStore(entry.Digest, true); isScanning {
+		w.setClaimed(state, false)
+		return nil
+	}
+	defer w.scanningDigests.Delete(entry.Digest)
+	return w.submitVideoVersion(ctx, path, key, state, entry)
+}
+
+// submitVideoVersion is the part of submitVersion for a complete video whose content the caller has claimed.
+func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, state fileState, entry journalEntry) (err error) {
+	modifiedAt := time.Unix(state.modificationTime.Unix())
 	if entry.Sidecar, err = video.IdentifySidecar(ctx, path); isTransientError(err) { // the scan reports any other error
 		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
-	if w.hasForeignSidecar(entry, time.Unix(state.modificationTime.Unix())) {
-		w.output.printNotice(fmt.Sprintf("%s: not scanned again: %v", path, video.ErrForeignSidecar))
-		return nil
+	if w.hasForeignSidecar(entry, modifiedAt) {
+		sidecar, hasRow := w.getEarlierScan(entry.Digest)
+		if hasRow {
+			w.output.printNotice(fmt.Sprintf("%s: not scanned again: %v", path, video.ErrForeignSidecar))
+			return nil
+		}
+		w.output.printNotice(fmt.Sprintf("%s: %v", path, video.ErrForeignSidecar))
+		entry.Sidecar, entry.SidecarDigest = sidecar, "ignored" // no file has this digest, so each can still start a scan
 	}
 	scan := *w.submitOptions
+	scan.recordingID = entry.Sidecar.RecordingID
 	if scan.earlierReports, err = w.listFrameReports(ctx, entry.Digest); isTransientError(err) { // another error costs only a second report
 		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
-	result := scan.submitVideoFrames(ctx, w.handheld, w.output, path, key, func(jobID string) { w.recordVideoStart(entry.Digest, jobID) })
+	result := scan.submitVideoFrames(ctx, w.handheld, w.output, path, key, func(jobID string) { w.recordVideoStart(entry.Digest, jobID, entry.Sidecar) })
 	if current := w.readState(path); current.version != "" && current != state { // the frames may not be those of the digest
-		w.setClaimed(state, false)
-		return nil
+		replacement, _ := video.IdentifySidecar(ctx, path) // the file's next version reports an error
+		if current.inode != state.inode || current.changeTime != state.changeTime || !entry.Sidecar.Excludes(replacement, modifiedAt) {
+			w.setClaimed(state, false)
+			return nil
+		}
 	}
 	entry.IsPartial = result.err != nil
 	return w.recordResult(ctx, result, state, entry)

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
@@ -282,4 +284,62 @@ func TestMovedVideoOfAnEarlierReleaseGetsNoSecondRow(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(card, "c.jpg"), sampledata.EmptyImage, 0o600))
 	require.Equal(t, "c.jpg", watchUntil(t, card, 1)[0].Name)
+}
+
+// writeFlightWithSidecar returns a directory with a.mp4 and its a.SRT, both modified an hour ago.
+func writeFlightWithSidecar(t *testing.T) string {
+	card, modifiedAt := t.TempDir(), time.Now().Add(-time.Hour)
+	for name, content := range map[string][]byte{"a.mp4": samplevideo.EncodeFlight(t, "person.jpg", "-sn"), "a.SRT": samplevideo.FormatTelemetry()} {
+		require.NoError(t, os.WriteFile(filepath.Join(card, name), content, 0o600))
+		require.NoError(t, os.Chtimes(filepath.Join(card, name), time.Time{}, modifiedAt))
+	}
+	return card
+}
+
+// observeFrames passes the body of each request for a frame of a.mp4 to onFrame, before the handheld gets it.
+func observeFrames(t *testing.T, swarm *inprocess.Swarm, onFrame func(name, body string)) {
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if name := request.URL.Query().Get("name"); strings.HasPrefix(name, "a.mp4") {
+			body, _ := io.ReadAll(request.Body) // an interrupted upload also fails in proxy
+			request.Body = io.NopCloser(bytes.NewReader(body))
+			onFrame(name, string(body))
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+}
+
+func TestWatchKeepsAScanDuringWhichTheNextSidecarArrives(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	var isReplaced, lacksOwnTelemetry atomic.Bool
+	observeFrames(t, swarm, func(_, body string) {
+		if !isReplaced.Swap(true) {
+			assert.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+		}
+		lacksOwnTelemetry.CompareAndSwap(false, !strings.Contains(body, "2024-05-06"))
+	})
+	watchUntil(t, card, 1, "--parallel=2")
+	require.True(t, isReplaced.Load())
+	require.False(t, lacksOwnTelemetry.Load())
+}
+
+func TestWatchFinishesAnInterruptedScanWithoutTheNextSidecar(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	startInterruptibleWatch(t, swarm, card)("a.mp4#t=3")
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+	var hasLateFrame, hasNextDayFrame atomic.Bool
+	observeFrames(t, swarm, func(name, body string) {
+		hasLateFrame.CompareAndSwap(false, name > "a.mp4#t=7")
+		hasNextDayFrame.CompareAndSwap(false, strings.Contains(body, "2024-05-07"))
+	})
+	watchUntil(t, card, 1, "--kind=person")
+	require.True(t, hasLateFrame.Load())
+	require.False(t, hasNextDayFrame.Load())
+
+	for _, name := range []string{"a.mp4", "a.SRT"} {
+		require.NoError(t, os.Chtimes(filepath.Join(card, name), time.Time{}, time.Now()))
+	}
+	watchUntil(t, card, 1, "--kind=person")
+	require.True(t, hasNextDayFrame.Load())
 }

@@ -32,7 +32,7 @@ type journalEntry struct {
 	Sidecar video.SidecarIdentity `json:"sidecar,omitzero"`
 	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
-	// StartedDigest is set, with only jobID, once the first frame of that video has a job. An interrupted scan has no other entry.
+	// StartedDigest is set, with only jobID and Sidecar, once the first frame of that video has a job. An interrupted scan has no other entry.
 	StartedDigest string `json:"started_sha256,omitempty"`
 }
 
@@ -63,6 +63,7 @@ func (w *watcher) applyEntry(entry journalEntry) {
 	defer w.mutex.Unlock()
 	if entry.StartedDigest != "" {
 		w.videoJobIDs[entry.StartedDigest] = append(w.videoJobIDs[entry.StartedDigest], entry.jobID)
+		w.sidecars[entry.StartedDigest] = cmp.Or(entry.Sidecar, w.sidecars[entry.StartedDigest])
 		return
 	}
 	if entry.Row != nil && video.IsVideo(entry.Row.File) && strings.HasPrefix(entry.jobID, "j-") {
@@ -93,6 +94,13 @@ func (w *watcher) hasForeignSidecar(entry journalEntry, modifiedAt time.Time) bo
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return entry.hasSidecar && w.sidecars[entry.Digest].Excludes(entry.Sidecar, modifiedAt)
+}
+
+// getEarlierScan returns the telemetry file that the video with digest was scanned with, and whether a scan of it has ended.
+func (w *watcher) getEarlierScan(digest string) (sidecar video.SidecarIdentity, hasRow bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.sidecars[digest], w.isFinished[digest] || w.partialErrors[digest] != ""
 }
 
 // isRepeatedFailure reports whether the table already has the row of a video that was scanned in part.
@@ -171,12 +179,12 @@ func (w *watcher) isKnownToHandheld(entries []journalEntry) bool {
 	return !isProblem || problem.Code != "not_found"
 }
 
-func (w *watcher) recordVideoStart(digest, jobID string) {
+func (w *watcher) recordVideoStart(digest, jobID string, sidecar video.SidecarIdentity) {
 	w.mutex.Lock()
-	isKnown := slices.Contains(w.videoJobIDs[digest], jobID)
+	isKnown := slices.Contains(w.videoJobIDs[digest], jobID) && (sidecar.RecordingID == "" || sidecar == w.sidecars[digest])
 	w.mutex.Unlock()
 	if !isKnown {
-		w.warnOnce(w.appendToJournal(journalEntry{jobID: jobID, StartedDigest: digest}))
+		w.warnOnce(w.appendToJournal(journalEntry{jobID: jobID, StartedDigest: digest, Sidecar: sidecar}))
 	}
 }
 

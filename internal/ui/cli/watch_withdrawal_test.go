@@ -23,7 +23,7 @@ func TestWithdrawalMutesNobodyElseWithinThePositionUncertainty(t *testing.T) {
 	for distanceM, isNewPerson := range map[float64]bool{1: false, 7: true} {
 		filter := withdrawalFilter{reports: []frameReport{{withdrawnOffset, true}}}
 		var isReported atomic.Bool
-		_, err := filter.scanVideo(t.Context(), path, 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
+		_, err := filter.scanVideo(t.Context(), path, "", 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
 			result := executor.Result{Width: 640, Height: 512}
 			if (frame.Offset - withdrawnOffset).Abs() > maxSightingDistance {
 				return result, nil
