@@ -258,7 +258,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
 - [Audio between the parts of a frame made false gaps, and hid real ones](bug-new-interleaved-audio.md)
 - [An interrupted start lost records of a backup, or hid a loss](bug-new-interrupted-start.md)
-- [A late datagram releases a message's second copy](bug-new-late-datagram-releases-copy.md)
+- [A late datagram released a message's second copy](bug-new-late-datagram-releases-copy.md)
 - [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
 - [A later assignee got an old position](bug-new-later-assignee-old-position.md)
 - [The assigning post sent a later private text to a former team member](bug-new-later-text-to-former-member.md)
@@ -329,6 +329,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A repair tried neighbors with stalled disks in turn](bug-new-stalled-neighbors.md)
 - [All-hands messages starved a handheld's stream checks](bug-new-starved-stream-check.md)
 - [A message showed as stored while its predecessor showed as queued](bug-new-status-order.md)
+- [`submit --watch` took the next flight's .SRT file during a scan](bug-new-subtitles-replaced-during-scan.md)
 - [A hot roof elsewhere in a frame hid a faint person](bug-new-surface-takes-contrast.md)
 - [TAK confirmed a cancellation that it never sent](bug-new-tak-cancellation-not-sent.md)
 - [Further faults of the TAK gateway](bug-new-tak-gateway.md)

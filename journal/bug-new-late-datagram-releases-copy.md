@@ -1,8 +1,8 @@
-# A late datagram releases a message's second copy
+# A late datagram released a message's second copy
 
 **Found by** the random fault trials: `swarmnet simulate --seed 9506435` was the only failure among 10,000 new seeds at b3ca6c2.
 
-**How it shows.** An acknowledged message has one copy at the check, 5 s after the last fault. It was not lost.
+**How it showed.** An acknowledged message had one copy at the check, 5 s after the last fault. It was not lost.
 
 | Time | Event |
 |---|---|
@@ -13,6 +13,12 @@
 | 3.66 s | d3 has a copy again |
 | 6.52 s | The delayed datagram is due, and 4 ms later d3 releases its copy |
 
-**Likely cause.** d5 takes the old datagram as proof that d7 has a copy, and releases d3. That is inferred from the times; I did not decode the datagram.
+**Cause.** The datagram was an offer. After its restart, d5 had counted its pairings from the recorded one again, so the old offer's pairing was higher than that of the new pair.
+d5 believed the offer's claim that d7 had a synced copy, and released d3.
 
-**It is open, and no fix has been tried.** fa08aad passes this seed, but its runs take another course, so the fault may be older. `test/known_issues/simulations.txt` has the seed.
+**Fix.** An offer that displaces a confirmed partner no longer confirms the new pair. The drone asks the new partner, and releases the old one only after its answer.
+My first version did that only for a copy that is not confirmed since a restart, but d5's was.
+
+**Test.** `simulator.TestLateOfferReleasesNoCopyOfAConfirmedPair` fails without the fix. It replays the seed, so a change of the protocol can take the trial off this path. Seeds 9600000 to 9601499 pass with the fix.
+
+**Cost.** One more round trip when an offer replaces a confirmed partner.

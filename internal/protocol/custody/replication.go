@@ -93,6 +93,8 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 		r.replaceItem(c, offered.Item, offered.sizeBytes)
 		hasNewBody = true
 	}
+	// Pairings restart from the recorded one, so a late offer may outrank a newer pair although its sender has dropped the copy.
+	mayBeOutdated := c.IsConfirmed() && origin.ID != c.partner.ID
 	if c.partner == nil || offered.pairing != c.pairing || origin.ID != c.partner.ID {
 		r.setPartner(c, origin.ID, offered.pairing)
 	}
@@ -108,11 +110,13 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 		}
 		r.acceptStream(c, source, offered.stream)
 	}
-	r.updatePartnerSync(c, origin, offered.Revision, offered.isSynced)
+	r.updatePartnerSync(c, origin, offered.Revision, offered.isSynced && !mayBeOutdated)
 	switch {
 	case c.isRemoved():
 	case offered.Revision < c.Revision:
 		r.sendOffer(c)
+	case !hasNewBody && mayBeOutdated:
+		r.sendState(origin, c, flagQuery)
 	case !hasNewBody:
 		r.sendState(origin, c, 0)
 	case isStreamed:

@@ -34,6 +34,15 @@ func TestRandomFaultTrials(t *testing.T) {
 	}
 }
 
+// In this trial, an offer from a drone that has dropped its copy arrives 5 s late at a drone that has restarted.
+func TestLateOfferReleasesNoCopyOfAConfirmedPair(t *testing.T) {
+	RunTrials(t.Context(), 9506435, 1, 1, RunTrial, func(result TrialResult) {
+		if len(result.Violations) > 0 {
+			t.Error(result.FormatFailure())
+		}
+	})
+}
+
 func TestTrialIsExactlyRepeatable(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
