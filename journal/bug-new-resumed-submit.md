@@ -16,4 +16,11 @@ The first fault is inherent. A card that has gained and lost files looks exactly
 
 **Also rejected.** A label from the key and the directory joins two cards that are mounted in turn. A key from the absolute path repeats the jobs of f086509. A key from the content makes the first run read the whole card before its first job.
 
-**Tests.** `cli.TestKnownIssueResumedSubmitWithAnotherFirstFileSplitsItsBatch` shows the bug. `TestTwoCardsWithOneKeyAndACommonFileFormSeparateBatches` fails with the undone fix.
+**A narrower fix.** The command now [keeps each batch's file list](bug-new-two-cards-share-a-batch.md), and continues the batch if files were only added or only removed, whichever file is first.
+The jobs' keys are unchanged.
+
+**No fix is possible for the rest.** The files {a, b} followed by {b, c} must form one batch if they are one card, and two if they are two cards. Inode numbers and device numbers change when a FAT card is mounted again,
+and a copy can keep its modification time, so the command has the same input in both cases. It takes the side that withdraws no survivor.
+
+**Tests.** `cli.TestResumedSubmitContinuesItsBatchAfterFilesAreAdded` and `TestInterruptedSubmitContinuesItsBatchAfterAnotherCardAndWithoutItsScannedFiles` fail without the narrower fix.
+`TestKnownIssueResumedSubmitWithAddedAndRemovedFilesSplitsItsBatch` shows the rest. `TestTwoCardsWithOneKeyAndACommonFileFormSeparateBatches` fails with the undone fix.

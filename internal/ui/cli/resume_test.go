@@ -1,18 +1,25 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
+	"github.com/vuhara/swarmnet/internal/ui/cli"
 )
 
 func submitWithKey(t *testing.T, paths ...string) {
@@ -37,8 +44,94 @@ func requireJobCounts(t *testing.T, swarm *inprocess.Swarm, expectedJobCount, ex
 	require.Equal(t, [2]int{expectedJobCount, expectedBatchCount}, [2]int{len(jobs), len(isLabel)}, "jobs and batches")
 }
 
-func TestKnownIssueResumedSubmitWithAnotherFirstFileSplitsItsBatch(t *testing.T) {
-	knownissue.Expect(t, "the batch label derives from the path of the first file")
+func TestResumedSubmitContinuesItsBatchAfterFilesAreAdded(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeCard(t, 2)
+	submitWithKey(t, card)
+	for index, name := range []string{"1.jpg", "0.jpg", "z.jpg"} {
+		writeImageVariant(t, filepath.Join(card, name), byte(index))
+		submitWithKey(t, card)
+		requireJobCounts(t, swarm, 3+index, 1)
+	}
+}
+
+func TestInterruptedSubmitContinuesItsBatchAfterAnotherCardAndWithoutItsScannedFiles(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	var isInterrupted atomic.Bool
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if name := request.URL.Query().Get("name"); isInterrupted.Load() && name != "" && name != "a.jpg" {
+			http.Error(writer, `{"code": "injected"}`, http.StatusBadRequest)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+	card := t.TempDir()
+	replaceCard(t, card, "a.jpg", "b.jpg", "c.jpg")
+	isInterrupted.Store(true)
+	runCommand(t, cli.ExitUsage, "submit", "--allow-late", "--no-wait", "--idempotency-key=flight", card)
+	isInterrupted.Store(false)
+	replaceCard(t, card, "a.jpg", "d.jpg")
+	submitWithKey(t, card)
+	replaceCard(t, card, "b.jpg", "c.jpg")
+	submitWithKey(t, card)
+	labels := map[string]string{}
+	for _, job := range listJobs(t, swarm) {
+		labels[job.Name] = job.Batch
+	}
+	requireJobCounts(t, swarm, 4, 2)
+	require.Equal(t, []string{labels["a.jpg"], labels["a.jpg"]}, []string{labels["b.jpg"], labels["c.jpg"]})
+}
+
+// replaceCard leaves only images of a person with the given names in the directory card.
+func replaceCard(t *testing.T, card string, names ...string) {
+	require.NoError(t, errors.Join(os.RemoveAll(card), os.Mkdir(card, 0o700)))
+	for _, name := range names {
+		require.NoError(t, os.WriteFile(filepath.Join(card, name), append(slices.Clip(sampledata.PersonImage), name...), 0o600))
+	}
+}
+
+// submitAndReadErrors waits for the results of card and returns the standard error.
+func submitAndReadErrors(t *testing.T, card string) string {
+	var errorOutput strings.Builder
+	root := newRootCommand("submit", "--allow-late", "--idempotency-key=flight", card)
+	root.SetOut(io.Discard)
+	root.SetErr(&errorOutput)
+	require.NoError(t, root.ExecuteContext(inprocess.NewContext(t)))
+	return errorOutput.String()
+}
+
+func TestSubmitSaysThatABatchHasFilesOfAnotherCommand(t *testing.T) {
+	startSwarm(t)
+	card := t.TempDir()
+	for _, step := range []struct {
+		names                []string
+		ownCount, otherCount int
+	}{
+		{[]string{"a.jpg", "b.jpg", "c.jpg"}, 1, 0},
+		{[]string{"a.jpg", "d.jpg"}, 1, 1},
+		{[]string{"a.jpg", "b.jpg"}, 0, 1},
+		{[]string{"a.jpg"}, 0, 1},
+		{[]string{"a.jpg", "b.jpg", "c.jpg"}, 1, 0},
+	} {
+		replaceCard(t, card, step.names...)
+		text := submitAndReadErrors(t, card)
+		require.Equal(t, []int{step.ownCount, step.otherCount}, []int{strings.Count(text, "form the batch"), strings.Count(text, "other files")}, text)
+	}
+}
+
+func TestSubmitWithoutBatchManifestsScansItsFilesAndJoinsNoCards(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	t.Setenv(client.ProfileVariable, filepath.Join(os.DevNull, "profile.json"))
+	card := t.TempDir()
+	for _, name := range []string{"b.jpg", "c.jpg", "b.jpg"} {
+		replaceCard(t, card, "a.jpg", name)
+		require.Contains(t, submitAndReadErrors(t, card), "warning: the file list of batch")
+	}
+	requireJobCounts(t, swarm, 3, 2)
+}
+
+func TestKnownIssueResumedSubmitWithAddedAndRemovedFilesSplitsItsBatch(t *testing.T) {
+	knownissue.Expect(t, "a card that has both gained and lost files looks like another card with some of the same files")
 	swarm, _ := startSwarm(t)
 	card := writeCard(t, 2)
 	submitWithKey(t, card)
@@ -52,8 +145,7 @@ func TestTwoCardsWithOneKeyAndACommonFileFormSeparateBatches(t *testing.T) {
 	requireSeparateBatches(t, t.TempDir(), t.TempDir())
 }
 
-func TestKnownIssueTwoCardsWithOneKeyPathAndFirstFileFormOneBatch(t *testing.T) {
-	knownissue.Expect(t, "such a card looks like the first one with other files")
+func TestTwoCardsWithOneKeyPathAndFirstFileFormSeparateBatches(t *testing.T) {
 	card := t.TempDir()
 	requireSeparateBatches(t, card, card)
 }

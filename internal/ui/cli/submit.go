@@ -6,9 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -120,10 +118,6 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	if (len(paths) != 1 || video.IsVideo(paths[0])) && !command.Flags().Changed("retries") {
 		o.retryCount = batchRetryCount
 	}
-	if len(paths) > 1 && o.request.Batch == "" {
-		path, _ := filepath.Abs(video.RedactSource(paths[0])) // without a working directory the label has no name
-		o.request.Batch = service.FormatBatchLabel(filepath.Base(filepath.Dir(path)), deriveBatchKey(o.deriveKey(path), paths[0]))
-	}
 	handheld, err := o.connectToHandheld(command.Context())
 	if err != nil {
 		return err
@@ -144,6 +138,10 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	if listErr != nil {
 		return output.finishBatch(fmt.Errorf("%w: %w", errInput, listErr))
 	}
+	hasOtherFiles := false
+	if len(paths) > 1 && o.request.Batch == "" {
+		hasOtherFiles = o.assignBatchLabel(command, paths)
+	}
 	unreadableCount := output.summary.fileCount
 	err = o.submitFiles(command, handheld, paths, output)
 	output.summary.fileCount = unreadableCount + len(paths) // an interruption leaves some without an outcome
@@ -151,9 +149,7 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 	if err != nil {
 		return err
 	}
-	for _, label := range slices.Sorted(maps.Keys(output.summary.isReportedBatch)) { // resumed jobs keep their label
-		command.PrintErrf("The survivor reports form the batch %q.\n", label)
-	}
+	o.printBatchLabels(command, paths, slices.Sorted(maps.Keys(output.summary.isReportedBatch)), hasOtherFiles)
 	return cmp.Or(output.summary.getError(), checkReport(command, handheld, output.summary.lastReported))
 }
 
@@ -204,19 +200,12 @@ func (o *submitOptions) deriveKey(path string) string {
 }
 
 // deriveBatchKey adds the start of the file at path to a key other than "", so that two cards with equal paths form
-// separate batches. The scan of a file that cannot be read reports that error.
+// separate batches.
 func deriveBatchKey(key, path string) string {
-	const prefixBytes = 1 << 20
-	if info, err := os.Stat(path); key == "" || err != nil || !info.Mode().IsRegular() {
-		return key
+	if key == "" {
+		return ""
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return key
-	}
-	defer func() { _ = file.Close() }()
-	prefix, _ := io.ReadAll(io.LimitReader(file, prefixBytes))
-	return key + string(prefix)
+	return key + identifyContent(path)
 }
 
 func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, path string) submitResult {
