@@ -220,8 +220,11 @@ func (d *Driver) ObserveJob(status job.Status) {
 		return
 	}
 	digest := getDigest(fmt.Appendf(nil, "%s %s %s", status.State, status.Reason, status.Output))
-	if tracked.outcomeDigest != nil && tracked.finishedInStart != d.startCount && *tracked.outcomeDigest == digest {
-		return
+	if earlier := tracked.outcomeDigest; earlier != nil && tracked.finishedInStart != d.startCount {
+		// A restart refuses a withdrawn job whose record had reached the disk.
+		if *earlier == digest || *earlier == "" && status.State == job.Refused {
+			return
+		}
 	}
 	event := history.Event{
 		Kind: history.JobFinished, Job: id, Status: status.State, Reason: new(string(status.Reason)), Details: history.GetDetails(status),

@@ -174,6 +174,39 @@ func TestRefusalThatTheServiceReturnsLateIsRecordedLate(t *testing.T) {
 	assert.Equal(t, []any{job.Refused, history.ToMicros(time.Second + time.Minute)}, []any{last.Status, last.Time})
 }
 
+// withdrawingAPI starts a job and withdraws it, as the service does if the job's first sync is late.
+type withdrawingAPI struct{ lateAPI }
+
+func (a withdrawingAPI) SubmitJob(ctx context.Context, request service.JobRequest) (service.Job, error) {
+	_, _ = a.lateAPI.SubmitJob(ctx, request)
+	return service.Job{}, service.ErrOverloaded
+}
+
+func TestWithdrawnJobIsRecordedAsRefused(t *testing.T) {
+	posted := make(chan func())
+	handheld := &fakeHandheld{api: withdrawingAPI{lateAPI{posted: posted}}, posted: posted}
+	driver := handheld.startDriver(t)
+	for driver.GetOpenCount() == 0 {
+		driver.Tick(driver.Schedule.GetNextTime())
+	}
+	for driver.GetOpenCount() > 0 {
+		(<-posted)()
+	}
+	listOutcomes := func() (states []job.State) {
+		for _, event := range handheld.events {
+			if event.Kind == history.JobFinished {
+				states = append(states, event.Status)
+			}
+		}
+		return states
+	}
+	require.Equal(t, []job.State{job.Refused}, listOutcomes())
+	handheld.startDriver(t).ObserveJob(job.Status{State: job.Refused, Reason: job.ReasonUploadTimeout})
+	require.Equal(t, []job.State{job.Refused}, listOutcomes(), "a restart may repeat the refusal")
+	handheld.startDriver(t).ObserveJob(job.Status{State: job.Failed})
+	require.Equal(t, []job.State{job.Refused, job.Failed}, listOutcomes(), "any other outcome is a second one")
+}
+
 func TestImmediateRefusalsCountAsOffered(t *testing.T) {
 	handheld := &fakeHandheld{refusal: job.ErrTooManyJobs}
 	handheld.submitJob(t).SendMessage(message.Request{}, 0)

@@ -22,10 +22,12 @@ func (d *Driver) runJobClient(offered offeredJob) {
 	request, ctx := offered.JobRequest, context.Background()
 	request.Input = d.Inputs.Generate(offered.seed, offered.sizeBytes)
 	offered.sizeBytes, offered.refusedAt = len(request.Input), &atomic.Pointer[time.Duration]{}
-	var tracked *trackedJob // belongs to the loop
+	var tracked *trackedJob // belongs to the loop, like jobID
+	var jobID string
 	request.ReceivedAt, request.Prepare = time.Now().Add(offered.scheduledAt-d.Now()), d.prepareFile
 	request.OnStart = func(status job.Status) {
-		tracked = d.recordSubmission(offered, status.ID.String())
+		jobID = status.ID.String()
+		tracked = d.recordSubmission(offered, jobID)
 		if tracked != nil {
 			tracked.isClientWaiting = true
 		}
@@ -42,6 +44,9 @@ func (d *Driver) runJobClient(offered offeredJob) {
 		d.preparingCount--
 		if tracked != nil {
 			d.finishClient(tracked)
+			if errors.Is(err, service.ErrOverloaded) { // the ledger discards a withdrawn job without an outcome
+				d.recordErrorResponse(jobID, err, answeredAt)
+			}
 		} else if err != nil {
 			d.recordRejection(offered, err, answeredAt)
 		}

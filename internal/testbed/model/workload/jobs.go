@@ -144,5 +144,10 @@ func (d *Driver) recordSubmission(offered offeredJob, id string) *trackedJob {
 func (d *Driver) recordRejection(offered offeredJob, cause error, at time.Duration) {
 	id := fmt.Sprintf("j-%s-unassigned-%016x", d.Handheld, offered.seed)
 	d.recordSubmission(offered, id)
+	d.recordErrorResponse(id, cause, at)
+}
+
+// recordErrorResponse records a refusal that is not in the ledger, and so has no digest.
+func (d *Driver) recordErrorResponse(id string, cause error, at time.Duration) {
 	d.recordEvent(history.Event{Kind: history.JobFinished, Job: id, Status: job.Refused, Reason: getReason(cause)}, at)
 }
