@@ -26,7 +26,15 @@ a job that can wait now waits for 5 s after each failure, or moves to a healthy 
 
 **That wait caused a second regression**, which the second network tester, a model, found. Each of 20 oversized inputs held the whole queue for 5 s, so valid jobs waited for over 45 s.
 50b1cbf let first tries run at once, since a first try cannot fail its job. **It was undone.** Its tester showed that a lack of space for 2 s then used a try of every queued job, so four such faults
-failed 9 of 60 valid jobs instead of none. A delay is the lesser fault, and `TestKnownIssueBatchOfOversizedInputsDelaysValidJobs` shows it. Not tried: forgetting a job's crash once the drone turns out to have been at fault.
+failed 9 of 60 valid jobs instead of none. A delay is the lesser fault.
+
+**The delay is now fixed.** A waiting job gets one early try on each drone, in which a lack of space counts as no crash. Neither its failure nor its success changes the pace of the counted tries, so a short fault cannot
+use up more of them than before. A job gets no early try while a neighbor's kind is healthy, because it would wait for that try instead of moving. A job that waits after its early try takes only idle time from then on, so that it causes no refusals.
+
+On real processes with 20 oversized inputs queued, three valid `allow_late` jobs each took 0.2 s instead of over 10 s. Four faults of 2 s failed none of 60 valid jobs, as before.
+In 72 simulated series of four faults of 1 to 12 s on slow drones, fewer valid jobs failed in total, although single series failed up to three more.
+`TestBatchOfOversizedInputsDelaysNoValidJob` fails without this. `TestRepeatedShortLackOfSpaceUsesFewTries`, `TestSuccessOfAnEarlyTryUsesNoTriesOfOtherJobs` and `TestJobsOfAFailingDroneMoveWithoutWaitingForAnEarlyTry`
+guard the three conditions. An oversized input now runs once more on each of its drones.
 
 **A wrong guess** was to let every job without a known crash run at once. A standby starts a job before it learns the holder's crash count, so 12 s without space on both drones failed 49 of 60 jobs.
 `TestLackOfSpaceOnBothDronesFailsFewQueuedOrArrivingJobs` guards against that.

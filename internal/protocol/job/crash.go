@@ -32,6 +32,7 @@ type crashState struct {
 	markerDueAt       time.Duration // until then the execution waits for that count's sync
 	retryAt           time.Duration
 	suspendedUntil    time.Duration // until then the job is left to other drones
+	hasFailedEarlyTry bool          // see isPostponed
 	crashDetail       string        // the text of the latest ErrExecutorUnavailable that counted as a crash
 }
 

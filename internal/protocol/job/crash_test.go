@@ -11,7 +11,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -236,8 +235,68 @@ func TestShortLackOfSpaceFailsFewWaitingJobs(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBatchOfOversizedInputsDelaysValidJobs(t *testing.T) {
-	knownissue.Expect(t, "each job that runs out of disk space postpones the others of its kind for 5 s")
+func (s *testSwarm) countFailedJobs(ids []ID) (failedCount int) {
+	for _, id := range ids {
+		if s.waitForState(id, time.Minute, State.IsFinal).State != Succeeded {
+			failedCount++
+		}
+	}
+	return failedCount
+}
+
+func TestRepeatedShortLackOfSpaceUsesFewTries(t *testing.T) {
+	const faultCount = 4
+	s := newTestSwarm(t, 2)
+	s.SyncLatency = time.Millisecond
+	ids := s.acceptJobsWithOutput(60, nil)
+	for range faultCount {
+		for _, drone := range s.drones {
+			drone.runner.speed, drone.runner.getOutput = 100, failForLackOfSpace
+		}
+		s.Run(2 * time.Second)
+		for _, drone := range s.drones {
+			drone.runner.speed, drone.runner.getOutput = 0.2, nil
+		}
+		s.Run(kindSuspension)
+	}
+	require.LessOrEqual(t, s.countFailedJobs(ids), faultCount*maxFailureCount)
+	for _, drone := range s.drones {
+		require.LessOrEqual(t, drone.Environment.Counters["job_executor_crashes"], uint64(faultCount*maxFailureCount))
+	}
+}
+
+// The directory has space for only every fifth input. Those successes do not show that the fault has ended.
+func TestSuccessOfAnEarlyTryUsesNoTriesOfOtherJobs(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	s.SyncLatency = time.Millisecond
+	s.acceptJobsWithOutput(60, nil)
+	for _, drone := range s.drones {
+		executionCount := 0
+		drone.runner.speed, drone.runner.getOutput = 100, func(execution *digestExecution) ([]byte, error) {
+			if executionCount++; executionCount%5 == 0 {
+				return execution.getOutput()
+			}
+			return failForLackOfSpace(execution)
+		}
+	}
+	s.Run(kindSuspension - time.Second)
+	for _, drone := range s.drones {
+		require.EqualValues(t, maxFailureCount, drone.Environment.Counters["job_executor_crashes"])
+	}
+}
+
+func TestJobsOfAFailingDroneMoveWithoutWaitingForAnEarlyTry(t *testing.T) {
+	s, failureCount := newTestSwarm(t, 2), 0
+	ids := s.acceptJobsWithOutput(30, nil)
+	s.drones[mesh.DroneID(0)].runner.getOutput = func(execution *digestExecution) ([]byte, error) {
+		failureCount++
+		return failForLackOfSpace(execution)
+	}
+	require.Zero(t, s.countFailedJobs(ids))
+	require.Equal(t, maxFailureCount, failureCount)
+}
+
+func TestBatchOfOversizedInputsDelaysNoValidJob(t *testing.T) {
 	const oversizedCount = 40
 	for _, allowsLate := range []bool{true, false} {
 		t.Run(fmt.Sprintf("allow_late=%v", allowsLate), func(t *testing.T) {

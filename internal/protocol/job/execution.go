@@ -36,6 +36,7 @@ type execution struct {
 	part      Part
 	startedAt time.Duration
 	input     []byte
+	isEarly   bool          // see isTryEarly
 	unbilled  time.Duration // the remaining work at the last call of collectWork
 }
 
@@ -111,7 +112,7 @@ func (s *scheduler) startExecution(t *task, part Part, now time.Duration) {
 	}
 	input, availableBytes := t.copy.GetPrefix()
 	s.recordEvent(t, audit.Event{Kind: audit.Started, LeaseRemaining: t.startUntil - now})
-	started := &execution{part: part, startedAt: now, input: input}
+	started := &execution{part: part, startedAt: now, input: input, isEarly: s.isTryEarly(t)}
 	started.Execution = s.config.Runner.Start(
 		Task{JobID: t.copy.ID, Kind: t.kind, Work: t.work, Part: part, Input: input, AvailableBytes: availableBytes, Rank: t.rank},
 		func(output []byte, err error) { s.handleOutput(t, output, err) })
@@ -152,9 +153,12 @@ func (s *scheduler) handleOutput(t *task, output []byte, err error) {
 	if err == nil && len(output) > MaxOutputBytes {
 		err = fmt.Errorf("the result has %d bytes; the limit is %d", len(output), MaxOutputBytes)
 	}
-	if isUnavailable {
+	switch { // an early try leaves the pace of the counted ones unchanged
+	case closed.isEarly && isUnavailable && hasCrashed:
+		t.hasFailedEarlyTry, hasCrashed = true, false
+	case isUnavailable:
 		s.suspendExecution(t, err, now)
-	} else if err == nil {
+	case err == nil && !closed.isEarly:
 		delete(s.failureCounts, t.kind)
 	}
 	switch {

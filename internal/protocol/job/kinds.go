@@ -55,9 +55,27 @@ func (d *taskTable) canExecute(t *task) bool {
 	return d.offersKind(t.kind) && (t.suspendedUntil == 0 || d.isDue(t.suspendedUntil, d.getNow())) && !d.isPostponed(t)
 }
 
-// isPostponed reports whether t waits for the next try of its failing kind, so that a short fault of the drone does not
-// use up the tries of a whole queue. A job that cannot wait runs at once.
+// isPostponed reports whether t waits for the next counted try of its failing kind. Unless a neighbor could take t
+// instead, it first gets one early try, because the inputs of other jobs may have caused the failures.
 func (d *taskTable) isPostponed(t *task) bool {
+	return d.isTryEarly(t) && (t.hasFailedEarlyTry || slices.ContainsFunc(d.network.GetDroneLinks(), func(link mesh.Link) bool {
+		advertised, _ := decodeLoad(link.Status)
+		return d.getMoveRefusal(&advertised, t.kind) == ""
+	}))
+}
+
+// deferPostponedTask moves a postponed job that may be late to tierDeferred. Its work would otherwise count as a
+// queue ahead of new jobs, and cause their refusal on an idle drone.
+func (d *taskTable) deferPostponedTask(t *task, now time.Duration) {
+	if t.role == roleHolder && t.allowsLate && !t.isDeferred() && d.isPostponed(t) {
+		t.remaining = backgroundSlack
+		d.assignRank(t, now)
+	}
+}
+
+// isTryEarly reports whether t can wait for the next counted try of its failing kind, which is not yet due. A lack of
+// space in an early try counts as no crash, so that a short fault of the drone does not use up the tries of a whole queue.
+func (d *taskTable) isTryEarly(t *task) bool {
 	retryAt := d.retryTimes[t.kind]
 	return d.isKindFailing(t.kind) && (t.allowsLate || t.dueAt-retryAt > kindSuspension+t.whole.Total) && !d.isDue(retryAt, d.getNow())
 }
