@@ -145,12 +145,19 @@ func (k *leaseKeeper) becomeHolder(t *task, now time.Duration) {
 	}
 }
 
+// handleResume gives the holders of this drone's jobs time for a renewal, because they may have shared its pause.
+func (k *leaseKeeper) handleResume(now time.Duration) {
+	k.resumedAt, k.updateAt = now, now
+	for _, t := range k.queue {
+		if t.role != roleHolder {
+			interval, _ := k.getLeaseTimes(t)
+			t.leaseUntil = max(t.leaseUntil, now+2*interval)
+		}
+	}
+}
+
 // maintainLease stops a holder whose lease has lapsed and promotes a standby whose holder is silent.
 func (k *leaseKeeper) maintainLease(t *task, now time.Duration) {
-	if now == k.resumedAt && t.role != roleHolder {
-		interval, _ := k.getLeaseTimes(t)
-		t.leaseUntil = max(t.leaseUntil, now+2*interval)
-	}
 	switch {
 	case !t.isRunnable(now) || t.role == roleHolder && k.hasLapsed(t, now):
 		k.stopExecution(t)

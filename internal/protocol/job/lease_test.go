@@ -156,3 +156,30 @@ func TestExecutionOutlastsAPauseOfBothDrones(t *testing.T) {
 	s.requireSuccess(id)
 	require.Equal(t, 1, s.countEvents(audit.Started))
 }
+
+// The nodes of a stalled host resume one after another. The standby handles the requester's query before its first tick.
+func TestQueryAfterAPauseOfAllNodesDoesNotFenceTheHolder(t *testing.T) {
+	s, request := newTestSwarm(t, 2), newRequest()
+	request.Work.Rows = int(time.Second / rowTime)
+	id := s.submitJob(request)
+	s.Run(800 * time.Millisecond)
+	s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeRenewal) } // none is in flight during the pause
+	s.Run(10 * time.Millisecond)
+	s.Filter = nil
+	placement := s.getStatus(id).Placement
+	nodes := []*harness.Node{s.handheld, s.drones[placement.Standby].Node, s.drones[placement.Holder].Node}
+	for _, node := range nodes {
+		node.Paused = true
+	}
+	s.Run(1500 * time.Millisecond)
+	for _, node := range nodes {
+		node.Paused = false
+		node.Process.SetPaused(false)
+		if standby := s.drones[placement.Standby]; node == standby.Node {
+			standby.worker.handleDatagram(id.Requester, id.appendTo(wire.Buffer{typeQuery}))
+		}
+		s.Run(30 * time.Millisecond)
+	}
+	s.requireSuccess(id)
+	require.Equal(t, 1, s.countEvents(audit.Started))
+}

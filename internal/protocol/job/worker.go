@@ -68,7 +68,7 @@ func NewWorker(config WorkerConfig) *Worker {
 func (w *Worker) Tick() {
 	now := w.getNow()
 	if now-w.tickedAt > minPause {
-		w.leases.resumedAt, w.updateAt = now, now
+		w.leases.handleResume(now)
 	}
 	w.tickedAt = now
 	if w.config.Custody.IsDraining() && !w.scheduler.isDraining {
@@ -252,6 +252,9 @@ func (w *Worker) removeTask(t *task, receipt []byte) {
 }
 
 func (w *Worker) handleDatagram(origin mesh.Peer, payload []byte) {
+	if now := w.getNow(); now-max(w.tickedAt, w.leases.resumedAt) > minPause { // queued datagrams precede the first tick
+		w.leases.handleResume(now)
+	}
 	reader := wire.NewReader(payload)
 	messageType := reader.Byte()
 	if origin.ID.IsDrone() {
