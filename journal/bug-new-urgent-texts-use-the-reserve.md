@@ -8,8 +8,12 @@
 
 **Fix.** Received messages cannot take the last quarter of the urgent reserve, so other devices cannot stop a handheld from sending a mayday.
 
-**Still open.** An incoming mayday shares the rest with urgent texts. A handheld asks for a message before it can read its type, and a mayday needs space for its predecessors too. A share for each
-sender would only move the limit to more senders, and would refuse one sender's mayday while the reserve still has space. Nothing is lost: the mayday arrives after an acknowledgement.
-See `message.TestKnownIssueUrgentTextsUseTheReserveForAnIncomingMayday`.
+An incoming mayday still shared the rest with urgent texts. Envelopes now mark maydays, and other received messages leave them a further quarter. A mayday's predecessors may not use that quarter, since
+a few senders would exhaust it; the recipient [repeats the mayday](bug-new-lost-repeat.md) instead. The store refuses a batch as a whole, so the maydays of a refused batch are written again at once, alone.
 
-**Test.** `message.TestUrgentTextsOfOthersLeaveAFullDiskSpaceForItsOwnMayday` fails without the fix. **Cost.** A full disk takes 128 KiB less of incoming urgent messages.
+**Rejected.** A share for each sender would only move the limit to more senders, and would refuse one sender's mayday while the reserve still has space.
+
+**Tests.** `message.TestUrgentTextsOfOthersLeaveAFullDiskSpaceForItsOwnMayday`, `TestUrgentTextsLeaveAFullDiskSpaceForAnIncomingMayday`, `TestFullDiskRepeatsAMaydayBehindUrgentTextsThatDoNotFit` and
+`TestMaydayIsNotRefusedTogetherWithAnUrgentText` fail without the fixes. The first two used to send an urgent text as their mayday, and now send a real one.
+
+**Cost.** A full disk takes 256 KiB less of incoming urgent texts. Maydays themselves can still fill their 128 KiB.

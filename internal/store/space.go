@@ -99,6 +99,8 @@ func (b *spaceBudget) admitsWrite(next *write, valueBytes int64) bool {
 // getUsableReserve returns how far w may reach into the completion reserve and the urgent reserve, which each have reserveBytes.
 func (w *write) getUsableReserve(reserveBytes int64) int64 {
 	switch isUrgent := w.growthBytes <= w.urgentCount*(MaxUrgentBytes+urgentOverheadBytes); {
+	case isUrgent && w.leavesMaydayReserve:
+		return 2*reserveBytes - reserveBytes/2
 	case isUrgent && w.isIncoming:
 		return 2*reserveBytes - reserveBytes/4
 	case isUrgent:

@@ -62,6 +62,8 @@ type Operation struct {
 	// IsIncoming keeps an urgent write out of the last quarter of that reserve, so that other nodes cannot take the space
 	// for this node's own mayday.
 	IsIncoming bool
+	// LeavesMaydayReserve keeps an urgent write out of the last half of that reserve, which leaves a quarter to incoming maydays.
+	LeavesMaydayReserve bool
 	// SyncNow commits the whole write without waiting for Config.SyncInterval. It costs a sync of its own.
 	SyncNow bool
 	// IsLazy makes the whole write start no sync of its own, although it has a callback.

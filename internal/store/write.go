@@ -17,6 +17,7 @@ type write struct {
 	isAwaited, usesReserve bool
 	isBlocking             bool // see WriteBlocking
 	isIncoming             bool
+	leavesMaydayReserve    bool
 	urgentCount            int64
 	// commitBytes is the write's share of a commit, and growthBytes its change to the size of the live records.
 	commitBytes, growthBytes int64
@@ -92,6 +93,7 @@ func (e *Engine) newWrite(done func(error), operations []Operation) (next write,
 		}
 		if operation.IsUrgent {
 			next.urgentCount, next.isIncoming = next.urgentCount+1, next.isIncoming || operation.IsIncoming
+			next.leavesMaydayReserve = next.leavesMaydayReserve || operation.LeavesMaydayReserve
 		}
 		next.items[index], next.isAwaited = item, next.isAwaited && !operation.IsLazy
 		next.usesReserve, syncsNow = next.usesReserve || operation.UseReserve, syncsNow || operation.SyncNow

@@ -103,7 +103,7 @@ func (d *deferredTask) getEnvelope() *envelope {
 		}
 		return nil
 	}
-	e := &envelope{id: d.id, urgent: m.Urgent, slots: []slot{{recipient: d.recipient, predecessor: d.getPredecessor()}}}
+	e := &envelope{id: d.id, urgent: m.Urgent, isMayday: m.isMayday(), slots: []slot{{recipient: d.recipient, predecessor: d.getPredecessor()}}}
 	d.sender.sealEnvelope(e, m)
 	return e
 }
@@ -157,7 +157,7 @@ func (s *sender) loadPage(queue *backlog) {
 			break
 		}
 		if m := cmp.Or(s.outbox.open.Get(sequence), s.outbox.finished.Get(sequence), decodeSent(record.Value)); queue.contains(m) {
-			added := &deferredTask{task{id: m.id, recipient: queue.recipient, sizeBytes: len(m.Body), isUrgent: m.Urgent}, s, queue, previous}
+			added := &deferredTask{task{id: m.id, recipient: queue.recipient, sizeBytes: len(m.Body), isUrgent: m.Urgent, isMayday: m.isMayday()}, s, queue, previous}
 			s.dispatcher.addTask(&added.task, added, s.Clock.Now())
 			previous, queue.page = m.id, append(queue.page, added)
 		}

@@ -56,6 +56,7 @@ type summary struct {
 	id, predecessor ID
 	sizeBytes       int
 	isUrgent        bool // urgent itself, or escalated by a later urgent message
+	isMayday        bool // see envelope.isMayday
 	verdict         verdict
 }
 
@@ -63,6 +64,7 @@ type summary struct {
 const (
 	summaryIsUrgent = 1 << iota
 	summaryStartsStream
+	summaryIsMayday
 	summaryVerdictUnit
 )
 
@@ -78,7 +80,8 @@ func (s *summary) buildReply(answer verdict) summary {
 func appendSummaries(buffer wire.Buffer, summaries []summary) wire.Buffer {
 	for index, s := range summaries {
 		startsStream := index == 0 || !s.hasSameStream(&summaries[index-1])
-		buffer = buffer.Byte(encodeFlag(s.isUrgent, summaryIsUrgent) | encodeFlag(startsStream, summaryStartsStream) | byte(s.verdict)*summaryVerdictUnit)
+		flags := encodeFlag(s.isUrgent, summaryIsUrgent) | encodeFlag(startsStream, summaryStartsStream) | encodeFlag(s.isMayday, summaryIsMayday)
+		buffer = buffer.Byte(flags | byte(s.verdict)*summaryVerdictUnit)
 		if startsStream {
 			buffer = buffer.Node(s.recipient).Peer(s.id.Sender)
 		}
@@ -96,7 +99,7 @@ func readSummaries(reader *wire.Reader) (summaries []summary) {
 		}
 		s.id = readSequence(reader, s.id.Sender)
 		s.predecessor, s.sizeBytes = readPredecessor(reader, s.id), reader.Count(mesh.MaxPayloadBytes)
-		s.isUrgent, s.verdict = flags&summaryIsUrgent != 0, verdict(flags/summaryVerdictUnit)
+		s.isUrgent, s.isMayday, s.verdict = flags&summaryIsUrgent != 0, flags&summaryIsMayday != 0, verdict(flags/summaryVerdictUnit)
 		if reader.Err() != nil {
 			return nil
 		}

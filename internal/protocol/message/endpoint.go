@@ -72,6 +72,7 @@ func (e *Endpoint) Tick() {
 		e.inbox.reclaimSpace(e.receiver.arrivals.arrivalCount > 0)
 		e.receiver.arrivals.expireArrivals(now)
 		e.receiver.retryBuffered()
+		e.receiver.repeatBlockedMaydays()
 	}
 	e.port.timers.Tick()
 }
@@ -145,8 +146,11 @@ func (e *Endpoint) GetOpenCount() int {
 // SetNoticeBuilder sets the source of the notices about revoked recipients. It must precede the first Tick.
 func (e *Endpoint) SetNoticeBuilder(buildNotice NoticeBuilder) { e.sender.buildNotice = buildNotice }
 
-// SetRepeatBuilder sets the source of the repeats of the messages that an earlier run queued. It must precede the first Tick.
-func (e *Endpoint) SetRepeatBuilder(buildBody RepeatBuilder) { e.sender.buildRepeatBody = buildBody }
+// SetRepeatBuilder sets the source of the repeats of the messages that an earlier run queued or another handheld sent.
+// It must precede the first Tick.
+func (e *Endpoint) SetRepeatBuilder(buildBody RepeatBuilder) {
+	e.sender.buildRepeatBody, e.receiver.buildRepeatBody = buildBody, buildBody
+}
 
 // Observe adds an observer that is called once for each state after Pending, in order, when that is synced.
 func (e *Endpoint) Observe(observer func(Status)) {

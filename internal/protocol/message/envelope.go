@@ -21,12 +21,15 @@ const (
 const (
 	envelopeIsUrgent = 1 << iota
 	envelopeIsUnicast
+	envelopeIsMayday
 )
 
 // envelope is a message as drones see it: addressing and order in the clear, and the content sealed.
 type envelope struct {
 	id     ID
 	urgent bool
+	// isMayday lets a recipient request the message out of order, repeat it, and store it in the reserve for maydays.
+	isMayday bool
 	// audience holds, in the form of appendRanges, the recipients of a message to all hands or to more than maxSealedSlots, and is otherwise empty.
 	audience  []byte
 	isUnicast bool // it has an audience, but its sender does not flood it
@@ -70,7 +73,7 @@ func (e *envelope) getSlot(recipient mesh.NodeID) slot {
 }
 
 func (e *envelope) newTask(recipient mesh.NodeID) task {
-	return task{id: e.id, recipient: recipient, sizeBytes: len(e.getSlot(recipient).sealed) + len(e.shared), isUrgent: e.urgent}
+	return task{id: e.id, recipient: recipient, sizeBytes: len(e.getSlot(recipient).sealed) + len(e.shared), isUrgent: e.urgent, isMayday: e.isMayday}
 }
 
 // appendForRecipient appends the envelope with only what recipient needs.
@@ -87,7 +90,7 @@ func (e *envelope) appendTo(buffer wire.Buffer) wire.Buffer {
 }
 
 func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
-	flags := encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast)
+	flags := encodeFlag(e.urgent, envelopeIsUrgent) | encodeFlag(e.isUnicast, envelopeIsUnicast) | encodeFlag(e.isMayday, envelopeIsMayday)
 	buffer = appendID(buffer.Byte(formatVersion), e.id).Byte(flags)
 	if e.hasAudience() {
 		buffer = appendPredecessor(append(buffer, e.audience...), e.id, e.predecessor)
@@ -105,7 +108,7 @@ func (e *envelope) appendHeader(buffer wire.Buffer) wire.Buffer {
 func decodeEnvelope(data []byte) (*envelope, error) {
 	reader := openRecord(data)
 	id, flags := readID(reader), reader.Byte()
-	e := &envelope{id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0}
+	e := &envelope{id: id, urgent: flags&envelopeIsUrgent != 0, isUnicast: flags&envelopeIsUnicast != 0, isMayday: flags&envelopeIsMayday != 0}
 	audience := readRanges(reader)
 	if len(audience) > 0 {
 		e.audience, e.predecessor = appendRanges(nil, audience), readPredecessor(reader, e.id)

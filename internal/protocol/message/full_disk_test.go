@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // fillDisk leaves the disk of a handheld without free space.
@@ -57,28 +56,34 @@ func TestKeyOfAReusedSequenceNumberReturnsNoOtherMessage(t *testing.T) {
 	require.ErrorIs(t, err, ErrKeyConflict)
 }
 
-// sendMaydayAfterUrgentTexts fills the disk of handheld 1, and its reserve with the urgent texts of handheld 0.
-func sendMaydayAfterUrgentTexts(t *testing.T, sender, recipient int) {
+// newFullReserveSwarm fills the disk of handheld 1, and its reserve with the urgent texts of handheld 0.
+func newFullReserveSwarm(t *testing.T) *swarm {
 	s := newSwarm(t, 1, 2, 3)
 	s.fillDisk(1)
-	sendUrgent := func(sizeBytes, sender, recipient int) ID {
-		request := buildRequest(strings.Repeat("x", sizeBytes), recipient)
-		request.Urgent = true
-		return s.sendRequest(sender, request)
-	}
 	for isDelivered := true; isDelivered; {
-		id := sendUrgent(2<<10, 0, 1)
+		id := s.sendUrgentText(0, 1)
 		isDelivered = s.RunUntil(10*time.Second, func() bool { return s.getStatus(id).State == Delivered })
 	}
-	s.waitForState(sendUrgent(4<<10, sender, recipient), Delivered)
+	return s
+}
+
+func (s *swarm) sendUrgentText(sender, recipient int) ID {
+	request := buildRequest(strings.Repeat("x", 2<<10), recipient)
+	request.Urgent = true
+	return s.sendRequest(sender, request)
+}
+
+func sendMaydayAfterUrgentTexts(t *testing.T, sender, recipient int) {
+	s, request := newFullReserveSwarm(t), buildRepeatedMayday(recipient)
+	request.Body = make([]byte, 4<<10)
+	s.waitForState(s.sendRequest(sender, request), Delivered)
 }
 
 func TestUrgentTextsOfOthersLeaveAFullDiskSpaceForItsOwnMayday(t *testing.T) {
 	sendMaydayAfterUrgentTexts(t, 1, 2)
 }
 
-func TestKnownIssueUrgentTextsUseTheReserveForAnIncomingMayday(t *testing.T) {
-	knownissue.Expect(t, "unacknowledged urgent texts and incoming maydays share the reserve of a full disk")
+func TestUrgentTextsLeaveAFullDiskSpaceForAnIncomingMayday(t *testing.T) {
 	sendMaydayAfterUrgentTexts(t, 2, 1)
 }
 

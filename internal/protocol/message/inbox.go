@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/timer"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/store"
@@ -35,6 +36,8 @@ type inbox struct {
 	durable  map[mesh.Peer]uint64 // highest synced sequence number of each stream
 	accepted map[mesh.Peer]uint64 // higher sequence numbers in writing and queued
 
+	repeatIDs ordered.Map[repeatKey, ID] // of the latest repeats
+
 	retention
 	optionalReaders
 	run            cursorRun
@@ -47,11 +50,13 @@ type inbox struct {
 }
 
 type inboxBatch struct {
-	operations []store.Operation
-	deliveries []Delivery
-	added      usage
-	callbacks  []func()
-	isUrgent   bool
+	operations    []store.Operation
+	acceptedIDs   []ID // of deliveries, and of the repeats that were dropped as duplicates
+	deliveries    []Delivery
+	added         usage
+	callbacks     []func()
+	isUrgent      bool
+	maydayRetries []func() // one for each mayday among deliveries
 }
 
 func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
@@ -71,6 +76,7 @@ func loadInbox(p *port, disk store.Store, tuning Tuning) (*inbox, error) {
 		entry, _ := decodeDelivery(record) // a lost entry still has its cursor
 		b.lastCursor, entryCount = max(b.lastCursor, entry.Cursor), entryCount+1
 		b.raiseDurable(entry.ID)
+		b.recordRepeat(&entry)
 		if !hasTotals {
 			b.retained = b.retained.add(1, len(entry.Body))
 		} else if entryCount == recentDeliveryCount {
@@ -137,16 +143,29 @@ func (b *inbox) getQueuedBatch() *inboxBatch {
 }
 
 // appendDelivery adds a message whose predecessor the inbox contains. With isUrgent it may use the store's urgent reserve.
-func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool) {
+// retryMayday is nil unless the message is a mayday. It is called if the write fails, and other messages may be the cause.
+func (b *inbox) appendDelivery(delivery Delivery, isUrgent bool, retryMayday func()) {
 	delivery.Cursor, delivery.ReceivedAt = b.nextCursor, time.UnixMilli(b.Clock.WallTime().UnixMilli())
 	delivery.previousCursor, b.appendedCursor = b.appendedCursor, delivery.Cursor
 	delivery.run = b.compareClocks(delivery)
 	b.nextCursor++
-	b.accepted[delivery.ID.Sender] = delivery.ID.Sequence
-	batch := b.getQueuedBatch()
-	streamCursor := store.Operation{Key: string(wire.Buffer(streamPrefix).Peer(delivery.ID.Sender)), Value: appendID(beginRecord(), delivery.ID)}
-	batch.deliveries, batch.operations = append(batch.deliveries, delivery), append(batch.operations, streamCursor, encodeDelivery(delivery, isUrgent))
+	b.advanceStream(delivery.ID)
+	b.recordRepeat(&delivery)
+	batch, entry := b.getQueuedBatch(), encodeDelivery(delivery, isUrgent)
+	entry.LeavesMaydayReserve = retryMayday == nil
+	if retryMayday != nil {
+		batch.maydayRetries = append(batch.maydayRetries, retryMayday)
+	}
+	batch.deliveries, batch.operations = append(batch.deliveries, delivery), append(batch.operations, entry)
 	batch.added, batch.isUrgent = batch.added.add(1, len(delivery.Body)), batch.isUrgent || isUrgent
+}
+
+// advanceStream moves the cursor of the stream of id to it, in the next write.
+func (b *inbox) advanceStream(id ID) {
+	b.accepted[id.Sender] = id.Sequence
+	batch := b.getQueuedBatch()
+	streamCursor := store.Operation{Key: string(wire.Buffer(streamPrefix).Peer(id.Sender)), Value: appendID(beginRecord(), id)}
+	batch.acceptedIDs, batch.operations = append(batch.acceptedIDs, id), append(batch.operations, streamCursor)
 }
 
 // callWhenDurable calls callback once id, which the inbox must contain, is synced. If the write is
@@ -165,6 +184,9 @@ func (b *inbox) flushWrites() {
 		b.writing, b.queued = b.queued, nil
 		totals := encodeTotals(b.retained.add(b.writing.added.messageCount, b.writing.added.sizeBytes), b.appendedCursor)
 		totals.SyncNow = b.writing.isUrgent && len(b.writing.deliveries) == 1
+		if len(b.writing.deliveries) == 0 { // only stream cursors, for which a later repeat may wait
+			totals.IsUrgent, totals.IsIncoming = true, true
+		}
 		b.store.Write(b.handleWritten, append(b.writing.operations, totals)...)
 	}
 }
@@ -173,19 +195,18 @@ func (b *inbox) handleWritten(err error) {
 	batch := b.writing
 	b.writing = nil
 	if err != nil {
-		// No receipt was sent for either batch, so their custodians will retransmit.
-		b.Counters["message_inbox_write_failures"]++
-		b.queued, b.appendedCursor = nil, b.lastCursor
-		clear(b.accepted)
+		b.handleRefused(batch)
 		return
 	}
 	b.retained = b.retained.add(batch.added.messageCount, batch.added.sizeBytes)
 	b.flushWrites()
-	for _, delivery := range batch.deliveries {
-		b.raiseDurable(delivery.ID)
-		if b.accepted[delivery.ID.Sender] == delivery.ID.Sequence {
-			delete(b.accepted, delivery.ID.Sender)
+	for _, id := range batch.acceptedIDs {
+		b.raiseDurable(id)
+		if b.accepted[id.Sender] == id.Sequence {
+			delete(b.accepted, id.Sender)
 		}
+	}
+	for _, delivery := range batch.deliveries {
 		b.Counters["message_delivered"]++
 		b.lastCursor = delivery.Cursor
 		for _, observer := range b.observers {
@@ -195,6 +216,25 @@ func (b *inbox) handleWritten(err error) {
 	for _, callback := range batch.callbacks {
 		callback()
 	}
+}
+
+// handleRefused drops refused and the queued batch. No receipt was sent for either, so their custodians will retransmit.
+// Their maydays get a write of their own, unless refused was one.
+func (b *inbox) handleRefused(refused *inboxBatch) {
+	b.Counters["message_inbox_write_failures"]++
+	var retries []func()
+	if len(refused.maydayRetries) < len(refused.deliveries) {
+		retries = refused.maydayRetries
+	}
+	if b.queued != nil {
+		retries = append(retries, b.queued.maydayRetries...)
+	}
+	b.queued, b.appendedCursor = nil, b.lastCursor
+	clear(b.accepted)
+	for _, retryMayday := range retries {
+		retryMayday()
+	}
+	b.flushWrites()
 }
 
 // selectEntries implements Endpoint.SelectInbox. Each entry names the one before it, which shows the loss

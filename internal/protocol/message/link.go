@@ -20,7 +20,7 @@ type link struct {
 // addLink appends m to the stream of its recipient at index. The sender delivers an ordinary message to another
 // handheld only as a backup, and not before it is submitted, because that would bypass the throttle.
 func (s *sender) addLink(m *outgoing, index int) {
-	l := &link{task: task{id: m.id, recipient: m.recipients[index], sizeBytes: len(m.Body), isUrgent: m.Urgent}, sender: s, message: m, index: index}
+	l := &link{task: task{id: m.id, recipient: m.recipients[index], sizeBytes: len(m.Body), isUrgent: m.Urgent, isMayday: m.isMayday()}, sender: s, message: m, index: index}
 	l.previous, s.tails[l.getStreamKey()], m.links = s.tails[l.getStreamKey()], l, append(m.links, l)
 	if l.previous != nil {
 		l.previous.next = l
@@ -128,7 +128,7 @@ func (s *sender) getEnvelope(m *outgoing) *envelope {
 	if m.envelope != nil || m.isContentLost {
 		return m.envelope
 	}
-	e, predecessors := &envelope{id: m.id, urgent: m.isUrgent}, make([]ID, len(m.recipients))
+	e, predecessors := &envelope{id: m.id, urgent: m.isUrgent, isMayday: m.isMayday()}, make([]ID, len(m.recipients))
 	var common *outgoing // the predecessor of the recipients that get no slot
 	for _, l := range m.links {
 		predecessors[l.index] = l.getPredecessor()

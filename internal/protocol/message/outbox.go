@@ -98,8 +98,9 @@ func loadOutbox(p *port, disk store.Store, tuning Tuning) (*outbox, error) {
 }
 
 // getLaneSender returns the ID.Sender of the messages that this run sends in lane.
-func (b *outbox) getLaneSender(lane string) mesh.Peer {
-	sender := b.Self
+func (b *outbox) getLaneSender(lane string) mesh.Peer { return deriveLaneSender(b.Self, lane) }
+
+func deriveLaneSender(sender mesh.Peer, lane string) mesh.Peer {
 	if lane != "" {
 		digest := fnv.New64a()
 		digest.Write([]byte(lane))

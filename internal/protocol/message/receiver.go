@@ -25,10 +25,12 @@ type receiver struct {
 	replyTimer timer.Timer
 	startedAt  time.Duration
 	checks     streamChecks
+
+	buildRepeatBody RepeatBuilder
 }
 
 func newReceiver(p *port, box *inbox) *receiver {
-	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), requests: requestWindow{window: newWindow(p)}}
+	r := &receiver{port: p, inbox: box, startedAt: p.Clock.Now(), requests: requestWindow{window: newWindow(p)}, buildRepeatBody: getOriginalBody}
 	r.requests.timer.Fire, r.requests.expiryTimer.Fire, r.replyTimer.Fire = r.requestMessages, r.expireRequests, r.sendReplies
 	r.checks.isStarted, r.checks.queryTimer.Fire, r.checks.retryTimer.Fire = map[mesh.Peer]bool{}, r.sendChecks, r.retryChecked
 	return r
@@ -40,7 +42,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 		return wire.ErrMalformed
 	}
 	own := e.getSlot(r.Self.ID)
-	described := summary{recipient: r.Self.ID, id: e.id, predecessor: own.predecessor, isUrgent: e.urgent}
+	described := summary{recipient: r.Self.ID, id: e.id, predecessor: own.predecessor, isUrgent: e.urgent, isMayday: e.isMayday}
 	r.completeRequest(e.id, origin.id)
 	if r.inbox.contains(e.id) {
 		r.Counters["message_duplicates"]++
@@ -60,8 +62,12 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 		return nil
 	}
 	recorded.isReceived, recorded.delivery, recorded.holder, recorded.sizeBytes = true, delivery, origin.id, len(plaintext)
+	recorded.isMayday = e.isMayday // unlike an announcement, the envelope is authenticated
 	r.arrivals.bufferedBytes += len(delivery.Body)
 	r.acceptBuffered(e.id.Sender.ID)
+	if r.isBlockedMayday(recorded, localRepeatDelay) {
+		r.appendLocalRepeat(recorded)
+	}
 	if recorded.isReceived && r.arrivals.bufferedBytes > maxBufferedBytes {
 		r.Counters["message_reorder_overflows"]++
 		r.arrivals.discardBody(recorded)
@@ -90,7 +96,7 @@ func (r *receiver) acceptStream(sender mesh.Peer, arrivals []*arrival) {
 		latest = cmp.Or(latest, current.streamProgress)
 		if current.isReceived && !r.inbox.contains(current.id) && r.inbox.contains(current.predecessor) && !r.isCheckPending(current) &&
 			(r.reserveSpace(current, 0) || r.inbox.chargeAllowances(&current.delivery, current.sizeBytes)) {
-			r.inbox.appendDelivery(current.delivery, r.canUseReserve(current))
+			r.appendArrival(current)
 			if r.checks.pending.Len() > 0 {
 				latest = &streamProgress{current.delivery, r.Clock.Now()}
 				latest.delivery.Body = nil
@@ -117,9 +123,9 @@ func (r *receiver) reserveSpace(current *arrival, aheadBytes int) bool {
 	return r.inbox.reserveSpace(aheadBytes+current.sizeBytes, current.isUrgent) || r.canUseReserve(current)
 }
 
-// canUseReserve keeps the store's urgent reserve for a small urgent message and a few small ones before it.
+// canUseReserve keeps the store's urgent reserve for a small mayday, or a small urgent message and a few small ones before it.
 func (r *receiver) canUseReserve(current *arrival) bool {
-	return current.isUrgent && current.sizeBytes <= store.MaxUrgentBytes && len(r.arrivals.bySender.Get(current.id.Sender)) <= 1+urgentPushRank
+	return current.isUrgent && current.sizeBytes <= store.MaxUrgentBytes && (current.isMayday || len(r.arrivals.bySender.Get(current.id.Sender)) <= 1+urgentPushRank)
 }
 
 // retryBuffered is called when a full inbox may have space again.

@@ -24,11 +24,13 @@ type arrival struct {
 	summary
 	isReceived     bool
 	wasAnnounced   bool
+	hasRepeat      bool            // the inbox is known to have a synced repeat of it
 	streamProgress *streamProgress // kept on the first arrival of a stream while a check is pending
 	delivery       Delivery        // authenticated; it has its body only while isReceived
 	holder         mesh.NodeID     // is asked for the message; 0 if none is known
 	requestCount   int             // since the latest announcement
 	replyTargets   []replyTarget
+	firstHeardAt   time.Duration
 	heardAt        time.Duration
 	request        flight // the latest one
 }
@@ -76,12 +78,13 @@ func (b *reorderBuffer) recordArrival(described summary, origin replyTarget, now
 			b.releaseArrival(arrivals[count-1])
 			arrivals = arrivals[:count-1]
 		}
-		arrivals = slices.Insert(arrivals, index, &arrival{summary: described})
+		arrivals = slices.Insert(arrivals, index, &arrival{summary: described, firstHeardAt: now})
 		b.bySender.Set(described.id.Sender, arrivals)
 		b.arrivalCount++
 	}
 	recorded := arrivals[index]
 	recorded.heardAt = now
+	recorded.isMayday = recorded.isMayday || described.isMayday && !recorded.isReceived // a sender without the content does not set it
 	if recorded.predecessor != (ID{}) {
 		recorded.predecessor = described.predecessor
 	}

@@ -22,8 +22,13 @@ const (
 	maxStallCount = 2
 )
 
-// RepeatBuilder replaces Request.BuildRepeatBody for the messages of an earlier run.
+// RepeatBuilder replaces Request.BuildRepeatBody for the messages of an earlier run or of another handheld.
 type RepeatBuilder func(original Status) []byte
+
+func getOriginalBody(original Status) []byte { return original.Body }
+
+// isMayday reports whether m is a mayday, a cancellation, or a repeat of one.
+func (m *outgoing) isMayday() bool { return m.isRepeatable || m.IsRepeat }
 
 // repetition records the repeats of a message. Its record has isRepeatable and lateRepeatSequence.
 type repetition struct {

@@ -12,7 +12,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/custody"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -135,19 +134,4 @@ func TestNoMaydayWaitsBehindARepeatWithoutContent(t *testing.T) {
 		require.Contains(t, readRepeats(), "repeat of "+lost.String())
 		require.Equal(t, maydayCount, strings.Count(fmt.Sprint(s.readBodies(1)), "mayday"))
 	}
-}
-
-func TestKnownIssueMaydayWithoutContentWaitsBehindALostMessage(t *testing.T) {
-	knownissue.Expect(t, "only the sender can create a repeat, and it has lost the mayday's content too")
-	s := newSwarm(t, 1, 4, 2)
-	_, ids := s.storeOutOfReach(1)
-	s.Connect(mesh.DroneID(2), mesh.DroneID(3))
-	s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
-	mayday := s.waitForState(s.sendRequest(0, buildRepeatedMayday(1)), Stored).ID
-	for _, id := range []ID{ids[0], mayday} {
-		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, id.Sequence), Delete: true})
-	}
-	s.restartWithoutRecords()
-	s.connectThroughOtherDrones()
-	require.NotEmpty(t, s.readBodies(1))
 }

@@ -82,6 +82,9 @@ func buildAssociatedData(e *envelope, own slot) []byte {
 		digest := sha256.Sum256(e.shared)
 		data = append(data, digest[:]...)
 	}
+	if e.isMayday {
+		data = data.Byte(envelopeIsMayday)
+	}
 	return data
 }
 

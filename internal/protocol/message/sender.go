@@ -50,7 +50,7 @@ func newSender(p *port, box *outbox, received *inbox) *sender {
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
-	s.buildRepeatBody = func(original Status) []byte { return original.Body }
+	s.buildRepeatBody = getOriginalBody
 	s.contentWaits, s.lostContentTimer.Fire = map[streamKey]*contentWait{}, s.runLostContentRound
 	s.scheduleLostContentRound()
 	s.startCopySearch()

@@ -26,6 +26,7 @@ type task struct {
 	destination  *destination // nil once it is cancelled
 	recipient    mesh.NodeID
 	isUrgent     bool
+	isMayday     bool
 	isBackup     bool // another node is responsible, so even the first attempt is repeated work
 	isFlooded    bool // an all-hands message, which is never escalated: that would cost a unicast to every handheld
 	id           ID
@@ -37,7 +38,7 @@ type task struct {
 }
 
 func (t *task) getSummary() summary {
-	return summary{recipient: t.recipient, id: t.id, predecessor: t.payload.getPredecessor(), sizeBytes: t.sizeBytes, isUrgent: t.isUrgent}
+	return summary{recipient: t.recipient, id: t.id, predecessor: t.payload.getPredecessor(), sizeBytes: t.sizeBytes, isUrgent: t.isUrgent, isMayday: t.isMayday}
 }
 
 // hasPriority reports whether the retries of t go before others.

@@ -60,7 +60,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Outbox.recoverMaydayOrder()
 	h.Inbox.recoverCorrespondents()
 	member.Messages.SetNoticeBuilder(h.Outbox.buildNotice)
-	member.Messages.SetRepeatBuilder(BuildCopyBody)
+	member.Messages.SetRepeatBuilder(buildRepeatBody)
 	observer := service.config.Observer
 	h.observeCoverage()
 	member.Jobs.Observe(func(status job.Status) {

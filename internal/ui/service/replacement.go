@@ -2,11 +2,13 @@ package service
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -30,6 +32,15 @@ func (o *Outbox) buildNotice(last message.Status, recipient mesh.NodeID) (messag
 		Recipients:     []mesh.NodeID{o.member.ID},
 		IdempotencyKey: fmt.Sprintf("%srevoked/%s/%s", AutomaticKeyPrefix, recipient, last.SenderPhone),
 	}, !isInternal(last.Content) && !isAutomatic(last)
+}
+
+// buildRepeatBody implements message.RepeatBuilder. A received copy has no Address, so only its body names the first message.
+func buildRepeatBody(original message.Status) []byte {
+	var mayday client.Mayday
+	if json.Unmarshal(original.Body, &mayday) == nil && mayday.RepeatOf != "" {
+		return original.Body
+	}
+	return BuildCopyBody(original)
 }
 
 // ResendMessage sends a message again, to the handhelds that now have the callsigns of its revoked

@@ -1,0 +1,99 @@
+package message
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+// storeMaydayBehindAPartition stores a text on the unreachable drones 0 and 1, and then another text and a mayday on drones 2 and 3.
+func storeMaydayBehindAPartition(t *testing.T, recipientIndices ...int) (s *swarm, first, mayday ID) {
+	s = newSwarm(t, 1, 4, 2)
+	_, ids := s.storeOutOfReach(1)
+	s.Connect(mesh.DroneID(2), mesh.DroneID(3))
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+	s.sendText(0, "1", 1)
+	return s, ids[0], s.waitForState(s.sendRequest(0, buildRepeatedMayday(recipientIndices...)), Stored).ID
+}
+
+func TestRecipientRepeatsAMaydayWhoseSenderHasLostItsContent(t *testing.T) {
+	s, first, mayday := storeMaydayBehindAPartition(t, 1)
+	for _, id := range []ID{first, mayday} {
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, id.Sequence), Delete: true})
+	}
+	s.restartWithoutRecords()
+	s.connectThroughOtherDrones()
+	require.Equal(t, []string{"repeat of " + mayday.String()}, s.readBodies(1))
+}
+
+func TestRecipientRepeatsABlockedMaydayOnceAndSkipsNoMessage(t *testing.T) {
+	for _, recipientIndices := range [][]int{{1}, nil} {
+		s, _, mayday := storeMaydayBehindAPartition(t, recipientIndices...)
+		s.handhelds[0].Crash()
+		s.Run(time.Minute)
+		s.connectThroughOtherDrones()
+		s.restartHandheld(1, nil)
+		s.Run(time.Minute)
+		require.Equal(t, []string{"repeat of " + mayday.String()}, s.readBodies(1))
+		require.True(t, s.handhelds[1].ReadInbox(0, 1)[0].IsRepeat)
+		s.ConnectAll()
+		s.waitUntilIdle()
+		require.Equal(t, []string{"repeat of " + mayday.String(), "0", "1", "mayday"}, s.readBodies(1))
+	}
+}
+
+func TestRepeatsOfTheRecipientAndTheSenderMakeOneEntry(t *testing.T) {
+	s, first, mayday := storeMaydayBehindAPartition(t, 1)
+	s.Isolate(mesh.HandheldID(0))
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
+	s.restartWithoutRecords(first) // the sender now repeats the mayday too
+	require.Len(t, s.readBodies(1), 1)
+	s.restartHandheld(1, nil)
+	s.connectThroughOtherDrones()
+	require.True(t, s.listSent(0)[0].IsRepeat)
+	s.connectSenderFirst()
+	require.Equal(t, []string{"repeat of " + mayday.String(), "0", "1", "mayday"}, s.readBodies(1))
+}
+
+func TestFullDiskRepeatsAMaydayBehindUrgentTextsThatDoNotFit(t *testing.T) {
+	for _, textCount := range []int{0, 2 * urgentPushRank} {
+		s := newFullReserveSwarm(t)
+		for range textCount {
+			s.sendUrgentText(0, 1)
+		}
+		entryCount, mayday := len(s.readBodies(1)), s.sendRequest(0, buildRepeatedMayday(1))
+		s.Run(6 * time.Second)
+		require.Equal(t, []string{"repeat of " + mayday.String()}, s.readBodies(1)[entryCount:], "textCount %d", textCount)
+		s.handhelds[1].Disk.LimitBytes = 0
+		s.waitForState(mayday, Delivered)
+		require.Len(t, s.readBodies(1), int(mayday.Sequence)+1)
+	}
+}
+
+func TestMaydayIsNotRefusedTogetherWithAnUrgentText(t *testing.T) {
+	s := newFullReserveSwarm(t)
+	s.Isolate(mesh.HandheldID(1))
+	for index, body := range [][]byte{make([]byte, 4<<10), []byte("mayday")} {
+		id := ID{mesh.Peer{ID: mesh.HandheldID(2), Incarnation: mesh.Incarnation(index)}, 1}
+		s.handhelds[1].receiver.appendArrival(&arrival{
+			summary: summary{id: id, isUrgent: true, isMayday: index == 1}, delivery: Delivery{ID: id, Content: Content{Body: body}},
+		})
+	}
+	s.Run(time.Second)
+	require.True(t, slices.Contains(s.readBodies(1), "mayday"))
+}
+
+func TestEnvelopeWithAnAlteredMaydayFlagIsMalformed(t *testing.T) {
+	for _, recipientIndices := range [][]int{{1}, {1, 2}, nil} {
+		s := newSwarm(t, 1, 2, 3)
+		s.Isolate(mesh.HandheldID(1))
+		altered := *s.drones[0].held[s.waitForState(s.sendText(0, "text", recipientIndices...), Stored).ID].envelope
+		altered.isMayday = true
+		require.Error(t, s.handhelds[1].receiver.handleEnvelope(replyTarget{id: mesh.DroneID(0)}, altered.appendTo(nil)))
+	}
+}
