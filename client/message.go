@@ -28,7 +28,7 @@ type MessageState string
 // The message states.
 const (
 	MessagePending   MessageState = "pending"   // not yet on the sender's disk
-	MessageRejected  MessageState = "rejected"  // the sender's disk refused it, or all its recipients were revoked
+	MessageRejected  MessageState = "rejected"  // the sender's disk refused it, every copy is lost, or all its recipients were revoked
 	MessageQueued    MessageState = "queued"    // on the sender's disk
 	MessageStored    MessageState = "stored"    // on two drones; delivery no longer needs the sender
 	MessageDelivered MessageState = "delivered" // on the disk of every recipient

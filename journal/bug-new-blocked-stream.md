@@ -22,8 +22,13 @@ the sender announces the successor without a predecessor. One poll could miss a 
 | Never abandon a message | An operator could not end the wait |
 | Deliver the message late and out of order | That breaks the order, and needs receipts and marks that are not cumulative |
 
-**What remains.** If the sender has one record, is lost too, or never has a path to the recipient, the stream still waits: `TestKnownIssueStreamBehindALostMessageWaitsForItsSender`.
+**What remains.** If the sender is lost too, or never has a path to the recipient, the stream still waits: `TestKnownIssueStreamBehindALostMessageWaitsForItsSender`.
 It also waits for any enrolled drone that is destroyed or switched off, until that is revoked: `TestKnownIssueStreamBehindALostMessageWaitsForMissingDrones`.
+
+Neither can be fixed while messages keep their order. In both tests, every running node receives exactly what it receives in `TestMessageWithoutRecordsOutlastsALongPartition`, where the two drones return with the message.
+A rule that releases the successor in these tests therefore loses or reorders a stored message in that one. Without the sender, even a denial by every drone proves nothing, because a sender that is only
+switched off may have the content (`TestCopyWaitsForAPredecessorThatOnlyItsAbsentSenderHas`). If that sender is revoked as well, a drone could safely release the stream; that is not built.
+A mayday in such a stream does not wait, because [its recipient repeats it](bug-new-lost-repeat.md).
 
 **Cost.** One datagram kind and three verdicts. A sender with a blocked stream floods once a minute, and every drone answers.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A recreated message has no status. A request by ID or key gets the error of a damaged record, and no event names it. This also removed the record of abandoned recipients.
 
-**Cost.** The sender is not told whether such a message arrived. It sees only the fault `disk` and the 404.
+**Cost.** The sender is not told whether such a message arrived. It sees the fault `disk`, the 404 and, if the message is abandoned, [a notice](bug-new-silent-abandonment.md).
 
 **Test.** `TestDeliveredMessageGetsNoOtherStateAfterTheLossOfItsRecord` fails without the fix.

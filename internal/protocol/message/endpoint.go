@@ -146,6 +146,11 @@ func (e *Endpoint) GetOpenCount() int {
 // SetNoticeBuilder sets the source of the notices about revoked recipients. It must precede the first Tick.
 func (e *Endpoint) SetNoticeBuilder(buildNotice NoticeBuilder) { e.sender.buildNotice = buildNotice }
 
+// SetLossNoticeBuilder is SetNoticeBuilder for the messages that neither this handheld nor any drone still has.
+func (e *Endpoint) SetLossNoticeBuilder(buildNotice NoticeBuilder) {
+	e.sender.buildLossNotice = buildNotice
+}
+
 // SetRepeatBuilder sets the source of the repeats of the messages that an earlier run queued or another handheld sent.
 // It must precede the first Tick.
 func (e *Endpoint) SetRepeatBuilder(buildBody RepeatBuilder) {

@@ -1,23 +1,24 @@
 package message
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// Only drones can deliver a message of which the sender has lost both records, and they may be lost too. A successor's receipt
+// Only drones can deliver a message whose content the sender has lost, and they may be lost too. A successor's receipt
 // would delete its copies, so the sender abandons it only if every drone of the mission has denied having one.
 // See journal/bug-new-blocked-stream.md.
 const (
-	// absenceQueryInterval counts only while the recipient answers and a later message waits.
+	// absenceQueryInterval counts only while the recipient answers.
 	absenceQueryInterval = time.Minute
 	// A poll ends when every drone has answered. One could miss a copy that moves between two drones.
 	absencePollCount         = 3
 	lostContentRoundInterval = 2 * time.Second
 )
 
-// contentWait is the state of a stream whose first message has no records. A restart of the sender resets it.
+// contentWait is the state of a stream whose first message has no content. A restart of the sender resets it.
 type contentWait struct {
 	head       ID
 	queryDelay time.Duration
@@ -36,17 +37,23 @@ func (s *sender) scheduleLostContentRound() {
 func (s *sender) runLostContentRound() {
 	var queried []*contentWait
 	var queries []summary
-	for _, head := range s.listLostHeads() {
+	heads := s.listLostHeads()
+	for _, head := range heads {
 		switch wait := s.updateContentWait(head); {
-		case wait == nil:
+		case containsID(head.message.getSyncedProgress().abandoned, head.recipient):
+			s.Counters["message_abandoned"]++
+			s.removeHead(head)
+		case wait == nil || containsID(head.message.abandoned, head.recipient):
 		case wait.pollCount >= absencePollCount && wait.isHeld:
 			*wait = contentWait{head: head.id, queryDelay: absenceQueryInterval, isFirst: true}
 		case wait.pollCount >= absencePollCount:
-			s.Counters["message_abandoned"]++
-			s.removeHead(head)
+			s.recordAbandonment(head)
 		case len(queries) < maxFloodedQueries:
 			queried, queries = append(queried, wait), append(queries, summary{recipient: head.recipient, id: head.id})
 		}
+	}
+	for _, head := range heads {
+		s.outbox.saveProgress(head.message) // one write for all its recipients
 	}
 	if len(queries) > 0 && s.floodSummaries(kindAbsenceQuery, queries) {
 		for _, wait := range queried {
@@ -61,10 +68,21 @@ func (s *sender) runLostContentRound() {
 	s.scheduleLostContentRound()
 }
 
-// listLostHeads returns the links without records that are first in their streams.
+// recordAbandonment tells the author of head, and then changes its progress. head stays in its stream until that is synced,
+// or a restarted sender would take the receipt of a successor for the delivery of head.
+func (s *sender) recordAbandonment(head *link) {
+	m := head.message
+	if notice, isNeeded := s.buildLossNotice(s.outbox.getStatus(m), head.recipient); isNeeded && !m.isRepeat() {
+		s.sendNotice(notice)
+	}
+	s.outbox.beginChange(m)
+	m.abandoned = slices.Sorted(slices.Values(append(m.abandoned, head.recipient)))
+}
+
+// listLostHeads returns the links without content that are first in their streams.
 func (s *sender) listLostHeads() (heads []*link) {
 	for _, m := range s.outbox.open.All() {
-		for index := 0; m.hasUnknownRecipients && index < len(m.links); index++ {
+		for index := 0; m.isContentLost && index < len(m.links); index++ {
 			if m.links[index].previous == nil {
 				heads = append(heads, m.links[index])
 			}
@@ -73,7 +91,7 @@ func (s *sender) listLostHeads() (heads []*link) {
 	return heads
 }
 
-// updateContentWait counts one round. It returns nil unless queryDelay is over and head blocks a message to a recipient that answers.
+// updateContentWait counts one round. It returns nil unless queryDelay is over and the recipient of head answers.
 func (s *sender) updateContentWait(head *link) *contentWait {
 	key := head.getStreamKey()
 	wait := s.contentWaits[key]
@@ -84,8 +102,7 @@ func (s *sender) updateContentWait(head *link) *contentWait {
 	if wait.head != head.id {
 		*wait = contentWait{head: head.id, queryDelay: wait.queryDelay}
 	}
-	isBlocking := s.hasCoverage() && s.Clock.Now() < head.destination.answerExpiresAt && (head.next != nil || s.outbox.backlogs.Get(key).isActive())
-	if !isBlocking {
+	if !s.hasCoverage() || s.Clock.Now() >= head.destination.answerExpiresAt {
 		return nil
 	}
 	if wait.queryDelay -= lostContentRoundInterval; wait.queryDelay > 0 {

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,10 +41,21 @@ func (s *swarm) requireNoStatus(id ID) {
 	require.Empty(s.t, s.handhelds[0].states[id])
 }
 
+func formatLossNotice(id ID, recipient mesh.NodeID) string {
+	return fmt.Sprintf("%s may not have reached %s.", id, recipient)
+}
+
+// requireLossNotice requires that handheld 0 was told once that handheld 1 may lack id.
+func (s *swarm) requireLossNotice(id ID) {
+	s.t.Helper()
+	require.Equal(s.t, 1, strings.Count(fmt.Sprint(s.readBodies(0)), formatLossNotice(id, mesh.HandheldID(1))))
+}
+
 func (s *swarm) requireAbandoned(id ID) {
 	s.t.Helper()
 	require.False(s.t, s.handhelds[0].outbox.open.Has(id.Sequence))
 	s.requireNoStatus(id)
+	s.requireLossNotice(id)
 }
 
 func TestMessageWithoutRecordsOutlastsALongPartition(t *testing.T) {
@@ -176,6 +189,28 @@ func TestMessagesWithOneRecordOutlastALongPartition(t *testing.T) {
 	require.Empty(t, s.readBodies(1))
 	s.connectSenderFirst()
 	require.Equal(t, bodies, s.readBodies(1))
+}
+
+func TestMessageWithOneRecordAndNoCopyIsRejectedAndNeverReadsDelivered(t *testing.T) {
+	for laterCount := range 2 {
+		s := newSwarm(t, 1, 4, 2)
+		_, ids := s.storeOutOfReach(1)
+		bodies, _ := s.sendNumbered(0, 1, laterCount)
+		s.handhelds[0].Store.Write(nil, store.Operation{Key: formatKey(sentPrefix, ids[0].Sequence), Delete: true})
+		s.restartWithoutRecords()
+		s.wipeHolders()
+		s.waitUntil("the stream is released", func() bool { return s.handhelds[0].Environment.Counters["message_abandoned"] > 0 })
+		require.Contains(t, s.getStatus(ids[0]).Detail, "may not have reached 1 of 1", "the decision is synced before the release")
+		for range 2 {
+			s.restartHandheld(0, nil)
+			s.Run(20 * time.Second)
+			status := s.getStatus(ids[0])
+			require.Equal(t, Rejected, status.State)
+			require.Equal(t, []mesh.NodeID{mesh.HandheldID(1)}, status.Undelivered)
+			require.Equal(t, bodies, s.readBodies(1))
+			s.requireLossNotice(ids[0])
+		}
+	}
 }
 
 func TestKnownIssueStreamBehindALostMessageWaitsForItsSender(t *testing.T) {

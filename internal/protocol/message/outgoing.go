@@ -35,7 +35,7 @@ type progress struct {
 	state      State
 	drones     [2]mesh.NodeID
 	recipients []mesh.NodeID // ascending; unlike Request.Recipients, also set for AllHands
-	// delivered also marks the recipients that were revoked before they got the message.
+	// delivered also marks the recipients that were revoked or abandoned before they got the message.
 	delivered       wire.Bitmap
 	revoked         []mesh.NodeID
 	revokedCount    int // the records of earlier releases have only the count
@@ -47,7 +47,14 @@ type progress struct {
 	// It has no status, because a client may have seen a final one before the damage.
 	hasUnknownRecipients bool
 	storedPredecessors   []storedPredecessor
+	abandoned            []mesh.NodeID // the recipients for which no copy is left, ascending
 }
+
+// The flags of an encoded progress.
+const (
+	progressHasUnknownRecipients = 1 << iota
+	progressHasAbandoned
+)
 
 // repeatLanePrefix precedes the callsign, once or more, in the lanes of a person's repeats.
 const repeatLanePrefix = "\x00"
@@ -103,7 +110,7 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	all, revokedCount := m.listAllRecipients(), p.revokedCount+len(revoked)
 	status := Status{
 		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: p.state, Drones: p.drones, Detail: m.detail, Audience: all,
-		RecipientCount: len(all) - revokedCount, Undelivered: slices.Clone(waiting), Revoked: slices.Concat(p.revoked, revoked),
+		RecipientCount: len(all) - revokedCount, Undelivered: slices.Concat(waiting, p.abandoned), Revoked: slices.Concat(p.revoked, revoked),
 	}
 	switch {
 	case p.state == Stored && len(m.deferred) > 0 || p.state == Delivered && len(waiting) > 0:
@@ -113,11 +120,13 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	}
 	if p.isSenderRevoked {
 		status.Detail = ErrRevoked.Error()
+	} else if len(p.abandoned) > 0 {
+		status.Detail = fmt.Sprintf("the handheld's disk and the drones lost the content, which may not have reached %d of %d recipients", len(p.abandoned), len(all))
 	} else if revokedCount > 0 && m.detail == "" {
 		status.Detail = fmt.Sprintf("%d of %d recipients were revoked before they confirmed delivery", revokedCount, len(all))
 	}
 	for index, recipient := range m.recipients {
-		if p.state != Delivered && !p.delivered.Has(index) {
+		if p.state != Delivered && !p.delivered.Has(index) && !containsID(p.abandoned, recipient) {
 			status.Undelivered = append(status.Undelivered, recipient)
 		}
 	}
@@ -150,10 +159,14 @@ func (p *progress) encodeProgress() []byte {
 	record := appendID(beginRecord(), p.id).Text(string(p.state)).Node(p.drones[0]).Node(p.drones[1])
 	record = appendRanges(record, p.recipients).Bytes(p.delivered).Size(p.revokedCount).Bool(p.isSenderRevoked)
 	record = appendRanges(record, p.revoked).Text(p.lane)
-	if p.hasUnknownRecipients || len(p.storedPredecessors) > 0 {
-		record = p.appendStoredPredecessors(record.Bool(p.hasUnknownRecipients))
+	flags := encodeFlag(p.hasUnknownRecipients, progressHasUnknownRecipients) | encodeFlag(len(p.abandoned) > 0, progressHasAbandoned)
+	if flags != 0 || len(p.storedPredecessors) > 0 {
+		record = record.Byte(flags)
 	}
-	return record
+	if len(p.abandoned) > 0 {
+		record = appendRanges(record, p.abandoned)
+	}
+	return p.appendStoredPredecessors(record)
 }
 
 // decodeSent returns the message of a record under sentPrefix, or nil if it is malformed or its outcome is unknown.
@@ -202,7 +215,13 @@ func decodeProgress(record []byte) (_ progress, isValid bool) {
 	if reader.More() {
 		p.revoked, p.lane = readRanges(reader), reader.Text()
 	}
-	p.hasUnknownRecipients = reader.More() && reader.Bool()
+	if reader.More() {
+		flags := reader.Byte()
+		p.hasUnknownRecipients = flags&progressHasUnknownRecipients != 0
+		if flags&progressHasAbandoned != 0 {
+			p.abandoned = readRanges(reader)
+		}
+	}
 	p.readStoredPredecessors(reader)
 	return p, reader.Err() == nil
 }

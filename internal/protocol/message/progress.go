@@ -79,7 +79,7 @@ func (b *outbox) saveProgress(m *outgoing) {
 		if isNewState {
 			b.notifyObservers(m)
 		}
-	}, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Value: m.encodeProgress(), IsUrgent: m.Urgent, IsLazy: b.canDelaySync(m)})
+	}, store.Operation{Key: formatKey(progressPrefix, m.id.Sequence), Value: m.encodeProgress(), IsUrgent: m.Urgent, UseReserve: m.isContentLost, IsLazy: b.canDelaySync(m)})
 }
 
 // scheduleRetry calls retry after a read or a write has failed.

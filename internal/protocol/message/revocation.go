@@ -17,10 +17,11 @@ const (
 	maxQueriedCustodians    = 32
 )
 
-// NoticeBuilder returns the notice that tells the author of abandoned that the revoked recipient will not get it or
-// the messages before it. isNeeded is false for a message that no person wrote. Notices of one author and recipient
-// must have the same idempotency key.
+// NoticeBuilder returns the notice that tells the author of abandoned that recipient will not get it.
+// isNeeded is false for a message that no person wrote. Of the notices with one idempotency key, only the first is sent.
 type NoticeBuilder func(abandoned Status, recipient mesh.NodeID) (notice Request, isNeeded bool)
+
+func buildNoNotice(Status, mesh.NodeID) (Request, bool) { return Request{}, false }
 
 // revocationQueries is a sender's progress in asking about a revoked destination.
 type revocationQueries struct {
@@ -122,7 +123,6 @@ func (s *sender) notifyBacklogAuthor(queue *backlog) {
 func (s *sender) notifyAuthor(m *outgoing, recipient mesh.NodeID) bool {
 	notice, isNeeded := s.buildNotice(s.outbox.getStatus(m), recipient)
 	if isNeeded {
-		notice.isNotice = true
 		s.sendNotice(notice)
 	}
 	return isNeeded
@@ -130,6 +130,7 @@ func (s *sender) notifyAuthor(m *outgoing, recipient mesh.NodeID) bool {
 
 // sendNotice tries until the disk has notice, or an earlier one with its key.
 func (s *sender) sendNotice(notice Request) {
+	notice.isNotice = true
 	retry := func() { s.outbox.scheduleRetry(func() { s.sendNotice(notice) }) }
 	existing, err := s.outbox.findByKey(notice.IdempotencyKey)
 	if existing == nil && err == nil {

@@ -38,6 +38,7 @@ type sender struct {
 	directory        directoryQuery
 	tails            map[streamKey]*link
 	buildNotice      NoticeBuilder
+	buildLossNotice  NoticeBuilder
 	buildRepeatBody  RepeatBuilder
 	search           copySearch
 	receiptFloodAt   time.Duration // before which queryCustodian does not flood
@@ -46,7 +47,7 @@ type sender struct {
 }
 
 func newSender(p *port, box *outbox, received *inbox) *sender {
-	s := &sender{port: p, outbox: box, inbox: received, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, buildNotice: func(Status, mesh.NodeID) (Request, bool) { return Request{}, false }}
+	s := &sender{port: p, outbox: box, inbox: received, receiptFloodAt: p.Clock.Now(), tails: map[streamKey]*link{}, buildNotice: buildNoNotice, buildLossNotice: buildNoNotice}
 	s.dispatcher = &dispatcher{port: p, isReachable: s.directory.isReachable, onProbe: s.queryCustodian, onProbeSkipped: s.queryDirectory, onRevoked: s.settleRevoked}
 	s.uplink.timer.Fire, s.uplink.refusedUntil, s.directory.nextAt = s.submitWaiting, p.Clock.Now(), p.Clock.Now()
 	s.uplink.ordinary.window, s.uplink.urgent.window = newWindow(p), newWindow(p)
@@ -209,7 +210,7 @@ func (s *sender) finishMessage(m *outgoing) {
 	if len(m.deferred) == 0 {
 		m.storedPredecessors = nil
 	}
-	if m.isSenderRevoked || m.isMissedByAll(m.revokedCount) {
+	if m.isSenderRevoked || len(m.abandoned) > 0 || m.isMissedByAll(m.revokedCount) {
 		m.state = Rejected
 	}
 	s.outbox.retireMessage(m)

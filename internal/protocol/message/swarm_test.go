@@ -126,6 +126,11 @@ func (s *swarm) startHandheld(node *harness.Node) *testHandheld {
 	endpoint, err := NewEndpoint(EndpointConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, id, s}, Keyring: keyring, Store: node.Store, Tuning: s.tuning})
 	require.NoError(s.t, err)
 	endpoint.SetRepeatBuilder(func(original Status) []byte { return buildRepeatedMayday().BuildRepeatBody(original.ID) })
+	endpoint.SetLossNoticeBuilder(func(lost Status, recipient mesh.NodeID) (Request, bool) {
+		notice := buildRequest(formatLossNotice(lost.ID, recipient), id.Index())
+		notice.IdempotencyKey = string(notice.Body)
+		return notice, true
+	})
 	node.OnTick = endpoint.Tick
 	handheld := &testHandheld{node, endpoint, map[ID][]State{}}
 	endpoint.Observe(func(status Status) {

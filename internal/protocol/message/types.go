@@ -100,7 +100,7 @@ type Request struct {
 	// in the sender's stream. Repeats have a stream of their own, so they wait for no backlog.
 	BuildRepeatBody func(original ID) []byte
 
-	isNotice bool // of a revocation, which no quota may refuse
+	isNotice bool // of a revocation or a loss, which no quota may refuse
 }
 
 // State is a message's position in pending → rejected, or pending → queued → stored → delivered.
@@ -111,7 +111,7 @@ type State string
 // The message states.
 const (
 	Pending   State = "pending"   // not yet on the sender's disk
-	Rejected  State = "rejected"  // the sender's disk refused it, or the sender or all other recipients were revoked
+	Rejected  State = "rejected"  // the sender's disk refused it, every copy is lost, or the sender or all other recipients were revoked
 	Queued    State = "queued"    // on the sender's disk
 	Stored    State = "stored"    // acknowledged: on two drones, like every earlier message to its recipients
 	Delivered State = "delivered" // on the disk of every recipient

@@ -65,7 +65,7 @@ func explainMessage(status message.Status) string {
 	text := "Not yet on this handheld's disk."
 	switch status.State {
 	case message.Rejected:
-		if len(status.Revoked) > 0 {
+		if len(status.Revoked) > 0 || status.Drones[0] != 0 {
 			return "Given up: " + status.Detail + "."
 		}
 		return "Not sent: " + status.Detail + "."

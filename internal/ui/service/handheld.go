@@ -60,6 +60,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Outbox.recoverMaydayOrder()
 	h.Inbox.recoverCorrespondents()
 	member.Messages.SetNoticeBuilder(h.Outbox.buildNotice)
+	member.Messages.SetLossNoticeBuilder(h.Outbox.buildLossNotice)
 	member.Messages.SetRepeatBuilder(buildRepeatBody)
 	observer := service.config.Observer
 	h.observeCoverage()

@@ -34,6 +34,13 @@ func (o *Outbox) buildNotice(last message.Status, recipient mesh.NodeID) (messag
 	}, !isInternal(last.Content) && !isAutomatic(last)
 }
 
+// buildLossNotice implements message.NoticeBuilder. A message gets one notice, however many recipients lack it.
+func (o *Outbox) buildLossNotice(lost message.Status, recipient mesh.NodeID) (message.Request, bool) {
+	text := fmt.Sprintf("Your message %s may NOT have reached %s (%s) or its other recipients. This handheld's disk lost it, and no drone has a copy. Send it again.",
+		lost.ID, o.handheld.GetRoster().GetContact(recipient).Callsign, recipient)
+	return newNotice(message.Phone{Handheld: o.member.ID, Callsign: lost.SenderPhone}, "lost/"+lost.ID.String(), text), true
+}
+
 // buildRepeatBody implements message.RepeatBuilder. A received copy has no Address, so only its body names the first message.
 func buildRepeatBody(original message.Status) []byte {
 	var mayday client.Mayday

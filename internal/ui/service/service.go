@@ -70,6 +70,7 @@ type Messages interface {
 	ObserveInbox(func(message.Delivery))
 	SelectInbox(start uint64, isDescending bool) iter.Seq2[message.Delivery, error]
 	SetNoticeBuilder(message.NoticeBuilder)
+	SetLossNoticeBuilder(message.NoticeBuilder)
 	SetRepeatBuilder(message.RepeatBuilder)
 	ResolveCursor(reader string, after uint64) (cursor uint64, hasGap bool)
 	SetReaders(func(message.Delivery) []string)
