@@ -16,12 +16,29 @@ get the whole inbox again, and the handheld's own report outvoted its slow clock
 
 I rejected a random base for each new disk. It identifies a wiped disk without any clock, but cursors would then decrease after half of all ordinary wipes, which existing programs may not expect.
 
-**Still open.** If the *lost* run's clock was fast, its cursor lies after every run of the restored disk. The reader continues at the present run, which is wrong if there were two. Going back to the
-start would repeat the whole inbox after every restore in which no message has arrived yet. See `message.TestKnownIssueCursorOfAFastClockHidesEntriesAfterARestore`.
+**What that left open.** If the *lost* run's clock was fast, its cursor lies after every run of the restored disk. The reader continues at the present run, which is wrong if there were two. Going back to the
+start would repeat the whole inbox after every restore in which no message has arrived yet.
 A slow run that receives only messages from before the lost run is not recognized either, as a second tester showed. My first version caught that, but repeated the whole inbox of any handheld that is always
-two minutes slow, which is far more common. See `TestKnownIssueDelayedMessageHidesASlowClockFromALostCursor`. An exact answer needs a cursor that names its run and all earlier ones, and today's is one number.
+two minutes slow, which is far more common. An exact answer needs a cursor that names its run and all earlier ones, and today's is one number.
 
 **Test.** `message.TestSlowClockHidesNoEntryFromTheCursorOfALostDisk`. All four cases fail without the fix.
 
 **Cost.** Up to 18 bytes for each entry of a slow run. If a handheld's clock was slow before its backup too, a reader gets those runs again after the restore, with `gap`. So it does if most senders are fast by more than a run lasted, which looks the same; the tester's script, with one sender and a run of seconds, still shows that.
 Two such runs with 1,000 entries each still share a cursor with a calculated probability of 1 in 130,000.
+
+## Acknowledgements instead of clocks
+
+**Fix.** A cursor that the disk never issued now skips an entry only if its reader has also acknowledged that entry on this disk. No clock enters that rule. The comparison of clocks stays, but can only move a cursor further back.
+
+| Rejected option | Reason |
+|---|---|
+| Put a hash of the run and its parent into the cursor | Cursors have 53 bits and must ascend. The layouts that I calculated either hide entries in one of some thousand restores with right clocks, or miss one wrong clock in a few hundred |
+| Always return the whole inbox | A reader that acknowledges, as the docs ask, would get up to 1 GiB again |
+
+**Cost.** A reader gets the entries again that it had not acknowledged at the backup, also with right clocks, where the answer used to be exact: `TestKnownIssueLostCursorRepeatsUnacknowledgedEntries`.
+So does a reader if damage has removed the entry at its cursor, and no entry directly follows. The tests that expect no repetition now acknowledge before their backup. I prefer an announced repetition to a hidden mayday.
+
+**Still open.** Two programs of one person share their acknowledgements, so a wrong clock can still hide from one what the other has processed: `TestKnownIssueLostCursorSkipsWhatAnotherProgramAcknowledged`.
+A lost cursor is also taken for one of this disk once a full inbox has deleted an entry beyond it.
+
+**Tests.** `TestCursorOfAFastClockHidesNoEntryAfterARestore`, `TestSlowRunWithOnlyADelayedMessageHidesNothingFromALostCursor` and `TestLostCursorHidesNoUnacknowledgedEntryWhateverTheClock` fail without the fix.

@@ -14,6 +14,9 @@ import (
 // The cursors of each run of a handheld start at its wall clock in microseconds. A cursor from a lost disk therefore lies
 // after the runs that both disks share, and before the later ones. A slow clock breaks that order, so the entries of such a
 // run record when it started by the senders' clocks.
+//
+// No clock can prove that a reader has had an entry. A cursor that this disk never issued therefore skips only entries that its
+// reader has also acknowledged on this disk. The clocks still protect one program from the acknowledgements of another.
 const (
 	// cursorGap is the least distance between the cursors of two runs.
 	cursorGap = 1 << 20
@@ -79,9 +82,9 @@ func (b *inbox) resolveCursor(reader string, after uint64) (cursor uint64, hasGa
 	case after == b.lastCursor:
 		return after, false
 	case after > b.lastCursor:
-		return b.rewindCursor(after, b.run.recoveredCursor), true
+		return min(b.rewindCursor(after, b.run.recoveredCursor), b.readCursors[reader]), true
 	case after > b.evictedCursor && b.isAbsent(after) && b.isAbsent(after+1):
-		return b.rewindCursor(after, after), true
+		return min(b.rewindCursor(after, after), b.readCursors[reader]), true
 	}
 	return after, after < b.missedCursors[reader] || after > 0 && after < min(b.evictedCursor, b.readCursors[reader])
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -117,6 +116,7 @@ func TestCursorAheadOfARolledBackInboxRepeatsAndHidesNothing(t *testing.T) {
 	for _, clockOffset := range []time.Duration{0, -time.Hour} {
 		s := newSwarm(t, 1, 2, 2)
 		s.waitForState(s.sendText(0, "kept", 1), Delivered)
+		s.acknowledgeInbox(1)
 		staleDisk := s.handhelds[1].Disk.Clone()
 		s.waitForState(s.sendText(0, "lost", 1), Delivered)
 		s.waitUntilIdle()
@@ -150,6 +150,7 @@ func readAfterDiskChange(t *testing.T, isWiped bool, lostOffset time.Duration, r
 		s.Run(5 * time.Second)
 	}
 	runRecipient(s.handhelds[1].Disk, 0, 1)
+	s.acknowledgeInbox(1)
 	s.Run(5 * time.Minute)
 	disk := s.handhelds[1].Disk.Clone()
 	if isWiped {
@@ -198,6 +199,7 @@ func TestOwnMessagesAndFastSendersMisplaceNoCursorOfALostDisk(t *testing.T) {
 	}
 	s.handhelds[0].Process.SetSkew(90*time.Second, 0)
 	restartRecipient(nil, 0, 0, 0)
+	s.acknowledgeInbox(1)
 	backup := s.handhelds[1].Disk.Clone()
 	saved := restartRecipient(nil, 0, 0)
 	restartRecipient(backup, 0, 0)
@@ -208,8 +210,7 @@ func TestOwnMessagesAndFastSendersMisplaceNoCursorOfALostDisk(t *testing.T) {
 	assert.Equal(t, 4, countAfter(saved), "most messages of the slow run are the handheld's own")
 }
 
-func TestKnownIssueDelayedMessageHidesASlowClockFromALostCursor(t *testing.T) {
-	knownissue.Expect(t, "a message that was sent before the lost run does not show that a slow run followed it")
+func TestSlowRunWithOnlyADelayedMessageHidesNothingFromALostCursor(t *testing.T) {
 	s := newSwarm(t, 1, 2, 3)
 	restartRecipient := func(disk *virtual.Disk, clockOffset time.Duration) {
 		s.Run(5 * time.Minute)
@@ -230,8 +231,7 @@ func TestKnownIssueDelayedMessageHidesASlowClockFromALostCursor(t *testing.T) {
 	require.Len(t, s.handhelds[1].ReadInbox(cursor, 100), 1)
 }
 
-func TestKnownIssueCursorOfAFastClockHidesEntriesAfterARestore(t *testing.T) {
-	knownissue.Expect(t, "a cursor that is ahead of all runs does not show which of them followed the restore")
+func TestCursorOfAFastClockHidesNoEntryAfterARestore(t *testing.T) {
 	require.Equal(t, 6, readAfterDiskChange(t, false, time.Hour, 0, 0))
 }
 

@@ -990,7 +990,7 @@ components:
         damaged: {type: boolean, description: The gap is due to a disk fault.}
         deliveries: {type: array, items: {$ref: "#/components/schemas/Delivery"}}
         next_cursor: {type: integer, format: int64}
-        gap: {type: boolean, description: Entries after the requested cursor are gone. The page continues with the first entry that the reader cannot have had.}
+        gap: {type: boolean, description: Entries after the requested cursor are gone. The page continues with the first entry that the reader may not have had.}
     Mayday:
       type: object
       description: The data of application/vnd.swarmnet.mayday+json. It is always sent as urgent.
