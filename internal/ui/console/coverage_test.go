@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
@@ -98,4 +99,44 @@ func TestTransientReadErrorOmitsNoFootprintFromACatchUp(t *testing.T) {
 		m.deliverAll()
 		m.requireFootprints(post, map[string]int{"h1": 1})
 	})
+}
+
+func TestCatchUpAnswerIsCompletedAfterALongReadError(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				answering := m.nodes[0]
+				for index := 1; index <= 2; index++ {
+					m.sendFootprint(m.nodes[index], answering.self)
+				}
+				m.deliverAll()
+				for _, index := range []int{1, 2, firstPost} {
+					m.revoke(index)
+				}
+				unreadableKey := answering.listKeys("incident/coverage/")[1]
+				answering.setReadError(unreadableKey, store.ErrUnreadable)
+				m.send(answering, "", client.Marker{UID: "zone"}, allHands)
+				post := m.enrollEmptyPost("new post")
+				m.deliverAll()
+				m.requireFootprints(post, map[string]int{"h1": 1})
+				sentCount := len(answering.listSent())
+				time.Sleep(time.Hour)
+				require.Len(m.t, answering.listSent(), sentCount, "a retry repeats no message")
+
+				m.eraseDisk(post)
+				require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+				m.deliverAll()
+				require.Len(m.t, post.listIncidents("status=open"), 1, "an incomplete answer delays no later one")
+
+				time.Sleep(time.Hour)
+				answering.setReadError(unreadableKey, nil)
+				if isRestarted {
+					m.restart(answering)
+				}
+				time.Sleep(time.Minute)
+				m.deliverAll()
+				m.requireFootprints(post, map[string]int{"h1": 1, "h2": 1})
+			})
+		})
+	}
 }

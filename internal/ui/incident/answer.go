@@ -11,7 +11,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/ui/realtime"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -110,10 +109,28 @@ func (i *Incident) selectStatus() *Incident {
 	return status
 }
 
-// answerCatchUp takes one of summary.CatchUpIDs. The cancellations go first, so that a restored post does
-// not take a person's next mayday for a part of a cancelled one.
-func (l *Log) answerCatchUp(ctx context.Context, request string) error {
-	answer, forms := l.parseCatchUpRequest(request), map[string]answerForm{}
+// answerCatchUp takes one of summary.CatchUpIDs, and sends what progress does not list as sent.
+func (l *Log) answerCatchUp(ctx context.Context, request string, progress *answerProgress) error {
+	answer := l.parseCatchUpRequest(request)
+	if answer.roster.GetContact(answer.post).IsRevoked {
+		return message.ErrRecipientRevoked
+	}
+	if !progress.hasSentIncidents {
+		if err := l.sendIncidents(ctx, answer); err != nil {
+			return err
+		}
+		progress.hasSentIncidents = true
+	}
+	err := l.sendCoverage(ctx, answer, progress.sentCoverageIDs)
+	if errors.Is(err, store.ErrUnreadable) && progress.coverageRetryDelay == 0 {
+		l.logger.Error("the answer to a catch-up request lacks unreadable footprints; retrying", "post", answer.post.String(), "error", err)
+	}
+	return err
+}
+
+// sendIncidents sends the cancellations first, so that a restored post does not take a person's next mayday for a part of a cancelled one.
+func (l *Log) sendIncidents(ctx context.Context, answer catchUpAnswer) error {
+	forms := map[string]answerForm{}
 	var matches []match
 	addEntry := func(e *entry) {
 		if form := answer.selectForm(e); form != formOmitted {
@@ -135,15 +152,7 @@ func (l *Log) answerCatchUp(ctx context.Context, request string) error {
 			return err
 		}
 	}
-	err := l.sendCoverage(ctx, answer)
-	for delay := retryDelay; errors.Is(err, store.ErrUnreadable) && delay <= maxCoverageRetryDelay && realtime.Sleep(ctx, delay); delay *= 2 {
-		err = l.sendCoverage(ctx, answer)
-	}
-	if errors.Is(err, store.ErrUnreadable) && ctx.Err() == nil { // a permanent error must not block later requests
-		l.logger.Error("the answer to a catch-up request lacks footprints, which the command post shows as unsearched", "post", answer.post.String(), "error", err)
-		return nil
-	}
-	return err
+	return nil
 }
 
 // sendAnswer sends the ended ones of records first, so that a restored post adds no open message to them.

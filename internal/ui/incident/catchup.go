@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -107,27 +108,65 @@ func (l *Log) finishCatchUp(requestID string) {
 
 func (l *Log) requestSummaryWrite() { l.unwrittenCount += inboxPageLength }
 
-// answerCatchUps answers one request at a time. After a restart it begins an unfinished answer again.
+// answerProgress is the state of the answer to one of summary.CatchUpIDs.
+type answerProgress struct {
+	hasSentIncidents   bool
+	sentCoverageIDs    map[string]bool // by coverageMessage.MessageID
+	isComplete         bool
+	coverageRetryDelay time.Duration
+	retryAt            time.Time // zero before the first attempt
+}
+
+// scheduleRetry doubles the delay for the footprints, since each attempt reads them from the start.
+func (p *answerProgress) scheduleRetry() {
+	if p.hasSentIncidents {
+		p.coverageRetryDelay = min(max(retryDelay, 2*p.coverageRetryDelay), maxCoverageRetryDelay)
+	}
+	p.retryAt = time.Now().Add(max(retryDelay, p.coverageRetryDelay))
+}
+
+// selectNextRequest makes summary.CatchUpIDs the keys of progressByID, and returns the incomplete one with the earliest retryAt, or "".
+func (l *Log) selectNextRequest(progressByID map[string]*answerProgress) (nextID string) {
+	l.mutex.RLock()
+	requestIDs := l.summary.CatchUpIDs
+	l.mutex.RUnlock()
+	maps.DeleteFunc(progressByID, func(id string, _ *answerProgress) bool { return !slices.Contains(requestIDs, id) })
+	for _, id := range requestIDs {
+		if progressByID[id] == nil {
+			progressByID[id] = &answerProgress{sentCoverageIDs: map[string]bool{}}
+		}
+		if progress := progressByID[id]; !progress.isComplete && (nextID == "" || progress.retryAt.Before(progressByID[nextID].retryAt)) {
+			nextID = id
+		}
+	}
+	return nextID
+}
+
+// answerCatchUps answers one request at a time. It retries a failed answer without limit, and answers the other
+// requests meanwhile. After a restart it begins an unfinished answer again.
 func (l *Log) answerCatchUps(ctx context.Context) {
-	for answeredID := ""; ctx.Err() == nil; {
-		l.mutex.RLock()
-		requestIDs := l.summary.CatchUpIDs
-		l.mutex.RUnlock()
-		if len(requestIDs) == 0 || requestIDs[0] == answeredID {
-			select {
-			case <-l.catchUpWakeups:
-			case <-ctx.Done():
-			}
-			continue
+	for progressByID := map[string]*answerProgress{}; ctx.Err() == nil; {
+		var due <-chan time.Time
+		requestID := l.selectNextRequest(progressByID)
+		progress := progressByID[requestID]
+		if progress != nil {
+			due = time.After(time.Until(progress.retryAt))
 		}
-		err := l.answerCatchUp(ctx, requestIDs[0])
-		if err != nil && !errors.Is(err, message.ErrRecipientRevoked) && !errors.Is(err, message.ErrRevoked) {
-			realtime.Sleep(ctx, retryDelay)
-			continue
-		}
-		answeredID = requestIDs[0]
 		select {
-		case l.answeredCatchUps <- answeredID:
+		case <-due:
+		case <-l.catchUpWakeups:
+			continue
+		case <-ctx.Done():
+			return
+		}
+		err := l.answerCatchUp(ctx, requestID, progress)
+		if ctx.Err() != nil || err != nil && !errors.Is(err, message.ErrRecipientRevoked) && !errors.Is(err, message.ErrRevoked) {
+			progress.scheduleRetry()
+			continue
+		}
+		progress.isComplete = true
+		select {
+		case l.answeredCatchUps <- requestID:
 		case <-ctx.Done():
 		}
 	}

@@ -3,9 +3,11 @@ package incident
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
@@ -17,8 +19,8 @@ const (
 	contentTypeCoverageSnapshot = client.ContentTypeInternalPrefix + "coverage+gzip"
 	// coverageChunkScanCount is the number of scans from which an answer sends the collected messages.
 	coverageChunkScanCount = 400
-	// maxCoverageRetryDelay is the last of the doubling delays after which an answer reads its footprints again.
-	maxCoverageRetryDelay = 16 * retryDelay
+	// maxCoverageRetryDelay is the longest of the doubling delays after which an answer reads its footprints again.
+	maxCoverageRetryDelay = time.Minute
 )
 
 // coverageMessage is a client.Coverage with the ID of the message that carried it.
@@ -36,19 +38,24 @@ func splitCoverage(messages []coverageMessage) (first, second []coverageMessage)
 }
 
 // sendCoverage completes answer with the searched ground. A command post sends all that it has, and another
-// handheld what its outbox has.
-func (l *Log) sendCoverage(ctx context.Context, answer catchUpAnswer) error {
+// handheld what its outbox has. It skips the messages of sentIDs and adds those that it sends, also before a read error.
+func (l *Log) sendCoverage(ctx context.Context, answer catchUpAnswer, sentIDs map[string]bool) error {
 	var chunk []coverageMessage
 	scanCount := 0
 	sendChunk := func() error {
-		bodies, err := encodeCompressed(chunk, splitCoverage)
-		if chunk, scanCount = nil, 0; err != nil {
-			return err
+		messages := chunk
+		chunk, scanCount = nil, 0
+		bodies, err := encodeCompressed(messages, splitCoverage)
+		if err == nil {
+			err = l.sendBodies(ctx, answer.post, contentTypeCoverageSnapshot, bodies)
 		}
-		return l.sendBodies(ctx, answer.post, contentTypeCoverageSnapshot, bodies)
+		for _, sent := range messages {
+			sentIDs[sent.MessageID] = err == nil
+		}
+		return err
 	}
 	addMessage := func(id message.ID, coverage client.Coverage) error {
-		if answer.revokedIDs == nil || slices.Contains(answer.revokedIDs, id.Sender.ID) {
+		if !sentIDs[id.String()] && (answer.revokedIDs == nil || slices.Contains(answer.revokedIDs, id.Sender.ID)) {
 			chunk, scanCount = append(chunk, coverageMessage{id.String(), coverage}), scanCount+len(coverage.Scans)
 		}
 		if scanCount < coverageChunkScanCount {
@@ -62,10 +69,7 @@ func (l *Log) sendCoverage(ctx context.Context, answer catchUpAnswer) error {
 	} else if answer.revokedIDs == nil {
 		err = l.visitSentCoverage(ctx, addMessage)
 	}
-	if err != nil {
-		return err
-	}
-	return sendChunk()
+	return errors.Join(err, sendChunk())
 }
 
 func (l *Log) visitStoredCoverage(ctx context.Context, visit func(message.ID, client.Coverage) error) error {
