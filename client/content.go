@@ -93,6 +93,8 @@ type Marker struct {
 	Version int64 `json:"version,omitempty"`
 	// IsTeamOnly is set by the sending handheld if the message went to teams, and to no command post other than by name.
 	IsTeamOnly bool `json:"team_only,omitempty"`
+	// IsForPosts is set by the sending handheld if the message went to the command posts as a group, and to others by name.
+	IsForPosts bool `json:"for_posts,omitempty"`
 }
 
 // NewContent returns the content that carries payload.

@@ -1059,6 +1059,7 @@ components:
         fields: {type: object, additionalProperties: {type: string}, description: The lines of a CASEVAC request.}
         patients: {type: array, items: {type: object, additionalProperties: {type: string}}, description: The injury reports of a CASEVAC request.}
         team_only: {type: boolean, description: "The message went to teams, and to no command post other than by name. The handheld discards a client's value."}
+        for_posts: {type: boolean, description: "The message went to the command posts as a group, and to others by name. The handheld discards a client's value."}
         version: {type: integer, format: int64, description: "Of the edits of one uid, the highest holds. The sending handheld sets it, and discards a client's value."}
     ConsolePoint:
       type: object
@@ -1097,6 +1098,7 @@ components:
         deletion_addressees: {type: array, items: {type: object}, description: The addressees of a private deletion.}
         deletion_directed: {type: boolean, description: The marker's deletion did not go to all hands.}
         copies: {type: array, items: {type: object}, description: "The copies of an urgent message that this handheld has resent to rescuers: message_id and recipient."}
+        edits: {type: array, items: {type: object}, description: "The edits of a marker that the handheld stores for a catch-up. No response has them."}
         deleted_by: {type: string, description: The handheld that deleted a marker.}
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}

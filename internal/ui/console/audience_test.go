@@ -83,10 +83,11 @@ func TestTeamMatePassesOnNoMaydayThatIsTooLargeForTeamOnly(t *testing.T) {
 
 func TestNamedRescuerPassesOnOnlyWhatAlsoWentToThePosts(t *testing.T) {
 	runMission(t, func(m *mission) {
-		for _, payload := range []any{client.Mayday{Text: "trapped"}, newFinding("a", "", 0, 0.9)} {
+		for _, payload := range []any{client.Mayday{Text: "trapped"}, client.Marker{UID: "a"}, newFinding("a", "", 0, 0.9)} {
 			m.send(m.nodes[1], "", payload, client.AddressCommandPost, "h3")
 		}
 		m.send(m.nodes[1], "", client.Mayday{Text: "private", IsForPosts: true}, "h3")
+		m.send(m.nodes[1], "", client.Marker{UID: "private", IsForPosts: true}, "h3")
 		m.send(m.nodes[1], "", client.Mayday{Text: "private"}, "h3", "Command", "post5")
 		m.deliverAll()
 		for _, index := range []int{0, 1, firstPost} {
@@ -94,7 +95,7 @@ func TestNamedRescuerPassesOnOnlyWhatAlsoWentToThePosts(t *testing.T) {
 		}
 		post := m.enrollEmptyPost("new post")
 		m.deliverAll()
-		require.Len(m.t, post.listIncidents("status=open"), 2)
+		require.Len(m.t, post.listIncidents("status=open"), 3)
 		require.Equal(m.t, []string{"mayday h1 active new trapped"}, summarizeIncidents(post.listIncidents("kind=mayday")))
 	})
 }
@@ -127,8 +128,7 @@ func TestNamedRescuerPassesOnNoPrivateMarkerEdit(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSendersCatchUpAnswerHasAPrivateEditOfASharedMarker(t *testing.T) {
-	knownissue.Expect(t, "a catch-up gives a post the latest edit of a marker if any earlier edit went to the posts")
+func TestSendersCatchUpAnswerHasNoPrivateEditOfASharedMarker(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.sendPrivateMarkerEdit("morphine")
 		require.NoError(m.t, m.nodes[0].log.RequestCatchUp(m.t.Context(), ""))
@@ -137,8 +137,7 @@ func TestKnownIssueSendersCatchUpAnswerHasAPrivateEditOfASharedMarker(t *testing
 	})
 }
 
-func TestKnownIssueNamedRescuerWithholdsAMarkerFromANewPost(t *testing.T) {
-	knownissue.Expect(t, "a named rescuer treats a marker as private although it also went to the posts")
+func TestNamedRescuerPassesOnAMarkerThatAlsoWentToThePosts(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.send(m.nodes[1], "", client.Marker{UID: "a"}, client.AddressCommandPost, "h3")
 		m.deliverAll()

@@ -66,7 +66,7 @@ func (a catchUpAnswer) selectForm(e *entry) answerForm {
 		if isAuthoritative {
 			return formWhole
 		}
-	case e.deletedBy != 0 && (a.isAbsent(e.deletedBy) || (isPost || e.deletedBy == a.self.ID) && (isAuthorAbsent || e.deletedBy != e.author)),
+	case e.deletedBy != 0 && (a.isAbsent(e.deletedBy) || (isPost || e.deletedBy == a.self.ID) && (isAuthorAbsent || e.deletedBy != e.author || e.isDeletionPrivate)),
 		e.kind != KindReference && (e.isOpen() && (isAuthoritative || isAuthorAbsent) || e.isEndUnannounced && isAuthoritative):
 		return formWhole
 	case e.kind != KindMarker && isAuthorAbsent && (a.includesEnded && (isAuthoritative || e.isOpen()) || isPost && !e.isOpen()):
@@ -133,7 +133,7 @@ func (l *Log) sendIncidents(ctx context.Context, answer catchUpAnswer) error {
 	forms := map[string]answerForm{}
 	var matches []match
 	addEntry := func(e *entry) {
-		if form := answer.selectForm(e); form != formOmitted {
+		if form := answer.selectForm(e); form != formOmitted || e.hasEdits {
 			added := e.getMatch().cloneID()
 			added.order = float64(slices.Index([]bool{e.hasCancellations(), e.kind == KindMayday, e.isOpen(), true}, true))
 			matches, forms[added.id] = append(matches, added), form
@@ -159,6 +159,13 @@ func (l *Log) sendIncidents(ctx context.Context, answer catchUpAnswer) error {
 func (l *Log) sendAnswer(ctx context.Context, answer catchUpAnswer, forms map[string]answerForm, records []*Incident) error {
 	byForm := map[answerForm][]*Incident{}
 	for _, record := range records {
+		if record.Kind == KindMarker {
+			for _, edit := range record.selectEdits(answer.roster, answer.post) { // each may have another author
+				form := answer.restrictForm(edit, answer.selectForm(newEntry(edit, answer.self.ID, answer.roster.Origin)))
+				byForm[form] = append(byForm[form], edit)
+			}
+			continue
+		}
 		form := answer.restrictForm(record, forms[record.ID])
 		if form == formStatus {
 			record = record.selectStatus()

@@ -98,6 +98,10 @@ type Incident struct {
 	IsDeletionDirected bool        `json:"deletion_directed,omitempty"` // the deletion did not go to all hands
 	Copies             []TextCopy  `json:"copies,omitempty"`            // only on the handheld that sent the urgent message
 
+	// Edits is set if a marker's latest edit did not go to every person of a command post who got an earlier one. It has
+	// the latest edit and then the latest for each such person, each with its own Audience. Only a catch-up reads it.
+	Edits []*Incident `json:"edits,omitempty"`
+
 	DeletedBy  mesh.NodeID `json:"deleted_by,omitempty"` // the sender of a marker's deletion
 	Origin     string      `json:"origin,omitempty"`     // of a marker's latest edit; see NewOriginKey
 	SentAt     time.Time   `json:"sent_at"`              // by the sender's clock

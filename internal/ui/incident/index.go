@@ -17,34 +17,36 @@ import (
 // entry is the part of an incident that the index holds, so that a query reads only the records of its results.
 // It is immutable.
 type entry struct {
-	id, kind, state  string
-	status           client.ResponseStatus
-	verdict          client.Verdict
-	address          string
-	assigneeAddress  string
-	batchID          string // see Incident.getBatchID
-	text             string // folded, for searches
-	at               *Point
-	probability      float64
-	order            float64 // see getOrder
-	readers          []string
-	answered         []string // see Incident.listAnswered
-	keys             []string // see Incident.listKeys
-	groupKeys        []string // see Incident.listGroupKeys
-	assignees        []string // see Incident.listAssignees
-	actionID         string   // of the deciding action, if the incident has a Briefing
-	markerVersion    int64
-	author           mesh.NodeID
-	deletedBy        mesh.NodeID
-	hasEndState      bool // see Briefing.EndState
-	isEndUnannounced bool
-	people           []groundPoint
-	revision         uint64
-	cursor           uint64
-	sizeBytes        int64  // an estimate of the record's
-	changeNumber     uint64 // the index's changeCount at the entry's creation
-	isFull           bool   // it takes no further sighting
-	isOwn            bool   // this handheld sent one of its messages
+	id, kind, state   string
+	status            client.ResponseStatus
+	verdict           client.Verdict
+	address           string
+	assigneeAddress   string
+	batchID           string // see Incident.getBatchID
+	text              string // folded, for searches
+	at                *Point
+	probability       float64
+	order             float64 // see getOrder
+	readers           []string
+	answered          []string // see Incident.listAnswered
+	keys              []string // see Incident.listKeys
+	groupKeys         []string // see Incident.listGroupKeys
+	assignees         []string // see Incident.listAssignees
+	actionID          string   // of the deciding action, if the incident has a Briefing
+	markerVersion     int64
+	author            mesh.NodeID
+	deletedBy         mesh.NodeID
+	hasEndState       bool // see Briefing.EndState
+	hasEdits          bool // see Incident.Edits
+	isDeletionPrivate bool
+	isEndUnannounced  bool
+	people            []groundPoint
+	revision          uint64
+	cursor            uint64
+	sizeBytes         int64  // an estimate of the record's
+	changeNumber      uint64 // the index's changeCount at the entry's creation
+	isFull            bool   // it takes no further sighting
+	isOwn             bool   // this handheld sent one of its messages
 }
 
 func (e *entry) isOpen() bool { return e.state == StateActive && e.status != client.ResponseClosed }
@@ -144,7 +146,7 @@ func newEntry(record *Incident, self mesh.NodeID, origin geo.Origin) *entry {
 		answered: record.listAnswered(), keys: record.listKeys(), revision: record.Revision, cursor: record.Cursor,
 		isFull: len(record.Sightings) >= maxIncidentMessages, isOwn: record.SenderID == self, sizeBytes: record.estimateBytes(),
 		groupKeys: record.listGroupKeys(), assignees: record.listAssignees(), author: record.SenderID, isEndUnannounced: record.isEndUnannounced(),
-		deletedBy: record.DeletedBy,
+		deletedBy: record.DeletedBy, hasEdits: record.Edits != nil, isDeletionPrivate: record.IsDeletionPrivate,
 	}
 	if record.Briefing != nil {
 		added.actionID, added.hasEndState = getLast(record.Actions).MessageID, record.Briefing.EndState != ""

@@ -30,8 +30,12 @@ func (i *Incident) getAssigneeSubject() string {
 func (i *Incident) hasPrivateText() bool { return i.getAssigneeSubject() != i.getSharedSubject() }
 
 // redactSubjects returns record as the phone reader, or the owner for "", may see it. The briefing of a mayday may
-// quote messages that this handheld did not receive, and only the assignee may read those.
+// quote messages that this handheld did not receive, and only the assignee may read those. Nobody reads Edits.
 func (l *Log) redactSubjects(record *Incident, reader string) *Incident {
+	if record.Edits != nil {
+		record = record.clone()
+		record.Edits = nil
+	}
 	if record.Kind != KindMayday || l.handheld.GetContact().IsCommandPost || len(record.Actions) == 0 && record.Briefing == nil {
 		return record
 	}

@@ -27,7 +27,7 @@ const (
 var stampedFields = map[string][]string{
 	client.ContentTypeMayday:   {"after", "sender_start", "repeat_of", "team_only", "for_posts"},
 	client.ContentTypeSurvivor: {"repeat_of", "team_only", "for_posts"},
-	client.ContentTypeMarker:   {"version", "team_only"},
+	client.ContentTypeMarker:   {"version", "team_only", "for_posts"},
 }
 
 // History is what the incident log knows of earlier messages. Its methods do not wait for the loop.
@@ -53,7 +53,7 @@ func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Cont
 	if roster.isAddressedToTeams(request) {
 		fields["team_only"] = true
 	}
-	if request.ContentType != client.ContentTypeMarker && roster.isAddressedToPostsAndPersons(request) {
+	if roster.isAddressedToPostsAndPersons(request) {
 		fields["for_posts"] = true
 	}
 	var mayday client.Mayday
@@ -114,11 +114,8 @@ func decodeAudienceFields(content message.Content) (fields audienceFields) {
 	return fields
 }
 
-// IsForPosts reports whether a mayday or report went to the command posts as a group, besides content.RecipientPhones.
-// It is false for a marker, whose later private edits would inherit that audience.
-func IsForPosts(content message.Content) bool {
-	return content.ContentType != client.ContentTypeMarker && decodeAudienceFields(content).IsForPosts
-}
+// IsForPosts reports whether a mayday, report or marker went to the command posts as a group, besides content.RecipientPhones.
+func IsForPosts(content message.Content) bool { return decodeAudienceFields(content).IsForPosts }
 
 // IsTeamOnly reports whether a mayday, report or marker went to teams, and to no command post other than those in
 // content.RecipientPhones. Its envelope does not show that.

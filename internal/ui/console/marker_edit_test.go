@@ -1,0 +1,103 @@
+package console
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
+)
+
+// markerEdit is a deletion if remarks is empty. Its addresses are separated by spaces.
+type markerEdit struct {
+	senderIndex        int
+	remarks, addresses string
+}
+
+func (m *mission) sendMarkerEdit(edit markerEdit) {
+	m.send(m.nodes[edit.senderIndex], "", client.Marker{UID: "a", Remarks: edit.remarks, Deleted: edit.remarks == ""}, strings.Fields(edit.addresses)...)
+}
+
+func (m *mission) requireTextNotStored(p *commandPost, text string) {
+	m.t.Helper()
+	defer p.lockState()()
+	for _, record := range p.records {
+		require.NotContains(m.t, string(record.Value), text)
+	}
+}
+
+func TestCatchUpGivesAPostTheLatestMarkerEditThatWentToIt(t *testing.T) {
+	const shared = "marker h1 active new shared"
+	sharedEdit, privateEdit := markerEdit{1, "shared", "command-post north"}, markerEdit{1, "morphine", "h2"}
+	for name, test := range map[string]struct {
+		edits    []markerEdit
+		expected []string
+	}{
+		"private edit":              {[]markerEdit{sharedEdit, privateEdit, privateEdit}, []string{shared}},
+		"edit for a team":           {[]markerEdit{{1, "shared", allHands}, {1, "morphine", "north"}}, []string{shared}},
+		"edit of another sender":    {[]markerEdit{sharedEdit, {2, "morphine", "h1"}}, []string{shared}},
+		"edit for another post":     {[]markerEdit{sharedEdit, {1, "morphine", "post5"}}, []string{shared}},
+		"post by name":              {[]markerEdit{{1, "shared", "Command h2"}, privateEdit}, []string{shared}},
+		"later shared edit":         {[]markerEdit{{1, "first", "command-post north"}, privateEdit, {1, "shared", "command-post h2"}}, []string{shared}},
+		"shared deletion":           {[]markerEdit{sharedEdit, privateEdit, {2, "", allHands}}, nil},
+		"deleted private marker":    {[]markerEdit{privateEdit, {2, "", allHands}}, nil},
+		"private edit of a deleted": {[]markerEdit{sharedEdit, {2, "", allHands}, privateEdit}, nil},
+		"deletion for this post":    {[]markerEdit{sharedEdit, {1, "", "Command h2"}}, nil},
+		"private deletion":          {[]markerEdit{sharedEdit, privateEdit, {1, "", "h2"}}, []string{shared}},
+	} {
+		for _, revokedIndexes := range [][]int{nil, {firstPost}, {1, firstPost}} {
+			t.Run(fmt.Sprint(name, " without ", revokedIndexes), func(t *testing.T) {
+				runMission(t, func(m *mission) {
+					for _, edit := range test.edits {
+						m.sendMarkerEdit(edit)
+						m.deliverAll()
+					}
+					for _, index := range revokedIndexes {
+						m.revoke(index)
+					}
+					for _, p := range m.listNodes() {
+						m.restart(p)
+					}
+					post := m.nodes[0]
+					m.eraseDisk(post)
+					require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+					m.deliverAll()
+					require.Equal(m.t, test.expected, summarizeIncidents(post.listIncidents("status=open")))
+					m.requireTextNotStored(post, "morphine")
+				})
+			})
+		}
+	}
+}
+
+func TestSharedMarkerEditThatArrivesAfterAPrivateOneIsPassedOn(t *testing.T) {
+	runMission(t, func(m *mission) {
+		for _, edit := range []markerEdit{{1, "first", "command-post h2"}, {1, "shared", "command-post h2"}, {1, "morphine", "h2"}} {
+			m.sendMarkerEdit(edit)
+		}
+		for _, sent := range slices.Backward(m.nodes[1].listSent()) {
+			m.deliver(sent, m.nodes[2])
+		}
+		require.Equal(m.t, []string{"marker h1 active new shared"}, summarizeIncidents(m.replacePostsAfterSenderLoss().listIncidents("")))
+	})
+}
+
+func TestReaderOfAMarkerGetsNoEarlierEdit(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.sendMarkerEdit(markerEdit{1, "morphine", "Command h2"})
+		m.sendMarkerEdit(markerEdit{1, "later", "Porter@h2"})
+		m.deliverAll()
+		list, err := m.nodes[2].log.ListIncidents(m.t.Context(), incident.Query{Reader: "Porter"})
+		require.NoError(m.t, err)
+		record, err := m.nodes[2].log.GetIncident(m.t.Context(), "Porter", list.Incidents[0].ID)
+		require.NoError(m.t, err)
+		encoded, err := json.Marshal([]any{list, record})
+		require.NoError(m.t, err)
+		require.NotContains(m.t, string(encoded), "morphine")
+	})
+}
