@@ -16,7 +16,7 @@ func TestInstallationKeepsRelativePathsHidesPasswordsAndRemovesTheOldAddress(t *
 	directory := t.TempDir()
 	for name, content := range map[string]string{
 		"export/addresses.ip":            "address replace 172.20.0.2/16 broadcast + dev wlan0\n",
-		"card/etc/swarmnet/addresses.ip": "address replace 172.20.0.1/16 broadcast + dev wlan0\n",
+		"card/etc/swarmnet/addresses.ip": "address replace 172.20.0.1/16 broadcast + dev wlan0\naddress replace 172.20.0.2/16 broadcast + dev mesh0\n",
 		"export/signing.key":             "key",
 		"export/drone.yaml": "mission_directory: .\nradio: {mesh_interfaces: [wlan0]}\ncamera: rtsp://admin:secret@127.0.0.1/thermal\n" +
 			"autopilot: {endpoint: 'udpin:127.0.0.1:14550', signing_key_file: signing.key}",
@@ -44,7 +44,7 @@ func TestInstallationKeepsRelativePathsHidesPasswordsAndRemovesTheOldAddress(t *
 	require.Equal(t, "key", string(key))
 	commands, err := os.ReadFile(filepath.Join(directory, "card/etc/swarmnet/addresses.ip"))
 	require.NoError(t, err)
-	require.Equal(t, "address delete 172.20.0.1/16 dev wlan0\naddress replace 172.20.0.2/16 broadcast + dev wlan0\n", string(commands))
+	require.Equal(t, "address delete 172.20.0.1/16 dev wlan0\naddress delete 172.20.0.2/16 dev mesh0\naddress replace 172.20.0.2/16 broadcast + dev wlan0\n", string(commands))
 	for _, suffix := range []string{"", ".~1~", ".~2~"} {
 		info, err := os.Stat(configPath + suffix)
 		require.NoError(t, err)
