@@ -127,7 +127,8 @@ func (u User) getJob(id string) (Job, error) {
 			return Job{}, err
 		}
 		if u.CanSee(current.Phone) {
-			return u.Reports.applyReportStatus(current, u.Reports.getReportStatus(current)), nil
+			report, err := u.Reports.getReportStatus(current)
+			return u.Reports.applyReportStatus(current, report), err
 		}
 	}
 	return Job{}, fmt.Errorf("job %q %w in the ledger of %s", id, ErrNotFound, u.member.ID)

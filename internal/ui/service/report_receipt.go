@@ -54,13 +54,14 @@ func (r *Roster) isMissedByPosts(sent message.Status) bool {
 }
 
 // isMissed takes the results of findReport. A message that is gone while its report is due may have been missed,
-// which takes a revocation. A needless copy raises no second finding.
+// which takes damage or a revocation. A needless copy raises no second finding.
 func (r *Reporter) isMissed(current Job, sent message.Status, err error) bool {
 	roster := r.handheld.GetRoster()
 	if err == nil || current.IsReportMissed {
 		return current.IsReportMissed || roster.isMissedByPosts(sent)
 	}
-	return current.ReportMessageID != "" && !errors.Is(err, store.ErrUnreadable) && r.handheld.Jobs.dueKeys[current.IdempotencyKey] && roster.hasRevokedPost()
+	mayBeUndelivered := errors.Is(err, store.ErrCorrupt) && roster.hasHadPost() || !errors.Is(err, store.ErrUnreadable) && roster.hasRevokedPost()
+	return current.ReportMessageID != "" && r.handheld.Jobs.dueKeys[current.IdempotencyKey] && mayBeUndelivered
 }
 
 // findReport returns the latest message that carries the report of a job, by its note or else by its idempotency key.

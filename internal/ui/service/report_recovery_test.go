@@ -1,15 +1,20 @@
 package service_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // keyLosingDisk fails the next remainingCount reads of a job's idempotency key.
@@ -62,4 +67,54 @@ func TestRetryOfAJobOfAWithdrawnBatchSendsNoReport(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.FindingPeople, retry.Finding)
 	require.Nil(t, retry.Report)
+}
+
+// failingRecordDisk fails the reads of the first sent message's record with the error in err, unless that is nil.
+type failingRecordDisk struct {
+	store.Store
+	err *atomic.Pointer[error]
+}
+
+func (d failingRecordDisk) Get(key string) ([]byte, error) {
+	if err := d.err.Load(); err != nil && strings.HasPrefix(key, "m/s/") && strings.TrimLeft(key[4:], "\x00") == "\x01" {
+		return nil, *err
+	}
+	return d.Store.Get(key)
+}
+
+func TestQueuedReportWhoseMessageIsDamagedIsBuiltAgain(t *testing.T) {
+	t.Parallel()
+	var isOpen atomic.Bool
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: inprocess.RefuseMessagesUntil(&isOpen)})
+	final := runScan(t, swarm, newScanRequest())
+	swarm.SetCoverage(inprocess.Alpha1, false)
+	isOpen.Store(true)
+	waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportQueued)
+	swarm.RestartAfter(func(directory string) error {
+		paths, err := filepath.Glob(filepath.Join(directory, "0*"))
+		for _, path := range paths {
+			content, readErr := os.ReadFile(path)
+			damaged := strings.ReplaceAll(string(content), client.ContentTypeSurvivor, strings.ToUpper(client.ContentTypeSurvivor))
+			err = errors.Join(err, readErr, os.WriteFile(path, []byte(damaged), 0o600))
+		}
+		return err
+	})
+	waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportDelivered)
+	require.Len(t, listReports(t, swarm, inprocess.CommandPost), 1)
+}
+
+func TestFailedReadDoesNotTurnADeliveredReportIntoAQueuedOne(t *testing.T) {
+	t.Parallel()
+	var readErr atomic.Pointer[error]
+	swarm := inprocess.Start(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return failingRecordDisk{disk, &readErr} }})
+	handheld, final := swarm.Connect(inprocess.Alpha1), runScan(t, swarm, newScanRequest())
+	waitForReportState(t, handheld, final.ID, client.ReportDelivered)
+	require.Eventually(t, func() bool {
+		sent, err := handheld.ListMessages(t.Context(), 100)
+		return err == nil && sent[len(sent)-1].State == client.MessageDelivered
+	}, inprocess.Timeout, 10*time.Millisecond)
+	swarm.Restart() // empties the outbox's cache
+	readErr.Store(&store.ErrUnreadable)
+	_, err := service.User{Handheld: swarm.GetHandheld(inprocess.Alpha1)}.AwaitJob(t.Context(), final.ID, 0)
+	require.ErrorIs(t, err, store.ErrUnreadable)
 }

@@ -14,14 +14,22 @@ import (
 )
 
 // getReportStatus returns where the survivor report of a job is, or nil if its outcome warrants none. It reads the store.
-func (r *Reporter) getReportStatus(current Job) *client.ReportStatus {
+func (r *Reporter) getReportStatus(current Job) (*client.ReportStatus, error) {
 	if !current.IsReported {
 		if _, isReportable := r.getReportable(current); !isReportable {
-			return nil
+			return nil, nil
 		}
 	}
-	roster, isDue := r.handheld.GetRoster(), r.handheld.Jobs.dueKeys[current.IdempotencyKey]
 	sent, err := r.findReport(current)
+	if errors.Is(err, store.ErrUnreadable) {
+		return nil, fmt.Errorf("report of job %s: %w", current.ID, err)
+	}
+	return r.describeReport(current, sent, err), nil
+}
+
+// describeReport takes the results of findReport.
+func (r *Reporter) describeReport(current Job, sent message.Status, err error) *client.ReportStatus {
+	roster, isDue := r.handheld.GetRoster(), r.handheld.Jobs.dueKeys[current.IdempotencyKey]
 	isMissed := r.isMissed(current, sent, err)
 	if r.isWithdrawn(current) {
 		return &client.ReportStatus{State: client.ReportWithdrawn, Explanation: "The report was withdrawn."}
@@ -33,7 +41,7 @@ func (r *Reporter) getReportStatus(current Job) *client.ReportStatus {
 	case isMissed && len(roster.commandPosts) == 0:
 		return &client.ReportStatus{State: client.ReportBlocked, Explanation: "No command post has the report, and none is enrolled. The handheld sends it to the next one."}
 	case isMissed && r.blocked.Len() == 0:
-		return &client.ReportStatus{State: client.ReportPreparing, Explanation: "The handheld is preparing the report for the new command post."}
+		return &client.ReportStatus{State: client.ReportPreparing, Explanation: "The handheld is preparing the report again, because the command post may lack it."}
 	case isMissed:
 		return r.describeBlockedReport()
 	case err == nil && (current.IsReported || !isDue || r.member.ID.IsCamera()):
@@ -88,7 +96,11 @@ func (r *Reporter) AddReportStatuses(ctx context.Context, jobs []Job) error {
 		snapshot := slices.Clone(chunk)
 		statuses, err := readOnLoop(ctx, r.handheld, func() (statuses []*client.ReportStatus, _ error) {
 			for _, current := range snapshot {
-				statuses = append(statuses, r.getReportStatus(current))
+				status, err := r.getReportStatus(current)
+				if err != nil {
+					return nil, err
+				}
+				statuses = append(statuses, status)
 			}
 			return statuses, nil
 		})
