@@ -244,6 +244,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The remedy for a conflicting enrollment left a wrong key table on disk](bug-new-copied-key-table.md)
 - [The copy search blocked messages within one handheld](bug-new-copy-search-blocks-local-messages.md)
 - [A damaged token stops a node for good](bug-new-damaged-credentials.md)
+- [A survivor report with a damaged message was never sent](bug-new-damaged-report-is-never-sent.md)
 - [A later message displaced a stored one whose outbox records were both damaged](bug-new-displaced-message.md)
 - [A post got an absent author's incidents, but not their ends](bug-new-ends-of-absent-authors.md)
 - [A failed start hid damage to the log](bug-new-failed-start-hides-loss.md)
@@ -255,6 +256,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Two pages of the inbox's history listed the same repeat](bug-new-history-repeats-twice.md)
 - [A drone never read the rest of an .SRT file that was still being written](bug-new-incomplete-subtitles.md)
 - [A new team member never got a private text](bug-new-inherited-private-text.md)
+- [A reinstallation left a device's address on its former interface](bug-new-installer-keeps-address-on-old-interface.md)
 - [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
 - [Audio between the parts of a frame made false gaps, and hid real ones](bug-new-interleaved-audio.md)
 - [An interrupted start lost records of a backup, or hid a loss](bug-new-interrupted-start.md)
@@ -343,6 +345,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [N closed a survivor whose crop was never shown](bug-new-unseen-crops.md)
 - [A handheld's unset clock locked its phones out](bug-new-unset-clock-locks-out-phones.md)
 - [A handheld adopted a group key that was wrapped for another device](bug-new-unverified-group-key.md)
+- [The upgrade sent a mayday's private text to every handheld](bug-new-upgrade-loses-channels.md)
 - [A video upload failed because the store removed a file](bug-new-upload-syncs-the-store.md)
 - [Urgent texts kept ordinary messages off a ferry](bug-new-urgent-texts-fill-ferry.md)
 - [Other people's urgent texts used up a full disk's reserve for maydays](bug-new-urgent-texts-use-the-reserve.md)

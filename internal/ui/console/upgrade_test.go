@@ -2,9 +2,11 @@ package console
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -100,5 +102,64 @@ func TestMaydayThatOnlyTheOutboxHoldsReachesAnEnrolledHandheld(t *testing.T) {
 		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 		m.deliverAll()
 		require.Equal(m.t, []string{"mayday h1 active new trapped"}, summarizeIncidents(enrolled.listIncidents("")))
+	})
+}
+
+// restartFromThirdFormat removes the fields and records of p that format 3 did not have, and restarts it.
+func (m *mission) restartFromThirdFormat(p *commandPost) {
+	waitUntilIdle()
+	p.stop()
+	for key, stored := range p.records {
+		var fields map[string]json.RawMessage
+		if strings.HasPrefix(key, "incident/repeat/") {
+			delete(p.records, key)
+		} else if json.Unmarshal(stored.Value, &fields) == nil {
+			maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool {
+				return name == "maydays" || name == "channel" || name == "format"
+			})
+			var err error
+			stored.Value, err = json.Marshal(fields)
+			require.NoError(m.t, err)
+			p.records[key] = stored
+		}
+	}
+	m.restart(p)
+}
+
+func TestUpgradeKeepsAMaydayTextForThePostsPrivate(t *testing.T) {
+	for _, isSenderLost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMission(t)
+			sender := m.nodes[1]
+			m.send(sender, "", client.Mayday{Text: "confidential"}, client.AddressCommandPost)
+			m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+			m.deliverAll()
+			for _, index := range []int{0, 1, firstPost} {
+				m.restartFromThirdFormat(m.nodes[index])
+			}
+			m.deliverAll()
+			if isSenderLost {
+				m.revoke(1)
+			}
+			enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+			m.deliverAll()
+			for _, reader := range []*commandPost{m.nodes[3], enrolled} {
+				require.True(m.t, canReadText(reader, "", "trapped"))
+				require.False(m.t, canReadText(reader, "", "confidential"))
+			}
+			require.Equal(m.t, "confidential\ntrapped", m.nodes[0].listIncidents("")[0].Text)
+		})
+	}
+}
+
+func TestClosureOfAnAllHandsTextFromBeforeTheUpgradeReachesAllHands(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", "gas leak", allHands)
+		m.deliverAll()
+		m.restartFromThirdFormat(m.nodes[0])
+		require.Len(m.t, m.nodes[3].listIncidents("status=open"), 1)
+		m.respond(m.nodes[0], id, client.ResponseClosed, "")
+		m.deliverAll()
+		require.Empty(m.t, m.nodes[3].listIncidents("status=open"))
 	})
 }

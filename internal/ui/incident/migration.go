@@ -127,6 +127,9 @@ func (i *Incident) upgradeFirstFormat() {
 func (t *transaction) upgradeThirdFormat(record *Incident) (isChanged bool) {
 	previous := record.clone()
 	record.deriveMessageFields()
+	if previous.Maydays == nil {
+		t.restoreChannels(record)
+	}
 	// A message to one person of a command post was not marked as private.
 	if record.Readers != nil && !record.IsPrivate && record.Addressees == nil && record.SenderID != t.self.ID {
 		record.IsPrivate = true

@@ -108,8 +108,10 @@ func (l *Log) loadRecords(ctx context.Context) error {
 			if l.index.evicted.findByKey(record.ID) != nil { // an earlier attempt has loaded it
 				return
 			}
-			t.indexIncident(record, l.summary.Format < recordFormat && t.upgradeThirdFormat(record))
-			l.evictEntries(ctx)
+			if isChanged := l.summary.Format < recordFormat && t.upgradeThirdFormat(record); t.err == nil { // otherwise the retry upgrades it
+				t.indexIncident(record, isChanged)
+				l.evictEntries(ctx)
+			}
 		}),
 		loadDecoded(ctx, l, coveragePrefix, func(messageID string, coverage *storedCoverage) {
 			id, _ := message.ParseID(messageID) // addCoverage formatted it

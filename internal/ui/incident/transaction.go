@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -14,7 +15,8 @@ type transaction struct {
 	ctx       context.Context
 	self      service.Contact
 	roster    *service.Roster
-	positions map[string]knownPosition // by address; nil until it is needed
+	positions map[string]knownPosition   // by address; nil until it is needed
+	originals map[string]message.Content // the inbox's maydays and urgent texts by ID; only a migration reads them
 	err       error
 }
 
