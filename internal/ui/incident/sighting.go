@@ -110,12 +110,23 @@ func (p DistinctPerson) GetProbability() float64 {
 	var views []Sighting
 	missProbability, weight := 1.0, 1.0
 	for _, detected := range detections {
-		if !slices.ContainsFunc(views, detected.Sighting.isSameView) {
-			views = append(views, *detected.Sighting)
+		copies := p.listCopies(detected.Sighting)
+		if !slices.ContainsFunc(copies, func(seen Sighting) bool { return slices.ContainsFunc(views, seen.isSameView) }) {
+			views = append(views, copies...)
 			missProbability, weight = missProbability*math.Pow(1-detected.getProbability(), weight), weight/2
 		}
 	}
 	return math.Round(1000*(1-missProbability)) / 1000
+}
+
+// listCopies returns seen and the other sightings of its image. Each may link it to another handheld's images of its pass.
+func (p DistinctPerson) listCopies(seen *Sighting) (copies []Sighting) {
+	for _, other := range p.Detections {
+		if other.Sighting == seen || seen.ImageDigest != "" && other.Sighting.ImageDigest == seen.ImageDigest {
+			copies = append(copies, *other.Sighting)
+		}
+	}
+	return copies
 }
 
 // listPeople returns the distinct people that have a ground position. The people of one sighting are distinct.
