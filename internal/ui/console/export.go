@@ -68,6 +68,12 @@ var exportColumns = []struct {
 	}},
 	{"verdict", func(i *incident.Incident) any { return string(i.Verdict) }},
 	{"handheld", func(i *incident.Incident) any { return i.Handheld }},
+	{"sender_latitude", func(i *incident.Incident) any {
+		return getIf(i.SenderPosition != nil, func() any { return i.SenderPosition.Latitude })
+	}},
+	{"sender_longitude", func(i *incident.Incident) any {
+		return getIf(i.SenderPosition != nil, func() any { return i.SenderPosition.Longitude })
+	}},
 }
 
 // findActionTime returns the time of the first action with status, or of any status if that is empty. Of the

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -56,4 +57,17 @@ func TestFurtherMaydayIsPinnedByItsOwnArrival(t *testing.T) {
 		})
 	}
 	require.Equal(t, first, p.getMap().Pinned[0].ID)
+}
+
+func TestExportHasThePresentPositionOfAMaydaysSender(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, start, present := m.nodes[0], getPositionEast(100, 0), getPositionEast(700, 0)
+		post.setPosition(1, 700)
+		post.addDelivery(newDelivery(m.t, 1, 1, client.Mayday{Position: start, SenderStart: start}))
+		for column, expected := range map[string]float64{"longitude": start.Longitude, "sender_longitude": present.Longitude, "sender_latitude": present.Latitude} {
+			actual, err := strconv.ParseFloat(post.getExportedCell(column), 64)
+			require.NoError(m.t, err)
+			require.InDelta(m.t, expected, actual, 1e-6, column)
+		}
+	})
 }
