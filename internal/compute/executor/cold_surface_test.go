@@ -49,10 +49,42 @@ func TestPersonOnAColdWallOfAnyShapeIsNotCleared(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePersonOnAWallOfAPictureIsCleared(t *testing.T) {
-	knownissue.Expect(t, "in an 8-bit picture, only a spot on a long, straight surface gets a warning")
+func TestPersonOnAWallOfAPictureIsNotCleared(t *testing.T) {
 	for shape, walls := range wallsByShape {
 		samples := renderWallScene(t, walls, -15, 5, func(kelvin float64) uint8 { return uint8(math.Round(12 * (kelvin - 282))) })
-		assert.NotEqual(t, VerdictNobodyFound, getVerdictOrError(t, encodeStripTIFF(samples, 8, 1, nil)), shape)
+		assert.Contains(t, unclearedVerdicts, getVerdictOrError(t, encodeStripTIFF(samples, 8, 1, nil)), "white-hot %s", shape)
+		for index, sample := range samples {
+			samples[index] = math.MaxUint8 - sample
+		}
+		assert.Contains(t, unclearedVerdicts, getVerdictOrError(t, encodeStripTIFF(samples, 8, 1, nil)), "black-hot %s", shape)
+	}
+}
+
+var unclearedVerdicts = []Verdict{VerdictInconclusive, VerdictPeopleFound}
+
+// scanTexturedWallScene scans a raw frame of renderWallScene, with waves of the amplitude textureK added.
+func scanTexturedWallScene(t *testing.T, walls []image.Rectangle, wallK, personK, textureK float64) Verdict {
+	width, index := loadPersonPicture(t).Stride, -1
+	samples := renderWallScene(t, walls, wallK, personK, func(kelvin float64) uint16 {
+		index++
+		return uint16(math.Round(25 * (kelvin + textureK*math.Sin(float64(index%width)/40)*math.Sin(float64(index/width)/55))))
+	})
+	return getVerdictOrError(t, encodeStripTIFF(samples, 16, 1, nil))
+}
+
+func TestPersonOnAHotWallOrOverTexturedGroundIsNotCleared(t *testing.T) {
+	assert.Equal(t, VerdictNobodyFound, scanTexturedWallScene(t, nil, 0, 0, 2))
+	for shape, walls := range wallsByShape {
+		for _, scene := range []struct{ wallK, textureK float64 }{{15, 0}, {15, 1.5}, {-15, 2}} {
+			assert.Contains(t, unclearedVerdicts, scanTexturedWallScene(t, walls, scene.wallK, 3, scene.textureK), "%s in %+v", shape, scene)
+		}
+	}
+}
+
+func TestKnownIssuePersonOnAWallOfLowContrastIsCleared(t *testing.T) {
+	knownissue.Expect(t, "a wall that differs little from textured ground gets no warning, because empty ground has many such surfaces")
+	for shape, walls := range wallsByShape {
+		assert.Contains(t, unclearedVerdicts, scanTexturedWallScene(t, walls, -6, 2, 2), "cold %s", shape)
+		assert.Contains(t, unclearedVerdicts, scanTexturedWallScene(t, walls, 15, 3, 2), "hot %s", shape)
 	}
 }

@@ -69,7 +69,7 @@ func preparePersonFrame(frame *thermal.Frame, info *frameInfo) *thermal.Frame {
 	if frame.HasClippedRegion() {
 		info.MissWarnings = append(info.MissWarnings, thermal.ClippedWarning)
 	}
-	if frame.HasUnevenColdSurface() || frame.HasSpotOnStrip() {
+	if frame.HasUnevenSurface() || frame.HasSpotOnStrip() {
 		info.MissWarnings = append(info.MissWarnings, thermal.StripWarning)
 	}
 	if width, height := int(normalization.ScanWidth), int(normalization.ScanHeight); 2*width*height <= len(frame.Pixels) {

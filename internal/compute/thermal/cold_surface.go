@@ -1,6 +1,9 @@
 package thermal
 
-import "image"
+import (
+	"image"
+	"slices"
+)
 
 const (
 	// minColdSurfaceGain is how many times a person's least contrast a cold surface lies below the scene.
@@ -9,22 +12,43 @@ const (
 	minColdCellCount = 24
 	// The radii, in cells, within which a cell is compared with a cold surface, and at which the scene must surround it.
 	coldNeighborRadius, coldSurroundingRadius = 3, 16
+	// Textured ground extends sceneMarginBulkCount widths of the histogram's bulk beyond that bulk, and a surface lies at least
+	// minSurfaceBulkCount beyond it. journal/bug-new-cold-surface-of-any-shape.md has the measurements.
+	sceneMarginBulkCount, minSurfaceBulkCount = 6, 18
 )
 
-// HasUnevenColdSurface reports whether a raw frame has a small or narrow surface, of any shape, that is much colder than its uniform
-// surroundings and has a warmer part. That part may be a person or only a blurred edge; nothing tells them apart.
-func (f *Frame) HasUnevenColdSurface() bool {
-	if !f.IsRaw {
-		return false
-	}
+// HasUnevenSurface reports whether the frame has a small or narrow surface, of any shape, that is much colder or hotter than its
+// surroundings and has a part at another level. That part may be a person or only a blurred edge; nothing tells them apart.
+func (f *Frame) HasUnevenSurface() bool {
 	counts, pixelCount := f.countSceneLevels()
 	low, high := counts.findBulk(pixelCount)
-	contrast := minContrastStepCount * f.computeMedianStep()
-	if 2*(high-low) > contrast { // textured ground has such surfaces nearly everywhere
+	bulk, bulkWidth := levelRange{low, high}, high-low
+	if maxDistance := max(low-int(slices.Min(f.Pixels)), int(slices.Max(f.Pixels))-high); !f.IsRaw && maxDistance < minSurfaceBulkCount*bulkWidth {
 		return false
 	}
-	scene, maxSurfaceLevel := levelRange{low - contrast, high + contrast}, low-minColdSurfaceGain*contrast
+	contrast := minContrastStepCount * f.computeMedianStep()
 	cells, bounds := f.listCellRanges(stripCellSide), image.Rect(0, 0, f.Width/stripCellSide, f.Height/stripCellSide)
+	hasSurface := func(sceneMargin, minDistance int) bool {
+		sceneMargin, minDistance = max(sceneMargin, contrast), max(minDistance, minColdSurfaceGain*contrast)
+		return hasUnevenColdSurface(cells, bounds, levelRange{bulk.low - sceneMargin, bulk.high + sceneMargin}, bulk.low-minDistance, contrast)
+	}
+	if f.IsRaw && 2*bulkWidth <= contrast && hasSurface(0, 0) { // the counts of a uniform scene need no margin for texture
+		return true
+	}
+	for range 2 {
+		if hasSurface(sceneMarginBulkCount*bulkWidth, minSurfaceBulkCount*bulkWidth) {
+			return true
+		}
+		for index, cell := range cells {
+			cells[index] = cell.negateLevels()
+		}
+		bulk = bulk.negateLevels()
+	}
+	return false
+}
+
+// hasUnevenColdSurface reports whether scene surrounds a cell that lies outside scene, and exceeds an adjacent surface at or below maxSurfaceLevel by contrast.
+func hasUnevenColdSurface(cells []levelRange, bounds image.Rectangle, scene levelRange, maxSurfaceLevel, contrast int) bool {
 	countColdCells := func(center image.Point, radius, maxLevel int) (count int) {
 		window := image.Rect(-radius, -radius, radius+1, radius+1).Add(center).Intersect(bounds)
 		for y := window.Min.Y; y < window.Max.Y; y++ {

@@ -19,7 +19,7 @@ const (
 // stripRadii holds the distances, in cells, from the center of a spot to the parts of its strip that it is compared with.
 var stripRadii = []int{8, 16}
 
-// StripWarning is the warning for a frame that HasSpotOnStrip.
+// StripWarning is the warning for a frame that HasSpotOnStrip or HasUnevenSurface.
 const StripWarning = "a narrow surface that is much hotter or colder than its surroundings, such as a wall or a dike, has a spot that may be a person whose outline it hides; look at the image, or scan from a lower height"
 
 // HasSpotOnStrip reports whether a short part of a strip is warmer than the strip on both sides of it. In a picture, which may be
