@@ -27,6 +27,8 @@ type Pose struct {
 	SpeedMPS float64
 	// Delay is the longest time that one of the pose's messages may have taken to arrive.
 	Delay time.Duration
+	// Age is the time since the arrival of the oldest message behind Attitude and Gimbal.
+	Age time.Duration
 	// HorizontalFOVDegrees is zero unless a MAVLink camera reports it, and no other reports another.
 	HorizontalFOVDegrees float64
 }
@@ -140,7 +142,7 @@ func (v *Vehicle) GetPose() Pose {
 	}
 	if attitude := state.attitude; attitude != nil && state.attitudeClock.getMaxAge(now, linkDelay) < attitudeTimeout {
 		pose.Attitude = validateRotation(geo.NewRotation(float64(attitude.Yaw), float64(attitude.Pitch), float64(attitude.Roll)))
-		pose.Delay = max(pose.Delay, state.attitudeClock.getDelay())
+		pose.Delay, pose.Age = max(pose.Delay, state.attitudeClock.getDelay()), now-state.attitudeClock.receiveTime
 	}
 	// Nothing in MAVLink says which gimbal carries the thermal camera, and a silent one may.
 	for _, gimbal := range state.gimbals {
@@ -153,7 +155,7 @@ func (v *Vehicle) GetPose() Pose {
 			pose.Gimbal = nil
 			break
 		}
-		pose.Gimbal, pose.Delay = rotation, max(pose.Delay, gimbal.clock.getDelay())
+		pose.Gimbal, pose.Delay, pose.Age = rotation, max(pose.Delay, gimbal.clock.getDelay()), max(pose.Age, now-gimbal.clock.receiveTime)
 	}
 	return pose
 }

@@ -22,6 +22,8 @@ const (
 	maxSampleGap = 500 * time.Millisecond
 	// timingError is how much earlier than its stated time an image may have been taken.
 	timingError = 500 * time.Millisecond
+	// maxUnconfirmedAge is the age up to which a direction counts although no report follows it.
+	maxUnconfirmedAge = 2 * SampleInterval
 
 	radiansPerDegree = math.Pi / 180
 )
@@ -89,13 +91,14 @@ type poseSample struct {
 	time     time.Time
 	camera   thermal.Camera
 	speedMPS float64
-	delay    time.Duration // of the telemetry
+	// delay and age are those of autopilot.Pose.
+	delay, age time.Duration
 }
 
 // AddSample records the present position and pose of the vehicle.
 func (h *PoseHistory) AddSample(now time.Time, position thermal.Position, vehicle autopilot.Pose) {
 	// Files have the time of day, so the samples must follow its jumps.
-	sample := poseSample{now.Round(0), thermal.Camera{Position: position, HeightM: vehicle.HeightM, Pose: h.Mount.computePose(vehicle)}, vehicle.SpeedMPS, vehicle.Delay}
+	sample := poseSample{now.Round(0), thermal.Camera{Position: position, HeightM: vehicle.HeightM, Pose: h.Mount.computePose(vehicle)}, vehicle.SpeedMPS, vehicle.Delay, vehicle.Age}
 	if fovDegrees := cmp.Or(h.Mount.HorizontalFOVDegrees, vehicle.HorizontalFOVDegrees); fovDegrees > 0 {
 		sample.camera.FocalLength = thermal.ComputeFocalLength(fovDegrees)
 	}
@@ -118,6 +121,7 @@ func (h *PoseHistory) isTimeRepeated(deliveredAt time.Time) bool {
 }
 
 // GetPendingDelay returns how long the telemetry that has the camera's direction for an image delivered at deliveredAt may still be in transit.
+// The caller must repeat the call after that time, until the result is zero.
 func (h *PoseHistory) GetPendingDelay(deliveredAt time.Time) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -126,8 +130,32 @@ func (h *PoseHistory) GetPendingDelay(deliveredAt time.Time) time.Duration {
 	if index < 0 || h.samples[index].camera.Pose == nil || h.samples[index].time.Sub(capturedAt).Abs() > maxSampleGap {
 		return 0
 	}
-	delay := h.samples[index].delay
-	return max(min(time.Until(capturedAt.Add(delay)), delay), 0)
+	delay, minPendingDelay := h.samples[index].delay, time.Duration(0)
+	if last, isFound := h.findNextReport(capturedAt); !isFound && h.isCurrent(last) {
+		minPendingDelay = SampleInterval / 2
+	}
+	return max(min(time.Until(capturedAt.Add(delay)), delay), minPendingDelay)
+}
+
+// isCurrent reports whether the sample at index is the latest one, is recent and has a direction. A report may then still follow.
+func (h *PoseHistory) isCurrent(index int) bool {
+	return index == len(h.samples)-1 && h.samples[index].camera.Pose != nil && time.Since(h.samples[index].time).Abs() <= maxSampleGap
+}
+
+// findNextReport returns the index of the first sample whose direction was sent at or after at. If the samples end, pause or
+// lose the direction before that, it returns the index of the last one that it reached. There must be a sample.
+func (h *PoseHistory) findNextReport(at time.Time) (index int, isFound bool) {
+	for index = max(h.findIndex(at)-1, 0); ; index++ {
+		sample := h.samples[index]
+		switch {
+		case sample.camera.Pose == nil && !sample.time.Before(at):
+			return index, false
+		case !sample.time.Add(-sample.age - sample.delay).Before(at):
+			return index, true
+		case index == len(h.samples)-1 || h.samples[index+1].time.Sub(sample.time) > maxSampleGap:
+			return index, false
+		}
+	}
 }
 
 // findNearestIndex returns -1 if there is no sample.
@@ -143,7 +171,8 @@ func (h *PoseHistory) findIndex(at time.Time) int {
 
 // FindCamera returns the camera at the time of an exposure, or nil if the drone's position then is unknown. Its
 // position error covers how far the view moved from maxEarlier plus timingError before capturedAt until maxLater after it.
-// The delay of the telemetry extends that span in both directions, so the error is complete only after GetPendingDelay.
+// The delay of the telemetry extends that span in both directions, and it lasts until the next report of the direction,
+// so the error is complete only after GetPendingDelay.
 func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time.Duration) *thermal.Camera {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -152,7 +181,11 @@ func (h *PoseHistory) FindCamera(capturedAt time.Time, maxEarlier, maxLater time
 		return nil
 	}
 	nearest := h.samples[index]
-	earliest, latest = earliest.Add(-nearest.delay), latest.Add(nearest.delay)
+	reportIndex, isReported := h.findNextReport(latest)
+	if !isReported && !h.isCurrent(reportIndex) && nearest.camera.Pose != nil && nearest.age > maxUnconfirmedAge {
+		return &thermal.Camera{Position: nearest.camera.Position}
+	}
+	earliest, latest = earliest.Add(-nearest.delay), latest.Add(max(nearest.delay, h.samples[reportIndex].time.Sub(latest)))
 	camera, speedMPS := nearest.camera, 0.0
 	for _, other := range h.samples[h.findNearestIndex(earliest) : h.findNearestIndex(latest)+1] {
 		if other.time.After(latest.Add(maxSampleGap)) {

@@ -1,11 +1,13 @@
 package camera
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bluenviron/gomavlib/v3/pkg/dialects/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
@@ -66,4 +68,54 @@ func TestTimeThatTheClockRepeatsGivesNoGroundPosition(t *testing.T) {
 		require.Equal(t, isRepeated, result.Detections[0].Position == nil, offset)
 		require.Equal(t, isRepeated, slices.Contains(result.Warnings, repeatedTimeWarning), offset)
 	}
+}
+
+type elapsedClock struct{ start time.Time }
+
+func (c elapsedClock) Now() time.Duration { return time.Since(c.start) }
+func (elapsedClock) WallTime() time.Time  { return time.Now() }
+
+// locateWithSlowGimbal returns the person's position in an image of exposureTime. The gimbal reports once a second until lastReportTime.
+func locateWithSlowGimbal(t *testing.T, exposureTime, lastReportTime time.Duration, getYaw func(time.Duration) float64) *thermal.GroundPosition {
+	c := newTestCamera(t)
+	c.submitter.Poses.Mount.PitchDegrees = nil
+	synctest.Test(t, func(t *testing.T) {
+		clock, submitted := elapsedClock{time.Now()}, make(chan error)
+		vehicle := autopilot.NewVehicle(clock, autopilot.Config{SystemID: 1})
+		for ; clock.Now() < 8*time.Second; time.Sleep(SampleInterval) {
+			vehicle.HandleMessage(1, 1, &common.MessageHeartbeat{Type: common.MAV_TYPE_QUADROTOR, Autopilot: common.MAV_AUTOPILOT_PX4})
+			vehicle.HandleMessage(1, 1, &common.MessageGlobalPositionInt{RelativeAlt: 60_000})
+			if now := clock.Now(); now%time.Second == 0 && now <= lastReportTime {
+				r := geo.NewRotation(getYaw(now), -45*radiansPerDegree, 0)
+				vehicle.HandleMessage(1, 1, &common.MessageGimbalDeviceAttitudeStatus{
+					Flags: common.GIMBAL_DEVICE_FLAGS_YAW_LOCK, Q: [4]float32{float32(r.W), float32(r.X), float32(r.Y), float32(r.Z)},
+				})
+			}
+			c.submitter.Poses.AddSample(time.Now(), thermal.Position(testOrigin), vehicle.GetPose())
+			if clock.Now() == exposureTime {
+				go func() {
+					submitted <- c.submitter.SubmitImage(t.Context(), Image{File: sampledata.PersonImage, WrittenAt: time.Now()})
+				}()
+			}
+		}
+		require.NoError(t, <-submitted)
+	})
+	return c.scanRequest(0).Detections[0].Position
+}
+
+func TestUncertaintyCoversAPanBetweenTwoGimbalReports(t *testing.T) {
+	for _, exposureTime := range []time.Duration{3400 * time.Millisecond, 3900 * time.Millisecond} {
+		for _, panStart := range []time.Duration{0, 3 * time.Second} {
+			getYaw := func(now time.Duration) float64 { return max(now-panStart, 0).Seconds() }
+			position := locateWithSlowGimbal(t, exposureTime, time.Minute, getYaw)
+			expected := geo.Point{X: 60 * math.Sin(getYaw(exposureTime)), Y: 60 * math.Cos(getYaw(exposureTime))}
+			require.LessOrEqual(t, testOrigin.Project(position.Latitude, position.Longitude).Distance(expected), position.UncertaintyM, "exposure at %v, pan from %v", exposureTime, panStart)
+		}
+	}
+}
+
+func TestImageAfterTheLastGimbalReportHasNoGroundPosition(t *testing.T) {
+	getYaw := func(time.Duration) float64 { return 0 }
+	require.Less(t, locateWithSlowGimbal(t, 3900*time.Millisecond, 4*time.Second, getYaw).UncertaintyM, 20.0)
+	require.Nil(t, locateWithSlowGimbal(t, 3900*time.Millisecond, 3*time.Second, getYaw))
 }

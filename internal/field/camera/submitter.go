@@ -97,7 +97,11 @@ func (s *Submitter) SubmitImage(ctx context.Context, image Image) error {
 	case len(skippedFrames) > 0: // every page has a report, but the file has changed since, as by a geotag
 		skippedFrames = skippedFrames[:image.ScannedFrameCount]
 	}
-	if delay := s.Poses.GetPendingDelay(image.WrittenAt.Add(image.MaxLater)); delay > 0 && !image.IsTimeEstimated {
+	for !image.IsTimeEstimated {
+		delay := s.Poses.GetPendingDelay(image.WrittenAt.Add(image.MaxLater))
+		if delay == 0 {
+			break
+		}
 		if realtime.Sleep(ctx, delay); ctx.Err() != nil {
 			return ctx.Err()
 		}
