@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -237,4 +239,24 @@ func TestStuffingInAProgramStreamIsNoGapButTheLostEndOfAPackIs(t *testing.T) {
 func TestHotSurfaceInA16BitClipIsAGap(t *testing.T) {
 	clip := samplevideo.RunFFmpeg(t, "-i", "empty.jpg", "-vf", "format=gray16le,geq='7200+mod(X*X+Y,5)+X/64+lt(X,60)*lt(Y,60)*(500+X)'", "-c:v", "ffv1", "counts.mkv")
 	requireGap(t, clip, "much hotter or colder", 0)
+}
+
+func TestDamagedClipGivesTheSameFramesInEachDecoding(t *testing.T) {
+	clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "1", "-t", "100", "-i", "person.jpg", "-vf", "format=yuv420p,noise=c0s=4:c0f=t",
+		"-c:v", "libx264", "-preset", "veryfast", "-g", "10", "-threads", "1", "-movflags", "faststart", "a.mp4")
+	path := filepath.Join(t.TempDir(), "a.mp4")
+	for offset, random := len(clip)/10, rand.NewChaCha8([32]byte{}); offset+64 < len(clip); offset += len(clip) / 40 {
+		_, _ = random.Read(clip[offset:][:64])
+	}
+	require.NoError(t, os.WriteFile(path, clip, 0o600))
+	listChecksums := func() (checksums []uint32) {
+		reader := Reader{Source: path, OnGap: func(Gap) {}, OnFrame: func(frame Frame) { checksums = append(checksums, crc32.ChecksumIEEE(frame.JPEG)) }}
+		_, _ = reader.ReadFrames(t.Context()) // the damage may be an error
+		return checksums
+	}
+	expected := listChecksums()
+	require.NotEmpty(t, expected)
+	for range 4 {
+		require.Equal(t, expected, listChecksums())
+	}
 }

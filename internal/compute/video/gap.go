@@ -44,7 +44,7 @@ func FormatOffset(seconds float64) string {
 // the file, and is no transient read error.
 func (g Gap) IsRepeatedIn(gaps []Gap) bool {
 	latestStartS := g.StartS + sampleInterval.Seconds()
-	if g.Reason == reasonDamaged { // the decoder's threads report an error at varying frames
+	if g.Reason == reasonDamaged { // ffmpeg may report an error at varying frames
 		latestStartS = g.EndS
 	}
 	return slices.ContainsFunc(gaps, func(other Gap) bool {

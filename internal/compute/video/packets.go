@@ -46,7 +46,7 @@ type packetIndex struct {
 
 // findDamageEnd returns when the picture is whole again after a damaged frame at offset.
 func (p packetIndex) findDamageEnd(offset time.Duration) time.Duration {
-	const maxReportLead = time.Second // the decoder's threads report an error before the preceding frames are out
+	const maxReportLead = time.Second // ffmpeg may report an error before the preceding frames are out
 	index, _ := slices.BinarySearch(p.keyFrames, offset+maxReportLead)
 	end := p.videoEnd
 	if index < len(p.keyFrames) {

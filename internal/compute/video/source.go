@@ -24,8 +24,8 @@ import (
 const (
 	// streamTimeout is how long a stream may deliver no frame.
 	streamTimeout = 15 * time.Second
-	// Each decoder thread holds its own pictures, and ffmpeg would start one per core.
-	clipThreadCount = 4
+	// Several decoder threads conceal damage differently in each run, and a frame's idempotency key depends on its pixels.
+	clipThreadCount = 1
 	// maxAllocationBytes bounds the tables whose sizes a file's header states.
 	maxAllocationBytes = 256 << 20
 	// launchScript runs a program at niceness $0, and on Linux as the OOM killer's first choice.
