@@ -15,6 +15,9 @@ const (
 	minIdleTime   = time.Millisecond
 	// minIdleFrameCount consecutive frames must follow an idle link, because a busy one may pause between two frames by chance.
 	minIdleFrameCount = 3
+	// The pauses of a busy link can stay within boundaryBytes of the frames' ends for many frames. Unless they are within
+	// partHeaderBytes, each busy frame therefore needs an idle one, up to maxIdleFrameCount.
+	maxIdleFrameCount, partHeaderBytes = 32, 256
 )
 
 // backlogMeter bounds the lag of an MJPEG stream, which has no timestamps. A link that keeps up is idle between frames. One with a
@@ -30,6 +33,8 @@ type backlogMeter struct {
 	offset, previousPauseOffset int64
 	// missingIdleCount is the number of frames that must still follow an idle link.
 	missingIdleCount int
+	// headerPauseCount is the number of consecutive idle frames whose pause was within partHeaderBytes of the next frame.
+	headerPauseCount int
 }
 
 // readWait is the time for which the reader waited for the byte at offset.
@@ -72,10 +77,13 @@ func (m *backlogMeter) startFrame(offset int64) {
 	}
 	pause := m.longestWait
 	isAtWriteEnd := pause.offset >= offset-boundaryBytes || (pause.offset-m.previousPauseOffset)%boundaryBytes == 0
+	if m.headerPauseCount++; pause.offset < offset-partHeaderBytes {
+		m.headerPauseCount = 0
+	}
 	switch {
 	case !isAtWriteEnd || pause.duration < max(minIdleTime, 2*m.secondLongestWait):
-		m.missingIdleCount = minIdleFrameCount
-	case m.missingIdleCount > 1:
+		m.missingIdleCount, m.headerPauseCount = min(max(m.missingIdleCount+1, minIdleFrameCount), maxIdleFrameCount), 0
+	case m.missingIdleCount > 1 && m.headerPauseCount < minIdleFrameCount:
 		m.missingIdleCount--
 	default:
 		m.lag, m.missingIdleCount = 0, 0

@@ -111,8 +111,26 @@ func TestLinkThatDeliversInBurstsIsNotIdle(t *testing.T) {
 	}
 }
 
+func TestBurstsOfAboutOneFrameDoNotEndABacklog(t *testing.T) {
+	for _, variationBytes := range []int{1, 1000, 4000} {
+		for packetCount := 15; packetCount <= 21; packetCount++ {
+			var meter backlogMeter
+			var pending []byte
+			burstBytes, random := packetCount*1448, rand.New(rand.NewPCG(1, 2))
+			for range 1000 {
+				for len(pending) < burstBytes {
+					pending = append(append(pending, frameMarker...), make([]byte, 25_000-variationBytes/2+random.IntN(variationBytes))...)
+				}
+				meter.addChunk(pending[:burstBytes], testFrameInterval, testFrameInterval)
+				pending = pending[burstBytes:]
+			}
+			require.Greater(t, meter.lag, 950*testFrameInterval, "bursts of %d packets, frames that vary by %d bytes", packetCount, variationBytes)
+		}
+	}
+}
+
 func TestKnownIssueBurstsOfOneFrameHideALag(t *testing.T) {
-	knownissue.Expect(t, "a congested link whose bursts have the size of a frame looks like a slow camera on an idle link")
+	knownissue.Expect(t, "while each burst of a congested link ends near the end of a frame, it looks like a slow camera on an idle link")
 	require.Greater(t, measureBurstLag(25_000, 17*1448), 990*testFrameInterval)
 }
 
