@@ -10,3 +10,5 @@
 
 **Test.** `video.TestStuffingInAProgramStreamIsNoGapButTheLostEndOfAPackIs` and `video.TestZerosThatFillTheLastBlockAreNoGapUnlessFragmentsMayFollow`.
 Of 66 copies of one MPG file with the end of a pack zeroed, each still gave an error.
+
+**ADPCM.** The third clients tester, a model, found that silent ADPCM audio in a WMV file still gave a gap. Its zeros now count as those of PCM do (`video.TestSilentUncompressedAudioIsNoDamage`).

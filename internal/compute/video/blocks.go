@@ -49,7 +49,7 @@ func (r *packetReader) markLostBlocks(end int64) {
 }
 
 // findTrackRuns sets r.trackRuns. Headers and audio lie between the parts of a frame, so file offsets do not tell which runs are in one.
-// If none is, it deletes from r.zeroRuns those that may be the silence of uncompressed audio.
+// If none is, it deletes from r.zeroRuns those that may be the silence of PCM or ADPCM audio.
 func (r *packetReader) findTrackRuns(ctx context.Context, path string) error {
 	if _, blockBytes := r.getBlockGrid(); blockBytes == 0 || len(r.zeroRuns) == 0 {
 		return nil
@@ -63,7 +63,7 @@ func (r *packetReader) findTrackRuns(ctx context.Context, path string) error {
 	finder := zerorun.Finder{OnRun: func(run zerorun.Run) { r.trackRuns = append(r.trackRuns, run) }}
 	command.Stdout = &finder
 	err = cmp.Or(command.Run(), finder.Close())
-	hasRawAudio := slices.ContainsFunc(r.probed.Streams, func(stream probedStream) bool { return strings.HasPrefix(stream.Codec, "pcm_") })
+	hasRawAudio := slices.ContainsFunc(r.probed.Streams, func(stream probedStream) bool { return strings.Contains(stream.Codec, "pcm_") })
 	if err == nil && hasRawAudio && len(r.trackRuns) == 0 {
 		r.zeroRuns = slices.DeleteFunc(r.zeroRuns, func(run zerorun.Run) bool { return !r.isSectorLoss(run) })
 	}

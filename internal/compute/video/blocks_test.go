@@ -12,7 +12,7 @@ import (
 )
 
 func TestSilentUncompressedAudioIsNoDamage(t *testing.T) {
-	for name, codec := range map[string]string{"a.wmv": "pcm_s16le", "a.mpg": "pcm_s16be"} {
+	for name, codec := range map[string]string{"a.wmv": "pcm_s16le", "a.mpg": "pcm_s16be", "ima.wmv": "adpcm_ima_wav", "ms.wmv": "adpcm_ms"} {
 		clip := samplevideo.RunFFmpeg(t, "-loop", "1", "-framerate", "10", "-i", "empty.jpg", "-f", "lavfi", "-i", "anullsrc=r=48000", "-t", "8", "-c:v", "libx264", "-pix_fmt", "yuv420p", "-c:a", codec, name)
 		_, err := scanContent(t, clip, findNobody)
 		require.NoError(t, err, name)
@@ -20,7 +20,7 @@ func TestSilentUncompressedAudioIsNoDamage(t *testing.T) {
 }
 
 func TestZeroedSectorOfAFrameThatIsInterleavedWithAudioIsAGap(t *testing.T) {
-	for name, codec := range map[string]string{"a.wmv": "pcm_s16le", "a.mpg": "pcm_s16be"} {
+	for name, codec := range map[string]string{"a.wmv": "pcm_s16le", "a.mpg": "pcm_s16be", "ms.wmv": "adpcm_ms"} {
 		for _, audio := range []string{"anullsrc=r=48000:cl=mono", "sine=r=48000"} {
 			clip := samplevideo.RunFFmpeg(t, "-f", "lavfi", "-i", "color=gray:s=320x256:r=10,noise=c0s=8:c0f=t", "-f", "lavfi", "-i", audio, "-t", "2",
 				"-c:v", "libx264", "-threads", "1", "-pix_fmt", "yuv420p", "-c:a", codec, name)
