@@ -12,3 +12,6 @@
 
 **Cost.** A link that becomes slow only toward the autopilot again removes positions, with a fault (`TestKnownIssueCongestedUplinkRemovesPositions`), which is better than a silently wrong position.
 A congestion in both directions adds its whole round trip to the uncertainty.
+
+**Why both cases of a slow uplink stay open.** A round trip measures the sum of both delays, and a timestamp measures the downlink's delay plus the clocks' offset. These are two equations for three unknowns.
+Only an assumed offset separates the directions, and that assumption caused this bug.
