@@ -12,4 +12,4 @@ So did `cp -r` of a video with an ignored file beside it.
 **Test.** `camera.TestShortSidecarReplacesAStaleOneOnceBothFilesAreTouched` and `TestSidecarOfTheNextRecordingDoesNotReplaceAShortOne`.
 
 **Cost.** A video's own file needs the `touch` if a short stale one was modified nearer to the video.
-The copy stays open, and now takes a shorter file too (`TestKnownIssueCopyOfAVideoTakesTheIgnoredSidecar`). Refusing copies was rejected, because copying a flight to a directory of its own is how a user corrects a stale file.
+The copy stays open for [a video without a creation time](bug-new-stale-subtitles.md), and now takes a shorter file too (`TestKnownIssueCopyOfAVideoTakesTheIgnoredSidecar`). Refusing copies was rejected, because copying a flight to a directory of its own is how a user corrects a stale file.

@@ -36,8 +36,8 @@ type clipInfo struct {
 	// gaps holds the parts that are missing or damaged, whatever the decoder reports.
 	gaps      []Gap
 	hasCounts bool
-	// hasForeignSidecar is set if the sidecar file was ignored. That of a longer recording gives a trimmed clip wrong positions.
-	hasForeignSidecar bool
+	// sidecarWarning says why the sidecar file was ignored. That of a longer recording gives a trimmed clip wrong positions.
+	sidecarWarning string
 }
 
 // probedFile is the output of ffprobe.
@@ -47,6 +47,9 @@ type probedFile struct {
 		Name      string  `json:"format_name"`
 		StartS    float64 `json:"start_time,string"`
 		DurationS float64 `json:"duration,string"`
+		Tags      struct {
+			CreationTime string `json:"creation_time"`
+		} `json:"tags"`
 	} `json:"format"`
 }
 
@@ -91,7 +94,7 @@ func readOutput(ctx context.Context, program, path string, arguments ...string) 
 
 // probeClip prefers the telemetry of a sidecar file to that of a subtitle track.
 func probeClip(ctx context.Context, path string, ignoresSidecar bool, recordingID string) (info clipInfo, err error) {
-	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "format=format_name,start_time,duration:"+
+	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "format=format_name,start_time,duration:format_tags=creation_time:"+
 		"stream=index,codec_type,codec_name,pix_fmt,time_base,duration,nb_frames:stream_disposition=attached_pic:stream_tags=DURATION")
 	if err != nil {
 		return info, err
@@ -128,7 +131,10 @@ func probeClip(ctx context.Context, path string, ignoresSidecar bool, recordingI
 		info.telemetry = nil
 	}
 	if info.telemetry.isLongerThan(info.duration) {
-		info.telemetry, info.hasForeignSidecar = nil, true
+		info.telemetry, info.sidecarWarning = nil, "the .SRT file is ignored because it is longer than the video; scan the untrimmed recording"
+	}
+	if info.telemetry.compareWithClip(path, probed).IsStale {
+		info.telemetry, info.sidecarWarning = nil, ErrForeignSidecar.Error()
 	}
 	for _, index := range subtitleIndexes {
 		if len(info.telemetry) > 0 {

@@ -76,8 +76,8 @@ func ScanSightings(ctx context.Context, source string, parallelCount int, scanFr
 	if m.report.FrameCount == 0 {
 		return nil, nil, cmp.Or(readErr, errors.New("the video has no frame"))
 	}
-	if reader.clip.hasForeignSidecar {
-		m.report.Warnings = append(m.report.Warnings, "the .SRT file is ignored because it is longer than the video; scan the untrimmed recording")
+	if reader.clip.sidecarWarning != "" {
+		m.report.Warnings = append(m.report.Warnings, reader.clip.sidecarWarning)
 	}
 	err := cmp.Or(readErr, m.firstErr)
 	if err == nil && len(readGaps) > 0 {

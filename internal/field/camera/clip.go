@@ -180,7 +180,7 @@ func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name st
 	if err != nil {
 		return state, err
 	}
-	file.hasForeignSidecar = state.lacksSidecar(file) && state.Sidecar.Excludes(sidecar, file.modifiedAt)
+	file.hasForeignSidecar = sidecar.IsStale || state.lacksSidecar(file) && state.Sidecar.Excludes(sidecar, file.modifiedAt)
 	switch {
 	case file.hasForeignSidecar:
 		if state.IsDone {

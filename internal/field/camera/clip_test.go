@@ -164,10 +164,10 @@ func TestRestOfAVideoIsScannedWithoutTheSidecarOfTheNextRecording(t *testing.T) 
 	require.True(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
 }
 
-// scanWithStaleSidecar scans a video of the next day beside the sidecar file of the previous one.
+// scanWithStaleSidecar scans a video of the next day beside the sidecar file of the previous one, which was copied shortly before it.
 func scanWithStaleSidecar(t *testing.T) *testCamera {
 	c := newVideoCamera(t)
-	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-24*time.Hour))
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-2*time.Minute))
 	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
 	require.NoError(t, c.finishAttempts())
 	return c
@@ -180,8 +180,29 @@ func TestOwnSidecarReplacesThatOfThePreviousRecording(t *testing.T) {
 	require.True(t, c.hasNextDayFrame())
 }
 
+func TestStaleSidecarDoesNotPlaceANewVideoUntilBothFilesAreTouched(t *testing.T) {
+	c := newVideoCamera(t)
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-24*time.Hour))
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	fault := c.finishAttempts()
+	require.False(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
+	require.ErrorIs(t, fault, video.ErrForeignSidecar)
+	require.True(t, c.hasPersonFrame())
+
+	c.requests = nil
+	c.restartDirectory()
+	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
+	require.Zero(t, len(c.requests))
+
+	for _, name := range []string{"a.mp4", "a.SRT"} {
+		require.NoError(t, os.Chtimes(filepath.Join(c.path, name), time.Time{}, flightStart.Add(2*time.Minute)))
+	}
+	require.NoError(t, c.finishAttempts())
+	require.True(t, bytes.Contains(c.joinInputs(), []byte("Latitude")))
+}
+
 func TestKnownIssueStaleSidecarPlacesANewVideo(t *testing.T) {
-	knownissue.Expect(t, "at a video's first scan, only the name and the duration tie an .SRT file to it")
+	knownissue.Expect(t, "an .SRT file that was modified at about the same time as a video counts as its own")
 	require.False(t, bytes.Contains(scanWithStaleSidecar(t).joinInputs(), []byte("Latitude")))
 }
 
@@ -191,10 +212,10 @@ func truncateTelemetry(subtitles []byte) []byte {
 }
 
 // scanWithSidecar scans a video and subtitles, both modified at flightStart.
-func scanWithSidecar(t *testing.T, subtitles []byte) *testCamera {
+func scanWithSidecar(t *testing.T, subtitles []byte, outputArguments ...string) *testCamera {
 	c := newVideoCamera(t)
 	c.writeFile("a.SRT", subtitles, flightStart)
-	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", append(outputArguments, "-sn")...), flightStart)
 	require.NoError(t, c.finishAttempts())
 	return c
 }
@@ -228,8 +249,16 @@ func TestSidecarThatIsTooLongOrEndsInItsFirstCueExcludesNoOther(t *testing.T) {
 }
 
 func TestKnownIssueCopyOfAVideoTakesTheIgnoredSidecar(t *testing.T) {
-	knownissue.Expect(t, "a copy without modification times looks like the touch that enforces an .SRT file")
-	c := scanWithSidecar(t, samplevideo.FormatTelemetry())
+	knownissue.Expect(t, "if a video has no creation time, a copy without modification times looks like the touch that enforces an .SRT file")
+	requireCopyIgnoresNextSidecar(t)
+}
+
+func TestCopyOfAVideoKeepsTheSidecarThatMatchesItsCreationTime(t *testing.T) {
+	requireCopyIgnoresNextSidecar(t, "-metadata", "creation_time=2024-05-05T18:30:01Z")
+}
+
+func requireCopyIgnoresNextSidecar(t *testing.T, outputArguments ...string) {
+	c := scanWithSidecar(t, samplevideo.FormatTelemetry(), outputArguments...)
 	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
 	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
 	clip, err := os.ReadFile(filepath.Join(c.path, "a.mp4"))

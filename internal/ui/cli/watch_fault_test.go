@@ -267,6 +267,24 @@ func TestWatchIgnoresTheSidecarOfTheNextRecordingUntilTheVideoIsUpdated(t *testi
 	require.Greater(t, len(listJobs(t, swarm)), jobCount+1)
 }
 
+func TestWatchIgnoresAStaleSidecarUntilBothFilesAreTouched(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	scanCard := func() (results string) {
+		watchUntil(t, card, 1)
+		for _, job := range listJobs(t, swarm) {
+			results += string(job.Result)
+		}
+		return results
+	}
+	require.NoError(t, os.Chtimes(filepath.Join(card, "a.mp4"), time.Time{}, time.Now()))
+	require.NotContains(t, scanCard(), "latitude")
+	for _, name := range []string{"a.mp4", "a.SRT"} {
+		require.NoError(t, os.Chtimes(filepath.Join(card, name), time.Time{}, time.Now()))
+	}
+	require.Contains(t, scanCard(), "latitude")
+}
+
 func TestMovedVideoOfAnEarlierReleaseGetsNoSecondRow(t *testing.T) {
 	_, profileDirectory := startSwarm(t)
 	card := t.TempDir()

@@ -97,10 +97,11 @@ func (w *watcher) hasForeignSidecar(entry journalEntry, modifiedAt time.Time) bo
 }
 
 // getEarlierScan returns the telemetry file that the video with digest was scanned with, and whether a scan of it has ended.
+// A partial scan without a telemetry file does not count, because a retry has no positions to lose.
 func (w *watcher) getEarlierScan(digest string) (sidecar video.SidecarIdentity, hasRow bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.sidecars[digest], w.isFinished[digest] || w.partialErrors[digest] != ""
+	return w.sidecars[digest], w.isFinished[digest] || w.partialErrors[digest] != "" && w.sidecars[digest].RecordingID != ""
 }
 
 // isRepeatedFailure reports whether the table already has the row of a video that was scanned in part.

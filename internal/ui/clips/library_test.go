@@ -146,3 +146,20 @@ func TestUploadOpensNoOtherFileOfTheDataDirectory(t *testing.T) {
 	library, _ := f.openLibrary()
 	f.uploadClip(library)
 }
+
+func TestSlowUploadOfAVideoKeepsItsTelemetry(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	library, _ := f.openLibrary()
+	upload, err := library.NewUpload(-1)
+	require.NoError(t, err)
+	defer upload.Close()
+	require.NoError(t, upload.WriteTelemetry(bytes.NewReader(samplevideo.FormatTelemetry())))
+	paths, _ := filepath.Glob(filepath.Join(f.directory, "*", "clip.srt")) // the pattern is valid
+	require.NoError(t, os.Chtimes(paths[0], time.Time{}, time.Now().Add(-time.Hour)))
+	require.NoError(t, upload.WriteClip(bytes.NewReader(samplevideo.EncodeFlight(t, "person.jpg", "-sn"))))
+	id, err := upload.Submit(f.user, clips.Request{Kind: "person"})
+	require.NoError(t, err)
+	finished, err := library.AwaitVideo(t.Context(), f.user, id, 2*time.Minute)
+	require.NoError(t, err)
+	require.NotNil(t, finished.Result.Detections[0].Position)
+}

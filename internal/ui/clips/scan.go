@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -43,6 +44,10 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 			return executor.Result{}, fmt.Errorf("job %s: %s %s", final.State, final.Reason, final.Detail)
 		}
 		return executor.ParseResult(final.Kind, final.Output)
+	}
+	// The files' modification times are those of the upload, and must not make the telemetry look stale.
+	for _, name := range []string{clipName, telemetryName} {
+		_ = os.Chtimes(l.getPath(submitted.ID, name), time.Time{}, time.Now()) // the telemetry is optional, and the scan warns if it is ignored
 	}
 	var report *video.Report
 	err := l.decoders.Acquire(ctx, 1)
