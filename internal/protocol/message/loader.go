@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// maxCarriers bounds the ferries that have a custodian's messages for one recipient, and so the extra copies.
+	// maxCarriers bounds the ferries in reach that have a custodian's messages for one recipient. Those that have left
+	// do not count, because they may lack newer messages and may never meet the recipient.
 	maxCarriers = 6
 	// A recipient gets ferries after a silence of ferryDelay. Those that stay within radio range of the
 	// others help only behind an obstacle, and are loaded after obstacleDelay.
@@ -152,14 +153,14 @@ func (l *loader) loadBest(target *destination, candidates []itinerary, getCost f
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(target.carriers), func(c *carrier) bool { return c == chosen })
-	recalled := slices.IndexFunc(others, func(c *carrier) bool { return l.topology.IsReachable(c.drone) })
-	if chosen == nil || len(others) == maxCarriers && recalled < 0 {
+	if chosen == nil {
 		return best, nil
 	}
-	if len(others) == maxCarriers {
-		l.sendDatagram(others[recalled].drone, false, l.beginDatagram(kindRecall).Node(target.id))
-		l.queue.Delete(others[recalled])
-		others = slices.Delete(others, recalled, recalled+1)
+	reachable := slices.DeleteFunc(slices.Clone(others), func(c *carrier) bool { return !l.topology.IsReachable(c.drone) })
+	if len(reachable) >= maxCarriers {
+		l.sendDatagram(reachable[0].drone, false, l.beginDatagram(kindRecall).Node(target.id))
+		l.queue.Delete(reachable[0])
+		others = deleteElement(others, 0, reachable[0])
 	}
 	target.carriers = append(others, chosen)
 	if !chosen.isCurrent || l.Clock.Now()-chosen.loadedAt > refreshInterval {

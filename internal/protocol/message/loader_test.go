@@ -1,0 +1,33 @@
+package message
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+func TestOnlyFerriesInReachCountTowardTheLimit(t *testing.T) {
+	const ferryCount = maxCarriers + 2
+	for doFerriesLeave, expectedCount := range map[bool]int{true: ferryCount, false: maxCarriers} {
+		s := newSwarm(t, 1, 1+ferryCount, 2)
+		s.Isolate(mesh.HandheldID(0))
+		s.Isolate(mesh.HandheldID(1))
+		s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+		s.waitForState(s.sendMayday(0, 1), Stored)
+		s.Run(2 * ferryDelay)
+		for index := 1; index <= ferryCount; index++ {
+			s.isReachable = func(id mesh.NodeID) bool { return !doFerriesLeave || id >= mesh.DroneID(index) }
+			s.drones[0].loader.assignFerries([]itinerary{{drone: mesh.DroneID(index)}})
+			s.Run(time.Second)
+		}
+		copyCount := 0
+		for _, drone := range s.drones {
+			copyCount += len(drone.ferry.copies)
+		}
+		require.Equal(t, expectedCount, copyCount)
+		require.Len(t, s.drones[ferryCount].ferry.copies, 1)
+	}
+}

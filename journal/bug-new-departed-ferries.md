@@ -1,0 +1,15 @@
+# Six departed drones kept a mayday off the next ferry
+
+**Found by** a core tester, a model.
+
+**How it showed.** A text waited for a post behind a partition, and six drones left in the other direction. A seventh then flew to the post without a new mayday.
+
+**Cause.** The limit of six ferries counted every drone that had been loaded for that recipient within an hour. Only one in reach could be recalled, so nothing was loaded once all six had left.
+
+**Fix.** Only ferries in reach count. The others stay listed, so that they are asked for receipts when they return.
+
+**Rejected.** Forgetting the oldest absent ferry would delay its receipts. It would also leave one slot to three chosen ferries, which would recall each other.
+
+**Cost.** A message that waits for long can be in the memory of every drone that left meanwhile, within each ferry's own limits.
+
+**Test.** `message.TestOnlyFerriesInReachCountTowardTheLimit` fails without the fix.
