@@ -34,7 +34,13 @@ The surviving records are then the same as if the lost message had never been st
 Delivering the lost message late and out of order is possible, but was not built: it needs receipts and marks with holes. `TestKnownIssueMessageWithoutRecordsIsDisplacedByOneQueuedBeforeItWasStored` shows the case.
 Records of earlier releases name nothing, and an urgent message's record names only what fits into the store's urgent reserve.
 
-**Cost.** A few bytes in each such record. If both records and both drones of a message are lost for good, its stream waits [until a timeout](bug-new-blocked-stream.md).
+**Cost.** A few bytes in each such record. If both records and both drones of a message are lost for good, its stream waits [until every drone denies having it](bug-new-blocked-stream.md).
 
 **Tests.** `TestMessageWithoutRecordsIsNotDisplacedWhileItsDronesAreUnreachable`, `TestQueuedMessageWaitsForUnreachablePredecessorsWithoutRecords` and
 `TestMaydayBehindAnUnreachableMessageWithoutContentIsRepeated` fail without the fix.
+
+## An attempt that was undone
+
+I let the search take back the last sequence number of every gap, even if no record names it. The known issue's test then passes. But a message that was only `queued` is then awaited too, until every enrolled drone
+has denied it. One bad sector and one drone that is switched off thus block a stream without limit, whereas the bug takes two separate losses and a partition.
+`TestLostQueuedMessageBlocksNothingWhileADroneIsMissing` fails with that change. Its surviving records and reachable drones are those of the known issue's test, so no rule at the sender passes both.

@@ -211,6 +211,17 @@ func TestKnownIssueMessageWithoutRecordsIsDisplacedByOneQueuedBeforeItWasStored(
 	require.Equal(t, bodies, s.readBodies(1))
 }
 
+// Waiting here for the denial of every drone would fix the known issue above.
+func TestLostQueuedMessageBlocksNothingWhileADroneIsMissing(t *testing.T) {
+	s := newSwarm(t, 1, 4, 2)
+	s.storeOutOfReach(0)
+	bodies, last := s.sendNumbered(0, 1, 2)
+	s.restartWithoutRecords(ID{last.Sender, 1})
+	s.connectThroughOtherDrones()
+	s.Run(15 * time.Minute)
+	require.Equal(t, bodies[1:], s.readBodies(1))
+}
+
 func TestMaydayOfAnEarlierRunIsRepeatedBehindAMessageWithoutContent(t *testing.T) {
 	for _, state := range []State{Queued, Stored} {
 		s := newSwarm(t, 1, 4, 2)
