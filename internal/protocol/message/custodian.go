@@ -108,6 +108,8 @@ func (c *Custodian) handleDatagram(peer mesh.Peer, payload []byte) {
 		reader.Fail()
 	case kind == kindAnnouncement:
 		c.ferry.handleAnnouncement(origin, readSummaries(reader))
+	case kind == kindProgressQuery:
+		c.acknowledgeWhenConfirmed(readID(reader))
 	case kind == kindFerryCopy:
 		c.ferry.handleCopy(origin, reader)
 	case kind == kindRecall:
@@ -183,7 +185,12 @@ func (c *Custodian) takeCustody(e *envelope, item *custody.Item) {
 			return
 		}
 	}
-	if h := c.held[e.id]; h != nil { // nil if the existing copy is undecodable
+	c.acknowledgeWhenConfirmed(e.id)
+}
+
+// acknowledgeWhenConfirmed reports to the sender of id once two drones have it. It does nothing without a decodable copy.
+func (c *Custodian) acknowledgeWhenConfirmed(id ID) {
+	if h := c.held[id]; h != nil {
 		h.isSenderWaiting = true
 		if h.copy.IsConfirmed() {
 			c.timers.ScheduleAfter(&h.reportTimer, 0)

@@ -30,6 +30,7 @@ const (
 	kindDirectoryReply                 // the reply: those that are reachable
 	kindCopyQuery                      // sender to every drone: summaries, which ask for the held messages between the predecessor and the ID
 	kindAbsenceQuery                   // sender to every drone: summaries, of which they answer all
+	kindProgressQuery                  // drone to its former partner: the ID of a message whose sender awaits a kindProgress
 )
 
 // verdict is what a reply says of a message.

@@ -148,7 +148,12 @@ func (h *heldMessage) handleRemoved(isDelivered bool) {
 	if h.isSenderWaiting && isDelivered {
 		h.sendReport(h.id.Sender.ID, 0)
 	} else if h.isSenderWaiting {
-		h.custodian.sendRefusal(h.envelope, causeCopyDropped)
+		c := h.custodian
+		c.sendRefusal(h.envelope, causeCopyDropped)
+		// The partner may be in an earlier pair, whose acknowledgement was lost. Every further submission would then end like this one.
+		if partner := h.copy.GetPartner(); partner != 0 {
+			c.sendDatagram(partner, h.urgent, appendID(c.beginDatagram(kindProgressQuery), h.id))
+		}
 	}
 	h.dropMessage()
 }
