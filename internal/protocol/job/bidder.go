@@ -69,13 +69,16 @@ func (b *bidder) planJob(id ID, s *specification, accessLinks []accessLink) *pla
 }
 
 // planProbe assumes that the access radio is as fast as the link of requester, if that at least halves
-// the backlog and uploadRateMeter.mayProbe allows it.
+// the backlog and uploadRateMeter.mayProbe allows it. The other uploads are then limited, and made overdue, by their own
+// links. Only the bytes that those links carry meanwhile compete with this input, however many more are queued.
 func (p *planner) planProbe(now time.Duration, requester mesh.NodeID) {
 	link, isFound := p.findAccessLink(p.self)
 	radio := radioMeter{bytesPerSecond: link.bytesPerSecond, utilization: p.access.utilization}
-	assumed := radio.getLoad(p.config.Transfers.GetPendingBytes(mesh.NodeID.IsHandheld))
+	pendingBytes := p.config.Transfers.GetPendingBytes(mesh.NodeID.IsHandheld)
+	competingBytes := min(pendingBytes, p.uploadRate.predictBytes(radio.getAirtime(p.sizeBytes)))
+	assumed := radio.getLoad(competingBytes)
 	if isFound && 2*assumed.backlog < p.own.access.backlog && p.uploadRate.mayProbe(now, requester) {
-		p.own.access, p.isProbe = assumed, true
+		p.own.access, p.extraWait, p.laterBytes, p.isProbe = assumed, 0, pendingBytes-competingBytes, true
 	}
 }
 

@@ -64,6 +64,13 @@ func (r *radioLoad) predictTransfer(sizeBytes int) (finish, cost time.Duration) 
 	return r.backlog + airtime, scaleDuration(airtime, airtimeWeight*r.utilization/(1.15-r.utilization))
 }
 
+// subtractBacklog returns a copy of r without the airtime of sizeBytes in its backlog.
+func (r *radioLoad) subtractBacklog(sizeBytes int) radioLoad {
+	reduced := *r
+	reduced.backlog = max(0, r.backlog-scaleDuration(r.airtime, float64(sizeBytes)/standardInputBytes))
+	return reduced
+}
+
 func (l *load) getDurations() [14]*time.Duration {
 	return [...]*time.Duration{
 		&l.freeIn, &l.work, &l.urgentWork, &l.timedWork, &l.allWork, &l.slack, &l.laterSlack, &l.speed, &l.syncDelay, &l.lag,

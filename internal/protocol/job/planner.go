@@ -79,6 +79,7 @@ type planner struct {
 	upload, second    transferPlan // to this drone, and to the other drone of best
 	isWithoutNeighbor bool         // see planWithoutNeighbor
 	isProbe           bool         // see planProbe
+	laterBytes        int          // of other inputs, which would arrive only after a probe, and so delay no copy of it
 }
 
 // neighbor is a drone that could keep the job's other copy.
@@ -132,12 +133,14 @@ func (p *planner) predictUpload(drone *load, link accessLink, precedingBytes int
 // predictForward returns the copy that this drone would forward to n while the upload arrives.
 func (p *planner) predictForward(n *neighbor) transferPlan {
 	pendingBytes := p.config.Transfers.GetPendingBytes(func(peer mesh.NodeID) bool { return peer == n.link.Peer.ID })
-	ownFinish, ownCost := p.own.mesh.predictTransfer(p.sizeBytes)
-	neighborFinish, neighborCost := n.mesh.predictTransfer(p.sizeBytes)
+	laterBytes := min(p.laterBytes, pendingBytes)
+	ownMesh, neighborMesh := p.own.mesh.subtractBacklog(p.laterBytes), n.mesh.subtractBacklog(laterBytes)
+	ownFinish, ownCost := ownMesh.predictTransfer(p.sizeBytes)
+	neighborFinish, neighborCost := neighborMesh.predictTransfer(p.sizeBytes)
 	forward := transferPlan{
-		finish:  max(p.upload.finish, ownFinish, neighborFinish, getTransferTime(pendingBytes+p.sizeBytes, n.link.BytesPerSecond)) + n.link.RoundTrip/2,
+		finish:  max(p.upload.finish, ownFinish, neighborFinish, getTransferTime(pendingBytes-laterBytes+p.sizeBytes, n.link.BytesPerSecond)) + n.link.RoundTrip/2,
 		airtime: max(p.upload.airtime, getTransferTime(p.sizeBytes, n.link.BytesPerSecond)),
-		backlog: max(p.upload.backlog, n.mesh.backlog, p.own.mesh.backlog),
+		backlog: max(p.upload.backlog, neighborMesh.backlog, ownMesh.backlog),
 	}
 	if p.own.mesh.channel != 0 {
 		if p.own.mesh.channel == p.own.access.channel {

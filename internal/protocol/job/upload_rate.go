@@ -66,6 +66,14 @@ func (m *uploadRateMeter) addReading(now time.Duration, totalBytes int64, sender
 	m.startAt, m.startBytes, m.minSenderCount, m.spanSenders = now, totalBytes, len(senders), slices.Clone(senders)
 }
 
+// predictBytes returns how many bytes arrive in duration at the rate of the latest sample.
+func (m *uploadRateMeter) predictBytes(duration time.Duration) int {
+	if len(m.samples) == 0 {
+		return 0
+	}
+	return int(m.samples[len(m.samples)-1].bytesPerSecond * duration.Seconds())
+}
+
 func (m *uploadRateMeter) recordProbe(now time.Duration, sender mesh.NodeID) {
 	m.probeSender, m.probeAt = sender, now
 }

@@ -14,14 +14,20 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
-func TestUploadsOverWeakLinksLeaveTheRadioToAGoodLink(t *testing.T) { checkWeakUploads(t, 1, 2, 3) }
+func TestUploadsOverWeakLinksLeaveTheRadioToAGoodLink(t *testing.T) { checkWeakUploads(t, 1, 18, []int{1, 2, 3}) }
+
+func TestSeveralOpenJobsOnEachWeakLinkLeaveTheRadioToAGoodLink(t *testing.T) {
+	for _, openJobCount := range []int{2, 4, 8} {
+		checkWeakUploads(t, openJobCount, 15, []int{1, 2, 3}) // one backoff between probes costs up to four jobs
+	}
+}
 
 func TestKnownIssueFourWeakUploadersBlockAGoodLink(t *testing.T) {
 	knownissue.Expect(t, "four uploads over weak links are taken for a slow radio")
-	checkWeakUploads(t, 4, 5)
+	checkWeakUploads(t, 1, 18, []int{4, 5})
 }
 
-func checkWeakUploads(t *testing.T, weakCounts ...int) {
+func checkWeakUploads(t *testing.T, openJobCount, minSuccessCount int, weakCounts []int) {
 	const jobCount = 20
 	for _, weakCount := range weakCounts {
 		f := newReferenceFixture(t, 1+weakCount)
@@ -30,15 +36,15 @@ func checkWeakUploads(t *testing.T, weakCounts ...int) {
 			return source.IsDrone() == receiver.IsDrone() || source == mesh.DroneID(0) || receiver == mesh.DroneID(0)
 		}
 		f.Run(10 * time.Second)
-		weakJobs := make([]*history.Job, weakCount)
-		for index := range weakJobs {
+		weakJobs := make([]*history.Job, weakCount*openJobCount)
+		for index := range weakCount {
 			f.Apply(scenario.Event{Kind: scenario.EventLinkChange, Links: scenario.LinksAccess, RateMbit: new(2.0), ForS: 60}, mesh.HandheldID(1+index))
 		}
 		runWithUploads := func(duration time.Duration) {
 			for end := f.Now() + duration; f.Now() < end; f.Run(20 * time.Millisecond) {
 				for index, record := range weakJobs {
 					if record == nil || record.GetOutcome() != nil {
-						weakJobs[index] = f.SubmitJob(mesh.HandheldID(1+index), standardJobBytes, standardDeadline, true)
+						weakJobs[index] = f.SubmitJob(mesh.HandheldID(1+index%weakCount), standardJobBytes, standardDeadline, true)
 					}
 				}
 			}
@@ -56,7 +62,7 @@ func checkWeakUploads(t *testing.T, weakCounts ...int) {
 				successCount++
 			}
 		}
-		t.Logf("%d weak links: %d of %d jobs succeeded", weakCount, successCount, jobCount)
-		assert.GreaterOrEqual(t, successCount, jobCount*9/10, "%d weak links", weakCount)
+		t.Logf("%d weak links with %d open jobs each: %d of %d jobs succeeded", weakCount, openJobCount, successCount, jobCount)
+		assert.GreaterOrEqual(t, successCount, minSuccessCount, "%d weak links", weakCount)
 	}
 }
