@@ -26,6 +26,20 @@ The pauses then cost 0 to 5 jobs in seven runs, as they do without a gate (0 to 
 On seed 16301, `short_stalls` and `saturated_processor` then passed twice each, and `long_stalls` five of eight times, at load averages of up to 90. It failed once on late refusals and twice on the admission rule.
 Without this change it passed five of six times, and failed once on late refusals.
 
+**A further cause.** A later trace of `long_stalls` on seed 16301, at load averages of about 70, showed standbys that fenced a running holder right after a stall. A standby allowed for its own pause only in its first tick,
+but it handles queued datagrams before that. It answered the requester's query with a request for the lease, and the grant discarded the holder's execution. The first datagram now extends the leases too.
+`job.TestQueryAfterAPauseOfAllNodesDoesNotFenceTheHolder` fails without this.
+
+| | Before | After |
+|---|---|---|
+| Lease requests of standbys | 22 in 6 runs | 0 in 12 runs |
+| Jobs that missed their deadline, including excused ones | 24 in 17 runs | 6 in 12 runs |
+| Failed runs | 6 of 17 | 6 of 12 |
+
+So the trial fails no less often, because one miss among its 230 admitted jobs fails it. Of the six misses, four were still running when a stall began that lasted past their deadline, and one got too little of the core after a stall.
+One finished about 0.3 s before its deadline, on a drone whose mesh links had broken at the end of the stall; I did not trace its result.
+The late refusals came 0.41 to 0.59 s after a stall, from one handheld in each run, while all nodes shared the core with the requests that the stall had queued. Every job of these runs had exactly one outcome.
+
 **What remains.**
 
 - With `--seed 16101 --replay-core-count 26`, five of the six pinned trials passed. In `long_stalls`, one handheld answered two requests about 0.45 s after a stall, against the limit of 0.4 s. I did not find out why only that process was slow.

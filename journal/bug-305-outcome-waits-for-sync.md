@@ -13,4 +13,7 @@ and refuses an open job after 3.8 s. The limits are 0.4 s and 2 s.
 | Refuse an open job at the start, without asking the drones | Wrong after a rollback ([bug 208](bug-208-second-outcome-after-rollback.md)) |
 | Show that refusal before its sync | It would save one sync, but the start alone already exceeds 2 s on that disk |
 
+A later measurement with syncs of 0.4 s split the 4.15 s until the refusal into 2.54 s for the start, 1.2 s for the query of tombstones and 0.4 s for the refusal's sync.
+The query needs the recovered ledger, so the limit would take a start with at most one sync, and a refusal without one. I did not attempt that change of the store's recovery.
+
 One outcome outranks a time limit, so both delays remain. `job.TestKnownIssueFailureWaitsForASlowSync` and `job.TestKnownIssueRefusalAfterARestartWaitsForASlowDisk` show them.

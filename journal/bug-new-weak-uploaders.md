@@ -15,4 +15,13 @@ Applied to any number of senders, the fix failed two overload trials and ten mor
 
 **Cost.** On a radio that really is slow, a probe wastes airtime. In 24 simulated overloads of one radio of 3 to 12 Mbit/s, 1,698 jobs succeeded instead of 1,713, and all others were refused.
 
+**The fix held only for one open job on each weak link**, as the third tester of the core, a model, found. One weak handheld with four open jobs caused the refusal of 9 to 15 of 15 jobs.
+The probe's plan counted every queued byte as a backlog, although the weak links could deliver few of them meanwhile, and it added the time by which those jobs were overdue.
+It now counts only what arrives at the measured rate during its own upload.
+
+My first version corrected only the access radio's backlog. It helped in the simulator, but real processes still refused 7 to 15 jobs, because the second copies of the same bytes counted as a backlog of the mesh.
+With both corrected, 15 of 15 jobs succeeded in each of five settings, with one to three weak handhelds and two to eight open jobs each.
+`simulator.TestSeveralOpenJobsOnEachWeakLinkLeaveTheRadioToAGoodLink` had as few as 0 of 20 successes, and now has 17 to 20.
+In 96 simulated overloads of one radio of 2 to 12 Mbit/s, 4,899 jobs succeeded instead of 4,928, and two admitted jobs failed in both versions.
+
 **Not covered.** Four or more handhelds that upload continuously over weak links are still taken for a slow radio.
