@@ -20,7 +20,7 @@ Each commit ran `swarmnet bench` with the peak scenario, alternately, on one 32-
 
 In the last pair of each series, where the host was quietest, latency is equal and the processor time is 0 to 4% higher.
 
-The other pairs mostly measure the host. In the worst run, the machine lost over 40% of its processor time, and 79 jobs had no recorded outcome. A later, smaller run traced such jobs to [a fault of the testbed](bug-new-bench-misses-withdrawn-jobs.md).
+The other pairs mostly measure the host. In the worst run, the machine lost over 40% of its processor time, and 79 jobs had no recorded outcome. A later, smaller run traced such jobs to [a fault of the testbed](bug-new-bench-misses-withdrawn-jobs.md). I did not trace the violations of P4, and
 f086509 had no run under such a loss. In the pair with a wait of about 330 s, the new code was worse, so a cost on a starved host is not ruled out.
 
 On another 32-core machine, beside other tests, commit 344705e ran three scenarios for 120 s with seed 27211, without a violation. The shares of jobs on time were 99.93% for peak, 99.93% for crash and 99.23% for mixed-faults.
