@@ -14,7 +14,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
-func TestUploadsOverWeakLinksLeaveTheRadioToAGoodLink(t *testing.T) { checkWeakUploads(t, 1, 18, []int{1, 2, 3}) }
+func TestUploadsOverWeakLinksLeaveTheRadioToAGoodLink(t *testing.T) {
+	checkWeakUploads(t, 1, 18, []int{1, 2, 3})
+}
 
 func TestSeveralOpenJobsOnEachWeakLinkLeaveTheRadioToAGoodLink(t *testing.T) {
 	for _, openJobCount := range []int{2, 4, 8} {
