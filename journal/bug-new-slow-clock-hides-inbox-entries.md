@@ -30,13 +30,16 @@ Two such runs with 1,000 entries each still share a cursor with a calculated pro
 
 **Fix.** A cursor that the disk never issued now skips an entry only if its reader has also acknowledged that entry on this disk. No clock enters that rule. The comparison of clocks stays, but can only move a cursor further back.
 
+My first version had no exception, and failed the independent trial `rollback`, whose reader never acknowledges. A run's cursors are consecutive, so a cursor within 4,096 of a run's last entry now continues there.
+That is wrong only if a wrong clock starts a new run within 4 ms before the lost cursor.
+
 | Rejected option | Reason |
 |---|---|
 | Put a hash of the run and its parent into the cursor | Cursors have 53 bits and must ascend. The layouts that I calculated either hide entries in one of some thousand restores with right clocks, or miss one wrong clock in a few hundred |
 | Always return the whole inbox | A reader that acknowledges, as the docs ask, would get up to 1 GiB again |
 
-**Cost.** A reader gets the entries again that it had not acknowledged at the backup, also with right clocks, where the answer used to be exact: `TestKnownIssueLostCursorRepeatsUnacknowledgedEntries`.
-So does a reader if damage has removed the entry at its cursor, and no entry directly follows. The tests that expect no repetition now acknowledge before their backup. I prefer an announced repetition to a hidden mayday.
+**Cost.** In every other case, a reader gets the entries again that it had not acknowledged at the backup, also with right clocks, where the answer used to be exact: `TestKnownIssueLostCursorRepeatsUnacknowledgedEntries`.
+So does a reader if damage has removed its cursor's run up to that cursor and the next. The tests that expect no repetition across a restart now acknowledge before their backup. I prefer an announced repetition to a hidden mayday.
 
 **Still open.** Two programs of one person share their acknowledgements, so a wrong clock can still hide from one what the other has processed: `TestKnownIssueLostCursorSkipsWhatAnotherProgramAcknowledged`.
 A lost cursor is also taken for one of this disk once a full inbox has deleted an entry beyond it.

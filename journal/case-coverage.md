@@ -127,7 +127,7 @@ Go tests are named without their prefix `Test`. *Field* names a trial of `test/i
 | M5 | No delivery without GPS | `simulator.MessagesMaydaysAndJobsNeedNoGPS`; field `no_positions` |
 | M6 | A permanent partition | `simulator.ShuttleCarriesMessagesAndReceiptsAcrossAPermanentPartition`; field `partition` |
 | M7 | A revoked handheld | `api.RevokedHandheldSaysSoAndCannotBeAddressed`, `identity.RevokedHandheldOpensOnlyEarlierGroupMessages`; field `revocation` |
-| M8 | A cursor ahead of the inbox | `api.CursorAheadOfTheInboxReplaysNothingThatTheReaderAcknowledged`; field `rollback` |
+| M8 | A cursor ahead of the inbox | `api.CursorAheadOfTheInboxReplaysNothingThatTheReaderHad`; field `rollback` |
 
 ## Field mode
 

@@ -15,13 +15,15 @@ import (
 // after the runs that both disks share, and before the later ones. A slow clock breaks that order, so the entries of such a
 // run record when it started by the senders' clocks.
 //
-// No clock can prove that a reader has had an entry. A cursor that this disk never issued therefore skips only entries that its
-// reader has also acknowledged on this disk. The clocks still protect one program from the acknowledgements of another.
+// No clock can prove that a reader has had an entry. A cursor that this disk never issued therefore skips only its own run, what precedes that,
+// and what its reader has acknowledged on this disk. The clocks still protect one program from the acknowledgements of another.
 const (
 	// cursorGap is the least distance between the cursors of two runs.
 	cursorGap = 1 << 20
 	// randomCursorRange separates two runs from one backup whose clocks are both behind that backup.
 	randomCursorRange = 1 << 28
+	// A cursor within maxSameRunDistance after an entry is of the same run. Another run would have to start within 4 ms of it by the clock.
+	maxSameRunDistance = 1 << 12
 	// maxClockLag is how far a clock may be behind a sender's without counting as slow. Replacing a disk takes longer.
 	maxClockLag = time.Minute
 	// maxClockSampleCount is the number of senders whose clocks are compared with this run's.
@@ -82,9 +84,9 @@ func (b *inbox) resolveCursor(reader string, after uint64) (cursor uint64, hasGa
 	case after == b.lastCursor:
 		return after, false
 	case after > b.lastCursor:
-		return min(b.rewindCursor(after, b.run.recoveredCursor), b.readCursors[reader]), true
+		return b.limitSkippedEntries(reader, after, b.rewindCursor(after, b.run.recoveredCursor)), true
 	case after > b.evictedCursor && b.isAbsent(after) && b.isAbsent(after+1):
-		return min(b.rewindCursor(after, after), b.readCursors[reader]), true
+		return b.limitSkippedEntries(reader, after, b.rewindCursor(after, after)), true
 	}
 	return after, after < b.missedCursors[reader] || after > 0 && after < min(b.evictedCursor, b.readCursors[reader])
 }
@@ -92,6 +94,17 @@ func (b *inbox) resolveCursor(reader string, after uint64) (cursor uint64, hasGa
 func (b *inbox) isAbsent(cursor uint64) bool {
 	_, err := b.store.Get(formatKey(deliveryPrefix, cursor))
 	return errors.Is(err, store.ErrNotFound)
+}
+
+// limitSkippedEntries returns cursor if unknown continues the run that ends there, and otherwise at most what reader has acknowledged.
+func (b *inbox) limitSkippedEntries(reader string, unknown, cursor uint64) uint64 {
+	for entry, err := range b.selectEntries(cursor, true) {
+		if !errors.Is(err, store.ErrUnreadable) && unknown-entry.Cursor <= maxSameRunDistance {
+			return cursor
+		}
+		break
+	}
+	return min(cursor, b.readCursors[reader])
 }
 
 // rewindCursor moves cursor before the runs with a slow clock that really started after unknown, which this disk never issued.

@@ -116,7 +116,6 @@ func TestCursorAheadOfARolledBackInboxRepeatsAndHidesNothing(t *testing.T) {
 	for _, clockOffset := range []time.Duration{0, -time.Hour} {
 		s := newSwarm(t, 1, 2, 2)
 		s.waitForState(s.sendText(0, "kept", 1), Delivered)
-		s.acknowledgeInbox(1)
 		staleDisk := s.handhelds[1].Disk.Clone()
 		s.waitForState(s.sendText(0, "lost", 1), Delivered)
 		s.waitUntilIdle()

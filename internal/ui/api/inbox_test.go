@@ -45,11 +45,10 @@ func TestOnlyAnAcknowledgementMovesTheCallersOwnReadCursor(t *testing.T) {
 	require.Equal(t, []uint64{last, last}, listReadCursors())
 }
 
-func TestCursorAheadOfTheInboxReplaysNothingThatTheReaderAcknowledged(t *testing.T) {
+func TestCursorAheadOfTheInboxReplaysNothingThatTheReaderHad(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	deliverContent(t, f.Connect(inprocess.Alpha1), "h1", client.Content{Text: "had"})
 	lostCursor := decodeResponse[client.InboxPage](t, f.sendRequest("GET", recipientInbox, ""), http.StatusOK).NextCursor + 5 // as after a rollback
-	f.sendRequest("GET", fmt.Sprint(recipientInbox, "?read_earlier=true&after=", lostCursor-5), "")
 	f.Restart()
 	page := decodeResponse[client.InboxPage](t, f.sendRequest("GET", fmt.Sprint(recipientInbox, "?after=", lostCursor), ""), http.StatusOK)
 	require.True(t, page.HasGap)
