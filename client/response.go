@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // ContentTypeResponse is the content type of a Response.
@@ -67,6 +68,8 @@ type Response struct {
 	PositionSource string    `json:"position_source,omitempty"`
 	SenderPosition *Position `json:"sender_position,omitempty"` // set if the sender is no longer at Position
 	EndState       string    `json:"end_state,omitempty"`       // "cancelled" or "withdrawn" once the sender has ended the incident
+	// TrackedAt is the time, by the command post's clock, of the sender's position report that last changed the positions.
+	TrackedAt time.Time `json:"tracked_at,omitzero"`
 }
 
 // Compare orders two responses by Sequence. Of two that command posts sent without knowing of each other,

@@ -11,3 +11,6 @@
 **Test.** `cli.TestWithdrawalMutesNobodyElseWithinThePositionUncertainty`.
 
 **Cost.** A false alarm whose position moves by over 3 m between frames is reported again. A person within 3 m of it, and within 2 s of its frame, stays muted unless a frame shows both.
+
+**Not fixed.** `cli.TestKnownIssueWithdrawalMutesAPersonBesideTheFalseAlarm` shows that. Positions cannot separate that person from the false alarm itself, and a rule on the confidence would be a guess.
+Muting only the withdrawn frame would report nearly every withdrawn sighting again. Neither was built.

@@ -1078,7 +1078,7 @@ components:
         status: {type: string, enum: [new, acknowledged, assigned, closed], description: What the command post did. A repeated mayday or a further person makes it new again.}
         assignee: {type: string}
         assignee_address: {type: string}
-        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, end_state, message_id, message_ids and first_assigned_id."}
+        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, tracked_at, end_state, message_id, message_ids and first_assigned_id."}
         verdict: {type: string, enum: [person, not_person]}
         probability: {type: number, description: "Of the most probable person, over all independent sightings."}
         batch: {$ref: "#/components/schemas/ConsoleBatch"}
@@ -1102,6 +1102,7 @@ components:
         deleted_by: {type: string, description: The handheld that deleted a marker.}
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}
+        tracked_at: {type: string, format: date-time, description: The time of the sender's position report that last changed the incident.}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}
         repeated_at: {type: string, format: date-time, description: "When the latest repeat of a mayday was sent, by the sender's clock."}

@@ -13,6 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
@@ -41,4 +42,25 @@ func TestWithdrawalMutesNobodyElseWithinThePositionUncertainty(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isNewPerson, isReported.Load(), "at %v m", distanceM)
 	}
+}
+
+func TestKnownIssueWithdrawalMutesAPersonBesideTheFalseAlarm(t *testing.T) {
+	knownissue.Expect(t, "a second scan reports no person within 3 m and 2 s of a withdrawn sighting, unless a frame shows both")
+	path := filepath.Join(t.TempDir(), "a.mp4")
+	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
+	const withdrawnOffset, metersPerDegree = 4 * time.Second, 111_000
+	filter := withdrawalFilter{reports: []frameReport{{withdrawnOffset, true}}}
+	var isReported atomic.Bool
+	_, err := filter.scanVideo(t.Context(), path, "", 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
+		result, isMuted := executor.Result{Width: 640, Height: 512}, filter.shouldMute(frame)
+		if video.RoundOffset(frame.Offset) == withdrawnOffset {
+			result.Detections = []thermal.Detection{{Confidence: 0.4, Position: &thermal.GroundPosition{}}}
+		} else if (frame.Offset - withdrawnOffset).Abs() <= maxSightingDistance {
+			result.Detections = []thermal.Detection{{Confidence: 0.9, Position: &thermal.GroundPosition{Latitude: 2.5 / metersPerDegree}}}
+			isReported.CompareAndSwap(false, !isMuted)
+		}
+		return result, nil
+	})
+	require.NoError(t, err)
+	require.True(t, isReported.Load())
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // markerEdit is a deletion if remarks is empty. Its addresses are separated by spaces.
@@ -99,5 +101,24 @@ func TestReaderOfAMarkerGetsNoEarlierEdit(t *testing.T) {
 		encoded, err := json.Marshal([]any{list, record})
 		require.NoError(m.t, err)
 		require.NotContains(m.t, string(encoded), "morphine")
+	})
+}
+
+func TestPostGetsItsMarkerBackAfterALargeEnrollment(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.revoke(firstPost)
+		m.sendMarkerEdit(markerEdit{0, "hazard", allHands})
+		m.deliverAll()
+		for index := 10; index < 2500; index++ {
+			m.contacts = append(m.contacts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("added", index)})
+		}
+		for index := 1; index <= 3; index++ {
+			m.nodes[index].laterRoster.Store(m.buildRoster())
+		}
+		m.eraseDisk(post)
+		require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
+		m.deliverAll()
+		require.Len(m.t, post.listIncidents("status=open"), 1)
 	})
 }

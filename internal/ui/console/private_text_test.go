@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
@@ -245,5 +246,34 @@ func TestKnownIssueAssigneeMissesAMoveInAMaydayWithOtherRecipients(t *testing.T)
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
 		m.deliverAll()
 		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+	})
+}
+
+func TestAssigneeGetsTheWholeOfALongText(t *testing.T) {
+	runMission(t, func(m *mission) {
+		text := strings.Repeat("<", 5000) + " only after the gas is shut off"
+		m.assignNewIncident(text, client.AddressCommandPost, "h3")
+		m.requireSubject(m.nodes[3], text)
+	})
+}
+
+func TestAssigneeGetsBothEndsOfAnOversizedText(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident("start"+strings.Repeat("<", 40_000)+"end", client.AddressCommandPost, "h3")
+		for _, part := range []string{"start<", "<…<", "<end"} {
+			m.requireSubject(m.nodes[3], part)
+		}
+		for _, sent := range m.nodes[0].listSent() {
+			require.Less(m.t, len(sent.Body), message.MaxBodyBytes)
+		}
+	})
+}
+
+func TestAssignedPersonGetsEachFurtherPrivateText(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Text: "no gas leak"}, client.AddressCommandPost, "h3")
+		m.send(m.nodes[1], "", client.Mayday{Text: "gas leak"}, client.AddressCommandPost)
+		m.deliverAll()
+		m.requireSubject(m.nodes[3], "no gas leak\ngas leak")
 	})
 }

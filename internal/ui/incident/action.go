@@ -106,7 +106,7 @@ func (t *transaction) applyResponse(cause input, response client.Response) {
 		Assignee: response.Assignee, AssigneeAddress: response.AssigneeAddress, Text: response.Text, RequestDigest: response.RequestDigest, SentAt: getSentTime(cause),
 		TeamDigest: response.TeamDigest, TeamChangeCount: response.TeamChangeCount,
 	}
-	briefing := newBriefing(response, cause.ID.String())
+	briefing := newBriefing(response, cause)
 	hasKnownMessage := slices.ContainsFunc(response.MessageIDs, t.hasKey)
 	t.updateNamedIncidents(response.MessageIDs, response.Status, cause, func(record *Incident, namedIDs []string) bool {
 		taken.MessageIDs, taken.Briefing = namedIDs, briefing

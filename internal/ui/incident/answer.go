@@ -36,7 +36,14 @@ func (l *Log) parseCatchUpRequest(request string) catchUpAnswer {
 	}
 	digest := fnv.New32a()
 	digest.Write(fmt.Append(nil, words[0], a.self.ID))
-	a.isSelected = int(digest.Sum32()>>1)%max(1, len(a.roster.Contacts)) < sharedAnswerCount
+	rank := 1 // the smallest roster that has had this handheld
+	for _, contact := range a.roster.Contacts {
+		if contact.ID < a.self.ID {
+			rank++
+		}
+	}
+	sample := int(digest.Sum32() >> 1)
+	a.isSelected = sample%max(1, len(a.roster.Contacts)) < sharedAnswerCount || sample%rank < earlyAnswerCount
 	return a
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -20,6 +21,7 @@ type Briefing struct {
 	Position        *client.Position `json:"position,omitempty"`
 	PositionSource  string           `json:"position_source,omitempty"`
 	SenderPosition  *client.Position `json:"sender_position,omitempty"`
+	TrackedAt       time.Time        `json:"tracked_at,omitzero"`
 	EndState        string           `json:"end_state,omitempty"`
 	MessageID       string           `json:"message_id"`
 	MessageIDs      []string         `json:"message_ids,omitempty"` // those that the response named
@@ -27,14 +29,18 @@ type Briefing struct {
 }
 
 // newBriefing returns nil for a response without an assignee.
-func newBriefing(response client.Response, messageID string) *Briefing {
+func newBriefing(response client.Response, cause input) *Briefing {
 	if response.Assignee == "" {
 		return nil
 	}
+	trackedAt := response.TrackedAt.UTC()
+	if clockLead := cause.SentAt.Sub(cause.ReceivedAt); clockLead > 0 && !trackedAt.IsZero() {
+		trackedAt = trackedAt.Add(-clockLead)
+	}
 	return &Briefing{
 		Subject: response.Subject, Position: getValidPosition(response.Position), PositionSource: response.PositionSource,
-		SenderPosition: getValidPosition(response.SenderPosition), MessageID: messageID, MessageIDs: response.MessageIDs[:min(len(response.MessageIDs), maxIncidentMessages)],
-		FirstAssignedID: response.FirstAssignedID,
+		SenderPosition: getValidPosition(response.SenderPosition), MessageID: cause.ID.String(), MessageIDs: response.MessageIDs[:min(len(response.MessageIDs), maxIncidentMessages)],
+		FirstAssignedID: response.FirstAssignedID, TrackedAt: getValidTime(trackedAt),
 	}
 }
 
@@ -86,7 +92,7 @@ func (i *Incident) isBriefingOutdated() bool {
 		return false
 	case i.State != StateActive, destination != nil && HasMoved(told.getDestination(), destination):
 		return true
-	case i.hasPrivateText() && told.Subject == i.getSharedSubject(), !slices.Contains([]string{"", told.FirstAssignedID}, i.getFirstAssignedID()):
+	case i.hasUnsentText(told), !slices.Contains([]string{"", told.FirstAssignedID}, i.getFirstAssignedID()):
 		return true
 	case len(told.MessageIDs) == 0:
 		return false
@@ -103,11 +109,11 @@ func (i *Incident) isBriefingOutdated() bool {
 	return true
 }
 
-// needsAllHandsUpdate reports whether all hands lack the incident's destination, which any of them may need as a later
-// assignee. That update has the shared subject, so isBriefingOutdated then requires another for a private text.
-func (i *Incident) needsAllHandsUpdate() bool {
+// needsSharedUpdate reports whether the recipients of the responses lack the incident's destination, which a later assignee
+// or another post may need. That update has the shared subject, so isBriefingOutdated then requires another for a private text.
+func (i *Incident) needsSharedUpdate() bool {
 	destination := cmp.Or(i.SenderPosition, i.Position)
-	return i.IsAllHands && destination != nil && (i.Briefing == nil || HasMoved(i.Briefing.getDestination(), destination))
+	return (i.IsAllHands || !i.TrackedAt.IsZero()) && destination != nil && (i.Briefing == nil || HasMoved(i.Briefing.getDestination(), destination))
 }
 
 func (t *transaction) needsBriefing(record *Incident) bool {

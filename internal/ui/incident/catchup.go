@@ -33,6 +33,9 @@ const (
 	snapshotInterval = 100 * time.Millisecond
 	// sharedAnswerCount is about the number of handhelds that answer for another author's markers and texts to all hands.
 	sharedAnswerCount = 32
+	// Only the handhelds with the lowest IDs have what was sent before an enrollment. The one with the nth lowest
+	// therefore also answers with a probability of earlyAnswerCount/n.
+	earlyAnswerCount = 4
 )
 
 // RequestCatchUp asks every handheld for the open incidents, and for the end of those that this command post

@@ -72,6 +72,7 @@ type Incident struct {
 	PositionAt     time.Time        `json:"position_at,omitzero"`      // when the position of a mayday or a message arrived
 	SenderPosition *client.Position `json:"sender_position,omitempty"` // set while a mayday's sender is away from Position
 	SenderStart    *client.Position `json:"sender_start,omitempty"`    // the sender's reported position at the time of the mayday
+	TrackedAt      time.Time        `json:"tracked_at,omitzero"`       // the time of the sender's position report that last changed the incident
 	Name           string           `json:"name,omitempty"`
 	Text           string           `json:"text,omitempty"`
 	LatestText     string           `json:"latest_text,omitempty"` // of the latest mayday; Text has those of all
@@ -126,10 +127,14 @@ func (i *Incident) clone() *Incident {
 
 func (i *Incident) getLatestMessageID() string { return getLast(i.MessageIDs) }
 
-// formatSubject describes the incident in one line, with text.
+// formatSubject describes the incident with the beginning of text, so that it fits a message to all hands.
 func (i *Incident) formatSubject(text string) string {
+	return i.prependTitle(fmt.Sprintf("%.200s", text))
+}
+
+func (i *Incident) prependTitle(text string) string {
 	title := map[string]string{KindMayday: "Mayday", KindMessage: "Urgent message", KindSurvivor: FormatCount(i.DetectionCount, "possible survivor")}[i.Kind]
-	return strings.TrimSuffix(fmt.Sprintf("%s from %s: %.200s", cmp.Or(title, "Marker"), FormatName(i.Callsign, i.Handheld), text), ": ")
+	return strings.TrimSuffix(fmt.Sprintf("%s from %s: %s", cmp.Or(title, "Marker"), FormatName(i.Callsign, i.Handheld), text), ": ")
 }
 
 // FormatName distinguishes the phones of different handhelds, which may have the same callsign.

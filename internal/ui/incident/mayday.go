@@ -321,6 +321,16 @@ func (i *Incident) removeMiddleMayday() {
 	}
 }
 
+// getLocatedMaydayID returns the ID of the latest mayday that has its sender's own position, or "".
+func (i *Incident) getLocatedMaydayID() string {
+	for _, mayday := range slices.Backward(i.Maydays) {
+		if mayday.Position != nil && mayday.PositionSource != client.PositionSourcePairedHandheld {
+			return mayday.ID
+		}
+	}
+	return ""
+}
+
 // summarizeMaydays derives the incident's messages, texts and position from Maydays.
 func (i *Incident) summarizeMaydays() {
 	previous := *i
@@ -347,6 +357,8 @@ func (i *Incident) summarizeMaydays() {
 		if previous.PositionAt.Equal(i.PositionAt) && !HasMoved(previous.Position, i.Position) {
 			i.SenderStart, i.SenderPosition = cmp.Or(i.SenderStart, previous.SenderStart), previous.SenderPosition
 		}
+	case i.PositionSource == PositionSourceLastKnown && slices.Contains(previous.MessageIDs, i.getLocatedMaydayID()) && (previous.SenderPosition != nil || !i.TrackedAt.IsZero()):
+		i.Position, i.PositionAt = cmp.Or(previous.SenderPosition, previous.Position), slices.MaxFunc([]time.Time{previous.PositionAt, i.TrackedAt}, time.Time.Compare)
 	case previous.PositionSource == PositionSourceLastKnown && previous.PositionAt.After(i.PositionAt) && i.PositionSource != client.PositionSourcePairedHandheld:
 		i.Position, i.PositionSource, i.PositionAt = previous.Position, previous.PositionSource, previous.PositionAt
 	}

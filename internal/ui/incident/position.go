@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -111,16 +112,21 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 	if !isKnown && record.Position == nil {
 		known = t.positions[record.SenderID.String()]
 	}
-	if now := time.Now().UTC(); record.PositionAt.After(now) { // the clock has stepped back
-		record.PositionAt = now
+	for _, instant := range []*time.Time{&record.PositionAt, &record.TrackedAt} {
+		if now := time.Now().UTC(); instant.After(now) { // the clock has stepped back
+			*instant, isChanged = now, true
+		}
+	}
+	if isChanged {
 		return true
 	}
-	if !known.reportedAt.After(record.PositionAt) || record.PositionSource == client.PositionSourcePairedHandheld && time.Since(known.reportedAt) > maxPhoneFixAge {
+	if !known.reportedAt.After(record.PositionAt) || known.reportedAt.Before(record.TrackedAt) || record.PositionSource == client.PositionSourcePairedHandheld && time.Since(known.reportedAt) > maxPhoneFixAge {
 		return false
 	}
 	if record.Position == nil || record.PositionSource != "" {
 		isChanged = HasMoved(record.Position, known.position) || known.reportedAt.Sub(record.PositionAt) >= positionRefreshInterval
 		record.Position, record.PositionSource, record.PositionAt, record.SenderPosition = known.position, PositionSourceLastKnown, known.reportedAt, nil
+		record.TrackedAt = known.reportedAt
 		return isChanged
 	}
 	if record.SenderStart == nil && record.Handheld == "" {
@@ -132,7 +138,32 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 		known.position = nil
 	}
 	isChanged, record.SenderPosition = HasMoved(record.SenderPosition, known.position), known.position
+	if isChanged {
+		record.TrackedAt = known.reportedAt
+	}
 	return isChanged
+}
+
+// adoptTrackedPositions gives a command post the later position reports that it has missed and another post's briefings have.
+func (t *transaction) adoptTrackedPositions(record *Incident) {
+	if !t.self.IsCommandPost || record.Kind != KindMayday && record.Kind != KindMessage {
+		return
+	}
+	locatedID := record.getLocatedMaydayID()
+	for _, taken := range record.Actions {
+		told := taken.Briefing
+		if told == nil || told.getDestination() == nil || !told.TrackedAt.After(record.TrackedAt) || told.TrackedAt.After(time.Now()) ||
+			locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) {
+			continue
+		}
+		record.TrackedAt, record.SenderPosition = told.TrackedAt, nil
+		if record.Position == nil || record.PositionSource != "" {
+			record.Position, record.PositionSource, record.PositionAt = told.getDestination(), PositionSourceLastKnown, told.TrackedAt
+		} else if HasMoved(record.Position, told.getDestination()) {
+			record.SenderPosition, record.SenderStart = told.getDestination(), cmp.Or(record.SenderStart, record.Position)
+		}
+		t.locateSender(record)
+	}
 }
 
 // trackSenders changes no revision, so that a moving sender does not reorder a listing.

@@ -239,7 +239,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	var request message.Request
 	response.Subject = first.getSharedSubject()
 	switch {
-	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive && (response.IsSubjectOnly || !first.needsAllHandsUpdate()):
+	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive && (response.IsSubjectOnly || !first.needsSharedUpdate()):
 		request, response.Subject = addressAssignee(roster, self, response.AssigneeAddress), first.getAssigneeSubject()
 	case len(records) == 1 && first.IsAllHands:
 		request.Channel, request.IncludesSender = message.AllHands, true
@@ -258,7 +258,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	}
 	if response.Assignee != "" {
 		response.Position, response.PositionSource, response.SenderPosition, response.EndState = first.Position, first.PositionSource, first.SenderPosition, first.getEndState()
-		response.IsMayday, response.TeamDigest = first.Kind == KindMayday, digestTeam(roster, response.AssigneeAddress)
+		response.IsMayday, response.TrackedAt, response.TeamDigest = first.Kind == KindMayday, first.TrackedAt, digestTeam(roster, response.AssigneeAddress)
 	}
 	if response.TeamDigest != "" {
 		response.TeamChangeCount = max(roster.CountTeamChanges(), response.TeamChangeCount)

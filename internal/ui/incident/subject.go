@@ -7,27 +7,46 @@ import (
 	"github.com/vuhara/swarmnet/client"
 )
 
+// maxAssigneeTextBytes keeps a response within message.MaxBodyBytes, even if JSON takes six bytes for each one.
+const maxAssigneeTextBytes = 6000
+
 // getSharedSubject has only the texts that all hands received, since a response also reaches persons who lack the others.
 func (i *Incident) getSharedSubject() string {
 	return i.formatSubject(joinTexts(i.listAllHandsMaydays()))
 }
 
-// getAssigneeSubject has the private texts first, since a subject is truncated. A team gets only those that the
-// deciding action names: a later mayday may have overtaken the bulletin that removes a member.
+// getAssigneeSubject is getSharedSubject unless the assignee needs a further text.
 func (i *Incident) getAssigneeSubject() string {
+	if !i.hasPrivateText() {
+		return i.getSharedSubject()
+	}
+	return i.prependTitle(truncateMiddle(i.getAssigneeText(), maxAssigneeTextBytes))
+}
+
+// getAssigneeText has the private texts first. A team gets only those that the deciding action names: a later
+// mayday may have overtaken the bulletin that removes a member.
+func (i *Incident) getAssigneeText() string {
 	if len(i.Maydays) == 0 && !i.IsAllHands {
-		return i.formatSubject(i.Text)
+		return i.Text
 	}
 	deciding := getLast(i.Actions)
 	isTeam := strings.HasPrefix(deciding.AssigneeAddress, client.AddressTeamPrefix)
 	private := slices.DeleteFunc(slices.Clone(i.Maydays), func(mayday MaydayMessage) bool {
 		return mayday.IsAllHands || isTeam && !slices.Contains(deciding.MessageIDs, mayday.ID)
 	})
-	return i.formatSubject(joinTexts(append(private, i.listAllHandsMaydays()...)))
+	return joinTexts(append(private, i.listAllHandsMaydays()...))
 }
 
 // hasPrivateText reports whether the assignee needs a message of its own for a text.
-func (i *Incident) hasPrivateText() bool { return i.getAssigneeSubject() != i.getSharedSubject() }
+func (i *Incident) hasPrivateText() bool {
+	return i.getAssigneeText() != joinTexts(i.listAllHandsMaydays())
+}
+
+// hasUnsentText reports whether told lacks a line of getAssigneeSubject. It may have more, from a post with further maydays.
+func (i *Incident) hasUnsentText(told *Briefing) bool {
+	sentLines := strings.Split(told.Subject, "\n")
+	return i.hasPrivateText() && len(getUnion(sentLines, strings.Split(i.getAssigneeSubject(), "\n"))) > len(sentLines)
+}
 
 // redactSubjects returns record as the phone reader, or the owner for "", may see it. The briefing of a mayday may
 // quote messages that this handheld did not receive, and only the assignee may read those. Nobody reads Edits.

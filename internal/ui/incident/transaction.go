@@ -58,6 +58,7 @@ func (t *transaction) getIncidents(entries []*entry) (records []*Incident) {
 // saveIncident stores a change that the inbox entry at cursor has caused. record must not be modified afterwards.
 func (t *transaction) saveIncident(record *Incident, cursor uint64) {
 	record.Cursor, record.Revision = max(record.Cursor, cursor), t.log.summary.Revision+1
+	t.adoptTrackedPositions(record)
 	record.summarizeActions()
 	if other := record.findSeparateAssignment(t.self.IsCommandPost); other != nil {
 		for _, part := range record.splitFinding(other) {

@@ -1,0 +1,97 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/ui/service"
+)
+
+// reportPosition gives posts one report of h1 that has the given age. They have no report afterwards.
+func (m *mission) reportPosition(eastM float64, age time.Duration, posts ...*commandPost) {
+	for _, reports := range [][]service.PositionReport{{{Contact: m.nodes[1].GetContact(), Position: getPositionEast(eastM, 0), Age: age}}, nil} {
+		for _, post := range posts {
+			post.applyChange(func() { post.positions = reports })
+		}
+		waitUntilIdle()
+	}
+}
+
+func (m *mission) requireDestination(eastM float64) {
+	m.t.Helper()
+	m.deliverAll()
+	require.Len(m.t, listAssignments(m.nodes[3]), 1)
+	told := listAssignments(m.nodes[3])[0].Briefing
+	require.Equal(m.t, getPositionEast(eastM, 0), cmp.Or(told.SenderPosition, told.Position))
+}
+
+// assignAndMoveMayday assigns h3 a mayday from 100 m east. Only h0 sees its sender move to 700 m, and absent get no message.
+func (m *mission) assignAndMoveMayday(address string, absent ...*commandPost) string {
+	id := m.send(m.nodes[1], "", client.Mayday{Text: "swept away", Position: getPositionEast(100, 0)}, address)
+	m.deliverAll(absent...)
+	m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+	m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+	time.Sleep(time.Minute)
+	m.reportPosition(700, 0, m.nodes[0])
+	return id
+}
+
+func TestMaydayWithoutAPositionKeepsTheTrackedOne(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignAndMoveMayday(allHands)
+		for range 2 {
+			m.send(m.nodes[1], "", client.Mayday{}, allHands)
+			m.requireDestination(700)
+			m.restart(m.nodes[0])
+		}
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+		m.send(m.nodes[1], "", client.Mayday{}, allHands)
+		m.requireDestination(100)
+	})
+}
+
+func TestPostThatMissedAMoveKeepsTheAssigneesDestination(t *testing.T) {
+	for name, takeOver := range map[string]func(m *mission, id string){
+		"answer": func(m *mission, id string) {
+			m.deliverAll()
+			m.reportPosition(100, 50*time.Second, m.nodes[firstPost])
+			m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
+		},
+		"update before the mayday": func(m *mission, id string) {
+			m.deliverAll(m.nodes[1])
+			m.deliverAll()
+			m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
+		},
+		"action before the update": func(m *mission, id string) {
+			m.deliverAll(m.nodes[0])
+			m.respond(m.nodes[firstPost], id, client.ResponseAssigned, "h3")
+		},
+		"further mayday": func(m *mission, id string) {
+			m.send(m.nodes[1], "", client.Mayday{}, client.AddressCommandPost)
+			m.deliverAll(m.nodes[0])
+			m.deliverAll()
+			m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
+		},
+		"revocation": func(m *mission, _ string) {
+			m.deliverAll()
+			m.restart(m.nodes[firstPost])
+			m.revoke(0)
+		},
+	} {
+		for _, address := range []string{allHands, client.AddressCommandPost} {
+			t.Run(fmt.Sprint(name, " ", address), func(t *testing.T) {
+				runMission(t, func(m *mission) {
+					takeOver(m, m.assignAndMoveMayday(address, m.nodes[firstPost]))
+					m.requireDestination(700)
+					m.reportPosition(100, 0, m.nodes[firstPost])
+					m.requireDestination(100)
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,10 @@
+# An assignee lacked a part of a private text
+
+**Found by** the third clients tester, a model. A text ended after 200 characters without a mark, and the text of a further mayday did not arrive.
+
+**Cause.** The assignee's subject had the limit of a message to all hands. A post took any private subject that it had sent for a complete one.
+
+**Fix.** That subject holds 6,000 bytes, and a longer text has "…" in place of its middle. A post sends an update whenever the assignee lacks a line.
+The whole text was rejected: a record repeats the subject, and must still fit a catch-up's message.
+
+**Tests.** In `console`, `TestAssigneeGetsTheWholeOfALongText`, `TestAssigneeGetsBothEndsOfAnOversizedText` and `TestAssignedPersonGetsEachFurtherPrivateText` failed before the change.
