@@ -16,9 +16,7 @@ import (
 const (
 	// PositionSourceLastKnown marks the sender's last known position, in place of one that the message lacks.
 	PositionSourceLastKnown = "last_known"
-	// minMovementM exceeds the noise of two GPS fixes.
-	minMovementM     = 30.0
-	trackingInterval = time.Second
+	trackingInterval        = time.Second
 	// maxPhoneFixAge is how long a phone's own fix is preferred to the position of its handheld.
 	maxPhoneFixAge = 2 * time.Minute
 	// positionRefreshInterval is how often the time of an unchanged last known position is renewed.
@@ -57,12 +55,12 @@ func getGridCell(point geo.Point, sideM float64) gridCell {
 	return gridCell{int(math.Floor(point.X / sideM)), int(math.Floor(point.Y / sideM))}
 }
 
-// HasMoved reports whether only one of the positions is known, or they are at least minMovementM apart.
+// HasMoved reports whether only one of the positions is known, or they are at least service.MinMovementM apart.
 func HasMoved(from, to *client.Position) bool {
 	if from == nil || to == nil {
 		return from != to
 	}
-	return geo.Origin{Latitude: from.Latitude, Longitude: from.Longitude}.Project(to.Latitude, to.Longitude).Length() >= minMovementM
+	return geo.Origin{Latitude: from.Latitude, Longitude: from.Longitude}.Project(to.Latitude, to.Longitude).Length() >= service.MinMovementM
 }
 
 // PositionSource returns rescuers' positions.

@@ -17,6 +17,8 @@ const (
 	firstPositionDelay = 3 * time.Second
 	// maxDevicePositionAge is how long a position from a browser counts as its user's present one.
 	maxDevicePositionAge = 2 * time.Minute
+	// MinMovementM exceeds the noise of two GPS fixes.
+	MinMovementM = 30.0
 )
 
 // PositionReport is the latest position of a handheld or a phone.
@@ -34,12 +36,19 @@ type devicePosition struct {
 	reportedAt time.Duration
 }
 
+// remotePosition is the latest position of a TAK device that was away from the handheld's own fix.
+type remotePosition struct {
+	device, handheld geo.Point
+	reportedAt       time.Duration
+}
+
 // PositionTracker publishes the positions of a handheld and its phones, and lists those of others.
 type PositionTracker struct {
 	component
 	deviceReport             PositionReport            // see SetDeviceReport
 	deviceTime, deviceExpiry time.Duration             // of deviceReport.Position
 	devicePositions          map[string]devicePosition // by User.Phone
+	remote                   *remotePosition
 }
 
 // hasDevicePosition reports whether the position of an attached TAK device is current.
@@ -96,19 +105,37 @@ func (t *PositionTracker) startPositionReports() {
 	t.service.config.Loop.After(firstPositionDelay+time.Duration(t.member.ID.Index())*37*time.Millisecond%positionInterval, publish)
 }
 
+// hasLeft reports whether the handheld has a fix that is away from point.
+func (t *PositionTracker) hasLeft(point geo.Point) bool {
+	fix := t.member.Navigator.GetFix()
+	return fix.Valid && fix.Position.Distance(point) >= MinMovementM
+}
+
+// hasMayday reports whether the owner has a mayday that is not cancelled.
+func (t *PositionTracker) hasMayday() bool {
+	history := t.handheld.Outbox.stamper.History
+	return history != nil && len(history.ListMaydayIDs(t.handheld.GetContact().Address())) > 0
+}
+
 func (t *PositionTracker) publishPosition() {
 	if t.member.Presence == nil {
 		return
 	}
 	report := presence.Report{Callsign: t.deviceReport.DeviceCallsign, Phones: t.listOwnPhones()}
 	report.Phones = report.Phones[:min(len(report.Phones), presence.MaxPhoneCount)] // an earlier release could pair more
-	if position := t.getReportedPosition(""); position != nil {
+	if t.remote != nil && t.hasLeft(t.remote.handheld) {
+		t.remote = nil
+	}
+	// The loss of a device is no movement, and must not send a mayday's assignee to the handheld.
+	if t.remote != nil && !t.hasDevicePosition() && t.hasMayday() {
+		report.Position, report.HasPosition, report.Age = t.remote.device, true, t.handheld.getNow()-t.remote.reportedAt
+	} else if position := t.getReportedPosition(""); position != nil {
 		report.Position, report.HasPosition = t.projectPosition(*position), true
 	} else if stale := t.deviceReport.Position; stale != nil { // a later mayday needs the last known position
 		report.Position, report.HasPosition, report.Age = t.projectPosition(*stale), true, t.handheld.getNow()-t.deviceTime
-		for index := range report.Phones {
-			report.Phones[index].Age -= report.Age
-		}
+	}
+	for index := range report.Phones {
+		report.Phones[index].Age -= report.Age
 	}
 	const maxPositionRecipients = 64 // the traffic of a team grows with the square of its size
 	audience := t.handheld.GetRoster().GetAudience(t.member.ID)
@@ -131,13 +158,25 @@ func (t *PositionTracker) listOwnPhones() (phones []presence.Phone) {
 }
 
 // SetDeviceReport publishes the Position and DeviceCallsign of an attached TAK device in place of the
-// handheld's own fix, to which the zero report or the end of positionLifetime returns.
+// handheld's own fix, to which the zero report or the end of positionLifetime returns. During a mayday, that return
+// waits until the handheld moves.
 func (t *PositionTracker) SetDeviceReport(report PositionReport, positionLifetime time.Duration) {
 	t.service.config.Loop.Post(func() {
 		now := t.handheld.getNow()
 		t.deviceReport, t.deviceTime, t.deviceExpiry = report, now, now+positionLifetime
+		if report.Position != nil {
+			t.remote = nil
+			if device := t.projectPosition(*report.Position); t.hasLeft(device) {
+				t.remote = &remotePosition{device, t.member.Navigator.GetFix().Position, now}
+			}
+		}
 		t.publishPosition()
 	})
+}
+
+// GetReportedPosition returns the position that a mayday of the user would have as its client.Mayday.SenderStart, or nil.
+func (u User) GetReportedPosition(ctx context.Context) (*client.Position, error) {
+	return callOnLoop(ctx, u.Positions.service, func() (*client.Position, error) { return u.Positions.getReportedPosition(u.Phone), nil })
 }
 
 // SetPosition records the position of the user's phone. The owner's stands in for a missing GPS fix.

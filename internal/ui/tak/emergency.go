@@ -86,6 +86,8 @@ type emergencyState struct {
 	alerts []alert
 	// other is the latest open mayday to all hands that no TAK device has raised, or nil. It counts as a further alert.
 	other *incident.MaydayMessage
+	// located is the latest open mayday to all hands that has a position, or nil.
+	located *incident.MaydayMessage
 	// directedIDs holds the open maydays that did not go to all hands, which a cancellation leaves open.
 	directedIDs []string
 }
@@ -98,6 +100,9 @@ func newEmergencyState(stored []alert, open []*incident.Incident) emergencyState
 	state := emergencyState{isOpen: len(open) > 0}
 	state.alerts = slices.DeleteFunc(slices.Clone(stored), func(known alert) bool { return !slices.ContainsFunc(maydays, known.isNamedBy) })
 	for _, mayday := range maydays {
+		if mayday.IsAllHands && mayday.Position != nil {
+			state.located = &mayday
+		}
 		switch {
 		case mayday.Origin != "" || slices.ContainsFunc(stored, func(known alert) bool { return known.isNamedBy(mayday) }):
 		case mayday.IsAllHands:
@@ -150,6 +155,28 @@ func (e *emergencyState) buildMayday(ended alert) client.Mayday {
 	return mayday
 }
 
+// refreshPosition takes the position of buildMayday. If that repeats the rescuer's own from an earlier mayday, it
+// returns present once the rescuer has moved since. Recipients keep the last known position if present is nil.
+func (e *emergencyState) refreshPosition(position *client.Position, changed alert, present *client.Position) *client.Position {
+	var earlier *incident.MaydayMessage
+	switch {
+	case position == nil || position == changed.Position:
+	case e.other != nil && position == e.other.Position:
+		earlier = e.other
+	case slices.ContainsFunc(e.alerts, func(active alert) bool {
+		return active.Position == position && strings.HasSuffix(active.UID, emergencyUIDSuffix)
+	}):
+		earlier = e.located
+	}
+	if earlier == nil {
+		return position
+	}
+	if incident.HasMoved(earlier.SenderStart, present) {
+		return present
+	}
+	return earlier.Position
+}
+
 func truncateText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxMaydayTextBytes)], "")
 }
@@ -189,6 +216,9 @@ func (s *session) relayEmergency(ctx context.Context, received *event) (err erro
 		return nil
 	}
 	mayday, origin := state.buildMayday(changed), changed.DeviceID+"/"+rand.Text()
+	if present, positionErr := s.handheld.GetReportedPosition(ctx); positionErr == nil {
+		mayday.Position = state.refreshPosition(mayday.Position, changed, present)
+	}
 	for index := range state.alerts {
 		state.alerts[index].Origin = origin
 	}

@@ -3,6 +3,8 @@ package tak
 import (
 	"math"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,4 +51,53 @@ func TestPositionOfASilentDeviceIsNotPublishedBeyondItsStaleTime(t *testing.T) {
 	waitForPosition(true)
 	first.sendText(shortLivedPosition)
 	waitForPosition(false)
+}
+
+// switchedNavigator has a fix eastM east of the mission's origin.
+type switchedNavigator struct {
+	geo.Navigator
+	eastM *atomic.Int64
+}
+
+func (n switchedNavigator) GetFix() geo.Fix {
+	return geo.Fix{Valid: true, Position: geo.Point{X: float64(n.eastM.Load())}}
+}
+
+func TestLostConnectionDoesNotMoveAMaydayToTheHandheld(t *testing.T) {
+	t.Parallel()
+	var eastM atomic.Int64
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) { member.Navigator = switchedNavigator{member.Navigator, &eastM} }})
+	first, teamMate := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first"), swarm.GetHandheld(inprocess.Alpha2)
+	waitForReport := func(deviceCallsign string, isAtDevice bool) {
+		require.Eventually(t, func() bool {
+			reports, err := teamMate.Positions.ListPositions(t.Context())
+			return err == nil && slices.ContainsFunc(reports, func(report service.PositionReport) bool {
+				return report.Callsign == inprocess.Alpha1 && report.DeviceCallsign == deviceCallsign && isAtDevice == (math.Abs(report.Position.Latitude-10.5) < 0.001)
+			})
+		}, time.Minute, 100*time.Millisecond)
+	}
+	first.sendEvent("first-9-1-1", typeEmergency, alertDetail)
+	require.Len(t, listOwnMaydays(t, swarm, first), 1)
+	waitForReport("first", true)
+	require.NoError(t, first.connection.Close())
+	waitForReport("", true)
+	eastM.Store(100)
+	waitForReport("", false)
+}
+
+func TestCancellationRepeatsNoPositionThatTheRescuerHasLeft(t *testing.T) {
+	for deviceLatitude, expectedLatitude := range map[string]float64{"10.5": 11, "10.6": 10.6} {
+		t.Run(deviceLatitude, func(t *testing.T) {
+			swarm, first, _ := startPair(t)
+			first.awaitPong()
+			content, err := client.NewContent(client.Mayday{Position: &client.Position{Latitude: 11, Longitude: 20.25}})
+			require.NoError(t, err)
+			_, err = swarm.Connect(inprocess.Alpha1).SendMessage(t.Context(), client.MessageRequest{To: []string{client.AddressAllHands}, Content: content})
+			require.NoError(t, err)
+			first.sendText(strings.NewReplacer("10.5", deviceLatitude, "00:00:01Z", "00:05:00Z").Replace(shortLivedPosition))
+			first.sendEvent("first-9-1-1", typeEmergency, alertDetail)
+			first.sendEvent("first-9-1-1", typeEmergencyCancel, cancellationDetail)
+			require.InDelta(t, expectedLatitude, listOwnMaydays(t, swarm, first)[0].Position.Latitude, 0.001)
+		})
+	}
 }
