@@ -9,13 +9,17 @@ import (
 // Class is the transmission priority of a datagram.
 type Class uint8
 
-// The classes in descending priority. ClassMessage and ClassBulk share a link by weight.
+// The classes, up to ClassBackground in descending priority. ClassMessage and ClassBulk share a link by weight.
+// Custody records contain these values.
 const (
 	ClassControl Class = iota // routing, directory, load and leases; limited by the control budget
 	ClassUrgent               // urgent messages, offers, results and their receipts
 	ClassMessage
 	ClassBulk
 	ClassBackground // takes what the other classes leave of a link and of both ends' radios, and at least 1/16
+	// ClassRepair restores the second copy of acknowledged data. It has its own queue within the share of
+	// ClassMessage, so no backlog of messages, bulk or background data excludes it.
+	ClassRepair
 	ClassCount
 )
 

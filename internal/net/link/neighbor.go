@@ -60,7 +60,7 @@ func (n *Neighbor) Describe(now time.Duration) mesh.Link {
 	rate, silence := n.GetBytesPerSecond(), now-n.heardTime
 	grant := min(n.radio.getGrant(&n.outgoing), n.getRemoteGrant())
 	queueDelay := max(0, n.pace.getDelay(now), n.radio.airtime.getDelay(now)) +
-		getAirtime(float64(n.GetBacklog(mesh.ClassUrgent)+n.GetBacklog(mesh.ClassMessage)), max(rate, minRate))
+		getAirtime(float64(n.GetBacklog(mesh.ClassUrgent)+n.getMessageBacklog()), max(rate, minRate))
 	return mesh.Link{
 		Peer: n.Peer, Silence: silence, Loss: n.loss, UpTime: n.upTime, AnsweredTime: n.answeredTime,
 		BytesPerSecond: rate, GrantedBytesPerSecond: min(rate, grant*(1-n.loss)*payloadShare),

@@ -9,7 +9,7 @@ import (
 
 // queueLimitBytes bounds each class's queue on one link. A full queue refuses new datagrams. An
 // empty queue accepts a datagram of any size.
-var queueLimitBytes = [mesh.ClassCount]int{32 << 10, 256 << 10, 512 << 10, 1 << 20, 512 << 10}
+var queueLimitBytes = [mesh.ClassCount]int{32 << 10, 256 << 10, 512 << 10, 1 << 20, 512 << 10, 512 << 10}
 
 // queueEntryBytes is charged against the limit for each datagram, which bounds the number of small ones.
 const queueEntryBytes = 64

@@ -33,6 +33,8 @@ const (
 	// messageWeight is the part of a link that messages may take while bulk waits, and backgroundWeight the
 	// part that ClassBackground keeps against all others.
 	messageWeight, backgroundWeight = 0.5, 1.0 / 16
+	// repairBytesPerMessageByte divides the share of ClassMessage while ClassRepair has a backlog too.
+	repairBytesPerMessageByte = 3
 	// minMessageFlowBytes is the backlog of messages from which they need a grant.
 	minMessageFlowBytes = 64 << 10
 	// On a shared channel a small frame costs almost as much as a full one. While maxSmallSegmentCount segments
@@ -70,6 +72,7 @@ type scheduler struct {
 	backlogTime     time.Duration // when more than a round trip of bulk last waited
 	startAckedBytes int64         // congestionWindow.ackedBytes when the outgoing flow began
 	isEnding        bool
+	repairLeadBytes int // by which ClassRepair is ahead of its part of the share of ClassMessage
 }
 
 func newScheduler(p *path, detector *failureDetector) scheduler {
@@ -83,6 +86,30 @@ func newScheduler(p *path, detector *failureDetector) scheduler {
 // GetBacklog returns the bytes of class that await their first transmission.
 func (s *scheduler) GetBacklog(class mesh.Class) int { return s.queues[class].backlogBytes }
 
+// getMessageBacklog returns the bytes that wait for segments of ClassMessage, which also carry ClassRepair.
+func (s *scheduler) getMessageBacklog() int {
+	return s.GetBacklog(mesh.ClassMessage) + s.GetBacklog(mesh.ClassRepair)
+}
+
+// hasDatagramFor reports whether a datagram waits for a segment of segmentClass.
+func (s *scheduler) hasDatagramFor(segmentClass mesh.Class) bool {
+	return s.queues[segmentClass].head != nil || segmentClass == mesh.ClassMessage && s.queues[mesh.ClassRepair].head != nil
+}
+
+// fillMessageSegment moves frames of ClassMessage and ClassRepair into target, first those of the class that is
+// behind its part. It returns their encoded length.
+func (s *scheduler) fillMessageSegment(target *segment, inFlight *sender) int {
+	const maxLeadBytes = repairBytesPerMessageByte * maxSegmentBytes
+	var messageBytes int
+	if s.repairLeadBytes > 0 {
+		messageBytes = inFlight.fillSegment(target, &s.queues[mesh.ClassMessage])
+	}
+	repairBytes := inFlight.fillSegment(target, &s.queues[mesh.ClassRepair])
+	messageBytes += inFlight.fillSegment(target, &s.queues[mesh.ClassMessage])
+	s.repairLeadBytes = min(max(s.repairLeadBytes+repairBytes-repairBytesPerMessageByte*messageBytes, -maxLeadBytes), maxLeadBytes)
+	return messageBytes + repairBytes
+}
+
 func (s *scheduler) hasBacklog() bool {
 	return slices.ContainsFunc(s.queues[:], func(q queue) bool { return q.head != nil })
 }
@@ -90,14 +117,14 @@ func (s *scheduler) hasBacklog() bool {
 // getFlowClass returns the class that uses the link's grants. A long backlog of messages needs them as bulk
 // does, or several senders would keep the receiver's radio overflowing.
 func (s *scheduler) getFlowClass() mesh.Class {
-	if s.queues[mesh.ClassBulk].head == nil && s.GetBacklog(mesh.ClassMessage) > minMessageFlowBytes {
+	if s.queues[mesh.ClassBulk].head == nil && s.getMessageBacklog() > minMessageFlowBytes {
 		return mesh.ClassMessage
 	}
 	return mesh.ClassBulk
 }
 
 func (s *scheduler) hasForeground() bool {
-	return s.queues[mesh.ClassMessage].head != nil || s.queues[mesh.ClassBulk].head != nil
+	return s.hasDatagramFor(mesh.ClassMessage) || s.hasDatagramFor(mesh.ClassBulk)
 }
 
 // GetBytesPerSecond returns the payload rate that one bulk transfer would get on the otherwise idle link.
@@ -225,10 +252,10 @@ func (s *scheduler) isWindowOpen(class mesh.Class, inFlight *sender) bool {
 // getQueueWait is getWait for the first datagram of a queue. It is mesh.Never if the queue is empty or
 // must wait for an acknowledgement.
 func (s *scheduler) getQueueWait(class mesh.Class, inFlight *sender) time.Duration {
-	if s.queues[class].head == nil || !inFlight.canAddSegment(class) || !s.isWindowOpen(class, inFlight) {
+	if !s.hasDatagramFor(class) || !inFlight.canAddSegment(class) || !s.isWindowOpen(class, inFlight) {
 		return mesh.Never
 	}
-	if class == mesh.ClassMessage && s.survey.ID != 0 && inFlight.messageCount >= maxSmallSegmentCount && s.GetBacklog(class) < PacketDatagramBytes {
+	if class == mesh.ClassMessage && s.survey.ID != 0 && inFlight.messageCount >= maxSmallSegmentCount && s.getMessageBacklog() < PacketDatagramBytes {
 		return mesh.Never
 	}
 	if class == mesh.ClassControl {

@@ -71,12 +71,14 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 			if content == nil {
 				content = s.addSegment(class, now)
 			}
-			switch length := s.fillSegment(content, &n.queues[class]); class {
+			switch class {
 			case mesh.ClassControl:
-				content.controlBytes = length + segmentOverheadBytes
+				content.controlBytes = s.fillSegment(content, &n.queues[class]) + segmentOverheadBytes
 			case mesh.ClassMessage:
-				n.messageShare.charge(now, length, n.window.getCapacity(now)*messageWeight)
+				n.messageShare.charge(now, n.fillMessageSegment(content, s), n.window.getCapacity(now)*messageWeight)
 				n.messageShare.limitDelay(now, 2*messageBurst)
+			default:
+				s.fillSegment(content, &n.queues[class])
 			}
 		}
 		if content == nil {
@@ -102,7 +104,7 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 		n.window.isLimited = true
 	}
 	dueTime := mesh.Never
-	for class := range mesh.ClassCount {
+	for class := range mesh.ClassRepair { // ClassRepair has no segments of its own
 		if wait := n.getQueueWait(class, s); wait != mesh.Never {
 			dueTime = min(dueTime, now+wait+refillMargin-mesh.TickInterval/2)
 		}

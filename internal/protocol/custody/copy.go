@@ -114,6 +114,7 @@ type Copy struct {
 	partnerState      partnerState
 	mayBeAcknowledged bool // the item may have been acknowledged, so its repair overrides quotas
 	wasOnTwoDrones    bool // this run has seen a confirmation, so the item has been on two drones
+	isSuperseded      bool
 	isRecovered       bool // read from disk and not confirmed since, so it may never have been
 	pairing           pairing
 	pairingIndex      uint64 // orders the pairings of this run; 0 for one that was read from disk
@@ -153,6 +154,9 @@ func (c *Copy) GetMissingBytes() int {
 
 // IsConfirmed reports whether this drone and its partner have both synced the current revision.
 func (c *Copy) IsConfirmed() bool { return c.isSynced() && c.partnerState == partnerSynced }
+
+// IsSuperseded reports whether c was removed because a confirmed pair of other drones holds the item.
+func (c *Copy) IsSuperseded() bool { return c.isSuperseded }
 
 func (c *Copy) isSynced() bool { return c.bodyState == bodySynced }
 

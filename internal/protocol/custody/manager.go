@@ -57,7 +57,7 @@ type Manager struct {
 // NewManager registers a Manager for mesh.ProtocolCustody.
 func NewManager(config Config) *Manager {
 	capacityBytes := cmp.Or(config.Tuning.CapacityBytes, defaultCapacityBytes)
-	table := &copyTable{sender: sender{config: config}, budget: config.Environment.GetRepairBudget(), quotas: quotas{store: config.Store, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}}
+	table := &copyTable{sender: sender{config: config}, quotas: quotas{store: config.Store, usage: newUsage(capacityBytes), attachmentUsage: newUsage(capacityBytes / 2)}}
 	table.trialTimes = map[refusalKey]time.Duration{}
 	copies := &copyStore{copyTable: table}
 	m := &Manager{replicator{copyStore: copies}, repairer{copyStore: copies}}

@@ -66,7 +66,7 @@ func (r *repairer) queryLostPartners(now time.Duration) {
 			default:
 				continue
 			}
-			r.sendState(mesh.Peer{ID: drone}, c, flagQuery)
+			r.sendStateInClass(mesh.Peer{ID: drone}, c, flagQuery, c.Class)
 		}
 	}
 	r.returnedPartners = nil
@@ -86,8 +86,9 @@ func (t *copyTable) handleLostPartnerState(c *Copy, drone mesh.NodeID, received 
 }
 
 // mergePairs offers the confirmed copy c to its mergeDrone if the link has capacity, and reports whether it did.
+// A merge only removes surplus copies, so unlike a repair it waits for new traffic.
 func (r *repairer) mergePairs(c *Copy) bool {
-	if !r.hasBudget(c) || !r.hasQueueCapacity(c.mergeDrone, c.Class) {
+	if !r.hasBudget(c) || !r.hasQueueCapacity(c.mergeDrone, c.Class) || !r.hasQueueCapacity(c.mergeDrone, c.getDatagramClass()) {
 		return false
 	}
 	r.countEvent("custody_merges")

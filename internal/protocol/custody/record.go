@@ -50,7 +50,7 @@ func (s *copyStore) streamPieces(c *Copy) {
 	}
 	for body, finalBytes := c.GetPrefix(); pieces.streamedCount < finalBytes/pieceBytes; pieces.streamedCount++ {
 		operation := newPieceWrite(c.ID, body, pieces.streamedCount)
-		operation.IsLazy = true
+		operation.IsLazy, operation.UseReserve = true, c.mayBeAcknowledged
 		s.config.Store.Write(func(err error) {
 			if err != nil {
 				s.handleWrite(c, revision, err)

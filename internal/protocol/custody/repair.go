@@ -12,7 +12,7 @@ const (
 	scanInterval = 10 * time.Millisecond
 	// maxActionsPerScan bounds the time that one scan takes from the event loop.
 	maxActionsPerScan = 512
-	// repairDueTime ranks a repair's stream among uploads.
+	// repairDueTime ranks the stream of an unacknowledged copy among uploads.
 	repairDueTime = 2 * time.Second
 
 	queryMinInterval = 150 * time.Millisecond
@@ -188,7 +188,7 @@ func (r *repairer) verifyCopies(now time.Duration) {
 		if c.IsConfirmed() && now >= c.queryAt && !r.isDraining {
 			c.queryAt = now + min(max(now-c.createdAt, verifyMinInterval), verifyMaxInterval)
 			c.closeIncoming()
-			r.sendState(c.partner.Peer, c, flagQuery)
+			r.sendStateInClass(c.partner.Peer, c, flagQuery, c.Class)
 			budget--
 			if budget == 0 {
 				return

@@ -49,7 +49,7 @@ func (r *repairer) hasQueueCapacity(drone mesh.NodeID, class mesh.Class) bool {
 // drone that is not ready for c from the lack of any candidate.
 func (r *repairer) chooseReplacement(c *Copy, excluded []mesh.NodeID) (partnerID mesh.NodeID, mustWait bool) {
 	if leader := c.findLeader(); leader != nil {
-		if leader.canBeFollowed() && r.hasQueueCapacity(leader.partner.ID, c.Class) {
+		if leader.canBeFollowed() && r.hasQueueCapacity(leader.partner.ID, c.getDatagramClass()) {
 			return leader.partner.ID, false
 		}
 		return 0, true
@@ -63,7 +63,7 @@ func (r *repairer) chooseReplacement(c *Copy, excluded []mesh.NodeID) (partnerID
 		case slices.Contains(excluded, current.id) || mustWait && current.score < minScore:
 		case r.areOffersSuspended(c, current.id):
 			c.markRefused(r.getNow())
-		case r.hasQueueCapacity(current.id, c.Class):
+		case r.hasQueueCapacity(current.id, c.getDatagramClass()):
 			return current.id, false
 		case !mustWait:
 			mustWait, minScore = true, current.score-maxScoreLoss
@@ -85,18 +85,18 @@ func (c *Copy) getBudgetClass() mesh.Class {
 func (c *Copy) canShareToken() bool { return c.isFirstAttempt && c.mayBeAcknowledged }
 
 func (r *repairer) hasBudget(c *Copy) bool {
-	return c.canShareToken() && r.creditBytes >= c.chargeBytes || r.budget.GetRetryDelay(c.getBudgetClass()) == 0
+	return c.canShareToken() && r.creditBytes >= c.chargeBytes || r.getBudget(c).GetRetryDelay(c.getBudgetClass()) == 0
 }
 
 // spendBudget pays for a datagram about c, which charges chargeBytes. The partner's answer returns a token that c has taken.
 func (r *repairer) spendBudget(c *Copy, chargeBytes int64) {
 	switch {
 	case !c.canShareToken():
-		c.isRetried = r.budget.TryRetry(c.getBudgetClass())
+		c.isRetried = r.getBudget(c).TryRetry(c.getBudgetClass())
 	case r.creditBytes >= chargeBytes:
 		r.creditBytes -= chargeBytes
 	default:
-		c.isRetried, r.creditBytes = r.budget.TryRetry(c.getBudgetClass()), max(r.creditBytes, bytesPerToken-chargeBytes)
+		c.isRetried, r.creditBytes = r.getBudget(c).TryRetry(c.getBudgetClass()), max(r.creditBytes, bytesPerToken-chargeBytes)
 	}
 	c.isFirstAttempt = false
 }

@@ -73,14 +73,14 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 	mayBeReleased := c == nil && r.loadReceipt(&offered.Item)
 	switch {
 	case c == nil && r.receipts.Has(offered.ID):
-		r.sendRelease(origin.ID, offered.Class, offered.ID, r.receipts.Get(offered.ID))
+		r.sendRelease(origin.ID, offered.getDatagramClass(), offered.ID, r.receipts.Get(offered.ID))
 		return
 	case c == nil && r.AwaitPredecessors(&offered.Item, func() { r.handleOffer(origin, offered) }):
 		offered.isSynced = false // its sender may drop the copy while the offer waits
 		return
 	case mayBeReleased, c == nil && !r.canAcceptOffer(offered), c != nil && r.isDraining && origin.ID != c.partner.ID:
 		r.countEvent("custody_offers_refused")
-		r.sendAbsence(origin.ID, offered.ID, offered.Class, offered.pairing, flagRefused)
+		r.sendAbsence(origin.ID, offered.ID, offered.getDatagramClass(), offered.pairing, flagRefused)
 		return
 	case c == nil:
 		c = r.createCopy(offered.Item, offered.sizeBytes)
@@ -139,7 +139,7 @@ func (r *replicator) handleState(origin mesh.Peer, received state) {
 	if received.flags&flagQuery != 0 {
 		switch {
 		case c != nil:
-			r.sendState(origin, c, flagAnswer)
+			r.sendStateInClass(origin, c, flagAnswer, received.class)
 		case r.receipts.Has(received.id):
 			r.sendRelease(origin.ID, received.class, received.id, r.receipts.Get(received.id))
 		default:
@@ -158,7 +158,7 @@ func (r *replicator) recordAnswer(c *Copy) {
 	c.answeredAt = r.getNow()
 	if c.isRetried {
 		c.isRetried = false
-		r.budget.RecordSuccess(true)
+		r.getBudget(c).RecordSuccess(true)
 	}
 }
 
@@ -212,7 +212,7 @@ func (r *replicator) handleHigherPairing(c *Copy, origin mesh.Peer, received sta
 	case received.flags&flagElsewhere != 0 && received.recipient == r.config.Environment.Self.Incarnation &&
 		received.revision >= c.Revision && c.partner.isTrusted(origin, r.getNow()):
 		r.countEvent("custody_handed_over")
-		c.partner.handedOverAt = r.getNow()
+		c.partner.handedOverAt, c.isSuperseded = r.getNow(), true
 		r.dropCopy(c, nil)
 	case received.revision < c.Revision:
 		c.pairing = received.pairing

@@ -23,12 +23,28 @@ func (s *sender) sendDatagram(destination mesh.NodeID, class mesh.Class, message
 	s.config.Network.Send(destination, mesh.ProtocolCustody, class, message)
 }
 
+// selectClass returns the class of the datagrams about an item of itemClass. Those about an acknowledged item
+// do not queue behind new traffic, and an urgent item keeps its higher priority.
+func selectClass(itemClass mesh.Class, mayBeAcknowledged bool) mesh.Class {
+	if mayBeAcknowledged && itemClass > mesh.ClassUrgent {
+		return mesh.ClassRepair
+	}
+	return itemClass
+}
+
+func (c *Copy) getDatagramClass() mesh.Class { return selectClass(c.Class, c.mayBeAcknowledged) }
+
+func (o *offer) getDatagramClass() mesh.Class { return selectClass(o.Class, o.isRepair) }
+
 // sendOffer sends the current revision to the partner.
 func (s *sender) sendOffer(c *Copy) {
 	c.outgoing.Close()
 	if c.IsComplete() && (len(c.Body) == 0 || len(c.Header)+len(c.Body) <= maxInlineBytes) {
 		s.sendOfferDatagram(c, bodyInline, 0)
 		return
+	}
+	if c.mayBeAcknowledged {
+		c.dueAt = min(c.dueAt, s.getNow()) // no later upload overtakes a repair, whatever the deadline of its job
 	}
 	c.outgoing = s.config.Transfers.Send(c.partner.ID, c.getBlob(), c.dueAt)
 	s.sendOfferDatagram(c, bodyFromSender, c.outgoing.ID)
@@ -42,12 +58,19 @@ func (s *sender) sendOfferDatagram(c *Copy, source bodySource, stream transfer.S
 	} else {
 		message = message.Size(len(c.getBlob().GetData())).Uint(uint64(stream))
 	}
-	s.sendDatagram(c.partner.ID, c.Class, message)
+	s.sendDatagram(c.partner.ID, c.getDatagramClass(), message)
 }
 
-// sendState describes c to destination. It travels in the item's class so that it rarely overtakes an offer.
+// sendState describes c to destination. It travels in the class of the offers so that it rarely overtakes one.
 func (s *sender) sendState(destination mesh.Peer, c *Copy, flags stateFlags) {
-	s.sendDatagram(destination.ID, c.Class, c.getState(destination, flags).appendTo(s.scratch[:0]))
+	s.sendStateInClass(destination, c, flags, c.getDatagramClass())
+}
+
+// sendStateInClass is sendState for a routine query, which is no part of a repair, and for an answer, which has the class of its query.
+func (s *sender) sendStateInClass(destination mesh.Peer, c *Copy, flags stateFlags, class mesh.Class) {
+	current := c.getState(destination, flags)
+	current.class = class
+	s.sendDatagram(destination.ID, class, current.appendTo(s.scratch[:0]))
 }
 
 func (s *sender) sendAbsence(destination mesh.NodeID, id string, class mesh.Class, echoed pairing, flags stateFlags) {

@@ -185,7 +185,7 @@ func (s *copyStore) handleWrite(c *Copy, revision uint64, err error) {
 		s.unsettled.Set(c.ID, c)
 	default:
 		s.countEvent("custody_write_failures")
-		s.sendAbsence(c.partner.ID, c.ID, c.Class, c.pairing, flagRefused)
+		s.sendAbsence(c.partner.ID, c.ID, c.getDatagramClass(), c.pairing, flagRefused)
 		s.dropCopy(c, nil)
 		c.bodyState = bodyRefused
 	}

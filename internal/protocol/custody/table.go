@@ -17,9 +17,7 @@ type copyTable struct {
 	receipts   ordered.Map[string, []byte]
 	orphans    ordered.Map[*Copy, struct{}]
 	damageFlag stateFlags // flagDamaged if the disk had lost records at start
-	// budget paces queries and repairs by their answers, so that a stalled swarm is not flooded.
-	budget   mesh.RetryBudget
-	partners ordered.Map[mesh.NodeID, *partner]
+	partners   ordered.Map[mesh.NodeID, *partner]
 	quotas
 	diskProbes       diskProbes
 	pairingCount     uint64                       // of this run
@@ -38,6 +36,15 @@ func (t *copyTable) GetUnconfirmedCount() int { return t.unsettled.Len() }
 
 // GetStoredBytes returns the bytes that the copies count against the capacity.
 func (t *copyTable) GetStoredBytes() int64 { return t.usage.totalBytes + t.attachmentUsage.totalBytes }
+
+// getBudget returns the budget that paces the queries and offers of c by their answers, so that a stalled swarm is
+// not flooded. Unacknowledged items cannot spend the tokens of repairs.
+func (t *copyTable) getBudget(c *Copy) mesh.RetryBudget {
+	if c.mayBeAcknowledged {
+		return t.config.Environment.GetRepairBudget()
+	}
+	return t.config.Environment.GetReplicationBudget()
+}
 
 // rememberReceipt ignores an empty receipt, by which a destination only says that it does not know the
 // item. With another disk it may know it again.
@@ -99,7 +106,8 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 	if !c.IsConfirmed() {
 		return
 	}
-	t.budget.RecordSuccess(false)
+	t.config.Environment.GetRepairBudget().RecordSuccess(false)
+	t.config.Environment.GetReplicationBudget().RecordSuccess(false)
 	t.resolveOrphan(c)
 	delete(t.trialTimes, c.getRefusalKey(c.partner.ID))
 	c.mayBeAcknowledged, c.wasOnTwoDrones, c.isRecovered, c.wasRefused = true, true, false, false

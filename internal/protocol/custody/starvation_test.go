@@ -1,0 +1,112 @@
+package custody
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+)
+
+// saturatedNetwork has a full queue of fullClass toward every drone.
+type saturatedNetwork struct {
+	mesh.Network
+	fullClass mesh.Class
+}
+
+func (n saturatedNetwork) Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	return class != n.fullClass && n.Network.Send(destination, protocol, class, payload)
+}
+
+func (n saturatedNetwork) GetBacklog(_ mesh.NodeID, class mesh.Class) int {
+	if class == n.fullClass {
+		return 512 << 10
+	}
+	return 0
+}
+
+func TestFullQueueOfTheItemClassDelaysNoRepairOrHandOver(t *testing.T) {
+	for _, class := range []mesh.Class{mesh.ClassMessage, mesh.ClassBackground} {
+		for _, isDrained := range []bool{false, true} {
+			t.Run(fmt.Sprint(class, isDrained), func(t *testing.T) {
+				s := newTestSwarm(t, 3, Tuning{})
+				item := s.newItem(itemID, 0)
+				item.Class = class
+				_, err := s.drones[0].Add(item)
+				require.NoError(t, err)
+				leaving := s.waitForPair(repairTimeout)[1]
+				for _, drone := range s.drones {
+					drone.config.Network = saturatedNetwork{drone.Network, class}
+				}
+				if isDrained {
+					leaving.Drain()
+					s.requireSettled(repairTimeout, 0, leaving)
+				}
+				leaving.Crash()
+				s.waitForPair(repairTimeout)
+			})
+		}
+	}
+}
+
+func TestRetriesOfUnacknowledgedItemsSpendNoRepairBudget(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	pair := s.addItem()
+	s.Filter = func(datagram harness.Datagram) bool { return datagram.Class != mesh.ClassUrgent }
+	for index := range 500 {
+		item := s.newItem(fmt.Sprint(index), index%64)
+		item.Class = mesh.ClassUrgent
+		_, err := pair[0].Add(item)
+		require.NoError(t, err)
+	}
+	pair[1].Crash()
+	s.waitForPair(repairTimeout)
+}
+
+func TestRepairOfAnInputWithALateDeadlinePrecedesNewStreams(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	s.body = make([]byte, 300_000)
+	pair := s.addItem()
+	survivor := pair[0]
+	survivor.Get(itemID).dueAt = survivor.getNow() + time.Hour
+	pair[1].Crash()
+	require.True(t, s.RunUntil(repairTimeout, func() bool { return survivor.Get(itemID).outgoing != nil }))
+	require.LessOrEqual(t, survivor.Get(itemID).dueAt, survivor.getNow())
+	s.waitForPair(time.Second)
+}
+
+// reserveOnlyStore is a store that new items fill right after it has admitted an offer.
+type reserveOnlyStore struct {
+	store.Store
+	world *harness.World
+}
+
+func (s reserveOnlyStore) Write(done func(error), operations ...store.Operation) {
+	if done == nil || slices.ContainsFunc(operations, func(operation store.Operation) bool { return operation.UseReserve || operation.Delete }) {
+		s.Store.Write(done, operations...)
+	} else {
+		s.world.After(0, func() { done(store.ErrFull) })
+	}
+}
+
+func TestPiecesOfARepairedInputUseTheStoreReserve(t *testing.T) {
+	s := newTestSwarm(t, 3, Tuning{})
+	for _, drone := range s.drones {
+		drone.Register(mesh.ProtocolJob, drone)
+	}
+	s.body = make([]byte, 300_000)
+	item := s.newItem(itemID, 0)
+	item.Protocol = mesh.ProtocolJob
+	_, err := s.drones[0].Add(item)
+	require.NoError(t, err)
+	s.waitForPair(repairTimeout)[1].Crash()
+	for _, drone := range s.drones {
+		drone.config.Store = reserveOnlyStore{drone.Store, s.World}
+	}
+	s.waitForPair(repairTimeout)
+}

@@ -1,0 +1,34 @@
+# New traffic starves the repair of acknowledged items
+
+**Found by** the third core tester, a model.
+
+**How it showed.** Two drones were destroyed 15 s apart, and the second had an empty neighbor all that time. Beside job uploads, 48 of 80 `stored` pictures survived.
+Beside 40 KB messages on a 4 Mbit/s link, none of 20 `stored` texts did. All survive now, and the repairs end within 4 s and 2 s of the loss.
+
+**Cause.** A repair competed for each resource as if it were new traffic. The tester found the first two cases, and reading the code found the others.
+
+| Cause | Fix | Test in `custody` |
+|---|---|---|
+| The repair of a picture used the background class, which gets a sixteenth of a busy link | Offers, states and refusals about acknowledged items use `ClassRepair`, in hand-overs too | `TestFullQueueOfTheItemClassDelaysNoRepairOrHandOver` |
+| A repair waited until its class had under 64 KiB queued, a limit that new messages do not obey | The same: that class has its own queue | The same |
+| Retries of unacknowledged items spent the repair budget, and urgent ones emptied it | They have a budget of their own | `TestRetriesOfUnacknowledgedItemsSpendNoRepairBudget` |
+| The stream of a repaired input kept its upload's due time, so with a late deadline every new upload overtook it | It is due at once | `TestRepairOfAnInputWithALateDeadlinePrecedesNewStreams` |
+| The record of a repaired input could use the store's reserve, but its pieces could not | They can | `TestPiecesOfARepairedInputUseTheStoreReserve` |
+
+Each test failed without its fix. `ClassRepair` travels in the segments of `ClassMessage` and takes three quarters of them, so pacing, grants and the priority of urgent datagrams are unchanged.
+In `link.TestRepairSharesASaturatedLinkAndYieldsToUrgentDatagrams`, repairs get 75% of a link against messages, 54% against bulk and 40% against all lower classes. The worst urgent latency is the same with and without them.
+
+**Rejected.** The message class would leave a repair behind 512 KB, in a queue that refuses it when full. The urgent class would delay maydays.
+
+**Wrong guess.** The first version also sent the routine queries about confirmed copies in the new class, and merged surplus pairs ahead of new messages. Neither is a repair.
+`TestGoodputToOneRecipientIsFlat` failed with it, and bug 301's script in 2 of 4 runs. That goodput test depends on its seed: at twice the link's rate, 7 of the seeds 1 to 20 miss its limit
+without any of these changes, and 6 did with that version. The cause of those misses was not traced.
+
+**Cost.** During a repair or hand-over, ordinary messages keep a quarter of their share of that link, and uploads under half of the link. A large repaired input delays the drone's newer streams.
+Packet version 5 has one more class. With no answers at all, custody may send twice as many retries as before.
+
+## Urgent traffic that fills a link (open)
+
+Ten handhelds that each send three urgent 40 KB messages a second over a 2 Mbit/s link still stop a repair: none of 20 stored texts of 3 KB survived. Stored urgent texts took about 11 s.
+With eight handhelds on 4 Mbit/s, all texts survived. On a link that urgent datagrams fill, each byte of a repair delays one of them, and the link cannot tell a mayday's datagrams from the others.
+Maydays keep their priority, so no minimum share was tried. `link.TestKnownIssueUrgentFloodSuspendsRepairs` shows the starvation.
