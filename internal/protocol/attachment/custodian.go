@@ -126,7 +126,7 @@ func (c *Custodian) HandleRemoved(removed *custody.Copy, receipt []byte) {
 	}
 	c.setAnnounced(&held.obligation, false)
 	c.held.Delete(removed.ID)
-	if receipt != nil {
+	if receipt != nil || removed.IsSuperseded() { // the other pair does not repeat an answer that was lost
 		c.answerSubmission(held, beginRecord(kindStored, held.id))
 	} else {
 		c.answerSubmission(held, beginRecord(kindRefusal, held.id).Text("the drone could not keep its copy"))
