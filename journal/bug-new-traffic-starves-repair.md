@@ -26,6 +26,7 @@ without any of these changes, and 6 did with that version. The cause of those mi
 
 **Cost.** During a repair or hand-over, ordinary messages keep a quarter of their share of that link, and uploads under half of the link. A large repaired input delays the drone's newer streams.
 Packet version 5 has one more class. With no answers at all, custody may send twice as many retries as before.
+Bug 301's narrow-link script, whose remaining cause is [open](bug-301-request-timeout.md), failed 5 of 29 runs with the fix and 5 of 32 without it. Both delivered 130 of 133 messages on average.
 
 ## Urgent traffic that fills a link (open)
 
