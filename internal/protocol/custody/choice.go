@@ -8,11 +8,15 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 )
 
-// partnerHorizon is how long the link to a new partner should last.
-const partnerHorizon = 5 * time.Second
+const (
+	// partnerHorizon is how long the link to a new partner should last.
+	partnerHorizon = 5 * time.Second
+	// A link is narrow if another has over narrowRateRatio times its rate. Relayed data may have no other path, and a second copy has.
+	narrowRateRatio, narrowLinkPenalty = 6, 0.2
+)
 
 // candidate is a responsive neighbor. Its score is the durability of its link, less 1 if it is likely to refuse,
-// and less 2 if its disk seems stalled, which costs more time than a refusal.
+// and less 2 if its disk seems stalled, which costs more time than a refusal. A narrow link costs narrowLinkPenalty.
 type candidate struct {
 	id    mesh.NodeID
 	score float64
@@ -20,12 +24,19 @@ type candidate struct {
 
 // rankCandidates returns the drones that could keep a second copy, the best first.
 func (t *copyTable) rankCandidates() (candidates []candidate) {
-	for _, link := range t.config.Network.GetDroneLinks() {
+	links, maxBytesPerSecond := t.config.Network.GetDroneLinks(), 0.0
+	for _, link := range links {
+		maxBytesPerSecond = max(maxBytesPerSecond, link.BytesPerSecond)
+	}
+	for _, link := range links {
 		id, known := link.Peer.ID, t.partners.Get(link.Peer.ID)
 		if known != nil && known.isSuspect {
 			continue
 		}
 		score := t.config.Network.PredictSurvival(id, partnerHorizon) * (1 - link.Loss)
+		if link.BytesPerSecond*narrowRateRatio < maxBytesPerSecond {
+			score -= narrowLinkPenalty
+		}
 		if link.IsSuspect || known != nil && t.getNow() < known.refusedUntil {
 			score--
 		}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // slowLinkNetwork scales the rate of the first link by rateFactor, and gives the others otherLoss.
@@ -24,8 +23,7 @@ func (n slowLinkNetwork) GetDroneLinks() []mesh.Link {
 	return links
 }
 
-func TestKnownIssueSecondCopyTakesANarrowLink(t *testing.T) {
-	knownissue.Expect(t, "second copies take the capacity of a narrow link although a faster one exists")
+func TestSecondCopyAvoidsANarrowLink(t *testing.T) {
 	for _, entry := range []struct {
 		rateFactor, otherLoss float64
 		expectedIndex         int
