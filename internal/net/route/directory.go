@@ -14,6 +14,9 @@ const (
 	cellMetres = 16
 	// locationTimeUnit is the resolution of a location's age. Each hop also adds one unit.
 	locationTimeUnit = 100 * time.Millisecond
+	// maxRoundTripAge is the most age that a location gains on its way to a neighbor and back, in locationTimeUnit: one for each
+	// hop and one for rounding.
+	maxRoundTripAge = 3
 	// maxLocationAge caps an age on the wire, in locationTimeUnit: about 19 days.
 	maxLocationAge = 1 << 24
 	// maxHandheldCount bounds the directory.
@@ -90,18 +93,21 @@ type record struct {
 	location
 	preferred    preferences   // as of the handheld's latest beacon that this drone received
 	linkDownTime time.Duration // when this drone last lost its link to the handheld
+	changeTime   int32         // location.time of the first observation with the current anchor and absence
 	isQueued     bool
 	wasUsable    bool // at the latest review
 }
 
 // directory is a drone's record of every handheld's last known anchor and position. Each drone announces a
-// change of anchor once in its beacons, and repeats all records in a slow rotation, which repairs losses.
+// change of anchor in two beacons, and repeats all records in a slow rotation, which repairs losses.
 type directory struct {
 	routes  *routeTable
 	records []record // indexed by NodeID.Index
 	count   int      // of known records
 	changes []int    // indexes of the records to announce, each at most once
+	repeats []int    // indexes of the changes in the latest beacon
 	cursor  int      // of the rotation
+	replay  replay
 }
 
 // getRecord returns the record of id, or nil if id is unknown.
@@ -129,6 +135,7 @@ func (d *directory) isUsable(l location) bool {
 }
 
 // observeLocation merges an observation of id, and queues the record if its anchor or absence changes.
+// It also queues a record that contradicts an older observation, in order to correct the drone that announced that one.
 func (d *directory) observeLocation(id mesh.NodeID, observed location) {
 	if observed.anchor == 0 {
 		return
@@ -140,19 +147,39 @@ func (d *directory) observeLocation(id mesh.NodeID, observed location) {
 		}
 		d.records, d.count = growSlice(d.records, id.Index()+1), d.count+1
 		known = &d.records[id.Index()]
+		known.time = observed.time
 	}
-	isNewer := known.anchor == 0 || observed.time > known.time
+	isNewer := known.anchor == 0 || d.isSuperseded(known.location, observed)
 	if observed.hasPosition && (isNewer || !known.hasPosition) {
 		known.cell, known.hasPosition = observed.cell, true
+	}
+	isDifferent := observed.anchor != known.anchor || observed.isAbsent != known.isAbsent
+	if isDifferent && !known.isQueued && (isNewer || d.hasSlowRotation() && d.canCorrect(observed, known.location)) {
+		d.changes, known.isQueued = append(d.changes, id.Index()), true
 	}
 	if !isNewer {
 		return
 	}
-	if !known.isQueued && (observed.anchor != known.anchor || observed.isAbsent != known.isAbsent) {
-		d.changes, known.isQueued = append(d.changes, id.Index()), true
+	known.time, known.anchor, known.isAbsent = max(known.time, observed.time), observed.anchor, observed.isAbsent
+	if isDifferent {
+		known.changeTime = known.time
 	}
-	known.time, known.anchor, known.isAbsent = observed.time, observed.anchor, observed.isAbsent
 }
+
+// isSuperseded reports whether observed replaces known. If their ages are too close to order them, a usable location wins.
+func (d *directory) isSuperseded(known, observed location) bool {
+	return observed.time > known.time || observed.time+maxRoundTripAge >= known.time && !d.isUsable(known) && d.isUsable(observed)
+}
+
+// canCorrect reports whether the neighbor that announced observed would replace it with known.
+func (d *directory) canCorrect(observed, known location) bool {
+	known.time -= maxRoundTripAge
+	return d.isSuperseded(observed, known)
+}
+
+// hasSlowRotation reports whether the rotation of the records takes more beacons than that of the routes. A faster one
+// repairs an outdated record by itself, so that changes are not repeated, corrected or replayed.
+func (d *directory) hasSlowRotation() bool { return d.count > rotationBeaconCount*rotationRecordCount }
 
 // hasBacklog reports whether changes need many beacons, as after the boot of a large swarm. They then get more of
 // each beacon and omit their positions, which the rotation supplies later.
@@ -161,19 +188,26 @@ func (d *directory) hasBacklog() bool {
 	return len(d.changes) >= minChangeCount
 }
 
-// appendRecords appends the queued changes and then the next rotationCount records, until buffer has limit bytes.
+// appendRecords appends the queued changes, the next rotationCount records and the changes of the previous beacon,
+// which may have been lost, until buffer has limit bytes.
 func (d *directory) appendRecords(buffer wire.Buffer, limit, rotationCount int, now time.Duration) wire.Buffer {
+	repeats := d.repeats
+	d.repeats = nil
 	for ; len(d.changes) > 0 && len(buffer) < limit; d.changes = d.changes[1:] {
 		known := &d.records[d.changes[0]]
 		announced := known.location
 		known.isQueued, announced.hasPosition = false, known.hasPosition && !d.hasBacklog()
 		buffer = appendLocation(buffer.Size(d.changes[0]), announced, now)
+		d.repeats = append(d.repeats, d.changes[0])
 	}
 	for remaining := min(rotationCount, d.count); remaining > 0 && len(buffer) < limit; {
 		d.cursor = (d.cursor + 1) % len(d.records)
 		if known := d.records[d.cursor]; known.anchor != 0 {
 			buffer, remaining = appendLocation(buffer.Size(d.cursor), known.location, now), remaining-1
 		}
+	}
+	for ; len(repeats) > 0 && d.hasSlowRotation() && len(buffer) < limit; repeats = repeats[1:] {
+		buffer = appendLocation(buffer.Size(repeats[0]), d.records[repeats[0]].location, now)
 	}
 	return buffer
 }

@@ -101,7 +101,8 @@ func (d *droneRole) appendBeacon(buffer wire.Buffer, radioInterface link.Interfa
 	if slices.ContainsFunc(d.neighbors.drones, func(n *neighbor) bool { return n.hasBeacon && isBehind(n.recordCount, d.directory.count) }) {
 		rotationCount = math.MaxInt
 	}
-	return d.directory.appendRecords(buffer, limit, rotationCount, now)
+	buffer = d.directory.appendRecords(buffer, limit, rotationCount, now)
+	return d.directory.appendReplay(buffer, limit, now)
 }
 
 // appendMeshLinks appends the IDs and distances of the best mesh links, for findAdvertisedCost.
@@ -123,6 +124,9 @@ func (d *droneRole) readBeacon(reader *wire.Reader, n *neighbor, now time.Durati
 			d.locateHandheld(n, preferred, now)
 		}
 		return
+	}
+	if isFirstBeacon := !n.getMetric(n.id).isValid; isFirstBeacon && !d.routes.isReachable(n.id) {
+		d.directory.startReplay(now)
 	}
 	d.neighbors.readDroneHeader(reader, n)
 	d.neighbors.meshPredictor.AddEstimate(readEstimate(reader))

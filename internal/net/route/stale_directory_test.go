@@ -10,7 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/net/radio"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/net/route"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -43,8 +43,7 @@ func newDivergedSwarm(t *testing.T) *testSwarm {
 	return w
 }
 
-func TestKnownIssueDirectoryIsStaleAfterAPartition(t *testing.T) {
-	knownissue.Expect(t, "a change of anchor reaches another partition only with the slow rotation of the directory")
+func TestAnchorChangesCrossAHealedPartition(t *testing.T) {
 	healPartition := func(w *testSwarm) { w.Apply(scenario.Event{Kind: scenario.EventHeal}) }
 	waitForRoute := func(w *testSwarm, isReachable bool) {
 		require.True(w.t, w.RunUntil(10*time.Second, func() bool { return w.getRouter(drone(3)).IsReachable(drone(4)) == isReachable }))
@@ -88,5 +87,48 @@ func TestKnownIssueDirectoryIsStaleAfterAPartition(t *testing.T) {
 			w.requireDelivery(handheld(3), handheld(2), "west")
 			require.Less(t, w.GetTraffic().MaxControlFraction, controlBudget)
 		})
+	}
+}
+
+// The drones form a ring with a gap between the first and the last one, which both hear the handhelds in that gap.
+// The last drone declares those absent while it is cut off, and then rejoins the ring far from their anchor.
+func TestOutdatedAbsencesOfAReturningDroneAreCorrected(t *testing.T) {
+	t.Parallel()
+	const recordCount = 600
+	drones := []geo.Point{{}, {X: -0.5, Y: 1}, {X: -0.3, Y: 2.1}, {X: 0.5, Y: 2.8}, {X: 1.6, Y: 2.8}, {X: 2.4, Y: 2.1}, {X: 2.6, Y: 1}, {X: 2.1}}
+	handhelds := slices.Repeat([]geo.Point{{X: 1.05}}, movedCount)
+	handhelds = append(handhelds, slices.Repeat([]geo.Point{{X: 20}}, recordCount-movedCount)...)
+	w, returningDrone := newTestSwarm(t, drones, handhelds), drone(len(drones)-1)
+	// The other handhelds are out of range, and their records only lengthen the rotation.
+	for index := movedCount; index < recordCount; {
+		advert := route.Advert{Anchors: map[mesh.NodeID]mesh.NodeID{}}
+		for ; index < recordCount && len(advert.Anchors) < 100; index++ {
+			w.Kill(handheld(index))
+			advert.Anchors[handheld(index)] = drone(3)
+		}
+		restore := w.getRouter(drone(3)).ScriptAdverts(func() route.Advert { return advert })
+		w.Run(300 * time.Millisecond)
+		restore()
+	}
+	w.Run(10 * time.Second)
+	for round := range 4 { // each at another phase of the rotation
+		w.cutLine(geo.Point{X: 1.8, Y: 0.5}, geo.Point{X: 4, Y: 0.5})
+		w.Run(2 * time.Second)
+		w.FilterPacket = func(receiver mesh.NodeID, _ radio.Packet) bool { return receiver != returningDrone }
+		require.True(t, w.RunUntil(20*time.Second, func() bool { return !w.getRouter(returningDrone).IsReachable(handheld(0)) }))
+		w.Run(time.Second)
+		require.False(t, w.getRouter(returningDrone).IsCutOff(handheld(0)), "the drone has not declared the handheld absent")
+		w.Apply(scenario.Event{Kind: scenario.EventHeal})
+		w.cutLine(geo.Point{X: 1.8, Y: -0.5}, geo.Point{X: 1.8, Y: 0.5})
+		w.FilterPacket = nil
+		require.True(t, w.RunUntil(10*time.Second, func() bool { return w.getRouter(returningDrone).IsReachable(drone(0)) }))
+		w.Run(5 * time.Second) // 7 hops to the anchor and back, at the 300 ms beacon interval of idle drones
+		for droneIndex := range drones {
+			for index := range movedCount {
+				require.True(t, w.getRouter(drone(droneIndex)).IsReachable(handheld(index)), "round %d: %s has an outdated record of %s", round, drone(droneIndex), handheld(index))
+			}
+		}
+		w.Apply(scenario.Event{Kind: scenario.EventHeal})
+		w.Run(3 * time.Second)
 	}
 }
