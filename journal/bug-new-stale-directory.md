@@ -14,9 +14,9 @@ The format and the size limit of a beacon are unchanged.
 
 **Why it was undone.** Its tester, a model, found a second cause. Drones that briefly hear a handheld in a partition later declare it absent. When they return, that newer record overwrites the valid one,
 and a drone with a still newer record does not announce it in reply. The replay spread such records at once: all 72 urgent texts waited 1.6 to 14.6 s, against 25 of 48 without it.
-Not tried: the replay together with announcing a record whenever a neighbor announces an older, different one.
+The [second fix](#the-second-fix) restores the replay and removes that cause.
 
-**Test.** `route.TestKnownIssueDirectoryIsStaleAfterAPartition`: a plain heal, a heal between restarted drones, lost beacons, and a link that breaks again. All four failed before the fix.
+**Test.** `route.TestAnchorChangesCrossAHealedPartition`: a plain heal, a heal between restarted drones, lost beacons, and a link that breaks again. All four failed before the fix.
 On real processes with 2,000 records, four heals gave delays of 4.6, 7.6, 0.4 and 5.0 s before the fix, and under 0.1 s after it (one run each).
 
 **Cost.** `routing-study` with seed 21, before and after. The largest control share of a link did not change in any of them.
@@ -38,3 +38,31 @@ the changed records in no useful order. A replay of only the changes since the r
 
 **What remains.** The replay is not acknowledged, so a record whose copies are all lost waits for the slow rotation. While a neighbor lacks over 1% of the records,
 the fast rotation fills the beacons and the replay waits.
+
+## The second fix
+
+The network fixer, a model, restored the replay and added three rules. `route.TestOutdatedAbsencesOfAReturningDroneAreCorrected` fails without any one of them.
+
+| Rule | Without it |
+|---|---|
+| A drone announces its record when a neighbor announces an older, different one | The outdated absence stays until the rotation |
+| If two ages are within 300 ms, the usable record wins and takes the later time | Each hop adds 100 ms of age, so each of two neighbors can take its own record for the newer one. `TestNeighborsAgreeOnAnAbsenceWhateverTheAgesOfTheirRecords` also checks that the corrections end |
+| A change is repeated in the spare room of the next beacon | One lost beacon left five of eight drones with outdated absences for 6 s |
+
+I first blamed that last case on the order of the ages. A dump of the records showed the lost beacon.
+
+None of this applies to a directory of up to 24 records, except the rule on close ages. Its rotation takes at most four beacons. I added that limit after
+`simulator.TestMessagesCrossAPartitionWithoutGPS` had failed with 1,998 ferried copies instead of 1,611, against a bound of 1,674. Leaving out the replay or the correction gave the same count.
+That count depends on chance: without the fix, eight other seeds gave 885 to 3,201, and the fix changed few of them.
+
+On real processes with 90 records, an urgent text that was sent at the heal took 1.0 to 1.9 s before and 0.4 to 0.7 s after, in four heals each. The run with 2,000 records was not repeated.
+
+**Cost.** `routing-study -seed 21 -duration 20s`, before and after. The largest control share of a link in `partition` and `storm` rose from 1.28 to 1.33%.
+
+| Scenario | Control per drone (B/s) | Loss |
+|---|---|---|
+| `partition` | 4,494, then 4,750 | 0.25%, then 0.21% |
+| `sparse` | 4,515, then 4,650 | 0.86%, then 0.91% |
+| `storm` | 5,407, then 5,870 | 0.09%, then 0.08% |
+
+**What remains.** An outdated absence lasts for its round trip to a drone with a newer record, at one beacon per hop. If both announcements are lost on the only path, the record waits for the rotation.
