@@ -13,3 +13,16 @@ While making this change, I saw that a failed read left a record half upgraded i
 **Tests.** `console.TestUpgradeKeepsAMaydayTextForThePostsPrivate` and `console.TestClosureOfAnAllHandsTextFromBeforeTheUpgradeReachesAllHands` fail without the fix.
 
 **Cost.** A handheld that has such an incident from another one reads its whole inbox once during the upgrade.
+
+## Further gaps in the conversion
+
+The same tester compared random incident histories before and after an upgrade, and found more state that the old formats lack. Each test fails without its fix.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| A marker for one person of a post reached the consoles in a catch-up | Format 3 did not mark it as private. The sender now finds it in its outbox | `console.TestUpgradeKeepsAMarkerForOnePersonOfAPostPrivate` |
+| A second post sent an assigned team to an old position, and erased its text | Only the incident had the briefing, so a copy of the action replaced it. The action now gets it too | `console.TestUpgradeOfASecondPostKeepsTheBriefingOfAnAssignedTeam` |
+| A handheld that was enrolled during a mayday got it again | The copy's idempotency key had changed. The sender now takes the recipients of its copies from its outbox | `console.TestUpgradeSendsNoSecondCopyOfAMaydayToAnEnrolledHandheld` |
+| After an upgrade from b029730, the retry of a message to an owner and its phone got 422 | The stored request names no phone. The comparison now allows that | `message.TestRetryToAnOwnerAndItsPhoneMatchesARequestWithoutAnAddress` |
+
+A handheld with an own marker or an open mayday reads its whole outbox once. The fixture test had missed all this, because it only requires that every stored field survives.

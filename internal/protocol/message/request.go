@@ -77,7 +77,10 @@ func isSameRequest(a, b Request) bool {
 	listPhones := func(request Request) []Phone {
 		return slices.DeleteFunc(slices.Clone(request.RecipientPhones), func(phone Phone) bool { return phone.Callsign == "" })
 	}
+	// A request without an Address may come from a format in which an owner's name included its phones.
+	withoutOwners := slices.DeleteFunc(listPhones(b), func(phone Phone) bool { return slices.Contains(b.RecipientPhones, Phone{Handheld: phone.Handheld}) })
+	hasSamePhones := slices.Equal(listPhones(a), listPhones(b)) || a.Address == "" && slices.Equal(listPhones(a), withoutOwners)
 	// Format 1 stored no Address, and no channel for a team together with other recipients.
 	isSameChannel := a.Channel == b.Channel || a.Channel == "" && a.Address == ""
-	return isSameChannel && slices.Equal(listPhones(a), listPhones(b)) && (a.Channel != "" || slices.Equal(a.Recipients, b.Recipients))
+	return isSameChannel && hasSamePhones && (a.Channel != "" || slices.Equal(a.Recipients, b.Recipients))
 }

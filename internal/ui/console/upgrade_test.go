@@ -2,8 +2,10 @@ package console
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -117,6 +119,18 @@ func (m *mission) restartFromThirdFormat(p *commandPost) {
 			maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool {
 				return name == "maydays" || name == "channel" || name == "format"
 			})
+			var actions []map[string]json.RawMessage
+			if json.Unmarshal(fields["actions"], &actions) == nil {
+				for _, taken := range actions {
+					delete(taken, "briefing")
+					delete(taken, "team_digest")
+				}
+				fields["actions"], _ = json.Marshal(actions)
+			}
+			if string(fields["kind"]) == `"marker"` && fields["addressees"] != nil {
+				delete(fields, "addressees")
+				delete(fields, "private")
+			}
 			var err error
 			stored.Value, err = json.Marshal(fields)
 			require.NoError(m.t, err)
@@ -161,5 +175,74 @@ func TestClosureOfAnAllHandsTextFromBeforeTheUpgradeReachesAllHands(t *testing.T
 		m.respond(m.nodes[0], id, client.ResponseClosed, "")
 		m.deliverAll()
 		require.Empty(m.t, m.nodes[3].listIncidents("status=open"))
+	})
+}
+
+func TestUpgradeKeepsAMarkerForOnePersonOfAPostPrivate(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Marker{UID: "patient", Remarks: "diagnosis", Position: getPositionEast(0, 0)}, "Ana@h0")
+		m.send(m.nodes[1], "", client.Marker{UID: "bridge", Remarks: "collapsed", Position: getPositionEast(0, 0)}, client.AddressCommandPost)
+		m.deliverAll()
+		m.restartFromThirdFormat(m.nodes[1])
+		m.revoke(0)
+		m.revoke(firstPost)
+		post := m.enrollPost("new post")
+		m.deliverAll()
+		require.False(m.t, canReadText(post, "", "diagnosis"))
+		require.True(m.t, canReadText(post, "", "collapsed"))
+	})
+}
+
+func TestUpgradeOfASecondPostKeepsTheBriefingOfAnAssignedTeam(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{Text: "bring a stretcher"}, client.AddressCommandPost)
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, client.AddressTeamPrefix+m.nodes[3].GetContact().Team)
+		m.deliverAll()
+		expected := listAssignments(m.nodes[3])[0].Briefing
+		require.Contains(m.t, expected.Subject, "stretcher")
+		m.restartFromThirdFormat(m.nodes[3])
+		m.restartFromThirdFormat(m.nodes[firstPost])
+		m.deliverAll()
+		require.Equal(m.t, expected, listAssignments(m.nodes[3])[0].Briefing)
+	})
+}
+
+func TestUpgradeSendsNoSecondCopyOfAMaydayToAnEnrolledHandheld(t *testing.T) {
+	runMission(t, func(m *mission) {
+		sender := m.nodes[1]
+		id := m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
+		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		m.deliverAll()
+		sender.applyChange(func() {
+			for index := range sender.outbox[1:] { // format 3 had other keys
+				sender.outbox[index+1].IdempotencyKey = fmt.Sprint(service.AutomaticKeyPrefix, id, "/", index)
+			}
+		})
+		sender.PostRecords([]store.Operation{{Key: "service/mayday/", Value: fmt.Appendf(nil, `{"id":%q,"newest_id":"h7"}`, id)}})
+		m.restartFromThirdFormat(sender)
+		m.deliverAll()
+		m.restart(sender)
+		m.deliverAll()
+		require.Len(m.t, slices.DeleteFunc(slices.Clone(enrolled.inbox), func(delivery message.Delivery) bool { return delivery.ContentType != client.ContentTypeMayday }), 1)
+	})
+}
+
+func TestPostKeepsItsOwnReportThatTheSecondFormatHadNotApplied(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.send(post, "", newFinding("own", "", 0, 0.9))
+		sent := post.listSent()[len(post.listSent())-1]
+		post.addDelivery(message.Delivery{ID: sent.ID, Content: sent.Content})
+		m.deliverAll()
+		require.Len(m.t, post.listIncidents("kind=survivor"), 1)
+		post.stop()
+		post.records = map[string]service.Record{}
+		post.PostRecords([]store.Operation{{Key: "console/summary", Value: []byte(`{"cursor":0}`)}})
+		for range 2 {
+			m.restart(post)
+			waitUntilIdle()
+			require.Len(m.t, post.listIncidents("kind=survivor"), 1)
+		}
 	})
 }

@@ -213,7 +213,7 @@ func (l *Log) applyNewMessages(ctx context.Context) error {
 		}
 		t := l.beginTransaction(ctx)
 		for _, delivery := range page.Deliveries {
-			if delivery.ID.Sender.ID != t.self.ID {
+			if delivery.ID.Sender.ID != t.self.ID || delivery.ID.Sequence <= l.summary.MigratedSequence {
 				t.applyMessage(input{Delivery: delivery, audience: t.getReceivedAudience(delivery)})
 			}
 			if t.err != nil {

@@ -42,7 +42,9 @@ func (t *transaction) migrateRecords() error {
 		if err != nil {
 			return err
 		}
-		l.updateSummary(func(s *summary) { s.OutboxSequence = getLast(newest).ID.Sequence })
+		l.updateSummary(func(s *summary) {
+			s.OutboxSequence, s.MigratedSequence = getLast(newest).ID.Sequence, getLast(newest).ID.Sequence
+		})
 	}
 	for ; len(keys) > 0; keys = keys[min(len(keys), inboxPageLength):] {
 		chunk, err := l.handheld.ReadRecords(t.ctx, keys[:min(len(keys), inboxPageLength)])
@@ -144,7 +146,12 @@ func (t *transaction) upgradeThirdFormat(record *Incident) (isChanged bool) {
 			record.IsPrivate = false
 		}
 	}
+	t.restoreMarkerAudience(record)
 	record.summarizeActions()
+	t.restoreRepeatState(record)
+	if count := len(record.Actions); count > 0 && record.Assignee != "" { // otherwise a copy of the action would replace the briefing
+		record.Actions[count-1].Briefing = cmp.Or(record.Actions[count-1].Briefing, record.Briefing)
+	}
 	return !reflect.DeepEqual(previous, record)
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
@@ -73,5 +74,62 @@ func (t *transaction) readOriginals() {
 			}
 		}
 		cursor, hasMore = page.NextCursor, page.HasMore
+	}
+}
+
+// restoreMarkerAudience marks an own marker as private if its latest edit went to one person of a post.
+func (t *transaction) restoreMarkerAudience(record *Incident) {
+	if record.SenderID != t.self.ID || record.Kind != KindMarker || record.Readers == nil || record.IsPrivate {
+		return
+	}
+	if t.markerAudiences == nil {
+		t.readMarkerAudiences()
+	}
+	record.IsPrivate, record.Addressees = t.markerAudiences[record.ID].IsPrivate, t.markerAudiences[record.ID].Addressees
+}
+
+func (t *transaction) readMarkerAudiences() {
+	t.markerAudiences = map[string]Audience{}
+	for beforeID, hasMore := "", true; hasMore && t.err == nil; {
+		page, hasEarlier, err := t.log.handheld.ListAllMessages(t.ctx, beforeID, outboxPageLength)
+		if err != nil {
+			t.err = fmt.Errorf("read the outbox: %w", err)
+		}
+		for _, sent := range page { // newest first
+			var marker client.Marker
+			if sent.State == message.Rejected || sent.ContentType != client.ContentTypeMarker || json.Unmarshal(sent.Body, &marker) != nil {
+				continue
+			}
+			if _, hasLater := t.markerAudiences[getMarkerID(marker.UID)]; !hasLater {
+				t.markerAudiences[getMarkerID(marker.UID)] = t.getSentAudience(sent)
+			}
+		}
+		beforeID, hasMore = getLast(page).ID.String(), hasEarlier
+	}
+}
+
+// thirdMaydayPrefix precedes a phone's callsign. In format 3, the value named that person's latest mayday, and the
+// newest handheld for which it had been repeated.
+const thirdMaydayPrefix = "service/mayday/"
+
+// restoreRepeatState records who has had a copy of an own mayday. Without the old record, they get another.
+func (t *transaction) restoreRepeatState(record *Incident) {
+	if record.SenderID != t.self.ID || record.Kind != KindMayday || !record.IsOpen() {
+		return
+	}
+	var latest struct {
+		ID       string      `json:"id"`
+		NewestID mesh.NodeID `json:"newest_id"`
+	}
+	l, part := t.log, t.getRepeatedPart(record)
+	stored, err := l.handheld.ReadRecords(t.ctx, []string{thirdMaydayPrefix + record.GetContact(t.roster).Phone})
+	if err != nil || part == nil || json.Unmarshal(getLast(stored).Value, &latest) != nil || latest.ID != getLast(part.MessageIDs) {
+		return
+	}
+	first, isFound := t.findOwnMayday(part, part.MessageIDs[0])
+	state := repeatState{IncidentID: record.ID, MessageID: part.MessageIDs[0], Audience: first.Audience}
+	state.AddedIDs = slices.DeleteFunc(t.listUnserved(part, state), func(id mesh.NodeID) bool { return id > latest.NewestID })
+	if isFound && len(state.AddedIDs) > 0 {
+		l.repeats[record.ID], l.otherWrites = &state, l.appendJSONWrite(l.otherWrites, repeatPrefix+record.ID, state)
 	}
 }

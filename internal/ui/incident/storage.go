@@ -49,7 +49,9 @@ type summary struct {
 	AskedRevokedIDs []mesh.NodeID `json:"asked_revoked_ids,omitempty"`
 	AskedIDs        []mesh.NodeID `json:"asked_ids,omitempty"`
 	Format          int           `json:"format,omitempty"` // of the records; absent up to format 3
-	HasLostMessages bool          `json:"has_lost_messages,omitempty"`
+	// MigratedSequence is the last own message that the inbox brings, as it did up to format 2.
+	MigratedSequence uint64 `json:"migrated_sequence,omitempty"`
+	HasLostMessages  bool   `json:"has_lost_messages,omitempty"`
 	// DueActionIDs holds the incident IDs for forwardActions, and DueRecords the work of forwardRecords.
 	DueActionIDs     []string    `json:"due_action_ids,omitempty"`
 	DueRecords       []dueRecord `json:"due_records,omitempty"`

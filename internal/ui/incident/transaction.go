@@ -11,13 +11,14 @@ import (
 // transaction changes the log on the goroutine of Run. After a failed read it changes nothing more, and the
 // message is applied again, which every applier tolerates.
 type transaction struct {
-	log       *Log
-	ctx       context.Context
-	self      service.Contact
-	roster    *service.Roster
-	positions map[string]knownPosition   // by address; nil until it is needed
-	originals map[string]message.Content // the inbox's maydays and urgent texts by ID; only a migration reads them
-	err       error
+	log             *Log
+	ctx             context.Context
+	self            service.Contact
+	roster          *service.Roster
+	positions       map[string]knownPosition   // by address; nil until it is needed
+	originals       map[string]message.Content // the inbox's maydays and urgent texts by ID; only a migration reads them
+	markerAudiences map[string]Audience        // of the outbox's markers by ID; only a migration reads them
+	err             error
 }
 
 func (l *Log) beginTransaction(ctx context.Context) *transaction {
