@@ -15,3 +15,12 @@ I did not extend this to deleted messages. A nearly full outbox deletes a messag
 **Tests.** `service.TestQueuedReportWhoseMessageIsDamagedIsBuiltAgain` and `service.TestFailedReadDoesNotTurnADeliveredReportIntoAQueuedOne` fail without the fix.
 
 **Cost.** If the drones had the damaged message, a post gets a needless copy, which raises no second finding. Team mates get no copy.
+
+## What the tester of the fix found
+
+That tester, a model, showed three more cases.
+
+- A stored report that was lost on its handheld and on both drones was not built again. A post for which it is abandoned now counts like a revoked one (`service.TestReportThatIsAbandonedForEveryPostIsMissed`).
+- A second copy had the idempotency key of the damaged first one. Its key now includes that copy's ID. Only the tester's script covers this.
+- A damaged withdrawal could not be repeated. A repeated request now sends it again (`service.TestWithdrawalWhoseMessageIsDamagedCanBeRepeated`), needlessly so if the outbox has deleted it.
+  Like any damaged `queued` message, it is not resent automatically, and the finding stays open until then.

@@ -109,7 +109,7 @@ func (m *outgoing) getStatus(waiting, revoked []mesh.NodeID) Status {
 	p := m.getSyncedProgress()
 	all, revokedCount := m.listAllRecipients(), p.revokedCount+len(revoked)
 	status := Status{
-		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: p.state, Drones: p.drones, Detail: m.detail, Audience: all,
+		ID: m.id, Request: m.Request, SentAt: m.sentAt, State: p.state, Drones: p.drones, Detail: m.detail, Audience: all, Abandoned: slices.Clone(p.abandoned),
 		RecipientCount: len(all) - revokedCount, Undelivered: slices.Concat(waiting, p.abandoned), Revoked: slices.Concat(p.revoked, revoked),
 	}
 	switch {

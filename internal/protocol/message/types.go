@@ -131,6 +131,7 @@ type Status struct {
 	RecipientCount int            // of those that were not revoked before they got the message
 	Revoked        []mesh.NodeID  // the recipients that were
 	Undelivered    []mesh.NodeID  // the recipients whose receipt has not arrived, ascending
+	Abandoned      []mesh.NodeID  // those of Undelivered for which no copy is left
 	Detail         string         // the cause of Rejected, or of the latest refusal by a drone
 	RepeatState    State          // of this message's repeat while that is undelivered, and otherwise empty
 }

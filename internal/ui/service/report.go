@@ -77,7 +77,7 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		case final.IsReportMissed && len(r.handheld.GetRoster().commandPosts) == 0:
 			r.awaitPost(status)
 		case final.IsReportMissed:
-			r.buildReport(final, result, cached, sentPictures)
+			r.buildReport(final, result, cached, sentPictures, sentErr != nil || len(sent.Abandoned) > 0)
 		case sentErr == nil: // before a restart
 			r.notifyReportObserver(SentReport{Status: sent, Job: status.ID})
 			r.recordReport(status, sent)
@@ -86,7 +86,7 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		case final.IsReported:
 			r.handheld.Jobs.setDueFlag(status.IdempotencyKey, false)
 		default:
-			r.buildReport(final, result, cached, sentPictures)
+			r.buildReport(final, result, cached, sentPictures, false)
 		}
 	})
 }
@@ -98,7 +98,7 @@ func (r *Reporter) readPictures(sent message.Status) reportPictures {
 	return reportPictures{r.handheld.Attachments.readLocalParts(report.ThumbnailAttachment), r.handheld.Attachments.readLocalParts(report.CropsAttachment)}
 }
 
-func (r *Reporter) buildReport(final Job, result executor.Result, cached *cachedInput, sentPictures reportPictures) {
+func (r *Reporter) buildReport(final Job, result executor.Result, cached *cachedInput, sentPictures reportPictures, isPreviousLost bool) {
 	builder := reportBuilder{
 		Imaging: r.service.config.Imaging, final: final, result: result, previews: r.handheld.Jobs.selectPreviews(final.Status, listFrames(result)...),
 		sealer: r.member.Attachments.Sealer, recipients: r.handheld.GetRoster().listPictureRecipients(r.member.ID), sentPictures: sentPictures,
@@ -109,6 +109,9 @@ func (r *Reporter) buildReport(final Job, result executor.Result, cached *cached
 	}
 	var report *preparedReport
 	r.service.previews.offloadWork(func(ctx context.Context) { report = builder.prepareReport(ctx) }, func() {
+		if isPreviousLost {
+			report.lostCopyID = final.ReportCopyID
+		}
 		if final.IsReportMissed {
 			report.summary.RepeatOf = final.ReportMessageID
 			if len(report.pictures) == 0 {
@@ -146,6 +149,7 @@ type preparedReport struct {
 	summary      client.SurvivorReport
 	pictures     []attachment.Sealed // those that are not yet on the handheld's disk
 	pictureBytes int                 // of the others
+	lostCopyID   string              // of an earlier copy that may have had the same idempotency key
 }
 
 // sendPictures precedes the summary, so that a summary on disk never names a picture that is not. A summary does not
@@ -175,7 +179,7 @@ func (r *Reporter) buildRequest(report *preparedReport) message.Request {
 	if first, err := message.ParseID(report.summary.RepeatOf); err == nil {
 		request.Recipients, request.Address, request.IdempotencyKey = slices.Clone(r.handheld.GetRoster().commandPosts), first.String(), ""
 		if len(request.Recipients) > 0 {
-			request.IdempotencyKey = getResendKey(first, slices.Max(request.Recipients))
+			request.IdempotencyKey = getResendKey(first, slices.Max(request.Recipients)) + report.lostCopyID
 		}
 	}
 	return request

@@ -48,7 +48,7 @@ func (r *Roster) hasHadPost() bool { return len(r.commandPosts) > 0 || r.hasRevo
 // The outbox may learn of a revocation before the roster does.
 func (r *Roster) isMissedByPosts(sent message.Status) bool {
 	isEnrolledPost := func(id mesh.NodeID) bool {
-		return slices.Contains(r.commandPosts, id) && !slices.Contains(sent.Revoked, id)
+		return slices.Contains(r.commandPosts, id) && !slices.Contains(sent.Revoked, id) && !slices.Contains(sent.Abandoned, id)
 	}
 	return !slices.ContainsFunc(sent.Recipients, isEnrolledPost) && len(r.listReachedPosts(sent)) == 0 && r.hasHadPost()
 }

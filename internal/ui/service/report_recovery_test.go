@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -90,15 +91,7 @@ func TestQueuedReportWhoseMessageIsDamagedIsBuiltAgain(t *testing.T) {
 	swarm.SetCoverage(inprocess.Alpha1, false)
 	isOpen.Store(true)
 	waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportQueued)
-	swarm.RestartAfter(func(directory string) error {
-		paths, err := filepath.Glob(filepath.Join(directory, "0*"))
-		for _, path := range paths {
-			content, readErr := os.ReadFile(path)
-			damaged := strings.ReplaceAll(string(content), client.ContentTypeSurvivor, strings.ToUpper(client.ContentTypeSurvivor))
-			err = errors.Join(err, readErr, os.WriteFile(path, []byte(damaged), 0o600))
-		}
-		return err
-	})
+	restartWithDamagedText(swarm, client.ContentTypeSurvivor)
 	waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportDelivered)
 	require.Len(t, listReports(t, swarm, inprocess.CommandPost), 1)
 }
@@ -117,4 +110,36 @@ func TestFailedReadDoesNotTurnADeliveredReportIntoAQueuedOne(t *testing.T) {
 	readErr.Store(&store.ErrUnreadable)
 	_, err := service.User{Handheld: swarm.GetHandheld(inprocess.Alpha1)}.AwaitJob(t.Context(), final.ID, 0)
 	require.ErrorIs(t, err, store.ErrUnreadable)
+}
+
+// restartWithDamagedText changes every stored occurrence of text.
+func restartWithDamagedText(swarm *inprocess.Swarm, text string) {
+	swarm.RestartAfter(func(directory string) error {
+		paths, err := filepath.Glob(filepath.Join(directory, "0*"))
+		for _, path := range paths {
+			content, readErr := os.ReadFile(path)
+			damaged := strings.ReplaceAll(string(content), text, strings.ToUpper(text))
+			err = errors.Join(err, readErr, os.WriteFile(path, []byte(damaged), 0o600))
+		}
+		return err
+	})
+}
+
+func TestWithdrawalWhoseMessageIsDamagedCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	final := runScan(t, swarm, newScanRequest())
+	waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportDelivered)
+	swarm.SetCoverage(inprocess.Alpha1, false)
+	_, err := swarm.Connect(inprocess.Alpha1).WithdrawReport(t.Context(), final.ID)
+	require.NoError(t, err)
+	restartWithDamagedText(swarm, client.ContentTypeSurvivor)
+	_, err = swarm.Connect(inprocess.Alpha1).WithdrawReport(t.Context(), final.ID)
+	require.NoError(t, err)
+	sent, err := swarm.Connect(inprocess.Alpha1).ListMessages(t.Context(), 100)
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(sent, func(current client.Message) bool {
+		report, isReport := current.Decode().(*client.SurvivorReport)
+		return isReport && report.IsWithdrawn
+	}))
 }

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
@@ -78,11 +79,13 @@ func (u User) WithdrawJob(ctx context.Context, id string) error {
 	return u.runUntilDone(ctx, func(done func(error)) {
 		var current Job
 		var err error
+		var isLost bool
 		u.member.Store.Prefetch(func() {
 			current, err = u.getJob(id)
-			u.member.Messages.GetByKey(withdrawalKeyPrefix + id)
+			sent, isFound := u.member.Messages.GetByKey(withdrawalKeyPrefix + id)
+			isLost = current.IsReported && (!isFound || len(sent.Abandoned) > 0)
 		}, func() {
-			if err != nil || current.IsReportWithdrawn {
+			if err != nil || current.IsReportWithdrawn && !isLost {
 				done(err)
 			} else {
 				u.Reports.sendWithdrawal(current, done)
@@ -106,6 +109,9 @@ func (r *Reporter) sendWithdrawal(current Job, done func(error)) {
 	}
 	withdrawal := client.SurvivorReport{JobID: id, IsWithdrawn: true, Kind: current.Kind, ImageName: current.Name, SubmittedBy: current.Phone, Batch: current.Batch}
 	request := r.newReportRequest(withdrawalKeyPrefix+id, encodeRecord(withdrawal))
+	if current.IsReportWithdrawn { // the key belongs to the message that is lost or deleted
+		request.IdempotencyKey = ""
+	}
 	report, _ := r.member.Messages.GetByKey(reportKeyPrefix + id)
 	for _, recipient := range report.Recipients { // the team may have changed since
 		if !slices.Contains(request.Recipients, recipient) && !r.handheld.GetRoster().GetContact(recipient).IsRevoked {
