@@ -22,7 +22,15 @@ The same tester compared random incident histories before and after an upgrade, 
 |---|---|---|
 | A marker for one person of a post reached the consoles in a catch-up | Format 3 did not mark it as private. The sender now finds it in its outbox | `console.TestUpgradeKeepsAMarkerForOnePersonOfAPostPrivate` |
 | A second post sent an assigned team to an old position, and erased its text | Only the incident had the briefing, so a copy of the action replaced it. The action now gets it too | `console.TestUpgradeOfASecondPostKeepsTheBriefingOfAnAssignedTeam` |
-| A handheld that was enrolled during a mayday got it again | The copy's idempotency key had changed. The sender now takes the recipients of its copies from its outbox | `console.TestUpgradeSendsNoSecondCopyOfAMaydayToAnEnrolledHandheld` |
+| A handheld that was enrolled during a mayday got it again | The copy's idempotency key had changed. The sender now takes the recipients of its copies from the old record of the mayday | `console.TestUpgradeSendsNoSecondCopyOfAMaydayToAnEnrolledHandheld` |
 | After an upgrade from b029730, the retry of a message to an owner and its phone got 422 | The stored request names no phone. The comparison now allows that | `message.TestRetryToAnOwnerAndItsPhoneMatchesARequestWithoutAnAddress` |
 
-A handheld with an own marker or an open mayday reads its whole outbox once. The fixture test had missed all this, because it only requires that every stored field survives.
+A handheld with an own marker reads its whole outbox once. The fixture test had missed all this, because it only requires that every stored field survives.
+
+## Mistakes in the first fix
+
+Its tester, a model, found two. An all-hands mayday before a private one lost its position, because only the last mayday had one (`console.TestUpgradeKeepsThePositionOfAnAllHandsMaydayBeforeAPrivateOne`).
+With both messages deleted, both still counted as public. Now neither text does, so a handheld that is enrolled later gets such a mayday without its text.
+
+The marker's script passed once and then failed in half of its runs. f086509 had sometimes answered the post's first catch-up with that marker, without its readers, and the new release applied that snapshot again.
+Such a snapshot now changes no known marker (`console.TestSnapshotOfTheThirdFormatDoesNotDiscloseAKnownMarker`).

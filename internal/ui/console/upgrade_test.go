@@ -1,7 +1,10 @@
 package console
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -141,7 +144,8 @@ func (m *mission) restartFromThirdFormat(p *commandPost) {
 }
 
 func TestUpgradeKeepsAMaydayTextForThePostsPrivate(t *testing.T) {
-	for _, isSenderLost := range []bool{false, true} {
+	for _, options := range [][2]bool{{false, false}, {true, false}, {true, true}} {
+		isSenderLost, isInboxDeleted := options[0], options[1]
 		synctest.Test(t, func(t *testing.T) {
 			m := newMission(t)
 			sender := m.nodes[1]
@@ -149,6 +153,9 @@ func TestUpgradeKeepsAMaydayTextForThePostsPrivate(t *testing.T) {
 			m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
 			m.deliverAll()
 			for _, index := range []int{0, 1, firstPost} {
+				if isInboxDeleted {
+					m.nodes[index].deleteInbox()
+				}
 				m.restartFromThirdFormat(m.nodes[index])
 			}
 			m.deliverAll()
@@ -158,7 +165,8 @@ func TestUpgradeKeepsAMaydayTextForThePostsPrivate(t *testing.T) {
 			enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 			m.deliverAll()
 			for _, reader := range []*commandPost{m.nodes[3], enrolled} {
-				require.True(m.t, canReadText(reader, "", "trapped"))
+				require.True(m.t, isInboxDeleted || canReadText(reader, "", "trapped"))
+				require.Len(m.t, reader.listIncidents("status=open"), 1)
 				require.False(m.t, canReadText(reader, "", "confidential"))
 			}
 			require.Equal(m.t, "confidential\ntrapped", m.nodes[0].listIncidents("")[0].Text)
@@ -244,5 +252,35 @@ func TestPostKeepsItsOwnReportThatTheSecondFormatHadNotApplied(t *testing.T) {
 			waitUntilIdle()
 			require.Len(m.t, post.listIncidents("kind=survivor"), 1)
 		}
+	})
+}
+
+func TestUpgradeKeepsThePositionOfAnAllHandsMaydayBeforeAPrivateOne(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(110, 0)}, client.AddressCommandPost)
+		m.deliverAll()
+		m.revoke(firstPost)
+		m.restartFromThirdFormat(m.nodes[0])
+		m.revoke(1)
+		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		m.deliverAll()
+		require.Equal(m.t, getPositionEast(100, 0), enrolled.listIncidents("")[0].Position)
+	})
+}
+
+func TestSnapshotOfTheThirdFormatDoesNotDiscloseAKnownMarker(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Marker{UID: "patient", Remarks: "diagnosis"}, "Ana@h0")
+		m.deliverAll()
+		const record = `{"id":"marker-%s","kind":"marker","state":"active","sender":"h1","address":"h1","text":%q,"marker":{"uid":%[1]q},"sent_at":"2020-01-02T03:04:05Z"}`
+		var body bytes.Buffer
+		writer := gzip.NewWriter(&body)
+		_, err := fmt.Fprintf(writer, "[%s,%s]", fmt.Sprintf(record, "patient", "diagnosis"), fmt.Sprintf(record, "bridge", "collapsed"))
+		require.NoError(m.t, errors.Join(err, writer.Close()))
+		m.nodes[0].receiveContent(1, message.Content{ContentType: client.ContentTypeInternalPrefix + "incidents+gzip", Body: body.Bytes()})
+		waitUntilIdle()
+		require.True(m.t, canReadText(m.nodes[0], "", "collapsed"))
+		require.False(m.t, canReadText(m.nodes[0], "", "diagnosis"))
 	})
 }

@@ -23,8 +23,8 @@ func (t *transaction) restoreChannels(record *Incident) {
 	}
 }
 
-// restoreMaydayTexts gives the texts of deleted messages to the first of them. They count as private, unless only
-// a deleted message can be the one that went to all hands.
+// restoreMaydayTexts gives the texts of deleted messages to the first of them. They count as private. If no remaining message
+// went to all hands, the last deleted one stands for that which did.
 func (t *transaction) restoreMaydayTexts(record *Incident) {
 	var deleted []*MaydayMessage
 	remainingText, hasAllHands := "\n"+record.Text+"\n", false
@@ -33,6 +33,9 @@ func (t *transaction) restoreMaydayTexts(record *Incident) {
 		var body client.Mayday
 		if original, isFound := t.findOriginal(record, mayday.ID); isFound && json.Unmarshal(original.Body, &body) == nil {
 			mayday.IsAllHands = original.Channel == message.AllHands
+			if mayday.Position == nil {
+				mayday.Position, mayday.PositionSource = getValidPosition(body.Position), body.PositionSource
+			}
 			remainingText, hasAllHands = strings.Replace(remainingText, "\n"+body.Text+"\n", "\n", 1), hasAllHands || mayday.IsAllHands
 		} else {
 			deleted = append(deleted, mayday)
@@ -40,7 +43,10 @@ func (t *transaction) restoreMaydayTexts(record *Incident) {
 		mayday.Text = body.Text
 	}
 	for _, mayday := range deleted {
-		mayday.IsAllHands, mayday.Text, remainingText = !hasAllHands, strings.Trim(remainingText, "\n"), ""
+		mayday.IsAllHands, mayday.Text, remainingText = false, strings.Trim(remainingText, "\n"), ""
+	}
+	if last := getLast(deleted); last != nil && !hasAllHands {
+		last.IsAllHands, last.Position, last.PositionSource = true, record.Position, record.PositionSource
 	}
 }
 

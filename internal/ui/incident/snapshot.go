@@ -150,6 +150,9 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 	if !isAdmitted && record.Kind != KindReference {
 		return
 	}
+	if record.Kind == KindMarker && record.GetMarker().Version == 0 && t.hasKey(record.ID) { // a snapshot of format 3 has no readers
+		return
+	}
 	record.deriveMessageFields()
 	if t.self.IsCommandPost && record.hasClosure() {
 		snapshot.groupIDs = record.MessageIDs
