@@ -31,3 +31,6 @@ the independent check counts as a duplicate. A repeat with the same author, time
 Two maydays that reach the recipient in the wrong order, over 4 s apart, get their repeats in that order.
 
 **Tests.** `TestRecipientRepeatsAMaydayWhoseSenderHasLostItsContent`, `TestRecipientRepeatsABlockedMaydayOnceAndSkipsNoMessage` and `TestRepeatsOfTheRecipientAndTheSenderMakeOneEntry` fail without the fix.
+
+**The second drone hid the mayday.** The tester of the recipient's repeat, a model, found that a message's second drone announces only the first message of each stream. The recipient never requested that one,
+and so never heard of the mayday behind it. That drone now announces maydays too, which costs one more summary for each. `TestRecipientRepeatsABlockedMaydayFromEitherOfItsDrones` fails without that.

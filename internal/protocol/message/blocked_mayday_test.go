@@ -97,3 +97,16 @@ func TestEnvelopeWithAnAlteredMaydayFlagIsMalformed(t *testing.T) {
 		require.Error(t, s.handhelds[1].receiver.handleEnvelope(replyTarget{id: mesh.DroneID(0)}, altered.appendTo(nil)))
 	}
 }
+
+func TestRecipientRepeatsABlockedMaydayFromEitherOfItsDrones(t *testing.T) {
+	for _, recipientIndices := range [][]int{{1}, nil} {
+		for _, reachedIndex := range []int{2, 3} {
+			s, _, mayday := storeMaydayBehindAPartition(t, recipientIndices...)
+			s.handhelds[0].Crash()
+			s.Isolate(mesh.DroneID(5 - reachedIndex))
+			s.Connect(mesh.DroneID(reachedIndex), mesh.HandheldID(1))
+			s.Run(30 * time.Second)
+			require.Equal(t, []string{"repeat of " + mayday.String()}, s.readBodies(1), "drone %d", reachedIndex)
+		}
+	}
+}

@@ -137,13 +137,13 @@ func (t *destination) serveTasks() {
 }
 
 // serveStream pushes what it can of stream, and appends the other tasks that are due. Of the backups, only
-// one that is first in its stream is served.
+// a mayday or one that is first in its stream is served.
 func (t *destination) serveStream(stream, due []*task) []*task {
 	now, isSilent := t.Clock.Now(), t.isSilent()
 	isRetry := stream[0].attemptCount > 0 && stream[0].dueAt <= now
 	for rank, current := range stream[:min(len(stream), announcedPerStream)] {
 		switch {
-		case current.isBackup && rank > 0:
+		case current.isBackup && rank > 0 && !current.isMayday:
 		case current.dueAt > now && (!isRetry || rank >= retryRank || current.attemptCount == 0):
 			current.setDueTime(current.dueAt)
 		case !current.tryPush(rank, isSilent):
