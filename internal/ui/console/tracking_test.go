@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -94,4 +96,52 @@ func TestPostThatMissedAMoveKeepsTheAssigneesDestination(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTelemetryOfAHandheldDoesNotReplaceThePositionOfItsTAKDevice(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, contact := m.nodes[0], m.nodes[1].GetContact()
+		post.applyChange(func() {
+			post.positions = []service.PositionReport{{Contact: contact, Position: getPositionEast(100, 0), DeviceCallsign: "device", Age: time.Second}}
+		})
+		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+		post.log.SetPositionSource(func(context.Context) ([]service.PositionReport, error) {
+			return []service.PositionReport{{Contact: contact, Position: getPositionEast(20, 0)}}, nil
+		})
+		m.requireDestination(100)
+	})
+}
+
+// reassignSplitFinding has h0 assign h3 a finding with a withdrawn sighting, which the other post has as two findings.
+// That post then assigns h2.
+func (m *mission) reassignSplitFinding() string {
+	m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
+	m.deliverAll()
+	id := m.send(m.nodes[2], "", newFinding("b", "", 0, 0.9))
+	m.deliverAll(m.nodes[firstPost])
+	m.send(m.nodes[1], "", client.SurvivorReport{JobID: "a", IsWithdrawn: true})
+	m.deliverAll(m.nodes[2])
+	m.deliverAll()
+	m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+	m.deliverAll()
+	m.respond(m.nodes[firstPost], id, client.ResponseAssigned, "h2")
+	m.deliverAll()
+	return id
+}
+
+func TestClosureAfterAReassignmentEndsTheAssignmentOfAWithdrawnSighting(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.respond(m.nodes[firstPost], m.reassignSplitFinding(), client.ResponseClosed, "")
+		m.deliverAll()
+		require.Empty(m.t, listAssignments(m.nodes[3]))
+		m.requireNothingOpen(m.listNodes()...)
+	})
+}
+
+func TestKnownIssueReassignmentLeavesTheAssigneeOfAWithdrawnSighting(t *testing.T) {
+	knownissue.Expect(t, "a reassignment does not name a withdrawn sighting that its post has in another finding")
+	runMission(t, func(m *mission) {
+		m.reassignSplitFinding()
+		require.Empty(m.t, listAssignments(m.nodes[3]))
+	})
 }

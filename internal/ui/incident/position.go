@@ -83,7 +83,11 @@ func (t *transaction) getKnownPositions() map[string]knownPosition {
 	reports, _ := t.log.handheld.ListPositions(t.ctx)
 	if source := t.log.positionSource.Load(); source != nil {
 		added, _ := (*source)(t.ctx)
-		reports = append(slices.Clip(reports), added...)
+		hasDevice := map[string]bool{} // source has the handheld's own fix, which a TAK device's position replaces
+		for _, report := range reports {
+			hasDevice[report.Address()] = report.DeviceCallsign != "" && report.Position != nil
+		}
+		reports = append(slices.Clip(reports), slices.DeleteFunc(slices.Clone(added), func(report service.PositionReport) bool { return hasDevice[report.Address()] })...)
 	}
 	t.positions = map[string]knownPosition{}
 	now := time.Now().UTC()

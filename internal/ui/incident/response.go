@@ -143,9 +143,15 @@ func (l *Log) listWithdrawnAssigned(record *Incident) []string {
 	if record.Briefing == nil {
 		return nil
 	}
+	ids := slices.Clone(record.Briefing.MessageIDs)
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(record.Briefing.MessageIDs), func(id string) bool {
+	for _, e := range l.index.entries { // a reassignment has replaced the briefing that named these
+		if e.state == StateWithdrawn && slices.ContainsFunc(record.Actions, func(taken Action) bool { return taken.MessageID == e.actionID }) {
+			ids = getUnion(ids, append([]string{e.id}, e.keys...))
+		}
+	}
+	return slices.DeleteFunc(ids, func(id string) bool {
 		found := l.index.findEntry(id)
 		return found == nil || found.id == record.ID || found.state != StateWithdrawn
 	})

@@ -39,6 +39,7 @@ type devicePosition struct {
 // remotePosition is the latest position of a TAK device that was away from the handheld's own fix.
 type remotePosition struct {
 	device, handheld geo.Point
+	callsign         string
 	reportedAt       time.Duration
 }
 
@@ -129,6 +130,7 @@ func (t *PositionTracker) publishPosition() {
 	// The loss of a device is no movement, and must not send a mayday's assignee to the handheld.
 	if t.remote != nil && !t.hasDevicePosition() && t.hasMayday() {
 		report.Position, report.HasPosition, report.Age = t.remote.device, true, t.handheld.getNow()-t.remote.reportedAt
+		report.Callsign = t.remote.callsign
 	} else if position := t.getReportedPosition(""); position != nil {
 		report.Position, report.HasPosition = t.projectPosition(*position), true
 	} else if stale := t.deviceReport.Position; stale != nil { // a later mayday needs the last known position
@@ -167,7 +169,7 @@ func (t *PositionTracker) SetDeviceReport(report PositionReport, positionLifetim
 		if report.Position != nil {
 			t.remote = nil
 			if device := t.projectPosition(*report.Position); t.hasLeft(device) {
-				t.remote = &remotePosition{device, t.member.Navigator.GetFix().Position, now}
+				t.remote = &remotePosition{device, t.member.Navigator.GetFix().Position, report.DeviceCallsign, now}
 			}
 		}
 		t.publishPosition()

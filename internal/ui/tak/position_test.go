@@ -68,21 +68,22 @@ func TestLostConnectionDoesNotMoveAMaydayToTheHandheld(t *testing.T) {
 	var eastM atomic.Int64
 	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) { member.Navigator = switchedNavigator{member.Navigator, &eastM} }})
 	first, teamMate := connectDevice(t, startGateway(t, swarm, inprocess.Alpha1), "first"), swarm.GetHandheld(inprocess.Alpha2)
-	waitForReport := func(deviceCallsign string, isAtDevice bool) {
+	waitForReport := func(deviceCallsign string, minAge time.Duration) {
 		require.Eventually(t, func() bool {
 			reports, err := teamMate.Positions.ListPositions(t.Context())
 			return err == nil && slices.ContainsFunc(reports, func(report service.PositionReport) bool {
-				return report.Callsign == inprocess.Alpha1 && report.DeviceCallsign == deviceCallsign && isAtDevice == (math.Abs(report.Position.Latitude-10.5) < 0.001)
+				return report.Callsign == inprocess.Alpha1 && report.DeviceCallsign == deviceCallsign && report.Age >= minAge &&
+					(deviceCallsign != "") == (math.Abs(report.Position.Latitude-10.5) < 0.001)
 			})
 		}, time.Minute, 100*time.Millisecond)
 	}
 	first.sendEvent("first-9-1-1", typeEmergency, alertDetail)
 	require.Len(t, listOwnMaydays(t, swarm, first), 1)
-	waitForReport("first", true)
+	waitForReport("first", 0)
 	require.NoError(t, first.connection.Close())
-	waitForReport("", true)
+	waitForReport("first", 21*time.Second) // a handheld publishes every 15 s
 	eastM.Store(100)
-	waitForReport("", false)
+	waitForReport("", 0)
 }
 
 func TestCancellationRepeatsNoPositionThatTheRescuerHasLeft(t *testing.T) {

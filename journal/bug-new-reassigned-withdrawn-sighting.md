@@ -1,0 +1,12 @@
+# A rescuer stayed assigned to a reassigned and closed finding
+
+**Found by** the third clients tester, a model. One post had a withdrawn and a valid sighting in one finding, and assigned it. Another post had them in two, and reassigned and closed the valid one.
+
+**Cause.** The first assignment still held for the withdrawn sighting. A closure found that sighting only through the briefing, which the reassignment had replaced.
+
+**Fix.** A closure also names each withdrawn finding whose deciding action is one of the closed finding's actions.
+
+**Not fixed.** The first assignee keeps the card until the closure (`console.TestKnownIssueReassignmentLeavesTheAssigneeOfAWithdrawnSighting`).
+Naming the sighting in the reassignment was not tried: by the code, its post would then tell the new assignee that it can stop.
+
+**Test.** `console.TestClosureAfterAReassignmentEndsTheAssignmentOfAWithdrawnSighting` failed before the change.
