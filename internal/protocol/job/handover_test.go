@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/wire"
 )
@@ -68,4 +69,34 @@ func TestDronesLeaveTimeForTheResultToReturn(t *testing.T) {
 	for _, worker := range []*Worker{holder, standby} {
 		require.LessOrEqual(t, worker.tasks.Get(id).remaining, newRequest().Deadline-roundTrip+minTimeout)
 	}
+}
+
+// startSlowCommand returns the holder's task of a running command that takes ten times its estimate.
+func startSlowCommand(t *testing.T) (s *testSwarm, holder *testDrone, held *task) {
+	s = newTestSwarm(t, 2)
+	for _, drone := range s.drones {
+		drone.runner.speed = 0.1
+	}
+	status := s.waitUntilAccepted(s.submitJob(newRequest()))
+	holder = s.drones[status.Placement.Holder]
+	held = holder.worker.tasks.Get(status.ID)
+	require.True(t, s.RunUntil(time.Second, held.runsFirst))
+	return s, holder, held
+}
+
+func TestCommandThatExceedsItsEstimateRunsOnce(t *testing.T) {
+	s, holder, held := startSlowCommand(t)
+	holder.runner.minRemaining = 4 * time.Second
+	s.Run(time.Second)
+	require.Zero(t, s.drones[held.copy.GetPartner()].worker.tasks.Get(held.id).getAssignedWork())
+	s.requireSuccess(held.id)
+	require.Equal(t, 1, s.countEvents(audit.Started))
+}
+
+func TestClaimThatArrivesAfterTheStartOfACommandIsIgnored(t *testing.T) {
+	s, holder, held := startSlowCommand(t)
+	claim := leaseEntry{id: held.id, token: held.token, duration: time.Second, division: division{takesBoth: true}}
+	holder.worker.leases.handleLease(held.copy.GetPartner(), holder.worker.getNow(), wire.NewReader(claim.appendTo(nil)))
+	s.requireSuccess(held.id)
+	require.Equal(t, 1, s.countEvents(audit.Started))
 }

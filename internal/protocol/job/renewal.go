@@ -75,8 +75,12 @@ func (k *leaseKeeper) renewLease(t *task, now time.Duration) *leaseEntry {
 }
 
 func (k *leaseKeeper) mayHandOver(t *task) bool {
-	return !k.config.Tuning.DisableHandOver && k.config.Tuning.Placement != PlacementNearest && t.token.term < maxHandOverTerm
+	return !k.config.Tuning.DisableHandOver && k.config.Tuning.Placement != PlacementNearest && t.token.term < maxHandOverTerm && !t.keepsExecution()
 }
+
+// keepsExecution reports whether the holder of t ignores claims. A hand-over would discard all work of a running
+// command, whose remaining time is only a guess. After a crash on this drone, the standby is preferred nevertheless.
+func (t *task) keepsExecution() bool { return t.runsFirst() && t.crashCount == 0 }
 
 // readEntry returns the next entry of a lease message and its task, after adopting its token. The task is nil
 // if this drone lacks the job.
@@ -122,7 +126,7 @@ func (k *leaseKeeper) handleLease(origin mesh.NodeID, echo time.Duration, reader
 		t.setLease(echo+answer.duration, now)
 		t.partnerHeardAt, t.isAnswered, t.renewAt = now, true, max(t.renewAt, t.leaseUntil-maxUnansweredInterval*5/4)
 		switch {
-		case !t.isDivisionOpen():
+		case !t.isDivisionOpen() || answer.takesBoth && t.keepsExecution(): // the claim may have crossed the start
 		case answer.takesBoth:
 			k.handOver(t, origin, now)
 		case answer.standbyStrips == 0 || t.half.Total == 0:

@@ -34,6 +34,7 @@ type digestRunner struct {
 	onPrepare      func()   // unless nil, is called before an execution takes its estimate
 	onStart        func()
 	isStalled      bool
+	minRemaining   time.Duration // the lower bound of GetRemaining, as for a command that has exceeded its estimate
 	// getOutput, unless nil, replaces the output of an execution.
 	getOutput  func(e *digestExecution) ([]byte, error)
 	executions []*digestExecution
@@ -128,7 +129,7 @@ func (e *digestExecution) Advance(availableBytes int) {
 }
 
 func (e *digestExecution) GetRemaining() time.Duration {
-	return max(time.Millisecond, e.estimate.Total-e.doneWork)
+	return max(time.Millisecond, e.runner.minRemaining, e.estimate.Total-e.doneWork)
 }
 
 func (e *digestExecution) GetRecord() *audit.Work { return nil }
