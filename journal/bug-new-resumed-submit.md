@@ -19,6 +19,16 @@ The first fault is inherent. A card that has gained and lost files looks exactly
 **A narrower fix.** The command now [keeps each batch's file list](bug-new-two-cards-share-a-batch.md), and continues the batch if files were only added or only removed, whichever file is first.
 The jobs' keys are unchanged.
 
+**That fix caused a regression**, which its tester, a model, found. A file that was still being copied counted as one removed and one added, and so split the batch.
+The list now holds each file's size and a digest of its last 4 KiB. A file counts as completed if it still has the same start, and the same bytes before its earlier end.
+An empty file or a header matches any card, so another file with content must be unchanged, and none may be missing. Leaving incomplete files out of the list would have joined the cards {a, empty b} and {a, c}.
+`TestResumedSubmitContinuesItsBatchAfterAFileIsCompleted` fails without this, and `TestIncompleteFilesJoinNoCards` guards its conditions. The list now takes about 170 bytes for each file.
+A copy that overwrites the start of a preallocated file still splits the batch. The complete copy of a truncated image still gets a key conflict, because the jobs' keys are unchanged.
+
+The same tester showed that a directory's only file got no label, and stayed outside the later batch. With a key it now gets one. A single file that is named directly still gets none,
+because scripts with a key for each image would leave a list for each; the later command warns of its report.
+`TestResumedSubmitContinuesTheBatchOfADirectoryWithOneFile` and `TestSubmitWarnsOfAResumedReportWithoutABatch` fail without these changes.
+
 **No fix is possible for the rest.** The files {a, b} followed by {b, c} must form one batch if they are one card, and two if they are two cards. Inode numbers and device numbers change when a FAT card is mounted again,
 and a copy can keep its modification time, so the command has the same input in both cases. It takes the side that withdraws no survivor.
 

@@ -26,9 +26,7 @@ func (s *batchSummary) addReport(reported *client.Job) {
 	if s.isReportedBatch == nil {
 		s.isReportedBatch = map[string]bool{}
 	}
-	if reported.Batch != "" {
-		s.isReportedBatch[reported.Batch] = true
-	}
+	s.isReportedBatch[reported.Batch] = true
 }
 
 func (s *batchSummary) addJob(result submitResult) {

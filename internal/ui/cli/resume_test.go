@@ -92,12 +92,19 @@ func replaceCard(t *testing.T, card string, names ...string) {
 
 // submitAndReadErrors waits for the results of card and returns the standard error.
 func submitAndReadErrors(t *testing.T, card string) string {
+	text, err := submitCard(t, card)
+	require.NoError(t, err)
+	return text
+}
+
+// submitCard is submitAndReadErrors for a command that may fail.
+func submitCard(t *testing.T, card string) (string, error) {
 	var errorOutput strings.Builder
 	root := newRootCommand("submit", "--allow-late", "--idempotency-key=flight", card)
 	root.SetOut(io.Discard)
 	root.SetErr(&errorOutput)
-	require.NoError(t, root.ExecuteContext(inprocess.NewContext(t)))
-	return errorOutput.String()
+	err := root.ExecuteContext(inprocess.NewContext(t))
+	return errorOutput.String(), err
 }
 
 func TestSubmitSaysThatABatchHasFilesOfAnotherCommand(t *testing.T) {
@@ -128,6 +135,73 @@ func TestSubmitWithoutBatchManifestsScansItsFilesAndJoinsNoCards(t *testing.T) {
 		require.Contains(t, submitAndReadErrors(t, card), "warning: the file list of batch")
 	}
 	requireJobCounts(t, swarm, 3, 2)
+}
+
+func TestResumedSubmitContinuesItsBatchAfterAFileIsCompleted(t *testing.T) {
+	for _, sizeBytes := range []int{0, 100, len(sampledata.PersonImage) - 100} {
+		t.Run(fmt.Sprint(sizeBytes), func(t *testing.T) {
+			swarm, _ := startSwarm(t)
+			card := t.TempDir()
+			replaceCard(t, card, "a.jpg", "b.jpg")
+			require.NoError(t, os.Truncate(filepath.Join(card, "b.jpg"), int64(sizeBytes)))
+			_, _ = submitCard(t, card)
+			replaceCard(t, card, "a.jpg", "b.jpg", "c.jpg")
+			for range 2 {
+				text, err := submitCard(t, card)
+				require.Equal(t, sizeBytes > 0, err != nil, "a truncated image has used its idempotency key: %v", err)
+				require.Contains(t, text, "form the batch")
+				require.NotContains(t, text, "other files")
+				requireJobCounts(t, swarm, 3, 1)
+			}
+		})
+	}
+}
+
+func TestIncompleteFilesJoinNoCards(t *testing.T) {
+	header := strings.Repeat("h", 64<<10)
+	for name, cards := range map[string][]map[string]string{
+		"no unchanged file":         {{"a": "", "b": "h"}, {"a": "1", "b": "h2"}},
+		"only an empty common file": {{"a": "", "b": "h"}, {"a": "", "b": "h2"}},
+		"empty file is absent":      {{"a": "1", "b": ""}, {"a": "1"}},
+		"later file is empty":       {{"a": "1", "b": "2"}, {"a": "1", "b": ""}},
+		"other prefix":              {{"a": "1", "b": "2"}, {"a": "1", "b": "34"}},
+		"common header":             {{"a": "1", "b": header + "2"}, {"a": "1", "b": header + "34"}},
+		"completed twice":           {{"a": "1", "b": ""}, {"a": "1", "b": "2"}, {"a": "1", "b": ""}, {"a": "1", "b": "3"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			swarm, _ := startSwarm(t)
+			card := t.TempDir()
+			cards[len(cards)-1]["last"] = "5"
+			for _, files := range cards {
+				replaceCard(t, card)
+				for name, content := range files {
+					require.NoError(t, os.WriteFile(filepath.Join(card, name+".jpg"), []byte(content), 0o600))
+				}
+				_, _ = submitCard(t, card) // the files are no images
+			}
+			jobs := listJobs(t, swarm)
+			oldest := slices.MinFunc(jobs, func(a, b client.Job) int { return a.SubmittedAt.Compare(b.SubmittedAt) })
+			require.NotEqual(t, oldest.Batch, jobs[slices.IndexFunc(jobs, func(job client.Job) bool { return job.Name == "last.jpg" })].Batch)
+		})
+	}
+}
+
+func TestResumedSubmitContinuesTheBatchOfADirectoryWithOneFile(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := t.TempDir()
+	replaceCard(t, card, "a.jpg")
+	submitWithKey(t, card)
+	replaceCard(t, card, "a.jpg", "b.jpg")
+	submitWithKey(t, card)
+	requireJobCounts(t, swarm, 2, 1)
+}
+
+func TestSubmitWarnsOfAResumedReportWithoutABatch(t *testing.T) {
+	startSwarm(t)
+	card := t.TempDir()
+	replaceCard(t, card, "a.jpg", "b.jpg")
+	require.NotContains(t, submitAndReadErrors(t, filepath.Join(card, "a.jpg")), "batch")
+	require.Contains(t, submitAndReadErrors(t, card), "in no batch")
 }
 
 func TestKnownIssueResumedSubmitWithAddedAndRemovedFilesSplitsItsBatch(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -139,7 +140,8 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 		return output.finishBatch(fmt.Errorf("%w: %w", errInput, listErr))
 	}
 	hasOtherFiles := false
-	if len(paths) > 1 && o.request.Batch == "" {
+	isResumableDirectory := o.request.IdempotencyKey != "" && !slices.Equal(paths, arguments) // it may gain files
+	if (len(paths) > 1 || isResumableDirectory) && o.request.Batch == "" {
 		hasOtherFiles = o.assignBatchLabel(command, paths)
 	}
 	unreadableCount := output.summary.fileCount
@@ -205,7 +207,8 @@ func deriveBatchKey(key, path string) string {
 	if key == "" {
 		return ""
 	}
-	return key + identifyContent(path)
+	contentID, _ := identifyContent(path, math.MaxInt64)
+	return key + contentID
 }
 
 func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handheld, output *batchOutput, path string) submitResult {
