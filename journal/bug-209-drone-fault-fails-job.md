@@ -36,6 +36,10 @@ In 72 simulated series of four faults of 1 to 12 s on slow drones, fewer valid j
 `TestBatchOfOversizedInputsDelaysNoValidJob` fails without this. `TestRepeatedShortLackOfSpaceUsesFewTries`, `TestSuccessOfAnEarlyTryUsesNoTriesOfOtherJobs` and `TestJobsOfAFailingDroneMoveWithoutWaitingForAnEarlyTry`
 guard the three conditions. An oversized input now runs once more on each of its drones.
 
+**That demotion was permanent.** It overwrote the job's deadline class, so after a fault of 1 s, ten accepted jobs got no turn for as long as other jobs kept the drones busy.
+It is now a flag that ends when the kind stops failing, and `TestPostponedJobsFinishUnderLoadOnceTheirKindRecovers` fails without that.
+Oversized inputs regain their rank too, until three have failed again. With 40 of them queued, 2 of 240 simulated valid jobs were refused instead of none.
+
 **A wrong guess** was to let every job without a known crash run at once. A standby starts a job before it learns the holder's crash count, so 12 s without space on both drones failed 49 of 60 jobs.
 `TestLackOfSpaceOnBothDronesFailsFewQueuedOrArrivingJobs` guards against that.
 

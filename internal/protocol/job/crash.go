@@ -33,6 +33,7 @@ type crashState struct {
 	retryAt           time.Duration
 	suspendedUntil    time.Duration // until then the job is left to other drones
 	hasFailedEarlyTry bool          // see isPostponed
+	isDeferredByFault bool          // see updateDeferral
 	crashDetail       string        // the text of the latest ErrExecutorUnavailable that counted as a crash
 }
 

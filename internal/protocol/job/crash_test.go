@@ -328,6 +328,36 @@ func TestBatchOfOversizedInputsDelaysNoValidJob(t *testing.T) {
 	}
 }
 
+func TestPostponedJobsFinishUnderLoadOnceTheirKindRecovers(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	s.SyncLatency = time.Millisecond
+	for _, drone := range s.drones {
+		drone.runner.speed = 0.2
+	}
+	var ids []ID
+	for range 16 {
+		status := s.waitUntilAccepted(s.submitJob(Request{Kind: digestKind, Input: []byte{1}, Deadline: backgroundSlack - time.Second, AllowLate: true}))
+		if !s.drones[status.Placement.Holder].worker.tasks.Get(status.ID).isDeferred() {
+			ids = append(ids, status.ID)
+		}
+	}
+	require.Greater(t, len(ids), 2*maxFailureCount)
+	for _, drone := range s.drones {
+		drone.runner.speed, drone.runner.getOutput = 100, failForLackOfSpace
+	}
+	s.Run(time.Second)
+	for _, drone := range s.drones {
+		drone.runner.speed, drone.runner.getOutput = 1, nil
+	}
+	for range 300 { // 20 s without idle time
+		s.submitJob(Request{Kind: digestKind, Input: []byte{2}, Deadline: 3 * time.Second})
+		s.Run(executionTime / 3)
+	}
+	for _, id := range ids {
+		assert.True(t, s.getStatus(id).State.IsFinal(), "job %s of %d", id, len(ids))
+	}
+}
+
 // A standby that takes a job over does not yet know that it has failed on the holder.
 func TestLackOfSpaceOnBothDronesFailsFewQueuedOrArrivingJobs(t *testing.T) {
 	const jobCount, faultDuration = 40, 12 * time.Second

@@ -64,11 +64,12 @@ func (d *taskTable) isPostponed(t *task) bool {
 	}))
 }
 
-// deferPostponedTask moves a postponed job that may be late to tierDeferred. Its work would otherwise count as a
-// queue ahead of new jobs, and cause their refusal on an idle drone.
-func (d *taskTable) deferPostponedTask(t *task, now time.Duration) {
-	if t.role == roleHolder && t.allowsLate && !t.isDeferred() && d.isPostponed(t) {
-		t.remaining = backgroundSlack
+// updateDeferral keeps a postponed job that may be late in tierDeferred for as long as its kind is failing. Its
+// work would otherwise count as a queue ahead of new jobs, and cause their refusal on an idle drone.
+func (d *taskTable) updateDeferral(t *task, now time.Duration) {
+	shouldDefer := t.role == roleHolder && t.allowsLate && !t.isDeferred() && d.isPostponed(t)
+	if shouldDefer || t.isDeferredByFault && !d.isKindFailing(t.kind) {
+		t.isDeferredByFault = shouldDefer
 		d.assignRank(t, now)
 	}
 }

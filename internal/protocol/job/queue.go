@@ -29,6 +29,9 @@ func getDeadlineMargin(remaining time.Duration) time.Duration { return remaining
 // isDeferred reports whether the job takes only idle time, whatever the queue.
 func (s *specification) isDeferred() bool { return s.allowsLate && s.remaining >= backgroundSlack }
 
+// isDeferred is also true while a fault of this drone has deferred t.
+func (t *task) isDeferred() bool { return t.isDeferredByFault || t.specification.isDeferred() }
+
 // exceedsBacklog reports whether a deferred job should wait on its handheld's disk. A queued job costs renewals,
 // reports and predictions for as long as it waits, and a longer queue would finish none sooner. A requester
 // with no job here is exempt, so that another's backlog does not keep it waiting for acceptance. Urgent jobs have

@@ -91,7 +91,7 @@ func (w *Worker) updateTasks(now time.Duration) {
 	for _, t := range w.queue {
 		w.leases.maintainLease(t, now)
 		w.moveToDroneWithKind(t, now)
-		w.deferPostponedTask(t, now)
+		w.updateDeferral(t, now)
 		if t.copy.GetPartner() != t.plannedPartner {
 			t.plannedPartner = 0
 		}
