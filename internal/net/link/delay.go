@@ -171,11 +171,14 @@ func (m *decayingMaximum) addSample(now, sample, halfLife time.Duration) {
 type latenessMeter struct {
 	stall decayingMaximum
 	mean  time.Duration
+	// pausedDuration sums the lateness beyond mesh.IdleTickInterval, so each tick of a starved node adds running time.
+	pausedDuration time.Duration
 }
 
 func (m *latenessMeter) addSample(now, lateness time.Duration) {
 	const meanWeight = 8
 	lateness = max(0, lateness-mesh.TickInterval)
 	m.mean += (min(lateness, maxBridgedLateness) - m.mean) / meanWeight
+	m.pausedDuration += max(0, lateness-mesh.IdleTickInterval)
 	m.stall.addSample(now, min(lateness, m.stall.value+maxStallStep), stallHalfLife)
 }

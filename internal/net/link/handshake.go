@@ -305,7 +305,8 @@ func (h *handshaker) receiveResponse(packet *radio.Packet) bool {
 	}
 	s.setKeys(sending, receiving)
 	n.installSession(s)
-	n.address, n.heardTime, n.unansweredAddress = packet.Source, h.now, nil
+	n.address, n.unansweredAddress = packet.Source, nil
+	n.heardTime, n.heardRunningTime = h.now, h.getRunningTime()
 	if !n.isUp {
 		h.table.setLinkUp(n)
 	}

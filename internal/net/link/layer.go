@@ -80,6 +80,9 @@ type localNode struct {
 
 func (l *localNode) countEvent(name string) { l.environment.Counters[name]++ }
 
+// getRunningTime returns now without this node's pauses.
+func (l *localNode) getRunningTime() time.Duration { return l.now - l.lateness.pausedDuration }
+
 // getInterface returns the radio that reaches id, or nil if no link to id is allowed.
 func (l *localNode) getInterface(id mesh.NodeID) *radioInterface {
 	switch {

@@ -10,7 +10,7 @@ import (
 // An idle link sends nothing: it expires when its neighbor's beacons stop, and the next beacon revives it.
 // On a link in use, a missing acknowledgement starts a series of probes. It is broken if nothing at all
 // is heard for so many probes that loss is an implausible cause, and for so long that delay is one too.
-// Probes are counted as well as timed, so a pause of this node breaks no link.
+// Probes are counted as well as timed, and expiry counts only running time, so a pause of this node ends no link.
 const (
 	// stallProbeCount is the number of silent probes after which bulk is held.
 	stallProbeCount = 4
@@ -71,6 +71,13 @@ func (d *failureDetector) IsStalled() bool {
 func (d *failureDetector) getSilenceTimeout() time.Duration {
 	beaconCount := min(math.Log(falseExpiryProbability)/math.Log(d.getAssumedLoss()), maxLossBeaconCount)
 	return time.Duration(float64(d.beaconInterval)*beaconCount) + 2*d.getTolerance()
+}
+
+// getExpiryTime returns when the link expires without a further packet. A pause of this node does not count as
+// silence, because the neighbor may have shared it.
+func (d *failureDetector) getExpiryTime() time.Duration {
+	silence := d.local.getRunningTime() - d.heardRunningTime
+	return d.local.now + d.getSilenceTimeout() - silence
 }
 
 func (d *failureDetector) getRequiredProbeCount() int {

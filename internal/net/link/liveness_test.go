@@ -226,3 +226,40 @@ func TestLinkThatLosesOnlyBroadcastsStillDeliversNewBeacons(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseOfAllNodesEndsNoLink(t *testing.T) {
+	for _, loss := range []float64{0, 0.1} {
+		for _, pause := range []time.Duration{1500 * millisecond, 5 * time.Second, neighborLifetime + time.Second} {
+			f := newConnectedFixture(t, fixtureOptions{droneCount: 2, handheldCount: 1, loss: loss})
+			f.run(5 * time.Second)
+			require.True(t, f.getNode(d(0)).sendTo(d(1), mesh.ClassMessage, []byte("text")))
+			for _, n := range f.nodes {
+				n.isPaused, n.events = true, nil
+			}
+			f.run(pause)
+			// The first node to resume drains its radio, and then hears nothing until the next one resumes.
+			for _, n := range f.nodes {
+				n.isPaused = false
+				f.run(50 * millisecond)
+			}
+			f.run(2 * time.Second)
+			for _, n := range f.nodes {
+				require.Empty(t, n.events, "loss %v, pause %v", loss, pause)
+			}
+			require.Len(t, f.getNode(d(1)).received, 1)
+		}
+	}
+}
+
+func TestIdleLinkOfARepeatedlyPausedNodeExpires(t *testing.T) {
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 2, hasSurvey: true}) // no probes on a shared channel
+	f.dropAllPackets()
+	n := f.getNode(d(0))
+	for range 60 {
+		n.isPaused = true
+		f.run(300 * millisecond)
+		n.isPaused = false
+		f.runTick()
+	}
+	require.Empty(t, n.GetNeighbors())
+}

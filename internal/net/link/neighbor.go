@@ -94,7 +94,7 @@ func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 		n.incoming.recordDelay(n.excessDelay)
 		r.sampler.recordDelivery(airBytes, n.loss)
 	}
-	n.heardTime, n.silentProbeCount = now, 0
+	n.heardTime, n.heardRunningTime, n.silentProbeCount = now, n.local.getRunningTime(), 0
 	if packet.HasSignal {
 		n.signalSum += packet.SignalDBm
 		n.signalCount++

@@ -32,7 +32,8 @@ type path struct {
 	radio   *radioInterface
 	address radio.Address
 
-	heardTime       time.Duration
+	heardTime, heardRunningTime time.Duration // localNode.now and getRunningTime at the latest packet
+
 	signalSum       float64
 	signalCount     int
 	lossSampleCount int
@@ -54,7 +55,8 @@ type path struct {
 
 func newPath(l *localNode, r *radioInterface) path {
 	return path{
-		local: l, radio: r, heardTime: l.now, loss: initialLoss, roundTrip: newRoundTripEstimator(), beaconInterval: r.peerBeaconInterval,
+		local: l, radio: r, heardTime: l.now, heardRunningTime: l.getRunningTime(),
+		loss: initialLoss, roundTrip: newRoundTripEstimator(), beaconInterval: r.peerBeaconInterval,
 		window:      congestionWindow{rateEstimator: newRateEstimator(l.now, r.linkHint), ackTime: l.now, queueDelayMeter: queueDelayMeter{pauseTime: l.now}},
 		remoteGrant: unlimitedGrant, remoteGrantTime: l.now, announcedGrant: unlimitedGrant,
 	}

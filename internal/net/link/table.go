@@ -116,7 +116,7 @@ func (t *neighborTable) expireBy(n *Neighbor, deadline time.Duration) {
 // timeout and not per packet, so that an idle link costs almost nothing.
 func (t *neighborTable) expireState(n *Neighbor) {
 	now, h := t.local.now, &t.local.handshaker
-	if n.isUp && now-n.heardTime >= n.getSilenceTimeout() {
+	if n.isUp && now >= n.getExpiryTime() {
 		t.local.countEvent("link_expiries")
 		wasAnswering := !n.isProbing
 		t.setLinkDown(n)
@@ -126,7 +126,7 @@ func (t *neighborTable) expireState(n *Neighbor) {
 	deadline := n.heardTime + neighborLifetime
 	switch {
 	case n.isUp:
-		deadline = min(n.heardTime+n.getSilenceTimeout(), n.probeSilence())
+		deadline = min(n.getExpiryTime(), n.probeSilence())
 		n.session.receiver.expirePartials(now)
 	case n.session == nil:
 		deadline = n.heardTime + 2*handshakeLifetime
