@@ -40,6 +40,8 @@ So the trial fails no less often, because one miss among its 230 admitted jobs f
 One finished about 0.3 s before its deadline, on a drone whose mesh links had broken at the end of the stall; I did not trace its result.
 The late refusals came 0.41 to 0.59 s after a stall, from one handheld in each run, while all nodes shared the core with the requests that the stall had queued. Every job of these runs had exactly one outcome.
 
+Links did [expire after a shared pause](bug-new-shared-pause-expires-links.md), which is fixed. On seed 16301, `long_stalls` failed one of three runs with that fix and two of three without it, each time on one missed deadline.
+
 **What remains.**
 
 - With `--seed 16101 --replay-core-count 26`, five of the six pinned trials passed. In `long_stalls`, one handheld answered two requests about 0.45 s after a stall, against the limit of 0.4 s. I did not find out why only that process was slow.

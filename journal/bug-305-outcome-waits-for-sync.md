@@ -16,4 +16,7 @@ and refuses an open job after 3.8 s. The limits are 0.4 s and 2 s.
 A later measurement with syncs of 0.4 s split the 4.15 s until the refusal into 2.54 s for the start, 1.2 s for the query of tombstones and 0.4 s for the refusal's sync.
 The query needs the recovered ledger, so the limit would take a start with at most one sync, and a refusal without one. I did not attempt that change of the store's recovery.
 
+A trace of a start of 2.13 s showed five syncs. Two repair the headers of the newest segment, one makes its last frame durable, one covers the store's directory, and one writes the handheld's profile.
+Merging them all into one would still give 0.4 + 1.2 + 0.4 s plus the start of the process, which exceeds 2 s. Without that sync, the node would act on a frame that a power cut can remove, and a shorter query would miss tombstones. So the start is unchanged.
+
 One outcome outranks a time limit, so both delays remain. `job.TestKnownIssueFailureWaitsForASlowSync` and `job.TestKnownIssueRefusalAfterARestartWaitsForASlowDisk` show them.
