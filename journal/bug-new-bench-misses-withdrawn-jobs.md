@@ -16,6 +16,6 @@ The load driver recorded an error only for a job that had no ID yet, and otherwi
 **Afterwards** that run and two lighter ones, each with `--drain 300s`, had an outcome for all 7,326 jobs. Only 65 of them had been accepted. Before the fix, a lighter run on one core had an outcome for all of its 639 accepted jobs.
 The history of the peak run was not examined, so the cause of its 79 jobs is inferred.
 
-**What remains.** In the two heavier runs, refusals took up to 19 s and 6 s, which violates P4. In the heaviest, 41,648 of 77,640 acknowledged messages had arrived when the drain ended.
+**What remains.** In the two heavier runs, refusals took up to 19 s and 6 s, which violates P4. In the heaviest, 41,648 of 77,640 acknowledged messages had arrived when the drain ended. [They were late, not lost](bug-new-backlog-on-one-core.md).
 
 **Test.** `workload.TestWithdrawnJobIsRecordedAsRefused` fails without the fix. **Cost.** None.

@@ -62,6 +62,7 @@ class Evidence:
     def __init__(self):
         self.jobs, self.messages, self.deliveries, self.faults = {}, {}, [], []
         self.rejected_count = 0
+        self.late_rejected_count = 0  # of the entries of self.messages
         self.outages = collections.defaultdict(list)  # by handheld or drone
         self.executions = collections.defaultdict(list)  # audit records of leases and executions, by drone
         self.has_audit, self.has_leases = False, True
@@ -94,6 +95,9 @@ class Evidence:
         elif kind == "job_finished" and event["status"] in ("succeeded", "failed", "refused", "unknown"):
             if job := self._find_item(self.jobs, event["job"], event):
                 job.outcomes.append(event)
+        elif kind == "message_rejected" and "message" in event:
+            if self._find_item(self.messages, event["message"], event):
+                self.late_rejected_count += 1
         elif kind == "message_rejected":
             self.rejected_count += 1
         elif kind == "fault":

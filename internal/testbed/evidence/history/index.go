@@ -69,6 +69,7 @@ type Message struct {
 	SendOrder      int // increases in each sender's send order
 	SubmittedAt    Micros
 	AcknowledgedAt Micros // Never if unacknowledged
+	Rejection      *Event // set if the sender rejected it after its submission
 	Drones         []mesh.NodeID
 	Copies         []Copy
 	Deliveries     []*Delivery
@@ -161,6 +162,9 @@ func (x *Index) addWellFormed(event Event) bool {
 		x.addAttachmentEvent(event)
 		return event.Attachment != ""
 	case MessageRejected:
+		if event.Message != "" {
+			return x.addMessageEvent(event)
+		}
 		x.Rejections = append(x.Rejections, event)
 		return true
 	}
@@ -209,6 +213,8 @@ func (x *Index) addMessageEvent(event Event) bool {
 		}
 		record.Sender, record.Recipients, record.Digest = event.Handheld, event.Recipients, event.Digest
 		record.Urgent, record.SubmittedAt, record.SendOrder = event.Urgent != nil && *event.Urgent, event.Time, x.messageCount
+	case MessageRejected:
+		record.Rejection = new(event)
 	case MessageAcknowledged:
 		if record.AcknowledgedAt == Never {
 			record.AcknowledgedAt, record.Drones = event.Time, event.Drones

@@ -66,6 +66,10 @@ func (b *builder) summarizeMessages() Messages {
 		if message.Sender != 0 && message.AcknowledgedAt != history.Never {
 			acknowledgements = append(acknowledgements, message.AcknowledgedAt-message.SubmittedAt)
 		}
+		if message.Rejection != nil {
+			messages.Rejected++
+			messages.RejectedByReason[getReason(message.Rejection)]++
+		}
 	}
 	for _, sent := range b.Index.Messages {
 		const maxTeamSize = 64 // the history does not name a message's channel

@@ -171,3 +171,12 @@ func TestIdleDrainDoesNotDiluteTheEmulatorLag(t *testing.T) {
 	assert.InEpsilon(t, 50, float64(result.Host.EmulatorLagP99MS), 0.03)
 	assert.Contains(t, strings.Join(result.Warnings, ""), "the host was too slow")
 }
+
+func TestMessageThatIsRejectedAfterItsSubmissionIsOfferedOnce(t *testing.T) {
+	input := newInput(t)
+	input.Index.Add(history.Event{Kind: history.MessageSubmitted, Handheld: requester, Message: "m1", Recipients: []mesh.NodeID{requester}})
+	input.Index.Add(history.Event{Kind: history.MessageRejected, Handheld: requester, Message: "m1", Reason: new("store is full")})
+	messages := report.Build(input).Messages
+	assert.Equal(t, []int{1, 1}, []int{messages.Offered, messages.Rejected})
+	assert.Equal(t, map[string]int{"store is full": 1}, messages.RejectedByReason)
+}

@@ -129,7 +129,7 @@ func (h *handheldRole) recordEvent(event history.Event) {
 		progress.JobsRefused++
 	case event.Status == job.Failed:
 		progress.JobsFailed++
-	case event.Kind == history.MessageSubmitted, event.Kind == history.MessageRejected:
+	case event.Kind == history.MessageSubmitted, event.Kind == history.MessageRejected && event.Message == "":
 		progress.MessagesOffered++
 	case event.Kind == history.MessageDelivered:
 		progress.MessagesDelivered++

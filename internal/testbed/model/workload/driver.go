@@ -104,7 +104,7 @@ func (d *Driver) Restore(event history.Event) {
 		if tracked != nil {
 			tracked.reportID = event.Message
 		}
-	case event.Kind == history.MessageAcknowledged:
+	case event.Kind == history.MessageAcknowledged, event.Kind == history.MessageRejected:
 		d.unacknowledged.Delete(event.Message)
 	case event.Kind == history.MessageDelivered:
 		d.inboxCursor = event.Cursor
@@ -249,6 +249,8 @@ func (d *Driver) ObserveSent(status message.Status) {
 	id := status.ID.String()
 	if d.unacknowledged.Has(id) && (status.State == message.Stored || status.Drones[0] != 0) {
 		d.recordEvent(history.Event{Kind: history.MessageAcknowledged, Message: id, Drones: slices.Clone(status.Drones[:])}, d.Now())
+	} else if d.unacknowledged.Has(id) && status.State == message.Rejected {
+		d.recordEvent(history.Event{Kind: history.MessageRejected, Message: id, Reason: new(status.Detail)}, d.Now())
 	}
 	d.unacknowledged.Delete(id)
 }

@@ -223,3 +223,15 @@ func TestDriverThatStartsLateOffersTheOverdueOperations(t *testing.T) {
 	require.Len(t, handheld.events, len(overdue))
 	assert.Equal(t, history.ToMicros(overdue[0].At), handheld.events[0].Time)
 }
+
+func TestRejectionOfAPendingMessageIsRecordedOnce(t *testing.T) {
+	handheld := &fakeHandheld{}
+	driver := handheld.startDriver(t)
+	driver.SendMessage(message.Request{}, 0)
+	for range 2 {
+		driver.ObserveSent(message.Status{State: message.Rejected, Detail: "store is full"})
+	}
+	require.Equal(t, []history.Kind{history.MessageSubmitted, history.MessageRejected}, handheld.listKinds())
+	assert.Equal(t, handheld.events[0].Message, handheld.events[1].Message)
+	assert.Equal(t, "store is full", *handheld.events[1].Reason)
+}
