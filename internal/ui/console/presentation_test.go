@@ -16,6 +16,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // getExportedCell returns a column of the first row of the CSV export.
@@ -70,4 +71,15 @@ func TestExportHasThePresentPositionOfAMaydaysSender(t *testing.T) {
 			require.InDelta(m.t, expected, actual, 1e-6, column)
 		}
 	})
+}
+
+func TestUrgentPhotoIsAnIncident(t *testing.T) {
+	p := newCommandPost(t, false)
+	for _, contentType := range []string{"image/jpeg", service.PhotoContentTypePrefix + "a-1"} {
+		for _, isUrgent := range []bool{false, true} {
+			p.receiveContent(1, message.Content{ContentType: contentType, Body: []byte{0xff, 0xd8}, Urgent: isUrgent})
+		}
+	}
+	const expected = "message h1 active new Urgent photo in the chat"
+	require.Equal(t, []string{expected, expected}, summarizeIncidents(p.listIncidents("")))
 }

@@ -80,6 +80,8 @@ func getApplier(content message.Content) applier {
 		return (*transaction).applySnapshot
 	case content.Urgent && strings.HasPrefix(mediaType, "text/") && utf8.Valid(content.Body):
 		return (*transaction).applyUrgentText
+	case content.Urgent && strings.HasPrefix(mediaType, "image/"):
+		return (*transaction).applyUrgentPhoto
 	}
 	return nil
 }

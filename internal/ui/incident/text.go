@@ -33,6 +33,11 @@ func (t *transaction) applyUrgentText(cause input) error {
 	return nil
 }
 
+func (t *transaction) applyUrgentPhoto(cause input) error {
+	cause.Body = []byte("Urgent photo in the chat")
+	return t.applyUrgentText(cause)
+}
+
 // selectCopyStatus returns the status for the recipient of one of Copies, or a former team mate. It has no answers, which are for the sender's team.
 func (i *Incident) selectCopyStatus() *Incident {
 	status := i.selectStatus()
