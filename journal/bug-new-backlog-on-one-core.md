@@ -10,8 +10,9 @@ The first two differed threefold while they still had the same conditions, so th
 | One core throughout | Every message arrived, after a drain of 382 s |
 | Four cores from 150 s on | Every acknowledged message had arrived about 35 s later |
 | One core, and an eighth of the retry budget's floor rate; stopped after about 200 s | Drones announced 660 times a second instead of 1,800, and messages arrived no faster |
+| One core, on an earlier commit without that fix | 139,707 messages had arrived after a drain of 700 s. The count was still rising, and acknowledged ones were still missing |
 
-So no acknowledged message was lost, and the overload ended by itself. Each process of 50 handhelds got 7% of the core, and its ticks took seconds.
+So the runs that finished lost no acknowledged message, and the overload ended by itself in the first. Each process of 50 handhelds got 7% of the core, and its ticks took seconds.
 Retries and detours around these handhelds were most of the drones' traffic: they forwarded 14,000 datagrams a second for 260 deliveries. I did not try to reduce the detours.
 The urgent p99 was 240 s, so P5 does not hold on such a host.
 
@@ -19,5 +20,6 @@ The urgent p99 was 240 s, so P5 does not hold on such a host.
 The load driver recorded a rejection only if `StartMessage` returned it, but a refused write is reported later.
 
 **Fix.** The driver records the later rejection with the message's ID. The report and the independent check count it as rejected, and as offered once.
+The independent check had reported 83 gaps behind such messages in a run at 8,000 a second. It now leaves a rejected message out of its stream, unless it was acknowledged or delivered.
 
 **Tests.** `workload.TestRejectionOfAPendingMessageIsRecordedOnce` and `report.TestMessageThatIsRejectedAfterItsSubmissionIsOfferedOnce` fail without the fix. **Cost.** None.

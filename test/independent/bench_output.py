@@ -65,7 +65,7 @@ def compute_figures(evidence):
         },
         "messages": {
             "offered": len(message_latencies),
-            "rejected": evidence.rejected_count + evidence.late_rejected_count,
+            "rejected": evidence.rejected_count + sum(message.is_rejected for message in evidence.messages.values()),
             "acknowledged": sum(message.acknowledged_at != NEVER for message in messages),
             "delivered": sum(latency != NEVER for latency in message_latencies),
             "p50_ms": get_percentile_ms(message_latencies, 0.5),

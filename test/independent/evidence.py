@@ -42,12 +42,12 @@ class Job(Item):
 
 
 class Message(Item):
-    __slots__ = ("recipients", "digest", "send_index", "first_deliveries")
+    __slots__ = ("recipients", "digest", "send_index", "first_deliveries", "is_rejected")
 
     def __init__(self, event, send_index):
         super().__init__(event, event["message"])
         self.recipients, self.digest, self.send_index = event["recipients"], event["digest"], send_index
-        self.first_deliveries = {}
+        self.first_deliveries, self.is_rejected = {}, False
 
     def get_delivery_time(self, recipient):
         return self.first_deliveries.get(recipient, NEVER)
@@ -62,7 +62,6 @@ class Evidence:
     def __init__(self):
         self.jobs, self.messages, self.deliveries, self.faults = {}, {}, [], []
         self.rejected_count = 0
-        self.late_rejected_count = 0  # of the entries of self.messages
         self.outages = collections.defaultdict(list)  # by handheld or drone
         self.executions = collections.defaultdict(list)  # audit records of leases and executions, by drone
         self.has_audit, self.has_leases = False, True
@@ -96,8 +95,8 @@ class Evidence:
             if job := self._find_item(self.jobs, event["job"], event):
                 job.outcomes.append(event)
         elif kind == "message_rejected" and "message" in event:
-            if self._find_item(self.messages, event["message"], event):
-                self.late_rejected_count += 1
+            if message := self._find_item(self.messages, event["message"], event):
+                message.is_rejected = True
         elif kind == "message_rejected":
             self.rejected_count += 1
         elif kind == "fault":
