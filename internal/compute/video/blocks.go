@@ -14,12 +14,10 @@ import (
 const packBytes, startCodeZeroCount = 2048, 2
 
 // getBlockGrid returns the length of the blocks over which a WMV or MPG file spreads its frames, and an offset in the first one's
-// header that no run covers. blockBytes is zero for another format, and unless the track has one of compressedCodecs.
+// header that no run covers. blockBytes is zero for another format, and for an MPG file without one of compressedCodecs,
+// whose stuffing may fill packs that are longer than packBytes.
 func (r *packetReader) getBlockGrid() (headerOffset, blockBytes int64) {
-	switch {
-	case !slices.Contains(compressedCodecs, r.track.Codec):
-		return 0, 0
-	case r.probed.Format.Name == "mpeg":
+	if r.probed.Format.Name == "mpeg" && r.hasCompressedCodec() {
 		return startCodeZeroCount, packBytes
 	}
 	return r.asf.blocksStart + 1, r.asf.blockBytes
@@ -51,7 +49,7 @@ func (r *packetReader) markLostBlocks(end int64) {
 // findTrackRuns sets r.trackRuns. Headers and audio lie between the parts of a frame, so file offsets do not tell which runs are in one.
 // If none is, it deletes from r.zeroRuns those that may be the silence of PCM or ADPCM audio.
 func (r *packetReader) findTrackRuns(ctx context.Context, path string) error {
-	if _, blockBytes := r.getBlockGrid(); blockBytes == 0 || len(r.zeroRuns) == 0 {
+	if _, blockBytes := r.getBlockGrid(); blockBytes == 0 || !r.hasCompressedCodec() || len(r.zeroRuns) == 0 {
 		return nil
 	}
 	r.hasZeroPayloads = slices.ContainsFunc(r.zeroRuns, func(run zerorun.Run) bool { return r.endsWithinBlock(run) && !run.IsSectorAligned(run.End+1) })

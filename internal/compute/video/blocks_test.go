@@ -4,10 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/compute/zerorun"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
@@ -39,5 +41,26 @@ func TestZeroedSectorOfAFrameThatIsInterleavedWithAudioIsAGap(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestZeroedSectorsThatAdjoinSilenceAreAGap(t *testing.T) {
+	for _, name := range []string{"wmv2.wmv", "msmpeg4.wmv", "mjpeg.wmv", "msmpeg4v2.avi", "mjpeg.avi", "ffv1.avi", "mjpeg.mov"} {
+		t.Run(name, func(t *testing.T) {
+			codec, _, _ := strings.Cut(name, ".")
+			clip := samplevideo.RunFFmpeg(t, "-f", "lavfi", "-i", "color=gray:s=320x256:r=10,noise=c0s=8:c0f=t", "-f", "lavfi", "-i", "anullsrc=r=22050:cl=mono", "-t", "2",
+				"-c:v", codec, "-q:v", "2", "-threads", "1", "-c:a", "pcm_s16le", name)
+			_, err := scanContent(t, clip, findNobody)
+			require.NoError(t, err)
+			for _, silence := range zerorun.FindRuns(clip, len(clip)/2, len(clip))[:3] {
+				const lostBytes = 8192
+				for _, offset := range []int64{silence.End, silence.Start + zerorun.SectorBytes - lostBytes} {
+					damaged := slices.Clone(clip)
+					clear(damaged[offset&^(zerorun.SectorBytes-1):][:lostBytes])
+					_, err := scanContent(t, damaged, findNobody)
+					require.Error(t, err, "offset %d", offset)
+				}
+			}
+		})
 	}
 }

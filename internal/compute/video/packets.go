@@ -31,7 +31,7 @@ const (
 
 var (
 	// compressedCodecs write no run of zeros, except as padding after a frame.
-	compressedCodecs     = []string{"h264", "hevc", "mpeg4", "vp8", "vp9", "av1"}
+	compressedCodecs     = []string{"h264", "hevc", "mpeg4", "vp8", "vp9", "av1", "wmv1", "wmv2", "wmv3", "vc1", "msmpeg4v1", "msmpeg4v2", "msmpeg4v3", "h263", "flv1"}
 	corruptPacketPattern = regexp.MustCompile(`Packet corrupt \(stream = (\d+), dts = (-?\w+)\)`)
 )
 
@@ -77,6 +77,10 @@ type packetReader struct {
 	// The offsets of trackRuns count only the bytes of frames. trackEnd follows the latest frame.
 	trackRuns []zerorun.Run
 	trackEnd  int64
+	// allRuns also has the runs that zeroRuns omits.
+	allRuns []zerorun.Run
+	// lostChunks maps the file offset of each AVI chunk that has lost its ID to the time of the preceding frame.
+	lostChunks map[int64]time.Duration
 }
 
 // inspectClip reads the whole file for evidence that ffmpeg's decoder does not give: lost packets, zeroed sectors, a
@@ -87,7 +91,7 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 		return err
 	}
 	defer func() { _ = file.Close() }() // it was only read
-	reader := packetReader{probed: probed, track: track}
+	reader := packetReader{probed: probed, track: track, lostChunks: map[int64]time.Duration{}}
 	if probed.Format.Name == "asf" {
 		reader.asf = readASFProperties(file)
 	}
@@ -103,6 +107,7 @@ func inspectClip(ctx context.Context, path string, probed probedFile, track prob
 		return err
 	}
 	reader.markLostBlocks(cmp.Or(reader.finalRunStart, sizeBytes))
+	reader.damagedFrames = slices.AppendSeq(reader.damagedFrames, maps.Values(reader.lostChunks))
 	info.packetIndex, info.duration = reader.packetIndex, cmp.Or(info.duration, reader.videoEnd)
 	slices.Sort(info.keyFrames)
 	for _, offset := range info.damagedFrames {
@@ -140,7 +145,10 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 		if run.End == fileInfo.Size() {
 			r.finalRunStart = run.Start
 		}
-		if slices.Contains(compressedCodecs, r.track.Codec) && !run.IsErased || run.IsSectorAligned(fileInfo.Size()) && !r.isStuffing(run) {
+		if len(r.allRuns) < 4*maxListLength {
+			r.allRuns = append(r.allRuns, run)
+		}
+		if (r.hasCompressedCodec() || r.coversBlockHeader(run)) && !run.IsErased || run.IsSectorAligned(fileInfo.Size()) && !r.isStuffing(run) {
 			r.zeroRuns = append(r.zeroRuns, run)
 		}
 	}}
@@ -153,6 +161,10 @@ func (r *packetReader) findZeroRuns(ctx context.Context, file *os.File) (sizeByt
 		return 0, err
 	}
 	return sizeBytes, finder.Close()
+}
+
+func (r *packetReader) hasCompressedCodec() bool {
+	return slices.Contains(compressedCodecs, r.track.Codec)
 }
 
 // isStuffing reports whether run may be the zeros with which constant-rate MPEG-1 or MPEG-2 fills the rest of a program
@@ -262,6 +274,9 @@ func (r *packetReader) addPacket(line string) {
 	dataStart, dataEnd := int64(parseNumber(values["pos"])), int64(parseNumber(values["pos"])+parseNumber(values["size"]))
 	skippedBytes := dataStart - r.dataEnd
 	r.end, r.dataEnd = max(r.end, end), max(r.dataEnd, dataEnd)
+	if r.probed.Format.Name == "avi" && values["pos"] != "" {
+		r.checkNextChunkID(dataStart, dataEnd)
+	}
 	if values["stream_index"] != strconv.Itoa(r.track.Index) {
 		return
 	}
@@ -283,7 +298,7 @@ func (r *packetReader) addPacket(line string) {
 	}
 	trackStart := r.trackEnd
 	r.trackEnd += dataEnd - dataStart
-	if values["pos"] != "" && overlapsZeroRun(r.zeroRuns, dataStart, dataEnd) || overlapsZeroRun(r.trackRuns, trackStart, r.trackEnd) {
+	if values["pos"] != "" && (overlapsZeroRun(r.zeroRuns, dataStart, dataEnd) || r.hasLostFrameBoundary(dataStart, dataEnd)) || overlapsZeroRun(r.trackRuns, trackStart, r.trackEnd) {
 		r.damagedFrames = appendBounded(r.damagedFrames, offset)
 	}
 }
