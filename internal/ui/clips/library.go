@@ -41,12 +41,17 @@ type record struct {
 	RequestDigest string `json:"request_digest"`
 	ShouldReport  bool   `json:"report"`
 	IsWithdrawn   bool   `json:"withdrawn,omitempty"`
+	// FinishSequence exceeds that of each video that finished earlier. It is zero in the records of earlier releases.
+	FinishSequence uint64 `json:"finish_sequence,omitempty"`
 }
 
 type entry struct {
 	record   // guarded by Library.mutex
 	stopScan context.CancelFunc
 	ended    chan struct{} // closed once no scan runs
+	// isOutcomeSaved is false while the next start would scan the video. It is guarded by Library.mutex.
+	isOutcomeSaved bool
+	submitted      client.Video // the state before the scan
 }
 
 // Library holds the videos of one handheld. It is safe for concurrent use.
@@ -138,7 +143,7 @@ func (l *Library) saveRecord(stored record) error {
 
 func (l *Library) addEntryLocked(stored record) {
 	ctx, stopScan := context.WithCancel(l.ctx)
-	added := &entry{record: stored, stopScan: stopScan, ended: make(chan struct{})}
+	added := &entry{record: stored, submitted: stored.Video, stopScan: stopScan, ended: make(chan struct{}), isOutcomeSaved: stored.State == client.VideoFinished}
 	l.entries = append(l.entries, added)
 	l.scans.Go(func() {
 		defer close(added.ended)
@@ -230,11 +235,15 @@ func (l *Library) DeleteVideo(user service.User, id string) error {
 func (l *Library) SuppressReports(user service.User, batch string) (videoCount int, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, scanning := range l.selectEntriesLocked(client.VideoScanning) {
-		if scanning.Batch == batch && scanning.SubmittedBy == user.Phone {
+	for _, scanning := range l.entries {
+		if !scanning.isOutcomeSaved && scanning.Batch == batch && scanning.SubmittedBy == user.Phone {
 			videoCount++
 			scanning.ShouldReport, scanning.IsWithdrawn = false, true
-			err = errors.Join(err, l.saveRecord(scanning.record))
+			stored := scanning.record
+			if stored.State == client.VideoFinished {
+				stored.Video = scanning.submitted
+			}
+			err = errors.Join(err, l.saveRecord(stored))
 		}
 	}
 	return videoCount, err

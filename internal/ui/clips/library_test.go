@@ -3,8 +3,10 @@ package clips_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -162,4 +164,72 @@ func TestSlowUploadOfAVideoKeepsItsTelemetry(t *testing.T) {
 	finished, err := library.AwaitVideo(t.Context(), f.user, id, 2*time.Minute)
 	require.NoError(t, err)
 	require.NotNil(t, finished.Result.Detections[0].Position)
+}
+
+func TestVideoIsScannedAgainAfterATransientReadError(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.clip = samplevideo.EncodeFlight(t, "person.jpg", "-sn")
+	samplevideo.FailNextDecoder(t, "exit 1")
+	library, _ := f.openLibrary()
+	f.requirePeople(library, f.uploadClip(library))
+}
+
+func TestUnreadableVideoIsKeptAndScannedAfterARestart(t *testing.T) {
+	clips.SetReadRetryTimeout(t, time.Second)
+	f := newFixture(t, inprocess.Options{})
+	f.SetCoverage(inprocess.Alpha1, false)
+	library, closeLibrary := f.openLibrary()
+	id := f.uploadClip(library)
+	closeLibrary()
+	f.SetCoverage(inprocess.Alpha1, true)
+	path := filepath.Join(f.directory, id, "clip")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Mkdir(path, 0o700)) // a read of a directory fails
+	library, closeLibrary = f.openLibrary()
+	failed, err := library.AwaitVideo(t.Context(), f.user, id, 2*time.Minute)
+	require.NoError(t, err)
+	require.DirExists(t, path)
+	require.Equal(t, client.FindingNotScanned, failed.Finding)
+	require.Contains(t, failed.Error, "disk cannot read")
+	closeLibrary()
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.WriteFile(path, f.clip, 0o600))
+	library, _ = f.openLibrary()
+	f.requirePeople(library, id)
+	require.NoFileExists(t, path)
+}
+
+func TestTruncatedVideoIsFinishedWithItsPeopleAndDeleted(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.clip = samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart")
+	f.clip = f.clip[:len(f.clip)*9/10]
+	library, _ := f.openLibrary()
+	finished, err := library.AwaitVideo(t.Context(), f.user, f.uploadClip(library), 2*time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, client.FindingPeople, finished.Finding)
+	require.NotEmpty(t, finished.Gaps)
+	require.NoFileExists(t, filepath.Join(f.directory, finished.ID, "clip"))
+}
+
+func TestRecordsAreEvictedInTheOrderInWhichTheirVideosFinished(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	f.SetCoverage(inprocess.Alpha1, false)
+	library, closeLibrary := f.openLibrary()
+	earliestID := f.uploadClip(library)
+	closeLibrary()
+	for index := range 100 {
+		finished := client.Video{ID: strconv.Itoa(index), State: client.VideoFinished, SubmittedAt: time.Now()}
+		content, err := json.Marshal(finished)
+		require.NoError(t, err)
+		require.NoError(t, os.Mkdir(filepath.Join(f.directory, finished.ID), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(f.directory, finished.ID, "record.json"), content, 0o600))
+	}
+	f.SetCoverage(inprocess.Alpha1, true)
+	library, closeLibrary = f.openLibrary()
+	f.requirePeople(library, earliestID)
+	closeLibrary()
+	library, _ = f.openLibrary()
+	f.requirePeople(library, f.uploadClip(library))
+	f.requirePeople(library, earliestID)
+	require.Len(t, library.ListVideos(f.user), 100)
 }

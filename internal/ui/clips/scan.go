@@ -1,12 +1,14 @@
 package clips
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -52,12 +54,7 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 	var report *video.Report
 	err := l.decoders.Acquire(ctx, 1)
 	if err == nil {
-		for attempt := 1; ; attempt++ { // the frames of an earlier attempt find their jobs again
-			report, err = video.Scan(ctx, l.getPath(submitted.ID, clipName), parallelJobCount, scanFrame)
-			if !errors.Is(err, video.ErrDecoderKilled) || attempt == video.MaxDecoderAttemptCount || !realtime.Sleep(ctx, retryInterval) {
-				break
-			}
-		}
+		report, err = l.scanWithRetries(ctx, submitted.ID, scanFrame)
 		l.decoders.Release(1)
 	}
 	if l.ctx.Err() != nil {
@@ -66,7 +63,7 @@ func (l *Library) scanVideo(ctx context.Context, scanning *entry, submitted clie
 	if err != nil && ctx.Err() != nil {
 		err = errStopped
 	}
-	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err))
+	return l.finishVideo(scanning, applyOutcome(submitted, report, jobIDs, err), !errors.Is(err, errDiskRead))
 }
 
 func newFrameRequest(submitted client.Video, frame video.Frame) service.JobRequest {
@@ -139,17 +136,26 @@ func applyOutcome(finished client.Video, report *video.Report, jobIDs map[float6
 	return finished
 }
 
-func (l *Library) finishVideo(scanning *entry, finished client.Video) (isSaved bool) {
+// finishVideo publishes an outcome. Unless isFinal, the stored record stays unfinished, so the next start repeats the scan.
+func (l *Library) finishVideo(scanning *entry, finished client.Video, isFinal bool) (isSaved bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if earlier := l.selectEntriesLocked(client.VideoFinished); len(earlier) >= maxFinishedCount {
-		l.removeEntryLocked(earlier[0])
+	earlier := l.selectEntriesLocked(client.VideoFinished)
+	for _, other := range earlier {
+		scanning.FinishSequence = max(scanning.FinishSequence, other.FinishSequence+1)
+	}
+	if len(earlier) >= maxFinishedCount {
+		l.removeEntryLocked(slices.MinFunc(earlier, func(a, b *entry) int { return cmp.Compare(a.FinishSequence, b.FinishSequence) }))
 	}
 	finished.ProgressS, finished.Batch = scanning.ProgressS, scanning.Batch
 	scanning.Video = finished
+	if !isFinal {
+		return false
+	}
 	err := l.saveRecord(scanning.record)
 	if err != nil {
 		l.logger.Warn("the outcome of a video is not stored, so the next start repeats its scan", "video", finished.ID, "error", err)
 	}
-	return err == nil
+	scanning.isOutcomeSaved = err == nil
+	return scanning.isOutcomeSaved
 }
