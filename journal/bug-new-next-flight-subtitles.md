@@ -11,5 +11,5 @@ Otherwise a fault or a notice says that it is ignored. Ignoring every replacemen
 
 **Test.** `camera.TestSidecarOfTheNextRecordingDoesNotPlaceAScannedVideo`, `TestRestOfAVideoIsScannedWithoutTheSidecarOfTheNextRecording` and `cli.TestWatchIgnoresTheSidecarOfTheNextRecordingUntilTheVideoIsUpdated`.
 
-**Cost.** Each scan reads the .SRT file and starts ffprobe once more. `submit --watch` does not retry a partly scanned video while the ignored file lies beside it.
+**Cost.** Each scan reads the .SRT file and starts ffprobe once more. `submit --watch` did not retry a partly scanned video beside the ignored file, until [that was fixed](bug-new-abandoned-partial-video.md).
 A video that has not been scanned with its own .SRT file took any other that was not too long, until [a later fix](bug-new-stale-subtitles.md). Modification times alone cannot refuse that file, because a video's own may be copied at any time.

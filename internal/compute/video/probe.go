@@ -133,7 +133,7 @@ func probeClip(ctx context.Context, path string, ignoresSidecar bool, recordingI
 	if info.telemetry.isLongerThan(info.duration) {
 		info.telemetry, info.sidecarWarning = nil, "the .SRT file is ignored because it is longer than the video; scan the untrimmed recording"
 	}
-	if info.telemetry.compareWithClip(path, probed).IsStale {
+	if info.telemetry.compareWithClip(path, probed, recordingID).IsStale {
 		info.telemetry, info.sidecarWarning = nil, ErrForeignSidecar.Error()
 	}
 	for _, index := range subtitleIndexes {

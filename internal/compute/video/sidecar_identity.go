@@ -37,8 +37,8 @@ type SidecarIdentity struct {
 }
 
 // IdentifySidecar returns the zero value if the clip has no sidecar file with a position, or one that Reader ignores as too long.
-// For a stale file it sets only IsStale.
-func IdentifySidecar(ctx context.Context, clipPath string) (identity SidecarIdentity, err error) {
+// For a stale file it sets only IsStale. A file with knownRecordingID, that of an earlier scan of the same content, is never stale.
+func IdentifySidecar(ctx context.Context, clipPath, knownRecordingID string) (identity SidecarIdentity, err error) {
 	cues, err := readSidecar(clipPath)
 	if cues.getRecordingID() == "" {
 		return identity, err
@@ -47,7 +47,7 @@ func IdentifySidecar(ctx context.Context, clipPath string) (identity SidecarIden
 	var probed probedFile
 	output, _ := readOutput(ctx, "ffprobe", clipPath, "-of", "json", "-show_entries", "format=duration:format_tags=creation_time")
 	_ = json.Unmarshal(output, &probed)
-	identity = cues.compareWithClip(clipPath, probed)
+	identity = cues.compareWithClip(clipPath, probed, knownRecordingID)
 	mayHaveTruncatedID := !identity.MatchesDuration && cues[:len(cues)-1].getRecordingID() == ""
 	if identity.IsStale || cues.isLongerThan(convertSeconds(probed.Format.DurationS)) || mayHaveTruncatedID {
 		identity = SidecarIdentity{IsStale: identity.IsStale}
@@ -56,7 +56,7 @@ func IdentifySidecar(ctx context.Context, clipPath string) (identity SidecarIden
 }
 
 // compareWithClip returns the identity of the sidecar file that has the cues t, or the zero value if they have no position.
-func (t telemetry) compareWithClip(clipPath string, probed probedFile) (identity SidecarIdentity) {
+func (t telemetry) compareWithClip(clipPath string, probed probedFile, knownRecordingID string) (identity SidecarIdentity) {
 	if identity.RecordingID = t.getRecordingID(); identity.RecordingID == "" {
 		return identity
 	}
@@ -79,7 +79,7 @@ func (t telemetry) compareWithClip(clipPath string, probed probedFile) (identity
 
 	// A clip's own file may be copied at any later time, so a newer one is stale only if the start times disagree.
 	sidecarAge := time.Duration(identity.ClipModifiedAtNS - identity.ModifiedAtNS)
-	identity.IsStale = !identity.MatchesCreationTime && sidecarAge.Abs() > duration+maxCopyDuration && (sidecarAge > 0 || hasStartTimes)
+	identity.IsStale = identity.RecordingID != knownRecordingID && !identity.MatchesCreationTime && sidecarAge.Abs() > duration+maxCopyDuration && (sidecarAge > 0 || hasStartTimes)
 	return identity
 }
 

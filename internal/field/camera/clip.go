@@ -176,7 +176,7 @@ func (d *Directory) submitFrames(ctx context.Context, file *watchedFile, name st
 	if state.IsDone && !state.lacksSidecar(file) || err != nil {
 		return state, err
 	}
-	sidecar, err := video.IdentifySidecar(ctx, file.path)
+	sidecar, err := video.IdentifySidecar(ctx, file.path, "")
 	if err != nil {
 		return state, err
 	}

@@ -180,6 +180,16 @@ func TestOwnSidecarReplacesThatOfThePreviousRecording(t *testing.T) {
 	require.True(t, c.hasNextDayFrame())
 }
 
+func TestOwnSidecarReplacesAnIgnoredOneOfThePreviousDay(t *testing.T) {
+	c := newVideoCamera(t)
+	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-24*time.Hour))
+	c.writeFile("a.mp4", samplevideo.EncodeFlight(t, "person.jpg", "-sn"), flightStart)
+	require.ErrorIs(t, c.finishAttempts(), video.ErrForeignSidecar)
+	c.writeFile("a.SRT", samplevideo.FormatNextDayTelemetry(), flightStart.Add(time.Minute))
+	require.NoError(t, c.finishAttempts())
+	require.True(t, c.hasNextDayFrame())
+}
+
 func TestStaleSidecarDoesNotPlaceANewVideoUntilBothFilesAreTouched(t *testing.T) {
 	c := newVideoCamera(t)
 	c.writeFile("a.SRT", samplevideo.FormatTelemetry(), flightStart.Add(-24*time.Hour))

@@ -259,12 +259,12 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 // submitVideoVersion is the part of submitVersion for a complete video whose content the caller has claimed.
 func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, state fileState, entry journalEntry) (err error) {
 	modifiedAt := time.Unix(state.modificationTime.Unix())
-	if entry.Sidecar, err = video.IdentifySidecar(ctx, path); isTransientError(err) { // the scan reports any other error
+	sidecar, isFinished := w.getEarlierScan(entry.Digest)
+	if entry.Sidecar, err = video.IdentifySidecar(ctx, path, sidecar.RecordingID); isTransientError(err) { // the scan reports any other error
 		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
-	if w.hasForeignSidecar(entry, modifiedAt) {
-		sidecar, hasRow := w.getEarlierScan(entry.Digest)
-		if hasRow {
+	if entry.hasSidecar && sidecar.Excludes(entry.Sidecar, modifiedAt) {
+		if isFinished {
 			w.output.printNotice(fmt.Sprintf("%s: not scanned again: %v", path, video.ErrForeignSidecar))
 			return nil
 		}
@@ -278,7 +278,7 @@ func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, stat
 	}
 	result := scan.submitVideoFrames(ctx, w.handheld, w.output, path, key, func(jobID string) { w.recordVideoStart(entry.Digest, jobID, entry.Sidecar) })
 	if current := w.readState(path); current.version != "" && current != state { // the frames may not be those of the digest
-		replacement, _ := video.IdentifySidecar(ctx, path) // the file's next version reports an error
+		replacement, _ := video.IdentifySidecar(ctx, path, scan.recordingID) // the file's next version reports an error
 		if current.inode != state.inode || current.changeTime != state.changeTime || !entry.Sidecar.Excludes(replacement, modifiedAt) {
 			w.setClaimed(state, false)
 			return nil

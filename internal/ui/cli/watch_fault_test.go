@@ -361,3 +361,44 @@ func TestWatchFinishesAnInterruptedScanWithoutTheNextSidecar(t *testing.T) {
 	watchUntil(t, card, 1, "--kind=person")
 	require.True(t, hasNextDayFrame.Load())
 }
+
+// scanFirstFrames watches card while the jobs of all frames after 3 s fail. It returns the request bodies of those frames in later runs.
+func scanFirstFrames(t *testing.T, swarm *inprocess.Swarm, card string) (lateFrames chan string) {
+	var hasRecovered atomic.Bool
+	lateFrames = make(chan string, 1000)
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if request.URL.Query().Get("name") > "a.mp4#t=3" {
+			body, _ := io.ReadAll(request.Body) // an interrupted upload also fails in proxy
+			request.Body = io.NopCloser(bytes.NewReader(body))
+			if !hasRecovered.Load() {
+				_, _ = writer.Write([]byte(`{"id": "failed", "state": "failed", "reason": "executor_crashed"}`))
+				return
+			}
+			lateFrames <- string(body)
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+	watchUntil(t, card, 1)
+	hasRecovered.Store(true)
+	return lateFrames
+}
+
+func TestWatchFinishesAPartialScanWithoutTheNextSidecar(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	lateFrames := scanFirstFrames(t, swarm, card)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+	watchUntil(t, card, 1)
+	require.NotEmpty(t, lateFrames)
+	require.False(t, strings.Contains(<-lateFrames, "2024-05-07"))
+}
+
+func TestWatchFinishesAPartialScanOfACopiedVideoWithItsOwnSidecar(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	lateFrames := scanFirstFrames(t, swarm, card)
+	require.NoError(t, os.Chtimes(filepath.Join(card, "a.mp4"), time.Time{}, time.Now()))
+	watchUntil(t, card, 1)
+	require.NotEmpty(t, lateFrames)
+	require.True(t, strings.Contains(<-lateFrames, "2024-05-06"))
+}

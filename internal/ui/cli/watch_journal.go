@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
@@ -89,19 +88,11 @@ func (w *watcher) isInJournal(key journalKey) bool {
 	return w.isJournaled[key]
 }
 
-// hasForeignSidecar reports whether the video of entry was scanned with the telemetry of another recording.
-func (w *watcher) hasForeignSidecar(entry journalEntry, modifiedAt time.Time) bool {
+// getEarlierScan returns the telemetry file that the video with digest was scanned with, and whether all of it was scanned.
+func (w *watcher) getEarlierScan(digest string) (sidecar video.SidecarIdentity, isFinished bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return entry.hasSidecar && w.sidecars[entry.Digest].Excludes(entry.Sidecar, modifiedAt)
-}
-
-// getEarlierScan returns the telemetry file that the video with digest was scanned with, and whether a scan of it has ended.
-// A partial scan without a telemetry file does not count, because a retry has no positions to lose.
-func (w *watcher) getEarlierScan(digest string) (sidecar video.SidecarIdentity, hasRow bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.sidecars[digest], w.isFinished[digest] || w.partialErrors[digest] != "" && w.sidecars[digest].RecordingID != ""
+	return w.sidecars[digest], w.isFinished[digest]
 }
 
 // isRepeatedFailure reports whether the table already has the row of a video that was scanned in part.
