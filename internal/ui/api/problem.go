@@ -47,6 +47,7 @@ var problemKinds = []struct {
 	{errForbidden, http.StatusForbidden, "forbidden", 0},
 	{message.ErrRecipientRevoked, http.StatusGone, "recipient_revoked", 0},
 	{photo.ErrUnreadable, http.StatusUnsupportedMediaType, "unsupported_media_type", 0},
+	{photo.ErrConverterUnavailable, http.StatusServiceUnavailable, "unavailable", time.Second},
 	{service.ErrNotFound, http.StatusNotFound, "not_found", 0},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "too_large", 0},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", 0},

@@ -2,14 +2,22 @@ package photo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/compute/sandbox"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 )
 
 const sandboxRole = "photo"
+
+// maxAttemptCount is finite because a file may crash the converter every time.
+const maxAttemptCount = 2
+
+// ErrConverterUnavailable is wrapped by the error for a child process that did not start or was stalled. A retry may succeed.
+var ErrConverterUnavailable = errors.New("the photo converter is unavailable")
 
 // sandboxLimits admit the largest pictures that decode accepts.
 var sandboxLimits = sandbox.Limits{MemoryBytes: 768 << 20, StepTimeout: time.Minute}
@@ -43,13 +51,25 @@ func Shrink(ctx context.Context, file []byte, limitBytes, thumbnailBytes int) (p
 	}
 	process := sandbox.Process{Role: sandboxRole, Limits: sandboxLimits}
 	defer process.Close()
-	output, _, err := process.Step(ctx, &sandbox.Execution{Request: wire.Buffer{}.Size(limitBytes).Size(thumbnailBytes), Input: file}, len(file), 1)
-	switch {
-	case ctx.Err() != nil:
-		return nil, nil, ctx.Err()
-	case err != nil:
-		return nil, nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	output, err := runConverter(ctx, &process, sandbox.Execution{Request: wire.Buffer{}.Size(limitBytes).Size(thumbnailBytes), Input: file})
+	if err != nil {
+		return nil, nil, err
 	}
 	reader := wire.NewReader(output)
 	return reader.Bytes(), reader.Bytes(), reader.Err()
+}
+
+// runConverter returns ErrUnreadable only if the child rejects the input, or dies in each of maxAttemptCount attempts.
+func runConverter(ctx context.Context, process *sandbox.Process, execution sandbox.Execution) ([]byte, error) {
+	for attempt := 1; ; attempt++ {
+		output, _, err := process.Step(ctx, &execution, len(execution.Input), 1)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return output, ctx.Err()
+		case errors.Is(err, job.ErrExecutorUnavailable) || errors.Is(err, job.ErrExecutorStalled):
+			return nil, fmt.Errorf("%w: %w", ErrConverterUnavailable, err)
+		case !errors.Is(err, job.ErrExecutorDied) || attempt == maxAttemptCount:
+			return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+	}
 }
