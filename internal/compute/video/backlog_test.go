@@ -157,3 +157,21 @@ func TestKnownIssueCameraThatBuffersSeveralFramesCountsAsLate(t *testing.T) {
 	knownissue.Expect(t, "a timely camera whose write buffer exceeds a frame looks like a congested link that delivers in bursts")
 	require.Less(t, measureBurstLag(7_000, 16<<10), 5*testFrameInterval)
 }
+
+func TestKnownIssueJitterWithinFramesCountsAsLag(t *testing.T) {
+	knownissue.Expect(t, "a timely link that pauses within most frames looks like a congested one")
+	const stall = 40 * time.Millisecond
+	frame, random := make([]byte, 25_000), rand.New(rand.NewPCG(1, 2))
+	copy(frame[2000:], frameMarker) // the camera's write buffer holds the end of the previous frame
+	var meter backlogMeter
+	for wait, index := testFrameInterval, 0; index < 400; index++ {
+		var pause time.Duration
+		if random.Float64() < 0.6 {
+			pause = stall
+		}
+		meter.addChunk(frame[:8000], wait, wait)
+		meter.addChunk(frame[8000:], pause, pause)
+		wait = testFrameInterval - pause
+		require.Less(t, meter.lag, 10*testFrameInterval)
+	}
+}
