@@ -22,14 +22,26 @@ In `link.TestRepairSharesASaturatedLinkAndYieldsToUrgentDatagrams`, repairs get 
 
 **Wrong guess.** The first version also sent the routine queries about confirmed copies in the new class, and merged surplus pairs ahead of new messages. Neither is a repair.
 `TestGoodputToOneRecipientIsFlat` failed with it, and bug 301's script in 2 of 4 runs. That goodput test depends on its seed: at twice the link's rate, 7 of the seeds 1 to 20 miss its limit
-without any of these changes, and 6 did with that version. The cause of those misses was not traced.
+without any of these changes, and 6 did with that version. The cause was [the throttle](bug-310-message-goodput.md).
 
 **Cost.** During a repair or hand-over, ordinary messages keep a quarter of their share of that link, and uploads under half of the link. A large repaired input delays the drone's newer streams.
 Packet version 5 has one more class. With no answers at all, custody may send twice as many retries as before.
 Bug 301's narrow-link script, whose remaining cause is [open](bug-301-request-timeout.md), failed 5 of 29 runs with the fix and 5 of 32 without it. Both delivered 130 of 133 messages on average.
 
-## Urgent traffic that fills a link (open)
+## Urgent traffic that fills a link
 
-Ten handhelds that each send three urgent 40 KB messages a second over a 2 Mbit/s link still stop a repair: none of 20 stored texts of 3 KB survived. Stored urgent texts took about 11 s.
+Ten handhelds that each send three urgent 40 KB messages a second over a 2 Mbit/s link still stopped a repair: none of 20 stored texts of 3 KB survived. Stored urgent texts took about 11 s.
 With eight handhelds on 4 Mbit/s, all texts survived. On a link that urgent datagrams fill, each byte of a repair delays one of them, and the link cannot tell a mayday's datagrams from the others.
-Maydays keep their priority, so no minimum share was tried. `link.TestKnownIssueUrgentFloodSuspendsRepairs` shows the starvation.
+
+**Fix.** Confirmed data comes first. Once a link has sent 128 KB of urgent datagrams ahead of its repairs, every seven further bytes earn one for repairs, and at most one packet is saved up.
+The count restarts when both queues are empty, so a lone mayday of any size and its copy earn nothing. The tester's script now delivers 20 of 20 texts.
+
+| Wrong guess | What showed it | Correction |
+|---|---|---|
+| A share of each link is enough. It passed the script | A flood to one neighbor filled the radio, and left repairs to another at most 0.5% | The credit belongs to the radio |
+| A share is enough | At 256 kbit/s, an eighth needs 16 s for 64 KB, and the receiver dropped the fragments after 10 s | The reassembly timeout runs from the latest fragment |
+
+**Tests.** `link.TestRepairKeepsAnEighthOfALinkAgainstAnUrgentFlood` and `TestSingleRepairsPassAnUrgentFlood` fail without the fix. `TestNoRepairOvertakesALoneMaydayAfterAnUrgentFlood` guards the priority.
+
+**Cost.** While repairs wait, a standing urgent queue drains at seven eighths of its rate. A mayday behind a full queue of 256 KB waits a seventh longer, which is 150 ms at 2 Mbit/s by calculation.
+During a flood, a repair takes at least eight times its airtime, so 5 s cover at most 150 KB at 2 Mbit/s. Repairs of urgent items still use the urgent queue, and those of large job inputs the bulk queue. Neither gets this share.

@@ -51,6 +51,7 @@ type radioInterface struct {
 
 	airtime, control, redundancy, probes shaper // outgoing
 	grantAllocator
+	repairCredit       repairCredit
 	beacon             beaconWriter
 	peerBeaconInterval time.Duration // until a neighbor announces its own
 }

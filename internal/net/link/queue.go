@@ -112,5 +112,6 @@ func (n *Neighbor) collectDatagrams() []*datagram {
 		}
 		n.queues[class] = queue{}
 	}
+	n.urgentLeadBytes = 0
 	return datagrams
 }

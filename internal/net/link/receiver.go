@@ -42,7 +42,7 @@ type partialDatagram struct {
 	missing   uint64 // bit i: fragment i
 	data      []byte // sized for full fragments
 	length    int
-	startTime time.Duration
+	heardTime time.Duration // of the latest fragment
 }
 
 func (r *receiver) isReceived(sequence uint16) bool {
@@ -160,7 +160,7 @@ func (r *receiver) addFragment(now time.Duration, content []byte) (complete []by
 			r.removePartial(0)
 		}
 		partialIndex = len(r.partials)
-		r.partials = append(r.partials, &partialDatagram{id: id, missing: 1<<count - 1, data: make([]byte, count*fragmentBytes), startTime: now})
+		r.partials = append(r.partials, &partialDatagram{id: id, missing: 1<<count - 1, data: make([]byte, count*fragmentBytes)})
 		r.partialBytes += count * fragmentBytes
 	}
 	partial := r.partials[partialIndex]
@@ -168,6 +168,7 @@ func (r *receiver) addFragment(now time.Duration, content []byte) (complete []by
 		return nil, false
 	}
 	partial.length = max(partial.length, index*fragmentBytes+copy(partial.data[index*fragmentBytes:], data))
+	partial.heardTime = now
 	partial.missing &^= 1 << index
 	if partial.missing != 0 {
 		return nil, true
@@ -183,7 +184,7 @@ func (r *receiver) removePartial(index int) {
 
 // expirePartials drops the datagrams whose sender abandoned them at a break.
 func (r *receiver) expirePartials(now time.Duration) {
-	for len(r.partials) > 0 && now-r.partials[0].startTime > reassemblyTimeout {
+	for len(r.partials) > 0 && now-r.partials[0].heardTime > reassemblyTimeout {
 		r.removePartial(0)
 	}
 }

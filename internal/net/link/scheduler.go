@@ -73,6 +73,7 @@ type scheduler struct {
 	startAckedBytes int64         // congestionWindow.ackedBytes when the outgoing flow began
 	isEnding        bool
 	repairLeadBytes int // by which ClassRepair is ahead of its part of the share of ClassMessage
+	urgentLeadBytes int // by which ClassUrgent is ahead of ClassRepair since both queues were last empty
 }
 
 func newScheduler(p *path, detector *failureDetector) scheduler {
@@ -107,6 +108,7 @@ func (s *scheduler) fillMessageSegment(target *segment, inFlight *sender) int {
 	repairBytes := inFlight.fillSegment(target, &s.queues[mesh.ClassRepair])
 	messageBytes += inFlight.fillSegment(target, &s.queues[mesh.ClassMessage])
 	s.repairLeadBytes = min(max(s.repairLeadBytes+repairBytes-repairBytesPerMessageByte*messageBytes, -maxLeadBytes), maxLeadBytes)
+	s.updateUrgentLead(0, repairBytes)
 	return messageBytes + repairBytes
 }
 

@@ -78,13 +78,15 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 				n.messageShare.charge(now, n.fillMessageSegment(content, s), n.window.getCapacity(now)*messageWeight)
 				n.messageShare.limitDelay(now, 2*messageBurst)
 			default:
-				s.fillSegment(content, &n.queues[class])
+				n.updateUrgentLead(s.fillSegment(content, &n.queues[class]), 0)
 			}
 		}
-		if content == nil {
+		if content != nil {
+			n.sendSegment(content, n.getAckDelay(content))
+		}
+		if !n.sendCreditedRepair() && content == nil {
 			break
 		}
-		n.sendSegment(content, n.getAckDelay(content))
 	}
 	for n.getQueueWait(mesh.ClassBackground, s) < 0 {
 		content, rate := s.addSegment(mesh.ClassBackground, now), n.linkRate*backgroundWeight
@@ -104,6 +106,9 @@ func (n *Neighbor) sendQueuedDatagrams() time.Duration {
 		n.window.isLimited = true
 	}
 	dueTime := mesh.Never
+	if n.isAwaitingRepairCredit() {
+		dueTime = now + mesh.TickInterval
+	}
 	for class := range mesh.ClassRepair { // ClassRepair has no segments of its own
 		if wait := n.getQueueWait(class, s); wait != mesh.Never {
 			dueTime = min(dueTime, now+wait+refillMargin-mesh.TickInterval/2)
