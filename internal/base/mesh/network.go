@@ -18,7 +18,8 @@ const (
 	ClassBulk
 	ClassBackground // takes what the other classes leave of a link and of both ends' radios, and at least 1/16
 	// ClassRepair restores the second copy of acknowledged data. It has its own queue within the share of
-	// ClassMessage, so no backlog of messages, bulk or background data excludes it.
+	// ClassMessage, so no backlog of messages, bulk or background data excludes it. It keeps 1/8 against a standing
+	// queue of ClassUrgent.
 	ClassRepair
 	ClassCount
 )
@@ -79,6 +80,8 @@ type Link struct {
 	// AnsweredTime is the Clock time of the newest transmission that Peer has acknowledged. Peer was alive
 	// after it, which a received packet does not prove, because packets can be late.
 	AnsweredTime time.Duration
+	// HasNoTransfers reports that this node's radio has lately carried neither ClassBulk nor ClassBackground.
+	HasNoTransfers bool
 	// IsBusy reports that the neighbor is alive, but that its link or processor is saturated.
 	IsBusy bool
 	// IsSuspect reports that the neighbor has stopped answering, so that a break is likely but not proven.

@@ -25,6 +25,8 @@ const (
 	// allocationInterval is the longest time between two allocations while flows compete.
 	allocationInterval = 8 * time.Millisecond
 	peakDelayHalfLife  = time.Second
+	// transferHoldTime is how long a radio counts as used by transfers after their latest frame.
+	transferHoldTime = time.Minute
 	// unlimitedGrant leaves a flow to the pacing of its link.
 	unlimitedGrant = math.MaxUint16 * rateUnit
 )
@@ -33,12 +35,13 @@ const (
 // leave. With transfers of similar size that gives a lower mean completion time than equal shares, and
 // the same maximum. Outgoing flows obey their grant directly; incoming flows learn it from acknowledgements.
 type grantAllocator struct {
-	flows          []*flow
-	otherRate      rateMeter       // all traffic except bulk
-	spareRate      float64         // the grant of the next new flow; valid while there are flows
-	peakDelay      decayingMaximum // of the time that the queue adds to a round trip
-	allocatedTime  time.Duration
-	allocationTime time.Duration // of the next allocation at the latest
+	flows              []*flow
+	otherRate          rateMeter       // all traffic except bulk
+	spareRate          float64         // the grant of the next new flow; valid while there are flows
+	peakDelay          decayingMaximum // of the time that the queue adds to a round trip
+	allocatedTime      time.Duration
+	allocationTime     time.Duration // of the next allocation at the latest
+	transferExpiryTime time.Duration // transferHoldTime after the latest frame of a transfer
 }
 
 // flowReport is what the sender of a flow says about it in each packet.
@@ -76,6 +79,13 @@ func (r *radioInterface) getSpareRate() float64 {
 		return r.spareRate
 	}
 	return unlimitedGrant
+}
+
+// recordClass notes a frame that is sent or received. Flows cannot show transfers, because messages form flows too.
+func (r *radioInterface) recordClass(class mesh.Class) {
+	if class == mesh.ClassBulk || class == mesh.ClassBackground {
+		r.transferExpiryTime = r.local.now + transferHoldTime
+	}
 }
 
 func (r *radioInterface) recordFlow(f *flow, airBytes int, report flowReport) {

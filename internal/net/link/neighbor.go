@@ -66,9 +66,10 @@ func (n *Neighbor) Describe(now time.Duration) mesh.Link {
 		BytesPerSecond: rate, GrantedBytesPerSecond: min(rate, grant*(1-n.loss)*payloadShare),
 		RadioBytesPerSecond: max(n.radio.getCapacity(), n.radio.trialRate) * payloadShare,
 		RoundTrip:           n.roundTrip.getMean(), QueueDelay: queueDelay,
-		Timeout:   timeoutAttemptCount*n.getRetransmissionTimeout() + 2*n.getSpike(),
-		IsBusy:    n.isRadioSaturated() || queueDelay+n.excessDelay-n.roundTrip.getJitter() > busyDelay || n.lag > busyDelay || n.stall > maxSpike,
-		IsSuspect: n.IsStalled() || silence > n.beaconInterval*13/4+n.getStall(),
+		Timeout:        timeoutAttemptCount*n.getRetransmissionTimeout() + 2*n.getSpike(),
+		HasNoTransfers: now >= n.radio.transferExpiryTime,
+		IsBusy:         n.isRadioSaturated() || queueDelay+n.excessDelay-n.roundTrip.getJitter() > busyDelay || n.lag > busyDelay || n.stall > maxSpike,
+		IsSuspect:      n.IsStalled() || silence > n.beaconInterval*13/4+n.getStall(),
 	}
 }
 

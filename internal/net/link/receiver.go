@@ -118,6 +118,7 @@ func (n *Neighbor) receiveSegment(sequence uint16, frames []byte) bool {
 			return false
 		}
 		n.local.recordData(class)
+		n.radio.recordClass(class)
 		if !n.receiveFrame(header, frames[frameHeaderBytes:end:end]) {
 			return false
 		}

@@ -157,6 +157,7 @@ func (n *Neighbor) sendSegment(content *segment, ackDelay time.Duration) {
 	}
 	content.isLost, content.sentTime, content.departureTime = false, l.now, max(l.now, n.pace.idleTime)
 	content.ackDelay = ackDelay
+	n.radio.recordClass(content.class)
 	n.sendPacket(0, content, false)
 	s.ackDueTime = min(s.ackDueTime, content.getAckDueTime())
 	content.sentBytes, content.idleDuration = n.window.sentBytes, n.window.idleDuration

@@ -20,6 +20,9 @@ const (
 	minRadioShare, maxRadioShare = 0.05, 0.1
 	backlogAge                   = time.Second
 	maxThrottleInterval          = 2 * time.Second
+	// On a radio without transfers, the messages themselves hold the grants, and a lower share would leave it idle.
+	// At exclusiveRadioShare, submissions fill it together with their deliveries and receipts.
+	exclusiveRadioShare = 0.25
 	// From fullShedShare of shed job offers on, submissions and their headers keep only minRadioShare of each congested radio.
 	fullShedShare = 0.25
 	// Throttled senders would release their backlogs together when a congestion ends, and renew it. A radio therefore counts as
@@ -98,6 +101,9 @@ func (t *throttle) recordSubmission(now time.Duration, sizeBytes int, lag, waitT
 	}
 	if now < t.radioCongestedUntil {
 		share := maxRadioShare - (maxRadioShare-minRadioShare)*min(max(waitTime.Seconds()/backlogAge.Seconds(), 0), 1)
+		if link.HasNoTransfers {
+			share = exclusiveRadioShare
+		}
 		costSeconds = max(costSeconds, getRadioCost(sizeBytes, share, link))
 	}
 	t.queue.level = min(t.queue.addWork(now, time.Duration(costSeconds*float64(time.Second))), maxThrottleInterval)

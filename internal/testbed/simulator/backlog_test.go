@@ -95,27 +95,41 @@ func TestBacklogOfOnePhoneDoesNotDelayAnother(t *testing.T) {
 	}
 }
 
-func TestGoodputToOneRecipientIsFlat(t *testing.T) {
+func requireFlatGoodput(t *testing.T, seed int, offeredShare float64) {
 	const senderCount, sizeBytes, period = 5, 48_000, 8 * time.Second
+	links := linkSettings[0]
+	f := newMessageFixture(t, seed, links, senderCount)
+	interval := time.Duration(float64(links.getAirtime(sizeBytes)) / offeredShare)
+	startedAt := f.Now()
+	for number := 0; f.Now() < startedAt+2*period; number++ {
+		body := fmt.Appendf(nil, "%0*d", sizeBytes, number)
+		f.SendMessage(mesh.HandheldID(number%senderCount), message.Request{Recipients: []mesh.NodeID{mesh.HandheldID(senderCount)}, Content: message.Content{Body: body}})
+		f.Run(startedAt + time.Duration(number+1)*interval - f.Now())
+	}
+	early := slices.IndexFunc(f.Index.Deliveries, func(delivery *history.Delivery) bool { return delivery.Time.Duration() > startedAt+period })
+	for _, count := range []int{early, len(f.Index.Deliveries) - early} {
+		share := float64(links.getAirtime(count*sizeBytes)) / float64(period)
+		t.Logf("goodput %.2f of the link", share)
+		require.Greater(t, share, min(0.95*offeredShare, 0.65))
+	}
+	f.finish()
+}
+
+func TestGoodputToOneRecipientIsFlat(t *testing.T) {
 	for _, offeredShare := range []float64{0.48, 0.8, 2} {
 		t.Run(fmt.Sprint(offeredShare), func(t *testing.T) {
 			t.Parallel()
-			links := linkSettings[0]
-			f := newMessageFixture(t, 1, links, senderCount)
-			interval := time.Duration(float64(links.getAirtime(sizeBytes)) / offeredShare)
-			startedAt := f.Now()
-			for number := 0; f.Now() < startedAt+2*period; number++ {
-				body := fmt.Appendf(nil, "%0*d", sizeBytes, number)
-				f.SendMessage(mesh.HandheldID(number%senderCount), message.Request{Recipients: []mesh.NodeID{mesh.HandheldID(senderCount)}, Content: message.Content{Body: body}})
-				f.Run(startedAt + time.Duration(number+1)*interval - f.Now())
-			}
-			early := slices.IndexFunc(f.Index.Deliveries, func(delivery *history.Delivery) bool { return delivery.Time.Duration() > startedAt+period })
-			for _, count := range []int{early, len(f.Index.Deliveries) - early} {
-				share := float64(links.getAirtime(count*sizeBytes)) / float64(period)
-				t.Logf("goodput %.2f of the link", share)
-				require.Greater(t, share, min(0.95*offeredShare, 0.65))
-			}
-			f.finish()
+			requireFlatGoodput(t, 1, offeredShare)
+		})
+	}
+}
+
+// On these seeds, the grants of the messages alone make an access radio count as congested.
+func TestThrottleKeepsTheGoodputOfARadioWithoutTransfers(t *testing.T) {
+	for _, seed := range []int{4, 9, 14} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			requireFlatGoodput(t, seed, 2)
 		})
 	}
 }
