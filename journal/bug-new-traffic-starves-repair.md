@@ -45,3 +45,8 @@ The count restarts when both queues are empty, so a lone mayday of any size and 
 
 **Cost.** While repairs wait, a standing urgent queue drains at seven eighths of its rate. A mayday behind a full queue of 256 KB waits a seventh longer, which is 150 ms at 2 Mbit/s by calculation.
 During a flood, a repair takes at least eight times its airtime, so 5 s cover at most 150 KB at 2 Mbit/s. Repairs of urgent items still use the urgent queue, and those of large job inputs the bulk queue. Neither gets this share.
+
+## Pictures delayed the repair of texts
+
+The tester of the first fix, a model, found that it had caused a new loss. With one queue for all repairs, a text waited for every older picture. Behind 500 photos, none of 21 texts survived two losses 8 s apart.
+Each scan now offers the pictures last, so they wait for the texts as they did before. `custody.TestTextIsRepairedBeforeOlderPictures` fails without that.

@@ -46,6 +46,23 @@ type repairer struct {
 	scanAt, verifyAt, lostQueryAt time.Duration
 }
 
+// visitUnsettled yields the pictures last, because all repairs toward a drone share one queue and one budget.
+func (r *repairer) visitUnsettled(yield func(*Copy) bool) {
+	var pictures []*Copy
+	for _, c := range r.unsettled.All() {
+		if c.Class == mesh.ClassBackground {
+			pictures = append(pictures, c)
+		} else if !yield(c) {
+			return
+		}
+	}
+	for _, c := range pictures {
+		if r.unsettled.Get(c.ID) == c && !yield(c) {
+			return
+		}
+	}
+}
+
 // scanCopies advances the unsettled copies and the partners' timers, at most once in scanInterval.
 func (r *repairer) scanCopies(now time.Duration) {
 	if now < r.scanAt && r.isRecovered {
@@ -55,7 +72,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 	r.recoverCopies()
 	r.beginScan()
 	actionCount := 0
-	for _, c := range r.unsettled.All() {
+	for c := range r.visitUnsettled {
 		r.streamPieces(c)
 		if !c.sharesSync() || now-c.pairedAt > maxWriteInterval {
 			c.partner.isAwaited = true

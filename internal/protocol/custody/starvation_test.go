@@ -110,3 +110,27 @@ func TestPiecesOfARepairedInputUseTheStoreReserve(t *testing.T) {
 	}
 	s.waitForPair(repairTimeout)
 }
+
+func TestTextIsRepairedBeforeOlderPictures(t *testing.T) {
+	for _, isDrained := range []bool{false, true} {
+		s := newTestSwarm(t, 3, Tuning{})
+		s.storeOnFirstPair(200, 48_000)
+		for _, drone := range s.drones[:2] {
+			for _, picture := range drone.copies.All() {
+				picture.Class = mesh.ClassBackground
+			}
+		}
+		_, err := s.drones[0].Add(s.newItem(itemID, 0))
+		require.NoError(t, err)
+		s.drones[0].ReplacePartner(itemID, mesh.DroneID(1))
+		s.Run(time.Second)
+		require.Equal(t, s.drones[:2], s.waitForPair(repairTimeout))
+		if isDrained {
+			s.drones[1].Drain()
+		} else {
+			s.drones[1].Crash()
+		}
+		require.True(t, s.RunUntil(time.Minute, func() bool { return s.drones[2].Get(itemID) != nil }))
+		require.Less(t, s.drones[2].GetCopyCount(), 20, "isDrained %t", isDrained)
+	}
+}
