@@ -3,12 +3,13 @@
 import "/assets/tabs.js";
 import "./charts.js";
 import "./fleet.js";
-import "./pinned.js";
+import { rewindFindingAlarm } from "./pinned.js";
 import "./search.js";
 import "./testbed.js";
 import { isSoundEnabled } from "/assets/alarm.js";
 import { isTokenRefused, startSession } from "/assets/api.js";
 import { saveUnread } from "/assets/conversations.js";
+import { rewindSavedCursors } from "/assets/cursors.js";
 import { createNode, getElement, render } from "/assets/dom.js";
 import { MAYDAY, formatAge } from "/assets/format.js";
 import { connectHandheld } from "/assets/handheld.js";
@@ -76,5 +77,8 @@ await connectHandheld(await new Promise((resolve) => onChange(() => swarm.view &
 followInbox((deliveries) => {
   saveUnread();
   if (deliveries.some(({ content_type }) => content_type === MAYDAY)) viewPoller.wake();
+}, (cursor) => {
+  rewindSavedCursors(cursor);
+  rewindFindingAlarm(cursor);
 });
 lookupPoller.start();

@@ -19,6 +19,12 @@ const FINDING_ALARM_INTERVAL_MS = 30_000;
 const firstAlarmIDs = {};
 let findingAlarm = { cursor: 0, raisedAt: -Infinity };
 
+/** Lets every finding after cursor sound, also if a lost disk had higher cursors. @param {number} cursor */
+export function rewindFindingAlarm(cursor) {
+  // raisedAt keeps a view of the lost disk from raising the cursor again before the next poll.
+  if (cursor < findingAlarm.cursor) findingAlarm = { cursor, raisedAt: performance.now() };
+}
+
 /** The ID changes with each repeated mayday. @param {Incident} incident */
 const getAlarmID = (incident) => incident.message_ids?.at(-1) ?? incident.id;
 

@@ -35,7 +35,7 @@ export function revealAlert(elementID) {
 /** Returns the open maydays of all other people, and the latest ended one of each who has no open one. */
 export function listEmergencies() {
   const others = (log.alerts?.maydays ?? []).filter(({ address }) => address !== state.status.address);
-  return others.filter((incident, index) => others.findIndex(({ address }) => address === incident.address) === index);
+  return others.filter((incident, index) => isOpen(incident) || others.findIndex(({ address }) => address === incident.address) === index);
 }
 
 /** @param {Incident} incident */

@@ -23,6 +23,8 @@ const loadSeenIDs = () => loadValue("seen", /** @type {string[]} */ ([]));
 /** @param {{id: string}} notice */
 const isUnseen = ({ id }) => !loadSeenIDs().includes(id);
 let firstNoticeID = "";
+// The likely_cursor at which the present banner of findings appeared, or 0 without one.
+let findingBannerCursor = 0;
 
 /** Names what an answer is about, so that nobody takes it for the answer to a later mayday. @param {Incident} incident */
 function formatTopic(incident) {
@@ -73,24 +75,44 @@ function openFindings() {
   revealAlert("reports");
 }
 
+/** The ID lasts for as long as the banner does, so a survey flight sounds once. @returns {Notice[]} */
+function listFindingNotices() {
+  findingBannerCursor = hasUnseenFindings() ? findingBannerCursor || (log.alerts?.likely_cursor ?? 0) : 0;
+  const [id, title] = [`findings ${loadValue("seen-alerts", 0)} ${findingBannerCursor}`, formatCount(log.alerts?.likely_count ?? 0, "likely survivor finding")];
+  return findingBannerCursor ? [{ id, title, style: "warning", open: openFindings }] : [];
+}
+
+/**
+ * Returns a suffix for notice IDs that names the latest closure that an action has reversed, and the text of that action.
+ * Both are empty if incident was never reopened.
+ * @param {Incident} incident
+ */
+function describeReopening({ actions = [] }) {
+  const index = actions.map(({ status }, index) => status !== "closed" && actions[index - 1]?.status === "closed").lastIndexOf(true);
+  return index < 0 ? { idSuffix: "", text: "" } : { idSuffix: ` after ${actions[index - 1].message_id}`, text: actions[index].text };
+}
+
+/** @param {Incident} incident @returns {Notice} */
+function describeMayday(incident) {
+  const reopening = describeReopening(incident);
+  return {
+    id: (incident.message_ids?.at(-1) ?? "") + reopening.idSuffix, title: joinParts(`MAYDAY ${formatName(incident)}`, !incident.position_source && getDirection(incident.position)),
+    text: joinParts(incident.text, reopening.text).replaceAll("\n", " · "), isEmergency: true, open: () => revealAlert(incident.id),
+  };
+}
+
 /** Returns the notices of each kind. */
 function listNotices() {
   const emergencies = listEmergencies();
-  const maydays = emergencies.filter(isOpen).map((incident) => ({
-    id: incident.message_ids?.at(-1) ?? "", title: joinParts(`MAYDAY ${formatName(incident)}`, !incident.position_source && getDirection(incident.position)),
-    text: incident.text?.replaceAll("\n", " · "), isEmergency: true, open: () => revealAlert(incident.id),
-  }));
+  const maydays = emergencies.filter(isOpen).map(describeMayday);
   const ends = emergencies.filter((incident) => !isOpen(incident) && (incident.cursor > loadValue("first-cursor", 0) || incident.sender === state.status.id))
-    .map((incident) => ({ id: `${incident.id} end`, title: formatEndTitle(incident), style: "good" }));
+    .map((incident) => ({ id: `${incident.id} end${describeReopening(incident).idSuffix}`, title: formatEndTitle(incident), style: "good" }));
   const urgent = listUnread().filter((delivery) => delivery.urgent).reverse().map((delivery) => ({
     id: delivery.id, title: `Urgent from ${formatName(delivery.from)}`, text: delivery.text ?? "Photo", open: () => openConversation(getDeliveryAddress(delivery)),
   }));
-  // The ID changes only when the findings are opened, so a survey flight sounds once.
-  const findings = hasUnseenFindings()
-    ? [{ id: `findings ${loadValue("seen-alerts", 0)}`, title: `${formatCount(log.alerts?.likely_count ?? 0, "likely survivor finding")}`, style: "warning", open: openFindings }] : [];
   const answers = (log.alerts?.answered ?? []).filter((incident) => !isOutdatedAnswer(incident)).map(describeAnswer).filter(isUnseen)
     .sort((a, b) => Number(a.isMinor ?? false) - Number(b.isMinor ?? false));
-  return { maydays: [...maydays.filter(isUnseen), ...maydays.filter((notice) => !isUnseen(notice))], others: [listCancellationNotices().filter(isUnseen), urgent, answers], minor: [findings, ends.filter(isUnseen)] };
+  return { maydays: [...maydays.filter(isUnseen), ...maydays.filter((notice) => !isUnseen(notice))], others: [listCancellationNotices().filter(isUnseen), urgent, answers], minor: [listFindingNotices(), ends.filter(isUnseen)] };
 }
 
 /** Returns one banner for the first of notices. @param {Notice[]} notices */

@@ -1,6 +1,6 @@
 // The received chat and photos. Maydays, findings and markers come from the incident log instead.
 
-import { formatQuery, requestJSON, sleep } from "./api.js";
+import { formatQuery, isRefusal, requestJSON, sleep } from "./api.js";
 import { IMAGE_PREFIX, TEXT_PREFIX } from "./format.js";
 import { scheduleRender, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
@@ -62,6 +62,12 @@ class DeliveryList {
     this.deliveries.push(...matching.filter(({ id }) => !knownIDs.has(id)));
   }
 
+  /** Lowers the cursors above cursor, so that the deliveries of a lost disk precede all later ones. @param {number} cursor */
+  rewind(cursor) {
+    this.#before = Math.min(this.#before, cursor + 1);
+    this.deliveries = limitCursors(this.deliveries, cursor);
+  }
+
   /** Drops the oldest deliveries of a list that has twice its capacity. */
   trim() {
     if (!this.isLoaded || this.#loading || this.deliveries.length < 2 * this.#capacity) return;
@@ -73,6 +79,9 @@ class DeliveryList {
 
 /** @param {Delivery} delivery */
 const hasPayload = ({ text, bytes }) => Boolean(text ?? bytes);
+
+/** @param {Delivery[]} deliveries @param {number} maxCursor */
+export const limitCursors = (deliveries, maxCursor) => deliveries.map((delivery) => ({ ...delivery, cursor: Math.min(delivery.cursor, maxCursor) }));
 
 export const inbox = { chat: new DeliveryList(TEXT_PREFIX, MAX_PAGE_LENGTH), photos: new DeliveryList(IMAGE_PREFIX, PHOTO_PAGE_LENGTH) };
 
@@ -90,13 +99,36 @@ async function pollInbox(cursor, hasReadEarlier) {
   return requestJSON(`${state.basePath}/inbox?${query}`, { controller, timeoutMS: LONG_POLL_TIMEOUT_MS }).finally(() => controller.abort());
 }
 
+/** Returns the cursor that precedes the entries of page. @param {{deliveries: Delivery[], repeats?: Delivery[], next_cursor: number}} page */
+const getStartCursor = (page) => Math.min(page.next_cursor, ...page.deliveries.concat(page.repeats ?? []).map(({ cursor }) => cursor - 1));
+
+/** Returns the cursor at which the inbox resumes if it has a gap after savedCursor, or else null. @param {number} savedCursor */
+async function findGap(savedCursor) {
+  while (savedCursor !== state.status.inbox_cursor) {
+    const page = await requestJSON(`${state.basePath}/inbox?after=${savedCursor}&limit=1`).catch((error) => error);
+    if (!(page instanceof Error)) return page.gap ? getStartCursor(page) : null;
+    // An unreadable entry must not block the later ones.
+    if (isRefusal(page) && page.status >= 500 && page.code !== "unavailable") return Math.min(savedCursor, state.status.inbox_read_cursor);
+    await sleep(RETRY_DELAY_MS);
+  }
+  return null;
+}
+
 /**
  * Loads what this browser has not had, and appends each later delivery, for as long as the page lives.
  * @param {(deliveries: Delivery[]) => void} onReceived is called before the deliveries are acknowledged or dropped from the lists
+ * @param {(cursor: number) => void} onGap gets the cursor at which the inbox resumes; a higher one may be of a lost disk
  */
-export async function followInbox(onReceived) {
+export async function followInbox(onReceived, onGap) {
   const lists = Object.values(inbox);
-  const firstCursor = Math.min(state.status.inbox_read_cursor, loadValue("received-cursor", Infinity));
+  const handleGap = (/** @type {number} */ startCursor) => {
+    state.hasInboxGap = true;
+    onGap(startCursor);
+    lists.forEach((list) => list.rewind(startCursor));
+  };
+  const gapCursor = await findGap(loadValue("received-cursor", state.status.inbox_cursor));
+  if (gapCursor !== null) handleGap(gapCursor);
+  const firstCursor = Math.min(state.status.inbox_read_cursor, loadValue("received-cursor", Infinity), gapCursor ?? Infinity);
   let cursor = state.status.inbox_cursor;
   let isLoaded = false;
   const consumeLists = (/** @type {Delivery[]} */ deliveries) => {
@@ -109,7 +141,7 @@ export async function followInbox(onReceived) {
     const page = await pollInbox(cursor, isLoaded).catch(() => sleep(RETRY_DELAY_MS)); // the status poller reports a lost connection
     if (!page) continue;
     cursor = page.next_cursor;
-    state.hasInboxGap ||= page.gap;
+    if (page.gap) handleGap(getStartCursor(page));
     lists.forEach((list) => list.append(page.deliveries));
     if (isLoaded) consumeLists(page.deliveries.concat(page.repeats ?? []));
     if (isLoaded) lists.forEach((list) => list.trim());

@@ -7,6 +7,7 @@ import { isSoundEnabled } from "./alarm.js";
 import { markerPoller } from "./alerts.js";
 import { isTokenRefused, requestJSON, startSession } from "./api.js";
 import { saveUnread } from "./conversations.js";
+import { rewindSavedCursors } from "./cursors.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
 import { formatCount } from "./format.js";
 import { connectHandheld } from "./handheld.js";
@@ -59,7 +60,7 @@ saveValue("answer-cursor", Math.min(loadValue("answer-cursor", state.status.inbo
 followInbox(() => {
   saveUnread();
   alertPoller.wake();
-});
+}, rewindSavedCursors);
 [alertPoller, maydayPoller, jobPoller, videoPoller, reportPoller, markerPoller, lookupPoller].forEach((poller) => poller.start());
 startLocation();
 startSetup();
