@@ -50,3 +50,11 @@ During a flood, a repair takes at least eight times its airtime, so 5 s cover at
 
 The tester of the first fix, a model, found that it had caused a new loss. With one queue for all repairs, a text waited for every older picture. Behind 500 photos, none of 21 texts survived two losses 8 s apart.
 Each scan now offers the pictures last, so they wait for the texts as they did before. `custody.TestTextIsRepairedBeforeOlderPictures` fails without that.
+
+## A repair used a narrow link beside a fast one
+
+The same tester gave the surviving drone a second link of 100 kbit/s. Whenever the fast link's queue was full, copies went to the narrow one and waited there for seconds, so 51 of 300 texts arrived.
+A narrow link now takes no overflow, which costs at most a sixth of the repair rate for each such link. `custody.TestRepairWaitsForAFastLinkInsteadOfUsingANarrowOne` fails without that.
+
+That is not enough: the script then passed at one rate and delivered 206 of 300 at the other (100 and 250 kbit/s, one run each). I suppose that an idle link is not yet known to be narrow when its first 64 KiB are queued.
+`custody.TestKnownIssueRepairWaitsOnAnUnmeasuredNarrowLink` shows that case. Moving such offers to another drone before their timeout of 12 s is not tried.

@@ -18,8 +18,9 @@ const (
 // candidate is a responsive neighbor. Its score is the durability of its link, less 1 if it is likely to refuse,
 // and less 2 if its disk seems stalled, which costs more time than a refusal. A narrow link costs narrowLinkPenalty.
 type candidate struct {
-	id    mesh.NodeID
-	score float64
+	id       mesh.NodeID
+	score    float64
+	isNarrow bool
 }
 
 // rankCandidates returns the drones that could keep a second copy, the best first.
@@ -34,7 +35,8 @@ func (t *copyTable) rankCandidates() (candidates []candidate) {
 			continue
 		}
 		score := t.config.Network.PredictSurvival(id, partnerHorizon) * (1 - link.Loss)
-		if link.BytesPerSecond*narrowRateRatio < maxBytesPerSecond {
+		isNarrow := link.BytesPerSecond*narrowRateRatio < maxBytesPerSecond
+		if isNarrow {
 			score -= narrowLinkPenalty
 		}
 		if link.IsSuspect || known != nil && t.getNow() < known.refusedUntil {
@@ -43,7 +45,7 @@ func (t *copyTable) rankCandidates() (candidates []candidate) {
 		if t.diskProbes.isOverdue(id, t.getNow()) {
 			score -= 2
 		}
-		candidates = append(candidates, candidate{id, score})
+		candidates = append(candidates, candidate{id, score, isNarrow})
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	return candidates

@@ -10,6 +10,7 @@ const (
 	// maxRepairBacklogBytes suspends the offers toward a link, which thus sets the pace of a repair.
 	maxRepairBacklogBytes = 64 << 10
 	// maxScoreLoss is how much worse than the best candidate another may be that takes copies while the best one's link is full.
+	// A narrow link takes none, because its backlog would outlast that wait.
 	maxScoreLoss = 0.25
 	// bytesPerToken is the charge of the first attempts that share one token of the repair budget. The budget
 	// would otherwise allow only about 128 small copies in each round trip and sync.
@@ -60,7 +61,7 @@ func (r *repairer) chooseReplacement(c *Copy, excluded []mesh.NodeID) (partnerID
 	var minScore float64
 	for _, current := range r.candidates {
 		switch {
-		case slices.Contains(excluded, current.id) || mustWait && current.score < minScore:
+		case slices.Contains(excluded, current.id) || mustWait && (current.score < minScore || current.isNarrow):
 		case r.areOffersSuspended(c, current.id):
 			c.markRefused(r.getNow())
 		case r.hasQueueCapacity(current.id, c.getDatagramClass()):

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 )
 
@@ -133,4 +134,32 @@ func TestTextIsRepairedBeforeOlderPictures(t *testing.T) {
 		require.True(t, s.RunUntil(time.Minute, func() bool { return s.drones[2].Get(itemID) != nil }))
 		require.Less(t, s.drones[2].GetCopyCount(), 20, "isDrained %t", isDrained)
 	}
+}
+
+// unmeasuredLinkNetwork has 100 kbit/s toward narrowDrone, but reports the same rate as for its other links.
+type unmeasuredLinkNetwork struct{ pacedNetwork }
+
+const narrowDrone, narrowSlowdown = 3, 200
+
+func (n unmeasuredLinkNetwork) Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	if destination == mesh.DroneID(narrowDrone) && class != mesh.ClassControl {
+		n.idleAt[destination] = max(n.idleAt[destination], n.world.Now()) + getAirtime(len(payload)*(narrowSlowdown-1))
+	}
+	return n.pacedNetwork.Send(destination, protocol, class, payload)
+}
+
+func (n unmeasuredLinkNetwork) GetBacklog(destination mesh.NodeID, class mesh.Class) int {
+	if destination == mesh.DroneID(narrowDrone) {
+		return n.pacedNetwork.GetBacklog(destination, class) / narrowSlowdown
+	}
+	return n.pacedNetwork.GetBacklog(destination, class)
+}
+
+func TestKnownIssueRepairWaitsOnAnUnmeasuredNarrowLink(t *testing.T) {
+	knownissue.Expect(t, "a repair queues seconds of copies on a link that is not yet known to be narrow")
+	s := newTestSwarm(t, 4, Tuning{})
+	s.storeOnFirstPair(300, 1000)
+	s.drones[0].config.Network = unmeasuredLinkNetwork{s.drones[0].config.Network.(pacedNetwork)}
+	s.drones[1].Crash()
+	s.requireSettled(repairTimeout, 600, s.drones[0], s.drones[2], s.drones[3])
 }
