@@ -9,7 +9,19 @@
 | An open console did the same to a connected device | The drones' telemetry has the handheld's own fix, and was newer | A post ignores that fix while the handheld reports a TAK device's position and callsign |
 
 **Cost.** A rescuer who returns to the handheld without the device is shown at the old position until the handheld moves, or the mayday is cancelled.
-That position is only in memory, so a restart of the handheld still publishes its own fix.
 
 **Tests.** In `tak`, `TestCancellationRepeatsNoPositionThatTheRescuerHasLeft` and `TestLostConnectionDoesNotMoveAMaydayToTheHandheld` failed before the change.
 So did `console.TestTelemetryOfAHandheldDoesNotReplaceThePositionOfItsTAKDevice`.
+
+## Mistakes and gaps in the first fix
+
+An incidents tester, a model, found the first two. Each test, in `tak`, failed before its fix.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| A new mayday moved its sender to where a device had been before it disconnected. The first fix caused this | The handheld kept that position after publishing its own fix. It now discards it | `TestReplacedPositionOfADeviceDoesNotReturn` |
+| Without GPS, a mayday after a disconnection had no position | The disconnection erased the last known one. It now only ends its lifetime | `TestHandheldWithoutAFixKeepsThePositionOfADisconnectedDevice` |
+| A restart after a lost connection sent the assignee to the handheld | The position was only in memory. It is now stored during a mayday | `TestPositionOfALostDeviceSurvivesARestartUntilTheCancellation` |
+| A post did not prefer the position of a device without a callsign | Only the callsign marks a device's position. The handheld's ID now replaces a missing one | `TestPositionOfADeviceWithoutACallsignIsMarkedAsADevices` |
+
+**Cost.** During a mayday, each report of a device that is 30 m or more from its handheld takes one small write. That write does not use the reserve of a full disk.

@@ -58,6 +58,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Positions = &PositionTracker{component: base, devicePositions: map[string]devicePosition{}}
 	h.Phones.recoverPhones()
 	h.Outbox.recoverMaydayOrder()
+	h.Positions.recoverRemotePosition()
 	h.Inbox.recoverCorrespondents()
 	member.Messages.SetNoticeBuilder(h.Outbox.buildNotice)
 	member.Messages.SetLossNoticeBuilder(h.Outbox.buildLossNotice)

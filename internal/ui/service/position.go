@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -36,20 +37,14 @@ type devicePosition struct {
 	reportedAt time.Duration
 }
 
-// remotePosition is the latest position of a TAK device that was away from the handheld's own fix.
-type remotePosition struct {
-	device, handheld geo.Point
-	callsign         string
-	reportedAt       time.Duration
-}
-
 // PositionTracker publishes the positions of a handheld and its phones, and lists those of others.
 type PositionTracker struct {
 	component
 	deviceReport             PositionReport            // see SetDeviceReport
 	deviceTime, deviceExpiry time.Duration             // of deviceReport.Position
 	devicePositions          map[string]devicePosition // by User.Phone
-	remote                   *remotePosition
+	remote, storedRemote     *remotePosition
+	isMaydayLatest           bool // the owner has sent a mayday, and no cancellation after it
 }
 
 // hasDevicePosition reports whether the position of an attached TAK device is current.
@@ -106,33 +101,21 @@ func (t *PositionTracker) startPositionReports() {
 	t.service.config.Loop.After(firstPositionDelay+time.Duration(t.member.ID.Index())*37*time.Millisecond%positionInterval, publish)
 }
 
-// hasLeft reports whether the handheld has a fix that is away from point.
-func (t *PositionTracker) hasLeft(point geo.Point) bool {
-	fix := t.member.Navigator.GetFix()
-	return fix.Valid && fix.Position.Distance(point) >= MinMovementM
-}
-
-// hasMayday reports whether the owner has a mayday that is not cancelled.
-func (t *PositionTracker) hasMayday() bool {
-	history := t.handheld.Outbox.stamper.History
-	return history != nil && len(history.ListMaydayIDs(t.handheld.GetContact().Address())) > 0
-}
-
 func (t *PositionTracker) publishPosition() {
 	if t.member.Presence == nil {
 		return
 	}
+	t.updateRemotePosition()
 	report := presence.Report{Callsign: t.deviceReport.DeviceCallsign, Phones: t.listOwnPhones()}
 	report.Phones = report.Phones[:min(len(report.Phones), presence.MaxPhoneCount)] // an earlier release could pair more
-	if t.remote != nil && t.hasLeft(t.remote.handheld) {
-		t.remote = nil
-	}
-	// The loss of a device is no movement, and must not send a mayday's assignee to the handheld.
-	if t.remote != nil && !t.hasDevicePosition() && t.hasMayday() {
-		report.Position, report.HasPosition, report.Age = t.remote.device, true, t.handheld.getNow()-t.remote.reportedAt
-		report.Callsign = t.remote.callsign
+	if t.remote != nil && !t.hasDevicePosition() {
+		report.Position, report.HasPosition, report.Age = t.remote.Device, true, t.handheld.getNow()-t.remote.reportedAt
+		report.Callsign = t.remote.Callsign
 	} else if position := t.getReportedPosition(""); position != nil {
 		report.Position, report.HasPosition = t.projectPosition(*position), true
+		if !t.hasDevicePosition() { // position is later, so the device's is no longer the last known one
+			t.deviceReport.Position = nil
+		}
 	} else if stale := t.deviceReport.Position; stale != nil { // a later mayday needs the last known position
 		report.Position, report.HasPosition, report.Age = t.projectPosition(*stale), true, t.handheld.getNow()-t.deviceTime
 	}
@@ -161,15 +144,17 @@ func (t *PositionTracker) listOwnPhones() (phones []presence.Phone) {
 
 // SetDeviceReport publishes the Position and DeviceCallsign of an attached TAK device in place of the
 // handheld's own fix, to which the zero report or the end of positionLifetime returns. During a mayday, that return
-// waits until the handheld moves.
+// waits until the handheld moves. A position without a callsign gets the handheld's ID, since a callsign marks it as a device's.
 func (t *PositionTracker) SetDeviceReport(report PositionReport, positionLifetime time.Duration) {
 	t.service.config.Loop.Post(func() {
 		now := t.handheld.getNow()
-		t.deviceReport, t.deviceTime, t.deviceExpiry = report, now, now+positionLifetime
-		if report.Position != nil {
-			t.remote = nil
+		if report.Position == nil {
+			t.deviceReport.DeviceCallsign, t.deviceExpiry = report.DeviceCallsign, now
+		} else {
+			report.DeviceCallsign = cmp.Or(report.DeviceCallsign, t.member.ID.String())
+			t.deviceReport, t.deviceTime, t.deviceExpiry, t.remote = report, now, now+positionLifetime, nil
 			if device := t.projectPosition(*report.Position); t.hasLeft(device) {
-				t.remote = &remotePosition{device, t.member.Navigator.GetFix().Position, report.DeviceCallsign, now}
+				t.remote = &remotePosition{device, t.member.Navigator.GetFix().Position, report.DeviceCallsign, t.member.Environment.Clock.WallTime().UnixMilli(), now}
 			}
 		}
 		t.publishPosition()

@@ -261,6 +261,9 @@ func (o *Outbox) sendStamped(request message.Request) (message.Status, error) {
 	if err == nil && request.ContentType == client.ContentTypeMayday {
 		o.stamper.RecordMayday(phone, status.ID)
 		o.member.Store.Write(nil, store.Operation{Key: maydayPrefix + phone, Value: encodeRecord(maydayOrder{IDs: o.stamper.MaydayIDs[phone]}), UseReserve: true})
+		if phone == "" {
+			o.handheld.Positions.recordMayday(request.Body)
+		}
 	}
 	return status, err
 }

@@ -53,14 +53,14 @@ func TestPositionOfASilentDeviceIsNotPublishedBeyondItsStaleTime(t *testing.T) {
 	waitForPosition(false)
 }
 
-// switchedNavigator has a fix eastM east of the mission's origin.
+// switchedNavigator has a fix eastM east of the mission's origin, or none if eastM is negative.
 type switchedNavigator struct {
 	geo.Navigator
 	eastM *atomic.Int64
 }
 
 func (n switchedNavigator) GetFix() geo.Fix {
-	return geo.Fix{Valid: true, Position: geo.Point{X: float64(n.eastM.Load())}}
+	return geo.Fix{Valid: n.eastM.Load() >= 0, Position: geo.Point{X: float64(n.eastM.Load())}}
 }
 
 func TestLostConnectionDoesNotMoveAMaydayToTheHandheld(t *testing.T) {
@@ -101,4 +101,88 @@ func TestCancellationRepeatsNoPositionThatTheRescuerHasLeft(t *testing.T) {
 			require.InDelta(t, expectedLatitude, listOwnMaydays(t, swarm, first)[0].Position.Latitude, 0.001)
 		})
 	}
+}
+
+// positionFixture has handhelds whose fix is eastM east of the origin. They have none while eastM is negative.
+type positionFixture struct {
+	t     *testing.T
+	swarm *inprocess.Swarm
+	eastM atomic.Int64
+}
+
+func newPositionFixture(t *testing.T, eastM int64) *positionFixture {
+	f := &positionFixture{t: t}
+	f.eastM.Store(eastM)
+	f.swarm = inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) { member.Navigator = switchedNavigator{member.Navigator, &f.eastM} }})
+	return f
+}
+
+func (f *positionFixture) reportDevice(callsign string) {
+	report := service.PositionReport{Position: &client.Position{Latitude: 10.5, Longitude: 20.25}, DeviceCallsign: callsign}
+	f.swarm.GetHandheld(inprocess.Alpha1).Positions.SetDeviceReport(report, 5*time.Minute)
+	require.True(f.t, f.awaitReport(true))
+}
+
+func (f *positionFixture) disconnectDevice() {
+	f.swarm.GetHandheld(inprocess.Alpha1).Positions.SetDeviceReport(service.PositionReport{}, 0)
+}
+
+func (f *positionFixture) sendMayday(mayday client.Mayday) {
+	content, err := client.NewContent(mayday)
+	require.NoError(f.t, err)
+	sender := f.swarm.Connect(inprocess.Alpha1)
+	sent, err := sender.SendMessage(f.t.Context(), client.MessageRequest{To: []string{client.AddressAllHands}, Content: content})
+	require.NoError(f.t, err)
+	_, err = sender.AwaitMessage(inprocess.NewContext(f.t), sent.ID, client.MessageDelivered)
+	require.NoError(f.t, err)
+}
+
+// awaitReport waits until a team mate has a report that matches hasCallsign, and reports whether that has the device's position.
+func (f *positionFixture) awaitReport(hasCallsign bool) (hasDevicePosition bool) {
+	require.Eventually(f.t, func() bool {
+		reports, err := f.swarm.GetHandheld(inprocess.Alpha2).Positions.ListPositions(f.t.Context())
+		return err == nil && slices.ContainsFunc(reports, func(report service.PositionReport) bool {
+			hasDevicePosition = report.Position != nil && math.Abs(report.Position.Latitude-10.5) < 0.001
+			return report.Callsign == inprocess.Alpha1 && hasCallsign == (report.DeviceCallsign != "")
+		})
+	}, time.Minute, 100*time.Millisecond)
+	return hasDevicePosition
+}
+
+func TestPositionOfADeviceWithoutACallsignIsMarkedAsADevices(t *testing.T) {
+	t.Parallel()
+	newPositionFixture(t, 0).reportDevice("")
+}
+
+func TestHandheldWithoutAFixKeepsThePositionOfADisconnectedDevice(t *testing.T) {
+	t.Parallel()
+	f := newPositionFixture(t, -1)
+	f.reportDevice("first")
+	f.disconnectDevice()
+	require.True(t, f.awaitReport(false))
+}
+
+func TestReplacedPositionOfADeviceDoesNotReturn(t *testing.T) {
+	t.Parallel()
+	f := newPositionFixture(t, 0)
+	f.reportDevice("first")
+	f.disconnectDevice()
+	require.False(t, f.awaitReport(false))
+	f.sendMayday(client.Mayday{})
+	f.eastM.Store(-1)
+	f.swarm.GetHandheld(inprocess.Alpha1).Positions.SetDeviceReport(service.PositionReport{DeviceCallsign: "first"}, 0)
+	require.False(t, f.awaitReport(true))
+}
+
+func TestPositionOfALostDeviceSurvivesARestartUntilTheCancellation(t *testing.T) {
+	t.Parallel()
+	f := newPositionFixture(t, 0)
+	f.reportDevice("first")
+	f.sendMayday(client.Mayday{})
+	f.disconnectDevice()
+	f.swarm.Restart()
+	require.True(t, f.awaitReport(true))
+	f.sendMayday(client.Mayday{Cancel: true})
+	f.swarm.Restart()
+	require.False(t, f.awaitReport(false))
 }
