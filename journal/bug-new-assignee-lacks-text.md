@@ -8,3 +8,8 @@
 The whole text was rejected: a record repeats the subject, and must still fit a catch-up's message.
 
 **Tests.** In `console`, `TestAssigneeGetsTheWholeOfALongText`, `TestAssigneeGetsBothEndsOfAnOversizedText` and `TestAssignedPersonGetsEachFurtherPrivateText` failed before the change.
+
+**A repeated text.** An incidents tester, a model, sent "gas is leaking", "gas is shut off" and "gas is leaking" to the posts. The assignee's text ended with the second, because repetitions were dropped.
+The private texts now end with the latest one, which costs one update. `console.TestAssigneesTextEndsWithTheLatestOneAfterARepetition` failed before the change.
+
+**Not fixed.** A text of over 6,000 bytes loses its middle (`console.TestKnownIssueAssigneeLacksTheMiddleOfAnOversizedText`). An incident's texts can exceed one message, so a response would need several parts.

@@ -10,3 +10,8 @@ Adopting every update was rejected, because the outdated post's answer would the
 **Cost.** A move of an incident with a private text takes two updates, since the other posts need one too. If a post's clock is slow by more than the time between two reports, the other post keeps its own position.
 
 **Test.** `console.TestPostThatMissedAMoveKeepsTheAssigneesDestination` failed before the change.
+
+**Not fixed.** That slow clock (`console.TestKnownIssueSlowClockOfAPostRestoresAnOldPosition`): a post cannot tell it from a delayed update. Reports would need an order that their sender sets.
+
+An incidents tester, a model, found that the assignee keeps an old position if only another post than the assigning one saw the move (`console.TestKnownIssueAssigningPostMissesAMoveThatAnotherPostSaw`).
+Updates from every post were not tried. An assignee applies updates as they arrive, so a delayed one would replace a later position.

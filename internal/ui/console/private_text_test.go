@@ -277,3 +277,24 @@ func TestAssignedPersonGetsEachFurtherPrivateText(t *testing.T) {
 		m.requireSubject(m.nodes[3], "no gas leak\ngas leak")
 	})
 }
+
+func TestAssigneesTextEndsWithTheLatestOneAfterARepetition(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Text: "gas is leaking"}, client.AddressCommandPost, "h3")
+		for _, text := range []string{"gas is shut off", "gas is leaking", "gas is shut off", "gas is leaking"} {
+			m.send(m.nodes[1], "", client.Mayday{Text: text}, client.AddressCommandPost)
+			m.send(m.nodes[1], "", client.Mayday{}, client.AddressCommandPost)
+			m.deliverAll()
+			require.Regexp(m.t, text+"$", listAssignments(m.nodes[3])[0].Briefing.Subject)
+		}
+	})
+}
+
+func TestKnownIssueAssigneeLacksTheMiddleOfAnOversizedText(t *testing.T) {
+	knownissue.Expect(t, "a response has at most 6,000 bytes of an incident's text")
+	runMission(t, func(m *mission) {
+		padding := strings.Repeat("x", 4000)
+		m.assignNewIncident(padding+"gas leak"+padding, client.AddressCommandPost, "h3")
+		m.requireSubject(m.nodes[3], "gas leak")
+	})
+}

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -143,5 +144,44 @@ func TestKnownIssueReassignmentLeavesTheAssigneeOfAWithdrawnSighting(t *testing.
 	runMission(t, func(m *mission) {
 		m.reassignSplitFinding()
 		require.Empty(m.t, listAssignments(m.nodes[3]))
+	})
+}
+
+func TestKnownIssueAssigningPostMissesAMoveThatAnotherPostSaw(t *testing.T) {
+	knownissue.Expect(t, "only the assigning post sends a sender's later position")
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+		m.reportPosition(700, 0, m.nodes[firstPost])
+		m.requireDestination(700)
+	})
+}
+
+// answerAfterUpdate gives the second post an update of h0, whose clock is behind by clockLag, and answers there.
+func (m *mission) answerAfterUpdate(clockLag time.Duration) {
+	id := m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+	m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+	m.reportPosition(300, 0, m.nodes[0], m.nodes[firstPost])
+	m.deliverAll()
+	m.reportPosition(700, 0, m.nodes[0])
+	m.deliverAll(m.nodes[firstPost])
+	sent := m.nodes[0].listSent()
+	update := sent[len(sent)-1]
+	var response client.Response
+	require.NoError(m.t, json.Unmarshal(update.Body, &response))
+	response.TrackedAt, update.SentAt = response.TrackedAt.Add(-clockLag), update.SentAt.Add(-clockLag)
+	body, err := json.Marshal(response)
+	require.NoError(m.t, err)
+	update.Body = body
+	m.deliver(update, m.nodes[firstPost])
+	m.requireDestination(700)
+	m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
+}
+
+func TestKnownIssueSlowClockOfAPostRestoresAnOldPosition(t *testing.T) {
+	knownissue.Expect(t, "posts compare the times of position reports by their own clocks")
+	runMission(t, func(m *mission) {
+		m.answerAfterUpdate(time.Hour)
+		m.requireDestination(700)
 	})
 }

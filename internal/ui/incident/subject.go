@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -34,7 +35,19 @@ func (i *Incident) getAssigneeText() string {
 	private := slices.DeleteFunc(slices.Clone(i.Maydays), func(mayday MaydayMessage) bool {
 		return mayday.IsAllHands || isTeam && !slices.Contains(deciding.MessageIDs, mayday.ID)
 	})
-	return joinTexts(append(private, i.listAllHandsMaydays()...))
+	return joinTexts(append([]MaydayMessage{{Text: joinTextsWithLatest(private)}}, i.listAllHandsMaydays()...))
+}
+
+// joinTextsWithLatest is joinTexts, but ends with the latest text even if that repeats an earlier one.
+func joinTextsWithLatest(maydays []MaydayMessage) string {
+	joined, latest := joinTexts(maydays), ""
+	for _, mayday := range maydays {
+		latest = cmp.Or(strings.Trim(mayday.Text, "\n"), latest)
+	}
+	if strings.HasSuffix("\n"+joined, "\n"+latest) {
+		return joined
+	}
+	return joined + "\n" + latest
 }
 
 // hasPrivateText reports whether the assignee needs a message of its own for a text.
@@ -42,10 +55,21 @@ func (i *Incident) hasPrivateText() bool {
 	return i.getAssigneeText() != joinTexts(i.listAllHandsMaydays())
 }
 
-// hasUnsentText reports whether told lacks a line of getAssigneeSubject. It may have more, from a post with further maydays.
+// hasUnsentText reports whether told lacks a line of getAssigneeSubject, or has the same lines in another sequence.
+// It may have more, from a post with further maydays.
 func (i *Incident) hasUnsentText(told *Briefing) bool {
-	sentLines := strings.Split(told.Subject, "\n")
-	return i.hasPrivateText() && len(getUnion(sentLines, strings.Split(i.getAssigneeSubject(), "\n"))) > len(sentLines)
+	subject := i.getAssigneeSubject()
+	if !i.hasPrivateText() || told.Subject == subject {
+		return false
+	}
+	sentLines, lines := splitSubject(told.Subject), splitSubject(subject)
+	return len(getUnion(sentLines, lines)) > len(sentLines) || isSameSet(sentLines, lines)
+}
+
+// splitSubject returns the lines of subject without its title.
+func splitSubject(subject string) []string {
+	_, text, _ := strings.Cut(subject, ": ")
+	return strings.Split(text, "\n")
 }
 
 // redactSubjects returns record as the phone reader, or the owner for "", may see it. The briefing of a mayday may
