@@ -45,7 +45,7 @@ interface Message<Data = any> extends Content<Data> {
   sent_at: string;
   to?: string[];
   /** Its bytes are in IndexedDB. */
-  has_file?: boolean;
+  known_mayday_ids?: string[]; has_file?: boolean;
   /** It is lost if the page is closed. */
   is_unsaved?: boolean;
   explanation?: string;

@@ -110,16 +110,23 @@ export const createKey = () => crypto.getRandomValues(new Uint32Array(4)).join("
  * Repeats an idempotent POST until the handheld accepts or refuses it.
  * @param {string} path
  * @param {string} key
- * @param {BodyInit | undefined} body
+ * @param {BodyInit | undefined | (() => Promise<BodyInit>)} body a function is called before each attempt
  * @param {number} firstTimeoutMS
+ * @param {AbortSignal} [signal] ends the attempts, and leaves the outcome unknown
  */
-export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUEST_TIMEOUT_MS) {
+export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUEST_TIMEOUT_MS, signal) {
   for (let attempt = 0; ; attempt++) {
     const timeoutMS = firstTimeoutMS * 2 ** (attempt % (MAX_TIMEOUT_DOUBLINGS + 1));
+    if (signal?.aborted) throw new Error("the request was aborted");
+    const controller = new AbortController();
+    const abortAttempt = () => controller.abort();
+    signal?.addEventListener("abort", abortAttempt);
     try {
-      return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS });
+      return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body: typeof body === "function" ? await body() : body, timeoutMS, controller });
     } catch (error) {
       if (isRefusal(error) && !TRANSIENT_CODES.includes(error.code)) throw error;
+    } finally {
+      signal?.removeEventListener("abort", abortAttempt);
     }
     await sleep(RETRY_DELAY_MS);
   }

@@ -3,7 +3,7 @@
 import { requestJSON, sleep } from "./api.js";
 import { appendToDraft, createComposer } from "./composer.js";
 import { TEAM_PREFIX, getTitle, listContacts, searchAddresses } from "./contacts.js";
-import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead } from "./conversations.js";
+import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listGuestGaps, listUnloaded, listUnread, markRead, markUrgentRead } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
 import { describeProgress, formatMissing, formatName, formatTime } from "./format.js";
 import { addToOutbox, hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "./handheld.js";
@@ -25,6 +25,8 @@ const END_TOLERANCE_PIXELS = 60;
 const READABLE_HEIGHT_PIXELS = 80;
 
 let query = "";
+// The conversation that was just opened, until it has scrolled to its latest unread urgent message.
+let revealAddress = "";
 // The list follows new messages until the user scrolls up. A banner that shrinks it changes nothing.
 let view = { address: "", shownLimit: MESSAGE_PAGE_LENGTH, isFollowing: true, scrollTop: 0 };
 
@@ -32,6 +34,7 @@ let view = { address: "", shownLimit: MESSAGE_PAGE_LENGTH, isFollowing: true, sc
 export function openConversation(address) {
   query = "";
   view.isFollowing = true;
+  revealAddress = address;
   navigate({ tab: "chat", conversation: address });
 }
 
@@ -108,7 +111,7 @@ function createMessageCard({ message, received, sent }) {
   const author = received && formatName(received.from);
   // The owner gets the messages for a callsign that is not paired.
   const addressees = received?.to?.some(({ address }) => address === state.status.address) ? [] : received?.to ?? [];
-  return createNode(`article.card.message.${sent ? "own" : ""}.${message.urgent ? "urgent" : ""}`, { key: message.id },
+  return createNode(`article.card.message.${sent ? "own" : ""}.${message.urgent ? "urgent" : ""}`, { key: message.id, id: received && `received-${received.id}` },
     createNode("p.muted", {},
       message.urgent && createNode("strong.urgent-label", {}, "URGENT "),
       author && createNode("strong", {}, createNode("bdi", {}, author), " "),
@@ -147,7 +150,7 @@ function listGapLoaders(shown) {
   const lists = [inbox.chat, inbox.photos].filter(({ hasEarlier, deliveries: [oldest] }) => (
     hasEarlier && shown.length && (!oldest || oldest.cursor > firstCursor || Date.parse(oldest.received_at) > firstTime)));
   const hasOutboxGap = hasEarlierOutbox() && Date.parse(state.outbox.at(-1)?.sent_at ?? "") > firstTime;
-  return [...lists.map((list) => () => list.loadEarlier()), ...(hasOutboxGap ? [loadEarlierOutbox] : [])];
+  return [...[...lists, ...listGuestGaps(view.address)].map((list) => () => list.loadEarlier()), ...(hasOutboxGap ? [loadEarlierOutbox] : [])];
 }
 
 /** @param {Entry[]} entries */
@@ -156,12 +159,13 @@ function fillGaps(entries) {
   if (loaders.length && !state.error) runAction("fill gaps", () => Promise.all(loaders.map((load) => load())).catch(() => sleep(RETRY_DELAY_MS)));
 }
 
-/** Whether the end of list is on the screen, with nothing over it. @param {HTMLElement} list */
-function isEndReadable(list) {
-  const [bounds, last] = [list, list.lastElementChild ?? list].map((element) => element.getBoundingClientRect());
-  const [top, bottom] = [Math.max(last.top, bounds.top, 0), Math.min(last.bottom, bounds.bottom, innerHeight)];
-  const isUncovered = (/** @type {number} */ y) => list.contains(document.elementFromPoint(last.left + last.width / 2, y));
-  const height = Math.min(last.height, READABLE_HEIGHT_PIXELS) - 2; // the rectangles have fractions of a pixel
+/** Whether card is on the screen, with nothing over it. @param {HTMLElement} list @param {Element | null} card */
+function isCardReadable(list, card) {
+  if (!card) return false;
+  const [bounds, box] = [list, card].map((element) => element.getBoundingClientRect());
+  const [top, bottom] = [Math.max(box.top, bounds.top, 0), Math.min(box.bottom, bounds.bottom, innerHeight)];
+  const isUncovered = (/** @type {number} */ y) => list.contains(document.elementFromPoint(box.left + box.width / 2, y));
+  const height = Math.min(box.height, READABLE_HEIGHT_PIXELS) - 2; // the rectangles have fractions of a pixel
   return bottom - top >= height && isUncovered(bottom - height + 1) && isUncovered(bottom - 1);
 }
 
@@ -187,6 +191,19 @@ function createConversation(entries) {
     createComposer(view.address, followLatest));
 }
 
+/** @param {Delivery} delivery */
+const findCard = ({ id }) => document.getElementById(`received-${id}`);
+
+/** Scrolls list to delivery, if it is one of entries and not readable. @param {HTMLElement} list @param {Entry[]} entries @param {Delivery} delivery */
+function revealMessage(list, entries, delivery) {
+  const index = entries.findIndex(({ received }) => received?.id === delivery.id);
+  if (index < 0 || isCardReadable(list, findCard(delivery))) return;
+  view.shownLimit = Math.max(view.shownLimit, entries.length - index);
+  render(getElement("chat"), createConversation(entries));
+  findCard(delivery)?.scrollIntoView({ block: "nearest" });
+  Object.assign(view, { isFollowing: false, scrollTop: list.scrollTop });
+}
+
 function renderChat() {
   if (!state.status.address) return;
   const { conversation: address = "", overlay } = getRoute();
@@ -197,14 +214,34 @@ function renderChat() {
   render(getElement("chat"), address ? createConversation(conversations.get(address) ?? []) : createIndex(conversations, unread));
   const list = getElement("message-list");
   if (!list?.offsetParent) return;
-  fillGaps(conversations.get(address) ?? []);
-  if (!view.isFollowing) return;
-  list.scrollTop = list.scrollHeight;
-  view.scrollTop = list.scrollTop;
-  const newest = unread.filter((delivery) => getDeliveryAddress(delivery) === address).at(-1);
-  if (!newest || overlay || document.hidden || !inbox.chat.isLoaded || !inbox.photos.isLoaded || !isEndReadable(list)) return;
-  if (!hasUnloaded(address)) markRead(newest);
-  else if (!state.error) runAction("Show earlier messages", showEarlier);
+  const entries = conversations.get(address) ?? [];
+  fillGaps(entries);
+  if (view.isFollowing) {
+    list.scrollTop = list.scrollHeight;
+    view.scrollTop = list.scrollTop;
+  }
+  if (overlay || document.hidden || !inbox.chat.isLoaded || !inbox.photos.isLoaded) return;
+  updateReadState(list, entries, unread.filter((delivery) => getDeliveryAddress(delivery) === address));
+}
+
+/**
+ * An urgent message is read once it was on the screen itself. The others are read once the end was, and no urgent one is left.
+ * @param {HTMLElement} list @param {Entry[]} entries @param {Delivery[]} unread those of the open conversation
+ */
+function updateReadState(list, entries, unread) {
+  const isComplete = !hasUnloaded(view.address);
+  const loadedIDs = new Set(entries.map(({ received }) => received?.id));
+  const urgent = unread.filter((delivery) => delivery.urgent && loadedIDs.has(delivery.id));
+  const [newest, newestUrgent] = [unread.at(-1), urgent.at(-1)];
+  const isEndReadable = view.isFollowing && isCardReadable(list, list.lastElementChild);
+  if (isComplete && revealAddress === view.address) {
+    revealAddress = "";
+    if (newestUrgent) revealMessage(list, entries, newestUrgent);
+  }
+  const readable = urgent.filter((delivery) => isCardReadable(list, findCard(delivery)));
+  if (newest && isComplete && isEndReadable && readable.length === urgent.length) markRead(newest);
+  else if (readable.length) markUrgentRead(readable);
+  if (!isComplete && (isEndReadable || revealAddress === view.address) && !state.error) runAction("Show earlier messages", showEarlier);
 }
 
 onChange(renderChat);

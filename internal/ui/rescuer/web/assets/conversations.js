@@ -11,6 +11,7 @@ import { loadValue, saveValue } from "./storage.js";
 const MAX_GUESTS = 10;
 const GUEST_LIFETIME_MS = 12 * 3600_000;
 const MAX_SAVED_UNREAD = 500;
+const MAX_SAVED_TEAM_SENDERS = 500;
 export const EXCERPT_LENGTH = 200;
 
 /** @param {Content & {has_file?: boolean}} content */
@@ -52,9 +53,38 @@ export function groupMessages() {
   return conversations;
 }
 
+/** @typedef {Pick<Delivery, "from" | "received_at"> & {address: string}} TeamSender the latest message of one sender to the team with address */
+
+const loadTeamSenders = () => loadValue("team-senders", /** @type {TeamSender[]} */ ([]));
+
+/** Returns the senders of the loaded team messages and the saved ones, oldest first. @returns {TeamSender[]} */
+function listTeamSenders() {
+  const loaded = listReceived().map((delivery) => ({ address: getDeliveryAddress(delivery), from: delivery.from, received_at: delivery.received_at }));
+  const senders = new Map();
+  for (const sender of [...loadTeamSenders(), ...loaded.filter(({ address }) => address.startsWith(TEAM_PREFIX))]) {
+    const key = `${sender.address} ${sender.from.address}`;
+    if (!(Date.parse(senders.get(key)?.received_at) > Date.parse(sender.received_at))) senders.set(key, sender);
+  }
+  return [...senders.values()].sort((a, b) => Date.parse(a.received_at) - Date.parse(b.received_at));
+}
+
+/** Saves who wrote to each team, so that its guests are known however many other messages follow. */
+function saveTeamSenders() {
+  const senders = listTeamSenders().slice(-MAX_SAVED_TEAM_SENDERS);
+  if (JSON.stringify(senders) !== JSON.stringify(loadTeamSenders())) saveValue("team-senders", senders);
+}
+
+/** Returns the lists whose earlier pages may have a guest of address that this browser has never loaded. @param {string} address */
+export function listGuestGaps(address) {
+  if (!address.startsWith(TEAM_PREFIX)) return [];
+  const newest = listTeamSenders().filter((sender) => sender.address === address).at(-1) ?? listReceived().at(-1);
+  return Object.values(inbox).filter(({ hasEarlier, deliveries: [oldest] }) => (
+    hasEarlier && newest && oldest && Date.parse(newest.received_at) - Date.parse(oldest.received_at) < GUEST_LIFETIME_MS));
+}
+
 /** Returns the outsiders who wrote to a team, and so must get its answers. @param {string} address */
 export function listGuests(address) {
-  const deliveries = address.startsWith(TEAM_PREFIX) ? listReceived().filter((delivery) => getDeliveryAddress(delivery) === address) : [];
+  const deliveries = listTeamSenders().filter((sender) => sender.address === address);
   const newestTime = Date.parse(deliveries.at(-1)?.received_at ?? "");
   const guests = deliveries.filter(({ from, received_at }) => TEAM_PREFIX + from.team !== address && newestTime - Date.parse(received_at) < GUEST_LIFETIME_MS);
   const latest = [...new Map(guests.reverse().map(({ from }) => [from.address, from])).values()].slice(0, MAX_GUESTS);
@@ -69,8 +99,22 @@ export function listUnloaded() {
   return loadValue("unread", /** @type {Delivery[]} */ ([])).filter((delivery) => !loadedIDs.has(delivery.id) && delivery.cursor > (readCursors[getDeliveryAddress(delivery)] ?? 0));
 }
 
+const loadReadUrgentIDs = () => new Set(loadValue("read-urgent", /** @type {string[]} */ ([])));
+
 /** Returns the unread messages, oldest first. */
 export function listUnread() {
+  const readIDs = loadReadUrgentIDs();
+  return listAfterReadCursors().filter(({ id }) => !readIDs.has(id));
+}
+
+/** Marks urgent deliveries as read, and none of the messages before them. @param {Delivery[]} deliveries */
+export function markUrgentRead(deliveries) {
+  const readIDs = loadReadUrgentIDs();
+  deliveries.forEach(({ id }) => readIDs.add(id));
+  saveValue("read-urgent", listAfterReadCursors().map(({ id }) => id).filter((id) => readIDs.has(id)));
+}
+
+function listAfterReadCursors() {
   const readCursors = loadReadCursors();
   return [...listUnloaded(), ...listReceived().filter((delivery) => delivery.cursor > (readCursors[getDeliveryAddress(delivery)] ?? 0))].sort((a, b) => a.cursor - b.cursor);
 }
@@ -78,8 +122,10 @@ export function listUnread() {
 /**
  * Saves excerpts of the unread messages, so that they stay unread and listed however many others follow. Beyond
  * MAX_SAVED_UNREAD, the busiest conversations lose theirs first, and urgent messages count apart from others.
+ * It also saves the teams' senders, which must outlast the lists too.
  */
 export function saveUnread() {
+  saveTeamSenders();
   /** @type {Map<string, number>} */
   const counts = new Map();
   const ranked = listUnread().reverse().map((delivery) => {

@@ -77,6 +77,13 @@ export async function reloadAlerts() {
   await requestAlerts(RELOAD_TIMEOUT_MS).then(setAlerts, () => {}); // the status poller reports a lost connection
 }
 
+/** Returns the message IDs of this person's maydays that are not cancelled. @param {Alerts | null} alerts */
+export function listOwnMaydayIDs(alerts) {
+  return (alerts?.maydays ?? []).filter((incident) => incident.address === state.status.address && incident.state === "active").flatMap((incident) => incident.message_ids ?? []);
+}
+
+export const requestOwnMaydayIDs = () => requestAlerts(POLL_TIMEOUT_MS).then(listOwnMaydayIDs);
+
 export const lookupPoller = createIncidentPoller(
   () => lookupIDs.size && `${state.basePath}/incidents?${formatQuery({ message_id: [...lookupIDs].sort().join() })}`,
   ({ incidents }) => (log.lookedUp = incidents));

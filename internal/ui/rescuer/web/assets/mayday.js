@@ -4,7 +4,7 @@ import { requestJSON } from "./api.js";
 import { askConfirmation } from "./dialog.js";
 import { createNode, getDialog, getElement, getInput } from "./dom.js";
 import { MAYDAY, describeProgress, formatMissing, formatPosition, formatTime } from "./format.js";
-import { isOpen, log } from "./incidents.js";
+import { isOpen, listOwnMaydayIDs, log } from "./incidents.js";
 import { getMaydayLocation } from "./location.js";
 import { discardUnsent, listUnsent, sendMessage } from "./outgoing.js";
 import { createResponses } from "./responses.js";
@@ -15,10 +15,15 @@ import { createLabel } from "./widgets.js";
 /** @param {Message} message */
 const isMayday = (message) => message.content_type === MAYDAY;
 
-/** @param {Mayday} data */
-function sendMayday(data) {
+/** @param {Mayday} data @param {string[]} [knownIDs] the maydays that a cancellation ends */
+function sendMayday(data, knownIDs) {
   listUnsent().filter((message) => isMayday(message) && message.state === "rejected").forEach((message) => discardUnsent(message.id));
-  sendMessage(["all"], { content_type: MAYDAY, urgent: true, data: { ...data, ...getMaydayLocation() } });
+  sendMessage(["all"], { content_type: MAYDAY, urgent: true, data: { ...data, ...getMaydayLocation() }, known_mayday_ids: knownIDs });
+}
+
+function cancelMayday() {
+  const knownIDs = [...listOwnMaydayIDs(log.alerts), ...[...state.outbox, ...listUnsent()].filter(isMayday).map(({ id }) => id)];
+  sendMayday({ cancel: true }, knownIDs);
 }
 
 /** @type {Message | undefined} the latest message of the open mayday, once the outbox listing no longer has it */
@@ -68,8 +73,8 @@ export function createOwnMaydayBanner() {
       createNode("div.grow", {},
         createNode("h3", {}, isCancel ? "Cancelling your mayday" : "Your MAYDAY"),
         state.status.revoked ? createLabel({ style: "problem", text: "It reaches nobody: this handheld is revoked" }) : mayday && createLabel(describeProgress(mayday))),
-      isRejected && createNode("button.danger", { click: () => sendMayday(mayday?.data ?? {}) }, "Retry"),
-      !isRejected && !isCancel && createNode("button", { click: async () => await askConfirmation("Cancel your mayday?") && sendMayday({ cancel: true }) }, "I am safe")),
+      isRejected && createNode("button.danger", { click: () => sendMayday(mayday?.data ?? {}, mayday?.known_mayday_ids) }, "Retry"),
+      !isRejected && !isCancel && createNode("button", { click: async () => await askConfirmation("Cancel your mayday?") && cancelMayday() }, "I am safe")),
     isMaydayUnanswered() && !incident?.actions?.length && createLabel({ style: "waiting", text: "Command post: Not acknowledged" }),
     createResponses(incident && isMaydayUnanswered() ? { ...incident, status: "new" } : incident),
     mayday && !isCancel && formatMissing(mayday) && createNode("p.muted", {}, formatMissing(mayday)));

@@ -5,7 +5,7 @@ import { Problem, createKey, getErrorText, postUntilAnswered } from "./api.js";
 import { deleteFile, loadFile, saveFile } from "./files.js";
 import { MAYDAY } from "./format.js";
 import { addToOutbox } from "./handheld.js";
-import { reloadAlerts } from "./incidents.js";
+import { reloadAlerts, requestOwnMaydayIDs } from "./incidents.js";
 import { SavedQueue } from "./queue.js";
 import { onChange, scheduleRender, state } from "./state.js";
 import { saveValue } from "./storage.js";
@@ -49,7 +49,7 @@ export function listSent() {
   return state.outbox.filter((sent) => sent !== copy);
 }
 
-/** A photo waits in IndexedDB, because a few would fill localStorage and leave no space for a mayday. @param {string[]} to @param {Content} content */
+/** A photo waits in IndexedDB, because a few would fill localStorage and leave no space for a mayday. @param {string[]} to @param {Content & Pick<Message, "known_mayday_ids">} content */
 export async function sendMessage(to, { bytes, ...content }, id = createKey()) {
   /** @type {Message} */
   const message = { ...content, id, state: "pending", sent_at: new Date().toISOString(), to, has_file: Boolean(bytes) };
@@ -75,6 +75,19 @@ export function retryUnsent(id) {
   queue.updateValue(id, { state: "pending" });
 }
 
+/** Returns the body of a cancellation. It excepts the maydays that its author did not know, such as a later one from another browser. @param {Message} message */
+async function createCancellationBody({ to, content_type, data, urgent, known_mayday_ids: knownIDs = [] }) {
+  const except = (await requestOwnMaydayIDs()).filter((id) => !knownIDs.includes(id));
+  return JSON.stringify({ to, content_type, data: except.length ? { ...data, except } : data, urgent });
+}
+
+/** Replaces a mayday's queuedID by its acceptedID in the waiting cancellations. @param {string} queuedID @param {string} acceptedID */
+function updateKnownMaydayIDs(queuedID, acceptedID) {
+  for (const { id, known_mayday_ids: knownIDs } of queue.listValues()) {
+    if (knownIDs?.includes(queuedID)) queue.updateValue(id, { known_mayday_ids: knownIDs.map((known) => (known === queuedID ? acceptedID : known)) });
+  }
+}
+
 /** @param {Message} message */
 async function postMessage(message) {
   const { id, to = [], content_type, text, data, urgent } = message;
@@ -83,12 +96,16 @@ async function postMessage(message) {
     if (message.has_file && !bytes) throw new Error("the browser no longer has the photo");
     const body = JSON.stringify({ to, content_type, text, data, bytes, urgent });
     if (content_type !== MAYDAY) activePost = { message, knownIDs: new Set(state.outbox.map((sent) => sent.id)) };
-    const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, body, MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS);
+    const bodySource = message.known_mayday_ids ? () => createCancellationBody(message) : body;
+    const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, bodySource, MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS);
     if (content_type === MAYDAY && data?.cancel) saveValue("cancellation-id", accepted.id);
+    updateKnownMaydayIDs(id, accepted.id);
     addToOutbox(accepted);
     if (content_type === MAYDAY) await reloadAlerts();
     discardUnsent(id);
   } catch (error) {
+    // The handheld has accepted an earlier attempt of this cancellation, which had another except.
+    if (message.known_mayday_ids && error instanceof Problem && error.code === "idempotency_key_conflict") return discardUnsent(id);
     if (!(to.length > 1 && error instanceof Problem && RECIPIENT_CODES.includes(error.code))) {
       queue.updateValue(id, { state: "rejected", explanation: `Not sent: ${getErrorText(error)}` });
       return;

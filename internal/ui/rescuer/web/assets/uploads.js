@@ -7,6 +7,7 @@ import { isBatchWithdrawn, isJobOpen, listing, loadJobs, showJob, repeatWithdraw
 import { SavedQueue } from "./queue.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
+import { acquireLease, releaseLease } from "./upload-lease.js";
 import { enqueueVideos, isVideoOrTelemetry } from "./videos.js";
 
 const MAX_INPUT_BYTES = 16 << 20;
@@ -65,6 +66,7 @@ function attachFile(upload, file) {
 export function enqueueFiles(files, options) {
   const batch = createKey();
   saveValue("batch", batch);
+  acquireLease(); // before another tab sees entries whose files are not yet saved
   enqueueVideos(files.filter(isVideoOrTelemetry), { ...options, batch });
   for (const file of files.filter((other) => !isVideoOrTelemetry(other))) {
     queue.saveValue(attachFile({ key: createKey(), fileKey: createKey(), name: file.name, parameters: { ...options, batch, name: [...file.name].slice(0, 60).join("") } }, file));
@@ -99,22 +101,22 @@ export async function retryAllJobs() {
   if (retryCount === 0) throw new Error("these files cannot be scanned, so a retry would fail too");
 }
 
-/** Waits until the file is saved, so that a file that is missing after a reload has no job. @param {Upload} upload @returns {Promise<Job>} */
-async function postUpload({ key, fileKey, parameters }) {
+/** Waits until the file is saved, so that a file that is missing after a reload has no job. @param {Upload} upload @param {AbortSignal} signal @returns {Promise<Job>} */
+async function postUpload({ key, fileKey, parameters }, signal) {
   const fileSave = fileSaves.get(key);
-  fileSaves.delete(key);
   if (fileSave) await Promise.race([fileSave, sleep(FILE_SAVE_TIMEOUT_MS)]);
   const body = await (await loadFile(fileKey))?.arrayBuffer().catch(() => undefined);
   if (!body && !parameters.retry_of) throw new Problem({ status: 410, code: "input_gone", detail: "" });
-  const job = await postUntilAnswered(`${state.basePath}/jobs?${formatQuery({ ...parameters, report: !isBatchWithdrawn(parameters.batch) })}`, key, body);
+  const job = await postUntilAnswered(`${state.basePath}/jobs?${formatQuery({ ...parameters, report: !isBatchWithdrawn(parameters.batch) })}`, key, body, undefined, signal);
   if (isBatchWithdrawn(parameters.batch)) await repeatWithdrawal(String(parameters.batch)); // an earlier attempt may have asked for a report
   return job;
 }
 
-/** @param {Upload} upload */
-async function submitUpload(upload) {
+/** @param {Upload} upload @param {AbortSignal} signal */
+async function submitUpload(upload, signal) {
   try {
-    let job = await postUpload(upload);
+    let job = await postUpload(upload, signal);
+    fileSaves.delete(upload.key);
     const { [upload.parameters.retry_of ?? ""]: _superseded, ...inputs } = loadInputs();
     saveValue("inputs", { ...inputs, [job.id]: { fileKey: upload.fileKey, savedAt: Date.now() } });
     queue.deleteValue(upload.key);
@@ -123,6 +125,8 @@ async function submitUpload(upload) {
     if (isJobOpen(job) && !job.allow_late) showJob((job = await requestJSON(`${state.basePath}/jobs/${job.id}?wait=30s`).catch(() => job)));
     releaseInputs([job]);
   } catch (error) {
+    if (signal.aborted) return; // the tab that holds the lease repeats the upload with the same key
+    fileSaves.delete(upload.key);
     const fileError = error instanceof Problem && { input_gone: "Neither this page nor the handheld has the image any more.", input_mismatch: "That file is another image." }[error.code];
     queue.updateValue(upload.key, { error: fileError || getErrorText(error), needsFile: Boolean(fileError) });
   }
@@ -130,10 +134,14 @@ async function submitUpload(upload) {
 
 /** Another tab cannot read a file that only this one has, and may have reported it as missing. */
 function startUploads() {
-  listUploads().filter(({ key, needsFile, isInvalid }) => needsFile && !isInvalid && fileSaves.has(key)).forEach(({ key }) => queue.updateValue(key, { error: "", needsFile: false }));
+  const localUploads = listUploads().filter(({ key, needsFile, isInvalid }) => needsFile && !isInvalid && fileSaves.has(key));
+  if (activeKeys.size === 0 && localUploads.length === 0 && listUploads().every(({ error }) => error)) return releaseLease();
+  const signal = acquireLease();
+  if (!signal) return;
+  localUploads.forEach(({ key }) => queue.updateValue(key, { error: "", needsFile: false }));
   for (const upload of listUploads().filter(({ key, error }) => !error && !activeKeys.has(key)).slice(0, PARALLEL_JOB_COUNT - activeKeys.size)) {
     activeKeys.add(upload.key);
-    submitUpload(upload).finally(() => {
+    submitUpload(upload, signal).finally(() => {
       activeKeys.delete(upload.key);
       startUploads();
     });

@@ -1,0 +1,11 @@
+# The uploads of two tabs blocked maydays
+
+**Found by** the pages tester, a model. With three 8 MiB images on a 4 Mbit/s link and an idle second tab, maydays took 40 s in both directions.
+
+**Cause.** Every tab uploaded the same three entries of the shared queue, which took all six of the browser's HTTP/1.1 connections.
+
+**Fix.** A lease in localStorage lets one tab upload. A tab that loses it aborts its uploads. The idempotency keys make an overlap harmless. Web Locks and HTTP/2 were rejected, because neither exists over plain HTTP.
+
+**Cost.** If the uploading tab crashes or is frozen, a visible tab takes over after 10 s, and a hidden one after 150 s. Every tab still sends the first waiting chat photo, on one connection each.
+
+**Test.** "uploads images from one tab at a time" in `test/interop/browser-state.test.js` fails without the fix.

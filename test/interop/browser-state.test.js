@@ -1,0 +1,89 @@
+// What the rescuer page must get right with several tabs or browsers, and behind many messages, in Chromium against a running swarm.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { expectCoverage, expectNoText, expectText, expectUncovered, openRescuerPage, openTab, pressAndConfirm, pressButton, sendMayday } from "./browser.js";
+import { createGate, getImagePath, startSwarm, waitUntil } from "./swarm.js";
+
+const swarm = await startSwarm();
+after(() => swarm.stop());
+
+const waitForRender = (page) => page.evaluate(() => import("/assets/state.js").then(({ onChange }) => new Promise((resolve) => onChange(resolve))));
+
+test("uploads images from one tab at a time, and from the other once that is closed", async () => {
+  const page = await openRescuerPage(swarm, "h1");
+  const tab = await openTab(page);
+  await expectCoverage(tab);
+  const uploaders = [];
+  await page.context().route(/\/jobs\?/, (route) => (route.request().method() === "POST" ? uploaders.push(route.request().frame().page()) : route.continue()));
+  await page.setInputFiles("#scan-files", [0, 1, 2].map((index) => ({ name: `${index}.jpg`, mimeType: "image/jpeg", buffer: readFileSync(getImagePath("person-24px.jpg")) })));
+  await waitUntil("three uploads have started", () => uploaders.length >= 3);
+  await tab.reload();
+  await expectCoverage(tab);
+  await tab.waitForResponse(/\/alerts/);
+  await tab.waitForResponse(/\/alerts/);
+  assert.deepEqual(uploaders.map((uploader) => uploader === page), [true, true, true]);
+  await page.close();
+  await waitUntil("the other tab uploads", () => uploaders.filter((uploader) => uploader === tab).length >= 3);
+});
+
+test("keeps an urgent message unread until it was on the screen", async () => {
+  const page = await openRescuerPage(swarm, "h2");
+  const gate = createGate();
+  await page.route(/\/inbox\?/, (route) => gate.opened.then(() => route.continue()).catch(() => {}));
+  await page.reload();
+  await pressButton(page, /^Chat/);
+  await pressButton(page, /All hands/i);
+  await expectText(page, "All hands");
+  await swarm.deliverMessage("h3", { to: ["all"], text: "EVACUATE", urgent: true });
+  await Promise.all(Array.from({ length: 20 }, (_, index) => swarm.deliverMessage("h3", { to: ["all"], text: `Copy ${index}` })));
+  gate.open();
+  await expectText(page, "Copy 19");
+  await waitForRender(page);
+  assert.match(await page.locator("#banners").innerText(), /EVACUATE/);
+  await pressButton(page.locator("#banners"), "Open");
+  await expectNoText(page.locator("#banners"), "EVACUATE");
+  await expectUncovered(page.locator("#message-list").getByText("EVACUATE"));
+});
+
+test("answers a team's guest whose message is behind 1,000 others", async () => {
+  const { handhelds } = await swarm.request("/v1/handhelds");
+  const member = handhelds.findLast(({ team }) => team);
+  const guest = handhelds.find(({ team }) => team !== member.team);
+  const expectGuest = async (page) => {
+    await pressButton(page, /^Chat/);
+    await pressButton(page.locator("#conversation-list"), /^team/i);
+    await expectText(page, `Also goes to ${guest.callsign}`);
+    await pressButton(page, /Back to all/);
+  };
+  await swarm.deliverMessage(guest.id, { to: [`team:${member.team}`], text: "Report" });
+  const page = await openRescuerPage(swarm, member.id);
+  await expectGuest(page);
+  for (let index = 0; index < 1010; index++) await swarm.request(`/v1/handhelds/${guest.id}/messages`, { to: [member.id], text: `Status ${index}` });
+  await swarm.deliverMessage(guest.id, { to: [member.id], text: "Last status" });
+  await expectText(page, "Last status");
+  await swarm.markInboxRead(member.id);
+  await page.route(/\/inbox\/history/, (route) => route.abort());
+  await page.reload();
+  await expectGuest(page);
+  await expectGuest(await openRescuerPage(swarm, member.id));
+});
+
+test("ends only the maydays that the page knew with a cancellation that has waited", async () => {
+  const page = await openRescuerPage(swarm, "h4");
+  await sendMayday(page, "Stuck in mud");
+  await expectText(page.locator("#own-mayday"), "Delivered to all");
+  let isBlocked = true;
+  await page.route(/\/v1\//, (route) => (isBlocked ? route.abort() : route.continue()));
+  await sendMayday(page, "Still stuck");
+  await expectText(page.locator("#own-mayday"), "Not yet on the handheld");
+  await pressAndConfirm(page, "I am safe");
+  await expectText(page, "Cancelling your mayday");
+  const later = await swarm.sendMayday("h4", ["all"], { text: "Roof collapsed" });
+  isBlocked = false;
+  await expectNoText(page, "Cancelling your mayday");
+  const { maydays } = await swarm.request("/v1/handhelds/h4/alerts");
+  assert.deepEqual(maydays.filter(({ state }) => state === "active").flatMap((incident) => incident.message_ids), [later.id]);
+  await expectText(page.locator("#own-mayday"), "Your MAYDAY");
+});
