@@ -222,19 +222,25 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [308: CSV passes control characters to a terminal](bug-308-csv-control-characters.md)
 - [309: The autopilot is mistaken, not heard or not asked](bug-309-autopilot.md)
 - [310: The link tests pass on their default seed only](bug-310-link-seeds.md)
+- [310: A flood of messages throttles itself](bug-310-message-goodput.md)
 - [310: Jobs lost their goodput in an overload](bug-310-overload-trials.md)
 - [311: Checker rules and tests that were loosened](bug-311-loosened-rules.md)
 - [312: The documents contradict each other](bug-312-contradicting-documents.md)
 - [313: A job command or a video's decoder can read the device's key](bug-313-commands-can-read-the-key.md)
+- [`submit --watch` never finished a partly scanned video](bug-new-abandoned-partial-video.md)
 - [Absent recipients used up the limits of everybody](bug-new-absent-recipients-exhaust-limits.md)
 - [A text to an absent team delayed the sender's own deliveries](bug-new-absent-team-takes-backup-probes.md)
+- [An assignee lacked a part of a private text](bug-new-assignee-lacks-text.md)
 - [An assignment to a phone read `assigned`, and nobody was told](bug-new-assignee-not-told.md)
 - [A slewed clock removed positions for hours, and a constant delay was not seen](bug-new-autopilot-clock-offset.md)
+- [Messages seemed to be lost after a flood on one core](bug-new-backlog-on-one-core.md)
 - [A backup that was copied over the data directory lost its messages](bug-new-backup-over-data-directory.md)
+- [The testbed reported refused jobs as having no outcome](bug-new-bench-misses-withdrawn-jobs.md)
 - [A message that was lost everywhere blocked its stream for ever](bug-new-blocked-stream.md)
 - [A long bulletin inventory starves the group key](bug-new-bulletin-inventory.md)
 - [A transient read error made a drone's camera abandon a video](bug-new-camera-video-read-error.md)
 - [A catch-up revived closed texts and deleted markers](bug-new-catch-up-revives-ended.md)
+- [A post did not get its markers back after a large enrollment](bug-new-catch-up-sampling.md)
 - [A backward step of the clock misplaced a waiting image](bug-new-clock-step-misplaces-image.md)
 - [A closed mayday stayed assigned everywhere but at the closing post](bug-new-closed-mayday-stays-assigned.md)
 - [A closed sighting joined an open finding](bug-new-closed-sighting-joins-finding.md)
@@ -245,14 +251,19 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The copy search blocked messages within one handheld](bug-new-copy-search-blocks-local-messages.md)
 - [A damaged token stops a node for good](bug-new-damaged-credentials.md)
 - [A survivor report with a damaged message was never sent](bug-new-damaged-report-is-never-sent.md)
+- [Each repeated scan of a damaged video sent further reports](bug-new-damaged-video-repeats-reports.md)
+- [Six departed drones kept a mayday off the next ferry](bug-new-departed-ferries.md)
 - [A later message displaced a stored one whose outbox records were both damaged](bug-new-displaced-message.md)
 - [A post got an absent author's incidents, but not their ends](bug-new-ends-of-absent-authors.md)
+- [The exports had only the first position of a mayday's sender](bug-new-export-lacks-sender-position.md)
 - [A failed start hid damage to the log](bug-new-failed-start-hides-loss.md)
 - [Intact videos got gaps](bug-new-false-video-gaps.md)
 - [No message crossed a partition without GPS](bug-new-ferry-without-gps.md)
 - [A former assignee read a later private text](bug-new-former-assignee-reads-text.md)
 - [An assignee missed a private mayday that followed one to all hands](bug-new-further-private-text.md)
 - [A new enrollment repeated or lost the reports of a TIFF file that had grown](bug-new-grown-tiff-after-enrollment.md)
+- [A half-covered person is cleared](bug-new-half-covered-person.md)
+- [Hand-overs restarted a running command until its job failed](bug-new-hand-over-restarts-command.md)
 - [Two pages of the inbox's history listed the same repeat](bug-new-history-repeats-twice.md)
 - [A drone never read the rest of an .SRT file that was still being written](bug-new-incomplete-subtitles.md)
 - [A new team member never got a private text](bug-new-inherited-private-text.md)
@@ -260,17 +271,23 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A reinstalled device keeps its old IP address](bug-new-installer-keeps-address.md)
 - [Audio between the parts of a frame made false gaps, and hid real ones](bug-new-interleaved-audio.md)
 - [An interrupted start lost records of a backup, or hid a loss](bug-new-interrupted-start.md)
+- [A valid photo was refused when its converter died](bug-new-killed-photo-converter.md)
 - [A late datagram released a message's second copy](bug-new-late-datagram-releases-copy.md)
 - [A radio that appears after the service has started gets no address](bug-new-late-interface.md)
 - [A later assignee got an old position](bug-new-later-assignee-old-position.md)
 - [The assigning post sent a later private text to a former team member](bug-new-later-text-to-former-member.md)
 - [A lost receipt blocked the messages between the persons of one handheld](bug-new-local-gap.md)
+- [One lost acknowledgement left a stream `queued`](bug-new-lost-acknowledgement.md)
+- [After a lost acknowledgement, a picture stays queued](bug-new-lost-answer-keeps-picture-queued.md)
 - [A lost repeat blocked the repeats of later maydays](bug-new-lost-repeat.md)
 - [A mayday of an earlier run got no repeat behind a recovered message](bug-new-mayday-behind-recovered-message.md)
+- [A mayday without a fix sent the assignee back to the first position](bug-new-mayday-without-fix.md)
 - [A new post merged two assigned findings](bug-new-merged-assignments.md)
 - [A new post merged two confirmed findings](bug-new-merged-confirmed-findings.md)
 - [A message's request never got an answer on a failing disk](bug-new-message-request-hangs-on-failing-disk.md)
+- [The rescuer page omitted alarms that followed earlier ones](bug-new-missing-page-alarms.md)
 - [Bursts and write buffers misled the measurement of an MJPEG stream's lag](bug-new-mjpeg-bursts.md)
+- [Jitter widens the uncertainty of a timely MJPEG stream](bug-new-mjpeg-jitter.md)
 - [The growing lag of an MJPEG stream misplaced findings](bug-new-mjpeg-lag.md)
 - [A watched video that was moved after an upgrade got a second row](bug-new-moved-video-after-upgrade.md)
 - [A new post shows closed incidents as open](bug-new-named-rescuer-lacks-closure.md)
@@ -284,6 +301,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [An outdated post gave a replacement an ended assignment or an old position](bug-new-outdated-reassignment.md)
 - [An overruled closure hid an open mayday](bug-new-overruled-closure.md)
 - [An assignee lost a mayday that both posts showed as assigned](bug-new-overruled-first-mayday.md)
+- [The pages trusted the cursors of a lost disk](bug-new-page-after-restore.md)
 - [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
 - [A partner's refusal kept a mayday from being stored or repeated](bug-new-partner-refusal-blocks-mayday.md)
 - [A pause of 6 s slows a delayed link for minutes](bug-new-pause-wraps-baseline.md)
@@ -291,9 +309,11 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
 - [A new or surviving post missed later changes](bug-new-post-misses-later-actions.md)
 - [A marker edit for one rescuer reached a post](bug-new-private-marker-edit.md)
+- [A cancellation that waited in a browser ended a later mayday](bug-new-queued-cancellation-ends-later-mayday.md)
 - [A read error removed the evicted findings](bug-new-read-error-empties-index-pages.md)
 - [One read error replaced intact credentials](bug-new-read-error-replaces-credentials.md)
 - [Read errors on a full disk deleted records and the mayday reserve](bug-new-read-errors-delete-data.md)
+- [A rescuer stayed assigned to a reassigned and closed finding](bug-new-reassigned-withdrawn-sighting.md)
 - [An automatic reassignment overruled operators](bug-new-reassignment-overrules-operator.md)
 - [A sender missed the receipt of a message that had moved](bug-new-receipt-after-hand-over.md)
 - [A recovered message read `delivered` while a recipient lacked it](bug-new-recovered-message-reads-delivered.md)
@@ -318,16 +338,23 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Revoking a destroyed post deleted a stored picture that nobody had](bug-new-revoked-post-releases-picture.md)
 - [A delay that only TIMESYNC showed kept a stale direction](bug-new-round-trip-keeps-direction.md)
 - [Slow round trips removed the positions of timely telemetry](bug-new-round-trip-removes-positions.md)
+- [Scanning one card on two handhelds raised a finding's probability](bug-new-same-card-on-two-handhelds.md)
 - [A new post lacked the searched ground](bug-new-searched-ground-lost.md)
+- [A second post sent the assignee back to the first position](bug-new-second-post-old-position.md)
 - [The second revocation of an assigned phone was silent](bug-new-second-revocation-of-phone.md)
+- [The uploads of two tabs blocked maydays](bug-new-second-tab-blocks-mayday.md)
 - [A message that timed out was taken for unsent](bug-new-send-timeout.md)
 - [Restarts of a sender delayed and reordered its stored messages](bug-new-serial-stream-checks.md)
+- [A pause of all nodes ended their links](bug-new-shared-pause-expires-links.md)
 - [An .SRT file that ended early lost against that of another flight](bug-new-short-subtitles.md)
+- [The author of an abandoned message was not told](bug-new-silent-abandonment.md)
 - [The end of a relay of the gimbal removed all later ground positions](bug-new-silent-gimbal-relay.md)
 - [A clock slew hid a congestion](bug-new-slew-hides-congestion.md)
 - [After a restore with a slow clock, a saved cursor hid a mayday](bug-new-slow-clock-hides-inbox-entries.md)
+- [A gimbal that reported once a second misplaced survivors](bug-new-sparse-gimbal-reports.md)
 - [A catch-up closed a reopened mayday](bug-new-stale-closure.md)
 - [A stale directory delayed urgent texts after a partition](bug-new-stale-directory.md)
+- [A new video took the positions of an older flight's .SRT file](bug-new-stale-subtitles.md)
 - [A repair tried neighbors with stalled disks in turn](bug-new-stalled-neighbors.md)
 - [All-hands messages starved a handheld's stream checks](bug-new-starved-stream-check.md)
 - [A message showed as stored while its predecessor showed as queued](bug-new-status-order.md)
@@ -335,8 +362,11 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A hot roof elsewhere in a frame hid a faint person](bug-new-surface-takes-contrast.md)
 - [TAK confirmed a cancellation that it never sent](bug-new-tak-cancellation-not-sent.md)
 - [Further faults of the TAK gateway](bug-new-tak-gateway.md)
+- [The TAK gateway moved a mayday to a wrong position](bug-new-tak-moves-mayday.md)
+- [A team's answer omitted the outsider who had asked](bug-new-team-answer-misses-guest.md)
 - [A new team member waited for the assigning post](bug-new-team-member-waits.md)
 - [The throttle undercut its guaranteed rate on a slow mesh](bug-new-throttle-on-slow-mesh.md)
+- [New traffic starves the repair of acknowledged items](bug-new-traffic-starves-repair.md)
 - [Two cards at one mount point shared a batch](bug-new-two-cards-share-a-batch.md)
 - [Two posts overwrote each other's updates](bug-new-two-responsible-posts.md)
 - [An incident for two teams reached the post](bug-new-two-team-incident-reaches-post.md)
@@ -346,7 +376,11 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A handheld's unset clock locked its phones out](bug-new-unset-clock-locks-out-phones.md)
 - [A handheld adopted a group key that was wrapped for another device](bug-new-unverified-group-key.md)
 - [The upgrade sent a mayday's private text to every handheld](bug-new-upgrade-loses-channels.md)
+- [A post that was upgraded from b029730 during a scan lost its own findings](bug-new-upgrade-loses-own-finding.md)
+- [A transient read error deleted an uploaded video](bug-new-upload-read-error.md)
 - [A video upload failed because the store removed a file](bug-new-upload-syncs-the-store.md)
+- [An urgent message was marked read off the screen](bug-new-urgent-message-read-off-screen.md)
+- [An urgent photo raised no alarm at the console](bug-new-urgent-photo-raises-no-alarm.md)
 - [Urgent texts kept ordinary messages off a ferry](bug-new-urgent-texts-fill-ferry.md)
 - [Other people's urgent texts used up a full disk's reserve for maydays](bug-new-urgent-texts-use-the-reserve.md)
 - [A video's copy without subtitles took the original's positions](bug-new-video-copy-without-subtitles.md)
@@ -355,3 +389,4 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A withdrawn false alarm muted a person 7 m from it](bug-new-withdrawal-mutes-nearby-person.md)
 - [A withdrawn false alarm kept another person from being reported](bug-new-withdrawal-mutes-other-person.md)
 - [A withdrawn sighting kept a closed finding open](bug-new-withdrawn-sighting-stays-assigned.md)
+- [Zeroed sectors beside silent audio gave "nobody found"](bug-new-zeros-beside-silence.md)

@@ -17,8 +17,15 @@ Each commit ran `swarmnet bench` with the peak scenario, alternately, on one 32-
 | | cb95b76 | 317 | 99.23% | 305 / 1,085 | 329 | 1,345 | None |
 | | f086509 | 43 | 99.93% | 255 / 456 | 118 | 1,196 | None |
 | | cb95b76 | 49 | 99.93% | 256 / 450 | 121 | 1,240 | None |
+| 45 s, 33201 | f086509 | 12 | 99.84% | 267 / 513 | 123 | 1,212 | None |
+| | 294fa46 | 64 | 99.84% | 264 / 496 | 127 | 1,217 | None |
+| | f086509 | 69 | 99.82% | 262 / 629 | 206 | 1,107 | None |
+| | 294fa46 | 40 | 99.85% | 260 / 484 | 123 | 1,188 | None |
+| | f086509 | 28 | 99.83% | 257 / 478 | 121 | 1,159 | None |
+| | 294fa46 | 64 | 99.86% | 266 / 513 | 133 | 1,254 | None |
 
-In the last pair of each series, where the host was quietest, latency is equal and the processor time is 0 to 4% higher.
+In the last pair of the first two series, where the host was quietest, latency is equal and the processor time is 0 to 4% higher.
+In the third series, the median processor time is 5% higher and control traffic 4% higher. The p99 of urgent messages was 96 to 115 ms instead of 85 to 102 ms.
 
 The other pairs mostly measure the host. In the worst run, the machine lost over 40% of its processor time, and 79 jobs had no recorded outcome. A later, smaller run traced such jobs to [a fault of the testbed](bug-new-bench-misses-withdrawn-jobs.md). I did not trace the violations of P4, and
 f086509 had no run under such a loss. In the pair with a wait of about 330 s, the new code was worse, so a cost on a starved host is not ruled out.
