@@ -9,3 +9,5 @@
 **Cost.** Each attempt needs one more request. A mayday that the handheld accepts between that request and the cancellation's arrival is still cancelled, and its browser says so.
 
 **Test.** "ends only the maydays that the page knew" in `test/interop/browser-state.test.js` fails without the fix.
+
+**Open.** A `todo` test in that file shows a mayday that overtakes the cancellation's request. A fix would send the known IDs and have the handheld compute `except`; it was not tried.

@@ -9,3 +9,5 @@
 **Cost.** A team's conversation loads more history. In a browser that never had the guest's message, an answer omits the guest until that history has loaded. If it has no message of the team at all, it looks back 12 hours from the newest message of any conversation.
 
 **Test.** "answers a team's guest whose message is behind 1,000 others" in `test/interop/browser-state.test.js` fails without the fix.
+
+**Open.** A `todo` test in that file shows an answer sent before the history has loaded. A fix would have the handheld add the guests, or make the answer wait for the history; neither was tried.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
-import { expectCoverage, expectNoText, expectText, expectUncovered, openRescuerPage, openTab, pressAndConfirm, pressButton, sendMayday } from "./browser.js";
+import { expectCoverage, expectNoText, expectText, expectUncovered, openRescuerPage, openTab, pressAndConfirm, pressButton, sendChat, sendMayday } from "./browser.js";
 import { createGate, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
@@ -47,7 +47,7 @@ test("keeps an urgent message unread until it was on the screen", async () => {
   await expectUncovered(page.locator("#message-list").getByText("EVACUATE"));
 });
 
-test("answers a team's guest whose message is behind 1,000 others", async () => {
+test("answers a team's guest whose message is behind 1,000 others", async (context) => {
   const { handhelds } = await swarm.request("/v1/handhelds");
   const member = handhelds.findLast(({ team }) => team);
   const guest = handhelds.find(({ team }) => team !== member.team);
@@ -68,6 +68,13 @@ test("answers a team's guest whose message is behind 1,000 others", async () => 
   await page.reload();
   await expectGuest(page);
   await expectGuest(await openRescuerPage(swarm, member.id));
+  const newPage = await openRescuerPage(swarm, member.id);
+  await newPage.route(/\/inbox\/history/, (route) => route.abort());
+  await pressButton(newPage, /^Chat/);
+  await pressButton(newPage.locator("#conversation-list"), /^team/i);
+  const [request] = await Promise.all([newPage.waitForRequest((sent) => sent.method() === "POST" && sent.url().endsWith("/messages")), sendChat(newPage, "Searched")]);
+  const { to } = request.postDataJSON();
+  await context.test("includes the guest before a new browser has loaded the history", { todo: true }, () => assert.ok(to.includes(guest.id)));
 });
 
 test("ends only the maydays that the page knew with a cancellation that has waited", async () => {
@@ -86,4 +93,18 @@ test("ends only the maydays that the page knew with a cancellation that has wait
   const { maydays } = await swarm.request("/v1/handhelds/h4/alerts");
   assert.deepEqual(maydays.filter(({ state }) => state === "active").flatMap((incident) => incident.message_ids), [later.id]);
   await expectText(page.locator("#own-mayday"), "Your MAYDAY");
+});
+
+test("keeps a mayday that overtakes a cancellation's request", { todo: true }, async () => {
+  const page = await openRescuerPage(swarm, "h5");
+  await sendMayday(page, "Stuck in mud");
+  await expectText(page.locator("#own-mayday"), "Delivered to all");
+  const gate = createGate();
+  await page.route(/\/messages$/, (route) => gate.open(route.request().postDataJSON()));
+  await pressAndConfirm(page, "I am safe");
+  const cancellation = await gate.opened;
+  const later = await swarm.sendMayday("h5", ["all"], { text: "Roof collapsed" });
+  await swarm.request("/v1/handhelds/h5/messages", cancellation);
+  const { maydays } = await swarm.request("/v1/handhelds/h5/alerts");
+  assert.equal(maydays.find((incident) => incident.message_ids.includes(later.id)).state, "active");
 });
