@@ -17,7 +17,7 @@ import (
 // readRetryTimeout bounds the wait for an unreadable file.
 var readRetryTimeout = time.Minute
 
-var errDiskRead = errors.New("the handheld's disk cannot read the video; upload it again, or restart the handheld to repeat the scan")
+var errDiskRead = errors.New("the handheld's disk cannot read the video; upload it again without its old idempotency key, or restart the handheld to repeat the scan")
 
 // scanWithRetries repeats a failed scan until its gaps recur, because ffmpeg reports a failed read as damaged data.
 // The frames of an earlier attempt find their jobs again. If no attempt succeeds, the report is that with the most frames.
