@@ -31,3 +31,14 @@ The other pairs mostly measure the host. In the worst run, the machine lost over
 f086509 had no run under such a loss. In the pair with a wait of about 330 s, the new code was worse, so a cost on a starved host is not ruled out.
 
 On another 32-core machine, beside other tests, commit 344705e ran three scenarios for 120 s with seed 27211, without a violation. The shares of jobs on time were 99.93% for peak, 99.93% for crash and 99.23% for mixed-faults.
+
+Commit b595fa3 ran six scenarios on such a machine for 120 s with seed 33301, beside a few small tests. None had a violation.
+
+| Scenario | Jobs on time | Job p50 / p99, ms |
+|---|---|---|
+| peak | 99.96% | 250 / 447 |
+| crash | 99.95% | 250 / 450 |
+| split-custody | 99.95% | 255 / 517 |
+| storm | 99.96% | 253 / 468 |
+| hotspot | 99.92% | 258 / 519 |
+| mixed-faults | 99.64% | 254 / 796 |
