@@ -11,5 +11,6 @@ The whole text was rejected: a record repeats the subject, and must still fit a 
 
 **A repeated text.** An incidents tester, a model, sent "gas is leaking", "gas is shut off" and "gas is leaking" to the posts. The assignee's text ended with the second, because repetitions were dropped.
 The private texts now end with the latest one, which costs one update. `console.TestAssigneesTextEndsWithTheLatestOneAfterARepetition` failed before the change.
+The tester of that fix, a model, found the same in all-hands maydays and in the incident's own text, which now end with the latest too (`console.TestAllHandsMaydayEndsWithItsLatestTextAfterARepetition`).
 
 **Not fixed.** A text of over 6,000 bytes loses its middle (`console.TestKnownIssueAssigneeLacksTheMiddleOfAnOversizedText`). An incident's texts can exceed one message, so a response would need several parts.

@@ -298,3 +298,18 @@ func TestKnownIssueAssigneeLacksTheMiddleOfAnOversizedText(t *testing.T) {
 		m.requireSubject(m.nodes[3], "gas leak")
 	})
 }
+
+func TestAllHandsMaydayEndsWithItsLatestTextAfterARepetition(t *testing.T) {
+	runMission(t, func(m *mission) {
+		var id string
+		for _, text := range []string{"gas is leaking", "gas is shut off", "gas is leaking", "gas is leaking"} {
+			id = m.send(m.nodes[1], "", client.Mayday{Text: text}, allHands)
+		}
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		const expected = "gas is leaking\ngas is shut off\ngas is leaking"
+		require.Equal(m.t, expected, m.nodes[2].listIncidents("")[0].Text)
+		require.Regexp(m.t, ": "+expected+"$", listAssignments(m.nodes[3])[0].Briefing.Subject)
+	})
+}

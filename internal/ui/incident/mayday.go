@@ -334,7 +334,7 @@ func (i *Incident) getLocatedMaydayID() string {
 // summarizeMaydays derives the incident's messages, texts and position from Maydays.
 func (i *Incident) summarizeMaydays() {
 	previous := *i
-	i.MessageIDs, i.Text, i.LatestText, i.IsAllHands = nil, truncateMiddle(joinTexts(i.Maydays), maxMaydayTextBytes), "", false
+	i.MessageIDs, i.Text, i.LatestText, i.IsAllHands = nil, truncateMiddle(joinTextsWithLatest(i.Maydays), maxMaydayTextBytes), "", false
 	i.Position, i.PositionSource, i.PositionAt, i.SenderStart, i.SenderPosition, i.RepeatedAt = nil, "", time.Time{}, nil, nil, time.Time{}
 	for _, mayday := range i.Maydays {
 		if mayday.RepeatedAt.After(i.RepeatedAt) {

@@ -13,7 +13,7 @@ const maxAssigneeTextBytes = 6000
 
 // getSharedSubject has only the texts that all hands received, since a response also reaches persons who lack the others.
 func (i *Incident) getSharedSubject() string {
-	return i.formatSubject(joinTexts(i.listAllHandsMaydays()))
+	return i.formatSubject(joinTextsWithLatest(i.listAllHandsMaydays()))
 }
 
 // getAssigneeSubject is getSharedSubject unless the assignee needs a further text.
@@ -32,10 +32,15 @@ func (i *Incident) getAssigneeText() string {
 	}
 	deciding := getLast(i.Actions)
 	isTeam := strings.HasPrefix(deciding.AssigneeAddress, client.AddressTeamPrefix)
-	private := slices.DeleteFunc(slices.Clone(i.Maydays), func(mayday MaydayMessage) bool {
-		return mayday.IsAllHands || isTeam && !slices.Contains(deciding.MessageIDs, mayday.ID)
+	readable := slices.DeleteFunc(slices.Clone(i.Maydays), func(mayday MaydayMessage) bool {
+		return strings.Trim(mayday.Text, "\n") == "" || !mayday.IsAllHands && isTeam && !slices.Contains(deciding.MessageIDs, mayday.ID)
 	})
-	return joinTexts(append([]MaydayMessage{{Text: joinTextsWithLatest(private)}}, i.listAllHandsMaydays()...))
+	private := slices.DeleteFunc(slices.Clone(readable), func(mayday MaydayMessage) bool { return mayday.IsAllHands })
+	parts := append([]MaydayMessage{{Text: joinTextsWithLatest(private)}}, i.listAllHandsMaydays()...)
+	if getLast(readable).IsAllHands {
+		return joinTextsWithLatest(parts)
+	}
+	return joinTexts(parts)
 }
 
 // joinTextsWithLatest is joinTexts, but ends with the latest text even if that repeats an earlier one.
@@ -52,7 +57,7 @@ func joinTextsWithLatest(maydays []MaydayMessage) string {
 
 // hasPrivateText reports whether the assignee needs a message of its own for a text.
 func (i *Incident) hasPrivateText() bool {
-	return i.getAssigneeText() != joinTexts(i.listAllHandsMaydays())
+	return i.getAssigneeText() != joinTextsWithLatest(i.listAllHandsMaydays())
 }
 
 // hasUnsentText reports whether told lacks a line of getAssigneeSubject, or has the same lines in another sequence.
