@@ -90,3 +90,5 @@ number of messages per job, and either a narrow access radio (the first 24) or s
 | No second copies of any packet, and a frequent requester's first offer is shed too | 2% more on 3 and 5% on 18091 | Not run: urgent messages need their copies |
 
 I kept none, because none was clearly better on untuned seeds.
+
+Seeds 18001 and 18011 later passed after unrelated changes, so the fault is not fixed. Seed 52042 is now its known-issue test, and 18011 is in `TestRandomOverloadTrials`.

@@ -20,6 +20,6 @@ The urgent p99 was 240 s, so P5 does not hold on such a host.
 The load driver recorded a rejection only if `StartMessage` returned it, but a refused write is reported later.
 
 **Fix.** The driver records the later rejection with the message's ID. The report and the independent check count it as rejected, and as offered once.
-The independent check had reported 83 gaps behind such messages in a run at 8,000 a second. It now leaves a rejected message out of its stream, unless it was acknowledged or delivered.
+The independent check had reported 83 gaps behind such messages in a run at 8,000 a second. It now leaves a rejected message out of its stream, unless it was acknowledged or delivered, or a drone had a copy.
 
 **Tests.** `workload.TestRejectionOfAPendingMessageIsRecordedOnce` and `report.TestMessageThatIsRejectedAfterItsSubmissionIsOfferedOnce` fail without the fix. **Cost.** None.

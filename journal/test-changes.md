@@ -101,6 +101,23 @@ No limit, rate, duration or checker rule was loosened, and no test was deleted.
 | The core of a pinned field trial | It follows from the trial's index, where it was random | As strict: a trial's nodes and busy loops still share one core. The six pinned trials get distinct cores on 32 cores, but not on every count: with 18, `starvation` and `saturated_processor` get the same one. Each makes one random draw fewer, so **a seed gives these six another sequence of jobs and stalls than before** |
 | `job.TestStaleLedgerWithManyOpenJobsAdoptsTheirOutcomesAfterALostQuery` | New | It fails without its fix |
 
+## Changes from f086509 to 52db9ed
+
+A model that wrote none of these changes read the diff of every test and checker file that f086509 has, and each later commit's removed assertions, waits and seeds.
+
+| Test or rule | Change | Verdict |
+|---|---|---|
+| `P3-no-gap` of the independent check | 046610a excused a gap behind any rejected message, without a test | **Weaker**, and narrowed. A drone's copy shows that the disk had accepted the message, so it is no longer excused. Three doctored records cover the rule |
+| `autopilot.TestSlowRoundTripKeepsThePoseOfTimelyTelemetry` | A symmetric congestion may count twice as long, and the congested uplink became a known issue | **Weaker**, since [its fix was undone](bug-new-slew-hides-congestion.md). The first limit is back, as `TestKnownIssueCongestedUplinkWidensTheUncertainty` |
+| The known issue's overload seed 18011 | Replaced by 52042 when it passed | It is now in `TestRandomOverloadTrials` |
+| `job.TestRollbackOfAPendingLateJobWaitsForPausedDrones` | A pause of 4 s instead of 6 s | **Weaker**. The known issue `RestoredJobIsDecidedAgain…` keeps the 6 s |
+| `api.TestRefusalNeedsNoDisk` | The disk stalls only after the job's first sync | As strict, together with `TestRefusalOnAStalledDiskCreatesNoJob`, which requires the status 429 for the earlier stall |
+| `api.TestSlowImageHoldsUpNoOtherRequest` | It repeats a request after the status 429 | As strict, together with [two tests on virtual time](bug-136-tests-fail-on-busy-host.md) |
+| `message.TestSenderThatLearnsOfCustodyAfterARestartStillCollectsTheReceipt` | It waits for four syncs | As strict, because `stored` is now shown only once it is synced |
+| `camera.TestImageGetsThePoseOfItsExposure`; the gimbal test of `autopilot` | The mount, and no longer a heard gimbal, says whether a camera is fixed | As strict. A silent gimbal still gives no pose |
+| The three tests that hide a device's key | They skip on a system without namespaces | Accepted. The node logs a warning there, and the manual states that limit |
+| The marks, the open deliveries, a mayday's repeat, the mutations, `checker/rollback.go` and `field_rules.py` | | Stricter |
+
 ## Five files that the first reading left out
 
 A further model read the whole diff from b029730 to 7d10bdd of these tests.

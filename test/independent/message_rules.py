@@ -36,7 +36,7 @@ def is_possibly_unsaved(evidence, message):
     """Tells whether a rejection or a crash of the sender may have kept message from its disk, or removed it from there."""
     if message.acknowledged_at != NEVER or message.first_deliveries:
         return False
-    if message.is_rejected:
+    if message.is_rejected and not message.copy_changes:  # a drone's copy shows that the disk had accepted it
         return True
     return evidence.was_down(message.origin, message.submitted_at, message.submitted_at + SECOND) or evidence.count_disk_losses(message.origin, message.submitted_at)
 

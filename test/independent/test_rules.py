@@ -103,6 +103,13 @@ class BenchRecord(Record):
         for drone in ("d0", "d1"):
             self.edit_line("released", "j0", drone, time_us=finished_at)
 
+    def reject_message(self, message: str, has_copies: bool) -> None:
+        """Replaces the acknowledgement and the delivery of message with its rejection."""
+        self.edit_line("message_acknowledged", message, event="message_rejected")
+        self.remove_line("message_delivered", message)
+        if not has_copies:
+            self.lines = [line for line in self.lines if line.get("item") != message]
+
     def kill_custodian(self, repaired_at):
         self.add_line(event="fault", kind="kill", time_us=5 * SECOND, drones=["d1"])
         self.add_line(event="synced", drone="d2", item="m2", time_us=repaired_at)
@@ -230,6 +237,8 @@ BENCH_VIOLATIONS = [
     ("P3-order", lambda r: (r.restart_handheld("h1", 30 * SECOND, "empty"), r.move_line("message_delivered", "m1", time_us=31 * SECOND))),
     ("P3-no-loss", lambda r: r.remove_line("message_delivered", "m2")),
     ("P3-no-gap", lambda r: (r.remove_line("message_delivered", "m1"), r.remove_line("message_acknowledged", "m1"))),
+    ("P3-no-gap", lambda r: r.reject_message("m1", has_copies=True)),
+    ("P3-no-loss", lambda r: (r.repeat_line("message_acknowledged", "m2", event="message_rejected"), r.remove_line("message_delivered", "m2"))),
     ("P3-acknowledged-prefix", lambda r: (r.remove_line("synced", "m1", "d1"), r.edit_line("message_delivered", "m1", time_us=21 * SECOND))),
     ("P4-decision", lambda r: (r.remove_line("job_accepted", "j0"), r.remove_line("job_finished", "j0"))),
     ("P4-decision", lambda r: (r.remove_line("job_accepted", "j0"), r.fail_jobs(1, "failed", "deadline_exceeded"))),
@@ -255,6 +264,7 @@ BENCH_VIOLATIONS = [
 ]
 
 PERMITTED_BENCH_EDITS = [
+    lambda r: r.reject_message("m1", has_copies=False),
     lambda r: (r.edit_line("started", "j0", token="1.0.d1"), r.edit_line("stopped", "j0", part="2/2"), r.repeat_line("stopped", "j0", drone="d1", part="1/2")),
     lambda r: setattr(r, "report", create_report(400)),
     lambda r: r.fail_jobs(2, "refused", "overloaded"),

@@ -101,6 +101,13 @@ func TestClockSlewDuringACongestionHidesNoDelay(t *testing.T) {
 	require.NotEmpty(t, f.GetFault())
 }
 
+func TestKnownIssueCongestedUplinkWidensTheUncertainty(t *testing.T) {
+	knownissue.Expect(t, "a congestion in both directions counts with its whole round trip")
+	const delay = 800 * time.Millisecond
+	f := runLinkPhases(linkPhase{}, linkPhase{uplinkDelay: delay, downlinkDelay: delay})
+	require.Less(t, f.GetPose().Delay, delay+maxTimelyDelay)
+}
+
 func TestKnownIssueCongestedUplinkRemovesPositions(t *testing.T) {
 	knownissue.Expect(t, "a slow uplink gives the same timestamps as a slow downlink after a clock slew")
 	f := runLinkPhases(linkPhase{}, linkPhase{uplinkDelay: 6 * time.Second})

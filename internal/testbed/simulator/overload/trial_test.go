@@ -13,8 +13,8 @@ import (
 )
 
 func TestRandomOverloadTrials(t *testing.T) {
-	// The first seeds, and six that once failed: three on goodput with shared cores, one on admitted jobs, two on narrow radios.
-	for _, seed := range []uint64{1, 2, 3, 13, 17, 21, 25, 18075, 18083} {
+	// The first seeds, and seven that once failed: three on goodput with shared cores, one on admitted jobs, one on recovery, two on narrow radios.
+	for _, seed := range []uint64{1, 2, 3, 13, 17, 21, 25, 18011, 18075, 18083} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var log strings.Builder
