@@ -49,12 +49,15 @@ radio: {drone: {correlation_time_s: 13}}
 // swarmnetRunner runs commands with a private temporary directory and client profile.
 type swarmnetRunner struct {
 	*testing.T
-	directory string
+	directory  string
+	executable string // the test binary by default
 }
 
 func newSwarmnetRunner(t *testing.T, scenarioSuffix string) swarmnetRunner {
 	t.Parallel()
-	runner := swarmnetRunner{t, t.TempDir()}
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	runner := swarmnetRunner{t, t.TempDir(), executable}
 	require.NoError(t, os.WriteFile(runner.getPath("scenario.yaml"), []byte(smallSwarm+scenarioSuffix), 0o644))
 	return runner
 }
@@ -64,9 +67,7 @@ func (r swarmnetRunner) getPath(elements ...string) string {
 }
 
 func (r swarmnetRunner) newCommand(arguments ...string) *exec.Cmd {
-	executable, err := os.Executable()
-	require.NoError(r, err)
-	command := exec.CommandContext(r.Context(), executable, arguments...)
+	command := exec.CommandContext(r.Context(), r.executable, arguments...)
 	command.Dir = r.directory
 	command.Env = append(os.Environ(), runMainVariable+"=1", "TMPDIR="+r.directory, client.ProfileVariable+"="+r.getPath("profile.json"))
 	return command
