@@ -67,6 +67,7 @@ func (s *scheduler) handleInput(t *task, now time.Duration) {
 
 // openExecutions starts tasks in the order of rank. One with a complete input fills every gap, so a second
 // stays closed. An arriving one opens even if it must wait, so that its standby begins its part in time.
+// At most one open execution is uninterruptible, because the predictions and hand-overs treat it as running.
 func (s *scheduler) openExecutions(now time.Duration) {
 	openCount, hasCompleteInput, isRenewing := 0, false, false
 	for _, t := range s.queue {
@@ -81,6 +82,11 @@ func (s *scheduler) openExecutions(now time.Duration) {
 			}
 			if !isAssigned || !s.canStart(t, now) {
 				s.crashes.clearRunning(t) // a crash while it waits is not its doing
+				continue
+			}
+			if t.isUninterruptible() && slices.ContainsFunc(s.open, (*task).runsFirst) {
+				s.crashes.clearRunning(t)
+				hasCompleteInput = true // it keeps its turn
 				continue
 			}
 			s.startExecution(t, part, now)

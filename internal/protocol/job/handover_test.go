@@ -1,6 +1,7 @@
 package job
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -99,4 +100,31 @@ func TestClaimThatArrivesAfterTheStartOfACommandIsIgnored(t *testing.T) {
 	holder.worker.leases.handleLease(held.copy.GetPartner(), holder.worker.getNow(), wire.NewReader(claim.appendTo(nil)))
 	s.requireSuccess(held.id)
 	require.Equal(t, 1, s.countEvents(audit.Started))
+}
+
+func TestCommandThatWaitsBehindARunningCommandMovesToItsStandby(t *testing.T) {
+	s, long, short := newTestSwarm(t, 2), newRequest(), newRequest()
+	long.AllowLate, long.Deadline = true, time.Minute
+	for _, drone := range s.drones {
+		drone.runner.speed = 0.01
+	}
+	status := s.waitUntilAccepted(s.submitJob(long))
+	busy := s.drones[status.Placement.Holder]
+	require.True(t, s.RunUntil(time.Second, busy.worker.tasks.Get(status.ID).runsFirst))
+	s.drones[status.Placement.Standby].runner.speed = 1
+	var ids []ID
+	for range 4 {
+		ids = append(ids, s.submitJob(short))
+	}
+	isWaiting := func(queued *task) bool {
+		return queued.id != status.ID && queued.role == roleHolder && queued.isAnswered && queued.copy.IsComplete()
+	}
+	require.True(t, s.RunUntil(time.Second, func() bool { return slices.ContainsFunc(busy.worker.queue, isWaiting) }))
+	s.Run(50 * time.Millisecond)
+	busy.runner.minRemaining = 20 * time.Second
+	for _, id := range ids {
+		s.requireSuccess(id)
+	}
+	s.requireSuccess(status.ID)
+	require.Equal(t, 1+len(ids), s.countEvents(audit.Started))
 }
