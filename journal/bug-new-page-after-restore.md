@@ -16,5 +16,22 @@ With any clock, a page that was loaded afterwards showed a cancelled mayday as o
 
 **Tests.** The two tests of a lost disk in `test/interop/alarms.test.js` fail without the fix. A third covers a mistake of my first version, which retried an unreadable entry without end. The same correction of the console's chime for findings has no test.
 
-**Still open.** The restored incident log stays as it was at the backup, because only a command post may ask for a catch-up. The answers hold private texts, so a rescuer would need
-a request whose answers are limited to what each of its people had received. I did not attempt that. See `TestKnownIssueRestoredRescuerKeepsTheMaydaysOfItsBackup`.
+## The incident log
+
+The restored log stayed as it was at the backup, because only a command post could ask for a catch-up, whose answers hold private texts.
+
+**Fix.** A rescuer's handheld sends the posts a recovery request at each start, with the IDs of its open maydays and assignments. A post answers with the open maydays to all hands, the status of the named messages, and the handheld's own assignments.
+These pass through the ordinary appliers, so they change nothing on an intact disk. A handheld that gets its own mayday back repeats it, possibly under a lower sequence number than the original's. Such a copy now counts as the original.
+
+| Rejected option | Reason |
+|---|---|
+| Ask only after a restore | The disk does not show one, and a post could not detect a backup of a running handheld |
+| Send the assignments as ordinary responses | Each restart would repeat them in the chat |
+
+**Cost.** Each start takes one message to the posts, which stays undelivered while a post is down. Each post answers with up to two small messages. A recovered own mayday appears again in every inbox, with `repeat_of`.
+
+**Tests.** `console.TestRestoredRescuerLearnsTheMaydaysSinceItsBackup` extends the former known-issue test. The other tests of that file cover assignments, privacy and random histories.
+`field.TestRescuerWithAnEmptyDiskGetsTheOpenMaydays` fails without the request.
+
+**Still open.** The answer lacks directed maydays, findings and markers (`console.TestKnownIssueRestoredRescuerLacksALaterMaydayToItsTeam`). A post does not know which rescuers got them, so it could disclose a private text.
+Their senders know, but asking all of them would take a message to all hands at each start. That was not built.

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
@@ -41,23 +43,25 @@ func waitForOpenIncidents(t *testing.T, endpoint client.Endpoint, expectedCount 
 	return list.Incidents
 }
 
+func getLatestEndpoint(t *testing.T) client.Endpoint {
+	profile, err := client.LoadProfile()
+	require.NoError(t, err)
+	return profile.Endpoints[0]
+}
+
+func (s cameraSwarm) startEmptyHandheld(index int) (_ client.Endpoint, stop func()) {
+	text := fmt.Sprintf("id: h%d\ndata_directory: %q\napi: {address: '127.0.0.1:0'}\nradio: {listen: %s, access_peers: [%s, %s]}", index, s.TempDir(), s.addresses[3+index], s.addresses[1], s.addresses[2])
+	config, err := LoadHandheldConfig(writeFile(s.T, filepath.Join(s.directory, "handheld.yaml"), text))
+	require.NoError(s, err)
+	stop = s.startProcess(config.Config, false, func(p *process) error { return assembleHandheld(p, config) })
+	return getLatestEndpoint(s.T), stop
+}
+
 func TestCommandPostWithAnEmptyDiskGetsTheOpenFindingsOfACamera(t *testing.T) {
 	s := newCameraSwarm(t)
-	getLatestEndpoint := func() client.Endpoint {
-		profile, err := client.LoadProfile()
-		require.NoError(t, err)
-		return profile.Endpoints[0]
-	}
-	startEmptyPost := func() (client.Endpoint, func()) {
-		text := fmt.Sprintf("id: h0\ndata_directory: %q\napi: {address: '127.0.0.1:0'}\nradio: {listen: %s, access_peers: [%s, %s]}", t.TempDir(), s.addresses[3], s.addresses[1], s.addresses[2])
-		config, err := LoadHandheldConfig(writeFile(t, filepath.Join(s.directory, "post.yaml"), text))
-		require.NoError(t, err)
-		stop := s.startProcess(config.Config, false, func(p *process) error { return assembleHandheld(p, config) })
-		return getLatestEndpoint(), stop
-	}
 	stopFunctions := []func(){s.startDrone(1), s.startDrone(2), s.startDrone(0)}
-	camera := getLatestEndpoint()
-	post, stopPost := startEmptyPost()
+	camera := getLatestEndpoint(t)
+	post, stopPost := s.startEmptyHandheld(0)
 	for _, name := range []string{"a", "b"} {
 		writeFile(t, filepath.Join(s.directory, "DCIM", name+".jpg"), "\xff\xd8\xff\xfe\x00\x03"+name+string(sampledata.PersonImage[2:])) // a comment tells them apart
 	}
@@ -87,8 +91,28 @@ func TestCommandPostWithAnEmptyDiskGetsTheOpenFindingsOfACamera(t *testing.T) {
 
 	s.startDrone(1)
 	s.startDrone(2)
-	replacement, _ := startEmptyPost()
+	replacement, _ := s.startEmptyHandheld(0)
 	s.startDrone(0)
 	require.Equal(t, findings[1].ID, waitForOpenIncidents(t, replacement, 1)[0].ID)
 	require.Equal(t, http.StatusOK, requestAPI(t, replacement, http.MethodGet, "/v1/console/thumbnail?incident="+findings[1].ID, "", nil))
+}
+
+func TestRescuerWithAnEmptyDiskGetsTheOpenMaydays(t *testing.T) {
+	s := cameraSwarm{t, t.TempDir(), loopback.ReserveAddresses(t, 5)}
+	t.Setenv(client.ProfileVariable, filepath.Join(s.directory, "profile.json"))
+	devices := identity.ListDevices(3, 2)
+	devices[3].Role = identity.RoleCommandPost
+	mission, err := identity.NewMission(devices)
+	require.NoError(t, err)
+	require.NoError(t, mission.Save(filepath.Join(s.directory, "mission")))
+	s.startDrone(1)
+	s.startDrone(2)
+	post, _ := s.startEmptyHandheld(0)
+	rescuer, stopRescuer := s.startEmptyHandheld(1)
+	mayday := fmt.Sprintf(`{"to":["all"],"content_type":%q,"data":{"text":"trapped"}}`, client.ContentTypeMayday)
+	require.Less(t, requestAPI(t, rescuer, http.MethodPost, "/v1/handhelds/default/messages", mayday, nil), http.StatusMultipleChoices)
+	expectedID := waitForOpenIncidents(t, post, 1)[0].ID
+	stopRescuer()
+	rescuer, _ = s.startEmptyHandheld(1)
+	require.Equal(t, expectedID, waitForOpenIncidents(t, rescuer, 1)[0].ID)
 }

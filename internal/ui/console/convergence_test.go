@@ -42,6 +42,7 @@ type history struct {
 	reportIDs    map[string]string // by job ID, until the withdrawal
 	hasDiskLoss  bool              // otherwise clocks step
 	secretOwners map[string]bool   // the addresses that may read secretText
+	hasRecovery  bool              // a post may pass on any cancellation or closure that was sent
 }
 
 func pickItem[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
@@ -176,12 +177,15 @@ func (h *history) checkOpenMaydays(p *commandPost) {
 	isOpen := listOpenMessages(p)
 	for index, mayday := range h.maydays {
 		var isCancelled, hasClosure bool
+		mayHaveEnded := h.hasRecovery && slices.ContainsFunc(h.maydays[index:], func(later sentMayday) bool {
+			return later.address == mayday.address && (later.isCancel || h.hasSentClosure(later.id))
+		})
 		for _, later := range h.maydays[index:] {
 			if later.address == mayday.address && isReceived[later.id] {
 				isCancelled, hasClosure = isCancelled || later.isCancel, hasClosure || isClosed[later.id]
 			}
 		}
-		if isReceived[mayday.id] && !isCancelled && !hasClosure {
+		if isReceived[mayday.id] && !isCancelled && !hasClosure && !mayHaveEnded {
 			require.True(h.t, isOpen[mayday.id], "%s has ended the mayday %s", p.self, mayday.id)
 		}
 		if isCancelled && !h.hasDiskLoss {
@@ -306,11 +310,14 @@ func (h *history) checkNewcomers() {
 	require.Equal(h.t, expected, h.describeSharedState(post), "the new post")
 	isOpen := listOpenMessages(post)
 	for _, id := range h.reportIDs {
-		hasClosure := slices.ContainsFunc(h.listAllSent(), func(sent message.Status) bool {
-			return strings.Contains(string(sent.Body), `"closed"`) && strings.Contains(string(sent.Body), `"`+id+`"`)
-		})
-		require.True(h.t, hasClosure || expectedOpen[id] && isOpen[id], "a command post lacks the report %s", id)
+		require.True(h.t, h.hasSentClosure(id) || expectedOpen[id] && isOpen[id], "a command post lacks the report %s", id)
 	}
+}
+
+func (h *history) hasSentClosure(messageID string) bool {
+	return slices.ContainsFunc(h.listAllSent(), func(sent message.Status) bool {
+		return strings.Contains(string(sent.Body), `"closed"`) && strings.Contains(string(sent.Body), `"`+messageID+`"`)
+	})
 }
 
 func (h *history) checkPrivacy() {

@@ -1,7 +1,16 @@
 package console
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,19 +18,179 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
-func TestKnownIssueRestoredRescuerKeepsTheMaydaysOfItsBackup(t *testing.T) {
-	knownissue.Expect(t, "a restored handheld that is no command post learns no mayday or cancellation that its lost disk had")
+// requestRecovery does what the field process does at each start of p.
+func (m *mission) requestRecovery(p *commandPost, absent ...*commandPost) {
+	require.NoError(m.t, p.log.RequestRecovery(m.t.Context()))
+	m.deliverAll(absent...)
+}
+
+// requireTextNotReceived also searches the compressed bodies of the inbox of p.
+func (m *mission) requireTextNotReceived(p *commandPost, text string) {
+	m.t.Helper()
+	defer p.lockState()()
+	for _, delivery := range p.inbox {
+		body := delivery.Body
+		if reader, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
+			body, err = io.ReadAll(reader)
+			require.NoError(m.t, err)
+		}
+		require.NotContains(m.t, string(body), text)
+	}
+}
+
+func TestRestoredRescuerLearnsTheMaydaysSinceItsBackup(t *testing.T) {
 	runMission(t, func(m *mission) {
 		rescuer := m.nodes[1]
 		m.send(rescuer, "", client.Mayday{Text: "Cancelled"}, allHands)
+		closedID := m.send(m.nodes[3], "", client.Mayday{Text: "Closed"}, allHands)
 		m.deliverAll()
 		restoreBackup := m.createBackup(rescuer)
 		m.send(rescuer, "", client.Mayday{Cancel: true}, allHands)
 		m.send(m.nodes[2], "", client.Mayday{Text: "Trapped"}, allHands)
+		m.respond(m.nodes[0], closedID, client.ResponseClosed, "")
+		m.deliverAll()
+		m.send(m.nodes[3], "", client.Mayday{Text: "After the closure"}, allHands)
 		m.deliverAll()
 		expected := summarizeIncidents(rescuer.listIncidents("status=open"))
+		require.Len(m.t, expected, 2)
 		restoreBackup()
-		m.deliverAll()
-		require.Equal(m.t, expected, summarizeIncidents(rescuer.listIncidents("status=open")))
+		m.requestRecovery(rescuer)
+		require.ElementsMatch(m.t, expected, summarizeIncidents(rescuer.listIncidents("status=open")))
 	})
+}
+
+func TestKnownIssueRestoredRescuerLacksALaterMaydayToItsTeam(t *testing.T) {
+	knownissue.Expect(t, "a recovery has no mayday that did not go to all hands")
+	runMission(t, func(m *mission) {
+		rescuer := m.nodes[1]
+		restoreBackup := m.createBackup(rescuer)
+		m.send(m.nodes[2], "", client.Mayday{Text: "Trapped"}, client.AddressOwnTeam, client.AddressCommandPost)
+		m.deliverAll()
+		restoreBackup()
+		m.requestRecovery(rescuer)
+		require.Len(m.t, rescuer.listIncidents("status=open"), 1)
+	})
+}
+
+func TestRescuerWithAnEmptyDiskRecoversItsOwnMayday(t *testing.T) {
+	runMission(t, func(m *mission) {
+		rescuer, post := m.nodes[1], m.nodes[0]
+		for range 5 { // the repeat then has a lower sequence number than its original
+			m.send(rescuer, "", client.Marker{UID: "a", Deleted: true}, allHands)
+		}
+		restoreBackup := m.createBackup(post)
+		m.assignNewIncident(client.Mayday{Text: "Trapped"}, allHands, "h3")
+		m.eraseDisk(rescuer)
+		m.requestRecovery(rescuer)
+		for _, p := range m.listNodes() {
+			require.Equal(m.t, []string{"mayday h1 active assigned h3 Trapped"}, summarizeIncidents(p.listIncidents("status=open")))
+		}
+		m.send(rescuer, "", client.Mayday{Cancel: true}, allHands)
+		m.deliverAll()
+		restoreBackup()
+		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+	})
+}
+
+func TestRestoredRescuerLearnsItsAssignments(t *testing.T) {
+	for _, assignee := range []string{"h3", "team:south"} {
+		t.Run(assignee, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, rescuer := m.nodes[0], m.nodes[3]
+				closedID := m.assignNewIncident("closed", client.AddressCommandPost, assignee)
+				reassignedID := m.assignNewIncident("reassigned", client.AddressCommandPost, assignee)
+				m.assignNewIncident(newFinding("withdrawn", "", 0, 0.9), client.AddressCommandPost, assignee)
+				m.assignNewIncident(client.Mayday{Text: "trapped", Position: getPositionEast(100, 0)}, client.AddressCommandPost, assignee)
+				restoreBackup := m.createBackup(rescuer)
+				m.respond(post, closedID, client.ResponseClosed, "")
+				m.respond(post, reassignedID, client.ResponseAssigned, "h2")
+				m.send(m.nodes[1], "", client.SurvivorReport{JobID: "withdrawn", IsWithdrawn: true})
+				m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, client.AddressCommandPost)
+				m.assignNewIncident("gas leak", client.AddressCommandPost, assignee)
+				restoreBackup()
+				require.Len(m.t, listAssignments(rescuer), 4)
+				m.requestRecovery(rescuer)
+				positions := map[string]*client.Position{}
+				for _, card := range listAssignments(rescuer) {
+					positions[card.Briefing.Subject] = card.Briefing.Position
+				}
+				require.Equal(m.t, map[string]*client.Position{"Mayday from h1: trapped": getPositionEast(900, 0), "Urgent message from h1: gas leak": nil}, positions)
+				require.Len(m.t, listAssignments(rescuer), 2)
+			})
+		})
+	}
+}
+
+func TestRecoveryDisclosesNoPrivateText(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Text: "trapped"}, allHands, "h3")
+		m.send(m.nodes[1], "", client.Mayday{Text: privateText}, client.AddressCommandPost)
+		m.send(m.nodes[3], "", client.Mayday{Text: privateText}, client.AddressCommandPost)
+		m.assignPrivateText("h3")
+		m.requestRecovery(m.nodes[2])
+		m.eraseDisk(m.nodes[2])
+		m.requestRecovery(m.nodes[2])
+		require.Equal(m.t, []string{"mayday h1 active assigned h3 trapped"}, summarizeIncidents(m.nodes[2].listIncidents("status=open")))
+		m.requireTextNotReceived(m.nodes[2], privateText)
+	})
+}
+
+func TestRecoveryChangesNoAlertOfAnIntactDisk(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignAndMoveMayday(allHands, m.nodes[firstPost])
+		m.deliverAll(m.nodes[firstPost])
+		m.respond(m.nodes[0], m.send(m.nodes[0], "Clerk", privateText, client.AddressCommandPost), client.ResponseAssigned, "h3")
+		m.deliverAll(m.nodes[firstPost])
+		describeCards := func() (cards []string) {
+			for _, card := range listAssignments(m.nodes[3]) {
+				encoded, err := json.Marshal([]any{card.ID, card.Status, card.Briefing, len(card.Actions)})
+				require.NoError(m.t, err)
+				cards = append(cards, string(encoded))
+			}
+			return cards
+		}
+		expected := describeCards()
+		m.restart(m.nodes[3])
+		m.requestRecovery(m.nodes[3], m.nodes[firstPost])
+		m.deliverAll(m.nodes[0])
+		require.ElementsMatch(m.t, expected, describeCards())
+	})
+}
+
+// TestRandomHistoriesConvergeWithRecoveries lets the answers overtake any other message, and ends with a restore.
+func TestRandomHistoriesConvergeWithRecoveries(t *testing.T) {
+	for seed := range uint64(historyCount / 2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				h := &history{mission: m, random: rand.New(rand.NewPCG(seed, 2)), reportIDs: map[string]string{}, secretOwners: map[string]bool{"Ana@h1": true, "h0": true}, hasRecovery: true}
+				var restoreBackup func()
+				for index := range operationCount {
+					h.runOperation(index)
+					if index == operationCount/2 {
+						restoreBackup = m.createBackup(m.nodes[2])
+					}
+					require.NoError(m.t, m.nodes[1+h.random.IntN(3)].log.RequestRecovery(m.t.Context()))
+					for range h.random.IntN(16) {
+						h.deliverRandomly()
+						time.Sleep(100 * time.Millisecond)
+					}
+				}
+				h.deliverAll()
+				h.checkAgreement()
+				h.checkAssignments()
+				h.checkPrivacy()
+				restoreBackup()
+				m.requestRecovery(m.nodes[2])
+				isMarker := func(name, _ string) bool { return strings.HasPrefix(name, "marker") }
+				expected, actual := h.describeSharedState(m.nodes[0]), h.describeSharedState(m.nodes[2])
+				maps.DeleteFunc(expected, isMarker)
+				maps.DeleteFunc(actual, isMarker)
+				require.Equal(m.t, expected, actual)
+				h.checkAssignments()
+				h.checkPrivacy()
+			})
+		})
+	}
 }

@@ -48,9 +48,10 @@ func (t *transaction) convertSent(sent message.Status) input {
 }
 
 // getOriginalID returns the ID under which the log and the responses know cause, which may be a copy.
+// After a restore, a copy may have a lower sequence number than its original.
 func getOriginalID(cause input, repeatOf string) message.ID {
 	original, err := message.ParseID(repeatOf)
-	if err == nil && original.Sender.ID == cause.ID.Sender.ID && original.Sequence < cause.ID.Sequence {
+	if err == nil && original.Sender.ID == cause.ID.Sender.ID && (original.Sender != cause.ID.Sender || original.Sequence < cause.ID.Sequence) {
 		return original
 	}
 	return cause.ID
@@ -76,6 +77,10 @@ func getApplier(content message.Content) applier {
 		return (*transaction).applyCoverageSnapshot
 	case mediaType == contentTypeCatchUp:
 		return (*transaction).applyCatchUpRequest
+	case mediaType == contentTypeRecovery:
+		return newJSONApplier((*transaction).applyRecoveryRequest)
+	case mediaType == contentTypeAssignments:
+		return (*transaction).applyAssignments
 	case mediaType == contentTypeSnapshot, mediaType == contentTypeEndedSnapshot:
 		return (*transaction).applySnapshot
 	case content.Urgent && strings.HasPrefix(mediaType, "text/") && utf8.Valid(content.Body):

@@ -73,15 +73,21 @@ func (t *transaction) sendReassignment(record *Incident, address string) error {
 	return t.sendActionCopy(record, address, false)
 }
 
+// buildActionCopy returns a copy of the deciding action, and the incident with only the message IDs that this action names.
+func (i *Incident) buildActionCopy(assigneeAddress string) (copied client.Response, named *Incident) {
+	last := getLast(i.Actions)
+	copied, named = i.buildUpdate(), i.clone()
+	copied.IsUpdate, copied.AssigneeAddress, copied.Text = false, assigneeAddress, last.Text
+	named.MessageIDs = slices.DeleteFunc(named.MessageIDs, func(id string) bool { return !slices.Contains(last.MessageIDs, id) })
+	return copied, named
+}
+
 // sendActionCopy sends the deciding action again, once for each assigneeAddress and its members. The copy keeps
 // the action's ID, sequence and messages, so it overrules no action that this post lacks, and acknowledges no later message.
 func (t *transaction) sendActionCopy(record *Incident, assigneeAddress string, isUpdate bool) error {
 	last := getLast(record.Actions)
-	response := client.Response{
-		IsUpdate: isUpdate, IsSubjectOnly: isUpdate, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict,
-		Assignee: last.Assignee, AssigneeAddress: assigneeAddress, Text: last.Text, FirstAssignedID: record.getFirstAssignedID(), TeamChangeCount: last.TeamChangeCount,
-	}
-	record.MessageIDs = slices.DeleteFunc(record.MessageIDs, func(id string) bool { return !slices.Contains(last.MessageIDs, id) })
+	response, record := record.buildActionCopy(assigneeAddress)
+	response.IsUpdate, response.IsSubjectOnly = isUpdate, isUpdate
 	err := t.log.sendResponse(t.ctx, fmt.Sprintf("incident/copy/%.16x", sha256.Sum256(fmt.Appendln(nil, record.ID, last.MessageID, assigneeAddress, digestTeam(t.roster, assigneeAddress), isUpdate))), []*Incident{record}, response)
 	if err != nil && !errors.Is(err, message.ErrKeyConflict) { // an attempt that timed out has the key
 		return fmt.Errorf("send the action %s to the assignee %q: %w", last.MessageID, assigneeAddress, err)

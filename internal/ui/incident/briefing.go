@@ -202,15 +202,20 @@ func (t *transaction) needsLaterRoster(record *Incident) bool {
 	return record.hasPrivateText() && record.State == StateActive && t.roster.CountTeamChanges() < getLast(record.Actions).TeamChangeCount
 }
 
+// buildUpdate returns an update for the deciding action, as the input of completeResponse.
+func (i *Incident) buildUpdate() client.Response {
+	last := getLast(i.Actions)
+	return client.Response{
+		IsUpdate: true, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: last.AssigneeAddress,
+		FirstAssignedID: i.getFirstAssignedID(), TeamChangeCount: last.TeamChangeCount,
+	}
+}
+
 // sendUpdate tells the assignee of the deciding action the state and the position of record.
 func (l *Log) sendUpdate(ctx context.Context, record *Incident) error {
-	last := getLast(record.Actions)
-	err := l.sendResponse(ctx, "", []*Incident{record}, client.Response{
-		IsUpdate: true, ActionID: last.MessageID, Sequence: last.Sequence, Status: last.Status, Verdict: last.Verdict, Assignee: last.Assignee, AssigneeAddress: last.AssigneeAddress,
-		FirstAssignedID: record.getFirstAssignedID(), TeamChangeCount: last.TeamChangeCount,
-	})
-	if err != nil {
-		return fmt.Errorf("update the assignee %s: %w", last.Assignee, err)
+	update := record.buildUpdate()
+	if err := l.sendResponse(ctx, "", []*Incident{record}, update); err != nil {
+		return fmt.Errorf("update the assignee %s: %w", update.Assignee, err)
 	}
 	return nil
 }

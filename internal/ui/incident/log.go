@@ -172,7 +172,8 @@ func (l *Log) followMessages(ctx context.Context) {
 			l.beginTransaction(ctx).getIncident(id) // records the loss
 		case <-maintenance:
 			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx),
-				l.sendCorrections(ctx), l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx), l.reportUnpairedAssignees(ctx))
+				l.sendCorrections(ctx), l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx), l.reportUnpairedAssignees(ctx),
+				l.answerRecoveries(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}
@@ -185,7 +186,7 @@ func (l *Log) followMessages(ctx context.Context) {
 		case maintenance != nil:
 		case l.err != nil:
 			maintenance = time.After(retryDelay)
-		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0 || len(l.summary.DueRecords) > 0 || l.repeatRoster == nil:
+		case l.hasChanges() || l.acknowledged != l.summary.Cursor || len(l.dueBriefingIDs) > 0 || len(l.summary.DueRecords)+len(l.summary.DueRecoveries) > 0 || l.repeatRoster == nil:
 			maintenance = time.After(writeDelay)
 		case len(l.trackedIDs) > 0 || len(l.isPhoneReported) > 0 || l.handheld.GetContact().IsCommandPost: // these also follow the roster
 			maintenance = time.After(trackingInterval)

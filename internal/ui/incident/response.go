@@ -256,6 +256,15 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	}
 	request.ContentType, request.IdempotencyKey = client.ContentTypeResponse, idempotencyKey
 	request.Urgent = first.Kind != KindSurvivor || first.Assignee != "" || response.Assignee != "" || response.Text != ""
+	request.Body, _ = json.Marshal(completeResponse(roster, records, response)) // every number was decoded from JSON
+	_, err := l.handheld.SendMessage(ctx, request)
+	l.hasOutboxChanged.Store(true)
+	return err
+}
+
+// completeResponse adds the message IDs of records to response, and what an assignee needs apart from the subject.
+func completeResponse(roster *service.Roster, records []*Incident, response client.Response) client.Response {
+	first := records[0]
 	for _, record := range records {
 		response.MessageIDs = append(response.MessageIDs, record.MessageIDs...)
 	}
@@ -269,10 +278,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	if response.TeamDigest != "" {
 		response.TeamChangeCount = max(roster.CountTeamChanges(), response.TeamChangeCount)
 	}
-	request.Body, _ = json.Marshal(response) // every number was decoded from JSON
-	_, err := l.handheld.SendMessage(ctx, request)
-	l.hasOutboxChanged.Store(true)
-	return err
+	return response
 }
 
 // BatchClosure is the body of POST /v1/console/batch-closures.

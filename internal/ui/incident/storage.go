@@ -56,7 +56,9 @@ type summary struct {
 	DueActionIDs     []string    `json:"due_action_ids,omitempty"`
 	DueRecords       []dueRecord `json:"due_records,omitempty"`
 	DueCorrectionIDs []string    `json:"due_correction_ids,omitempty"` // the incident IDs for sendCorrections
-	lostRecordCount  int
+
+	DueRecoveries   []dueRecovery `json:"due_recoveries,omitempty"`
+	lostRecordCount int
 }
 
 // decodeRecord returns nil for a record that is absent or damaged, and an error if a retry may succeed.
