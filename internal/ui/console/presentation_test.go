@@ -83,3 +83,21 @@ func TestUrgentPhotoIsAnIncident(t *testing.T) {
 	const expected = "message h1 active new Urgent photo in the chat"
 	require.Equal(t, []string{expected, expected}, summarizeIncidents(p.listIncidents("")))
 }
+
+func TestUrgentPhotoDoesNotJoinAnotherFromACatchUp(t *testing.T) {
+	runMission(t, func(m *mission) {
+		var post *commandPost
+		for index := range 2 {
+			request, err := m.nodes[1].GetRoster().AddressMessage(m.nodes[1].GetContact(), []string{client.AddressCommandPost})
+			require.NoError(m.t, err)
+			request.ContentType, request.Body, request.Urgent = "image/jpeg", []byte{0xff, byte(index)}, true
+			_, err = m.nodes[1].SendMessage(m.t.Context(), request)
+			require.NoError(m.t, err)
+			if post == nil {
+				post = m.enrollEmptyPost("new post")
+			}
+			m.deliverAll()
+		}
+		require.Len(m.t, post.listIncidents("status=open"), 2)
+	})
+}

@@ -8,6 +8,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
 
+// urgentPhotoText is the text of every urgent photo's incident, so it identifies no photo.
+const urgentPhotoText = "Urgent photo in the chat"
+
 // TextCopy is a resent urgent text that went to no command post. No response names it, so its sender passes on the
 // original's ID and actions.
 type TextCopy struct {
@@ -34,7 +37,7 @@ func (t *transaction) applyUrgentText(cause input) error {
 }
 
 func (t *transaction) applyUrgentPhoto(cause input) error {
-	cause.Body = []byte("Urgent photo in the chat")
+	cause.Body = []byte(urgentPhotoText)
 	return t.applyUrgentText(cause)
 }
 
@@ -82,7 +85,7 @@ func (t *transaction) findResentText(cause input, isImported bool) *Incident {
 	if original := t.getIncident(cause.originalID); original != nil && original.IsOpen() {
 		return original
 	}
-	if len(cause.groupIDs) == 1 {
+	if len(cause.groupIDs) == 1 || string(cause.Body) == urgentPhotoText {
 		return nil
 	}
 	for _, record := range t.getIncidents(t.log.index.groups[getTextKey(t.getSender(cause).Address, string(cause.Body), !isImported)]) {
