@@ -25,3 +25,14 @@ An incidents tester, a model, found the first two. Each test, in `tak`, failed b
 | A post did not prefer the position of a device without a callsign | Only the callsign marks a device's position. The handheld's ID now replaces a missing one | `TestPositionOfADeviceWithoutACallsignIsMarkedAsADevices` |
 
 **Cost.** During a mayday, each report of a device that is 30 m or more from its handheld takes one small write. That write does not use the reserve of a full disk.
+
+## A closure and a GPS outage
+
+The fourth clients tester, a model, found both. Each test, in `tak`, failed before its fix.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| After a closed mayday, every later loss of the device froze the owner's position | Only a cancellation ended the mayday for this purpose. The incident log now decides, once it has applied the mayday | `TestClosedMaydayKeepsNoPositionOfALostDevice` |
+| The assignee went to the handheld if that had no fix at the device's last report | Without a fix, no device counted as away from the handheld. The last valid fix now stands in | `TestPositionOfALostDeviceSurvivesAGPSOutageOfTheHandheld` |
+
+**Cost.** If a post closes a mayday whose device is lost, and then reopens it, the sender is shown at the handheld. A handheld's first fix of a run also replaces the position of a device that was lost before it.

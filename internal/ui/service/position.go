@@ -44,7 +44,8 @@ type PositionTracker struct {
 	deviceTime, deviceExpiry time.Duration             // of deviceReport.Position
 	devicePositions          map[string]devicePosition // by User.Phone
 	remote, storedRemote     *remotePosition
-	isMaydayLatest           bool // the owner has sent a mayday, and no cancellation after it
+	lastFix                  geo.Fix // see getLastFix
+	isMaydayLatest           bool    // the owner has sent a mayday, and no cancellation after it
 }
 
 // hasDevicePosition reports whether the position of an attached TAK device is current.
@@ -105,6 +106,7 @@ func (t *PositionTracker) publishPosition() {
 	if t.member.Presence == nil {
 		return
 	}
+	t.getLastFix() // an outage may begin before a device reports
 	t.updateRemotePosition()
 	report := presence.Report{Callsign: t.deviceReport.DeviceCallsign, Phones: t.listOwnPhones()}
 	report.Phones = report.Phones[:min(len(report.Phones), presence.MaxPhoneCount)] // an earlier release could pair more
@@ -154,7 +156,7 @@ func (t *PositionTracker) SetDeviceReport(report PositionReport, positionLifetim
 			report.DeviceCallsign = cmp.Or(report.DeviceCallsign, t.member.ID.String())
 			t.deviceReport, t.deviceTime, t.deviceExpiry, t.remote = report, now, now+positionLifetime, nil
 			if device := t.projectPosition(*report.Position); t.hasLeft(device) {
-				t.remote = &remotePosition{device, t.member.Navigator.GetFix().Position, report.DeviceCallsign, t.member.Environment.Clock.WallTime().UnixMilli(), now}
+				t.remote = &remotePosition{device, t.lastFix.Position, report.DeviceCallsign, t.member.Environment.Clock.WallTime().UnixMilli(), now}
 			}
 		}
 		t.publishPosition()

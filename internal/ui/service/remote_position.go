@@ -2,10 +2,12 @@ package service
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
@@ -22,16 +24,31 @@ type remotePosition struct {
 	reportedAt time.Duration
 }
 
-// hasLeft reports whether the handheld has a fix that is away from point.
+// getLastFix returns the latest valid fix of this run, or else the one that remote has stored, or an invalid one.
+func (t *PositionTracker) getLastFix() geo.Fix {
+	if fix := t.member.Navigator.GetFix(); fix.Valid {
+		t.lastFix = fix
+	}
+	return t.lastFix
+}
+
+// hasLeft reports whether the last fix of the handheld is away from point.
 func (t *PositionTracker) hasLeft(point geo.Point) bool {
-	fix := t.member.Navigator.GetFix()
+	fix := t.getLastFix()
 	return fix.Valid && fix.Position.Distance(point) >= MinMovementM
 }
 
-// hasMayday reports whether the owner has a mayday that is not cancelled, also before History has applied it.
+// hasMayday reports whether the owner has a mayday that is neither cancelled nor closed, also before History has applied it.
 func (t *PositionTracker) hasMayday() bool {
-	history := t.handheld.Outbox.stamper.History
-	return t.isMaydayLatest || history != nil && len(history.ListMaydayIDs(t.handheld.GetContact().Address())) > 0
+	stamper := &t.handheld.Outbox.stamper
+	if stamper.History == nil {
+		return t.isMaydayLatest
+	}
+	isOpen, appliedSequence := stamper.History.GetMaydayState(t.handheld.GetContact().Address())
+	return isOpen || t.isMaydayLatest && (appliedSequence == 0 || slices.ContainsFunc(stamper.MaydayIDs[""], func(text string) bool {
+		id, err := message.ParseID(text)
+		return err == nil && id.Sequence > appliedSequence
+	}))
 }
 
 // recordMayday takes the body of each new mayday or cancellation of the owner.
@@ -81,6 +98,7 @@ func (t *PositionTracker) recoverRemotePosition() {
 		if err == nil && json.Unmarshal(record.Value, &position) == nil { // the handheld's fix replaces a lost record
 			position.reportedAt = t.handheld.getNow() - max(0, t.member.Environment.Clock.WallTime().Sub(time.UnixMilli(position.UnixTimeMS)))
 			t.remote, t.storedRemote, t.isMaydayLatest = &position, &position, true
+			t.lastFix = geo.Fix{Valid: true, Position: position.Handheld}
 		}
 	}
 }

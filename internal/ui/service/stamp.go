@@ -34,6 +34,8 @@ var stampedFields = map[string][]string{
 type History interface {
 	GetMarkerVersion(uid string) int64
 	ListMaydayIDs(address string) []string // of the maydays that are not cancelled
+	// GetMaydayState reports whether address has an open mayday. That includes the sent messages up to appliedSequence.
+	GetMaydayState(address string) (isOpen bool, appliedSequence uint64)
 }
 
 // Stamper adds the fields that order maydays and marker edits, whatever the clocks and the order of arrival.

@@ -186,3 +186,30 @@ func TestPositionOfALostDeviceSurvivesARestartUntilTheCancellation(t *testing.T)
 	f.swarm.Restart()
 	require.False(t, f.awaitReport(false))
 }
+
+func TestPositionOfALostDeviceSurvivesAGPSOutageOfTheHandheld(t *testing.T) {
+	t.Parallel()
+	f := newPositionFixture(t, 0)
+	f.reportDevice("first")
+	f.sendMayday(client.Mayday{})
+	f.eastM.Store(-1)
+	f.reportDevice("first")
+	f.disconnectDevice()
+	f.eastM.Store(0)
+	f.swarm.Restart()
+	require.True(t, f.awaitReport(true))
+}
+
+func TestClosedMaydayKeepsNoPositionOfALostDevice(t *testing.T) {
+	t.Parallel()
+	f := newPositionFixture(t, 0)
+	f.sendMayday(client.Mayday{})
+	log := f.swarm.Server.GetIncidentLog(f.swarm.GetHandheld(inprocess.Alpha1))
+	open, err := log.ListOwnMaydays(t.Context())
+	require.NoError(t, err)
+	closeMayday(t, f.swarm, open[0])
+	require.NoError(t, log.Refresh(t.Context()))
+	f.reportDevice("first")
+	f.disconnectDevice()
+	require.False(t, f.awaitReport(false))
+}
