@@ -21,6 +21,16 @@ I did not extend this to deleted messages. A nearly full outbox deletes a messag
 That tester, a model, showed three more cases.
 
 - A stored report that was lost on its handheld and on both drones was not built again. A post for which it is abandoned now counts like a revoked one (`service.TestReportThatIsAbandonedForEveryPostIsMissed`).
-- A second copy had the idempotency key of the damaged first one. Its key now includes that copy's ID. Only the tester's script covers this.
+- A second copy had the idempotency key of the damaged first one. Its key now includes that copy's ID. `service.TestReportWhoseCopyIsAlsoDamagedIsBuiltAgain` fails without that.
 - A damaged withdrawal could not be repeated. A repeated request now sends it again (`service.TestWithdrawalWhoseMessageIsDamagedCanBeRepeated`), needlessly so if the outbox has deleted it.
-  Like any damaged `queued` message, it is not resent automatically, and the finding stays open until then.
+
+## A lost withdrawal is sent again
+
+The job still read `withdrawn` while the post kept the finding open, so nobody had a reason to repeat the request. Each repeat also sent a further message, because it had no idempotency key.
+
+**Fix.** A flag on the disk marks each withdrawal until its message is final. The handheld checks 64 of them a second, and replaces a message that is damaged or abandoned.
+Each replacement takes the next unused key of a numbered series, so a repeated request finds it.
+
+**Test.** `service.TestWithdrawalWhoseMessageIsDamagedIsSentAgainOnce` fails without the fix.
+
+**Cost.** Each withdrawal takes two more small writes. One that the outbox delivers and deletes just before a restart is sent once more, which changes nothing at a post. A withdrawal of an earlier release has no flag.

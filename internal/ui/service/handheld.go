@@ -93,6 +93,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Attachments.observeAttachments()
 	h.Reports.observeReports()
 	h.Jobs.recoverJobs()
+	h.Reports.recoverWithdrawals()
 	if member.Presence != nil {
 		h.Positions.startPositionReports()
 	}

@@ -21,7 +21,9 @@ const reviewedCount = 8
 type receiptTracker struct {
 	unconfirmed ordered.Map[message.ID, job.ID]
 	// missed holds the idempotency keys of the jobs whose reports wait for the enrollment of a post.
-	missed            ordered.Map[job.ID, string]
+	missed ordered.Map[job.ID, string]
+	// withdrawals holds the messages of the withdrawals that are not known to be delivered; see trackWithdrawal.
+	withdrawals       ordered.Map[job.ID, message.ID]
 	reviewedPosts     []mesh.NodeID
 	isReviewScheduled bool
 }
@@ -144,7 +146,7 @@ func (r *Reporter) awaitPost(final job.Status) {
 }
 
 func (r *Reporter) scheduleReview() {
-	if r.isReviewScheduled || r.unconfirmed.Len()+r.missed.Len() == 0 {
+	if r.isReviewScheduled || r.unconfirmed.Len()+r.missed.Len()+r.withdrawals.Len() == 0 {
 		return
 	}
 	r.isReviewScheduled = true
@@ -152,6 +154,7 @@ func (r *Reporter) scheduleReview() {
 		r.isReviewScheduled = false
 		r.reviewUnconfirmed()
 		r.resumeMissed()
+		r.reviewWithdrawals()
 		r.scheduleReview()
 	})
 }

@@ -143,3 +143,47 @@ func TestWithdrawalWhoseMessageIsDamagedCanBeRepeated(t *testing.T) {
 		return isReport && report.IsWithdrawn
 	}))
 }
+
+func TestWithdrawalWhoseMessageIsDamagedIsSentAgainOnce(t *testing.T) {
+	t.Parallel()
+	swarm := inprocess.Start(t, inprocess.Options{})
+	final := runScan(t, swarm, newScanRequest())
+	waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportDelivered)
+	swarm.SetCoverage(inprocess.Alpha1, false)
+	_, err := swarm.Connect(inprocess.Alpha1).WithdrawReport(t.Context(), final.ID)
+	require.NoError(t, err)
+	restartWithDamagedText(swarm, client.ContentTypeSurvivor)
+	require.Eventually(t, func() bool {
+		page, err := swarm.Connect(inprocess.CommandPost).ReadInbox(t.Context(), client.InboxQuery{})
+		return err == nil && slices.ContainsFunc(page.Deliveries, func(delivery client.Delivery) bool {
+			report, isReport := delivery.Decode().(*client.SurvivorReport)
+			return isReport && report.IsWithdrawn
+		})
+	}, inprocess.Timeout, 10*time.Millisecond)
+
+	handheld := swarm.Connect(inprocess.Alpha1)
+	earlier, err := handheld.ListMessages(t.Context(), 100)
+	require.NoError(t, err)
+	_, err = handheld.WithdrawReport(t.Context(), final.ID)
+	require.NoError(t, err)
+	later, err := handheld.ListMessages(t.Context(), 100)
+	require.NoError(t, err)
+	require.Len(t, later, len(earlier), "a repeated request sent another withdrawal")
+}
+
+func TestReportWhoseCopyIsAlsoDamagedIsBuiltAgain(t *testing.T) {
+	t.Parallel()
+	var isOpen atomic.Bool
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: inprocess.RefuseMessagesUntil(&isOpen)})
+	final := runScan(t, swarm, newScanRequest())
+	for range 2 { // the report, and then its copy
+		swarm.SetCoverage(inprocess.Alpha1, false)
+		isOpen.Store(true)
+		waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportQueued)
+		isOpen.Store(false)
+		restartWithDamagedText(swarm, client.ContentTypeSurvivor)
+	}
+	isOpen.Store(true)
+	waitForReportState(t, swarm.Connect(inprocess.Alpha1), final.ID, client.ReportDelivered)
+	require.Len(t, listReports(t, swarm, inprocess.CommandPost), 1)
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,8 @@ import (
 const (
 	// withdrawalKeyPrefix and a job's ID form the idempotency key of the withdrawal of its report.
 	withdrawalKeyPrefix = "survivor-withdrawal/"
+	// maxWithdrawalKeyCount bounds the search for an unused key on a disk that reads every key as damaged.
+	maxWithdrawalKeyCount = 16
 	// maxWithdrawingCount withdrawals of a batch share their disk syncs.
 	maxWithdrawingCount = 64
 )
@@ -79,54 +80,93 @@ func (u User) WithdrawJob(ctx context.Context, id string) error {
 	return u.runUntilDone(ctx, func(done func(error)) {
 		var current Job
 		var err error
-		var isLost bool
 		u.member.Store.Prefetch(func() {
 			current, err = u.getJob(id)
-			sent, isFound := u.member.Messages.GetByKey(withdrawalKeyPrefix + id)
-			isLost = current.IsReported && (!isFound || len(sent.Abandoned) > 0)
+			u.Reports.prefetchWithdrawal(id)
 		}, func() {
-			if err != nil || current.IsReportWithdrawn && !isLost {
+			switch {
+			case err != nil || current.IsReportWithdrawn && !current.IsReported:
 				done(err)
-			} else {
+			case current.Report == nil:
+				u.Jobs.setDueFlag(current.IdempotencyKey, false)
+				u.Reports.recordWithdrawal(current.ID, done)
+			default:
 				u.Reports.sendWithdrawal(current, done)
 			}
 		})
 	})
 }
 
-func (r *Reporter) sendWithdrawal(current Job, done func(error)) {
+func (r *Reporter) recordWithdrawal(id job.ID, done func(error)) {
+	r.handheld.Jobs.updateNote(id, func(note *Note) { note.IsReportWithdrawn = true }, func() {
+		r.handheld.Jobs.waiters.notifyWaiters(id.String())
+		done(nil)
+	})
+}
+
+// getWithdrawalKey returns the idempotency key of the withdrawal that follows lostCount lost or deleted ones.
+func getWithdrawalKey(jobID string, lostCount int) string {
+	switch {
+	case lostCount == 0:
+		return withdrawalKeyPrefix + jobID
+	case lostCount < maxWithdrawalKeyCount:
+		return fmt.Sprintf("%s%s/%d", withdrawalKeyPrefix, jobID, lostCount)
+	}
+	return ""
+}
+
+// prefetchWithdrawal reads the records that startWithdrawal usually needs.
+func (r *Reporter) prefetchWithdrawal(jobID string) {
+	for _, key := range []string{reportKeyPrefix + jobID, getWithdrawalKey(jobID, 0), getWithdrawalKey(jobID, 1)} {
+		r.member.Messages.GetByKey(key)
+	}
+}
+
+// startWithdrawal returns the withdrawal of the report of current that the outbox still has, or else starts one.
+func (r *Reporter) startWithdrawal(current Job) (message.Status, error) {
 	id := current.ID.String()
-	recordWithdrawal := func() {
-		r.handheld.Jobs.updateNote(current.ID, func(note *Note) { note.IsReportWithdrawn = true }, func() {
-			r.handheld.Jobs.waiters.notifyWaiters(id)
-			done(nil)
-		})
-	}
-	if current.Report == nil {
-		r.handheld.Jobs.setDueFlag(current.IdempotencyKey, false)
-		recordWithdrawal()
-		return
-	}
 	withdrawal := client.SurvivorReport{JobID: id, IsWithdrawn: true, Kind: current.Kind, ImageName: current.Name, SubmittedBy: current.Phone, Batch: current.Batch}
-	request := r.newReportRequest(withdrawalKeyPrefix+id, encodeRecord(withdrawal))
-	if current.IsReportWithdrawn { // the key belongs to the message that is lost or deleted
-		request.IdempotencyKey = ""
-	}
+	request := r.newReportRequest("", encodeRecord(withdrawal))
 	report, _ := r.member.Messages.GetByKey(reportKeyPrefix + id)
 	for _, recipient := range report.Recipients { // the team may have changed since
 		if !slices.Contains(request.Recipients, recipient) && !r.handheld.GetRoster().GetContact(recipient).IsRevoked {
 			request.Recipients = append(request.Recipients, recipient)
 		}
 	}
-	status, err := r.handheld.Outbox.StartMessage(request)
-	if err == nil {
-		r.handheld.Jobs.setDueFlag(current.IdempotencyKey, false)
-	}
-	r.handheld.Outbox.awaitQueued(status, err, func(result SendResult) {
-		if result.Err != nil && !errors.Is(result.Err, message.ErrKeyConflict) {
-			done(result.Err)
-		} else {
-			recordWithdrawal()
+	for lostCount := 0; ; lostCount++ {
+		request.IdempotencyKey = getWithdrawalKey(id, lostCount)
+		sent, isFound := r.member.Messages.GetByKey(request.IdempotencyKey)
+		if isFound && len(sent.Abandoned) == 0 {
+			return sent, nil
 		}
+		if !isFound {
+			if started, err := r.handheld.Outbox.StartMessage(request); !errors.Is(err, message.ErrKeyConflict) {
+				return started, err
+			}
+		}
+	}
+}
+
+// sendWithdrawal is idempotent while the outbox has the withdrawal.
+func (r *Reporter) sendWithdrawal(current Job, done func(error)) {
+	sent, err := r.startWithdrawal(current)
+	if err != nil {
+		done(err)
+		return
+	}
+	wasTracked := r.withdrawals.Has(current.ID)
+	r.handheld.Jobs.setDueFlag(current.IdempotencyKey, false)
+	r.trackWithdrawal(current.ID, sent.ID)
+	r.handheld.Outbox.awaitQueued(sent, nil, func(result SendResult) {
+		switch {
+		case result.Err == nil:
+			r.recordWithdrawal(current.ID, done)
+			return
+		case wasTracked:
+			r.trackWithdrawal(current.ID, message.ID{})
+		default:
+			r.untrackWithdrawal(current.ID)
+		}
+		done(result.Err)
 	})
 }
