@@ -13,3 +13,6 @@
 **Test.** `clips.TestVideoIsScannedAgainAfterATransientReadError`, `TestUnreadableVideoIsKeptAndScannedAfterARestart` and `TestRecordsAreEvictedInTheOrderInWhichTheirVideosFinished`.
 
 **Cost.** A damaged upload is decoded two or three times. Read errors that hit only the decoder, in the same way in two attempts or in all three, still count as damage.
+
+**A video that awaited its next scan could be evicted**, which was a lead from reading the code. It counted as finished, so 100 later videos deleted its files.
+Only a video whose outcome is stored can now be evicted (`clips.TestUnreadableVideoIsNotEvicted`). The others take disk space until a restart, or until a user deletes them.

@@ -233,3 +233,26 @@ func TestRecordsAreEvictedInTheOrderInWhichTheirVideosFinished(t *testing.T) {
 	f.requirePeople(library, earliestID)
 	require.Len(t, library.ListVideos(f.user), 100)
 }
+
+func TestUnreadableVideoIsNotEvicted(t *testing.T) {
+	clips.SetReadRetryTimeout(t, time.Second)
+	f := newFixture(t, inprocess.Options{})
+	f.SetCoverage(inprocess.Alpha1, false)
+	library, closeLibrary := f.openLibrary()
+	id := f.uploadClip(library)
+	closeLibrary()
+	path := filepath.Join(f.directory, id, "clip")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Mkdir(path, 0o700)) // a read of a directory fails
+	library, _ = f.openLibrary()
+	_, err := library.AwaitVideo(t.Context(), f.user, id, 2*time.Minute)
+	require.NoError(t, err)
+	for range 101 {
+		laterID := f.uploadClip(library)
+		require.NoError(t, library.StopVideo(f.user, laterID))
+		_, err = library.AwaitVideo(t.Context(), f.user, laterID, 2*time.Minute)
+		require.NoError(t, err)
+	}
+	require.DirExists(t, path)
+	require.Len(t, library.ListVideos(f.user), 101)
+}

@@ -144,6 +144,7 @@ func (l *Library) finishVideo(scanning *entry, finished client.Video, isFinal bo
 	for _, other := range earlier {
 		scanning.FinishSequence = max(scanning.FinishSequence, other.FinishSequence+1)
 	}
+	earlier = slices.DeleteFunc(earlier, func(other *entry) bool { return !other.isOutcomeSaved }) // the next start scans those again
 	if len(earlier) >= maxFinishedCount {
 		l.removeEntryLocked(slices.MinFunc(earlier, func(a, b *entry) int { return cmp.Compare(a.FinishSequence, b.FinishSequence) }))
 	}
