@@ -6,6 +6,11 @@
 
 **Cause.** Each frame that looks busy needs an idle one before the lag is reset. That count drifts upward once over half of the frames look busy.
 
-**Still open.** No fix was tried. The count keeps a congested link from looking idle, so a faster reset would risk an uncertainty that is too small. The present error is on the safe side.
+**Still open.** The count keeps a congested link from looking idle, and the present error is on the safe side. Two changes were tried and undone.
+
+| Change | Result |
+|---|---|
+| A frame whose longest pause is at its end, but does not dominate, counts as neither busy nor idle | The test still fails, because only an idle frame resets the lag |
+| A pause dominates at 1.25 times the next one instead of twice | The test passes, but a simulated congested link with bursts of 5 to 14 packets and random pauses hid up to 16% of its lag, against 0.4%. That misplaces findings |
 
 **Test.** `video.TestKnownIssueJitterWithinFramesCountsAsLag`.
