@@ -10,4 +10,12 @@
 
 **Test.** `cli.TestWatchFinishesAPartialScanWithoutTheNextSidecar` and `TestWatchFinishesAPartialScanOfACopiedVideoWithItsOwnSidecar`.
 
-**Cost.** Without its own file, the repeated scan reports the earlier sightings again, without positions.
+**That fix caused a regression**, which the fourth clients tester, a model, showed. A damaged video never finishes, so the next flight's .SRT file started a scan without positions, and one located finding became five.
+A frame's idempotency key depends on its telemetry.
+
+**Second fix.** The command keeps a copy of the .SRT file beside its journal until a scan is complete, and uses it if the file is replaced or removed. The earlier frames find their jobs again, and the rest gets positions.
+Treating a recurring gap as final was rejected, because a read error can recur too.
+
+**Test.** `cli.TestWatchReportsADamagedVideoOnceAfterItsSidecarIsGone` and `TestWatchFinishesAPartialScanWithACopyOfItsSidecarAndThenDeletesIt` fail without it.
+
+**Cost.** The copy for a damaged video is never deleted. If the copy cannot be written, the command says so, and a repeated scan has no positions.

@@ -23,10 +23,13 @@ The jobs' keys are unchanged.
 The list now holds each file's size and a digest of its last 4 KiB. A file counts as completed if it still has the same start, and the same bytes before its earlier end.
 An empty file or a header matches any card, so another file with content must be unchanged, and none may be missing. Leaving incomplete files out of the list would have joined the cards {a, empty b} and {a, c}.
 `TestResumedSubmitContinuesItsBatchAfterAFileIsCompleted` fails without this, and `TestIncompleteFilesJoinNoCards` guards its conditions. The list now takes about 170 bytes for each file.
-A copy that overwrites the start of a preallocated file still splits the batch. The complete copy of a truncated image still gets a key conflict, because the jobs' keys are unchanged.
+A copy that overwrites the start of a preallocated file still splits the batch.
 
-The same tester showed that a directory's only file got no label, and stayed outside the later batch. With a key it now gets one. A single file that is named directly still gets none,
-because scripts with a key for each image would leave a list for each; the later command warns of its report.
+The complete copy of a truncated image got a key conflict, and was not scanned. The key of an image that cannot be decoded now includes its digest, which leaves the path's key to the complete copy (`TestTruncatedImageLeavesItsKeyToItsCompleteCopy`).
+A command with a key therefore decodes each image once, and an undecodable image that an earlier release submitted gets a second job. Another complete image at the same path still gets the conflict.
+
+The same tester showed that a directory's only file got no label, and stayed outside the later batch. With a key it now gets one. So does a single file that is named directly (`TestResumedSubmitContinuesTheBatchOfASingleNamedFile`),
+at the cost of one list for each image in a script that has a key for each. A command warns of a resumed report that has no batch.
 `TestResumedSubmitContinuesTheBatchOfADirectoryWithOneFile` and `TestSubmitWarnsOfAResumedReportWithoutABatch` fail without these changes.
 
 **No fix is possible for the rest.** The files {a, b} followed by {b, c} must form one batch if they are one card, and two if they are two cards. Inode numbers and device numbers change when a FAT card is mounted again,

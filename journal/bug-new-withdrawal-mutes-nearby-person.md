@@ -6,11 +6,11 @@
 
 **Cause.** The [earlier fix](bug-new-withdrawal-mutes-other-person.md) muted a whole track, and a track joins sightings within their uncertainty, up to 25 m.
 
-**Fix.** A sighting stays muted only within 3 m of one in a withdrawn frame, the distance at which exact positions match.
+**First fix.** A sighting stayed muted only within 3 m of one in a withdrawn frame, the distance at which exact positions match. That still muted a person 2.5 m from the false alarm, unless a frame showed both.
 
-**Test.** `cli.TestWithdrawalMutesNobodyElseWithinThePositionUncertainty`.
+**Fix.** The distance is now 0.5 m, the width of a person, so a muted sighting lies on the spot that the operator has judged. Without a ground position, only the withdrawn frame itself stays muted.
+A rule on the confidence would be a guess, and muting only the withdrawn frames would report nearly every withdrawn sighting again.
 
-**Cost.** A false alarm whose position moves by over 3 m between frames is reported again. A person within 3 m of it, and within 2 s of its frame, stays muted unless a frame shows both.
+**Test.** `cli.TestWithdrawalMutesNobodyElseWithinThePositionUncertainty` and `TestWithdrawalMutesNobodyBesideTheFalseAlarm`.
 
-**Not fixed.** `cli.TestKnownIssueWithdrawalMutesAPersonBesideTheFalseAlarm` shows that. Positions cannot separate that person from the false alarm itself, and a rule on the confidence would be a guess.
-Muting only the withdrawn frame would report nearly every withdrawn sighting again. Neither was built.
+**Cost.** A false alarm whose position moves by over 0.5 m between frames is reported again, which noisy telemetry makes likely. No position can separate a person who appears on the very spot of the false alarm within 2 s.

@@ -81,7 +81,7 @@ type Reader struct {
 	FindCamera func(receivedAt time.Time) *thermal.Camera
 
 	requiredOffsets  map[time.Duration]bool
-	recordingID      string
+	sidecar          KnownSidecar
 	clip             clipInfo
 	isStream         bool
 	startedAt        time.Time
@@ -96,7 +96,7 @@ func (r *Reader) ReadFrames(ctx context.Context) (duration time.Duration, err er
 	r.isStream, r.startedAt, r.queue = IsStream(r.Source), time.Now(), make(chan Frame, streamQueueLength)
 	if !r.isStream {
 		r.queue = make(chan Frame)
-		r.clip, err = probeClip(ctx, r.Source, r.IgnoresSidecar, r.recordingID)
+		r.clip, err = probeClip(ctx, r.Source, r.IgnoresSidecar, r.sidecar)
 		if err != nil {
 			return 0, err
 		}

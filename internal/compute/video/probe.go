@@ -93,7 +93,7 @@ func readOutput(ctx context.Context, program, path string, arguments ...string) 
 }
 
 // probeClip prefers the telemetry of a sidecar file to that of a subtitle track.
-func probeClip(ctx context.Context, path string, ignoresSidecar bool, recordingID string) (info clipInfo, err error) {
+func probeClip(ctx context.Context, path string, ignoresSidecar bool, known KnownSidecar) (info clipInfo, err error) {
 	output, err := readOutput(ctx, "ffprobe", path, "-of", "json", "-show_entries", "format=format_name,start_time,duration:format_tags=creation_time:"+
 		"stream=index,codec_type,codec_name,pix_fmt,time_base,duration,nb_frames:stream_disposition=attached_pic:stream_tags=DURATION")
 	if err != nil {
@@ -125,15 +125,15 @@ func probeClip(ctx context.Context, path string, ignoresSidecar bool, recordingI
 	}
 	info.hasCounts = deepFormatPattern.MatchString(tracks[0].PixelFormat)
 	if !ignoresSidecar {
-		info.telemetry, err = readSidecar(path)
+		info.telemetry, err = readSidecar(known.listPaths(path))
 	}
-	if recordingID != "" && info.telemetry.getRecordingID() != recordingID {
+	if known.RecordingID != "" && info.telemetry.getRecordingID() != known.RecordingID {
 		info.telemetry = nil
 	}
 	if info.telemetry.isLongerThan(info.duration) {
 		info.telemetry, info.sidecarWarning = nil, "the .SRT file is ignored because it is longer than the video; scan the untrimmed recording"
 	}
-	if info.telemetry.compareWithClip(path, probed, recordingID).IsStale {
+	if info.telemetry.compareWithClip(path, probed, known.RecordingID).IsStale {
 		info.telemetry, info.sidecarWarning = nil, ErrForeignSidecar.Error()
 	}
 	for _, index := range subtitleIndexes {
@@ -156,8 +156,9 @@ func ListSidecarPaths(clipPath string) []string {
 	return []string{stem + ".SRT", stem + ".srt"}
 }
 
-func readSidecar(clipPath string) (telemetry, error) {
-	for _, path := range ListSidecarPaths(clipPath) {
+// readSidecar reads the first of paths that is a regular file.
+func readSidecar(paths []string) (telemetry, error) {
+	for _, path := range paths {
 		if info, err := os.Stat(path); errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENAMETOOLONG) || err == nil && !info.Mode().IsRegular() {
 			continue
 		}

@@ -38,13 +38,13 @@ type scannedFrame struct {
 // Scan runs scanFrame on the selected frames of source, parallelCount at a time. It returns an error if any part
 // could not be read or scanned. The report is nil only if there was no frame.
 func Scan(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner) (*Report, error) {
-	report, _, err := ScanSightings(ctx, source, parallelCount, scanFrame, nil, "")
+	report, _, err := ScanSightings(ctx, source, parallelCount, scanFrame, nil, KnownSidecar{})
 	return report, err
 }
 
 // ScanSightings is Scan, and also returns each person's sightings. It selects each frame
-// whose RoundOffset is in requiredOffsets. Unless recordingID is empty, it ignores a sidecar file with another SidecarIdentity.RecordingID.
-func ScanSightings(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner, requiredOffsets map[time.Duration]bool, recordingID string) (*Report, [][]Sighting, error) {
+// whose RoundOffset is in requiredOffsets.
+func ScanSightings(ctx context.Context, source string, parallelCount int, scanFrame FrameScanner, requiredOffsets map[time.Duration]bool, sidecar KnownSidecar) (*Report, [][]Sighting, error) {
 	var (
 		workers  errgroup.Group
 		readGaps []Gap
@@ -53,7 +53,7 @@ func ScanSightings(ctx context.Context, source string, parallelCount int, scanFr
 	)
 	workers.SetLimit(parallelCount)
 	ordered := make(chan chan scannedFrame, 4*parallelCount)
-	reader := Reader{Source: source, requiredOffsets: requiredOffsets, recordingID: recordingID, OnGap: func(gap Gap) { readGaps = append(readGaps, gap) }, OnFrame: func(frame Frame) {
+	reader := Reader{Source: source, requiredOffsets: requiredOffsets, sidecar: sidecar, OnGap: func(gap Gap) { readGaps = append(readGaps, gap) }, OnFrame: func(frame Frame) {
 		pending := make(chan scannedFrame, 1)
 		ordered <- pending
 		workers.Go(func() error {

@@ -36,10 +36,25 @@ type SidecarIdentity struct {
 	IsStale bool `json:"-"`
 }
 
+// KnownSidecar selects the telemetry of a clip whose recording is known. The zero value selects the file beside the clip.
+type KnownSidecar struct {
+	// RecordingID, if set, excludes a file with another SidecarIdentity.RecordingID.
+	RecordingID string
+	// CopyPath, if set, is read in place of the file beside the clip.
+	CopyPath string
+}
+
+func (k KnownSidecar) listPaths(clipPath string) []string {
+	if k.CopyPath != "" {
+		return []string{k.CopyPath}
+	}
+	return ListSidecarPaths(clipPath)
+}
+
 // IdentifySidecar returns the zero value if the clip has no sidecar file with a position, or one that Reader ignores as too long.
 // For a stale file it sets only IsStale. A file with knownRecordingID, that of an earlier scan of the same content, is never stale.
 func IdentifySidecar(ctx context.Context, clipPath, knownRecordingID string) (identity SidecarIdentity, err error) {
-	cues, err := readSidecar(clipPath)
+	cues, err := readSidecar(ListSidecarPaths(clipPath))
 	if cues.getRecordingID() == "" {
 		return identity, err
 	}

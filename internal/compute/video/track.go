@@ -14,6 +14,9 @@ import (
 // maxViewDistance is the share of the view by which a person may deviate from the shift of the whole picture.
 const maxViewDistance = 1.5 / thumbnailSide
 
+// personWidthM is the width of an adult's shoulders.
+const personWidthM = 0.5
+
 // tracker joins the detections of different frames: by their ground positions, with the incident log's distance, or
 // else by their positions in the view.
 type tracker struct {
@@ -37,10 +40,13 @@ type Sighting struct {
 	ground *geo.Point
 }
 
-// IsAtPositionOf reports whether two sightings of one track would match even without any uncertainty. A track may join
-// different people who are further apart. Sightings without a ground position were matched in the view, which has no uncertainty.
+// IsAtPositionOf reports whether two sightings are too close to be two people. A track joins sightings that are much
+// further apart. A sighting without a ground position matches only one in its own frame.
 func (s Sighting) IsAtPositionOf(other Sighting) bool {
-	return s.ground == nil || other.ground == nil || s.ground.Distance(*other.ground) <= thermal.GetMatchDistance(0, 0)
+	if s.ground == nil || other.ground == nil {
+		return s.Offset == other.Offset
+	}
+	return s.ground.Distance(*other.ground) <= personWidthM
 }
 
 // computeMismatch returns the distance of two sightings as a share of the largest one at which they match.

@@ -28,8 +28,11 @@ type batchManifest struct {
 
 // assignBatchLabel sets the default label of the jobs of paths. With an idempotency key, it continues an earlier
 // batch whose files were only added or completed, or only removed. It reports the latter case.
-func (o *submitOptions) assignBatchLabel(command *cobra.Command, paths []string) (hasOtherFiles bool) {
-	name := filepath.Base(filepath.Dir(getAbsolutePath(video.RedactSource(paths[0]))))
+func (o *submitOptions) assignBatchLabel(command *cobra.Command, paths []string, isSingleFile bool) (hasOtherFiles bool) {
+	name := filepath.Base(paths[0])
+	if !isSingleFile {
+		name = filepath.Base(filepath.Dir(getAbsolutePath(video.RedactSource(paths[0]))))
+	}
 	if o.request.IdempotencyKey == "" {
 		o.request.Batch = service.FormatBatchLabel(name, "")
 		return false

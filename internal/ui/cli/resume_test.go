@@ -148,10 +148,10 @@ func TestResumedSubmitContinuesItsBatchAfterAFileIsCompleted(t *testing.T) {
 			replaceCard(t, card, "a.jpg", "b.jpg", "c.jpg")
 			for range 2 {
 				text, err := submitCard(t, card)
-				require.Equal(t, sizeBytes > 0, err != nil, "a truncated image has used its idempotency key: %v", err)
+				require.NoError(t, err)
 				require.Contains(t, text, "form the batch")
 				require.NotContains(t, text, "other files")
-				requireJobCounts(t, swarm, 3, 1)
+				requireJobCounts(t, swarm, 3+min(sizeBytes, 1), 1) // an empty file has no job
 			}
 		})
 	}
@@ -197,11 +197,45 @@ func TestResumedSubmitContinuesTheBatchOfADirectoryWithOneFile(t *testing.T) {
 }
 
 func TestSubmitWarnsOfAResumedReportWithoutABatch(t *testing.T) {
-	startSwarm(t)
+	swarm, _ := startSwarm(t)
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if query := request.URL.Query(); query.Get("name") == "a.jpg" { // as an earlier release submitted a single file
+			query.Del("batch")
+			request.URL.RawQuery = query.Encode()
+		}
+		proxy.ServeHTTP(writer, request)
+	})
 	card := t.TempDir()
 	replaceCard(t, card, "a.jpg", "b.jpg")
-	require.NotContains(t, submitAndReadErrors(t, filepath.Join(card, "a.jpg")), "batch")
 	require.Contains(t, submitAndReadErrors(t, card), "in no batch")
+}
+
+func TestResumedSubmitContinuesTheBatchOfASingleNamedFile(t *testing.T) {
+	for name, content := range map[string][]byte{"a.jpg": sampledata.PersonImage, "a.mp4": samplevideo.EncodeFlight(t, "person.jpg")} {
+		swarm, _ := startSwarm(t)
+		card := t.TempDir()
+		replaceCard(t, card, "b.jpg")
+		require.NoError(t, os.WriteFile(filepath.Join(card, name), content, 0o600))
+		submitAndReadErrors(t, filepath.Join(card, name))
+		jobCount := len(listJobs(t, swarm))
+		submitAndReadErrors(t, card)
+		requireJobCounts(t, swarm, jobCount+1, 1)
+	}
+}
+
+func TestTruncatedImageLeavesItsKeyToItsCompleteCopy(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	path, image := filepath.Join(t.TempDir(), "a.jpg"), sampledata.PersonImage
+	for index, sizeBytes := range []int{100, len(image) / 2, len(image) - 2, len(image)} {
+		require.NoError(t, os.WriteFile(path, image[:sizeBytes], 0o600))
+		for range 2 {
+			_, _ = submitCard(t, path) // the job of a truncated image may fail
+			require.Len(t, listJobs(t, swarm), index+1, "%d bytes", sizeBytes)
+		}
+	}
+	require.NoError(t, os.WriteFile(path, sampledata.EmptyImage, 0o600))
+	_, err := submitCard(t, path)
+	require.ErrorContains(t, err, "idempotency key")
 }
 
 func TestKnownIssueResumedSubmitWithAddedAndRemovedFilesSplitsItsBatch(t *testing.T) {

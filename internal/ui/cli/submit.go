@@ -44,8 +44,8 @@ type submitOptions struct {
 	retriesFailure bool
 	// earlierReports keeps another scan of a watched video from repeating the withdrawn ones.
 	earlierReports []frameReport
-	// recordingID, if set, keeps the scan of a watched video from using the telemetry file of another recording.
-	recordingID string
+	// sidecar keeps the scan of a watched video from using the telemetry file of another recording.
+	sidecar video.KnownSidecar
 	// jobSlots is a semaphore of parallelCount, which images and the frames of all videos share.
 	jobSlots chan struct{}
 }
@@ -140,9 +140,9 @@ func (o *submitOptions) runCommand(command *cobra.Command, arguments []string) e
 		return output.finishBatch(fmt.Errorf("%w: %w", errInput, listErr))
 	}
 	hasOtherFiles := false
-	isResumableDirectory := o.request.IdempotencyKey != "" && !slices.Equal(paths, arguments) // it may gain files
-	if (len(paths) > 1 || isResumableDirectory) && o.request.Batch == "" {
-		hasOtherFiles = o.assignBatchLabel(command, paths)
+	mayGainFiles := o.request.IdempotencyKey != "" && paths[0] != "-" && !video.IsStream(paths[0])
+	if (len(paths) > 1 || mayGainFiles) && o.request.Batch == "" {
+		hasOtherFiles = o.assignBatchLabel(command, paths, len(paths) == 1 && slices.Equal(paths, arguments))
 	}
 	unreadableCount := output.summary.fileCount
 	err = o.submitFiles(command, handheld, paths, output)
@@ -220,7 +220,15 @@ func (o *submitOptions) submitFile(ctx context.Context, handheld *client.Handhel
 	if err != nil {
 		return submitResult{File: path, Error: err.Error(), err: err}
 	}
+	if key != "" && o.isIncompleteImage(ctx, content) { // the key of path stays free for the complete copy
+		key = o.deriveKey(fmt.Sprintf("%s\x00%x", path, sha256.Sum256(content)))
+	}
 	return o.submitContent(ctx, handheld, path, content, key)
+}
+
+// isIncompleteImage reports whether content is truncated or undecodable. The format of a custom job kind is unknown.
+func (o *submitOptions) isIncompleteImage(ctx context.Context, content []byte) bool {
+	return slices.Contains(executor.GetBuiltInKinds(), o.request.Kind) && !batch.IsDecodable(ctx, content)
 }
 
 // submitContent runs the job of one file, with retries. key is the idempotency key of its first request.

@@ -65,9 +65,9 @@ func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.
 		}
 		return scan, err
 	}
-	report, err := filter.scanVideo(ctx, source, o.recordingID, o.parallelCount, scanFrame)
+	report, err := filter.scanVideo(ctx, source, o.sidecar, o.parallelCount, scanFrame)
 	for attempt := 1; errors.Is(err, video.ErrDecoderKilled) && !video.IsStream(source) && attempt < video.MaxDecoderAttemptCount && ctx.Err() == nil; attempt++ {
-		report, err = filter.scanVideo(ctx, source, o.recordingID, o.parallelCount, scanFrame) // the earlier frames find their jobs again
+		report, err = filter.scanVideo(ctx, source, o.sidecar, o.parallelCount, scanFrame) // the earlier frames find their jobs again
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/batch"
-	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/ui/realtime"
@@ -212,7 +210,7 @@ func (w *watcher) isDecodable(ctx context.Context, path string, content []byte) 
 	if video.IsVideo(path) {
 		return video.IsReadable(ctx, path)
 	}
-	return len(content) > 0 && (!slices.Contains(executor.GetBuiltInKinds(), w.request.Kind) || batch.IsDecodable(ctx, content))
+	return len(content) > 0 && !w.isIncompleteImage(ctx, content)
 }
 
 // submitVersion finishes a claimed file, or releases it for the next listing.
@@ -263,7 +261,8 @@ func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, stat
 	if entry.Sidecar, err = video.IdentifySidecar(ctx, path, sidecar.RecordingID); isTransientError(err) { // the scan reports any other error
 		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
-	if entry.hasSidecar && sidecar.Excludes(entry.Sidecar, modifiedAt) {
+	isExcluded := entry.hasSidecar && sidecar.Excludes(entry.Sidecar, modifiedAt)
+	if isExcluded {
 		if isFinished {
 			w.output.printNotice(fmt.Sprintf("%s: not scanned again: %v", path, video.ErrForeignSidecar))
 			return nil
@@ -272,20 +271,31 @@ func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, stat
 		entry.Sidecar, entry.SidecarDigest = sidecar, "ignored" // no file has this digest, so each can still start a scan
 	}
 	scan := *w.submitOptions
-	scan.recordingID = entry.Sidecar.RecordingID
+	if isExcluded || !entry.hasSidecar {
+		if copyPath, digest := w.findSidecarCopy(entry.Digest); digest != "" && sidecar.RecordingID != "" {
+			scan.sidecar.CopyPath, entry.Sidecar, entry.SidecarDigest = copyPath, sidecar, digest
+		}
+	} else if err := w.saveSidecarCopy(path, entry); err != nil {
+		w.output.printNotice(fmt.Sprintf("%s: its .SRT file is not saved, so a repeated scan without that file has no positions: %v", path, err))
+	}
+	scan.sidecar.RecordingID = entry.Sidecar.RecordingID
 	if scan.earlierReports, err = w.listFrameReports(ctx, entry.Digest); isTransientError(err) { // another error costs only a second report
 		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
 	result := scan.submitVideoFrames(ctx, w.handheld, w.output, path, key, func(jobID string) { w.recordVideoStart(entry.Digest, jobID, entry.Sidecar) })
 	if current := w.readState(path); current.version != "" && current != state { // the frames may not be those of the digest
-		replacement, _ := video.IdentifySidecar(ctx, path, scan.recordingID) // the file's next version reports an error
+		replacement, _ := video.IdentifySidecar(ctx, path, scan.sidecar.RecordingID) // the file's next version reports an error
 		if current.inode != state.inode || current.changeTime != state.changeTime || !entry.Sidecar.Excludes(replacement, modifiedAt) {
 			w.setClaimed(state, false)
 			return nil
 		}
 	}
 	entry.IsPartial = result.err != nil
-	return w.recordResult(ctx, result, state, entry)
+	err = w.recordResult(ctx, result, state, entry)
+	if _, isFinished := w.getEarlierScan(entry.Digest); isFinished && err == nil {
+		_ = os.Remove(w.getSidecarCopyPath(entry.Digest)) // most videos have none
+	}
+	return err
 }
 
 func isTransientError(err error) bool {

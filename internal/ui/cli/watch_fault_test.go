@@ -402,3 +402,35 @@ func TestWatchFinishesAPartialScanOfACopiedVideoWithItsOwnSidecar(t *testing.T) 
 	require.NotEmpty(t, lateFrames)
 	require.True(t, strings.Contains(<-lateFrames, "2024-05-06"))
 }
+
+func TestWatchReportsADamagedVideoOnceAfterItsSidecarIsGone(t *testing.T) {
+	for name, changeSidecar := range map[string]func(path string) error{
+		"replaced": func(path string) error { return os.WriteFile(path, samplevideo.FormatNextDayTelemetry(), 0o600) },
+		"removed":  os.Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			swarm, _ := startSwarm(t)
+			card, clip := writeFlightWithSidecar(t), samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-movflags", "faststart")
+			require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), clip[:len(clip)*9/10], 0o600))
+			require.NoError(t, os.Chtimes(filepath.Join(card, "a.mp4"), time.Time{}, time.Now().Add(-time.Hour)))
+			watchUntil(t, card, 1, "--kind=person")
+			jobCount := len(listJobs(t, swarm))
+			require.NoError(t, changeSidecar(filepath.Join(card, "a.SRT")))
+			require.NoError(t, os.WriteFile(filepath.Join(card, "b.jpg"), sampledata.EmptyImage, 0o600))
+			require.Equal(t, "b.jpg", watchUntil(t, card, 1, "--kind=person")[0].Name)
+			require.Len(t, listJobs(t, swarm), jobCount+1)
+		})
+	}
+}
+
+func TestWatchFinishesAPartialScanWithACopyOfItsSidecarAndThenDeletesIt(t *testing.T) {
+	swarm, profileDirectory := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	lateFrames := scanFirstFrames(t, swarm, card)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+	watchUntil(t, card, 1)
+	require.NotEmpty(t, lateFrames)
+	require.True(t, strings.Contains(<-lateFrames, "2024-05-06"))
+	copyPaths, _ := filepath.Glob(filepath.Join(profileDirectory, "*.srt")) // the pattern is valid
+	require.Empty(t, copyPaths)
+}

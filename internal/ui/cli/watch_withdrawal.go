@@ -50,12 +50,12 @@ func (f *withdrawalFilter) shouldMute(frame video.Frame) bool {
 
 // scanVideo is video.Scan for a scanFrame that calls shouldMute. A muted frame may show somebody whom no withdrawn report
 // showed, so the frames of those reports are scanned too. A second pass reports every other person.
-func (f *withdrawalFilter) scanVideo(ctx context.Context, source, recordingID string, parallelCount int, scanFrame video.FrameScanner) (*video.Report, error) {
+func (f *withdrawalFilter) scanVideo(ctx context.Context, source string, sidecar video.KnownSidecar, parallelCount int, scanFrame video.FrameScanner) (*video.Report, error) {
 	withdrawnOffsets := map[time.Duration]bool{}
 	for _, report := range f.reports {
 		withdrawnOffsets[report.offset] = withdrawnOffsets[report.offset] || report.isWithdrawn
 	}
-	report, sightingsByPerson, err := video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets, recordingID)
+	report, sightingsByPerson, err := video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets, sidecar)
 	var unreported []video.Sighting
 	for _, sightings := range sightingsByPerson {
 		unreported = append(unreported, f.listUnreportedSightings(sightings, withdrawnOffsets)...)
@@ -66,7 +66,7 @@ func (f *withdrawalFilter) scanVideo(ctx context.Context, source, recordingID st
 	for _, sighting := range unreported {
 		f.isMutedByOffset.Store(sighting.Offset, false)
 	}
-	report, _, err = video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets, recordingID) // the other frames find their jobs again
+	report, _, err = video.ScanSightings(ctx, source, parallelCount, scanFrame, withdrawnOffsets, sidecar) // the other frames find their jobs again
 	return report, err
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/video"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
 
@@ -21,10 +20,10 @@ func TestWithdrawalMutesNobodyElseWithinThePositionUncertainty(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a.mp4")
 	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
 	const withdrawnOffset, metersPerDegree = 4 * time.Second, 111_000
-	for distanceM, isNewPerson := range map[float64]bool{1: false, 7: true} {
+	for distanceM, isNewPerson := range map[float64]bool{0.3: false, 1: true, 7: true} {
 		filter := withdrawalFilter{reports: []frameReport{{withdrawnOffset, true}}}
 		var isReported atomic.Bool
-		_, err := filter.scanVideo(t.Context(), path, "", 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
+		_, err := filter.scanVideo(t.Context(), path, video.KnownSidecar{}, 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
 			result := executor.Result{Width: 640, Height: 512}
 			if (frame.Offset - withdrawnOffset).Abs() > maxSightingDistance {
 				return result, nil
@@ -44,14 +43,13 @@ func TestWithdrawalMutesNobodyElseWithinThePositionUncertainty(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWithdrawalMutesAPersonBesideTheFalseAlarm(t *testing.T) {
-	knownissue.Expect(t, "a second scan reports no person within 3 m and 2 s of a withdrawn sighting, unless a frame shows both")
+func TestWithdrawalMutesNobodyBesideTheFalseAlarm(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a.mp4")
 	require.NoError(t, os.WriteFile(path, samplevideo.EncodeFlight(t, "person.jpg"), 0o600))
 	const withdrawnOffset, metersPerDegree = 4 * time.Second, 111_000
 	filter := withdrawalFilter{reports: []frameReport{{withdrawnOffset, true}}}
 	var isReported atomic.Bool
-	_, err := filter.scanVideo(t.Context(), path, "", 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
+	_, err := filter.scanVideo(t.Context(), path, video.KnownSidecar{}, 1, func(_ context.Context, frame video.Frame) (executor.Result, error) {
 		result, isMuted := executor.Result{Width: 640, Height: 512}, filter.shouldMute(frame)
 		if video.RoundOffset(frame.Offset) == withdrawnOffset {
 			result.Detections = []thermal.Detection{{Confidence: 0.4, Position: &thermal.GroundPosition{}}}
