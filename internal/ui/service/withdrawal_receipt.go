@@ -41,7 +41,10 @@ func (r *Reporter) writeWithdrawalFlag(jobID job.ID) {
 // recoverWithdrawals resumes the tracking after a start. A message that was deleted after its delivery then looks like a
 // lost one, and is sent once more.
 func (r *Reporter) recoverWithdrawals() {
-	for record := range r.member.Store.Read(store.KeyRange{Prefix: withdrawalFlagPrefix, IsResidentOnly: true}) {
+	for record, err := range r.member.Store.Read(store.KeyRange{Prefix: withdrawalFlagPrefix, IsResidentOnly: true}) {
+		if err != nil { // the flag's key suffices
+			r.service.config.Logger.Warn("the flag of a withdrawal is unreadable", "key", record.Key, "error", err)
+		}
 		if jobID, isValid := job.ParseID(strings.TrimPrefix(record.Key, withdrawalFlagPrefix)); isValid {
 			r.withdrawals.Set(jobID, message.ID{})
 		}
