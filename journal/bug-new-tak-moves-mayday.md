@@ -24,7 +24,7 @@ An incidents tester, a model, found the first two. Each test, in `tak`, failed b
 | A restart after a lost connection sent the assignee to the handheld | The position was only in memory. It is now stored during a mayday | `TestPositionOfALostDeviceSurvivesARestartUntilTheCancellation` |
 | A post did not prefer the position of a device without a callsign | Only the callsign marks a device's position. The handheld's ID now replaces a missing one | `TestPositionOfADeviceWithoutACallsignIsMarkedAsADevices` |
 
-**Cost.** During a mayday, each report of a device that is 30 m or more from its handheld takes one small write. That write does not use the reserve of a full disk.
+**Cost.** During a mayday, each report of a device that is 30 m or more from its handheld takes one small write.
 
 ## A closure and a GPS outage
 
@@ -36,3 +36,14 @@ The fourth clients tester, a model, found both. Each test, in `tak`, failed befo
 | The assignee went to the handheld if that had no fix at the device's last report | Without a fix, no device counted as away from the handheld. The last valid fix now stands in | `TestPositionOfALostDeviceSurvivesAGPSOutageOfTheHandheld` |
 
 **Cost.** If a post closes a mayday whose device is lost, and then reopens it, the sender is shown at the handheld. A handheld's first fix of a run also replaces the position of a device that was lost before it.
+
+
+## A full disk refused the stored position
+
+The model that wrote the previous fix listed this gap. A restart on a full disk sent the assignee to the handheld, because the position's write used no reserve.
+The first position, and each one for which the device or the handheld has moved by 30 m since the last such write, now use the completion reserve, and the store repeats them if it refuses them.
+Giving every report the reserve was rejected: a resting device would exhaust it.
+
+**Cost.** On a full disk, the recovered position can be up to 30 m off, and its age is that of the last movement.
+
+**Test.** `tak.TestPositionOfALostDeviceSurvivesARestartOnAFullDisk` fails without the fix.

@@ -44,8 +44,9 @@ type PositionTracker struct {
 	deviceTime, deviceExpiry time.Duration             // of deviceReport.Position
 	devicePositions          map[string]devicePosition // by User.Phone
 	remote, storedRemote     *remotePosition
-	lastFix                  geo.Fix // see getLastFix
-	isMaydayLatest           bool    // the owner has sent a mayday, and no cancellation after it
+	reservedRemote           *remotePosition // the latest storedRemote that was written with UseReserve
+	lastFix                  geo.Fix         // see getLastFix
+	isMaydayLatest           bool            // the owner has sent a mayday, and no cancellation after it
 }
 
 // hasDevicePosition reports whether the position of an attached TAK device is current.

@@ -87,6 +87,12 @@ func (t *PositionTracker) storeRemotePosition(position *remotePosition) {
 	operation := store.Operation{Key: remotePositionKey, Delete: position == nil}
 	if position != nil {
 		operation.Value = encodeRecord(position)
+		// Only a movement uses the reserve of a full disk, which the reports of a resting device would exhaust.
+		operation.UseReserve = t.storedRemote == nil ||
+			max(t.reservedRemote.Device.Distance(position.Device), t.reservedRemote.Handheld.Distance(position.Handheld)) >= MinMovementM
+	}
+	if operation.UseReserve {
+		t.reservedRemote = position
 	}
 	t.storedRemote = position
 	t.member.Store.Write(nil, operation)
@@ -97,7 +103,7 @@ func (t *PositionTracker) recoverRemotePosition() {
 		var position remotePosition
 		if err == nil && json.Unmarshal(record.Value, &position) == nil { // the handheld's fix replaces a lost record
 			position.reportedAt = t.handheld.getNow() - max(0, t.member.Environment.Clock.WallTime().Sub(time.UnixMilli(position.UnixTimeMS)))
-			t.remote, t.storedRemote, t.isMaydayLatest = &position, &position, true
+			t.remote, t.storedRemote, t.reservedRemote, t.isMaydayLatest = &position, &position, &position, true
 			t.lastFix = geo.Fix{Valid: true, Position: position.Handheld}
 		}
 	}
