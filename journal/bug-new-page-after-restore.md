@@ -14,7 +14,7 @@ With any clock, a page that was loaded afterwards showed a cancelled mayday as o
 
 **Cost.** A page load takes one more request. After a `gap`, messages that were read can be unread again.
 
-**Tests.** The two tests of a lost disk in `test/interop/alarms.test.js` fail without the fix. A third covers a mistake of my first version, which retried an unreadable entry without end. The same correction of the console's chime for findings has no test.
+**Tests.** The two tests of a lost disk in `test/interop/alarms.test.js` fail without the fix. A third covers a mistake of my first version, which retried an unreadable entry without end. A fourth replaces the disk under an open console, and fails without either of its two corrections.
 
 ## The incident log
 

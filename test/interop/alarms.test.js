@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { expectNoText, expectText, openRescuerPage, pressButton } from "./browser.js";
+import { DESKTOP, createPage, expectNoText, expectText, openRescuerPage, pressButton } from "./browser.js";
 import { MAYDAY, RESPONSE, SURVIVOR, createGate, startSwarm, waitUntil } from "./swarm.js";
 
 // The cursors of a lost disk are this much higher than those of a handheld that starts 10 minutes slow.
 const LOST_CURSOR_OFFSET = 600_000_000;
+const FINDING_ALARM_INTERVAL_MS = 30_000; // of the console
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
@@ -131,4 +132,39 @@ test("warns of a gap, and shows later messages, if the entry after its saved cur
   await page.route(/\/inbox\?after=\d+&limit=1$/, (route) => route.fulfill({ status: 503, json: { status: 503, code: "store_unreadable", detail: "read error" } }));
   await page.goto(url);
   for (const text of ["Evacuate", "no longer on the handheld"]) await getBanner(page, text).waitFor();
+});
+
+test("sounds a finding, and counts a message as unread, when the disk is replaced under an open console", async () => {
+  await sendFinding("command-post", "before-restore");
+  await swarm.deliverMessage("h17", { to: ["command-post"], text: "Before the restore" });
+  const [latest] = (await swarm.request("/v1/handhelds/command-post/inbox?tail=1")).deliveries;
+  const lostCursor = latest.cursor + LOST_CURSOR_OFFSET;
+  const restore = createGate();
+  let isRestored = false;
+  const page = await createPage(swarm.url, DESKTOP);
+  await page.clock.install();
+  await page.route("**/v1/console/map", async (route) => {
+    const view = await swarm.request("/v1/console/map");
+    await route.fulfill({ json: isRestored ? view : { ...view, likely_cursor: lostCursor } }).catch(() => {});
+  });
+  await page.route(/\/inbox\?.*read_earlier/, async (route) => {
+    const cursor = Number(new URL(route.request().url()).searchParams.get("after"));
+    if (!isRestored && cursor !== lostCursor) return route.fulfill({ json: { deliveries: [{ ...latest, id: "lost", text: "On the lost disk", cursor: lostCursor }], next_cursor: lostCursor } });
+    await restore.opened;
+    return route.continue();
+  });
+  await page.goto(`${swarm.url}/console/#token=${swarm.token}`);
+  await pressButton(page, /^Messages/);
+  await pressButton(page, "h17: On the lost disk");
+  await waitUntil("the message is read", () => page.evaluate((cursor) => Object.values(localStorage).some((value) => value.endsWith(`":${cursor}}`)), lostCursor));
+  await pressButton(page, /Back to all/);
+  isRestored = true;
+  restore.open();
+  await waitUntil("the page has the gap", () => page.evaluate(() => import("/assets/state.js").then(({ state }) => state.hasInboxGap)));
+  await swarm.deliverMessage("h17", { to: ["command-post"], text: "After the restore" });
+  await page.getByRole("button", { name: /h17: After the restore \d+$/ }).waitFor();
+  await expectAlarm(page, "chime", async () => {
+    await sendFinding("command-post", "after-restore");
+    await page.clock.fastForward(FINDING_ALARM_INTERVAL_MS);
+  });
 });
