@@ -51,6 +51,10 @@ type Content struct {
 type MessageRequest struct {
 	To []string `json:"to"`
 	Content
+	// KnownMaydayIDs, unless it is nil, makes a mayday's cancellation end only these messages. The handheld then sets
+	// Mayday.Except to the sender's other open maydays.
+	KnownMaydayIDs []string `json:"known_mayday_ids,omitzero"`
+
 	IdempotencyKey string `json:"-"` // generated if empty
 }
 

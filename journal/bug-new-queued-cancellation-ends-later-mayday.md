@@ -4,10 +4,13 @@
 
 **Cause.** The queued cancellation named no mayday, and the handheld ordered it by its arrival.
 
-**Fix.** The queued cancellation holds the IDs of the maydays that the page knew. Before each attempt, the page asks the handheld for the person's active maydays, and puts the others in `except`. No clock is compared.
+**First fix.** Before each attempt, the page asked the handheld for the person's active maydays, and put those that it had not known in `except`.
+A mayday that arrived between the two requests was still cancelled, and a cancellation needed `/alerts` to answer.
 
-**Cost.** Each attempt needs one more request. A mayday that the handheld accepts between that request and the cancellation's arrival is still cancelled, and its browser says so.
+**Fix.** The request has the IDs that the page knew in `known_mayday_ids`. The handheld computes `except` in the step of its event loop that numbers the cancellation.
+It takes the open maydays from the incident log, and adds those that the log has not applied. A retry gets the `except` of the first request. No clock is compared.
 
-**Test.** "ends only the maydays that the page knew" in `test/interop/browser-state.test.js` fails without the fix.
+**Cost.** The request has a new optional field. It waits up to 2 s for the incident log, and gets the status 503 while that is loading.
 
-**Open.** A `todo` test in that file shows a mayday that overtakes the cancellation's request. A fix would send the known IDs and have the handheld compute `except`; it was not tried.
+**Tests.** In `test/interop/browser-state.test.js`, "keeps a mayday that overtakes a cancellation's request" and "cancels a mayday while the page's requests for alerts fail"
+fail with the first fix. `api.TestCancellationExceptsAMaydayThatWaitsForTheDisk` fails if only the log is asked.

@@ -6,8 +6,20 @@
 
 **Fix.** The browser saves who last wrote to each team. For a browser that never had the message, an open team conversation also loads the history of the 12 hours that count.
 
-**Cost.** A team's conversation loads more history. In a browser that never had the guest's message, an answer omits the guest until that history has loaded. If it has no message of the team at all, it looks back 12 hours from the newest message of any conversation.
+**Cost.** A team's conversation loads more history. If the browser has no message of the team at all, it looks back 12 hours from the newest message of any conversation.
 
 **Test.** "answers a team's guest whose message is behind 1,000 others" in `test/interop/browser-state.test.js` fails without the fix.
 
-**Open.** A `todo` test in that file shows an answer sent before the history has loaded. A fix would have the handheld add the guests, or make the answer wait for the history; neither was tried.
+## An answer before the history had loaded
+
+The first fix left that answer without the guest. It now goes at once to the team and the known guests, and its content stays in the browser's storage until the history has loaded.
+Each further guest then gets a copy, whose idempotency key is the same in every tab.
+
+| Rejected option | Reason |
+|---|---|
+| The answer waits for the history | An unreadable inbox entry would block an urgent message to the team |
+| The handheld adds the guests | Each message would wait for a scan of 12 hours of the inbox |
+
+**Cost.** The copy is a direct message, so the guest sees it outside the team's conversation. It is sent only while a page of that browser is open.
+
+**Test.** The end of the same test fails without the copies. It replaces a `todo` assertion, which required the guest in the first request although the history never loaded.

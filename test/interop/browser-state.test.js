@@ -47,7 +47,7 @@ test("keeps an urgent message unread until it was on the screen", async () => {
   await expectUncovered(page.locator("#message-list").getByText("EVACUATE"));
 });
 
-test("answers a team's guest whose message is behind 1,000 others", async (context) => {
+test("answers a team's guest whose message is behind 1,000 others", async () => {
   const { handhelds } = await swarm.request("/v1/handhelds");
   const member = handhelds.findLast(({ team }) => team);
   const guest = handhelds.find(({ team }) => team !== member.team);
@@ -68,13 +68,29 @@ test("answers a team's guest whose message is behind 1,000 others", async (conte
   await page.reload();
   await expectGuest(page);
   await expectGuest(await openRescuerPage(swarm, member.id));
+
+  // The history of a new browser does not load until it has answered twice and reloaded.
   const newPage = await openRescuerPage(swarm, member.id);
   await newPage.route(/\/inbox\/history/, (route) => route.abort());
   await pressButton(newPage, /^Chat/);
   await pressButton(newPage.locator("#conversation-list"), /^team/i);
-  const [request] = await Promise.all([newPage.waitForRequest((sent) => sent.method() === "POST" && sent.url().endsWith("/messages")), sendChat(newPage, "Searched")]);
-  const { to } = request.postDataJSON();
-  await context.test("includes the guest before a new browser has loaded the history", { todo: true }, () => assert.ok(to.includes(guest.id)));
+  await sendChat(newPage, "Searched", true);
+  await newPage.setInputFiles("#composer-photo", getImagePath("person-24px.jpg"));
+  const listAnswers = async (path, field) => (await swarm.request(`/v1/handhelds/${path}`))[field].filter(({ from }) => from.id === member.id);
+  await waitUntil("the team's messages do not wait for the history", async () => (await listAnswers(`${member.id}/messages`, "messages")).length === 2);
+  await waitUntil("both copies are saved", () => newPage.evaluate(() => Object.keys(localStorage).filter((key) => key.includes("guest-copies")).length === 2));
+  await expectText(newPage, "Further outsiders");
+  await newPage.reload();
+  await openTab(newPage, `${swarm.url}/?as=${member.id}`);
+  await newPage.unroute(/\/inbox\/history/);
+  await expectText(newPage, `Also goes to ${guest.callsign}`);
+  await expectNoText(newPage, "Further outsiders");
+  await sendChat(newPage, "Last answer");
+  const answers = await waitUntil("the guest has the last answer", async () => {
+    const deliveries = await listAnswers(`${guest.id}/inbox?tail=10`, "deliveries");
+    return deliveries.at(-1)?.text === "Last answer" && deliveries;
+  });
+  assert.deepEqual(answers.map(({ text, content_type: type, urgent = false }) => [text ?? type, urgent]), [["Searched", true], ["image/jpeg", false], ["Last answer", false]]);
 });
 
 test("ends only the maydays that the page knew with a cancellation that has waited", async () => {
@@ -95,7 +111,7 @@ test("ends only the maydays that the page knew with a cancellation that has wait
   await expectText(page.locator("#own-mayday"), "Your MAYDAY");
 });
 
-test("keeps a mayday that overtakes a cancellation's request", { todo: true }, async () => {
+test("keeps a mayday that overtakes a cancellation's request", async () => {
   const page = await openRescuerPage(swarm, "h5");
   await sendMayday(page, "Stuck in mud");
   await expectText(page.locator("#own-mayday"), "Delivered to all");
@@ -107,4 +123,13 @@ test("keeps a mayday that overtakes a cancellation's request", { todo: true }, a
   await swarm.request("/v1/handhelds/h5/messages", cancellation);
   const { maydays } = await swarm.request("/v1/handhelds/h5/alerts");
   assert.equal(maydays.find((incident) => incident.message_ids.includes(later.id)).state, "active");
+});
+
+test("cancels a mayday while the page's requests for alerts fail", async () => {
+  const page = await openRescuerPage(swarm, "h6");
+  await sendMayday(page, "Stuck in mud");
+  await expectText(page.locator("#own-mayday"), "Delivered to all");
+  await page.route(/\/alerts/, (route) => route.abort());
+  await pressAndConfirm(page, "I am safe");
+  await waitUntil("the mayday is cancelled", async () => (await swarm.request("/v1/handhelds/h6/alerts")).maydays.some(({ id, state }) => id.includes("-h6-") && state === "cancelled"));
 });

@@ -31,11 +31,16 @@ func (s *Server) sendMessage(e *exchange) error {
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
-	request, err := s.receiveMessage(e, e.user.ScopeKey(key))
+	request, knownMaydayIDs, err := s.receiveMessage(e, e.user.ScopeKey(key))
 	if err != nil {
 		return err
 	}
-	status, err := e.user.Outbox.SendMessage(e.request.Context(), request)
+	var status message.Status
+	if knownMaydayIDs == nil {
+		status, err = e.user.Outbox.SendMessage(e.request.Context(), request)
+	} else {
+		status, err = s.sendCancellation(e, request, knownMaydayIDs)
+	}
 	if err == nil && wait > 0 {
 		status, err = e.user.AwaitMessage(e.request.Context(), status.ID.String(), until, wait)
 	}
@@ -46,36 +51,47 @@ func (s *Server) sendMessage(e *exchange) error {
 	return e.writeJSON(http.StatusAccepted, convertMessage(e.user.GetRoster(), status, math.MaxInt))
 }
 
-func (s *Server) receiveMessage(e *exchange, key string) (request message.Request, err error) {
+func (s *Server) sendCancellation(e *exchange, request message.Request, knownMaydayIDs []string) (message.Status, error) {
+	if mayday, isMayday := convertContent(request.Content).Decode().(*client.Mayday); !isMayday || !mayday.Cancel || len(mayday.Except) > 0 {
+		return message.Status{}, fmt.Errorf("%w: known_mayday_ids needs content_type %s, and data with cancel and without except", errBadRequest, client.ContentTypeMayday)
+	}
+	if err := s.GetIncidentLog(e.user.Handheld).Refresh(e.request.Context()); err != nil {
+		return message.Status{}, err
+	}
+	return e.user.Outbox.SendCancellation(e.request.Context(), request, knownMaydayIDs)
+}
+
+func (s *Server) receiveMessage(e *exchange, key string) (request message.Request, knownMaydayIDs []string, err error) {
 	limitBytes := int64(maxPlainRequestBytes)
 	isLarge, err := e.isBodyLarger(limitBytes)
 	if err != nil {
-		return request, err
+		return request, nil, err
 	}
 	if isLarge {
 		limitBytes = maxPhotoRequestBytes
 		release, err := s.reserveBody(e, limitBytes)
 		if err != nil {
-			return request, err
+			return request, nil, err
 		}
 		defer release()
 	}
 	var decoded client.MessageRequest
 	if _, err := e.readJSON(limitBytes, &decoded); err != nil {
-		return request, err
+		return request, nil, err
 	}
 	if limitBytes > maxPlainRequestBytes && !isPhoto(decoded.ContentType) {
-		return request, fmt.Errorf("%w: the limit is %d bytes, except for a photo", errTooLarge, maxPlainRequestBytes)
+		return request, nil, fmt.Errorf("%w: the limit is %d bytes, except for a photo", errTooLarge, maxPlainRequestBytes)
 	}
 	request, err = e.user.ResolveRequest(e.request.Context(), key, decoded.To)
 	if err != nil {
-		return request, err
+		return request, nil, err
 	}
 	request.Content, err = parseContent(decoded.Content, request.Content)
 	if err != nil {
-		return request, err
+		return request, nil, err
 	}
-	return e.attachPictures(request)
+	request, err = e.attachPictures(request)
+	return request, decoded.KnownMaydayIDs, err
 }
 
 func (e *exchange) parseMessageWait() (until message.State, wait time.Duration) {

@@ -930,6 +930,10 @@ components:
               minItems: 1
               items: {type: string}
               description: 'Callsigns, handheld IDs, PHONE@HANDHELD, team names, "team", "command-post" or "all". At most 64 recipients, except for "all".'
+            known_mayday_ids:
+              type: array
+              items: {type: string}
+              description: Only for a mayday's cancellation without except. It ends only these messages, and the handheld sets except to the sender's other open maydays.
     Message:
       allOf:
         - {$ref: "#/components/schemas/Content"}

@@ -117,18 +117,6 @@ func (l *Log) ListMaydayIDs(address string) (ids []string) {
 	return ids
 }
 
-// GetMaydayState implements service.History.
-func (l *Log) GetMaydayState(address string) (isOpen bool, appliedSequence uint64) {
-	select {
-	case <-l.loaded:
-		l.mutex.RLock()
-		appliedSequence = l.summary.OutboxSequence
-		l.mutex.RUnlock()
-	default:
-	}
-	return len(l.listOpenMaydays(address)) > 0, appliedSequence
-}
-
 // ListOwnMaydays returns the open maydays of the handheld's owner, once the log has applied every message
 // that the handheld has. It fails if that takes longer than maxRefreshWait.
 func (l *Log) ListOwnMaydays(ctx context.Context) ([]*Incident, error) {

@@ -44,8 +44,10 @@ interface Message<Data = any> extends Content<Data> {
   state: "pending" | "rejected" | "queued" | "stored" | "delivered";
   sent_at: string;
   to?: string[];
+  /** The maydays that a cancellation ends. */
+  known_mayday_ids?: string[];
   /** Its bytes are in IndexedDB. */
-  known_mayday_ids?: string[]; has_file?: boolean;
+  has_file?: boolean;
   /** It is lost if the page is closed. */
   is_unsaved?: boolean;
   explanation?: string;

@@ -26,13 +26,20 @@ type Outbox struct {
 	posted  []postedMessage // see sendInOrder
 	waiters waiterSet
 	stamper Stamper
+
+	sentMaydays []sentMayday
 }
 
 // PostMessage sends a message without blocking, and yields one result unless the loop stops first.
 // Messages keep the order of the calls, and those in flight together share a disk sync.
 func (o *Outbox) PostMessage(request message.Request) <-chan SendResult {
+	return o.postMessage(postedMessage{request: request})
+}
+
+func (o *Outbox) postMessage(posted postedMessage) <-chan SendResult {
 	result := make(chan SendResult, 1)
-	o.service.config.Loop.Post(func() { o.sendInOrder(request, func(sent SendResult) { result <- sent }) })
+	posted.done = func(sent SendResult) { result <- sent }
+	o.service.config.Loop.Post(func() { o.appendPosted(posted) })
 	return result
 }
 
@@ -40,12 +47,18 @@ func (o *Outbox) PostMessage(request message.Request) <-chan SendResult {
 type postedMessage struct {
 	request message.Request
 	done    func(SendResult)
+	// buildBody, if it is set, returns the request's body immediately before the message is sent.
+	buildBody func() []byte
 }
 
 // sendInOrder sends request after those of earlier calls, and calls done as awaitQueued does. It looks up
 // the idempotency key outside the loop.
 func (o *Outbox) sendInOrder(request message.Request, done func(SendResult)) {
-	o.posted = append(o.posted, postedMessage{request, done})
+	o.appendPosted(postedMessage{request: request, done: done})
+}
+
+func (o *Outbox) appendPosted(posted postedMessage) {
+	o.posted = append(o.posted, posted)
 	if len(o.posted) == 1 {
 		o.sendPosted()
 	}
@@ -59,6 +72,9 @@ func (o *Outbox) sendPosted() {
 		}
 	}, func() {
 		for _, posted := range batch {
+			if posted.buildBody != nil {
+				posted.request.Body = posted.buildBody()
+			}
 			status, err := o.StartMessage(posted.request)
 			o.awaitQueued(status, err, posted.done)
 		}
@@ -92,8 +108,12 @@ func (o *Outbox) awaitQueued(status message.Status, err error, done func(SendRes
 
 // SendMessage sends a message and returns once it is on the handheld's disk, or with store.ErrFull after syncTimeout.
 func (o *Outbox) SendMessage(ctx context.Context, request message.Request) (message.Status, error) {
+	return awaitSendResult(ctx, o.PostMessage(request))
+}
+
+func awaitSendResult(ctx context.Context, results <-chan SendResult) (message.Status, error) {
 	select {
-	case result := <-o.PostMessage(request):
+	case result := <-results:
 		return result.Status, result.Err
 	case <-time.After(syncTimeout):
 		return message.Status{}, fmt.Errorf("%w: the handheld's disk has not stored the message within %v, so it has NOT been sent yet; it stays queued and may leave once the disk "+

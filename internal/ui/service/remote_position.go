@@ -44,8 +44,8 @@ func (t *PositionTracker) hasMayday() bool {
 	if stamper.History == nil {
 		return t.isMaydayLatest
 	}
-	isOpen, appliedSequence := stamper.History.GetMaydayState(t.handheld.GetContact().Address())
-	return isOpen || t.isMaydayLatest && (appliedSequence == 0 || slices.ContainsFunc(stamper.MaydayIDs[""], func(text string) bool {
+	openIDs, appliedSequence := stamper.History.ListOpenMaydayIDs(t.handheld.GetContact().Address())
+	return len(openIDs) > 0 || t.isMaydayLatest && (appliedSequence == 0 || slices.ContainsFunc(stamper.MaydayIDs[""], func(text string) bool {
 		id, err := message.ParseID(text)
 		return err == nil && id.Sequence > appliedSequence
 	}))

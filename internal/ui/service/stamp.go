@@ -34,8 +34,8 @@ var stampedFields = map[string][]string{
 type History interface {
 	GetMarkerVersion(uid string) int64
 	ListMaydayIDs(address string) []string // of the maydays that are not cancelled
-	// GetMaydayState reports whether address has an open mayday. That includes the sent messages up to appliedSequence.
-	GetMaydayState(address string) (isOpen bool, appliedSequence uint64)
+	// ListOpenMaydayIDs returns the open maydays of address. That includes the sent messages up to appliedSequence.
+	ListOpenMaydayIDs(address string) (ids []string, appliedSequence uint64)
 }
 
 // Stamper adds the fields that order maydays and marker edits, whatever the clocks and the order of arrival.
@@ -262,6 +262,7 @@ func (o *Outbox) sendStamped(request message.Request) (message.Status, error) {
 	}
 	if err == nil && request.ContentType == client.ContentTypeMayday {
 		o.stamper.RecordMayday(phone, status.ID)
+		o.recordSentMayday(status)
 		o.member.Store.Write(nil, store.Operation{Key: maydayPrefix + phone, Value: encodeRecord(maydayOrder{IDs: o.stamper.MaydayIDs[phone]}), UseReserve: true})
 		if phone == "" {
 			o.handheld.Positions.recordMayday(request.Body)

@@ -110,7 +110,7 @@ export const createKey = () => crypto.getRandomValues(new Uint32Array(4)).join("
  * Repeats an idempotent POST until the handheld accepts or refuses it.
  * @param {string} path
  * @param {string} key
- * @param {BodyInit | undefined | (() => Promise<BodyInit>)} body a function is called before each attempt
+ * @param {BodyInit | undefined} body
  * @param {number} firstTimeoutMS
  * @param {AbortSignal} [signal] ends the attempts, and leaves the outcome unknown
  */
@@ -122,7 +122,7 @@ export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUES
     const abortAttempt = () => controller.abort();
     signal?.addEventListener("abort", abortAttempt);
     try {
-      return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body: typeof body === "function" ? await body() : body, timeoutMS, controller });
+      return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS, controller });
     } catch (error) {
       if (isRefusal(error) && !TRANSIENT_CODES.includes(error.code)) throw error;
     } finally {

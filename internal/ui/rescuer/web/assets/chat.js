@@ -150,7 +150,7 @@ function listGapLoaders(shown) {
   const lists = [inbox.chat, inbox.photos].filter(({ hasEarlier, deliveries: [oldest] }) => (
     hasEarlier && shown.length && (!oldest || oldest.cursor > firstCursor || Date.parse(oldest.received_at) > firstTime)));
   const hasOutboxGap = hasEarlierOutbox() && Date.parse(state.outbox.at(-1)?.sent_at ?? "") > firstTime;
-  return [...[...lists, ...listGuestGaps(view.address)].map((list) => () => list.loadEarlier()), ...(hasOutboxGap ? [loadEarlierOutbox] : [])];
+  return [...[...lists, ...listGuestGaps(view.address).filter(({ isLoaded }) => isLoaded)].map((list) => () => list.loadEarlier()), ...(hasOutboxGap ? [loadEarlierOutbox] : [])];
 }
 
 /** @param {Entry[]} entries */

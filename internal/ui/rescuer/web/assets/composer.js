@@ -3,7 +3,7 @@
 import { listGuests } from "./conversations.js";
 import { createNode, getElement, getInput } from "./dom.js";
 import { formatName } from "./format.js";
-import { sendMessage } from "./outgoing.js";
+import { hasPendingCopies, sendToConversation } from "./guest-copies.js";
 import { loadValue, saveValue } from "./storage.js";
 import { createActionButton, runAction } from "./widgets.js";
 
@@ -64,7 +64,7 @@ export function createComposer(address, onSent) {
   };
   /** @param {Content} content */
   const sendContent = (content) => {
-    sendMessage([address, ...guests.map((guest) => guest.address)], content);
+    sendToConversation(address, content);
     onSent();
   };
   /** @param {Event} event */
@@ -95,6 +95,7 @@ export function createComposer(address, onSent) {
   const handleKey = (event) => event.key === "Enter" && !event.shiftKey && !event.isComposing && matchMedia("(pointer: fine)").matches ? sendDraft(event) : undefined;
   return createNode("form.controls", { id: "composer", key: address, submit: sendDraft },
     guests.length && createNode("p.muted", {}, `Also goes to ${guests.map(formatName).join(", ")}`),
+    hasPendingCopies(address) && createNode("p.state.waiting", {}, "Loading the history. Further outsiders who wrote to this team get your message afterwards."),
     excessBytes > 0 && createNode("p.state.problem", { role: "alert" }, `Too long by ${excessBytes} bytes. Shorten it, or send it in parts.`),
     createNode("div.row", {},
       createNode("textarea", {

@@ -57,11 +57,11 @@ export function groupMessages() {
 
 const loadTeamSenders = () => loadValue("team-senders", /** @type {TeamSender[]} */ ([]));
 
-/** Returns the senders of the loaded team messages and the saved ones, oldest first. @returns {TeamSender[]} */
-function listTeamSenders() {
-  const loaded = listReceived().map((delivery) => ({ address: getDeliveryAddress(delivery), from: delivery.from, received_at: delivery.received_at }));
+/** Returns the senders of the loaded team messages up to maxCursor, and without that limit also the saved ones, oldest first. @returns {TeamSender[]} */
+function listTeamSenders(maxCursor = Infinity) {
+  const loaded = listReceived().filter(({ cursor }) => cursor <= maxCursor).map((delivery) => ({ address: getDeliveryAddress(delivery), from: delivery.from, received_at: delivery.received_at }));
   const senders = new Map();
-  for (const sender of [...loadTeamSenders(), ...loaded.filter(({ address }) => address.startsWith(TEAM_PREFIX))]) {
+  for (const sender of [...(maxCursor === Infinity ? loadTeamSenders() : []), ...loaded.filter(({ address }) => address.startsWith(TEAM_PREFIX))]) {
     const key = `${sender.address} ${sender.from.address}`;
     if (!(Date.parse(senders.get(key)?.received_at) > Date.parse(sender.received_at))) senders.set(key, sender);
   }
@@ -74,17 +74,17 @@ function saveTeamSenders() {
   if (JSON.stringify(senders) !== JSON.stringify(loadTeamSenders())) saveValue("team-senders", senders);
 }
 
-/** Returns the lists whose earlier pages may have a guest of address that this browser has never loaded. @param {string} address */
-export function listGuestGaps(address) {
+/** Returns the lists whose unloaded pages may have a guest of address, as of the inbox entry maxCursor. @param {string} address */
+export function listGuestGaps(address, maxCursor = Infinity) {
   if (!address.startsWith(TEAM_PREFIX)) return [];
-  const newest = listTeamSenders().filter((sender) => sender.address === address).at(-1) ?? listReceived().at(-1);
-  return Object.values(inbox).filter(({ hasEarlier, deliveries: [oldest] }) => (
-    hasEarlier && newest && oldest && Date.parse(newest.received_at) - Date.parse(oldest.received_at) < GUEST_LIFETIME_MS));
+  const newest = listTeamSenders(maxCursor).filter((sender) => sender.address === address).at(-1) ?? listReceived().filter(({ cursor }) => cursor <= maxCursor).at(-1);
+  return Object.values(inbox).filter(({ isLoaded, hasEarlier, deliveries: [oldest] }) => (
+    !isLoaded || hasEarlier && (!newest || !oldest || Date.parse(newest.received_at) - Date.parse(oldest.received_at) < GUEST_LIFETIME_MS)));
 }
 
-/** Returns the outsiders who wrote to a team, and so must get its answers. @param {string} address */
-export function listGuests(address) {
-  const deliveries = listTeamSenders().filter((sender) => sender.address === address);
+/** Returns the outsiders who wrote to a team up to the inbox entry maxCursor, and so must get its answers. @param {string} address */
+export function listGuests(address, maxCursor = Infinity) {
+  const deliveries = listTeamSenders(maxCursor).filter((sender) => sender.address === address);
   const newestTime = Date.parse(deliveries.at(-1)?.received_at ?? "");
   const guests = deliveries.filter(({ from, received_at }) => TEAM_PREFIX + from.team !== address && newestTime - Date.parse(received_at) < GUEST_LIFETIME_MS);
   const latest = [...new Map(guests.reverse().map(({ from }) => [from.address, from])).values()].slice(0, MAX_GUESTS);

@@ -79,10 +79,8 @@ export async function reloadAlerts() {
 
 /** Returns the message IDs of this person's maydays that are not cancelled. @param {Alerts | null} alerts */
 export function listOwnMaydayIDs(alerts) {
-  return (alerts?.maydays ?? []).filter((incident) => incident.address === state.status.address && incident.state === "active").flatMap((incident) => incident.message_ids ?? []);
+  return (alerts?.maydays ?? []).filter((incident) => incident.address === state.status.address && incident.state === "active").flatMap((incident) => [incident.id, ...incident.message_ids ?? []]);
 }
-
-export const requestOwnMaydayIDs = () => requestAlerts(POLL_TIMEOUT_MS).then(listOwnMaydayIDs);
 
 export const lookupPoller = createIncidentPoller(
   () => lookupIDs.size && `${state.basePath}/incidents?${formatQuery({ message_id: [...lookupIDs].sort().join() })}`,

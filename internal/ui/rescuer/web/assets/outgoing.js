@@ -5,7 +5,7 @@ import { Problem, createKey, getErrorText, postUntilAnswered } from "./api.js";
 import { deleteFile, loadFile, saveFile } from "./files.js";
 import { MAYDAY } from "./format.js";
 import { addToOutbox } from "./handheld.js";
-import { reloadAlerts, requestOwnMaydayIDs } from "./incidents.js";
+import { reloadAlerts } from "./incidents.js";
 import { SavedQueue } from "./queue.js";
 import { onChange, scheduleRender, state } from "./state.js";
 import { saveValue } from "./storage.js";
@@ -75,12 +75,6 @@ export function retryUnsent(id) {
   queue.updateValue(id, { state: "pending" });
 }
 
-/** Returns the body of a cancellation. It excepts the maydays that its author did not know, such as a later one from another browser. @param {Message} message */
-async function createCancellationBody({ to, content_type, data, urgent, known_mayday_ids: knownIDs = [] }) {
-  const except = (await requestOwnMaydayIDs()).filter((id) => !knownIDs.includes(id));
-  return JSON.stringify({ to, content_type, data: except.length ? { ...data, except } : data, urgent });
-}
-
 /** Replaces a mayday's queuedID by its acceptedID in the waiting cancellations. @param {string} queuedID @param {string} acceptedID */
 function updateKnownMaydayIDs(queuedID, acceptedID) {
   for (const { id, known_mayday_ids: knownIDs } of queue.listValues()) {
@@ -90,22 +84,19 @@ function updateKnownMaydayIDs(queuedID, acceptedID) {
 
 /** @param {Message} message */
 async function postMessage(message) {
-  const { id, to = [], content_type, text, data, urgent } = message;
+  const { id, to = [], content_type, text, data, urgent, known_mayday_ids } = message;
   const bytes = message.has_file ? await loadPhoto(id) : message.bytes;
   try {
     if (message.has_file && !bytes) throw new Error("the browser no longer has the photo");
-    const body = JSON.stringify({ to, content_type, text, data, bytes, urgent });
+    const body = JSON.stringify({ to, content_type, text, data, bytes, urgent, known_mayday_ids });
     if (content_type !== MAYDAY) activePost = { message, knownIDs: new Set(state.outbox.map((sent) => sent.id)) };
-    const bodySource = message.known_mayday_ids ? () => createCancellationBody(message) : body;
-    const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, bodySource, MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS);
+    const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, body, MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS);
     if (content_type === MAYDAY && data?.cancel) saveValue("cancellation-id", accepted.id);
     updateKnownMaydayIDs(id, accepted.id);
     addToOutbox(accepted);
     if (content_type === MAYDAY) await reloadAlerts();
     discardUnsent(id);
   } catch (error) {
-    // The handheld has accepted an earlier attempt of this cancellation, which had another except.
-    if (message.known_mayday_ids && error instanceof Problem && error.code === "idempotency_key_conflict") return discardUnsent(id);
     if (!(to.length > 1 && error instanceof Problem && RECIPIENT_CODES.includes(error.code))) {
       queue.updateValue(id, { state: "rejected", explanation: `Not sent: ${getErrorText(error)}` });
       return;

@@ -1,0 +1,72 @@
+package api_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+)
+
+func (f *fixture) sendMayday(key, body string, knownIDs []string) (client.Message, error) {
+	return f.Connect(inprocess.Alpha1).SendMessage(f.t.Context(), client.MessageRequest{
+		To: []string{client.AddressAllHands}, Content: client.Content{ContentType: client.ContentTypeMayday, Data: []byte(body)},
+		KnownMaydayIDs: knownIDs, IdempotencyKey: key,
+	})
+}
+
+func TestCancellationExceptsTheMaydaysThatItsAuthorDidNotKnow(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	sendMayday := func() string {
+		sent, err := f.sendMayday("", `{"text":"trapped"}`, nil)
+		require.NoError(t, err)
+		return sent.ID
+	}
+	requireExcepted := func(key string, knownIDs, expectedIDs []string) string {
+		sent, err := f.sendMayday(key, `{"cancel":true}`, knownIDs)
+		require.NoError(t, err)
+		require.Equal(t, expectedIDs, sent.Decode().(*client.Mayday).Except)
+		return sent.ID
+	}
+	first, second := sendMayday(), sendMayday()
+	f.Restart()
+	cancellationID := requireExcepted("key", []string{first}, []string{second})
+	third := sendMayday()
+	require.Equal(t, cancellationID, requireExcepted("key", []string{first}, []string{second}), "a retry sends nothing")
+	requireExcepted("", []string{}, []string{second, third})
+	requireExcepted("", []string{second, third}, nil)
+	requireExcepted("", []string{}, nil)
+}
+
+func TestCancellationExceptsAMaydayThatWaitsForTheDisk(t *testing.T) {
+	stall := &diskStall{}
+	f := newFixture(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return stallingDisk{disk, stall} }})
+	require.Equal(t, http.StatusOK, f.sendRequest("GET", own+"/alerts", "").status)
+	f.CallOnLoop(func() { stall.isActive = true })
+	defer f.CallOnLoop(stall.resumeWrites)
+	var messages []client.Message
+	for index, request := range []struct {
+		body     string
+		knownIDs []string
+	}{{`{"text":"trapped"}`, nil}, {`{"cancel":true}`, []string{}}} {
+		go func() { _, _ = f.sendMayday("", request.body, request.knownIDs) }()
+		require.Eventually(t, func() bool {
+			messages = decodeResponse[client.MessageList](t, f.sendRequest("GET", own+"/messages", ""), http.StatusOK).Messages
+			return len(messages) > index
+		}, inprocess.Timeout, 10*time.Millisecond)
+	}
+	require.Equal(t, client.MessagePending, messages[1].State)
+	require.Equal(t, []string{messages[1].ID}, messages[0].Decode().(*client.Mayday).Except)
+}
+
+func TestKnownMaydayIDsNeedACancellationWithoutExcept(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	for _, body := range []string{`{"text":"trapped"}`, `{"cancel":true,"except":["a"]}`} {
+		_, err := f.sendMayday("", body, []string{})
+		require.ErrorContains(t, err, "known_mayday_ids needs")
+	}
+}
