@@ -163,6 +163,7 @@ test("sounds a finding, and counts a message as unread, when the disk is replace
   await waitUntil("the page has the gap", () => page.evaluate(() => import("/assets/state.js").then(({ state }) => state.hasInboxGap)));
   await swarm.deliverMessage("h17", { to: ["command-post"], text: "After the restore" });
   await page.getByRole("button", { name: /h17: After the restore \d+$/ }).waitFor();
+  await waitUntil("the view is current", () => page.evaluate((cursor) => import("/console/swarm.js").then((module) => module.swarm.view.likely_cursor < cursor), lostCursor));
   await expectAlarm(page, "chime", async () => {
     await sendFinding("command-post", "after-restore");
     await page.clock.fastForward(FINDING_ALARM_INTERVAL_MS);
