@@ -25,7 +25,9 @@ func (r lossNoticeRecorder) SetLossNoticeBuilder(buildNotice message.NoticeBuild
 func TestAuthorOfALostMessageGetsOneNotice(t *testing.T) {
 	t.Parallel()
 	builders := map[mesh.NodeID]message.NoticeBuilder{}
-	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) { member.Messages = lossNoticeRecorder{member.Messages, member.ID, builders} }})
+	swarm := inprocess.Start(t, inprocess.Options{Adapt: func(member *service.Member) {
+		member.Messages = lossNoticeRecorder{member.Messages, member.ID, builders}
+	}})
 	handheld, ctx := swarm.GetHandheld(inprocess.Alpha1), inprocess.NewContext(t)
 	ownID, recipient := handheld.GetContact().ID, swarm.GetHandheld(inprocess.Alpha2).GetContact()
 	buildNotice := func(sequence uint64, phone string, recipientID mesh.NodeID) (message.Request, message.ID) {

@@ -22,7 +22,9 @@ type reserveOnlyDisk struct {
 }
 
 func (d reserveOnlyDisk) Write(done func(error), operations ...store.Operation) {
-	if slices.ContainsFunc(operations, func(o store.Operation) bool { return o.UseReserve && strings.HasSuffix(o.Key, "service/remote-position") }) {
+	if slices.ContainsFunc(operations, func(o store.Operation) bool {
+		return o.UseReserve && strings.HasSuffix(o.Key, "service/remote-position")
+	}) {
 		d.reservedPositionCount.Add(1)
 	}
 	if done != nil || slices.ContainsFunc(operations, func(o store.Operation) bool { return o.UseReserve || o.IsUrgent }) ||
