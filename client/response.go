@@ -70,6 +70,9 @@ type Response struct {
 	EndState       string    `json:"end_state,omitempty"`       // "cancelled" or "withdrawn" once the sender has ended the incident
 	// TrackedAt is the time, by the command post's clock, of the sender's position report that last changed the positions.
 	TrackedAt time.Time `json:"tracked_at,omitzero"`
+	// TrackedReportIDs names the latest position report of each run of the sender that the positions reflect, oldest first.
+	// It orders the positions of two command posts whatever their clocks.
+	TrackedReportIDs []string `json:"tracked_report_ids,omitempty"`
 }
 
 // Compare orders two responses by Sequence. Of two that command posts sent without knowing of each other,

@@ -13,4 +13,5 @@ The whole text was rejected: a record repeats the subject, and must still fit a 
 The private texts now end with the latest one, which costs one update. `console.TestAssigneesTextEndsWithTheLatestOneAfterARepetition` failed before the change.
 The tester of that fix, a model, found the same in all-hands maydays and in the incident's own text, which now end with the latest too (`console.TestAllHandsMaydayEndsWithItsLatestTextAfterARepetition`).
 
-**Not fixed.** A text of over 6,000 bytes loses its middle (`console.TestKnownIssueAssigneeLacksTheMiddleOfAnOversizedText`). An incident's texts can exceed one message, so a response would need several parts.
+**A text of over 6,000 bytes** lost its middle. The post now sends the whole text to the assignee as chat, after the update so that it delays no position. A larger subject was rejected for the reason above.
+This costs up to ten ordinary messages for each version of the text, and again when the assigned team changes. The card keeps its "…". `console.TestAssigneeGetsTheWholeOfAnOversizedTextInTheChat` failed before the change.

@@ -9,3 +9,6 @@
 **Cost.** A team gets the new position at once, but the further text only with the acknowledgement. An operator who acts before the bulletin arrives still sends the text to the former member, since a post cannot know of every move (`console.TestKnownIssueActionAtAnOutdatedPostGivesAPrivateTextToAFormerMember`).
 
 **Tests.** `console.TestTeamGetsALaterPrivateMaydayTextOnlyAfterAnAction` failed before the change.
+
+**Why it stays.** A post that lacks the bulletin has the same state as one in a mission without the move. To withhold the text in the first case, it would have to withhold it in every partition, from a team that is on its way to a rescue.
+The former member's handheld could hide the text, but would still have received it, and may lack the bulletin too. No attempt was made.

@@ -7,3 +7,5 @@
 **Not fixed.** Without `for_posts`, the rescuer withholds an open mayday, which is worse. Forwarding the closure from the sender was considered and not built: a rescuer who got the closure would miss a reopening after the sender's loss, and withhold an open incident.
 
 **Tests.** `console.TestKnownIssueNamedRescuerGivesClosedIncidentsToANewPostAsOpen` shows it.
+
+**Why it stays.** A post could send the closure to named rescuers too. A rescuer with that closure has the same messages whether or not a reopening was lost with the posts. It must therefore either report a closed incident as open, or withhold a reopened one. The first is the safe error, so no attempt was made.

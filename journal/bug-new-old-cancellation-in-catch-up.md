@@ -9,3 +9,7 @@
 **Cost.** A post that learns only from a catch-up of a cancellation that followed a disk loss keeps the mayday open (`console.TestKnownIssueRestoredPostKeepsAMaydayCancelledAfterADiskLoss`). That is the less harmful error.
 
 **Tests.** `console.TestCancellationFromASnapshotEndsNoMaydayByItsClock` failed before the change.
+
+**Narrowed.** A handheld with an empty disk now [gets its own mayday back](bug-new-page-after-restore.md), so a later cancellation names it (`console.TestRescuerWithAnEmptyDiskRecoversItsOwnMayday`).
+For a cancellation before that, no message shows the order: the same two messages arise if the mayday is the later one and the clock has stepped back.
+A post could pass on which maydays it ended by the clock, but would then spread that error to the posts that have the mayday open. That was not built.

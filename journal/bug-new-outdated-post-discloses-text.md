@@ -12,3 +12,5 @@ After a restart, the assigning post no longer takes the recipients of its respon
 The responsible post still addresses the team as it knows it, so a rescuer whose move has not reached that post counts as a member.
 
 **Tests.** `console.TestOutdatedPostSendsNoPrivateTextToAFormerMember` failed before the change. `TestNewTeamMemberGetsThePrivateTextWhenTheAssigningPostReturns` covers the restart.
+
+**Why the wait stays.** The attempt to let any post send the text is what caused this disclosure. Another post cannot tell a new member from a former one whose move it has missed. The number of team changes does not settle that, because two posts can know different changes. Assigning the team again at another post sends the text.

@@ -6,7 +6,7 @@
 
 **Fix.** A closure also names each withdrawn finding whose deciding action is one of the closed finding's actions.
 
-**Not fixed.** The first assignee keeps the card until the closure (`console.TestKnownIssueReassignmentLeavesTheAssigneeOfAWithdrawnSighting`).
-Naming the sighting in the reassignment was not tried: by the code, its post would then tell the new assignee that it can stop.
+The first assignee still kept the card until the closure. A reassignment now first closes the withdrawn finding, which takes one more response.
+Naming the sighting in the reassignment was rejected: by the code, its post would then tell the new assignee that it can stop.
 
-**Test.** `console.TestClosureAfterAReassignmentEndsTheAssignmentOfAWithdrawnSighting` failed before the change.
+**Tests.** In `console`, `TestClosureAfterAReassignmentEndsTheAssignmentOfAWithdrawnSighting` and `TestReassignmentEndsTheAssignmentOfAWithdrawnSighting` each failed before their change.

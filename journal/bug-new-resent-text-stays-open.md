@@ -10,3 +10,5 @@ A field for the original's ID in the envelope was rejected, because the replacem
 **Cost.** Each action takes one internal message for each copy. If the sender is lost between the copy and the first such message, the copy stays open (`console.TestKnownIssueResentTextStaysOpenIfItsSenderIsLost`).
 
 **Tests.** In `console`, `TestResentTextIsClosedOnARescuersReplacement` and `TestResentTextFollowsTheStatusOfItsOriginal` failed before the change.
+
+**Why it stays.** Only the sender knows which message a copy repeats, and the copy's ID exists only once it is sent, so a loss between the two messages cannot be excluded. The remedy is a field in the copy's envelope, which is a change of the message protocol and the stored records. It was not attempted. The error is an incident that stays open.

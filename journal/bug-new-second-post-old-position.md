@@ -11,7 +11,21 @@ Adopting every update was rejected, because the outdated post's answer would the
 
 **Test.** `console.TestPostThatMissedAMoveKeepsTheAssigneesDestination` failed before the change.
 
-**Not fixed.** That slow clock (`console.TestKnownIssueSlowClockOfAPostRestoresAnOldPosition`): a post cannot tell it from a delayed update. Reports would need an order that their sender sets.
+## Wrong clocks, and a move that the assigning post missed
 
-An incidents tester, a model, found that the assignee keeps an old position if only another post than the assigning one saw the move (`console.TestKnownIssueAssigningPostMissesAMoveThatAnotherPostSaw`).
-Updates from every post were not tried. An assignee applies updates as they arrive, so a delayed one would replace a later position.
+| How it showed | Found by | Test in `console` |
+|---|---|---|
+| The slow clock above | The model that wrote the first fix | `TestSlowClockOfAPostRestoresNoOldPosition` |
+| The assignee kept an old position if only another post saw the move | An incidents tester, a model | `TestAssigneeGetsAMoveThatOnlyAnotherPostSaw` |
+| A delayed response of a post with a fast clock erased a later position. The first fix caused this | The fourth operator tester, a model | `TestFastClockOfAPostRestoresNoOldPosition` |
+
+**Cause.** Posts ordered reports by their own clocks, which cannot tell a clock error from a delay. Only the responsible post used its reports for the assignee.
+
+**Fix.** Position reports already had their sender's incarnation and sequence number. A post now stores those of each run's latest report in `tracked_report_ids`, in the order in which it heard the runs. Responses carry that list, and it decides in place of the clocks.
+My first version kept only the last report, and failed the tester's script, whose sender restarts at each move.
+Another post relays a position that the briefing lacks to the responsible post, which adopts it only if it is later. Updates from every post were rejected: an assignee applies them as they arrive, so a delayed one would replace a later position.
+
+**Cost.** A post writes an open mayday's record with each report of its sender, about every 15 s. Each move can take one internal message from each other post. While the responsible post is down and not revoked, the assignee gets no move.
+
+**Not fixed.** Incarnations are random, so two runs have no order unless one post has heard both. Briefings are then compared by the clocks as before, and a relay is ignored (`console.TestKnownIssueAssigningPostMissesAMoveAfterARestartThatNoPostSaw`).
+Adopting it by the clocks would let a fast one send the assignee back, as in the third row. A counter on the sender's disk would repeat after a restore.

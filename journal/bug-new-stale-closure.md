@@ -11,3 +11,6 @@ A post also sends former team mates the status of an incident that it closes or 
 Each closure or reopening takes one internal message for each former team mate that its response does not reach.
 
 **Tests.** The three tests of `console/reopening_test.go` failed before the change.
+
+**Why it stays.** The surviving handhelds have the same messages in two histories: one in which the closure stands, and one in which the lost disk reopened the incident while they were out of reach. Any rule that closes it in the first closes a live incident in the second.
+That argument does not cover a revoked sender's cancellation or withdrawal, which is final. Accepting those from a third party would let any handheld end another's mayday, since a snapshot has no signature of the author.

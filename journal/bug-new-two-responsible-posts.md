@@ -6,6 +6,15 @@
 
 **Fix.** A post is not responsible if its briefing comes from an earlier post of the roster.
 
-**Cost.** A further mayday to the later post alone does not move the assignee (`console.TestKnownIssueAssigneeMissesAMoveThatOnlyAnotherPostReceived`). The tester's control showed that a mayday which starts a second incident at the responsible post does not either (`console.TestKnownIssueAssigneeMissesAMoveInAMaydayWithOtherRecipients`).
-
 **Tests.** `console.TestPostDoesNotOverwriteTheUpdateOfAnEarlierPost` failed before the change.
+
+## Further maydays with other recipients
+
+After that fix, a further mayday to the later post alone did not move the assignee. The tester's control showed that a mayday which starts a second incident at the responsible post did not either.
+
+**Fix.** An incident takes the position, but not the text, of a mayday that is known to follow its own (`later_mayday`). It comes from the sender's other incident at that post, or from another post's relay.
+Merging the incidents was rejected, because that would disclose one text or hide the other.
+
+**Cost.** The position of a mayday to one post reaches those who see the sender's other open mayday, as the sender's moves do. Maydays on both sides of a disk loss have no order, and share no position.
+
+**Tests.** In `console`, `TestAssigneeGetsAMoveThatOnlyAnotherPostReceived` and `TestAssigneeOfAMaydayByNameGetsThePositionOfOneToAllHands` are the former known-issue tests.

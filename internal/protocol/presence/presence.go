@@ -50,6 +50,9 @@ type Report struct {
 	Callsign    string
 	Age         time.Duration // of Position; a read adds the time since publication, without the transit time
 	Phones      []Phone
+	// Incarnation and Sequence are set on read. Sequence orders the reports of one incarnation.
+	Incarnation mesh.Incarnation
+	Sequence    uint64
 }
 
 // Phone is a phone that is paired with the handheld of a Report.
@@ -137,6 +140,7 @@ func (t *Table) List() []Report {
 	reports := make([]Report, 0, t.entries.Len())
 	for _, received := range t.entries.All() {
 		received.report.Age = t.config.Environment.Clock.Now() - received.publishedAt
+		received.report.Incarnation, received.report.Sequence = received.incarnation, received.sequence
 		reports = append(reports, received.report)
 	}
 	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.Node, b.Node) })

@@ -67,8 +67,9 @@ func TestRefreshReachesAReturningSubscriberWithTheTrueAgeAndThenEnds(t *testing.
 	reports := subscriber.List()
 	require.Len(t, reports, 1)
 	require.InDelta(t, 61, reports[0].Age.Seconds(), 0.05)
-	reports[0].Age = 0
-	require.Equal(t, Report{Node: mesh.HandheldID(0), Position: geo.Point{X: 7, Y: -8.5}, HasPosition: true, Callsign: "Alpha"}, reports[0])
+	require.NotZero(t, reports[0].Incarnation)
+	reports[0].Age, reports[0].Incarnation = 0, 0
+	require.Equal(t, Report{Node: mesh.HandheldID(0), Position: geo.Point{X: 7, Y: -8.5}, HasPosition: true, Callsign: "Alpha", Sequence: 1}, reports[0])
 	world.Run(maxRefreshAge)
 	world.Filter = func(harness.Datagram) bool {
 		t.Error("an expired report was refreshed")

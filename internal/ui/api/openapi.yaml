@@ -1082,7 +1082,7 @@ components:
         status: {type: string, enum: [new, acknowledged, assigned, closed], description: What the command post did. A repeated mayday or a further person makes it new again.}
         assignee: {type: string}
         assignee_address: {type: string}
-        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, tracked_at, end_state, message_id, message_ids and first_assigned_id."}
+        briefing: {type: object, description: "What a command post last told the assignee: subject, position, position_source, sender_position, tracked_at, tracked_report_ids, end_state, message_id, message_ids and first_assigned_id."}
         verdict: {type: string, enum: [person, not_person]}
         probability: {type: number, description: "Of the most probable person, over all independent sightings."}
         batch: {$ref: "#/components/schemas/ConsoleBatch"}
@@ -1107,6 +1107,8 @@ components:
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}
         tracked_at: {type: string, format: date-time, description: The time of the sender's position report that last changed the incident.}
+        tracked_report_ids: {type: array, items: {type: string}, description: "On a command post, the latest position report of each run of the sender that the positions reflect, oldest first."}
+        later_mayday: {type: object, description: "On a command post, a later mayday of the sender to other recipients, without its text. It gives the incident its position."}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}
         repeated_at: {type: string, format: date-time, description: "When the latest repeat of a mayday was sent, by the sender's clock."}

@@ -229,8 +229,7 @@ func TestPostDoesNotOverwriteTheUpdateOfAnEarlierPost(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAssigneeMissesAMoveThatOnlyAnotherPostReceived(t *testing.T) {
-	knownissue.Expect(t, "only the responsible post updates the assignee, also if a further mayday went to another post alone")
+func TestAssigneeGetsAMoveThatOnlyAnotherPostReceived(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.moveMaydayOfTwoResponsiblePosts()
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(1700, 0)}, "post5")
@@ -239,13 +238,42 @@ func TestKnownIssueAssigneeMissesAMoveThatOnlyAnotherPostReceived(t *testing.T) 
 	})
 }
 
-func TestKnownIssueAssigneeMissesAMoveInAMaydayWithOtherRecipients(t *testing.T) {
-	knownissue.Expect(t, "a post keeps a mayday to it by name and a further one to all hands as two incidents")
+func TestAssigneeOfAMaydayByNameGetsThePositionOfOneToAllHands(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, "Command", "h3")
 		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
 		m.deliverAll()
 		require.Equal(m.t, getPositionEast(900, 0), listAssignments(m.nodes[3])[0].Briefing.Position)
+	})
+}
+
+func TestMaydayByNameTakesOnlyALaterPositionFromAnotherIncident(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		m.send(sender, "", client.Mayday{Position: getPositionEast(50, 0)}, allHands)
+		id := m.assignNewIncident(client.Mayday{Text: privateText, Position: getPositionEast(100, 0)}, "Command", "h3")
+		m.requireDestination(100)
+		m.send(sender, "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
+		m.send(sender, "", client.Mayday{}, "Command")
+		m.requireDestination(900)
+		m.send(sender, "", client.Mayday{Position: getPositionEast(1700, 0)}, "Command")
+		m.requireDestination(1700)
+		require.Len(m.t, post.listIncidents("status=open"), 2)
+		require.Len(m.t, post.listIncidents("message_id=" + id)[0].MessageIDs, 3)
+		require.False(m.t, canReadText(post, "Clerk", privateText))
+	})
+}
+
+func TestActionOfAPostWithoutTheLatestMaydayKeepsTheAssigneesDestination(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.assignAndMoveMayday(allHands)
+		m.requireDestination(700)
+		m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(900, 0)}, "Command")
+		m.requireDestination(900)
+		m.reportPosition(700, 0, m.nodes[firstPost])
+		m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
+		m.requireDestination(900)
+		m.requireTextNotReceived(m.nodes[firstPost], privateText)
 	})
 }
 
@@ -290,12 +318,17 @@ func TestAssigneesTextEndsWithTheLatestOneAfterARepetition(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAssigneeLacksTheMiddleOfAnOversizedText(t *testing.T) {
-	knownissue.Expect(t, "a response has at most 6,000 bytes of an incident's text")
+func TestAssigneeGetsTheWholeOfAnOversizedTextInTheChat(t *testing.T) {
 	runMission(t, func(m *mission) {
 		padding := strings.Repeat("x", 4000)
-		m.assignNewIncident(padding+"gas leak"+padding, client.AddressCommandPost, "h3")
-		m.requireSubject(m.nodes[3], "gas leak")
+		id := m.assignNewIncident(padding+"gas leak"+padding, client.AddressCommandPost, "h3")
+		m.respond(m.nodes[0], id, client.ResponseAcknowledged, "")
+		m.deliverAll()
+		chat := slices.DeleteFunc(slices.Clone(m.nodes[3].inbox), func(delivery message.Delivery) bool { return delivery.ContentType != client.ContentTypeChat })
+		require.Len(m.t, chat, 1)
+		require.Equal(m.t, "Urgent message from h1: whole text, part 1 of 1\n"+padding+"gas leak"+padding, string(chat[0].Body))
+		require.False(m.t, canReadText(m.nodes[3], "Clerk", "gas leak"))
+		m.requireTextNotSent(m.nodes[2], "gas leak")
 	})
 }
 

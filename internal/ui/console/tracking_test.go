@@ -11,13 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // reportPosition gives posts one report of h1 that has the given age. They have no report afterwards.
 func (m *mission) reportPosition(eastM float64, age time.Duration, posts ...*commandPost) {
-	for _, reports := range [][]service.PositionReport{{{Contact: m.nodes[1].GetContact(), Position: getPositionEast(eastM, 0), Age: age}}, nil} {
+	sender := m.nodes[1]
+	report := service.PositionReport{Contact: sender.GetContact(), Position: getPositionEast(eastM, 0), Age: age}
+	report.ReportID = mesh.FormatItemID(service.ReportIDPrefix, mesh.Peer{ID: sender.self, Incarnation: sender.incarnation}, uint64(time.Now().Add(-age).UnixMilli()))
+	for _, reports := range [][]service.PositionReport{{report}, nil} {
 		for _, post := range posts {
 			post.applyChange(func() { post.positions = reports })
 		}
@@ -139,22 +144,35 @@ func TestClosureAfterAReassignmentEndsTheAssignmentOfAWithdrawnSighting(t *testi
 	})
 }
 
-func TestKnownIssueReassignmentLeavesTheAssigneeOfAWithdrawnSighting(t *testing.T) {
-	knownissue.Expect(t, "a reassignment does not name a withdrawn sighting that its post has in another finding")
+func TestReassignmentEndsTheAssignmentOfAWithdrawnSighting(t *testing.T) {
 	runMission(t, func(m *mission) {
-		m.reassignSplitFinding()
+		id := m.reassignSplitFinding()
 		require.Empty(m.t, listAssignments(m.nodes[3]))
+		require.Len(m.t, listAssignments(m.nodes[2]), 1)
+		for _, post := range []*commandPost{m.nodes[0], m.nodes[firstPost]} {
+			require.Equal(m.t, "h2", post.listIncidents("status=open&message_id=" + id)[0].Assignee)
+		}
 	})
 }
 
-func TestKnownIssueAssigningPostMissesAMoveThatAnotherPostSaw(t *testing.T) {
-	knownissue.Expect(t, "only the assigning post sends a sender's later position")
+func TestAssigneeGetsAMoveThatOnlyAnotherPostSaw(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
 		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
 		m.reportPosition(700, 0, m.nodes[firstPost])
 		m.requireDestination(700)
 	})
+}
+
+// deliverWithClockLag gives the second post a response of h0, whose clock is behind by clockLag.
+func (m *mission) deliverWithClockLag(update message.Status, clockLag time.Duration) {
+	var response client.Response
+	require.NoError(m.t, json.Unmarshal(update.Body, &response))
+	response.TrackedAt, update.SentAt = response.TrackedAt.Add(-clockLag), update.SentAt.Add(-clockLag)
+	body, err := json.Marshal(response)
+	require.NoError(m.t, err)
+	update.Body = body
+	m.deliver(update, m.nodes[firstPost])
 }
 
 // answerAfterUpdate gives the second post an update of h0, whose clock is behind by clockLag, and answers there.
@@ -166,22 +184,80 @@ func (m *mission) answerAfterUpdate(clockLag time.Duration) {
 	m.reportPosition(700, 0, m.nodes[0])
 	m.deliverAll(m.nodes[firstPost])
 	sent := m.nodes[0].listSent()
-	update := sent[len(sent)-1]
-	var response client.Response
-	require.NoError(m.t, json.Unmarshal(update.Body, &response))
-	response.TrackedAt, update.SentAt = response.TrackedAt.Add(-clockLag), update.SentAt.Add(-clockLag)
-	body, err := json.Marshal(response)
-	require.NoError(m.t, err)
-	update.Body = body
-	m.deliver(update, m.nodes[firstPost])
+	m.deliverWithClockLag(sent[len(sent)-1], clockLag)
 	m.requireDestination(700)
 	m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
 }
 
-func TestKnownIssueSlowClockOfAPostRestoresAnOldPosition(t *testing.T) {
-	knownissue.Expect(t, "posts compare the times of position reports by their own clocks")
+func TestSlowClockOfAPostRestoresNoOldPosition(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.answerAfterUpdate(time.Hour)
 		m.requireDestination(700)
 	})
+}
+
+func TestFastClockOfAPostRestoresNoOldPosition(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+		m.deliverAll()
+		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+		m.reportPosition(600, 0, m.nodes[0], m.nodes[firstPost])
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.restart(m.nodes[1])
+		m.reportPosition(1100, 0, m.nodes[firstPost])
+		m.deliverWithClockLag(m.nodes[0].listSent()[0], -10*time.Second)
+		m.requireDestination(1100)
+	})
+}
+
+func TestAssignmentAfterAMissedMoveGetsThePositionFromAnotherPost(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(100, 0)}, client.AddressCommandPost)
+		m.deliverAll()
+		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+		m.reportPosition(700, 0, m.nodes[firstPost])
+		m.restart(m.nodes[firstPost])
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.requireDestination(700)
+		m.requireSubject(m.nodes[3], privateText)
+	})
+}
+
+func TestDelayedMoveOfAnotherPostReplacesNoLaterPosition(t *testing.T) {
+	for name, reportLater := range map[string]func(m *mission){
+		"move":                     func(m *mission) { m.reportPosition(100, 0, m.nodes[0]) },
+		"move after a restart":     func(m *mission) { m.restart(m.nodes[1]); m.reportPosition(100, 0, m.nodes[0]) },
+		"mayday":                   func(m *mission) { m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands) },
+		"move and restart of post": func(m *mission) { m.reportPosition(100, 0, m.nodes[0]); m.restart(m.nodes[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+				m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+				m.reportPosition(700, 0, m.nodes[firstPost])
+				reportLater(m)
+				m.deliverAll(m.nodes[firstPost])
+				m.requireDestination(100)
+			})
+		})
+	}
+}
+
+// checkMoveAfterARestart gives the sender's reports before its restart to posts, and the later one to the second post alone.
+func checkMoveAfterARestart(m *mission, posts ...*commandPost) {
+	m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+	m.reportPosition(100, 0, posts...)
+	m.restart(m.nodes[1])
+	m.reportPosition(400, 0, m.nodes[firstPost])
+	m.reportPosition(700, 0, m.nodes[firstPost])
+	m.requireDestination(700)
+}
+
+func TestAssigneeGetsAMoveThatAnotherPostSawAfterTheSendersRestart(t *testing.T) {
+	runMission(t, func(m *mission) { checkMoveAfterARestart(m, m.nodes[0], m.nodes[firstPost]) })
+}
+
+func TestKnownIssueAssigningPostMissesAMoveAfterARestartThatNoPostSaw(t *testing.T) {
+	knownissue.Expect(t, "the position reports of two runs of a handheld have no order unless one post has received both")
+	runMission(t, func(m *mission) { checkMoveAfterARestart(m, m.nodes[0]) })
 }

@@ -123,6 +123,7 @@ func (t *transaction) applyResponse(cause input, response client.Response) {
 			record.addAction(taken)
 		}
 		t.scheduleCorrection(record, response, hadEnded)
+		t.scheduleWholeText(record, response, cause)
 		return true
 	})
 }

@@ -77,6 +77,8 @@ func getApplier(content message.Content) applier {
 		return (*transaction).applyCoverageSnapshot
 	case mediaType == contentTypeCatchUp:
 		return (*transaction).applyCatchUpRequest
+	case mediaType == contentTypePositionRelay:
+		return newJSONApplier((*transaction).applyPositionRelay)
 	case mediaType == contentTypeRecovery:
 		return newJSONApplier((*transaction).applyRecoveryRequest)
 	case mediaType == contentTypeAssignments:

@@ -17,15 +17,16 @@ import (
 
 // Briefing is what a command post last told the assignee of an incident; see client.Response.
 type Briefing struct {
-	Subject         string           `json:"subject"`
-	Position        *client.Position `json:"position,omitempty"`
-	PositionSource  string           `json:"position_source,omitempty"`
-	SenderPosition  *client.Position `json:"sender_position,omitempty"`
-	TrackedAt       time.Time        `json:"tracked_at,omitzero"`
-	EndState        string           `json:"end_state,omitempty"`
-	MessageID       string           `json:"message_id"`
-	MessageIDs      []string         `json:"message_ids,omitempty"` // those that the response named
-	FirstAssignedID string           `json:"first_assigned_id,omitempty"`
+	Subject          string           `json:"subject"`
+	Position         *client.Position `json:"position,omitempty"`
+	PositionSource   string           `json:"position_source,omitempty"`
+	SenderPosition   *client.Position `json:"sender_position,omitempty"`
+	TrackedAt        time.Time        `json:"tracked_at,omitzero"`
+	TrackedReportIDs []string         `json:"tracked_report_ids,omitempty"`
+	EndState         string           `json:"end_state,omitempty"`
+	MessageID        string           `json:"message_id"`
+	MessageIDs       []string         `json:"message_ids,omitempty"` // those that the response named
+	FirstAssignedID  string           `json:"first_assigned_id,omitempty"`
 }
 
 // newBriefing returns nil for a response without an assignee.
@@ -40,7 +41,7 @@ func newBriefing(response client.Response, cause input) *Briefing {
 	return &Briefing{
 		Subject: response.Subject, Position: getValidPosition(response.Position), PositionSource: response.PositionSource,
 		SenderPosition: getValidPosition(response.SenderPosition), MessageID: cause.ID.String(), MessageIDs: response.MessageIDs[:min(len(response.MessageIDs), maxIncidentMessages)],
-		FirstAssignedID: response.FirstAssignedID, TrackedAt: getValidTime(trackedAt),
+		FirstAssignedID: response.FirstAssignedID, TrackedAt: getValidTime(trackedAt), TrackedReportIDs: response.TrackedReportIDs,
 	}
 }
 

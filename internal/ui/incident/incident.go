@@ -99,6 +99,11 @@ type Incident struct {
 	IsDeletionDirected bool        `json:"deletion_directed,omitempty"` // the deletion did not go to all hands
 	Copies             []TextCopy  `json:"copies,omitempty"`            // only on the handheld that sent the urgent message
 
+	// TrackedReportIDs, on a command post, is the client.Response.TrackedReportIDs of its positions.
+	TrackedReportIDs []string `json:"tracked_report_ids,omitempty"`
+	// LaterMayday, on a command post, has the position of a later mayday of the sender that had other recipients. It has no text.
+	LaterMayday *MaydayMessage `json:"later_mayday,omitempty"`
+
 	// Edits is set if a marker's latest edit did not go to every person of a command post who got an earlier one. It has
 	// the latest edit and then the latest for each such person, each with its own Audience. Only a catch-up reads it.
 	Edits []*Incident `json:"edits,omitempty"`

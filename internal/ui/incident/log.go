@@ -98,18 +98,19 @@ type Log struct {
 	writeErr          error
 	evictionThreshold int // the number of entries in memory at which evictEntries acts again
 	trackedAt         time.Time
-	trackedIDs        map[string]bool          // see Incident.isTracked
-	dueBriefingIDs    map[string]bool          // see transaction.needsBriefing
-	briefingRoster    *service.Roster          // with which dueBriefingIDs was last completed
-	isPhoneReported   map[string]bool          // for each incident that is assigned to an own phone; see reportUnpairedAssignees
-	phoneRoster       *service.Roster          // to which isPhoneReported applies
-	isCameraAsked     map[mesh.NodeID]bool     // for each camera that was heard from
-	assigneeRoster    *service.Roster          // with which the assignees as they are now were compared, or nil
-	forcedBriefingIDs map[string]bool          // the incidents whose assigned team has a new member
-	briefedMembers    map[string][]mesh.NodeID // by getBriefedKey; see briefNewMembers
-	askedRoster       *service.Roster          // whose members have all been asked for a catch-up, or nil
-	repeats           map[string]*repeatState  // by incident ID
-	repeatRoster      *service.Roster          // whose members have been sent the maydays as they are now, or nil
+	trackedIDs        map[string]bool            // see Incident.isTracked
+	dueBriefingIDs    map[string]bool            // see transaction.needsBriefing
+	briefingRoster    *service.Roster            // with which dueBriefingIDs was last completed
+	isPhoneReported   map[string]bool            // for each incident that is assigned to an own phone; see reportUnpairedAssignees
+	phoneRoster       *service.Roster            // to which isPhoneReported applies
+	isCameraAsked     map[mesh.NodeID]bool       // for each camera that was heard from
+	assigneeRoster    *service.Roster            // with which the assignees as they are now were compared, or nil
+	forcedBriefingIDs map[string]bool            // the incidents whose assigned team has a new member
+	briefedMembers    map[string][]mesh.NodeID   // by getBriefedKey; see briefNewMembers
+	askedRoster       *service.Roster            // whose members have all been asked for a catch-up, or nil
+	repeats           map[string]*repeatState    // by incident ID
+	relayedPositions  map[string]relayedPosition // by incident ID
+	repeatRoster      *service.Roster            // whose members have been sent the maydays as they are now, or nil
 }
 
 // New returns a log that is empty until Run has loaded it.
@@ -120,7 +121,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, groups: map[string][]*entry{}, cells: map[gridCell][]*entry{}},
 		coverage:  coverageMap{tiles: map[gridCell]*tile{}, lastSequences: map[mesh.Peer]uint64{}},
 		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{}, isCameraAsked: map[mesh.NodeID]bool{},
-		forcedBriefingIDs: map[string]bool{}, repeats: map[string]*repeatState{}, isPhoneReported: map[string]bool{},
+		forcedBriefingIDs: map[string]bool{}, repeats: map[string]*repeatState{}, isPhoneReported: map[string]bool{}, relayedPositions: map[string]relayedPosition{},
 	}
 }
 
@@ -173,7 +174,7 @@ func (l *Log) followMessages(ctx context.Context) {
 		case <-maintenance:
 			maintenance, maintenanceErr = nil, errors.Join(l.trackSenders(ctx), l.followAssignees(ctx), l.sendBriefings(ctx), l.repeatMaydays(ctx),
 				l.sendCorrections(ctx), l.forwardActions(ctx), l.forwardRecords(ctx), l.askCameras(ctx), l.completeCatchUp(ctx), l.reportUnpairedAssignees(ctx),
-				l.answerRecoveries(ctx))
+				l.answerRecoveries(ctx), l.sendWholeTexts(ctx))
 			l.writeChanges(ctx)
 		case <-ctx.Done():
 		}

@@ -228,10 +228,14 @@ func (t *transaction) addMayday(cause input, added MaydayMessage) {
 		added.SenderStart = t.getKnownPositions()[address].position
 	}
 	record.insertMayday(added)
+	if record.getLocatedMaydayID() == added.ID {
+		record.TrackedReportIDs = nil
+	}
 	record.summarizeMaydays()
 	t.locateSender(record)
 	if slices.Contains(record.MessageIDs, added.ID) {
 		t.saveWithMessage(record, cause)
+		t.shareMaydayPositions(address)
 	}
 }
 
@@ -323,12 +327,7 @@ func (i *Incident) removeMiddleMayday() {
 
 // getLocatedMaydayID returns the ID of the latest mayday that has its sender's own position, or "".
 func (i *Incident) getLocatedMaydayID() string {
-	for _, mayday := range slices.Backward(i.Maydays) {
-		if mayday.Position != nil && mayday.PositionSource != client.PositionSourcePairedHandheld {
-			return mayday.ID
-		}
-	}
-	return ""
+	return cmp.Or(selectLocatedMayday(i.Maydays), &MaydayMessage{}).ID
 }
 
 // summarizeMaydays derives the incident's messages, texts and position from Maydays.
@@ -341,6 +340,8 @@ func (i *Incident) summarizeMaydays() {
 			i.RepeatedAt = mayday.RepeatedAt
 		}
 		i.MessageIDs, i.LatestText, i.IsAllHands = append(i.MessageIDs, mayday.ID), cmp.Or(mayday.Text, i.LatestText), i.IsAllHands || mayday.IsAllHands
+	}
+	for _, mayday := range i.listPositionMaydays() {
 		hasOwnPosition := i.Position != nil && i.PositionSource != client.PositionSourcePairedHandheld
 		switch {
 		case mayday.Position != nil && mayday.PositionSource != client.PositionSourcePairedHandheld:

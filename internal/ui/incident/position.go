@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	maxPhoneFixAge = 2 * time.Minute
 	// positionRefreshInterval is how often the time of an unchanged last known position is renewed.
 	positionRefreshInterval = 30 * time.Second
+	// maxTrackedRunCount bounds Incident.TrackedReportIDs.
+	maxTrackedRunCount = 8
 	// maxTrackedPerPass bounds the work of one pass. Map order selects other incidents in the next.
 	maxTrackedPerPass = 200
 )
@@ -73,6 +76,7 @@ func (l *Log) SetPositionSource(source PositionSource) { l.positionSource.Store(
 type knownPosition struct {
 	position   *client.Position
 	reportedAt time.Time
+	reportID   string // see service.PositionReport
 }
 
 // getKnownPositions returns the newest position of each address. It omits a source that fails.
@@ -93,7 +97,10 @@ func (t *transaction) getKnownPositions() map[string]knownPosition {
 	now := time.Now().UTC()
 	for _, report := range reports {
 		if address := report.Address(); report.Position != nil && now.Add(-report.Age).After(t.positions[address].reportedAt) {
-			t.positions[address] = knownPosition{report.Position, now.Add(-report.Age)}
+			if previous := t.positions[address]; report.ReportID == "" && !HasMoved(previous.position, report.Position) { // source confirms that report
+				report.ReportID = previous.reportID
+			}
+			t.positions[address] = knownPosition{report.Position, now.Add(-report.Age), report.ReportID}
 		}
 	}
 	return t.positions
@@ -125,47 +132,107 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 	if !known.reportedAt.After(record.PositionAt) || known.reportedAt.Before(record.TrackedAt) || record.PositionSource == client.PositionSourcePairedHandheld && time.Since(known.reportedAt) > maxPhoneFixAge {
 		return false
 	}
-	if record.Position == nil || record.PositionSource != "" {
-		isChanged = HasMoved(record.Position, known.position) || known.reportedAt.Sub(record.PositionAt) >= positionRefreshInterval
-		record.Position, record.PositionSource, record.PositionAt, record.SenderPosition = known.position, PositionSourceLastKnown, known.reportedAt, nil
-		record.TrackedAt = known.reportedAt
+	isLatest := known.reportID == getLast(record.TrackedReportIDs)
+	if !isLatest && slices.ContainsFunc(record.TrackedReportIDs, func(id string) bool {
+		order, isComparable := service.CompareReportIDs(known.reportID, id)
+		return isComparable && order <= 0
+	}) {
+		return false
+	}
+	isChanged = record.applyKnownPosition(known)
+	if t.self.IsCommandPost && !isLatest && (isChanged || known.reportID != "") {
+		record.TrackedReportIDs, isChanged = appendTrackedReport(record.TrackedReportIDs, known.reportID), true
+	}
+	return isChanged
+}
+
+// newRunMatcher returns a function that reports whether a report ID is of the same run as reportID.
+func newRunMatcher(reportID string) func(string) bool {
+	return func(other string) bool {
+		_, isComparable := service.CompareReportIDs(reportID, other)
+		return isComparable
+	}
+}
+
+// appendTrackedReport returns ids with reportID as the last, and the only one of its run. It returns nil for a report without an ID.
+func appendTrackedReport(ids []string, reportID string) []string {
+	if reportID == "" {
+		return nil
+	}
+	ids = append(slices.DeleteFunc(slices.Clone(ids), newRunMatcher(reportID)), reportID)
+	return ids[max(0, len(ids)-maxTrackedRunCount):]
+}
+
+// compareTrackedReports orders the last reports of two Incident.TrackedReportIDs. Those of different runs are
+// comparable if exactly one list has both runs.
+func compareTrackedReports(first, second []string) (order int, isComparable bool) {
+	if order, isComparable = service.CompareReportIDs(getLast(first), getLast(second)); isComparable {
+		return order, true
+	}
+	if slices.ContainsFunc(first, newRunMatcher(getLast(second))) {
+		order++
+	}
+	if slices.ContainsFunc(second, newRunMatcher(getLast(first))) {
+		order--
+	}
+	return order, order != 0
+}
+
+// applyKnownPosition takes a report that is later than the incident's positions. It reports whether the change is worth a write.
+func (i *Incident) applyKnownPosition(known knownPosition) (isChanged bool) {
+	if i.Position == nil || i.PositionSource != "" {
+		isChanged = HasMoved(i.Position, known.position) || known.reportedAt.Sub(i.PositionAt) >= positionRefreshInterval
+		i.Position, i.PositionSource, i.PositionAt, i.SenderPosition = known.position, PositionSourceLastKnown, known.reportedAt, nil
+		i.TrackedAt = known.reportedAt
 		return isChanged
 	}
-	if record.SenderStart == nil && record.Handheld == "" {
-		record.SenderStart = known.position
+	if i.SenderStart == nil && i.Handheld == "" {
+		i.SenderStart = known.position
 		return true
 	}
 	// A handheld may lie elsewhere than its owner, so only its movement counts.
-	if !HasMoved(record.Position, known.position) || !HasMoved(record.SenderStart, known.position) {
+	if !HasMoved(i.Position, known.position) || !HasMoved(i.SenderStart, known.position) {
 		known.position = nil
 	}
-	isChanged, record.SenderPosition = HasMoved(record.SenderPosition, known.position), known.position
+	isChanged, i.SenderPosition = HasMoved(i.SenderPosition, known.position), known.position
 	if isChanged {
-		record.TrackedAt = known.reportedAt
+		i.TrackedAt = known.reportedAt
 	}
 	return isChanged
 }
 
 // adoptTrackedPositions gives a command post the later position reports that it has missed and another post's briefings have.
 func (t *transaction) adoptTrackedPositions(record *Incident) {
-	if !t.self.IsCommandPost || record.Kind != KindMayday && record.Kind != KindMessage {
-		return
+	for _, taken := range record.Actions {
+		if t.self.IsCommandPost && taken.Briefing != nil {
+			t.adoptTrackedPosition(record, taken.Briefing)
+		}
+	}
+}
+
+// adoptTrackedPosition reports whether told has a later position report than record, which then takes it.
+// The report IDs decide if they are comparable, and otherwise the clocks.
+func (t *transaction) adoptTrackedPosition(record *Incident, told *Briefing) (isAdopted bool) {
+	order, isComparable := compareTrackedReports(told.TrackedReportIDs, record.TrackedReportIDs)
+	if !isComparable {
+		order = told.TrackedAt.Compare(record.TrackedAt)
 	}
 	locatedID := record.getLocatedMaydayID()
-	for _, taken := range record.Actions {
-		told := taken.Briefing
-		if told == nil || told.getDestination() == nil || !told.TrackedAt.After(record.TrackedAt) || told.TrackedAt.After(time.Now()) ||
-			locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) {
-			continue
-		}
-		record.TrackedAt, record.SenderPosition = told.TrackedAt, nil
-		if record.Position == nil || record.PositionSource != "" {
-			record.Position, record.PositionSource, record.PositionAt = told.getDestination(), PositionSourceLastKnown, told.TrackedAt
-		} else if HasMoved(record.Position, told.getDestination()) {
-			record.SenderPosition, record.SenderStart = told.getDestination(), cmp.Or(record.SenderStart, record.Position)
-		}
-		t.locateSender(record)
+	if record.Kind != KindMayday && record.Kind != KindMessage || told.getDestination() == nil || order <= 0 || told.TrackedAt.IsZero() || told.TrackedAt.After(time.Now()) ||
+		locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) || record.LaterMayday != nil && !told.TrackedAt.After(record.LaterMayday.ReceivedAt) {
+		return false
 	}
+	if own, _ := service.CompareReportIDs(t.getKnownPositions()[record.Address].reportID, getLast(told.TrackedReportIDs)); own > 0 && t.locateSender(record) {
+		return true
+	}
+	record.TrackedAt, record.TrackedReportIDs, record.SenderPosition = slices.MaxFunc([]time.Time{told.TrackedAt, record.TrackedAt}, time.Time.Compare), told.TrackedReportIDs, nil
+	if record.Position == nil || record.PositionSource != "" {
+		record.Position, record.PositionSource, record.PositionAt = told.getDestination(), PositionSourceLastKnown, record.TrackedAt
+	} else if HasMoved(record.Position, told.getDestination()) {
+		record.SenderPosition, record.SenderStart = told.getDestination(), cmp.Or(record.SenderStart, record.Position)
+	}
+	t.locateSender(record)
+	return true
 }
 
 // trackSenders changes no revision, so that a moving sender does not reorder a listing.
@@ -181,7 +248,9 @@ func (l *Log) trackSenders(ctx context.Context) error {
 		located := record.clone()
 		if t.locateSender(located) {
 			t.indexIncident(located, true)
+			record = located
 		}
+		err = errors.Join(err, t.relayPosition(record))
 	}
 	return err
 }

@@ -129,8 +129,12 @@ func (l *Log) Respond(ctx context.Context, request ResponseRequest, idempotencyK
 	response.RequestDigest = digest
 	if response.Status == client.ResponseClosed {
 		response.MessageIDs = l.listWithdrawnAssigned(record)
+	} else if response.AssigneeAddress != record.AssigneeAddress {
+		err = l.closeWithdrawnAssigned(ctx, record)
 	}
-	err = l.sendResponse(ctx, idempotencyKey, []*Incident{record}, response)
+	if err == nil {
+		err = l.sendResponse(ctx, idempotencyKey, []*Incident{record}, response)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +159,21 @@ func (l *Log) listWithdrawnAssigned(record *Incident) []string {
 		found := l.index.findEntry(id)
 		return found == nil || found.id == record.ID || found.state != StateWithdrawn
 	})
+}
+
+// closeWithdrawnAssigned closes the findings of listWithdrawnAssigned before record gets another assignee. The
+// reassignment cannot name them, since this post would then tell the new assignee of their withdrawal.
+func (l *Log) closeWithdrawnAssigned(ctx context.Context, record *Incident) error {
+	ids := l.listWithdrawnAssigned(record)
+	findings, err := l.readEntries(ctx, l.filterEntries(func(e *entry) bool {
+		return slices.Contains(ids, e.id) && e.status != client.ResponseClosed && e.assigneeAddress == record.AssigneeAddress && e.assigneeAddress != "" && !e.hasEndState
+	}))
+	for _, withdrawn := range findings {
+		if err == nil {
+			err = l.sendResponse(ctx, "", []*Incident{withdrawn}, client.Response{Sequence: withdrawn.getLastSequence() + 1, Status: client.ResponseClosed})
+		}
+	}
+	return err
 }
 
 // awaitSentResponses is applyPending that also waits for the responses that are not yet on disk. Their requests
@@ -274,6 +293,7 @@ func completeResponse(roster *service.Roster, records []*Incident, response clie
 	if response.Assignee != "" {
 		response.Position, response.PositionSource, response.SenderPosition, response.EndState = first.Position, first.PositionSource, first.SenderPosition, first.getEndState()
 		response.IsMayday, response.TrackedAt, response.TeamDigest = first.Kind == KindMayday, first.TrackedAt, digestTeam(roster, response.AssigneeAddress)
+		response.TrackedReportIDs = first.TrackedReportIDs
 	}
 	if response.TeamDigest != "" {
 		response.TeamChangeCount = max(roster.CountTeamChanges(), response.TeamChangeCount)

@@ -57,6 +57,7 @@ type summary struct {
 	DueRecords       []dueRecord `json:"due_records,omitempty"`
 	DueCorrectionIDs []string    `json:"due_correction_ids,omitempty"` // the incident IDs for sendCorrections
 
+	DueTextIDs      []string      `json:"due_text_ids,omitempty"` // the incident IDs for sendWholeTexts
 	DueRecoveries   []dueRecovery `json:"due_recoveries,omitempty"`
 	lostRecordCount int
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
 )
 
@@ -29,6 +30,28 @@ type PositionReport struct {
 	// DeviceCallsign is the callsign that is set on the rescuer's TAK device. It is not authenticated.
 	DeviceCallsign string
 	Age            time.Duration
+	ReportID       string // of the handheld's report, or "" for another source; see CompareReportIDs
+}
+
+// ReportIDPrefix is the prefix of a PositionReport.ReportID for mesh.FormatItemID.
+const ReportIDPrefix = "p"
+
+// CompareReportIDs orders two reports of one run of a handheld. Any others are not comparable.
+func CompareReportIDs(first, second string) (order int, isComparable bool) {
+	firstOrigin, firstSequence, isValid := mesh.ParseItemID(ReportIDPrefix, first)
+	secondOrigin, secondSequence, _ := mesh.ParseItemID(ReportIDPrefix, second)
+	if !isValid || firstOrigin != secondOrigin {
+		return 0, false
+	}
+	return cmp.Compare(firstSequence, secondSequence), true
+}
+
+// formatReportID returns "" for a report that was not received.
+func formatReportID(report presence.Report) string {
+	if report.Sequence == 0 {
+		return ""
+	}
+	return mesh.FormatItemID(ReportIDPrefix, mesh.Peer{ID: report.Node, Incarnation: report.Incarnation}, report.Sequence)
 }
 
 // devicePosition is a position that a user's browser has reported.
@@ -194,7 +217,7 @@ func (t *PositionTracker) ListPositions(ctx context.Context) ([]PositionReport, 
 	roster := t.handheld.GetRoster()
 	var reports []PositionReport
 	for _, report := range received {
-		described := PositionReport{Contact: roster.GetContact(report.Node), DeviceCallsign: report.Callsign, Age: report.Age}
+		described := PositionReport{Contact: roster.GetContact(report.Node), DeviceCallsign: report.Callsign, Age: report.Age, ReportID: formatReportID(report)}
 		if report.HasPosition {
 			described.Position = t.unprojectPoint(report.Position)
 		}
@@ -202,7 +225,7 @@ func (t *PositionTracker) ListPositions(ctx context.Context) ([]PositionReport, 
 	}
 	for _, report := range append(received, presence.Report{Node: t.member.ID, Phones: ownPhones}) {
 		for _, phone := range report.Phones {
-			described := PositionReport{Contact: roster.GetPhone(report.Node, phone.Callsign), Age: report.Age + phone.Age}
+			described := PositionReport{Contact: roster.GetPhone(report.Node, phone.Callsign), Age: report.Age + phone.Age, ReportID: formatReportID(report)}
 			if phone.HasPosition {
 				described.Position = t.unprojectPoint(phone.Position)
 				described.Position.UncertaintyM = float64(phone.UncertaintyM)
