@@ -57,4 +57,35 @@ The same tester gave the surviving drone a second link of 100 kbit/s. Whenever t
 A narrow link now takes no overflow, which costs at most a sixth of the repair rate for each such link. `custody.TestRepairWaitsForAFastLinkInsteadOfUsingANarrowOne` fails without that.
 
 That is not enough: the script then passed at one rate and delivered 206 of 300 at the other (100 and 250 kbit/s, one run each). I suppose that an idle link is not yet known to be narrow when its first 64 KiB are queued.
-`custody.TestKnownIssueRepairWaitsOnAnUnmeasuredNarrowLink` shows that case. Moving such offers to another drone before their timeout of 12 s is not tried.
+Debug output confirmed that: the link of 100 kbit/s reported 0.4 to 2.3 MB/s for the first half second.
+
+**Fix.** An inline repair that is unanswered for 0.5 s is offered again to a neighbor whose link could have carried all such offers four times meanwhile. The wait doubles each time. The first offer is not withdrawn,
+so the item is on a second drone when either arrives. The script lost texts in 3 of 5 runs before, and in none of 6 afterwards.
+
+| Wrong guess | What showed it | Correction |
+|---|---|---|
+| The link's backlog shows a stuck offer | It was 0 while 120 offers awaited retransmission | Custody counts its own unanswered offers |
+| Moving the offers is enough | One run sent nothing on the fast link for 2 s. Each stuck offer had a query, and I suppose that those held the repair budget | One query in 150 ms for all offers that are queued toward a drone |
+| Any state of the partner answers an offer | The state of an earlier offer left one copy on the narrow link, and 96 texts behind it | Only a state of the present pairing does |
+| Fewer queries are harmless | `TestNeighborThatRefusesRepairsDoesNotSlowTheRepairToAnother` failed: a disk with a backlog of over 1 s was taken for a stalled one | That 1 s runs from the partner's latest confirmation |
+
+**Test.** `custody.TestRepairLeavesAnUnmeasuredNarrowLinkForAFastOne` was the known issue, and fails without the fix. It still requires every copy to be confirmed within 5 s. It counts the surplus copies later,
+because the first offers are still arriving then.
+
+**Cost.** Repeated offers take airtime, and leave a third copy for some seconds. If an unmeasured radio is itself the bottleneck, they compete with the first offers. They go in reverse order, so that the first repetition
+carries other items. A streamed job input is not moved, because it would lose its progress.
+
+## A stored mayday was not repaired during an urgent flood
+
+**Found by** the fourth core tester, a model. Texts and photos survived two losses 60 s apart, and the mayday did not. Its repair waited for the urgent queue to fall below 64 KiB, which new messages prevented.
+
+**Fix.** While that queue is over the limit, the repair of an urgent item and the first query to a restarted partner use `ClassRepair`. The tester's script passes 4 of 4 runs.
+
+**Wrong guess.** The first version let all urgent items go first. The flood's own stored messages then took the whole eighth, and none of 20 texts survived. Urgent and other items now take turns by size.
+
+**Tests.** `custody.TestStoredUrgentItemIsRepairedFirstDuringAnUrgentFlood` fails without the fix. `TestStoredUrgentItemsLeaveOtherRepairsATurnDuringAnUrgentFlood` guards the turns.
+
+**Cost.** During a flood, the repairs of ordinary items keep half of the eighth while urgent ones wait.
+
+**Still open.** A backlog needs eight to sixteen times its airtime, and custody cannot tell a mayday from older urgent texts. A streamed job input gets nothing: `custody.TestKnownIssueUrgentFloodStopsTheRepairOfALargeInput`.
+Its chunks could use `ClassRepair`, but its probes use the full urgent queue, and an eighth of 2 Mbit/s needs 10 s for 300 KB. I did not try it, because that would take the share from messages, whose senders may be gone.

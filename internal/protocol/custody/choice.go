@@ -18,9 +18,10 @@ const (
 // candidate is a responsive neighbor. Its score is the durability of its link, less 1 if it is likely to refuse,
 // and less 2 if its disk seems stalled, which costs more time than a refusal. A narrow link costs narrowLinkPenalty.
 type candidate struct {
-	id       mesh.NodeID
-	score    float64
-	isNarrow bool
+	id             mesh.NodeID
+	score          float64
+	isNarrow       bool
+	bytesPerSecond float64
 }
 
 // rankCandidates returns the drones that could keep a second copy, the best first.
@@ -45,7 +46,7 @@ func (t *copyTable) rankCandidates() (candidates []candidate) {
 		if t.diskProbes.isOverdue(id, t.getNow()) {
 			score -= 2
 		}
-		candidates = append(candidates, candidate{id, score, isNarrow})
+		candidates = append(candidates, candidate{id, score, isNarrow, link.BytesPerSecond})
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	return candidates

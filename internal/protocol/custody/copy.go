@@ -129,6 +129,7 @@ type Copy struct {
 	wasRefused        bool          // a drone has refused it since the last confirmation
 	refusedAt         time.Duration // of the first such refusal
 	retryAt           time.Duration // ends the backoff after every neighbor has refused it
+	queuedRepair
 	handOver
 	merge
 }
@@ -157,6 +158,11 @@ func (c *Copy) IsConfirmed() bool { return c.isSynced() && c.partnerState == par
 
 // IsSuperseded reports whether c was removed because a confirmed pair of other drones holds the item.
 func (c *Copy) IsSuperseded() bool { return c.isSuperseded }
+
+// isInline reports whether an offer carries the body, once that is complete.
+func (c *Copy) isInline() bool {
+	return len(c.Body) == 0 || len(c.Header)+len(c.Body) <= maxInlineBytes
+}
 
 func (c *Copy) isSynced() bool { return c.bodyState == bodySynced }
 

@@ -61,6 +61,7 @@ func NewManager(config Config) *Manager {
 	table.trialTimes = map[refusalKey]time.Duration{}
 	copies := &copyStore{copyTable: table}
 	m := &Manager{replicator{copyStore: copies}, repairer{copyStore: copies}}
+	m.repairer.queuedOffers = map[mesh.NodeID]queuedOffers{}
 	config.Network.Handle(mesh.ProtocolCustody, m.handleDatagram)
 	return m
 }

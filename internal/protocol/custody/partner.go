@@ -40,7 +40,11 @@ type partner struct {
 	copyCount    int
 	refusedUntil time.Duration // new items avoid it until then
 	stateLostAt  time.Duration // when an answer last revealed a sync whose state had not arrived
+	confirmedAt  time.Duration // when it last confirmed a copy
 	handedOverAt time.Duration // when it last moved a copy of this drone to another
+
+	queuedQueryAt   time.Duration // of the next query about a queued offer
+	answeredQueryAt time.Duration // when the latest such query that it has answered was sent
 }
 
 // isTrusted reports whether origin is the incarnation of p that was recently alive.

@@ -46,21 +46,23 @@ type repairer struct {
 	scanAt, verifyAt, lostQueryAt time.Duration
 }
 
-// visitUnsettled yields the pictures last, because all repairs toward a drone share one queue and one budget.
+// visitUnsettled yields the urgent repairs first and the pictures last, because all repairs toward a drone share one budget,
+// and can share one queue.
 func (r *repairer) visitUnsettled(yield func(*Copy) bool) {
-	var pictures []*Copy
-	for _, c := range r.unsettled.All() {
-		if c.Class == mesh.ClassBackground {
-			pictures = append(pictures, c)
-		} else if !yield(c) {
-			return
+	for _, class := range [...]mesh.Class{mesh.ClassUrgent, mesh.ClassMessage, mesh.ClassBackground} {
+		for _, c := range r.unsettled.All() {
+			if c.getScanClass() == class && !yield(c) {
+				return
+			}
 		}
 	}
-	for _, c := range pictures {
-		if r.unsettled.Get(c.ID) == c && !yield(c) {
-			return
-		}
+}
+
+func (c *Copy) getScanClass() mesh.Class {
+	if c.Class == mesh.ClassBackground || c.Class == mesh.ClassUrgent && c.mayBeAcknowledged && c.findLeader() == nil {
+		return c.Class
 	}
+	return mesh.ClassMessage // a copy stays behind its leader
 }
 
 // scanCopies advances the unsettled copies and the partners' timers, at most once in scanInterval.
@@ -84,6 +86,7 @@ func (r *repairer) scanCopies(now time.Duration) {
 			}
 		}
 	}
+	actionCount += r.repeatOverdueOffers(now, maxActionsPerScan-actionCount)
 	if actionCount > 0 || len(r.fullQueues) > 0 {
 		r.config.Environment.WakeBy(r.scanAt)
 	}
@@ -133,6 +136,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 			c.queryAt = max(c.queryAt, now+queryMinInterval)
 		}
 	}
+	r.recordQueuedOffer(c, now)
 	if now < c.queryAt || c.partnerState == partnerNeeded && c.wasRefused && now < c.retryAt || !r.hasBudget(c) {
 		return false
 	}
@@ -145,7 +149,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 		case mustWait:
 			return false
 		case partnerID != 0:
-			r.replacePartner(c, partnerID)
+			r.offerRepair(c, partnerID)
 			return true
 		}
 		if c.wasRefused {
@@ -156,13 +160,15 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 			return false
 		}
 	}
-	return r.queryPartner(c, now)
+	return c.admitQuery(now) && r.queryPartner(c, now)
 }
 
 func (r *repairer) replacePartner(c *Copy, partnerID mesh.NodeID) {
 	r.countEvent("custody_repairs")
 	r.spendBudget(c, c.chargeBytes)
 	r.recordTrial(c, partnerID)
+	c.usesRepairClass = r.needsRepairClass(c, partnerID)
+	r.updateUrgentLead(c)
 	r.pairWith(c, partnerID)
 }
 
@@ -174,6 +180,9 @@ func (r *repairer) queryPartner(c *Copy, now time.Duration) bool {
 	}
 	if !c.IsComplete() && !r.isDraining && (!c.IsPrimary() || c.answeredAt > c.pairedAt) {
 		return false // the offer has arrived, and no confirmation can precede the body
+	}
+	if c.isFirstAttempt && r.needsRepairClass(c, c.partner.ID) { // a later query could overtake an offer
+		c.usesRepairClass = true
 	}
 	r.spendBudget(c, copyOverheadBytes)
 	r.countEvent("custody_queries")
@@ -194,7 +203,8 @@ func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
 	}
 	timeout := confirmTimeout
 	if c.wasOnTwoDrones && len(c.rejected) == 1 && slices.Contains(c.lostPartners, c.rejected[0]) {
-		timeout = min(timeout, firstRepairTimeout+2*r.config.Store.GetSyncDelay())
+		// A disk that confirms other copies has a backlog and has not stalled.
+		timeout = min(timeout, max(c.partner.confirmedAt-c.pairedAt, 0)+firstRepairTimeout+2*r.config.Store.GetSyncDelay())
 	}
 	return c.partner.isSuspect || c.IsComplete() && (now-c.pairedAt > busyTimeout || c.answeredAt > c.pairedAt && now-c.pairedAt > timeout)
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// maxRepairBacklogBytes suspends the offers toward a link, which thus sets the pace of a repair.
 	maxRepairBacklogBytes = 64 << 10
+	// minRepairBacklogBytes is the backlog of ClassRepair up to which no other item can be waiting for its turn.
+	minRepairBacklogBytes = 4 << 10
 	// maxScoreLoss is how much worse than the best candidate another may be that takes copies while the best one's link is full.
 	// A narrow link takes none, because its backlog would outlast that wait.
 	maxScoreLoss = 0.25
@@ -19,10 +21,14 @@ const (
 
 // repairPacer holds what one scan has learned of the links, and the unspent part of the latest token.
 type repairPacer struct {
-	candidates  []candidate
-	isRanked    bool
-	fullQueues  []linkQueue
-	creditBytes int64
+	candidates      []candidate
+	isRanked        bool
+	fullQueues      []linkQueue
+	creditBytes     int64
+	urgentLeadBytes int64 // what other items may offer in ClassRepair before the next urgent one
+
+	overdueOffers []*Copy // the repairs that have waited too long in a queue
+	queuedOffers  map[mesh.NodeID]queuedOffers
 }
 
 // linkQueue names the queue of one class toward one drone.
@@ -31,7 +37,18 @@ type linkQueue struct {
 	class mesh.Class
 }
 
-func (p *repairPacer) beginScan() { p.isRanked, p.fullQueues = false, p.fullQueues[:0] }
+func (p *repairPacer) beginScan() {
+	p.isRanked, p.fullQueues, p.overdueOffers = false, p.fullQueues[:0], nil
+	clear(p.queuedOffers)
+}
+
+// getCandidates ranks the neighbors once in each scan.
+func (r *repairer) getCandidates() []candidate {
+	if !r.isRanked {
+		r.candidates, r.isRanked = r.rankCandidates(), true
+	}
+	return r.candidates
+}
 
 // hasQueueCapacity reports whether the link toward drone takes another offer of class in this scan.
 func (r *repairer) hasQueueCapacity(drone mesh.NodeID, class mesh.Class) bool {
@@ -46,25 +63,47 @@ func (r *repairer) hasQueueCapacity(drone mesh.NodeID, class mesh.Class) bool {
 	return true
 }
 
+// needsRepairClass reports whether c is an acknowledged urgent item whose own queue toward drone is full. New urgent
+// messages can keep that queue full without limit, whereas ClassRepair has a share of the link against them.
+func (r *repairer) needsRepairClass(c *Copy, drone mesh.NodeID) bool {
+	return c.mayBeAcknowledged && c.Class == mesh.ClassUrgent && !r.hasQueueCapacity(drone, mesh.ClassUrgent)
+}
+
+// updateUrgentLead accounts for an offer of c. Urgent and other items take turns in ClassRepair, because the
+// stored part of an urgent flood would otherwise precede every other repair.
+func (p *repairPacer) updateUrgentLead(c *Copy) {
+	if c.usesRepairClass {
+		p.urgentLeadBytes = c.chargeBytes
+	} else if c.getDatagramClass() == mesh.ClassRepair {
+		p.urgentLeadBytes = max(p.urgentLeadBytes-c.chargeBytes, 0)
+	}
+}
+
+// canQueueOffer reports whether the link toward drone takes an offer of c in this scan.
+func (r *repairer) canQueueOffer(c *Copy, drone mesh.NodeID) bool {
+	if r.needsRepairClass(c, drone) {
+		return r.hasQueueCapacity(drone, mesh.ClassRepair) &&
+			(r.urgentLeadBytes == 0 || r.config.Network.GetBacklog(drone, mesh.ClassRepair) <= minRepairBacklogBytes)
+	}
+	return r.hasQueueCapacity(drone, selectClass(c.Class, c.mayBeAcknowledged))
+}
+
 // chooseReplacement returns the drone to which c can be offered now. If there is none, mustWait tells a
 // drone that is not ready for c from the lack of any candidate.
 func (r *repairer) chooseReplacement(c *Copy, excluded []mesh.NodeID) (partnerID mesh.NodeID, mustWait bool) {
 	if leader := c.findLeader(); leader != nil {
-		if leader.canBeFollowed() && r.hasQueueCapacity(leader.partner.ID, c.getDatagramClass()) {
+		if leader.canBeFollowed() && r.canQueueOffer(c, leader.partner.ID) {
 			return leader.partner.ID, false
 		}
 		return 0, true
 	}
-	if !r.isRanked {
-		r.candidates, r.isRanked = r.rankCandidates(), true
-	}
 	var minScore float64
-	for _, current := range r.candidates {
+	for _, current := range r.getCandidates() {
 		switch {
 		case slices.Contains(excluded, current.id) || mustWait && (current.score < minScore || current.isNarrow):
 		case r.areOffersSuspended(c, current.id):
 			c.markRefused(r.getNow())
-		case r.hasQueueCapacity(current.id, c.getDatagramClass()):
+		case r.canQueueOffer(c, current.id):
 			return current.id, false
 		case !mustWait:
 			mustWait, minScore = true, current.score-maxScoreLoss

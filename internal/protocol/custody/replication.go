@@ -129,7 +129,7 @@ func (r *replicator) handleOffer(origin mesh.Peer, offered *offer) {
 
 func (r *replicator) updatePartnerSync(c *Copy, origin mesh.Peer, revision uint64, isSynced bool) {
 	if isSynced && revision >= c.Revision && c.partnerState != partnerSynced && c.partner.isTrusted(origin, r.getNow()) {
-		c.partnerState = partnerSynced
+		c.partnerState, c.partner.confirmedAt = partnerSynced, r.getNow()
 		r.announceConfirmation(c)
 	}
 }
@@ -164,6 +164,7 @@ func (r *replicator) recordAnswer(c *Copy) {
 
 func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received state) {
 	r.recordAnswer(c)
+	c.recordOfferState(received)
 	isAnswer := received.flags&flagAnswer != 0
 	switch {
 	case received.flags == flagAbsent && r.orphans.Has(c):

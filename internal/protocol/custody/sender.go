@@ -32,14 +32,19 @@ func selectClass(itemClass mesh.Class, mayBeAcknowledged bool) mesh.Class {
 	return itemClass
 }
 
-func (c *Copy) getDatagramClass() mesh.Class { return selectClass(c.Class, c.mayBeAcknowledged) }
+func (c *Copy) getDatagramClass() mesh.Class {
+	if c.usesRepairClass {
+		return mesh.ClassRepair
+	}
+	return selectClass(c.Class, c.mayBeAcknowledged)
+}
 
 func (o *offer) getDatagramClass() mesh.Class { return selectClass(o.Class, o.isRepair) }
 
 // sendOffer sends the current revision to the partner.
 func (s *sender) sendOffer(c *Copy) {
 	c.outgoing.Close()
-	if c.IsComplete() && (len(c.Body) == 0 || len(c.Header)+len(c.Body) <= maxInlineBytes) {
+	if c.IsComplete() && c.isInline() {
 		s.sendOfferDatagram(c, bodyInline, 0)
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
 // saturatedNetwork has a full queue of fullClass toward every drone.
@@ -24,11 +25,11 @@ func (n saturatedNetwork) Send(destination mesh.NodeID, protocol mesh.Protocol, 
 	return class != n.fullClass && n.Network.Send(destination, protocol, class, payload)
 }
 
-func (n saturatedNetwork) GetBacklog(_ mesh.NodeID, class mesh.Class) int {
+func (n saturatedNetwork) GetBacklog(destination mesh.NodeID, class mesh.Class) int {
 	if class == n.fullClass {
 		return 512 << 10
 	}
-	return 0
+	return n.Network.GetBacklog(destination, class)
 }
 
 func TestFullQueueOfTheItemClassDelaysNoRepairOrHandOver(t *testing.T) {
@@ -155,11 +156,100 @@ func (n unmeasuredLinkNetwork) GetBacklog(destination mesh.NodeID, class mesh.Cl
 	return n.pacedNetwork.GetBacklog(destination, class)
 }
 
-func TestKnownIssueRepairWaitsOnAnUnmeasuredNarrowLink(t *testing.T) {
-	knownissue.Expect(t, "a repair queues seconds of copies on a link that is not yet known to be narrow")
+func TestRepairLeavesAnUnmeasuredNarrowLinkForAFastOne(t *testing.T) {
+	for _, shape := range []struct{ itemCount, sizeBytes int }{{300, 1000}, {3000, 100}, {4, 48_000}} {
+		for _, hasBacklog := range []bool{true, false} {
+			t.Run(fmt.Sprint(shape, hasBacklog), func(t *testing.T) {
+				s := newTestSwarm(t, 4, Tuning{})
+				s.storeOnFirstPair(shape.itemCount, shape.sizeBytes)
+				survivor := s.drones[0]
+				survivor.config.Network = unmeasuredLinkNetwork{survivor.config.Network.(pacedNetwork)}
+				if !hasBacklog {
+					survivor.config.Network = inFlightNetwork{survivor.config.Network}
+				}
+				s.drones[1].Crash()
+				s.Run(repairTimeout)
+				require.Positive(t, survivor.Environment.Counters["custody_offers_repeated"])
+				s.requireSettled(0, shape.itemCount, survivor)
+				for _, c := range survivor.copies.All() {
+					require.NotEqual(t, mesh.DroneID(1), c.GetPartner())
+				}
+				s.Run(time.Minute) // the first offers still arrive
+				s.requireSettled(0, 2*shape.itemCount, survivor, s.drones[2], s.drones[3])
+			})
+		}
+	}
+}
+
+// inFlightNetwork reports no backlog toward narrowDrone, like a link whose datagrams all await retransmission.
+type inFlightNetwork struct{ mesh.Network }
+
+func (n inFlightNetwork) GetBacklog(destination mesh.NodeID, class mesh.Class) int {
+	if destination == mesh.DroneID(narrowDrone) {
+		return 0
+	}
+	return n.Network.GetBacklog(destination, class)
+}
+
+func TestRepairStaysWithASlowDiskOnAFastLink(t *testing.T) {
 	s := newTestSwarm(t, 4, Tuning{})
-	s.storeOnFirstPair(300, 1000)
-	s.drones[0].config.Network = unmeasuredLinkNetwork{s.drones[0].config.Network.(pacedNetwork)}
+	s.storeOnFirstPair(50, 1000)
+	for _, drone := range s.drones[2:] {
+		drone.Process.GetSyncLatency = func() time.Duration { return 400 * time.Millisecond }
+	}
 	s.drones[1].Crash()
-	s.requireSettled(repairTimeout, 600, s.drones[0], s.drones[2], s.drones[3])
+	s.Run(2 * repairTimeout)
+	require.Zero(t, s.drones[0].Environment.Counters["custody_offers_repeated"])
+	s.requireSettled(0, 100, s.drones[0], s.drones[2], s.drones[3])
+}
+
+func TestStoredUrgentItemIsRepairedFirstDuringAnUrgentFlood(t *testing.T) {
+	for _, fault := range []string{"crash", "wipe"} {
+		t.Run(fault, func(t *testing.T) {
+			s := newTestSwarm(t, 3, Tuning{})
+			s.storeOnFirstPair(200, 48_000)
+			item := s.newItem(itemID, 0)
+			item.Class = mesh.ClassUrgent
+			_, err := s.drones[0].Add(item)
+			require.NoError(t, err)
+			s.drones[0].ReplacePartner(itemID, mesh.DroneID(1))
+			s.Run(time.Second)
+			require.Equal(t, s.drones[:2], s.waitForPair(repairTimeout))
+			s.drones[0].config.Network = saturatedNetwork{s.drones[0].config.Network, mesh.ClassUrgent}
+			s.drones[1].Crash()
+			if fault == "wipe" {
+				s.drones[1].Disk = virtual.NewDisk()
+				s.startDrone(s.drones[1].Restart())
+			}
+			require.True(t, s.RunUntil(repairTimeout, func() bool { return s.drones[0].Environment.Counters["custody_repairs"] > 0 }))
+			s.Run(time.Second)
+			require.True(t, s.drones[0].Get(itemID).IsConfirmed())
+		})
+	}
+}
+
+func TestStoredUrgentItemsLeaveOtherRepairsATurnDuringAnUrgentFlood(t *testing.T) {
+	const itemCount, textID = 400, "399"
+	s := newTestSwarm(t, 3, Tuning{})
+	s.storeOnFirstPair(itemCount, 20_000)
+	for id, c := range s.drones[0].copies.All() {
+		if id != textID {
+			c.Class = mesh.ClassUrgent
+		}
+	}
+	s.drones[0].config.Network = saturatedNetwork{s.drones[0].config.Network, mesh.ClassUrgent}
+	s.drones[1].Crash()
+	require.True(t, s.RunUntil(time.Minute, func() bool { return s.drones[2].Get(textID) != nil }))
+	require.Less(t, s.drones[2].GetCopyCount(), 5)
+	s.requireSettled(time.Minute, 2*itemCount, s.drones[0], s.drones[2])
+}
+
+func TestKnownIssueUrgentFloodStopsTheRepairOfALargeInput(t *testing.T) {
+	knownissue.Expect(t, "a streamed repair uses ClassBulk, which gets nothing from a link that ClassUrgent fills")
+	s := newTestSwarm(t, 3, Tuning{})
+	s.body = make([]byte, 100_000)
+	pair := s.addItem()
+	s.Filter = func(datagram harness.Datagram) bool { return datagram.Class != mesh.ClassBulk }
+	pair[1].Crash()
+	s.waitForPair(repairTimeout)
 }

@@ -96,7 +96,7 @@ func (t *copyTable) markUnconfirmed(c *Copy, queryDelay time.Duration) {
 	if c.partnerState == partnerSynced {
 		c.partnerState = partnerAwaited
 	}
-	c.pairedAt, c.mergeDrone = t.getNow(), 0
+	c.pairedAt, c.mergeDrone, c.isOfferUnanswered = t.getNow(), 0, false
 	c.queryAt, c.isFirstAttempt = c.pairedAt+queryDelay, queryDelay == 0
 	t.unsettled.Set(c.ID, c)
 }
@@ -113,7 +113,7 @@ func (t *copyTable) announceConfirmation(c *Copy) {
 	c.mayBeAcknowledged, c.wasOnTwoDrones, c.isRecovered, c.wasRefused = true, true, false, false
 	c.rejected, c.predecessors, c.Predecessors = nil, nil, nil
 	c.outgoing.Close()
-	c.outgoing = nil
+	c.outgoing, c.queuedRepair = nil, queuedRepair{}
 	if t.isDraining {
 		c.queryAt, c.isFirstAttempt = max(t.getNow(), c.createdAt+handOverMinAge), !c.isRequestSent
 	} else if !c.isPartnerLeaving {

@@ -1,0 +1,122 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+)
+
+// The rate of an idle link is only an estimate, so a narrow link can get seconds of offers, and most of them wait for
+// retransmission and not in its backlog. They are therefore repeated toward a faster drone. The first offer is not withdrawn,
+// and its copy stays until another pair is confirmed, so the item is on a second drone as soon as either offer arrives.
+const (
+	// queuedOfferTimeout is how long the first offer of a repair waits for its link. It doubles with each further offer.
+	queuedOfferTimeout = 500 * time.Millisecond
+	// The other link must be able to carry all queued offers minSpeedup times in the time that one has waited.
+	// That excludes the links of a radio that is itself the bottleneck.
+	minSpeedup = 4
+)
+
+// queuedRepair is the state of a copy whose repair may wait on a link.
+type queuedRepair struct {
+	isOfferUnanswered bool          // the present pairing is an inline repair, and the partner has sent no state of it
+	firstQueryAt      time.Duration // of that offer, or 0
+	usesRepairClass   bool          // the item is urgent, and the partner's queue of that class was full
+	bypassedPartners  []mesh.NodeID // replaced for a queued offer since the last confirmation
+}
+
+// queuedOffers summarizes the queued offers toward one drone.
+type queuedOffers struct {
+	sizeBytes  int
+	hasOverdue bool
+}
+
+// offerRepair offers c to partnerID in place of a lost partner.
+func (r *repairer) offerRepair(c *Copy, partnerID mesh.NodeID) {
+	r.replacePartner(c, partnerID)
+	c.isOfferUnanswered, c.firstQueryAt = c.mayBeAcknowledged && c.IsComplete() && c.isInline(), 0
+}
+
+// recordOfferState is called with each state that the partner sends about c.
+func (c *Copy) recordOfferState(received state) {
+	if c.isOfferUnanswered && received.pairing >= c.pairing {
+		if received.flags&flagAnswer != 0 || received.flags == flagAbsent {
+			c.partner.answeredQueryAt = max(c.partner.answeredQueryAt, c.firstQueryAt)
+		}
+		c.isOfferUnanswered = false
+	}
+}
+
+// isOfferQueued reports whether neither the offer of c nor a later query is known to have reached the partner.
+func (c *Copy) isOfferQueued() bool {
+	return c.isOfferUnanswered && c.pairedAt >= c.partner.answeredQueryAt
+}
+
+// recordQueuedOffer accounts for c in this scan if its offer is queued.
+func (r *repairer) recordQueuedOffer(c *Copy, now time.Duration) {
+	if !c.isOfferQueued() {
+		return
+	}
+	offers := r.queuedOffers[c.partner.ID]
+	offers.sizeBytes += len(c.Header) + len(c.Body)
+	if (now-c.pairedAt)>>len(c.bypassedPartners) >= queuedOfferTimeout && c.findLeader() == nil {
+		offers.hasOverdue, r.overdueOffers = true, append(r.overdueOffers, c)
+	}
+	r.queuedOffers[c.partner.ID] = offers
+}
+
+// admitQuery allows one query per queryMinInterval about the offers that are queued toward a drone. One for each
+// offer would only wait behind them, and hold the tokens that the repairs over other links need.
+func (c *Copy) admitQuery(now time.Duration) bool {
+	if !c.isOfferQueued() {
+		return true
+	}
+	if now < c.partner.queuedQueryAt {
+		return false
+	}
+	c.partner.queuedQueryAt, c.firstQueryAt = now+queryMinInterval, cmp.Or(c.firstQueryAt, now)
+	return true
+}
+
+// repeatOverdueOffers uses the capacity that the first offers of a scan have left, and returns the number of its offers.
+// It starts with the latest, so two links that share one bottleneck do not carry the same items at the same time.
+func (r *repairer) repeatOverdueOffers(now time.Duration, maxCount int) (offerCount int) {
+	for _, c := range slices.Backward(r.overdueOffers) {
+		if offerCount == maxCount {
+			break
+		}
+		partnerID := r.findFasterPartner(c, now)
+		if partnerID == 0 {
+			continue
+		}
+		c.isFirstAttempt = true
+		if r.hasBudget(c) {
+			r.countEvent("custody_offers_repeated")
+			c.bypassedPartners = append(c.bypassedPartners, c.partner.ID)
+			r.offerRepair(c, partnerID)
+			offerCount++
+		}
+		c.isFirstAttempt = false
+	}
+	return offerCount
+}
+
+// findFasterPartner returns a drone that should get the overdue offer of c much sooner than its partner, or 0.
+func (r *repairer) findFasterPartner(c *Copy, now time.Duration) mesh.NodeID {
+	if c.isRemoved() || !c.isOfferQueued() {
+		return 0
+	}
+	candidates, queuedBytes := r.getCandidates(), r.queuedOffers[c.partner.ID].sizeBytes
+	for _, current := range candidates {
+		switch id := current.id; {
+		case current.isNarrow || current.score < candidates[0].score-maxScoreLoss:
+		case r.queuedOffers[id].hasOverdue || slices.Contains(c.bypassedPartners, id) || slices.Contains(c.rejected, id):
+		case current.bytesPerSecond*(now-c.pairedAt).Seconds() < float64(minSpeedup*queuedBytes):
+		case !r.areOffersSuspended(c, id) && r.canQueueOffer(c, id):
+			return id
+		}
+	}
+	return 0
+}
