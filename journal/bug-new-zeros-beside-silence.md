@@ -13,3 +13,6 @@
 **Test.** `video.TestZeroedSectorsThatAdjoinSilenceAreAGap`. The sweep, with 24 losses for each pair, now misses none that changes the picture. WMV3, VC-1, MS-MPEG4 v1 and H.263 were not tested.
 
 **Cost.** Up to 24 MiB for a second list of runs. None of 51 intact videos with flat areas and silence counted as damaged.
+
+**MPEG-1 and MPEG-2 in MOV** still lost whole frames without a gap, as the fourth clients tester, a model, showed. Their stuffing never precedes a frame's start code, so zeros there now count as damage.
+A sweep then showed that ffmpeg's parser appends such an MPEG-1 frame to its predecessor, so the packets of those files are listed without the parser. `video.TestZeroedMPEGFrameBetweenSilentAudioIsAGap` fails without these changes.

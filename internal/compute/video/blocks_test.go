@@ -64,3 +64,23 @@ func TestZeroedSectorsThatAdjoinSilenceAreAGap(t *testing.T) {
 		})
 	}
 }
+
+func TestZeroedMPEGFrameBetweenSilentAudioIsAGap(t *testing.T) {
+	for _, codec := range []string{"mpeg1video", "mpeg2video"} {
+		t.Run(codec, func(t *testing.T) {
+			encodeClip := func(rateArguments ...string) []byte {
+				clip := samplevideo.RunFFmpeg(t, slices.Concat([]string{"-f", "lavfi", "-i", "color=gray:s=320x256:r=25,noise=c0s=6:c0f=t", "-f", "lavfi", "-i", "anullsrc=r=48000", "-t", "2",
+					"-c:v", codec, "-g", "100", "-threads", "1", "-c:a", "pcm_s16le"}, rateArguments, []string{"a.mov"})...)
+				_, err := scanContent(t, clip, findNobody)
+				require.NoError(t, err, "intact, with %v", rateArguments)
+				return clip
+			}
+			encodeClip("-qmin", "8", "-b:v", "4M", "-minrate", "4M", "-maxrate", "4M", "-bufsize", "1M") // its frames are stuffed with zeros
+			clip := encodeClip("-q:v", "2")
+			silences := zerorun.FindRuns(clip, len(clip)/2, len(clip))
+			clear(clip[silences[1].End:silences[2].Start])
+			_, err := scanContent(t, clip, findNobody)
+			require.Error(t, err)
+		})
+	}
+}

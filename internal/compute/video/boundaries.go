@@ -1,7 +1,6 @@
 package video
 
 import (
-	"slices"
 	"sort"
 	"strings"
 
@@ -21,12 +20,14 @@ func (r *packetReader) findRunAt(offset int64) (run zerorun.Run, isFound bool) {
 // into the next packet. Such a run need not be sector-aligned, because it may have merged with silent audio.
 func (r *packetReader) hasLostFrameBoundary(start, end int64) bool {
 	isFragmented := r.probed.Format.Name == "asf" || strings.HasPrefix(r.probed.Format.Name, "mpeg")
-	// An uncompressed frame has no header, and MPEG-1 and MPEG-2 stuff theirs with zeros.
-	if isFragmented || slices.Contains([]string{"rawvideo", "mpeg1video", "mpeg2video"}, r.track.Codec) {
+	if isFragmented || r.track.Codec == "rawvideo" { // an uncompressed frame has no header
 		return false
 	}
 	if run, isFound := r.findRunAt(start); isFound && run.End > start+packetSlackBytes {
 		return true
+	}
+	if r.hasStuffedCodec() { // the decoder reports a lost end, which here looks like stuffing
+		return false
 	}
 	run, isFound := r.findRunAt(end - 1)
 	return isFound && run.End > end+packetSlackBytes && run.IsSectorAligned(run.End)

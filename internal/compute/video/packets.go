@@ -167,16 +167,24 @@ func (r *packetReader) hasCompressedCodec() bool {
 	return slices.Contains(compressedCodecs, r.track.Codec)
 }
 
+// hasStuffedCodec reports whether zeros may follow the data of a frame. They never precede its start code.
+func (r *packetReader) hasStuffedCodec() bool {
+	return r.track.Codec == "mpeg1video" || r.track.Codec == "mpeg2video"
+}
+
 // isStuffing reports whether run may be the zeros with which constant-rate MPEG-1 or MPEG-2 fills the rest of a program
 // stream's pack. Those start at a sector boundary after one frame in a hundred. These decoders report a missing macroblock themselves.
 func (r *packetReader) isStuffing(run zerorun.Run) bool {
-	return r.probed.Format.Name == "mpeg" && (r.track.Codec == "mpeg1video" || r.track.Codec == "mpeg2video") &&
+	return r.probed.Format.Name == "mpeg" && r.hasStuffedCodec() &&
 		run.End%packBytes == startCodeZeroCount && run.End-run.Start < packBytes
 }
 
 func (r *packetReader) readPackets(ctx context.Context, path string) error {
-	command, release, err := newCommand(ctx, "ffprobe", path, "-loglevel", "repeat+info", "-of", "compact=p=0",
-		"-show_entries", "packet=stream_index,pts_time,dts_time,duration_time,size,pos,flags:format=nb_streams")
+	arguments := []string{"-loglevel", "repeat+info", "-of", "compact=p=0", "-show_entries", "packet=stream_index,pts_time,dts_time,duration_time,size,pos,flags:format=nb_streams"}
+	if strings.HasPrefix(r.probed.Format.Name, "mov") && r.track.Codec == "mpeg1video" { // the parser would append a frame without a start code to its predecessor
+		arguments = append(arguments, "-fflags", "+noparse")
+	}
+	command, release, err := newCommand(ctx, "ffprobe", path, arguments...)
 	if err != nil {
 		return err
 	}
