@@ -54,6 +54,8 @@ type Response struct {
 	ActionID string `json:"action_id,omitempty"`
 	// IsSubjectOnly marks the update that accompanies a copy. It changes only the Subject of a known assignment.
 	IsSubjectOnly bool `json:"subject_only,omitempty"`
+	// IsPositionOnly marks an update that leaves the Subject of a known assignment as it is.
+	IsPositionOnly bool `json:"position_only,omitempty"`
 	// TeamDigest identifies the members of an assigned team that the sending command post knew.
 	TeamDigest string `json:"team_digest,omitempty"`
 	// TeamChangeCount is set with TeamDigest. It is the number of the mission's team changes that the command post knew.

@@ -67,6 +67,7 @@ type commandPost struct {
 	writeErrPrefix     string // of the keys to which writeErr applies
 	readErrPrefix      string // if set, reads of the keys with it fail with store.ErrUnreadable
 	isSyncStalled      bool   // a new message stays pending, and its request times out
+	maxBodyBytes       int    // if set, the disk refuses a larger message
 	positions          []service.PositionReport
 	onSent, onReceived func()
 }
@@ -193,6 +194,9 @@ func (p *commandPost) SendMessage(_ context.Context, request message.Request) (m
 		if sent.IdempotencyKey != "" && sent.IdempotencyKey == request.IdempotencyKey {
 			return message.Status{}, message.ErrKeyConflict
 		}
+	}
+	if p.maxBodyBytes > 0 && len(request.Body) > p.maxBodyBytes {
+		return message.Status{}, message.ErrOutboxFull
 	}
 	id := message.ID{Sender: mesh.Peer{ID: p.self, Incarnation: p.incarnation}, Sequence: uint64(len(p.outbox) + 1)}
 	sent := message.Status{ID: id, Request: request, SentAt: testTime.Add(time.Duration(len(p.outbox))*time.Minute + p.clockOffset), State: message.Queued, Audience: request.Recipients}

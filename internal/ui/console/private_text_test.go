@@ -277,6 +277,20 @@ func TestActionOfAPostWithoutTheLatestMaydayKeepsTheAssigneesDestination(t *test
 	})
 }
 
+func TestPostWithAFullDiskSendsANewPositionWithoutALongText(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, text := m.nodes[0], strings.Repeat("x", 5800)
+		m.assignNewIncident(client.Mayday{Text: text, Position: getPositionEast(100, 0)}, client.AddressCommandPost, "h3")
+		post.applyChange(func() { post.maxBodyBytes = 4000 })
+		m.send(m.nodes[1], "", client.Mayday{Text: "moved", Position: getPositionEast(900, 0)}, client.AddressCommandPost)
+		m.requireDestination(900)
+		m.requireSubject(m.nodes[3], text)
+		post.applyChange(func() { post.maxBodyBytes = 0 })
+		m.deliverAll()
+		m.requireSubject(m.nodes[3], text+"\nmoved")
+	})
+}
+
 func TestAssigneeGetsTheWholeOfALongText(t *testing.T) {
 	runMission(t, func(m *mission) {
 		text := strings.Repeat("<", 5000) + " only after the gas is shut off"

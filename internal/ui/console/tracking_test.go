@@ -210,6 +210,26 @@ func TestFastClockOfAPostRestoresNoOldPosition(t *testing.T) {
 	})
 }
 
+func TestNewPostGetsTheTrackedPositionOfAnUnassignedMayday(t *testing.T) {
+	for name, position := range map[string]*client.Position{"with a position": getPositionEast(100, 0), "without a position": nil} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				id := m.send(m.nodes[1], "", client.Mayday{Position: position}, allHands)
+				m.deliverAll()
+				m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+				m.reportPosition(600, 0, m.nodes[0], m.nodes[firstPost])
+				m.reportPosition(1100, 0, m.nodes[0])
+				post := m.enrollEmptyPost("new post")
+				m.deliverAll()
+				m.respond(post, id, client.ResponseAssigned, "h3")
+				m.deliverAll(m.nodes[0], m.nodes[firstPost])
+				told := listAssignments(m.nodes[3])[0].Briefing
+				require.Equal(m.t, getPositionEast(1100, 0), cmp.Or(told.SenderPosition, told.Position))
+			})
+		})
+	}
+}
+
 func TestAssignmentAfterAMissedMoveGetsThePositionFromAnotherPost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(100, 0)}, client.AddressCommandPost)

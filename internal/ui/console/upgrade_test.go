@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,8 +121,13 @@ func (m *mission) restartFromThirdFormat(p *commandPost) {
 			delete(p.records, key)
 		} else if json.Unmarshal(stored.Value, &fields) == nil {
 			maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool {
-				return name == "maydays" || name == "channel" || name == "format"
+				return name == "maydays" || name == "channel" || name == "format" || name == "deleted_by"
 			})
+			var marker map[string]json.RawMessage
+			if json.Unmarshal(fields["marker"], &marker) == nil {
+				delete(marker, "version")
+				fields["marker"], _ = json.Marshal(marker)
+			}
 			var actions []map[string]json.RawMessage
 			if json.Unmarshal(fields["actions"], &actions) == nil {
 				for _, taken := range actions {
@@ -282,5 +288,58 @@ func TestSnapshotOfTheThirdFormatDoesNotDiscloseAKnownMarker(t *testing.T) {
 		waitUntilIdle()
 		require.True(m.t, canReadText(m.nodes[0], "", "collapsed"))
 		require.False(m.t, canReadText(m.nodes[0], "", "diagnosis"))
+	})
+}
+
+func TestUpgradeKeepsAMaydayTextWithAFinalNewlinePrivate(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
+		m.deliverAll()
+		post.deleteInbox()
+		m.send(m.nodes[1], "", client.Mayday{Text: "confidential\n"}, client.AddressCommandPost)
+		m.deliverAll()
+		m.restartFromThirdFormat(post)
+		m.revoke(1)
+		m.deliverAll()
+		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		m.deliverAll(m.nodes[firstPost])
+		require.True(m.t, canReadText(enrolled, "", "trapped"))
+		require.False(m.t, canReadText(enrolled, "", "confidential"))
+	})
+}
+
+// editMarkerBeforeUpgrade sends a marker from h1 to all hands, and edit from h3 to its default audience.
+func (m *mission) editMarkerBeforeUpgrade(edit client.Marker) {
+	m.now = time.Since(testTime) // the senders' clocks agree with the times of arrival
+	m.send(m.nodes[1], "", client.Marker{UID: "zone", Position: getPositionEast(100, 0)}, allHands)
+	time.Sleep(time.Minute)
+	m.deliverAll()
+	m.now += time.Minute
+	time.Sleep(time.Minute)
+	m.send(m.nodes[3], "", edit)
+	time.Sleep(time.Minute)
+	m.deliverAll()
+	for _, p := range m.listNodes() {
+		m.restartFromThirdFormat(p)
+	}
+}
+
+func TestNewPostGetsTheDeletionOfAMarkerFromBeforeTheUpgrade(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.editMarkerBeforeUpgrade(client.Marker{UID: "zone", Deleted: true})
+		post := m.enrollEmptyPost("new post")
+		m.deliverAll()
+		m.requireNothingOpen(post)
+	})
+}
+
+func TestCatchUpAfterTheUpgradeKeepsTheEditThatFollowedOneWithAFastClock(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.clockSteps[m.nodes[1].self] = 5 * time.Minute
+		m.editMarkerBeforeUpgrade(client.Marker{UID: "zone", Position: getPositionEast(700, 0)})
+		require.NoError(m.t, m.nodes[0].log.RequestCatchUp(m.t.Context(), ""))
+		m.deliverAll()
+		require.Equal(m.t, getPositionEast(700, 0), m.nodes[0].listIncidents("kind=marker")[0].Position)
 	})
 }

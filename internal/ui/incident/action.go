@@ -138,6 +138,9 @@ func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *B
 			if update.IsSubjectOnly && known.Briefing != nil { // its post may lack a later position
 				told := *known.Briefing
 				told.Subject, i.Actions[index].Briefing = briefing.Subject, &told
+			} else if update.IsPositionOnly && known.Briefing != nil {
+				told := *i.Actions[index].Briefing
+				told.Subject, i.Actions[index].Briefing = known.Briefing.Subject, &told
 			}
 		}
 		i.Actions[index].IsReassigned = known.IsReassigned || isAssignment && known.hasOtherMembers(taken)

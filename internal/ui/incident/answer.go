@@ -74,6 +74,7 @@ func (a catchUpAnswer) selectForm(e *entry) answerForm {
 			return formWhole
 		}
 	case e.deletedBy != 0 && (a.isAbsent(e.deletedBy) || (isPost || e.deletedBy == a.self.ID) && (isAuthorAbsent || e.deletedBy != e.author || e.isDeletionPrivate)),
+		e.kind == KindMarker && !e.isOpen() && e.deletedBy == 0 && isPost, // format 3 did not record who deleted it
 		e.kind != KindReference && (e.isOpen() && (isAuthoritative || isAuthorAbsent) || e.isEndUnannounced && isAuthoritative):
 		return formWhole
 	case e.kind != KindMarker && isAuthorAbsent && (a.includesEnded && (isAuthoritative || e.isOpen()) || isPost && !e.isOpen()):

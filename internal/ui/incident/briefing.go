@@ -34,15 +34,19 @@ func newBriefing(response client.Response, cause input) *Briefing {
 	if response.Assignee == "" {
 		return nil
 	}
-	trackedAt := response.TrackedAt.UTC()
-	if clockLead := cause.SentAt.Sub(cause.ReceivedAt); clockLead > 0 && !trackedAt.IsZero() {
-		trackedAt = trackedAt.Add(-clockLead)
-	}
 	return &Briefing{
 		Subject: response.Subject, Position: getValidPosition(response.Position), PositionSource: response.PositionSource,
 		SenderPosition: getValidPosition(response.SenderPosition), MessageID: cause.ID.String(), MessageIDs: response.MessageIDs[:min(len(response.MessageIDs), maxIncidentMessages)],
-		FirstAssignedID: response.FirstAssignedID, TrackedAt: getValidTime(trackedAt), TrackedReportIDs: response.TrackedReportIDs,
+		FirstAssignedID: response.FirstAssignedID, TrackedAt: subtractClockLead(response.TrackedAt, cause), TrackedReportIDs: response.TrackedReportIDs,
 	}
+}
+
+// subtractClockLead converts instant, which is by the clock of the sender of cause, as far as cause shows that clock to be fast.
+func subtractClockLead(instant time.Time, cause input) time.Time {
+	if clockLead := cause.SentAt.Sub(cause.ReceivedAt); clockLead > 0 && !instant.IsZero() {
+		instant = instant.Add(-clockLead)
+	}
+	return getValidTime(instant.UTC())
 }
 
 func (b *Briefing) getDestination() *client.Position { return cmp.Or(b.SenderPosition, b.Position) }
@@ -113,8 +117,12 @@ func (i *Incident) isBriefingOutdated() bool {
 // needsSharedUpdate reports whether the recipients of the responses lack the incident's destination, which a later assignee
 // or another post may need. That update has the shared subject, so isBriefingOutdated then requires another for a private text.
 func (i *Incident) needsSharedUpdate() bool {
+	return (i.IsAllHands || !i.TrackedAt.IsZero()) && i.hasUnsentDestination()
+}
+
+func (i *Incident) hasUnsentDestination() bool {
 	destination := cmp.Or(i.SenderPosition, i.Position)
-	return (i.IsAllHands || !i.TrackedAt.IsZero()) && destination != nil && (i.Briefing == nil || HasMoved(i.Briefing.getDestination(), destination))
+	return destination != nil && (i.Briefing == nil || HasMoved(i.Briefing.getDestination(), destination))
 }
 
 func (t *transaction) needsBriefing(record *Incident) bool {
@@ -212,10 +220,16 @@ func (i *Incident) buildUpdate() client.Response {
 	}
 }
 
-// sendUpdate tells the assignee of the deciding action the state and the position of record.
+// sendUpdate tells the assignee of the deciding action the state and the position of record. If the disk refuses
+// an update with a private text, a new position goes without it, and the error makes the caller retry the text.
 func (l *Log) sendUpdate(ctx context.Context, record *Incident) error {
 	update := record.buildUpdate()
-	if err := l.sendResponse(ctx, "", []*Incident{record}, update); err != nil {
+	err := l.sendResponse(ctx, "", []*Incident{record}, update)
+	if errors.Is(err, message.ErrOutboxFull) && record.hasPrivateText() && record.hasUnsentDestination() {
+		update.IsPositionOnly = true
+		err = errors.Join(err, l.sendResponse(ctx, "", []*Incident{record}, update))
+	}
+	if err != nil {
 		return fmt.Errorf("update the assignee %s: %w", update.Assignee, err)
 	}
 	return nil

@@ -129,6 +129,9 @@ func (i *Incident) upgradeFirstFormat() {
 func (t *transaction) upgradeThirdFormat(record *Incident) (isChanged bool) {
 	previous := record.clone()
 	record.deriveMessageFields()
+	if record.Kind == KindMarker && previous.GetMarker().Version == 0 {
+		t.restoreMarkerVersion(record)
+	}
 	if previous.Maydays == nil {
 		t.restoreChannels(record)
 	}

@@ -36,7 +36,7 @@ func (t *transaction) restoreMaydayTexts(record *Incident) {
 			if mayday.Position == nil {
 				mayday.Position, mayday.PositionSource = getValidPosition(body.Position), body.PositionSource
 			}
-			remainingText, hasAllHands = strings.Replace(remainingText, "\n"+body.Text+"\n", "\n", 1), hasAllHands || mayday.IsAllHands
+			remainingText, hasAllHands = strings.Replace(remainingText, "\n"+strings.Trim(body.Text, "\n")+"\n", "\n", 1), hasAllHands || mayday.IsAllHands
 		} else {
 			deleted = append(deleted, mayday)
 		}
@@ -66,13 +66,18 @@ func (t *transaction) findOriginal(record *Incident, messageID string) (message.
 }
 
 func (t *transaction) readOriginals() {
-	t.originals = map[string]message.Content{}
+	t.originals, t.earlyEdits = map[string]message.Content{}, map[string][]message.Delivery{}
 	for cursor, hasMore := uint64(0), true; hasMore && t.err == nil; {
 		page, err := t.log.handheld.ReadAllDeliveries(t.ctx, cursor, inboxPageLength, 0)
 		if err != nil {
 			t.err = fmt.Errorf("read the inbox: %w", err)
 		}
 		for _, delivery := range page.Deliveries {
+			var marker client.Marker
+			if delivery.ContentType == client.ContentTypeMarker && delivery.Cursor <= t.log.summary.Cursor && delivery.SentAt.After(delivery.ReceivedAt) && json.Unmarshal(delivery.Body, &marker) == nil {
+				id := getMarkerID(marker.UID)
+				t.earlyEdits[id] = append(t.earlyEdits[id], message.Delivery{SentAt: delivery.SentAt, ReceivedAt: delivery.ReceivedAt})
+			}
 			if delivery.ContentType == client.ContentTypeMayday {
 				t.originals[delivery.ID.String()] = message.Content{Channel: delivery.Channel, Body: slices.Clone(delivery.Body)}
 			} else if delivery.Urgent {
@@ -80,6 +85,20 @@ func (t *transaction) readOriginals() {
 			}
 		}
 		cursor, hasMore = page.NextCursor, page.HasMore
+	}
+}
+
+// restoreMarkerVersion raises the derived version of record above that of each edit with a fast clock that had
+// arrived before the latest edit was sent. The author of such an edit derives its version from that clock.
+func (t *transaction) restoreMarkerVersion(record *Incident) {
+	if t.originals == nil {
+		t.readOriginals()
+	}
+	derived := record.Marker.Version
+	for _, edit := range t.earlyEdits[record.ID] {
+		if sentMS, receivedMS := edit.SentAt.UnixMilli(), edit.ReceivedAt.UnixMilli(); receivedMS < derived && derived < sentMS {
+			record.Marker.Version = max(record.Marker.Version, sentMS+derived-receivedMS)
+		}
 	}
 }
 

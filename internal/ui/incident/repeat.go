@@ -65,6 +65,8 @@ func (t *transaction) getRepeatedPart(record *Incident) *Incident {
 	if len(maydays) == 0 {
 		return nil
 	}
+	record = record.clone()
+	record.LaterMayday = nil // it had other recipients
 	part := record.selectMaydays(maydays)
 	if part.IsAllHands { // an imported subject may quote a mayday that this handheld lacks
 		part = part.restrictSubjects(func(string) bool { return false })

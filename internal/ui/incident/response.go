@@ -264,7 +264,7 @@ func (l *Log) sendResponse(ctx context.Context, idempotencyKey string, records [
 	var request message.Request
 	response.Subject = first.getSharedSubject()
 	switch {
-	case response.IsUpdate && first.hasPrivateText() && first.State == StateActive && (response.IsSubjectOnly || !first.needsSharedUpdate()):
+	case response.IsUpdate && !response.IsPositionOnly && first.hasPrivateText() && first.State == StateActive && (response.IsSubjectOnly || !first.needsSharedUpdate()):
 		request, response.Subject = addressAssignee(roster, self, response.AssigneeAddress), first.getAssigneeSubject()
 	case len(records) == 1 && first.IsAllHands:
 		request.Channel, request.IncludesSender = message.AllHands, true

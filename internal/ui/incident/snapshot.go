@@ -205,6 +205,7 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 		}
 	}
 	t.importActions(snapshot, record, levels)
+	t.importTrackedPosition(snapshot, record)
 	for index, seen := range record.Sightings[:min(len(record.Sightings), len(record.MessageIDs))] {
 		if cause, level := t.rebuildMessage(snapshot, record.MessageIDs[index], seen.Sender, seen.SentAt, false); seen.isWithdrawn() && level == trustFull {
 			t.withdrawReport(cause, seen.JobID)
@@ -234,6 +235,27 @@ func (t *transaction) importActions(snapshot input, source *Incident, levels map
 			}
 			return isChanged
 		})
+	}
+}
+
+// importTrackedPosition gives a command post the later position that another post has for the sender of source.
+func (t *transaction) importTrackedPosition(snapshot input, source *Incident) {
+	if !t.self.IsCommandPost || !t.isFromCommandPost(snapshot) || source.Kind != KindMayday && source.Kind != KindMessage {
+		return
+	}
+	record := t.getIncident(source.getLatestMessageID())
+	if record == nil || !record.IsOpen() {
+		return
+	}
+	if source.LaterMayday != nil {
+		source.LaterMayday.ReceivedAt = subtractClockLead(source.LaterMayday.ReceivedAt, snapshot)
+	}
+	told := &Briefing{
+		Position: getValidPosition(source.Position), SenderPosition: getValidPosition(source.SenderPosition), MessageIDs: source.MessageIDs,
+		TrackedAt: subtractClockLead(source.TrackedAt, snapshot), TrackedReportIDs: source.TrackedReportIDs,
+	}
+	if isChanged := record.setLaterMayday(source.LaterMayday); t.adoptTrackedPosition(record, told) || isChanged {
+		t.indexIncident(record, true)
 	}
 }
 

@@ -15,9 +15,10 @@ type transaction struct {
 	ctx             context.Context
 	self            service.Contact
 	roster          *service.Roster
-	positions       map[string]knownPosition   // by address; nil until it is needed
-	originals       map[string]message.Content // the inbox's maydays and urgent texts by ID; only a migration reads them
-	markerAudiences map[string]Audience        // of the outbox's markers by ID; only a migration reads them
+	positions       map[string]knownPosition      // by address; nil until it is needed
+	originals       map[string]message.Content    // the inbox's maydays and urgent texts by ID; only a migration reads them
+	earlyEdits      map[string][]message.Delivery // the times of the edits that arrived before their SentAt, by marker ID; set with originals
+	markerAudiences map[string]Audience           // of the outbox's markers by ID; only a migration reads them
 	err             error
 }
 
