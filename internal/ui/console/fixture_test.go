@@ -58,6 +58,7 @@ type commandPost struct {
 	deletedCursor      uint64 // the inbox no longer has the entries up to it
 	acknowledged       uint64
 	outbox             []message.Status
+	deletedSequence    uint64 // the outbox no longer lists the messages up to it
 	incarnation        mesh.Incarnation
 	clockOffset        time.Duration
 	stamper            *service.Stamper // nil sends each body as it is
@@ -176,8 +177,9 @@ func (p *commandPost) ListAllMessages(_ context.Context, beforeID string, limit 
 	if err == nil {
 		sent = sent[:min(len(sent), int(before.Sequence-1))]
 	}
+	defer p.lockState()()
 	sent = slices.DeleteFunc(sent, func(status message.Status) bool {
-		return strings.HasPrefix(status.IdempotencyKey, service.AutomaticKeyPrefix)
+		return status.ID.Sequence <= p.deletedSequence || strings.HasPrefix(status.IdempotencyKey, service.AutomaticKeyPrefix)
 	})
 	slices.Reverse(sent)
 	return sent[:min(limit, len(sent))], len(sent) > limit, nil

@@ -95,6 +95,7 @@ type Log struct {
 	otherWrites       []store.Operation // to be written with unwritten
 	unwrittenCount    int               // of the messages that were applied since the last write
 	acknowledged      uint64            // the inbox cursor
+	isInboxReplayed   bool              // the outbox waits for it, so that summary.OutboxSequence skips no message of isDeletedFromOutbox
 	writeErr          error
 	evictionThreshold int // the number of entries in memory at which evictEntries acts again
 	trackedAt         time.Time
@@ -215,7 +216,7 @@ func (l *Log) applyNewMessages(ctx context.Context) error {
 		}
 		t := l.beginTransaction(ctx)
 		for _, delivery := range page.Deliveries {
-			if delivery.ID.Sender.ID != t.self.ID || delivery.ID.Sequence <= l.summary.MigratedSequence {
+			if delivery.ID.Sender.ID != t.self.ID || delivery.ID.Sequence <= l.summary.MigratedSequence || t.isDeletedFromOutbox(delivery) {
 				t.applyMessage(input{Delivery: delivery, audience: t.getReceivedAudience(delivery)})
 			}
 			if t.err != nil {
@@ -224,7 +225,8 @@ func (l *Log) applyNewMessages(ctx context.Context) error {
 			l.updateSummary(func(s *summary) { s.Cursor = delivery.Cursor })
 		}
 		l.updateSummary(func(s *summary) { s.Cursor, s.HasLostMessages = page.NextCursor, s.HasLostMessages || page.HasDamage })
-		if l.hasOutboxChanged.Swap(false) {
+		l.isInboxReplayed = l.isInboxReplayed || !page.HasMore
+		if l.isInboxReplayed && l.hasOutboxChanged.Swap(false) {
 			err = l.applySentMessages(t)
 		}
 		if err != nil {
@@ -237,6 +239,18 @@ func (l *Log) applyNewMessages(ctx context.Context) error {
 		hasMore = page.HasMore
 	}
 	return nil
+}
+
+// isDeletedFromOutbox reports whether own, a delivery of this handheld's own message, is the only copy of one that the log
+// lacks. A full disk refuses the log's writes and makes the outbox delete messages, whereas the inbox waits for the log.
+// Texts are excluded, because the outbox also lists no automatic notice.
+func (t *transaction) isDeletedFromOutbox(own message.Delivery) bool {
+	contentTypes := []string{client.ContentTypeResponse, client.ContentTypeMayday, client.ContentTypeSurvivor, client.ContentTypeMarker}
+	if own.ID.Sequence <= t.log.summary.OutboxSequence || !slices.Contains(contentTypes, own.ContentType) {
+		return false
+	}
+	_, isFound := t.findSentMessage(own.ID.String())
+	return !isFound && t.err == nil
 }
 
 func (l *Log) applySentMessages(t *transaction) error {
