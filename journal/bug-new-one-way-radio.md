@@ -20,5 +20,7 @@ This stays open, and `link.TestKnownIssueOneWayRadiosGiveNoLink` shows it. Each 
 
 - **Announcing that address** would pass the test and not help a device. A unicast needs an ARP reply on the same interface. Between two network namespaces with two opposite one-way
   interfaces, 0 of 20 unicasts to the right address arrived, and 20 of 20 broadcasts. Without the fault, all arrived.
-- **Carrying the link in broadcasts** could work, and was not built. A node cannot tell this fault from a neighbor at the edge of its range, which only broadcasts reach. Uploads to such a
+- **Carrying the link in broadcasts** works, and was not kept. A node cannot tell this fault from a neighbor at the edge of its range, which only broadcasts reach. Uploads to such a
   neighbor would then take the channel at the broadcast rate, which is a likelier fault than this one.
+  A prototype changed to broadcasts after four handshake packets, and passed the known-issue test. It also changed 1, 11 and 46 of 100 links with one radio and 25, 40 and 60% loss,
+  and failed three tests, two of them on the goodput of a shared channel. It never returned to unicasts. That would need probes of both kinds and a further state that both ends agree on.

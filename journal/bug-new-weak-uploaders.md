@@ -25,3 +25,18 @@ With both corrected, 15 of 15 jobs succeeded in each of five settings, with one 
 In 96 simulated overloads of one radio of 2 to 12 Mbit/s, 4,899 jobs succeeded instead of 4,928, and two admitted jobs failed in both versions.
 
 **Not covered.** Four or more handhelds that upload continuously over weak links are still taken for a slow radio.
+
+## A second attempt at four or more uploaders, which changed nothing
+
+The figures are successes among the good link's 20 jobs in the simulator, with one and with four open jobs on each weak link.
+
+| Change | 4 weak links | 5 | 6 | 8 |
+|---|---|---|---|---|
+| None | 0, 1 | 0, 0 | 0, 0 | 0, 1 |
+| A probe beside any number of senders | 0, 5 | 0, 0 | 0, 5 | 0, 1 |
+| The link layer's new estimate beside any number of flows | 1, 1 | 0, 0 | 0, 0 | 0, 1 |
+| Both | 18, 19 | 20, 20 | 13, 3 | 5, 5 |
+| Both, and the other flows' queues must exceed the new flow's whole round trip, which no wrong baseline can hide | 17, 17 | 17, 18 | 5, 5 | 1, 1 |
+
+With both limits lifted, the known-issue test would pass, and so did the ten overload trials of `go test`. The link tests failed no further case on twelve seeds, too few to rule out the earlier ten failures in 200.
+I kept neither version. Each only moves the fault to six uploaders, and nothing shows that the first is safe on a radio that really is slow. The stricter one misses the test's limit of 18.

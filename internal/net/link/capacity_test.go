@@ -195,12 +195,23 @@ func TestDelayOfOnlyTheAcknowledgementsEnlargesTheWindowOnlyIfItLasts(t *testing
 
 // A packet that waits in the socket for over half a timestamp period seems to have a negative delay.
 func TestDelayedLinkRegainsItsRateAfterAPauseOfAnyLength(t *testing.T) {
+	checkRateAfterPauses(t, *seed, 3000, 4200, 4400, 4600, 6000, 8000, 8300, 8400, 8500, 8600, 8800, 15000)
+}
+
+// These pauses make an acknowledgement seem early by less than the round trip.
+func TestPauseOfAlmostOneTimestampPeriodLowersNoBaseline(t *testing.T) {
+	for _, seed := range []uint64{6002, 6026, 6031} {
+		checkRateAfterPauses(t, seed, 8300, 8400, 8500)
+	}
+}
+
+func checkRateAfterPauses(t *testing.T, seed uint64, pausesMS ...time.Duration) {
 	const settlingTime, observation = 5 * time.Second, 4 * time.Second
-	for _, pauseMS := range []time.Duration{3000, 4200, 4400, 4600, 6000, 8000, 8300, 8400, 8500, 8600, 8800, 15000} {
+	for _, pauseMS := range pausesMS {
 		for pausedIndex := range 2 {
 			t.Run(fmt.Sprint(pauseMS*millisecond, d(pausedIndex)), func(t *testing.T) {
 				t.Parallel()
-				f := newConnectedFixture(t, fixtureOptions{droneCount: 2, radioKeys: "delay_ms: 100"})
+				f := newConnectedFixture(t, fixtureOptions{droneCount: 2, radioKeys: "delay_ms: 100", seed: seed})
 				sender, receiver := f.nodes[0], f.nodes[1]
 				sender.startUpload(d(1), 1<<30)
 				f.run(settlingTime)

@@ -66,6 +66,8 @@ type localNode struct {
 	now      time.Duration
 	dataTime time.Duration // of the latest datagram that was not ClassControl
 	lateness latenessMeter
+	// mayHaveWrappedDelays is set in a tick whose packets may have waited for longer than their timestamps can show.
+	mayHaveWrappedDelays bool
 
 	interfaces [interfaceCount]*radioInterface // a handheld's InterfaceMesh entry is nil
 	table      neighborTable
@@ -134,7 +136,9 @@ func (l *Layer) SetHandler(handler Handler) { l.handler = handler }
 // Receive processes the packets that have arrived and reports link changes. It starts a tick.
 func (l *Layer) Receive() {
 	l.now = l.environment.Clock.Now()
-	l.lateness.addSample(l.now, l.now-min(l.wakeTime, l.now))
+	lateness := l.now - min(l.wakeTime, l.now)
+	l.lateness.addSample(l.now, lateness)
+	l.mayHaveWrappedDelays = lateness > maxTimestampDifference
 	l.radio.Poll(l.receive)
 	l.table.reportChanges()
 }

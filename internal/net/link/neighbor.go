@@ -84,8 +84,10 @@ func (n *Neighbor) recordPacket(packet *radio.Packet, timestamp uint16) {
 	if len(r.flows) > 1 {
 		window = contendedBaselineWindow
 	}
-	n.excessDelay = n.baseline.addSample(now, offset, window)
-	n.roundTrip.observeOffset(now, offset)
+	if !n.local.mayHaveWrappedDelays {
+		n.excessDelay = n.baseline.addSample(now, offset, window)
+		n.roundTrip.observeOffset(now, offset)
+	}
 	if spike := min(n.excessDelay-n.roundTrip.getJitter(), maxSpike); spike > max(r.peakDelay.value, busyDelay/2) {
 		r.peakDelay.addSample(now, spike, peakDelayHalfLife)
 	}

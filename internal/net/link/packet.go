@@ -67,6 +67,9 @@ const (
 // timestampUnit is the resolution of timestamps and hold times. A timestamp wraps after 8.6 s.
 const timestampUnit = 1 << 17 * time.Nanosecond
 
+// maxTimestampDifference is half the period of the timestamps. A longer delay appears negative.
+const maxTimestampDifference = math.MaxInt16 * timestampUnit
+
 // maxHoldTime is the hold time of an acknowledgement that gives no round-trip sample.
 const maxHoldTime = math.MaxUint8 * timestampUnit
 

@@ -194,7 +194,7 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	if len(s.window) > 0 || n.hasBacklog() {
 		n.serveBy(now)
 	}
-	if ack.holdTime == maxHoldTime {
+	if ack.holdTime == maxHoldTime || n.local.mayHaveWrappedDelays {
 		return
 	}
 	sample, ackOffset, wasEmpty := max(0, now-echoTime-ack.holdTime), encodeTimestamp(now)-timestamp, false
