@@ -13,3 +13,13 @@
 **Cost.** A message that waits for long can be in the memory of every drone that left meanwhile, within each ferry's own limits.
 
 **Test.** `message.TestOnlyFerriesInReachCountTowardTheLimit` fails without the fix.
+
+## A ferry that left before its loading delayed all others
+
+**Found by** the fourth core tester, a model. With 100 handhelds switched off, a ferry stayed in range for 45 s and left without a stored mayday.
+
+**Cause.** The loadings share one queue, with an entry for each recipient and ferry. Each entry of a departed ferry cost a timeout of 0.8 s.
+
+**Fix.** A timeout moves all entries of that ferry to the end of the queue. Dropping them would make one lost datagram postpone a present ferry's whole loading until the next poll.
+
+**Test.** `message.TestFerriesThatLeftBeforeTheirLoadingDelayNoOtherFerry` fails without the fix. **Cost.** Each departed ferry still delays each round of steps by one timeout.

@@ -185,6 +185,7 @@ func (l *loader) queueLoading(target *destination, c *carrier) {
 // abandoned until the next poll.
 func (l *loader) startStep() {
 	if l.current != nil {
+		l.postponeLoadings(l.current.drone)
 		l.current, l.current.isCurrent, l.current.remaining = nil, false, nil
 	}
 	for c := range l.queue.All() {
@@ -206,6 +207,21 @@ func (l *loader) startStep() {
 		l.current, c.remaining = c, c.remaining[count:]
 		l.timers.ScheduleAfter(&l.stepTimer, 4*(l.getTimeout()+l.getPath().GetAirtime(pushWindowBytes+MaxBodyBytes)))
 		return
+	}
+}
+
+// postponeLoadings moves the loadings of drone to the end of the queue. A ferry that has left has one for each
+// recipient, and thus costs the other ferries one timeout and not one for each.
+func (l *loader) postponeLoadings(drone mesh.NodeID) {
+	var postponed []*carrier
+	for c := range l.queue.All() {
+		if c.drone == drone {
+			postponed = append(postponed, c)
+		}
+	}
+	for _, c := range postponed {
+		l.queue.Delete(c)
+		l.queue.Set(c, struct{}{})
 	}
 }
 

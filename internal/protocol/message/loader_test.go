@@ -31,3 +31,23 @@ func TestOnlyFerriesInReachCountTowardTheLimit(t *testing.T) {
 		require.Len(t, s.drones[ferryCount].ferry.copies, 1)
 	}
 }
+
+func TestFerriesThatLeftBeforeTheirLoadingDelayNoOtherFerry(t *testing.T) {
+	const absentCount, departedCount = 60, 2
+	s := newSwarm(t, 1, 3+departedCount, 1+absentCount)
+	for index := range 1 + absentCount {
+		s.Isolate(mesh.HandheldID(index))
+	}
+	s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+	for index := range absentCount {
+		s.waitForState(s.sendText(0, "text", 1+index), Stored)
+	}
+	s.Run(2 * ferryDelay)
+	for index := range departedCount {
+		s.Isolate(mesh.DroneID(3 + index))
+		s.drones[0].loader.assignFerries([]itinerary{{drone: mesh.DroneID(3 + index)}})
+	}
+	s.drones[0].loader.assignFerries([]itinerary{{drone: mesh.DroneID(2)}})
+	s.Run(5 * time.Second)
+	require.Equal(t, absentCount, len(s.drones[2].ferry.copies))
+}
