@@ -41,3 +41,15 @@ The third core tester, a model, showed the first two on real processes. The othe
 | A message arrived again although its marks were in reach | A flood that the router refused counted as unanswered | It is sent again | `TestRefusedMarkQueryIsNotTakenForAnUnansweredOne` |
 
 **Cost.** If a sender's clock is behind by more than the recipient's uptime, the first ordinary message of each of its streams now always waits for a check.
+
+## A slow clock skipped the check
+
+**Found by** the fourth core tester, a model. A recipient with a new disk started with its clock an hour slow, and got a text again although the drone with its receipt was in reach.
+
+**Cause.** The message's age was negative, so it did not count as old. **Fix.** A message that is dated over 2 s in the future is checked too.
+
+The test then showed a second cause. If a later message had started the check, a stale copy of an earlier one passed with it, because drones answer only with a mark that covers the queried message. The earlier message now restarts the check.
+
+**Test.** `message.TestLostDiskWithASlowClockGetsNothingAgainFromAHolderThatMissedTheReceipt` fails without the fix.
+
+**Cost.** If a sender's clock is over 2 s ahead of the recipient's, the first ordinary message of each of its streams waits for a check. A clock that is slow by about the message's real age still skips it.

@@ -18,6 +18,8 @@ const (
 	checkInterval = 1500 * time.Millisecond
 	// A message is old if it was sent before the recipient's start, or if it is announced and was sent minCheckedAge ago.
 	minCheckedAge = 10 * time.Second
+	// A message that was sent over maxClockLead in the future has an unknown age, so it counts as old too.
+	maxClockLead = 2 * time.Second
 	// earlierStreamTimeout ends the wait for an earlier stream that makes no progress.
 	earlierStreamTimeout = 3 * time.Second
 	recheckInterval      = 50 * time.Millisecond
@@ -52,7 +54,8 @@ func (r *receiver) isCheckPending(current *arrival) bool {
 	}
 	switch check := c.pending.Get(sender); {
 	case current.isUrgent || sender.ID == r.Self.ID:
-	case check == nil && r.isOld(current):
+	// A holder that missed a receipt offers an earlier message, about which the query for a later one shows nothing.
+	case (check == nil || current.id.Sequence < check.first.Sequence) && r.isOld(current):
 		r.startCheck(current)
 		return true
 	case check == nil && r.hasEarlierStream(current, &streamCheck{answeredAt: now}):
@@ -97,7 +100,7 @@ func (r *receiver) recordProgress(accepted *Delivery) {
 
 func (r *receiver) isOld(current *arrival) bool {
 	age, uptime := r.Clock.WallTime().Sub(current.delivery.SentAt), r.Clock.Now()-r.startedAt
-	return age > uptime+time.Millisecond || current.wasAnnounced && age > minCheckedAge // SentAt is rounded down
+	return age > uptime+time.Millisecond || age < -maxClockLead || current.wasAnnounced && age > minCheckedAge // SentAt is rounded down
 }
 
 // hasEarlierStream reports whether another stream is arriving that the author of current may have sent before it. Only the

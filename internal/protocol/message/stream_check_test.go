@@ -42,6 +42,25 @@ func TestHolderThatMissedTheReceiptDeliversNothingAgainToALostDisk(t *testing.T)
 	})
 }
 
+func TestLostDiskWithASlowClockGetsNothingAgainFromAHolderThatMissedTheReceipt(t *testing.T) {
+	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
+		for _, staleID := range []mesh.NodeID{mesh.HandheldID(0), mesh.DroneID(0), mesh.DroneID(1)} {
+			for _, clockOffset := range []time.Duration{-time.Hour, -30 * time.Second, -15 * time.Second} {
+				s := newSwarm(t, 1, 2, 2)
+				disk := captureDisk(s.handhelds[1])
+				s.deliverWithout(staleID)
+				node := restartNode(s.handhelds[1].Node, disk)
+				node.Process.SetSkew(clockOffset, 0)
+				s.handhelds[1] = s.startHandheld(node)
+				s.ConnectAll()
+				s.sendText(0, "second", 1)
+				s.waitUntilIdle()
+				require.Equal(t, []string{"second"}, s.readBodies(1), "staleID %s, clockOffset %s", staleID, clockOffset)
+			}
+		}
+	})
+}
+
 func TestReturningRecipientGetsTheMessagesOfALostSenderDiskFirst(t *testing.T) {
 	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
 		for seed := range uint64(10) {
