@@ -35,8 +35,10 @@ func (o *Outbox) buildNotice(last message.Status, recipient mesh.NodeID) (messag
 }
 
 // buildLossNotice implements message.NoticeBuilder. A message gets one notice, however many recipients lack it.
+// Only the lost record showed whether it was automatic.
 func (o *Outbox) buildLossNotice(lost message.Status, recipient mesh.NodeID) (message.Request, bool) {
-	text := fmt.Sprintf("Your message %s may NOT have reached %s (%s) or its other recipients. This handheld's disk lost it, and no drone has a copy. Send it again.",
+	text := fmt.Sprintf("Your message %s may NOT have reached %s (%s) or its other recipients. This handheld's disk lost it, and no drone has a copy. "+
+		"If you wrote it, send it again. Otherwise it was automatic, so check that they know of your open incidents.",
 		lost.ID, o.handheld.GetRoster().GetContact(recipient).Callsign, recipient)
 	return newNotice(message.Phone{Handheld: o.member.ID, Callsign: lost.SenderPhone}, "lost/"+lost.ID.String(), text), true
 }
