@@ -45,3 +45,12 @@ So does a reader if damage has removed its cursor's run up to that cursor and th
 A lost cursor is also taken for one of this disk once a full inbox has deleted an entry beyond it.
 
 **Tests.** `TestCursorOfAFastClockHidesNoEntryAfterARestore`, `TestSlowRunWithOnlyADelayedMessageHidesNothingFromALostCursor` and `TestLostCursorHidesNoUnacknowledgedEntryWhateverTheClock` fail without the fix.
+
+## Why the released promise is not met
+
+f086509 promised that such a cursor "neither repeats nor hides an entry". Take a disk with the runs A and B, and an unknown cursor from a lost run. If the backup was made after A, the reader lacks B's entries.
+If it was made after B, the reader has them. The disk is the same in both histories, and with a wrong clock in the lost run so is the cursor. Even with right clocks, the disk cannot know that they were right.
+So every rule repeats in one history or hides in the other, unless the cursor names its ancestor runs. The released cursor is one ascending number below 2^53, and the table above has the attempt to fit them in.
+
+Both `TestKnownIssueLostCursor…` tests assert the released promise: the reader gets exactly the one entry that it lacks. The first has right clocks and no acknowledgement, which is the case that
+`readAfterDiskChange` and `TestOwnMessagesAndFastSendersMisplaceNoCursorOfALostDisk` gave up when they began to acknowledge before their backup.

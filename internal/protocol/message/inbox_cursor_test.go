@@ -59,5 +59,5 @@ func TestKnownIssueLostCursorSkipsWhatAnotherProgramAcknowledged(t *testing.T) {
 	knownissue.Expect(t, "the programs of one person share their acknowledgements, and a wrong clock misplaces the cursor")
 	s, lostCursor := newRestoredSwarm(t, time.Hour)
 	s.acknowledgeInbox(1)
-	require.Positive(t, s.countEntriesAfter(lostCursor))
+	require.Equal(t, 1, s.countEntriesAfter(lostCursor))
 }
