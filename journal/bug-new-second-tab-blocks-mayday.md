@@ -9,3 +9,13 @@
 **Cost.** If the uploading tab crashes or is frozen, a visible tab takes over after 10 s, and a hidden one after 150 s. Every tab still sends the first waiting chat photo, on one connection each.
 
 **Test.** "uploads images from one tab at a time" in `test/interop/browser-state.test.js` fails without the fix.
+
+## A frozen tab kept its connections
+
+The fourth clients tester, a model, paused the uploading tab's scripts. Its requests continued, the other tab started three more, and maydays waited 29 s.
+A tab that takes over an expired lease now uploads one image at a time, until the images that the old holder may be sending are done.
+That change showed that a closing tab could take the lease again after releasing it, which it no longer does.
+
+**Cost.** After a tab's crash, three images are uploaded in turn instead of together.
+
+**Test.** "uploads one image at a time while the requests of a frozen tab may be running" in the same file fails without the fix.

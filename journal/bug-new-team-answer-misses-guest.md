@@ -23,3 +23,13 @@ Each further guest then gets a copy, whose idempotency key is the same in every 
 **Cost.** The copy is a direct message, so the guest sees it outside the team's conversation. It is sent only while a page of that browser is open.
 
 **Test.** The end of the same test fails without the copies. It replaces a `todo` assertion, which required the guest in the first request although the history never loaded.
+
+## The first fix delayed alarms
+
+The fourth clients tester, a model, opened a team's conversation behind 80,000 texts on a slow phone. The page loaded them all, sorted them at each rendering, and showed maydays up to 10 s late.
+
+**Fix.** The handheld scans its inbox, and `…/inbox/senders` returns one entry for each sender. The page loads no history to find guests. The copies above wait for that answer.
+
+**Cost.** The API has a new operation. A page with a long history requests it once for each team, which reads up to 24 hours of the inbox outside the event loop.
+
+**Test.** The same test requires that at most one page of texts is loaded, and fails with the first fix.

@@ -28,6 +28,23 @@ test("uploads images from one tab at a time, and from the other once that is clo
   await waitUntil("the other tab uploads", () => uploaders.filter((uploader) => uploader === tab).length >= 3);
 });
 
+test("uploads one image at a time while the requests of a frozen tab may be running", async () => {
+  const page = await openRescuerPage(swarm, "h7");
+  const tab = await openTab(page);
+  await expectCoverage(tab);
+  const uploaders = [];
+  await page.context().route(/\/jobs\?/, (route) => (route.request().method() === "POST" ? uploaders.push(route.request().frame().page()) : route.continue()));
+  await page.setInputFiles("#scan-files", [0, 1, 2].map((index) => ({ name: `${index}.jpg`, mimeType: "image/jpeg", buffer: readFileSync(getImagePath("person-24px.jpg")) })));
+  await waitUntil("three uploads have started", () => uploaders.length >= 3);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Debugger.enable");
+  await session.send("Debugger.pause");
+  await waitUntil("the other tab uploads", () => uploaders.includes(tab));
+  await tab.waitForResponse(/\/alerts/);
+  await tab.waitForResponse(/\/alerts/);
+  assert.equal(uploaders.filter((uploader) => uploader === tab).length, 1);
+});
+
 test("keeps an urgent message unread until it was on the screen", async () => {
   const page = await openRescuerPage(swarm, "h2");
   const gate = createGate();
@@ -67,11 +84,14 @@ test("answers a team's guest whose message is behind 1,000 others", async () => 
   await page.route(/\/inbox\/history/, (route) => route.abort());
   await page.reload();
   await expectGuest(page);
-  await expectGuest(await openRescuerPage(swarm, member.id));
+  const secondPage = await openRescuerPage(swarm, member.id);
+  await expectGuest(secondPage);
+  const loadedCount = await secondPage.evaluate(() => import("/assets/inbox.js").then(({ inbox }) => inbox.chat.deliveries.length));
+  assert.ok(loadedCount <= 1000, `the page loaded ${loadedCount} texts to find the guest, expected at most one page`);
 
   // The history of a new browser does not load until it has answered twice and reloaded.
   const newPage = await openRescuerPage(swarm, member.id);
-  await newPage.route(/\/inbox\/history/, (route) => route.abort());
+  await newPage.context().route(/\/inbox\/(history|senders)/, (route) => route.abort());
   await pressButton(newPage, /^Chat/);
   await pressButton(newPage.locator("#conversation-list"), /^team/i);
   await sendChat(newPage, "Searched", true);
@@ -82,7 +102,7 @@ test("answers a team's guest whose message is behind 1,000 others", async () => 
   await expectText(newPage, "Further outsiders");
   await newPage.reload();
   await openTab(newPage, `${swarm.url}/?as=${member.id}`);
-  await newPage.unroute(/\/inbox\/history/);
+  await newPage.context().unroute(/\/inbox\/(history|senders)/);
   await expectText(newPage, `Also goes to ${guest.callsign}`);
   await expectNoText(newPage, "Further outsiders");
   await sendChat(newPage, "Last answer");

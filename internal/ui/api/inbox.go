@@ -94,6 +94,28 @@ func listDeliveries(e *exchange) error {
 	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries, isInlined), Repeats: e.convertDeliveries(repeats, false), HasMore: hasMore})
 }
 
+func listChannelSenders(e *exchange) error {
+	channel, before := e.parseString("channel"), e.parseInteger("before", math.MaxUint64, 1, math.MaxUint64)
+	if channel == "" {
+		e.rejectParameter("channel", channel, "a team name or all")
+	}
+	if err := e.checkParameters(); err != nil {
+		return err
+	}
+	roster, ownAddress := e.user.GetRoster(), e.user.GetContact().Address()
+	deliveries, err := e.user.ListChannelSenders(e.request.Context(), before, func(delivery message.Delivery) bool {
+		if delivery.Channel != channel {
+			return false
+		}
+		contentType := convertContent(delivery.Content).ContentType
+		return (strings.HasPrefix(contentType, "text/") || isPhoto(contentType)) && roster.GetSender(delivery).Address() != ownAddress
+	})
+	if err != nil {
+		return err
+	}
+	return e.writeJSON(http.StatusOK, client.DeliveryList{Deliveries: e.convertDeliveries(deliveries, false), Repeats: []client.Delivery{}})
+}
+
 // streamInbox sends the inbox as server-sent events whose IDs are cursors.
 func streamInbox(e *exchange) error {
 	// A reconnecting client repeats its first URL, so the header outranks the parameters.

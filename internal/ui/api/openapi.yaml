@@ -401,6 +401,20 @@ paths:
           description: The entries.
           content: {application/json: {schema: {$ref: "#/components/schemas/DeliveryList"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/inbox/senders:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: listChannelSenders
+      summary: List each other person's latest text or photo to a channel, newest first and without its body
+      description: It looks back 12 hours from the newest such message, which it seeks in the inbox's last 12 hours.
+      parameters:
+        - {name: channel, in: query, required: true, schema: {type: string}, description: The channel of the deliveries.}
+        - {name: before, in: query, schema: {type: integer, format: int64, minimum: 1}, description: Start before this cursor. The default is the end of the inbox.}
+      responses:
+        "200":
+          description: The entries.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeliveryList"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/inbox/events:
     parameters: [{$ref: "#/components/parameters/handheld"}]
     get:

@@ -146,6 +146,7 @@ func (s *Server) getRoutes() []route {
 		{pattern: "GET " + handheld + "/inbox", handler: s.newHandler(readInbox)},
 		{pattern: "POST " + handheld + "/inbox/acknowledge", handler: s.newHandler(rejectParameters(acknowledgeInbox))},
 		{pattern: "GET " + handheld + "/inbox/history", handler: s.newHandler(listDeliveries)},
+		{pattern: "GET " + handheld + "/inbox/senders", handler: s.newHandler(listChannelSenders)},
 		{pattern: "GET " + handheld + "/inbox/events", handler: s.newHandler(streamInbox)},
 	}
 }

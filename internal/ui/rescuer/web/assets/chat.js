@@ -3,9 +3,10 @@
 import { requestJSON, sleep } from "./api.js";
 import { appendToDraft, createComposer } from "./composer.js";
 import { TEAM_PREFIX, getTitle, listContacts, searchAddresses } from "./contacts.js";
-import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listGuestGaps, listUnloaded, listUnread, markRead, markUrgentRead } from "./conversations.js";
+import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead, markUrgentRead } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
 import { describeProgress, formatMissing, formatName, formatTime } from "./format.js";
+import { loadGuests } from "./guest-copies.js";
 import { addToOutbox, hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "./handheld.js";
 import { inbox } from "./inbox.js";
 import { findIncident } from "./incidents.js";
@@ -150,7 +151,7 @@ function listGapLoaders(shown) {
   const lists = [inbox.chat, inbox.photos].filter(({ hasEarlier, deliveries: [oldest] }) => (
     hasEarlier && shown.length && (!oldest || oldest.cursor > firstCursor || Date.parse(oldest.received_at) > firstTime)));
   const hasOutboxGap = hasEarlierOutbox() && Date.parse(state.outbox.at(-1)?.sent_at ?? "") > firstTime;
-  return [...[...lists, ...listGuestGaps(view.address).filter(({ isLoaded }) => isLoaded)].map((list) => () => list.loadEarlier()), ...(hasOutboxGap ? [loadEarlierOutbox] : [])];
+  return [...lists.map((list) => () => list.loadEarlier()), ...(hasOutboxGap ? [loadEarlierOutbox] : [])];
 }
 
 /** @param {Entry[]} entries */
@@ -216,6 +217,7 @@ function renderChat() {
   if (!list?.offsetParent) return;
   const entries = conversations.get(address) ?? [];
   fillGaps(entries);
+  loadGuests(address);
   if (view.isFollowing) {
     list.scrollTop = list.scrollHeight;
     view.scrollTop = list.scrollTop;

@@ -57,34 +57,31 @@ export function groupMessages() {
 
 const loadTeamSenders = () => loadValue("team-senders", /** @type {TeamSender[]} */ ([]));
 
-/** Returns the senders of the loaded team messages up to maxCursor, and without that limit also the saved ones, oldest first. @returns {TeamSender[]} */
-function listTeamSenders(maxCursor = Infinity) {
-  const loaded = listReceived().filter(({ cursor }) => cursor <= maxCursor).map((delivery) => ({ address: getDeliveryAddress(delivery), from: delivery.from, received_at: delivery.received_at }));
+/** Returns the senders of the loaded team messages, of added and the saved ones, oldest first. @param {Delivery[]} added @returns {TeamSender[]} */
+function listTeamSenders(added = []) {
+  const loaded = [...added, ...listReceived()].map((delivery) => ({ address: getDeliveryAddress(delivery), from: delivery.from, received_at: delivery.received_at }));
   const senders = new Map();
-  for (const sender of [...(maxCursor === Infinity ? loadTeamSenders() : []), ...loaded.filter(({ address }) => address.startsWith(TEAM_PREFIX))]) {
+  for (const sender of [...loadTeamSenders(), ...loaded.filter(({ address }) => address.startsWith(TEAM_PREFIX))]) {
     const key = `${sender.address} ${sender.from.address}`;
     if (!(Date.parse(senders.get(key)?.received_at) > Date.parse(sender.received_at))) senders.set(key, sender);
   }
   return [...senders.values()].sort((a, b) => Date.parse(a.received_at) - Date.parse(b.received_at));
 }
 
-/** Saves who wrote to each team, so that its guests are known however many other messages follow. */
-function saveTeamSenders() {
-  const senders = listTeamSenders().slice(-MAX_SAVED_TEAM_SENDERS);
+/** Saves who wrote to each team, so that its guests are known however many other messages follow. @param {Delivery[]} added those outside the lists */
+export function saveTeamSenders(added = []) {
+  const senders = listTeamSenders(added).slice(-MAX_SAVED_TEAM_SENDERS);
   if (JSON.stringify(senders) !== JSON.stringify(loadTeamSenders())) saveValue("team-senders", senders);
 }
 
-/** Returns the lists whose unloaded pages may have a guest of address, as of the inbox entry maxCursor. @param {string} address */
-export function listGuestGaps(address, maxCursor = Infinity) {
-  if (!address.startsWith(TEAM_PREFIX)) return [];
-  const newest = listTeamSenders(maxCursor).filter((sender) => sender.address === address).at(-1) ?? listReceived().filter(({ cursor }) => cursor <= maxCursor).at(-1);
-  return Object.values(inbox).filter(({ isLoaded, hasEarlier, deliveries: [oldest] }) => (
-    !isLoaded || hasEarlier && (!newest || !oldest || Date.parse(newest.received_at) - Date.parse(oldest.received_at) < GUEST_LIFETIME_MS)));
-}
+/** Whether address is a team's, and the handheld may have messages that the lists do not hold. @param {string} address */
+export const mayLackGuests = (address) => address.startsWith(TEAM_PREFIX) && Object.values(inbox).some(({ isLoaded, hasEarlier }) => !isLoaded || hasEarlier);
 
-/** Returns the outsiders who wrote to a team up to the inbox entry maxCursor, and so must get its answers. @param {string} address */
-export function listGuests(address, maxCursor = Infinity) {
-  const deliveries = listTeamSenders(maxCursor).filter((sender) => sender.address === address);
+/** Returns the outsiders who wrote to a team, and so must get its answers. @param {string} address */
+export const listGuests = (address) => selectGuests(address, listTeamSenders().filter((sender) => sender.address === address));
+
+/** @param {string} address @param {Pick<Delivery, "from" | "received_at">[]} deliveries each sender's latest one to that team, oldest first */
+export function selectGuests(address, deliveries) {
   const newestTime = Date.parse(deliveries.at(-1)?.received_at ?? "");
   const guests = deliveries.filter(({ from, received_at }) => TEAM_PREFIX + from.team !== address && newestTime - Date.parse(received_at) < GUEST_LIFETIME_MS);
   const latest = [...new Map(guests.reverse().map(({ from }) => [from.address, from])).values()].slice(0, MAX_GUESTS);

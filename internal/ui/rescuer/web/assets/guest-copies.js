@@ -1,14 +1,15 @@
-// A message to a team is sent at once, to the guests that the page knows. If the history that may name further guests has
-// not loaded, its content also waits here, across reloads, and each further guest then gets a copy.
+// A message to a team is sent at once, to the guests that the page knows. If the handheld has not yet listed the team's
+// senders, the content also waits here, across reloads, and each further guest then gets a copy.
 
-import { createKey, sleep } from "./api.js";
-import { listGuestGaps, listGuests } from "./conversations.js";
+import { createKey, formatQuery, requestJSON, sleep } from "./api.js";
+import { TEAM_PREFIX } from "./contacts.js";
+import { listGuests, mayLackGuests, saveTeamSenders, selectGuests } from "./conversations.js";
 import { deleteFile, loadFile, saveFile } from "./files.js";
 import { sendMessage } from "./outgoing.js";
 import { SavedQueue } from "./queue.js";
 import { onChange, scheduleRender, state } from "./state.js";
 
-const RETRY_DELAY_MS = 1000;
+const RETRY_DELAY_MS = 3000;
 
 /**
  * @typedef {object} PendingCopy
@@ -20,59 +21,62 @@ const RETRY_DELAY_MS = 1000;
 
 /** @type {SavedQueue<PendingCopy>} */
 const queue = new SavedQueue("guest-copies", ({ id }) => id);
-let isLoadingHistory = false;
-let isSendingCopies = false;
+/** @type {Set<string>} the addresses of the teams whose senders this page has loaded */
+const loadedAddresses = new Set();
+let isLoading = false;
 
+/** @param {string} address */
+const findPendingCopy = (address) => queue.listValues().find(({ to }) => to[0] === address);
 /** Whether a sent message may still be due to a guest of address. @param {string} address */
-export const hasPendingCopies = (address) => queue.listValues().some(({ to }) => to[0] === address);
+export const hasPendingCopies = (address) => Boolean(findPendingCopy(address));
+/** @param {string} address */
+const needsSenders = (address) => !loadedAddresses.has(address) && mayLackGuests(address);
 
 /** Sends content to a conversation, and to its guests if it is a team's. @param {string} address @param {Content} content */
 export async function sendToConversation(address, content) {
   const [id, to] = [createKey(), [address, ...listGuests(address).map((guest) => guest.address)]];
   const { bytes, ...savedContent } = content;
   sendMessage(to, content);
-  if (!listGuestGaps(address).length) return;
+  if (!needsSenders(address)) return;
   queue.saveValue({ id, to, cursor: state.status.inbox_cursor, content: savedContent }, !bytes);
   const isFileSaved = bytes && (await saveFile(id, new Blob([bytes]))); // another tab must not get the entry before its photo
   const current = queue.findValue(id);
   if (isFileSaved && current) queue.saveValue(current);
 }
 
-/** The key of a copy depends only on pending and its guest, so two tabs send it once. @param {PendingCopy} pending */
-async function sendCopies({ id, to, cursor, content }) {
-  const isComplete = !listGuestGaps(to[0], cursor).length;
-  const addresses = listGuests(to[0], cursor).map(({ address }) => address).filter((address) => !to.includes(address));
-  if (addresses.length) {
-    const bytes = content.text ? undefined : await (await loadFile(id))?.text().catch(() => undefined);
-    if (!queue.findValue(id)) return; // another tab has sent them
-    await Promise.all(addresses.map((address) => sendMessage([address], { ...content, bytes }, `${id}-${encodeURIComponent(address)}`)));
-    queue.updateValue(id, { to: [...to, ...addresses] });
-  }
-  if (!isComplete) return;
+/** Returns each sender's latest message to a team, oldest first. @param {string} address @param {number} [before] @returns {Promise<Delivery[]>} */
+async function requestSenders(address, before) {
+  const { deliveries } = await requestJSON(`${state.basePath}/inbox/senders?${formatQuery({ channel: address.slice(TEAM_PREFIX.length), before })}`);
+  return deliveries.reverse();
+}
+
+/** The key of a copy depends only on pending and its guest, so two tabs send it once. @param {PendingCopy} pending @param {Delivery[]} latest the result of requestSenders */
+async function sendCopies({ id, to, cursor, content }, latest) {
+  const senders = latest.some((delivery) => delivery.cursor > cursor) ? await requestSenders(to[0], cursor + 1) : latest;
+  const addresses = selectGuests(to[0], senders).map(({ address }) => address).filter((address) => !to.includes(address));
+  const bytes = content.text ? undefined : await (await loadFile(id))?.text().catch(() => undefined);
+  if (!queue.findValue(id)) return; // another tab has sent them
+  await Promise.all(addresses.map((address) => sendMessage([address], { ...content, bytes }, `${id}-${encodeURIComponent(address)}`)));
   if (!content.text) deleteFile(id);
   queue.deleteValue(id);
 }
 
-async function sendAllCopies() {
-  isSendingCopies = true;
-  try {
-    for (const pending of queue.listValues()) await sendCopies(pending);
-  } finally {
-    isSendingCopies = false;
-  }
+/** Saves the senders after their copies are queued, so that no later message overtakes a copy. @param {string} address */
+async function loadSenders(address) {
+  const latest = await requestSenders(address);
+  for (let pending = findPendingCopy(address); pending; pending = findPendingCopy(address)) await sendCopies(pending, latest);
+  saveTeamSenders(latest);
+  loadedAddresses.add(address);
 }
 
-async function loadHistory() {
-  const lists = new Set(queue.listValues().flatMap(({ to, cursor }) => listGuestGaps(to[0], cursor)).filter(({ isLoaded }) => isLoaded));
-  if (!lists.size) return;
-  isLoadingHistory = true;
-  await Promise.all([...lists].map((list) => list.loadEarlier())).catch(() => sleep(RETRY_DELAY_MS));
-  isLoadingHistory = false;
+/** Sends the pending copies, and then loads the guests of the open conversation. @param {string} openAddress */
+export async function loadGuests(openAddress) {
+  const address = queue.listValues()[0]?.to[0] ?? (needsSenders(openAddress) && openAddress);
+  if (!address || isLoading) return;
+  isLoading = true;
+  await loadSenders(address).catch(() => sleep(RETRY_DELAY_MS));
+  isLoading = false;
   scheduleRender();
 }
 
-onChange(() => {
-  if (!state.status.address) return;
-  if (!isSendingCopies) sendAllCopies();
-  if (!isLoadingHistory) loadHistory();
-});
+onChange(() => state.status.address && loadGuests(""));

@@ -34,6 +34,15 @@ const queue = new SavedQueue("uploads", ({ key }) => key);
 const activeKeys = new Set();
 /** @type {Map<string, Promise<unknown>>} the saving of each file that was chosen in this tab and not yet submitted, by its upload's key */
 const fileSaves = new Map();
+/** @type {string[]} the keys of the uploads that a frozen tab may still be sending */
+let inheritedKeys = [];
+
+function recordTakeover() {
+  inheritedKeys = listUploads().filter(({ error }) => !error).slice(0, PARALLEL_JOB_COUNT).map(({ key }) => key);
+}
+
+/** A frozen tab cannot abort its requests. One more leaves two of the browser's six connections to maydays. */
+const getParallelJobCount = () => (listUploads().some(({ key, error }) => !error && inheritedKeys.includes(key)) ? 1 : PARALLEL_JOB_COUNT);
 
 /** @returns {Upload[]} oldest first */
 export const listUploads = () => queue.listValues();
@@ -66,7 +75,7 @@ function attachFile(upload, file) {
 export function enqueueFiles(files, options) {
   const batch = createKey();
   saveValue("batch", batch);
-  acquireLease(); // before another tab sees entries whose files are not yet saved
+  acquireLease(recordTakeover); // before another tab sees entries whose files are not yet saved
   enqueueVideos(files.filter(isVideoOrTelemetry), { ...options, batch });
   for (const file of files.filter((other) => !isVideoOrTelemetry(other))) {
     queue.saveValue(attachFile({ key: createKey(), fileKey: createKey(), name: file.name, parameters: { ...options, batch, name: [...file.name].slice(0, 60).join("") } }, file));
@@ -136,10 +145,10 @@ async function submitUpload(upload, signal) {
 function startUploads() {
   const localUploads = listUploads().filter(({ key, needsFile, isInvalid }) => needsFile && !isInvalid && fileSaves.has(key));
   if (activeKeys.size === 0 && localUploads.length === 0 && listUploads().every(({ error }) => error)) return releaseLease();
-  const signal = acquireLease();
+  const signal = acquireLease(recordTakeover);
   if (!signal) return;
   localUploads.forEach(({ key }) => queue.updateValue(key, { error: "", needsFile: false }));
-  for (const upload of listUploads().filter(({ key, error }) => !error && !activeKeys.has(key)).slice(0, PARALLEL_JOB_COUNT - activeKeys.size)) {
+  for (const upload of listUploads().filter(({ key, error }) => !error && !activeKeys.has(key)).slice(0, Math.max(0, getParallelJobCount() - activeKeys.size))) {
     activeKeys.add(upload.key);
     submitUpload(upload, signal).finally(() => {
       activeKeys.delete(upload.key);
