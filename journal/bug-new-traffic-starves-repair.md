@@ -74,6 +74,8 @@ because the first offers are still arriving then.
 
 **Cost.** Repeated offers take airtime, and leave a third copy for some seconds. If an unmeasured radio is itself the bottleneck, they compete with the first offers. They go in reverse order, so that the first repetition
 carries other items. A streamed job input is not moved, because it would lose its progress.
+With two links on one unmeasured radio of 300 kbit/s, 55 texts were confirmed up to 2 s later than before (two runs each). Of 200 texts, all survived a second loss after 11 s in 4 of 4 runs, and in 3 of 4 before.
+Barring a bypassed link from repetitions for 5 s gave 2 of 4, so I dropped that.
 
 ## A stored mayday was not repaired during an urgent flood
 
