@@ -23,3 +23,13 @@
 **Fix.** A timeout moves all entries of that ferry to the end of the queue. Dropping them would make one lost datagram postpone a present ferry's whole loading until the next poll.
 
 **Test.** `message.TestFerriesThatLeftBeforeTheirLoadingDelayNoOtherFerry` fails without the fix. **Cost.** Each departed ferry still delays each round of steps by one timeout.
+
+## A returned ferry was recalled with its receipt
+
+**Found by** the fourth core tester, a model. Nine ferries returned together, and a delivered text still read `stored` 90 s later.
+
+**Cause.** At the limit of six, the custodian recalled and forgot the oldest ferry in reach before it had asked it for receipts.
+
+**Fix.** A ferry that was away counts toward the limit only once it has answered. **Cost.** More than six ferries in reach can hold a message until the next polls.
+
+**Test.** `message.TestReturnedFerryGivesItsReceiptBeforeItIsRecalled` fails without the fix.

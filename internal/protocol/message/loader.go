@@ -140,7 +140,7 @@ func (t *destination) hasCloserCarrier(drone mesh.NodeID, approach float64) bool
 }
 
 // loadBest loads the cheapest of candidates. getCost is in units of the radio's range or of minutes. At maxCarriers
-// it recalls the copies of the one in reach that was least recently chosen. It returns nil if it loads none.
+// it recalls the copies of the one in reach that was least recently chosen, except one that may have receipts. It returns nil if it loads none.
 func (l *loader) loadBest(target *destination, candidates []itinerary, getCost func(itinerary) float64) (best itinerary, chosen *carrier) {
 	bestCost := math.Inf(1)
 	for _, candidate := range candidates {
@@ -156,7 +156,7 @@ func (l *loader) loadBest(target *destination, candidates []itinerary, getCost f
 	if chosen == nil {
 		return best, nil
 	}
-	reachable := slices.DeleteFunc(slices.Clone(others), func(c *carrier) bool { return !l.topology.IsReachable(c.drone) })
+	reachable := slices.DeleteFunc(slices.Clone(others), func(c *carrier) bool { return c.wasAway || !l.topology.IsReachable(c.drone) })
 	if len(reachable) >= maxCarriers {
 		l.sendDatagram(reachable[0].drone, false, l.beginDatagram(kindRecall).Node(target.id))
 		l.queue.Delete(reachable[0])

@@ -51,3 +51,31 @@ func TestFerriesThatLeftBeforeTheirLoadingDelayNoOtherFerry(t *testing.T) {
 	s.Run(5 * time.Second)
 	require.Equal(t, absentCount, len(s.drones[2].ferry.copies))
 }
+
+func TestReturnedFerryGivesItsReceiptBeforeItIsRecalled(t *testing.T) {
+	const ferryCount = maxCarriers + 2
+	s := newSwarm(t, 1, 2+ferryCount, 2)
+	s.Isolate(mesh.HandheldID(0))
+	s.Isolate(mesh.HandheldID(1))
+	s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+	id := s.sendMayday(0, 1)
+	s.waitForState(id, Stored)
+	s.Run(2 * ferryDelay)
+	loadFerry := func(index int) { s.drones[0].loader.assignFerries([]itinerary{{drone: mesh.DroneID(2 + index)}}) }
+	for index := range ferryCount - 1 {
+		s.isReachable = func(id mesh.NodeID) bool { return id < mesh.DroneID(2) || id >= mesh.DroneID(2+index) }
+		loadFerry(index)
+		s.Run(time.Second)
+		s.Isolate(mesh.DroneID(2 + index))
+	}
+	s.Connect(mesh.DroneID(2), mesh.HandheldID(1))
+	s.Run(time.Minute)
+	require.Len(t, s.readBodies(1), 1)
+	s.Isolate(mesh.HandheldID(1))
+	s.isReachable = func(mesh.NodeID) bool { return true }
+	for index := range ferryCount {
+		s.Connect(mesh.DroneID(0), mesh.DroneID(2+index))
+	}
+	loadFerry(ferryCount - 1)
+	s.waitForState(id, Delivered)
+}
