@@ -23,3 +23,8 @@ The last one also passed with the service's empty capability set and `no_new_pri
 Root can undo the mounts, the data directory stays readable, and a system without user namespaces only gets a warning.
 
 **An inaccessible backup.** The second devices tester, a model, found that one backup that the node could not enter turned all hiding off, and that `autopilot.signing_key_file` stayed readable. The launcher now covers such a directory as a whole, and that file too (`sandbox.TestUnprivilegedCommandLosesOnlyTheHiddenPaths`, `field.TestDecoderCannotReadTheDeviceKeyOrItsBackup`).
+
+**The signing key's backup.** The fourth operator's tools tester, a model, installed an export twice, and a command read `mission.~1~/signing.key`. As installed, the configured path is a link beside the mission directory,
+so the code that looked for the same name in each backup skipped it. The earlier test had no such link. Resolving the link would still miss a key that had another name in an earlier export.
+The launcher therefore covers each backup as a whole, an interrupted installation's `mission.new`, and the backup of a file that the link has replaced (`field.TestCommandCannotReadTheInstallersCopiesOfALinkedKey`).
+A command can no longer use any file in such a backup.

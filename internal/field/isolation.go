@@ -7,18 +7,27 @@ import (
 	"github.com/vuhara/swarmnet/internal/identity"
 )
 
-// hideKeys keeps job commands and ffmpeg from the keys in missionDirectory, and in the backups that swarmnet-install has made of it.
-// keyPaths names further key files, which may be in missionDirectory.
+// hideKeys keeps job commands and ffmpeg from the keys in missionDirectory, from the key files at keyPaths, and from the copies that
+// swarmnet-install has made of them. A copy of missionDirectory is hidden as a whole, because its keys may have other names.
 func hideKeys(missionDirectory string, keyPaths ...string) error {
-	paths := append(identity.ListSecretPaths(missionDirectory), keyPaths...)
-	backups, _ := filepath.Glob(filepath.Clean(missionDirectory) + ".~*~") // the installed path is a valid pattern
-	for _, backup := range backups {
-		paths = append(paths, identity.ListSecretPaths(backup)...)
-		for _, keyPath := range keyPaths {
-			if name, err := filepath.Rel(missionDirectory, keyPath); err == nil && filepath.IsLocal(name) {
-				paths = append(paths, filepath.Join(backup, name))
+	missionDirectory = filepath.Clean(missionDirectory)
+	paths := append(identity.ListSecretPaths(missionDirectory), listBackups(missionDirectory)...)
+	paths = append(paths, missionDirectory+".new") // remains after an interrupted installation
+	for _, keyPath := range keyPaths {
+		paths = append(paths, keyPath)
+		// The installer backs up a file or directory that it replaces with a link into missionDirectory.
+		for path, suffix := filepath.Clean(keyPath), ""; path != filepath.Dir(path); path = filepath.Dir(path) {
+			for _, backup := range listBackups(path) {
+				paths = append(paths, filepath.Join(backup, suffix))
 			}
+			suffix = filepath.Join(filepath.Base(path), suffix)
 		}
 	}
 	return sandbox.HidePaths(paths)
+}
+
+// listBackups returns the numbered backups that mv and ln have made of path.
+func listBackups(path string) []string {
+	backups, _ := filepath.Glob(path + ".~*~") // an installed path is a valid pattern
+	return backups
 }

@@ -6,11 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/sandbox"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
 )
@@ -42,6 +44,30 @@ func TestDecoderCannotReadTheDeviceKeyOrItsBackup(t *testing.T) {
 	copied, err := os.ReadFile(filepath.Join(directory, "copy"))
 	require.NoError(t, err)
 	require.Empty(t, copied)
+}
+
+func TestCommandCannotReadTheInstallersCopiesOfALinkedKey(t *testing.T) {
+	skipWithoutNamespaces(t)
+	for _, keyName := range []string{"signing.key", "keys/signing.key"} {
+		directory := t.TempDir()
+		linkName, _, _ := strings.Cut(keyName, "/")
+		secretNames := []string{
+			"mission/" + keyName, "mission.~1~/" + keyName, "mission.~2~/renamed.key", "mission.new/devices/d1.key",
+			strings.Replace(keyName, linkName, linkName+".~1~", 1), // the link has replaced an earlier file or directory
+		}
+		for _, name := range secretNames {
+			require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o700))
+			writeFile(t, filepath.Join(directory, name), name+"\n")
+		}
+		writeFile(t, filepath.Join(directory, "mission", "model"), "public\n")
+		require.NoError(t, os.Symlink("mission/"+linkName, filepath.Join(directory, linkName)))
+		require.NoError(t, hideKeys(filepath.Join(directory, "mission"), filepath.Join(directory, keyName)))
+		command := exec.CommandContext(t.Context(), "cat", append(secretNames, keyName, "mission/model")...)
+		command.Dir = directory
+		sandbox.IsolateCommand(command)
+		output, _ := command.Output() // cat fails for a file in a hidden directory
+		require.Equal(t, "public\n", string(output), keyName)
+	}
 }
 
 func TestJobCommandCannotReadTheDeviceKey(t *testing.T) {
