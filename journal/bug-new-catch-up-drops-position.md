@@ -8,3 +8,6 @@
 Without another post, a new one therefore has only the mayday's position until the sender reports again.
 
 **Test.** `console.TestNewPostGetsTheTrackedPositionOfAnUnassignedMayday` failed before the change.
+
+**A rescuer who is enrolled later** had the same gap, as that tester suspected. A team mate of the sender now takes the position from the answer to its [recovery request](bug-new-page-after-restore.md), by the same rule.
+Other teams get no position reports, so nothing would replace that position there, and they do not take it. `console.TestEnrolledTeamMateGetsTheTrackedPositionOfASilentSender` failed before the change.

@@ -1121,7 +1121,7 @@ components:
         origin: {type: string, description: Identifies the TAK device of this handheld that last changed a marker.}
         address: {type: string, description: The sender's address.}
         tracked_at: {type: string, format: date-time, description: The time of the sender's position report that last changed the incident.}
-        tracked_report_ids: {type: array, items: {type: string}, description: "On a command post, the latest position report of each run of the sender that the positions reflect, oldest first."}
+        tracked_report_ids: {type: array, items: {type: string}, description: "The latest position report of each run of the sender that the positions reflect, oldest first."}
         later_mayday: {type: object, description: "On a command post, a later mayday of the sender to other recipients, without its text. It gives the incident its position."}
         position_at: {type: string, format: date-time}
         ended_at: {type: string, format: date-time, description: When the cancellation or the withdrawal arrived.}

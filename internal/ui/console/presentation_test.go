@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -99,5 +100,16 @@ func TestUrgentPhotoDoesNotJoinAnotherFromACatchUp(t *testing.T) {
 			m.deliverAll()
 		}
 		require.Len(m.t, post.listIncidents("status=open"), 2)
+	})
+}
+
+func TestKnownIssueAssigneeLacksAnUrgentPhoto(t *testing.T) {
+	knownissue.Expect(t, "the assignee of an urgent photo gets its sender and position, but not the photo")
+	runMission(t, func(m *mission) {
+		id := m.nodes[0].receiveContent(1, message.Content{ContentType: "image/jpeg", Body: []byte{0xff, 0xd8}, Urgent: true})
+		waitUntilIdle()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		require.True(m.t, slices.ContainsFunc(m.nodes[3].inbox, func(delivery message.Delivery) bool { return delivery.ContentType == "image/jpeg" }))
 	})
 }

@@ -230,6 +230,25 @@ func TestNewPostGetsTheTrackedPositionOfAnUnassignedMayday(t *testing.T) {
 	}
 }
 
+func TestEnrolledTeamMateGetsTheTrackedPositionOfASilentSender(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+		m.deliverAll()
+		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
+		m.reportPosition(600, 0, m.nodes[0], m.nodes[firstPost])
+		m.reportPosition(1100, 0, m.nodes[firstPost])
+		mate := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "north"})
+		m.requestRecovery(mate, m.nodes[1])
+		require.Equal(m.t, getPositionEast(1100, 0), mate.listIncidents("")[0].SenderPosition)
+		m.reportPosition(1500, 0, mate)
+		m.restart(mate)
+		m.requestRecovery(mate)
+		require.Equal(m.t, getPositionEast(1500, 0), mate.listIncidents("")[0].SenderPosition)
+		m.requestRecovery(m.nodes[3])
+		require.Nil(m.t, m.nodes[3].listIncidents("")[0].SenderPosition, "no later report would replace it in another team")
+	})
+}
+
 func TestAssignmentAfterAMissedMoveGetsThePositionFromAnotherPost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(100, 0)}, client.AddressCommandPost)

@@ -124,10 +124,10 @@ func (l *Log) answerCatchUp(ctx context.Context, request string, progress *answe
 		return message.ErrRecipientRevoked
 	}
 	if !progress.hasSentIncidents {
-		if err := l.sendIncidents(ctx, answer); err != nil {
+		if err := l.sendIncidents(ctx, answer, progress.sentIncidentIDs); err != nil {
 			return err
 		}
-		progress.hasSentIncidents = true
+		progress.hasSentIncidents, progress.sentIncidentIDs = true, nil
 	}
 	err := l.sendCoverage(ctx, answer, progress.sentCoverageIDs)
 	if errors.Is(err, store.ErrUnreadable) && progress.coverageRetryDelay == 0 {
@@ -137,11 +137,12 @@ func (l *Log) answerCatchUp(ctx context.Context, request string, progress *answe
 }
 
 // sendIncidents sends the cancellations first, so that a restored post does not take a person's next mayday for a part of a cancelled one.
-func (l *Log) sendIncidents(ctx context.Context, answer catchUpAnswer) error {
+// It skips sentIDs, and adds to them.
+func (l *Log) sendIncidents(ctx context.Context, answer catchUpAnswer, sentIDs map[string]bool) error {
 	forms := map[string]answerForm{}
 	var matches []match
 	addEntry := func(e *entry) {
-		if form := answer.selectForm(e); form != formOmitted || e.hasEdits {
+		if form := answer.selectForm(e); (form != formOmitted || e.hasEdits) && !sentIDs[e.id] {
 			added := e.getMatch().cloneID()
 			added.order = float64(slices.Index([]bool{e.hasCancellations(), e.kind == KindMayday, e.isOpen(), true}, true))
 			matches, forms[added.id] = append(matches, added), form
@@ -158,6 +159,9 @@ func (l *Log) sendIncidents(ctx context.Context, answer catchUpAnswer) error {
 		}
 		if err != nil {
 			return err
+		}
+		for _, sent := range chunk {
+			sentIDs[sent.id] = true
 		}
 	}
 	return nil

@@ -114,6 +114,7 @@ func (l *Log) requestSummaryWrite() { l.unwrittenCount += inboxPageLength }
 // answerProgress is the state of the answer to one of summary.CatchUpIDs.
 type answerProgress struct {
 	hasSentIncidents   bool
+	sentIncidentIDs    map[string]bool
 	sentCoverageIDs    map[string]bool // by coverageMessage.MessageID
 	isComplete         bool
 	coverageRetryDelay time.Duration
@@ -136,7 +137,7 @@ func (l *Log) selectNextRequest(progressByID map[string]*answerProgress) (nextID
 	maps.DeleteFunc(progressByID, func(id string, _ *answerProgress) bool { return !slices.Contains(requestIDs, id) })
 	for _, id := range requestIDs {
 		if progressByID[id] == nil {
-			progressByID[id] = &answerProgress{sentCoverageIDs: map[string]bool{}}
+			progressByID[id] = &answerProgress{sentIncidentIDs: map[string]bool{}, sentCoverageIDs: map[string]bool{}}
 		}
 		if progress := progressByID[id]; !progress.isComplete && (nextID == "" || progress.retryAt.Before(progressByID[nextID].retryAt)) {
 			nextID = id

@@ -99,7 +99,7 @@ type Incident struct {
 	IsDeletionDirected bool        `json:"deletion_directed,omitempty"` // the deletion did not go to all hands
 	Copies             []TextCopy  `json:"copies,omitempty"`            // only on the handheld that sent the urgent message
 
-	// TrackedReportIDs, on a command post, is the client.Response.TrackedReportIDs of its positions.
+	// TrackedReportIDs is the client.Response.TrackedReportIDs of its positions.
 	TrackedReportIDs []string `json:"tracked_report_ids,omitempty"`
 	// LaterMayday, on a command post, has the position of a later mayday of the sender that had other recipients. It has no text.
 	LaterMayday *MaydayMessage `json:"later_mayday,omitempty"`

@@ -140,7 +140,7 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 		return false
 	}
 	isChanged = record.applyKnownPosition(known)
-	if t.self.IsCommandPost && !isLatest && (isChanged || known.reportID != "") {
+	if !isLatest && (isChanged || t.self.IsCommandPost && known.reportID != "") { // a rescuer takes no write for an unchanged position
 		record.TrackedReportIDs, isChanged = appendTrackedReport(record.TrackedReportIDs, known.reportID), true
 	}
 	return isChanged

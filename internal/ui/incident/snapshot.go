@@ -238,9 +238,10 @@ func (t *transaction) importActions(snapshot input, source *Incident, levels map
 	}
 }
 
-// importTrackedPosition gives a command post the later position that another post has for the sender of source.
+// importTrackedPosition takes the later position that a command post has for the sender of source. A rescuer takes it only
+// for a team mate, since nothing would replace it in another team.
 func (t *transaction) importTrackedPosition(snapshot input, source *Incident) {
-	if !t.self.IsCommandPost || !t.isFromCommandPost(snapshot) || source.Kind != KindMayday && source.Kind != KindMessage {
+	if !t.self.IsCommandPost && !slices.Contains(t.roster.GetAudience(source.SenderID)[1:], t.self.ID) || !t.isFromCommandPost(snapshot) || source.Kind != KindMayday && source.Kind != KindMessage {
 		return
 	}
 	record := t.getIncident(source.getLatestMessageID())
