@@ -28,9 +28,13 @@ A copy that overwrites the start of a preallocated file still splits the batch.
 The complete copy of a truncated image got a key conflict, and was not scanned. The key of an image that cannot be decoded now includes its digest, which leaves the path's key to the complete copy (`TestTruncatedImageLeavesItsKeyToItsCompleteCopy`).
 A command with a key therefore decodes each image once, and an undecodable image that an earlier release submitted gets a second job. Another complete image at the same path still gets the conflict.
 
-The same tester showed that a directory's only file got no label, and stayed outside the later batch. With a key it now gets one. So does a single file that is named directly (`TestResumedSubmitContinuesTheBatchOfASingleNamedFile`),
+The same tester showed that a directory's only file got no label, and stayed outside the later batch. With a key it now gets one. So does a single file that is named directly,
 at the cost of one list for each image in a script that has a key for each. A command warns of a resumed report that has no batch.
 `TestResumedSubmitContinuesTheBatchOfADirectoryWithOneFile` and `TestSubmitWarnsOfAResumedReportWithoutABatch` fail without these changes.
+
+**The single file's batch caused a regression**, which its tester, a model, found. After three images were submitted singly, their directory's new files joined the batch that had the first image's name,
+so withdrawing that image ended four findings. A batch that is named after a file now takes no other file. Naming it after the directory instead would still have grown a batch that was printed for one image.
+The directory's command prints each earlier batch, and each needs its own `withdraw`. `TestBatchOfASingleNamedFileTakesNoOtherFile` fails without the fix. It replaces a test that required the wrong join.
 
 **No fix is possible for the rest.** The files {a, b} followed by {b, c} must form one batch if they are one card, and two if they are two cards. Inode numbers and device numbers change when a FAT card is mounted again,
 and a copy can keep its modification time, so the command has the same input in both cases. It takes the side that withdraws no survivor.

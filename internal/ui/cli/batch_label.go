@@ -24,6 +24,8 @@ type batchManifest struct {
 	FileIDs []string `json:"files"` // sorted and unique; see identifyFile
 	// Extents has an entry for each of FileIDs.
 	Extents map[string]fileExtent `json:"extents"`
+	// IsSingleFile marks a batch whose Label names its only file. It takes no other file, whose findings its withdrawal would end.
+	IsSingleFile bool `json:"is_single_file,omitempty"`
 }
 
 // assignBatchLabel sets the default label of the jobs of paths. With an idempotency key, it continues an earlier
@@ -54,7 +56,7 @@ func (o *submitOptions) assignBatchLabel(command *cobra.Command, paths []string,
 		}
 		batchKey = o.deriveKey(batchKey)
 	}
-	manifest := batchManifest{Label: service.FormatBatchLabel(name, batchKey), FileIDs: fileIDs, Extents: extents}
+	manifest := batchManifest{Label: service.FormatBatchLabel(name, batchKey), FileIDs: fileIDs, Extents: extents, IsSingleFile: isSingleFile}
 	if err == nil {
 		err = manifest.mergeWithStored(directory, batchKey, pathsByID)
 	}
@@ -105,6 +107,9 @@ func findNestedManifest(directory string, fileIDs []string, pathsByID map[string
 			continue
 		}
 		removedIDs, addedIDs := subtractSet(stored.FileIDs, fileIDs), subtractSet(fileIDs, stored.FileIDs)
+		if stored.IsSingleFile && len(addedIDs) > 0 {
+			continue
+		}
 		difference := len(removedIDs) + len(addedIDs)
 		if difference < minDifference && (len(removedIDs) == 0 || len(addedIDs) == 0 || stored.areFilesCompleted(removedIDs, pathsByID)) {
 			closest, fileName, minDifference = stored, entry.Name(), difference

@@ -210,16 +210,25 @@ func TestSubmitWarnsOfAResumedReportWithoutABatch(t *testing.T) {
 	require.Contains(t, submitAndReadErrors(t, card), "in no batch")
 }
 
-func TestResumedSubmitContinuesTheBatchOfASingleNamedFile(t *testing.T) {
+func TestBatchOfASingleNamedFileTakesNoOtherFile(t *testing.T) {
 	for name, content := range map[string][]byte{"a.jpg": sampledata.PersonImage, "a.mp4": samplevideo.EncodeFlight(t, "person.jpg")} {
 		swarm, _ := startSwarm(t)
 		card := t.TempDir()
 		replaceCard(t, card, "b.jpg")
 		require.NoError(t, os.WriteFile(filepath.Join(card, name), content, 0o600))
 		submitAndReadErrors(t, filepath.Join(card, name))
-		jobCount := len(listJobs(t, swarm))
+		earlierJobs := listJobs(t, swarm)
+		label := earlierJobs[0].Batch
+		require.True(t, strings.HasPrefix(label, name+" "), label)
+		require.Contains(t, submitAndReadErrors(t, card), fmt.Sprintf("the earlier batch %q", label))
+		requireJobCounts(t, swarm, len(earlierJobs)+1, 2)
+		writeImageVariant(t, filepath.Join(card, "c.jpg"), 0)
 		submitAndReadErrors(t, card)
-		requireJobCounts(t, swarm, jobCount+1, 1)
+		require.Contains(t, submitAndReadErrors(t, filepath.Join(card, name)), fmt.Sprintf("form the batch %q", label))
+		requireJobCounts(t, swarm, len(earlierJobs)+2, 2)
+		for _, job := range listJobs(t, swarm) {
+			require.Equal(t, job.Name != "b.jpg" && job.Name != "c.jpg", job.Batch == label, job.Name)
+		}
 	}
 }
 
