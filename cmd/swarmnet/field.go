@@ -15,7 +15,8 @@ import (
 func init() {
 	addFieldCommand(&cobra.Command{
 		Use: "drone --config FILE", Short: "Run a drone on real network interfaces",
-		Long: "Drone runs until SIGTERM or Ctrl-C, and then hands its stored copies over to other drones, for 10 s at most.",
+		Long: "Drone runs until SIGTERM or Ctrl-C, and then hands its stored copies over to other drones, for 10 s at most.\n" +
+			"It exits with 1 if copies remain. Keep its data directory in that case.",
 	}, "/etc/swarmnet/drone.yaml", func(ctx context.Context, path string) error {
 		config, err := field.LoadDroneConfig(path)
 		if err != nil {

@@ -3,6 +3,7 @@ package field
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"time"
@@ -25,7 +26,10 @@ const (
 // errResume stops a drained node so that a new incarnation can replace it; a drain cannot be undone.
 var errResume = errors.New("the reason for the hand-over has ended")
 
-// RunDrone runs a drone until ctx ends, and then hands its copies over.
+// errIncompleteHandOver ends a drone whose data directory may hold the only copy of an acknowledged item.
+var errIncompleteHandOver = errors.New("the hand-over did not finish")
+
+// RunDrone runs a drone until ctx ends, and then hands its copies over. It returns an error if any remain.
 func RunDrone(ctx context.Context, config DroneConfig, logger *slog.Logger) error {
 	poses := &camera.PoseHistory{Mount: config.CameraMount} // images wait through a hand-over
 	for {
@@ -100,10 +104,7 @@ func (s *droneSupervisor) superviseDrone() {
 		reason = "shutdown"
 		if !s.isStopping {
 			s.isStopping = true
-			s.loop.After(assembly.DrainTimeout, func() {
-				s.logger.Warn("stopping before the hand-over finished", "timeout", assembly.DrainTimeout.String(), "copies", s.node.GetSnapshot().CopyCount)
-				s.stop(nil)
-			})
+			s.loop.After(assembly.DrainTimeout, s.abandonHandOver)
 		}
 	}
 	if reason != "" {
@@ -124,6 +125,18 @@ func (s *droneSupervisor) superviseDrone() {
 		s.logger.Info("resuming work")
 		s.stop(errResume)
 	}
+}
+
+// abandonHandOver stops the drone at the timeout. A confirmed partner is no excuse, because it may be stopping too.
+func (s *droneSupervisor) abandonHandOver() {
+	if s.node.IsDrained() {
+		s.superviseDrone() // stops the drone without an error
+		return
+	}
+	copyCount := s.node.GetSnapshot().CopyCount
+	s.logger.Warn("stopping before the hand-over finished", "timeout", assembly.DrainTimeout.String(), "copies", copyCount)
+	s.stop(fmt.Errorf("%w within %v: the data directory still holds jobs, messages or pictures (copy count %d), and may have their only copies; "+
+		"keep it, and start this drone again near two other drones", errIncompleteHandOver, assembly.DrainTimeout, copyCount))
 }
 
 // getSample implements monitor.Source.

@@ -70,7 +70,7 @@ func TestStopAbandonsTheHandOverAfterTenSeconds(t *testing.T) {
 		for range 2 {
 			select {
 			case err := <-stopped:
-				require.NoError(t, err)
+				require.ErrorContains(t, err, "the hand-over did not finish")
 				require.InDelta(t, 10, time.Since(stopTime).Seconds(), 0.1, "%s", logs)
 			case <-time.After(testTimeout):
 				t.Fatalf("a drone is still running %v after the stop", testTimeout)
