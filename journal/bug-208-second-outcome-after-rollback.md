@@ -26,5 +26,14 @@ Such a job now waits 5 s, so after every restart the waiting `allow_late` jobs s
 My first version waited 10 s, and I moved the limit of `TestWaitingJobsArePlacedSoonAfterARestart` to match. The tester who checked that showed that the jobs then missed a drone's pass of 8 s, so the test is unchanged again.
 A longer pause still gives a second outcome (`job.TestKnownIssueRestoredJobIsDecidedAgainDuringALongPause`). Every finite wait has such a pause, and an endless one would stop all waiting jobs after any restart.
 
+**A third remainder.** The core tester, a model, read in the code that a restored handheld without coverage decides an overdue job after 1.2 s. On real processes, a job that had
+succeeded became `deadline_exceeded`. A radio that takes a few seconds to connect is enough. A longer wait after every restart would break P4 for every crash without coverage.
+So the handheld now detects the documented kind of restore after all. The ledger stores the inode and change time of an empty file, which no copy keeps; the inode alone is often reused.
+If they differ, a job for which no drone answers waits for 10 s of coverage. The ledger takes the new values only after the recovery, so a further restart waits too. Requests stop waiting for such a job after 1.2 s.
+A directory that was only moved to another disk, or whose owner was changed, counts as restored. That costs time, once, and can show a job that a crash left refused as `pending` meanwhile.
+`job.TestRestoredJobWaitsForCoverageThroughFurtherRestarts` fails without the fix. A disk image equals the disk after a crash in every byte, so no fix is possible for it that keeps P4
+(`job.TestKnownIssueRestoredJobIsDecidedAgainFromADiskImage`). A backup of an earlier release has no stored values, and looks like an upgrade.
+The detection does not shorten the 10 s after an ordinary restart, because they also protect disk images and the results behind an outage.
+
 **Tests.** `job.TestRollbackFindsTheTombstoneOfAJobThatItsDiskNeverPlaced`, `job.TestRollbackWaitsForTombstonesBehindAnOutage` and the new cases of
 `checker.TestCheckFindsEachViolation` fail without the changes.

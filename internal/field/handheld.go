@@ -26,7 +26,9 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 	if config.GPSD != "" {
 		p.followGPSD(config.GPSD, navigator)
 	}
-	node, handhelds, err := p.startService(p.newStackConfig(config.Config, navigator))
+	stackConfig := p.newStackConfig(config.Config, navigator)
+	stackConfig.DirectoryID = loadDirectoryID(config.DataDirectory)
+	node, handhelds, err := p.startService(stackConfig)
 	if err != nil {
 		return err
 	}

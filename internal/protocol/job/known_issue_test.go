@@ -29,6 +29,15 @@ func TestKnownIssueRefusalAfterARestartWaitsForASlowDisk(t *testing.T) {
 	s.waitForState(id, 2*time.Second, State.IsFinal)
 }
 
+func TestKnownIssueRestoredJobIsDecidedAgainFromADiskImage(t *testing.T) {
+	knownissue.Expect(t, "a handheld takes a restored disk image for a restart, and decides its overdue jobs after 1.2 s without coverage")
+	s := newSwarmWithDirectoryID(t)
+	id := s.restoreOverdueJob(Accepted, "original")
+	s.Run(2 * time.Second)
+	s.ConnectAll()
+	s.requireSuccess(id)
+}
+
 func TestKnownIssueRestartedHandheldWaitsForUnreachableDrones(t *testing.T) {
 	knownissue.Expect(t, "after a restart, an overdue job whose two drones do not answer fails after 10 s instead of 2 s")
 	s := newTestSwarm(t, 3)

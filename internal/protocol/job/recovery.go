@@ -52,9 +52,10 @@ type recovery struct {
 }
 
 // MayHaveBeenRefused reports whether a client may have seen a refusal that a crash kept from the disk; see
-// Ticket. Such a job is never accepted, and is final within 2 s of the restart.
+// Ticket. Such a job is never accepted, and is final within 2 s of the restart. After a
+// restore that may take longer, and the published status then no longer says so.
 func (s *Status) MayHaveBeenRefused() bool {
-	return s.IsRecovering && s.State == Pending && !s.AllowLate
+	return s.IsRecovering && s.State == Pending && !s.AllowLate && !s.isRefusalPostponed
 }
 
 // getReason returns what a refusal would say now.
@@ -86,9 +87,11 @@ func (r *Requester) advanceRecovery(now time.Duration) {
 			r.endRecovery(job, now)
 		default:
 			jobs = append(jobs, job)
+			r.publishPostponedRefusal(job)
 		}
 	}
 	if len(jobs) == 0 {
+		r.saveDirectoryID()
 		rounds.dueAt = mesh.Never
 		return
 	}
@@ -117,6 +120,8 @@ func (r *Requester) isRecoveryOver(job *openJob, now time.Duration) bool {
 	switch {
 	case job.hasTombstone: // only that outcome is right
 		return len(job.sources) == 0 && rounds.coveredCount-job.announcedRound >= maxTombstoneRounds
+	case r.isRestored && len(job.answeredDrones) == 0:
+		return rounds.uninterruptedCount >= recoveryRounds && rounds.coveredCount >= maxRecoveryRounds
 	case job.State == Pending && job.AllowLate && len(job.answeredDrones) == 0:
 		requiredCount = pendingRecoveryRounds
 	case job.State != Accepted:

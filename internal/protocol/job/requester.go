@@ -36,11 +36,14 @@ type RequesterConfig struct {
 	Transfers   *transfer.Manager
 	Store       store.Store
 	Tuning      Tuning
+	// DirectoryID differs between a data directory and any file-by-file copy of it. If it is empty, no restore is detected.
+	DirectoryID string
 }
 
 // Requester submits a handheld's jobs, places them and keeps their outcomes in its ledger.
 type Requester struct {
 	ledger
+	restoreState
 	flooder     RequesterNetwork
 	rounds      recoveryProgress
 	transfers   *transfer.Manager
@@ -76,6 +79,7 @@ func NewRequester(config RequesterConfig) *Requester {
 	r.ledger = ledger{port: port{environment: config.Environment, network: config.Network}, store: config.Store, openByKey: map[string]*openJob{}}
 	config.Network.Handle(mesh.ProtocolJob, r.handleDatagram)
 	r.recoverLedger()
+	r.detectRestore(config.DirectoryID)
 	return r
 }
 

@@ -97,4 +97,6 @@ type Status struct {
 	IsRecovering bool
 	// Ticket is set while the job may still be refused for lack of time.
 	Ticket *Ticket
+	// isRefusalPostponed reports that a restored handheld is still asking for the outcome of a job that it would refuse.
+	isRefusalPostponed bool
 }
