@@ -49,6 +49,21 @@ func TestAdmittedLongUploadIsNeverRefused(t *testing.T) {
 	}
 }
 
+// The restart loses the input, so no drone can finish the job.
+func TestAdmittedLongUploadIsRefusedWithinTwoSecondsOfARestart(t *testing.T) {
+	s := newTestSwarm(t, 2)
+	s.Filter = func(d harness.Datagram) bool { return d.Protocol != mesh.ProtocolTransfer }
+	id := s.submitJob(Request{Kind: digestKind, Input: make([]byte, 2_000_000), Deadline: 6 * time.Second})
+	s.Run(3 * time.Second)
+	require.Equal(t, Pending, s.getStatus(id).State)
+	s.startHandheld(s.handheld.Restart())
+	s.Filter = nil
+	status := s.waitForState(id, 2*time.Second, State.IsFinal)
+	require.Equal(t, Refused, status.State)
+	require.Positive(t, status.RetryAfter)
+	s.requireEmptyStores()
+}
+
 func TestLargestInputCrossesTheMesh(t *testing.T) {
 	s, input := newTestSwarm(t, 2), make([]byte, 16<<20)
 	_, err := rand.NewChaCha8([32]byte{}).Read(input)
