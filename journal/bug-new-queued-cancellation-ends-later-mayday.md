@@ -10,7 +10,8 @@ A mayday that arrived between the two requests was still cancelled, and a cancel
 **Fix.** The request has the IDs that the page knew in `known_mayday_ids`. The handheld computes `except` in the step of its event loop that numbers the cancellation.
 It takes the open maydays from the incident log, and adds those that the log has not applied. A retry gets the `except` of the first request. No clock is compared.
 
-**Cost.** The request has a new optional field. It waits up to 2 s for the incident log, and gets the status 503 while that is loading.
+**Cost.** The request has a new optional field. It waits up to 2 s for the incident log. My first version answered 503 while that was loading, which would have held the page's next mayday too.
+Without the log, the handheld knows the maydays of this run, but only the latest of each earlier run. An unknown mayday before that one is then cancelled.
 
 **Tests.** In `test/interop/browser-state.test.js`, "keeps a mayday that overtakes a cancellation's request" and "cancels a mayday while the page's requests for alerts fail"
-fail with the first fix. `api.TestCancellationExceptsAMaydayThatWaitsForTheDisk` fails if only the log is asked.
+fail with the first fix. `api.TestCancellationExceptsAMaydayThatWaitsForTheDisk` fails if only the log is asked, and `api.TestCancellationNeedsNoIncidentLog` with the 503.

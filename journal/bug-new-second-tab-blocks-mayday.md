@@ -19,3 +19,9 @@ That change showed that a closing tab could take the lease again after releasing
 **Cost.** After a tab's crash, three images are uploaded in turn instead of together.
 
 **Test.** "uploads one image at a time while the requests of a frozen tab may be running" in the same file fails without the fix.
+
+## Videos took further connections
+
+The same tester read that videos are outside the lease, so two videos, three images and the inbox's poll could take all six connections.
+Each waiting video of any tab now replaces one of the three parallel images, down to one. "leaves connections free while two tabs upload videos" fails without that.
+Images that have already started are not aborted, and a chat photo still takes a connection for the time of its upload.

@@ -153,3 +153,36 @@ test("cancels a mayday while the page's requests for alerts fail", async () => {
   await pressAndConfirm(page, "I am safe");
   await waitUntil("the mayday is cancelled", async () => (await swarm.request("/v1/handhelds/h6/alerts")).maydays.some(({ id, state }) => id.includes("-h6-") && state === "cancelled"));
 });
+
+test("leaves connections free while two tabs upload videos beside images", async () => {
+  const page = await openRescuerPage(swarm, "h8");
+  const tab = await openTab(page);
+  await expectCoverage(tab);
+  let uploadCount = 0;
+  await page.context().route(/\/(jobs|videos)\?/, (route) => (route.request().method() === "POST" ? uploadCount++ : route.continue()));
+  const createFile = (name) => ({ name, mimeType: "application/octet-stream", buffer: readFileSync(getImagePath("person-24px.jpg")) });
+  await tab.setInputFiles("#scan-files", createFile("first.mp4"));
+  await expectText(page, "first.mp4");
+  await page.setInputFiles("#scan-files", ["second.mp4", "0.jpg", "1.jpg", "2.jpg"].map(createFile));
+  await waitUntil("three uploads have started", () => uploadCount >= 3);
+  await page.waitForResponse(/\/alerts/);
+  await page.waitForResponse(/\/alerts/);
+  assert.equal(uploadCount, 3);
+});
+
+test("sends a text behind a photo that the handheld cannot convert, and the photo after Retry", async () => {
+  const page = await openRescuerPage(swarm, "h9");
+  const json = { status: 503, code: "unavailable", detail: "the photo converter did not start" };
+  await page.route(/\/messages$/, (route) => (route.request().postDataJSON()?.bytes ? route.fulfill({ status: 503, json }) : route.continue()));
+  await pressButton(page, /^Chat/);
+  await pressButton(page.locator("#conversation-list"), /^team/i);
+  await page.setInputFiles("#composer-photo", getImagePath("person-24px.jpg"));
+  await page.locator("#message-list img").waitFor();
+  await sendChat(page, "Need a medic", true);
+  const listSent = async () => (await swarm.request("/v1/handhelds/h9/messages")).messages;
+  await waitUntil("the handheld has the text", async () => (await listSent()).some(({ text }) => text === "Need a medic"));
+  await expectText(page, json.detail);
+  await page.unroute(/\/messages$/);
+  await pressButton(page, "Retry");
+  await waitUntil("the handheld has the photo", async () => (await listSent()).some(({ bytes }) => bytes));
+});

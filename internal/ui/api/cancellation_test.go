@@ -1,7 +1,9 @@
 package api_test
 
 import (
+	"iter"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +63,30 @@ func TestCancellationExceptsAMaydayThatWaitsForTheDisk(t *testing.T) {
 	}
 	require.Equal(t, client.MessagePending, messages[1].State)
 	require.Equal(t, []string{messages[1].ID}, messages[0].Decode().(*client.Mayday).Except)
+}
+
+// unreadableLogDisk keeps the incident log from loading.
+type unreadableLogDisk struct{ store.Store }
+
+func (d unreadableLogDisk) Read(keys store.KeyRange) iter.Seq2[store.Record, error] {
+	if !strings.HasPrefix(keys.Prefix, "incident/") {
+		return d.Store.Read(keys)
+	}
+	return func(yield func(store.Record, error) bool) { yield(store.Record{}, store.ErrUnreadable) }
+}
+
+func TestCancellationNeedsNoIncidentLog(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	earlier, err := f.sendMayday("", `{"text":"before the restart"}`, nil)
+	require.NoError(t, err)
+	f.Options.WrapStore = func(disk store.Store) store.Store { return unreadableLogDisk{disk} }
+	f.Restart()
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("GET", own+"/alerts", "").status)
+	later, err := f.sendMayday("", `{"text":"after the restart"}`, nil)
+	require.NoError(t, err)
+	body := `{"to":["all"],"content_type":"` + client.ContentTypeMayday + `","data":{"cancel":true},"known_mayday_ids":[]}`
+	cancellation := decodeResponse[client.Message](t, f.sendRequest("POST", own+"/messages", body), http.StatusAccepted)
+	require.Equal(t, []string{earlier.ID, later.ID}, cancellation.Decode().(*client.Mayday).Except)
 }
 
 func TestKnownMaydayIDsNeedACancellationWithoutExcept(t *testing.T) {

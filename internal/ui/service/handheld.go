@@ -120,6 +120,9 @@ func (u User) getStatus() Status {
 		OpenMessageCount: h.member.Messages.GetOpenCount(),
 	}
 	status.Position, _ = h.Positions.getPosition(u.Phone)
+	if u.Phone == "" { // a mayday takes this position, and an attached TAK device shows where the owner is
+		status.Position = h.Positions.getReportedPosition("")
+	}
 	_, status.InboxCursor = h.member.Messages.GetInboxRange()
 	status.InboxReadCursor = h.member.Messages.GetReadCursor(u.Phone)
 	for open := range h.member.Jobs.GetOpenJobs() {

@@ -213,3 +213,18 @@ func TestClosedMaydayKeepsNoPositionOfALostDevice(t *testing.T) {
 	f.disconnectDevice()
 	require.False(t, f.awaitReport(false))
 }
+
+func TestStatusOfTheOwnerHasThePositionOfItsDevice(t *testing.T) {
+	t.Parallel()
+	f := newPositionFixture(t, 0)
+	getLatitude := func() float64 {
+		status, err := f.swarm.Connect(inprocess.Alpha1).GetStatus(t.Context())
+		require.NoError(t, err)
+		return status.Position.Latitude
+	}
+	handheldLatitude := getLatitude()
+	f.reportDevice("first")
+	require.InDelta(t, 10.5, getLatitude(), 1e-6)
+	f.disconnectDevice()
+	require.InDelta(t, handheldLatitude, getLatitude(), 1e-6)
+}

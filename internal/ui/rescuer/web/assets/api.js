@@ -113,9 +113,10 @@ export const createKey = () => crypto.getRandomValues(new Uint32Array(4)).join("
  * @param {BodyInit | undefined} body
  * @param {number} firstTimeoutMS
  * @param {AbortSignal} [signal] ends the attempts, and leaves the outcome unknown
+ * @param {number} maxUnavailableCount the number of "unavailable" responses that count as a refusal
  */
-export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUEST_TIMEOUT_MS, signal) {
-  for (let attempt = 0; ; attempt++) {
+export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUEST_TIMEOUT_MS, signal, maxUnavailableCount = Infinity) {
+  for (let attempt = 0, unavailableCount = 0; ; attempt++) {
     const timeoutMS = firstTimeoutMS * 2 ** (attempt % (MAX_TIMEOUT_DOUBLINGS + 1));
     if (signal?.aborted) throw new Error("the request was aborted");
     const controller = new AbortController();
@@ -125,6 +126,7 @@ export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUES
       return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS, controller });
     } catch (error) {
       if (isRefusal(error) && !TRANSIENT_CODES.includes(error.code)) throw error;
+      if (isRefusal(error) && error.code === "unavailable" && ++unavailableCount >= maxUnavailableCount) throw error;
     } finally {
       signal?.removeEventListener("abort", abortAttempt);
     }

@@ -13,6 +13,8 @@ import { saveValue } from "./storage.js";
 // A request is repeated after this time plus that of its body at the slowest expected rate.
 const MIN_POST_TIMEOUT_MS = 4000;
 const MIN_BYTES_PER_MS = 8;
+// A handheld whose photo converter does not start answers "unavailable" for good, and later messages wait behind the photo.
+const MAX_PHOTO_UNAVAILABLE_COUNT = 5;
 const RECIPIENT_CODES = ["unknown_recipient", "recipient_revoked"];
 
 /** @type {SavedQueue<Message & {request?: {to: string[]}}>} */
@@ -90,7 +92,8 @@ async function postMessage(message) {
     if (message.has_file && !bytes) throw new Error("the browser no longer has the photo");
     const body = JSON.stringify({ to, content_type, text, data, bytes, urgent, known_mayday_ids });
     if (content_type !== MAYDAY) activePost = { message, knownIDs: new Set(state.outbox.map((sent) => sent.id)) };
-    const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, body, MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS);
+    const timeoutMS = MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS;
+    const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, body, timeoutMS, undefined, bytes ? MAX_PHOTO_UNAVAILABLE_COUNT : Infinity);
     if (content_type === MAYDAY && data?.cancel) saveValue("cancellation-id", accepted.id);
     updateKnownMaydayIDs(id, accepted.id);
     addToOutbox(accepted);

@@ -8,7 +8,7 @@ import { SavedQueue } from "./queue.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 import { acquireLease, releaseLease } from "./upload-lease.js";
-import { enqueueVideos, isVideoOrTelemetry } from "./videos.js";
+import { countVideoUploads, enqueueVideos, isVideoOrTelemetry } from "./videos.js";
 
 const MAX_INPUT_BYTES = 16 << 20;
 // More parallel uploads than this would only share the handheld's radio and miss their deadlines.
@@ -41,8 +41,11 @@ function recordTakeover() {
   inheritedKeys = listUploads().filter(({ error }) => !error).slice(0, PARALLEL_JOB_COUNT).map(({ key }) => key);
 }
 
-/** A frozen tab cannot abort its requests. One more leaves two of the browser's six connections to maydays. */
-const getParallelJobCount = () => (listUploads().some(({ key, error }) => !error && inheritedKeys.includes(key)) ? 1 : PARALLEL_JOB_COUNT);
+/** Videos, and the requests that a frozen tab cannot abort, also take some of the browser's six connections, and maydays need two. */
+function getParallelJobCount() {
+  const hasInherited = listUploads().some(({ key, error }) => !error && inheritedKeys.includes(key));
+  return hasInherited ? 1 : Math.max(1, PARALLEL_JOB_COUNT - countVideoUploads());
+}
 
 /** @returns {Upload[]} oldest first */
 export const listUploads = () => queue.listValues();

@@ -30,6 +30,8 @@ let videos = [];
 /** @type {SavedQueue<VideoUpload>} */
 const queue = new SavedQueue("videoUploads", ({ key }) => key);
 const listUploads = () => queue.listValues();
+/** Counts the waiting uploads of all tabs, each of which may take a connection. */
+export const countVideoUploads = () => listUploads().filter(({ error }) => !error).length;
 /** @param {File} file */
 const isVideo = (file) => VIDEO_NAME.test(file.name);
 /** @param {File} file */
