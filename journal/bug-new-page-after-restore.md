@@ -35,3 +35,12 @@ These pass through the ordinary appliers, so they change nothing on an intact di
 
 **Still open.** The answer lacks directed maydays, findings and markers (`console.TestKnownIssueRestoredRescuerLacksALaterMaydayToItsTeam`). A post does not know which rescuers got them, so it could disclose a private text.
 Their senders know, but asking all of them would take a message to all hands at each start. That was not built.
+
+## Two regressions of the recovery
+
+The tester of that fix, a model, found both. Each test, in `console`, failed before its fix.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| A new handheld kept a mayday open whose end was sent before its enrollment | The post that gave it the mayday did not follow up. It now stores that recipient, and sends it each later status, as the sender does for its repeats | `TestHandheldGetsTheEndOfAMaydayFromARecovery` |
+| A restored post's answer sent an intact assignee back to an old position | The answer's update replaced the briefing. It no longer does if it has an earlier position report, or lacks the briefing's latest message | `TestRestoredPostsAnswerReplacesNoLaterBriefing` |

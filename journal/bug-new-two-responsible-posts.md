@@ -18,3 +18,6 @@ Merging the incidents was rejected, because that would disclose one text or hide
 **Cost.** The position of a mayday to one post reaches those who see the sender's other open mayday, as the sender's moves do. Maydays on both sides of a disk loss have no order, and share no position.
 
 **Tests.** In `console`, `TestAssigneeGetsAMoveThatOnlyAnotherPostReceived` and `TestAssigneeOfAMaydayByNameGetsThePositionOfOneToAllHands` are the former known-issue tests.
+
+**A regression.** The tester of that fix, a model, had a post relay an old mayday after the sender had moved on, and the assignee was sent back. Maydays and position reports have no common order.
+A mayday from elsewhere now replaces a tracked position only if its `sender_start` agrees with it (`console.TestLateRelayOfAMaydayReplacesNoTrackedPosition`). A post whose tracked position is the older one therefore keeps it until the sender's next report.

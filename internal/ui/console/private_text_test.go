@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 func (m *mission) requireSubject(assignee *commandPost, text string) {
@@ -268,6 +270,9 @@ func TestActionOfAPostWithoutTheLatestMaydayKeepsTheAssigneesDestination(t *test
 	runMission(t, func(m *mission) {
 		id := m.assignAndMoveMayday(allHands)
 		m.requireDestination(700)
+		m.nodes[0].applyChange(func() { // stands in for the mayday's sender_start
+			m.nodes[0].positions = []service.PositionReport{{Contact: m.nodes[1].GetContact(), Position: getPositionEast(700, 0), Age: time.Hour}}
+		})
 		m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(900, 0)}, "Command")
 		m.requireDestination(900)
 		m.reportPosition(700, 0, m.nodes[firstPost])

@@ -15,7 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // requestRecovery does what the field process does at each start of p.
@@ -118,6 +120,53 @@ func TestRestoredRescuerLearnsItsAssignments(t *testing.T) {
 				}
 				require.Equal(m.t, map[string]*client.Position{"Mayday from h1: trapped": getPositionEast(900, 0), "Urgent message from h1: gas leak": nil}, positions)
 				require.Len(m.t, listAssignments(rescuer), 2)
+			})
+		})
+	}
+}
+
+func TestHandheldGetsTheEndOfAMaydayFromARecovery(t *testing.T) {
+	for name, end := range map[string]func(m *mission, id string){
+		"cancellation": func(m *mission, _ string) { m.send(m.nodes[1], "", client.Mayday{Cancel: true}, allHands) },
+		"closure":      func(m *mission, id string) { m.respond(m.nodes[firstPost], id, client.ResponseClosed, "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				id := m.send(m.nodes[1], "", client.Mayday{}, allHands)
+				m.deliverAll()
+				end(m, id)
+				enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+				m.requestRecovery(enrolled, m.nodes[1], m.nodes[firstPost])
+				require.Len(m.t, enrolled.listIncidents("status=open"), 1)
+				m.restart(m.nodes[0])
+				if name == "closure" {
+					m.nodes[1].stop()
+				}
+				m.deliverAll()
+				m.requireNothingOpen(enrolled)
+			})
+		})
+	}
+}
+
+func TestRestoredPostsAnswerReplacesNoLaterBriefing(t *testing.T) {
+	for name, move := range map[string]func(m *mission){
+		"report": func(m *mission) { m.reportPosition(900, 0, m.nodes[0]) },
+		"mayday": func(m *mission) {
+			m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, client.AddressCommandPost)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				m.revoke(firstPost)
+				m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, client.AddressCommandPost, "h3")
+				m.reportPosition(100, 0, m.nodes[0])
+				restoreBackup := m.createBackup(m.nodes[0])
+				move(m)
+				m.requireDestination(900)
+				restoreBackup()
+				m.requestRecovery(m.nodes[3])
+				m.requireDestination(900)
 			})
 		})
 	}

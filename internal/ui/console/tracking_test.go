@@ -249,6 +249,18 @@ func TestEnrolledTeamMateGetsTheTrackedPositionOfASilentSender(t *testing.T) {
 	})
 }
 
+func TestLateRelayOfAMaydayReplacesNoTrackedPosition(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+		m.reportPosition(100, 0, m.nodes[0])
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, "post5")
+		m.reportPosition(1700, 0, m.nodes[0])
+		m.deliverAll(m.nodes[firstPost])
+		m.deliverAll(m.nodes[1])
+		m.requireDestination(1700)
+	})
+}
+
 func TestAssignmentAfterAMissedMoveGetsThePositionFromAnotherPost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(100, 0)}, client.AddressCommandPost)

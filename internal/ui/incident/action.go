@@ -117,10 +117,15 @@ func (t *transaction) applyResponse(cause input, response client.Response) {
 		}
 		hadEnded := record.getAnnouncedEndState() != ""
 		record.setEndState(namedIDs, response.EndState)
-		if response.IsUpdate {
-			record.applyUpdate(response, taken, briefing)
-		} else {
+		switch {
+		case !response.IsUpdate:
 			record.addAction(taken)
+		case cause.ContentType != contentTypeAssignments:
+			record.applyUpdate(response, taken, briefing)
+		default:
+			if update, isCurrent := record.restrictRecoveryUpdate(response, briefing); isCurrent {
+				record.applyUpdate(update, taken, briefing)
+			}
 		}
 		t.scheduleCorrection(record, response, hadEnded)
 		t.scheduleWholeText(record, response, cause)

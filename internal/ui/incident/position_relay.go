@@ -113,9 +113,14 @@ func (i *Incident) listPositionMaydays() []MaydayMessage {
 }
 
 // setLaterMayday reports whether candidate, which may be nil, is known to follow the mayday that gives the incident its position.
+// Maydays and position reports have no order, so it replaces a tracked position only if its sender was reported there at the time.
 func (i *Incident) setLaterMayday(candidate *MaydayMessage) (isChanged bool) {
 	if candidate == nil || i.Kind != KindMayday || len(i.Maydays) == 0 || getValidPosition(candidate.Position) == nil || slices.Contains(i.MessageIDs, candidate.ID) ||
 		!cmp.Or(selectLocatedMayday(i.listPositionMaydays()), &i.Maydays[0]).precedes(*candidate) {
+		return false
+	}
+	isTracked := i.SenderPosition != nil || !i.TrackedAt.IsZero() && !i.TrackedAt.Before(i.PositionAt)
+	if isTracked && HasMoved(cmp.Or(i.SenderPosition, i.Position), getValidPosition(candidate.SenderStart)) {
 		return false
 	}
 	i.LaterMayday, i.TrackedReportIDs = candidate, nil

@@ -127,6 +127,9 @@ func (t *transaction) answerRecovery(due dueRecovery) error {
 		if isPublic {
 			open = append(open, part)
 		}
+		if isPublic && !isNamed[record.ID] {
+			t.addRecoveredHandheld(record.ID, part, due.Handheld)
+		}
 		if reference := t.getIncident(referencePrefix + getMaydayKey(record.Address)); reference != nil && record.Kind == KindMayday && (isPublic || isNamed[record.ID]) {
 			cancellations = append(cancellations, reference)
 		}
@@ -176,6 +179,25 @@ func (t *transaction) buildRecoveryResponses(record *Incident) []client.Response
 		responses = append(responses, completeResponse(t.roster, []*Incident{record}, update))
 	}
 	return responses
+}
+
+// restrictRecoveryUpdate returns update without what is older than the briefing of its assignment, since a restored
+// post may have sent it. It returns false if update lacks the latest message of that briefing.
+func (i *Incident) restrictRecoveryUpdate(update client.Response, told *Briefing) (_ client.Response, isCurrent bool) {
+	index := slices.IndexFunc(i.Actions, func(taken Action) bool { return taken.MessageID == update.ActionID && taken.Briefing != nil })
+	if index < 0 || told == nil {
+		return update, true
+	}
+	known := i.Actions[index].Briefing
+	if len(known.MessageIDs) > 0 && !slices.Contains(told.MessageIDs, getLast(known.MessageIDs)) {
+		return update, false
+	}
+	order, isComparable := compareTrackedReports(told.TrackedReportIDs, known.TrackedReportIDs)
+	if !isComparable {
+		order = told.TrackedAt.Compare(known.TrackedAt)
+	}
+	update.IsSubjectOnly = order < 0 && getLast(told.MessageIDs) == getLast(known.MessageIDs)
+	return update, true
 }
 
 func (t *transaction) applyAssignments(cause input) error {

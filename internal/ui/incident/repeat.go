@@ -30,6 +30,8 @@ type repeatState struct {
 	AddedIDs  []mesh.NodeID `json:"added_ids"`
 	// Digest identifies the actions that AddedIDs were sent, since a command post may not have known these handhelds.
 	Digest string `json:"digest"`
+	// RecoveredIDs holds the handhelds that got the mayday in this command post's recovery answer. Its end may not be addressed to them.
+	RecoveredIDs []mesh.NodeID `json:"recovered_ids,omitempty"`
 }
 
 // repeatMaydays does nothing unless a mayday or the roster has changed since its last success.
@@ -102,7 +104,7 @@ func (t *transaction) repeatMayday(id string) error {
 		return t.err
 	}
 	if digest := digestHandling(part); digest != state.Digest {
-		if err := t.sendMaydayRecord(part, state.AddedIDs, digest); err != nil {
+		if err := t.sendMaydayRecord(part, getUnion(state.AddedIDs, state.RecoveredIDs), digest); err != nil {
 			return err
 		}
 		state.Digest, isChanged = digest, true
@@ -117,9 +119,21 @@ func (t *transaction) repeatMayday(id string) error {
 	if part.State != StateActive {
 		t.deleteRepeatState(id)
 	} else if isChanged {
-		l.repeats[id], l.otherWrites = &state, l.appendJSONWrite(t.listOtherWrites(repeatPrefix+id), repeatPrefix+id, state)
+		t.saveRepeatState(state)
 	}
 	return err
+}
+
+func (t *transaction) saveRepeatState(state repeatState) {
+	l, key := t.log, repeatPrefix+state.IncidentID
+	l.repeats[state.IncidentID], l.otherWrites = &state, l.appendJSONWrite(t.listOtherWrites(key), key, state)
+}
+
+// addRecoveredHandheld makes repeatMayday send handheld the later changes of the incident id, whose repeated part it gets now.
+func (t *transaction) addRecoveredHandheld(id string, part *Incident, handheld mesh.NodeID) {
+	state := *cmp.Or(t.log.repeats[id], &repeatState{IncidentID: id, Digest: digestHandling(part)})
+	state.RecoveredIDs = getUnion(state.RecoveredIDs, []mesh.NodeID{handheld})
+	t.saveRepeatState(state)
 }
 
 // listOtherWrites returns the pending operations without that of key.
@@ -152,7 +166,7 @@ func digestHandling(record *Incident) string {
 
 // listUnserved returns the handhelds that lack the open mayday record, and would get it if it were sent now.
 func (t *transaction) listUnserved(record *Incident, state repeatState) []mesh.NodeID {
-	if !record.IsOpen() {
+	if !record.IsOpen() || record.SenderID != t.self.ID && !t.roster.GetContact(record.SenderID).IsRevoked {
 		return nil
 	}
 	served := slices.Concat(state.Audience, state.AddedIDs, []mesh.NodeID{t.self.ID})
