@@ -89,5 +89,16 @@ Barring a bypassed link from repetitions for 5 s gave 2 of 4, so I dropped that.
 
 **Cost.** During a flood, the repairs of ordinary items keep half of the eighth while urgent ones wait.
 
-**Still open.** A backlog needs eight to sixteen times its airtime, and custody cannot tell a mayday from older urgent texts. A streamed job input gets nothing: `custody.TestKnownIssueUrgentFloodStopsTheRepairOfALargeInput`.
+**Still open.** A backlog needs eight to sixteen times its airtime, and custody cannot tell a mayday from older urgent texts of up to 4 KiB. A streamed job input gets nothing: `custody.TestKnownIssueUrgentFloodStopsTheRepairOfALargeInput`.
 Its chunks could use `ClassRepair`, but its probes use the full urgent queue, and an eighth of 2 Mbit/s needs 10 s for 300 KB. I did not try it, because that would take the share from messages, whose senders may be gone.
+
+## Short messages waited behind large items
+
+**Found by** the fourth core tester, a model, as two leads: short texts wait behind older ones of 48 KB, and a mayday behind large job results.
+
+**Cause.** Within a class, the oldest copy went first. **Fix.** Items of up to 4 KiB precede other senders' larger ones of their class, and short urgent messages precede all jobs.
+One sender's messages keep their order, because a repaired one cannot be delivered if its predecessor is lost.
+
+**Test.** `custody.TestShortItemIsRepairedBeforeOlderLargeOnesOfItsClass` fails without the fix.
+
+**Cost.** The whole repair takes as long as before, and a large item now also waits for the newer short ones.

@@ -12,6 +12,8 @@ const (
 	scanInterval = 10 * time.Millisecond
 	// maxActionsPerScan bounds the time that one scan takes from the event loop.
 	maxActionsPerScan = 512
+	// An item of up to maxShortBytes is repaired before the larger ones of its class from other origins.
+	maxShortBytes = 4 << 10
 	// repairDueTime ranks the stream of an unacknowledged copy among uploads.
 	repairDueTime = 2 * time.Second
 
@@ -46,23 +48,61 @@ type repairer struct {
 	scanAt, verifyAt, lostQueryAt time.Duration
 }
 
-// visitUnsettled yields the urgent repairs first and the pictures last, because all repairs toward a drone share one budget,
-// and can share one queue.
+// scanRank orders the copies of a scan, because all repairs toward a drone share one budget, and can share one queue.
+type scanRank uint8
+
+const (
+	rankShortUrgent scanRank = iota // messages such as maydays
+	rankUrgent
+	rankShort
+	rankOther
+	rankPicture
+	rankCount
+)
+
+// messageSource names the messages of one origin and class, which may be useless without the earlier ones.
+type messageSource struct {
+	origin mesh.NodeID
+	class  mesh.Class
+}
+
+// rankCopy must be called in the order of the copies. It records in hasLargeMessage the sources whose later messages count as large.
+func rankCopy(c *Copy, hasLargeMessage map[messageSource]bool) scanRank {
+	source, isJob := messageSource{c.Origin, c.Class}, c.Protocol == mesh.ProtocolJob
+	if !isJob && len(c.Header)+len(c.Body) > maxShortBytes {
+		hasLargeMessage[source] = true
+	}
+	switch isShort := !isJob && !hasLargeMessage[source]; {
+	case c.Class == mesh.ClassBackground:
+		return rankPicture
+	case !c.mayBeAcknowledged || c.findLeader() != nil: // a copy stays behind its leader
+		return rankOther
+	case c.Class == mesh.ClassUrgent && isShort:
+		return rankShortUrgent
+	case c.Class == mesh.ClassUrgent:
+		return rankUrgent
+	case isShort:
+		return rankShort
+	}
+	return rankOther
+}
+
+// visitUnsettled yields the unsettled copies by their rank, and otherwise in their order.
 func (r *repairer) visitUnsettled(yield func(*Copy) bool) {
-	for _, class := range [...]mesh.Class{mesh.ClassUrgent, mesh.ClassMessage, mesh.ClassBackground} {
+	hasRank := [rankCount]bool{rankShortUrgent: true}
+	for rank := range rankCount {
+		if !hasRank[rank] {
+			continue
+		}
+		hasLargeMessage := map[messageSource]bool{}
 		for _, c := range r.unsettled.All() {
-			if c.getScanClass() == class && !yield(c) {
+			currentRank := rankCopy(c, hasLargeMessage)
+			hasRank[currentRank] = true
+			if currentRank == rank && !yield(c) {
 				return
 			}
 		}
 	}
-}
-
-func (c *Copy) getScanClass() mesh.Class {
-	if c.Class == mesh.ClassBackground || c.Class == mesh.ClassUrgent && c.mayBeAcknowledged && c.findLeader() == nil {
-		return c.Class
-	}
-	return mesh.ClassMessage // a copy stays behind its leader
 }
 
 // scanCopies advances the unsettled copies and the partners' timers, at most once in scanInterval.

@@ -244,6 +244,28 @@ func TestStoredUrgentItemsLeaveOtherRepairsATurnDuringAnUrgentFlood(t *testing.T
 	s.requireSettled(time.Minute, 2*itemCount, s.drones[0], s.drones[2])
 }
 
+func TestShortItemIsRepairedBeforeOlderLargeOnesOfItsClass(t *testing.T) {
+	for _, class := range []mesh.Class{mesh.ClassMessage, mesh.ClassUrgent} {
+		t.Run(fmt.Sprint(class), func(t *testing.T) {
+			const itemCount, shortID, successorID = 200, "199", "198"
+			s := newTestSwarm(t, 3, Tuning{})
+			s.storeOnFirstPair(itemCount, 48_000)
+			for _, c := range s.drones[0].copies.All() {
+				c.Class = class
+			}
+			short := s.drones[0].Get(shortID)
+			short.Body, short.Origin = short.Body[:200], mesh.HandheldID(100)
+			successor := s.drones[0].Get(successorID) // of large items of its own origin
+			successor.Body = successor.Body[:200]
+			s.drones[1].Crash()
+			require.True(t, s.RunUntil(time.Minute, func() bool { return s.drones[2].Get(shortID) != nil }))
+			require.Less(t, s.drones[2].GetCopyCount(), 5)
+			require.Nil(t, s.drones[2].Get(successorID))
+			s.requireSettled(repairTimeout, 2*itemCount, s.drones[0], s.drones[2])
+		})
+	}
+}
+
 func TestKnownIssueUrgentFloodStopsTheRepairOfALargeInput(t *testing.T) {
 	knownissue.Expect(t, "a streamed repair uses ClassBulk, which gets nothing from a link that ClassUrgent fills")
 	s := newTestSwarm(t, 3, Tuning{})
