@@ -67,6 +67,7 @@ so the item is on a second drone when either arrives. The script lost texts in 3
 | The link's backlog shows a stuck offer | It was 0 while 120 offers awaited retransmission | Custody counts its own unanswered offers |
 | Moving the offers is enough | One run sent nothing on the fast link for 2 s. Each stuck offer had a query, and I suppose that those held the repair budget | One query in 150 ms for all offers that are queued toward a drone |
 | Any state of the partner answers an offer | The state of an earlier offer left one copy on the narrow link, and 96 texts behind it | Only a state of the present pairing does |
+| An answered query shows that all earlier offers have arrived | The tester of the fix, a model: a query of one packet overtook offers of 40 KB, and 2 of 20 texts survived in every second run | Only an offer's own state ends its wait (`TestRepairLeavesANarrowLinkWhoseQueriesOvertakeItsOffers`) |
 | Fewer queries are harmless | `TestNeighborThatRefusesRepairsDoesNotSlowTheRepairToAnother` failed: a disk with a backlog of over 1 s was taken for a stalled one | That 1 s runs from the partner's latest confirmation |
 
 **Test.** `custody.TestRepairLeavesAnUnmeasuredNarrowLinkForAFastOne` was the known issue, and fails without the fix. It still requires every copy to be confirmed within 5 s. It counts the surplus copies later,

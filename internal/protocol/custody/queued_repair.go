@@ -42,21 +42,16 @@ func (r *repairer) offerRepair(c *Copy, partnerID mesh.NodeID) {
 // recordOfferState is called with each state that the partner sends about c.
 func (c *Copy) recordOfferState(received state) {
 	if c.isOfferUnanswered && received.pairing >= c.pairing {
-		if received.flags&flagAnswer != 0 || received.flags == flagAbsent {
+		if received.flags&flagAnswer != 0 { // an absence may only show that the query overtook the offer
 			c.partner.answeredQueryAt = max(c.partner.answeredQueryAt, c.firstQueryAt)
 		}
 		c.isOfferUnanswered = false
 	}
 }
 
-// isOfferQueued reports whether neither the offer of c nor a later query is known to have reached the partner.
-func (c *Copy) isOfferQueued() bool {
-	return c.isOfferUnanswered && c.pairedAt >= c.partner.answeredQueryAt
-}
-
 // recordQueuedOffer accounts for c in this scan if its offer is queued.
 func (r *repairer) recordQueuedOffer(c *Copy, now time.Duration) {
-	if !c.isOfferQueued() {
+	if !c.isOfferUnanswered {
 		return
 	}
 	offers := r.queuedOffers[c.partner.ID]
@@ -67,10 +62,10 @@ func (r *repairer) recordQueuedOffer(c *Copy, now time.Duration) {
 	r.queuedOffers[c.partner.ID] = offers
 }
 
-// admitQuery allows one query per queryMinInterval about the offers that are queued toward a drone. One for each
-// offer would only wait behind them, and hold the tokens that the repairs over other links need.
+// admitQuery allows one query per queryMinInterval about the offers that are queued toward a drone, until a later one is answered.
+// One for each offer would only wait behind them, and hold the tokens that the repairs over other links need.
 func (c *Copy) admitQuery(now time.Duration) bool {
-	if !c.isOfferQueued() {
+	if !c.isOfferUnanswered || c.pairedAt < c.partner.answeredQueryAt {
 		return true
 	}
 	if now < c.partner.queuedQueryAt {
@@ -105,7 +100,7 @@ func (r *repairer) repeatOverdueOffers(now time.Duration, maxCount int) (offerCo
 
 // findFasterPartner returns a drone that should get the overdue offer of c much sooner than its partner, or 0.
 func (r *repairer) findFasterPartner(c *Copy, now time.Duration) mesh.NodeID {
-	if c.isRemoved() || !c.isOfferQueued() {
+	if c.isRemoved() || !c.isOfferUnanswered {
 		return 0
 	}
 	candidates, queuedBytes := r.getCandidates(), r.queuedOffers[c.partner.ID].sizeBytes

@@ -191,6 +191,37 @@ func (n inFlightNetwork) GetBacklog(destination mesh.NodeID, class mesh.Class) i
 	return n.Network.GetBacklog(destination, class)
 }
 
+// overtakingNetwork delivers states toward narrowDrone after 200 ms, ahead of the offers that await retransmission.
+type overtakingNetwork struct {
+	inFlightNetwork
+	paced pacedNetwork
+}
+
+func (n overtakingNetwork) Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	if destination != mesh.DroneID(narrowDrone) || payload[0] != typeState {
+		return n.inFlightNetwork.Send(destination, protocol, class, payload)
+	}
+	queued := slices.Clone(payload)
+	n.paced.world.After(200*time.Millisecond, func() { n.paced.Network.Send(destination, protocol, class, queued) })
+	return true
+}
+
+func TestRepairLeavesANarrowLinkWhoseQueriesOvertakeItsOffers(t *testing.T) {
+	for _, shape := range []struct{ itemCount, sizeBytes int }{{20, 40_000}, {80, 8000}, {300, 1000}} {
+		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+			s := newTestSwarm(t, 4, Tuning{})
+			s.storeOnFirstPair(shape.itemCount, shape.sizeBytes)
+			survivor := s.drones[0]
+			paced := survivor.config.Network.(pacedNetwork)
+			survivor.config.Network = overtakingNetwork{inFlightNetwork{unmeasuredLinkNetwork{paced}}, paced}
+			s.drones[1].Crash()
+			s.Run(repairTimeout)
+			require.Positive(t, survivor.Environment.Counters["custody_repairs"])
+			s.requireSettled(0, shape.itemCount, survivor)
+		})
+	}
+}
+
 func TestRepairStaysWithASlowDiskOnAFastLink(t *testing.T) {
 	s := newTestSwarm(t, 4, Tuning{})
 	s.storeOnFirstPair(50, 1000)
