@@ -22,7 +22,10 @@
 
 **Fix.** A timeout moves all entries of that ferry to the end of the queue. Dropping them would make one lost datagram postpone a present ferry's whole loading until the next poll.
 
-**Test.** `message.TestFerriesThatLeftBeforeTheirLoadingDelayNoOtherFerry` fails without the fix. **Cost.** Each departed ferry still delays each round of steps by one timeout.
+**Test.** `message.TestFerriesThatLeftBeforeTheirLoadingDelayNoOtherFerry` fails without the fix. **Cost.** A silent ferry that is still reachable delays each round of steps by one timeout.
+
+My first version only moved the entries. Its tester, a model, showed that a present ferry then got one step of a backlog for each timeout, and missed the mayday behind it. The entries of an unreachable ferry are now
+abandoned until it returns. `message.TestUnreachableFerryAndABacklogDelayNoMayday` fails without that.
 
 ## A returned ferry was recalled with its receipt
 

@@ -210,8 +210,8 @@ func (l *loader) startStep() {
 	}
 }
 
-// postponeLoadings moves the loadings of drone to the end of the queue. A ferry that has left has one for each
-// recipient, and thus costs the other ferries one timeout and not one for each.
+// postponeLoadings moves the loadings of drone to the end of the queue, or abandons them if it is unreachable. A ferry that
+// has left has one for each recipient, and thus costs the other ferries one timeout and not one for each.
 func (l *loader) postponeLoadings(drone mesh.NodeID) {
 	var postponed []*carrier
 	for c := range l.queue.All() {
@@ -219,9 +219,14 @@ func (l *loader) postponeLoadings(drone mesh.NodeID) {
 			postponed = append(postponed, c)
 		}
 	}
+	isReachable := l.topology.IsReachable(drone)
 	for _, c := range postponed {
 		l.queue.Delete(c)
-		l.queue.Set(c, struct{}{})
+		if isReachable {
+			l.queue.Set(c, struct{}{})
+		} else {
+			c.isCurrent, c.remaining = false, nil
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -78,4 +79,29 @@ func TestReturnedFerryGivesItsReceiptBeforeItIsRecalled(t *testing.T) {
 	}
 	loadFerry(ferryCount - 1)
 	s.waitForState(id, Delivered)
+}
+
+func TestUnreachableFerryAndABacklogDelayNoMayday(t *testing.T) {
+	const absentCount, backlogCount = 60, 60
+	s := newSwarm(t, 1, 4, 1+absentCount)
+	for index := range 1 + absentCount {
+		s.Isolate(mesh.HandheldID(index))
+	}
+	s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+	for index := range absentCount {
+		s.waitForState(s.sendText(0, "text", 1+index), Stored)
+	}
+	for range backlogCount {
+		s.waitForState(s.sendText(0, strings.Repeat("x", 33_000), 1), Stored)
+	}
+	maydayID := s.sendMayday(0, 1)
+	s.waitForState(maydayID, Stored)
+	s.Run(2 * ferryDelay)
+	s.Isolate(mesh.DroneID(3))
+	s.isReachable = func(id mesh.NodeID) bool { return id != mesh.DroneID(3) }
+	s.drones[0].loader.assignFerries([]itinerary{{drone: mesh.DroneID(3)}})
+	s.drones[0].loader.assignFerries([]itinerary{{drone: mesh.DroneID(2)}})
+	copies := s.drones[2].ferry.copies
+	require.True(t, s.RunUntil(5*time.Second, func() bool { return len(copies) > absentCount+backlogCount }), "%d copies", len(copies))
+	require.NotNil(t, copies[maydayID])
 }
