@@ -12,7 +12,15 @@ the node refuses to start and names the remedy. The manual now has the restore s
 Ignoring the newer files would give the backup's state, but would delete data on a guess. The refusal changes nothing, and deleting the watermark file overrides it.
 A backup of a running node, or one from f086509, has no mark and looks like a slow copy, so it still starts with the fault `disk`.
 
-**Still open.** The tester of the fix, a model, showed that a drone is not refused, because it archives nothing. Its directory has the same signs as one that was damaged in a power cut soon after a clean
-restart. Refusing both would ground a drone whose partners can give it its copies back, so I left it. See `store.TestKnownIssueBackupOverAStoreWithoutNewArchivedRecordsIsAccepted`.
+**Drones.** The tester of the fix, a model, showed that a drone was not refused, because it archives nothing. Its directory had the same signs as one that was damaged in a power cut soon after a clean
+restart, and refusing that would ground a drone whose partners can give it its copies back. A start now clears the mark with a sync before its first commit, so the two differ.
+A log that has the mark, later commits and a loss is refused. An intact log is never refused by this rule.
 
-**Test.** `store.TestBackupThatIsCopiedOverANewerStoreIsRefused` fails without the fix. **Cost.** One unsynced write of 12 bytes at a stop.
+In 1,500 random histories with a backup copied over them, 613 started with a loss before this change, and none after it: 914 were refused, and the others had exactly the backup's records.
+A real drone with three newer log files was refused too.
+
+**Still open.** A backup without the mark has a watermark that lags and a gap in its log, as a damaged store has after a power cut. Only refusing every damaged store would catch it. See `store.TestKnownIssueSnapshotOverAStoreIsAccepted`.
+
+**Tests.** `store.TestBackupThatIsCopiedOverANewerStoreIsRefused` and `TestBackupOverAStoreWithoutNewArchivedRecordsIsRefused` fail without the fixes. `TestDamageAroundACleanRestartIsNotRefusedAsABackup` fails if the mark is not cleared.
+
+**Cost.** One unsynced write of 12 bytes at a stop, and one more sync at the next start.

@@ -105,8 +105,13 @@ func TestKnownIssueSlowCopyOfABusyStoreLacksEarlierRecords(t *testing.T) {
 
 // copyBackupOverNewerStore stops the store for a backup, adds entryCount archived records and a backlog, and copies the backup over its files.
 func (f *fixture) copyBackupOverNewerStore(entryCount int) (backup *virtual.Disk) {
+	require.NoError(f.t, f.Close())
+	return f.copySnapshotOverNewerStore(entryCount)
+}
+
+// copySnapshotOverNewerStore is copyBackupOverNewerStore without the stop before the backup.
+func (f *fixture) copySnapshotOverNewerStore(entryCount int) (backup *virtual.Disk) {
 	t := f.t
-	require.NoError(t, f.Close())
 	backup = f.disk.Clone()
 	f.cutPowerAndReopen()
 	f.addEntries(entryCount)
@@ -121,12 +126,52 @@ func (f *fixture) copyBackupOverNewerStore(entryCount int) (backup *virtual.Disk
 	return backup
 }
 
-func TestKnownIssueBackupOverAStoreWithoutNewArchivedRecordsIsAccepted(t *testing.T) {
-	knownissue.Expect(t, "without a newer archive, a backup over newer log files looks like damage after a power cut")
+func TestKnownIssueSnapshotOverAStoreIsAccepted(t *testing.T) {
+	knownissue.Expect(t, "a backup of a running node over newer log files looks like damage after a power cut")
+	f := newFixture(t, 1, 0)
+	require.NoError(t, f.commit(newPut("copy", "value")))
+	f.copySnapshotOverNewerStore(0)
+	require.Error(t, f.open())
+}
+
+func TestBackupOverAStoreWithoutNewArchivedRecordsIsRefused(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	require.NoError(t, f.commit(newPut("copy", "value")))
 	f.copyBackupOverNewerStore(0)
-	require.Error(t, f.open())
+	for range 2 {
+		require.ErrorContains(t, f.open(), "restore the backup into an empty directory")
+	}
+	require.NoError(t, f.disk.Remove("0.watermark"))
+	require.NoError(t, f.open())
+	require.True(t, f.HasLostWrites())
+}
+
+func TestDamageAroundACleanRestartIsNotRefusedAsABackup(t *testing.T) {
+	lossCount := 0
+	for seed := range uint64(60) {
+		f := newFixture(t, seed, 0)
+		require.NoError(t, f.commit(newPut("copy", "value")))
+		require.NoError(t, f.Close())
+		if commitCount := seed % 12; commitCount > 0 {
+			f.process.Kill()
+			require.NoError(t, f.open())
+			for index := range commitCount {
+				require.NoError(t, f.commit(newPut(fmt.Sprint("backlog/", index), strings.Repeat("v", segmentBytes/4))))
+			}
+		}
+		f.process.CutPower()
+		original := f.disk
+		for _, name := range listNames(original) {
+			f.disk = original.Clone()
+			require.NoError(t, f.disk.Remove(name))
+			require.NoError(t, f.open(), "seed %d, %s", seed, name)
+			if f.HasLostWrites() {
+				lossCount++
+			}
+			f.process.Kill()
+		}
+	}
+	require.NotZero(t, lossCount)
 }
 
 func TestBackupThatIsCopiedOverANewerStoreIsRefused(t *testing.T) {

@@ -192,8 +192,16 @@ func (r *Recovery) Replay(archive ArchiveState) (loss string, err error) {
 		r.replaySegment(current, checkpoint)
 	}
 	r.checkCompleteness(checkpoint)
+	if r.loss != "" && r.wasClosed() && l.lastFrameNumber > r.closedNumber+1 { // Close may leave a seal or a failed commit after closedNumber
+		return "", errMixedBackup
+	}
 	r.checkpoint = checkpoint
 	return r.loss, nil
+}
+
+// wasClosed reports whether the watermark file is that of a closed log.
+func (r *Recovery) wasClosed() bool {
+	return r.isWatermarkIntact && r.closedNumber >= max(r.watermarkNumber, 1)
 }
 
 // OpenLog follows Replay, and returns the log without the archived items up to the archive's checkpoint. Its writes erase
@@ -201,6 +209,9 @@ func (r *Recovery) Replay(archive ArchiveState) (loss string, err error) {
 func (r *Recovery) OpenLog() (l *Log, err error) {
 	l = r.log
 	l.watermark = openWatermark(l.config, r.isWatermarkIntact)
+	if r.closedNumber > 0 {
+		l.watermark.clearClosedNumber()
+	}
 	if r.isBelowWatermark() {
 		err = l.watermark.lowerTo(0)
 	}

@@ -58,9 +58,8 @@ func (r *Recovery) compareArchive(archive ArchiveState) error {
 	requiredGeneration := needed[len(needed)-1].archiveGeneration
 	r.log.archiveGeneration = min(requiredGeneration, archive.Generation)
 	isOutdated := archive.Generation < requiredGeneration
-	wasClosed := r.isWatermarkIntact && r.closedNumber >= max(r.watermarkNumber, 1)
-	if isOutdated && archive.Generation > 0 && wasClosed && needed[len(needed)-1].number > r.closedNumber {
-		return fmt.Errorf("the directory has a backup of a stopped node and newer log files: restore the backup into an empty directory, or delete %s to start with the loss", watermarkName)
+	if isOutdated && archive.Generation > 0 && r.wasClosed() && needed[len(needed)-1].number > r.closedNumber {
+		return errMixedBackup
 	}
 	if !isOutdated && !archive.IsTruncated {
 		return nil

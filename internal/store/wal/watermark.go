@@ -11,10 +11,14 @@ import (
 // after that sync and has none of its own, so it may lag, but is never ahead of an intact log. Without it, a log that
 // has lost its end would look like one that a crash has interrupted. Its name sorts first, so that a copy of a running
 // store in name order does not have it ahead either. A second such record holds the number of the last frame at the latest Close.
+// The next start clears that record with a sync before its first frame, so it cannot precede later commits in one history.
 const (
 	watermarkName  = "0.watermark"
 	watermarkBytes = 12
 )
+
+var errMixedBackup = errors.New("the directory has a backup of a stopped node and newer log files: restore the backup into an empty directory, or delete " +
+	watermarkName + " to start with the loss")
 
 // watermark is that file. The log works without it, so only lowerTo returns an error.
 type watermark struct {
@@ -61,6 +65,13 @@ func (w watermark) raiseTo(number uint64) { w.writeRecord(number, 0) }
 func (w watermark) writeRecord(number uint64, offset int64) {
 	if w.file != nil {
 		_, _ = w.file.WriteAt(encodeWatermark(number), offset) // After an error, it lags or is not intact.
+	}
+}
+
+// clearClosedNumber precedes the first frame after a Close.
+func (w watermark) clearClosedNumber() {
+	if w.file != nil {
+		_ = files.WriteAndSync(w.file, encodeWatermark(0), watermarkBytes) // After an error, raiseTo still outdates the record.
 	}
 }
 
