@@ -33,3 +33,12 @@ The fourth clients tester, a model, opened a team's conversation behind 80,000 t
 **Cost.** The API has a new operation. A page with a long history requests it once for each team, which reads up to 24 hours of the inbox outside the event loop.
 
 **Test.** The same test requires that at most one page of texts is loaded, and fails with the first fix.
+
+## A later answer overtook a copy
+
+A tester of these fixes, a model, had the guest write again while a copy was pending. The next answer then went to the guest at once, ahead of that copy.
+An answer now becomes a pending copy too for each guest that an earlier pending one lacks. Sending the earlier copy at once was rejected: a guest who had not yet written would take it as the answer.
+
+**Cost.** That guest's answers wait until the handheld has listed the senders. A message in the guest's own conversation does not wait, and can arrive before a copy.
+
+**Test.** "sends a guest no answer ahead of the copy of an earlier one" fails without the fix.

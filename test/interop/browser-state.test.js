@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
-import { expectCoverage, expectNoText, expectText, expectUncovered, openRescuerPage, openTab, pressAndConfirm, pressButton, sendChat, sendMayday } from "./browser.js";
+import { PHONE, createPage, expectCoverage, expectNoText, expectText, expectUncovered, openRescuerPage, openTab, pressAndConfirm, pressButton, sendChat, sendMayday } from "./browser.js";
 import { createGate, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
@@ -185,4 +185,28 @@ test("sends a text behind a photo that the handheld cannot convert, and the phot
   await page.unroute(/\/messages$/);
   await pressButton(page, "Retry");
   await waitUntil("the handheld has the photo", async () => (await listSent()).some(({ bytes }) => bytes));
+});
+
+test("sends a guest no answer ahead of the copy of an earlier one", async () => {
+  const { handhelds } = await swarm.request("/v1/handhelds");
+  const member = handhelds.find(({ id }) => id === "h12");
+  const guest = handhelds.find(({ team }) => team !== member.team);
+  const askTeam = (text) => swarm.deliverMessage(guest.id, { to: [`team:${member.team}`], text });
+  await askTeam("May we go in?");
+  const page = await createPage(swarm.url, PHONE);
+  await page.route(/\/inbox\/(history|senders)/, (route) => route.abort());
+  await page.goto(`${swarm.url}/?as=${member.id}#token=${swarm.token}`);
+  await expectCoverage(page);
+  await pressButton(page, /^Chat/);
+  await pressButton(page.locator("#conversation-list"), /^team/i);
+  await sendChat(page, "Yes, go in");
+  await askTeam("Are you sure?");
+  await expectText(page, `Also goes to ${guest.callsign}`);
+  await sendChat(page, "No, stay out");
+  await page.unroute(/\/inbox\/(history|senders)/);
+  const texts = await waitUntil("the guest has both answers", async () => {
+    const answers = (await swarm.request(`/v1/handhelds/${guest.id}/inbox?tail=10`)).deliveries.filter(({ from }) => from.id === member.id);
+    return answers.length >= 2 && answers.map(({ text }) => text);
+  });
+  assert.deepEqual(texts, ["Yes, go in", "No, stay out"]);
 });

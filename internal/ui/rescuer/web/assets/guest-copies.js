@@ -15,6 +15,7 @@ const RETRY_DELAY_MS = 3000;
  * @typedef {object} PendingCopy
  * @property {string} id
  * @property {string[]} to the team's address, and the guests that have the message
+ * @property {string[]} [deferred] the known guests that must first get the copy of an earlier message
  * @property {number} cursor that of the inbox at the sending; a later entry adds no guest
  * @property {Content} content without a photo's bytes, which are in IndexedDB
  */
@@ -34,11 +35,13 @@ const needsSenders = (address) => !loadedAddresses.has(address) && mayLackGuests
 
 /** Sends content to a conversation, and to its guests if it is a team's. @param {string} address @param {Content} content */
 export async function sendToConversation(address, content) {
-  const [id, to] = [createKey(), [address, ...listGuests(address).map((guest) => guest.address)]];
+  const guests = listGuests(address).map((guest) => guest.address);
+  const deferred = guests.filter((guest) => queue.listValues().some(({ to }) => to[0] === address && !to.includes(guest)));
+  const [id, to] = [createKey(), [address, ...guests.filter((guest) => !deferred.includes(guest))]];
   const { bytes, ...savedContent } = content;
   sendMessage(to, content);
-  if (!needsSenders(address)) return;
-  queue.saveValue({ id, to, cursor: state.status.inbox_cursor, content: savedContent }, !bytes);
+  if (!needsSenders(address) && !hasPendingCopies(address)) return;
+  queue.saveValue({ id, to, deferred, cursor: state.status.inbox_cursor, content: savedContent }, !bytes);
   const isFileSaved = bytes && (await saveFile(id, new Blob([bytes]))); // another tab must not get the entry before its photo
   const current = queue.findValue(id);
   if (isFileSaved && current) queue.saveValue(current);
@@ -51,9 +54,9 @@ async function requestSenders(address, before) {
 }
 
 /** The key of a copy depends only on pending and its guest, so two tabs send it once. @param {PendingCopy} pending @param {Delivery[]} latest the result of requestSenders */
-async function sendCopies({ id, to, cursor, content }, latest) {
+async function sendCopies({ id, to, deferred = [], cursor, content }, latest) {
   const senders = latest.some((delivery) => delivery.cursor > cursor) ? await requestSenders(to[0], cursor + 1) : latest;
-  const addresses = selectGuests(to[0], senders).map(({ address }) => address).filter((address) => !to.includes(address));
+  const addresses = [...new Set([...deferred, ...selectGuests(to[0], senders).map(({ address }) => address)])].filter((address) => !to.includes(address));
   const bytes = content.text ? undefined : await (await loadFile(id))?.text().catch(() => undefined);
   if (!queue.findValue(id)) return; // another tab has sent them
   await Promise.all(addresses.map((address) => sendMessage([address], { ...content, bytes }, `${id}-${encodeURIComponent(address)}`)));
