@@ -29,3 +29,6 @@ Another post relays a position that the briefing lacks to the responsible post, 
 
 **Not fixed.** Incarnations are random, so two runs have no order unless one post has heard both. Briefings are then compared by the clocks as before, and a relay is ignored (`console.TestKnownIssueAssigningPostMissesAMoveAfterARestartThatNoPostSaw`).
 Adopting it by the clocks would let a fast one send the assignee back, as in the third row. A counter on the sender's disk would repeat after a restore.
+
+**A gap in that fix.** Its tester, a model, had a sender restart and walk 20 m per report, and the assigning post returned to its own last report of the first run. Since each report was now saved, small steps no longer added up to a move, so `tracked_at` stood still.
+A position now changes only by a whole move. A post that adopts a later run also counts its own reports of the earlier runs as outdated. In `console`, `TestSmallStepsOfASenderAddUpToAMove` and `TestReportOfAnEarlierRunReplacesNoRelayedPosition` failed before the change.

@@ -261,6 +261,33 @@ func TestLateRelayOfAMaydayReplacesNoTrackedPosition(t *testing.T) {
 	})
 }
 
+func TestSmallStepsOfASenderAddUpToAMove(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		m.assignAndMoveMayday(allHands)
+		previous := post.listIncidents("")[0].TrackedAt
+		m.reportPosition(720, 0, post)
+		m.reportPosition(740, 0, post)
+		require.True(m.t, post.listIncidents("")[0].TrackedAt.After(previous))
+		m.requireDestination(740)
+	})
+}
+
+func TestReportOfAnEarlierRunReplacesNoRelayedPosition(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, sender := m.nodes[0], m.nodes[1]
+		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+		m.reportPosition(100, 0, post, m.nodes[firstPost])
+		m.reportPosition(200, 0, post, m.nodes[firstPost])
+		m.reportPosition(260, 0, post)
+		last := service.PositionReport{Contact: sender.GetContact(), Position: getPositionEast(260, 0), ReportID: post.listIncidents("")[0].TrackedReportIDs[0]}
+		post.applyChange(func() { post.positions = []service.PositionReport{last} })
+		m.restart(sender)
+		m.reportPosition(200, 0, m.nodes[firstPost])
+		m.requireDestination(200)
+	})
+}
+
 func TestAssignmentAfterAMissedMoveGetsThePositionFromAnotherPost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(100, 0)}, client.AddressCommandPost)

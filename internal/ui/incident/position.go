@@ -194,9 +194,8 @@ func (i *Incident) applyKnownPosition(known knownPosition) (isChanged bool) {
 	if !HasMoved(i.Position, known.position) || !HasMoved(i.SenderStart, known.position) {
 		known.position = nil
 	}
-	isChanged, i.SenderPosition = HasMoved(i.SenderPosition, known.position), known.position
-	if isChanged {
-		i.TrackedAt = known.reportedAt
+	if isChanged = HasMoved(i.SenderPosition, known.position); isChanged { // smaller steps must add up
+		i.SenderPosition, i.TrackedAt = known.position, known.reportedAt
 	}
 	return isChanged
 }
@@ -222,10 +221,16 @@ func (t *transaction) adoptTrackedPosition(record *Incident, told *Briefing) (is
 		locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) || record.LaterMayday != nil && !told.TrackedAt.After(record.LaterMayday.ReceivedAt) {
 		return false
 	}
-	if own, _ := service.CompareReportIDs(t.getKnownPositions()[record.Address].reportID, getLast(told.TrackedReportIDs)); own > 0 && t.locateSender(record) {
+	ownID, reportIDs := t.getKnownPositions()[record.Address].reportID, slices.Clone(told.TrackedReportIDs)
+	for index, id := range reportIDs[:max(0, len(reportIDs)-1)] { // told also follows this post's last report of an earlier run
+		if order, _ := service.CompareReportIDs(ownID, id); order > 0 {
+			reportIDs[index] = ownID
+		}
+	}
+	if own, _ := service.CompareReportIDs(ownID, getLast(told.TrackedReportIDs)); own > 0 && t.locateSender(record) {
 		return true
 	}
-	record.TrackedAt, record.TrackedReportIDs, record.SenderPosition = slices.MaxFunc([]time.Time{told.TrackedAt, record.TrackedAt}, time.Time.Compare), told.TrackedReportIDs, nil
+	record.TrackedAt, record.TrackedReportIDs, record.SenderPosition = slices.MaxFunc([]time.Time{told.TrackedAt, record.TrackedAt}, time.Time.Compare), reportIDs, nil
 	if record.Position == nil || record.PositionSource != "" {
 		record.Position, record.PositionSource, record.PositionAt = told.getDestination(), PositionSourceLastKnown, record.TrackedAt
 	} else if HasMoved(record.Position, told.getDestination()) {

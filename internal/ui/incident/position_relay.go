@@ -22,20 +22,21 @@ type positionRelay struct {
 	Mayday *MaydayMessage  `json:"mayday,omitempty"` // see Incident.LaterMayday
 }
 
-// relayedPosition is the destination that this post has last relayed for an action.
+// relayedPosition is the destination that this post has last relayed for an action, and the one in the briefing at the time.
 type relayedPosition struct {
-	actionID    string
-	destination *client.Position
+	actionID             string
+	destination, briefed *client.Position
 }
 
 // relayPosition sends one positionRelay for each destination of record that differs from its briefing.
 func (t *transaction) relayPosition(record *Incident) error {
-	told, current := record.Briefing, relayedPosition{getLast(record.Actions).MessageID, cmp.Or(record.SenderPosition, record.Position)}
+	told, current := record.Briefing, relayedPosition{actionID: getLast(record.Actions).MessageID, destination: cmp.Or(record.SenderPosition, record.Position)}
 	if !t.self.IsCommandPost || record.Assignee == "" || told == nil || current.destination == nil || !HasMoved(told.getDestination(), current.destination) || t.isResponsible(record) {
 		delete(t.log.relayedPositions, record.ID)
 		return nil
 	}
-	if relayed := t.log.relayedPositions[record.ID]; relayed.actionID == current.actionID && !HasMoved(relayed.destination, current.destination) {
+	current.briefed = told.getDestination()
+	if relayed := t.log.relayedPositions[record.ID]; relayed.actionID == current.actionID && !HasMoved(relayed.destination, current.destination) && !HasMoved(relayed.briefed, current.briefed) {
 		return nil
 	}
 	relay := positionRelay{Update: completeResponse(t.roster, []*Incident{record}, record.buildUpdate())}
