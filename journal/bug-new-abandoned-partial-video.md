@@ -19,3 +19,7 @@ Treating a recurring gap as final was rejected, because a read error can recur t
 **Test.** `cli.TestWatchReportsADamagedVideoOnceAfterItsSidecarIsGone` and `TestWatchFinishesAPartialScanWithACopyOfItsSidecarAndThenDeletesIt` fail without it.
 
 **Cost.** The copy for a damaged video is never deleted. If the copy cannot be written, the command says so, and a repeated scan has no positions.
+
+**A kill before the first result.** The tester of the copy, a model, killed the command while its first frames waited for coverage. The journal named the .SRT file only once the first job had ended, so the restart ignored the copy,
+and 12 reports had the next flight's position. The journal now names the file before the first request, because any request can create a job.
+`TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse` fails without that. It costs one more line for each such video.

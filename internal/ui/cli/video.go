@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/vuhara/swarmnet/client"
@@ -23,7 +24,7 @@ func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handhe
 	return o.submitVideoFrames(ctx, handheld, output, source, key, func(string) {})
 }
 
-// submitVideoFrames is submitVideo, and passes the ID of the first frame's job to onStart.
+// submitVideoFrames is submitVideo, and calls onStart twice: with "" before its first request, and with the ID of the first frame's job.
 func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.Handheld, output *batchOutput, source, key string, onStart func(jobID string)) submitResult {
 	result := submitResult{File: video.RedactSource(source)}
 	if o.isDetached || !slices.Contains(executor.GetBuiltInKinds(), o.request.Kind) {
@@ -40,7 +41,9 @@ func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.
 	defer cancel(nil)
 	var lastReported, lastScanned atomic.Pointer[client.Job]
 	filter := withdrawalFilter{reports: o.earlierReports}
+	announceStart := sync.OnceFunc(func() { onStart("") })
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
+		announceStart()
 		frameKey := fmt.Sprintf("frame/%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", key, frame.Offset, frame.JPEG)))
 		jobOptions := frameOptions
 		if filter.shouldMute(frame) {

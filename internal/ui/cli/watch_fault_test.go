@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -433,4 +434,33 @@ func TestWatchFinishesAPartialScanWithACopyOfItsSidecarAndThenDeletesIt(t *testi
 	require.True(t, strings.Contains(<-lateFrames, "2024-05-06"))
 	copyPaths, _ := filepath.Glob(filepath.Join(profileDirectory, "*.srt")) // the pattern is valid
 	require.Empty(t, copyPaths)
+}
+
+func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
+	defer cancel()
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if !request.URL.Query().Has("name") {
+			proxy.ServeHTTP(writer, request)
+			return
+		}
+		proxy.ServeHTTP(httptest.NewRecorder(), request) // the job exists, but the command gets no response
+		cancel()
+	})
+	root := newRootCommand("submit", "--kind=person", "--parallel=1", "--watch", card)
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	require.NoError(t, root.ExecuteContext(ctx))
+	require.Len(t, listJobs(t, swarm), 1)
+
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+	observeFrames(t, swarm, func(name, body string) { assert.True(t, strings.Contains(body, "2024-05-06"), name) })
+	watchUntil(t, card, 1, "--kind=person")
+	isScanned := map[string]bool{}
+	for _, job := range listJobs(t, swarm) {
+		require.False(t, isScanned[job.Name], "%s has two jobs", job.Name)
+		isScanned[job.Name] = true
+	}
 }

@@ -31,7 +31,8 @@ type journalEntry struct {
 	Sidecar video.SidecarIdentity `json:"sidecar,omitzero"`
 	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
-	// StartedDigest is set, with only jobID and Sidecar, once the first frame of that video has a job. An interrupted scan has no other entry.
+	// StartedDigest is set, with only jobID and Sidecar, once the first frame of that video has a job. A video with a telemetry
+	// file also gets such an entry without jobID before its first request. An interrupted scan has no other entry.
 	StartedDigest string `json:"started_sha256,omitempty"`
 }
 
@@ -61,7 +62,9 @@ func (w *watcher) applyEntry(entry journalEntry) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if entry.StartedDigest != "" {
-		w.videoJobIDs[entry.StartedDigest] = append(w.videoJobIDs[entry.StartedDigest], entry.jobID)
+		if entry.jobID != "" && entry.jobID != "-" {
+			w.videoJobIDs[entry.StartedDigest] = append(w.videoJobIDs[entry.StartedDigest], entry.jobID)
+		}
 		w.sidecars[entry.StartedDigest] = cmp.Or(entry.Sidecar, w.sidecars[entry.StartedDigest])
 		return
 	}
@@ -173,7 +176,7 @@ func (w *watcher) isKnownToHandheld(entries []journalEntry) bool {
 
 func (w *watcher) recordVideoStart(digest, jobID string, sidecar video.SidecarIdentity) {
 	w.mutex.Lock()
-	isKnown := slices.Contains(w.videoJobIDs[digest], jobID) && (sidecar.RecordingID == "" || sidecar == w.sidecars[digest])
+	isKnown := (jobID == "" || slices.Contains(w.videoJobIDs[digest], jobID)) && (sidecar.RecordingID == "" || sidecar == w.sidecars[digest])
 	w.mutex.Unlock()
 	if !isKnown {
 		w.warnOnce(w.appendToJournal(journalEntry{jobID: jobID, StartedDigest: digest, Sidecar: sidecar}))
