@@ -28,6 +28,9 @@ Each start writes the pages anew, so they add no stored format. An unreadable pa
 **Cost.** Besides those times, memory still grows by 51 bytes for each finding, or 55 MB an hour at 300 a second. The post's own findings, assigned ones and all other kinds keep their whole entries.
 An export or the answer to a catch-up holds the IDs of its incidents while it runs. A finding that changes after its eviction leaves its old entry on disk, and the next start reuses that space.
 
+**What remains.** `console.TestKnownIssueMemoryOfACommandPostGrowsWithItsFindings` shows that growth. Each new report must be matched with every earlier key and position, so constant memory needs an index of both on disk,
+and a read of it for each report. That is possible, but was not built.
+
 **Tests.** `console.TestCommandPostKeepsLittleMemoryForOlderFindings` is the former known issue with its limit unchanged. It measured 12.9 MB for 20,000 further findings before the change, and 0.3 MB after it.
 `TestEvictionChangesNoAnswer` compares the answers of a post with those of one that cannot write pages, across changes, damaged pages and a restart.
 The other tests of `console` and `tak` also passed once in a build that evicts every finding at once.

@@ -10,6 +10,7 @@ in memory, and the write is repeated every second. At a stop, the log then gives
 Keeping one spare at a stop failed the test: a data file is slightly larger than a log file. `Close` also rewrites pinned values, and returns an error that names what it could not save.
 
 **What remains.** A kill loses the records that are only in memory, and so does a stop if the other program takes the spares' space too. The disk then has no block for them.
+While the node runs, the only space left is the reserve for maydays, so saving the file there could refuse a mayday. See `store.TestKnownIssueKillLosesAFileThatWasRemovedFromAFullDisk`.
 
 **Cost.** After such a stop, a node whose disk is still full has only the rest of its newest log file for maydays.
 

@@ -14,5 +14,7 @@
 | Take the date from received messages | A new handheld has none, and one that was stored for two years has old ones |
 
 **Still open.** A plausible date that is over 400 days wrong, and an unset clock after March 2029. `pki.TestKnownIssueWrongDateLocksOutPhones` shows the first.
+No single certificate fixes that: 825 days cannot cover both dates, and a TLS 1.3 client does not send its time, so the handheld sees the same hello whichever clock is right.
+Trying another period after each failed handshake was not built. A phone that lacks the authority fails its handshakes too, and would move the period away from a right date.
 
 **Test.** `pki.TestServerCertificateIsValidDespiteAClockThatWasNeverSet` fails without the fix. **Cost.** None.
