@@ -32,3 +32,7 @@ Adopting it by the clocks would let a fast one send the assignee back, as in the
 
 **A gap in that fix.** Its tester, a model, had a sender restart and walk 20 m per report, and the assigning post returned to its own last report of the first run. Since each report was now saved, small steps no longer added up to a move, so `tracked_at` stood still.
 A position now changes only by a whole move. A post that adopts a later run also counts its own reports of the earlier runs as outdated. In `console`, `TestSmallStepsOfASenderAddUpToAMove` and `TestReportOfAnEarlierRunReplacesNoRelayedPosition` failed before the change.
+
+**A late mayday**, in another of that tester's runs, replaced a position that the other post had tracked after it. That post now relays again when the briefing changes, and the same report is adopted a second time (`TestLateMaydayReplacesNoPositionThatAnotherPostTrackedAfterIt`).
+
+**Also not fixed.** A post that has only seen the sender at the mayday's position relays nothing, even if its report is the later one (`TestKnownIssueReturnToTheMaydaysPositionIsNotRelayed`). If a mayday lacks `sender_start`, a post that missed the start also sees no move, and its relay would erase a real one. There was no time to separate the two cases.

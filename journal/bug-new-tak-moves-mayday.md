@@ -35,7 +35,9 @@ The fourth clients tester, a model, found both. Each test, in `tak`, failed befo
 | After a closed mayday, every later loss of the device froze the owner's position | Only a cancellation ended the mayday for this purpose. The incident log now decides, once it has applied the mayday | `TestClosedMaydayKeepsNoPositionOfALostDevice` |
 | The assignee went to the handheld if that had no fix at the device's last report | Without a fix, no device counted as away from the handheld. The last valid fix now stands in | `TestPositionOfALostDeviceSurvivesAGPSOutageOfTheHandheld` |
 
-**Cost.** If a post closes a mayday whose device is lost, and then reopens it, the sender is shown at the handheld. A handheld's first fix of a run also replaces the position of a device that was lost before it.
+My first version also discarded the position of a device that was lost before the closure. Its tester, a model, showed that an overruled or undone closure then sent the assignee to the handheld. That position now stays (`TestClosureKeepsThePositionOfADeviceThatWasLostBeforeIt`).
+
+**Cost.** After such a closure, the owner is shown at the device's position until the handheld moves or a device reports. A handheld's first fix of a run also replaces the position of a device that was lost before it.
 
 
 ## A full disk refused the stored position

@@ -288,6 +288,27 @@ func TestReportOfAnEarlierRunReplacesNoRelayedPosition(t *testing.T) {
 	})
 }
 
+func TestLateMaydayReplacesNoPositionThatAnotherPostTrackedAfterIt(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(900, 0)}, allHands)
+		m.deliverAll(m.nodes[0])
+		m.reportPosition(900, 0, m.nodes[firstPost])
+		m.reportPosition(1700, 0, m.nodes[firstPost])
+		m.deliverAll(m.nodes[1])
+		m.requireDestination(1700)
+	})
+}
+
+func TestKnownIssueReturnToTheMaydaysPositionIsNotRelayed(t *testing.T) {
+	knownissue.Expect(t, "a post that has seen no move relays no report")
+	runMission(t, func(m *mission) {
+		m.assignAndMoveMayday(allHands)
+		m.reportPosition(100, 0, m.nodes[firstPost])
+		m.requireDestination(100)
+	})
+}
+
 func TestAssignmentAfterAMissedMoveGetsThePositionFromAnotherPost(t *testing.T) {
 	runMission(t, func(m *mission) {
 		id := m.send(m.nodes[1], "", client.Mayday{Text: privateText, Position: getPositionEast(100, 0)}, client.AddressCommandPost)

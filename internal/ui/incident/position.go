@@ -215,6 +215,9 @@ func (t *transaction) adoptTrackedPosition(record *Incident, told *Briefing) (is
 	order, isComparable := compareTrackedReports(told.TrackedReportIDs, record.TrackedReportIDs)
 	if !isComparable {
 		order = told.TrackedAt.Compare(record.TrackedAt)
+		if order == 0 && record.TrackedReportIDs == nil { // a late mayday has replaced the position that record had adopted
+			order = len(told.TrackedReportIDs)
+		}
 	}
 	locatedID := record.getLocatedMaydayID()
 	if record.Kind != KindMayday && record.Kind != KindMessage || told.getDestination() == nil || order <= 0 || told.TrackedAt.IsZero() || told.TrackedAt.After(time.Now()) ||

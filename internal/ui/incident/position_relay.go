@@ -49,7 +49,7 @@ func (t *transaction) relayPosition(record *Incident) error {
 	}
 	body, _ := json.Marshal(relay) // every number was decoded from JSON
 	request := message.Request{Content: message.Content{ContentType: contentTypePositionRelay, Body: body, Urgent: true}, Recipients: posts}
-	if err := t.sendAutomatic(request, fmt.Sprintf("position/%.16x", sha256.Sum256(body))); err != nil && !errors.Is(err, message.ErrRevoked) {
+	if err := t.sendAutomatic(request, fmt.Sprintf("position/%.16x", sha256.Sum256(fmt.Append(body[:len(body):len(body)], told.MessageID)))); err != nil && !errors.Is(err, message.ErrRevoked) {
 		return fmt.Errorf("relay the position of incident %s to %v: %w", record.ID, posts, err)
 	}
 	t.log.relayedPositions[record.ID] = current

@@ -69,10 +69,12 @@ func (t *PositionTracker) recordMayday(body []byte) {
 
 // updateRemotePosition discards remote once the handheld's fix replaces it, so that a later mayday cannot restore it.
 func (t *PositionTracker) updateRemotePosition() {
-	if t.remote != nil && (t.hasLeft(t.remote.Handheld) || !t.hasDevicePosition() && !t.hasMayday()) {
+	// A closure may be overruled or undone, so it keeps the position of a device that was lost before it.
+	isRetained := t.remote != nil && (t.hasMayday() || t.isMaydayLatest && t.remote == t.storedRemote && !t.hasDevicePosition())
+	if t.remote != nil && (t.hasLeft(t.remote.Handheld) || !t.hasDevicePosition() && !isRetained) {
 		t.remote = nil
 	}
-	if t.remote != nil && t.hasMayday() {
+	if t.remote != nil && isRetained {
 		t.storeRemotePosition(t.remote)
 	} else {
 		t.storeRemotePosition(nil)

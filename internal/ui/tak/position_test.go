@@ -228,3 +228,22 @@ func TestStatusOfTheOwnerHasThePositionOfItsDevice(t *testing.T) {
 	f.disconnectDevice()
 	require.InDelta(t, handheldLatitude, getLatitude(), 1e-6)
 }
+
+func TestClosureKeepsThePositionOfADeviceThatWasLostBeforeIt(t *testing.T) {
+	t.Parallel()
+	f := newPositionFixture(t, 0)
+	f.reportDevice("first")
+	f.sendMayday(client.Mayday{})
+	f.disconnectDevice()
+	log := f.swarm.Server.GetIncidentLog(f.swarm.GetHandheld(inprocess.Alpha1))
+	open, err := log.ListOwnMaydays(t.Context())
+	require.NoError(t, err)
+	closeMayday(t, f.swarm, open[0])
+	require.NoError(t, log.Refresh(t.Context()))
+	f.disconnectDevice() // publishes at once
+	position, err := f.swarm.GetHandheld(inprocess.Alpha1).Records.ReadRecords(t.Context(), []string{"service/remote-position"})
+	require.NoError(t, err)
+	require.NoError(t, position[0].Err)
+	f.swarm.Restart()
+	require.True(t, f.awaitReport(true))
+}
