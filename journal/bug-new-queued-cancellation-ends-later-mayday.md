@@ -15,3 +15,16 @@ Without the log, the handheld knows the maydays of this run, but only the latest
 
 **Tests.** In `test/interop/browser-state.test.js`, "keeps a mayday that overtakes a cancellation's request" and "cancels a mayday while the page's requests for alerts fail"
 fail with the first fix. `api.TestCancellationExceptsAMaydayThatWaitsForTheDisk` fails if only the log is asked, and `api.TestCancellationNeedsNoIncidentLog` with the 503.
+
+## Without the log, an unknown mayday was still cancelled
+
+The model that wrote the fix listed that cost. It also applied while a loaded log had not yet read the outbox.
+
+**Fix.** Until the log has applied the messages of the earlier runs, a new request gets the status 503 with the code `maydays_unknown`. The page does not repeat that code, so a later mayday leaves.
+It shows "Not sent" with **Retry**, and drops that notice once the handheld accepts a later mayday. The retry of an accepted request still gets its first answer.
+Storing all open IDs beside the log was rejected: after a lost disk, only the log has the maydays that a post returned.
+
+**Cost.** While the log cannot load, **I am safe** fails, and the mayday stays open until a post closes it. A request without `known_mayday_ids` still cancels.
+
+**Tests.** `api.TestCancellationWithoutTheIncidentLogEndsNoUnknownMayday` fails without the fix. It replaces `TestCancellationNeedsNoIncidentLog`, which required the acceptance.
+"sends and shows a mayday that waited behind a refused cancellation" covers the page.

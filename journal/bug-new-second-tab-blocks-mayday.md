@@ -25,3 +25,14 @@ That change showed that a closing tab could take the lease again after releasing
 The same tester read that videos are outside the lease, so two videos, three images and the inbox's poll could take all six connections.
 Each waiting video of any tab now replaces one of the three parallel images, down to one. "leaves connections free while two tabs upload videos" fails without that.
 Images that have already started are not aborted, and a chat photo still takes a connection for the time of its upload.
+
+## Chat photos took the last connections
+
+The model that wrote the previous fix listed this gap. Three images, the same photo from two tabs and the inbox's poll make six.
+
+**Fix.** Every tab posts a waiting mayday or cancellation. It now aborts its own uploads of photos and images first, and repeats them with the same keys once that request is answered.
+Putting photos under the lease was rejected: all chat would wait up to 150 s behind a frozen tab's photo.
+
+**Cost.** An interrupted upload starts from its beginning, and texts wait behind an interrupted photo. Videos and the requests of a frozen tab are not aborted.
+
+**Test.** "suspends the photos and images of every tab until the handheld has a mayday" fails without the fix.

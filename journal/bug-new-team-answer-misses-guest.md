@@ -42,3 +42,9 @@ An answer now becomes a pending copy too for each guest that an earlier pending 
 **Cost.** That guest's answers wait until the handheld has listed the senders. A message in the guest's own conversation does not wait, and can arrive before a copy.
 
 **Test.** "sends a guest no answer ahead of the copy of an earlier one" fails without the fix.
+
+## Open: the copy depends on the browser
+
+The copy is sent only while a page of that browser is open, and a message in the guest's own conversation can overtake it. Two `todo` tests in `test/interop/browser-state.test.js` show both.
+Until the senders are listed, the page cannot know whether a direct message's recipient is a guest. Holding that message would block an urgent one behind an unreadable inbox entry,
+and sending the copy first would give a team's text to someone who is no guest. A fix needs a durable queue of copies in the handheld, which was not tried.

@@ -187,9 +187,10 @@ test("sends a text behind a photo that the handheld cannot convert, and the phot
   await waitUntil("the handheld has the photo", async () => (await listSent()).some(({ bytes }) => bytes));
 });
 
-test("sends a guest no answer ahead of the copy of an earlier one", async () => {
+// answerUnloadedGuest answers "Yes, go in" to a team from a new browser that cannot load the guest's question.
+async function answerUnloadedGuest(memberID) {
   const { handhelds } = await swarm.request("/v1/handhelds");
-  const member = handhelds.find(({ id }) => id === "h12");
+  const member = handhelds.find(({ id }) => id === memberID);
   const guest = handhelds.find(({ team }) => team !== member.team);
   const askTeam = (text) => swarm.deliverMessage(guest.id, { to: [`team:${member.team}`], text });
   await askTeam("May we go in?");
@@ -200,13 +201,92 @@ test("sends a guest no answer ahead of the copy of an earlier one", async () => 
   await pressButton(page, /^Chat/);
   await pressButton(page.locator("#conversation-list"), /^team/i);
   await sendChat(page, "Yes, go in");
+  const listAnswers = async () => (await swarm.request(`/v1/handhelds/${guest.id}/inbox?tail=10`)).deliveries.filter(({ from }) => from.id === member.id).map(({ text }) => text);
+  return { page, guest, askTeam, listAnswers };
+}
+
+test("sends a guest no answer ahead of the copy of an earlier one", async () => {
+  const { page, guest, askTeam, listAnswers } = await answerUnloadedGuest("h12");
   await askTeam("Are you sure?");
   await expectText(page, `Also goes to ${guest.callsign}`);
   await sendChat(page, "No, stay out");
   await page.unroute(/\/inbox\/(history|senders)/);
   const texts = await waitUntil("the guest has both answers", async () => {
-    const answers = (await swarm.request(`/v1/handhelds/${guest.id}/inbox?tail=10`)).deliveries.filter(({ from }) => from.id === member.id);
-    return answers.length >= 2 && answers.map(({ text }) => text);
+    const answers = await listAnswers();
+    return answers.length >= 2 && answers;
   });
   assert.deepEqual(texts, ["Yes, go in", "No, stay out"]);
+});
+
+test("suspends the photos and images of every tab until the handheld has a mayday", async () => {
+  const page = await openRescuerPage(swarm, "h10");
+  const tab = await openTab(page);
+  await expectCoverage(tab);
+  const [runningUploads, maydayGate] = [new Set(), createGate()];
+  let isStalled = true;
+  page.context().on("requestfailed", (request) => runningUploads.delete(request));
+  await page.context().route(/\/(jobs\?|messages$)/, (route) => {
+    const request = route.request();
+    if (request.method() !== "POST" || !isStalled) return route.continue();
+    if (request.url().includes("/jobs?") || request.postDataJSON().bytes) return runningUploads.add(request);
+    return maydayGate.opened.then(() => route.continue()).catch(() => {});
+  });
+  await page.setInputFiles("#scan-files", [0, 1, 2].map((index) => ({ name: `${index}.jpg`, mimeType: "image/jpeg", buffer: readFileSync(getImagePath("person-24px.jpg")) })));
+  await pressButton(page, /^Chat/);
+  await pressButton(page.locator("#conversation-list"), /^team/i);
+  await page.setInputFiles("#composer-photo", getImagePath("person-24px.jpg"));
+  await waitUntil("three images and each tab's photo are being uploaded", () => runningUploads.size === 5);
+  await sendMayday(tab, "Trapped");
+  await waitUntil("no upload takes a connection", () => runningUploads.size === 0);
+  await page.waitForResponse(/\/alerts/);
+  await page.waitForResponse(/\/alerts/);
+  assert.equal(runningUploads.size, 0);
+  isStalled = false;
+  maydayGate.open();
+  await waitUntil("the handheld has the photo", async () => (await swarm.request("/v1/handhelds/h10/messages")).messages.some(({ bytes }) => bytes));
+  await waitUntil("the handheld has the images", async () => (await swarm.request("/v1/handhelds/h10/jobs")).jobs.length === 3);
+});
+
+test("sends and shows a mayday that waited behind a refused cancellation", async () => {
+  const page = await openRescuerPage(swarm, "h11");
+  await sendMayday(page, "Stuck in mud");
+  await expectText(page.locator("#own-mayday"), "Delivered to all");
+  const [gate, json] = [createGate(), { status: 503, code: "maydays_unknown", detail: "no mayday was cancelled" }];
+  await page.route(/\/messages$/, (route) => (route.request().postDataJSON()?.data?.cancel ? gate.opened.then(() => route.fulfill({ status: 503, json })).catch(() => {}) : route.continue()));
+  await pressAndConfirm(page, "I am safe");
+  await sendMayday(page, "Roof collapsed");
+  gate.open();
+  await waitUntil("the handheld has the mayday", async () => (await swarm.request("/v1/handhelds/h11/messages")).messages.some(({ data }) => data?.text === "Roof collapsed"));
+  await expectText(page.locator("#own-mayday"), "Your MAYDAY");
+  await pressAndConfirm(page, "I am safe");
+  await expectText(page.locator("#own-mayday"), json.detail);
+  await page.unroute(/\/messages$/);
+  await pressButton(page.locator("#own-mayday"), "Retry");
+  await waitUntil("the mayday is cancelled", async () => (await swarm.request("/v1/handhelds/h11/alerts")).maydays.some(({ id, state }) => id.includes("-h11-") && state === "cancelled"));
+});
+
+test("sends a guest the copy of a team's answer after a page is opened again", async (context) => {
+  const { page, guest, listAnswers } = await answerUnloadedGuest("h13");
+  await expectText(page.locator("#message-list"), "Delivered");
+  const url = page.url();
+  await page.goto("about:blank");
+  await swarm.deliverMessage("h13", { to: [guest.id], text: "Later text" });
+  const texts = await listAnswers();
+  await page.unroute(/\/inbox\/(history|senders)/);
+  await page.goto(url);
+  await waitUntil("the guest has the copy", async () => (await listAnswers()).includes("Yes, go in"));
+  await context.test("sends it while no page is open", { todo: true }, () => assert.ok(texts.includes("Yes, go in"), `the guest has only ${texts}`));
+});
+
+test("sends a guest a direct message beside the pending copy of a team's answer", async (context) => {
+  const { page, guest, listAnswers } = await answerUnloadedGuest("h14");
+  await swarm.deliverMessage(guest.id, { to: ["h14"], text: "Are you sure?" });
+  await pressButton(page, /Back to all/);
+  await pressButton(page.locator("#conversation-list"), /Are you sure/);
+  await sendChat(page, "No, stay out");
+  await waitUntil("the direct message does not wait for the history", async () => (await listAnswers()).includes("No, stay out"));
+  await page.unroute(/\/inbox\/(history|senders)/);
+  await waitUntil("the guest has both", async () => (await listAnswers()).length === 2);
+  const texts = await listAnswers();
+  await context.test("keeps their order", { todo: true }, () => assert.deepEqual(texts, ["Yes, go in", "No, stay out"]));
 });

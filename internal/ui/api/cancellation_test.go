@@ -75,18 +75,26 @@ func (d unreadableLogDisk) Read(keys store.KeyRange) iter.Seq2[store.Record, err
 	return func(yield func(store.Record, error) bool) { yield(store.Record{}, store.ErrUnreadable) }
 }
 
-func TestCancellationNeedsNoIncidentLog(t *testing.T) {
+func TestCancellationWithoutTheIncidentLogEndsNoUnknownMayday(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
-	earlier, err := f.sendMayday("", `{"text":"before the restart"}`, nil)
-	require.NoError(t, err)
+	sendMayday := func(key, body string, knownIDs []string) client.Message {
+		sent, err := f.sendMayday(key, body, knownIDs)
+		require.NoError(t, err)
+		return sent
+	}
+	accepted := sendMayday("key", `{"cancel":true}`, []string{})
+	unknown, known := sendMayday("", `{"text":"unknown"}`, nil), sendMayday("", `{"text":"known"}`, nil)
 	f.Options.WrapStore = func(disk store.Store) store.Store { return unreadableLogDisk{disk} }
 	f.Restart()
 	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("GET", own+"/alerts", "").status)
-	later, err := f.sendMayday("", `{"text":"after the restart"}`, nil)
-	require.NoError(t, err)
-	body := `{"to":["all"],"content_type":"` + client.ContentTypeMayday + `","data":{"cancel":true},"known_mayday_ids":[]}`
-	cancellation := decodeResponse[client.Message](t, f.sendRequest("POST", own+"/messages", body), http.StatusAccepted)
-	require.Equal(t, []string{earlier.ID, later.ID}, cancellation.Decode().(*client.Mayday).Except)
+	body := `{"to":["all"],"content_type":"` + client.ContentTypeMayday + `","data":{"cancel":true},"known_mayday_ids":["` + known.ID + `"]}`
+	problem := decodeResponse[struct{ Code string }](t, f.sendRequest("POST", own+"/messages", body), http.StatusServiceUnavailable)
+	require.Equal(t, "maydays_unknown", problem.Code)
+	require.Equal(t, accepted.ID, sendMayday("key", `{"cancel":true}`, []string{}).ID, "a retry needs no log")
+	later := sendMayday("", `{"text":"later"}`, nil)
+	f.Options.WrapStore = nil
+	f.Restart()
+	require.Equal(t, []string{unknown.ID, later.ID}, sendMayday("", `{"cancel":true}`, []string{known.ID}).Decode().(*client.Mayday).Except)
 }
 
 func TestKnownMaydayIDsNeedACancellationWithoutExcept(t *testing.T) {

@@ -55,7 +55,7 @@ func (s *Server) sendCancellation(e *exchange, request message.Request, knownMay
 	if mayday, isMayday := convertContent(request.Content).Decode().(*client.Mayday); !isMayday || !mayday.Cancel || len(mayday.Except) > 0 {
 		return message.Status{}, fmt.Errorf("%w: known_mayday_ids needs content_type %s, and data with cancel and without except", errBadRequest, client.ContentTypeMayday)
 	}
-	// A log that does not load must not hold the cancellation, because the client's next mayday waits behind it.
+	// SendCancellation decides whether the log suffices: the retry of an accepted request needs none.
 	_ = s.GetIncidentLog(e.user.Handheld).Refresh(e.request.Context())
 	return e.user.Outbox.SendCancellation(e.request.Context(), request, knownMaydayIDs)
 }

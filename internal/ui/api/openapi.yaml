@@ -684,7 +684,7 @@ components:
           type: string
           enum: [invalid_request, unauthorized, cross_site_request, not_found, method_not_allowed, too_large, unsupported_media_type, host_not_allowed,
             unknown_recipient, idempotency_key_conflict, too_many_uploads, too_many_jobs, overloaded, outbox_full, internal_error, unavailable, store_full, store_unreadable, ffmpeg_missing,
-            forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed]
+            forbidden, https_required, handheld_revoked, recipient_revoked, input_gone, input_mismatch, conflict, attachment_unavailable, incident_changed, maydays_unknown]
     Position:
       type: object
       required: [latitude, longitude]
@@ -947,7 +947,7 @@ components:
             known_mayday_ids:
               type: array
               items: {type: string}
-              description: Only for a mayday's cancellation without except. It ends only these messages, and the handheld sets except to the sender's other open maydays.
+              description: Only for a mayday's cancellation without except. It ends only these messages, and the handheld sets except to the sender's other open maydays. Until the incident log has loaded them, the answer is 503 maydays_unknown.
     Message:
       allOf:
         - {$ref: "#/components/schemas/Content"}

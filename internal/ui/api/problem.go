@@ -58,6 +58,7 @@ var problemKinds = []struct {
 	{job.ErrTooManyJobs, http.StatusTooManyRequests, "too_many_jobs", time.Second},
 	{message.ErrOutboxFull, http.StatusTooManyRequests, "outbox_full", 5 * time.Second},
 	{attachment.ErrQueueFull, http.StatusTooManyRequests, "outbox_full", 5 * time.Second},
+	{service.ErrMaydaysUnknown, http.StatusServiceUnavailable, "maydays_unknown", time.Second},
 	{service.ErrAttachmentUnavailable, http.StatusServiceUnavailable, "attachment_unavailable", time.Second},
 	{exec.ErrNotFound, http.StatusNotImplemented, "ffmpeg_missing", 0},
 	{store.ErrUnreadable, http.StatusServiceUnavailable, "store_unreadable", time.Second},

@@ -1,5 +1,8 @@
 package incident
 
+// HasAppliedEarlierRuns implements service.History.
+func (l *Log) HasAppliedEarlierRuns() bool { return l.hasAppliedOutbox.Load() }
+
 // ListOpenMaydayIDs implements service.History.
 func (l *Log) ListOpenMaydayIDs(address string) (ids []string, appliedSequence uint64) {
 	l.mutex.RLock()

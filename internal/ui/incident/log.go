@@ -76,6 +76,7 @@ type Log struct {
 	unreadableIDs      chan string   // incidents that a query could not decode
 	loaded             chan struct{} // closed once the index is complete
 	hasOutboxChanged   atomic.Bool
+	hasAppliedOutbox   atomic.Bool // applySentMessages has succeeded in this run
 	hasPendingResponse atomic.Bool // the outbox has a response that waits for the disk
 	positionSource     atomic.Pointer[PositionSource]
 	responseMutex      sync.Mutex // makes each response see the previous one
@@ -228,6 +229,7 @@ func (l *Log) applyNewMessages(ctx context.Context) error {
 		l.isInboxReplayed = l.isInboxReplayed || !page.HasMore
 		if l.isInboxReplayed && l.hasOutboxChanged.Swap(false) {
 			err = l.applySentMessages(t)
+			l.hasAppliedOutbox.CompareAndSwap(false, err == nil)
 		}
 		if err != nil {
 			l.hasOutboxChanged.Store(true)

@@ -3,11 +3,15 @@ package service
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 )
+
+// ErrMaydaysUnknown refuses a cancellation that could end a mayday of an earlier run which its author did not know.
+var ErrMaydaysUnknown = errors.New("the incident log has not loaded the earlier maydays, so no mayday was cancelled; try again, or ask the command post to close it")
 
 // sentMayday is a mayday of this run that History may not have applied.
 type sentMayday struct {
@@ -18,38 +22,37 @@ type sentMayday struct {
 // SendCancellation is SendMessage for a cancellation that ends only the maydays in knownIDs. It sets client.Mayday.Except
 // in the step that assigns the message's sequence number, so no mayday can be ordered between the two.
 func (o *Outbox) SendCancellation(ctx context.Context, request message.Request, knownIDs []string) (message.Status, error) {
-	return awaitSendResult(ctx, o.postMessage(postedMessage{request: request, buildBody: func() []byte {
+	return awaitSendResult(ctx, o.postMessage(postedMessage{request: request, buildBody: func() ([]byte, error) {
 		fields := map[string]any{}
-		if ids := o.listExceptedIDs(request, knownIDs); len(ids) > 0 {
+		ids, err := o.listExceptedIDs(request, knownIDs)
+		if len(ids) > 0 {
 			fields["except"] = ids
 		}
-		return setFields(request.Body, []string{"except"}, fields)
+		return setFields(request.Body, []string{"except"}, fields), err
 	}}))
 }
 
 // listExceptedIDs returns the sender's open maydays that are not in knownIDs. A retry gets those of the first request.
-func (o *Outbox) listExceptedIDs(request message.Request, knownIDs []string) (exceptedIDs []string) {
+func (o *Outbox) listExceptedIDs(request message.Request, knownIDs []string) (exceptedIDs []string, err error) {
 	if first, isRetry := o.member.Messages.GetByKey(request.IdempotencyKey); isRetry {
 		var cancellation client.Mayday
 		_ = json.Unmarshal(first.Body, &cancellation) // another body is a key conflict
-		return cancellation.Except
+		return cancellation.Except, nil
+	}
+	if o.stamper.History == nil || !o.stamper.History.HasAppliedEarlierRuns() {
+		return nil, ErrMaydaysUnknown
 	}
 	for _, id := range o.listOpenMaydayIDs(request.SenderPhone) {
 		if !slices.Contains(knownIDs, id) && !slices.Contains(exceptedIDs, id) {
 			exceptedIDs = append(exceptedIDs, id)
 		}
 	}
-	return exceptedIDs
+	return exceptedIDs, nil
 }
 
-// listOpenMaydayIDs returns the maydays of phone that are open in History, or that History has not applied.
+// listOpenMaydayIDs returns the maydays of phone that are open in History, and those of this run that History has not applied.
 func (o *Outbox) listOpenMaydayIDs(phone string) []string {
 	ids, appliedSequence := o.readMaydayHistory(phone)
-	for _, text := range selectLatestIDs(o.stamper.MaydayIDs[phone], o.member.Environment.Self) { // those of earlier runs
-		if id, _ := message.ParseID(text); id.Sequence > appliedSequence {
-			ids = append(ids, text)
-		}
-	}
 	for _, sent := range o.sentMaydays {
 		if sent.phone == phone && sent.id.Sequence > appliedSequence {
 			ids = append(ids, sent.id.String())

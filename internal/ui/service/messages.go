@@ -47,8 +47,8 @@ func (o *Outbox) postMessage(posted postedMessage) <-chan SendResult {
 type postedMessage struct {
 	request message.Request
 	done    func(SendResult)
-	// buildBody, if it is set, returns the request's body immediately before the message is sent.
-	buildBody func() []byte
+	// buildBody, if it is set, returns the request's body immediately before the message is sent. Its error refuses the request.
+	buildBody func() ([]byte, error)
 }
 
 // sendInOrder sends request after those of earlier calls, and calls done as awaitQueued does. It looks up
@@ -73,7 +73,12 @@ func (o *Outbox) sendPosted() {
 	}, func() {
 		for _, posted := range batch {
 			if posted.buildBody != nil {
-				posted.request.Body = posted.buildBody()
+				body, err := posted.buildBody()
+				if err != nil {
+					posted.done(SendResult{Err: err})
+					continue
+				}
+				posted.request.Body = body
 			}
 			status, err := o.StartMessage(posted.request)
 			o.awaitQueued(status, err, posted.done)

@@ -36,6 +36,8 @@ type History interface {
 	ListMaydayIDs(address string) []string // of the maydays that are not cancelled
 	// ListOpenMaydayIDs returns the open maydays of address. That includes the sent messages up to appliedSequence.
 	ListOpenMaydayIDs(address string) (ids []string, appliedSequence uint64)
+	// HasAppliedEarlierRuns reports whether ListOpenMaydayIDs includes the messages that were sent before this run.
+	HasAppliedEarlierRuns() bool
 }
 
 // Stamper adds the fields that order maydays and marker edits, whatever the clocks and the order of arrival.

@@ -106,22 +106,43 @@ export async function requestJSON(path, options) {
 /** Avoids crypto.randomUUID, which is missing on a plain-HTTP origin other than loopback. */
 export const createKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
+/** @type {Set<AbortController>} those of the running attempts of uploads */
+const uploadControllers = new Set();
+/** @type {Promise<unknown> | null} settles once the uploads may continue */
+let uploadSuspension = null;
+
+/**
+ * Aborts this page's uploads, and repeats them once request has settled. A browser opens at most six connections to one
+ * HTTP/1.1 server, and the uploads of its tabs can take them all. Calls must not overlap.
+ * @template T
+ * @param {Promise<T>} request
+ */
+export function suspendUploads(request) {
+  uploadSuspension = request.catch(() => {}).then(() => (uploadSuspension = null));
+  uploadControllers.forEach((controller) => controller.abort());
+  return request;
+}
+
 /**
  * Repeats an idempotent POST until the handheld accepts or refuses it.
  * @param {string} path
  * @param {string} key
  * @param {BodyInit | undefined} body
- * @param {number} firstTimeoutMS
- * @param {AbortSignal} [signal] ends the attempts, and leaves the outcome unknown
- * @param {number} maxUnavailableCount the number of "unavailable" responses that count as a refusal
+ * @param {object} options
+ * @param {number} [options.firstTimeoutMS]
+ * @param {AbortSignal} [options.signal] ends the attempts, and leaves the outcome unknown
+ * @param {number} [options.maxUnavailableCount] the number of "unavailable" responses that count as a refusal
+ * @param {boolean} [options.isUpload] makes the request subject to suspendUploads
  */
-export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUEST_TIMEOUT_MS, signal, maxUnavailableCount = Infinity) {
+export async function postUntilAnswered(path, key, body, { firstTimeoutMS = REQUEST_TIMEOUT_MS, signal, maxUnavailableCount = Infinity, isUpload = false } = {}) {
   for (let attempt = 0, unavailableCount = 0; ; attempt++) {
     const timeoutMS = firstTimeoutMS * 2 ** (attempt % (MAX_TIMEOUT_DOUBLINGS + 1));
+    while (isUpload && uploadSuspension) await uploadSuspension;
     if (signal?.aborted) throw new Error("the request was aborted");
     const controller = new AbortController();
     const abortAttempt = () => controller.abort();
     signal?.addEventListener("abort", abortAttempt);
+    if (isUpload) uploadControllers.add(controller);
     try {
       return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS, controller });
     } catch (error) {
@@ -129,6 +150,7 @@ export async function postUntilAnswered(path, key, body, firstTimeoutMS = REQUES
       if (isRefusal(error) && error.code === "unavailable" && ++unavailableCount >= maxUnavailableCount) throw error;
     } finally {
       signal?.removeEventListener("abort", abortAttempt);
+      uploadControllers.delete(controller);
     }
     await sleep(RETRY_DELAY_MS);
   }

@@ -119,7 +119,7 @@ async function postUpload({ key, fileKey, parameters }, signal) {
   if (fileSave) await Promise.race([fileSave, sleep(FILE_SAVE_TIMEOUT_MS)]);
   const body = await (await loadFile(fileKey))?.arrayBuffer().catch(() => undefined);
   if (!body && !parameters.retry_of) throw new Problem({ status: 410, code: "input_gone", detail: "" });
-  const job = await postUntilAnswered(`${state.basePath}/jobs?${formatQuery({ ...parameters, report: !isBatchWithdrawn(parameters.batch) })}`, key, body, undefined, signal);
+  const job = await postUntilAnswered(`${state.basePath}/jobs?${formatQuery({ ...parameters, report: !isBatchWithdrawn(parameters.batch) })}`, key, body, { signal, isUpload: true });
   if (isBatchWithdrawn(parameters.batch)) await repeatWithdrawal(String(parameters.batch)); // an earlier attempt may have asked for a report
   return job;
 }
