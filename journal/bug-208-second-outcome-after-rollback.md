@@ -35,5 +35,17 @@ A directory that was only moved to another disk, or whose owner was changed, cou
 (`job.TestKnownIssueRestoredJobIsDecidedAgainFromADiskImage`). A backup of an earlier release has no stored values, and looks like an upgrade.
 The detection does not shorten the 10 s after an ordinary restart, because they also protect disk images and the results behind an outage.
 
+**Three faults of that detection.** The next tester, a model, found them on real processes.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| One stale drone ended the wait after 1.5 s | The wait applied only while no drone answered. A drone that missed its receipt still has the job, and so may both if the job was placed again | After a restore, only a tombstone or 10 s of coverage decides a job |
+| `rsync --delete` over the data directory was not detected | It skipped the marker, which never changed | Each start and stop replaces the marker by a file that records its own birth time |
+| After `chmod`, `chown`, `cp -al` or a start without a free inode, a restart waited for coverage without limit | The change time is no identity, and a failure stored a random ID | The birth time replaces it. The first marker is synced before the ledger gets its ID, and without one the ledger gets none |
+
+The tests are `job.TestRestoredJobWaitsForItsTombstoneAlthoughStaleDronesAnswer` and `field.TestDirectoryID…`. A restored job that is still running now gets its result only after those 10 s, so it can be late.
+My first version needed a free block for the first marker, which the tester's script with a full disk showed; it is now empty. Each start and stop costs two syncs, and only the first start waits for them. A directory that is moved back equals one after a restart, as a disk image does.
+FAT and exFAT store birth times but no inode numbers. Neither was tried, and on a kernel that reports no birth time for them, a reboot may still count as a restore.
+
 **Tests.** `job.TestRollbackFindsTheTombstoneOfAJobThatItsDiskNeverPlaced`, `job.TestRollbackWaitsForTombstonesBehindAnOutage` and the new cases of
 `checker.TestCheckFindsEachViolation` fail without the changes.

@@ -19,3 +19,6 @@ restarts it. Each drone then needed four stops, and all 200 texts arrived.
 `systemctl stop` returns 0 either way, so the operator has to read the status or the log.
 
 **Test.** `field.TestStopAbandonsTheHandOverAfterTenSeconds` had required no error. It now requires this one, with the same limit of 10 s.
+
+**Cameras.** The next tester, a model, noted that a camera drone exits with 0 while its camera has pending jobs. The status stays as it is, and the manual now says what it covers.
+A camera submits images until the process ends, and a draining drone scans none, so a status that counted them would be 1 at nearly every stop of a recording drone, however often it is repeated.

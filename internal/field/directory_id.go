@@ -1,28 +1,107 @@
 package field
 
 import (
-	"crypto/rand"
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
+
+	"github.com/vuhara/swarmnet/internal/identity"
 )
 
-// directoryMarkerName is an empty file that is never changed. No copy can keep its change time.
-const directoryMarkerName = "directory.marker"
+const (
+	// directoryMarkerName is a file that holds the directory's ID and the file's own ID. In a copy, the latter is wrong.
+	directoryMarkerName = "directory.marker"
+	maxMarkerBytes      = 256
+	// birthTimeResolution is what FAT and exFAT store. They may report finer times until the next mount.
+	birthTimeResolution = 10 * time.Millisecond
+)
 
-// loadDirectoryID returns a value that differs between dataDirectory and any file-by-file copy of it. If the marker
-// cannot be created or read, the value is new at each start, because a restart may safely count as a restore.
+// trackDirectory returns the ID of dataDirectory. It replaces the marker at each start and stop, so that a restore
+// which skips unchanged files, or overwrites them in place, also leaves a marker with a wrong file ID.
+func (p *process) trackDirectory(dataDirectory string) string {
+	directoryID := loadDirectoryID(dataDirectory)
+	if directoryID == "" {
+		return ""
+	}
+	replaceMarker := func() error {
+		if err := writeDirectoryMarker(dataDirectory, directoryID); err != nil { // the previous marker yields the same ID
+			p.logger.Warn("cannot replace "+directoryMarkerName+"; a restore over this data directory may count as a restart", "error", err.Error())
+		}
+		return nil
+	}
+	p.tasks.Go(func() { _ = replaceMarker() })
+	p.closers = append(p.closers, replaceMarker)
+	return directoryID
+}
+
+// loadDirectoryID returns a value that outlasts a power loss, and differs between dataDirectory and any file-by-file
+// copy of it. It is empty if the marker cannot be created or read.
 func loadDirectoryID(dataDirectory string) string {
-	marker, err := os.OpenFile(filepath.Join(dataDirectory, directoryMarkerName), os.O_RDONLY|os.O_CREATE, 0o600)
+	path := filepath.Join(dataDirectory, directoryMarkerName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) { // an empty file needs no free block
+		if os.WriteFile(path, nil, 0o600) != nil || identity.SyncPath(path) != nil || identity.SyncPath(dataDirectory) != nil {
+			return ""
+		}
+	}
+	directoryID, _ := readDirectoryMarker(path)
+	return directoryID
+}
+
+// readDirectoryMarker returns the recorded directory ID. For an empty, copied or damaged marker it returns the marker's
+// file ID, which needs no write and so also works on a full disk.
+func readDirectoryMarker(path string) (string, error) {
+	marker, err := os.Open(path)
 	if err != nil {
-		return rand.Text()
+		return "", err
 	}
 	defer func() { _ = marker.Close() }()
-	var info unix.Stat_t
-	if err := unix.Fstat(int(marker.Fd()), &info); err != nil {
-		return rand.Text()
+	fileID, statErr := getFileID(marker)
+	content, err := io.ReadAll(io.LimitReader(marker, maxMarkerBytes))
+	if err = cmp.Or(statErr, err); err != nil {
+		return "", err
 	}
-	return fmt.Sprintf("%d %d", info.Ino, info.Ctim.Nano())
+	if fields := strings.Fields(string(content)); len(fields) == 2 && fields[1] == fileID {
+		return fields[0], nil
+	}
+	return fileID, nil
+}
+
+// writeDirectoryMarker atomically and durably replaces the marker by a new file that records directoryID.
+func writeDirectoryMarker(dataDirectory, directoryID string) error {
+	marker, err := renameio.NewPendingFile(filepath.Join(dataDirectory, directoryMarkerName), renameio.WithTempDir(dataDirectory))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = marker.Cleanup() }() // has no effect after the rename
+	fileID, err := getFileID(marker.File)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(marker, directoryID, fileID); err != nil {
+		return err
+	}
+	if err := marker.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return identity.SyncPath(dataDirectory)
+}
+
+// getFileID returns the birth time of file, or its inode number if it has none. No copy can set either, and chmod,
+// chown and link change neither. The birth time is preferred, because inode numbers are reused, and FAT stores none.
+func getFileID(file *os.File) (string, error) {
+	if birthTime, isKnown := getBirthTime(file); isKnown {
+		return fmt.Sprintf("birth-%d", birthTime.Truncate(birthTimeResolution).UnixMilli()), nil
+	}
+	var info unix.Stat_t
+	err := unix.Fstat(int(file.Fd()), &info)
+	return fmt.Sprintf("inode-%d", info.Ino), err
 }

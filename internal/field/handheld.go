@@ -27,7 +27,7 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 		p.followGPSD(config.GPSD, navigator)
 	}
 	stackConfig := p.newStackConfig(config.Config, navigator)
-	stackConfig.DirectoryID = loadDirectoryID(config.DataDirectory)
+	stackConfig.DirectoryID = p.trackDirectory(config.DataDirectory)
 	node, handhelds, err := p.startService(stackConfig)
 	if err != nil {
 		return err

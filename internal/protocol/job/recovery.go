@@ -120,7 +120,7 @@ func (r *Requester) isRecoveryOver(job *openJob, now time.Duration) bool {
 	switch {
 	case job.hasTombstone: // only that outcome is right
 		return len(job.sources) == 0 && rounds.coveredCount-job.announcedRound >= maxTombstoneRounds
-	case r.isRestored && len(job.answeredDrones) == 0:
+	case r.isRestored: // a drone that still has the job may have missed its receipt
 		return rounds.uninterruptedCount >= recoveryRounds && rounds.coveredCount >= maxRecoveryRounds
 	case job.State == Pending && job.AllowLate && len(job.answeredDrones) == 0:
 		requiredCount = pendingRecoveryRounds
@@ -183,13 +183,14 @@ func (r *Requester) handleTombstone(job *openJob, drone mesh.NodeID, reader *wir
 
 // holdReport notes that a drone still has the job. The recovery ends at once if both of an accepted job's
 // drones do, because a committed outcome would have released them. Only an answer to this incarnation
-// shows that: any other report may be older than the drone's tombstone.
+// shows that: any other report may be older than the drone's tombstone. After a restore, the job may have
+// finished on other drones while both were out of reach.
 func (r *Requester) holdReport(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
 	job.recordToken(received.token, now)
 	if received.queriedBy == r.environment.Self.Incarnation && !slices.Contains(job.answeredDrones, drone) {
 		job.answeredDrones, job.answeredAt = append(job.answeredDrones, drone), cmp.Or(job.answeredAt, now)
 	}
-	if !job.hasTombstone && slices.Contains(job.answeredDrones, job.Drones[0]) && slices.Contains(job.answeredDrones, job.Drones[1]) {
+	if !job.hasTombstone && !r.isRestored && slices.Contains(job.answeredDrones, job.Drones[0]) && slices.Contains(job.answeredDrones, job.Drones[1]) {
 		r.endRecovery(job, now)
 	}
 }

@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,4 +88,37 @@ func TestRestartAfterACompletedRestoreNeedsNoCoverage(t *testing.T) {
 	s.restartInDirectory("copy")
 	s.Isolate(mesh.HandheldID(0))
 	require.Equal(t, Refused, s.waitForState(id, 2*time.Second, State.IsFinal).State)
+}
+
+func TestRestoredJobWaitsForItsTombstoneAlthoughStaleDronesAnswer(t *testing.T) {
+	for staleCount := 1; staleCount <= 2; staleCount++ {
+		t.Run(fmt.Sprint(staleCount), func(t *testing.T) {
+			s := newTestSwarm(t, 4)
+			s.restartInDirectory("original")
+			s.Run(time.Second)
+			request := newRequest()
+			request.Deadline = 10 * time.Second
+			id := s.submitJob(request)
+			accepted := s.waitUntilAccepted(id)
+			staleDisk := s.handheld.Disk.Clone()
+			staleDrones := []mesh.NodeID{accepted.Placement.Standby, accepted.Placement.Holder}[:staleCount]
+			for _, drone := range staleDrones {
+				s.Isolate(drone)
+			}
+			s.requireSuccess(id)
+			s.Run(request.Deadline)
+			s.directoryID = "copy"
+			s.rollBack(staleDisk)
+			s.ConnectAll()
+			for drone := range s.drones {
+				if !slices.Contains(staleDrones, drone) {
+					s.Isolate(drone)
+				}
+			}
+			s.Run(8 * time.Second)
+			require.Equal(t, Accepted, s.getStatus(id).State)
+			s.ConnectAll()
+			s.requireSuccess(id)
+		})
+	}
 }

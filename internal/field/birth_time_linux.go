@@ -1,0 +1,15 @@
+package field
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// getBirthTime returns when file was created, if its file system records that.
+func getBirthTime(file *os.File) (birthTime time.Time, isKnown bool) {
+	var info unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &info)
+	return time.Unix(info.Btime.Sec, int64(info.Btime.Nsec)), err == nil && info.Mask&unix.STATX_BTIME != 0 && info.Btime.Sec != 0
+}
