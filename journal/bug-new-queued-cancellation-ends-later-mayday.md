@@ -28,3 +28,13 @@ Storing all open IDs beside the log was rejected: after a lost disk, only the lo
 
 **Tests.** `api.TestCancellationWithoutTheIncidentLogEndsNoUnknownMayday` fails without the fix. It replaces `TestCancellationNeedsNoIncidentLog`, which required the acceptance.
 "sends and shows a mayday that waited behind a refused cancellation" covers the page.
+
+## A cancellation excepted the mayday of its own browser
+
+A tester of these fixes, a model, let a second tab send the waiting mayday while the first showed the confirmation. That tab then had neither the queue's entry nor the accepted ID, so the mayday stayed open.
+
+**Fix.** The browser saves the accepted IDs of its latest 100 maydays before it deletes their entries. A cancellation includes them, and translates its queued IDs when it is posted.
+
+**Cost.** Up to 8 KB of the browser's storage.
+
+**Test.** "cancels a mayday that another tab has sent while the confirmation was open" fails without the fix.

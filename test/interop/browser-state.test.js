@@ -290,3 +290,15 @@ test("sends a guest a direct message beside the pending copy of a team's answer"
   const texts = await listAnswers();
   await context.test("keeps their order", { todo: true }, () => assert.deepEqual(texts, ["Yes, go in", "No, stay out"]));
 });
+
+test("cancels a mayday that another tab has sent while the confirmation was open", async () => {
+  const page = await openRescuerPage(swarm, "h15");
+  await page.route(/\/v1\//, (route) => route.abort());
+  await sendMayday(page, "Stuck in mud");
+  await pressButton(page, "I am safe");
+  await openTab(page);
+  await waitUntil("the other tab has sent the mayday", () => page.evaluate(() => import("/assets/outgoing.js").then(({ listUnsent }) => listUnsent().length === 0)));
+  await pressButton(page.getByRole("alertdialog"), "Yes");
+  const cancellation = await waitUntil("the handheld has the cancellation", async () => (await swarm.request("/v1/handhelds/h15/messages")).messages.find(({ data }) => data?.cancel));
+  assert.equal(cancellation.data.except, undefined);
+});

@@ -6,7 +6,7 @@ import { createNode, getDialog, getElement, getInput } from "./dom.js";
 import { MAYDAY, describeProgress, formatMissing, formatPosition, formatTime } from "./format.js";
 import { isOpen, listOwnMaydayIDs, log } from "./incidents.js";
 import { getMaydayLocation } from "./location.js";
-import { discardUnsent, listUnsent, sendMessage } from "./outgoing.js";
+import { discardUnsent, listUnsent, loadAcceptedMaydayIDs, sendMessage } from "./outgoing.js";
 import { createResponses } from "./responses.js";
 import { Poller, state } from "./state.js";
 import { loadValue } from "./storage.js";
@@ -23,7 +23,7 @@ function sendMayday(data, knownIDs) {
 
 function cancelMayday() {
   const knownIDs = [...listOwnMaydayIDs(log.alerts), ...[...state.outbox, ...listUnsent()].filter(isMayday).map(({ id }) => id)];
-  sendMayday({ cancel: true }, knownIDs);
+  sendMayday({ cancel: true }, [...new Set([...knownIDs, ...Object.values(loadAcceptedMaydayIDs())])]);
 }
 
 /** @type {Message | undefined} the latest message of the open mayday, once the outbox listing no longer has it */

@@ -8,13 +8,14 @@ import { addToOutbox } from "./handheld.js";
 import { reloadAlerts } from "./incidents.js";
 import { SavedQueue } from "./queue.js";
 import { onChange, scheduleRender, state } from "./state.js";
-import { saveValue } from "./storage.js";
+import { loadValue, saveValue } from "./storage.js";
 
 // A request is repeated after this time plus that of its body at the slowest expected rate.
 const MIN_POST_TIMEOUT_MS = 4000;
 const MIN_BYTES_PER_MS = 8;
 // A handheld whose photo converter does not start answers "unavailable" for good, and later messages wait behind the photo.
 const MAX_PHOTO_UNAVAILABLE_COUNT = 5;
+const MAX_SAVED_MAYDAY_COUNT = 100;
 const RECIPIENT_CODES = ["unknown_recipient", "recipient_revoked"];
 
 /** @type {SavedQueue<Message & {request?: {to: string[]}}>} */
@@ -77,11 +78,12 @@ export function retryUnsent(id) {
   queue.updateValue(id, { state: "pending" });
 }
 
-/** Replaces a mayday's queuedID by its acceptedID in the waiting cancellations. @param {string} queuedID @param {string} acceptedID */
-function updateKnownMaydayIDs(queuedID, acceptedID) {
-  for (const { id, known_mayday_ids: knownIDs } of queue.listValues()) {
-    if (knownIDs?.includes(queuedID)) queue.updateValue(id, { known_mayday_ids: knownIDs.map((known) => (known === queuedID ? acceptedID : known)) });
-  }
+/** @returns {Record<string, string>} the handheld's ID of each of this browser's latest maydays, by its ID in the queue */
+export const loadAcceptedMaydayIDs = () => loadValue("accepted-maydays", {});
+
+/** It must precede the deletion of queuedID, so that every tab knows the mayday by one of its IDs. @param {string} queuedID @param {string} acceptedID */
+function saveAcceptedMaydayID(queuedID, acceptedID) {
+  saveValue("accepted-maydays", Object.fromEntries([...Object.entries(loadAcceptedMaydayIDs()), [queuedID, acceptedID]].slice(-MAX_SAVED_MAYDAY_COUNT)));
 }
 
 /** The banner shows an unsent cancellation in place of any mayday that the handheld has accepted since. */
@@ -91,7 +93,8 @@ function discardRejectedCancellations() {
 
 /** @param {Message} message */
 async function postMessage(message) {
-  const { id, to = [], content_type, text, data, urgent, known_mayday_ids } = message;
+  const { id, to = [], content_type, text, data, urgent } = message;
+  const known_mayday_ids = message.known_mayday_ids?.map((knownID) => loadAcceptedMaydayIDs()[knownID] ?? knownID);
   const bytes = message.has_file ? await loadPhoto(id) : message.bytes;
   try {
     if (message.has_file && !bytes) throw new Error("the browser no longer has the photo");
@@ -103,7 +106,7 @@ async function postMessage(message) {
     const accepted = await (content_type === MAYDAY ? suspendUploads(request) : request);
     if (content_type === MAYDAY) discardRejectedCancellations();
     if (content_type === MAYDAY && data?.cancel) saveValue("cancellation-id", accepted.id);
-    updateKnownMaydayIDs(id, accepted.id);
+    else if (content_type === MAYDAY) saveAcceptedMaydayID(id, accepted.id);
     addToOutbox(accepted);
     if (content_type === MAYDAY) await reloadAlerts();
     discardUnsent(id);
