@@ -65,7 +65,7 @@ so the item is on a second drone when either arrives. The script lost texts in 3
 | Wrong guess | What showed it | Correction |
 |---|---|---|
 | The link's backlog shows a stuck offer | It was 0 while 120 offers awaited retransmission | Custody counts its own unanswered offers |
-| Moving the offers is enough | One run sent nothing on the fast link for 2 s. Each stuck offer had a query, and I suppose that those held the repair budget | One query in 150 ms for all offers that are queued toward a drone |
+| Moving the offers is enough | One run sent nothing on the fast link for 2 s. Each stuck offer had a query, and I suppose that those held the repair budget | One query in 150 ms for all offers that are queued toward a drone; since replaced, see the last sections |
 | Any state of the partner answers an offer | The state of an earlier offer left one copy on the narrow link, and 96 texts behind it | Only a state of the present pairing does |
 | An answered query shows that all earlier offers have arrived | The tester of the fix, a model: a query of one packet overtook offers of 40 KB, and 2 of 20 texts survived in every second run | Only an offer's own state ends its wait (`TestRepairLeavesANarrowLinkWhoseQueriesOvertakeItsOffers`) |
 | Fewer queries are harmless | `TestNeighborThatRefusesRepairsDoesNotSlowTheRepairToAnother` failed: a disk with a backlog of over 1 s was taken for a stalled one | That 1 s runs from the partner's latest confirmation |
@@ -86,7 +86,7 @@ Barring a bypassed link from repetitions for 5 s gave 2 of 4, so I dropped that.
 
 **Wrong guess.** The first version let all urgent items go first. The flood's own stored messages then took the whole eighth, and none of 20 texts survived. Urgent and other items now take turns by size.
 
-**Tests.** `custody.TestStoredUrgentItemIsRepairedFirstDuringAnUrgentFlood` fails without the fix. `TestStoredUrgentItemsLeaveOtherRepairsATurnDuringAnUrgentFlood` guards the turns.
+**Tests.** `custody.TestStoredUrgentItemIsRepairedFirstDuringAnUrgentFlood` fails without the fix. `TestStoredUrgentItemsLeaveOtherRepairsATurnDuringAnUrgentFlood` guards the turns, and fails without them.
 
 **Cost.** During a flood, the repairs of ordinary items keep half of the eighth while urgent ones wait.
 
@@ -100,6 +100,38 @@ Its chunks could use `ClassRepair`, but its probes use the full urgent queue, an
 **Cause.** Within a class, the oldest copy went first. **Fix.** Items of up to 4 KiB precede other senders' larger ones of their class, and short urgent messages precede all jobs.
 One sender's messages keep their order, because a repaired one cannot be delivered if its predecessor is lost.
 
-**Test.** `custody.TestShortItemIsRepairedBeforeOlderLargeOnesOfItsClass` fails without the fix.
+**Test.** `custody.TestShortItemIsRepairedBeforeOlderLargeOnesOfItsClass` fails without the fix, and `TestShortUrgentMessageIsRepairedBeforeOlderUrgentJobs` fails if a job ranks as a message.
 
 **Cost.** The whole repair takes as long as before, and a large item now also waits for the newer short ones.
+
+## A repair on a shared narrow radio sent most copies twice
+
+**Found by** the tester of the repeated offers, a model. With four to six neighbors on one radio of 0.5 to 1 Mbit/s, a repair took over twice its airtime, and a second loss after 13 s lost texts and pictures.
+
+**Causes.** A query overtook an offer that awaited retransmission, and the answer "absent" caused a second offer. Offers were also repeated toward every link that still claimed its default rate.
+The limit of one query in 150 ms added a third cause: offers that were really lost were found at only seven a second.
+
+**Fix.** The link knows whether it still has a datagram (`mesh.Network.HasUnacknowledged`). No query is sent before the offer is acknowledged or lost, which replaces that limit, and the partner's time to sync starts then.
+An offer is repeated only toward a link that has no old repair, and only after twice the longest time that this neighbor has lately taken to answer.
+
+| Real binary, second loss after 13 or 15 s | Offers before | Offers afterwards |
+|---|---|---|
+| 16 photos, 1 Mbit/s, 34 copies | 56 and 94 | 34 and 34, before the limit on queries was removed |
+| 20 texts of 40 KB, 1 Mbit/s, 22 copies | 32 and 32; one run lost 16 texts | 26, and 23 and 27 before that removal; no loss |
+| 300 texts of 1 KB, 500 kbit/s | 670 and 711, both unfinished | 302 to 612 in six runs, one unfinished; no loss |
+
+**Wrong guess.** Comparing a link's rate with the offers that are queued on all links gave 302 to 624 offers in the last row, so I dropped that.
+
+**Tests.** `custody.TestRepairOnASharedNarrowRadioSendsFewCopiesTwice`, `TestLostOffersOfARepairAreAllRepeatedSoon` and `TestRepairIsNotRepeatedOnALinkThatStillCarriesOlderOnes` each fail without their part of the fix.
+
+**Cost.** A fast link to a slow disk gets repeated offers later, after twice its sync time.
+
+**Still open.** In the slow runs of the last row, the router rerouted over 200 datagrams, and about as many offers had to be sent again. I suppose that a link broke under the overload, and that the relay
+had no other path. That needs the real link layer on a shaped radio, so it has no test in CI.
+
+## A streamed input stays on a narrow link
+
+**Found by** reading the code of the repeated offers. `custody.TestKnownIssueLargeInputStaysOnANarrowLink` confirms it: 300 KB need 24 s at 100 kbit/s, while a fast link is free.
+
+**Not tried.** A copy has one outgoing stream, and a change of partner discards its progress. On a shared narrow radio, where every link claims a high rate, each move would therefore lengthen the repair.
+A safe fix needs two streams at once.

@@ -133,6 +133,9 @@ type Network interface {
 	// GetBacklog returns the bytes of class that await their first transmission on the next hop
 	// toward destination. Bulk senders keep it small.
 	GetBacklog(destination NodeID, class Class) int
+	// HasUnacknowledged reports whether destination as a neighbor, or the next hop toward it, has yet to
+	// acknowledge a datagram of class that was sent at the Clock time sentBy or earlier.
+	HasUnacknowledged(destination NodeID, class Class, sentBy time.Duration) bool
 	// GetDroneLinks returns the working links to drones in ascending ID order. The slice is valid
 	// until the next Tick and must not be modified.
 	GetDroneLinks() []Link

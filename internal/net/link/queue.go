@@ -94,6 +94,21 @@ func (q *queue) takeFrame() frame {
 	return taken
 }
 
+// HasUnacknowledged reports whether a datagram of class that was queued at queuedBy or earlier is still queued or in flight.
+func (n *Neighbor) HasUnacknowledged(class mesh.Class, queuedBy time.Duration) bool {
+	if n.session != nil {
+		for _, sent := range n.session.sender.window {
+			for _, f := range sent.frames {
+				if f.datagram.class == class { // the oldest, because each class is transmitted in order
+					return f.datagram.queueTime <= queuedBy
+				}
+			}
+		}
+	}
+	head := n.queues[class].head
+	return head != nil && head.queueTime <= queuedBy
+}
+
 // collectDatagrams removes and returns all unacknowledged datagrams of n: those in flight, then the queued ones.
 func (n *Neighbor) collectDatagrams() []*datagram {
 	var datagrams []*datagram

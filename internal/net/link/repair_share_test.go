@@ -119,3 +119,21 @@ func TestNoRepairOvertakesALoneMaydayAfterAnUrgentFlood(t *testing.T) {
 		require.Equal(t, backlogBytes, neighbor.GetBacklog(mesh.ClassRepair))
 	}
 }
+
+func TestDatagramIsUnacknowledgedUntilItsRetransmissionArrives(t *testing.T) {
+	f := newConnectedFixture(t, fixtureOptions{droneCount: 2})
+	source := f.getNode(d(0))
+	neighbor, sentAt := source.GetNeighbor(d(1)), f.now
+	require.False(t, neighbor.HasUnacknowledged(mesh.ClassRepair, sentAt))
+	f.dropAllPackets()
+	require.True(t, source.sendTo(d(1), mesh.ClassRepair, make([]byte, 2000)))
+	require.True(t, neighbor.HasUnacknowledged(mesh.ClassRepair, sentAt), "queued")
+	f.run(20 * time.Millisecond)
+	require.Zero(t, neighbor.GetBacklog(mesh.ClassRepair))
+	require.True(t, neighbor.HasUnacknowledged(mesh.ClassRepair, sentAt), "in flight")
+	require.False(t, neighbor.HasUnacknowledged(mesh.ClassRepair, sentAt-time.Second))
+	require.False(t, neighbor.HasUnacknowledged(mesh.ClassMessage, sentAt))
+	f.filter = nil
+	f.runUntil(time.Second, func() bool { return !neighbor.HasUnacknowledged(mesh.ClassRepair, sentAt) })
+	require.NotEmpty(t, f.getNode(d(1)).received)
+}

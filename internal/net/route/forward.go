@@ -100,13 +100,31 @@ func (f *forwarder) Send(destination mesh.NodeID, protocol mesh.Protocol, class 
 
 // GetBacklog implements mesh.Network.
 func (f *forwarder) GetBacklog(destination mesh.NodeID, class mesh.Class) int {
-	if destination == 0 || destination == f.environment.Self.ID {
-		return 0
-	}
-	if selected := f.selectNextHop(query{destination: destination, class: class}, f.environment.Clock.Now()); selected.next != nil {
-		return selected.next.link.GetBacklog(class)
+	if next := f.findNextLink(destination, class); next != nil {
+		return next.GetBacklog(class)
 	}
 	return 0
+}
+
+// HasUnacknowledged implements mesh.Network.
+func (f *forwarder) HasUnacknowledged(destination mesh.NodeID, class mesh.Class, sentBy time.Duration) bool {
+	// The backlog that contains the datagram can make a relay the next hop.
+	if direct := f.neighbors.getNeighbor(destination); direct != nil && direct.link.HasUnacknowledged(class, sentBy) {
+		return true
+	}
+	next := f.findNextLink(destination, class)
+	return next != nil && next.HasUnacknowledged(class, sentBy)
+}
+
+// findNextLink returns the link that a datagram of class would take toward destination, or nil.
+func (f *forwarder) findNextLink(destination mesh.NodeID, class mesh.Class) *link.Neighbor {
+	if destination == 0 || destination == f.environment.Self.ID {
+		return nil
+	}
+	if selected := f.selectNextHop(query{destination: destination, class: class}, f.environment.Clock.Now()); selected.next != nil {
+		return selected.next.link
+	}
+	return nil
 }
 
 // selectNextHop returns the hop that a datagram takes next.

@@ -43,8 +43,7 @@ type partner struct {
 	confirmedAt  time.Duration // when it last confirmed a copy
 	handedOverAt time.Duration // when it last moved a copy of this drone to another
 
-	queuedQueryAt   time.Duration // of the next query about a queued offer
-	answeredQueryAt time.Duration // when the latest such query that it has answered was sent
+	offerDelay, offerDelayAt time.Duration // of its slowest recent answer to the offer of a repair
 }
 
 // isTrusted reports whether origin is the incarnation of p that was recently alive.

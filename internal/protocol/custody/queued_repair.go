@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,12 +16,15 @@ const (
 	// The other link must be able to carry all queued offers minSpeedup times in the time that one has waited.
 	// That excludes the links of a radio that is itself the bottleneck.
 	minSpeedup = 4
+	// Its estimated rate may be wrong too, so an offer must also have waited minWaitRatio times as long as any that
+	// the other drone has answered within offerDelayLifetime.
+	minWaitRatio, offerDelayLifetime = 2, 5 * time.Second
 )
 
 // queuedRepair is the state of a copy whose repair may wait on a link.
 type queuedRepair struct {
 	isOfferUnanswered bool          // the present pairing is an inline repair, and the partner has sent no state of it
-	firstQueryAt      time.Duration // of that offer, or 0
+	inTransitAt       time.Duration // when the link was last seen not to have delivered that offer, or 0
 	usesRepairClass   bool          // the item is urgent, and the partner's queue of that class was full
 	bypassedPartners  []mesh.NodeID // replaced for a queued offer since the last confirmation
 }
@@ -36,17 +38,35 @@ type queuedOffers struct {
 // offerRepair offers c to partnerID in place of a lost partner.
 func (r *repairer) offerRepair(c *Copy, partnerID mesh.NodeID) {
 	r.replacePartner(c, partnerID)
-	c.isOfferUnanswered, c.firstQueryAt = c.mayBeAcknowledged && c.IsComplete() && c.isInline(), 0
+	c.isOfferUnanswered = c.mayBeAcknowledged && c.IsComplete() && c.isInline()
 }
 
 // recordOfferState is called with each state that the partner sends about c.
-func (c *Copy) recordOfferState(received state) {
+func (c *Copy) recordOfferState(received state, now time.Duration) {
 	if c.isOfferUnanswered && received.pairing >= c.pairing {
-		if received.flags&flagAnswer != 0 { // an absence may only show that the query overtook the offer
-			c.partner.answeredQueryAt = max(c.partner.answeredQueryAt, c.firstQueryAt)
+		if delay := now - c.pairedAt; delay >= c.partner.getOfferDelay(now) {
+			c.partner.offerDelay, c.partner.offerDelayAt = delay, now
 		}
 		c.isOfferUnanswered = false
 	}
+}
+
+// getOfferDelay returns the longest time that p has lately taken to answer the offer of a repair. p may be nil.
+func (p *partner) getOfferDelay(now time.Duration) time.Duration {
+	if p == nil || now-p.offerDelayAt > offerDelayLifetime {
+		return 0
+	}
+	return p.offerDelay
+}
+
+// awaitOfferDelivery postpones the query about c while the link may still be retransmitting its offer, and reports whether it did.
+// The query would overtake the offer, and the partner's answer would cause a second one.
+func (r *repairer) awaitOfferDelivery(c *Copy, now time.Duration) bool {
+	if !c.isOfferUnanswered || !r.config.Network.HasUnacknowledged(c.partner.ID, c.getDatagramClass(), c.pairedAt) {
+		return false
+	}
+	c.inTransitAt, c.queryAt = now, now+queryMinInterval
+	return true
 }
 
 // recordQueuedOffer accounts for c in this scan if its offer is queued.
@@ -60,19 +80,6 @@ func (r *repairer) recordQueuedOffer(c *Copy, now time.Duration) {
 		offers.hasOverdue, r.overdueOffers = true, append(r.overdueOffers, c)
 	}
 	r.queuedOffers[c.partner.ID] = offers
-}
-
-// admitQuery allows one query per queryMinInterval about the offers that are queued toward a drone, until a later one is answered.
-// One for each offer would only wait behind them, and hold the tokens that the repairs over other links need.
-func (c *Copy) admitQuery(now time.Duration) bool {
-	if !c.isOfferUnanswered || c.pairedAt < c.partner.answeredQueryAt {
-		return true
-	}
-	if now < c.partner.queuedQueryAt {
-		return false
-	}
-	c.partner.queuedQueryAt, c.firstQueryAt = now+queryMinInterval, cmp.Or(c.firstQueryAt, now)
-	return true
 }
 
 // repeatOverdueOffers uses the capacity that the first offers of a scan have left, and returns the number of its offers.
@@ -109,6 +116,8 @@ func (r *repairer) findFasterPartner(c *Copy, now time.Duration) mesh.NodeID {
 		case current.isNarrow || current.score < candidates[0].score-maxScoreLoss:
 		case r.queuedOffers[id].hasOverdue || slices.Contains(c.bypassedPartners, id) || slices.Contains(c.rejected, id):
 		case current.bytesPerSecond*(now-c.pairedAt).Seconds() < float64(minSpeedup*queuedBytes):
+		case now-c.pairedAt < minWaitRatio*r.partners.Get(id).getOfferDelay(now):
+		case r.config.Network.HasUnacknowledged(id, mesh.ClassRepair, now-queuedOfferTimeout): // such as offers that were repeated elsewhere
 		case !r.areOffersSuspended(c, id) && r.canQueueOffer(c, id):
 			return id
 		}

@@ -200,7 +200,7 @@ func (r *repairer) repairCopy(c *Copy, now time.Duration) bool {
 			return false
 		}
 	}
-	return c.admitQuery(now) && r.queryPartner(c, now)
+	return !r.awaitOfferDelivery(c, now) && r.queryPartner(c, now)
 }
 
 func (r *repairer) replacePartner(c *Copy, partnerID mesh.NodeID) {
@@ -241,12 +241,12 @@ func (r *repairer) isPartnerFailing(c *Copy, now time.Duration) bool {
 	if c.outgoing != nil && !c.outgoing.IsDelivered() {
 		c.pairedAt = max(c.pairedAt, c.outgoing.GetHeardAt())
 	}
-	timeout := confirmTimeout
+	timeout, deliveredAt := confirmTimeout, max(c.pairedAt, c.inTransitAt)
 	if c.wasOnTwoDrones && len(c.rejected) == 1 && slices.Contains(c.lostPartners, c.rejected[0]) {
 		// A disk that confirms other copies has a backlog and has not stalled.
-		timeout = min(timeout, max(c.partner.confirmedAt-c.pairedAt, 0)+firstRepairTimeout+2*r.config.Store.GetSyncDelay())
+		timeout = min(timeout, max(c.partner.confirmedAt-deliveredAt, 0)+firstRepairTimeout+2*r.config.Store.GetSyncDelay())
 	}
-	return c.partner.isSuspect || c.IsComplete() && (now-c.pairedAt > busyTimeout || c.answeredAt > c.pairedAt && now-c.pairedAt > timeout)
+	return c.partner.isSuspect || c.IsComplete() && (now-c.pairedAt > busyTimeout || c.answeredAt > c.pairedAt && now-deliveredAt > timeout)
 }
 
 func (r *repairer) verifyCopies(now time.Duration) {

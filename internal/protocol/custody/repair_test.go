@@ -15,8 +15,9 @@ import (
 // pacedNetwork queues the datagrams toward each drone, and transmits them at bytesPerSecond.
 type pacedNetwork struct {
 	mesh.Network
-	world  *harness.World
-	idleAt map[mesh.NodeID]time.Duration
+	world     *harness.World
+	idleAt    map[mesh.NodeID]time.Duration
+	sendTimes map[mesh.NodeID][]time.Duration // of the datagrams that have not arrived
 }
 
 const bytesPerSecond = 2_500_000
@@ -31,8 +32,16 @@ func (n pacedNetwork) Send(destination mesh.NodeID, protocol mesh.Protocol, clas
 	}
 	queued := append([]byte{}, payload...)
 	n.idleAt[destination] = max(n.idleAt[destination], n.world.Now()) + getAirtime(len(payload))
-	n.world.After(n.idleAt[destination]-n.world.Now(), func() { n.Network.Send(destination, protocol, class, queued) })
+	n.sendTimes[destination] = append(n.sendTimes[destination], n.world.Now())
+	n.world.After(n.idleAt[destination]-n.world.Now(), func() {
+		n.sendTimes[destination] = n.sendTimes[destination][1:]
+		n.Network.Send(destination, protocol, class, queued)
+	})
 	return true
+}
+
+func (n pacedNetwork) HasUnacknowledged(destination mesh.NodeID, _ mesh.Class, sentBy time.Duration) bool {
+	return len(n.sendTimes[destination]) > 0 && n.sendTimes[destination][0] <= sentBy
 }
 
 func (n pacedNetwork) GetBacklog(destination mesh.NodeID, _ mesh.Class) int {
@@ -53,7 +62,7 @@ func (s *testSwarm) storeOnFirstPair(itemCount, sizeBytes int) {
 	require.Equal(s.t, itemCount, s.drones[1].GetCopyCount())
 	s.ConnectAll()
 	for _, drone := range s.drones {
-		drone.config.Network = pacedNetwork{drone.Network, s.World, map[mesh.NodeID]time.Duration{}}
+		drone.config.Network = pacedNetwork{drone.Network, s.World, map[mesh.NodeID]time.Duration{}, map[mesh.NodeID][]time.Duration{}}
 	}
 }
 

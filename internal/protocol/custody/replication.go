@@ -164,7 +164,7 @@ func (r *replicator) recordAnswer(c *Copy) {
 
 func (r *replicator) handlePartnerState(c *Copy, origin mesh.Peer, received state) {
 	r.recordAnswer(c)
-	c.recordOfferState(received)
+	c.recordOfferState(received, r.getNow())
 	isAnswer := received.flags&flagAnswer != 0
 	switch {
 	case received.flags == flagAbsent && r.orphans.Has(c):

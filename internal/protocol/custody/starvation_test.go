@@ -2,6 +2,7 @@ package custody
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -222,6 +223,72 @@ func TestRepairLeavesANarrowLinkWhoseQueriesOvertakeItsOffers(t *testing.T) {
 	}
 }
 
+// sharedRadioNetwork has one narrow radio for all its links, which report a high rate and no backlog.
+// States overtake the offers, which await retransmission.
+type sharedRadioNetwork struct{ pacedNetwork }
+
+const sharedRadioSlowdown = 20
+
+func (n sharedRadioNetwork) Send(destination mesh.NodeID, protocol mesh.Protocol, class mesh.Class, payload []byte) bool {
+	if payload[0] != typeOffer {
+		return n.Network.Send(destination, protocol, class, payload)
+	}
+	n.idleAt[destination] = max(slices.Max(append(slices.Collect(maps.Values(n.idleAt)), 0)), n.world.Now()) + getAirtime(len(payload)*(sharedRadioSlowdown-1))
+	return n.pacedNetwork.Send(destination, protocol, class, payload)
+}
+
+// GetBacklog limits the offers in transit on each link to about 128 KiB.
+func (n sharedRadioNetwork) GetBacklog(destination mesh.NodeID, _ mesh.Class) int {
+	return len(n.sendTimes[destination]) * 30_000
+}
+
+func TestRepairOnASharedNarrowRadioSendsFewCopiesTwice(t *testing.T) {
+	const itemCount, sizeBytes = 24, 40_000
+	s := newTestSwarm(t, 6, Tuning{})
+	s.storeOnFirstPair(itemCount, sizeBytes)
+	survivor := s.drones[0]
+	survivor.config.Network = sharedRadioNetwork{survivor.config.Network.(pacedNetwork)}
+	s.drones[1].Crash()
+	s.Run(repairTimeout)
+	s.requireSettled(sharedRadioSlowdown*getAirtime(itemCount*sizeBytes), itemCount, survivor)
+	require.LessOrEqual(t, int(survivor.Environment.Counters["custody_repairs"]), itemCount*5/4)
+}
+
+// occupiedLinksNetwork reports an old, unacknowledged datagram on every link.
+type occupiedLinksNetwork struct{ mesh.Network }
+
+func (occupiedLinksNetwork) HasUnacknowledged(mesh.NodeID, mesh.Class, time.Duration) bool {
+	return true
+}
+
+func TestRepairIsNotRepeatedOnALinkThatStillCarriesOlderOnes(t *testing.T) {
+	s := newTestSwarm(t, 4, Tuning{})
+	s.storeOnFirstPair(4, 48_000)
+	survivor := s.drones[0]
+	survivor.config.Network = occupiedLinksNetwork{unmeasuredLinkNetwork{survivor.config.Network.(pacedNetwork)}}
+	s.drones[1].Crash()
+	s.Run(repairTimeout)
+	require.Positive(t, survivor.GetUnconfirmedCount())
+	require.Zero(t, survivor.Environment.Counters["custody_offers_repeated"])
+}
+
+func TestLostOffersOfARepairAreAllRepeatedSoon(t *testing.T) {
+	const itemCount = 300
+	s := newTestSwarm(t, 3, Tuning{})
+	s.storeOnFirstPair(itemCount, 1000)
+	lostCount := 0
+	s.Filter = func(datagram harness.Datagram) bool { // as at a break of the link
+		if datagram.Payload[0] != typeOffer || lostCount == itemCount {
+			return true
+		}
+		lostCount++
+		return false
+	}
+	s.drones[1].Crash()
+	s.requireSettled(repairTimeout, 2*itemCount, s.drones[0], s.drones[2])
+	require.Equal(t, itemCount, lostCount)
+}
+
 func TestRepairStaysWithASlowDiskOnAFastLink(t *testing.T) {
 	s := newTestSwarm(t, 4, Tuning{})
 	s.storeOnFirstPair(50, 1000)
@@ -295,6 +362,48 @@ func TestShortItemIsRepairedBeforeOlderLargeOnesOfItsClass(t *testing.T) {
 			s.requireSettled(repairTimeout, 2*itemCount, s.drones[0], s.drones[2])
 		})
 	}
+}
+
+func TestShortUrgentMessageIsRepairedBeforeOlderUrgentJobs(t *testing.T) {
+	const itemCount, maydayID = 400, "399"
+	for _, sizeBytes := range []int{2000, 20_000} {
+		s := newTestSwarm(t, 3, Tuning{})
+		s.storeOnFirstPair(itemCount, sizeBytes)
+		for _, drone := range s.drones {
+			drone.Register(mesh.ProtocolJob, drone)
+		}
+		for _, c := range s.drones[0].copies.All() {
+			c.Protocol, c.Class = mesh.ProtocolJob, mesh.ClassUrgent
+		}
+		mayday := s.drones[0].Get(maydayID) // its origin has older jobs
+		mayday.Protocol, mayday.Body = mesh.ProtocolMessage, mayday.Body[:200]
+		s.drones[1].Crash()
+		require.True(t, s.RunUntil(time.Minute, func() bool { return s.drones[2].Get(maydayID) != nil }))
+		require.Less(t, s.drones[2].GetCopyCount(), 20, "sizeBytes %d", sizeBytes)
+	}
+}
+
+func TestKnownIssueLargeInputStaysOnANarrowLink(t *testing.T) {
+	knownissue.Expect(t, "a streamed repair is not moved from a link that is narrower than estimated to a free, fast one")
+	s := newTestSwarm(t, 4, Tuning{})
+	s.storeOnFirstPair(1, 300_000)
+	survivor := s.drones[0]
+	require.True(t, s.RunUntil(time.Second, survivor.Get("0").IsConfirmed))
+	var idleAt time.Duration
+	s.Filter = func(datagram harness.Datagram) bool { // the first link that carries chunks has 100 kbit/s
+		if datagram.Class != mesh.ClassBulk || survivor.Environment.Counters["custody_repairs"] != 1 {
+			return true
+		}
+		if idleAt > s.Now() {
+			return false
+		}
+		idleAt = s.Now() + narrowSlowdown*getAirtime(len(datagram.Payload))
+		return true
+	}
+	s.drones[1].Crash()
+	s.Run(repairTimeout + time.Second)
+	require.Positive(t, idleAt)
+	s.requireSettled(0, 1, survivor)
 }
 
 func TestKnownIssueUrgentFloodStopsTheRepairOfALargeInput(t *testing.T) {
