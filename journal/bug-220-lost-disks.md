@@ -53,3 +53,7 @@ The test then showed a second cause. If a later message had started the check, a
 **Test.** `message.TestLostDiskWithASlowClockGetsNothingAgainFromAHolderThatMissedTheReceipt` fails without the fix.
 
 **Cost.** If a sender's clock is over 2 s ahead of the recipient's, the first ordinary message of each of its streams waits for a check. A clock that is slow by about the message's real age still skips it.
+`message.TestKnownIssueMessageArrivesAgainIfASlowClockMakesItSeemRecent` shows that. Only a check of every stream's first message would prevent it, at the cost of a flood and a delay for each.
+
+**Regression.** The tester of this fix, a model, sent one all-hands text from a clock that was 3 s fast, and all 30 recipients flooded a query. A flooded message from the future is no longer checked, because a sender floods
+only what it does not know to be stored. `message.TestAllHandsTextFromAFastClockCausesNoMarkQueries` fails without that. A slow recipient with a new disk can thus get a text again that a restarted sender floods again.

@@ -63,6 +63,7 @@ func (r *receiver) handleEnvelope(origin replyTarget, data []byte) error {
 	}
 	recorded.isReceived, recorded.delivery, recorded.holder, recorded.sizeBytes = true, delivery, origin.id, len(plaintext)
 	recorded.isMayday = e.isMayday // unlike an announcement, the envelope is authenticated
+	recorded.wasFlooded = origin.isFlood
 	r.arrivals.bufferedBytes += len(delivery.Body)
 	r.acceptBuffered(e.id.Sender.ID)
 	if r.isBlockedMayday(recorded, localRepeatDelay) {

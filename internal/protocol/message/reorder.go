@@ -24,6 +24,7 @@ type arrival struct {
 	summary
 	isReceived     bool
 	wasAnnounced   bool
+	wasFlooded     bool
 	hasRepeat      bool            // the inbox is known to have a synced repeat of it
 	streamProgress *streamProgress // kept on the first arrival of a stream while a check is pending
 	delivery       Delivery        // authenticated; it has its body only while isReceived

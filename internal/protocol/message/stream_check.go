@@ -100,7 +100,9 @@ func (r *receiver) recordProgress(accepted *Delivery) {
 
 func (r *receiver) isOld(current *arrival) bool {
 	age, uptime := r.Clock.WallTime().Sub(current.delivery.SentAt), r.Clock.Now()-r.startedAt
-	return age > uptime+time.Millisecond || age < -maxClockLead || current.wasAnnounced && age > minCheckedAge // SentAt is rounded down
+	// Only a message that is not yet stored is flooded, and all its recipients would query at once.
+	hasUnknownAge := age < -maxClockLead && !current.wasFlooded
+	return age > uptime+time.Millisecond || hasUnknownAge || current.wasAnnounced && age > minCheckedAge // SentAt is rounded down
 }
 
 // hasEarlierStream reports whether another stream is arriving that the author of current may have sent before it. Only the

@@ -61,6 +61,18 @@ func TestLostDiskWithASlowClockGetsNothingAgainFromAHolderThatMissedTheReceipt(t
 	})
 }
 
+func TestAllHandsTextFromAFastClockCausesNoMarkQueries(t *testing.T) {
+	s := newSwarm(t, 1, 2, 10)
+	s.handhelds[0].Process.SetSkew(2*maxClockLead, 0)
+	s.Run(time.Second)
+	s.sendText(0, "to all hands")
+	s.waitUntilIdle()
+	for index, recipient := range s.handhelds[1:] {
+		require.Equal(t, []string{"to all hands"}, s.readBodies(1+index))
+		require.Zero(t, recipient.Environment.Counters["message_mark_queries"])
+	}
+}
+
 func TestReturningRecipientGetsTheMessagesOfALostSenderDiskFirst(t *testing.T) {
 	forEachLostDisk(t, func(t *testing.T, captureDisk func(*testHandheld) *virtual.Disk) {
 		for seed := range uint64(10) {
@@ -193,6 +205,19 @@ func TestKnownIssueMessageArrivesAgainWhileItsMarksAreOutOfReach(t *testing.T) {
 	s.Isolate(mesh.HandheldID(1))
 	s.Connect(mesh.HandheldID(1), mesh.DroneID(1))
 	s.Run(time.Minute)
+	require.Empty(t, s.readBodies(1))
+}
+
+func TestKnownIssueMessageArrivesAgainIfASlowClockMakesItSeemRecent(t *testing.T) {
+	knownissue.Expect(t, "a recipient with a new disk does not check a message if its clock is slow by about that message's age")
+	s := newSwarm(t, 1, 2, 2)
+	startedAt := s.Now()
+	s.deliverWithout(mesh.HandheldID(0))
+	node := restartNode(s.handhelds[1].Node, virtual.NewDisk())
+	node.Process.SetSkew(startedAt-s.Now()-maxClockLead/2, 0)
+	s.handhelds[1] = s.startHandheld(node)
+	s.ConnectAll()
+	s.waitUntilIdle()
 	require.Empty(t, s.readBodies(1))
 }
 
