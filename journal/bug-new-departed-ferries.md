@@ -36,3 +36,16 @@ abandoned until it returns. `message.TestUnreachableFerryAndABacklogDelayNoMayda
 **Fix.** A ferry that was away counts toward the limit only once it has answered. **Cost.** More than six ferries in reach can hold a message until the next polls.
 
 **Test.** `message.TestReturnedFerryGivesItsReceiptBeforeItIsRecalled` fails without the fix.
+
+## A mayday waited behind a ferry's backlog
+
+**Found by** the tester of these fixes, a model, who read the order of a loading. A test confirmed it: the mayday was the last of 41 messages.
+
+**Cause.** A loading followed the order of message IDs, the recipients took turns, and a loading in progress took no new message.
+
+**Fix.** Maydays go first and other urgent messages second, within a loading and among loadings. Each poll adds new urgent messages to a loading in progress.
+After a timeout, a ferry's other loadings count as ordinary until they are answered, or a silent ferry would cost the others a timeout for each recipient again.
+
+**Tests.** `message.TestFerryGetsAMaydayBeforeABacklog` fails without any one of the three parts, and `TestUrgentLoadingsOfASilentFerryDelayNoOtherFerry` without the last rule.
+
+**Cost.** A ferry with little time takes fewer ordinary messages.

@@ -36,12 +36,14 @@ type Topology interface {
 
 // carrier is a ferry that has been offered the messages for one recipient.
 type carrier struct {
-	drone     mesh.NodeID
-	approach  float64       // the closest that it has planned to come to the recipient, in units of the radio's range
-	loadedAt  time.Duration // start of the latest loading
-	isCurrent bool          // that loading found nothing missing, and no message has been added since
-	wasAway   bool          // it may have receipts
-	remaining []*task       // that the loading has yet to announce
+	drone       mesh.NodeID
+	approach    float64                      // the closest that it has planned to come to the recipient, in units of the radio's range
+	loadedAt    time.Duration                // start of the latest loading
+	isCurrent   bool                         // that loading found nothing missing, and no message has been added since
+	wasAway     bool                         // it may have receipts
+	isPostponed bool                         // a step of this drone has timed out since the loading's latest answer
+	remaining   []*task                      // that the loading has yet to announce, by getLoadingRank
+	urgentTasks ordered.Map[*task, struct{}] // those that the loading includes, whether announced or not
 }
 
 // loader gives ferries copies of the messages whose recipients this custodian cannot reach, and collects
@@ -171,9 +173,11 @@ func (l *loader) loadBest(target *destination, candidates []itinerary, getCost f
 
 func (l *loader) queueLoading(target *destination, c *carrier) {
 	if l.queue.Has(c) || c == l.current {
+		c.addTasks(target, true)
 		return
 	}
-	c.remaining = slices.DeleteFunc(slices.Clone(target.tasks), func(t *task) bool { return !t.isFerried() })
+	c.endLoading()
+	c.addTasks(target, false)
 	c.loadedAt, c.isCurrent = l.Clock.Now(), true
 	l.queue.Set(c, struct{}{})
 	if l.current == nil {
@@ -181,33 +185,88 @@ func (l *loader) queueLoading(target *destination, c *carrier) {
 	}
 }
 
-// startStep announces the next messages of the first loading. One whose last step got no answer is
+// addTasks adds the tasks of target to the loading. One that is in progress gets only the urgent tasks that it lacks, so that it ends.
+func (c *carrier) addTasks(target *destination, isInProgress bool) {
+	c.remaining = slices.DeleteFunc(c.remaining, func(t *task) bool { return t.isUrgent && !c.urgentTasks.Has(t) }) // escalated since
+	for _, t := range target.tasks {
+		if t.isFerried() && (!isInProgress || t.isUrgent && !c.urgentTasks.Has(t)) {
+			c.remaining = append(c.remaining, t)
+			if t.isUrgent {
+				c.urgentTasks.Set(t, struct{}{})
+			}
+		}
+	}
+	slices.SortStableFunc(c.remaining, func(a, b *task) int { return a.getLoadingRank() - b.getLoadingRank() })
+}
+
+const (
+	loadingRankMayday = iota
+	loadingRankUrgent
+	loadingRankOrdinary
+)
+
+// getLoadingRank orders a loading, because the ferry may leave before its end. A recipient accepts a mayday
+// without its predecessors, and those of other urgent messages are urgent too.
+func (t *task) getLoadingRank() int {
+	switch {
+	case t.isMayday:
+		return loadingRankMayday
+	case t.isUrgent:
+		return loadingRankUrgent
+	}
+	return loadingRankOrdinary
+}
+
+func (c *carrier) endLoading() {
+	c.remaining, c.urgentTasks, c.isPostponed = nil, ordered.Map[*task, struct{}]{}, false
+}
+
+// startStep announces the next messages of a loading. One whose last step got no answer is
 // abandoned until the next poll.
 func (l *loader) startStep() {
 	if l.current != nil {
 		l.postponeLoadings(l.current.drone)
-		l.current, l.current.isCurrent, l.current.remaining = nil, false, nil
+		l.current.endLoading()
+		l.current, l.current.isCurrent = nil, false
 	}
+	c := l.selectLoading()
+	if c == nil {
+		return
+	}
+	if !l.TryRetry(mesh.ClassMessage) {
+		l.timers.ScheduleAfter(&l.stepTimer, l.GetRetryDelay(mesh.ClassMessage))
+		return
+	}
+	count, stepBytes := 0, 0
+	for ; count < len(c.remaining) && stepBytes < pushWindowBytes; count++ {
+		stepBytes += c.remaining[count].sizeBytes + summaryBytes
+	}
+	l.announceTasks(c.drone, c.remaining[:count])
+	l.queue.Delete(c)
+	l.current, c.remaining = c, c.remaining[count:]
+	l.timers.ScheduleAfter(&l.stepTimer, 4*(l.getTimeout()+l.getPath().GetAirtime(pushWindowBytes+MaxBodyBytes)))
+}
+
+// selectLoading ends the finished loadings, and returns the first of those whose next task has the best rank, or nil. A postponed
+// one counts as ordinary, so that a silent ferry cannot precede the others with each of its loadings.
+func (l *loader) selectLoading() (selected *carrier) {
+	bestRank := math.MaxInt
 	for c := range l.queue.All() {
 		if len(c.remaining) == 0 {
 			l.queue.Delete(c)
-			c.wasAway, c.remaining = false, nil
+			c.wasAway = false
+			c.endLoading()
 			continue
 		}
-		if !l.TryRetry(mesh.ClassMessage) {
-			l.timers.ScheduleAfter(&l.stepTimer, l.GetRetryDelay(mesh.ClassMessage))
-			return
+		rank := c.remaining[0].getLoadingRank()
+		if c.isPostponed {
+			rank = loadingRankOrdinary
 		}
-		count, stepBytes := 0, 0
-		for ; count < len(c.remaining) && stepBytes < pushWindowBytes; count++ {
-			stepBytes += c.remaining[count].sizeBytes + summaryBytes
+		if rank < bestRank {
+			selected, bestRank = c, rank
 		}
-		l.announceTasks(c.drone, c.remaining[:count])
-		l.queue.Delete(c)
-		l.current, c.remaining = c, c.remaining[count:]
-		l.timers.ScheduleAfter(&l.stepTimer, 4*(l.getTimeout()+l.getPath().GetAirtime(pushWindowBytes+MaxBodyBytes)))
-		return
 	}
+	return selected
 }
 
 // postponeLoadings moves the loadings of drone to the end of the queue, or abandons them if it is unreachable. A ferry that
@@ -223,21 +282,23 @@ func (l *loader) postponeLoadings(drone mesh.NodeID) {
 	for _, c := range postponed {
 		l.queue.Delete(c)
 		if isReachable {
+			c.isPostponed = true
 			l.queue.Set(c, struct{}{})
 		} else {
-			c.isCurrent, c.remaining = false, nil
+			c.isCurrent = false
+			c.endLoading()
 		}
 	}
 }
 
 // handleReply transmits a message that drone requests, or ends its step. Only a loading without requests shows
-// that every transmission has arrived. The loadings take turns, so that a large backlog delays no mayday.
+// that every transmission has arrived. The loadings of one rank take turns.
 func (l *loader) handleReply(drone mesh.NodeID, reply summary) {
 	switch c, requested := l.current, l.findTask(reply.recipient, reply.id); {
 	case c == nil || c.drone != drone:
 	case reply.verdict == verdictNoted:
 		l.RecordSuccess(true)
-		l.current = nil
+		l.current, c.isPostponed = nil, false
 		l.queue.Set(c, struct{}{})
 		l.timers.ScheduleAfter(&l.stepTimer, 0)
 	case requested != nil:

@@ -105,3 +105,61 @@ func TestUnreachableFerryAndABacklogDelayNoMayday(t *testing.T) {
 	require.True(t, s.RunUntil(5*time.Second, func() bool { return len(copies) > absentCount+backlogCount }), "%d copies", len(copies))
 	require.NotNil(t, copies[maydayID])
 }
+
+// newSwarmWithAbsentRecipients connects the sender, handheld 0, to drone 0 and isolates absentCount recipients.
+func newSwarmWithAbsentRecipients(t *testing.T, absentCount int) *swarm {
+	s := newSwarm(t, 1, 4, 2+absentCount)
+	for index := range 2 + absentCount {
+		s.Isolate(mesh.HandheldID(index))
+	}
+	s.Connect(mesh.HandheldID(0), mesh.DroneID(0))
+	s.Connect(mesh.HandheldID(1+absentCount), mesh.DroneID(0))
+	return s
+}
+
+func TestFerryGetsAMaydayBeforeABacklog(t *testing.T) {
+	const backlogCount = 40
+	for _, absentCount := range []int{1, backlogCount} {
+		for _, isLoadingInProgress := range []bool{false, true} {
+			for _, senderIndex := range []int{0, 1 + absentCount} {
+				s := newSwarmWithAbsentRecipients(t, absentCount)
+				for index := range backlogCount {
+					s.waitForState(s.sendText(0, strings.Repeat("x", 33_000), 1+index%absentCount), Stored)
+				}
+				loader, copies := s.drones[0].loader, s.drones[2].ferry.copies
+				s.Run(2 * ferryDelay)
+				if isLoadingInProgress {
+					loader.assignFerries([]itinerary{{drone: mesh.DroneID(2)}})
+					loader.timers.Cancel(&loader.stepTimer) // until the mayday is stored
+				}
+				request := buildRequest("mayday", absentCount)
+				request.Urgent, request.BuildRepeatBody = true, func(ID) []byte { return []byte("repeat") }
+				maydayID := s.sendRequest(senderIndex, request)
+				s.waitForState(maydayID, Stored)
+				loader.assignFerries([]itinerary{{drone: mesh.DroneID(2)}})
+				loader.timers.ScheduleWithin(&loader.stepTimer, 0)
+				s.waitUntil("the ferry has the mayday", func() bool { return copies[maydayID] != nil })
+				require.Less(t, len(copies), 5, "absentCount %d, isLoadingInProgress %t, senderIndex %d", absentCount, isLoadingInProgress, senderIndex)
+				s.waitUntil("the ferry has the backlog", func() bool { return len(copies) > backlogCount })
+			}
+		}
+	}
+}
+
+func TestUrgentLoadingsOfASilentFerryDelayNoOtherFerry(t *testing.T) {
+	const absentCount = 60
+	s := newSwarmWithAbsentRecipients(t, absentCount)
+	for index := range absentCount {
+		s.waitForState(s.sendMayday(0, 1+index), Stored)
+	}
+	textID := s.sendText(1+absentCount, strings.Repeat("x", 33_000), 1)
+	s.waitForState(textID, Stored)
+	lastID := s.sendText(1+absentCount, "text", 1)
+	s.waitForState(lastID, Stored)
+	s.Run(2 * ferryDelay)
+	s.Isolate(mesh.DroneID(3))
+	s.drones[0].loader.assignFerries([]itinerary{{drone: mesh.DroneID(3)}})
+	s.drones[0].loader.assignFerries([]itinerary{{drone: mesh.DroneID(2)}})
+	s.Run(5 * time.Second)
+	require.NotNil(t, s.drones[2].ferry.copies[lastID])
+}
