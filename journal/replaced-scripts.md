@@ -1,0 +1,15 @@
+# Three reproduction scripts that correct fixes outdated
+
+The bugs of f086509 came with 230 scripts, which are not in this repository. Three of them observe something that a fix changed on purpose, and fail as they are.
+[replaced-scripts.patch](replaced-scripts.patch) holds their replacements. It changes no load, fault, seed or time limit.
+
+| Script | What changed | Replacement |
+|---|---|---|
+| `cancelled_mayday_stays_open` | The inbox lists the early repeat of a mayday under `repeats`, so that `deliveries` keeps its order | It reads both lists |
+| `concurrent_revokes_keep_group_key` | A key table has an entry with the ID 0, which is the secret's digest | It skips that entry |
+| `mixed_load`, rule A14 | The handheld adds `after` to a mayday and `version` to a marker | It ignores that one field of each type |
+| `mixed_load`, rule A7 | A post [sends an assignee the whole of a long private text](bug-new-assignee-lacks-text.md) as chat | It accepts a part of an urgent text that was sent, from a post that made an assignment, at that post or an assignee |
+
+**Wrong guess.** The first replacement of A14 ignored every field that the request lacked. Its second reader, a model, found that too weak.
+
+`mixed_load` also requires the exit status 0 after every SIGTERM. A drone now exits with 1 after an incomplete hand-over, so that rule fails for such a stop. The script's default run had none, and the rule is unchanged.
