@@ -30,9 +30,10 @@ Images that have already started are not aborted, and a chat photo still takes a
 
 The model that wrote the previous fix listed this gap. Three images, the same photo from two tabs and the inbox's poll make six.
 
-**Fix.** Every tab posts a waiting mayday or cancellation. It now aborts its own uploads of photos and images first, and repeats them with the same keys once that request is answered.
+**Fix.** Every tab posts a waiting mayday or cancellation. It now aborts its own uploads of photos and images first, and repeats them with the same keys once that attempt has ended.
+My first version suspended them until the mayday was accepted, so a mayday that kept failing stopped them all. A test of an unpaired phone showed that.
 Putting photos under the lease was rejected: all chat would wait up to 150 s behind a frozen tab's photo.
 
 **Cost.** An interrupted upload starts from its beginning, and texts wait behind an interrupted photo. Videos and the requests of a frozen tab are not aborted.
 
-**Test.** "suspends the photos and images of every tab until the handheld has a mayday" fails without the fix.
+**Test.** "interrupts the photos and images of every tab for a mayday" fails without the fix.

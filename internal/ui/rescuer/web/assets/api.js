@@ -117,7 +117,7 @@ let uploadSuspension = null;
  * @template T
  * @param {Promise<T>} request
  */
-export function suspendUploads(request) {
+function suspendUploads(request) {
   uploadSuspension = request.catch(() => {}).then(() => (uploadSuspension = null));
   uploadControllers.forEach((controller) => controller.abort());
   return request;
@@ -133,8 +133,9 @@ export function suspendUploads(request) {
  * @param {AbortSignal} [options.signal] ends the attempts, and leaves the outcome unknown
  * @param {number} [options.maxUnavailableCount] the number of "unavailable" responses that count as a refusal
  * @param {boolean} [options.isUpload] makes the request subject to suspendUploads
+ * @param {boolean} [options.isMayday] suspends the uploads during each attempt
  */
-export async function postUntilAnswered(path, key, body, { firstTimeoutMS = REQUEST_TIMEOUT_MS, signal, maxUnavailableCount = Infinity, isUpload = false } = {}) {
+export async function postUntilAnswered(path, key, body, { firstTimeoutMS = REQUEST_TIMEOUT_MS, signal, maxUnavailableCount = Infinity, isUpload = false, isMayday = false } = {}) {
   for (let attempt = 0, unavailableCount = 0; ; attempt++) {
     const timeoutMS = firstTimeoutMS * 2 ** (attempt % (MAX_TIMEOUT_DOUBLINGS + 1));
     while (isUpload && uploadSuspension) await uploadSuspension;
@@ -144,7 +145,8 @@ export async function postUntilAnswered(path, key, body, { firstTimeoutMS = REQU
     signal?.addEventListener("abort", abortAttempt);
     if (isUpload) uploadControllers.add(controller);
     try {
-      return await requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS, controller });
+      const request = requestJSON(path, { method: "POST", headers: { "Idempotency-Key": key }, body, timeoutMS, controller });
+      return await (isMayday ? suspendUploads(request) : request);
     } catch (error) {
       if (isRefusal(error) && !TRANSIENT_CODES.includes(error.code)) throw error;
       if (isRefusal(error) && error.code === "unavailable" && ++unavailableCount >= maxUnavailableCount) throw error;

@@ -1,7 +1,7 @@
 // Messages that the handheld has not yet accepted. They wait in the browser's storage, so neither a reload nor a
 // break between the browser and the handheld loses, repeats or reorders one. Every open tab sends them.
 
-import { Problem, createKey, getErrorText, postUntilAnswered, suspendUploads } from "./api.js";
+import { Problem, createKey, getErrorText, postUntilAnswered } from "./api.js";
 import { deleteFile, loadFile, saveFile } from "./files.js";
 import { MAYDAY } from "./format.js";
 import { addToOutbox } from "./handheld.js";
@@ -100,10 +100,10 @@ async function postMessage(message) {
     if (message.has_file && !bytes) throw new Error("the browser no longer has the photo");
     const body = JSON.stringify({ to, content_type, text, data, bytes, urgent, known_mayday_ids });
     if (content_type !== MAYDAY) activePost = { message, knownIDs: new Set(state.outbox.map((sent) => sent.id)) };
-    const request = postUntilAnswered(`${state.basePath}/messages`, id, body, {
-      firstTimeoutMS: MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS, maxUnavailableCount: bytes ? MAX_PHOTO_UNAVAILABLE_COUNT : Infinity, isUpload: Boolean(bytes),
+    const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, body, {
+      firstTimeoutMS: MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS, maxUnavailableCount: bytes ? MAX_PHOTO_UNAVAILABLE_COUNT : Infinity,
+      isUpload: Boolean(bytes), isMayday: content_type === MAYDAY,
     });
-    const accepted = await (content_type === MAYDAY ? suspendUploads(request) : request);
     if (content_type === MAYDAY) discardRejectedCancellations();
     if (content_type === MAYDAY && data?.cancel) saveValue("cancellation-id", accepted.id);
     else if (content_type === MAYDAY) saveAcceptedMaydayID(id, accepted.id);
