@@ -43,6 +43,13 @@ An answer now becomes a pending copy too for each guest that an earlier pending 
 
 **Test.** "sends a guest no answer ahead of the copy of an earlier one" fails without the fix.
 
+## The copy of a refused answer was sent
+
+A tester of these fixes, a model, discarded an answer that the handheld had refused, and the guest still got its copy.
+A copy now waits until the handheld has accepted its message, and is discarded with it. The copy of a refused message holds back no later one.
+
+**Test.** "sends a guest the copy of a refused answer only after its retry" fails without the fix.
+
 ## Open: the copy depends on the browser
 
 The copy is sent only while a page of that browser is open, and a message in the guest's own conversation can overtake it. Two `todo` tests in `test/interop/browser-state.test.js` show both.

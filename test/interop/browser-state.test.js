@@ -188,7 +188,7 @@ test("sends a text behind a photo that the handheld cannot convert, and the phot
 });
 
 // answerUnloadedGuest answers "Yes, go in" to a team from a new browser that cannot load the guest's question.
-async function answerUnloadedGuest(memberID) {
+async function answerUnloadedGuest(memberID, handlePost = (route) => route.continue()) {
   const { handhelds } = await swarm.request("/v1/handhelds");
   const member = handhelds.find(({ id }) => id === memberID);
   const guest = handhelds.find(({ team }) => team !== member.team);
@@ -196,6 +196,7 @@ async function answerUnloadedGuest(memberID) {
   await askTeam("May we go in?");
   const page = await createPage(swarm.url, PHONE);
   await page.route(/\/inbox\/(history|senders)/, (route) => route.abort());
+  await page.route(/\/messages$/, handlePost);
   await page.goto(`${swarm.url}/?as=${member.id}#token=${swarm.token}`);
   await expectCoverage(page);
   await pressButton(page, /^Chat/);
@@ -298,4 +299,23 @@ test("cancels a mayday that another tab has sent while the confirmation was open
   await pressButton(page.getByRole("alertdialog"), "Yes");
   const cancellation = await waitUntil("the handheld has the cancellation", async () => (await swarm.request("/v1/handhelds/h15/messages")).messages.find(({ data }) => data?.cancel));
   assert.equal(cancellation.data.except, undefined);
+});
+
+test("sends a guest the copy of a refused answer only after its retry", async () => {
+  const refusedTexts = new Set(["Yes, go in", "Bring a rope"]);
+  const json = { status: 429, code: "outbox_full", detail: "a team mate's queue is full" };
+  const { page, listAnswers } = await answerUnloadedGuest("h16", (route) => {
+    const { to = [], text } = route.request().postDataJSON() ?? {};
+    return to[0]?.startsWith("team:") && refusedTexts.has(text) ? route.fulfill({ status: 429, json }) : route.continue();
+  });
+  await pressButton(page, "Discard");
+  await sendChat(page, "Bring a rope");
+  await expectText(page, json.detail);
+  await sendChat(page, "No, stay out");
+  await page.unroute(/\/inbox\/(history|senders)/);
+  await waitUntil("the guest has the accepted answer", async () => (await listAnswers()).includes("No, stay out"));
+  refusedTexts.clear();
+  await pressButton(page, "Retry");
+  await waitUntil("the guest has the retried answer", async () => (await listAnswers()).includes("Bring a rope"));
+  assert.deepEqual(await listAnswers(), ["No, stay out", "Bring a rope"]);
 });

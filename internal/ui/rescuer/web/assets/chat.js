@@ -6,12 +6,12 @@ import { TEAM_PREFIX, getTitle, listContacts, searchAddresses } from "./contacts
 import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead, markUrgentRead } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
 import { describeProgress, formatMissing, formatName, formatTime } from "./format.js";
-import { loadGuests } from "./guest-copies.js";
+import { discardWithCopies, loadGuests } from "./guest-copies.js";
 import { addToOutbox, hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "./handheld.js";
 import { inbox } from "./inbox.js";
 import { findIncident } from "./incidents.js";
 import { getRoute, leaveRoute, navigate } from "./navigation.js";
-import { discardUnsent, retryUnsent } from "./outgoing.js";
+import { retryUnsent } from "./outgoing.js";
 import { createResponses } from "./responses.js";
 import { onChange, scheduleRender, state } from "./state.js";
 import { createLazyImage, createPictureButton, getAttachmentPath, getDataURL } from "./viewer.js";
@@ -85,7 +85,7 @@ function createIndex(conversations, unread) {
 function createProgress(sent) {
   const editText = () => {
     appendToDraft(view.address, sent);
-    discardUnsent(sent.id);
+    discardWithCopies(sent.id);
   };
   return [
     createLabel(describeProgress(sent)),
@@ -97,7 +97,7 @@ function createProgress(sent) {
     sent.to && sent.state === "rejected" && createNode("div.row", {},
       createNode("button", { click: () => retryUnsent(sent.id) }, "Retry"),
       sent.text && createNode("button", { click: editText }, "Edit"),
-      createNode("button", { click: () => discardUnsent(sent.id) }, "Discard")),
+      createNode("button", { click: () => discardWithCopies(sent.id) }, "Discard")),
   ];
 }
 

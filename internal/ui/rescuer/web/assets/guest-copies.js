@@ -1,11 +1,12 @@
 // A message to a team is sent at once, to the guests that the page knows. If the handheld has not yet listed the team's
-// senders, the content also waits here, across reloads, and each further guest then gets a copy.
+// senders, the content also waits here, across reloads, and each further guest gets a copy once
+// the handheld has accepted the message.
 
 import { createKey, formatQuery, requestJSON, sleep } from "./api.js";
 import { TEAM_PREFIX } from "./contacts.js";
 import { listGuests, mayLackGuests, saveTeamSenders, selectGuests } from "./conversations.js";
 import { deleteFile, loadFile, saveFile } from "./files.js";
-import { sendMessage } from "./outgoing.js";
+import { discardUnsent, getUnsentState, sendMessage } from "./outgoing.js";
 import { SavedQueue } from "./queue.js";
 import { onChange, scheduleRender, state } from "./state.js";
 
@@ -14,6 +15,7 @@ const RETRY_DELAY_MS = 3000;
 /**
  * @typedef {object} PendingCopy
  * @property {string} id
+ * @property {string} messageID that of the message to the team, among the unsent ones
  * @property {string[]} to the team's address, and the guests that have the message
  * @property {string[]} [deferred] the known guests that must first get the copy of an earlier message
  * @property {number} cursor that of the inbox at the sending; a later entry adds no guest
@@ -26,22 +28,24 @@ const queue = new SavedQueue("guest-copies", ({ id }) => id);
 const loadedAddresses = new Set();
 let isLoading = false;
 
-/** @param {string} address */
-const findPendingCopy = (address) => queue.listValues().find(({ to }) => to[0] === address);
+/** The copies of a refused message wait for its retry, and hold back no later ones. @param {string} address */
+const listPendingCopies = (address) => queue.listValues().filter(({ to, messageID }) => to[0] === address && getUnsentState(messageID) !== "rejected");
+/** Returns the first pending copy for address, if the handheld has accepted its message. @param {string} address */
+const findDueCopy = (address) => listPendingCopies(address).slice(0, 1).find(({ messageID }) => !getUnsentState(messageID));
 /** Whether a sent message may still be due to a guest of address. @param {string} address */
-export const hasPendingCopies = (address) => Boolean(findPendingCopy(address));
+export const hasPendingCopies = (address) => listPendingCopies(address).length > 0;
 /** @param {string} address */
 const needsSenders = (address) => !loadedAddresses.has(address) && mayLackGuests(address);
 
 /** Sends content to a conversation, and to its guests if it is a team's. @param {string} address @param {Content} content */
 export async function sendToConversation(address, content) {
   const guests = listGuests(address).map((guest) => guest.address);
-  const deferred = guests.filter((guest) => queue.listValues().some(({ to }) => to[0] === address && !to.includes(guest)));
-  const [id, to] = [createKey(), [address, ...guests.filter((guest) => !deferred.includes(guest))]];
+  const deferred = guests.filter((guest) => listPendingCopies(address).some(({ to }) => !to.includes(guest)));
+  const [id, messageID, to] = [createKey(), createKey(), [address, ...guests.filter((guest) => !deferred.includes(guest))]];
   const { bytes, ...savedContent } = content;
-  sendMessage(to, content);
+  sendMessage(to, content, messageID);
   if (!needsSenders(address) && !hasPendingCopies(address)) return;
-  queue.saveValue({ id, to, deferred, cursor: state.status.inbox_cursor, content: savedContent }, !bytes);
+  queue.saveValue({ id, messageID, to, deferred, cursor: state.status.inbox_cursor, content: savedContent }, !bytes);
   const isFileSaved = bytes && (await saveFile(id, new Blob([bytes]))); // another tab must not get the entry before its photo
   const current = queue.findValue(id);
   if (isFileSaved && current) queue.saveValue(current);
@@ -60,21 +64,32 @@ async function sendCopies({ id, to, deferred = [], cursor, content }, latest) {
   const bytes = content.text ? undefined : await (await loadFile(id))?.text().catch(() => undefined);
   if (!queue.findValue(id)) return; // another tab has sent them
   await Promise.all(addresses.map((address) => sendMessage([address], { ...content, bytes }, `${id}-${encodeURIComponent(address)}`)));
+  deleteCopy({ id, content });
+}
+
+/** @param {Pick<PendingCopy, "id" | "content">} pending */
+function deleteCopy({ id, content }) {
   if (!content.text) deleteFile(id);
   queue.deleteValue(id);
 }
 
-/** Saves the senders after their copies are queued, so that no later message overtakes a copy. @param {string} address */
+/** Deletes an unsent message after its pending copy, so that no tab takes it for accepted. @param {string} id */
+export function discardWithCopies(id) {
+  queue.listValues().filter(({ messageID }) => messageID === id).forEach(deleteCopy);
+  discardUnsent(id);
+}
+
+/** Queues the due copies, and saves the senders. @param {string} address */
 async function loadSenders(address) {
   const latest = await requestSenders(address);
-  for (let pending = findPendingCopy(address); pending; pending = findPendingCopy(address)) await sendCopies(pending, latest);
+  for (let pending = findDueCopy(address); pending; pending = findDueCopy(address)) await sendCopies(pending, latest);
   saveTeamSenders(latest);
   loadedAddresses.add(address);
 }
 
 /** Sends the pending copies, and then loads the guests of the open conversation. @param {string} openAddress */
 export async function loadGuests(openAddress) {
-  const address = queue.listValues()[0]?.to[0] ?? (needsSenders(openAddress) && openAddress);
+  const address = queue.listValues().map(({ to }) => to[0]).find(findDueCopy) ?? (needsSenders(openAddress) && openAddress);
   if (!address || isLoading) return;
   isLoading = true;
   await loadSenders(address).catch(() => sleep(RETRY_DELAY_MS));

@@ -44,6 +44,9 @@ export const listUnsent = () => queue.listValues().map((message) => ({
   to: message.request?.to, bytes: photos.get(message.id), ...message, is_unsaved: !queue.isSaved(message.id), // the first format kept the recipients in request
 }));
 
+/** Returns undefined once the message is accepted or discarded. @param {string} id */
+export const getUnsentState = (id) => queue.findValue(id)?.state;
+
 /** Returns the outbox without the message whose request has no response yet, because listUnsent still has it. */
 export function listSent() {
   const { message, knownIDs } = activePost ?? {};
