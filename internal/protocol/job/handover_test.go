@@ -128,3 +128,48 @@ func TestCommandThatWaitsBehindARunningCommandMovesToItsStandby(t *testing.T) {
 	s.requireSuccess(status.ID)
 	require.Equal(t, 1+len(ids), s.countEvents(audit.Started))
 }
+
+// blockBothDrones returns an accepted job whose holder and standby both run a command that exceeds its estimate.
+// The swarm's third drone is isolated.
+func blockBothDrones(t *testing.T, deadline time.Duration) (*testSwarm, ID) {
+	s, long, short := newTestSwarm(t, 3), newRequest(), newRequest()
+	long.AllowLate, long.Deadline, short.Deadline = true, time.Minute, deadline
+	s.Isolate(mesh.DroneID(2))
+	s.Run(time.Second)
+	busyDrones := []*testDrone{s.drones[mesh.DroneID(0)], s.drones[mesh.DroneID(1)]}
+	for _, drone := range busyDrones {
+		drone.runner.speed = 0.7
+	}
+	for _, drone := range busyDrones {
+		for len(drone.worker.open) == 0 {
+			s.waitUntilAccepted(s.submitJob(long))
+			s.Run(30 * time.Millisecond)
+		}
+	}
+	id := s.submitJob(short)
+	s.waitUntilAccepted(id)
+	for _, drone := range busyDrones {
+		require.Nil(t, drone.worker.tasks.Get(id).execution)
+		drone.runner.speed, drone.runner.minRemaining = 0.001, 20*time.Second
+	}
+	return s, id
+}
+
+func TestJobMovesToAThirdDroneIfCommandsBlockBothOfItsDrones(t *testing.T) {
+	for _, deadline := range []time.Duration{3 * time.Second, 10 * time.Second} {
+		t.Run(deadline.String(), func(t *testing.T) {
+			s, id := blockBothDrones(t, deadline)
+			s.ConnectAll()
+			require.False(t, s.requireSuccess(id).Late)
+		})
+	}
+}
+
+func TestBlockedJobSucceedsOnItsOwnDronesIfTheirCommandsEndInTime(t *testing.T) {
+	s, id := blockBothDrones(t, 10*time.Second)
+	s.Run(6 * time.Second)
+	for _, drone := range s.drones {
+		drone.runner.speed, drone.runner.minRemaining = 1, 0
+	}
+	require.LessOrEqual(t, s.requireSuccess(id).Attempts, 2, "blocked drones must not receive the input again and again")
+}

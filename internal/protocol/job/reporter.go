@@ -1,6 +1,7 @@
 package job
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -27,10 +28,28 @@ func (t *task) scheduleReport(now, delay time.Duration) { t.reportAt, t.reportDe
 // canFinish reports whether the requester should keep waiting for this drone. A result counts only once
 // the input is on two drones, which takes a neighbor that accepts it.
 func (r *reporter) canFinish(t *task) bool {
-	if t.role != roleFinished && (!t.copy.IsComplete() || !r.canExecute(t)) {
+	if t.role != roleFinished && (!t.copy.IsComplete() || !r.canExecute(t) || r.isBlocked(t, r.getNow())) {
 		return false
 	}
 	return t.isStored() || !r.isIsolated() && r.isSecondCopyExpected(t)
+}
+
+// isBlocked reports whether t is predicted to miss its deadline, and another job's uninterruptible execution on this
+// drone alone takes too long for it. If both of its drones say so, the requester offers the job to others.
+func (r *reporter) isBlocked(t *task, now time.Duration) bool {
+	if t.allowsLate || !t.isStored() || !t.isRunnable(now) || t.runsFirst() {
+		return false
+	}
+	index := slices.IndexFunc(r.open, (*task).runsFirst)
+	return index >= 0 && now+r.open[index].execution.GetRemaining()+t.whole.Total > t.dueAt && now+r.predictResult(t, now) > t.dueAt
+}
+
+// reportBlockage sends one report when t becomes blocked on its holder, because the next query may come too late.
+func (r *reporter) reportBlockage(t *task, now time.Duration) {
+	if t.role == roleHolder && !t.isBlockageReported && r.isBlocked(t, now) {
+		t.isBlockageReported = true
+		r.sendReport(t)
+	}
 }
 
 // isSecondCopyExpected reports whether t's input has lately been on its way to this drone or to a partner.

@@ -115,6 +115,9 @@ func (r *Requester) recordProgress(job *openJob, drone mesh.NodeID, received *re
 	if job.queriedAt != 0 && received.finish > 0 {
 		job.forecasts[drone], job.isArriving = received.finish, job.isArriving || received.isArriving
 	}
+	if !received.canFinish && received.storedOn[0] != 0 && drone == job.token.drone && job.phase == phaseWaiting && job.missedQueries == 0 {
+		job.timerAt = min(job.timerAt, now+r.getQueryTimeout(job)) // its earlier forecast no longer postpones the queries
+	}
 	if !received.canFinish || received.isStalled {
 		return
 	}

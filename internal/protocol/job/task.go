@@ -50,10 +50,11 @@ type task struct {
 	computation
 	moveState
 
-	reportAt         time.Duration
-	reportDelay      time.Duration
-	isReportRepeated bool
-	queriedBy        mesh.Incarnation // of the restarted requester at its latest query, or zero
+	reportAt           time.Duration
+	reportDelay        time.Duration
+	isReportRepeated   bool
+	isBlockageReported bool
+	queriedBy          mesh.Incarnation // of the restarted requester at its latest query, or zero
 }
 
 func (t *task) isStored() bool { return t.storedOn[0] != 0 }

@@ -92,6 +92,7 @@ func (w *Worker) updateTasks(now time.Duration) {
 		w.leases.maintainLease(t, now)
 		w.moveToDroneWithKind(t, now)
 		w.updateDeferral(t, now)
+		w.reporter.reportBlockage(t, now)
 		if t.copy.GetPartner() != t.plannedPartner {
 			t.plannedPartner = 0
 		}
@@ -381,7 +382,7 @@ func (w *Worker) admitJob(id ID, s *specification, stream transfer.StreamID, acc
 		upload := custody.Upload{
 			Item:      custody.Item{ID: id.String(), Protocol: mesh.ProtocolJob, Origin: requester, Destination: requester, Class: mesh.ClassUrgent, Header: h.encode()},
 			SizeBytes: s.sizeBytes, Stream: stream, Partner: plan.holder + plan.standby - w.self, IsDirect: plan.isDirect, DueAt: s.getStreamDueTime(now),
-			Attempt: s.attempt, ReplacesPartner: !w.offersKind(s.kind),
+			Attempt: s.attempt, ReplacesPartner: !w.offersKind(s.kind) || existing != nil && w.reporter.isBlocked(existing, now),
 		}
 		if c, err := w.config.Custody.AddUpload(upload); err != nil {
 			plan.refusal = getCustodyRefusal(err)
