@@ -19,6 +19,10 @@ A log that has the mark, later commits and a loss is refused. An intact log is n
 In 1,500 random histories with a backup copied over them, 613 started with a loss before this change, and none after it: 914 were refused, and the others had exactly the backup's records.
 A real drone with three newer log files was refused too.
 
+**An unsynced clearing.** The next tester, a model, made that sync fail, or killed the node before it. After more commits, a power cut and a flipped bit, every start was refused.
+A failed sync is now repeated after each commit. The cleared record is invalid until its sync has succeeded, so a start after a kill repeats it too, and a start after an ordinary crash needs no further sync.
+`store.TestDamageAfterAnUnsyncedStartIsNotRefusedAsABackup` fails without the fix.
+
 **Still open.** A backup without the mark has a watermark that lags and a gap in its log, as a damaged store has after a power cut. Only refusing every damaged store would catch it. See `store.TestKnownIssueSnapshotOverAStoreIsAccepted`.
 
 **Tests.** `store.TestBackupThatIsCopiedOverANewerStoreIsRefused` and `TestBackupOverAStoreWithoutNewArchivedRecordsIsRefused` fail without the fixes. `TestDamageAroundACleanRestartIsNotRefusedAsABackup` fails if the mark is not cleared.

@@ -1,15 +1,18 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/store/files"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -189,4 +192,65 @@ func TestBackupThatIsCopiedOverANewerStoreIsRefused(t *testing.T) {
 	f.disk = backup
 	require.NoError(t, f.open())
 	require.Equal(t, expected, f.readRecords())
+}
+
+// unsyncedWatermarkSystem fails the next failureCount syncs of the watermark file, and records its durable content.
+type unsyncedWatermarkSystem struct {
+	files.System
+	failureCount int
+	durable      []byte
+}
+
+type unsyncedWatermarkFile struct {
+	files.File
+	system *unsyncedWatermarkSystem
+}
+
+func (s *unsyncedWatermarkSystem) Open(name string) (files.File, error) {
+	file, err := s.System.Open(name)
+	if err != nil || name != "0.watermark" {
+		return file, err
+	}
+	return unsyncedWatermarkFile{file, s}, nil
+}
+
+func (f unsyncedWatermarkFile) Sync() error {
+	if f.system.failureCount > 0 {
+		f.system.failureCount--
+		return syscall.EIO
+	}
+	return errors.Join(files.ReadPadded(f, f.system.durable, 0), f.File.Sync())
+}
+
+func TestDamageAfterAnUnsyncedStartIsNotRefusedAsABackup(t *testing.T) {
+	for _, isKilled := range []bool{false, true} {
+		f := newFixture(t, 1, 0)
+		require.NoError(t, f.commit(newPut("copy", "value")))
+		require.NoError(t, f.Close())
+		f.process.Kill()
+		watermark, err := f.disk.Open("0.watermark")
+		require.NoError(t, err)
+		system := &unsyncedWatermarkSystem{System: f.disk, failureCount: 1, durable: make([]byte, 24)}
+		require.NoError(t, files.ReadPadded(watermark, system.durable, 0))
+		require.NoError(t, f.reopenOn(system))
+		if isKilled {
+			require.NoError(t, f.reopenOn(system))
+		}
+		for index := range 11 {
+			require.NoError(t, f.commit(newPut(fmt.Sprint("backlog/", index), strings.Repeat("v", segmentBytes/4))))
+		}
+		require.NoError(t, files.WriteAndSync(watermark, system.durable, 0))
+		f.process.CutPower()
+		original, lossCount := f.disk, 0
+		for _, name := range listNames(original) {
+			f.disk = original.Clone()
+			require.NoError(t, f.disk.Remove(name))
+			require.NoError(t, f.open(), "isKilled %v, %s", isKilled, name)
+			if f.HasLostWrites() {
+				lossCount++
+			}
+			f.process.Kill()
+		}
+		require.NotZero(t, lossCount)
+	}
 }

@@ -29,8 +29,8 @@ type Recovery struct {
 	// tornOffset is that of the head's last frame, if a crash may have torn it, or else 0. frames lacks it.
 	tornOffset int64
 
-	watermarkNumber, closedNumber uint64
-	isWatermarkIntact             bool
+	watermarkNumber, closedNumber           uint64
+	isWatermarkIntact, isClosedNumberIntact bool
 	// lastSequence is that of the segment of the latest replayed frame.
 	lastSequence     uint64
 	lastCommitNumber uint64 // of the latest replayed frame with items
@@ -53,7 +53,7 @@ func Read(config Config) (*Recovery, error) {
 	}
 	if slices.Contains(names, watermarkName) {
 		r.watermarkNumber, r.isWatermarkIntact = readWatermark(config.FileSystem, 0)
-		r.closedNumber, _ = readWatermark(config.FileSystem, watermarkBytes)
+		r.closedNumber, r.isClosedNumberIntact = readWatermark(config.FileSystem, watermarkBytes)
 	}
 	if err == nil {
 		err = r.readNeeded()
@@ -209,7 +209,7 @@ func (r *Recovery) wasClosed() bool {
 func (r *Recovery) OpenLog() (l *Log, err error) {
 	l = r.log
 	l.watermark = openWatermark(l.config, r.isWatermarkIntact)
-	if r.closedNumber > 0 {
+	if r.closedNumber > 0 || r.isWatermarkIntact && !r.isClosedNumberIntact {
 		l.watermark.clearClosedNumber()
 	}
 	if r.isBelowWatermark() {

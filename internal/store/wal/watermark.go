@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -12,6 +13,7 @@ import (
 // has lost its end would look like one that a crash has interrupted. Its name sorts first, so that a copy of a running
 // store in name order does not have it ahead either. A second such record holds the number of the last frame at the latest Close.
 // The next start clears that record with a sync before its first frame, so it cannot precede later commits in one history.
+// The record is not intact until that sync has succeeded, so a start after a kill, which reads the page cache, repeats it.
 const (
 	watermarkName  = "0.watermark"
 	watermarkBytes = 12
@@ -22,7 +24,8 @@ var errMixedBackup = errors.New("the directory has a backup of a stopped node an
 
 // watermark is that file. The log works without it, so only lowerTo returns an error.
 type watermark struct {
-	file files.File // nil if it could not be created
+	file           files.File // nil if it could not be created
+	isClearPending bool       // the sync of clearClosedNumber has failed
 }
 
 // readWatermark returns the number in the record at offset, and whether that is intact.
@@ -55,35 +58,44 @@ func openWatermark(config Config, isIntact bool) watermark {
 		return watermark{}
 	}
 	if !isIntact {
-		_, _ = file.WriteAt(files.PadToBlock(encodeWatermark(0), 0, config.BlockBytes), 0) // The disk may be full.
+		_, _ = file.WriteAt(files.PadToBlock(bytes.Repeat(encodeWatermark(0), 2), 0, config.BlockBytes), 0) // The disk may be full.
 	}
-	return watermark{file}
+	return watermark{file: file}
 }
 
-func (w watermark) raiseTo(number uint64) { w.writeRecord(number, 0) }
+func (w *watermark) raiseTo(number uint64) {
+	w.writeRecord(number, 0)
+	if w.isClearPending {
+		w.clearClosedNumber()
+	}
+}
 
-func (w watermark) writeRecord(number uint64, offset int64) {
+func (w *watermark) writeRecord(number uint64, offset int64) {
 	if w.file != nil {
 		_, _ = w.file.WriteAt(encodeWatermark(number), offset) // After an error, it lags or is not intact.
 	}
 }
 
-// clearClosedNumber precedes the first frame after a Close.
-func (w watermark) clearClosedNumber() {
-	if w.file != nil {
-		_ = files.WriteAndSync(w.file, encodeWatermark(0), watermarkBytes) // After an error, raiseTo still outdates the record.
+// clearClosedNumber precedes the first frame after a Close. After an error, each raiseTo repeats it.
+func (w *watermark) clearClosedNumber() {
+	if w.file == nil {
+		return
+	}
+	invalidRecord := make([]byte, watermarkBytes) // its checksum is wrong
+	if w.isClearPending = files.WriteAndSync(w.file, invalidRecord, watermarkBytes) != nil; !w.isClearPending {
+		w.writeRecord(0, watermarkBytes)
 	}
 }
 
 // lowerTo follows a loss, after which the numbers are used again.
-func (w watermark) lowerTo(number uint64) error {
+func (w *watermark) lowerTo(number uint64) error {
 	if w.file == nil {
 		return nil
 	}
 	return files.WriteAndSync(w.file, encodeWatermark(number), 0)
 }
 
-func (w watermark) closeFile() error {
+func (w *watermark) closeFile() error {
 	if w.file == nil {
 		return nil
 	}
