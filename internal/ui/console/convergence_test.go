@@ -253,7 +253,7 @@ func (h *history) checkAssignments() {
 		for _, record := range slices.Concat(h.nodes[0].listIncidents("status=open"), h.nodes[firstPost].listIncidents("status=open")) {
 			if record.AssigneeAddress == assignee.self.String() && !h.erasedIDs[assignee.self] && !h.hasDiskLoss {
 				require.True(h.t, slices.ContainsFunc(cards, func(card *incident.Incident) bool {
-					return card.Kind == incident.KindMayday && card.Address == record.Address || hasCommonMessage(card, record)
+					return card.Kind == incident.KindMayday && card.Address == record.Address || hasCommonMessage(card, record) || hasCommonAssignment(card, record)
 				}), "%s has no card for %s", assignee.self, record.MessageIDs)
 			}
 		}
@@ -266,6 +266,12 @@ func (h *history) checkAssignments() {
 
 func hasCommonMessage(a, b *incident.Incident) bool {
 	return slices.ContainsFunc(a.MessageIDs, func(id string) bool { return slices.Contains(b.MessageIDs, id) })
+}
+
+// hasCommonAssignment reports whether card shows the deciding action of record. An assignee has one card for
+// an action, even if another post has its messages in two findings.
+func hasCommonAssignment(card, record *incident.Incident) bool {
+	return card.Actions[len(card.Actions)-1].MessageID == record.Actions[len(record.Actions)-1].MessageID
 }
 
 // checkReplays gives all messages for the command posts to an observer, in orders that keep each sender's.

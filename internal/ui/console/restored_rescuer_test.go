@@ -149,6 +149,38 @@ func TestHandheldGetsTheEndOfAMaydayFromARecovery(t *testing.T) {
 	}
 }
 
+func TestHandheldThatRecoveredDuringAClosureGetsTheReopenedMayday(t *testing.T) {
+	for _, postIndex := range []int{0, firstPost} {
+		t.Run(fmt.Sprint("reopened by h", postIndex), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				rescuer := m.nodes[2]
+				id := m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
+				cancelledID := m.send(m.nodes[3], "", client.Mayday{Text: "cancelled"}, allHands)
+				privateID := m.send(m.nodes[0], "Clerk", client.Mayday{Text: privateText}, client.AddressCommandPost)
+				m.deliverAll()
+				for _, closedID := range []string{id, cancelledID, privateID} {
+					m.respond(m.nodes[0], closedID, client.ResponseClosed, "")
+				}
+				m.deliverAll()
+				m.eraseDisk(rescuer)
+				m.requestRecovery(rescuer)
+				m.restart(m.nodes[0])
+				m.send(m.nodes[3], "", client.Mayday{Cancel: true}, allHands)
+				m.deliverAll()
+				require.Empty(m.t, rescuer.listIncidents(""))
+				m.respond(m.nodes[0], privateID, client.ResponseAcknowledged, "")
+				m.respond(m.nodes[postIndex], id, client.ResponseAcknowledged, "")
+				m.deliverAll()
+				require.Equal(m.t, []string{"mayday h1 active acknowledged trapped"}, summarizeIncidents(rescuer.listIncidents("status=open")))
+				m.requireTextNotReceived(rescuer, privateText)
+				m.send(m.nodes[1], "", client.Mayday{Cancel: true}, allHands)
+				m.deliverAll()
+				m.requireNothingOpen(rescuer)
+			})
+		})
+	}
+}
+
 func TestRestoredPostsAnswerReplacesNoLaterBriefing(t *testing.T) {
 	for name, move := range map[string]func(m *mission){
 		"report": func(m *mission) { m.reportPosition(900, 0, m.nodes[0]) },

@@ -118,6 +118,31 @@ func TestTelemetryOfAHandheldDoesNotReplaceThePositionOfItsTAKDevice(t *testing.
 	})
 }
 
+func TestAssigneeKeepsOneCardUntilBothFindingsOfAnAssignmentAreClosed(t *testing.T) {
+	for firstIndex := range 2 {
+		t.Run(fmt.Sprint(firstIndex), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post := m.nodes[0]
+				ids := []string{m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))}
+				m.deliverAll()
+				m.respond(post, ids[0], client.ResponseClosed, "")
+				ids = append(ids, m.send(m.nodes[2], "", newFinding("b", "", 1, 0.9)))
+				m.deliverAll(post)
+				m.respond(m.nodes[firstPost], ids[0], client.ResponseAssigned, "h3")
+				m.deliverAll(m.nodes[firstPost])
+				m.deliverAll()
+				require.Len(m.t, post.listIncidents("status=open"), 2)
+				for _, id := range []string{ids[firstIndex], ids[1-firstIndex]} {
+					require.Len(m.t, listAssignments(m.nodes[3]), 1)
+					m.respond(post, id, client.ResponseClosed, "")
+					m.deliverAll()
+				}
+				require.Empty(m.t, listAssignments(m.nodes[3]))
+			})
+		})
+	}
+}
+
 // reassignSplitFinding has h0 assign h3 a finding with a withdrawn sighting, which the other post has as two findings.
 // That post then assigns h2.
 func (m *mission) reassignSplitFinding() string {
@@ -300,10 +325,32 @@ func TestLateMaydayReplacesNoPositionThatAnotherPostTrackedAfterIt(t *testing.T)
 	})
 }
 
-func TestKnownIssueReturnToTheMaydaysPositionIsNotRelayed(t *testing.T) {
-	knownissue.Expect(t, "a post that has seen no move relays no report")
+func TestReturnToTheMaydaysPositionIsRelayed(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignAndMoveMayday(allHands)
+		m.reportPosition(100, 0, m.nodes[firstPost])
+		m.requireDestination(100)
+		m.reportPosition(400, 0, m.nodes[0])
+		m.requireDestination(400)
+	})
+}
+
+func TestPostThatMissedTheSendersStartRelaysNoReturn(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+		m.reportPosition(100, 0, m.nodes[0])
+		m.reportPosition(700, 0, m.nodes[0])
+		m.reportPosition(700, 0, m.nodes[firstPost])
+		m.requireDestination(700)
+	})
+}
+
+func TestKnownIssueReturnIsNotRelayedIfTheSenderStartedElsewhere(t *testing.T) {
+	knownissue.Expect(t, "a post cannot tell a sender_start away from the mayday's position from a missed start")
+	runMission(t, func(m *mission) {
+		m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+		m.reportPosition(300, 0, m.nodes[0], m.nodes[firstPost])
+		m.reportPosition(700, 0, m.nodes[0])
 		m.reportPosition(100, 0, m.nodes[firstPost])
 		m.requireDestination(100)
 	})

@@ -43,8 +43,11 @@ func (t *transaction) relayPosition(record *Incident) error {
 	if located := selectLocatedMayday(record.listPositionMaydays()); located != nil && !located.IsAllHands && !slices.Contains(told.MessageIDs, located.ID) {
 		relay.Mayday = located
 	}
+	if record.hasReturnedAfter(told) {
+		relay.Update.TrackedAt = told.TrackedAt // a lower bound for the time of the later report
+	}
 	posts := slices.DeleteFunc(t.listResponsibleCandidates(current.actionID), func(id mesh.NodeID) bool { return id == t.self.ID || t.roster.GetContact(id).IsRevoked })
-	if len(posts) == 0 || relay.Mayday == nil && (record.TrackedReportIDs == nil || record.TrackedAt.IsZero()) {
+	if len(posts) == 0 || relay.Mayday == nil && (record.TrackedReportIDs == nil || relay.Update.TrackedAt.IsZero()) {
 		return nil
 	}
 	body, _ := json.Marshal(relay) // every number was decoded from JSON
@@ -54,6 +57,13 @@ func (t *transaction) relayPosition(record *Incident) error {
 	}
 	t.log.relayedPositions[record.ID] = current
 	return nil
+}
+
+// hasReturnedAfter reports whether this post has seen no move, and has a later report than told at Position. A
+// SenderStart elsewhere may be a report from after the move, so it shows no return.
+func (i *Incident) hasReturnedAfter(told *Briefing) bool {
+	order, isComparable := compareTrackedReports(i.TrackedReportIDs, told.TrackedReportIDs)
+	return isComparable && order > 0 && i.TrackedAt.IsZero() && i.SenderPosition == nil && !HasMoved(cmp.Or(i.SenderStart, i.Position), i.Position)
 }
 
 func (t *transaction) applyPositionRelay(cause input, relay positionRelay) {

@@ -142,6 +142,7 @@ func (t *transaction) answerRecovery(due dueRecovery) error {
 			responses = append(responses, t.buildRecoveryResponses(record)...)
 		}
 	}
+	t.addOmittedHandheld(due.Handheld)
 	snapshots, snapshotErr := encodeSnapshots(slices.Concat(cancellations, ended, open))
 	assignments, assignmentErr := encodeCompressed(responses, func(all []client.Response) (first, second []client.Response) {
 		if len(all) == 1 { // see maxAssigneeTextBytes

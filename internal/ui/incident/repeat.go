@@ -32,6 +32,8 @@ type repeatState struct {
 	Digest string `json:"digest"`
 	// RecoveredIDs holds the handhelds that got the mayday in this command post's recovery answer. Its end may not be addressed to them.
 	RecoveredIDs []mesh.NodeID `json:"recovered_ids,omitempty"`
+	// OmittedIDs holds the handhelds whose recovery answer lacked the mayday because it was closed. A reopening adds them to RecoveredIDs.
+	OmittedIDs []mesh.NodeID `json:"omitted_ids,omitempty"`
 }
 
 // repeatMaydays does nothing unless a mayday or the roster has changed since its last success.
@@ -103,6 +105,9 @@ func (t *transaction) repeatMayday(id string) error {
 	if t.err != nil {
 		return t.err
 	}
+	if part.IsOpen() && state.OmittedIDs != nil {
+		state.RecoveredIDs, state.OmittedIDs, state.Digest = getUnion(state.RecoveredIDs, state.OmittedIDs), nil, ""
+	}
 	if digest := digestHandling(part); digest != state.Digest {
 		if err := t.sendMaydayRecord(part, getUnion(state.AddedIDs, state.RecoveredIDs), digest); err != nil {
 			return err
@@ -134,6 +139,19 @@ func (t *transaction) addRecoveredHandheld(id string, part *Incident, handheld m
 	state := *cmp.Or(t.log.repeats[id], &repeatState{IncidentID: id, Digest: digestHandling(part)})
 	state.RecoveredIDs = getUnion(state.RecoveredIDs, []mesh.NodeID{handheld})
 	t.saveRepeatState(state)
+}
+
+// addOmittedHandheld makes repeatMayday send handheld each closed mayday to all hands once that is reopened.
+func (t *transaction) addOmittedHandheld(handheld mesh.NodeID) {
+	for _, record := range t.getIncidents(t.log.filterEntries(func(e *entry) bool {
+		return e.kind == KindMayday && e.state == StateActive && !e.isOpen() && (t.log.repeats[e.id] == nil || !slices.Contains(t.log.repeats[e.id].OmittedIDs, handheld))
+	})) {
+		if part := t.getRepeatedPart(record); part != nil && part.IsAllHands {
+			state := *cmp.Or(t.log.repeats[record.ID], &repeatState{IncidentID: record.ID, Digest: digestHandling(part)})
+			state.OmittedIDs = getUnion(state.OmittedIDs, []mesh.NodeID{handheld})
+			t.saveRepeatState(state)
+		}
+	}
 }
 
 // listOtherWrites returns the pending operations without that of key.
