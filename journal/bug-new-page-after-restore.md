@@ -44,3 +44,12 @@ The tester of that fix, a model, found both. Each test, in `console`, failed bef
 |---|---|---|
 | A new handheld kept a mayday open whose end was sent before its enrollment | The post that gave it the mayday did not follow up. It now stores that recipient, and sends it each later status, as the sender does for its repeats | `TestHandheldGetsTheEndOfAMaydayFromARecovery` |
 | A restored post's answer sent an intact assignee back to an old position | The answer's update replaced the briefing. It no longer does if it has an earlier position report, or lacks the briefing's latest message | `TestRestoredPostsAnswerReplacesNoLaterBriefing` |
+
+## Two later finds in the recovery
+
+The same tester found both. Each test, in `console`, failed before its fix.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| A team mate's restart moved a mayday back to its first position | The answer omitted a further directed mayday and its position, but kept the report IDs of that position. It now omits those too | `TestRecoveryKeepsATeamMatesPositionAfterADirectedMayday` |
+| A handheld that recovered during a closure missed the reopening | The sender counted it as served. A post now stores the handheld with each closed mayday to all hands, and sends the mayday when it is reopened. That costs one small write for each closed mayday and handheld | `TestHandheldThatRecoveredDuringAClosureGetsTheReopenedMayday` |

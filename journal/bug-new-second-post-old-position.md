@@ -35,4 +35,7 @@ A position now changes only by a whole move. A post that adopts a later run also
 
 **A late mayday**, in another of that tester's runs, replaced a position that the other post had tracked after it. That post now relays again when the briefing changes, and the same report is adopted a second time (`TestLateMaydayReplacesNoPositionThatAnotherPostTrackedAfterIt`).
 
-**Also not fixed.** A post that has only seen the sender at the mayday's position relays nothing, even if its report is the later one (`TestKnownIssueReturnToTheMaydaysPositionIsNotRelayed`). If a mayday lacks `sender_start`, a post that missed the start also sees no move, and its relay would erase a real one. There was no time to separate the two cases.
+**A return to the mayday's position** was not relayed by a post that had seen no move, even if its report was the later one. It now relays that report if the sender's start is also at the mayday's position, since every post then derives the same destination from it.
+`TestReturnToTheMaydaysPositionIsRelayed` is the former known-issue test.
+
+**Also not fixed.** A start elsewhere may be the first report that a post heard after the move, and its relay would then erase a real one (`TestPostThatMissedTheSendersStartRelaysNoReturn`). Such a post still relays no return (`TestKnownIssueReturnIsNotRelayedIfTheSenderStartedElsewhere`). It would have to store where its latest report was.

@@ -20,4 +20,8 @@ Merging the incidents was rejected, because that would disclose one text or hide
 **Tests.** In `console`, `TestAssigneeGetsAMoveThatOnlyAnotherPostReceived` and `TestAssigneeOfAMaydayByNameGetsThePositionOfOneToAllHands` are the former known-issue tests.
 
 **A regression.** The tester of that fix, a model, had a post relay an old mayday after the sender had moved on, and the assignee was sent back. Maydays and position reports have no common order.
-A mayday from elsewhere now replaces a tracked position only if its `sender_start` agrees with it (`console.TestLateRelayOfAMaydayReplacesNoTrackedPosition`). A post whose tracked position is the older one therefore keeps it until the sender's next report.
+A mayday from elsewhere now replaces a tracked position only if its `sender_start` agrees with it (`console.TestLateRelayOfAMaydayReplacesNoTrackedPosition`).
+
+**Two more regressions**, from the same tester. That rule also rejected a mayday that was later than the tracked position. A post that got an old mayday late dated it by its arrival, refused the other post's later position, and sent the assignee back with its next action.
+A further mayday now carries `last_report_id`, which orders it against the reports of that run. In `console`, `TestMaydayByNameReplacesAnEarlierTrackedPosition` and `TestPostWithALateMaydayAdoptsThePositionThatWasTrackedAfterIt` failed before the change.
+Comparing the mayday's sending time was rejected, since the reports have the post's clock. The field takes about 45 bytes. If the sender has restarted between the report and the mayday, and the post has no report of the mayday's run, the earlier rule still holds.

@@ -147,6 +147,9 @@ func (t *Table) List() []Report {
 	return reports
 }
 
+// GetSequence returns the Report.Sequence of this handheld's latest report, or 0 before the first.
+func (t *Table) GetSequence() uint64 { return t.own.sequence }
+
 // GetPhoneChangeCount returns how often a received report has changed the callsigns of its handheld's phones.
 func (t *Table) GetPhoneChangeCount() int { return t.phoneChangeCount }
 

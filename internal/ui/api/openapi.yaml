@@ -1023,6 +1023,7 @@ components:
         repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later or is far behind. The original may arrive after it."}
         after: {type: array, items: {type: string}, description: "The person's latest mayday or cancellation from each of the handheld's last eight earlier runs. The handheld sets after, repeat_of and sender_start, and discards a client's values."}
         sender_start: {$ref: "#/components/schemas/Position"}
+        last_report_id: {type: string, description: "The sender's latest position report at the time of a further mayday. The handheld discards a client's value."}
     SurvivorReport:
       type: object
       description: The data of application/vnd.swarmnet.survivor+json.
@@ -1108,7 +1109,7 @@ components:
         readers: {type: array, items: {type: string}, description: "The phones of this handheld that may see it, with an empty text for the owner. Absent for all."}
         private: {type: boolean, description: It was not addressed to the command posts as a group.}
         addressees: {type: array, items: {type: object}, description: "The persons of command posts who have a private incident: handheld and phone."}
-        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, after, all_hands, origin, sent_at, received_at and repeated_at."}
+        maydays: {type: array, items: {type: object}, description: "The maydays in the order of sending: id, text, position, position_source, sender_start, last_report_id, after, all_hands, origin, sent_at, received_at and repeated_at."}
         end_states: {type: object, additionalProperties: {type: string}, description: "The end_state that a command post has announced, by message ID."}
         channel: {type: string, description: That of an urgent message.}
         imported: {type: boolean, description: The urgent message came with a catch-up.}

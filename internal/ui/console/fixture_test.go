@@ -41,6 +41,7 @@ var (
 // commandPost implements every dependency of a Console and its incident log. It is h0, unless self says
 // otherwise; h1 and h2 are team north, h3 and h4 team south.
 type commandPost struct {
+	ownReport service.PositionReport // for the stamper
 	*http.ServeMux
 	t           testing.TB
 	self        mesh.NodeID
@@ -208,7 +209,7 @@ func (p *commandPost) SendMessage(_ context.Context, request message.Request) (m
 		}
 	}
 	if _, err := message.ParseID(request.Address); err != nil && p.stamper != nil {
-		sent.Body = p.stamper.StampBody(request, p.GetRoster(), p.roster.GetPhone(p.self, request.SenderPhone), nil, sent.SentAt)
+		sent.Body = p.stamper.StampBody(request, p.GetRoster(), p.roster.GetPhone(p.self, request.SenderPhone), p.ownReport, sent.SentAt)
 		if request.ContentType == client.ContentTypeMayday {
 			p.stamper.RecordMayday(request.SenderPhone, id)
 		}

@@ -47,6 +47,18 @@ func TestCancellationEndsOnlyTheMaydaysBeforeItInEveryArrivalOrder(t *testing.T)
 	})
 }
 
+func TestRepeatOfACancellationEndsItsMaydayInEitherArrivalOrder(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
+		m.send(m.nodes[1], "", client.Mayday{Cancel: true}, allHands)
+		sent := m.nodes[1].listSent()
+		mayday, repeat := convertToDelivery(sent[0]), newRepeat(sent[1])
+		for _, order := range [][]message.Delivery{{mayday, repeat}, {repeat, mayday}} {
+			require.Equal(m.t, []string{"mayday h1 cancelled new trapped"}, summarizeIncidents(newThirdPost(m.t, order...).listIncidents("")))
+		}
+	})
+}
+
 func TestAssigneeKeepsAFindingWhoseSightingItKnowsIsWithdrawn(t *testing.T) {
 	for _, isSightedLater := range []bool{false, true} {
 		t.Run(fmt.Sprint(isSightedLater), func(t *testing.T) {

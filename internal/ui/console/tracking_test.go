@@ -17,12 +17,23 @@ import (
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
-// reportPosition gives posts one report of h1 that has the given age. They have no report afterwards.
-func (m *mission) reportPosition(eastM float64, age time.Duration, posts ...*commandPost) {
+func (m *mission) buildPositionReport(eastM float64, age time.Duration) service.PositionReport {
 	sender := m.nodes[1]
 	report := service.PositionReport{Contact: sender.GetContact(), Position: getPositionEast(eastM, 0), Age: age}
 	report.ReportID = mesh.FormatItemID(service.ReportIDPrefix, mesh.Peer{ID: sender.self, Incarnation: sender.incarnation}, uint64(time.Now().Add(-age).UnixMilli()))
-	for _, reports := range [][]service.PositionReport{{report}, nil} {
+	return report
+}
+
+// sendMaydayAfterReport has h1 send a mayday from eastM. No post has received its latest report, which is at startM.
+func (m *mission) sendMaydayAfterReport(eastM, startM float64, address string) {
+	m.nodes[1].applyChange(func() { m.nodes[1].ownReport = m.buildPositionReport(startM, 0) })
+	m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(eastM, 0)}, address)
+	waitUntilIdle()
+}
+
+// reportPosition gives posts one report of h1 that has the given age. They have no report afterwards.
+func (m *mission) reportPosition(eastM float64, age time.Duration, posts ...*commandPost) {
+	for _, reports := range [][]service.PositionReport{{m.buildPositionReport(eastM, age)}, nil} {
 		for _, post := range posts {
 			post.applyChange(func() { post.positions = reports })
 		}
@@ -284,6 +295,72 @@ func TestLateRelayOfAMaydayReplacesNoTrackedPosition(t *testing.T) {
 		m.deliverAll(m.nodes[1])
 		m.requireDestination(1700)
 	})
+}
+
+func TestMaydayByNameReplacesAnEarlierTrackedPosition(t *testing.T) {
+	for _, address := range []string{"h0", "post5"} {
+		t.Run(address, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				m.assignAndMoveMayday(allHands)
+				m.requireDestination(700)
+				m.sendMaydayAfterReport(1700, 1700, address)
+				m.requireDestination(1700)
+				m.reportPosition(2000, 0, m.nodes[0])
+				m.requireDestination(2000)
+			})
+		})
+	}
+}
+
+func TestPostWithALateMaydayAdoptsThePositionThatWasTrackedAfterIt(t *testing.T) {
+	for name, isConcurrent := range map[string]bool{"action after contact": false, "action before contact": true} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				id := m.assignNewIncident(client.Mayday{Position: getPositionEast(100, 0)}, allHands, "h3")
+				m.reportPosition(100, 0, m.nodes[0])
+				m.sendMaydayAfterReport(900, 900, "post5")
+				m.reportPosition(1700, 0, m.nodes[0])
+				m.deliverAll(m.nodes[0])
+				if !isConcurrent {
+					m.requireDestination(1700)
+				}
+				m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
+				m.requireDestination(1700)
+			})
+		})
+	}
+}
+
+func TestLaterReportFromTheSendersStartReplacesNoMaydayByName(t *testing.T) {
+	runMission(t, func(m *mission) {
+		id := m.assignAndMoveMayday(allHands)
+		m.requireDestination(700)
+		m.sendMaydayAfterReport(1700, 700, "post5")
+		m.reportPosition(700, 0, m.nodes[0])
+		m.deliverAll(m.nodes[0])
+		m.respond(m.nodes[0], id, client.ResponseAcknowledged, "")
+		m.requireDestination(1700)
+	})
+}
+
+func TestRecoveryKeepsATeamMatesPositionAfterADirectedMayday(t *testing.T) {
+	for _, address := range []string{client.AddressCommandPost, "h0"} {
+		t.Run(address, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, mate := m.nodes[0], m.nodes[2]
+				m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+				m.deliverAll()
+				m.reportPosition(100, 0, post, mate)
+				m.reportPosition(900, 0, post, mate)
+				m.sendMaydayAfterReport(900, 900, address)
+				m.deliverAll()
+				m.reportPosition(900, 0, post)
+				m.restart(mate)
+				m.requestRecovery(mate)
+				require.Equal(m.t, getPositionEast(900, 0), mate.listIncidents("")[0].SenderPosition)
+			})
+		})
+	}
 }
 
 func TestSmallStepsOfASenderAddUpToAMove(t *testing.T) {

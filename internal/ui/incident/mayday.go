@@ -33,6 +33,7 @@ type MaydayMessage struct {
 	Position       *client.Position `json:"position,omitempty"`
 	PositionSource string           `json:"position_source,omitempty"`
 	SenderStart    *client.Position `json:"sender_start,omitempty"`
+	LastReportID   string           `json:"last_report_id,omitempty"`
 	IsAllHands     bool             `json:"all_hands,omitempty"`
 	Origin         string           `json:"origin,omitempty"` // see NewOriginKey
 	SentAt         time.Time        `json:"sent_at"`
@@ -177,7 +178,7 @@ func (t *transaction) applyMayday(cause input, mayday client.Mayday) {
 		return
 	}
 	added.Text, added.Position, added.SenderStart = mayday.Text, getValidPosition(mayday.Position), getValidPosition(mayday.SenderStart)
-	added.IsAllHands, added.Origin = cause.Channel == message.AllHands, cause.origin
+	added.IsAllHands, added.Origin, added.LastReportID = cause.Channel == message.AllHands, cause.origin, mayday.LastReportID
 	if mayday.PositionSource == client.PositionSourcePairedHandheld || mayday.PositionSource == PositionSourceLastKnown {
 		added.PositionSource = mayday.PositionSource
 	}

@@ -221,7 +221,7 @@ func (t *transaction) adoptTrackedPosition(record *Incident, told *Briefing) (is
 	}
 	locatedID := record.getLocatedMaydayID()
 	if record.Kind != KindMayday && record.Kind != KindMessage || told.getDestination() == nil || order <= 0 || told.TrackedAt.IsZero() || told.TrackedAt.After(time.Now()) ||
-		locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) || record.LaterMayday != nil && !told.TrackedAt.After(record.LaterMayday.ReceivedAt) {
+		locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) || record.LaterMayday != nil && !record.LaterMayday.precedesMove(told) {
 		return false
 	}
 	ownID, reportIDs := t.getKnownPositions()[record.Address].reportID, slices.Clone(told.TrackedReportIDs)

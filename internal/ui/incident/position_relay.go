@@ -102,6 +102,12 @@ func (k knownPosition) isLaterThan(told *Briefing) bool {
 	return k.reportedAt.After(told.TrackedAt)
 }
 
+// precedesMove reports whether told has a move of the sender after m.
+func (m MaydayMessage) precedesMove(told *Briefing) bool {
+	order, isComparable := compareTrackedReports([]string{m.LastReportID}, told.TrackedReportIDs)
+	return told.TrackedAt.After(m.ReceivedAt) || isComparable && order < 0 && HasMoved(told.getDestination(), getValidPosition(m.SenderStart))
+}
+
 // selectLocatedMayday returns the latest of maydays that has its sender's own position, without its text, or nil.
 func selectLocatedMayday(maydays []MaydayMessage) *MaydayMessage {
 	for _, mayday := range slices.Backward(maydays) {
@@ -124,14 +130,15 @@ func (i *Incident) listPositionMaydays() []MaydayMessage {
 }
 
 // setLaterMayday reports whether candidate, which may be nil, is known to follow the mayday that gives the incident its position.
-// Maydays and position reports have no order, so it replaces a tracked position only if its sender was reported there at the time.
+// It replaces a tracked position only if it follows the last tracked report, or its sender was reported there at the time.
 func (i *Incident) setLaterMayday(candidate *MaydayMessage) (isChanged bool) {
 	if candidate == nil || i.Kind != KindMayday || len(i.Maydays) == 0 || getValidPosition(candidate.Position) == nil || slices.Contains(i.MessageIDs, candidate.ID) ||
 		!cmp.Or(selectLocatedMayday(i.listPositionMaydays()), &i.Maydays[0]).precedes(*candidate) {
 		return false
 	}
 	isTracked := i.SenderPosition != nil || !i.TrackedAt.IsZero() && !i.TrackedAt.Before(i.PositionAt)
-	if isTracked && HasMoved(cmp.Or(i.SenderPosition, i.Position), getValidPosition(candidate.SenderStart)) {
+	order, isComparable := compareTrackedReports([]string{candidate.LastReportID}, i.TrackedReportIDs)
+	if isTracked && (!isComparable || order < 0) && HasMoved(cmp.Or(i.SenderPosition, i.Position), getValidPosition(candidate.SenderStart)) {
 		return false
 	}
 	i.LaterMayday, i.TrackedReportIDs = candidate, nil

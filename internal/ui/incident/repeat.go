@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -72,6 +73,9 @@ func (t *transaction) getRepeatedPart(record *Incident) *Incident {
 	record = record.clone()
 	record.LaterMayday = nil // it had other recipients
 	part := record.selectMaydays(maydays)
+	if HasMoved(cmp.Or(part.SenderPosition, part.Position), cmp.Or(record.SenderPosition, record.Position)) { // the reports concern an omitted mayday's position
+		part.TrackedAt, part.TrackedReportIDs = time.Time{}, nil
+	}
 	if part.IsAllHands { // an imported subject may quote a mayday that this handheld lacks
 		part = part.restrictSubjects(func(string) bool { return false })
 	}
@@ -216,7 +220,7 @@ func (t *transaction) sendMaydayRepeat(record *Incident, recipients []mesh.NodeI
 	if !isFound && record.SenderID == t.self.ID && record.IsAllHands {
 		sent.ID, _ = message.ParseID(latest.ID) // applyMayday formatted it
 		sent.Content = message.Content{ContentType: client.ContentTypeMayday, Urgent: true, SenderPhone: record.GetContact(t.roster).Phone}
-		sent.Body, _ = json.Marshal(client.Mayday{Text: latest.Text, Position: latest.Position, PositionSource: latest.PositionSource, After: latest.After, SenderStart: latest.SenderStart})
+		sent.Body, _ = json.Marshal(client.Mayday{Text: latest.Text, Position: latest.Position, PositionSource: latest.PositionSource, After: latest.After, SenderStart: latest.SenderStart, LastReportID: latest.LastReportID})
 	}
 	lacking := slices.DeleteFunc(slices.Clone(recipients), func(id mesh.NodeID) bool { return slices.Contains(sent.Audience, id) })
 	if sent.Body == nil {

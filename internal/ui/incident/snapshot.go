@@ -172,7 +172,7 @@ func (t *transaction) importIncident(snapshot input, record *Incident) {
 		if isCancel := record.Kind == KindReference; level == trustFull || level == trustOpen && !isCancel {
 			t.applyMayday(cause, client.Mayday{
 				Cancel: isCancel, Text: mayday.Text, Position: mayday.Position, PositionSource: mayday.PositionSource, After: mayday.After, SenderStart: mayday.SenderStart,
-				Except: mayday.Except,
+				Except: mayday.Except, LastReportID: mayday.LastReportID,
 			})
 		}
 	}

@@ -187,6 +187,15 @@ func (t *PositionTracker) SetDeviceReport(report PositionReport, positionLifetim
 	})
 }
 
+// getOwnReport returns the Position and the ReportID of the latest report about phone, or about the owner for "".
+func (t *PositionTracker) getOwnReport(phone string) PositionReport {
+	report := PositionReport{Position: t.getReportedPosition(phone)}
+	if t.member.Presence != nil {
+		report.ReportID = formatReportID(presence.Report{Node: t.member.ID, Incarnation: t.member.Environment.Self.Incarnation, Sequence: t.member.Presence.GetSequence()})
+	}
+	return report
+}
+
 // GetReportedPosition returns the position that a mayday of the user would have as its client.Mayday.SenderStart, or nil.
 func (u User) GetReportedPosition(ctx context.Context) (*client.Position, error) {
 	return callOnLoop(ctx, u.Positions.service, func() (*client.Position, error) { return u.Positions.getReportedPosition(u.Phone), nil })

@@ -25,7 +25,7 @@ const (
 
 // stampedFields lists, by content type, the JSON fields that only the sending handheld may set.
 var stampedFields = map[string][]string{
-	client.ContentTypeMayday:   {"after", "sender_start", "repeat_of", "team_only", "for_posts"},
+	client.ContentTypeMayday:   {"after", "sender_start", "last_report_id", "repeat_of", "team_only", "for_posts"},
 	client.ContentTypeSurvivor: {"repeat_of", "team_only", "for_posts"},
 	client.ContentTypeMarker:   {"version", "team_only", "for_posts"},
 }
@@ -51,8 +51,8 @@ type Stamper struct {
 	lastVersion    int64
 }
 
-// StampBody returns the body of a new request of sender, who was last reported at position.
-func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Contact, position *client.Position, now time.Time) []byte {
+// StampBody returns the body of a new request of sender, whose latest position report is report.
+func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Contact, report PositionReport, now time.Time) []byte {
 	content, fields := request.Content, map[string]any{}
 	if roster.isAddressedToTeams(request) {
 		fields["team_only"] = true
@@ -71,8 +71,11 @@ func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Cont
 		if after := selectLatestIDs(ids, s.currentSenders[sender.Phone]); len(after) > 0 {
 			fields["after"] = after
 		}
-		if position != nil && mayday.Position != nil && !mayday.Cancel {
-			fields["sender_start"] = position
+		if report.Position != nil && mayday.Position != nil && !mayday.Cancel {
+			fields["sender_start"] = report.Position
+			if report.ReportID != "" && len(ids) > 0 {
+				fields["last_report_id"] = report.ReportID
+			}
 		}
 	case content.ContentType == client.ContentTypeMarker && json.Unmarshal(content.Body, &marker) == nil:
 		s.lastVersion = max(s.lastVersion+1, now.UnixMilli())
@@ -255,7 +258,7 @@ func (o *Outbox) sendStamped(request message.Request) (message.Status, error) {
 	}
 	phone := request.SenderPhone
 	sender, now := o.handheld.GetRoster().GetPhone(o.member.ID, phone), o.member.Environment.Clock.WallTime()
-	status, err := o.sendWithBody(request, o.stamper.StampBody(request, o.handheld.GetRoster(), sender, o.handheld.Positions.getReportedPosition(phone), now))
+	status, err := o.sendWithBody(request, o.stamper.StampBody(request, o.handheld.GetRoster(), sender, o.handheld.Positions.getOwnReport(phone), now))
 	if errors.Is(err, message.ErrInvalidRequest) && o.handheld.GetRoster().isAddressedToTeams(request) {
 		status, err = o.sendWithBody(request, setFields(request.Body, stampedFields[request.ContentType], map[string]any{"team_only": true}))
 	}
