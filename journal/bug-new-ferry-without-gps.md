@@ -41,4 +41,4 @@ Signal levels show a departure only seconds ahead, so I polled more often. That 
 | That, with a threshold of 20% | 6 of 31 to 46 | 792 to 2,948 |
 
 Frequent polls are the best lead if more copies are acceptable. Before ferries were loaded with urgent messages first, 9 of the 48 seeds missed a departure, and afterwards 14.
-Seven seeds began to fail and two ceased to. That may be chance, or ordinary messages that now come later on a fading link; I did not determine which.
+On the seeds 79 to 142, the counts are 12 and 13. That order therefore costs little or nothing, but about one run in five misses a departure either way.
