@@ -179,7 +179,7 @@ func (n *Neighbor) processAck(ack *acknowledgement, timestamp uint16) {
 	}
 	ackedBytes := n.window.ackedBytes
 	newest, hasNewest := n.releaseSegments(ack, echoTime)
-	n.radio.sampler.recordDelivery(int(n.window.ackedBytes-ackedBytes), n.loss)
+	n.radio.sampler.recordDelivery(int(n.window.ackedBytes-ackedBytes), n.window.outgoingLoss.getLoss(n.loss))
 	n.markLostSegments(echoTime, newest.sentBytes)
 	if n.probeCount >= stallProbeCount || n.upTime == now {
 		// An outage is no measure of the rate, unless it is short against the pace.

@@ -50,6 +50,7 @@ type congestionWindow struct {
 	// startLoss is the radio's loss when the link was last idle. Later estimates may include the drops of a full queue.
 	startLoss               float64
 	dropRate, dropAckedRate float64 // offered and acknowledged in the latest sample with drops
+	outgoingLoss            outgoingLossMeter
 }
 
 // recordIdle notes that nothing is in flight.
@@ -58,7 +59,7 @@ func (w *congestionWindow) recordIdle(now, pacedUntil time.Duration, loss, maxSt
 	if now-max(w.ackTime, pacedUntil) > restartDelay {
 		w.resetRate(now)
 		w.rate = min(w.rate, maxStartRate)
-		w.excess, w.isLimited, w.startLoss = 0, false, loss
+		w.excess, w.isLimited, w.startLoss = 0, false, w.outgoingLoss.getLoss(loss)
 	}
 	w.hasSpan = w.hasSpan && w.isLimited
 }
@@ -94,8 +95,8 @@ func (w *congestionWindow) schedulePause(now time.Duration, d *delivery, delay, 
 	}
 }
 
-// takeSample ends the current span at d, unless it is too short. linkLoss is the link's loss estimate.
-func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration, linkLoss float64) (sample rateSample, isValid bool) {
+// takeSample ends the current span at d, unless it is too short. incomingLoss is the loss of the neighbor's packets.
+func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration, incomingLoss float64, hasRadioQueue bool) (sample rateSample, isValid bool) {
 	start := &w.spanStart
 	span, sentBytes := subtractTimestamps(d.arrival, start.arrival), float64(d.sentBytes-start.sentBytes)
 	if w.hasSpan && (span < max(minSampleSpan, 2*jitter) || sentBytes < minSampleBytes || d.departureTime <= start.departureTime) {
@@ -105,7 +106,7 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 	if w.hasSpan {
 		// A packet that the radio loses takes airtime, and one that a full queue drops does not. Only a
 		// shortfall of several standard deviations of the radio's loss is taken for drops.
-		loss := min(linkLoss, w.startLoss+lossMargin/2)
+		loss := min(w.outgoingLoss.getLoss(incomingLoss), w.startLoss+lossMargin/2)
 		ackedBytes, servedBytes := max(sentBytes-float64(d.lostBytes-start.lostBytes), float64(d.airBytes)), sentBytes
 		hasDrops := sentBytes-ackedBytes > sentBytes*loss+2.5*math.Sqrt((loss+initialLoss)*sentBytes*fullPacketAirBytes)+fullPacketAirBytes
 		if hasDrops || w.excess > 0 {
@@ -120,16 +121,24 @@ func (w *congestionWindow) takeSample(d *delivery, target, jitter time.Duration,
 		// ran empty has measured only itself.
 		exceedsShare := (w.excess > target || hasDrops) && sample.servedRate < offeredRate*3/4
 		sample.isLimited = (w.isLimited || exceedsShare) && (!sample.isQueued || wasBacklogged || offeredRate > w.rate*0.7)
+		unqueuedLostBytes := sentBytes - ackedBytes
+		if w.excess > target || hasRadioQueue {
+			unqueuedLostBytes = 0
+		}
+		w.outgoingLoss.recordLoss(sentBytes, unqueuedLostBytes)
+		ackedRate := ackedBytes / span.Seconds()
+		if w.outgoingLoss.confirmLoss(max(offeredRate, w.rate), ackedRate, incomingLoss, hasDrops) {
+			w.startLoss = w.outgoingLoss.getLoss(incomingLoss)
+		}
 		switch {
 		case !isValid:
 		case hasDrops && !wasBacklogged && d.idleDuration-start.idleDuration > span/2:
 			// A burst overflowed the queue, which then ran empty, so servedRate is only a lower bound.
 			sample.servedRate = max(sample.servedRate, min(w.rate, offeredRate)/2)
 		case hasDrops:
-			ackedRate := ackedBytes / span.Seconds()
 			// A loss that outlasts a lower rate is that of the radio. A full queue would deliver as much as before.
 			if max(offeredRate/w.dropRate, ackedRate/w.dropAckedRate) < 0.85 {
-				w.startLoss = linkLoss
+				w.startLoss = w.outgoingLoss.getLoss(incomingLoss)
 			}
 			w.dropRate, w.dropAckedRate = offeredRate, ackedRate
 		case sample.isQueued: // the span may include a step of the delay
@@ -149,7 +158,7 @@ func (n *Neighbor) updateWindow(d *delivery, delay time.Duration) {
 	}
 	target := w.recordDelay(now, d, delay, noise, &n.roundTrip)
 	w.schedulePause(now, d, delay, target, &n.roundTrip, n.survey.ID != 0)
-	sample, isValid := w.takeSample(d, target, jitter, min(n.loss, maxLoss))
+	sample, isValid := w.takeSample(d, target, jitter, min(n.loss, maxLoss), n.hasRadioQueue())
 	if w.spanStart != *d {
 		return
 	}
