@@ -18,3 +18,6 @@ maydays that have already arrived.
 **Tests.** `console.TestCancellationEndsOnlyTheMaydaysBeforeItInEveryArrivalOrder` and `TestCancellationEndsAReopenedMaydayAndALaterOne`.
 `TestRandomHistoriesConverge` checks 100 histories against their true order; it also passed once with 1,200 histories of 24 operations.
 Each test named here failed on f086509, with stubs for the functions that it lacks.
+
+**An outdated script.** The tester's `cancelled_mayday_stays_open` looks for the cancellation's repeat in `deliveries`, and times out since [repeats have their own list](bug-203-repeat-in-the-inbox.md).
+A copy that also reads `repeats` passed on the real binary. `console.TestRepeatOfACancellationEndsItsMaydayInEitherArrivalOrder` has its case, and fails if the log ignores an early cancellation.

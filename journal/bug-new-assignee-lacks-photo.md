@@ -4,6 +4,6 @@
 
 **Cause.** The incident log keeps neither the photo nor its attachment, so a post has nothing to send with the assignment.
 
-**Not fixed.** There was no time for an attempt. The post would have to keep the photo beyond its inbox, and store the attachment again for the assignee.
+**Not fixed.** No change was built. The post would have to keep the thumbnail beyond its inbox and in its snapshots, and store the attachment again for each new assignee. That copy may wait 10 s for the picture, so it needs a persistent queue apart from the goroutine that applies maydays.
 
 **Test.** `console.TestKnownIssueAssigneeLacksAnUrgentPhoto` shows it.

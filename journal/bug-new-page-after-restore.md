@@ -31,6 +31,7 @@ These pass through the ordinary appliers, so they change nothing on an intact di
 **Cost.** Each start takes one message to the posts, which stays undelivered while a post is down. Each post answers with up to two small messages. A recovered own mayday appears again in every inbox, with `repeat_of`.
 
 **Tests.** `console.TestRestoredRescuerLearnsTheMaydaysSinceItsBackup` extends the former known-issue test. The other tests of that file cover assignments, privacy and random histories.
+Each was seen to fail under a temporary mutation. None noticed an update from a post that is not responsible, so `TestRecoveryHasThePrivateTextOnlyFromTheResponsiblePost` was added.
 `field.TestRescuerWithAnEmptyDiskGetsTheOpenMaydays` fails without the request.
 
 **Still open.** The answer lacks directed maydays, findings and markers (`console.TestKnownIssueRestoredRescuerLacksALaterMaydayToItsTeam`). A post does not know which rescuers got them, so it could disclose a private text.

@@ -47,3 +47,9 @@ event loop, on a busy host. No index was built.
 The two errors differ: a duplicate costs the commander a click, and a wrong merge hides a person. So only ground positions merge, within
 their combined uncertainty but 25 m at most; people of one image are matched one to one, so the count never falls below any report's; a
 closed incident takes nothing; and a higher count needs a new acknowledgement. The bounds are a judgement, not fitted to flight data.
+
+## A false failure of the random histories
+
+With 24 operations, three seeds failed in `checkAssignments`: 401 and 1514, and 1373 with recoveries. In each, one post had assigned a finding that the other had as two.
+The assignee has one card for that action by design, and the check looked for it by the card's own message. It now also accepts the card of the same action.
+`console.TestAssigneeKeepsOneCardUntilBothFindingsOfAnAssignmentAreClosed` shows that the card lasts while either finding is open.

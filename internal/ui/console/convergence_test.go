@@ -258,7 +258,9 @@ func (h *history) checkAssignments() {
 			}
 		}
 		for _, card := range cards {
-			require.True(h.t, h.hasDiskLoss || slices.ContainsFunc(h.nodes[0].listIncidents("status=open"), func(record *incident.Incident) bool { return hasCommonMessage(card, record) }),
+			require.True(h.t, h.hasDiskLoss || slices.ContainsFunc(h.nodes[0].listIncidents("status=open"), func(record *incident.Incident) bool {
+				return hasCommonMessage(card, record) || hasCommonAssignment(card, record)
+			}),
 				"%s has a card for the ended incident %s", assignee.self, card.MessageIDs)
 		}
 	}
@@ -271,7 +273,7 @@ func hasCommonMessage(a, b *incident.Incident) bool {
 // hasCommonAssignment reports whether card shows the deciding action of record. An assignee has one card for
 // an action, even if another post has its messages in two findings.
 func hasCommonAssignment(card, record *incident.Incident) bool {
-	return card.Actions[len(card.Actions)-1].MessageID == record.Actions[len(record.Actions)-1].MessageID
+	return len(record.Actions) > 0 && card.Actions[len(card.Actions)-1].MessageID == record.Actions[len(record.Actions)-1].MessageID
 }
 
 // checkReplays gives all messages for the command posts to an observer, in orders that keep each sender's.

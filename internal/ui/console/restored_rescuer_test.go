@@ -218,6 +218,19 @@ func TestRecoveryDisclosesNoPrivateText(t *testing.T) {
 	})
 }
 
+func TestRecoveryHasThePrivateTextOnlyFromTheResponsiblePost(t *testing.T) {
+	runMission(t, func(m *mission) {
+		rescuer := m.nodes[3]
+		m.assignNewIncident(privateText, client.AddressCommandPost, "team:south")
+		m.eraseDisk(rescuer)
+		m.requestRecovery(rescuer, m.nodes[0])
+		require.Len(m.t, listAssignments(rescuer), 1)
+		m.requireTextNotReceived(rescuer, privateText)
+		m.deliverAll()
+		m.requireSubject(rescuer, privateText)
+	})
+}
+
 func TestRecoveryChangesNoAlertOfAnIntactDisk(t *testing.T) {
 	runMission(t, func(m *mission) {
 		m.assignAndMoveMayday(allHands, m.nodes[firstPost])

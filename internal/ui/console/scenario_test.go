@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -56,6 +57,26 @@ func TestRepeatOfACancellationEndsItsMaydayInEitherArrivalOrder(t *testing.T) {
 		for _, order := range [][]message.Delivery{{mayday, repeat}, {repeat, mayday}} {
 			require.Equal(m.t, []string{"mayday h1 cancelled new trapped"}, summarizeIncidents(newThirdPost(m.t, order...).listIncidents("")))
 		}
+	})
+}
+
+func TestKnownIssuePostsDisagreeOnAMaydayBesideAReopenedOne(t *testing.T) {
+	knownissue.Expect(t, "a closure ends the earlier maydays only where they are in the incident of a named one")
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		id := m.send(m.nodes[1], "", client.Mayday{Text: "first"}, allHands)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseClosed, "")
+		m.deliverAll()
+		m.send(m.nodes[1], "", client.Mayday{Text: "second"}, allHands)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseAcknowledged, "")
+		m.send(m.nodes[1], "", client.Mayday{Text: "third"}, allHands)
+		m.deliverAll(post)
+		m.deliverAll()
+		m.respond(post, id, client.ResponseClosed, "")
+		m.deliverAll()
+		require.Equal(m.t, summarizeIncidents(post.listIncidents("status=open")), summarizeIncidents(m.nodes[firstPost].listIncidents("status=open")))
 	})
 }
 
