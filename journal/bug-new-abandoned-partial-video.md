@@ -23,3 +23,7 @@ Treating a recurring gap as final was rejected, because a read error can recur t
 **A kill before the first result.** The tester of the copy, a model, killed the command while its first frames waited for coverage. The journal named the .SRT file only once the first job had ended, so the restart ignored the copy,
 and 12 reports had the next flight's position. The journal now names the file before the first request, because any request can create a job.
 `TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse` fails without that. It costs one more line for each such video.
+
+**A file that no job has used.** That fix was a regression, as its tester, a model, showed: a wrong .SRT file that was found while the handheld was down excluded its correction, and 3 of 3 reports were 3 km off.
+A request may create a job, but need not. The journal now has the batch and the input's digest of each request until a job is known, and the next scan looks for these among the handheld's jobs. The file counts only if one exists.
+`TestWatchReplacesASidecarThatNoJobHasUsed` fails without the fix. It costs about `--parallel` lines for each such video, and one listing of the batch after an early interruption.

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/vuhara/swarmnet/client"
@@ -21,11 +20,13 @@ import (
 
 // submitVideo runs one job for each selected frame of source. If key is not empty, the jobs' idempotency keys derive from it.
 func (o *submitOptions) submitVideo(ctx context.Context, handheld *client.Handheld, output *batchOutput, source, key string) submitResult {
-	return o.submitVideoFrames(ctx, handheld, output, source, key, func(string) {})
+	return o.submitVideoFrames(ctx, handheld, output, source, key, func(frameRequest) {}, func(string) {})
 }
 
-// submitVideoFrames is submitVideo, and calls onStart twice: with "" before its first request, and with the ID of the first frame's job.
-func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.Handheld, output *batchOutput, source, key string, onStart func(jobID string)) submitResult {
+// submitVideoFrames is submitVideo, calls onRequest before the request for each frame, and passes the ID of the first frame's job to onStart.
+func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.Handheld, output *batchOutput, source, key string,
+	onRequest func(frameRequest), onStart func(jobID string),
+) submitResult {
 	result := submitResult{File: video.RedactSource(source)}
 	if o.isDetached || !slices.Contains(executor.GetBuiltInKinds(), o.request.Kind) {
 		result.setError(fmt.Errorf("%w: a video needs one of the kinds %v, and no --no-wait", errInput, executor.GetBuiltInKinds()))
@@ -41,9 +42,8 @@ func (o *submitOptions) submitVideoFrames(ctx context.Context, handheld *client.
 	defer cancel(nil)
 	var lastReported, lastScanned atomic.Pointer[client.Job]
 	filter := withdrawalFilter{reports: o.earlierReports}
-	announceStart := sync.OnceFunc(func() { onStart("") })
 	scanFrame := func(ctx context.Context, frame video.Frame) (executor.Result, error) {
-		announceStart()
+		onRequest(frameRequest{Batch: frameOptions.request.Batch, InputSHA256: fmt.Sprintf("%x", sha256.Sum256(frame.JPEG))})
 		frameKey := fmt.Sprintf("frame/%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %s", key, frame.Offset, frame.JPEG)))
 		jobOptions := frameOptions
 		if filter.shouldMute(frame) {

@@ -65,6 +65,8 @@ type watcher struct {
 	videoJobIDs map[string][]string
 	// sidecars holds, by digest, the telemetry file of the latest scan of a video that had one.
 	sidecars map[string]video.SidecarIdentity
+	// unconfirmedRequests holds, by digest, the requests for frames of a video since its latest entry with a job.
+	unconfirmedRequests map[string][]sidecarRequest
 	// scanningDigests serializes the scans of each video, so that a scan knows the telemetry file of the previous one.
 	scanningDigests sync.Map
 	// incompleteSince holds when each file was first found to be incomplete.
@@ -77,7 +79,7 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 	}
 	w := &watcher{submitOptions: o, command: command, handheld: handheld, directory: o.watchedDirectory, output: output, isClaimed: map[fileState]bool{}}
 	w.isFinished, w.incompleteSince = map[string]bool{}, map[fileState]time.Time{}
-	w.videoJobIDs, w.sidecars = map[string][]string{}, map[string]video.SidecarIdentity{}
+	w.videoJobIDs, w.sidecars, w.unconfirmedRequests = map[string][]string{}, map[string]video.SidecarIdentity{}, map[string][]sidecarRequest{}
 	w.isSkipped, w.isJournaled, w.partialErrors = map[string]bool{}, map[journalKey]bool{}, map[string]string{}
 	if err := w.openJournal(); err != nil {
 		return fmt.Errorf("open the journal of --watch: %w", err)
@@ -256,6 +258,10 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 
 // submitVideoVersion is the part of submitVersion for a complete video whose content the caller has claimed.
 func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, state fileState, entry journalEntry) (err error) {
+	if err := w.confirmFrameRequests(ctx, entry.Digest); err != nil {
+		entry.IsPartial = true
+		return w.recordResult(ctx, submitResult{File: path, Error: err.Error(), err: err}, state, entry)
+	}
 	modifiedAt := time.Unix(state.modificationTime.Unix())
 	sidecar, isFinished := w.getEarlierScan(entry.Digest)
 	if entry.Sidecar, err = video.IdentifySidecar(ctx, path, sidecar.RecordingID); isTransientError(err) { // the scan reports any other error
@@ -282,7 +288,9 @@ func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, stat
 	if scan.earlierReports, err = w.listFrameReports(ctx, entry.Digest); isTransientError(err) { // another error costs only a second report
 		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
-	result := scan.submitVideoFrames(ctx, w.handheld, w.output, path, key, func(jobID string) { w.recordVideoStart(entry.Digest, jobID, entry.Sidecar) })
+	result := scan.submitVideoFrames(ctx, w.handheld, w.output, path, key,
+		func(request frameRequest) { w.recordFrameRequest(entry.Digest, sidecarRequest{request, entry.Sidecar}) },
+		func(jobID string) { w.recordVideoStart(entry.Digest, jobID, entry.Sidecar) })
 	if current := w.readState(path); current.version != "" && current != state { // the frames may not be those of the digest
 		replacement, _ := video.IdentifySidecar(ctx, path, scan.sidecar.RecordingID) // the file's next version reports an error
 		if current.inode != state.inode || current.changeTime != state.changeTime || !entry.Sidecar.Excludes(replacement, modifiedAt) {

@@ -464,3 +464,28 @@ func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t
 		isScanned[job.Name] = true
 	}
 }
+
+func TestWatchReplacesASidecarThatNoJobHasUsed(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
+	defer cancel()
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if request.URL.Query().Has("name") {
+			cancel()
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+	root := newRootCommand("submit", "--kind=person", "--parallel=1", "--watch", card)
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	require.NoError(t, root.ExecuteContext(ctx))
+	require.Empty(t, listJobs(t, swarm))
+
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
+	observeFrames(t, swarm, func(name, body string) { assert.True(t, strings.Contains(body, "2024-05-07"), name) })
+	watchUntil(t, card, 1, "--kind=person")
+	require.NotEmpty(t, listJobs(t, swarm))
+}

@@ -31,9 +31,10 @@ type journalEntry struct {
 	Sidecar video.SidecarIdentity `json:"sidecar,omitzero"`
 	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
-	// StartedDigest is set, with only jobID and Sidecar, once the first frame of that video has a job. A video with a telemetry
-	// file also gets such an entry without jobID before its first request. An interrupted scan has no other entry.
+	// StartedDigest is set, with only jobID and Sidecar, once the first frame of that video has a job. An interrupted scan has no other entry.
 	StartedDigest string `json:"started_sha256,omitempty"`
+	// Request replaces jobID in an entry with StartedDigest that precedes a request; see recordFrameRequest.
+	Request frameRequest `json:"request,omitzero"`
 }
 
 type journalKey struct {
@@ -61,10 +62,13 @@ func (e journalEntry) describeFailure() string {
 func (w *watcher) applyEntry(entry journalEntry) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if entry.StartedDigest != "" && !strings.HasPrefix(entry.jobID, "j-") {
+		w.unconfirmedRequests[entry.StartedDigest] = append(w.unconfirmedRequests[entry.StartedDigest], sidecarRequest{entry.Request, entry.Sidecar})
+		return
+	}
 	if entry.StartedDigest != "" {
-		if entry.jobID != "" && entry.jobID != "-" {
-			w.videoJobIDs[entry.StartedDigest] = append(w.videoJobIDs[entry.StartedDigest], entry.jobID)
-		}
+		delete(w.unconfirmedRequests, entry.StartedDigest)
+		w.videoJobIDs[entry.StartedDigest] = append(w.videoJobIDs[entry.StartedDigest], entry.jobID)
 		w.sidecars[entry.StartedDigest] = cmp.Or(entry.Sidecar, w.sidecars[entry.StartedDigest])
 		return
 	}
@@ -176,7 +180,7 @@ func (w *watcher) isKnownToHandheld(entries []journalEntry) bool {
 
 func (w *watcher) recordVideoStart(digest, jobID string, sidecar video.SidecarIdentity) {
 	w.mutex.Lock()
-	isKnown := (jobID == "" || slices.Contains(w.videoJobIDs[digest], jobID)) && (sidecar.RecordingID == "" || sidecar == w.sidecars[digest])
+	isKnown := slices.Contains(w.videoJobIDs[digest], jobID) && (sidecar.RecordingID == "" || sidecar == w.sidecars[digest])
 	w.mutex.Unlock()
 	if !isKnown {
 		w.warnOnce(w.appendToJournal(journalEntry{jobID: jobID, StartedDigest: digest, Sidecar: sidecar}))

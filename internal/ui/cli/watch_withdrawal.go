@@ -112,21 +112,17 @@ func (w *watcher) listFrameReports(ctx context.Context, digest string) (reports 
 // have put another video of that name there, which shows as a job that has the name of first and is not among ownIDs.
 func (w *watcher) listBatchReports(ctx context.Context, first client.Job, ownIDs []string) (reports []frameReport, _ error) {
 	videoName, _ := video.ParseFrameName(first.Name)
-	for query := (client.JobQuery{Batch: first.Batch}); ; {
-		page, err := w.handheld.QueryJobs(ctx, query)
-		if err != nil {
-			return nil, err
+	hasOtherVideo := false
+	err := w.visitBatchJobs(ctx, first.Batch, func(scanned client.Job) {
+		if first.Batch == w.request.Batch && scanned.Name == first.Name && scanned.RetriedAs == "" && !slices.Contains(ownIDs, scanned.ID) {
+			hasOtherVideo = true
 		}
-		for _, scanned := range page.Jobs {
-			if first.Batch == w.request.Batch && scanned.Name == first.Name && scanned.RetriedAs == "" && !slices.Contains(ownIDs, scanned.ID) {
-				return nil, nil
-			}
-			if name, offset := video.ParseFrameName(scanned.Name); name == videoName && (scanned.Report != nil || scanned.IsReportWithdrawn) {
-				reports = append(reports, frameReport{offset, scanned.IsReportWithdrawn})
-			}
+		if name, offset := video.ParseFrameName(scanned.Name); name == videoName && (scanned.Report != nil || scanned.IsReportWithdrawn) {
+			reports = append(reports, frameReport{offset, scanned.IsReportWithdrawn})
 		}
-		if query.Before = page.NextBefore; query.Before == "" {
-			return reports, nil
-		}
+	})
+	if err != nil || hasOtherVideo {
+		return nil, err
 	}
+	return reports, nil
 }
