@@ -23,6 +23,10 @@ A real drone with three newer log files was refused too.
 A failed sync is now repeated after each commit. The cleared record is invalid until its sync has succeeded, so a start after a kill repeats it too, and a start after an ordinary crash needs no further sync.
 `store.TestDamageAfterAnUnsyncedStartIsNotRefusedAsABackup` fails without the fix.
 
+**A start during the backup.** The same tester began a copy of a stopped node, and started the node before the copy ended. That backup had the mark, later commits and a gap, so it was refused even in an empty directory.
+A stop now also records which log files exist. A backup that is copied over a directory replaces all of these, so later commits in one of them rule that case out, and the node starts with the fault `disk`.
+`store.TestCopyDuringWhichTheStoreStartsIsNotRefused` fails without the fix. It costs another unsynced write of 12 bytes at a stop.
+
 **Still open.** A backup without the mark has a watermark that lags and a gap in its log, as a damaged store has after a power cut. Only refusing every damaged store would catch it. See `store.TestKnownIssueSnapshotOverAStoreIsAccepted`.
 
 **Tests.** `store.TestBackupThatIsCopiedOverANewerStoreIsRefused` and `TestBackupOverAStoreWithoutNewArchivedRecordsIsRefused` fail without the fixes. `TestDamageAroundACleanRestartIsNotRefusedAsABackup` fails if the mark is not cleared.

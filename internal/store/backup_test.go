@@ -254,3 +254,28 @@ func TestDamageAfterAnUnsyncedStartIsNotRefusedAsABackup(t *testing.T) {
 		require.NotZero(t, lossCount)
 	}
 }
+
+func TestCopyDuringWhichTheStoreStartsIsNotRefused(t *testing.T) {
+	lossCount := 0
+	for commitCount := range 30 {
+		f := newFixture(t, 1, 0)
+		require.NoError(t, f.commit(newPut("copy", "value")))
+		require.NoError(t, f.Close())
+		pauseCount := 0
+		f.restoreSlowCopy(listNames(f.disk), func() {
+			if pauseCount++; pauseCount != 2 { // the watermark file and the first log file are copied
+				return
+			}
+			f.cutPowerAndReopen()
+			for index := range commitCount {
+				require.NoError(t, f.commit(newPut(fmt.Sprint("backlog/", index), strings.Repeat("v", segmentBytes/4))))
+			}
+		})
+		if f.HasLostWrites() {
+			lossCount++
+		} else {
+			require.Equal(t, "value", f.readRecords()["copy"], "%d commits", commitCount)
+		}
+	}
+	require.NotZero(t, lossCount)
+}
