@@ -49,3 +49,6 @@ FAT and exFAT store birth times but no inode numbers. Neither was tried, and on 
 
 **Tests.** `job.TestRollbackFindsTheTombstoneOfAJobThatItsDiskNeverPlaced`, `job.TestRollbackWaitsForTombstonesBehindAnOutage` and the new cases of
 `checker.TestCheckFindsEachViolation` fail without the changes.
+
+**The wait breaks P4 after a mere copy.** The compatibility tester, a model, copied a current data directory, and an overdue job stayed `pending` without coverage. A handheld cannot tell a current copy from an old one
+without asking a drone, and a refusal could be a second outcome. One outcome outranks the time limit, so the wait stays (`job.TestKnownIssueCopiedDirectoryDelaysARefusalUntilCoverage`).

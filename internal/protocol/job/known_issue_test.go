@@ -48,3 +48,14 @@ func TestKnownIssueRestartedHandheldWaitsForUnreachableDrones(t *testing.T) {
 	s.restartHandheldLater()
 	s.waitForState(id, 2*time.Second, State.IsFinal)
 }
+
+func TestKnownIssueCopiedDirectoryDelaysARefusalUntilCoverage(t *testing.T) {
+	knownissue.Expect(t, "a handheld in a copy of its data directory refuses no open job until it has had 10 s of coverage")
+	s := newSwarmWithDirectoryID(t)
+	s.Isolate(mesh.HandheldID(0))
+	id := s.submitJob(newRequest())
+	s.Run(200 * time.Millisecond)
+	s.restartInDirectory("copy")
+	s.Isolate(mesh.HandheldID(0))
+	s.waitForState(id, 2*time.Second, State.IsFinal)
+}
