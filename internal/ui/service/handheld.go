@@ -120,7 +120,7 @@ func (u User) getStatus() Status {
 		OpenMessageCount: h.member.Messages.GetOpenCount(),
 	}
 	status.Position, _ = h.Positions.getPosition(u.Phone)
-	if u.Phone == "" { // a mayday takes this position, and an attached TAK device shows where the owner is
+	if u.Phone == "" && h.Positions.isOwnerAtRemoteDevice() { // a mayday takes this position
 		status.Position = h.Positions.getReportedPosition("")
 	}
 	_, status.InboxCursor = h.member.Messages.GetInboxRange()

@@ -38,6 +38,11 @@ func (t *PositionTracker) hasLeft(point geo.Point) bool {
 	return fix.Valid && fix.Position.Distance(point) >= MinMovementM
 }
 
+// isOwnerAtRemoteDevice reports whether an attached TAK device is away from the handheld, and the handheld has not moved since that report.
+func (t *PositionTracker) isOwnerAtRemoteDevice() bool {
+	return t.hasDevicePosition() && t.remote != nil && !t.hasLeft(t.remote.Handheld)
+}
+
 // hasMayday reports whether the owner has a mayday that is neither cancelled nor closed, also before History has applied it.
 func (t *PositionTracker) hasMayday() bool {
 	stamper := &t.handheld.Outbox.stamper

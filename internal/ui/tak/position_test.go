@@ -247,3 +247,14 @@ func TestClosureKeepsThePositionOfADeviceThatWasLostBeforeIt(t *testing.T) {
 	f.swarm.Restart()
 	require.True(t, f.awaitReport(true))
 }
+
+func TestStatusFollowsAHandheldThatMovesAfterItsDevicesLastReport(t *testing.T) {
+	t.Parallel()
+	f := newPositionFixture(t, 0)
+	f.reportDevice("first")
+	f.eastM.Store(100)
+	status, err := f.swarm.Connect(inprocess.Alpha1).GetStatus(t.Context())
+	require.NoError(t, err)
+	origin := f.swarm.GetHandheld(inprocess.Alpha1).GetRoster().Origin
+	require.InDelta(t, 100, origin.Project(status.Position.Latitude, status.Position.Longitude).X, 1)
+}

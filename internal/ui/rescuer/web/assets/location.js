@@ -31,7 +31,7 @@ export const getDirection = (position) => formatDirection(getOwnPosition(), posi
 export function describeLocation() {
   const position = getPhonePosition();
   if (position) return { style: "done", text: `This phone's GPS is accurate to ${position.uncertainty_m} m` };
-  const fallback = state.status.position ? "The handheld's position is used." : "A mayday has no position.";
+  const fallback = state.status.position ? `The position of the handheld${state.status.phone ? "" : " or its TAK device"} is used.` : "A mayday has no position.";
   return { style: "waiting", text: `${isLocationEnabled() ? failure || "Waiting for a GPS fix." : "Off."} ${fallback}` };
 }
 
