@@ -50,6 +50,10 @@ A copy now waits until the handheld has accepted its message, and is discarded w
 
 **Test.** "sends a guest the copy of a refused answer only after its retry" fails without the fix.
 
+A tester's random script then showed that a second tab could mark a photo as "Not sent" which the first had just sent, and so hold back its copy.
+It saw the file's deletion before that of the entry. A missing file now counts only after 2 s, for which later chat waits.
+"does not refuse a photo whose file another tab has deleted before its entry" fails without that.
+
 ## Open: the copy depends on the browser
 
 The copy is sent only while a page of that browser is open, and a message in the guest's own conversation can overtake it. Two `todo` tests in `test/interop/browser-state.test.js` show both.

@@ -319,3 +319,20 @@ test("sends a guest the copy of a refused answer only after its retry", async ()
   await waitUntil("the guest has the retried answer", async () => (await listAnswers()).includes("Bring a rope"));
   assert.deepEqual(await listAnswers(), ["No, stay out", "Bring a rope"]);
 });
+
+test("does not refuse a photo whose file another tab has deleted before its entry", async () => {
+  const page = await openRescuerPage(swarm, "h17");
+  const key = "swarmnet.h17.unsent.photo";
+  const savedEntry = await page.evaluate(async (key) => {
+    const [{ loadFile }, { sleep }, { listUnsent }] = await Promise.all(["files", "api", "outgoing"].map((name) => import(`/assets/${name}.js`)));
+    const value = { id: "photo", state: "pending", sent_at: new Date().toISOString(), to: ["h18"], content_type: "image/jpeg", has_file: true };
+    localStorage.setItem(key, JSON.stringify({ order: 1, value }));
+    dispatchEvent(new StorageEvent("storage", { key }));
+    await new Promise(requestAnimationFrame); // the rendering starts to load the file
+    await loadFile("photo");
+    await sleep(0);
+    return listUnsent()[0];
+  }, key);
+  assert.equal(savedEntry.state, "pending");
+  await waitUntil("a file that stays missing is reported", () => page.evaluate((key) => localStorage.getItem(key).includes("no longer has the photo"), key));
+});

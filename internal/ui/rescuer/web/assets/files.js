@@ -1,6 +1,9 @@
 // The chosen images and photos, kept in IndexedDB until they are no longer needed, so that they outlast a reload.
 
+import { sleep } from "./api.js";
+
 const STORE_NAME = "files";
+const STORAGE_EVENT_DELAY_MS = 2000;
 
 /** @type {Map<string, Blob>} the files that are not, or not yet, in the database */
 const unsavedFiles = new Map();
@@ -40,6 +43,17 @@ export async function saveFile(key, file) {
 
 /** @param {string} key @returns {Promise<Blob | undefined>} */
 export const loadFile = async (key) => unsavedFiles.get(key) ?? runTransaction("readonly", (store) => store.get(key));
+
+/**
+ * Returns the text of a queue entry's file. It reports a missing one only after STORAGE_EVENT_DELAY_MS, because
+ * a tab learns that another has deleted the file before it learns that the entry is deleted too.
+ * @param {string} key @param {Blob} [file] the content, if the caller has it
+ */
+export async function loadEntryText(key, file) {
+  const text = await (file ?? await loadFile(key))?.text().catch(() => undefined);
+  if (text === undefined) await sleep(STORAGE_EVENT_DELAY_MS);
+  return text;
+}
 
 /** @param {string} key */
 export function deleteFile(key) {

@@ -5,7 +5,7 @@
 import { createKey, formatQuery, requestJSON, sleep } from "./api.js";
 import { TEAM_PREFIX } from "./contacts.js";
 import { listGuests, mayLackGuests, saveTeamSenders, selectGuests } from "./conversations.js";
-import { deleteFile, loadFile, saveFile } from "./files.js";
+import { deleteFile, loadEntryText, saveFile } from "./files.js";
 import { discardUnsent, getUnsentState, sendMessage } from "./outgoing.js";
 import { SavedQueue } from "./queue.js";
 import { onChange, scheduleRender, state } from "./state.js";
@@ -61,7 +61,7 @@ async function requestSenders(address, before) {
 async function sendCopies({ id, to, deferred = [], cursor, content }, latest) {
   const senders = latest.some((delivery) => delivery.cursor > cursor) ? await requestSenders(to[0], cursor + 1) : latest;
   const addresses = [...new Set([...deferred, ...selectGuests(to[0], senders).map(({ address }) => address)])].filter((address) => !to.includes(address));
-  const bytes = content.text ? undefined : await (await loadFile(id))?.text().catch(() => undefined);
+  const bytes = content.text ? undefined : await loadEntryText(id);
   if (!queue.findValue(id)) return; // another tab has sent them
   await Promise.all(addresses.map((address) => sendMessage([address], { ...content, bytes }, `${id}-${encodeURIComponent(address)}`)));
   deleteCopy({ id, content });

@@ -2,7 +2,7 @@
 // break between the browser and the handheld loses, repeats or reorders one. Every open tab sends them.
 
 import { Problem, createKey, getErrorText, postUntilAnswered } from "./api.js";
-import { deleteFile, loadFile, saveFile } from "./files.js";
+import { deleteFile, loadEntryText, saveFile } from "./files.js";
 import { MAYDAY } from "./format.js";
 import { addToOutbox } from "./handheld.js";
 import { reloadAlerts } from "./incidents.js";
@@ -32,7 +32,7 @@ let activePost = null;
 /** @param {string} id @param {Blob} [file] */
 function loadPhoto(id, file) {
   if (!photoRequests.has(id)) {
-    const request = Promise.resolve(file ?? loadFile(id)).then((loaded) => loaded?.text()).catch(() => undefined);
+    const request = loadEntryText(id, file);
     photoRequests.set(id, request);
     request.then((bytes) => photoRequests.has(id) && photos.set(id, bytes)).then(scheduleRender);
   }
