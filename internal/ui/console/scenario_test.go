@@ -80,6 +80,28 @@ func TestKnownIssuePostsDisagreeOnAMaydayBesideAReopenedOne(t *testing.T) {
 	})
 }
 
+func TestUpdateThatOvertakesItsMaydaysOverrulesNoClosure(t *testing.T) {
+	runMission(t, func(m *mission) {
+		post, other, late := m.nodes[0], m.nodes[firstPost], m.nodes[2]
+		firstID := m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(0, 0)}, allHands)
+		m.deliverAll(late)
+		m.respond(post, firstID, client.ResponseClosed, "")
+		m.respond(other, firstID, client.ResponseAcknowledged, "")
+		m.respond(other, firstID, client.ResponseAssigned, "h3")
+		secondID := m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(500, 0)}, allHands)
+		m.deliverAll(late, other)
+		m.respond(post, secondID, client.ResponseAssigned, "h3")
+		m.respond(post, secondID, client.ResponseClosed, "")
+		m.deliverAll(late, post)
+		m.deliverAll(late)
+		m.respond(post, firstID, client.ResponseClosed, "")
+		m.deliverAll(late)
+		m.deliverAll(m.nodes[1])
+		m.deliverAll()
+		m.requireNothingOpen(m.listNodes()...)
+	})
+}
+
 func TestAssigneeKeepsAFindingWhoseSightingItKnowsIsWithdrawn(t *testing.T) {
 	for _, isSightedLater := range []bool{false, true} {
 		t.Run(fmt.Sprint(isSightedLater), func(t *testing.T) {

@@ -152,7 +152,9 @@ func (i *Incident) applyUpdate(update client.Response, taken Action, briefing *B
 		isFound = isFound || isAssignment
 	}
 	// The assigned team has a new member, or the finding a sighting that this handheld has grouped differently.
-	if !isFound && update.ActionID != "" && taken.Briefing != nil && i.Kind != KindMayday {
+	// An update also names the maydays that have followed its action, and must not overrule their actions.
+	isNamedByAction := !update.IsMayday || taken.MessageIDs[0] == update.MessageIDs[0] || taken.MessageIDs[0] == update.FirstAssignedID
+	if !isFound && update.ActionID != "" && taken.Briefing != nil && i.Kind != KindMayday && isNamedByAction {
 		first := *taken.Briefing
 		taken.MessageID, first.MessageID, taken.Briefing = update.ActionID, update.ActionID, &first
 		i.addAction(taken)
