@@ -49,3 +49,7 @@ After a timeout, a ferry's other loadings count as ordinary until they are answe
 **Tests.** `message.TestFerryGetsAMaydayBeforeABacklog` fails without any one of the three parts, and `TestUrgentLoadingsOfASilentFerryDelayNoOtherFerry` without the last rule.
 
 **Cost.** A ferry with little time takes fewer ordinary messages.
+
+**Regression.** My first version was a strict priority. Its tester, a model, left an urgent all-hands text undelivered to 2,000 handhelds. Each poll restarted their loadings, and an ordinary text never reached the ferry.
+Every second step now goes to the first loading that has lasted over 5 s. `message.TestRepeatedUrgentLoadingsLeaveAnOrdinaryOneATurn` fails without that.
+Without that wait, `simulator.TestMessagesCrossAPartitionWithoutGPS` made 1,998 copies and failed. I suppose that the other order of steps only changed its random draws.

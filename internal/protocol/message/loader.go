@@ -53,12 +53,13 @@ type carrier struct {
 // It proceeds in steps of about pushWindowBytes, of which one is in flight at a time.
 type loader struct {
 	*dispatcher
-	topology  Topology
-	poll      *itineraryPoll
-	queue     ordered.Map[*carrier, struct{}]
-	current   *carrier // whose step awaits its answer
-	stepTimer timer.Timer
-	timer     timer.Timer
+	topology      Topology
+	poll          *itineraryPoll
+	queue         ordered.Map[*carrier, struct{}]
+	current       *carrier // whose step awaits its answer
+	isOverdueNext bool     // the next step is for an overdue loading, if there is one
+	stepTimer     timer.Timer
+	timer         timer.Timer
 }
 
 func newLoader(d *dispatcher, topology Topology, navigator geo.Navigator) *loader {
@@ -243,12 +244,13 @@ func (l *loader) startStep() {
 	}
 	l.announceTasks(c.drone, c.remaining[:count])
 	l.queue.Delete(c)
-	l.current, c.remaining = c, c.remaining[count:]
+	l.current, c.remaining, l.isOverdueNext = c, c.remaining[count:], !l.isOverdueNext
 	l.timers.ScheduleAfter(&l.stepTimer, 4*(l.getTimeout()+l.getPath().GetAirtime(pushWindowBytes+MaxBodyBytes)))
 }
 
 // selectLoading ends the finished loadings, and returns the first of those whose next task has the best rank, or nil. A postponed
 // one counts as ordinary, so that a silent ferry cannot precede the others with each of its loadings.
+// Every second step is for the first loading that has lasted over minPollInterval, because each poll can restart the urgent ones.
 func (l *loader) selectLoading() (selected *carrier) {
 	bestRank := math.MaxInt
 	for c := range l.queue.All() {
@@ -259,6 +261,9 @@ func (l *loader) selectLoading() (selected *carrier) {
 			continue
 		}
 		rank := c.remaining[0].getLoadingRank()
+		if l.isOverdueNext && l.Clock.Now()-c.loadedAt > minPollInterval {
+			return c
+		}
 		if c.isPostponed {
 			rank = loadingRankOrdinary
 		}

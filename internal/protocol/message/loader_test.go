@@ -163,3 +163,23 @@ func TestUrgentLoadingsOfASilentFerryDelayNoOtherFerry(t *testing.T) {
 	s.Run(5 * time.Second)
 	require.NotNil(t, s.drones[2].ferry.copies[lastID])
 }
+
+func TestRepeatedUrgentLoadingsLeaveAnOrdinaryOneATurn(t *testing.T) {
+	const absentCount = 60
+	s := newSwarmWithAbsentRecipients(t, absentCount)
+	for index := range absentCount - 1 {
+		s.waitForState(s.sendMayday(0, 1+index), Stored)
+	}
+	textID := s.sendText(0, "text", absentCount)
+	s.waitForState(textID, Stored)
+	s.Run(2 * ferryDelay)
+	loader := s.drones[0].loader
+	for range 400 { // each poll outdates every loading before a round of steps has ended
+		for _, target := range loader.destinations.All() {
+			target.outdateCarriers()
+		}
+		loader.assignFerries([]itinerary{{drone: mesh.DroneID(2)}})
+		s.Run(20 * time.Millisecond)
+	}
+	require.NotNil(t, s.drones[2].ferry.copies[textID])
+}
