@@ -27,6 +27,8 @@ A copy that overwrites the start of a preallocated file still splits the batch.
 
 The complete copy of a truncated image got a key conflict, and was not scanned. The key of an image that cannot be decoded now includes its digest, which leaves the path's key to the complete copy (`TestTruncatedImageLeavesItsKeyToItsCompleteCopy`).
 A command with a key therefore decodes each image once, and an undecodable image that an earlier release submitted gets a second job. Another complete image at the same path still gets the conflict.
+The documentation tester, a model, showed that this second job repeats a report if the image's first frame is intact. That stays open (`TestKnownIssueDamagedImageOfAnEarlierReleaseGetsASecondJob`).
+No request looks up a job by its key, and trying the path's key would occupy it. Undoing the change would leave complete images unscanned, which is worse than a duplicate report.
 
 The same tester showed that a directory's only file got no label, and stayed outside the later batch. With a key it now gets one. So does a single file that is named directly,
 at the cost of one list for each image in a script that has a key for each. A command warns of a resumed report that has no batch.

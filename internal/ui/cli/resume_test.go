@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -245,6 +246,19 @@ func TestTruncatedImageLeavesItsKeyToItsCompleteCopy(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, sampledata.EmptyImage, 0o600))
 	_, err := submitCard(t, path)
 	require.ErrorContains(t, err, "idempotency key")
+}
+
+func TestKnownIssueDamagedImageOfAnEarlierReleaseGetsASecondJob(t *testing.T) {
+	knownissue.Expect(t, "the key of an undecodable image has changed, and no request looks up a job by its key")
+	swarm, _ := startSwarm(t)
+	path, content := filepath.Join(t.TempDir(), "a.jpg"), sampledata.PersonImage[:len(sampledata.PersonImage)/2]
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	releasedKey := fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q 0", "flight", path)))
+	request := client.JobRequest{Input: content, Kind: "person", Name: "a.jpg", AllowLate: true, IdempotencyKey: releasedKey}
+	_, err := swarm.Connect(inprocess.Alpha1).RunJob(t.Context(), request)
+	require.NoError(t, err)
+	_, _ = submitCard(t, path) // the job of a truncated image may fail
+	require.Equal(t, 1, len(listJobs(t, swarm)))
 }
 
 func TestKnownIssueResumedSubmitWithAddedAndRemovedFilesSplitsItsBatch(t *testing.T) {
