@@ -27,3 +27,7 @@ and 12 reports had the next flight's position. The journal now names the file be
 **A file that no job has used.** That fix was a regression, as its tester, a model, showed: a wrong .SRT file that was found while the handheld was down excluded its correction, and 3 of 3 reports were 3 km off.
 A request may create a job, but need not. The journal now has the batch and the input's digest of each request until a job is known, and the next scan looks for these among the handheld's jobs. The file counts only if one exists.
 `TestWatchReplacesASidecarThatNoJobHasUsed` fails without the fix. It costs about `--parallel` lines for each such video, and one listing of the batch after an early interruption.
+
+**Two gaps in the use of the copy.** The documentation tester, a model, replaced the .SRT file between its copy and the scan. The scan read the card again, had no positions, and was journaled as complete with the right file. It now reads the copy
+(`TestWatchScansWithASidecarThatIsRemovedAfterItWasCopied`). The tester also interrupted the second scan of a video whose .SRT file had arrived late. The video counted as finished, so the copy was deleted or ignored.
+A scan with positions now stays open from its first job to its complete row (`TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar`). Both tests fail without the fixes, which add nothing to the journal file.

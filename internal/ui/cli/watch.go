@@ -67,6 +67,8 @@ type watcher struct {
 	sidecars map[string]video.SidecarIdentity
 	// unconfirmedRequests holds, by digest, the requests for frames of a video since its latest entry with a job.
 	unconfirmedRequests map[string][]sidecarRequest
+	// isSidecarScanOpen holds the digests of the videos whose latest scan has a job with a telemetry file, and is not complete.
+	isSidecarScanOpen map[string]bool
 	// scanningDigests serializes the scans of each video, so that a scan knows the telemetry file of the previous one.
 	scanningDigests sync.Map
 	// incompleteSince holds when each file was first found to be incomplete.
@@ -78,7 +80,7 @@ func (o *submitOptions) watchDirectory(command *cobra.Command, handheld *client.
 		return fmt.Errorf("%w: --watch is %q, expected an existing directory", errInput, o.watchedDirectory)
 	}
 	w := &watcher{submitOptions: o, command: command, handheld: handheld, directory: o.watchedDirectory, output: output, isClaimed: map[fileState]bool{}}
-	w.isFinished, w.incompleteSince = map[string]bool{}, map[fileState]time.Time{}
+	w.isFinished, w.isSidecarScanOpen, w.incompleteSince = map[string]bool{}, map[string]bool{}, map[fileState]time.Time{}
 	w.videoJobIDs, w.sidecars, w.unconfirmedRequests = map[string][]string{}, map[string]video.SidecarIdentity{}, map[string][]sidecarRequest{}
 	w.isSkipped, w.isJournaled, w.partialErrors = map[string]bool{}, map[journalKey]bool{}, map[string]string{}
 	if err := w.openJournal(); err != nil {
@@ -225,7 +227,8 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 	if err != nil {
 		return w.recordResult(ctx, submitResult{File: path, Error: err.Error(), err: err}, state, journalEntry{version: state.version})
 	}
-	if w.isInJournal(journalKey{state.version, entry.Digest}) || w.isInJournal(journalKey{state.version, entry.Digest + entry.SidecarDigest}) {
+	mayResume := !entry.hasSidecar && w.mayResumeRescan(entry.Digest) // the file is again as an earlier scan has finished it
+	if !mayResume && (w.isInJournal(journalKey{state.version, entry.Digest}) || w.isInJournal(journalKey{state.version, entry.Digest + entry.SidecarDigest})) {
 		return nil
 	}
 	isComplete := isClosed && w.isDecodable(ctx, path, content)
@@ -234,11 +237,11 @@ func (w *watcher) submitVersion(ctx context.Context, path string, state fileStat
 		return nil
 	}
 	isNew, isFinished := w.claimContent(entry)
-	if isFinished {
+	if isFinished && !mayResume {
 		w.output.printNotice(path + ": already scanned, under this or another name")
 		return w.appendToJournal(entry)
 	}
-	if !isNew {
+	if !isNew && !mayResume {
 		w.setClaimed(state, false)
 		return nil
 	}
@@ -264,6 +267,9 @@ func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, stat
 	}
 	modifiedAt := time.Unix(state.modificationTime.Unix())
 	sidecar, isFinished := w.getEarlierScan(entry.Digest)
+	if isFinished && !entry.hasSidecar { // no request of the later scan has a job
+		return nil
+	}
 	if entry.Sidecar, err = video.IdentifySidecar(ctx, path, sidecar.RecordingID); isTransientError(err) { // the scan reports any other error
 		return w.recordResult(ctx, submitResult{err: err}, state, entry)
 	}
@@ -281,8 +287,11 @@ func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, stat
 		if copyPath, digest := w.findSidecarCopy(entry.Digest); digest != "" && sidecar.RecordingID != "" {
 			scan.sidecar.CopyPath, entry.Sidecar, entry.SidecarDigest = copyPath, sidecar, digest
 		}
-	} else if err := w.saveSidecarCopy(path, entry); err != nil {
+	} else if scan.sidecar.CopyPath, err = w.saveSidecarCopy(path, entry); err != nil {
 		w.output.printNotice(fmt.Sprintf("%s: its .SRT file is not saved, so a repeated scan without that file has no positions: %v", path, err))
+	} else if scan.sidecar.CopyPath == "" && w.readState(path) != state { // the telemetry file has changed since its digest
+		w.setClaimed(state, false)
+		return nil
 	}
 	scan.sidecar.RecordingID = entry.Sidecar.RecordingID
 	if scan.earlierReports, err = w.listFrameReports(ctx, entry.Digest); isTransientError(err) { // another error costs only a second report
@@ -300,7 +309,7 @@ func (w *watcher) submitVideoVersion(ctx context.Context, path, key string, stat
 	}
 	entry.IsPartial = result.err != nil
 	err = w.recordResult(ctx, result, state, entry)
-	if _, isFinished := w.getEarlierScan(entry.Digest); isFinished && err == nil {
+	if _, isFinished := w.getEarlierScan(entry.Digest); isFinished && err == nil && !w.mayResumeRescan(entry.Digest) {
 		_ = os.Remove(w.getSidecarCopyPath(entry.Digest)) // most videos have none
 	}
 	return err

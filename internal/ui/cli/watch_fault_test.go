@@ -436,9 +436,8 @@ func TestWatchFinishesAPartialScanWithACopyOfItsSidecarAndThenDeletesIt(t *testi
 	require.Empty(t, copyPaths)
 }
 
-func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t *testing.T) {
-	swarm, _ := startSwarm(t)
-	card := writeFlightWithSidecar(t)
+// interruptAtFirstFrame watches card until the handheld has the job of one frame.
+func interruptAtFirstFrame(t *testing.T, swarm *inprocess.Swarm, card string) {
 	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
 	defer cancel()
 	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
@@ -453,6 +452,12 @@ func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
 	require.NoError(t, root.ExecuteContext(ctx))
+}
+
+func TestWatchUsesTheCopyOfItsSidecarAfterAnInterruptionBeforeTheFirstResponse(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	interruptAtFirstFrame(t, swarm, card)
 	require.Len(t, listJobs(t, swarm), 1)
 
 	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatNextDayTelemetry(), 0o600))
@@ -488,4 +493,47 @@ func TestWatchReplacesASidecarThatNoJobHasUsed(t *testing.T) {
 	observeFrames(t, swarm, func(name, body string) { assert.True(t, strings.Contains(body, "2024-05-07"), name) })
 	watchUntil(t, card, 1, "--kind=person")
 	require.NotEmpty(t, listJobs(t, swarm))
+}
+
+func TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar(t *testing.T) {
+	for name, changeSidecar := range map[string]func(path string) error{
+		"replaced": func(path string) error { return os.WriteFile(path, samplevideo.FormatNextDayTelemetry(), 0o600) },
+		"removed":  os.Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			swarm, profileDirectory := startSwarm(t)
+			card, stagedPath := writeFlightWithSidecar(t), filepath.Join(t.TempDir(), "a.SRT")
+			sidecarPath := filepath.Join(card, "a.SRT")
+			require.NoError(t, os.Rename(sidecarPath, stagedPath))
+			watchUntil(t, card, 1, "--kind=person")
+			require.NoError(t, os.Rename(stagedPath, sidecarPath))
+			interruptAtFirstFrame(t, swarm, card)
+
+			require.NoError(t, changeSidecar(sidecarPath))
+			require.NoError(t, os.WriteFile(filepath.Join(card, "b.jpg"), sampledata.EmptyImage, 0o600))
+			observeFrames(t, swarm, func(name, body string) { assert.True(t, strings.Contains(body, "2024-05-06"), name) })
+			require.Empty(t, watchUntil(t, card, 2, "--kind=person")[0].Name, "the first row is that of the video")
+			copyPaths, _ := filepath.Glob(filepath.Join(profileDirectory, "*.srt")) // the pattern is valid
+			require.Empty(t, copyPaths)
+		})
+	}
+}
+
+func TestWatchScansWithASidecarThatIsRemovedAfterItWasCopied(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card := writeFlightWithSidecar(t)
+	scanFirstFrames(t, swarm, card)
+	var isRemoved atomic.Bool
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if request.URL.Query().Has("name") {
+			body, _ := io.ReadAll(request.Body) // an interrupted upload also fails in proxy
+			request.Body = io.NopCloser(bytes.NewReader(body))
+			assert.True(t, bytes.Contains(body, []byte("2024-05-06")), request.URL.Query().Get("name"))
+		} else if request.URL.Query().Has("batch") && !isRemoved.Swap(true) { // the listing of earlier reports follows the copy
+			assert.NoError(t, os.Remove(filepath.Join(card, "a.SRT")))
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+	watchUntil(t, card, 1)
+	require.True(t, isRemoved.Load())
 }

@@ -68,6 +68,7 @@ func (w *watcher) applyEntry(entry journalEntry) {
 	}
 	if entry.StartedDigest != "" {
 		delete(w.unconfirmedRequests, entry.StartedDigest)
+		w.isSidecarScanOpen[entry.StartedDigest] = entry.Sidecar.RecordingID != ""
 		w.videoJobIDs[entry.StartedDigest] = append(w.videoJobIDs[entry.StartedDigest], entry.jobID)
 		w.sidecars[entry.StartedDigest] = cmp.Or(entry.Sidecar, w.sidecars[entry.StartedDigest])
 		return
@@ -82,6 +83,10 @@ func (w *watcher) applyEntry(entry journalEntry) {
 		w.partialErrors[entry.Digest] = entry.describeFailure()
 		return
 	}
+	if entry.Row != nil {
+		delete(w.isSidecarScanOpen, entry.Digest)
+		delete(w.unconfirmedRequests, entry.Digest)
+	}
 	w.isJournaled[journalKey{entry.version, entry.Digest + entry.SidecarDigest}] = true
 	if entry.Row == nil || entry.Row.Error == "" || entry.Row.Result != nil { // each of several empty files needs its row
 		entry.hasSidecar = true // a copy of a video without its telemetry has nothing to add either
@@ -95,11 +100,12 @@ func (w *watcher) isInJournal(key journalKey) bool {
 	return w.isJournaled[key]
 }
 
-// getEarlierScan returns the telemetry file that the video with digest was scanned with, and whether all of it was scanned.
+// getEarlierScan returns the telemetry file that the video with digest was scanned with, and whether no scan of it remains to be finished.
 func (w *watcher) getEarlierScan(digest string) (sidecar video.SidecarIdentity, isFinished bool) {
+	mayResume := w.mayResumeRescan(digest)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.sidecars[digest], w.isFinished[digest]
+	return w.sidecars[digest], w.isFinished[digest] && (!mayResume || !w.isSidecarScanOpen[digest])
 }
 
 // isRepeatedFailure reports whether the table already has the row of a video that was scanned in part.

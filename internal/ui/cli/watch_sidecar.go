@@ -17,17 +17,22 @@ func (w *watcher) getSidecarCopyPath(videoDigest string) string {
 }
 
 // saveSidecarCopy copies the telemetry file that entry describes, if it has positions and is still beside the video at path.
-func (w *watcher) saveSidecarCopy(path string, entry journalEntry) error {
+// copyPath is empty if it makes no copy.
+func (w *watcher) saveSidecarCopy(path string, entry journalEntry) (copyPath string, _ error) {
 	if entry.Sidecar.RecordingID == "" {
-		return nil
+		return "", nil
 	}
 	for _, sidecarPath := range video.ListSidecarPaths(path) {
 		content, err := input.ReadFile(sidecarPath, video.MaxSidecarBytes) // the scan reports a failed read
 		if err == nil && fmt.Sprintf("%x", sha256.Sum256(content)) == entry.SidecarDigest {
-			return secretfile.Write(w.getSidecarCopyPath(entry.Digest), content)
+			copyPath = w.getSidecarCopyPath(entry.Digest)
+			if err := secretfile.Write(copyPath, content); err != nil {
+				return "", err
+			}
+			break
 		}
 	}
-	return nil
+	return copyPath, nil
 }
 
 // findSidecarCopy returns the path and the digest of a readable copy, or else empty strings.
@@ -38,4 +43,16 @@ func (w *watcher) findSidecarCopy(videoDigest string) (path, digest string) {
 		return "", ""
 	}
 	return path, digest
+}
+
+// mayResumeRescan reports whether the video with digest is finished, but a later scan may have begun with the copy and is not.
+func (w *watcher) mayResumeRescan(digest string) bool {
+	w.mutex.Lock()
+	mayBeOpen := w.isFinished[digest] && (w.isSidecarScanOpen[digest] || len(w.unconfirmedRequests[digest]) > 0)
+	w.mutex.Unlock()
+	if !mayBeOpen {
+		return false
+	}
+	copyPath, _ := w.findSidecarCopy(digest)
+	return copyPath != ""
 }
