@@ -47,6 +47,9 @@ The tests are `job.TestRestoredJobWaitsForItsTombstoneAlthoughStaleDronesAnswer`
 My first version needed a free block for the first marker, which the tester's script with a full disk showed; it is now empty. Each start and stop costs two syncs, and only the first start waits for them. A directory that is moved back equals one after a restart, as a disk image does.
 FAT and exFAT store birth times but no inode numbers. Neither was tried, and on a kernel that reports no birth time for them, a reboot may still count as a restore.
 
+The tester of that change, a model, restored onto ext4 with 128-byte inodes, which has no birth times. In 3 of 8 runs the copied marker got its old inode number again, and a succeeded job failed.
+The ID now includes the kernel's file handle, which has the inode's generation. `field.TestInodeIDDiffersIfAnInodeNumberIsReused` failed without it. It costs one system call.
+
 **Tests.** `job.TestRollbackFindsTheTombstoneOfAJobThatItsDiskNeverPlaced`, `job.TestRollbackWaitsForTombstonesBehindAnOutage` and the new cases of
 `checker.TestCheckFindsEachViolation` fail without the changes.
 

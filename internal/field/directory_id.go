@@ -2,6 +2,7 @@ package field
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -95,13 +96,18 @@ func writeDirectoryMarker(dataDirectory, directoryID string) error {
 	return identity.SyncPath(dataDirectory)
 }
 
-// getFileID returns the birth time of file, or its inode number if it has none. No copy can set either, and chmod,
-// chown and link change neither. The birth time is preferred, because inode numbers are reused, and FAT stores none.
+// getFileID returns the birth time of file, or getInodeID if it has none. No copy can set either, and chmod,
+// chown and link change neither. The birth time is preferred, because FAT stores no inode numbers.
 func getFileID(file *os.File) (string, error) {
 	if birthTime, isKnown := getBirthTime(file); isKnown {
 		return fmt.Sprintf("birth-%d", birthTime.Truncate(birthTimeResolution).UnixMilli()), nil
 	}
+	return getInodeID(file)
+}
+
+// getInodeID returns the inode number of file, with a digest of its handle, which differs if that number is reused.
+func getInodeID(file *os.File) (string, error) {
 	var info unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &info)
-	return fmt.Sprintf("inode-%d", info.Ino), err
+	return fmt.Sprintf("inode-%d-%.8x", info.Ino, sha256.Sum256(getFileHandle(file))), err
 }

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -78,4 +79,21 @@ func TestDirectoryIDChangesIfARestoreSkipsUnchangedFiles(t *testing.T) {
 
 func TestDirectoryIDIsEmptyIfTheMarkerCannotBeCreated(t *testing.T) {
 	require.Empty(t, loadDirectoryID(filepath.Join(t.TempDir(), "missing")))
+}
+
+func TestInodeIDDiffersIfAnInodeNumberIsReused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), directoryMarkerName)
+	var inodeIDs []string
+	for range 20 {
+		file, err := os.Create(path)
+		require.NoError(t, err)
+		hasHandle := getFileHandle(file) != nil
+		inodeID, err := getInodeID(file)
+		require.NoError(t, errors.Join(err, file.Close(), os.Remove(path)))
+		if !hasHandle {
+			t.Skip("the temporary directory's file system has no file handles")
+		}
+		require.NotContains(t, inodeIDs, inodeID)
+		inodeIDs = append(inodeIDs, inodeID)
+	}
 }

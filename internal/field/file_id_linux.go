@@ -13,3 +13,12 @@ func getBirthTime(file *os.File) (birthTime time.Time, isKnown bool) {
 	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &info)
 	return time.Unix(info.Btime.Sec, int64(info.Btime.Nsec)), err == nil && info.Mask&unix.STATX_BTIME != 0 && info.Btime.Sec != 0
 }
+
+// getFileHandle returns the kernel's handle of file, or nil if its file system has none. Unlike an inode number, a handle is not reused.
+func getFileHandle(file *os.File) []byte {
+	handle, _, err := unix.NameToHandleAt(int(file.Fd()), "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return nil
+	}
+	return handle.Bytes()
+}
