@@ -1,7 +1,9 @@
 package console
 
 import (
+	"bytes"
 	"cmp"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -42,7 +44,7 @@ type history struct {
 	reportIDs    map[string]string // by job ID, until the withdrawal
 	hasDiskLoss  bool              // otherwise clocks step
 	secretOwners map[string]bool   // the addresses that may read secretText
-	hasRecovery  bool              // a post may pass on any cancellation or closure that was sent
+	hasRecovery  bool              // a cancellation or a closure may also arrive in a post's snapshot
 }
 
 func pickItem[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
@@ -175,23 +177,48 @@ func (h *history) checkOpenMaydays(p *commandPost) {
 		}
 	}
 	isOpen := listOpenMessages(p)
+	isRecovered, hasRecoveredClosure := h.decodeRecoveryAnswers(deliveries, p.self)
 	for index, mayday := range h.maydays {
-		var isCancelled, hasClosure bool
-		mayHaveEnded := h.hasRecovery && slices.ContainsFunc(h.maydays[index:], func(later sentMayday) bool {
-			return later.address == mayday.address && (later.isCancel || h.hasSentClosure(later.id))
+		mayHaveEnded := slices.ContainsFunc(h.maydays[index:], func(later sentMayday) bool {
+			isKnown := isReceived[later.id] || isRecovered[later.id]
+			return later.address == mayday.address && isKnown && (later.isCancel || isClosed[later.id] || hasRecoveredClosure[later.id])
 		})
-		for _, later := range h.maydays[index:] {
-			if later.address == mayday.address && isReceived[later.id] {
-				isCancelled, hasClosure = isCancelled || later.isCancel, hasClosure || isClosed[later.id]
-			}
-		}
-		if isReceived[mayday.id] && !isCancelled && !hasClosure && !mayHaveEnded {
+		isCancelled := slices.ContainsFunc(h.maydays[index:], func(later sentMayday) bool {
+			return later.address == mayday.address && isReceived[later.id] && later.isCancel
+		})
+		if isReceived[mayday.id] && !mayHaveEnded {
 			require.True(h.t, isOpen[mayday.id], "%s has ended the mayday %s", p.self, mayday.id)
 		}
 		if isCancelled && !h.hasDiskLoss {
 			require.False(h.t, isOpen[mayday.id], "%s shows the cancelled mayday %s", p.self, mayday.id)
 		}
 	}
+}
+
+// decodeRecoveryAnswers returns the maydays and cancellations in the snapshots that recipient has from
+// the command posts, and the messages that these snapshots close.
+func (h *history) decodeRecoveryAnswers(deliveries []message.Delivery, recipient mesh.NodeID) (isRecovered, isClosed map[string]bool) {
+	isRecovered, isClosed = map[string]bool{}, map[string]bool{}
+	for _, delivery := range deliveries {
+		if !h.hasRecovery || delivery.ContentType != client.ContentTypeInternalPrefix+"incidents+gzip" || delivery.ID.Sender.ID == recipient {
+			continue
+		}
+		reader, err := gzip.NewReader(bytes.NewReader(delivery.Body))
+		require.NoError(h.t, err)
+		var records []*incident.Incident
+		require.NoError(h.t, json.NewDecoder(reader).Decode(&records))
+		for _, record := range records {
+			for _, mayday := range record.Maydays {
+				isRecovered[mayday.ID] = true
+			}
+			for _, taken := range record.Actions {
+				for _, id := range taken.MessageIDs {
+					isClosed[id] = isClosed[id] || taken.Status == client.ResponseClosed
+				}
+			}
+		}
+	}
+	return isRecovered, isClosed
 }
 
 func listOpenMessages(p *commandPost) map[string]bool {
@@ -270,10 +297,14 @@ func hasCommonMessage(a, b *incident.Incident) bool {
 	return slices.ContainsFunc(a.MessageIDs, func(id string) bool { return slices.Contains(b.MessageIDs, id) })
 }
 
-// hasCommonAssignment reports whether card shows the deciding action of record. An assignee has one card for
-// an action, even if another post has its messages in two findings.
+// hasCommonAssignment reports whether card shows the deciding action of the finding record, and has a briefing for one
+// of its sightings. An assignee has one card for an action, even if another post has its messages in two findings.
 func hasCommonAssignment(card, record *incident.Incident) bool {
-	return len(record.Actions) > 0 && card.Actions[len(card.Actions)-1].MessageID == record.Actions[len(record.Actions)-1].MessageID
+	if record.Kind != incident.KindSurvivor || record.AssigneeAddress != card.AssigneeAddress || card.Briefing == nil {
+		return false
+	}
+	isBriefed := slices.ContainsFunc(record.MessageIDs, func(id string) bool { return slices.Contains(card.Briefing.MessageIDs, id) })
+	return isBriefed && card.Actions[len(card.Actions)-1].MessageID == record.Actions[len(record.Actions)-1].MessageID
 }
 
 // checkReplays gives all messages for the command posts to an observer, in orders that keep each sender's.
