@@ -53,6 +53,8 @@ type commandPost struct {
 	contract    *apitest.Contract
 	laterRoster atomic.Pointer[service.Roster] // replaces roster while the log runs
 
+	readDelay, sendDelay time.Duration // of each call of ReadRecords and SendMessage
+
 	mutex              sync.Mutex // guards the remaining fields, which the log's goroutine reads
 	roster             *service.Roster
 	inbox              []message.Delivery
@@ -192,6 +194,7 @@ func (p *commandPost) listSent() []message.Status {
 }
 
 func (p *commandPost) SendMessage(_ context.Context, request message.Request) (message.Status, error) {
+	time.Sleep(p.sendDelay)
 	defer p.lockState()()
 	for _, sent := range p.outbox {
 		if sent.IdempotencyKey != "" && sent.IdempotencyKey == request.IdempotencyKey {
@@ -238,6 +241,7 @@ func (p *commandPost) ListAddressees(delivery message.Delivery) (callsigns []str
 }
 
 func (p *commandPost) ReadRecords(_ context.Context, keys []string) (records []service.Record, _ error) {
+	time.Sleep(p.readDelay)
 	defer p.lockState()()
 	for _, key := range keys {
 		record, isFound := p.records[key]

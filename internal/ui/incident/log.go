@@ -87,7 +87,7 @@ type Log struct {
 	coverage         coverageMap
 	summary          summary
 	unwritten        map[string]*Incident           // by ID; nil for a deleted incident
-	recent           ordered.Map[string, *Incident] // the latest changes, written or not
+	recent           ordered.Map[string, *Incident] // the latest changes, written or not, and the results of prefetchIncidents
 	err              error                          // of the latest pass
 	revokedAssignees []string                       // the names of those that have an open assignment and no replacement
 	changed          chan struct{}                  // closed and replaced after each pass
@@ -111,6 +111,7 @@ type Log struct {
 	briefedMembers    map[string][]mesh.NodeID   // by getBriefedKey; see briefNewMembers
 	askedRoster       *service.Roster            // whose members have all been asked for a catch-up, or nil
 	repeats           map[string]*repeatState    // by incident ID
+	unwrittenRepeats  map[string]*repeatState    // by incident ID; nil for a deleted state
 	relayedPositions  map[string]relayedPosition // by incident ID
 	repeatRoster      *service.Roster            // whose members have been sent the maydays as they are now, or nil
 }
@@ -124,6 +125,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		coverage:  coverageMap{tiles: map[gridCell]*tile{}, lastSequences: map[mesh.Peer]uint64{}},
 		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{}, isCameraAsked: map[mesh.NodeID]bool{},
 		forcedBriefingIDs: map[string]bool{}, repeats: map[string]*repeatState{}, isPhoneReported: map[string]bool{}, relayedPositions: map[string]relayedPosition{},
+		unwrittenRepeats: map[string]*repeatState{},
 	}
 }
 

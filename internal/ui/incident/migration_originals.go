@@ -155,6 +155,6 @@ func (t *transaction) restoreRepeatState(record *Incident) {
 	state := repeatState{IncidentID: record.ID, MessageID: part.MessageIDs[0], Audience: first.Audience}
 	state.AddedIDs = slices.DeleteFunc(t.listUnserved(part, state), func(id mesh.NodeID) bool { return id > latest.NewestID })
 	if isFound && len(state.AddedIDs) > 0 {
-		l.repeats[record.ID], l.otherWrites = &state, l.appendJSONWrite(l.otherWrites, repeatPrefix+record.ID, state)
+		t.saveRepeatState(state)
 	}
 }

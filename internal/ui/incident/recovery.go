@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -26,8 +27,8 @@ const (
 
 	// maxRecoveryIDCount keeps a request within message.MaxBodyBytes.
 	maxRecoveryIDCount = 1000
-	// maxRecoveriesPerPass bounds the time for which the answers delay new messages.
-	maxRecoveriesPerPass = 16
+	// A pass starts no further answer beyond either limit, since the log applies no new message meanwhile.
+	maxRecoveriesPerPass, maxRecoveryPassDuration = 16, 250 * time.Millisecond
 )
 
 // dueRecovery is a recovery request that this command post has not answered.
@@ -88,8 +89,9 @@ func (t *transaction) applyRecoveryRequest(cause input, messageIDs []string) {
 	})
 }
 
-// answerRecoveries answers up to maxRecoveriesPerPass of summary.DueRecoveries. A failed one moves to the end.
+// answerRecoveries answers the first of summary.DueRecoveries. A failed one moves to the end.
 func (l *Log) answerRecoveries(ctx context.Context) (err error) {
+	deadline := time.Now().Add(maxRecoveryPassDuration)
 	for _, due := range l.summary.DueRecoveries[:min(len(l.summary.DueRecoveries), maxRecoveriesPerPass)] {
 		remaining := l.summary.DueRecoveries[1:]
 		if answerErr := l.beginTransaction(ctx).answerRecovery(due); answerErr != nil && !errors.Is(answerErr, message.ErrRecipientRevoked) && !errors.Is(answerErr, message.ErrRevoked) {
@@ -97,7 +99,7 @@ func (l *Log) answerRecoveries(ctx context.Context) (err error) {
 		}
 		l.updateSummary(func(s *summary) { s.DueRecoveries = remaining })
 		l.requestSummaryWrite()
-		if err != nil {
+		if err != nil || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -118,7 +120,7 @@ func (t *transaction) answerRecovery(due dueRecovery) error {
 	// The ends go first, so that a person's next mayday does not join an ended one.
 	var cancellations, ended, open []*Incident
 	var responses []client.Response
-	for _, record := range t.getIncidents(entries) {
+	for _, record := range t.getPrefetchedIncidents(entries) {
 		if record.Kind == KindReference || record.Kind == KindMarker {
 			continue
 		}

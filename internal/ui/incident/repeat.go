@@ -14,7 +14,6 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
@@ -49,6 +48,7 @@ func (l *Log) repeatMaydays(ctx context.Context) (err error) {
 			ids = append(ids, found.id)
 		}
 	}
+	t.prefetchIncidents(ids)
 	for _, id := range slices.Sorted(slices.Values(ids)) {
 		if repeatErr := t.repeatMayday(id); repeatErr != nil && !errors.Is(repeatErr, message.ErrRevoked) {
 			err = fmt.Errorf("repeat the mayday %s: %w", id, repeatErr)
@@ -134,8 +134,7 @@ func (t *transaction) repeatMayday(id string) error {
 }
 
 func (t *transaction) saveRepeatState(state repeatState) {
-	l, key := t.log, repeatPrefix+state.IncidentID
-	l.repeats[state.IncidentID], l.otherWrites = &state, l.appendJSONWrite(t.listOtherWrites(key), key, state)
+	t.log.repeats[state.IncidentID], t.log.unwrittenRepeats[state.IncidentID] = &state, &state
 }
 
 // addRecoveredHandheld makes repeatMayday send handheld the later changes of the incident id, whose repeated part it gets now.
@@ -147,7 +146,7 @@ func (t *transaction) addRecoveredHandheld(id string, part *Incident, handheld m
 
 // addOmittedHandheld makes repeatMayday send handheld each closed mayday to all hands once that is reopened.
 func (t *transaction) addOmittedHandheld(handheld mesh.NodeID) {
-	for _, record := range t.getIncidents(t.log.filterEntries(func(e *entry) bool {
+	for _, record := range t.getPrefetchedIncidents(t.log.filterEntries(func(e *entry) bool {
 		return e.kind == KindMayday && e.state == StateActive && !e.isOpen() && (t.log.repeats[e.id] == nil || !slices.Contains(t.log.repeats[e.id].OmittedIDs, handheld))
 	})) {
 		if part := t.getRepeatedPart(record); part != nil && part.IsAllHands {
@@ -158,15 +157,10 @@ func (t *transaction) addOmittedHandheld(handheld mesh.NodeID) {
 	}
 }
 
-// listOtherWrites returns the pending operations without that of key.
-func (t *transaction) listOtherWrites(key string) []store.Operation {
-	return slices.DeleteFunc(t.log.otherWrites, func(operation store.Operation) bool { return operation.Key == key })
-}
-
 func (t *transaction) deleteRepeatState(id string) {
 	if l := t.log; l.repeats[id] != nil && t.err == nil {
 		delete(l.repeats, id)
-		l.otherWrites = append(t.listOtherWrites(repeatPrefix+id), store.Operation{Key: repeatPrefix + id, Delete: true, Archive: true})
+		l.unwrittenRepeats[id] = nil
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 const (
 	// recordFormat is the summary.Format of records that need no upgrade.
 	recordFormat = 4
-	// maxRecentCount is the number of changed incidents that stay decoded in memory.
+	// maxRecentCount is the number of changed or prefetched incidents that stay decoded in memory.
 	maxRecentCount = 2048
 	// A rescuer's log has at most maxIncidentCount incidents. Above minLogBytes it is also no larger than the free space.
 	maxIncidentCount, minLogBytes = 10_000, 1 << 20
@@ -82,6 +82,18 @@ func (l *Log) appendJSONWrite(operations []store.Operation, key string, value an
 		return operations
 	}
 	return append(operations, store.Operation{Key: key, Value: encoded, Archive: true})
+}
+
+// appendChanges appends a write of each value of changes, whose keys lack prefix, or a deletion if the value is nil.
+func appendChanges[T any](l *Log, operations []store.Operation, prefix string, changes map[string]*T) []store.Operation {
+	for id, value := range changes {
+		if value == nil {
+			operations = append(operations, store.Operation{Key: prefix + id, Delete: true, Archive: true})
+		} else {
+			operations = l.appendJSONWrite(operations, prefix+id, value)
+		}
+	}
+	return operations
 }
 
 // loadDecoded calls visit with each intact record under prefix, and counts the others as lost.
@@ -166,7 +178,7 @@ func (l *Log) ReadPicture(ctx context.Context, id string) ([]byte, error) {
 }
 
 func (l *Log) hasChanges() bool {
-	return len(l.unwritten)+len(l.otherWrites) > 0 || l.unwrittenCount >= inboxPageLength
+	return len(l.unwritten)+len(l.unwrittenRepeats)+len(l.otherWrites) > 0 || l.unwrittenCount >= inboxPageLength
 }
 
 // writeChanges makes the changes durable, and only then lets the inbox delete their messages. After a failure
@@ -178,19 +190,15 @@ func (l *Log) writeChanges(ctx context.Context) {
 	}
 	if l.hasChanges() && l.writeErr == nil {
 		operations := l.appendJSONWrite(slices.Clone(l.otherWrites), summaryKey, l.summary)
-		for id, record := range l.unwritten {
-			if record == nil {
-				operations = append(operations, store.Operation{Key: recordPrefix + id, Delete: true, Archive: true})
-			} else {
-				operations = l.appendJSONWrite(operations, recordPrefix+id, record)
-			}
-		}
+		operations = appendChanges(l, operations, repeatPrefix, l.unwrittenRepeats)
+		operations = appendChanges(l, operations, recordPrefix, l.unwritten)
 		l.writeErr = l.handheld.WriteRecords(ctx, operations)
 	}
 	if l.writeErr == nil {
 		l.mutex.Lock()
 		l.unwritten, l.otherWrites, l.unwrittenCount = map[string]*Incident{}, nil, 0
 		l.mutex.Unlock()
+		clear(l.unwrittenRepeats)
 	}
 	if l.writeErr == nil && l.acknowledged != l.summary.Cursor && l.handheld.AcknowledgeLog(ctx, l.summary.Cursor) == nil {
 		l.acknowledged = l.summary.Cursor

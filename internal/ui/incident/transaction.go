@@ -57,6 +57,27 @@ func (t *transaction) getIncidents(entries []*entry) (records []*Incident) {
 	return records
 }
 
+// getPrefetchedIncidents is getIncidents for entries that are many, or are read again soon.
+func (t *transaction) getPrefetchedIncidents(entries []*entry) []*Incident {
+	ids := make([]string, len(entries))
+	for index, found := range entries {
+		ids[index] = found.id
+	}
+	t.prefetchIncidents(ids)
+	return t.getIncidents(entries)
+}
+
+// prefetchIncidents caches the incidents of ids with one read, since each read waits for the event loop and the disk.
+// It leaves a failed read or a damaged record for getIncident to report.
+func (t *transaction) prefetchIncidents(ids []string) {
+	records, _ := t.log.readIncidents(t.ctx, ids[:min(len(ids), maxRecentCount)])
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	for _, record := range slices.DeleteFunc(records, isNil) {
+		t.log.cacheRecord(record)
+	}
+}
+
 // saveIncident stores a change that the inbox entry at cursor has caused. record must not be modified afterwards.
 func (t *transaction) saveIncident(record *Incident, cursor uint64) {
 	record.Cursor, record.Revision = max(record.Cursor, cursor), t.log.summary.Revision+1
