@@ -48,4 +48,7 @@ Links did [expire after a shared pause](bug-new-shared-pause-expires-links.md), 
 - A job that is still running when a stall lasts past its deadline must fail. The rule excuses it only if the stall began before its predicted finish, which 15 to 40% of the jobs exceed.
   That failed 4 of 18 runs of `long_stalls` on intermediate versions, once by 5 ms, and none of the last nine. Nothing prevents it. A padded prediction would pass the rule and save no job, so I left both as they are.
 
+`simulator.TestKnownIssueSurgeWithLongStallsFailsAdmittedJobs` shows the second case in virtual time. With stalls of 2 s, 6 of 455 admitted jobs fail without the rule's excuse. With stalls of 0.3 or 1.5 s, none does.
+It does not check the late refusals, which only the field trials have shown.
+
 **Cost.** While preparations are suspended, images travel uncompressed, and their scans are not split. The filter takes 128 KiB in each process, and a handheld reads its job keys once after a start.

@@ -37,3 +37,12 @@ Putting photos under the lease was rejected: all chat would wait up to 150 s beh
 **Cost.** An interrupted upload starts from its beginning, and texts wait behind an interrupted photo. Videos and the requests of a frozen tab are not aborted.
 
 **Test.** "interrupts the photos and images of every tab for a mayday" fails without the fix.
+
+## Videos and a frozen tab still delay a mayday (open)
+
+A model measured the cost above in Chromium, behind a proxy that holds uploads. A frozen tab had three images and a video in progress, and the other tab had a video and the inbox's poll.
+That tab's mayday reached the handheld after 15 s, and after 0.2 s if the first tab was not frozen (one run each). With a sixth upload in place of the poll, I expect it to wait until an upload ends.
+
+**Not tried.** No page can abort a frozen tab's requests. A mayday could abort its own tab's poll and video, but a video would start from its beginning.
+
+**Test.** "sends a mayday beside two videos and the images of a frozen tab" in `test/interop/connections.test.js` is marked `todo`.

@@ -127,7 +127,10 @@ An offer is repeated only toward a link that has no old repair, and only after t
 **Cost.** A fast link to a slow disk gets repeated offers later, after twice its sync time.
 
 **Still open.** In the slow runs of the last row, the router rerouted over 200 datagrams, and about as many offers had to be sent again. I suppose that a link broke under the overload, and that the relay
-had no other path. That needs the real link layer on a shaped radio, so it has no test in CI.
+had no other path.
+
+`simulator.TestKnownIssueSharedNarrowRadioSlowsARepair` runs the real link layer behind one shared queue of 500 kbit/s. With one neighbor, the repair ends within 9.1 s on each of 60 seeds.
+With four, it takes over 12 s on 8 of them, and 14.9 s at worst. Those runs send 484 to 731 offers for 300 texts, some with many reroutes and some with many repeated offers.
 
 ## A streamed input stays on a narrow link
 
