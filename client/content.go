@@ -54,7 +54,7 @@ type Mayday struct {
 	// SenderStart is where the sender was reported at the time, so that a later report shows a movement.
 	// The sending handheld sets it, After and RepeatOf, and discards a client's values.
 	SenderStart *Position `json:"sender_start,omitempty"`
-	// LastReportID names the sender's latest position report at the time. The sending handheld sets it in a person's further maydays.
+	// LastReportID names the sender's latest position report at the time. The sending handheld sets it with SenderStart.
 	LastReportID string `json:"last_report_id,omitempty"`
 	// IsTeamOnly is set by the sending handheld if the message went to teams, and to no command post other than by name.
 	IsTeamOnly bool `json:"team_only,omitempty"`

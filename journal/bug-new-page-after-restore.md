@@ -54,3 +54,6 @@ The same tester found both. Each test, in `console`, failed before its fix.
 |---|---|---|
 | A team mate's restart moved a mayday back to its first position | The answer omitted a further directed mayday and its position, but kept the report IDs of that position. It now omits those too | `TestRecoveryKeepsATeamMatesPositionAfterADirectedMayday` |
 | A handheld that recovered during a closure missed the reopening | The sender counted it as served. A post now stores the handheld with each closed mayday to all hands, and sends the mayday when it is reopened. That costs one small write for each closed mayday and handheld | `TestHandheldThatRecoveredDuringAClosureGetsTheReopenedMayday` |
+
+**Not fixed.** The next tester, a model, found that the first of these fixes leaves a team mate with an empty disk at the first mayday's position, if the sender has moved after a directed mayday and is silent (`console.TestKnownIssueErasedTeamMateGetsTheFirstPositionAfterADirectedMayday`).
+No change was built. The answer could keep a position that was tracked after the omitted mayday. But the same record also serves the repeats to other handhelds, and this would still miss a sender who stays at the directed mayday's position.

@@ -25,3 +25,13 @@ A mayday from elsewhere now replaces a tracked position only if its `sender_star
 **Two more regressions**, from the same tester. That rule also rejected a mayday that was later than the tracked position. A post that got an old mayday late dated it by its arrival, refused the other post's later position, and sent the assignee back with its next action.
 A further mayday now carries `last_report_id`, which orders it against the reports of that run. In `console`, `TestMaydayByNameReplacesAnEarlierTrackedPosition` and `TestPostWithALateMaydayAdoptsThePositionThatWasTrackedAfterIt` failed before the change.
 Comparing the mayday's sending time was rejected, since the reports have the post's clock. The field takes about 45 bytes. If the sender has restarted between the report and the mayday, and the post has no report of the mayday's run, the earlier rule still holds.
+
+**Three further finds** came from the next tester, a model. Each test, in `console`, failed before its fix.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| A post dropped a mayday by name for the position of an earlier mayday. The change above caused this | It took a briefing's destination for a reported position, although the handheld rested elsewhere. Without a `sender_position`, the later mayday's `sender_start` must now also differ from the earlier one's | `TestDestinationOfAnEarlierMaydayReplacesNoMaydayByName` |
+| A mayday by name lost to a position from before its sender's restart | Report IDs of two runs have no order. The mayday's `after` names earlier runs, and now gives that order | `TestMaydayByNameReplacesATrackedPositionOfAnEarlierRun` |
+| A mayday that waited out of coverage hid a later position that was not renewed | A report had to be later than the mayday's arrival. One that follows its `last_report_id` now counts too, and a first mayday has that field as well | `TestDelayedMaydayTakesOnlyAReportThatFollowsIt` |
+
+If the sender restarts between a delayed mayday and its last report, that report must still be later than the arrival.

@@ -53,3 +53,6 @@ closed incident takes nothing; and a higher count needs a new acknowledgement. T
 With 24 operations, three seeds failed in `checkAssignments`: 401 and 1514, and 1373 with recoveries. In each, one post had assigned a finding that the other had as two.
 The assignee has one card for that action by design, and the check looked for it by the card's own message. It now also accepts the card of the same action.
 `console.TestAssigneeKeepsOneCardUntilBothFindingsOfAnAssignmentAreClosed` shows that the card lasts while either finding is open.
+
+A second reader, a model, agreed that the old check was wrong, and narrowed the new one to findings that the card's briefing names.
+It also replaced the rule that any cancellation or closure may end a mayday in a history with recoveries. The handheld must now have received it, in its inbox or in a snapshot.

@@ -1023,7 +1023,7 @@ components:
         repeat_of: {type: string, description: "The ID of the original message, in a copy for a handheld that was enrolled later or is far behind. The original may arrive after it."}
         after: {type: array, items: {type: string}, description: "The person's latest mayday or cancellation from each of the handheld's last eight earlier runs. The handheld sets after, repeat_of and sender_start, and discards a client's values."}
         sender_start: {$ref: "#/components/schemas/Position"}
-        last_report_id: {type: string, description: "The sender's latest position report at the time of a further mayday. The handheld discards a client's value."}
+        last_report_id: {type: string, description: "The sender's latest position report at the time of the mayday. The handheld discards a client's value."}
     SurvivorReport:
       type: object
       description: The data of application/vnd.swarmnet.survivor+json.

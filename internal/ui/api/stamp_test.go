@@ -41,19 +41,17 @@ func TestHandheldReplacesTheFieldsThatOrderMessages(t *testing.T) {
 	require.JSONEq(t, largest, string(send("", client.ContentTypeMarker, largest).Data))
 }
 
-func TestFurtherMaydayNamesTheLatestPositionReport(t *testing.T) {
+func TestEachMaydayNamesTheLatestPositionReport(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
 	sender := f.Connect(inprocess.Alpha1)
 	require.NoError(t, sender.SetPosition(t.Context(), client.Position{Latitude: -2, Longitude: 29}))
-	var reportIDs []string
 	for range 2 {
 		sent, err := f.sendMayday("", `{"position":{"latitude":-2,"longitude":29},"last_report_id":"forged"}`, nil)
 		require.NoError(t, err)
-		reportIDs = append(reportIDs, sent.Decode().(*client.Mayday).LastReportID)
+		reportID := sent.Decode().(*client.Mayday).LastReportID
+		_, _, isValid := mesh.ParseItemID(service.ReportIDPrefix, reportID)
+		require.True(t, isValid, "last_report_id is %q", reportID)
 	}
-	require.Empty(t, reportIDs[0])
-	_, _, isValid := mesh.ParseItemID(service.ReportIDPrefix, reportIDs[1])
-	require.True(t, isValid, "last_report_id is %q", reportIDs[1])
 }
 
 func TestRepeatOfAMaydayIsNotEncodedAgain(t *testing.T) {

@@ -343,6 +343,86 @@ func TestLaterReportFromTheSendersStartReplacesNoMaydayByName(t *testing.T) {
 	})
 }
 
+func TestDestinationOfAnEarlierMaydayReplacesNoMaydayByName(t *testing.T) {
+	for lastReportM, expectedM := range map[float64]float64{300: 420, 800: 800} {
+		t.Run(fmt.Sprint("last report at ", lastReportM), func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, otherPost := m.nodes[0], m.nodes[firstPost]
+				id := m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+				m.deliverAll()
+				m.reportPosition(100, 0, post, otherPost)
+				m.reportPosition(300, 0, post, otherPost)
+				m.sendMaydayAfterReport(350, 300, allHands)
+				m.sendMaydayAfterReport(420, 300, "post5")
+				m.deliverAll()
+				m.reportPosition(300, 0, post, otherPost)
+				m.reportPosition(lastReportM, 0, post)
+				m.respond(post, id, client.ResponseAssigned, "h3")
+				m.requireDestination(expectedM)
+			})
+		})
+	}
+}
+
+func TestReturnAfterALateMaydayByNameIsAdopted(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.sendMaydayAfterReport(100, 100, allHands)
+		id := m.nodes[1].listSent()[0].ID.String()
+		m.deliverAll()
+		m.respond(m.nodes[0], id, client.ResponseAssigned, "h3")
+		m.deliverAll()
+		m.reportPosition(900, 0, m.nodes[0])
+		m.sendMaydayAfterReport(900, 900, "post5")
+		m.reportPosition(100, 0, m.nodes[0])
+		m.deliverAll(m.nodes[0])
+		m.deliverAll()
+		m.respond(m.nodes[firstPost], id, client.ResponseAcknowledged, "")
+		m.requireDestination(100)
+	})
+}
+
+func TestMaydayByNameReplacesATrackedPositionOfAnEarlierRun(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignAndMoveMayday(allHands)
+		m.restart(m.nodes[1])
+		m.sendMaydayAfterReport(1700, 1700, "h0")
+		m.requireDestination(1700)
+	})
+}
+
+func TestLateMaydayByNameReplacesNoTrackedPositionOfALaterRun(t *testing.T) {
+	runMission(t, func(m *mission) {
+		m.assignAndMoveMayday(allHands)
+		m.restart(m.nodes[1])
+		m.sendMaydayAfterReport(1700, 1700, "h0")
+		m.restart(m.nodes[1])
+		m.reportPosition(2000, 0, m.nodes[0])
+		m.requireDestination(2000)
+	})
+}
+
+func TestDelayedMaydayTakesOnlyAReportThatFollowsIt(t *testing.T) {
+	for name, isReportLater := range map[string]bool{"earlier report": false, "later report": true} {
+		t.Run(name, func(t *testing.T) {
+			runMission(t, func(m *mission) {
+				post, expectedM := m.nodes[0], 150.0
+				report := m.buildPositionReport(400, 0)
+				time.Sleep(time.Second)
+				m.sendMaydayAfterReport(150, 150, allHands)
+				if isReportLater {
+					report, expectedM = m.buildPositionReport(400, 0), 400
+				}
+				report.Age = time.Minute
+				post.applyChange(func() { post.positions = []service.PositionReport{report} })
+				m.deliverAll()
+				post.applyChange(func() { post.positions = nil })
+				m.respond(m.nodes[firstPost], m.nodes[1].listSent()[0].ID.String(), client.ResponseAssigned, "h3")
+				m.requireDestination(expectedM)
+			})
+		})
+	}
+}
+
 func TestRecoveryKeepsATeamMatesPositionAfterADirectedMayday(t *testing.T) {
 	for _, address := range []string{client.AddressCommandPost, "h0"} {
 		t.Run(address, func(t *testing.T) {
@@ -361,6 +441,22 @@ func TestRecoveryKeepsATeamMatesPositionAfterADirectedMayday(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueErasedTeamMateGetsTheFirstPositionAfterADirectedMayday(t *testing.T) {
+	knownissue.Expect(t, "a recovery answer that omits a directed mayday also omits the position that was tracked after it")
+	runMission(t, func(m *mission) {
+		post, mate := m.nodes[0], m.nodes[2]
+		m.send(m.nodes[1], "", client.Mayday{Position: getPositionEast(100, 0)}, allHands)
+		m.deliverAll()
+		m.reportPosition(100, 0, post, mate)
+		m.sendMaydayAfterReport(900, 900, client.AddressCommandPost)
+		m.deliverAll()
+		m.reportPosition(1700, 0, post, mate)
+		m.eraseDisk(mate)
+		m.requestRecovery(mate)
+		require.Equal(m.t, getPositionEast(1700, 0), mate.listIncidents("")[0].SenderPosition)
+	})
 }
 
 func TestSmallStepsOfASenderAddUpToAMove(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -48,9 +49,14 @@ func (m MaydayMessage) precedes(other MaydayMessage) bool {
 	if otherID, _ := message.ParseID(other.ID); otherID.Sender == id.Sender {
 		return id.Sequence < otherID.Sequence
 	}
-	return slices.ContainsFunc(other.After, func(text string) bool {
+	return other.followsRun(id.Sender)
+}
+
+// followsRun reports whether After shows that run of the sender's handheld to have ended before m.
+func (m MaydayMessage) followsRun(run mesh.Peer) bool {
+	return slices.ContainsFunc(m.After, func(text string) bool {
 		earlier, _ := message.ParseID(text)
-		return earlier.Sender == id.Sender
+		return earlier.Sender == run
 	})
 }
 

@@ -129,7 +129,7 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 	if isChanged {
 		return true
 	}
-	if !known.reportedAt.After(record.PositionAt) || known.reportedAt.Before(record.TrackedAt) || record.PositionSource == client.PositionSourcePairedHandheld && time.Since(known.reportedAt) > maxPhoneFixAge {
+	if !record.precedesReport(known) || known.reportedAt.Before(record.TrackedAt) || record.PositionSource == client.PositionSourcePairedHandheld && time.Since(known.reportedAt) > maxPhoneFixAge {
 		return false
 	}
 	isLatest := known.reportID == getLast(record.TrackedReportIDs)
@@ -144,6 +144,17 @@ func (t *transaction) locateSender(record *Incident) (isChanged bool) {
 		record.TrackedReportIDs, isChanged = appendTrackedReport(record.TrackedReportIDs, known.reportID), true
 	}
 	return isChanged
+}
+
+// precedesReport reports whether known is later than Position. The PositionAt of a mayday is its arrival, which
+// a delay may put after a later report.
+func (i *Incident) precedesReport(known knownPosition) bool {
+	if located := selectLocatedMayday(i.listPositionMaydays()); located != nil && i.PositionSource == "" {
+		if order, _ := service.CompareReportIDs(known.reportID, located.LastReportID); order > 0 {
+			return true
+		}
+	}
+	return known.reportedAt.After(i.PositionAt)
 }
 
 // newRunMatcher returns a function that reports whether a report ID is of the same run as reportID.
@@ -221,7 +232,7 @@ func (t *transaction) adoptTrackedPosition(record *Incident, told *Briefing) (is
 	}
 	locatedID := record.getLocatedMaydayID()
 	if record.Kind != KindMayday && record.Kind != KindMessage || told.getDestination() == nil || order <= 0 || told.TrackedAt.IsZero() || told.TrackedAt.After(time.Now()) ||
-		locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) || record.LaterMayday != nil && !record.LaterMayday.precedesMove(told) {
+		locatedID != "" && !slices.Contains(told.MessageIDs, locatedID) || record.LaterMayday != nil && !record.hasMoveAfterLaterMayday(told) {
 		return false
 	}
 	ownID, reportIDs := t.getKnownPositions()[record.Address].reportID, slices.Clone(told.TrackedReportIDs)

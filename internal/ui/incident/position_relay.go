@@ -11,6 +11,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // An assignee applies updates as they arrive, so only the responsible post sends them. Another post relays a
@@ -102,10 +103,26 @@ func (k knownPosition) isLaterThan(told *Briefing) bool {
 	return k.reportedAt.After(told.TrackedAt)
 }
 
-// precedesMove reports whether told has a move of the sender after m.
-func (m MaydayMessage) precedesMove(told *Briefing) bool {
-	order, isComparable := compareTrackedReports([]string{m.LastReportID}, told.TrackedReportIDs)
-	return told.TrackedAt.After(m.ReceivedAt) || isComparable && order < 0 && HasMoved(told.getDestination(), getValidPosition(m.SenderStart))
+// hasMoveAfterLaterMayday reports whether told has a move of the sender after LaterMayday, which must not be nil.
+func (i *Incident) hasMoveAfterLaterMayday(told *Briefing) bool {
+	later := i.LaterMayday
+	start := getValidPosition(later.SenderStart)
+	hasMoved := HasMoved(told.getDestination(), start)
+	// Such a briefing has an earlier mayday's own position, and its report is either there or at that mayday's SenderStart.
+	if earlier := selectLocatedMayday(i.Maydays); earlier != nil && told.SenderPosition == nil && told.PositionSource == "" {
+		hasMoved = hasMoved && (earlier.SenderStart == nil || HasMoved(earlier.SenderStart, start))
+	}
+	order, isComparable := compareTrackedReports([]string{later.LastReportID}, told.TrackedReportIDs)
+	return told.TrackedAt.After(later.ReceivedAt) || isComparable && order < 0 && hasMoved
+}
+
+// followsReport reports whether m is known to have been sent after the position report reportID.
+func (m MaydayMessage) followsReport(reportID string) bool {
+	if order, isComparable := service.CompareReportIDs(m.LastReportID, reportID); isComparable {
+		return order >= 0
+	}
+	run, _, isValid := mesh.ParseItemID(service.ReportIDPrefix, reportID)
+	return isValid && m.followsRun(run)
 }
 
 // selectLocatedMayday returns the latest of maydays that has its sender's own position, without its text, or nil.
@@ -137,8 +154,7 @@ func (i *Incident) setLaterMayday(candidate *MaydayMessage) (isChanged bool) {
 		return false
 	}
 	isTracked := i.SenderPosition != nil || !i.TrackedAt.IsZero() && !i.TrackedAt.Before(i.PositionAt)
-	order, isComparable := compareTrackedReports([]string{candidate.LastReportID}, i.TrackedReportIDs)
-	if isTracked && (!isComparable || order < 0) && HasMoved(cmp.Or(i.SenderPosition, i.Position), getValidPosition(candidate.SenderStart)) {
+	if isTracked && !candidate.followsReport(getLast(i.TrackedReportIDs)) && HasMoved(cmp.Or(i.SenderPosition, i.Position), getValidPosition(candidate.SenderStart)) {
 		return false
 	}
 	i.LaterMayday, i.TrackedReportIDs = candidate, nil

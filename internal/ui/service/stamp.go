@@ -73,7 +73,7 @@ func (s *Stamper) StampBody(request message.Request, roster *Roster, sender Cont
 		}
 		if report.Position != nil && mayday.Position != nil && !mayday.Cancel {
 			fields["sender_start"] = report.Position
-			if report.ReportID != "" && len(ids) > 0 {
+			if report.ReportID != "" {
 				fields["last_report_id"] = report.ReportID
 			}
 		}
