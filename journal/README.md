@@ -230,6 +230,9 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [`submit --watch` never finished a partly scanned video](bug-new-abandoned-partial-video.md)
 - [Absent recipients used up the limits of everybody](bug-new-absent-recipients-exhaust-limits.md)
 - [A text to an absent team delayed the sender's own deliveries](bug-new-absent-team-takes-backup-probes.md)
+- [Two documents disagreed on an admitted job after a restart](bug-new-admitted-job-refused-after-restart.md)
+- [A failed catch-up answer repeated its incidents every second](bug-new-answer-repeats-incidents.md)
+- [The assignee of an urgent photo lacks the photo](bug-new-assignee-lacks-photo.md)
 - [An assignee lacked a part of a private text](bug-new-assignee-lacks-text.md)
 - [An assignment to a phone read `assigned`, and nobody was told](bug-new-assignee-not-told.md)
 - [A slewed clock removed positions for hours, and a constant delay was not seen](bug-new-autopilot-clock-offset.md)
@@ -239,14 +242,17 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A message that was lost everywhere blocked its stream for ever](bug-new-blocked-stream.md)
 - [A long bulletin inventory starves the group key](bug-new-bulletin-inventory.md)
 - [A transient read error made a drone's camera abandon a video](bug-new-camera-video-read-error.md)
+- [A catch-up dropped the tracked position of an unassigned mayday](bug-new-catch-up-drops-position.md)
 - [A catch-up revived closed texts and deleted markers](bug-new-catch-up-revives-ended.md)
 - [A post did not get its markers back after a large enrollment](bug-new-catch-up-sampling.md)
 - [A backward step of the clock misplaced a waiting image](bug-new-clock-step-misplaces-image.md)
 - [A closed mayday stayed assigned everywhere but at the closing post](bug-new-closed-mayday-stays-assigned.md)
 - [A closed sighting joined an open finding](bug-new-closed-sighting-joins-finding.md)
 - [A person at the end of a cold wall was cleared](bug-new-cold-surface-of-any-shape.md)
+- [A waiting command counted as running, and missed its deadline](bug-new-command-waits-behind-command.md)
 - [Keys closed findings, and a repeated assignment did nothing](bug-new-console-focus-and-repeats.md)
 - [A fire, or calm water, hid a person](bug-new-contrast-range.md)
+- [Three gaps in the conversion of incident records](bug-new-converted-incident-records.md)
 - [The remedy for a conflicting enrollment left a wrong key table on disk](bug-new-copied-key-table.md)
 - [The copy search blocked messages within one handheld](bug-new-copy-search-blocks-local-messages.md)
 - [A damaged token stops a node for good](bug-new-damaged-credentials.md)
@@ -260,11 +266,14 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [Intact videos got gaps](bug-new-false-video-gaps.md)
 - [No message crossed a partition without GPS](bug-new-ferry-without-gps.md)
 - [A former assignee read a later private text](bug-new-former-assignee-reads-text.md)
+- [A post with a full disk forgot its assignments and closures](bug-new-full-post-forgets-responses.md)
+- [A post with a full disk withheld a position from the assignee](bug-new-full-post-withholds-position.md)
 - [An assignee missed a private mayday that followed one to all hands](bug-new-further-private-text.md)
 - [A new enrollment repeated or lost the reports of a TIFF file that had grown](bug-new-grown-tiff-after-enrollment.md)
 - [A half-covered person is cleared](bug-new-half-covered-person.md)
 - [Hand-overs restarted a running command until its job failed](bug-new-hand-over-restarts-command.md)
 - [Two pages of the inbox's history listed the same repeat](bug-new-history-repeats-twice.md)
+- [A drone exited with 0 although it had the only copies](bug-new-incomplete-hand-over-exits-with-0.md)
 - [A drone never read the rest of an .SRT file that was still being written](bug-new-incomplete-subtitles.md)
 - [A new team member never got a private text](bug-new-inherited-private-text.md)
 - [A reinstallation left a device's address on its former interface](bug-new-installer-keeps-address-on-old-interface.md)
@@ -281,6 +290,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [After a lost acknowledgement, a picture stays queued](bug-new-lost-answer-keeps-picture-queued.md)
 - [A lost repeat blocked the repeats of later maydays](bug-new-lost-repeat.md)
 - [A mayday of an earlier run got no repeat behind a recovered message](bug-new-mayday-behind-recovered-message.md)
+- [Posts disagree on a mayday beside a reopened one](bug-new-mayday-beside-reopened-one.md)
 - [A mayday without a fix sent the assignee back to the first position](bug-new-mayday-without-fix.md)
 - [A new post merged two assigned findings](bug-new-merged-assignments.md)
 - [A new post merged two confirmed findings](bug-new-merged-confirmed-findings.md)
@@ -295,6 +305,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A new post lost the answer to an open mayday](bug-new-new-post-loses-answer.md)
 - [The next flight's .SRT file misplaced the previous video's survivor](bug-new-next-flight-subtitles.md)
 - [An old cancellation ended a live mayday at a new post](bug-new-old-cancellation-in-catch-up.md)
+- [Loss in one direction took a link to its minimum rate](bug-new-one-way-loss.md)
 - [A radio that receives but cannot send hides an intact second radio](bug-new-one-way-radio.md)
 - [One withdrawn report kept a watched video's late positions from the command post](bug-new-one-withdrawn-frame.md)
 - [An outdated post sent a private text to a former team member](bug-new-outdated-post-discloses-text.md)
@@ -302,10 +313,12 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [An overruled closure hid an open mayday](bug-new-overruled-closure.md)
 - [An assignee lost a mayday that both posts showed as assigned](bug-new-overruled-first-mayday.md)
 - [The pages trusted the cursors of a lost disk](bug-new-page-after-restore.md)
+- [The owner's mayday had the handheld's position although a TAK device was elsewhere](bug-new-page-mayday-ignores-tak-position.md)
 - [Partitions multiplied the copies](bug-new-partitions-multiply-copies.md)
 - [A partner's refusal kept a mayday from being stored or repeated](bug-new-partner-refusal-blocks-mayday.md)
 - [A pause of 6 s slows a delayed link for minutes](bug-new-pause-wraps-baseline.md)
 - [A person who filled a narrow surface was cleared](bug-new-person-fills-narrow-surface.md)
+- [A photo that the handheld could not convert blocked later chat](bug-new-photo-blocks-later-chat.md)
 - [A photo with a trailer or a second band lost its ground position](bug-new-photo-with-trailer.md)
 - [A new or surviving post missed later changes](bug-new-post-misses-later-actions.md)
 - [A marker edit for one rescuer reached a post](bug-new-private-marker-edit.md)
@@ -368,6 +381,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [The throttle undercut its guaranteed rate on a slow mesh](bug-new-throttle-on-slow-mesh.md)
 - [New traffic starves the repair of acknowledged items](bug-new-traffic-starves-repair.md)
 - [Two cards at one mount point shared a batch](bug-new-two-cards-share-a-batch.md)
+- [Old and new devices form two networks in an upgrade (open)](bug-new-two-networks-in-an-upgrade.md)
 - [Two posts overwrote each other's updates](bug-new-two-responsible-posts.md)
 - [An incident for two teams reached the post](bug-new-two-team-incident-reaches-post.md)
 - [A full inbox deleted the messages of a phone that was not paired](bug-new-unpaired-phone-message-deleted.md)
@@ -375,12 +389,14 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [N closed a survivor whose crop was never shown](bug-new-unseen-crops.md)
 - [A handheld's unset clock locked its phones out](bug-new-unset-clock-locks-out-phones.md)
 - [A handheld adopted a group key that was wrapped for another device](bug-new-unverified-group-key.md)
+- [An update that overtook its maydays kept a closed one open](bug-new-update-overrules-closure.md)
 - [The upgrade sent a mayday's private text to every handheld](bug-new-upgrade-loses-channels.md)
 - [A post that was upgraded from b029730 during a scan lost its own findings](bug-new-upgrade-loses-own-finding.md)
 - [A transient read error deleted an uploaded video](bug-new-upload-read-error.md)
 - [A video upload failed because the store removed a file](bug-new-upload-syncs-the-store.md)
 - [An urgent message was marked read off the screen](bug-new-urgent-message-read-off-screen.md)
 - [An urgent photo raised no alarm at the console](bug-new-urgent-photo-raises-no-alarm.md)
+- [A second urgent photo joined the incident of the first](bug-new-urgent-photos-merge.md)
 - [Urgent texts kept ordinary messages off a ferry](bug-new-urgent-texts-fill-ferry.md)
 - [Other people's urgent texts used up a full disk's reserve for maydays](bug-new-urgent-texts-use-the-reserve.md)
 - [A video's copy without subtitles took the original's positions](bug-new-video-copy-without-subtitles.md)
