@@ -34,3 +34,9 @@ With both messages deleted, both still counted as public. Now neither text does,
 
 The marker's script passed once and then failed in half of its runs. f086509 had sometimes answered the post's first catch-up with that marker, without its readers, and the new release applied that snapshot again.
 Such a snapshot now changes no known marker (`console.TestSnapshotOfTheThirdFormatDoesNotDiscloseAKnownMarker`).
+
+## A private mayday of format 1
+
+The lead, a model, reran the tester's upgrade of a running swarm from ac29d00, and every handheld got a mayday that had gone to one post. Format 1 records no recipients, so its conversion takes every open mayday for one to all hands.
+That reached only other posts until posts began to answer each handheld's recovery request. The conversion now takes the channel from the original message, as it does for several maydays.
+`console.TestUpgradeFromTheFirstFormatKeepsTheRecipientsOfAMayday` failed without it, and the script passes. It costs one reading of the inbox. If the original is deleted, the mayday still counts as one to all hands, since its end must reach them.

@@ -343,3 +343,25 @@ func TestCatchUpAfterTheUpgradeKeepsTheEditThatFollowedOneWithAFastClock(t *test
 		require.Equal(m.t, getPositionEast(700, 0), m.nodes[0].listIncidents("kind=marker")[0].Position)
 	})
 }
+
+func TestUpgradeFromTheFirstFormatKeepsTheRecipientsOfAMayday(t *testing.T) {
+	for _, address := range []string{client.AddressCommandPost, allHands} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMission(t)
+			post := m.nodes[0]
+			id := m.send(m.nodes[1], "", client.Mayday{Text: "confidential"}, address)
+			m.deliverAll()
+			waitUntilIdle()
+			post.stop()
+			clear(post.records)
+			key := "console/incident/" + id
+			post.records[key] = service.Record{Key: key, Value: fmt.Appendf(nil,
+				`{"id":%q,"kind":"mayday","state":"active","sender":"h1","callsign":"h1","text":"confidential","cursor":%d}`, id, post.inbox[len(post.inbox)-1].Cursor)}
+			m.restart(post)
+			require.True(m.t, canReadText(post, "", "confidential"))
+			enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+			m.requestRecovery(enrolled, m.nodes[1], m.nodes[firstPost])
+			require.Equal(m.t, address == allHands, canReadText(enrolled, "", "confidential"), address)
+		})
+	}
+}

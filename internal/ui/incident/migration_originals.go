@@ -20,6 +20,10 @@ func (t *transaction) restoreChannels(record *Incident) {
 		record.Channel = original.Channel
 	case record.Kind == KindMayday && record.IsAllHands && len(record.Maydays) > 1:
 		t.restoreMaydayTexts(record)
+	case record.Kind == KindMayday && record.IsAllHands && len(record.Maydays) == 1: // the first format takes every mayday for one to all hands
+		if original, isFound := t.findOriginal(record, record.Maydays[0].ID); isFound && original.Channel != message.AllHands {
+			record.IsAllHands, record.Maydays[0].IsAllHands = false, false
+		}
 	}
 }
 
