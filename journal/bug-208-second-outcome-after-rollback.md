@@ -48,7 +48,9 @@ My first version needed a free block for the first marker, which the tester's sc
 FAT and exFAT store birth times but no inode numbers. Neither was tried, and on a kernel that reports no birth time for them, a reboot may still count as a restore.
 
 The tester of that change, a model, restored onto ext4 with 128-byte inodes, which has no birth times. In 3 of 8 runs the copied marker got its old inode number again, and a succeeded job failed.
-The ID now includes the kernel's file handle, which has the inode's generation. `field.TestInodeIDDiffersIfAnInodeNumberIsReused` failed without it. It costs one system call.
+The ID now includes the kernel's file handle, which has the inode's generation. `field.TestInodeIDDiffersIfAnInodeNumberIsReused` failed without it. It costs two system calls.
+I had assumed that every handle outlasts a remount. The next tester, a model, showed that FUSE numbers them anew, so a reboot on ntfs-3g counted as a restore. FUSE now uses the bare inode number, and can miss a restore that reuses it
+(`field.TestFileOnFUSEHasNoPersistentHandle`, which passes the file system's type instead of mounting one).
 
 **Tests.** `job.TestRollbackFindsTheTombstoneOfAJobThatItsDiskNeverPlaced`, `job.TestRollbackWaitsForTombstonesBehindAnOutage` and the new cases of
 `checker.TestCheckFindsEachViolation` fail without the changes.

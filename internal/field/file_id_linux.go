@@ -16,6 +16,18 @@ func getBirthTime(file *os.File) (birthTime time.Time, isKnown bool) {
 
 // getFileHandle returns the kernel's handle of file, or nil if its file system has none. Unlike an inode number, a handle is not reused.
 func getFileHandle(file *os.File) []byte {
+	var fileSystem unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &fileSystem) != nil {
+		return nil
+	}
+	return getPersistentHandle(file, &fileSystem)
+}
+
+// getPersistentHandle returns nil for FUSE, whose handles change at each mount.
+func getPersistentHandle(file *os.File, fileSystem *unix.Statfs_t) []byte {
+	if fileSystem.Type == unix.FUSE_SUPER_MAGIC {
+		return nil
+	}
 	handle, _, err := unix.NameToHandleAt(int(file.Fd()), "", unix.AT_EMPTY_PATH)
 	if err != nil {
 		return nil
