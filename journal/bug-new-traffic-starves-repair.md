@@ -132,6 +132,40 @@ had no other path.
 `simulator.TestKnownIssueSharedNarrowRadioSlowsARepair` runs the real link layer behind one shared queue of 500 kbit/s. With one neighbor, the repair ends within 9.1 s on each of 60 seeds.
 With four, it takes over 12 s on 8 of them, and 14.9 s at worst. Those runs send 484 to 731 offers for 300 texts, some with many reroutes and some with many repeated offers.
 
+## Repeated offers overloaded a shared narrow radio
+
+**Found by** the tester of the last fix, a model. With 20 texts of 40 KB, four neighbors on one radio of 1 Mbit/s and a second loss after 13 s, texts were lost in 2 of 8 runs.
+
+**Causes.** The traces show two. Each link starts at its default rate, so the first offers overflow the radio's queue, and a link can break and return within 0.3 s. Its offers are lost, and the query that would show this
+waits behind newer offers for up to 10 s. This cause is older than the repeated offers: the build before them lost texts in 2 of 10 runs, and a build with them switched off in 1 of 10. The build with them lost none in 46.
+The second cause is a regression, and shows with many small items. An idle link of the same radio still claims its default rate, so it got 64 KiB or more of repeated offers at once.
+
+**Fix** of the second cause. Repeated offers go in batches of 16 KiB, or of one larger item, and a batch waits until the link has delivered the previous one. The link's acknowledgement sets that pace, so a slow disk does not lower it.
+
+| Simulator, 300 texts, four neighbors at 500 kbit/s, seeds 1 to 200 | Over 12 s | Median | Worst |
+|---|---|---|---|
+| Before | 38 | 10.6 s | 17.2 s |
+| No repeated offers | 11 | 9.9 s | 17.5 s |
+| Batches | 8 | 9.9 s | 18.3 s |
+
+With batches, real processes lost nothing in 16 runs of the tester's case, in 12 of two other shared radios, and in 54 with a fast link beside a narrow one.
+
+| Attempt at the first cause | Result with real processes, 14 runs each |
+|---|---|
+| Offer again at once if the link has come up since the offer | One run lost texts. The simulator showed no gain, and a rerouted offer would be sent twice |
+| Use further links only 1 s after the best one is full | Three runs lost texts |
+| Give each further link one unanswered offer at a time | Six runs lost texts |
+| Do that for every link until it answers quickly | No loss, and 5 slow seeds of 200. The usual repair took about 1 s longer, and the limit would also slow every repair to a slow disk |
+
+**Test.** `custody.TestRepeatedOffersWaitForTheDeliveryOfTheirPreviousBatch` fails without the fix.
+
+**Cost.** A repair leaves a narrow link at one batch for each round trip of the fast link.
+
+**Still open.** The first cause remains, and `TestKnownIssueSharedNarrowRadioSlowsARepair` still fails on 2 of its 30 seeds. A link would have to start slowly on a radio whose rate is unknown.
+
+The same runs showed another delay, with and without batches. If the neighbor on the fast link needs 400 ms to sync, 11 of 77 repairs were unfinished after 5 s, and 3 after 8 s. The fast link gets nothing for seconds.
+I suppose that the disk probe ranks that neighbor last. The unit tests' network did not reproduce it, so it has no test.
+
 ## A streamed input stays on a narrow link
 
 **Found by** reading the code of the repeated offers. `custody.TestKnownIssueLargeInputStaysOnANarrowLink` confirms it: 300 KB need 24 s at 100 kbit/s, while a fast link is free.

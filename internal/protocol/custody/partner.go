@@ -44,6 +44,8 @@ type partner struct {
 	handedOverAt time.Duration // when it last moved a copy of this drone to another
 
 	offerDelay, offerDelayAt time.Duration // of its slowest recent answer to the offer of a repair
+	repeatedBytes            int           // of the present batch of repeated offers
+	repeatedAt               time.Duration // of the latest of them
 }
 
 // isTrusted reports whether origin is the incarnation of p that was recently alive.

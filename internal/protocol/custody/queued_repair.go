@@ -19,6 +19,9 @@ const (
 	// Its estimated rate may be wrong too, so an offer must also have waited minWaitRatio times as long as any that
 	// the other drone has answered within offerDelayLifetime.
 	minWaitRatio, offerDelayLifetime = 2, 5 * time.Second
+	// An idle link of the same narrow radio passes both tests. Repeated offers therefore go in batches, which end
+	// with the offer that reaches repeatBatchBytes, and each batch waits until the link has delivered the previous one.
+	repeatBatchBytes = 16 << 10
 )
 
 // queuedRepair is the state of a copy whose repair may wait on a link.
@@ -98,6 +101,7 @@ func (r *repairer) repeatOverdueOffers(now time.Duration, maxCount int) (offerCo
 			r.countEvent("custody_offers_repeated")
 			c.bypassedPartners = append(c.bypassedPartners, c.partner.ID)
 			r.offerRepair(c, partnerID)
+			c.partner.repeatedBytes, c.partner.repeatedAt = c.partner.repeatedBytes+len(c.Header)+len(c.Body), now
 			offerCount++
 		}
 		c.isFirstAttempt = false
@@ -118,9 +122,23 @@ func (r *repairer) findFasterPartner(c *Copy, now time.Duration) mesh.NodeID {
 		case current.bytesPerSecond*(now-c.pairedAt).Seconds() < float64(minSpeedup*queuedBytes):
 		case now-c.pairedAt < minWaitRatio*r.partners.Get(id).getOfferDelay(now):
 		case r.config.Network.HasUnacknowledged(id, mesh.ClassRepair, now-queuedOfferTimeout): // such as offers that were repeated elsewhere
-		case !r.areOffersSuspended(c, id) && r.canQueueOffer(c, id):
+		case !r.areOffersSuspended(c, id) && r.canQueueOffer(c, id) && !r.awaitRepeatedBatch(id):
 			return id
 		}
 	}
 	return 0
+}
+
+// awaitRepeatedBatch reports whether the link toward id still has a full batch of repeated offers. It begins the next batch otherwise.
+func (r *repairer) awaitRepeatedBatch(id mesh.NodeID) bool {
+	p := r.partners.Get(id)
+	if p == nil || p.repeatedBytes < repeatBatchBytes {
+		return false
+	}
+	if r.config.Network.HasUnacknowledged(id, mesh.ClassRepair, p.repeatedAt) {
+		r.config.Environment.WakeBy(r.scanAt)
+		return true
+	}
+	p.repeatedBytes = 0
+	return false
 }

@@ -272,6 +272,24 @@ func TestRepairIsNotRepeatedOnALinkThatStillCarriesOlderOnes(t *testing.T) {
 	require.Zero(t, survivor.Environment.Counters["custody_offers_repeated"])
 }
 
+func TestRepeatedOffersWaitForTheDeliveryOfTheirPreviousBatch(t *testing.T) {
+	const itemCount, sizeBytes = 300, 1000
+	s := newTestSwarm(t, 4, Tuning{})
+	s.storeOnFirstPair(itemCount, sizeBytes)
+	survivor := s.drones[0]
+	survivor.config.Network = inFlightNetwork{unmeasuredLinkNetwork{survivor.config.Network.(pacedNetwork)}}
+	s.drones[1].Crash()
+	var repeatedCount, maxBatchCount uint64
+	for range repairTimeout / time.Millisecond {
+		s.Run(time.Millisecond)
+		currentCount := survivor.Environment.Counters["custody_offers_repeated"]
+		repeatedCount, maxBatchCount = currentCount, max(maxBatchCount, currentCount-repeatedCount)
+	}
+	require.Greater(t, repeatedCount, uint64(itemCount/2))
+	require.LessOrEqual(t, maxBatchCount, uint64(repeatBatchBytes/sizeBytes+1))
+	s.requireSettled(0, itemCount, survivor)
+}
+
 func TestLostOffersOfARepairAreAllRepeatedSoon(t *testing.T) {
 	const itemCount = 300
 	s := newTestSwarm(t, 3, Tuning{})
