@@ -40,7 +40,7 @@ func checkOneWayLoss(t *testing.T, loss float64) {
 }
 
 func TestLossInOnlyOneDirectionDoesNotCollapseTheRate(t *testing.T) {
-	for _, loss := range []float64{0.35, 0.4, 0.5} {
+	for _, loss := range []float64{0.35, 0.4, 0.5, 0.6} {
 		checkOneWayLoss(t, loss)
 	}
 }
