@@ -38,3 +38,16 @@ A tester of these fixes, a model, let a second tab send the waiting mayday while
 **Cost.** Up to 8 KB of the browser's storage.
 
 **Test.** "cancels a mayday that another tab has sent while the confirmation was open" fails without the fix.
+
+## A cancellation that waited through a restart needed a manual retry
+
+A tester of these fixes, a model, confirmed **I am safe** while the handheld was down. With 5,000 findings and 1 ms per disk read, the log needed more than 2 s to load.
+The request got `maydays_unknown`, and the mayday stayed open until the rescuer pressed **Retry**.
+
+**Fix.** The page repeats the refused request with the same key, 1 s after each failure and at most 60 times. It does so outside the queue of maydays, so a later mayday does not wait for an attempt.
+That mayday ends the retries, and an attempt that is still running cannot cancel it, because `known_mayday_ids` does not have it.
+
+**Cost.** The banner says "Not sent" during the retries. After a reload or the last retry, the rescuer must still press **Retry**.
+
+**Tests.** "repeats a cancellation until the incident log has loaded" and "neither delays nor ends a mayday with the retry of an earlier cancellation" fail without the fix.
+"sends and shows a mayday that waited behind a refused cancellation" now keeps refusing the second cancellation's key, so that only **Retry** can pass it.

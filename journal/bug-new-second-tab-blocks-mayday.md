@@ -36,7 +36,9 @@ Putting photos under the lease was rejected: all chat would wait up to 150 s beh
 
 **Cost.** An interrupted upload starts from its beginning, and texts wait behind an interrupted photo. Videos and the requests of a frozen tab are not aborted.
 
-**Test.** "interrupts the photos and images of every tab for a mayday" fails without the fix.
+**Test.** "suspends the photos and images of every tab while the request of a mayday is running" fails without the fix.
+The change to single attempts had removed its check that uploads stay stopped, which an attempt's timeout of 4 s could now break. The test disables that timeout and has the check again.
+It fails if uploads do not wait for `uploadSuspension`.
 
 ## Videos and a frozen tab still delay a mayday (open)
 

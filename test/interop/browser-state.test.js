@@ -4,12 +4,14 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { PHONE, createPage, expectCoverage, expectNoText, expectText, expectUncovered, openRescuerPage, openTab, pressAndConfirm, pressButton, sendChat, sendMayday } from "./browser.js";
-import { createGate, getImagePath, startSwarm, waitUntil } from "./swarm.js";
+import { MAYDAY, createGate, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
 
 const waitForRender = (page) => page.evaluate(() => import("/assets/state.js").then(({ onChange }) => new Promise((resolve) => onChange(resolve))));
+// The page repeats a request after 1 s. Its own timer orders this wait after that retry.
+const waitPastRetryDelay = (page) => page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 2500)));
 
 test("uploads images from one tab at a time, and from the other once that is closed", async () => {
   const page = await openRescuerPage(swarm, "h1");
@@ -219,10 +221,19 @@ test("sends a guest no answer ahead of the copy of an earlier one", async () => 
   assert.deepEqual(texts, ["Yes, go in", "No, stay out"]);
 });
 
-test("interrupts the photos and images of every tab for a mayday", async () => {
+// disableMaydayTimeout keeps an attempt of a mayday or cancellation running until it has a response, however slow the host is.
+function disableMaydayTimeout(page) {
+  return page.evaluate((contentType) => {
+    const { fetch } = window;
+    window.fetch = (path, options) => fetch(path, String(options?.body).includes(contentType) ? { ...options, signal: undefined } : options);
+  }, MAYDAY);
+}
+
+test("suspends the photos and images of every tab while the request of a mayday is running", async () => {
   const page = await openRescuerPage(swarm, "h10");
   const tab = await openTab(page);
   await expectCoverage(tab);
+  await Promise.all([page, tab].map(disableMaydayTimeout));
   const [runningUploads, maydayGate] = [new Set(), createGate()];
   let isStalled = true;
   page.context().on("requestfailed", (request) => runningUploads.delete(request));
@@ -239,6 +250,8 @@ test("interrupts the photos and images of every tab for a mayday", async () => {
   await waitUntil("three images and each tab's photo are being uploaded", () => runningUploads.size === 5);
   await sendMayday(tab, "Trapped");
   await waitUntil("no upload takes a connection", () => runningUploads.size === 0);
+  await Promise.all([page, tab].map(waitPastRetryDelay));
+  assert.equal(runningUploads.size, 0);
   isStalled = false;
   maydayGate.open();
   await waitUntil("the handheld has the photo", async () => (await swarm.request("/v1/handhelds/h10/messages")).messages.some(({ bytes }) => bytes));
@@ -250,7 +263,12 @@ test("sends and shows a mayday that waited behind a refused cancellation", async
   await sendMayday(page, "Stuck in mud");
   await expectText(page.locator("#own-mayday"), "Delivered to all");
   const [gate, json] = [createGate(), { status: 503, code: "maydays_unknown", detail: "no mayday was cancelled" }];
-  await page.route(/\/messages$/, (route) => (route.request().postDataJSON()?.data?.cancel ? gate.opened.then(() => route.fulfill({ status: 503, json })).catch(() => {}) : route.continue()));
+  const refusedKeys = new Set(); // those of the first two cancellations; Retry uses a new key
+  await page.route(/\/messages$/, (route) => {
+    const key = route.request().headers()["idempotency-key"];
+    if (route.request().postDataJSON()?.data?.cancel && refusedKeys.size < 2) refusedKeys.add(key);
+    return refusedKeys.has(key) ? gate.opened.then(() => route.fulfill({ status: 503, json })).catch(() => {}) : route.continue();
+  });
   await pressAndConfirm(page, "I am safe");
   await sendMayday(page, "Roof collapsed");
   gate.open();
@@ -258,9 +276,49 @@ test("sends and shows a mayday that waited behind a refused cancellation", async
   await expectText(page.locator("#own-mayday"), "Your MAYDAY");
   await pressAndConfirm(page, "I am safe");
   await expectText(page.locator("#own-mayday"), json.detail);
-  await page.unroute(/\/messages$/);
   await pressButton(page.locator("#own-mayday"), "Retry");
   await waitUntil("the mayday is cancelled", async () => (await swarm.request("/v1/handhelds/h11/alerts")).maydays.some(({ id, state }) => id.includes("-h11-") && state === "cancelled"));
+});
+
+// refuseCancellation confirms "I am safe", and answers its first refusalCount requests with maydays_unknown. Later ones wait for gate.
+async function refuseCancellation(handheld, refusalCount, gate) {
+  const page = await openRescuerPage(swarm, handheld);
+  await disableMaydayTimeout(page);
+  await sendMayday(page, "Stuck in mud");
+  await expectText(page.locator("#own-mayday"), "Delivered to all");
+  const requests = [];
+  await page.route(/\/messages$/, (route) => {
+    if (!route.request().postDataJSON()?.data?.cancel) return route.continue();
+    if (requests.push(route.request()) > refusalCount) return gate.opened.then(() => route.continue());
+    return route.fulfill({ status: 503, json: { status: 503, code: "maydays_unknown", detail: "no mayday was cancelled" } });
+  });
+  await pressAndConfirm(page, "I am safe");
+  await waitUntil("the page repeats the cancellation", () => requests.length > refusalCount);
+  return { page, requests };
+}
+
+test("repeats a cancellation until the incident log has loaded", async () => {
+  const gate = createGate();
+  const { page } = await refuseCancellation("h18", 3, gate);
+  gate.open();
+  await page.locator("#own-mayday").waitFor({ state: "detached" });
+  const { messages } = await swarm.request("/v1/handhelds/h18/messages");
+  assert.equal(messages.filter(({ data }) => data?.cancel).length, 1);
+  assert.doesNotMatch(await page.locator("#banners").innerText(), /The mayday that you sent was cancelled/);
+});
+
+test("neither delays nor ends a mayday with the retry of an earlier cancellation", async () => {
+  const gate = createGate();
+  const { page, requests } = await refuseCancellation("h19", 1, gate);
+  await sendMayday(page, "Roof collapsed");
+  const later = await waitUntil("the handheld has the mayday", async () => (await swarm.request("/v1/handhelds/h19/messages")).messages.find(({ data }) => data?.text === "Roof collapsed"));
+  gate.open();
+  assert.equal((await requests[1].response()).status(), 202);
+  await waitPastRetryDelay(page);
+  assert.equal(requests.length, 2);
+  const { maydays } = await swarm.request("/v1/handhelds/h19/alerts");
+  assert.equal(maydays.find((incident) => incident.message_ids.includes(later.id)).state, "active");
+  await expectText(page.locator("#own-mayday"), "Your MAYDAY");
 });
 
 test("sends a guest the copy of a team's answer after a page is opened again", async (context) => {

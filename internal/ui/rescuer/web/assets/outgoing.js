@@ -1,7 +1,7 @@
 // Messages that the handheld has not yet accepted. They wait in the browser's storage, so neither a reload nor a
 // break between the browser and the handheld loses, repeats or reorders one. Every open tab sends them.
 
-import { Problem, createKey, getErrorText, postUntilAnswered } from "./api.js";
+import { Problem, createKey, getErrorText, postUntilAnswered, requestJSON, sleep } from "./api.js";
 import { deleteFile, loadEntryText, saveFile } from "./files.js";
 import { MAYDAY } from "./format.js";
 import { addToOutbox } from "./handheld.js";
@@ -16,6 +16,8 @@ const MIN_BYTES_PER_MS = 8;
 // A handheld whose photo converter does not start answers "unavailable" for good, and later messages wait behind the photo.
 const MAX_PHOTO_UNAVAILABLE_COUNT = 5;
 const MAX_SAVED_MAYDAY_COUNT = 100;
+const MAX_CANCELLATION_RETRY_COUNT = 60;
+const CANCELLATION_RETRY_DELAY_MS = 1000;
 const RECIPIENT_CODES = ["unknown_recipient", "recipient_revoked"];
 
 /** @type {SavedQueue<Message & {request?: {to: string[]}}>} */
@@ -94,14 +96,29 @@ function discardRejectedCancellations() {
   listUnsent().filter((message) => message.state === "rejected" && message.known_mayday_ids).forEach(({ id }) => discardUnsent(id));
 }
 
+/**
+ * Repeats a cancellation that was refused with "maydays_unknown", until a later mayday or cancellation is queued. Its entry stays
+ * rejected until the handheld has accepted it, so that no mayday waits for these attempts. The queue then repeats the key to record the response.
+ * @param {string} id @param {string} body
+ */
+async function retryCancellation(id, body) {
+  const isLatest = () => listUnsent().filter((message) => message.content_type === MAYDAY).at(-1)?.id === id;
+  for (let retryCount = 0; retryCount < MAX_CANCELLATION_RETRY_COUNT; retryCount++) {
+    await sleep(CANCELLATION_RETRY_DELAY_MS);
+    if (!isLatest()) return;
+    const accepted = await requestJSON(`${state.basePath}/messages`, { method: "POST", headers: { "Idempotency-Key": id }, body, timeoutMS: MIN_POST_TIMEOUT_MS }).catch(() => null);
+    if (accepted && isLatest()) return retryUnsent(id);
+  }
+}
+
 /** @param {Message} message */
 async function postMessage(message) {
   const { id, to = [], content_type, text, data, urgent } = message;
   const known_mayday_ids = message.known_mayday_ids?.map((knownID) => loadAcceptedMaydayIDs()[knownID] ?? knownID);
   const bytes = message.has_file ? await loadPhoto(id) : message.bytes;
+  const body = JSON.stringify({ to, content_type, text, data, bytes, urgent, known_mayday_ids });
   try {
     if (message.has_file && !bytes) throw new Error("the browser no longer has the photo");
-    const body = JSON.stringify({ to, content_type, text, data, bytes, urgent, known_mayday_ids });
     if (content_type !== MAYDAY) activePost = { message, knownIDs: new Set(state.outbox.map((sent) => sent.id)) };
     const accepted = await postUntilAnswered(`${state.basePath}/messages`, id, body, {
       firstTimeoutMS: MIN_POST_TIMEOUT_MS + body.length / MIN_BYTES_PER_MS, maxUnavailableCount: bytes ? MAX_PHOTO_UNAVAILABLE_COUNT : Infinity,
@@ -116,6 +133,7 @@ async function postMessage(message) {
   } catch (error) {
     if (!(to.length > 1 && error instanceof Problem && RECIPIENT_CODES.includes(error.code))) {
       queue.updateValue(id, { state: "rejected", explanation: `Not sent: ${getErrorText(error)}` });
+      if (error instanceof Problem && error.code === "maydays_unknown") retryCancellation(id, body);
       return;
     }
     // One guest who is gone must not keep a team's message from the others, so each address gets its own.
