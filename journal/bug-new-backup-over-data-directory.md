@@ -24,8 +24,10 @@ A failed sync is now repeated after each commit. The cleared record is invalid u
 `store.TestDamageAfterAnUnsyncedStartIsNotRefusedAsABackup` fails without the fix.
 
 **A start during the backup.** The same tester began a copy of a stopped node, and started the node before the copy ended. That backup had the mark, later commits and a gap, so it was refused even in an empty directory.
-A stop now also records which log files exist. A backup that is copied over a directory replaces all of these, so later commits in one of them rule that case out, and the node starts with the fault `disk`.
-`store.TestCopyDuringWhichTheStoreStartsIsNotRefused` fails without the fix. It costs another unsynced write of 12 bytes at a stop.
+An attempted fix recorded the highest log file number at a stop, and took later commits in a file up to that number for a start during the backup.
+Its tester, a model, showed that the numbers have gaps, which a restart reuses: a mixed directory was accepted, and lost 10 of the backup's 13 messages.
+The attempt was undone, because the false refusal changes nothing and names its remedy. `store.TestBackupOverAStoreThatReusedAFileNumberIsRefused` fails with it.
+The refusal stays open as `store.TestKnownIssueCopyDuringWhichTheStoreStartsIsRefused`. Recording the exact set of files was not tried.
 
 **Still open.** A backup without the mark has a watermark that lags and a gap in its log, as a damaged store has after a power cut. Only refusing every damaged store would catch it. See `store.TestKnownIssueSnapshotOverAStoreIsAccepted`.
 

@@ -255,7 +255,8 @@ func TestDamageAfterAnUnsyncedStartIsNotRefusedAsABackup(t *testing.T) {
 	}
 }
 
-func TestCopyDuringWhichTheStoreStartsIsNotRefused(t *testing.T) {
+func TestKnownIssueCopyDuringWhichTheStoreStartsIsRefused(t *testing.T) {
+	knownissue.Expect(t, "a copy with the clean-stop mark and later commits looks like a backup over newer log files")
 	lossCount := 0
 	for commitCount := range 30 {
 		f := newFixture(t, 1, 0)
@@ -278,4 +279,24 @@ func TestCopyDuringWhichTheStoreStartsIsNotRefused(t *testing.T) {
 		}
 	}
 	require.NotZero(t, lossCount)
+}
+
+func TestBackupOverAStoreThatReusedAFileNumberIsRefused(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	require.NoError(t, f.commit(newPut("copy", "value")))
+	require.NoError(t, f.Close())
+	f.process.Kill()
+	// A spare with a high number leaves a gap in the backup's numbers. The store reuses those once it has deleted that spare.
+	const spareName = "00000999.segment"
+	f.writeFile(spareName, readFile(f.disk, "00000002.segment"))
+	require.NoError(t, f.open())
+	require.NoError(t, f.Close())
+	backup := f.disk.Clone()
+	require.NoError(t, f.disk.Remove(spareName))
+	f.copySnapshotOverNewerStore(0)
+	for _, name := range listNames(backup) {
+		_ = f.disk.Remove(name) // spareName is missing
+		f.writeFile(name, readFile(backup, name))
+	}
+	require.ErrorContains(t, f.open(), "restore the backup into an empty directory")
 }

@@ -147,12 +147,9 @@ func (l *Log) ReleaseItems(items []*Item, archiveGeneration uint64) {
 
 // Close releases the segment files, but not the file system.
 func (l *Log) Close() (err error) {
-	var fileNumberLimit uint64
 	for _, opened := range slices.Concat(l.pinned, l.active, l.spares, l.discarded) {
-		fileNumberLimit = max(fileNumberLimit, opened.getFileNumber()+1)
 		err = errors.Join(err, opened.file.Close())
 	}
-	l.watermark.writeRecord(fileNumberLimit, 2*watermarkBytes)
 	l.watermark.writeRecord(l.lastFrameNumber, watermarkBytes)
 	return errors.Join(err, l.watermark.closeFile())
 }

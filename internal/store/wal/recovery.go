@@ -29,8 +29,8 @@ type Recovery struct {
 	// tornOffset is that of the head's last frame, if a crash may have torn it, or else 0. frames lacks it.
 	tornOffset int64
 
-	watermarkNumber, closedNumber, closedFileNumberLimit uint64
-	isWatermarkIntact, isClosedNumberIntact              bool
+	watermarkNumber, closedNumber           uint64
+	isWatermarkIntact, isClosedNumberIntact bool
 	// lastSequence is that of the segment of the latest replayed frame.
 	lastSequence     uint64
 	lastCommitNumber uint64 // of the latest replayed frame with items
@@ -54,7 +54,6 @@ func Read(config Config) (*Recovery, error) {
 	if slices.Contains(names, watermarkName) {
 		r.watermarkNumber, r.isWatermarkIntact = readWatermark(config.FileSystem, 0)
 		r.closedNumber, r.isClosedNumberIntact = readWatermark(config.FileSystem, watermarkBytes)
-		r.closedFileNumberLimit, _ = readWatermark(config.FileSystem, 2*watermarkBytes)
 	}
 	if err == nil {
 		err = r.readNeeded()
@@ -193,21 +192,15 @@ func (r *Recovery) Replay(archive ArchiveState) (loss string, err error) {
 		r.replaySegment(current, checkpoint)
 	}
 	r.checkCompleteness(checkpoint)
-	if r.loss != "" && r.hasClosedLog() && l.lastFrameNumber > r.closedNumber+1 { // Close may leave a seal or a failed commit after closedNumber
+	if r.loss != "" && r.wasClosed() && l.lastFrameNumber > r.closedNumber+1 { // Close may leave a seal or a failed commit after closedNumber
 		return "", errMixedBackup
 	}
 	r.checkpoint = checkpoint
 	return r.loss, nil
 }
 
-// hasClosedLog reports whether the watermark file is that of a closed log, and no needed segment of that log has later commits.
-// A backup that is copied over a directory replaces all of these files. Later commits in one show a start during the backup.
-func (r *Recovery) hasClosedLog() bool {
-	for current, frames := range r.frames {
-		if current.getFileNumber() < r.closedFileNumberLimit && len(frames) > 0 && frames[len(frames)-1].number > r.closedNumber+1 {
-			return false
-		}
-	}
+// wasClosed reports whether the watermark file is that of a closed log.
+func (r *Recovery) wasClosed() bool {
 	return r.isWatermarkIntact && r.closedNumber >= max(r.watermarkNumber, 1)
 }
 

@@ -58,7 +58,7 @@ func (r *Recovery) compareArchive(archive ArchiveState) error {
 	requiredGeneration := needed[len(needed)-1].archiveGeneration
 	r.log.archiveGeneration = min(requiredGeneration, archive.Generation)
 	isOutdated := archive.Generation < requiredGeneration
-	if isOutdated && archive.Generation > 0 && r.hasClosedLog() && needed[len(needed)-1].number > r.closedNumber {
+	if isOutdated && archive.Generation > 0 && r.wasClosed() && needed[len(needed)-1].number > r.closedNumber {
 		return errMixedBackup
 	}
 	if !isOutdated && !archive.IsTruncated {

@@ -67,11 +67,6 @@ func (s *segment) createFile(fileSystem files.System, headerBlock []byte) (err e
 	return nil
 }
 
-func (s *segment) getFileNumber() uint64 {
-	number, _ := files.ParseName(s.name, segmentExtension) // Only a file with such a name becomes a segment.
-	return number
-}
-
 func (s *segment) encodeHeaders() []byte {
 	headers := make([]byte, bothHeadersBytes)
 	s.encodeTo(headers)

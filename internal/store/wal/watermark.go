@@ -14,7 +14,6 @@ import (
 // store in name order does not have it ahead either. A second such record holds the number of the last frame at the latest Close.
 // The next start clears that record with a sync before its first frame, so it cannot precede later commits in one history.
 // The record is not intact until that sync has succeeded, so a start after a kill, which reads the page cache, repeats it.
-// A third record holds a file number above those of all segments at that Close.
 const (
 	watermarkName  = "0.watermark"
 	watermarkBytes = 12
