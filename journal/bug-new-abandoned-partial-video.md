@@ -31,3 +31,10 @@ A request may create a job, but need not. The journal now has the batch and the 
 **Two gaps in the use of the copy.** The documentation tester, a model, replaced the .SRT file between its copy and the scan. The scan read the card again, had no positions, and was journaled as complete with the right file. It now reads the copy
 (`TestWatchScansWithASidecarThatIsRemovedAfterItWasCopied`). The tester also interrupted the second scan of a video whose .SRT file had arrived late. The video counted as finished, so the copy was deleted or ignored.
 A scan with positions now stays open from its first job to its complete row (`TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar`). Both tests fail without the fixes, which add nothing to the journal file.
+
+**A confirmed middle frame.** The tester of the journaled requests, a model, killed `submit --watch --batch` while several frames waited for coverage. After a withdrawal and two corrections of the .SRT file, the finding was open again.
+Only the latest request was confirmed, and its job was taken for the first frame's. A rescan's job for that middle frame then looked like another video's. Every request with a job is now confirmed, and the job with the lowest offset counts as the first.
+`TestWithdrawalIsRememberedAfterAnInterruptionOfParallelRequests` fails without the fix. It costs about `--parallel` more lines, and as many requests at each rescan, after an early interruption.
+
+**An emptied .SRT file.** The same tester emptied the file after an interrupted rescan. The video then had the size of its finished first scan, so the rescan was not repeated. An empty file now counts as none.
+The case `emptied` of `TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar` fails without the fix.

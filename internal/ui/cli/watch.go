@@ -61,7 +61,7 @@ type watcher struct {
 	isJournaled map[journalKey]bool
 	// partialErrors holds, by digest, why the latest row of a video does not cover all of it.
 	partialErrors map[string]string
-	// videoJobIDs holds, by digest, the first and a later job of each scan of a video. Their batch has the others.
+	// videoJobIDs holds, by digest, the first and some later jobs of each scan of a video. Their batch has the others.
 	videoJobIDs map[string][]string
 	// sidecars holds, by digest, the telemetry file of the latest scan of a video that had one.
 	sidecars map[string]video.SidecarIdentity
@@ -199,11 +199,13 @@ func (w *watcher) readFile(path string, version fileVersion) (content []byte, en
 		return content, entry, err
 	}
 	for _, sidecarPath := range video.ListSidecarPaths(path) {
-		if info, err := os.Stat(sidecarPath); err == nil && info.Mode().IsRegular() && !entry.hasSidecar {
-			entry.hasSidecar = true
-			if entry.SidecarDigest, err = computeFileDigest(sidecarPath); err != nil {
-				return nil, entry, err
+		if info, err := os.Stat(sidecarPath); err == nil && info.Mode().IsRegular() {
+			if entry.hasSidecar = info.Size() > 0; entry.hasSidecar { // an empty file gives the same fileVersion as none
+				if entry.SidecarDigest, err = computeFileDigest(sidecarPath); err != nil {
+					return nil, entry, err
+				}
 			}
+			break
 		}
 	}
 	entry.Digest, err = computeFileDigest(path)

@@ -499,6 +499,7 @@ func TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar(t *testing.T) {
 	for name, changeSidecar := range map[string]func(path string) error{
 		"replaced": func(path string) error { return os.WriteFile(path, samplevideo.FormatNextDayTelemetry(), 0o600) },
 		"removed":  os.Remove,
+		"emptied":  func(path string) error { return os.Truncate(path, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			swarm, profileDirectory := startSwarm(t)
@@ -536,4 +537,47 @@ func TestWatchScansWithASidecarThatIsRemovedAfterItWasCopied(t *testing.T) {
 	})
 	watchUntil(t, card, 1)
 	require.True(t, isRemoved.Load())
+}
+
+func TestWithdrawalIsRememberedAfterAnInterruptionOfParallelRequests(t *testing.T) {
+	for name, isResumedFirst := range map[string]bool{"resumed": true, "corrected": false} {
+		t.Run(name, func(t *testing.T) {
+			swarm, _ := startSwarm(t)
+			card, flags := writeFlightWithSidecar(t), []string{"--kind=person", "--batch=flight"}
+			ctx, cancel := context.WithCancel(inprocess.NewContext(t))
+			defer cancel()
+			var jobCount atomic.Int64
+			startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+				if !request.URL.Query().Has("name") || ctx.Err() != nil {
+					proxy.ServeHTTP(writer, request)
+					return
+				}
+				proxy.ServeHTTP(httptest.NewRecorder(), request) // the job exists, but the command gets no response
+				if jobCount.Add(1) == 3 {
+					cancel()
+				}
+				<-ctx.Done()
+				panic(http.ErrAbortHandler)
+			})
+			root := newRootCommand(append([]string{"submit", "--parallel=3", "--watch", card}, flags...)...)
+			root.SetOut(io.Discard)
+			root.SetErr(io.Discard)
+			require.NoError(t, root.ExecuteContext(ctx))
+			correctSidecar := func(yawDeg string) {
+				corrected := bytes.ReplaceAll(samplevideo.FormatTelemetry(), []byte("gb_yaw: 0.0"), []byte("gb_yaw: "+yawDeg))
+				require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), corrected, 0o600))
+			}
+			if !isResumedFirst {
+				correctSidecar("0.1")
+			}
+			watchUntil(t, card, 1, flags...)
+			require.NotEmpty(t, listOpenReports(listJobs(t, swarm)))
+			runCommand(t, 0, "withdraw", "flight")
+			for _, yawDeg := range []string{"0.2", "0.3"} {
+				correctSidecar(yawDeg)
+				watchUntil(t, card, 1, flags...)
+				require.Empty(t, listOpenReports(listJobs(t, swarm)), "yaw %s", yawDeg)
+			}
+		})
+	}
 }

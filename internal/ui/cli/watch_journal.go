@@ -31,7 +31,7 @@ type journalEntry struct {
 	Sidecar video.SidecarIdentity `json:"sidecar,omitzero"`
 	// IsPartial marks a video of which a part was not scanned. The cause may pass, so the content is not finished.
 	IsPartial bool `json:"partial,omitempty"`
-	// StartedDigest is set, with only jobID and Sidecar, once the first frame of that video has a job. An interrupted scan has no other entry.
+	// StartedDigest is set, with only jobID and Sidecar, once the first frame or a journaled Request of that video has a job. An interrupted scan has no other entry.
 	StartedDigest string `json:"started_sha256,omitempty"`
 	// Request replaces jobID in an entry with StartedDigest that precedes a request; see recordFrameRequest.
 	Request frameRequest `json:"request,omitzero"`

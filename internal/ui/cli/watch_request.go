@@ -31,13 +31,14 @@ func (w *watcher) recordFrameRequest(digest string, request sidecarRequest) {
 	}
 }
 
-// confirmFrameRequests records the start of a scan for the latest unconfirmed request of the video with digest that has a job, if any has.
+// confirmFrameRequests records the start of a scan for each unconfirmed request of the video with digest that has a job.
+// listBatchReports needs the job of the first frame, which can be any of them.
 func (w *watcher) confirmFrameRequests(ctx context.Context, digest string) (err error) {
 	w.mutex.Lock()
 	requests := slices.Clone(w.unconfirmedRequests[digest])
 	w.mutex.Unlock()
 	jobIDsByBatch := map[string]map[string]string{}
-	for _, request := range slices.Backward(requests) {
+	for _, request := range requests {
 		if jobIDsByBatch[request.Batch] == nil {
 			if jobIDsByBatch[request.Batch], err = w.listJobIDsByInput(ctx, request.Batch); err != nil {
 				return err
@@ -45,7 +46,6 @@ func (w *watcher) confirmFrameRequests(ctx context.Context, digest string) (err 
 		}
 		if jobID := jobIDsByBatch[request.Batch][request.InputSHA256]; jobID != "" {
 			w.recordVideoStart(digest, jobID, request.sidecar)
-			break
 		}
 	}
 	return nil

@@ -90,20 +90,26 @@ func (w *watcher) listFrameReports(ctx context.Context, digest string) (reports 
 	w.mutex.Lock()
 	jobIDs := slices.Clone(w.videoJobIDs[digest])
 	w.mutex.Unlock()
-	isListed := map[[2]string]bool{}
+	// Every scan has the first frame, so only its name tells the video's own scans from another video's.
+	firstJobs := map[[2]string]client.Job{}
 	for _, id := range jobIDs {
 		known, err := w.handheld.GetJob(ctx, id)
 		if err != nil {
 			return nil, err
 		}
-		videoName, _ := video.ParseFrameName(known.Name)
-		if key := [2]string{known.Batch, videoName}; !isListed[key] {
-			listed, err := w.listBatchReports(ctx, known, jobIDs)
-			if err != nil {
-				return nil, err
-			}
-			reports, isListed[key] = append(reports, listed...), true
+		videoName, offset := video.ParseFrameName(known.Name)
+		key := [2]string{known.Batch, videoName}
+		first, isKnown := firstJobs[key]
+		if _, firstOffset := video.ParseFrameName(first.Name); !isKnown || offset < firstOffset {
+			firstJobs[key] = known
 		}
+	}
+	for _, first := range firstJobs {
+		listed, err := w.listBatchReports(ctx, first, jobIDs)
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, listed...)
 	}
 	return reports, nil
 }
