@@ -3,7 +3,7 @@
 **Found by** a tester of the recent fixes, a model. The bug is open.
 
 **How it showed.** With 2,000 absent handhelds, a ferry that stayed for 40 s on a 500 kbit/s link, or for 7 s at 2 Mbit/s, did not bring an all-hands mayday to the post behind the partition.
-It did after 12 s at 2 Mbit/s, and after 7 s with 10 absent handhelds, at 20 Mbit/s, or with a mayday for the post alone. The mayday stays stored, and waits for the next ferry or a path.
+It did in 9 of 12 runs with 12 or 16 s at 2 Mbit/s, and after 7 s with 10 absent handhelds, at 20 Mbit/s, or with a mayday for the post alone. The mayday stays stored, and waits for the next ferry or a path.
 
 **Cause.** A ferry delivers a copy only to the recipients that were announced to it. `loader.startStep` announces the tasks of one recipient, ordinary ones included, and waits for the answer.
 An all-hands mayday gives all recipients the same rank, so their order is that of `dispatcher.destinations`. A handheld that has confirmed every earlier message is added last, behind those that were never heard.
