@@ -24,7 +24,7 @@ The model that wrote the fix listed that cost. It also applied while a loaded lo
 It shows "Not sent" with **Retry**, and drops that notice once the handheld accepts a later mayday. The retry of an accepted request still gets its first answer.
 Storing all open IDs beside the log was rejected: after a lost disk, only the log has the maydays that a post returned.
 
-**Cost.** While the log cannot load, **I am safe** fails, and the mayday stays open until a post closes it. A request without `known_mayday_ids` still cancels.
+**Cost.** While the log cannot load, **I am safe** fails, and the mayday stays open until a post closes it. A request without `known_mayday_ids` still cancels (`api.TestCancellationWithoutKnownMaydayIDsNeedsNoIncidentLog`).
 
 **Tests.** `api.TestCancellationWithoutTheIncidentLogEndsNoUnknownMayday` fails without the fix. It replaces `TestCancellationNeedsNoIncidentLog`, which required the acceptance.
 "sends and shows a mayday that waited behind a refused cancellation" covers the page.

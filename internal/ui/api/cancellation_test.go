@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"iter"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
+	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 func (f *fixture) sendMayday(key, body string, knownIDs []string) (client.Message, error) {
@@ -95,6 +97,27 @@ func TestCancellationWithoutTheIncidentLogEndsNoUnknownMayday(t *testing.T) {
 	f.Options.WrapStore = nil
 	f.Restart()
 	require.Equal(t, []string{unknown.ID, later.ID}, sendMayday("", `{"cancel":true}`, []string{known.ID}).Decode().(*client.Mayday).Except)
+}
+
+func TestCancellationWithoutKnownMaydayIDsNeedsNoIncidentLog(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	mayday, err := f.sendMayday("", `{"text":"trapped"}`, nil)
+	require.NoError(t, err)
+	f.Options.WrapStore = func(disk store.Store) store.Store { return unreadableLogDisk{disk} }
+	f.Restart()
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("GET", own+"/alerts", "").status)
+	_, err = f.sendMayday("", `{"cancel":true}`, nil)
+	require.NoError(t, err)
+
+	f.Options.WrapStore = nil // the fixture's command post cannot load its log either
+	f.Restart()
+	for _, callsign := range []string{inprocess.Alpha1, inprocess.CommandPost} {
+		require.Eventually(t, func() bool {
+			received := f.sendRequest("GET", "/v1/handhelds/"+callsign+"/alerts", "")
+			var alerts incident.Alerts
+			return json.Unmarshal(received.body, &alerts) == nil && len(alerts.Maydays) == 1 && alerts.Maydays[0].State == incident.StateCancelled
+		}, inprocess.Timeout, 10*time.Millisecond, "%s does not show the mayday %s as cancelled", callsign, mayday.ID)
+	}
 }
 
 func TestKnownMaydayIDsNeedACancellationWithoutExcept(t *testing.T) {
