@@ -164,7 +164,33 @@ With batches, real processes lost nothing in 16 runs of the tester's case, in 12
 **Still open.** The first cause remains, and `TestKnownIssueSharedNarrowRadioSlowsARepair` still fails on 2 of its 30 seeds. A link would have to start slowly on a radio whose rate is unknown.
 
 The same runs showed another delay, with and without batches. If the neighbor on the fast link needs 400 ms to sync, 11 of 77 repairs were unfinished after 5 s, and 3 after 8 s. The fast link gets nothing for seconds.
-I suppose that the disk probe ranks that neighbor last. The unit tests' network did not reproduce it, so it has no test.
+I supposed that the disk probe ranks that neighbor last, which the next section corrects. The unit tests' network did not reproduce it.
+
+## A repair avoids a fast link
+
+**Found by** the model that wrote the last fix. Another model traced the candidates' scores in real processes and wrote the tests. No fix was tried.
+
+**Cause.** In the slow runs, the fast neighbor scored 0.3 to 0.5 while no disk probe was overdue, and the narrow one 0.99. Without signal levels and positions, the predictor uses the break rate of links of the same age.
+The lost drone's link broke at an age of 22 s, and the narrow link broke at the same moment and returned. Two breaks in the few seconds observed raised the rate for 16 to 32 s, which the fast link's prediction uses.
+The narrow link's age restarted, so it seemed the most durable. Even after the penalty of 0.2 for its rate, it led by over `maxScoreLoss`, so the fast link got neither first nor repeated offers until its score had recovered.
+Of eight runs that logged breaks, the two with this second break were the two slow ones. I did not find why the narrow link breaks. The slow disk's start takes 8 s, which sets the links' ages in that script.
+
+A slow disk causes a smaller delay of its own. Its neighbor ranks last during a part of each probe interval, and gets repeated offers only after twice its answer time.
+Removing either rule or both still left seeds over 5 s, so that explanation is incomplete.
+
+**Tests.** `simulator.TestKnownIssueRepairAvoidsAFastLinkAfterOtherLinksBreak` and `TestKnownIssueRepairAvoidsAFastLinkToASlowDisk` repair 300 texts over links of 20 Mbit/s and 100 kbit/s.
+
+| Simulator | Seeds over 5 s | Worst |
+|---|---|---|
+| Prediction from age, and an outage of 2 s on the narrow link (the first test) | 4 of 10 | 6.5 s |
+| The same without the disk probe's penalty | 4 of 10 | 6.5 s |
+| The same without the prediction in the score | 0 of 10 | 3.1 s |
+| Prediction from age, and no outage | 0 of 10 | 4.8 s |
+| Default prediction, and syncs of 800 ms (the second test) | 4 of 60 | 6.2 s |
+| The same with syncs of 400 ms | 3 of 600 | 5.2 s |
+| The same with a fast disk | 0 of 60 | 4.0 s |
+
+The first test depends on the links' ages. With a kill 2 or 4 s later, each of six seeds passed.
 
 ## A streamed input stays on a narrow link
 

@@ -22,49 +22,75 @@ const (
 	narrowRepairLimit = 12 * time.Second
 )
 
-// measureNarrowRepair stores texts of 1 KB on two drones, kills one, and returns the time until each text has two copies again.
-// The survivor's packets to its neighborCount other neighbors share one queue, whose rate no node knows.
-func measureNarrowRepair(t *testing.T, seed, neighborCount int) time.Duration {
+var lostDrone, survivingDrone = mesh.DroneID(0), mesh.DroneID(1)
+
+// linkQueue is a drop-tail queue whose rate no node knows.
+type linkQueue struct {
+	bitsPerSecond int
+	idleTime      time.Duration // when the queue becomes empty
+}
+
+// startRepairFixture links the sender to drone 0, and drone 1 to drone 0 and to the next neighborCount drones.
+// A packet passes through the queue that findQueue returns, or is not limited if that is nil.
+func startRepairFixture(t *testing.T, seed, neighborCount int, extraKeys string, findQueue func(source, receiver mesh.NodeID) *linkQueue) *fixture {
 	ladder := Ladder{ColumnCount: 3, SpacingM: 300, HandheldCells: []int{0, 1}, ComputeFactor: 1}
-	parsed, err := scenario.Parse(ladder.FormatScenario() + fmt.Sprintf("seed: %d\nduration_s: 10\n", seed))
+	parsed, err := scenario.Parse(ladder.FormatScenario() + fmt.Sprintf("seed: %d\nduration_s: 10\n", seed) + extraKeys)
 	require.NoError(t, err)
 	parsed.Radio.DiscloseLimits = false
 	f := startFixture(t, Config{Scenario: parsed})
-	lost, survivor := mesh.DroneID(0), mesh.DroneID(1)
-	var idleTime time.Duration // when the queue becomes empty
 	f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool {
 		source := mesh.NodeID(packet.Source)
 		hasLink := func(a, b mesh.NodeID) bool {
-			return a == sender && b == lost || a == survivor && b.IsDrone() && b.Index() < 2+neighborCount
+			return a == sender && b == lostDrone || a == survivingDrone && b.IsDrone() && b.Index() < 2+neighborCount
 		}
 		if !hasLink(source, receiver) && !hasLink(receiver, source) {
 			return false
 		}
-		if source != survivor || receiver == lost {
-			return true
+		queue := findQueue(source, receiver)
+		if queue != nil && queue.idleTime-f.Now() < narrowRadioQueueLimit {
+			queue.idleTime = max(queue.idleTime, f.Now()) + time.Duration(8*(len(packet.Data)+radio.PacketOverheadBytes))*time.Second/time.Duration(queue.bitsPerSecond)
+			f.InjectPacket(receiver, packet, queue.idleTime-f.Now())
 		}
-		if idleTime-f.Now() < narrowRadioQueueLimit {
-			idleTime = max(idleTime, f.Now()) + time.Duration(8*(len(packet.Data)+radio.PacketOverheadBytes))*time.Second/narrowRadioBitsPerSecond
-			f.InjectPacket(receiver, packet, idleTime-f.Now())
-		}
-		return false
+		return queue == nil
 	}
-	f.Run(10 * time.Second)
+	return f
+}
+
+// storeRepairTexts stores texts of 1 KB on lostDrone and survivingDrone.
+func (f *fixture) storeRepairTexts() {
 	for range narrowRepairTextCount {
 		f.sendText(1000)
 		f.Run(10 * time.Millisecond)
 	}
 	f.Run(3 * time.Second)
 	f.CheckRedundancy()
-	require.Empty(t, f.CheckSafety())
-	require.Equal(t, narrowRepairTextCount, f.GetDrone(lost).GetSnapshot().CopyCount)
+	require.Empty(f.t, f.CheckSafety())
+	require.Equal(f.t, narrowRepairTextCount, f.GetDrone(lostDrone).GetSnapshot().CopyCount)
+}
+
+// measureRepair kills the sender and lostDrone, and returns the time until each text has two copies again.
+func (f *fixture) measureRepair() time.Duration {
 	f.Kill(sender)
-	f.Kill(lost)
+	f.Kill(lostDrone)
 	startTime := f.Now()
 	for _, record := range f.Index.Messages {
 		f.waitUntil(time.Minute, "second copy of "+record.ID, func() bool { return len(f.FindCopies(record.ID)) >= 2 })
 	}
 	return f.Now() - startTime
+}
+
+// measureNarrowRepair returns the time of a repair whose packets to neighborCount neighbors share one queue.
+func measureNarrowRepair(t *testing.T, seed, neighborCount int) time.Duration {
+	queue := &linkQueue{bitsPerSecond: narrowRadioBitsPerSecond}
+	f := startRepairFixture(t, seed, neighborCount, "", func(source, receiver mesh.NodeID) *linkQueue {
+		if source != survivingDrone || receiver == lostDrone {
+			return nil
+		}
+		return queue
+	})
+	f.Run(10 * time.Second)
+	f.storeRepairTexts()
+	return f.measureRepair()
 }
 
 // Most seeds pass. In the others, the survivor sends up to twice as many offers as it has texts.
@@ -79,5 +105,65 @@ func TestNarrowRadioRepairsInTimeToOneNeighbor(t *testing.T) {
 	t.Parallel()
 	for seed := 1; seed <= 5; seed++ {
 		assert.Less(t, measureNarrowRepair(t, seed, 1), narrowRepairLimit, "seed %d", seed)
+	}
+}
+
+var fastNeighbor, narrowNeighbor = mesh.DroneID(2), mesh.DroneID(3)
+
+// startUnequalLinksFixture gives survivingDrone a link of 20 Mbit/s to fastNeighbor, and one of 100 kbit/s to narrowNeighbor.
+func startUnequalLinksFixture(t *testing.T, seed int, extraKeys string) *fixture {
+	queues := map[[2]mesh.NodeID]*linkQueue{}
+	for neighbor, bitsPerSecond := range map[mesh.NodeID]int{fastNeighbor: 20_000_000, narrowNeighbor: 100_000} {
+		queues[[2]mesh.NodeID{survivingDrone, neighbor}] = &linkQueue{bitsPerSecond: bitsPerSecond}
+		queues[[2]mesh.NodeID{neighbor, survivingDrone}] = &linkQueue{bitsPerSecond: bitsPerSecond}
+	}
+	return startRepairFixture(t, seed, 2, extraKeys, func(source, receiver mesh.NodeID) *linkQueue { return queues[[2]mesh.NodeID{source, receiver}] })
+}
+
+// measureRepairAfterOutage returns the time of a repair whose narrow link drops all packets for outageDuration before the kill.
+// Survival is predicted from a link's age, as on a radio without signal levels and positions.
+func measureRepairAfterOutage(t *testing.T, seed int, outageDuration time.Duration) time.Duration {
+	f := startUnequalLinksFixture(t, seed, "tuning: {route: {predict: {mode: age}}}")
+	f.Run(10 * time.Second)
+	f.storeRepairTexts()
+	filterPacket := f.FilterPacket
+	f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool {
+		return receiver != narrowNeighbor && mesh.NodeID(packet.Source) != narrowNeighbor && filterPacket(receiver, packet)
+	}
+	f.Run(outageDuration)
+	f.FilterPacket = filterPacket
+	return f.measureRepair()
+}
+
+// measureRepairWithSlowDisk returns the time of a repair for which each sync of fastNeighbor takes extraSyncLatency longer.
+func measureRepairWithSlowDisk(t *testing.T, seed int, extraSyncLatency time.Duration) time.Duration {
+	f := startUnequalLinksFixture(t, seed, "")
+	f.getNode(fastNeighbor).machine.extraSyncLatency = extraSyncLatency
+	f.Run(10 * time.Second)
+	f.storeRepairTexts()
+	return f.measureRepair()
+}
+
+// Both breaks raise the break rate of links aged 16 to 32 s. That lowers the score of the fast link, and not that of the
+// narrow one, whose age restarts. All seeds pass without the outage.
+func TestKnownIssueRepairAvoidsAFastLinkAfterOtherLinksBreak(t *testing.T) {
+	knownissue.Expect(t, "a repair prefers a narrow link that has just broken to a fast one that has not")
+	for seed := 1; seed <= 10; seed++ {
+		assert.Less(t, measureRepairAfterOutage(t, seed, 2*time.Second), RepairLimit, "seed %d", seed)
+	}
+}
+
+// Most seeds pass. With 400 ms, only about one seed in 200 fails.
+func TestKnownIssueRepairAvoidsAFastLinkToASlowDisk(t *testing.T) {
+	knownissue.Expect(t, "a repair leaves a narrow link late if the neighbor on the fast link has a slow disk")
+	for seed := 1; seed <= 60; seed++ {
+		assert.Less(t, measureRepairWithSlowDisk(t, seed, 800*time.Millisecond), RepairLimit, "seed %d", seed)
+	}
+}
+
+func TestRepairLeavesANarrowLinkForAFastOneInTime(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 5; seed++ {
+		assert.Less(t, measureRepairWithSlowDisk(t, seed, 0), RepairLimit, "seed %d", seed)
 	}
 }
