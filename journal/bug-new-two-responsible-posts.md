@@ -35,3 +35,8 @@ Comparing the mayday's sending time was rejected, since the reports have the pos
 | A mayday that waited out of coverage hid a later position that was not renewed | A report had to be later than the mayday's arrival. One that follows its `last_report_id` now counts too, and a first mayday has that field as well | `TestDelayedMaydayTakesOnlyAReportThatFollowsIt` |
 
 If the sender restarts between a delayed mayday and its last report, that report must still be later than the arrival.
+
+**That last fix caused a wrong position,** which its tester, a model, found. A handheld without a fix repeats a lost TAK device's last position in each report, and the post took such a report after a mayday for a movement.
+A mayday with a position now discards that expired position. `service.TestReportAfterAMaydayRepeatsNoExpiredPosition` failed without it, and the tester's script passes.
+I first did the same for phones, and undid that: a mayday of a phone with an expired position has no `last_report_id`, so the report's age still decides.
+The cost is that such a person has no entry with a position in `positions` until the next fix; the incident has the mayday's.

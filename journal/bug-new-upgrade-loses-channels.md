@@ -40,3 +40,7 @@ Such a snapshot now changes no known marker (`console.TestSnapshotOfTheThirdForm
 The lead, a model, reran the tester's upgrade of a running swarm from ac29d00, and every handheld got a mayday that had gone to one post. Format 1 records no recipients, so its conversion takes every open mayday for one to all hands.
 That reached only other posts until posts began to answer each handheld's recovery request. The conversion now takes the channel from the original message, as it does for several maydays.
 `console.TestUpgradeFromTheFirstFormatKeepsTheRecipientsOfAMayday` failed without it, and the script passes. It costs one reading of the inbox. If the original is deleted, the mayday still counts as one to all hands, since its end must reach them.
+
+**Still open.** The tester of that change, a model, sent a mayday to all hands and then a private one under ac29d00, which marks the first as replaced. After the upgrade, the closure of the second leaves the first open on the handhelds.
+Commit 52db9ed does the same. In between, the closure worked only because the private mayday had leaked. A fix would have to join a sender's replaced records to the open one during the conversion, and I had no time to try it
+(`console.TestKnownIssueReplacedMaydayOfTheFirstFormatOutlastsAClosure`).

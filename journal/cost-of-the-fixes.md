@@ -23,9 +23,16 @@ Each commit ran `swarmnet bench` with the peak scenario, alternately, on one 32-
 | | 294fa46 | 40 | 99.85% | 260 / 484 | 123 | 1,188 | None |
 | | f086509 | 28 | 99.83% | 257 / 478 | 121 | 1,159 | None |
 | | 294fa46 | 64 | 99.86% | 266 / 513 | 133 | 1,254 | None |
+| 45 s, 44201 | f086509 | 116 | 99.50% | 275 / 840 | 284 | 1,089 | None |
+| | 47bdce5 | 51 | 99.97% | 260 / 464 | 122 | 996 | None |
+| | f086509 | 2 | 99.97% | 251 / 449 | 115 | 816 | None |
+| | 47bdce5 | 54 | 99.97% | 258 / 463 | 121 | 983 | None |
+| | f086509 | 114 | 99.97% | 259 / 469 | 120 | 935 | None |
+| | 47bdce5 | 166 | 99.97% | 269 / 479 | 147 | 1,001 | None |
 
 In the last pair of the first two series, where the host was quietest, latency is equal and the processor time is 0 to 4% higher.
 In the third series, the median processor time is 5% higher and control traffic 4% higher. The p99 of urgent messages was 96 to 115 ms instead of 85 to 102 ms.
+In the fourth, the median processor time is 7% higher, which is within the range of f086509, and control traffic 3% higher. The p99 of urgent messages was 99 to 115 ms instead of 82 to 198 ms.
 
 The other pairs mostly measure the host. In the worst run, the machine lost over 40% of its processor time, and 79 jobs had no recorded outcome. A later, smaller run traced such jobs to [a fault of the testbed](bug-new-bench-misses-withdrawn-jobs.md). I did not trace the violations of P4, and
 f086509 had no run under such a loss. In the pair with a wait of about 330 s, the new code was worse, so a cost on a starved host is not ruled out.

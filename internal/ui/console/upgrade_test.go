@@ -20,6 +20,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/service"
 )
@@ -364,4 +365,27 @@ func TestUpgradeFromTheFirstFormatKeepsTheRecipientsOfAMayday(t *testing.T) {
 			require.Equal(m.t, address == allHands, canReadText(enrolled, "", "confidential"), address)
 		})
 	}
+}
+
+func TestKnownIssueReplacedMaydayOfTheFirstFormatOutlastsAClosure(t *testing.T) {
+	knownissue.Expect(t, "format 1 keeps only a sender's latest mayday open, so the closure of a private one does not end an earlier one to all hands")
+	runMission(t, func(m *mission) {
+		post := m.nodes[0]
+		replacedID := m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
+		latestID := m.send(m.nodes[1], "", client.Mayday{Text: "confidential"}, client.AddressCommandPost)
+		m.deliverAll()
+		waitUntilIdle()
+		post.stop()
+		clear(post.records)
+		for id, state := range map[string]string{replacedID: "replaced", latestID: "active"} {
+			key := "console/incident/" + id
+			post.records[key] = service.Record{Key: key, Value: fmt.Appendf(nil,
+				`{"id":%q,"kind":"mayday","state":%q,"sender":"h1","callsign":"h1","cursor":%d}`, id, state, post.inbox[len(post.inbox)-1].Cursor)}
+		}
+		m.restart(post)
+		require.Len(m.t, m.nodes[3].listIncidents("status=open"), 1)
+		m.respond(post, latestID, client.ResponseClosed, "")
+		m.deliverAll()
+		require.Empty(m.t, m.nodes[3].listIncidents("status=open"))
+	})
 }

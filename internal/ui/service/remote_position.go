@@ -66,8 +66,8 @@ func (t *PositionTracker) recordMayday(body []byte) {
 		t.storeRemotePosition(nil)
 		return
 	}
-	if mayday.Position != nil && !t.hasDevicePosition() { // mayday.Position is the later one
-		t.remote = nil
+	if mayday.Position != nil && !t.hasDevicePosition() { // a later report must not repeat an earlier position
+		t.remote, t.deviceReport.Position = nil, nil
 	}
 	t.updateRemotePosition()
 }
