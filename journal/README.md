@@ -228,9 +228,11 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [312: The documents contradict each other](bug-312-contradicting-documents.md)
 - [313: A job command or a video's decoder can read the device's key](bug-313-commands-can-read-the-key.md)
 - [`submit --watch` never finished a partly scanned video](bug-new-abandoned-partial-video.md)
+- [Unicasts to absent handhelds delay the storage of later messages](bug-new-absent-handhelds-delay-storage.md)
 - [Absent recipients used up the limits of everybody](bug-new-absent-recipients-exhaust-limits.md)
 - [A text to an absent team delayed the sender's own deliveries](bug-new-absent-team-takes-backup-probes.md)
 - [Two documents disagreed on an admitted job after a restart](bug-new-admitted-job-refused-after-restart.md)
+- [An all-hands mayday misses a ferry when thousands of handhelds are absent](bug-new-all-hands-mayday-misses-ferry.md)
 - [A failed catch-up answer repeated its incidents every second](bug-new-answer-repeats-incidents.md)
 - [The assignee of an urgent photo lacks the photo](bug-new-assignee-lacks-photo.md)
 - [An assignee lacked a part of a private text](bug-new-assignee-lacks-text.md)
@@ -331,6 +333,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A sender missed the receipt of a message that had moved](bug-new-receipt-after-hand-over.md)
 - [A recovered message read `delivered` while a recipient lacked it](bug-new-recovered-message-reads-delivered.md)
 - [A delivered message read `stored` and then `rejected`](bug-new-recovered-status.md)
+- [Recovery answers held back a new mayday](bug-new-recovery-delays-mayday.md)
 - [One earlier refusal cancelled a mayday's late repeat](bug-new-refusal-cancels-late-repeat.md)
 - [One refusing neighbor slowed the repair to an intact one](bug-new-refusing-neighbor-slows-repair.md)
 - [A file that was removed from a full disk was lost](bug-new-removed-file-on-full-disk.md)
