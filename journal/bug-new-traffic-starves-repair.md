@@ -192,6 +192,28 @@ Removing either rule or both still left seeds over 5 s, so that explanation is i
 
 The first test depends on the links' ages. With a kill 2 or 4 s later, each of six seeds passed.
 
+## A long round trip slows the batches of repeated offers (open)
+
+**Found by** a tester of the batches, a model. The surviving drone had one link of 20 Mbit/s with a round trip of 300 ms, and three links of 100 kbit/s. With a second drone destroyed 8 s after the first,
+46 and 50 of 600 stored texts were delivered in two runs. This is a regression of 47bdce58, which added the batches: its parent repaired them in 4 to 5 s and delivered all, twice.
+
+**Cause.** `awaitRepeatedBatch` allows 16 KiB for each round trip, or about 50 texts a second at 300 ms, while each narrow link holds over 100 texts. The first lost text blocks all later ones of its sender.
+
+**Test.** `simulator.TestKnownIssueLongRoundTripSlowsARepairBesideNarrowLinks` has those links and fails on each of its five seeds. It passes with a short round trip, and with a batch that sets no limit.
+
+| Round trip of the fast link | Repair time with batches of 16 KiB | With batches of 16 MiB |
+|---|---|---|
+| 2 ms | 3.2 to 4.0 s | 2.8 to 3.3 s |
+| 20 ms | 4.0 to 4.5 s | 2.7 to 3.4 s |
+| 100 ms | 5.4 to 6.2 s | 3.1 to 3.9 s |
+| 300 ms (the test) | 9.0 to 10.5 s | 3.7 to 4.1 s |
+
+**Why the batches stay.** Commit 52db9ed, which repeats no offers, lost texts beside narrow links too. Without batches, a shared narrow radio was worse than at 52db9ed: 38 of 200 seeds were slow, against 11 without repeated offers.
+A batch that grows after each prompt acknowledgement might serve both cases, and is untried.
+
+**An undiagnosed lead.** With 2,000 texts and four narrow links, the tester saw the fast link get almost nothing for 3 s. At round trips of 2 and 20 ms, such a stall lost texts in 5 of 8 runs of 47bdce58 and in 3 of 8 of its parent.
+It appeared only through the tester's Python proxy, and in none of 3 runs of each commit with links shaped by `tc`. The proxy may therefore be its cause, and it has no test.
+
 ## A streamed input stays on a narrow link
 
 **Found by** reading the code of the repeated offers. `custody.TestKnownIssueLargeInputStaysOnANarrowLink` confirms it: 300 KB need 24 s at 100 kbit/s, while a fast link is free.

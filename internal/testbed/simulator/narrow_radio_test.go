@@ -27,6 +27,7 @@ var lostDrone, survivingDrone = mesh.DroneID(0), mesh.DroneID(1)
 // linkQueue is a drop-tail queue whose rate no node knows.
 type linkQueue struct {
 	bitsPerSecond int
+	oneWayDelay   time.Duration // added after the queue
 	idleTime      time.Duration // when the queue becomes empty
 }
 
@@ -49,23 +50,23 @@ func startRepairFixture(t *testing.T, seed, neighborCount int, extraKeys string,
 		queue := findQueue(source, receiver)
 		if queue != nil && queue.idleTime-f.Now() < narrowRadioQueueLimit {
 			queue.idleTime = max(queue.idleTime, f.Now()) + time.Duration(8*(len(packet.Data)+radio.PacketOverheadBytes))*time.Second/time.Duration(queue.bitsPerSecond)
-			f.InjectPacket(receiver, packet, queue.idleTime-f.Now())
+			f.InjectPacket(receiver, packet, queue.idleTime-f.Now()+queue.oneWayDelay)
 		}
 		return queue == nil
 	}
 	return f
 }
 
-// storeRepairTexts stores texts of 1 KB on lostDrone and survivingDrone.
-func (f *fixture) storeRepairTexts() {
-	for range narrowRepairTextCount {
+// storeRepairTexts stores textCount texts of 1 KB on lostDrone and survivingDrone.
+func (f *fixture) storeRepairTexts(textCount int) {
+	for range textCount {
 		f.sendText(1000)
 		f.Run(10 * time.Millisecond)
 	}
 	f.Run(3 * time.Second)
 	f.CheckRedundancy()
 	require.Empty(f.t, f.CheckSafety())
-	require.Equal(f.t, narrowRepairTextCount, f.GetDrone(lostDrone).GetSnapshot().CopyCount)
+	require.Equal(f.t, textCount, f.GetDrone(lostDrone).GetSnapshot().CopyCount)
 }
 
 // measureRepair kills the sender and lostDrone, and returns the time until each text has two copies again.
@@ -89,7 +90,7 @@ func measureNarrowRepair(t *testing.T, seed, neighborCount int) time.Duration {
 		return queue
 	})
 	f.Run(10 * time.Second)
-	f.storeRepairTexts()
+	f.storeRepairTexts(narrowRepairTextCount)
 	return f.measureRepair()
 }
 
@@ -125,7 +126,7 @@ func startUnequalLinksFixture(t *testing.T, seed int, extraKeys string) *fixture
 func measureRepairAfterOutage(t *testing.T, seed int, outageDuration time.Duration) time.Duration {
 	f := startUnequalLinksFixture(t, seed, "tuning: {route: {predict: {mode: age}}}")
 	f.Run(10 * time.Second)
-	f.storeRepairTexts()
+	f.storeRepairTexts(narrowRepairTextCount)
 	filterPacket := f.FilterPacket
 	f.FilterPacket = func(receiver mesh.NodeID, packet radio.Packet) bool {
 		return receiver != narrowNeighbor && mesh.NodeID(packet.Source) != narrowNeighbor && filterPacket(receiver, packet)
@@ -140,7 +141,7 @@ func measureRepairWithSlowDisk(t *testing.T, seed int, extraSyncLatency time.Dur
 	f := startUnequalLinksFixture(t, seed, "")
 	f.getNode(fastNeighbor).machine.extraSyncLatency = extraSyncLatency
 	f.Run(10 * time.Second)
-	f.storeRepairTexts()
+	f.storeRepairTexts(narrowRepairTextCount)
 	return f.measureRepair()
 }
 
@@ -165,5 +166,33 @@ func TestRepairLeavesANarrowLinkForAFastOneInTime(t *testing.T) {
 	t.Parallel()
 	for seed := 1; seed <= 5; seed++ {
 		assert.Less(t, measureRepairWithSlowDisk(t, seed, 0), RepairLimit, "seed %d", seed)
+	}
+}
+
+// measureRepairWithRoundTrip returns the time of a repair of 600 texts over three links of 100 kbit/s,
+// and a link of 20 Mbit/s to fastNeighbor with the given roundTrip.
+func measureRepairWithRoundTrip(t *testing.T, seed int, roundTrip time.Duration) time.Duration {
+	const neighborCount, textCount = 4, 600
+	queues := map[[2]mesh.NodeID]*linkQueue{}
+	for index := range neighborCount {
+		neighbor, queue := mesh.DroneID(2+index), linkQueue{bitsPerSecond: 100_000}
+		if neighbor == fastNeighbor {
+			queue = linkQueue{bitsPerSecond: 20_000_000, oneWayDelay: roundTrip / 2}
+		}
+		reverseQueue := queue
+		queues[[2]mesh.NodeID{survivingDrone, neighbor}] = &queue
+		queues[[2]mesh.NodeID{neighbor, survivingDrone}] = &reverseQueue
+	}
+	f := startRepairFixture(t, seed, neighborCount, "", func(source, receiver mesh.NodeID) *linkQueue { return queues[[2]mesh.NodeID{source, receiver}] })
+	f.Run(10 * time.Second)
+	f.storeRepairTexts(textCount)
+	return f.measureRepair()
+}
+
+// Repeated offers leave the narrow links at one batch of 16 KiB for each round trip of the fast link.
+func TestKnownIssueLongRoundTripSlowsARepairBesideNarrowLinks(t *testing.T) {
+	knownissue.Expect(t, "a repair leaves narrow links slowly if the fast link has a long round trip")
+	for seed := 1; seed <= 5; seed++ {
+		assert.Less(t, measureRepairWithRoundTrip(t, seed, 300*time.Millisecond), RepairLimit, "seed %d", seed)
 	}
 }
