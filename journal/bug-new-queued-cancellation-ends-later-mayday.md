@@ -44,10 +44,21 @@ A tester of these fixes, a model, let a second tab send the waiting mayday while
 A tester of these fixes, a model, confirmed **I am safe** while the handheld was down. With 5,000 findings and 1 ms per disk read, the log needed more than 2 s to load.
 The request got `maydays_unknown`, and the mayday stayed open until the rescuer pressed **Retry**.
 
-**Fix.** The page repeats the refused request with the same key, 1 s after each failure and at most 60 times. It does so outside the queue of maydays, so a later mayday does not wait for an attempt.
+**Fix.** The page repeats the refused request with the same key, 1 s after each failure and at most 60 times. It does so outside the queue of maydays, so a later mayday does not wait in that queue. It can still wait for a connection, as the next section shows.
 That mayday ends the retries, and an attempt that is still running cannot cancel it, because `known_mayday_ids` does not have it.
 
 **Cost.** The banner says "Not sent" during the retries. After a reload or the last retry, the rescuer must still press **Retry**.
 
 **Tests.** "repeats a cancellation until the incident log has loaded" and "neither delays nor ends a mayday with the retry of an earlier cancellation" fail without the fix.
 "sends and shows a mayday that waited behind a refused cancellation" now keeps refusing the second cancellation's key, so that only **Retry** can pass it.
+
+## The retries of several tabs delay a later mayday (open)
+
+**Found by** a tester of the retries, a model. With three to five tabs, a later mayday was accepted after 0.4 to 1.7 s in 8 of 9 runs. With one or two tabs, and before the retries, it needed at most 0.1 s.
+No mayday was lost or ended. This is a regression of b7e8837a, whose message wrongly says that a later mayday does not wait for the retries.
+
+**Cause.** Every tab runs `retryCancellation`, and the handheld holds each attempt for up to 2 s. Together with the long polls, the attempts take the browser's six connections, and `suspendUploads` does not abort them.
+No fix was tried. Aborting the attempts like uploads, or retrying from one tab only, might be enough.
+
+**Test.** "sends a mayday while six tabs repeat a refused cancellation" in `test/interop/connections.test.js` is marked `todo`. Its proxy holds the retries and answers long polls at once, so that only the retries take connections. It passes with five tabs.
+A first version kept the long polls, and passed with three tabs, which had only two long polls running. It failed with four, but the end of a long poll could have let it pass by chance.

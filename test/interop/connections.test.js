@@ -5,22 +5,25 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, request as createRequest } from "node:http";
 import { after, test } from "node:test";
-import { expectCoverage, openRescuerPage, openTab, sendMayday } from "./browser.js";
-import { getImagePath, startSwarm, waitUntil } from "./swarm.js";
+import { expectCoverage, expectText, openRescuerPage, openTab, pressAndConfirm, sendMayday } from "./browser.js";
+import { createGate, getImagePath, startSwarm, waitUntil } from "./swarm.js";
 
 const MAYDAY_LIMIT_MS = 5000;
+const CANCELLATION_TIMEOUT_MS = 4000; // MIN_POST_TIMEOUT_MS of outgoing.js
 
 const swarm = await startSwarm();
 after(() => swarm.stop());
 
 // startProxy forwards requests to the swarm. It answers no upload, so each keeps its connection, as on a slow link.
-async function startProxy(context) {
+// It also does not forward a request for which interceptRequest returns true.
+async function startProxy(context, interceptRequest = () => false) {
   const proxy = { uploadCount: 0 };
   const server = createServer((request, response) => {
     if (request.method === "POST" && /\/(jobs|videos)\?/.test(request.url)) {
       proxy.uploadCount++;
       return;
     }
+    if (interceptRequest(request, response)) return;
     const upstream = createRequest(swarm.url + request.url, { method: request.method, headers: request.headers, agent: false }, (answer) => {
       response.writeHead(answer.statusCode, answer.headers);
       answer.on("error", () => response.destroy()).pipe(response);
@@ -55,5 +58,44 @@ test("sends a mayday beside two videos and the images of a frozen tab", { todo: 
   // The page's long poll takes the sixth connection.
   await sendMayday(page, "Roof collapsed");
   const hasMayday = async () => (await swarm.request("/v1/handhelds/h1/messages")).messages.some(({ data }) => data?.text === "Roof collapsed");
+  await waitUntil("the handheld has the mayday", hasMayday, MAYDAY_LIMIT_MS);
+});
+
+// disableRetryTimeout keeps each retry of a cancellation running, however slow the host is. The page can still abort it.
+function disableRetryTimeout(page) {
+  return page.evaluate((timeoutMS) => {
+    const { setTimeout } = window;
+    window.setTimeout = (callback, delayMS) => (delayMS === timeoutMS ? 0 : setTimeout(callback, delayMS));
+  }, CANCELLATION_TIMEOUT_MS);
+}
+
+// Fewer tabs suffice beside their long polls, but those free a connection whenever they end.
+test("sends a mayday while six tabs repeat a refused cancellation", { todo: true }, async (context) => {
+  const TAB_COUNT = 6;
+  const refusalGate = createGate();
+  let cancellationKey, requestCount = 0, isCancelling = false;
+  // The proxy answers long polls at once, refuses each tab's first request of the cancellation, and answers no retry.
+  const proxy = await startProxy(context, (request, response) => {
+    request.url = request.url.replace(/wait=\d+/, "wait=0");
+    if (!isCancelling || request.method !== "POST" || !request.url.endsWith("/messages")) return false;
+    cancellationKey ??= request.headers["idempotency-key"];
+    if (request.headers["idempotency-key"] !== cancellationKey) return false;
+    if (++requestCount <= TAB_COUNT) refusalGate.opened.then(() => response.writeHead(503).end(JSON.stringify({ status: 503, code: "maydays_unknown", detail: "no mayday was cancelled" })));
+    if (requestCount === TAB_COUNT) refusalGate.open();
+    return true;
+  });
+  const page = await openRescuerPage({ ...swarm, url: proxy.url }, "h3");
+  await sendMayday(page, "Stuck in mud");
+  await expectText(page.locator("#own-mayday"), "Delivered to all");
+  const tabs = [page];
+  while (tabs.length < TAB_COUNT) tabs.push(await openTab(page));
+  await Promise.all(tabs.map((tab) => expectCoverage(tab)));
+  await Promise.all(tabs.map(disableRetryTimeout));
+  isCancelling = true;
+  await pressAndConfirm(page, "I am safe");
+  await waitUntil("each tab repeats the cancellation", () => requestCount >= 2 * TAB_COUNT);
+
+  await sendMayday(page, "Roof collapsed");
+  const hasMayday = async () => (await swarm.request("/v1/handhelds/h3/messages")).messages.some(({ data }) => data?.text === "Roof collapsed");
   await waitUntil("the handheld has the mayday", hasMayday, MAYDAY_LIMIT_MS);
 });
