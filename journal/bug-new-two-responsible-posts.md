@@ -37,6 +37,6 @@ Comparing the mayday's sending time was rejected, since the reports have the pos
 If the sender restarts between a delayed mayday and its last report, that report must still be later than the arrival.
 
 **That last fix caused a wrong position,** which its tester, a model, found. A handheld without a fix repeats a lost TAK device's last position in each report, and the post took such a report after a mayday for a movement.
-A mayday with a position now discards that expired position. `service.TestReportAfterAMaydayRepeatsNoExpiredPosition` failed without it, and the tester's script passes.
+A mayday's position now replaces that expired one. `service.TestReportAfterAMaydayRepeatsNoExpiredPosition` failed without it, and the tester's script passes.
 I first did the same for phones, and undid that: a mayday of a phone with an expired position has no `last_report_id`, so the report's age still decides.
-The cost is that such a person has no entry with a position in `positions` until the next fix; the incident has the mayday's.
+My first version only discarded it. Its tester, a model, showed that a later mayday without a position then had none.

@@ -67,7 +67,10 @@ func (t *PositionTracker) recordMayday(body []byte) {
 		return
 	}
 	if mayday.Position != nil && !t.hasDevicePosition() { // a later report must not repeat an earlier position
-		t.remote, t.deviceReport.Position = nil, nil
+		t.remote = nil
+		if t.deviceReport.Position != nil && mayday.Position.Validate() == nil {
+			t.deviceReport.Position, t.deviceTime = mayday.Position, t.handheld.getNow()
+		}
 	}
 	t.updateRemotePosition()
 }
