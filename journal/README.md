@@ -271,6 +271,7 @@ The first digit of a number is its rank: 1 for lost data or access, 2 for anothe
 - [A post with a full disk forgot its assignments and closures](bug-new-full-post-forgets-responses.md)
 - [A post with a full disk withheld a position from the assignee](bug-new-full-post-withholds-position.md)
 - [An assignee missed a private mayday that followed one to all hands](bug-new-further-private-text.md)
+- [A GPS outage erases a rescuer's last known position](bug-new-gps-outage-erases-position.md)
 - [A new enrollment repeated or lost the reports of a TIFF file that had grown](bug-new-grown-tiff-after-enrollment.md)
 - [A half-covered person is cleared](bug-new-half-covered-person.md)
 - [Hand-overs restarted a running command until its job failed](bug-new-hand-over-restarts-command.md)
