@@ -38,3 +38,12 @@ Only the latest request was confirmed, and its job was taken for the first frame
 
 **An emptied .SRT file.** The same tester emptied the file after an interrupted rescan. The video then had the size of its finished first scan, so the rescan was not repeated. An empty file now counts as none.
 The case `emptied` of `TestWatchRepeatsAnInterruptedRescanWithTheCopyOfItsSidecar` fails without the fix.
+
+**A lost first request.** The tester of those fixes, a model, withdrew a video's reports, and interrupted the scan of a second video with the same name and `--batch` while a proxy held its first frame's request. The resumed command printed "1 possible survivor", but the post had no open finding.
+This was a regression of the journaled requests. The lowest confirmed offset, 0.5 s, was taken for the first frame's. The other video had no frame of that name, so its withdrawn reports counted as this video's.
+A job of that video name that has a lower offset and is not in the journal now also counts as another video's, and nothing is muted. `TestWithdrawalDoesNotMuteAnotherVideoWhoseFirstRequestWasLost` fails without the fix.
+The cost is on the safe side: if that job is the video's own but is missing from the journal, a rescan repeats the withdrawn reports.
+
+**A kill without an .SRT file (open).** The same tester killed `submit --watch --batch` while the first frames of a video without an .SRT file waited for coverage, and added the file before the restart. After a withdrawal and a correction of the file, the finding was open again.
+`recordFrameRequest` journals no request without a recording ID, so the first frame's job counts as another video's, and nothing is muted. This is no regression. There was no time for an attempt at a fix.
+The test is `TestKnownIssueWithdrawalIsForgottenAfterAKillWithoutASidecar`.

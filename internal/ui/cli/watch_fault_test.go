@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
@@ -544,25 +545,7 @@ func TestWithdrawalIsRememberedAfterAnInterruptionOfParallelRequests(t *testing.
 		t.Run(name, func(t *testing.T) {
 			swarm, _ := startSwarm(t)
 			card, flags := writeFlightWithSidecar(t), []string{"--kind=person", "--batch=flight"}
-			ctx, cancel := context.WithCancel(inprocess.NewContext(t))
-			defer cancel()
-			var jobCount atomic.Int64
-			startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
-				if !request.URL.Query().Has("name") || ctx.Err() != nil {
-					proxy.ServeHTTP(writer, request)
-					return
-				}
-				proxy.ServeHTTP(httptest.NewRecorder(), request) // the job exists, but the command gets no response
-				if jobCount.Add(1) == 3 {
-					cancel()
-				}
-				<-ctx.Done()
-				panic(http.ErrAbortHandler)
-			})
-			root := newRootCommand(append([]string{"submit", "--parallel=3", "--watch", card}, flags...)...)
-			root.SetOut(io.Discard)
-			root.SetErr(io.Discard)
-			require.NoError(t, root.ExecuteContext(ctx))
+			interruptParallelRequests(t, swarm, card, "", flags...)
 			correctSidecar := func(yawDeg string) {
 				corrected := bytes.ReplaceAll(samplevideo.FormatTelemetry(), []byte("gb_yaw: 0.0"), []byte("gb_yaw: "+yawDeg))
 				require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), corrected, 0o600))
@@ -580,4 +563,60 @@ func TestWithdrawalIsRememberedAfterAnInterruptionOfParallelRequests(t *testing.
 			}
 		})
 	}
+}
+
+// interruptParallelRequests watches card until three frame requests have arrived, and answers none of them.
+// Each creates a job, except the request for droppedFrameName.
+func interruptParallelRequests(t *testing.T, swarm *inprocess.Swarm, card, droppedFrameName string, flags ...string) {
+	ctx, cancel := context.WithCancel(inprocess.NewContext(t))
+	defer cancel()
+	var requestCount atomic.Int64
+	startProxy(t, swarm, func(writer http.ResponseWriter, request *http.Request, proxy http.Handler) {
+		if !request.URL.Query().Has("name") || ctx.Err() != nil {
+			proxy.ServeHTTP(writer, request)
+			return
+		}
+		if request.URL.Query().Get("name") != droppedFrameName {
+			proxy.ServeHTTP(httptest.NewRecorder(), request)
+		}
+		if requestCount.Add(1) == 3 {
+			cancel()
+		}
+		<-ctx.Done()
+		panic(http.ErrAbortHandler)
+	})
+	root := newRootCommand(append([]string{"submit", "--parallel=3", "--watch", card}, flags...)...)
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	require.NoError(t, root.ExecuteContext(ctx))
+}
+
+func TestWithdrawalDoesNotMuteAnotherVideoWhoseFirstRequestWasLost(t *testing.T) {
+	swarm, _ := startSwarm(t)
+	card, flags := t.TempDir(), []string{"--kind=person", "--batch=flight"}
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn", "-crf", "9"), 0o600))
+	watchUntil(t, card, 1, flags...)
+	runCommand(t, 0, "withdraw", "flight")
+	// The telemetry gives the second video's frames other offsets than those of the first.
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	interruptParallelRequests(t, swarm, card, "a.mp4#t=0.0", flags...)
+	watchUntil(t, card, 1, flags...)
+	require.NotEmpty(t, listOpenReports(listJobs(t, swarm)))
+}
+
+func TestKnownIssueWithdrawalIsForgottenAfterAKillWithoutASidecar(t *testing.T) {
+	knownissue.Expect(t, "the first frame's job of a killed scan without telemetry counts as another video's, so withdrawn reports are repeated")
+	swarm, _ := startSwarm(t)
+	card, flags := t.TempDir(), []string{"--kind=person", "--batch=flight"}
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.mp4"), samplevideo.EncodeFlight(t, "person.jpg", "-sn"), 0o600))
+	interruptParallelRequests(t, swarm, card, "", flags...)
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), samplevideo.FormatTelemetry(), 0o600))
+	watchUntil(t, card, 1, flags...)
+	require.NotEmpty(t, listOpenReports(listJobs(t, swarm)))
+	runCommand(t, 0, "withdraw", "flight")
+	corrected := bytes.ReplaceAll(samplevideo.FormatTelemetry(), []byte("gb_yaw: 0.0"), []byte("gb_yaw: 0.2"))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), corrected, 0o600))
+	watchUntil(t, card, 1, flags...)
+	require.Empty(t, listOpenReports(listJobs(t, swarm)))
 }

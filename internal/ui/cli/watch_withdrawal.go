@@ -115,15 +115,17 @@ func (w *watcher) listFrameReports(ctx context.Context, digest string) (reports 
 }
 
 // listBatchReports returns the reports of the frames with the batch and the video's name of first. It returns none if --batch may
-// have put another video of that name there, which shows as a job that has the name of first and is not among ownIDs.
+// have put another video of that name there, which shows as a job that is not among ownIDs and has the name of first or a lower offset.
 func (w *watcher) listBatchReports(ctx context.Context, first client.Job, ownIDs []string) (reports []frameReport, _ error) {
-	videoName, _ := video.ParseFrameName(first.Name)
+	videoName, firstOffset := video.ParseFrameName(first.Name)
 	hasOtherVideo := false
 	err := w.visitBatchJobs(ctx, first.Batch, func(scanned client.Job) {
-		if first.Batch == w.request.Batch && scanned.Name == first.Name && scanned.RetriedAs == "" && !slices.Contains(ownIDs, scanned.ID) {
+		name, offset := video.ParseFrameName(scanned.Name)
+		mayBeFirstFrame := scanned.Name == first.Name && scanned.RetriedAs == "" || name == videoName && offset < firstOffset
+		if first.Batch == w.request.Batch && mayBeFirstFrame && !slices.Contains(ownIDs, scanned.ID) {
 			hasOtherVideo = true
 		}
-		if name, offset := video.ParseFrameName(scanned.Name); name == videoName && (scanned.Report != nil || scanned.IsReportWithdrawn) {
+		if name == videoName && (scanned.Report != nil || scanned.IsReportWithdrawn) {
 			reports = append(reports, frameReport{offset, scanned.IsReportWithdrawn})
 		}
 	})
