@@ -199,7 +199,7 @@ The first test depends on the links' ages. With a kill 2 or 4 s later, each of s
 
 **Cause.** `awaitRepeatedBatch` allows 16 KiB for each round trip, or about 50 texts a second at 300 ms, while each narrow link holds over 100 texts. The first lost text blocks all later ones of its sender.
 
-**Test.** `simulator.TestKnownIssueLongRoundTripSlowsARepairBesideNarrowLinks` has those links and fails on each of its five seeds. It passes with a short round trip, and with a batch that sets no limit.
+**Test.** `simulator.TestKnownIssueLongRoundTripSlowsARepairBesideNarrowLinks` has those links and failed on each of its five seeds. It passed with a short round trip, and with a batch that sets no limit.
 
 | Round trip of the fast link | Repair time with batches of 16 KiB | With batches of 16 MiB |
 |---|---|---|
@@ -209,7 +209,18 @@ The first test depends on the links' ages. With a kill 2 or 4 s later, each of s
 | 300 ms (the test) | 9.0 to 10.5 s | 3.7 to 4.1 s |
 
 **Why the batches stay.** Commit 52db9ed, which repeats no offers, lost texts beside narrow links too. Without batches, a shared narrow radio was worse than at 52db9ed: 38 of 200 seeds were slow, against 11 without repeated offers.
-A batch that grows after each prompt acknowledgement might serve both cases, and is untried.
+
+**Partial fix.** A link that delivers a batch within 0.5 s now gets 256 KiB next. Doubling and quadrupling the batch were too slow. The shared radio had 8 slow seeds of 200 in every variant.
+
+| Next batch | Repair time at 100 ms | At 300 ms |
+|---|---|---|
+| Twice as large | 3.7 to 4.2 s | 5.3 to 7.3 s |
+| Four times as large | 3.6 to 4.0 s | 5.3 to 7.0 s |
+| 256 KiB | 3.3 to 3.9 s | 4.3 to 5.4 s |
+
+The tester's script then delivered all 600 texts in 3 of 3 runs. `simulator.TestRepairLeavesNarrowLinksForAFastOneWithDelay` has the case of 100 ms, and the known issue still fails on 3 of its 5 seeds.
+`custody.TestRepeatedOffersWaitForTheDeliveryOfTheirPreviousBatch` now applies its limit of 16 KiB only to the first batch, and still fails without batches.
+The cost is that a shared radio which delivers the first batch promptly gets the larger ones too.
 
 **An undiagnosed lead.** With 2,000 texts and four narrow links, the tester saw the fast link get almost nothing for 3 s. At round trips of 2 and 20 ms, such a stall lost texts in 5 of 8 runs of 47bdce58 and in 3 of 8 of its parent.
 It appeared only through the tester's Python proxy, and in none of 3 runs of each commit with links shaped by `tc`. The proxy may therefore be its cause, and it has no test.

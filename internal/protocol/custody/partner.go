@@ -46,6 +46,7 @@ type partner struct {
 	offerDelay, offerDelayAt time.Duration // of its slowest recent answer to the offer of a repair
 	repeatedBytes            int           // of the present batch of repeated offers
 	repeatedAt               time.Duration // of the latest of them
+	wasBatchPrompt           bool          // the link delivered the previous batch within queuedOfferTimeout
 }
 
 // isTrusted reports whether origin is the incarnation of p that was recently alive.

@@ -21,7 +21,8 @@ const (
 	minWaitRatio, offerDelayLifetime = 2, 5 * time.Second
 	// An idle link of the same narrow radio passes both tests. Repeated offers therefore go in batches, which end
 	// with the offer that reaches repeatBatchBytes, and each batch waits until the link has delivered the previous one.
-	repeatBatchBytes = 16 << 10
+	// A link that delivers a batch within queuedOfferTimeout gets promptBatchBytes next, which covers a long round trip.
+	repeatBatchBytes, promptBatchBytes = 16 << 10, 256 << 10
 )
 
 // queuedRepair is the state of a copy whose repair may wait on a link.
@@ -122,7 +123,7 @@ func (r *repairer) findFasterPartner(c *Copy, now time.Duration) mesh.NodeID {
 		case current.bytesPerSecond*(now-c.pairedAt).Seconds() < float64(minSpeedup*queuedBytes):
 		case now-c.pairedAt < minWaitRatio*r.partners.Get(id).getOfferDelay(now):
 		case r.config.Network.HasUnacknowledged(id, mesh.ClassRepair, now-queuedOfferTimeout): // such as offers that were repeated elsewhere
-		case !r.areOffersSuspended(c, id) && r.canQueueOffer(c, id) && !r.awaitRepeatedBatch(id):
+		case !r.areOffersSuspended(c, id) && r.canQueueOffer(c, id) && !r.awaitRepeatedBatch(id, now):
 			return id
 		}
 	}
@@ -130,15 +131,19 @@ func (r *repairer) findFasterPartner(c *Copy, now time.Duration) mesh.NodeID {
 }
 
 // awaitRepeatedBatch reports whether the link toward id still has a full batch of repeated offers. It begins the next batch otherwise.
-func (r *repairer) awaitRepeatedBatch(id mesh.NodeID) bool {
+func (r *repairer) awaitRepeatedBatch(id mesh.NodeID, now time.Duration) bool {
 	p := r.partners.Get(id)
 	if p == nil || p.repeatedBytes < repeatBatchBytes {
+		return false
+	}
+	isRecent := now-p.repeatedAt <= queuedOfferTimeout
+	if p.wasBatchPrompt && isRecent && p.repeatedBytes < promptBatchBytes {
 		return false
 	}
 	if r.config.Network.HasUnacknowledged(id, mesh.ClassRepair, p.repeatedAt) {
 		r.config.Environment.WakeBy(r.scanAt)
 		return true
 	}
-	p.repeatedBytes = 0
+	p.repeatedBytes, p.wasBatchPrompt = 0, isRecent
 	return false
 }

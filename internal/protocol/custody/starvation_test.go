@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -279,14 +280,16 @@ func TestRepeatedOffersWaitForTheDeliveryOfTheirPreviousBatch(t *testing.T) {
 	survivor := s.drones[0]
 	survivor.config.Network = inFlightNetwork{unmeasuredLinkNetwork{survivor.config.Network.(pacedNetwork)}}
 	s.drones[1].Crash()
-	var repeatedCount, maxBatchCount uint64
+	var repeatedCount, firstBatchCount, maxBatchCount uint64
 	for range repairTimeout / time.Millisecond {
 		s.Run(time.Millisecond)
 		currentCount := survivor.Environment.Counters["custody_offers_repeated"]
+		firstBatchCount = cmp.Or(firstBatchCount, currentCount)
 		repeatedCount, maxBatchCount = currentCount, max(maxBatchCount, currentCount-repeatedCount)
 	}
 	require.Greater(t, repeatedCount, uint64(itemCount/2))
-	require.LessOrEqual(t, maxBatchCount, uint64(repeatBatchBytes/sizeBytes+1))
+	require.LessOrEqual(t, firstBatchCount, uint64(repeatBatchBytes/sizeBytes+1))
+	require.LessOrEqual(t, maxBatchCount, uint64(promptBatchBytes/sizeBytes+1))
 	s.requireSettled(0, itemCount, survivor)
 }
 

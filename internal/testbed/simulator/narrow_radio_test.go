@@ -196,3 +196,10 @@ func TestKnownIssueLongRoundTripSlowsARepairBesideNarrowLinks(t *testing.T) {
 		assert.Less(t, measureRepairWithRoundTrip(t, seed, 300*time.Millisecond), RepairLimit, "seed %d", seed)
 	}
 }
+
+func TestRepairLeavesNarrowLinksForAFastOneWithDelay(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 5; seed++ {
+		assert.Less(t, measureRepairWithRoundTrip(t, seed, 100*time.Millisecond), RepairLimit, "seed %d", seed)
+	}
+}
