@@ -47,3 +47,6 @@ The cost is on the safe side: if that job is the video's own but is missing from
 **A kill without an .SRT file (open).** The same tester killed `submit --watch --batch` while the first frames of a video without an .SRT file waited for coverage, and added the file before the restart. After a withdrawal and a correction of the file, the finding was open again.
 `recordFrameRequest` journals no request without a recording ID, so the first frame's job counts as another video's, and nothing is muted. This is no regression. There was no time for an attempt at a fix.
 The test is `TestKnownIssueWithdrawalIsForgottenAfterAKillWithoutASidecar`.
+
+**A cost of the fix for a second video of the same name.** Its tester, a model, resumed the journal of an earlier release, which names no job of the first frame. The video's own earlier frames then count as another video's, and a rescan repeats withdrawn reports
+(`cli.TestKnownIssueWithdrawalIsForgottenWithAJournalOfAnEarlierRelease`). The fix stays, because a repeated report is better than a survivor who is never reported. Applying its rule only to jobs of a journaled start is untried.

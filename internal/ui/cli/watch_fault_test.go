@@ -620,3 +620,22 @@ func TestKnownIssueWithdrawalIsForgottenAfterAKillWithoutASidecar(t *testing.T) 
 	watchUntil(t, card, 1, flags...)
 	require.Empty(t, listOpenReports(listJobs(t, swarm)))
 }
+
+func TestKnownIssueWithdrawalIsForgottenWithAJournalOfAnEarlierRelease(t *testing.T) {
+	knownissue.Expect(t, "an earlier release journals no job of the first frame, so the video's own frames count as another video's")
+	swarm, profileDirectory := startSwarm(t)
+	card, flags := writeFlightWithSidecar(t), []string{"--kind=person", "--batch=flight"}
+	watchUntil(t, card, 1, flags...)
+	require.NotEmpty(t, listOpenReports(listJobs(t, swarm)))
+	runCommand(t, 0, "withdraw", "flight")
+	journalPaths, _ := filepath.Glob(filepath.Join(profileDirectory, "watch-*.txt")) // the pattern is valid
+	require.Len(t, journalPaths, 1)
+	journal, err := os.ReadFile(journalPaths[0])
+	require.NoError(t, err)
+	lines := slices.DeleteFunc(strings.SplitAfter(string(journal), "\n"), func(line string) bool { return strings.Contains(line, `"started_sha256"`) })
+	require.NoError(t, os.WriteFile(journalPaths[0], []byte(strings.Join(lines, "")), 0o600))
+	corrected := bytes.ReplaceAll(samplevideo.FormatTelemetry(), []byte("gb_yaw: 0.0"), []byte("gb_yaw: 0.2"))
+	require.NoError(t, os.WriteFile(filepath.Join(card, "a.SRT"), corrected, 0o600))
+	watchUntil(t, card, 1, flags...)
+	require.Empty(t, listOpenReports(listJobs(t, swarm)))
+}
