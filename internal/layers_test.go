@@ -20,7 +20,8 @@ const modulePrefix = "github.com/vuhara/swarmnet/"
 // testbed is last, so a node can learn about its links only from packets.
 var layers = []string{
 	"internal/base", "internal/identity", "internal/store", "internal/net", "internal/protocol", "internal/compute",
-	"internal/node", "client", "internal/ui", "packaging", "internal/field", "scenarios", "internal/testbed",
+	"client", "internal/mission/roster", "internal/mission/event", "internal/mission/fold", "internal/mission/replica",
+	"internal/node", "internal/service", "internal/mission", "internal/scan", "internal/ui", "packaging", "internal/field", "scenarios", "internal/testbed",
 }
 
 func isWithin(directory string, roots ...string) bool {
@@ -65,8 +66,11 @@ func TestPackagesImportOnlyTheirOwnAndLowerLayers(t *testing.T) {
 
 // A simulation is repeatable only if the protocols take all input from their mesh.Environment.
 func TestProtocolsImportNoSourceOfIOOrGlobalRandomness(t *testing.T) {
-	deterministic := []string{"internal/base", "internal/store", "internal/net", "internal/protocol", "internal/node/assembly"}
-	adapters := []string{"internal/base/input", "internal/base/secretfile", "internal/base/yamlfile", "internal/net/radio/udp"}
+	deterministic := []string{
+		"internal/base", "internal/store", "internal/net", "internal/protocol", "internal/node/assembly",
+		"internal/mission/roster", "internal/mission/event", "internal/mission/fold", "internal/mission/replica",
+	}
+	adapters := []string{"internal/base/input", "internal/base/realtime", "internal/base/secretfile", "internal/base/yamlfile", "internal/net/radio/udp"}
 	visitImports(t, func(directory, imported string) {
 		if isWithin(directory, deterministic...) && !isWithin(directory, adapters...) {
 			assert.NotContains(t, []string{"context", "crypto/rand", "math/rand", "net", "os", "syscall"}, imported, "package %s", directory)

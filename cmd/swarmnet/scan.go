@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
-	"github.com/vuhara/swarmnet/internal/compute/localscan"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
+	"github.com/vuhara/swarmnet/internal/scan/localscan"
 	"github.com/vuhara/swarmnet/internal/ui/cli"
 )
 

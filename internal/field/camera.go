@@ -15,8 +15,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/field/camera"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 const (
@@ -51,12 +52,12 @@ func detachCall(call func(context.Context) error) func(context.Context) error {
 // assembleCamera runs the drone's camera as a handheld beside it, with a store and an HTTP API of its own. It wraps
 // the radio of droneConfig. The vehicle is nil without an autopilot.
 func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config, vehicle *autopilot.Vehicle, poses *camera.PoseHistory) error {
-	id, roster := p.environment.Self.ID.GetCamera(), p.keyring.GetRoster()
+	id, devices := p.environment.Self.ID.GetCamera(), p.keyring.GetRoster()
 	stackConfig, err := assembly.AttachCamera(droneConfig, p.loop.NewEnvironment(id, p.logger.With("camera", id)))
 	if err != nil {
 		return err
 	}
-	disk, err := p.loop.OpenStore(filepath.Join(config.DataDirectory, roster.GetFingerprint()+"-"+id.String()), config.StoreMB<<20, p.logger)
+	disk, err := p.loop.OpenStore(filepath.Join(config.DataDirectory, devices.GetFingerprint()+"-"+id.String()), config.StoreMB<<20, p.logger)
 	if err != nil {
 		return fmt.Errorf("open the camera's store: %w", err)
 	}
@@ -67,7 +68,7 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	}
 	p.recordPoses(poses, stackConfig.Navigator, vehicle)
 	user := service.User{Handheld: handhelds.GetHandheld(id)}
-	reports, err := camera.LoadReportLog(filepath.Join(config.DataDirectory, roster.GetFingerprint()+"-camera-reports.txt"))
+	reports, err := camera.LoadReportLog(filepath.Join(config.DataDirectory, devices.GetFingerprint()+"-camera-reports.txt"))
 	if err != nil {
 		p.logger.Warn("images that an earlier device ID reported may be reported again", "error", err.Error())
 	}
@@ -77,7 +78,7 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 		Path: config.Camera, Submit: submitter.SubmitImage, IsSubmitted: submitter.IsSubmitted, Segments: user.Records, Reports: reports, Poses: poses, Logger: p.logger,
 	}
 	addMissionFault := func(err error) error {
-		if !slices.ContainsFunc(handhelds.GetRoster().Contacts, func(contact service.Contact) bool { return contact.IsCommandPost }) {
+		if !slices.ContainsFunc(handhelds.GetRoster().Contacts, func(contact roster.Contact) bool { return contact.IsCommandPost }) {
 			err = errors.Join(err, errors.New("the mission has no command post to send findings to"))
 		}
 		return err

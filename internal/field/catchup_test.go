@@ -14,9 +14,9 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/testbed/loopback"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 // requestAPI decodes the body into target, unless that is nil, and returns the status.

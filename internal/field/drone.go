@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/field/camera"
@@ -140,10 +141,10 @@ func (s *droneSupervisor) abandonHandOver() {
 }
 
 // getSample implements monitor.Source.
-func (s *droneSupervisor) getSample(ctx context.Context) (sample monitor.Sample, err error) {
+func (s *droneSupervisor) getSample(ctx context.Context) (sample mesh.Sample, err error) {
 	err = s.loop.Call(ctx, func() {
 		snapshot := s.node.GetSnapshot()
-		sample = monitor.Sample{Counters: maps.Clone(s.environment.Counters), Faults: maps.Clone(s.environment.Faults), Gauges: map[string]float64{
+		sample = mesh.Sample{Counters: maps.Clone(s.environment.Counters), Faults: maps.Clone(s.environment.Faults), Gauges: map[string]float64{
 			"neighbor_drones":    float64(snapshot.NeighborCount),
 			"neighbor_handhelds": float64(len(s.node.Router.GetHandheldLinks())),
 			"copies":             float64(snapshot.CopyCount),

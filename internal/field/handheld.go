@@ -7,9 +7,9 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/api"
 	"github.com/vuhara/swarmnet/internal/ui/console"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 	"github.com/vuhara/swarmnet/internal/ui/tak"
 )
 

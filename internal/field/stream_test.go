@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 func TestFramesOfACameraStreamFormOneFinding(t *testing.T) {

@@ -78,7 +78,7 @@ var mutations = []mutation{
 	{"marks-ignored", messageTests, []edit{{"protocol/message/stream_check.go", "r.inbox.raiseDurable(reply.id)", ""}}},
 	{"no-copy-search", messageTests, []edit{{"protocol/message/copy_search.go", "s.outbox.store.HasLostWrites()", "false"}}},
 	{"copy-search-forgotten-in-crash", messageTests, []edit{{"protocol/message/copy_search.go", "isNeeded = true", ""}}},
-	{"private-message-shared", apiTests, []edit{{"ui/service/visibility.go", "slices.Contains(addressees, u.Phone)", "true"}}},
+	{"private-message-shared", apiTests, []edit{{"service/visibility.go", "slices.Contains(addressees, u.Phone)", "true"}}},
 
 	{"attachment-receipt-without-write", attachmentTests, []edit{{"protocol/attachment/downloader.go", "d.removeDownload(current)\n\tif err != nil {", "d.removeDownload(current)\nif false {"}}},
 	{"queued-attachment-evicted", attachmentTests, []edit{{"protocol/attachment/uploader.go", "disk.isPinned = u.uploads.Has", "disk.isPinned = func(ID) bool { return false }"}}},

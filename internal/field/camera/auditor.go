@@ -10,8 +10,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (

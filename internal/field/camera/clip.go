@@ -14,9 +14,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/video"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 const (

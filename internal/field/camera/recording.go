@@ -15,9 +15,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 // An MJPEG or SEQ file may grow, and may exceed the limits of a job. It is therefore submitted in segments of whole

@@ -24,16 +24,16 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
-	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/field/autopilot"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata/samplevideo"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // testCamera is a Directory with a Submitter. It stands for their job ledger and their store.

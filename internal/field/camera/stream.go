@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/video"
-	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
 const (

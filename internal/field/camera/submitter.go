@@ -9,12 +9,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/ui/realtime"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (

@@ -11,13 +11,13 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/model/disk"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // A sync takes minSyncLatency plus an exponential time, like that of a disk shared by a full fleet.

@@ -8,9 +8,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // access says whose token an operation needs.

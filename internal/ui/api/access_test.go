@@ -16,9 +16,9 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/ui/api"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // openRequest sends the header of a request on a new connection.

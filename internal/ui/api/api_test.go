@@ -21,10 +21,10 @@ import (
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/ui/api"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/photo"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/photo"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // Limits of a request's body. docs/api.md and openapi.yaml state them.

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 func (f *fixture) sendMayday(key, body string, knownIDs []string) (client.Message, error) {

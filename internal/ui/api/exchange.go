@@ -11,8 +11,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // exchange is one request and its response. Its parse methods return a default and record the first

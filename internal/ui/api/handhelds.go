@@ -6,7 +6,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 func (s *Server) getRoster(e *exchange) error {
@@ -57,7 +58,7 @@ func convertStatus(status service.Status) client.Status {
 	}
 }
 
-func convertContact(contact service.Contact) client.Contact {
+func convertContact(contact roster.Contact) client.Contact {
 	return client.Contact{
 		ID: contact.ID.String(), Callsign: contact.Callsign, Team: contact.Team, IsCommandPost: contact.IsCommandPost,
 		Address: contact.Address(), IsPhone: contact.Phone != "", Handheld: contact.Handheld,

@@ -8,9 +8,9 @@ import (
 	"net/netip"
 	"strings"
 
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 	"github.com/vuhara/swarmnet/internal/ui/pki"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const certificatePath = "/certificate.crt"

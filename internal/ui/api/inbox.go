@@ -9,8 +9,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const keepAliveInterval = 15 * time.Second

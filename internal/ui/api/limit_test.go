@@ -14,8 +14,8 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const lateJobPath = own + "/jobs?kind=hotspot&allow_late=true"

@@ -10,9 +10,9 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/compute/photo"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/photo"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (
@@ -136,7 +136,7 @@ func listMessages(e *exchange) error {
 	})})
 }
 
-func convertMessage(roster *service.Roster, status message.Status, undeliveredLimit int) client.Message {
+func convertMessage(roster *roster.Roster, status message.Status, undeliveredLimit int) client.Message {
 	getContact := func(id mesh.NodeID) client.Contact { return convertContact(roster.GetContact(id)) }
 	recipients := []client.Contact{}
 	for _, phone := range status.RecipientPhones {

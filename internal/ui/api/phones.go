@@ -14,8 +14,8 @@ import (
 	qr "github.com/piglig/go-qr"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // maxSmallRequestBytes limits the JSON of a pairing or a position.

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/compute/photo"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
-	"github.com/vuhara/swarmnet/internal/ui/photo"
 )
 
 // Store format 2 has no attachments, so its record of a large photo is a JPEG that fits the body.

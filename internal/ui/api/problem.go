@@ -6,14 +6,15 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/compute/photo"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/photo"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 var (
@@ -51,7 +52,7 @@ var problemKinds = []struct {
 	{service.ErrNotFound, http.StatusNotFound, "not_found", 0},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "too_large", 0},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", 0},
-	{service.ErrUnknownRecipient, http.StatusUnprocessableEntity, "unknown_recipient", 0},
+	{roster.ErrUnknownRecipient, http.StatusUnprocessableEntity, "unknown_recipient", 0},
 	{job.ErrKeyConflict, http.StatusUnprocessableEntity, "idempotency_key_conflict", 0},
 	{message.ErrKeyConflict, http.StatusUnprocessableEntity, "idempotency_key_conflict", 0},
 	{errBusy, http.StatusTooManyRequests, "too_many_uploads", time.Second},

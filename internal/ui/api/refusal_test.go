@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // diskStall holds back the completion of every write while it lasts. It belongs to the event loop.

@@ -18,13 +18,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/vuhara/swarmnet/internal/ui/clips"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/scan/clips"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
 	"github.com/vuhara/swarmnet/internal/ui/pki"
 	"github.com/vuhara/swarmnet/internal/ui/rescuer"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 //go:embed openapi.yaml

@@ -13,8 +13,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 func TestHandheldReplacesTheFieldsThatOrderMessages(t *testing.T) {
@@ -101,7 +101,7 @@ func TestResendReturnsTheAutomaticCopyOfAMayday(t *testing.T) {
 		require.NoError(t, ctx.Err())
 		time.Sleep(10 * time.Millisecond)
 	}
-	automatic, err := handheld.Outbox.SendMessage(ctx, handheld.GetRoster().NewAutomaticCopyRequests(sent[0], []mesh.NodeID{replacement})[0])
+	automatic, err := handheld.Outbox.SendMessage(ctx, service.NewAutomaticCopyRequests(handheld.GetRoster(), sent[0], []mesh.NodeID{replacement})[0])
 	require.NoError(t, err)
 	resent, err := sender.ResendMessage(ctx, mayday.ID)
 	require.NoError(t, err)

@@ -14,8 +14,8 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/video"
-	"github.com/vuhara/swarmnet/internal/ui/clips"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/scan/clips"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 // docs/video.md and openapi.yaml state these limits.

@@ -14,7 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
 	"github.com/vuhara/swarmnet/internal/compute/video"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 // batchManifest lists the files of a batch that commands with one idempotency key have submitted.

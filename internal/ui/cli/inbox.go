@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/ui/realtime"
+	"github.com/vuhara/swarmnet/internal/base/realtime"
 )
 
 type inboxOptions struct {

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 const formatText, formatJSON = "text", "json"

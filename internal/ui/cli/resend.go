@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/ui/realtime"
+	"github.com/vuhara/swarmnet/internal/base/realtime"
 )
 
 // The query for a revoked recipient's receipts takes about 2 s, and does not end without coverage.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/input"
+	"github.com/vuhara/swarmnet/internal/compute/photo"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/photo"
 )
 
 var awaitableStates = []string{string(client.MessageQueued), string(client.MessageStored), string(client.MessageDelivered)}

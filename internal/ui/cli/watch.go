@@ -18,10 +18,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/compute/batch"
+	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
-	"github.com/vuhara/swarmnet/internal/ui/realtime"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 // watchInterval is the time between two listings of a watched directory. A file is read once

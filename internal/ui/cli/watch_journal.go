@@ -13,8 +13,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/secretfile"
-	"github.com/vuhara/swarmnet/internal/compute/batch"
 	"github.com/vuhara/swarmnet/internal/compute/video"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 // journalEntry is a finished file of a watched directory. Its line is "JOB VERSION", a tab and the JSON.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vuhara/swarmnet/internal/compute/batch"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 func TestJournalKeepsLinesOfEarlierReleasesAndDropsATornOne(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
 func newWithdrawCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // restoreAfterRevokedSendersEnds restores the only post from a backup that precedes every kind of end of the incidents
@@ -110,7 +110,7 @@ func TestLargeMissionPassesOnAPartialDeletionAndSamplesAFullOne(t *testing.T) {
 	const handheldCount = 200
 	runMission(t, func(m *mission) {
 		for index := 7; index < handheldCount; index++ {
-			m.contacts = append(m.contacts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index)})
+			m.contacts = append(m.contacts, roster.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index)})
 		}
 		for index := 7; index < handheldCount; index++ {
 			m.startNode(mesh.HandheldID(index))
@@ -185,7 +185,7 @@ func TestNewTeamMemberLearnsWhatAnOutdatedPostMissed(t *testing.T) {
 				m.deliverAll()
 				test.change(m, id)
 				m.deliverAll(m.nodes[test.outdatedIndex])
-				member := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
+				member := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
 				current.laterRoster.Store(nil)
 				m.deliverAll(current, m.nodes[1])
 				require.Len(m.t, listAssignments(member), 1)
@@ -213,7 +213,7 @@ func TestOtherPostCopiesNoAssignmentOfAnUnchangedTeam(t *testing.T) {
 		m.respond(m.nodes[0], id, client.ResponseAssigned, "south")
 		m.deliverAll()
 		m.restart(m.nodes[firstPost])
-		m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "north"})
+		m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "north"})
 		m.deliverAll()
 		require.False(m.t, slices.ContainsFunc(m.nodes[firstPost].listSent(), func(sent message.Status) bool { return sent.ContentType == client.ContentTypeResponse }))
 	})
@@ -227,7 +227,7 @@ func TestAssignedTeamWithoutMembersIsAFault(t *testing.T) {
 		m.revoke(3)
 		m.deliverAll()
 		require.Contains(m.t, strings.Join(m.nodes[0].getAlerts("").Faults, "\n"), "The assignee south")
-		m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
+		m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
 		m.deliverAll()
 		require.Empty(m.t, m.nodes[0].getAlerts("").Faults)
 	})

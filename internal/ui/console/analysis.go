@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (
@@ -45,14 +45,14 @@ const (
 // analysis derives the state of each drone and handheld from a picture.
 type analysis struct {
 	telemetry.Picture
-	roster     *service.Roster
+	roster     *roster.Roster
 	reachM     float64
 	states     []droneState // by index into Drones
 	coverages  []coverage   // by index into Handhelds
 	partitions [][]int      // groups of cut-off drones
 }
 
-func analyzePicture(picture telemetry.Picture, roster *service.Roster) *analysis {
+func analyzePicture(picture telemetry.Picture, roster *roster.Roster) *analysis {
 	a := &analysis{Picture: picture, roster: roster, reachM: minReachM}
 	var reaches []float64
 	for _, drone := range picture.Drones {

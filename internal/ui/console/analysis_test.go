@@ -9,8 +9,8 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const staleAge = 30 * time.Second
@@ -51,7 +51,7 @@ func listTexts(findings []finding) (texts []string) {
 }
 
 func TestHealthySwarmHasNoFindings(t *testing.T) {
-	view := buildMapView(buildChain(4), &service.Roster{})
+	view := buildMapView(buildChain(4), &roster.Roster{})
 	require.Equal(t, []finding{}, view.Findings, "an array in JSON")
 	require.Empty(t, view.Advice)
 	require.Equal(t, [][3]int{{0, 1, 10}, {1, 2, 10}, {2, 3, 10}}, view.Links)
@@ -62,7 +62,7 @@ func TestDronesThatFallSilentTogetherAreAPartition(t *testing.T) {
 	for index := 2; index < 5; index++ {
 		silenceDrone(&picture, index, staleAge)
 	}
-	view := buildMapView(picture, &service.Roster{})
+	view := buildMapView(picture, &roster.Roster{})
 	require.Equal(t, []string{"3 drones and 30 rescuers cut off from the command post"}, listTexts(view.Findings))
 	require.Equal(t, staleAge.Seconds(), view.Findings[0].AgeS)
 	require.Equal(t, []string{"Bridge a 1000 m gap to 3 cut-off drones and 30 rescuers"}, listTexts(view.Advice))
@@ -75,7 +75,7 @@ func TestSeparateLossesLeaveCoverageGaps(t *testing.T) {
 	silenceDrone(&picture, 3, staleAge)
 	silenceDrone(&picture, 4, 10*staleAge)
 	picture.Handhelds[40].Position.Y = 9000
-	view := buildMapView(picture, &service.Roster{})
+	view := buildMapView(picture, &roster.Roster{})
 	require.Equal(t, []string{"19 rescuers out of contact", "1 rescuer out of contact", "Drone d3 is silent", "Drone d4 is silent"}, listTexts(view.Findings))
 	require.Equal(t, "Restore contact with 19 rescuers", view.Advice[0].Text)
 	require.InDelta(t, 3700, view.Advice[0].At.X, 50)
@@ -84,7 +84,7 @@ func TestSeparateLossesLeaveCoverageGaps(t *testing.T) {
 func TestLandedDroneIsNoAlert(t *testing.T) {
 	picture := buildChain(4)
 	picture.Drones[3].Age, picture.Drones[3].Load.IsDraining = staleAge, true
-	view := buildMapView(picture, &service.Roster{})
+	view := buildMapView(picture, &roster.Roster{})
 	require.Equal(t, droneLanded, view.Drones[3].State)
 	require.Empty(t, view.Findings)
 }
@@ -94,7 +94,7 @@ func TestAdviceRanksOverloadedSitesByRefusedShare(t *testing.T) {
 	picture.Drones[1].Load.Utilization = 0.95
 	picture.Drones[3].JobsPerSecond, picture.Drones[3].OverloadedPerSecond = 50, 1
 	picture.Drones[6].JobsPerSecond, picture.Drones[6].OverloadedPerSecond = 50, 30
-	view := buildMapView(picture, &service.Roster{})
+	view := buildMapView(picture, &roster.Roster{})
 	require.Equal(t, droneReporting, view.Drones[3].State)
 	require.Len(t, view.Findings, 2)
 	require.Equal(t, []*point{{X: 6200, Y: 1}, {X: 1200, Y: 1}}, []*point{view.Advice[0].At, view.Advice[1].At})
@@ -108,7 +108,7 @@ func TestSilenceIsNotBlamedOnTheSwarmWhileTheCommandPostCannotHear(t *testing.T)
 		picture := buildChain(3)
 		silenceDrone(&picture, 2, staleAge)
 		change(&picture)
-		require.Empty(t, buildMapView(picture, &service.Roster{}).Findings)
+		require.Empty(t, buildMapView(picture, &roster.Roster{}).Findings)
 	}
 }
 
@@ -118,7 +118,7 @@ func TestSilentDronesWhoseRescuersMovedToOthersCutNobodyOff(t *testing.T) {
 	for index := 20; index < 40; index++ {
 		picture.Handhelds[index].Drone = mesh.DroneID(1)
 	}
-	view := buildMapView(picture, &service.Roster{})
+	view := buildMapView(picture, &roster.Roster{})
 	require.Equal(t, []string{"2 drones fell silent together; no rescuer lost contact"}, listTexts(view.Findings))
 	require.Equal(t, "d2, d3", view.Findings[0].Names)
 	require.Equal(t, 40, view.ContactCount)
@@ -133,7 +133,7 @@ func TestAlertsAccountForEveryRescuerWhoIsNotInContact(t *testing.T) {
 	picture.Drones[5].Handhelds = slices.Concat(picture.Drones[5].Handhelds, picture.Drones[4].Handhelds)
 	picture.Handhelds[10].Position = geo.Point{}
 	picture.Unheard = []mesh.NodeID{mesh.DroneID(6), mesh.HandheldID(60)}
-	view := buildMapView(picture, &service.Roster{})
+	view := buildMapView(picture, &roster.Roster{})
 	require.Equal(t, []string{
 		"2 drones and 20 rescuers cut off from the command post", "9 rescuers out of contact", "Drone d1 is silent",
 		"1 rescuer out of contact, with no known position", "1 drone never reported", "1 rescuer never reported",
@@ -148,11 +148,11 @@ func TestSecondDroneIsAdvisedOnlyForRescuersWithASingleLink(t *testing.T) {
 	for _, drone := range picture.Drones {
 		drone.ReachM = 300 // an estimate that excludes the neighbor
 	}
-	require.Empty(t, buildMapView(picture, &service.Roster{}).Advice)
+	require.Empty(t, buildMapView(picture, &roster.Roster{}).Advice)
 	for index := range 4 {
 		picture.Handhelds[index].HasSingleLink = true
 	}
-	require.Equal(t, []string{"Give 4 rescuers a second drone in reach"}, listTexts(buildMapView(picture, &service.Roster{}).Advice))
+	require.Equal(t, []string{"Give 4 rescuers a second drone in reach"}, listTexts(buildMapView(picture, &roster.Roster{}).Advice))
 }
 
 func TestFaultsAreAlertsWithOrWithoutAPosition(t *testing.T) {
@@ -160,7 +160,7 @@ func TestFaultsAreAlertsWithOrWithoutAPosition(t *testing.T) {
 	picture.Faults = []telemetry.Fault{{Name: "disk", Detail: "EIO"}}
 	picture.Drones[1].Fix.Valid, picture.Drones[1].Faults = false, []telemetry.Fault{{Name: "autopilot", Detail: "no heartbeat"}}
 	picture.Handhelds[3].Faults = []telemetry.Fault{{Name: "radio_send", Detail: "no route"}}
-	view := buildMapView(picture, &service.Roster{})
+	view := buildMapView(picture, &roster.Roster{})
 	require.Equal(t, []string{
 		"Command post: disk fault (EIO)", "Drone d1: autopilot fault (no heartbeat)", "Handheld h3: radio send fault (no route)",
 	}, listTexts(view.Findings))
@@ -171,7 +171,7 @@ func TestOnTimeShareCountsAllOutcomesAndAPeriodWithoutReportsHasNoValues(t *test
 	picture := buildChain(2)
 	jobs := telemetry.JobTotals{FailedCount: 1, RefusedCount: 2, LateCount: 1, Latencies: [telemetry.LatencyBucketCount]uint64{7}}
 	picture.Samples = []telemetry.Sample{{Duration: time.Second, Jobs: jobs, ReportCount: 2}, {Duration: time.Second}}
-	view := buildMapView(picture, &service.Roster{})
+	view := buildMapView(picture, &roster.Roster{})
 	require.Equal(t, []uint64{6, 10}, []uint64{view.OnTimeJobCount, view.RecentJobCount})
 	require.Equal(t, 60.0, *view.Samples[0].OnTimePercent)
 	require.Nil(t, view.Samples[1].sampleValues)
@@ -183,6 +183,6 @@ func BenchmarkMapView(b *testing.B) {
 		silenceDrone(&picture, index, staleAge)
 	}
 	for b.Loop() {
-		buildMapView(picture, &service.Roster{})
+		buildMapView(picture, &roster.Roster{})
 	}
 }

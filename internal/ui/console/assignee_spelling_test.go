@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
 func TestPhoneGetsItsAssignmentInAnyLetterCase(t *testing.T) {

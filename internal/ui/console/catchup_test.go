@@ -10,6 +10,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 func TestPostGetsTheMaydayOfAHandheldThatWasLostBeforeItsAnswer(t *testing.T) {
@@ -88,7 +89,7 @@ func TestResentUrgentTextJoinsTheIncidentOfTheCatchUp(t *testing.T) {
 		post := m.enrollPost("Command")
 		m.deliverAll()
 		m.respond(post, id, client.ResponseAssigned, "h3")
-		_, err := sender.SendMessage(m.t.Context(), sender.GetRoster().NewCopyRequest(sender.listSent()[0], []mesh.NodeID{post.self}))
+		_, err := sender.SendMessage(m.t.Context(), service.NewCopyRequest(sender.GetRoster(), sender.listSent()[0], []mesh.NodeID{post.self}))
 		require.NoError(m.t, err)
 		m.deliverAll()
 		for range 2 {

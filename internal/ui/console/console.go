@@ -14,10 +14,11 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // PagePath is the URL path of the console.
@@ -37,8 +38,8 @@ type Loop interface {
 
 // Handheld is the part of service.Handheld that the console uses.
 type Handheld interface {
-	GetContact() service.Contact
-	GetRoster() *service.Roster
+	GetContact() roster.Contact
+	GetRoster() *roster.Roster
 }
 
 // Attachments is the part of service.AttachmentStore that the console uses.

@@ -18,9 +18,9 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (
@@ -333,7 +333,7 @@ func (h *history) checkNewcomers() {
 	if h.random.IntN(2) == 0 {
 		h.revoke(1)
 	}
-	enrolled := h.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+	enrolled := h.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 	h.deliverAll()
 	state := h.describeSharedState(enrolled)
 	for name, value := range expected {
@@ -343,7 +343,7 @@ func (h *history) checkNewcomers() {
 		h.revoke(0)
 		h.revoke(firstPost)
 	}
-	post := h.enroll(service.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true})
+	post := h.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true})
 	require.NoError(h.t, post.log.RequestCatchUp(h.t.Context(), ""))
 	h.deliverAll()
 	require.Equal(h.t, expected, h.describeSharedState(post), "the new post")

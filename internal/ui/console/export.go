@@ -13,8 +13,8 @@ import (
 	"unicode/utf16"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/compute/batch"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/scan/batch"
 )
 
 // exportColumns are the CSV columns and the GeoJSON properties. A nil value is an empty cell or null.

@@ -23,12 +23,13 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/api/apitest"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const rescuerCount = 5
@@ -51,12 +52,12 @@ type commandPost struct {
 	calls       []string
 	patterns    []string
 	contract    *apitest.Contract
-	laterRoster atomic.Pointer[service.Roster] // replaces roster while the log runs
+	laterRoster atomic.Pointer[roster.Roster] // replaces roster while the log runs
 
 	readDelay, sendDelay time.Duration // of each call of ReadRecords and SendMessage
 
 	mutex              sync.Mutex // guards the remaining fields, which the log's goroutine reads
-	roster             *service.Roster
+	roster             *roster.Roster
 	inbox              []message.Delivery
 	deletedCursor      uint64 // the inbox no longer has the entries up to it
 	acknowledged       uint64
@@ -79,18 +80,18 @@ type commandPost struct {
 // The indexes of two further command posts.
 const firstPost, secondPost = rescuerCount, rescuerCount + 1
 
-func newRoster(otherPosts ...int) *service.Roster {
-	contacts := []service.Contact{{ID: mesh.HandheldID(0), Callsign: "Command", IsCommandPost: true}}
+func newRoster(otherPosts ...int) *roster.Roster {
+	contacts := []roster.Contact{{ID: mesh.HandheldID(0), Callsign: "Command", IsCommandPost: true}}
 	for index := 1; index < rescuerCount; index++ {
-		contacts = append(contacts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index), Team: []string{"north", "south"}[(index-1)/2]})
+		contacts = append(contacts, roster.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index), Team: []string{"north", "south"}[(index-1)/2]})
 	}
 	for _, index := range otherPosts {
-		contacts = append(contacts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("post", index), IsCommandPost: true})
+		contacts = append(contacts, roster.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("post", index), IsCommandPost: true})
 	}
-	return service.NewRoster(testOrigin, contacts)
+	return roster.New(testOrigin, contacts)
 }
 
-func newHandheld(t testing.TB, index int, roster *service.Roster) *commandPost {
+func newHandheld(t testing.TB, index int, roster *roster.Roster) *commandPost {
 	p := &commandPost{t: t, self: mesh.HandheldID(index), roster: roster, incarnation: 1, records: map[string]service.Record{}, onSent: func() {}, onReceived: func() {}}
 	p.startConsole(false)
 	t.Cleanup(func() { p.stop() })
@@ -308,13 +309,13 @@ func (p *commandPost) SetHistory(history service.History) {
 	}
 }
 
-func (p *commandPost) GetRoster() *service.Roster {
+func (p *commandPost) GetRoster() *roster.Roster {
 	return cmp.Or(p.laterRoster.Load(), p.roster)
 }
 
 func (p *commandPost) GetRevokedPairingID(string) string { return "" }
 func (p *commandPost) RegisterLog(context.Context) error { return nil }
-func (p *commandPost) GetContact() service.Contact       { return p.GetRoster().GetContact(p.self) }
+func (p *commandPost) GetContact() roster.Contact        { return p.GetRoster().GetContact(p.self) }
 func (p *commandPost) Watch()                            { p.watchCount++ }
 func (p *commandPost) GetPicture() telemetry.Picture     { return telemetry.Picture{} }
 func (p *commandPost) HandlePage(string, fs.FS)          {}

@@ -7,9 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 func (p *commandPost) setPosition(rescuerIndex int, eastM float64) {
@@ -100,7 +101,7 @@ func TestClosureReachesTheTeamThatTheSenderHasLeft(t *testing.T) {
 	p.deleteInbox()
 	p.stop()
 	p.roster.Contacts[1].Team = "south"
-	p.roster = service.NewRoster(testOrigin, p.roster.Contacts)
+	p.roster = roster.New(testOrigin, p.roster.Contacts)
 	p.startConsole(false)
 	require.Equal(t, http.StatusOK, p.sendResponse(incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}))
 	require.Len(t, p.listSent()[0].Recipients, rescuerCount)

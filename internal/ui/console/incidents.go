@@ -9,11 +9,12 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (
@@ -33,7 +34,7 @@ var problemKinds = []struct {
 	{message.ErrInvalidRequest, http.StatusBadRequest, "invalid_request"},
 	{service.ErrNotFound, http.StatusNotFound, "not_found"},
 	{incident.ErrChanged, http.StatusConflict, "incident_changed"},
-	{service.ErrUnknownRecipient, http.StatusUnprocessableEntity, "unknown_recipient"},
+	{roster.ErrUnknownRecipient, http.StatusUnprocessableEntity, "unknown_recipient"},
 	{message.ErrRecipientRevoked, http.StatusUnprocessableEntity, "unknown_recipient"},
 	{message.ErrKeyConflict, http.StatusUnprocessableEntity, "idempotency_key_conflict"},
 	{store.ErrFull, http.StatusInsufficientStorage, "store_full"},

@@ -11,8 +11,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 )
 
 // markerEdit is a deletion if remarks is empty. Its addresses are separated by spaces.
@@ -111,7 +111,7 @@ func TestPostGetsItsMarkerBackAfterALargeEnrollment(t *testing.T) {
 		m.sendMarkerEdit(markerEdit{0, "hazard", allHands})
 		m.deliverAll()
 		for index := 10; index < 2500; index++ {
-			m.contacts = append(m.contacts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("added", index)})
+			m.contacts = append(m.contacts, roster.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("added", index)})
 		}
 		for index := 1; index <= 3; index++ {
 			m.nodes[index].laterRoster.Store(m.buildRoster())

@@ -12,16 +12,17 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 // mission connects the logs of the posts h0 and firstPost and of the rescuers h1 to h3, in virtual time.
 type mission struct {
 	t           *testing.T
 	nodes       map[int]*commandPost
-	contacts    []service.Contact
+	contacts    []roster.Contact
 	teamHistory map[mesh.NodeID][]string
 	now         time.Duration
 	clockSteps  map[mesh.NodeID]time.Duration
@@ -50,7 +51,7 @@ func newMission(t *testing.T) *mission {
 	time.Sleep(time.Until(testTime.Add(time.Hour))) // virtual time starts before testTime
 	m := &mission{t: t, nodes: map[int]*commandPost{}, clockSteps: map[mesh.NodeID]time.Duration{}, erasedIDs: map[mesh.NodeID]bool{}, isDelivered: map[deliveryKey]bool{}}
 	m.teamHistory = map[mesh.NodeID][]string{}
-	m.contacts = slices.DeleteFunc(newRoster(firstPost).Contacts, func(contact service.Contact) bool { return contact.ID == mesh.HandheldID(4) })
+	m.contacts = slices.DeleteFunc(newRoster(firstPost).Contacts, func(contact roster.Contact) bool { return contact.ID == mesh.HandheldID(4) })
 	for _, contact := range m.contacts {
 		m.startNode(contact.ID)
 	}
@@ -98,12 +99,12 @@ func (m *mission) eraseDisk(p *commandPost) {
 	m.restart(p)
 }
 
-func (m *mission) buildRoster() *service.Roster {
-	return service.NewRoster(testOrigin, m.contacts).WithTeamHistory(maps.Clone(m.teamHistory))
+func (m *mission) buildRoster() *roster.Roster {
+	return roster.New(testOrigin, m.contacts).WithTeamHistory(maps.Clone(m.teamHistory))
 }
 
 func (m *mission) moveRescuer(index int, team string) {
-	contact := &m.contacts[slices.IndexFunc(m.contacts, func(contact service.Contact) bool { return contact.ID.Index() == index })]
+	contact := &m.contacts[slices.IndexFunc(m.contacts, func(contact roster.Contact) bool { return contact.ID.Index() == index })]
 	if m.teamHistory[contact.ID] == nil {
 		m.teamHistory[contact.ID] = []string{contact.Team}
 	}
@@ -117,14 +118,14 @@ func (m *mission) publishRoster() {
 	}
 }
 
-func (m *mission) enroll(contact service.Contact) *commandPost {
+func (m *mission) enroll(contact roster.Contact) *commandPost {
 	m.contacts = append(m.contacts, contact)
 	m.publishRoster()
 	return m.startNode(contact.ID)
 }
 
 func (m *mission) revoke(index int) {
-	m.contacts[slices.IndexFunc(m.contacts, func(contact service.Contact) bool { return contact.ID.Index() == index })].IsRevoked = true
+	m.contacts[slices.IndexFunc(m.contacts, func(contact roster.Contact) bool { return contact.ID.Index() == index })].IsRevoked = true
 	m.publishRoster()
 }
 

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 func (m *mission) requireSubject(assignee *commandPost, text string) {

@@ -10,20 +10,20 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const crowdCount, openMaydayCount, closedMaydayCount = 400, 50, 300
 
 // newCrowdPost returns a command post that has an open or a closed mayday to all hands from most of its rescuers.
 func newCrowdPost(t *testing.T) *commandPost {
-	contacts := []service.Contact{{ID: mesh.HandheldID(0), Callsign: "Command", IsCommandPost: true}}
+	contacts := []roster.Contact{{ID: mesh.HandheldID(0), Callsign: "Command", IsCommandPost: true}}
 	for index := 1; index <= crowdCount; index++ {
-		contacts = append(contacts, service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index)})
+		contacts = append(contacts, roster.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("h", index)})
 	}
-	p := newHandheld(t, 0, service.NewRoster(testOrigin, contacts))
+	p := newHandheld(t, 0, roster.New(testOrigin, contacts))
 	for index := 1; index <= openMaydayCount+closedMaydayCount; index++ {
 		if id := p.receiveAllHandsMayday(index); index > openMaydayCount {
 			_, err := p.log.Respond(t.Context(), incident.ResponseRequest{Incident: id, Status: client.ResponseClosed}, "")

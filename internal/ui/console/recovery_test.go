@@ -13,9 +13,9 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
 )
 
 // deliverSent gives recipient each message of sender that is addressed to it and that it lacks.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
 // sendTeamIncidents sends one incident of each kind that a post can close from h1 to its team and the posts.

@@ -9,20 +9,21 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // replaceRescuer revokes the handheld at index, and enrolls newIndex under its callsign.
 func (m *mission) replaceRescuer(index, newIndex int) *commandPost {
 	contact := m.nodes[index].GetContact()
 	m.revoke(index)
-	return m.enroll(service.Contact{ID: mesh.HandheldID(newIndex), Callsign: contact.Callsign, Team: contact.Team})
+	return m.enroll(roster.Contact{ID: mesh.HandheldID(newIndex), Callsign: contact.Callsign, Team: contact.Team})
 }
 
 // enrollEmptyPost enrolls a post that makes only the automatic catch-up of a first start.
 func (m *mission) enrollEmptyPost(callsign string) *commandPost {
-	post := m.enroll(service.Contact{ID: mesh.HandheldID(secondPost), Callsign: callsign, IsCommandPost: true})
+	post := m.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: callsign, IsCommandPost: true})
 	require.NoError(m.t, post.log.RequestFirstCatchUp(m.t.Context()))
 	return post
 }
@@ -39,7 +40,7 @@ func (m *mission) createBackup(p *commandPost) (restoreBackup func()) {
 }
 
 func (m *mission) resendFirstMessage(sender, recipient *commandPost) {
-	_, err := sender.SendMessage(m.t.Context(), sender.GetRoster().NewCopyRequest(sender.listSent()[0], []mesh.NodeID{recipient.self}))
+	_, err := sender.SendMessage(m.t.Context(), service.NewCopyRequest(sender.GetRoster(), sender.listSent()[0], []mesh.NodeID{recipient.self}))
 	require.NoError(m.t, err)
 	m.deliverAll()
 }
@@ -119,12 +120,12 @@ func TestReplacementGetsItsAssignmentWhileTheAssigningPostIsDown(t *testing.T) {
 
 func TestNewTeamMemberGetsTheAssignmentOfATextThatItHas(t *testing.T) {
 	runMission(t, func(m *mission) {
-		member := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "east"})
+		member := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "east"})
 		id := m.send(m.nodes[1], "", "need carriers", allHands)
 		m.deliverAll()
 		m.respond(m.nodes[0], id, client.ResponseAssigned, "south")
 		m.deliverAll()
-		m.contacts[slices.IndexFunc(m.contacts, func(contact service.Contact) bool { return contact.ID == member.self })].Team = "south"
+		m.contacts[slices.IndexFunc(m.contacts, func(contact roster.Contact) bool { return contact.ID == member.self })].Team = "south"
 		m.publishRoster()
 		m.deliverAll()
 		member.applyChange(func() { member.roster = member.GetRoster() }) // getAlerts takes the team from it
@@ -354,7 +355,7 @@ func TestKnownIssueResentTextStaysOpenIfItsSenderIsLost(t *testing.T) {
 		sender, id := m.nodes[1], m.send(m.nodes[1], "", "gas leak", client.AddressOwnTeam, client.AddressCommandPost)
 		m.deliverAll()
 		replacement := m.replaceRescuer(2, 7)
-		resent, err := sender.SendMessage(m.t.Context(), sender.GetRoster().NewCopyRequest(sender.listSent()[0], []mesh.NodeID{replacement.self}))
+		resent, err := sender.SendMessage(m.t.Context(), service.NewCopyRequest(sender.GetRoster(), sender.listSent()[0], []mesh.NodeID{replacement.self}))
 		require.NoError(m.t, err)
 		m.deliver(resent, replacement)
 		m.respond(m.nodes[0], id, client.ResponseClosed, "")
@@ -369,7 +370,7 @@ func TestNewTeamMemberGetsItsAssignmentWhileTheAssigningPostIsDown(t *testing.T)
 		m.deliverAll()
 		m.respond(m.nodes[0], id, client.ResponseAssigned, "south")
 		m.deliverAll()
-		member := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
+		member := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "south"})
 		m.deliverAll(m.nodes[0])
 		require.Len(m.t, listAssignments(member), 1)
 	})

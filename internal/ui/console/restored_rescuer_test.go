@@ -16,8 +16,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // requestRecovery does what the field process does at each start of p.
@@ -135,7 +135,7 @@ func TestHandheldGetsTheEndOfAMaydayFromARecovery(t *testing.T) {
 				id := m.send(m.nodes[1], "", client.Mayday{}, allHands)
 				m.deliverAll()
 				end(m, id)
-				enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+				enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 				m.requestRecovery(enrolled, m.nodes[1], m.nodes[firstPost])
 				require.Len(m.t, enrolled.listIncidents("status=open"), 1)
 				m.restart(m.nodes[0])

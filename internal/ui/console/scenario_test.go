@@ -14,16 +14,17 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const allHands = client.AddressAllHands
 
 func (m *mission) enrollPost(callsign string) *commandPost {
-	post := m.enroll(service.Contact{ID: mesh.HandheldID(secondPost), Callsign: callsign, IsCommandPost: true})
+	post := m.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: callsign, IsCommandPost: true})
 	require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
 	return post
 }
@@ -164,8 +165,8 @@ func TestAssignmentFollowsTheRoster(t *testing.T) {
 		m.revoke(2)
 		m.deliverAll()
 		require.Contains(m.t, post.getAlerts("").Faults[0], "The assignee h2 is revoked")
-		replacement := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "h2", Team: "north"})
-		member := m.enroll(service.Contact{ID: mesh.HandheldID(8), Callsign: "medic", Team: "SOUTH"})
+		replacement := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "h2", Team: "north"})
+		member := m.enroll(roster.Contact{ID: mesh.HandheldID(8), Callsign: "medic", Team: "SOUTH"})
 		m.deliverAll()
 		require.Empty(m.t, post.getAlerts("").Faults)
 		for p, id := range map[*commandPost]string{replacement: maydayID, member: reportID} {
@@ -184,7 +185,7 @@ func TestEnrolledHandheldFollowsTheStatusOfAMayday(t *testing.T) {
 		m.deliverAll()
 		m.respond(post, id, client.ResponseClosed, "")
 		for _, index := range []int{8, 7} {
-			enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("medic", index)})
+			enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(index), Callsign: fmt.Sprint("medic", index)})
 			m.deliverAll(post)
 			require.Equal(m.t, []string{"mayday h1 active acknowledged trapped"}, summarizeIncidents(enrolled.listIncidents("")))
 			m.restart(m.nodes[1])
@@ -222,16 +223,16 @@ func TestNewPostAsksLaterMembersAndForLaterRevokedOnes(t *testing.T) {
 		m.revoke(0)
 		m.revoke(firstPost)
 		oldContacts := slices.Clone(m.contacts)
-		medic, lost := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"}), m.nodes[1]
+		medic, lost := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"}), m.nodes[1]
 		m.send(medic, "", newFinding("without a post", "", 900, 0.9))
 		m.send(lost, "", newFinding("a", "", 0, 0.9))
 		m.send(lost, "", client.Mayday{Text: "trapped"}, allHands)
 		m.send(lost, "", "gas leak", allHands)
 		m.send(lost, "", "for the team", "team")
 		m.deliverAll()
-		contact := service.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true}
+		contact := roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true}
 		post := m.enroll(contact)
-		post.laterRoster.Store(service.NewRoster(testOrigin, append(oldContacts, contact)))
+		post.laterRoster.Store(roster.New(testOrigin, append(oldContacts, contact)))
 		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
 		m.deliverAll(lost)
 		post.applyChange(func() { post.outbox[0].Revoked = []mesh.NodeID{lost.self} })
@@ -276,7 +277,7 @@ func TestPrivateTextsReachOnlyTheirAddresseesAndTheAssignee(t *testing.T) {
 		m.deliverAll()
 		m.revoke(0)
 		m.revoke(1)
-		m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 		m.deliverAll()
 		readers := map[string][]string{}
 		for _, index := range slices.Sorted(maps.Keys(m.nodes)) {
@@ -394,8 +395,8 @@ func TestHandheldAnswersForAnAuthorWhoseRevocationOnlyThePostKnows(t *testing.T)
 	runMission(t, func(m *mission) {
 		m.send(m.nodes[1], "", client.Mayday{Text: "trapped"}, allHands)
 		m.deliverAll()
-		contact := service.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true}
-		outdated := service.NewRoster(testOrigin, append(slices.Clone(m.contacts), contact))
+		contact := roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true}
+		outdated := roster.New(testOrigin, append(slices.Clone(m.contacts), contact))
 		for _, index := range []int{0, 1, 3, firstPost} {
 			m.revoke(index)
 		}

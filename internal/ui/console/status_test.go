@@ -13,9 +13,9 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 func TestFurtherMaydayThatCrossesAClosureGoesToTheNewAssignee(t *testing.T) {
@@ -88,7 +88,7 @@ func TestClosureByAPhoneOfThePostStopsNoRepeat(t *testing.T) {
 		body, err := json.Marshal(client.Response{MessageIDs: []string{id}, Sequence: 1, Status: client.ResponseClosed})
 		require.NoError(m.t, err)
 		m.nodes[1].receiveContent(0, message.Content{ContentType: client.ContentTypeResponse, Body: body, SenderPhone: "Ana"})
-		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 		m.deliverAll()
 		require.Equal(m.t, []string{"mayday h1 active new trapped"}, summarizeIncidents(enrolled.listIncidents("")))
 	})
@@ -134,7 +134,7 @@ func TestNewMemberOfAnAssignedTeamCausesNoNoticeOfAMovement(t *testing.T) {
 		id := m.send(m.nodes[1], "", newFinding("a", "", 0, 0.9))
 		m.deliverAll()
 		m.respond(m.nodes[0], id, client.ResponseAssigned, "south")
-		member := m.enroll(service.Contact{ID: mesh.HandheldID(8), Callsign: "medic", Team: "south"})
+		member := m.enroll(roster.Contact{ID: mesh.HandheldID(8), Callsign: "medic", Team: "south"})
 		m.deliverAll()
 		for _, p := range []*commandPost{m.nodes[3], member} {
 			card := listAssignments(p)[0]
@@ -183,7 +183,7 @@ func TestReassignmentThatTimedOutIsNotSentAgain(t *testing.T) {
 		m.deliverAll()
 		earlierCount := len(post.listSent())
 		post.applyChange(func() { post.isSyncStalled = true })
-		m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "h2", Team: "north"})
+		m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "h2", Team: "north"})
 		time.Sleep(10 * time.Second)
 		responses := slices.DeleteFunc(post.listSent()[earlierCount:], func(sent message.Status) bool { return sent.ContentType != client.ContentTypeResponse })
 		require.Equal(m.t, 1, len(responses))

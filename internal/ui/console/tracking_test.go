@@ -12,9 +12,10 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 func (m *mission) buildPositionReport(eastM float64, age time.Duration) service.PositionReport {
@@ -273,7 +274,7 @@ func TestEnrolledTeamMateGetsTheTrackedPositionOfASilentSender(t *testing.T) {
 		m.reportPosition(100, 0, m.nodes[0], m.nodes[firstPost])
 		m.reportPosition(600, 0, m.nodes[0], m.nodes[firstPost])
 		m.reportPosition(1100, 0, m.nodes[firstPost])
-		mate := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "north"})
+		mate := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic", Team: "north"})
 		m.requestRecovery(mate, m.nodes[1])
 		require.Equal(m.t, getPositionEast(1100, 0), mate.listIncidents("")[0].SenderPosition)
 		m.reportPosition(1500, 0, mate)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
 func newFinding(jobID, batch string, eastM, probability float64) client.SurvivorReport {

@@ -18,11 +18,12 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // requireSuperset requires that actual has every field of the decoded JSON expected, at any depth.
@@ -81,7 +82,7 @@ func TestRecordsOfTheThirdFormatOpenWhole(t *testing.T) {
 			require.Len(m.t, p.listSent(), summary.OutboxSequence, "no assignee needs an update")
 		}
 
-		post := m.enroll(service.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true})
+		post := m.enroll(roster.Contact{ID: mesh.HandheldID(secondPost), Callsign: "new post", IsCommandPost: true})
 		require.NoError(m.t, post.log.RequestCatchUp(m.t.Context(), ""))
 		m.deliverAll()
 		require.ElementsMatch(m.t, summarizeIncidents(p.listIncidents("status=open")), summarizeIncidents(post.listIncidents("status=open")))
@@ -106,7 +107,7 @@ func TestMaydayThatOnlyTheOutboxHoldsReachesAnEnrolledHandheld(t *testing.T) {
 		sender.stop()
 		sender.records, sender.stamper = map[string]service.Record{}, nil
 		m.restart(sender)
-		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 		m.deliverAll()
 		require.Equal(m.t, []string{"mayday h1 active new trapped"}, summarizeIncidents(enrolled.listIncidents("")))
 	})
@@ -169,7 +170,7 @@ func TestUpgradeKeepsAMaydayTextForThePostsPrivate(t *testing.T) {
 			if isSenderLost {
 				m.revoke(1)
 			}
-			enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+			enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 			m.deliverAll()
 			for _, reader := range []*commandPost{m.nodes[3], enrolled} {
 				require.True(m.t, isInboxDeleted || canReadText(reader, "", "trapped"))
@@ -227,7 +228,7 @@ func TestUpgradeSendsNoSecondCopyOfAMaydayToAnEnrolledHandheld(t *testing.T) {
 	runMission(t, func(m *mission) {
 		sender := m.nodes[1]
 		id := m.send(sender, "", client.Mayday{Text: "trapped"}, allHands)
-		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 		m.deliverAll()
 		sender.applyChange(func() {
 			for index := range sender.outbox[1:] { // format 3 had other keys
@@ -270,7 +271,7 @@ func TestUpgradeKeepsThePositionOfAnAllHandsMaydayBeforeAPrivateOne(t *testing.T
 		m.revoke(firstPost)
 		m.restartFromThirdFormat(m.nodes[0])
 		m.revoke(1)
-		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 		m.deliverAll()
 		require.Equal(m.t, getPositionEast(100, 0), enrolled.listIncidents("")[0].Position)
 	})
@@ -303,7 +304,7 @@ func TestUpgradeKeepsAMaydayTextWithAFinalNewlinePrivate(t *testing.T) {
 		m.restartFromThirdFormat(post)
 		m.revoke(1)
 		m.deliverAll()
-		enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+		enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 		m.deliverAll(m.nodes[firstPost])
 		require.True(m.t, canReadText(enrolled, "", "trapped"))
 		require.False(m.t, canReadText(enrolled, "", "confidential"))
@@ -360,7 +361,7 @@ func TestUpgradeFromTheFirstFormatKeepsTheRecipientsOfAMayday(t *testing.T) {
 				`{"id":%q,"kind":"mayday","state":"active","sender":"h1","callsign":"h1","text":"confidential","cursor":%d}`, id, post.inbox[len(post.inbox)-1].Cursor)}
 			m.restart(post)
 			require.True(m.t, canReadText(post, "", "confidential"))
-			enrolled := m.enroll(service.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
+			enrolled := m.enroll(roster.Contact{ID: mesh.HandheldID(7), Callsign: "medic"})
 			m.requestRecovery(enrolled, m.nodes[1], m.nodes[firstPost])
 			require.Equal(m.t, address == allHands, canReadText(enrolled, "", "confidential"), address)
 		})

@@ -7,9 +7,9 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const onTimeWindow = time.Minute
@@ -89,7 +89,7 @@ type sampleValues struct {
 	BytesPerS        float64  `json:"bytes_per_s"`
 }
 
-func buildMapView(picture telemetry.Picture, roster *service.Roster) *mapView {
+func buildMapView(picture telemetry.Picture, roster *roster.Roster) *mapView {
 	a := analyzePicture(picture, roster)
 	view := &mapView{
 		Origin: *incident.UnprojectPoint(roster.Origin, geo.Point{}), HeardDroneCount: picture.LinkCount, IsCollecting: a.isCollecting(),

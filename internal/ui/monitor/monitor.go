@@ -28,18 +28,10 @@ func NewLogger(writer io.Writer, level slog.Level) *slog.Logger {
 	return slog.New(slog.NewJSONHandler(writer, &slog.HandlerOptions{Level: level}))
 }
 
-// Sample is the state of a process at one instant. The caller of a Source owns its maps.
-type Sample struct {
-	Counters mesh.Counters      // exported as swarmnet_NAME_total
-	Gauges   map[string]float64 // exported as swarmnet_NAME
-	NotReady string             // why the node cannot serve at present, or "" if it can
-	Faults   map[string]string  // see mesh.Environment.Faults
-}
-
 // Source takes a Sample on the event loop. It returns an error if the context ends first.
-type Source func(context.Context) (Sample, error)
+type Source func(context.Context) (mesh.Sample, error)
 
-func (s Source) getSample(ctx context.Context) (Sample, error) {
+func (s Source) getSample(ctx context.Context) (mesh.Sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	return s(ctx)

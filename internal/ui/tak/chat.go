@@ -5,8 +5,8 @@ import (
 	"encoding/xml"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const rootContactGroup = "RootContactGroup"
@@ -29,7 +29,7 @@ func (s *session) getRoom(channel string) chatRoom {
 	return chatRoom{current.teamColor, current.teamColor, "TeamGroups", deviceUID}
 }
 
-func newChatHeader(sender service.Contact, room chatRoom, messageID string) *chat {
+func newChatHeader(sender roster.Contact, room chatRoom, messageID string) *chat {
 	header := &chat{ID: room.id, Room: room.name, Parent: room.parent, IsGroupOwner: "false", MessageID: messageID, SenderCallsign: formatName(sender)}
 	for _, pair := range [][2]string{{"uid0", getUID(sender)}, {"uid1", room.memberUID}, {"id", room.id}} {
 		header.Group.Attributes = append(header.Group.Attributes, xml.Attr{Name: xml.Name{Local: pair[0]}, Value: pair[1]})
@@ -37,7 +37,7 @@ func newChatHeader(sender service.Contact, room chatRoom, messageID string) *cha
 	return header
 }
 
-func newChat(sender service.Contact, room chatRoom, messageID, text string, at time.Time) *event {
+func newChat(sender roster.Contact, room chatRoom, messageID, text string, at time.Time) *event {
 	outgoing := newEvent("GeoChat."+getUID(sender)+"."+room.id+"."+messageID, typeChat, nil, at, max(0, time.Since(at))+eventLifetime)
 	outgoing.Detail.Chat = newChatHeader(sender, room, messageID)
 	outgoing.Detail.Link.value = newLink(sender)
@@ -45,7 +45,7 @@ func newChat(sender service.Contact, room chatRoom, messageID, text string, at t
 	return outgoing
 }
 
-func (s *session) newReceipt(recipient service.Contact, messageID string) *event {
+func (s *session) newReceipt(recipient roster.Contact, messageID string) *event {
 	outgoing := newEvent(messageID, typeChatDelivered, nil, time.Now(), eventLifetime)
 	outgoing.Detail.ChatReceipt = newChatHeader(recipient, s.getRoom(""), messageID)
 	outgoing.Detail.Link.value = newLink(recipient)
@@ -54,5 +54,5 @@ func (s *session) newReceipt(recipient service.Contact, messageID string) *event
 
 // newNotice returns text from the gateway itself, in the room that every device has.
 func newNotice(messageID, text string) *event {
-	return newChat(service.Contact{Callsign: "swarmnet (only you see this)"}, allHandsRoom, messageID, text, time.Now())
+	return newChat(roster.Contact{Callsign: "swarmnet (only you see this)"}, allHandsRoom, messageID, text, time.Now())
 }

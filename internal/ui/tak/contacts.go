@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/realtime"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/base/realtime"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 )
 
 const (
@@ -34,20 +34,20 @@ type announcement struct {
 	observedAt, writtenAt time.Time
 	position              *client.Position
 	teamColor             string
-	contact               service.Contact
+	contact               roster.Contact
 }
 
 // getUID returns the UID of a contact. That of a phone ends in its callsign in hexadecimal.
-func getUID(contact service.Contact) string {
+func getUID(contact roster.Contact) string {
 	return strings.TrimSuffix(fmt.Sprintf("%s%s-%x", uidPrefix, contact.ID, contact.Phone), "-")
 }
 
-func formatName(contact service.Contact) string {
+func formatName(contact roster.Contact) string {
 	return incident.FormatName(contact.Callsign, contact.Handheld)
 }
 
 // findContact is the inverse of getUID.
-func (s *session) findContact(uid string) (service.Contact, bool) {
+func (s *session) findContact(uid string) (roster.Contact, bool) {
 	name, isOurs := strings.CutPrefix(uid, uidPrefix)
 	name, encodedPhone, _ := strings.Cut(name, "-")
 	phone, err := hex.DecodeString(encodedPhone)
@@ -92,7 +92,7 @@ func getOutsiderColor(ownColor string) string {
 
 // announceContact writes a position event for other unless the device already has that information. A
 // contact without a position exists so that it can be written to; it never replaces a known position.
-func (s *session) announceContact(other service.Contact, position *client.Position, observedAt, now time.Time) error {
+func (s *session) announceContact(other roster.Contact, position *client.Position, observedAt, now time.Time) error {
 	self, teamColor := s.handheld.GetContact(), s.device.Load().teamColor
 	s.announcementMutex.Lock()
 	defer s.announcementMutex.Unlock()

@@ -10,8 +10,8 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/realtime"
 	"github.com/vuhara/swarmnet/internal/ui/pki"
-	"github.com/vuhara/swarmnet/internal/ui/realtime"
 )
 
 // interfacePollInterval is how often the gateway checks at which address devices reach it.

@@ -14,8 +14,9 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 const (
@@ -95,7 +96,7 @@ func (m *mapState) sendFindings(ctx context.Context) error {
 	}
 	for _, uid := range rememberedUIDs {
 		if current[uid].UID == "" {
-			events = append(events, newMarker(service.Contact{}, &client.Marker{UID: uid, Deleted: true}, time.Now()))
+			events = append(events, newMarker(roster.Contact{}, &client.Marker{UID: uid, Deleted: true}, time.Now()))
 		}
 	}
 	if omittedCount > 0 && !m.hasOmissionNotice {

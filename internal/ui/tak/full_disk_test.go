@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // reserveOnlyDisk is a full disk that discards each write without a callback, unless it only deletes or may use a reserve.

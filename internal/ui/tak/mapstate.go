@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
-	"github.com/vuhara/swarmnet/internal/ui/incident"
+	"github.com/vuhara/swarmnet/internal/mission/incident"
 )
 
 // findingInterval is the shortest time between two updates of the survivor markers.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const (
@@ -124,11 +124,11 @@ func describeContent(content message.Content) string {
 	return ""
 }
 
-func newLink(sender service.Contact) link {
+func newLink(sender roster.Contact) link {
 	return link{UID: getUID(sender), Type: typeRescuer, Relation: "p-p"}
 }
 
-func newEmergency(sender service.Contact, mayday *client.Mayday, at time.Time) *event {
+func newEmergency(sender roster.Contact, mayday *client.Mayday, at time.Time) *event {
 	outgoing := newEvent(getUID(sender)+"-9-1-1", typeEmergency, mayday.Position, at, eventLifetime)
 	outgoing.How = "h-e"
 	if mayday.Cancel {
@@ -146,7 +146,7 @@ func newEmergency(sender service.Contact, mayday *client.Mayday, at time.Time) *
 // newMarker returns nil for a marker that cannot be placed, or whose UID would replace a contact or
 // an emergency. A type that is no point marker becomes a spot marker, so that no sender can forge
 // another kind of event.
-func newMarker(sender service.Contact, marker *client.Marker, at time.Time) *event {
+func newMarker(sender roster.Contact, marker *client.Marker, at time.Time) *event {
 	if marker.UID == "" || strings.HasPrefix(marker.UID, uidPrefix) || !marker.Deleted && (marker.Position == nil || marker.Position.Validate() != nil) {
 		return nil
 	}

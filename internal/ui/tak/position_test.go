@@ -12,8 +12,8 @@ import (
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // shortLivedPosition is stale after 1 s by a clock that is decades ahead.

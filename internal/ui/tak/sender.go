@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 // pendingSend is a message on its way to the handheld's disk.

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 // RefuseMessagesUntil returns an Options.Adapt under which every outbox is full while isOpen is false.

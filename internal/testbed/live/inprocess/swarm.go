@@ -21,6 +21,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/node/host"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/emulator"
 	"github.com/vuhara/swarmnet/internal/testbed/live/nodeset"
@@ -28,7 +29,6 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
 	"github.com/vuhara/swarmnet/internal/ui/api"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // The callsigns, in the order of their handheld IDs. Alpha1 and Alpha2 form team "Alpha".

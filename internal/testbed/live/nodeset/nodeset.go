@@ -10,9 +10,9 @@ import (
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/node/host"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/live/emulator"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // Config describes a Set.

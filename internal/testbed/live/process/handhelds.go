@@ -13,10 +13,10 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // handheldRole holds one node and one driver for each handheld of the process, in ID order.

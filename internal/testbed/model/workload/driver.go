@@ -13,16 +13,17 @@ import (
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // Client is the entry of one handheld, on its event loop.
 type Client interface {
-	GetContact() service.Contact
+	GetContact() roster.Contact
 	GetOpenCount() int
 	StartFetch(attachment.Reference, time.Duration)
 	StartJob(service.JobRequest) (job.Status, error)

@@ -11,14 +11,15 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 const imageSeed, imageBytes = 7, 40_000
@@ -37,7 +38,7 @@ type fakeHandheld struct {
 
 func (h *fakeHandheld) StartJob(service.JobRequest) (job.Status, error) { return h.status, h.refusal }
 
-func (*fakeHandheld) GetContact() service.Contact { return service.Contact{} }
+func (*fakeHandheld) GetContact() roster.Contact { return roster.Contact{} }
 
 func (*fakeHandheld) StartFetch(attachment.Reference, time.Duration) {}
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 // personCounts lists the equally likely numbers of people in a synthetic report. With GetCropBytes, a report has

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/protocol/job"
-	"github.com/vuhara/swarmnet/internal/ui/service"
+	"github.com/vuhara/swarmnet/internal/service"
 )
 
 // JobAPI holds the blocking calls of the HTTP handler of a submission. service.User implements it.

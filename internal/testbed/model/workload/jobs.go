@@ -8,8 +8,8 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // Runtime runs the parts of a submission that the HTTP API runs outside the event loop.

@@ -8,8 +8,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
+	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
-	"github.com/vuhara/swarmnet/internal/ui/service"
 )
 
 // The commander opens a finding at its arrival, before its crops can have come, at most once in openInterval.

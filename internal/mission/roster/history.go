@@ -1,0 +1,42 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/identity"
+)
+
+// ListRevoked returns the revoked handhelds, ascending.
+func (r *Roster) ListRevoked() []mesh.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.byID)), func(id mesh.NodeID) bool { return !r.byID[id].IsRevoked })
+}
+
+// ListFormerMembers returns the handhelds that are or ever were in team. Some may be revoked, or occur twice.
+func (r *Roster) ListFormerMembers(team string) []mesh.NodeID {
+	team = identity.FoldCallsign(team)
+	members := slices.Clone(r.teams[team])
+	for moved, teams := range r.teamHistory {
+		if _, isKnown := r.byID[moved]; isKnown && team != "" && slices.ContainsFunc(teams, func(other string) bool { return identity.FoldCallsign(other) == team }) {
+			members = append(members, moved)
+		}
+	}
+	return members
+}
+
+// ListFormerTeamMates returns the handhelds that were ever in a team that id was ever in. Some may be revoked.
+func (r *Roster) ListFormerTeamMates(id mesh.NodeID) (mates []mesh.NodeID) {
+	for _, team := range append(slices.Clip(r.teamHistory[id]), r.GetContact(id).Team) {
+		mates = append(mates, r.ListFormerMembers(team)...)
+	}
+	return mates
+}
+
+// CountTeamChanges returns the number of moves between teams. A roster with fewer than another is outdated.
+func (r *Roster) CountTeamChanges() (count int) {
+	for _, teams := range r.teamHistory {
+		count += len(teams) - 1
+	}
+	return count
+}

@@ -1,0 +1,41 @@
+package roster
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+func TestAddressesSelectChannelAndRecipients(t *testing.T) {
+	id := mesh.HandheldID
+	roster := New(geo.Origin{}, []Contact{
+		{ID: id(0), Callsign: "One", Team: "Red"}, {ID: id(1), Callsign: "Two", Team: "red"},
+		{ID: id(2), Callsign: "Red", Team: "Solo"}, {ID: id(3), Callsign: "H77", IsCommandPost: true},
+	})
+	for _, test := range []struct {
+		addresses  []string
+		channel    string
+		recipients []mesh.NodeID
+	}{
+		{[]string{" two "}, "", []mesh.NodeID{id(1)}},
+		{[]string{"red"}, "", []mesh.NodeID{id(2)}},
+		{[]string{"Team:RED"}, "Red", []mesh.NodeID{id(1)}},
+		{[]string{"team"}, "Red", []mesh.NodeID{id(1)}},
+		{[]string{"solo"}, "Solo", []mesh.NodeID{id(2)}},
+		{[]string{"h77", "command-post", "team", "H1"}, "Red", []mesh.NodeID{id(1), id(3)}},
+		{[]string{"one", "ALL"}, message.AllHands, nil},
+	} {
+		request, err := roster.AddressMessage(roster.GetContact(id(0)), test.addresses)
+		require.NoError(t, err)
+		require.Equal(t, []any{test.channel, test.recipients}, []any{request.Channel, request.Recipients}, test.addresses)
+	}
+	for _, address := range []string{"", "d0", "h4", "team", "team:"} {
+		_, err := roster.AddressMessage(roster.GetContact(id(3)), []string{address})
+		require.ErrorIs(t, err, ErrUnknownRecipient, address)
+	}
+	require.Equal(t, []mesh.NodeID{id(1), id(3), id(0)}, roster.GetAudience(id(1)))
+}

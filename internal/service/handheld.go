@@ -1,0 +1,167 @@
+package service
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/protocol/message"
+)
+
+// Handheld is the goroutine-safe handle of one handheld. Each of its components has one job and owns its state.
+type Handheld struct {
+	service *Service
+	member  Member
+
+	Submitter   *Submitter
+	Jobs        *JobTable
+	Reports     *Reporter
+	Outbox      *Outbox
+	Inbox       *Inbox
+	Attachments *AttachmentStore
+	Phones      *PhoneRegistry
+	Positions   *PositionTracker
+	Records     *RecordStore
+}
+
+// component holds the dependencies of each component of a Handheld.
+type component struct {
+	handheld *Handheld
+	service  *Service
+	member   *Member
+}
+
+// Status is a snapshot of a handheld.
+type Status struct {
+	roster.Contact
+	Position         *client.Position // nil without a fix
+	Drones           []mesh.NodeID    // the drones that it has a link to
+	OpenJobCount     int
+	OpenMessageCount int // sent and not yet delivered
+	InboxCursor      uint64
+	InboxReadCursor  uint64 // the user has acknowledged every entry up to it
+	IsRecovering     bool
+	Faults           map[string]string
+}
+
+func newHandheld(service *Service, member Member) *Handheld {
+	h := &Handheld{service: service, member: member}
+	base := component{h, service, &h.member}
+	h.Submitter, h.Reports, h.Records = &Submitter{component: base}, &Reporter{component: base}, &RecordStore{base}
+	h.Jobs = &JobTable{component: base, dueKeys: map[string]bool{}, waiters: waiterSet{}}
+	h.Outbox, h.Inbox = &Outbox{component: base, waiters: waiterSet{}}, &Inbox{component: base, waiters: waiterSet{}}
+	h.Attachments = &AttachmentStore{component: base, waiters: waiterSet{}}
+	h.Phones = &PhoneRegistry{component: base}
+	h.Positions = &PositionTracker{component: base, devicePositions: map[string]devicePosition{}}
+	h.Phones.recoverPhones()
+	h.Outbox.recoverMaydayOrder()
+	h.Positions.recoverRemotePosition()
+	h.Inbox.recoverCorrespondents()
+	member.Messages.SetNoticeBuilder(h.Outbox.buildNotice)
+	member.Messages.SetLossNoticeBuilder(h.Outbox.buildLossNotice)
+	member.Messages.SetRepeatBuilder(buildRepeatBody)
+	observer := service.config.Observer
+	h.observeCoverage()
+	member.Jobs.Observe(func(status job.Status) {
+		if observer.OnJob != nil {
+			observer.OnJob(member.ID, status)
+		}
+		h.Jobs.handleJob(status)
+	})
+	member.Messages.Observe(func(status message.Status) {
+		if observer.OnSent != nil {
+			observer.OnSent(member.ID, status)
+		}
+		h.Outbox.recordMessageLatency(status)
+		if len(h.Outbox.waiters) > 0 {
+			h.Outbox.waiters.notifyWaiters(status.ID.String())
+		}
+	})
+	member.Messages.ObserveInbox(func(delivery message.Delivery) {
+		if observer.OnDelivery != nil {
+			observer.OnDelivery(member.ID, delivery)
+		}
+		if len(h.service.config.Keyring.GetBulletins()) != h.service.bulletinCount { // the roster must have a new sender before its message is read
+			h.service.refreshRoster()
+		}
+		h.Inbox.recordCorrespondent(delivery)
+		h.Inbox.waiters.notifyWaiters("")
+	})
+	h.Attachments.observeAttachments()
+	h.Reports.observeReports()
+	h.Jobs.recoverJobs()
+	h.Reports.recoverWithdrawals()
+	if member.Presence != nil {
+		h.Positions.startPositionReports()
+	}
+	return h
+}
+
+// GetContact returns the handheld's ID, callsign and team. It may be called on the loop.
+func (h *Handheld) GetContact() roster.Contact { return h.GetRoster().GetContact(h.member.ID) }
+
+// GetRoster returns the mission's callsigns and teams. It may be called on the loop.
+func (h *Handheld) GetRoster() *roster.Roster { return h.service.GetRoster() }
+
+// GetStatus returns the user's position, and the handheld's coverage and backlog.
+func (u User) GetStatus(ctx context.Context) (Status, error) {
+	return callOnLoop(ctx, u.service, func() (Status, error) { return u.getStatus(), nil })
+}
+
+func (u User) getStatus() Status {
+	h := u.Handheld
+	status := Status{
+		Contact:          u.GetContact(),
+		Faults:           maps.Clone(h.member.Environment.Faults),
+		OpenJobCount:     h.member.Jobs.GetOpenCount(),
+		OpenMessageCount: h.member.Messages.GetOpenCount(),
+	}
+	status.Position, _ = h.Positions.getPosition(u.Phone)
+	if u.Phone == "" && h.Positions.isOwnerAtRemoteDevice() { // a mayday takes this position
+		status.Position = h.Positions.getReportedPosition("")
+	}
+	_, status.InboxCursor = h.member.Messages.GetInboxRange()
+	status.InboxReadCursor = h.member.Messages.GetReadCursor(u.Phone)
+	for open := range h.member.Jobs.GetOpenJobs() {
+		status.IsRecovering = status.IsRecovering || open.IsRecovering
+	}
+	for _, link := range h.member.Links.GetDroneLinks() {
+		status.Drones = append(status.Drones, link.Peer.ID)
+	}
+	return status
+}
+
+func (h *Handheld) getNow() time.Duration { return h.member.Environment.Clock.Now() }
+
+// runUntilDone calls start on the loop, and returns the error that start later passes to done.
+func (h *Handheld) runUntilDone(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	if err := h.service.config.Loop.Call(ctx, func() { start(func(err error) { result <- err }) }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// ObserveMessages calls onSent after each change of a sent message, and onReceived after each delivery. Both
+// run on the loop and must not block.
+func (h *Handheld) ObserveMessages(ctx context.Context, onSent, onReceived func()) error {
+	return h.service.config.Loop.Call(ctx, func() {
+		h.member.Messages.Observe(func(message.Status) { onSent() })
+		h.member.Messages.ObserveInbox(func(message.Delivery) { onReceived() })
+	})
+}
+
+// GetOpenCount returns the number of unfinished jobs, unsent reports, undelivered messages and open attachments. It must
+// be called on the loop.
+func (h *Handheld) GetOpenCount() int {
+	return max(h.member.Jobs.GetOpenCount(), len(h.Jobs.dueKeys)) + h.member.Messages.GetOpenCount() + h.member.Attachments.GetOpenCount()
+}

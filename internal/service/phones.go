@@ -1,0 +1,211 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/vuhara/swarmnet/internal/identity"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
+	"github.com/vuhara/swarmnet/internal/protocol/presence"
+	"github.com/vuhara/swarmnet/internal/store"
+)
+
+const (
+	// phonePrefix is followed by a phone's normalized callsign.
+	phonePrefix = "service/phone/"
+)
+
+// ErrInvalidPairing is wrapped by the error for a phone that cannot be paired.
+var ErrInvalidPairing = errors.New("invalid pairing")
+
+// Phone is a paired phone. The handheld stores only the digest of its token.
+type Phone struct {
+	Callsign    string    `json:"callsign"`
+	PairedAt    time.Time `json:"paired_at"`
+	TokenDigest []byte    `json:"token_digest"` // nil once it is revoked
+	// LastCursor is the inbox cursor at the revocation. The phone's deliveries up to it stay private.
+	LastCursor uint64 `json:"last_cursor,omitempty"`
+
+	// session ends when the token is revoked or replaced.
+	session    context.Context
+	endSession context.CancelFunc
+}
+
+// phoneTable maps normalized callsigns to phones. It is immutable.
+type phoneTable map[string]*Phone
+
+// phoneChange is a pairing or a revocation. buildRecord checks it against the result of all earlier ones.
+type phoneChange struct {
+	buildRecord func() (*Phone, error)
+	done        func(error)
+}
+
+// PhoneRegistry holds the phones that are or were paired with a handheld.
+type PhoneRegistry struct {
+	component
+	phones, revokedPhones atomic.Pointer[phoneTable]
+	// changes holds the pairings and revocations in their order. The first is being written.
+	changes []phoneChange
+}
+
+// FindPhone returns the user that token belongs to, and a context that ends with the token's validity.
+// It needs no turn of the loop.
+func (s *Service) FindPhone(token string) (user User, session context.Context, isFound bool) {
+	digest := sha256.Sum256([]byte(token))
+	for _, handheld := range s.handhelds {
+		for _, phone := range *handheld.Phones.phones.Load() {
+			if slices.Equal(phone.TokenDigest, digest[:]) { // the time of the comparison reveals nothing about a token
+				return User{handheld, phone.Callsign}, phone.session, true
+			}
+		}
+	}
+	return User{}, nil, false
+}
+
+// ListPhones returns the paired phones in the order of their callsigns. It may be called on the loop.
+func (r *PhoneRegistry) ListPhones() []*Phone {
+	return slices.SortedFunc(maps.Values(*r.phones.Load()), func(a, b *Phone) int { return strings.Compare(a.Callsign, b.Callsign) })
+}
+
+// PairPhone returns a new token for callsign once the handheld's disk has it. An earlier token of
+// that callsign becomes invalid.
+func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string) (*Phone, string, error) {
+	token := rand.Text()
+	digest := sha256.Sum256([]byte(token))
+	phone := &Phone{Callsign: roster.CanonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:]}
+	err := r.changePhone(ctx, func() (*Phone, error) {
+		if previous := r.findAddressee(callsign, 0); previous != nil {
+			phone.Callsign = previous.Callsign // its messages and jobs carry that spelling
+		}
+		return phone, r.validateCallsign(callsign)
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	return phone, token, nil
+}
+
+func (r *PhoneRegistry) validateCallsign(callsign string) error {
+	name, phones := identity.FoldCallsign(callsign), *r.phones.Load()
+	similar := r.handheld.GetRoster().FindSimilarName(callsign)
+	switch {
+	case name == "" || len(roster.CanonicalizeName(callsign)) > roster.MaxPhoneCallsignBytes:
+		return fmt.Errorf("%w: callsign has %d bytes, expected 1 to %d", ErrInvalidPairing, len(roster.CanonicalizeName(callsign)), roster.MaxPhoneCallsignBytes)
+	case !utf8.ValidString(name) || strings.ContainsAny(name, roster.PhoneSeparator+",:/") || strings.ContainsFunc(name, func(letter rune) bool { return unicode.In(letter, unicode.Cc, unicode.Bidi_Control) }):
+		return fmt.Errorf("%w: callsign %q has a control character or one of @ , : /", ErrInvalidPairing, callsign)
+	case phones[name] == nil && similar != "":
+		return fmt.Errorf("%w: callsign %q would be confused with %q; choose another", ErrInvalidPairing, callsign, similar)
+	case phones[name] == nil && len(phones) >= presence.MaxPhoneCount:
+		return fmt.Errorf("%w: the handheld has its limit of %d phones", ErrInvalidPairing, presence.MaxPhoneCount)
+	}
+	return nil
+}
+
+// RevokePhone returns once the handheld's disk no longer has the token of callsign.
+func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error {
+	return r.changePhone(ctx, func() (*Phone, error) {
+		paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]
+		if paired == nil {
+			return nil, fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
+		}
+		_, lastCursor := r.member.Messages.GetInboxRange()
+		return &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt, LastCursor: lastCursor}, nil
+	})
+}
+
+func (r *PhoneRegistry) isPaired(callsign string) bool {
+	return (*r.phones.Load())[identity.FoldCallsign(callsign)] != nil
+}
+
+// findAddressee returns the phone that had callsign when the delivery with cursor arrived, or has it now.
+func (r *PhoneRegistry) findAddressee(callsign string, cursor uint64) *Phone {
+	name := identity.FoldCallsign(callsign)
+	if paired := (*r.phones.Load())[name]; paired != nil {
+		return paired
+	}
+	if revoked := (*r.revokedPhones.Load())[name]; revoked != nil && cursor <= revoked.LastCursor {
+		return revoked
+	}
+	return nil
+}
+
+func (r *PhoneRegistry) changePhone(ctx context.Context, buildRecord func() (*Phone, error)) error {
+	return r.handheld.runUntilDone(ctx, func(done func(error)) {
+		r.changes = append(r.changes, phoneChange{buildRecord, done})
+		if len(r.changes) == 1 {
+			r.writeFirstChange()
+		}
+	})
+}
+
+func (r *PhoneRegistry) writeFirstChange() {
+	finish := func(err error) {
+		r.changes[0].done(err)
+		r.changes = r.changes[1:]
+		if len(r.changes) > 0 {
+			r.writeFirstChange()
+		}
+	}
+	phone, err := r.changes[0].buildRecord()
+	if err != nil {
+		finish(err)
+		return
+	}
+	name := identity.FoldCallsign(phone.Callsign)
+	r.member.Store.Write(func(err error) {
+		if err == nil {
+			r.setPhone(name, phone)
+			r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
+			r.service.refreshPhones()
+			r.handheld.Positions.publishPosition()
+		}
+		finish(err)
+	}, store.Operation{Key: phonePrefix + name, Value: encodeRecord(phone), UseReserve: true})
+}
+
+func (r *PhoneRegistry) setPhone(name string, phone *Phone) {
+	phones := maps.Clone(*r.phones.Load())
+	if previous := phones[name]; previous != nil {
+		previous.endSession()
+		delete(phones, name)
+		delete(r.handheld.Positions.devicePositions, previous.Callsign)
+	}
+	if phone.TokenDigest != nil {
+		phone.session, phone.endSession = context.WithCancel(context.Background())
+		phones[name] = phone
+	} else {
+		revoked := maps.Clone(*r.revokedPhones.Load())
+		revoked[name] = phone
+		r.revokedPhones.Store(&revoked)
+	}
+	r.phones.Store(&phones)
+}
+
+func (r *PhoneRegistry) recoverPhones() {
+	r.phones.Store(&phoneTable{})
+	r.revokedPhones.Store(&phoneTable{})
+	for record, err := range r.member.Store.Read(store.KeyRange{Prefix: phonePrefix, IsResidentOnly: true}) {
+		name, phone := strings.TrimPrefix(record.Key, phonePrefix), &Phone{}
+		if err := cmp.Or(err, json.Unmarshal(record.Value, phone)); err != nil {
+			// Its messages stay private until the callsign is paired again.
+			r.service.config.Logger.Warn("the record of a phone is lost; pair it again", "callsign", name, "error", err)
+			phone = &Phone{Callsign: name, LastCursor: math.MaxUint64}
+		}
+		r.setPhone(name, phone)
+	}
+	r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
+	r.member.Messages.ObserveInbox(r.handheld.Inbox.notifyUnpaired)
+}
