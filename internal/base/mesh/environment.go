@@ -27,6 +27,9 @@ type Environment struct {
 	Logger   *slog.Logger
 	Counters Counters
 	Audit    func(audit.Event) // nil when no audit log is kept
+	// Run is this start of a handheld, and zero on a drone. store.StartRun sets it, and SaveRun, which writes its counter.
+	Run     Run
+	SaveRun func()
 	// Processor is shared by the nodes of one event loop. It is nil where processor time is free.
 	Processor *ProcessorLoad
 	// Faults maps the name of each present fault of the node, such as "autopilot", to its description.

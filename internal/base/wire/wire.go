@@ -55,6 +55,9 @@ func (b Buffer) Node(id mesh.NodeID) Buffer { return b.Uint(uint64(id)) }
 // Peer appends a node ID and an incarnation.
 func (b Buffer) Peer(peer mesh.Peer) Buffer { return b.Node(peer.ID).Fixed64(uint64(peer.Incarnation)) }
 
+// Run appends a counter and a nonce.
+func (b Buffer) Run(run mesh.Run) Buffer { return b.Uint(run.Counter).Fixed64(run.Nonce) }
+
 // Point appends both coordinates as signed multiples of unit. Each must be within ±2^31 units.
 func (b Buffer) Point(point geo.Point, unit float64) Buffer {
 	return b.Int(int64(int32(math.Round(point.X / unit)))).Int(int64(int32(math.Round(point.Y / unit))))
@@ -168,6 +171,9 @@ func (r *Reader) Node() mesh.NodeID { return mesh.NodeID(r.Size()) }
 func (r *Reader) Peer() mesh.Peer {
 	return mesh.Peer{ID: r.Node(), Incarnation: mesh.Incarnation(r.Fixed64())}
 }
+
+// Run reads a counter and a nonce.
+func (r *Reader) Run() mesh.Run { return mesh.Run{Counter: r.Uint(), Nonce: r.Fixed64()} }
 
 // Point reads two coordinates that are multiples of unit.
 func (r *Reader) Point(unit float64) geo.Point {

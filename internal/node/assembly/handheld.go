@@ -7,6 +7,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
 	"github.com/vuhara/swarmnet/internal/protocol/telemetry"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // Handheld is a handheld. All its methods, and those of its fields, run on the event loop.
@@ -28,6 +29,7 @@ func NewHandheld(config Config) (*Handheld, error) {
 	if err := job.MigrateRecords(config.Store); err != nil {
 		return nil, err
 	}
+	store.StartRun(environment, config.Store)
 	layers, err := NewStack(config)
 	if err != nil {
 		return nil, err
