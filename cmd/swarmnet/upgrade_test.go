@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -184,22 +185,49 @@ func (m *recordedMission) checkPhone(recipient *client.Handheld) {
 // incidentLog is the part of the console's incidents that an upgrade must keep.
 type incidentLog struct {
 	Incidents []struct {
-		ID, Kind, State, Callsign, Text, Assignee string
-		Position                                  client.Position
-		Actions                                   []struct{ Status, Text string }
+		ID, Kind, State, Status, Callsign, Name, Text, Assignee string
+		Position                                                client.Position
+		Actions                                                 []struct{ Status, Text string }
 	}
+}
+
+// waitForIncidents requires that path, read from handheldID with token, lists exactly the incidents in the file recordName.
+func (m *recordedMission) waitForIncidents(recordName, handheldID, token, path string) incidentLog {
+	expected, endpoint := readRecord[incidentLog](m, recordName), readRecord[client.Profile](m, handheldID+".profile").Endpoints[0]
+	require.GreaterOrEqual(m, len(expected.Incidents), 2)
+	require.EventuallyWithT(m, func(c *assert.CollectT) {
+		var actual incidentLog
+		body, err := fetchBody(endpoint.URL+path, cmp.Or(token, endpoint.Token))
+		require.NoError(c, err)
+		require.NoError(c, json.Unmarshal(body, &actual))
+		for index := range actual.Incidents {
+			if expected.Incidents[0].Status == "" { // format 1 listed no status
+				actual.Incidents[index].Status = ""
+			}
+		}
+		require.ElementsMatch(c, expected.Incidents, actual.Incidents, recordName)
+	}, upgradeTimeout, 50*time.Millisecond)
+	return expected
+}
+
+// checkRescuerIncidents requires that owners and phones see the recorded incidents and no others, that the assignee h2,
+// which was off, gets its private order, and that a revoked phone stays revoked.
+func (m *recordedMission) checkRescuerIncidents() {
+	m.waitForIncidents("h0-incidents.json", "h0", "", "/v1/handhelds/h0/incidents")
+	m.waitForIncidents("h1-incidents.json", "h1", "", "/v1/handhelds/h1/incidents")
+	m.waitForIncidents("phone-incidents.json", "h1", readRecord[client.Pairing](m, "second-pairing.json").Token, "/v1/handhelds/h1/incidents")
+	m.waitForMatch(`(private order for an absent assignee)`, func() ([]byte, error) { return m.fetchOwnerBody("h2", "/v1/handhelds/h2/inbox"), nil })
+	m.waitForMatch(`(private mayday)`, func() ([]byte, error) { return m.fetchOwnerBody("h2", "/v1/handhelds/h2/inbox"), nil })
+	require.NotContains(m, string(m.fetchOwnerBody("h2", "/v1/handhelds/h2/incidents")), "private urgent text")
+	url := readRecord[client.Profile](m, "h0.profile").Endpoints[0].URL
+	body, err := fetchBody(url+"/v1/handhelds/h0/inbox", readRecord[client.Pairing](m, "revoked-pairing.json").Token)
+	require.NoError(m, err)
+	require.Contains(m, string(body), `"status":401`)
 }
 
 // checkIncidents requires that the command post h3 has the recorded incidents, their answers and their pictures.
 func (m *recordedMission) checkIncidents() {
-	expected := readRecord[incidentLog](m, "incidents.json").Incidents
-	require.Len(m, expected, 2)
-	require.EventuallyWithT(m, func(c *assert.CollectT) {
-		var actual incidentLog
-		require.NoError(c, json.Unmarshal(m.fetchOwnerBody("h3", "/v1/console/incidents"), &actual))
-		require.ElementsMatch(c, expected, actual.Incidents)
-	}, upgradeTimeout, 50*time.Millisecond)
-	for _, incident := range expected {
+	for _, incident := range m.waitForIncidents("incidents.json", "h3", "", "/v1/console/incidents").Incidents {
 		if incident.Kind == "survivor" {
 			require.Equal(m, "image/jpeg", http.DetectContentType(m.fetchOwnerBody("h3", "/v1/console/thumbnail?incident="+incident.ID)))
 		}
@@ -207,7 +235,7 @@ func (m *recordedMission) checkIncidents() {
 }
 
 func TestMissionStoredByAnEarlierVersionOpensWhole(t *testing.T) {
-	for _, format := range []int{1, 2, 3} {
+	for _, format := range []int{1, 2, 3, 4} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { checkRecordedMission(t, format) })
 	}
 }
@@ -239,6 +267,9 @@ func checkRecordedMission(t *testing.T, format int) {
 	m.checkIncidents()
 	if format > 1 {
 		m.checkPhone(h2)
+	}
+	if format > 3 {
+		m.checkRescuerIncidents()
 	}
 
 	for _, name := range []string{"finished-job.json", "refused-job.json"} {

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Records the data directories of a mission that is killed with work in every state, for the upgrade test.
-# Usage: record-mission.sh RELEASED_SWARMNET IMAGE_WITH_A_PERSON OUTPUT.tar.gz
-# The archives of formats 1, 2 and 3 come from the binaries of the commits ac29d00, b029730 and f086509.
+# Usage: record-mission.sh RELEASED_SWARMNET IMAGE_WITH_A_PERSON OUTPUT.tar.gz STORE_FORMAT
+# The archives of formats 1 to 4 come from the binaries of the commits ac29d00, b029730, f086509 and f8f3d34d.
 # The keys in the archive belong to this test mission alone.
 set -euo pipefail
-swarmnet=$(realpath "$1") image=image.jpg output=$(realpath "$3")
+swarmnet=$(realpath "$1") image=image.jpg output=$(realpath "$3") format=$4
 directory=$(mktemp -d)
 cp "$2" "$directory/$image"
 cd "$directory"
@@ -48,6 +48,31 @@ if pairing=$(call_api h0 handhelds/h0/phones -d '{"callsign":"Anna"}'); then # f
 	token=$(jq -r .token pairing.json) call_api h0 'handhelds/h0/messages?wait=10s&until=stored' -d '{"to":["h2"],"text":"from a phone"}' >phone-message.json
 	run_client h1 send --until delivered Anna@h0 "to a phone" >/dev/null
 	call_api h3 console/responses -d "{\"incident\":$(jq .id mayday.json),\"status\":\"assigned\",\"assignee\":\"Alpha\",\"text\":\"bring a stretcher\"}" >/dev/null
+fi
+if ((format >= 4)); then
+	# send_content HANDHELD RECIPIENT TYPE DATA prints the message once it is stored.
+	send_content() { call_api "$1" "handhelds/$1/messages?wait=10s&until=stored" -d "{\"to\":[\"$2\"],\"content_type\":\"application/vnd.swarmnet.$3+json\",\"data\":$4}"; }
+	send_response() { call_api h3 console/responses -d "{\"incident\":\"$1\",$2}" >/dev/null; }
+	position='"position":{"latitude":-6.161,"longitude":35.751}'
+	call_api h0 handhelds/h0/phones -d '{"callsign":"Revoked"}' >revoked-pairing.json
+	call_api h0 handhelds/h0/phones/Revoked -X DELETE >/dev/null
+	call_api h1 handhelds/h1/phones -d '{"callsign":"Ben"}' >second-pairing.json
+	token=$(jq -r .token second-pairing.json) send_content h1 command-post mayday "{\"text\":\"private mayday\",$position}" >private-mayday.json
+	send_content h0 all marker "{\"uid\":\"bridge\",\"name\":\"First name\",$position}" >/dev/null
+	send_content h0 team marker "{\"uid\":\"camp\",\"name\":\"Team camp\",$position}" >/dev/null
+	send_content h0 all marker "{\"uid\":\"deleted\",\"name\":\"Deleted marker\",$position}" >/dev/null
+	run_client h0 send --urgent --until delivered command-post "private urgent text" >urgent-message.json
+	run_client h1 send --urgent --until delivered command-post "closed urgent text" >closed-message.json
+	sleep 1
+	send_content h1 all marker "{\"uid\":\"bridge\",\"name\":\"Bridge is down\",$position}" >/dev/null
+	send_content h0 all marker '{"uid":"deleted","deleted":true}' >/dev/null
+	send_response "$(jq -r .id private-mayday.json)" '"status":"assigned","assignee":"Charlie","text":"private order for an absent assignee"'
+	send_response "$(jq -r .id urgent-message.json)" '"status":"acknowledged","text":"private answer"'
+	send_response "$(jq -r .id closed-message.json)" '"status":"closed"'
+	send_response "$(call_api h3 console/incidents | jq -r '.incidents[] | select(.kind == "survivor").id')" '"status":"assigned","assignee":"Bravo"'
+	sleep 2
+	for id in h0 h1; do call_api $id handhelds/$id/incidents >$id-incidents.json; done
+	token=$(jq -r .token second-pairing.json) call_api h1 handhelds/h1/incidents >phone-incidents.json
 fi
 sleep 1
 call_api h3 console/incidents >incidents.json

@@ -13,7 +13,7 @@ import (
 // The first byte of a packet holds the protocol version in its high four bits and the packet type.
 // All integers are little-endian.
 const (
-	packetData         = 0x50 + iota // receiver index (3), packet number (4), sealed body
+	packetData         = 0x60 + iota // receiver index (3), packet number (4), sealed body
 	packetMeshBeacon                 // sender (4), key ID (4), counter (4), sealed timestamp (2), status (5) and payload
 	packetAccessBeacon               // as packetMeshBeacon
 	packetInitiation                 // sender (4), Noise message

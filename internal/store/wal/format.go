@@ -14,7 +14,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
-// Disk format, version 4; migration.go has the differences of versions 1 to 3. Fixed-width integers are
+// Disk format, version 5; migration.go has the differences of versions 1 to 4. Fixed-width integers are
 // little-endian and checksums are CRC-32C.
 //
 // A segment starts with two copies of its header, at offsets 0 and 512:
@@ -31,7 +31,7 @@ import (
 // damaged directory costs nothing. The salt is drawn anew whenever a file is recycled, so neither the file's
 // previous contents nor the bytes of a value can pass for a frame.
 const (
-	formatVersion      = 4
+	formatVersion      = 5
 	segmentMagic       = "SWARMLOG"
 	segmentHeaderBytes = 32
 	secondHeaderOffset = 512
