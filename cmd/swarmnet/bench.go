@@ -7,7 +7,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/live/launcher"
-	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
 func init() {
@@ -22,13 +21,16 @@ a promise is broken. SCENARIO is a file, or the name of a built-in scenario such
 	}
 	flags := addLauncherFlags(command)
 	command.Flags().StringVar(&flags.config.OutputDirectory, "out", "", "output directory; the output of an earlier run in it is replaced")
-	command.Flags().DurationVar(&flags.config.DrainLimit, "drain", scenario.DrainLimit, "longest wait for open jobs and messages after the load")
+	command.Flags().DurationVar(&flags.config.DrainLimit, "drain", 0, "longest wait for open jobs and messages after the load (default: the scenario's drain_s)")
 	profiledNodes := command.Flags().StringSlice("cpu-profile", nil, "nodes, such as d7,h0, whose processes write a CPU profile to DIR/profiles")
 	cobra.CheckErr(command.MarkFlagRequired("out"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		config, err := flags.getConfig(arguments[0])
 		if err != nil {
 			return err
+		}
+		if !command.Flags().Changed("drain") {
+			config.DrainLimit = config.Scenario.DrainS.Duration()
 		}
 		if config.OutputDirectory == "" || config.DrainLimit < 0 {
 			return fmt.Errorf("--out %q must name a directory, and --drain %v must not be negative", config.OutputDirectory, config.DrainLimit)

@@ -135,7 +135,7 @@ func (o *simulateOptions) runScenario(path string) error {
 		return err
 	}
 	if len(result.Violations) > 0 {
-		return fmt.Errorf("%d violations", len(result.Violations))
+		return fmt.Errorf("%d violations", result.ViolationCount)
 	}
 	return nil
 }

@@ -79,7 +79,7 @@ func (r *Reporter) reportOutcome(status job.Status) {
 		case final.IsReportMissed:
 			r.buildReport(final, result, cached, sentPictures, sentErr != nil || len(sent.Abandoned) > 0)
 		case sentErr == nil: // before a restart
-			r.notifyReportObserver(SentReport{Status: sent, Job: status.ID})
+			r.notifyReportObserver(SentReport{Status: sent, Job: status.ID, Output: final.Output})
 			r.recordReport(status, sent)
 		case r.isMissed(final, sent, sentErr):
 			r.recordMiss(final)
@@ -212,7 +212,7 @@ func (r *Reporter) sendReport(report *preparedReport) {
 		status, err = r.handheld.Outbox.StartMessage(request)
 	}
 	if err == nil {
-		r.notifyReportObserver(SentReport{status, id, report.pictureBytes})
+		r.notifyReportObserver(SentReport{status, id, report.final.Output, report.pictureBytes})
 	}
 	r.handheld.Outbox.awaitQueued(status, err, func(result SendResult) {
 		if result.Err != nil && !errors.Is(result.Err, message.ErrKeyConflict) {
@@ -228,7 +228,8 @@ func (r *Reporter) sendReport(report *preparedReport) {
 type SentReport struct {
 	message.Status
 	Job          job.ID
-	PictureBytes int // 0 for a report from before a restart
+	Output       []byte // the result of a scan that the report summarizes
+	PictureBytes int    // 0 for a report from before a restart
 }
 
 func (r *Reporter) notifyReportObserver(sent SentReport) {

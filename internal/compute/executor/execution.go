@@ -26,6 +26,7 @@ type execution struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   func(output []byte, err error)
+	defect workmodel.Defect
 	// header is that of a streamed input, once it has arrived. It belongs to the event loop, as does isHeaderRead.
 	header       *rowstream.Header
 	isHeaderRead bool
@@ -45,7 +46,11 @@ type execution struct {
 
 // Start implements job.Runner. The caller must not modify the available part of the input, even after Stop.
 func (r *Runner) Start(task job.Task, done func(output []byte, err error)) job.Execution {
-	e := &execution{runner: r, done: done, scan: sandbox.Execution{Request: encodeRequest(task.Kind, task.Part), Input: task.Input}}
+	e := &execution{runner: r, done: done}
+	if r.config.DrawDefect != nil {
+		e.defect = r.config.DrawDefect()
+	}
+	e.scan = sandbox.Execution{Request: encodeRequest(task.Kind, task.Part, e.defect.IsBlank), Input: task.Input}
 	if index := slices.IndexFunc(r.config.Commands, func(command external.Config) bool { return command.Kind == task.Kind }); index >= 0 {
 		e.command = &r.config.Commands[index]
 	}
@@ -53,7 +58,7 @@ func (r *Runner) Start(task job.Task, done func(output []byte, err error)) job.E
 	e.progress = workmodel.Progress{Task: task, Estimate: r.Estimate(task.Kind, task.Work, task.Part).Total}
 	e.progress.Duration = e.progress.Estimate
 	if r.config.Mode != ModeNative {
-		e.progress.Duration = r.config.Pace.GetDuration(task.JobID, task.Work, task.Part)
+		e.progress.Duration = e.defect.ScaleDuration(r.config.Pace.GetDuration(task.JobID, task.Work, task.Part))
 	}
 	if e.progress.NeedsLongDecoding() {
 		e.scan.TimeSlice = workmodel.MaxPieceDuration
@@ -137,6 +142,9 @@ func (e *execution) runPiece(piece workmodel.Piece[*execution]) {
 	for !e.isComputed && needsComputing(piece) {
 		startTime := time.Now()
 		e.output, e.isComputed, e.err = e.computeUpToShare(float64(piece.EndRow) / float64(workmodel.GetRowCount(task.Work)))
+		if r.config.Mode == ModeNative && e.defect.Slowdown > 1 {
+			r.occupyUntil(e.ctx, startTime.Sub(r.startTime)+e.defect.ScaleDuration(time.Since(startTime)))
+		}
 		e.busyTime += time.Since(startTime)
 		if !errors.Is(e.err, sandbox.ErrInterrupted) {
 			break

@@ -217,7 +217,7 @@ func FuzzExecute(f *testing.F) {
 	draw.Draw(small, image.Rect(5, 5, 9, 9), image.White, image.Point{}, draw.Src)
 	for _, file := range [][]byte{encodePicture(f, "jpeg", small), encodeFFF(convertToCounts(small))} {
 		input := prepareFile(f, KindHotspot, file, PrepareOptions{}).Input
-		partial, err := executePart(f.Context(), KindHotspot, job.Part{Count: 2}, input, skipWait)
+		partial, err := executePart(f.Context(), KindHotspot, job.Part{Count: 2}, false, input, skipWait)
 		require.NoError(f, err)
 		f.Add(input)
 		f.Add(partial)

@@ -39,6 +39,8 @@ type RunnerConfig struct {
 	Mode  Mode
 	// Pace applies in ModePaced and ModeBusy. A zero ComputeFactor means 1.
 	Pace workmodel.Pace
+	// DrawDefect, if not nil, is called at the start of each execution. Only the testbed sets it.
+	DrawDefect func() workmodel.Defect
 	// Commands lists the job kinds that are offered in addition to the built-in ones.
 	Commands []external.Config
 }
@@ -107,7 +109,7 @@ func (r *Runner) calibrateEstimator() {
 		prepared, err := prepareCalibrationFrame(r.ctx, detectors[kind])
 		for attempt := 0; attempt < 2 && err == nil; attempt++ { // the first includes starting up
 			startTime := time.Now()
-			scan := &sandbox.Execution{Request: encodeRequest(kind, job.Part{}), Input: prepared.Input}
+			scan := &sandbox.Execution{Request: encodeRequest(kind, job.Part{}, false), Input: prepared.Input}
 			_, _, err = r.process.Step(r.ctx, scan, len(prepared.Input), 1)
 			if err == nil && attempt > 0 {
 				r.estimator.recordSample(kind, prepared.Work, job.Part{}, time.Since(startTime), time.Now())

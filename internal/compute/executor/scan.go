@@ -18,8 +18,8 @@ import (
 // Every program that can run a Runner can thereby be its child process, test binaries included.
 func init() { sandbox.ServeIfChild("", serveRequest) }
 
-func encodeRequest(kind string, part job.Part) []byte {
-	return appendPart(wire.Buffer(nil).Text(kind), part)
+func encodeRequest(kind string, part job.Part, isBlank bool) []byte {
+	return appendPart(wire.Buffer(nil).Text(kind), part).Bool(isBlank)
 }
 
 func appendPart(buffer wire.Buffer, part job.Part) wire.Buffer {
@@ -32,7 +32,7 @@ func readPart(reader *wire.Reader) job.Part {
 
 func serveRequest(ctx context.Context, request, input []byte, wait sandbox.WaitFunc) ([]byte, error) {
 	reader := wire.NewReader(request)
-	return executePart(ctx, reader.Text(), readPart(reader), input, wait)
+	return executePart(ctx, reader.Text(), readPart(reader), reader.Bool(), input, wait)
 }
 
 func skipWait(int, float64) error { return nil }
@@ -40,7 +40,12 @@ func skipWait(int, float64) error { return nil }
 // Execute runs a built-in job kind in this process, with its default threshold, and returns the encoded
 // Result. The input is the user's file or a Prepared.Input; the output is the same.
 func Execute(ctx context.Context, kind string, input []byte) ([]byte, error) {
-	return executePart(ctx, kind, job.Part{}, input, skipWait)
+	return ExecutePart(ctx, kind, job.Part{}, false, input)
+}
+
+// ExecutePart returns what a Runner does for part of a job. isBlank is that of workmodel.Defect.
+func ExecutePart(ctx context.Context, kind string, part job.Part, isBlank bool, input []byte) ([]byte, error) {
+	return executePart(ctx, kind, part, isBlank, input, skipWait)
 }
 
 // Scan is Execute with the detector's threshold and without the encoding. It splits a large image over up to coreCount cores.
@@ -67,11 +72,14 @@ func (d Detector) Scan(ctx context.Context, input []byte, coreCount int) (result
 	return d.buildResult(parts)
 }
 
-func executePart(ctx context.Context, kind string, part job.Part, input []byte, wait sandbox.WaitFunc) (output []byte, err error) {
+func executePart(ctx context.Context, kind string, part job.Part, isBlank bool, input []byte, wait sandbox.WaitFunc) (output []byte, err error) {
 	defer recoverPanic(&err)
 	detector, err := GetDetector(kind)
 	if err != nil {
 		return nil, err
+	}
+	if isBlank {
+		detector = detector.withBlankPixels()
 	}
 	part.Count = max(part.Count, 1)
 	found, err := detector.scanPart(ctx, input, part, wait)

@@ -70,10 +70,28 @@ type Pace struct {
 	Spread float64
 	// Seed selects the factors. All drones of a run have the same.
 	Seed uint64
+	// FixedWork, unless zero, is the time of every job on the reference drone, whatever its size.
+	FixedWork time.Duration
+}
+
+// Defect is a fault that the testbed gives one execution. The zero value is none.
+type Defect struct {
+	// IsBlank makes the detector see an image whose pixels are all zero.
+	IsBlank bool
+	// Slowdown, if above 1, multiplies the execution's duration. No estimate includes it.
+	Slowdown float64
+}
+
+// ScaleDuration returns how long an execution with the defect takes, if it takes duration without it.
+func (d Defect) ScaleDuration(duration time.Duration) time.Duration {
+	return scaleDuration(duration, max(d.Slowdown, 1))
 }
 
 // Estimate returns what a node may know beforehand, which excludes the job's random factor.
 func (p Pace) Estimate(work job.Work, part job.Part) job.Estimate {
+	if p.FixedWork > 0 {
+		return EstimatePart(scaleDuration(p.FixedWork, 1/p.ComputeFactor), work, part)
+	}
 	return EstimatePart(GetNominalDuration(work.Bytes, p.ComputeFactor), work, part)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/workmodel"
 	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/testbed/model/gray"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
@@ -27,6 +28,9 @@ const JobKind = "checksum"
 // outputBytes is the typical size of a detector's result.
 const outputBytes = 400
 
+// blankOffset is that of the byte of a result that is 1 if the drone saw a blank image in any part. Such a result has no people.
+const blankOffset = outputBytes - 1
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // runner implements job.Runner on virtual time. Rows arrive in proportion to bytes. A skewed clock does not change its speed.
@@ -34,17 +38,19 @@ type runner struct {
 	process  *virtual.Process
 	random   *rand.Rand
 	pace     workmodel.Pace
+	faults   *gray.Drone
 	schedule workmodel.Schedule[*execution]
 	running  *workmodel.Piece[*execution]
 }
 
-func newRunner(process *virtual.Process, random *rand.Rand, pace workmodel.Pace) *runner {
-	return &runner{process: process, random: random, pace: pace}
+func newRunner(drone *machine, pace workmodel.Pace) *runner {
+	return &runner{process: drone.process, random: drone.random, pace: pace, faults: drone.grayFaults}
 }
 
 type execution struct {
 	runner   *runner
 	progress workmodel.Progress
+	isBlank  bool
 	done     func([]byte, error)
 }
 
@@ -55,8 +61,9 @@ func (r *runner) Estimate(_ string, work job.Work, part job.Part) job.Estimate {
 }
 
 func (r *runner) Start(task job.Task, done func([]byte, error)) job.Execution {
-	started := &execution{runner: r, done: done, progress: workmodel.Progress{
-		Task: task, Estimate: r.pace.Estimate(task.Work, task.Part).Total, Duration: r.pace.GetDuration(task.JobID, task.Work, task.Part),
+	defect := r.faults.DrawDefect()
+	started := &execution{runner: r, isBlank: defect.IsBlank, done: done, progress: workmodel.Progress{
+		Task: task, Estimate: r.pace.Estimate(task.Work, task.Part).Total, Duration: defect.ScaleDuration(r.pace.GetDuration(task.JobID, task.Work, task.Part)),
 	}}
 	r.schedule.Add(started)
 	started.Advance(task.AvailableBytes)
@@ -92,7 +99,11 @@ func (e *execution) finishExecution() {
 	if !task.Part.IsWhole() {
 		output = append(output, byte(task.Part.Index), byte(task.Part.Count), byte(task.Part.Shift))
 	}
-	e.done(append(output, make([]byte, outputBytes-len(output))...), nil)
+	output = append(output, make([]byte, outputBytes-len(output))...)
+	if e.isBlank {
+		output[blankOffset] = 1
+	}
+	e.done(output, nil)
 }
 
 func (e *execution) GetProgress() *workmodel.Progress { return &e.progress }
@@ -131,6 +142,7 @@ func MergeOutputs(_ string, partialOutputs [][]byte) ([]byte, error) {
 			return nil, fmt.Errorf("partial output %d of %d belongs to another input or part", index, len(partialOutputs))
 		}
 		copy(merged, partial[:crc32.Size])
+		merged[blankOffset] |= partial[blankOffset]
 		subtle.XORBytes(merged[crc32.Size:], merged[crc32.Size:partOffset], partial[crc32.Size:partOffset])
 	}
 	return merged, nil
@@ -174,6 +186,9 @@ func (i inputs) Prepare(_ context.Context, input []byte, _ executor.PrepareOptio
 func (i inputs) Check(seed uint64, _ int, output []byte) error {
 	if len(output) != outputBytes || i.digests[seed] == nil || !bytes.HasPrefix(output, i.digests[seed]) {
 		return errors.New("result does not start with the checksum of the input")
+	}
+	if output[blankOffset] != 0 {
+		return errors.New("result is that of a blank image")
 	}
 	return nil
 }

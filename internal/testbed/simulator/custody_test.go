@@ -147,7 +147,8 @@ func TestRecipientBackWithEmptyOrStaleDisk(t *testing.T) {
 func TestLossOfBothCustodiansIsDetected(t *testing.T) {
 	f := newFixture(t, 3, "")
 	sent := f.storeOrphanedMessages(1)
-	f.Restart(scenario.DiskEmpty, sent[0].Drones...)
+	f.Run(4 * time.Second) // P3 excuses the loss of a younger message
+	f.Restart(scenario.DiskEmpty, f.FindCopies(sent[0].ID)...)
 	f.Run(RepairLimit)
 	f.CheckRedundancy()
 	clear(f.isOffline)

@@ -84,6 +84,8 @@ func (s *Swarm) applyToMachine(event scenario.Event, target *machine) {
 		s.After(event.ForS.Duration(), func() { process.SetPaused(false) })
 	case scenario.EventDrain:
 		process.After(0, target.startDeparture)
+	case scenario.EventGray:
+		target.grayFaults.Inject(event, s.getTraceTime())
 	case scenario.EventClockSkew:
 		target.wallOffset, target.driftPPM = target.wallOffset+event.OffsetS.Duration(), event.DriftPPM
 		process.SetSkew(target.wallOffset, target.driftPPM)

@@ -10,7 +10,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 )
 
-// faultyRadio applies Swarm.FilterPacket and Swarm.InjectPacket to the packets that a port delivers.
+// faultyRadio applies Swarm.FilterPacket, Swarm.InjectPacket and a drone's gray faults to the packets that a port delivers.
 type faultyRadio struct {
 	*channel.Port
 	node *node
@@ -22,6 +22,9 @@ func (r faultyRadio) Poll(receive func(radio.Packet)) {
 		for _, packet := range injected {
 			receive(packet)
 		}
+	}
+	if faults := r.node.machine.grayFaults; faults != nil {
+		receive = faults.FilterPackets(receive)
 	}
 	filter := r.node.machine.shard.swarm.FilterPacket
 	if filter == nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
 	"github.com/vuhara/swarmnet/internal/testbed/model/disk"
+	"github.com/vuhara/swarmnet/internal/testbed/model/gray"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -37,6 +38,8 @@ type machine struct {
 	processor processor
 	// staleDisk is the snapshot that a restart with a stale disk uses.
 	staleDisk *virtual.Disk
+	// grayFaults is nil on a machine of handhelds.
+	grayFaults *gray.Drone
 	// extraSyncLatency models a slow disk, and stallEnd one that does nothing until then.
 	extraSyncLatency, stallEnd time.Duration
 	// The clock error outlives a restart.
@@ -74,8 +77,8 @@ func (m *machine) startProcess() (err error) {
 	m.process.SetSkew(m.wallOffset, m.driftPPM)
 	m.processor.debt, m.processor.load = 0, mesh.ProcessorLoad{}
 	m.process.GetSyncLatency = m.drawSyncLatency
-	if model := m.nodes[0].newDiskModel(); model != nil && m.nodes[0].id.IsDrone() {
-		m.process.ScheduleSync = model.ScheduleSync
+	if id := m.nodes[0].id; id.IsDrone() {
+		m.process.ScheduleSync = disk.NewDroneScheduler(m.shard.swarm.Scenario, id, m.grayFaults)
 	}
 	config := m.shard.swarm.Store
 	config.Counters = m.shard.counters
@@ -101,15 +104,6 @@ func (m *machine) drawSyncLatency() time.Duration {
 		latency += minSyncLatency + time.Duration(m.random.ExpFloat64()*float64(meanExtraSyncLatency))
 	}
 	return latency
-}
-
-// newDiskModel returns the timing of the node's disk, or nil if the scenario has no `disk` key.
-func (n *node) newDiskModel() *disk.Model {
-	parsed := n.machine.shard.swarm.Scenario
-	if parsed.Disk == nil {
-		return nil
-	}
-	return disk.NewModel(*parsed.Disk, parsed.Seed, n.id)
 }
 
 // stopProcess ends the process and turns its radios off.
@@ -185,15 +179,15 @@ func (n *node) startStack() error {
 			owner.records = append(owner.records, history.AuditRecord{Event: event, Drone: n.id, Time: history.ToMicros(owner.getLoadTime())})
 		}
 		config.Merge = MergeOutputs
-		n.drone, err = assembly.NewDrone(config, newRunner(process, n.machine.random, swarm.Scenario.GetPace(n.id)))
+		n.drone, err = assembly.NewDrone(config, newRunner(n.machine, swarm.Scenario.GetPace(n.id)))
 		if err == nil {
 			n.interceptDatagrams(n.drone.Router)
 		}
 		return err
 	}
 	config.Store = store.WithPrefix(n.machine.log, n.id.String()+"/")
-	if model := n.newDiskModel(); model != nil {
-		config.Store = disk.WrapStore(config.Store, model, disk.Timeline{GetNow: process.GetTrueTime, After: process.After})
+	if timing := swarm.Scenario.Disk; timing != nil {
+		config.Store = disk.WrapStore(config.Store, disk.NewModel(*timing, swarm.Scenario.Seed, n.id), disk.Timeline{GetNow: process.GetTrueTime, After: process.After})
 	}
 	n.handheld, err = assembly.NewHandheld(config)
 	if err != nil {

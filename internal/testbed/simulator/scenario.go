@@ -91,7 +91,7 @@ func (s scenarioRun) runScenario(ctx context.Context, reportProgress func()) (*r
 	if slices.ContainsFunc(s.Scenario.Events, func(event scenario.Event) bool { return event.Kind == scenario.EventPartition }) {
 		s.Apply(scenario.Event{Kind: scenario.EventHeal})
 	}
-	for end := s.Now() + scenario.DrainLimit; s.Now() < end && !s.Settle(time.Second); reportProgress() {
+	for end := s.Now() + s.Scenario.DrainS.Duration(); s.Now() < end && !s.Settle(time.Second); reportProgress() {
 		samples = s.appendSamples(samples)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()

@@ -20,12 +20,15 @@ const (
 	inputCacheBytes = 1 << 20
 )
 
-// imaging stands in for the images that the simulator does not have. Every result has people,
+// imaging stands in for the images that the simulator does not have. Every right result has people,
 // and its report has the size of a real one.
 var imaging = &service.Imaging{
 	ParseResult: func(_ string, output []byte) (executor.Result, error) {
 		if len(output) == 0 {
 			return executor.Result{}, nil
+		}
+		if output[blankOffset] != 0 {
+			return executor.Result{Verdict: executor.VerdictNobodyFound, Detections: []thermal.Detection{}}, nil
 		}
 		return executor.Result{Verdict: executor.VerdictPeopleFound, Detections: workload.ExpandDetections(make([]thermal.Detection, 1), output)}, nil
 	},

@@ -17,6 +17,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
+	"github.com/vuhara/swarmnet/internal/testbed/model/gray"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
 	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
@@ -128,6 +129,9 @@ func (s *Swarm) createShards(count int) {
 func (s *Swarm) addMachine(ids []mesh.NodeID) []*node {
 	owner := s.shards[len(s.machines)%len(s.shards)]
 	added := &machine{shard: owner, processor: processor{slowdown: 1}, disk: virtual.NewDisk(), random: rand.New(rand.NewPCG(s.Scenario.Seed, machineSeedStream<<32|uint64(ids[0])))}
+	if ids[0].IsDrone() {
+		added.grayFaults = gray.NewDrone(s.Scenario.Seed, ids[0], owner.Now)
+	}
 	for _, id := range ids {
 		added.nodes = append(added.nodes, &node{id: id, machine: added})
 	}

@@ -28,6 +28,18 @@ const maxViolationsPerPromise = 50
 type Violation struct {
 	Promise string `json:"promise"`
 	Detail  string `json:"detail"`
+	// OmittedCount is set on the entry that stands for the violations of Promise that are not listed.
+	OmittedCount int `json:"omitted_count,omitempty"`
+}
+
+// CountViolations returns the number of violations of each promise, including those that are not listed.
+func CountViolations(violations []Violation) (countByPromise map[string]int, total int) {
+	countByPromise = map[string]int{}
+	for _, violation := range violations {
+		countByPromise[violation.Promise] += max(violation.OmittedCount, 1)
+		total += max(violation.OmittedCount, 1)
+	}
+	return countByPromise, total
 }
 
 // Config describes the run under check.
@@ -94,7 +106,7 @@ func Check(index *history.Index, config Config) []Violation {
 	}
 	for _, promise := range []string{P1, P2, P3, P4, P5, Lease, Evidence} {
 		if omitted := c.countByPromise[promise] - maxViolationsPerPromise; omitted > 0 {
-			c.violations = append(c.violations, Violation{promise, fmt.Sprintf("%d further violations are not listed", omitted)})
+			c.violations = append(c.violations, Violation{promise, fmt.Sprintf("%d further violations are not listed", omitted), omitted})
 		}
 	}
 	return c.violations
@@ -103,7 +115,7 @@ func Check(index *history.Index, config Config) []Violation {
 func (c *checker) addViolation(promise, format string, arguments ...any) {
 	c.countByPromise[promise]++
 	if c.countByPromise[promise] <= maxViolationsPerPromise {
-		c.violations = append(c.violations, Violation{promise, fmt.Sprintf(format, arguments...)})
+		c.violations = append(c.violations, Violation{Promise: promise, Detail: fmt.Sprintf(format, arguments...)})
 	}
 }
 

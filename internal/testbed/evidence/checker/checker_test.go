@@ -447,7 +447,11 @@ func TestCheckAcceptsPermittedBehavior(t *testing.T) {
 func TestCheckBoundsTheListedViolations(t *testing.T) {
 	r := newCorrectRun()
 	applyToJobs(jobCount, func(r *run, id string) { r.getEvent(history.JobFinished, id).Correct = new(false) })(r)
+	r.config.IsStable = nil // wrong results also break P5
 	violations := r.checkHistory()
 	require.Len(t, violations, 51)
 	assert.Equal(t, "150 further violations are not listed", violations[50].Detail)
+	counts, total := checker.CountViolations(violations)
+	assert.Equal(t, map[string]int{checker.P2: jobCount}, counts)
+	assert.Equal(t, jobCount, total)
 }

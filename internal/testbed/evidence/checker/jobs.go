@@ -85,7 +85,7 @@ func (c *checker) checkOutcome(record *history.Job) {
 		if record.Accepted == nil {
 			c.addViolation(P1, "%s succeeded without an acknowledgement of two copies", record.ID)
 		}
-		if committed.Correct == nil || !*committed.Correct {
+		if committed.IsWrongResult() {
 			c.addViolation(P2, "%s committed a result that does not match its image", record.ID)
 		}
 	}

@@ -12,8 +12,9 @@ func (c *checker) checkMessage(message *history.Message) {
 		c.addViolation(P3, "%s was acknowledged or delivered but never submitted", message.ID)
 		return
 	}
+	recipients := slices.Sorted(slices.Values(message.Recipients))
 	for _, delivery := range message.Deliveries {
-		if !slices.Contains(message.Recipients, delivery.Recipient) {
+		if _, isRecipient := slices.BinarySearch(recipients, delivery.Recipient); !isRecipient {
 			c.addViolation(P3, "%s to %v was delivered to %s", message.ID, message.Recipients, delivery.Recipient)
 		}
 		if delivery.Sender != message.Sender || delivery.Digest != message.Digest {
@@ -25,14 +26,12 @@ func (c *checker) checkMessage(message *history.Message) {
 		return
 	}
 	c.checkCopies(P3, message.ID, message.Drones, message.AcknowledgedAt, message.Copies)
-	if c.SafetyOnly {
+	if c.SafetyOnly || c.timeline.IsLostYoung(message) {
 		return
 	}
-	for _, recipient := range message.Recipients {
-		if message.GetDeliveryTime(recipient) == history.Never && !c.timeline.IsDownAtEnd(recipient) {
-			c.addViolation(P3, "%s was acknowledged at %v by %v and never delivered to %s",
-				message.ID, message.AcknowledgedAt.Duration(), message.Drones, recipient)
-		}
+	for _, recipient := range c.timeline.ListMissedRecipients(message) {
+		c.addViolation(P3, "%s was acknowledged at %v by %v and never delivered to %s",
+			message.ID, message.AcknowledgedAt.Duration(), message.Drones, recipient)
 	}
 }
 
@@ -52,7 +51,7 @@ func (c *checker) checkInboxes() {
 		if message.Sender == 0 {
 			continue
 		}
-		if previous := findPreviousDelivery(delivery); previous != nil {
+		if previous := delivery.Previous; previous != nil {
 			if c.timeline.GetDiskGeneration(recipient, previous.Time) == c.timeline.GetDiskGeneration(recipient, delivery.Time) {
 				c.addViolation(P3, "%s was delivered to %s again at %v", message.ID, recipient, delivery.Time.Duration())
 			}
@@ -66,17 +65,4 @@ func (c *checker) checkInboxes() {
 				message.ID, recipient, delivery.Time.Duration(), latest.ID)
 		}
 	}
-}
-
-// findPreviousDelivery returns the latest earlier delivery of the same message to the same recipient, or nil.
-func findPreviousDelivery(delivery *history.Delivery) (previous *history.Delivery) {
-	for _, earlier := range delivery.Message.Deliveries {
-		if earlier == delivery {
-			break
-		}
-		if earlier.Recipient == delivery.Recipient {
-			previous = earlier
-		}
-	}
-	return previous
 }

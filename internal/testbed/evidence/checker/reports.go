@@ -1,11 +1,14 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 )
 
 // checkReports requires one survivor report for each outcome that warrants one, and none for any other
-// job. A report that a crash erased before it left the handheld does not count.
+// job. A report that a crash erased before it left the handheld does not count. A job with a wrong result
+// may have one further report, which corrects it.
 func (c *checker) checkReports() {
 	reports := map[string][]*history.Message{}
 	for _, message := range c.index.Messages {
@@ -15,6 +18,9 @@ func (c *checker) checkReports() {
 	}
 	for _, record := range c.index.Jobs {
 		outcome, count := record.GetOutcome(), len(reports[record.ID])
+		if outcome != nil && outcome.IsWrongResult() && slices.ContainsFunc(reports[record.ID], func(report *history.Message) bool { return !report.IsWrongReport }) {
+			count--
+		}
 		switch {
 		case record.Submitted == nil || c.timeline.IsLedgerLost(record):
 		case count > 1, count == 1 && (outcome == nil || !outcome.Report):

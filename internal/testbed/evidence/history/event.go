@@ -54,7 +54,7 @@ type Event struct {
 	ImageSeed  uint64    `json:"image_seed,omitempty,string"` // regenerates the job's input
 	Status     job.State `json:"status,omitempty"`
 	Reason     *string   `json:"reason,omitempty"`
-	Correct    *bool     `json:"correct,omitempty"`
+	Correct    *bool     `json:"correct,omitempty"` // of a job's result, or of the result that a survivor report summarizes
 	// Report marks a submission that asks for a survivor report, and an outcome that warrants one. The
 	// message_submitted of that report names the Job, and its message_delivered at a command post has Report too.
 	Report  bool     `json:"report,omitempty"`
@@ -65,6 +65,7 @@ type Event struct {
 	Sender     mesh.NodeID   `json:"sender,omitempty"`
 	Digest     string        `json:"digest,omitempty"` // of a message's body, or of a job's outcome
 	Urgent     *bool         `json:"urgent,omitempty"`
+	Mayday     bool          `json:"mayday,omitempty"`
 	Cursor     uint64        `json:"cursor,omitempty"` // index of a delivered message in the inbox
 
 	Attachment string `json:"attachment,omitempty"`
@@ -74,6 +75,7 @@ type Event struct {
 	Drones    []mesh.NodeID `json:"drones,omitzero"`
 	FaultKind string        `json:"kind,omitempty"`
 	Disk      string        `json:"disk,omitempty"`
+	GrayFault string        `json:"fault,omitempty"`
 	Handhelds []mesh.NodeID `json:"handhelds,omitempty"` // the handhelds that a fault hit
 	For       Micros        `json:"for_us,omitempty"`    // duration of a temporary fault
 }

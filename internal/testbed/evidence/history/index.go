@@ -38,10 +38,15 @@ func (j *Job) GetFinishTime() Micros {
 	return Never
 }
 
+// IsWrongResult reports whether e is the outcome of a job that succeeded with a result that does not match its image.
+func (e *Event) IsWrongResult() bool {
+	return e.Status == job.Succeeded && (e.Correct == nil || !*e.Correct)
+}
+
 // GetLatency returns the time from the scheduled submission to the result, or Never if the job did
-// not succeed.
+// not succeed or its result is wrong.
 func (j *Job) GetLatency() Micros {
-	if outcome := j.GetOutcome(); outcome != nil && outcome.Status == job.Succeeded {
+	if outcome := j.GetOutcome(); outcome != nil && outcome.Status == job.Succeeded && !outcome.IsWrongResult() {
 		return outcome.Time - j.Submitted.Time
 	}
 	return Never
@@ -54,6 +59,8 @@ func (j *Job) GetDeadline() Micros { return Micros(j.Submitted.DeadlineMS * 1000
 type Copy struct {
 	Drone mesh.NodeID
 	Time  Micros
+	// ReleasedAt is when the drone deleted its copy of a message, or Never.
+	ReleasedAt Micros
 }
 
 // Message is everything that is recorded about one message.
@@ -63,7 +70,9 @@ type Message struct {
 	ReportedJob    string        // set for a survivor report
 	Attachments    []*Attachment // of a survivor report: the thumbnail, then the crops
 	SizeBytes      int           // of a survivor report with its attachments
+	IsWrongReport  bool          // a survivor report that summarizes a wrong result
 	Urgent         bool
+	IsMayday       bool
 	Recipients     []mesh.NodeID
 	Digest         string
 	SendOrder      int // increases in each sender's send order
@@ -73,16 +82,46 @@ type Message struct {
 	Drones         []mesh.NodeID
 	Copies         []Copy
 	Deliveries     []*Delivery
+
+	// latestByRecipient indexes Deliveries once there are more than maxScannedDeliveries.
+	latestByRecipient map[mesh.NodeID]*Delivery
+}
+
+// maxScannedDeliveries keeps the checker linear in the deliveries of a message to all hands.
+const maxScannedDeliveries = 16
+
+func (m *Message) findLatestDelivery(recipient mesh.NodeID) *Delivery {
+	if m.latestByRecipient != nil {
+		return m.latestByRecipient[recipient]
+	}
+	for _, delivery := range slices.Backward(m.Deliveries) {
+		if delivery.Recipient == recipient {
+			return delivery
+		}
+	}
+	return nil
+}
+
+func (m *Message) addDelivery(delivery *Delivery) {
+	delivery.Previous = m.findLatestDelivery(delivery.Recipient)
+	m.Deliveries = append(m.Deliveries, delivery)
+	if m.latestByRecipient != nil {
+		m.latestByRecipient[delivery.Recipient] = delivery
+	} else if len(m.Deliveries) > maxScannedDeliveries {
+		m.latestByRecipient = map[mesh.NodeID]*Delivery{}
+		for _, earlier := range m.Deliveries {
+			m.latestByRecipient[earlier.Recipient] = earlier
+		}
+	}
 }
 
 // GetDeliveryTime returns when the message first reached the inbox of recipient, or Never.
 func (m *Message) GetDeliveryTime(recipient mesh.NodeID) Micros {
-	for _, delivery := range m.Deliveries {
-		if delivery.Recipient == recipient {
-			return delivery.Time
-		}
+	deliveredAt := Never
+	for delivery := m.findLatestDelivery(recipient); delivery != nil; delivery = delivery.Previous {
+		deliveredAt = delivery.Time
 	}
-	return Never
+	return deliveredAt
 }
 
 // GetLatency returns the time from the scheduled send until the last recipient had the message, or Never.
@@ -100,6 +139,7 @@ func (m *Message) GetLatency() Micros {
 // Delivery is one entry of a recipient's inbox.
 type Delivery struct {
 	Message           *Message
+	Previous          *Delivery // the latest earlier delivery of Message to Recipient, or nil
 	Recipient, Sender mesh.NodeID
 	Digest            string
 	Time              Micros
@@ -207,7 +247,8 @@ func (x *Index) addMessageEvent(event Event) bool {
 			return false
 		}
 		x.messageCount++
-		record.ReportedJob, record.SizeBytes = event.Job, event.SizeBytes
+		record.ReportedJob, record.SizeBytes, record.IsMayday = event.Job, event.SizeBytes, event.Mayday
+		record.IsWrongReport = event.Correct != nil && !*event.Correct
 		for _, id := range event.Attachments {
 			record.Attachments = append(record.Attachments, x.getAttachment(id))
 		}
@@ -221,7 +262,7 @@ func (x *Index) addMessageEvent(event Event) bool {
 		}
 	default:
 		delivery := &Delivery{Message: record, Recipient: event.Handheld, Sender: event.Sender, Digest: event.Digest, Time: event.Time, IsFinding: event.Report}
-		record.Deliveries = append(record.Deliveries, delivery)
+		record.addDelivery(delivery)
 		x.Deliveries = append(x.Deliveries, delivery)
 	}
 	return true
@@ -257,8 +298,15 @@ func (x *Index) AddAudit(record AuditRecord) {
 }
 
 func (m *Message) addAudit(record AuditRecord) {
-	if record.Kind == audit.Synced {
-		m.Copies = append(m.Copies, Copy{record.Drone, record.Time})
+	switch record.Kind {
+	case audit.Synced:
+		m.Copies = append(m.Copies, Copy{record.Drone, record.Time, Never})
+	case audit.Released:
+		for index := range m.Copies {
+			if stored := &m.Copies[index]; stored.Drone == record.Drone {
+				stored.ReleasedAt = min(stored.ReleasedAt, record.Time)
+			}
+		}
 	}
 }
 

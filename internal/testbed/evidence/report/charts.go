@@ -55,8 +55,8 @@ func (b *builder) collectIntervals(widthS int) []interval {
 			current.failed++
 		}
 	}
-	b.visitMessages(func(scheduledAt, latency history.Micros, _ bool) {
-		current := getInterval(scheduledAt)
+	b.visitMessages(func(sent *history.Message, latency history.Micros) {
+		current := getInterval(sent.SubmittedAt)
 		current.messages = append(current.messages, latency)
 		if latency == history.Never {
 			current.dropped++

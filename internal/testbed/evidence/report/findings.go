@@ -1,12 +1,12 @@
 package report
 
 import (
-	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
 )
 
 // Findings holds the figures of survivor reports. Their latencies run from the scheduled submission of the image
-// to the disk of the command post. A job that asked for a report and did not succeed is infinitely late.
+// to the disk of the command post. A job that asked for a report and did not succeed is infinitely late,
+// as is one with a wrong result until a report corrects it.
 type Findings struct {
 	Offered   int `json:"offered"`
 	Delivered int `json:"delivered"`
@@ -40,16 +40,21 @@ func measureLatency(start, end history.Micros) history.Micros {
 	return max(0, end-start)
 }
 
-func (b *builder) listFindings() (findings []finding) {
+// indexFindings returns the first delivery at a command post of each job's report of a right result, by job ID.
+func (b *builder) indexFindings() map[string]*history.Delivery {
 	firstDeliveries := map[string]*history.Delivery{}
 	for _, delivery := range b.Index.Deliveries {
-		if first := firstDeliveries[delivery.Message.ReportedJob]; delivery.IsFinding && (first == nil || delivery.Time < first.Time) {
+		if first := firstDeliveries[delivery.Message.ReportedJob]; delivery.IsFinding && !delivery.Message.IsWrongReport && (first == nil || delivery.Time < first.Time) {
 			firstDeliveries[delivery.Message.ReportedJob] = delivery
 		}
 	}
+	return firstDeliveries
+}
+
+func (b *builder) listFindings() (findings []finding) {
+	firstDeliveries := b.indexFindings()
 	for _, record := range b.jobs {
-		outcome := record.GetOutcome()
-		if !record.Submitted.Report || outcome != nil && outcome.Status == job.Succeeded && !outcome.Report {
+		if !record.Submitted.Report || record.GetLatency() != history.Never && !record.GetOutcome().Report {
 			continue
 		}
 		current := finding{record.Submitted.Time, history.Never, history.Never, history.Never}
@@ -75,14 +80,14 @@ func (b *builder) summarizeFindings() Findings {
 			deliveredCount++
 		}
 	}
-	for range b.Index.Rejections {
-		others = append(others, history.Never)
-	}
+	b.visitMessages(func(sent *history.Message, latency history.Micros) {
+		if sent.ReportedJob == "" {
+			others = append(others, latency)
+		}
+	})
 	for _, sent := range b.Index.Messages {
 		if sent.ReportedJob != "" {
 			sizes.add(float64(sent.SizeBytes))
-		} else if sent.Sender != 0 {
-			others = append(others, sent.GetLatency())
 		}
 		for _, picture := range sent.Attachments {
 			if picture.OpenedAt != history.Never {

@@ -24,13 +24,16 @@ type JobSet struct {
 // Jobs holds the figures of all offered jobs.
 type Jobs struct {
 	JobSet
-	Succeeded            int    `json:"succeeded"`
-	Failed               int    `json:"failed"`
-	Refused              int    `json:"refused"`
-	Missing              int    `json:"missing"` // no outcome
-	Incorrect            int    `json:"incorrect"`
-	StableOnTimeFraction Figure `json:"stable_on_time_fraction"`
-	MaxRefusalMS         Figure `json:"max_refusal_ms"`
+	Succeeded int `json:"succeeded"`
+	Failed    int `json:"failed"`
+	Refused   int `json:"refused"`
+	Missing   int `json:"missing"` // no outcome
+	// WrongResults counts the succeeded jobs whose result does not match their image, and WrongResultsCorrected those
+	// of them whose right result reached the command post in a survivor report.
+	WrongResults          int    `json:"wrong_results"`
+	WrongResultsCorrected int    `json:"wrong_results_corrected"`
+	StableOnTimeFraction  Figure `json:"stable_on_time_fraction"`
+	MaxRefusalMS          Figure `json:"max_refusal_ms"`
 	// RefusedAfterUpload counts the refused jobs whose upload timed out or had been admitted by a drone.
 	RefusedAfterUpload int `json:"refused_after_upload"`
 	Takeovers          int `json:"takeovers"`
@@ -77,8 +80,14 @@ func (b *builder) summarizeJobs() Jobs {
 	jobs := Jobs{JobSet: summarizeJobSet(b.jobs), Groups: map[string]JobSet{}, RefusedByReason: map[string]int{}, FailedByReason: map[string]int{}}
 	storms := slices.DeleteFunc(slices.Clone(b.Index.Faults), func(fault history.Event) bool { return fault.FaultKind != history.FaultLinkStorm })
 	var stable, affected, duringStorms []*history.Job
-	byGroup := map[string][]*history.Job{}
+	byGroup, findings := map[string][]*history.Job{}, b.indexFindings()
 	for _, record := range b.jobs {
+		if outcome := record.GetOutcome(); outcome != nil && outcome.IsWrongResult() {
+			jobs.WrongResults++
+			if findings[record.ID] != nil {
+				jobs.WrongResultsCorrected++
+			}
+		}
 		submitted := record.Submitted
 		byGroup[submitted.Group] = append(byGroup[submitted.Group], record)
 		isAffected := b.timeline.IsAffected(record)
@@ -120,9 +129,6 @@ func (j *Jobs) addOutcome(record *history.Job, isAffected bool) {
 		j.Succeeded++
 		if isAffected {
 			j.AffectedSucceeded++
-		}
-		if outcome.Correct == nil || !*outcome.Correct {
-			j.Incorrect++
 		}
 	case job.Refused:
 		j.Refused++

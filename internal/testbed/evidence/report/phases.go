@@ -58,8 +58,8 @@ func (b *builder) summarizeWindow(fromS, toS scenario.Seconds) Window {
 		}
 	}
 	var latencies distribution
-	b.visitMessages(func(at, latency history.Micros, _ bool) {
-		if at >= from && at < to {
+	b.visitMessages(func(sent *history.Message, latency history.Micros) {
+		if sent.SubmittedAt >= from && sent.SubmittedAt < to {
 			latencies = append(latencies, latency)
 		}
 	})

@@ -31,18 +31,22 @@ type Input struct {
 // Report is the content of report.json.
 type Report struct {
 	Violations []checker.Violation `json:"violations"`
-	Warnings   []string            `json:"warnings"`
-	Run        Run                 `json:"run"`
-	Jobs       Jobs                `json:"jobs"`
-	Phases     []Phase             `json:"phases"`
-	Messages   Messages            `json:"messages"`
-	Findings   Findings            `json:"findings"`
-	Links      Links               `json:"links"`
-	Host       Host                `json:"host"`
-	Resources  Resources           `json:"resources"`
-	Faults     map[string]int      `json:"faults"`   // occurrences by kind
-	Counters   mesh.Counters       `json:"counters"` // summed over all processes
-	Charts     []Chart             `json:"charts"`
+	// ViolationCount and ViolationsByPromise include the violations that are not listed.
+	ViolationCount      int            `json:"violation_count"`
+	ViolationsByPromise map[string]int `json:"violations_by_promise"`
+	Warnings            []string       `json:"warnings"`
+	Run                 Run            `json:"run"`
+	Jobs                Jobs           `json:"jobs"`
+	Phases              []Phase        `json:"phases"`
+	Messages            Messages       `json:"messages"`
+	Maydays             Maydays        `json:"maydays"`
+	Findings            Findings       `json:"findings"`
+	Links               Links          `json:"links"`
+	Host                Host           `json:"host"`
+	Resources           Resources      `json:"resources"`
+	Faults              map[string]int `json:"faults"`   // occurrences by kind
+	Counters            mesh.Counters  `json:"counters"` // summed over all processes
+	Charts              []Chart        `json:"charts"`
 }
 
 // Run identifies the workload.
@@ -58,7 +62,8 @@ type builder struct {
 	Input
 	scenario *scenario.Scenario
 	timeline *history.Timeline
-	jobs     []*history.Job // the submitted ones
+	jobs     []*history.Job     // the submitted ones
+	messages []*history.Message // the offered ones
 	isStable map[*history.Job]bool
 }
 
@@ -71,6 +76,7 @@ func Build(input Input) *Report {
 			b.isStable[record] = b.hasStableLinks(record.Submitted.Handheld, record.Submitted.Time)
 		}
 	}
+	b.messages = b.listOfferedMessages()
 	config := input.Checker
 	config.DroneCount = b.scenario.GetDroneCount()
 	config.Jobs = b.scenario.Jobs
@@ -79,12 +85,13 @@ func Build(input Input) *Report {
 		Violations: checker.Check(input.Index, config), Warnings: []string{}, Faults: map[string]int{},
 		Run:  Run{b.scenario.Seed, b.scenario.DurationS, config.DroneCount, b.scenario.GetHandheldCount()},
 		Jobs: b.summarizeJobs(), Phases: b.summarizePhases(), Messages: b.summarizeMessages(), Links: b.summarizeLinks(),
-		Findings: b.summarizeFindings(), Resources: b.summarizeResources(), Charts: b.buildCharts(),
+		Maydays: b.summarizeMaydays(), Findings: b.summarizeFindings(), Resources: b.summarizeResources(), Charts: b.buildCharts(),
 	}
 	for _, fault := range input.Index.Faults {
 		report.Faults[fault.FaultKind]++
 	}
 	b.summarizeHosts(report)
+	report.ViolationsByPromise, report.ViolationCount = checker.CountViolations(report.Violations)
 	return report
 }
 

@@ -43,6 +43,9 @@ func (r *Report) getSections() (sections []section) {
 		add("refusals", "%d after an upload had begun: %s of the refusals, %s of the offered jobs", jobs.RefusedAfterUpload,
 			getFraction(jobs.RefusedAfterUpload, jobs.Refused).FormatPercent(), getFraction(jobs.RefusedAfterUpload, jobs.Offered).FormatPercent())
 	}
+	if jobs.WrongResults > 0 {
+		add("wrong", "%d results do not match their image; %d were corrected by a later report", jobs.WrongResults, jobs.WrongResultsCorrected)
+	}
 	for _, phase := range r.Phases {
 		add("phase", "%v", phase)
 	}
@@ -58,8 +61,15 @@ func (r *Report) getSections() (sections []section) {
 	if jobs.DuringStorms.Offered > 0 {
 		add("storms", "%s", jobs.DuringStorms.formatFigures())
 	}
-	add("messages", "%d offered, %d rejected%s, %d acknowledged, %d delivered; p50 %v, p99 %v, urgent p99 %v ms", messages.Offered,
-		messages.Rejected, formatCounts(messages.RejectedByReason), messages.Acknowledged, messages.Delivered, messages.P50MS, messages.P99MS, messages.UrgentP99MS)
+	add("messages", "%d offered, %d rejected%s, %d acknowledged, %d delivered; p50 %v, p99 %v, urgent p99 %v, acknowledged p99 %v ms", messages.Offered,
+		messages.Rejected, formatCounts(messages.RejectedByReason), messages.Acknowledged, messages.Delivered, messages.P50MS, messages.P99MS, messages.UrgentP99MS, messages.AcknowledgedP99MS)
+	if messages.LostYoung > 0 {
+		add("lost", "%d messages whose sender and holders were destroyed within 3 s of the acknowledgement", messages.LostYoung)
+	}
+	if maydays := r.Maydays; maydays.Offered > 0 {
+		add("maydays", "%d offered; p50/p99 in ms: command post %v/%v, all hands %v/%v; %d deliveries missing", maydays.Offered,
+			maydays.PostP50MS, maydays.PostP99MS, maydays.AllHandsP50MS, maydays.AllHandsP99MS, maydays.MissingDeliveries)
+	}
 	if findings := r.Findings; findings.Offered > 0 {
 		add("findings", "%d offered, %d at the command post; p50 %v, p99 %v ms; p99 of other messages %v ms",
 			findings.Offered, findings.Delivered, findings.P50MS, findings.P99MS, findings.OtherMessagesP99MS)
@@ -97,7 +107,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	verdict := "PASS: no violation"
 	if len(r.Violations) > 0 {
-		verdict = fmt.Sprintf("FAIL: %d violations listed in the report%s", len(r.Violations), formatCounts(countByPromise))
+		verdict = fmt.Sprintf("FAIL: %d violations%s", r.ViolationCount, formatCounts(r.ViolationsByPromise))
 	}
 	var text strings.Builder
 	for _, line := range append(sections, section{"result", verdict}) {

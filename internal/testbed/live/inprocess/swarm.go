@@ -194,7 +194,7 @@ func (s *Swarm) addNode(nodes *nodeset.Set, config assembly.Config) {
 		config.Store = s.Options.WrapStore(config.Store)
 	}
 	if id.IsDrone() {
-		_, _, err := nodes.AddDrone(config, executor.ModeNative)
+		_, _, err := nodes.AddDrone(config, executor.RunnerConfig{Mode: executor.ModeNative})
 		require.NoError(s.t, err)
 		return
 	}

@@ -21,8 +21,8 @@ func Bench(ctx context.Context, config Config) error {
 		l.measureClockDrift(ctx)
 		err := l.waitUntil(ctx, func() bool { return l.getLoadTime() >= duration+l.DrainLimit || l.isDrained() })
 		l.record.IsComplete = err == nil
-		if l.DrainLimit < scenario.DrainLimit && l.Cluster.Index == 0 && !l.isDrained() {
-			l.addWarning("the drain was limited to %v instead of %v, so a recipient that was briefly out of coverage shows as a P3 violation", l.DrainLimit, scenario.DrainLimit)
+		if limit := l.Scenario.DrainS.Duration(); l.DrainLimit < limit && l.Cluster.Index == 0 && !l.isDrained() {
+			l.addWarning("the drain was limited to %v instead of %v, so a recipient that was briefly out of coverage shows as a P3 violation", l.DrainLimit, limit)
 		}
 		l.printf("drained for %.1f s", (l.getLoadTime() - duration).Seconds())
 		return err

@@ -15,6 +15,11 @@ import (
 // noEvent is the event index of a fault that the scenario does not list.
 const noEvent = -1
 
+// isBroadcastFault reports whether the processes apply events of kind themselves. Such a fault outlasts a restart.
+func isBroadcastFault(kind scenario.EventKind) bool {
+	return channel.IsLinkFault(kind) || kind == scenario.EventGray
+}
+
 func (l *launcher) scheduleEvents() {
 	for index, event := range l.events {
 		at := l.record.LoadStart + event.AtS.Duration()
@@ -37,7 +42,7 @@ func (l *launcher) applyScenarioEvent(index int, at time.Duration, isPast bool) 
 	}
 	if !isPast {
 		l.applyEvent(event, index, targets, at)
-	} else if channel.IsLinkFault(event.Kind) {
+	} else if isBroadcastFault(event.Kind) {
 		l.broadcastCommand(process.Command{LinkFault: &channel.Fault{Event: event, Start: at, Nodes: targets}})
 	}
 }
@@ -45,7 +50,7 @@ func (l *launcher) applyScenarioEvent(index int, at time.Duration, isPast bool) 
 // applyEvent applies an event to the targets that this host runs, and to the links of all its processes.
 func (l *launcher) applyEvent(event scenario.Event, index int, targets []mesh.NodeID, at time.Duration) {
 	localTargets := slices.DeleteFunc(slices.Clone(targets), func(id mesh.NodeID) bool { return l.findChild(id) == nil })
-	if channel.IsLinkFault(event.Kind) {
+	if isBroadcastFault(event.Kind) {
 		l.injectLinkFault(channel.Fault{Event: event, Start: at, Nodes: targets})
 		if hasTargets := event.Group != "" || event.Drone != (scenario.Selector{}); len(localTargets) > 0 || !hasTargets && l.Cluster.Index == 0 {
 			l.recordFault(event, localTargets, at-l.record.LoadStart)

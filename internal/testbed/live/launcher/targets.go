@@ -87,7 +87,7 @@ func (l *launcher) selectTargets(eventIndex int, isPast bool) (targets []mesh.No
 	if event.Label != "" {
 		l.privateLabel[event.Label] = isPrivate
 	}
-	expectedCount := event.Drone.Random
+	expectedCount := *cmp.Or(event.Drone.Count, &event.Drone.Random)
 	if event.Drone.HoldingJobs > 0 && !isPast {
 		// A host picks as many of its own holders as it has drones among a common random draw.
 		expectedCount = len(slices.DeleteFunc(l.drawDrones(eventIndex, event.Drone.HoldingJobs), func(id mesh.NodeID) bool { return l.findChild(id) == nil }))

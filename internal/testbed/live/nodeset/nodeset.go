@@ -78,10 +78,11 @@ func (s *Set) NewNodeConfig(id mesh.NodeID, keyring *identity.Keyring, nodeStore
 	}
 }
 
-// AddDrone starts a drone and the runner of its jobs. mode selects how long a job takes.
-func (s *Set) AddDrone(config assembly.Config, mode executor.Mode) (*assembly.Drone, *executor.Runner, error) {
+// AddDrone starts a drone and the runner of its jobs. It sets Post, After and Pace of runnerConfig.
+func (s *Set) AddDrone(config assembly.Config, runnerConfig executor.RunnerConfig) (*assembly.Drone, *executor.Runner, error) {
 	id, loop := config.Environment.Self.ID, s.config.Loop
-	runner, err := executor.NewRunner(executor.RunnerConfig{Post: loop.Post, After: loop.After, Mode: mode, Pace: s.config.Emulator.Model.Scenario.GetPace(id)})
+	runnerConfig.Post, runnerConfig.After, runnerConfig.Pace = loop.Post, loop.After, s.config.Emulator.Model.Scenario.GetPace(id)
+	runner, err := executor.NewRunner(runnerConfig)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -5,14 +5,33 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/audit"
 	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/net/radio"
 	"github.com/vuhara/swarmnet/internal/node/assembly"
 	"github.com/vuhara/swarmnet/internal/testbed/evidence/history"
+	"github.com/vuhara/swarmnet/internal/testbed/model/gray"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
 type droneRole struct {
 	process *process
 	node    *assembly.Drone
 	runner  *executor.Runner
+}
+
+// surveyingRadio is all that an emulated radio offers.
+type surveyingRadio interface {
+	radio.Radio
+	radio.Surveyor
+}
+
+// grayRadio loses the packets that the drone's gray faults select.
+type grayRadio struct {
+	surveyingRadio
+	faults *gray.Drone
+}
+
+func (r grayRadio) Poll(receive func(radio.Packet)) {
+	r.surveyingRadio.Poll(r.faults.FilterPackets(receive))
 }
 
 func newDroneRole(p *process) (role, error) {
@@ -29,7 +48,10 @@ func newDroneRole(p *process) (role, error) {
 			p.evidence.Append(history.AuditRecord{Event: event, Drone: id, Time: history.ToMicros(p.getLoadTime())})
 		}
 	}
-	node, runner, err := p.nodeSet.AddDrone(config, p.ComputeMode)
+	if p.scenario.HasGrayFault(scenario.GrayLargePacketLoss) {
+		config.Radio = grayRadio{config.Radio.(surveyingRadio), p.grayFaults}
+	}
+	node, runner, err := p.nodeSet.AddDrone(config, executor.RunnerConfig{Mode: p.ComputeMode, DrawDefect: p.grayFaults.DrawDefect})
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/live/emulator"
 	"github.com/vuhara/swarmnet/internal/testbed/live/nodeset"
 	"github.com/vuhara/swarmnet/internal/testbed/model/channel"
+	"github.com/vuhara/swarmnet/internal/testbed/model/gray"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 	"github.com/vuhara/swarmnet/internal/testbed/model/trace"
 	"github.com/vuhara/swarmnet/internal/ui/monitor"
@@ -49,6 +50,8 @@ type process struct {
 	store    *store.Engine
 	logger   *slog.Logger
 	counters mesh.Counters
+	// grayFaults are those of the process's drone.
+	grayFaults *gray.Drone
 	// evidence is the history or the audit log. It is nil if nothing is recorded.
 	evidence *history.Writer
 	reporter
@@ -121,6 +124,7 @@ func (p *process) assembleNodes() (err error) {
 	if err != nil {
 		return err
 	}
+	p.grayFaults = gray.NewDrone(p.scenario.Seed, p.Self.First, p.getTraceTime)
 	p.store, err = p.openStore()
 	if err != nil {
 		return err
@@ -215,6 +219,10 @@ func (p *process) applyCommand(command Command) {
 		p.loadStart = command.LoadStart
 		p.loop.After(max(0, -p.getLoadTime()), p.startMeasuring)
 		p.role.startLoad()
+	case command.LinkFault != nil && command.LinkFault.Event.Kind == scenario.EventGray:
+		if fault := command.LinkFault; slices.Contains(fault.Nodes, p.Self.First) {
+			p.grayFaults.Inject(fault.Event, fault.Start)
+		}
 	case command.LinkFault != nil:
 		p.model.Inject(*command.LinkFault)
 	case command.Skew != nil:

@@ -83,7 +83,7 @@ type Interactive struct {
 // Command is an instruction of the launcher. One field is set.
 type Command struct {
 	LoadStart *time.Duration `json:",omitempty"` // the time of the trace at which the load starts
-	LinkFault *channel.Fault `json:",omitempty"`
+	LinkFault *channel.Fault `json:",omitempty"` // or a gray fault
 	Skew      *Skew          `json:",omitempty"`
 	Surge     *Surge         `json:",omitempty"`
 }

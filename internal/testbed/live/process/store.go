@@ -5,6 +5,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/testbed/model/disk"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
 // openStore opens the process's data directory. A drone's has the timing of the scenario's disk.
@@ -13,8 +14,8 @@ func (p *process) openStore() (*store.Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.scenario.Disk != nil && p.Self.First.IsDrone() {
-		fileSystem = disk.WrapFileSystem(fileSystem, disk.NewModel(*p.scenario.Disk, p.scenario.Seed, p.Self.First), p.getTraceTime)
+	if p.Self.First.IsDrone() && (p.scenario.Disk != nil || p.scenario.HasGrayFault(scenario.GraySlowDisk)) {
+		fileSystem = disk.WrapFileSystem(fileSystem, disk.NewDroneScheduler(p.scenario, p.Self.First, p.grayFaults), p.getTraceTime)
 	}
 	return p.loop.OpenStoreWith(store.Config{FileSystem: fileSystem, Logger: p.logger})
 }

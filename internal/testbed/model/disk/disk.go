@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/testbed/model/gray"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -31,6 +32,21 @@ func NewModel(parameters scenario.DiskTiming, seed uint64, id mesh.NodeID) *Mode
 	}
 	m.drawNextStall()
 	return m
+}
+
+// SyncScheduler is a function like Model.ScheduleSync.
+type SyncScheduler func(now time.Duration, sizeBytes int64) (end time.Duration)
+
+// NewDroneScheduler returns the timing of a drone's disk: that of the scenario's `disk` key, if it has one, but
+// no faster than the drone's gray faults allow.
+func NewDroneScheduler(s *scenario.Scenario, id mesh.NodeID, faults *gray.Drone) SyncScheduler {
+	if s.Disk == nil {
+		return func(now time.Duration, _ int64) time.Duration { return now + faults.GetMinSyncDuration() }
+	}
+	model := NewModel(*s.Disk, s.Seed, id)
+	return func(now time.Duration, sizeBytes int64) time.Duration {
+		return max(model.ScheduleSync(now, sizeBytes), now+faults.GetMinSyncDuration())
+	}
 }
 
 func convertMilliseconds(count float64) time.Duration {

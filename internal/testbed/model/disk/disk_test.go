@@ -41,7 +41,7 @@ func TestStallsTakeTheirShareOfTime(t *testing.T) {
 func TestFileSystemSyncLastsAsLongAsTheModel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, model := time.Now(), disk.NewModel(scenario.DiskTiming{WriteMBPerS: 1}, 1, 1)
-		file, err := disk.WrapFileSystem(virtual.NewDisk(), model, func() time.Duration { return time.Since(start) }).Open("file")
+		file, err := disk.WrapFileSystem(virtual.NewDisk(), model.ScheduleSync, func() time.Duration { return time.Since(start) }).Open("file")
 		require.NoError(t, err)
 		_, err = file.WriteAt(make([]byte, 30_000), 0)
 		require.NoError(t, err)

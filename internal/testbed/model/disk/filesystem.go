@@ -8,22 +8,22 @@ import (
 	"github.com/vuhara/swarmnet/internal/store/files"
 )
 
-// WrapFileSystem returns a view of base in which each sync really runs, and then lasts until model ends it.
-// getNow returns real time on the model's clock.
-func WrapFileSystem(base files.System, model *Model, getNow func() time.Duration) files.System {
-	return &delayedFileSystem{System: base, model: model, getNow: getNow}
+// WrapFileSystem returns a view of base in which each sync really runs, and then lasts until the time that
+// scheduleSync returns. getNow returns real time on that function's clock.
+func WrapFileSystem(base files.System, scheduleSync SyncScheduler, getNow func() time.Duration) files.System {
+	return &delayedFileSystem{System: base, scheduleSync: scheduleSync, getNow: getNow}
 }
 
 type delayedFileSystem struct {
 	files.System
-	getNow func() time.Duration
-	mutex  sync.Mutex
-	model  *Model // guarded by mutex
+	getNow       func() time.Duration
+	mutex        sync.Mutex
+	scheduleSync SyncScheduler // guarded by mutex
 }
 
 func (d *delayedFileSystem) runSync(sizeBytes int64, syncBase func() error) error {
 	d.mutex.Lock()
-	end := d.model.ScheduleSync(d.getNow(), sizeBytes)
+	end := d.scheduleSync(d.getNow(), sizeBytes)
 	d.mutex.Unlock()
 	err := syncBase()
 	time.Sleep(end - d.getNow())

@@ -18,6 +18,7 @@ func newDefaultScenario() *Scenario {
 	return &Scenario{
 		Seed:      1,
 		DurationS: 120,
+		DrainS:    Seconds(DrainLimit.Seconds()),
 		Origin:    geo.Origin{Latitude: -1.5, Longitude: 29.5},
 		Jobs:      Jobs{DeadlineS: 3, SizeKB: []Share{{400, 1}}},
 		Messages:  Messages{SizeBytes: []Share{{200, 0.8}, {400, 0.19}, {4000, 0.01}}, UrgentFraction: 0.001, ZipfExponent: 1},

@@ -27,6 +27,18 @@ const (
 	EventKillHandhelds    EventKind = "kill_handhelds"
 	EventClockSkew        EventKind = "clock_skew"
 	EventLinkChange       EventKind = "link_change"
+	EventGray             EventKind = "gray"
+)
+
+// GrayFault is a fault with which a drone runs on and reports no error. Package gray defines the effects.
+type GrayFault string
+
+// The gray faults.
+const (
+	GrayWrongResults    GrayFault = "wrong_results"
+	GrayLargePacketLoss GrayFault = "large_packet_loss"
+	GraySlowScan        GrayFault = "slow_scan"
+	GraySlowDisk        GrayFault = "slow_disk"
 )
 
 // Disk is the state of a data directory at a restart.
@@ -68,6 +80,16 @@ type Event struct {
 	DriftPPM float64     `yaml:"drift_ppm"`
 	DelayMS  *float64    `yaml:"delay_ms,omitempty"`
 	RateMbit *float64    `yaml:"rate_mbit,omitempty"`
+	Fault    GrayFault   `yaml:"fault"`
+	Share    *float64    `yaml:"share,omitempty"`
+}
+
+// GetShare returns the share of a drone's scans that GrayWrongResults affects.
+func (e Event) GetShare() float64 { return *cmp.Or(e.Share, new(1.0)) }
+
+// HasGrayFault reports whether any event of s has fault.
+func (s *Scenario) HasGrayFault(fault GrayFault) bool {
+	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Fault == fault })
 }
 
 type keySet struct{ required, optional []string }
@@ -87,6 +109,7 @@ var eventKeys = map[EventKind]keySet{
 	EventKillHandhelds:    {[]string{"group"}, []string{"for_s", "disk", "stale_by_s"}},
 	EventClockSkew:        {[]string{"drone"}, []string{"offset_s", "drift_ppm"}},
 	EventLinkChange:       {[]string{"links", "for_s"}, []string{"delay_ms", "rate_mbit"}},
+	EventGray:             {[]string{"drone", "fault", "for_s"}, []string{"share"}},
 }
 
 func (k EventKind) getKeys() []string {

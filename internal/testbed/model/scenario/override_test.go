@@ -43,5 +43,5 @@ func TestBareNameInExtendsSelectsABuiltInScenario(t *testing.T) {
 
 	require.NoError(t, os.WriteFile("mine.yaml", []byte("extends: base.yaml"), 0o644))
 	_, err = Load("mine.yaml")
-	require.ErrorContains(t, err, "open base.yaml: no such file or directory; the built-in scenarios are capacity, city, corridor, crash, demo")
+	require.ErrorContains(t, err, "open base.yaml: no such file or directory; the built-in scenarios are bad-memory, ")
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// WarmUpLimit is the longest wait for the swarm to become ready before the load starts.
 	WarmUpLimit = 15 * time.Second
-	// DrainLimit is the longest wait for open jobs and messages after the load ends.
+	// DrainLimit is the default of Scenario.DrainS.
 	DrainLimit = 60 * time.Second
 )
 
@@ -44,6 +44,7 @@ func (r Region) Clamp(point geo.Point) geo.Point {
 type Scenario struct {
 	Seed        uint64          `yaml:"seed"`
 	DurationS   Seconds         `yaml:"duration_s"`
+	DrainS      Seconds         `yaml:"drain_s"` // the longest wait for open jobs and messages after the load
 	Area        Area            `yaml:"area"`
 	Origin      geo.Origin      `yaml:"origin"`
 	CommandPost CommandPost     `yaml:"command_post"`
@@ -180,6 +181,8 @@ type Jobs struct {
 	// ReportFraction is the share of jobs whose detections cause a survivor report, whatever their kind.
 	// With zero, reports follow the default of the HTTP API, which sends none for hot spots.
 	ReportFraction float64 `yaml:"report_fraction,omitempty"`
+	// WorkMS is the work of each job at a compute factor of 1. Zero makes it proportional to the size of the job's file.
+	WorkMS float64 `yaml:"work_ms,omitempty"`
 	// NameFraction is the share of jobs that have a name, for which the handheld makes a preview at once.
 	NameFraction float64 `yaml:"name_fraction,omitempty"`
 }
@@ -193,6 +196,8 @@ type Messages struct {
 	ZipfExponent   float64    `yaml:"zipf_exponent"`
 	// AllHandsPerS adds urgent all-hands messages to the load of Phases.
 	AllHandsPerS float64 `yaml:"all_hands_per_s"`
+	// Maydays adds maydays to all hands, each from another handheld.
+	Maydays Phases `yaml:"maydays,omitempty"`
 	// TeamFraction is the share of the messages of Phases that go to the sender's whole team.
 	TeamFraction float64 `yaml:"team_fraction,omitempty"`
 }
@@ -348,4 +353,16 @@ func listMembers[Group any](groups []Group, name string, nextID mesh.NodeID, des
 		nextID += mesh.NodeID(count)
 	}
 	return members
+}
+
+// FindCommandPost returns the handheld that has the role of the command post, or zero if there is no handheld.
+// It is the nearest one to command_post.at, by getPosition at time zero of the trace.
+func (s *Scenario) FindCommandPost(getPosition func(mesh.NodeID, time.Duration) geo.Point) (nearest mesh.NodeID) {
+	nearestDistance := math.Inf(1)
+	for index := range s.GetHandheldCount() {
+		if distance := getPosition(mesh.HandheldID(index), 0).Distance(s.CommandPost.At.Point()); distance < nearestDistance {
+			nearest, nearestDistance = mesh.HandheldID(index), distance
+		}
+	}
+	return nearest
 }

@@ -80,31 +80,38 @@ func TestExtendsMergesMapsAndReplacesLists(t *testing.T) {
 
 func TestErrorsNameKeyAndLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"events:\n- {at_s: 1, kind: kill, drone: {randon: 1}}":        "line 3: events[0].drone.randon: unknown key; expected one of fraction",
-		"area:\n  width_m:\n    a: 1":                                 "line 3: area.width_m: expected a number, found a map",
-		"command_post: {at: [1]}":                                     "line 2: command_post.at: expected a list of 2 values",
-		"sede: 3":                                                     "line 2: sede: unknown key",
-		"seed: -1":                                                    "line 2: seed: expected a non-negative integer",
-		"seed: 1\nseed: 2":                                            "line 3: seed: duplicate key",
-		"duration_s:":                                                 "line 2: duration_s: expected a number, found no value",
-		"duration_s: .nan":                                            "line 2: duration_s: expected a value from",
-		"radio:\n  drone:\n    loss: 1.5":                             "line 4: radio.drone.loss: expected a value from 0 to 1, found 1.5",
-		"drones:\n- {name: a, count: 1.5}":                            "line 3: drones[0].count: expected an integer",
-		"drones:\n- {name: a}":                                        "line 3: drones[0].count: required key is missing",
-		"drones:\n- {name: a, count: 1, speed_mps: [9, 3]}":           "line 3: drones[0].speed_mps[1]",
-		"drones:\n- {name: a, count: 1, pattern: trace}":              "line 3: drones[0].file",
-		"drones: []":                                                  "line 2: drones: expected 1 to",
-		"jobs: {size_kb: [{value: 4, share: 0.5}]}":                   "line 2: jobs.size_kb: expected shares that sum to 1",
-		"jobs: {phases: [{from_s: 9, to_s: 3, per_s: 1}]}":            "line 2: jobs.phases[0].to_s",
-		"events:\n- {at_s: 1, kind: explode}":                         "line 3: events[0].kind: expected one of",
-		"events:\n- {at_s: 1, kind: kill}":                            "line 3: events[0].drone: required key is missing",
-		"events:\n- {at_s: 1, kind: kill, drone: x}":                  `line 3: events[0].drone: no earlier event has the label "x"`,
-		"events:\n- {at_s: 1, kind: kill, drone: {group: fleet}}":     "line 3: events[0].drone: expected a label",
-		"events:\n- {at_s: 1, kind: heal, loss: 1}":                   "line 3: events[0].loss: unknown key for kind heal",
-		"events:\n- {at_s: 1, kind: heal, every_s: 0}":                "line 3: events[0].every_s",
-		"events:\n- {at_s: 1, kind: kill_handhelds, group: visitors}": "line 3: events[0].group: no handheld group",
-		"tuning: &loop {a: *loop}":                                    "levels of nesting",
-		"---\nseed: 2":                                                "expected one YAML document",
+		"events:\n- {at_s: 1, kind: kill, drone: {randon: 1}}":                    "line 3: events[0].drone.randon: unknown key; expected one of count, fraction",
+		"area:\n  width_m:\n    a: 1":                                             "line 3: area.width_m: expected a number, found a map",
+		"command_post: {at: [1]}":                                                 "line 2: command_post.at: expected a list of 2 values",
+		"sede: 3":                                                                 "line 2: sede: unknown key",
+		"seed: -1":                                                                "line 2: seed: expected a non-negative integer",
+		"seed: 1\nseed: 2":                                                        "line 3: seed: duplicate key",
+		"duration_s:":                                                             "line 2: duration_s: expected a number, found no value",
+		"duration_s: .nan":                                                        "line 2: duration_s: expected a value from",
+		"radio:\n  drone:\n    loss: 1.5":                                         "line 4: radio.drone.loss: expected a value from 0 to 1, found 1.5",
+		"drones:\n- {name: a, count: 1.5}":                                        "line 3: drones[0].count: expected an integer",
+		"drones:\n- {name: a}":                                                    "line 3: drones[0].count: required key is missing",
+		"drones:\n- {name: a, count: 1, speed_mps: [9, 3]}":                       "line 3: drones[0].speed_mps[1]",
+		"drones:\n- {name: a, count: 1, pattern: trace}":                          "line 3: drones[0].file",
+		"drones: []":                                                              "line 2: drones: expected 1 to",
+		"jobs: {size_kb: [{value: 4, share: 0.5}]}":                               "line 2: jobs.size_kb: expected shares that sum to 1",
+		"jobs: {phases: [{from_s: 9, to_s: 3, per_s: 1}]}":                        "line 2: jobs.phases[0].to_s",
+		"events:\n- {at_s: 1, kind: explode}":                                     "line 3: events[0].kind: expected one of",
+		"events:\n- {at_s: 1, kind: kill}":                                        "line 3: events[0].drone: required key is missing",
+		"events:\n- {at_s: 1, kind: kill, drone: x}":                              `line 3: events[0].drone: no earlier event has the label "x"`,
+		"events:\n- {at_s: 1, kind: kill, drone: {group: fleet}}":                 "line 3: events[0].drone: expected a label",
+		"events:\n- {at_s: 1, kind: heal, loss: 1}":                               "line 3: events[0].loss: unknown key for kind heal",
+		"events:\n- {at_s: 1, kind: heal, every_s: 0}":                            "line 3: events[0].every_s",
+		"events:\n- {at_s: 1, kind: kill_handhelds, group: visitors}":             "line 3: events[0].group: no handheld group",
+		"drain_s: -1":                                                             "line 2: drain_s: expected a value from 0",
+		"jobs: {work_ms: 0}":                                                      "line 2: jobs.work_ms: expected a value from",
+		"messages: {maydays: [{from_s: 1}]}":                                      "line 2: messages.maydays[0].per_s: required key",
+		"events:\n- {at_s: 1, kind: kill, drone: {random: 1, count: 2}}":          "line 3: events[0].drone.count: requires nearest_to",
+		"events:\n- {at_s: 1, kind: kill, drone: {nearest_to: [0, 0], count: 0}}": "line 3: events[0].drone.count: expected a value from 1",
+		"events:\n- {at_s: 1, kind: gray, drone: {random: 1}, for_s: 1, fault: smoke}":               "line 3: events[0].fault: expected one of",
+		"events:\n- {at_s: 1, kind: gray, drone: {random: 1}, for_s: 1, fault: slow_disk, share: 1}": "line 3: events[0].share: requires fault: wrong_results",
+		"tuning: &loop {a: *loop}": "levels of nesting",
+		"---\nseed: 2":             "expected one YAML document",
 	} {
 		_, err := Parse("extends: peak.yaml\n" + text)
 		require.ErrorContains(t, err, expected, text)
@@ -137,7 +144,9 @@ events:
 - {at_s: 4, kind: kill, drone: {random: 6}}
 - {at_s: 5, kind: kill, drone: {group: fleet, index: 0}}
 - {at_s: 6, kind: kill, drone: {group: fleet, fraction: 1}}
-- {at_s: 7, kind: kill_handhelds, group: staff}`)
+- {at_s: 7, kind: kill_handhelds, group: staff}
+- {at_s: 8, kind: kill, drone: {nearest_to: [310, 0], count: 3}}
+- {at_s: 9, kind: kill, drone: {nearest_to: [310, 0], count: 6}}`)
 	selector := NewTargetSelector(s)
 	var actual []string
 	for _, event := range s.ExpandEvents() {
@@ -147,7 +156,7 @@ events:
 		}
 		actual = append(actual, strings.Join(names, " "))
 	}
-	require.Equal(t, []string{"d2 d4", "d2 d4", "d4", "d0 d1 d2 d4 d5", "d0", "d0 d1 d2 d3 d4 d5", "h20 h21 h22 h23"}, actual)
+	require.Equal(t, []string{"d2 d4", "d2 d4", "d4", "d0 d1 d2 d4 d5", "d0", "d0 d1 d2 d3 d4 d5", "h20 h21 h22 h23", "d2 d4 d5", "d0 d1 d2 d4 d5"}, actual)
 }
 
 func TestListStaleAges(t *testing.T) {

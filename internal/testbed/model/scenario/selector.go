@@ -17,6 +17,7 @@ type Selector struct {
 	Label       string    `yaml:"-"`
 	Random      int       `yaml:"random,omitempty"`
 	NearestTo   *Position `yaml:"nearest_to,omitempty"`
+	Count       *int      `yaml:"count,omitempty"` // of NearestTo; nil selects one drone
 	HoldingJobs int       `yaml:"holding_jobs,omitempty"`
 	Group       string    `yaml:"group,omitempty"`
 	Index       *int      `yaml:"index,omitempty"`
@@ -86,11 +87,11 @@ func (t *TargetSelector) Select(event Event, fleet Fleet) []mesh.NodeID {
 		holders := slices.DeleteFunc(t.listRunningDrones(fleet), func(id mesh.NodeID) bool { return !fleet.IsHoldingJobs(id) })
 		targets = sampleNodes(holders, selector.HoldingJobs)
 	case selector.NearestTo != nil:
-		if running, point := t.listRunningDrones(fleet), selector.NearestTo.Point(); len(running) > 0 {
-			targets = append(targets, slices.MinFunc(running, func(a, b mesh.NodeID) int {
-				return cmp.Compare(fleet.GetPosition(a).Distance(point), fleet.GetPosition(b).Distance(point))
-			}))
-		}
+		running, point := t.listRunningDrones(fleet), selector.NearestTo.Point()
+		slices.SortStableFunc(running, func(a, b mesh.NodeID) int {
+			return cmp.Compare(fleet.GetPosition(a).Distance(point), fleet.GetPosition(b).Distance(point))
+		})
+		targets = running[:min(*cmp.Or(selector.Count, new(1)), len(running))]
 	case selector.Index != nil:
 		targets = append(targets, t.scenario.GetDroneMembers(selector.Group)[*selector.Index])
 	case selector.Fraction != nil && *selector.Fraction > 0:

@@ -17,6 +17,7 @@ const (
 	maxLengthM          = 1e6
 	maxHandheldCount    = 200_000
 	maxRatePerS         = 1e7
+	maxMaydaysPerS      = 10_000
 	maxEventOccurrences = 1e6
 	shareTolerance      = 0.011
 )
@@ -80,6 +81,12 @@ func (s *Scenario) validateKeyPresence() error {
 	for i := range s.Messages.Phases {
 		v.requireKeys(fmt.Sprintf("messages.phases[%d]", i), "per_s")
 	}
+	for i := range s.Messages.Maydays {
+		v.requireKeys(fmt.Sprintf("messages.maydays[%d]", i), "per_s")
+	}
+	if s.locations.Has("jobs.work_ms") {
+		requireRange(v, "jobs.work_ms", s.Jobs.WorkMS, 0.001, 1000*maxSeconds)
+	}
 	for i, event := range s.Events {
 		v.validateEventKeys(fmt.Sprintf("events[%d]", i), event)
 	}
@@ -90,6 +97,7 @@ func (s *Scenario) validateKeyPresence() error {
 func (s *Scenario) validateValues() error {
 	v := &validator{Scenario: s}
 	requireRange(v, "duration_s", s.DurationS, 0.001, maxSeconds)
+	requireRange(v, "drain_s", s.DrainS, 0, maxSeconds)
 	requireRange(v, "area.width_m", s.Area.WidthM, 1, maxLengthM)
 	requireRange(v, "area.height_m", s.Area.HeightM, 1, maxLengthM)
 	requireRange(v, "origin.latitude", s.Origin.Latitude, -85, 85)
@@ -193,6 +201,12 @@ func (v *validator) validateLoad() {
 		hasSender := slices.ContainsFunc(v.Handhelds, func(group HandheldGroup) bool { return group.MessageWeight > 0 })
 		v.requireCondition(hasSender && v.GetHandheldCount() > 1, "messages.phases", "per_s above 0 requires two handhelds, one with a message_weight above 0")
 	}
+	for i, phase := range v.Messages.Maydays {
+		requireRange(v, fmt.Sprintf("messages.maydays[%d].per_s", i), phase.PerS, 0, maxMaydaysPerS)
+	}
+	if v.validatePhases("messages.maydays", v.Messages.Maydays) {
+		v.requireCondition(v.GetHandheldCount() > 1, "messages.maydays", "per_s above 0 requires two handhelds")
+	}
 }
 
 func (v *validator) validateSizes(path string, sizes []Share, minimum float64) {
@@ -290,6 +304,11 @@ func (v *validator) validateEvents() {
 		if event.Kind == EventIsolate {
 			requireOneOf(v, path+".links", event.Links, LinksAll, LinksMesh)
 		}
+		if event.Kind == EventGray {
+			requireOneOf(v, path+".fault", event.Fault, GrayWrongResults, GrayLargePacketLoss, GraySlowScan, GraySlowDisk)
+			v.requireCondition(event.Fault == GrayWrongResults || event.Share == nil, path+".share", "requires fault: wrong_results, found fault: %s", event.Fault)
+			requireRange(v, path+".share", event.GetShare(), 0, 1)
+		}
 		if event.Kind == EventLinkChange {
 			v.validateLinkChange(path, event)
 		}
@@ -316,7 +335,7 @@ func (v *validator) validateSelector(path string, event Event, labelTimes map[st
 		}
 	}
 	v.requireCondition(formCount == 1 && (selector.Group != "") == (selector.Index != nil || selector.Fraction != nil), path,
-		"expected a label, {random: N}, {nearest_to: [x, y]}, {holding_jobs: N}, {group, index} or {group, fraction}, with N of at least 1")
+		"expected a label, {random: N}, {nearest_to: [x, y], count: N}, {holding_jobs: N}, {group, index} or {group, fraction}, with N of at least 1")
 	requireRange(v, path+".random", selector.Random, 0, v.GetDroneCount())
 	requireRange(v, path+".holding_jobs", selector.HoldingJobs, 0, v.GetDroneCount())
 	if selector.Label != "" {
@@ -327,6 +346,10 @@ func (v *validator) validateSelector(path string, event Event, labelTimes map[st
 		for _, coordinate := range selector.NearestTo {
 			requireRange(v, path+".nearest_to", coordinate, -maxLengthM, maxLengthM)
 		}
+	}
+	if selector.Count != nil {
+		v.requireCondition(selector.NearestTo != nil, path+".count", "requires nearest_to")
+		requireRange(v, path+".count", *selector.Count, 1, v.GetDroneCount())
 	}
 	if selector.Fraction != nil {
 		requireRange(v, path+".fraction", *selector.Fraction, 0, 1)

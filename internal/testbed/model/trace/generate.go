@@ -23,7 +23,7 @@ const (
 
 // Generate returns the trace of s, which covers warm-up, load and drain. It is a function of s alone.
 func Generate(s *scenario.Scenario) (*Trace, error) {
-	length := History + launchAllowance + scenario.WarmUpLimit + s.DurationS.Duration() + scenario.DrainLimit
+	length := History + launchAllowance + scenario.WarmUpLimit + s.DurationS.Duration() + s.DrainS.Duration()
 	t := &Trace{Header: Header{
 		Version: formatVersion, Seed: s.Seed, DroneCount: s.GetDroneCount(), HandheldCount: s.GetHandheldCount(),
 		Mesh: s.Radio.Drone.Channel, Access: s.Radio.Handheld.Channel,

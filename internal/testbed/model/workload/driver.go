@@ -25,6 +25,7 @@ import (
 type Client interface {
 	GetContact() roster.Contact
 	GetOpenCount() int
+	GetRoster() *roster.Roster
 	StartFetch(attachment.Reference, time.Duration)
 	StartJob(service.JobRequest) (job.Status, error)
 	StartMessage(message.Request) (message.Status, error)
@@ -165,10 +166,12 @@ func (d *Driver) Start(handheld Client, runtime Runtime, ledger Ledger, from tim
 // Tick offers every operation that is scheduled at or before now, whatever is still outstanding.
 func (d *Driver) Tick(now time.Duration) {
 	for d.Schedule.GetNextTime() <= now {
-		operation := d.Schedule.Next()
-		if operation.IsJob {
+		switch operation := d.Schedule.Next(); {
+		case operation.IsJob:
 			d.submitScheduledJob(operation)
-		} else {
+		case operation.IsMayday:
+			d.sendMayday(operation)
+		default:
 			d.sendScheduledMessage(operation)
 		}
 	}
@@ -190,13 +193,16 @@ func (d *Driver) sendScheduledMessage(operation Operation) {
 // SendMessage offers a message.
 func (d *Driver) SendMessage(request message.Request, scheduledAt time.Duration) {
 	status, err := d.client.StartMessage(request)
-	event := history.Event{Kind: history.MessageRejected, Recipients: request.Recipients, Urgent: new(request.Urgent)}
+	event := history.Event{Kind: history.MessageRejected, Recipients: request.Recipients, Urgent: new(request.Urgent), Mayday: isMayday(request)}
 	if request.Channel == message.AllHands {
 		event.Recipients = slices.DeleteFunc(slices.Sorted(slices.Values(d.Plan.ranking)), func(id mesh.NodeID) bool { return id == d.Handheld })
 	}
 	if err != nil {
 		event.Reason = getReason(err)
 	} else {
+		if event.Mayday { // the handheld adds fields to the body
+			request.Body = status.Body
+		}
 		event.Kind, event.Message, event.Digest = history.MessageSubmitted, status.ID.String(), getDigest(request.Body)
 	}
 	d.recordEvent(event, scheduledAt)

@@ -236,3 +236,5 @@ func TestRejectionOfAPendingMessageIsRecordedOnce(t *testing.T) {
 	assert.Equal(t, handheld.events[0].Message, handheld.events[1].Message)
 	assert.Equal(t, "store is full", *handheld.events[1].Reason)
 }
+
+func (*fakeHandheld) GetRoster() *roster.Roster { return nil }

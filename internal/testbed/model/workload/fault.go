@@ -13,7 +13,7 @@ import (
 // its window.
 func NewFaultEvent(event scenario.Event, targets []mesh.NodeID, at time.Duration) history.Event {
 	fault := history.Event{
-		Kind: history.Fault, Time: history.ToMicros(at), FaultKind: string(event.Kind), Disk: string(event.Disk),
+		Kind: history.Fault, Time: history.ToMicros(at), FaultKind: string(event.Kind), Disk: string(event.Disk), GrayFault: string(event.Fault),
 		Drones: []mesh.NodeID{}, For: history.ToMicros(event.ForS.Duration()),
 	}
 	for _, target := range targets {

@@ -48,7 +48,7 @@ func (d *Driver) submitScheduledJob(operation Operation) {
 	request := service.JobRequest{
 		Request: job.Request{
 			Kind: kind, Deadline: jobs.DeadlineS.Duration(), AllowLate: jobs.AllowLate, Urgent: operation.Urgent,
-			IdempotencyKey: fmt.Sprintf("%012x-%016x", operation.At.Microseconds(), operation.Seed), // like that of package client
+			IdempotencyKey: getIdempotencyKey(operation),
 		},
 		Labels: service.Labels{ShouldReport: operation.IsReported || jobs.ReportFraction == 0 && kind == executor.KindPerson},
 	}

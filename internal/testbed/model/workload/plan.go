@@ -37,6 +37,7 @@ type Plan struct {
 	// ranking lists all handhelds by descending popularity. Each recipient class but team keeps this order.
 	ranking        []mesh.NodeID
 	cumulativeZipf []float64 // element i is the total weight of the ranks 0 to i
+	maydays        *maydayPlan
 
 	positionsAt time.Duration
 	positions   []geo.Point // by rank
@@ -46,7 +47,7 @@ type Plan struct {
 
 // NewPlan returns the load of the scenario.
 func NewPlan(s *scenario.Scenario, getPosition PositionFunc) *Plan {
-	plan := &Plan{End: s.DurationS.Duration(), scenario: s, getPosition: getPosition}
+	plan := &Plan{End: s.DurationS.Duration(), scenario: s, getPosition: getPosition, maydays: newMaydayPlan(s)}
 	for _, group := range s.Handhelds {
 		plan.jobWeightSum += group.JobWeight * float64(group.Count)
 		plan.messageWeightSum += group.MessageWeight * float64(group.Count)

@@ -44,6 +44,7 @@ func (d *Driver) observeReport(sent service.SentReport) {
 	event := history.Event{
 		Kind: history.MessageSubmitted, Message: sent.ID.String(), Job: sent.Job.String(), SizeBytes: len(sent.Body) + sent.PictureBytes,
 		Recipients: sent.Recipients, Digest: getDigest(sent.Body), Urgent: new(sent.Urgent),
+		Correct: new(d.Inputs.Check(tracked.seed, tracked.sizeBytes, sent.Output) == nil),
 	}
 	for _, reference := range service.ListAttachments(sent.Content) {
 		event.Attachments = append(event.Attachments, reference.ID.String())

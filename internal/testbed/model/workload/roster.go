@@ -1,9 +1,7 @@
 package workload
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/identity"
@@ -21,12 +19,8 @@ func ListDevices(s *scenario.Scenario, getPosition PositionFunc) []identity.Devi
 			devices = append(devices, identity.Device{ID: id, Role: identity.RoleHandheld, Team: fmt.Sprintf("team-%d", (id - mesh.NodeID(index%TeamSize)).Index())})
 		}
 	}
-	if handhelds := devices[s.GetDroneCount():]; len(handhelds) > 0 {
-		getDistance := func(device identity.Device) float64 {
-			return getPosition(device.ID, 0).Distance(s.CommandPost.At.Point())
-		}
-		nearest := slices.MinFunc(handhelds, func(a, b identity.Device) int { return cmp.Compare(getDistance(a), getDistance(b)) })
-		commandPost := &handhelds[nearest.ID.Index()]
+	if id := s.FindCommandPost(getPosition); id != 0 {
+		commandPost := &devices[s.GetDroneCount()+id.Index()]
 		commandPost.Role, commandPost.Callsign = identity.RoleCommandPost, commandPostCallsign
 	}
 	return devices

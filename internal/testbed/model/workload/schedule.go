@@ -19,12 +19,14 @@ const Never = time.Duration(math.MaxInt64)
 const (
 	rankingStream   = 0x72616e6b << 32
 	attributeStream = 0x61747472 << 32
+	maydayStream    = 0x6d617964 << 32
 )
 
 // Operation is one job or message to offer.
 type Operation struct {
 	At         time.Duration // the scheduled time, since the start of load
 	IsJob      bool
+	IsMayday   bool
 	SizeBytes  int
 	Seed       uint64 // of the image or the message body
 	Urgent     bool
@@ -40,6 +42,7 @@ const (
 	messageArrival arrivalKind = iota
 	jobArrival
 	allHandsArrival
+	maydayArrival
 )
 
 // arrivals is the Poisson process of one phase at one handheld.
@@ -67,15 +70,25 @@ type Schedule struct {
 	seeds    *rand.ChaCha8 // of the arrival processes, which must be independent between handhelds
 	arrivals []*arrivals
 	earliest *arrivals
+	// mayday is the handheld's next one, which follows maydayCount others.
+	mayday      Operation
+	maydayCount int
+}
+
+// newEmptySchedule returns a schedule without arrivals, whose randomness derives from seed and subject.
+func newEmptySchedule(seed uint64, subject mesh.NodeID) Schedule {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	binary.LittleEndian.PutUint32(key[8:], uint32(subject))
+	return Schedule{seeds: rand.NewChaCha8(key), earliest: &arrivals{next: Never}, mayday: Operation{At: Never}}
 }
 
 // NewSchedule returns the operations of handheld that are scheduled at or after from. They do not
 // depend on from, nor on which other schedules exist.
 func (p *Plan) NewSchedule(handheld mesh.NodeID, from time.Duration) *Schedule {
-	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], p.scenario.Seed)
-	binary.LittleEndian.PutUint32(seed[8:], uint32(handheld))
-	schedule := &Schedule{plan: p, handheld: handheld, seeds: rand.NewChaCha8(seed), team: p.getTeam(handheld), earliest: &arrivals{next: Never}}
+	schedule := new(newEmptySchedule(p.scenario.Seed, handheld))
+	schedule.plan, schedule.handheld, schedule.team = p, handheld, p.getTeam(handheld)
+	schedule.loadNextMayday()
 	group := p.scenario.GetHandheldGroup(handheld)
 	for _, phase := range p.scenario.Jobs.Phases {
 		schedule.addArrivals(jobArrival, phase.PerS*group.JobWeight/p.jobWeightSum, phase.FromS.Duration(), min(phase.ToS.Duration(), p.End))
@@ -125,10 +138,22 @@ func (s *Schedule) findEarliest() {
 }
 
 // GetNextTime returns the scheduled time of the next operation, or Never.
-func (s *Schedule) GetNextTime() time.Duration { return s.earliest.next }
+func (s *Schedule) GetNextTime() time.Duration { return min(s.earliest.next, s.mayday.At) }
+
+func (s *Schedule) loadNextMayday() {
+	s.mayday = s.plan.maydays.getMayday(s.handheld, s.maydayCount)
+	if s.mayday.At >= s.plan.End {
+		s.mayday.At = Never
+	}
+}
 
 func (s *Schedule) takeArrival() Operation {
-	operation := Operation{At: s.earliest.next, IsJob: s.earliest.kind == jobArrival, Seed: s.earliest.random.Uint64()}
+	if mayday := s.mayday; mayday.At < s.earliest.next {
+		s.maydayCount++
+		s.loadNextMayday()
+		return mayday
+	}
+	operation := Operation{At: s.earliest.next, IsJob: s.earliest.kind == jobArrival, IsMayday: s.earliest.kind == maydayArrival, Seed: s.earliest.random.Uint64()}
 	s.earliest.drawNextArrival()
 	s.findEarliest()
 	return operation
@@ -138,6 +163,9 @@ func (s *Schedule) takeArrival() Operation {
 func (s *Schedule) Next() Operation {
 	kind := s.earliest.kind
 	operation := s.takeArrival()
+	if operation.IsMayday {
+		return operation
+	}
 	random := rand.New(rand.NewPCG(operation.Seed, attributeStream))
 	if jobs := &s.plan.scenario.Jobs; operation.IsJob {
 		operation.SizeBytes = int(math.Round(1000 * drawValue(jobs.SizeKB, random)))

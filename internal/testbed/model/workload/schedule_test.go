@@ -120,3 +120,26 @@ func TestCountOperationsMatchesTheSchedules(t *testing.T) {
 		assert.Len(t, listOperations(plan, index, 0), count)
 	}
 }
+
+func TestMaydaysComeFromDistinctHandheldsAtTheirRate(t *testing.T) {
+	listMaydays := func(plan *workload.Plan, index int, from time.Duration) []workload.Operation {
+		return slices.DeleteFunc(listOperations(plan, index, from), func(operation workload.Operation) bool { return !operation.IsMayday })
+	}
+	plan := newPlan(t, "maydays: [{from_s: 10, to_s: 20, per_s: 2}, {from_s: 50, per_s: 20}]")
+	var counts []int
+	earlyCount, total := 0, 0
+	for index := range handheldCount {
+		maydays := listMaydays(plan, index, 0)
+		counts, total = append(counts, len(maydays)), total+len(maydays)
+		require.GreaterOrEqual(t, maydays[0].At, 10*time.Second)
+		require.GreaterOrEqual(t, maydays[1].At, 50*time.Second, "a second mayday before each handheld has sent one")
+		require.Less(t, maydays[len(maydays)-1].At, plan.End)
+		require.Equal(t, maydays[3:], listMaydays(plan, index, maydays[3].At))
+		if maydays[0].At < 20*time.Second {
+			earlyCount++
+		}
+	}
+	assert.InDelta(t, 20, earlyCount, 12)
+	assert.InDelta(t, 1020, total, 100)
+	assert.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 1)
+}

@@ -1,0 +1,48 @@
+package launcher
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/checker"
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
+)
+
+// runGrayFleet gives every drone the fault throughout the load.
+func runGrayFleet(t *testing.T, fault, load string) *report.Report {
+	result, err := Check([]string{runBench(t, executor.ModePaced, load+"\nevents: [{at_s: 0, kind: gray, drone: {group: fleet, fraction: 1}, for_s: 60, fault: "+fault+"}]")})
+	require.NoError(t, err)
+	assert.Equal(t, map[string]int{"gray": 1}, result.Faults)
+	return result
+}
+
+func TestBlankScansAreWrongResults(t *testing.T) {
+	result := runGrayFleet(t, "wrong_results", "jobs: {allow_late: true, size_kb: [{value: 50}], phases: [{from_s: 0.2, per_s: 4}]}")
+	assert.Positive(t, result.Jobs.WrongResults)
+	assert.Equal(t, result.Jobs.Succeeded, result.Jobs.WrongResults)
+	assert.Equal(t, map[string]int{checker.P2: result.Jobs.WrongResults}, result.ViolationsByPromise)
+	assert.Zero(t, result.Jobs.OnTimeFraction)
+}
+
+func TestSlowScanTakesTenTimesItsWork(t *testing.T) {
+	result := runGrayFleet(t, "slow_scan", "jobs: {allow_late: true, deadline_s: 30, work_ms: 100, size_kb: [{value: 5}], phases: [{from_s: 0.2, per_s: 2}]}")
+	assert.Empty(t, result.Violations)
+	assert.GreaterOrEqual(t, result.Jobs.P50MS, report.Figure(1000))
+}
+
+func TestSlowDiskDelaysEachAcknowledgement(t *testing.T) {
+	result := runGrayFleet(t, "slow_disk", "messages: {phases: [{from_s: 0.2, per_s: 10}]}\njobs: {allow_late: true, deadline_s: 30, size_kb: [{value: 5}], phases: [{from_s: 0.2, per_s: 2}]}")
+	assert.Empty(t, result.Violations)
+	assert.GreaterOrEqual(t, result.Jobs.P50MS, report.Figure(800))
+}
+
+func TestMaydaysReachAllHands(t *testing.T) {
+	result, err := Check([]string{runBench(t, executor.ModePaced, "messages: {maydays: [{per_s: 3}]}")})
+	require.NoError(t, err)
+	assert.Empty(t, result.Violations)
+	assert.Positive(t, result.Maydays.Offered)
+	assert.Zero(t, result.Maydays.MissingDeliveries)
+}

@@ -1,0 +1,63 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/checker"
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
+)
+
+// runSmallScenario runs three drones and two handhelds that all hear each other, with further keys.
+func runSmallScenario(t *testing.T, keys string) *report.Report {
+	parsed, err := scenario.Parse(`
+duration_s: 5
+area: {width_m: 300, height_m: 300}
+drones: [{name: fleet, count: 3, speed_mps: [0, 0]}]
+handhelds: [{name: team, count: 2}]
+radio: {drone: {correlation_time_s: 13}}
+` + keys)
+	require.NoError(t, err)
+	result, err := RunScenario(t.Context(), Config{Scenario: parsed}, "", func(time.Duration) {})
+	require.NoError(t, err)
+	return result
+}
+
+func TestGrayFaultsShowInTheReport(t *testing.T) {
+	const load = "jobs: {allow_late: true, deadline_s: 60, report_fraction: 1, size_kb: [{value: 20}], work_ms: 100, phases: [{per_s: 1}]}\n"
+	run := func(fault string) *report.Report {
+		return runSmallScenario(t, load+"events: [{at_s: 0, kind: gray, drone: {group: fleet, fraction: 1}, for_s: 20, fault: "+fault+"}]")
+	}
+	healthy := runSmallScenario(t, load)
+	require.Empty(t, healthy.Violations)
+	require.Positive(t, healthy.Findings.Delivered)
+	require.InDelta(t, 100, float64(healthy.Jobs.P50MS), 50, "work_ms, on one or two drones")
+
+	wrong := run("wrong_results")
+	assert.Equal(t, map[string]int{checker.P2: healthy.Jobs.Offered}, wrong.ViolationsByPromise)
+	assert.Equal(t, []int{healthy.Jobs.Offered, healthy.Findings.Offered, 0}, []int{wrong.Jobs.WrongResults, wrong.Findings.Offered, wrong.Findings.Delivered})
+	for fault, minLatencyMS := range map[string]report.Figure{"slow_scan": 500, "slow_disk": 800, "large_packet_loss": 2 * healthy.Jobs.P50MS} {
+		result := run(fault)
+		assert.Empty(t, result.Violations, fault)
+		assert.GreaterOrEqual(t, result.Jobs.P50MS, minLatencyMS, fault)
+	}
+}
+
+func TestMaydaysReachTheCommandPost(t *testing.T) {
+	result := runSmallScenario(t, "messages: {maydays: [{per_s: 2}]}")
+	assert.Empty(t, result.Violations)
+	assert.Positive(t, result.Maydays.Offered)
+	assert.Zero(t, result.Maydays.MissingDeliveries)
+	assert.Positive(t, result.Maydays.PostP50MS)
+}
+
+func TestDrainEndsAtItsLimit(t *testing.T) {
+	const outage = "messages: {phases: [{per_s: 2}]}\nevents: [{at_s: 0, kind: handhelds_offline, group: team, for_s: 70}]\n"
+	assert.Zero(t, runSmallScenario(t, outage).Messages.Delivered)
+	messages := runSmallScenario(t, outage+"drain_s: 120").Messages
+	assert.Equal(t, messages.Offered, messages.Delivered)
+}
