@@ -28,8 +28,10 @@ type Roster struct {
 // Status is a snapshot of a handheld.
 type Status struct {
 	Contact
-	Position         *Position `json:"position,omitempty"` // nil without a fix
-	Drones           []string  `json:"drones"`             // the drones that it has a link to
+	Position *Position `json:"position,omitempty"` // nil without a fix
+	// HandheldPosition is Position, unless that is the last report of the caller's own browser.
+	HandheldPosition *Position `json:"handheld_position,omitempty"`
+	Drones           []string  `json:"drones"` // the drones that it has a link to
 	OpenJobCount     int       `json:"open_job_count"`
 	OpenMessageCount int       `json:"open_message_count"` // sent and not yet delivered
 	InboxCursor      uint64    `json:"inbox_cursor"`       // of the newest delivery
@@ -51,6 +53,9 @@ type PositionReport struct {
 	Contact
 	Position *Position `json:"position,omitempty"` // nil if it has no fix
 	AgeMS    int64     `json:"age_ms"`
+	// ContactAgeMS is the time since a phone's last known request to its handheld. It is nil for a handheld, and for a
+	// phone that has made none since its handheld's start.
+	ContactAgeMS *int64 `json:"contact_age_ms,omitempty"`
 }
 
 // PositionList is the body of a position listing.

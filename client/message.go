@@ -18,9 +18,12 @@ const (
 	AddressTeamPrefix = "team:"
 )
 
+// ContentTypeBuiltInPrefix begins the content types that swarmnet defines. Every other type is chat: a text, a photo or a file.
+const ContentTypeBuiltInPrefix = "application/vnd.swarmnet."
+
 // ContentTypeInternalPrefix begins the content types of the messages that handhelds exchange for their own
 // purposes. No client can send or read them.
-const ContentTypeInternalPrefix = "application/vnd.swarmnet.internal."
+const ContentTypeInternalPrefix = ContentTypeBuiltInPrefix + "internal."
 
 // MessageState is a message's position in queued → stored → delivered.
 type MessageState string
@@ -31,7 +34,7 @@ const (
 	MessageRejected  MessageState = "rejected"  // the sender's disk refused it, every copy is lost, or all its recipients were revoked
 	MessageQueued    MessageState = "queued"    // on the sender's disk
 	MessageStored    MessageState = "stored"    // on two drones; delivery no longer needs the sender
-	MessageDelivered MessageState = "delivered" // on the disk of every recipient
+	MessageDelivered MessageState = "delivered" // on the disk of every recipient handheld; see Message.Phones
 )
 
 // Content is the payload of a message. Exactly one of Text, Data and Bytes is set.
@@ -45,6 +48,8 @@ type Content struct {
 	// Attachment names the full picture of a photo that exceeded a message. Bytes is then its thumbnail. The
 	// handheld sets it; see Handheld.GetAttachment.
 	Attachment string `json:"attachment,omitempty"`
+	// OriginalSize is the size in pixels from which a photo was reduced, such as "4960x3508". The handheld sets it, unless the client has.
+	OriginalSize string `json:"original_size,omitempty"`
 }
 
 // MessageRequest describes a message to send.
@@ -54,6 +59,8 @@ type MessageRequest struct {
 	// KnownMaydayIDs, unless it is nil, makes a mayday's cancellation end only these messages. The handheld then sets
 	// Mayday.Except to the sender's other open maydays.
 	KnownMaydayIDs []string `json:"known_mayday_ids,omitzero"`
+	// IncludesGuests sends a message to a team also to the outsiders who have recently written to that team.
+	IncludesGuests bool `json:"include_guests,omitempty"`
 
 	IdempotencyKey string `json:"-"` // generated if empty
 }
@@ -75,6 +82,8 @@ type Message struct {
 	Undelivered []Contact `json:"undelivered"`
 	// Revoked lists the recipients that were revoked before they got the message. See ResendMessage.
 	Revoked []Contact `json:"revoked,omitempty"`
+	// Phones lists the phones that the message names, and those that have confirmed it as an answer or an assignment.
+	Phones []PhoneReceipt `json:"phones,omitempty"`
 }
 
 // MessageList is the body of an outbox listing.

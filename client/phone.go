@@ -12,6 +12,9 @@ type PairingRequest struct {
 	Callsign string `json:"callsign"`
 	// Host is the address at which the phone reaches the handheld. It is needed only if the API listens on several.
 	Host string `json:"host,omitempty"`
+	// IsSamePerson makes the phone the replacement for the earlier one of Callsign, whose messages it then reads. Without
+	// it, a callsign that the handheld has used before gets a number, as in "Anna-2".
+	IsSamePerson bool `json:"same_person,omitempty"`
 }
 
 // Phone is a phone that is paired with a handheld.
@@ -24,6 +27,24 @@ type Phone struct {
 // PhoneList is the body of a listing of paired phones.
 type PhoneList struct {
 	Phones []Phone `json:"phones"`
+	// Revoked lists the persons whose phones were revoked. See PairingRequest.IsSamePerson.
+	Revoked []Phone `json:"revoked,omitempty"`
+}
+
+// PhoneState is how far a message has come between a handheld and one of its phones.
+type PhoneState string
+
+// The values of PhoneState. Only PhoneReceived is final.
+const (
+	PhoneUnconfirmed PhoneState = "unconfirmed"
+	PhoneNotPaired   PhoneState = "not_paired" // the message waits on the handheld
+	PhoneReceived    PhoneState = "received"   // the phone has acknowledged it in its inbox; its person may not have read it
+)
+
+// PhoneReceipt is the state of a sent message at one phone.
+type PhoneReceipt struct {
+	Contact
+	State PhoneState `json:"state"`
 }
 
 // Pairing holds the credentials of a phone. The handheld cannot show them again.
@@ -49,9 +70,10 @@ func (h *Handheld) ListPhones(ctx context.Context) ([]Phone, error) {
 	return list.Phones, err
 }
 
-// RevokePhone makes the token of a phone invalid and ends its open requests.
+// RevokePhone makes the token of a phone invalid and ends its open requests. The path has the callsign in the form
+// of an address, because a URL's path cannot hold the callsign "..".
 func (h *Handheld) RevokePhone(ctx context.Context, callsign string) error {
-	_, err := h.client.requestBytes(ctx, call{method: http.MethodDelete, path: h.path + "/phones/" + url.PathEscape(callsign)})
+	_, err := h.client.requestBytes(ctx, call{method: http.MethodDelete, path: h.path + "/phones/" + url.PathEscape(callsign) + "@"})
 	return err
 }
 

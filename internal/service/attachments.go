@@ -21,6 +21,8 @@ import (
 // PhotoContentTypePrefix and a reference form the content type of a photo's thumbnail.
 const PhotoContentTypePrefix = "image/jpeg; attachment="
 
+const originalSizeParameter = "; original="
+
 const (
 	// copyTimeout is how long a forwarded or resent photo waits for a picture that the handheld must fetch.
 	copyTimeout = 10 * time.Second
@@ -55,10 +57,25 @@ func (a *AttachmentStore) observeAttachments() {
 
 // GetPhotoAttachment returns the reference of the full picture whose thumbnail content holds, or "".
 func GetPhotoAttachment(content message.Content) string {
-	if reference, isPhoto := strings.CutPrefix(content.ContentType, PhotoContentTypePrefix); isPhoto {
+	if parameters, isPhoto := strings.CutPrefix(content.ContentType, PhotoContentTypePrefix); isPhoto {
+		reference, _, _ := strings.Cut(parameters, ";")
 		return reference
 	}
 	return ""
+}
+
+// FormatOriginalSize returns the suffix for the content type of a picture that was reduced from size, or "" for none.
+func FormatOriginalSize(size string) string {
+	if size == "" {
+		return ""
+	}
+	return originalSizeParameter + size
+}
+
+// GetOriginalSize returns the size from which the picture of content was reduced, such as "4960x3508", or "".
+func GetOriginalSize(content message.Content) string {
+	_, size, _ := strings.Cut(content.ContentType, originalSizeParameter)
+	return size
 }
 
 // ListAttachments returns the references in a photo or a survivor report. A report's thumbnail precedes its crops.
@@ -89,14 +106,16 @@ func (a *AttachmentStore) applyAttachmentState(status message.Status) message.St
 }
 
 // AttachPhoto sends picture to the recipients of request, whose body is its thumbnail, and returns the request that
-// names it.
-func (a *AttachmentStore) AttachPhoto(ctx context.Context, request message.Request, picture []byte) (message.Request, error) {
+// names it. originalSize is empty unless picture is reduced.
+func (a *AttachmentStore) AttachPhoto(ctx context.Context, request message.Request, picture []byte, originalSize string) (message.Request, error) {
 	first, isRepeated, err := a.findFirstContent(ctx, request)
 	reference := GetPhotoAttachment(first)
-	if err == nil && !isRepeated {
+	if isRepeated {
+		originalSize = GetOriginalSize(first)
+	} else if err == nil {
 		reference, err = a.sendParts(ctx, request, picture)
 	}
-	request.ContentType = PhotoContentTypePrefix + reference
+	request.ContentType = PhotoContentTypePrefix + reference + FormatOriginalSize(originalSize)
 	return request, err
 }
 
@@ -136,7 +155,7 @@ func (a *AttachmentStore) CopyAttachments(ctx context.Context, request message.R
 		case err != nil && (isPhoto || ctx.Err() != nil):
 			return request, err
 		case isPhoto:
-			request.ContentType = PhotoContentTypePrefix + copied
+			request.ContentType = PhotoContentTypePrefix + copied + FormatOriginalSize(GetOriginalSize(request.Content))
 		case err == nil && copied != "":
 			request.Body = bytes.ReplaceAll(request.Body, []byte(original), []byte(copied))
 		case err != nil:

@@ -24,6 +24,7 @@ type Handheld struct {
 	Inbox       *Inbox
 	Attachments *AttachmentStore
 	Phones      *PhoneRegistry
+	Guests      *GuestTable
 	Positions   *PositionTracker
 	Records     *RecordStore
 }
@@ -39,6 +40,7 @@ type component struct {
 type Status struct {
 	roster.Contact
 	Position         *client.Position // nil without a fix
+	HandheldPosition *client.Position // is Position, unless that is the last report of the user's own browser
 	Drones           []mesh.NodeID    // the drones that it has a link to
 	OpenJobCount     int
 	OpenMessageCount int // sent and not yet delivered
@@ -55,12 +57,13 @@ func newHandheld(service *Service, member Member) *Handheld {
 	h.Jobs = &JobTable{component: base, dueKeys: map[string]bool{}, waiters: waiterSet{}}
 	h.Outbox, h.Inbox = &Outbox{component: base, waiters: waiterSet{}}, &Inbox{component: base, waiters: waiterSet{}}
 	h.Attachments = &AttachmentStore{component: base, waiters: waiterSet{}}
-	h.Phones = &PhoneRegistry{component: base}
+	h.Phones, h.Guests = &PhoneRegistry{component: base}, &GuestTable{component: base}
 	h.Positions = &PositionTracker{component: base, devicePositions: map[string]devicePosition{}}
 	h.Phones.recoverPhones()
 	h.Outbox.recoverMaydayOrder()
 	h.Positions.recoverRemotePosition()
 	h.Inbox.recoverCorrespondents()
+	h.Guests.recoverGuests()
 	member.Messages.SetNoticeBuilder(h.Outbox.buildNotice)
 	member.Messages.SetLossNoticeBuilder(h.Outbox.buildLossNotice)
 	member.Messages.SetRepeatBuilder(buildRepeatBody)
@@ -89,6 +92,8 @@ func newHandheld(service *Service, member Member) *Handheld {
 			h.service.refreshRoster()
 		}
 		h.Inbox.recordCorrespondent(delivery)
+		h.Guests.recordDelivery(delivery)
+		h.Outbox.recordPhoneReceipts(delivery)
 		h.Inbox.waiters.notifyWaiters("")
 	})
 	h.Attachments.observeAttachments()
@@ -123,6 +128,11 @@ func (u User) getStatus() Status {
 	status.Position, _ = h.Positions.getPosition(u.Phone)
 	if u.Phone == "" && h.Positions.isOwnerAtRemoteDevice() { // a mayday takes this position
 		status.Position = h.Positions.getReportedPosition("")
+	}
+	if u.Phone != "" {
+		status.HandheldPosition, _ = h.Positions.getPosition("")
+	} else if h.member.Navigator.GetFix().Valid || h.Positions.hasDevicePosition() {
+		status.HandheldPosition = status.Position
 	}
 	_, status.InboxCursor = h.member.Messages.GetInboxRange()
 	status.InboxReadCursor = h.member.Messages.GetReadCursor(u.Phone)

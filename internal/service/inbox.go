@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
 	"github.com/vuhara/swarmnet/internal/store"
 )
@@ -118,6 +119,9 @@ func (i *Inbox) fillPage(page *InboxPage, reader string, entries iter.Seq2[messa
 
 // AcknowledgeInbox records that the user has had its entries up to cursor, so that a full inbox may delete them.
 func (u User) AcknowledgeInbox(ctx context.Context, cursor uint64) error {
+	if err := u.sendPhoneReceipts(ctx, cursor, client.PhoneReceived); err != nil {
+		return err
+	}
 	return u.Inbox.acknowledgeCursor(ctx, u.Phone, cursor)
 }
 

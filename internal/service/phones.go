@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/protocol/presence"
@@ -39,9 +41,18 @@ type Phone struct {
 	// LastCursor is the inbox cursor at the revocation. The phone's deliveries up to it stay private.
 	LastCursor uint64 `json:"last_cursor,omitempty"`
 
+	contactedAt atomic.Pointer[time.Time] // of the latest request in this run
 	// session ends when the token is revoked or replaced.
 	session    context.Context
 	endSession context.CancelFunc
+}
+
+// GetContactAge returns the time since the phone's latest request, if it has made one since the handheld's start.
+func (p *Phone) GetContactAge() (_ time.Duration, isKnown bool) {
+	if contactedAt := p.contactedAt.Load(); contactedAt != nil {
+		return time.Since(*contactedAt), true
+	}
+	return 0, false
 }
 
 // phoneTable maps normalized callsigns to phones. It is immutable.
@@ -54,6 +65,9 @@ type phoneChange struct {
 }
 
 // PhoneRegistry holds the phones that are or were paired with a handheld.
+//
+// Invariant: a callsign of a handheld names one person for the whole mission. Messages, jobs, maydays and positions
+// are all filed under it, also on other nodes and in transit, so a callsign is never given to a second person.
 type PhoneRegistry struct {
 	component
 	phones, revokedPhones atomic.Pointer[phoneTable]
@@ -62,12 +76,13 @@ type PhoneRegistry struct {
 }
 
 // FindPhone returns the user that token belongs to, and a context that ends with the token's validity.
-// It needs no turn of the loop.
+// It counts as a contact of the phone, and needs no turn of the loop.
 func (s *Service) FindPhone(token string) (user User, session context.Context, isFound bool) {
 	digest := sha256.Sum256([]byte(token))
 	for _, handheld := range s.handhelds {
 		for _, phone := range *handheld.Phones.phones.Load() {
 			if slices.Equal(phone.TokenDigest, digest[:]) { // the time of the comparison reveals nothing about a token
+				phone.contactedAt.Store(new(time.Now()))
 				return User{handheld, phone.Callsign}, phone.session, true
 			}
 		}
@@ -77,25 +92,54 @@ func (s *Service) FindPhone(token string) (user User, session context.Context, i
 
 // ListPhones returns the paired phones in the order of their callsigns. It may be called on the loop.
 func (r *PhoneRegistry) ListPhones() []*Phone {
-	return slices.SortedFunc(maps.Values(*r.phones.Load()), func(a, b *Phone) int { return strings.Compare(a.Callsign, b.Callsign) })
+	return sortPhones(maps.Values(*r.phones.Load()))
 }
 
-// PairPhone returns a new token for callsign once the handheld's disk has it. An earlier token of
-// that callsign becomes invalid.
-func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string) (*Phone, string, error) {
+// ListRevokedPhones returns the phones that were revoked and not paired again, in the order of their callsigns.
+func (r *PhoneRegistry) ListRevokedPhones() []*Phone {
+	return slices.DeleteFunc(sortPhones(maps.Values(*r.revokedPhones.Load())), func(phone *Phone) bool { return r.isPaired(phone.Callsign) })
+}
+
+func sortPhones(phones iter.Seq[*Phone]) []*Phone {
+	return slices.SortedFunc(phones, func(a, b *Phone) int { return strings.Compare(a.Callsign, b.Callsign) })
+}
+
+// PairPhone returns a new token once the handheld's disk has it. An earlier token of callsign becomes invalid.
+// If callsign has been used on this handheld, the phone gets it, and with it that person's messages, only with
+// isSamePerson. Otherwise it gets a numbered callsign, such as "Anna-2".
+func (r *PhoneRegistry) PairPhone(ctx context.Context, callsign string, isSamePerson bool) (*Phone, string, error) {
+	if !isSamePerson && r.isPaired(callsign) {
+		if err := r.RevokePhone(ctx, callsign); err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, "", err
+		}
+	}
 	token := rand.Text()
 	digest := sha256.Sum256([]byte(token))
 	phone := &Phone{Callsign: roster.CanonicalizeName(callsign), PairedAt: time.Now().UTC(), TokenDigest: digest[:]}
 	err := r.changePhone(ctx, func() (*Phone, error) {
-		if previous := r.findAddressee(callsign, 0); previous != nil {
+		switch previous := r.findAddressee(callsign, 0); {
+		case previous != nil && isSamePerson:
 			phone.Callsign = previous.Callsign // its messages and jobs carry that spelling
+		case previous != nil:
+			phone.Callsign = r.numberCallsign(phone.Callsign)
 		}
-		return phone, r.validateCallsign(callsign)
+		return phone, r.validateCallsign(phone.Callsign)
 	})
 	if err != nil {
 		return nil, "", err
 	}
 	return phone, token, nil
+}
+
+// numberCallsign returns callsign with the lowest number that makes it unused.
+func (r *PhoneRegistry) numberCallsign(callsign string) string {
+	for number := 2; ; number++ {
+		suffix := fmt.Sprint("-", number)
+		numbered := strings.ToValidUTF8(callsign[:min(len(callsign), roster.MaxPhoneCallsignBytes-len(suffix))], "") + suffix
+		if r.findAddressee(numbered, 0) == nil && r.handheld.GetRoster().FindSimilarName(numbered) == "" {
+			return numbered
+		}
+	}
 }
 
 func (r *PhoneRegistry) validateCallsign(callsign string) error {
@@ -114,16 +158,23 @@ func (r *PhoneRegistry) validateCallsign(callsign string) error {
 	return nil
 }
 
-// RevokePhone returns once the handheld's disk no longer has the token of callsign.
+// RevokePhone returns once the handheld's disk no longer has the token of callsign. It tells the senders of the
+// messages that the phone has not acknowledged.
 func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error {
-	return r.changePhone(ctx, func() (*Phone, error) {
+	var revoked *Phone
+	err := r.changePhone(ctx, func() (*Phone, error) {
 		paired := (*r.phones.Load())[identity.FoldCallsign(callsign)]
 		if paired == nil {
 			return nil, fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
 		}
 		_, lastCursor := r.member.Messages.GetInboxRange()
-		return &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt, LastCursor: lastCursor}, nil
+		revoked = &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt, LastCursor: lastCursor}
+		return revoked, nil
 	})
+	if err != nil {
+		return err
+	}
+	return User{r.handheld, revoked.Callsign}.sendPhoneReceipts(ctx, revoked.LastCursor, client.PhoneNotPaired)
 }
 
 func (r *PhoneRegistry) isPaired(callsign string) bool {

@@ -31,7 +31,10 @@ type PositionReport struct {
 	// DeviceCallsign is the callsign that is set on the rescuer's TAK device. It is not authenticated.
 	DeviceCallsign string
 	Age            time.Duration
-	ReportID       string // of the handheld's report, or "" for another source; see CompareReportIDs
+	// ContactAge is the time since a phone's latest request to its handheld, as far as is known here. It is nil for a
+	// handheld, and for a phone that has made none since its handheld's start.
+	ContactAge *time.Duration
+	ReportID   string // of the handheld's report, or "" for another source; see CompareReportIDs
 }
 
 // ReportIDPrefix is the prefix of a PositionReport.ReportID for mesh.FormatItemID.
@@ -148,6 +151,7 @@ func (t *PositionTracker) publishPosition() {
 	}
 	for index := range report.Phones {
 		report.Phones[index].Age -= report.Age
+		report.Phones[index].ContactAge -= report.Age
 	}
 	const maxPositionRecipients = 64 // the traffic of a team grows with the square of its size
 	audience := t.handheld.GetRoster().GetAudience(t.member.ID)
@@ -160,6 +164,7 @@ func (t *PositionTracker) publishPosition() {
 func (t *PositionTracker) listOwnPhones() (phones []presence.Phone) {
 	for _, paired := range t.handheld.Phones.ListPhones() {
 		phone := presence.Phone{Callsign: paired.Callsign}
+		phone.ContactAge, phone.HasContact = paired.GetContactAge()
 		if device, isKnown := t.devicePositions[paired.Callsign]; isKnown {
 			phone.Position, phone.HasPosition, phone.Age = t.projectPosition(device.Position), true, t.handheld.getNow()-device.reportedAt
 			phone.UncertaintyM = int(math.Ceil(min(device.UncertaintyM, math.MaxInt32)))
@@ -236,6 +241,9 @@ func (t *PositionTracker) ListPositions(ctx context.Context) ([]PositionReport, 
 	for _, report := range append(received, presence.Report{Node: t.member.ID, Phones: ownPhones}) {
 		for _, phone := range report.Phones {
 			described := PositionReport{Contact: roster.GetPhone(report.Node, phone.Callsign), Age: report.Age + phone.Age, ReportID: formatReportID(report)}
+			if phone.HasContact {
+				described.ContactAge = new(report.Age + phone.ContactAge)
+			}
 			if phone.HasPosition {
 				described.Position = t.unprojectPoint(phone.Position)
 				described.Position.UncertaintyM = float64(phone.UncertaintyM)

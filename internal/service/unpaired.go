@@ -28,7 +28,7 @@ func isShownToOwner(content message.Content) bool {
 }
 
 // notifyUnpaired tells the author of delivery about the addressees that were not paired at its arrival. The author's
-// handheld cannot know that, and shows the message as delivered. It runs on the loop.
+// handheld cannot know that. It gets a receipt for the message's status, and a text for its person. It runs on the loop.
 func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
 	if notice, isDue := i.buildAssigneeNotice(delivery); isDue {
 		i.queueNotice(notice)
@@ -41,18 +41,39 @@ func (i *Inbox) notifyUnpaired(delivery message.Delivery) {
 		}
 	}
 	sender := delivery.ID.Sender.ID
-	if len(callsigns) == 0 || isInternal(delivery.Content) || sender == i.member.ID && delivery.SenderPhone == "" {
+	if len(callsigns) == 0 || isInternal(delivery.Content) {
 		return
 	}
-	effect := "It is shown to nobody else, and waits until that callsign is paired."
+	for _, callsign := range callsigns {
+		i.queueNotice(newPhoneReceipt(sender, phoneReceiptBatch{callsign, client.PhoneNotPaired, []string{delivery.ID.String()}}))
+	}
+	if sender == i.member.ID && delivery.SenderPhone == "" {
+		return
+	}
+	effect := "It is shown to nobody else, and waits until that person is paired."
 	if i.ListAddressees(delivery) == nil {
 		effect = "The handheld's other persons have it."
 	} else if isShownToOwner(delivery.Content) {
 		effect = "The handheld's owner has it instead."
 	}
-	text := fmt.Sprintf("%s is not paired with %s and has NOT received your message %s. %s",
-		strings.Join(callsigns, ", "), i.handheld.GetContact().Callsign, delivery.ID, effect)
-	i.queueNotice(newNotice(getAuthor(delivery), "unpaired/"+delivery.ID.String(), text))
+	text := fmt.Sprintf("%s is not paired with %s and has NOT received your message %s%s. %s",
+		strings.Join(callsigns, ", "), i.handheld.GetContact().Callsign, quoteText(delivery.Content), delivery.ID, effect)
+	notice := newNotice(getAuthor(delivery), "unpaired/"+delivery.ID.String(), text)
+	notice.Urgent = delivery.Urgent && !isShownToOwner(delivery.Content)
+	i.queueNotice(notice)
+}
+
+// quoteText returns the start of a text message in quotation marks and a space, or "" for any other content.
+func quoteText(content message.Content) string {
+	const maxRuneCount = 80
+	if content.ContentType != "" {
+		return ""
+	}
+	text := []rune(string(content.Body))
+	if len(text) > maxRuneCount {
+		text = append(text[:maxRuneCount], '…')
+	}
+	return "“" + string(text) + "” "
 }
 
 // buildAssigneeNotice returns an urgent notice if delivery assigns a phone of this handheld that is not paired. A response

@@ -60,6 +60,19 @@ func shrinkInProcess(ctx context.Context, file []byte, limitBytes int) ([]byte, 
 	return nil, ctx.Err()
 }
 
+// formatOriginalSize returns the upright size of file, or "" if picture, which was made from it, is not smaller.
+func formatOriginalSize(file, picture []byte) string {
+	original, _, _ := image.DecodeConfig(bytes.NewReader(file)) // both have been decoded
+	reduced, _, _ := image.DecodeConfig(bytes.NewReader(picture))
+	if reduced.Width*reduced.Height == original.Width*original.Height {
+		return ""
+	}
+	if readOrientation(file) >= 5 {
+		original.Width, original.Height = original.Height, original.Width
+	}
+	return fmt.Sprintf("%dx%d", original.Width, original.Height)
+}
+
 func decodeImage(file []byte) (image.Image, error) {
 	config, format, err := image.DecodeConfig(bytes.NewReader(file))
 	if err != nil {

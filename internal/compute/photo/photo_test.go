@@ -28,9 +28,9 @@ func encodeWithOrientation(tb testing.TB, width, height int, orientation byte) [
 
 func TestPhotoIsTurnedUpright(t *testing.T) {
 	for orientation, corner := range map[byte]image.Point{1: {0, 0}, 2: {79, 0}, 3: {79, 39}, 4: {0, 39}, 5: {0, 0}, 6: {39, 0}, 7: {39, 79}, 8: {0, 79}} {
-		_, shrunk, err := Shrink(t.Context(), encodeWithOrientation(t, 80, 40, orientation), 4096, 4096)
+		shrunk, err := Shrink(t.Context(), encodeWithOrientation(t, 80, 40, orientation), 4096, 4096)
 		require.NoError(t, err)
-		picture, err := jpeg.Decode(bytes.NewReader(shrunk))
+		picture, err := jpeg.Decode(bytes.NewReader(shrunk.Thumbnail))
 		require.NoError(t, err)
 		require.Equal(t, orientation >= 5, picture.Bounds().Dy() == 80, orientation)
 		require.Greater(t, color.GrayModel.Convert(picture.At(corner.X, corner.Y)).(color.Gray).Y, uint8(200), orientation)
@@ -44,7 +44,7 @@ func TestCostlyOrBrokenFilesAreRefused(t *testing.T) {
 		"expected JPEG":           []byte("%PDF-1.7"),
 		"unreadable photo":        sampledata.PersonImage[:2000],
 	} {
-		_, _, err := Shrink(t.Context(), file, 4096, 4096)
+		_, err := Shrink(t.Context(), file, 4096, 4096)
 		require.ErrorIs(t, err, ErrUnreadable)
 		require.ErrorContains(t, err, expected)
 	}
@@ -55,10 +55,10 @@ func TestLargePhotoIsDecodedOutsideThisProcess(t *testing.T) {
 	require.NoError(t, (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(&file, image.NewNRGBA64(image.Rect(0, 0, 5000, 5000))))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	picture, _, err := Shrink(t.Context(), file.Bytes(), 58<<10, 4<<10)
+	shrunk, err := Shrink(t.Context(), file.Bytes(), 58<<10, 4<<10)
 	runtime.ReadMemStats(&after)
 	require.NoError(t, err)
-	size, err := jpeg.DecodeConfig(bytes.NewReader(picture))
+	size, err := jpeg.DecodeConfig(bytes.NewReader(shrunk.Picture))
 	require.NoError(t, err)
 	require.Equal(t, maxSide, size.Width)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(4<<20))
@@ -67,7 +67,7 @@ func TestLargePhotoIsDecodedOutsideThisProcess(t *testing.T) {
 func BenchmarkShrink12Megapixels(b *testing.B) {
 	file := encodeWithOrientation(b, 4000, 3000, 6)
 	for b.Loop() {
-		_, _, err := Shrink(b.Context(), file, 58<<10, 4<<10)
+		_, err := Shrink(b.Context(), file, 58<<10, 4<<10)
 		require.NoError(b, err)
 	}
 }

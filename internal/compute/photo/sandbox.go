@@ -36,27 +36,33 @@ func init() {
 			return nil, err
 		}
 		thumbnail, err := shrinkInProcess(ctx, picture, limits.Size())
-		return wire.Buffer{}.Bytes(picture).Bytes(thumbnail), err
+		return wire.Buffer{}.Bytes(picture).Bytes(thumbnail).Text(formatOriginalSize(file, picture)), err
 	})
 }
 
-// Shrink returns two upright JPEGs of file, of at most limitBytes and thumbnailBytes, without metadata. It is
+// Shrunk holds two upright JPEGs of a photo, without metadata.
+type Shrunk struct {
+	Picture, Thumbnail []byte
+	OriginalSize       string // such as "4960x3508"; empty if Picture has as many pixels as the photo
+}
+
+// Shrink converts file to a picture and a thumbnail of at most limitBytes and thumbnailBytes. It is
 // deterministic. A child process decodes the file, and its memory is returned when it exits.
-func Shrink(ctx context.Context, file []byte, limitBytes, thumbnailBytes int) (picture, thumbnail []byte, err error) {
+func Shrink(ctx context.Context, file []byte, limitBytes, thumbnailBytes int) (Shrunk, error) {
 	select {
 	case decoderSlot <- struct{}{}:
 		defer func() { <-decoderSlot }()
 	case <-ctx.Done():
-		return nil, nil, ctx.Err()
+		return Shrunk{}, ctx.Err()
 	}
 	process := sandbox.Process{Role: sandboxRole, Limits: sandboxLimits}
 	defer process.Close()
 	output, err := runConverter(ctx, &process, sandbox.Execution{Request: wire.Buffer{}.Size(limitBytes).Size(thumbnailBytes), Input: file})
 	if err != nil {
-		return nil, nil, err
+		return Shrunk{}, err
 	}
 	reader := wire.NewReader(output)
-	return reader.Bytes(), reader.Bytes(), reader.Err()
+	return Shrunk{reader.Bytes(), reader.Bytes(), reader.Text()}, reader.Err()
 }
 
 // runConverter returns ErrUnreadable only if the child rejects the input, or dies in each of maxAttemptCount attempts.

@@ -62,6 +62,8 @@ type Phone struct {
 	HasPosition  bool
 	UncertaintyM int
 	Age          time.Duration // of Position, less Report.Age
+	HasContact   bool
+	ContactAge   time.Duration // of the phone's latest request to its handheld, less Report.Age
 }
 
 // Config holds the dependencies of a Table.
@@ -170,7 +172,8 @@ func (t *Table) Tick() {
 	datagram := wire.Buffer{formatVersion}.Uint(t.own.sequence).Duration(age+report.Age).Bool(report.HasPosition).
 		Point(report.Position, positionUnit).Text(report.Callsign).Size(len(report.Phones))
 	for _, phone := range report.Phones {
-		datagram = datagram.Text(phone.Callsign).Bool(phone.HasPosition).Point(phone.Position, positionUnit).Size(phone.UncertaintyM).Duration(phone.Age)
+		datagram = datagram.Text(phone.Callsign).Bool(phone.HasPosition).Point(phone.Position, positionUnit).Size(phone.UncertaintyM).Duration(phone.Age).
+			Bool(phone.HasContact).Duration(phone.ContactAge)
 	}
 	t.earliestSendAt, t.sendAt = now+minInterval, now+refreshInterval
 	for _, recipient := range t.audience {
@@ -190,6 +193,7 @@ func (t *Table) handleDatagram(origin mesh.Peer, payload []byte) {
 	for count := reader.Size(); len(report.Phones) < count && reader.Err() == nil; {
 		report.Phones = append(report.Phones, Phone{
 			Callsign: reader.Text(), HasPosition: reader.Bool(), Position: reader.Point(positionUnit), UncertaintyM: reader.Size(), Age: reader.Duration(),
+			HasContact: reader.Bool(), ContactAge: reader.Duration(),
 		})
 	}
 	if reader.Err() != nil || version != formatVersion || report.Age < 0 || report.validate() != nil {

@@ -41,7 +41,7 @@ func TestRevocationEndsTheUploadOfAPhone(t *testing.T) {
 	require.NoError(t, f.Connect(inprocess.Alpha1).RevokePhone(t.Context(), "Maria"))
 	_, _ = connection.Write([]byte(body)) // the server may have closed the connection
 	_, _ = reader.ReadString('\n')
-	deliverContent(t, f.connectPhone(f.pairPhone("h0", "Maria")), "all", client.Content{Text: "barrier"})
+	deliverContent(t, f.connectPhone(f.replacePhone("h0", "Maria")), "all", client.Content{Text: "barrier"})
 	require.Equal(t, []string{"Maria@h0: barrier"}, listInbox(t, f.Connect(inprocess.CommandPost)))
 }
 
@@ -73,7 +73,7 @@ func TestConcurrentPairingsKeepTheLimitAndDistinctNames(t *testing.T) {
 	pairConcurrently := func(formatCallsign func(index int) string, count int) {
 		var group sync.WaitGroup
 		for index := range count {
-			group.Go(func() { _, _, _ = phones.PairPhone(t.Context(), formatCallsign(index)) }) // the list shows which succeeded
+			group.Go(func() { _, _, _ = phones.PairPhone(t.Context(), formatCallsign(index), false) }) // the list shows which succeeded
 		}
 		group.Wait()
 	}
@@ -101,7 +101,7 @@ func TestMessageToAnUnpairedPhoneReachesNobodyElseAndItsSenderIsTold(t *testing.
 	require.Empty(t, listInbox(t, f.Connect(inprocess.Alpha1)))
 	require.Empty(t, listInbox(t, f.connectPhone(other)))
 	require.Empty(t, listInbox(t, f.Connect(inprocess.Bravo1)))
-	require.Equal(t, []string{"Ngozi@h2: private"}, listInbox(t, f.connectPhone(f.pairPhone("h0", "maria"))))
+	require.Equal(t, []string{"Ngozi@h2: private"}, listInbox(t, f.connectPhone(f.replacePhone("h0", "maria"))))
 }
 
 func TestOwnerGetsTheMaydayForAnUnpairedPhone(t *testing.T) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -52,16 +53,16 @@ func (e *exchange) attachPictures(request message.Request) (message.Request, err
 		return request, err
 	}
 	if isInline {
-		request.ContentType = "image/jpeg"
-		request.Body, _, err = photo.Shrink(e.request.Context(), request.Body, limitBytes, limitBytes)
+		shrunk, err := photo.Shrink(e.request.Context(), request.Body, limitBytes, limitBytes)
+		request.ContentType, request.Body = photoType, shrunk.Picture
 		return request, err
 	}
-	picture, thumbnail, err := photo.Shrink(e.request.Context(), request.Body, attachment.MaxContentBytes, message.MaxAllHandsBodyBytes)
+	shrunk, err := photo.Shrink(e.request.Context(), request.Body, attachment.MaxContentBytes, message.MaxAllHandsBodyBytes)
 	if err != nil {
 		return request, err
 	}
-	request.Body = thumbnail
-	return e.user.Attachments.AttachPhoto(e.request.Context(), request, picture)
+	request.Body = shrunk.Thumbnail
+	return e.user.Attachments.AttachPhoto(e.request.Context(), request, shrunk.Picture, cmp.Or(service.GetOriginalSize(request.Content), shrunk.OriginalSize))
 }
 
 // parseInlining reports whether the parameter attachments asks for pictures inside the deliveries. It returns

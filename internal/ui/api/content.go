@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"mime"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -15,6 +17,8 @@ import (
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 )
+
+var sizePattern = regexp.MustCompile(`^[1-9][0-9]{0,5}x[1-9][0-9]{0,5}$`)
 
 func isJSON(data []byte) bool { return utf8.Valid(data) && json.Valid(data) }
 
@@ -54,6 +58,10 @@ func parseContent(content client.Content, addressed message.Content) (message.Co
 		}
 		parsed.ContentType = service.PhotoContentTypePrefix + content.Attachment
 	}
+	if content.OriginalSize != "" && (!isPhoto(mediaType) || !sizePattern.MatchString(content.OriginalSize)) {
+		return parsed, fmt.Errorf("%w: original_size is %q, expected a picture's size in pixels, such as 4960x3508", errBadRequest, content.OriginalSize)
+	}
+	parsed.ContentType += service.FormatOriginalSize(content.OriginalSize)
 	switch mediaType {
 	case client.ContentTypeChat:
 		parsed.ContentType = "" // the default costs no airtime
@@ -109,6 +117,13 @@ func isPhoto(contentType string) bool {
 	return strings.HasPrefix(strings.ToLower(contentType), "image/")
 }
 
+// isFile reports whether content is neither a text, a picture nor of a built-in type.
+func isFile(content message.Content) bool {
+	return !slices.ContainsFunc([]string{"text/", "image/", client.ContentTypeBuiltInPrefix}, func(prefix string) bool {
+		return strings.HasPrefix(strings.ToLower(getContentType(content)), prefix)
+	})
+}
+
 func getContentType(content message.Content) string {
 	return cmp.Or(content.ContentType, client.ContentTypeChat)
 }
@@ -117,6 +132,9 @@ func getContentType(content message.Content) string {
 func convertContent(content message.Content) client.Content {
 	converted := client.Content{ContentType: getContentType(content), Urgent: content.Urgent}
 	converted.Attachment = service.GetPhotoAttachment(content)
+	if size := service.GetOriginalSize(content); isPhoto(content.ContentType) && sizePattern.MatchString(size) {
+		converted.OriginalSize, converted.ContentType = size, strings.TrimSuffix(content.ContentType, service.FormatOriginalSize(size))
+	}
 	if converted.Attachment != "" {
 		converted.ContentType = photoType
 	}

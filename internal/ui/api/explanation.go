@@ -74,9 +74,9 @@ func explainMessage(status message.Status) string {
 			return fmt.Sprintf("Delivered to %d; %s.", status.RecipientCount, status.Detail)
 		}
 		if status.RecipientCount == 1 {
-			return "Delivered."
+			return "Delivered to the handheld."
 		}
-		return fmt.Sprintf("Delivered to all %d recipients.", status.RecipientCount)
+		return fmt.Sprintf("Delivered to all %d handhelds.", status.RecipientCount)
 	case message.Stored:
 		text = fmt.Sprintf("Stored on drones %s and %s.", status.Drones[0], status.Drones[1])
 	case message.Queued:
@@ -89,6 +89,28 @@ func explainMessage(status message.Status) string {
 		text += " A repeat for the recipients that are far behind is stored on two drones."
 	}
 	return text + fmt.Sprintf(" Received by %d of %d.", status.RecipientCount-len(status.Undelivered), status.RecipientCount)
+}
+
+// explainPhones returns a sentence for each phone of sent, each after a space.
+func explainPhones(sent client.Message) (text string) {
+	for _, phone := range sent.Phones {
+		switch phone.State {
+		case client.PhoneReceived:
+			text += fmt.Sprintf(" The phone of %s has it.", phone.Callsign)
+		case client.PhoneNotPaired:
+			text += fmt.Sprintf(" %s is not paired with %s, and has NOT received it.", phone.Callsign, phone.Handheld)
+		default:
+			text += fmt.Sprintf(" The phone of %s has not confirmed it.", phone.Callsign)
+		}
+	}
+	return text
+}
+
+func explainReduction(content client.Content) string {
+	if content.OriginalSize == "" {
+		return ""
+	}
+	return " The picture was reduced from " + content.OriginalSize + " pixels."
 }
 
 func formatSeconds(milliseconds int64) string {

@@ -46,13 +46,32 @@ func listPositions(e *exchange) error {
 	self := e.user.GetContact()
 	reports = slices.DeleteFunc(reports, func(report service.PositionReport) bool { return report.Contact == self })
 	return e.writeJSON(http.StatusOK, client.PositionList{Positions: convertAll(reports, func(report service.PositionReport) client.PositionReport {
-		return client.PositionReport{Contact: convertContact(report.Contact), Position: report.Position, AgeMS: report.Age.Milliseconds()}
+		converted := client.PositionReport{Contact: convertContact(report.Contact), Position: report.Position, AgeMS: report.Age.Milliseconds()}
+		if report.ContactAge != nil {
+			converted.ContactAgeMS = new(report.ContactAge.Milliseconds())
+		}
+		return converted
 	})})
+}
+
+func listGuests(e *exchange) error {
+	team := e.parseString("team")
+	if team == "" {
+		e.rejectParameter("team", team, "a team name")
+	}
+	if err := e.checkParameters(); err != nil {
+		return err
+	}
+	guests, err := e.user.ListGuests(e.request.Context(), team)
+	if err != nil {
+		return err
+	}
+	return e.writeJSON(http.StatusOK, client.Roster{Contacts: convertAll(guests, convertContact)})
 }
 
 func convertStatus(status service.Status) client.Status {
 	return client.Status{
-		Contact: convertContact(status.Contact), Position: status.Position, Drones: convertAll(status.Drones, mesh.NodeID.String),
+		Contact: convertContact(status.Contact), Position: status.Position, HandheldPosition: status.HandheldPosition, Drones: convertAll(status.Drones, mesh.NodeID.String),
 		OpenJobCount: status.OpenJobCount, OpenMessageCount: status.OpenMessageCount, InboxCursor: status.InboxCursor, InboxReadCursor: status.InboxReadCursor,
 		IsRecovering: status.IsRecovering, IsRevoked: status.IsRevoked, Faults: status.Faults,
 	}

@@ -74,12 +74,13 @@ func listDeliveries(e *exchange) error {
 	isInlined, limit := e.parseInlining(e.parseLimit())
 	before := e.parseInteger("before", math.MaxUint64, 1, math.MaxUint64)
 	prefix := strings.ToLower(e.parseString("content_type"))
+	isFileOnly := e.parseBool("files", false)
 	if err := e.checkParameters(); err != nil {
 		return err
 	}
 	var repeats []message.Delivery
 	deliveries, hasMore, err := e.user.ListDeliveries(e.request.Context(), before, limit, func(delivery message.Delivery) bool {
-		isSelected := strings.HasPrefix(strings.ToLower(getContentType(delivery.Content)), prefix)
+		isSelected := strings.HasPrefix(strings.ToLower(getContentType(delivery.Content)), prefix) && (!isFileOnly || isFile(delivery.Content))
 		if isSelected && delivery.IsRepeat {
 			repeats = append(repeats, delivery)
 		}

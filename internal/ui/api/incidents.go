@@ -76,7 +76,7 @@ func getAlerts(e *exchange, log *incident.Log) error {
 }
 
 func cancelPhoneMayday(e *exchange, log *incident.Log) error {
-	err := log.CancelPhoneMayday(e.request.Context(), e.request.PathValue("callsign"))
+	err := log.CancelPhoneMayday(e.request.Context(), e.getPhoneCallsign())
 	if err == nil {
 		e.writer.WriteHeader(http.StatusNoContent)
 	}

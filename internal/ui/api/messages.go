@@ -48,7 +48,7 @@ func (s *Server) sendMessage(e *exchange) error {
 		return err
 	}
 	e.setLocation("messages", status.ID.String())
-	return e.writeJSON(http.StatusAccepted, convertMessage(e.user.GetRoster(), status, math.MaxInt))
+	return e.writeMessage(http.StatusAccepted, status)
 }
 
 func (s *Server) sendCancellation(e *exchange, request message.Request, knownMaydayIDs []string) (message.Status, error) {
@@ -82,6 +82,9 @@ func (s *Server) receiveMessage(e *exchange, key string) (request message.Reques
 		return request, nil, fmt.Errorf("%w: the limit is %d bytes, except for a photo", errTooLarge, maxPlainRequestBytes)
 	}
 	request, err = e.user.ResolveRequest(e.request.Context(), key, decoded.To)
+	if err == nil && decoded.IncludesGuests {
+		request, err = e.user.AddGuests(e.request.Context(), request, decoded.To)
+	}
 	if err != nil {
 		return request, nil, err
 	}
@@ -110,7 +113,7 @@ func getMessage(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(http.StatusOK, convertMessage(e.user.GetRoster(), status, math.MaxInt))
+	return e.writeMessage(http.StatusOK, status)
 }
 
 func resendMessage(e *exchange) error {
@@ -119,7 +122,7 @@ func resendMessage(e *exchange) error {
 		return err
 	}
 	e.setLocation("messages", status.ID.String())
-	return e.writeJSON(http.StatusAccepted, convertMessage(e.user.GetRoster(), status, math.MaxInt))
+	return e.writeMessage(http.StatusAccepted, status)
 }
 
 func listMessages(e *exchange) error {
@@ -131,9 +134,36 @@ func listMessages(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(http.StatusOK, client.MessageList{HasMore: hasMore, Messages: convertAll(statuses, func(status message.Status) client.Message {
-		return convertMessage(e.user.GetRoster(), status, listedUndeliveredLimit)
-	})})
+	messages, err := e.convertMessages(statuses, listedUndeliveredLimit)
+	if err != nil {
+		return err
+	}
+	return e.writeJSON(http.StatusOK, client.MessageList{HasMore: hasMore, Messages: messages})
+}
+
+func (e *exchange) writeMessage(httpStatus int, status message.Status) error {
+	messages, err := e.convertMessages([]message.Status{status}, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	return e.writeJSON(httpStatus, messages[0])
+}
+
+func (e *exchange) convertMessages(statuses []message.Status, undeliveredLimit int) ([]client.Message, error) {
+	receipts, err := e.user.Outbox.ListPhoneReceipts(e.request.Context(), statuses)
+	if err != nil {
+		return nil, err
+	}
+	contacts, messages := e.user.GetRoster(), make([]client.Message, len(statuses))
+	for index, status := range statuses {
+		converted := convertMessage(contacts, status, undeliveredLimit)
+		for _, receipt := range receipts[index] {
+			converted.Phones = append(converted.Phones, client.PhoneReceipt{Contact: convertContact(contacts.GetPhone(receipt.Handheld, receipt.Callsign)), State: receipt.State})
+		}
+		converted.Explanation += explainPhones(converted) + explainReduction(converted.Content)
+		messages[index] = converted
+	}
+	return messages, nil
 }
 
 func convertMessage(roster *roster.Roster, status message.Status, undeliveredLimit int) client.Message {

@@ -98,7 +98,7 @@ paths:
     post:
       operationId: pairPhone
       summary: Create the token of a phone
-      description: Needs the owner's token. It replaces any earlier token of the callsign.
+      description: Needs the owner's token. It invalidates any earlier token of the callsign. The response has the callsign that the phone got; see same_person.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PairingRequest"}}}
@@ -121,7 +121,7 @@ paths:
     delete:
       operationId: revokePhone
       summary: Revoke the token of a phone and end its open requests
-      description: Needs the owner's token.
+      description: Needs the owner's token. The callsign may be followed by @, or by @ and the handheld's ID.
       responses:
         "204": {description: The token is invalid.}
         default: {$ref: "#/components/responses/Problem"}
@@ -395,6 +395,7 @@ paths:
         - {$ref: "#/components/parameters/attachments"}
         - {name: before, in: query, schema: {type: integer, format: int64, minimum: 1}, description: Start before this cursor. The default is the end of the inbox.}
         - {name: content_type, in: query, schema: {type: string}, description: "Only entries whose content type starts with this, such as text/."}
+        - {name: files, in: query, schema: {type: boolean}, description: "Only entries that are neither a text, an image nor of a type of swarmnet."}
         - {$ref: "#/components/parameters/limit"}
       responses:
         "200":
@@ -414,6 +415,19 @@ paths:
         "200":
           description: The entries.
           content: {application/json: {schema: {$ref: "#/components/schemas/DeliveryList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/handhelds/{handheld}/guests:
+    parameters: [{$ref: "#/components/parameters/handheld"}]
+    get:
+      operationId: listGuests
+      summary: List the last ten outsiders who wrote to a team, newest first
+      description: It looks back 12 hours from the newest such message.
+      parameters:
+        - {name: team, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The guests.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Roster"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/handhelds/{handheld}/inbox/events:
     parameters: [{$ref: "#/components/parameters/handheld"}]
@@ -716,6 +730,7 @@ components:
           required: [drones, open_job_count, open_message_count, inbox_cursor, inbox_read_cursor, recovering, revoked]
           properties:
             position: {$ref: "#/components/schemas/Position"}
+            handheld_position: {$ref: "#/components/schemas/Position", description: "It is position, unless that is the last report of the caller's own browser."}
             drones: {type: array, items: {type: string}, description: The drones that the handheld has a link to.}
             open_job_count: {type: integer}
             open_message_count: {type: integer, description: Sent and not yet delivered.}
@@ -730,6 +745,7 @@ components:
       properties:
         callsign: {type: string, maxLength: 32}
         host: {type: string, description: The address at which the phone reaches the handheld. Needed only if the API listens on several.}
+        same_person: {type: boolean, description: "The phone replaces the earlier one of the callsign, and reads that person's messages. Without it, a callsign that the handheld has used before gets a number, as in Anna-2."}
     Phone:
       type: object
       required: [callsign, address, paired_at]
@@ -742,6 +758,14 @@ components:
       required: [phones]
       properties:
         phones: {type: array, items: {$ref: "#/components/schemas/Phone"}}
+        revoked: {type: array, items: {$ref: "#/components/schemas/Phone"}, description: The persons whose phones were revoked.}
+    PhoneReceipt:
+      allOf:
+        - {$ref: "#/components/schemas/Contact"}
+        - type: object
+          required: [state]
+          properties:
+            state: {type: string, enum: [unconfirmed, not_paired, received], description: "received: the phone has acknowledged the message in its inbox. not_paired: the message waits on the handheld."}
     Pairing:
       allOf:
         - {$ref: "#/components/schemas/Phone"}
@@ -767,6 +791,7 @@ components:
           properties:
             position: {$ref: "#/components/schemas/Position"}
             age_ms: {type: integer}
+            contact_age_ms: {type: integer, description: "The time since a phone's last known request to its handheld. Absent for a handheld, and for a phone that has made none since its handheld's start."}
     PositionList:
       type: object
       required: [positions]
@@ -932,6 +957,7 @@ components:
         data: {description: "Any JSON value, such as a Mayday, a SurvivorReport or a Marker."}
         bytes: {type: string, format: byte}
         attachment: {type: string, description: "The reference of the full picture of a photo that exceeded a message, whose thumbnail is in bytes. The handheld sets it."}
+        original_size: {type: string, description: "The size in pixels from which a photo was reduced, such as 4960x3508. The handheld sets it, unless the client has."}
         urgent: {type: boolean}
     MessageRequest:
       allOf:
@@ -944,6 +970,7 @@ components:
               minItems: 1
               items: {type: string}
               description: 'Callsigns, handheld IDs, PHONE@HANDHELD, team names, "team", "command-post" or "all". At most 64 recipients, except for "all".'
+            include_guests: {type: boolean, description: A message to one team also goes to that team's guests; see listGuests.}
             known_mayday_ids:
               type: array
               items: {type: string}
@@ -966,6 +993,7 @@ components:
             undelivered_count: {type: integer}
             undelivered: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: A listing cuts it to 20.}
             revoked: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: The recipients that were revoked before they got the message.}
+            phones: {type: array, items: {$ref: "#/components/schemas/PhoneReceipt"}, description: "The phones that the message names, and those that have confirmed it as an answer or an assignment. The state delivered describes only handhelds."}
     MessageList:
       type: object
       required: [messages, more]

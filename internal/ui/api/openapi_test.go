@@ -34,7 +34,7 @@ func TestOpenAPIMatchesClientTypes(t *testing.T) {
 		client.PositionList{}, client.Job{}, client.JobList{}, client.Placement{}, client.Timing{}, client.Scan{}, client.Detection{},
 		client.Content{}, client.MessageRequest{}, client.Message{}, client.MessageList{}, client.Delivery{}, client.InboxPage{}, client.InboxAcknowledgement{},
 		client.DeliveryList{}, client.Mayday{}, client.SurvivorReport{}, client.Marker{}, client.Person{}, client.JobSummary{},
-		client.PairingRequest{}, client.Phone{}, client.PhoneList{}, client.Pairing{},
+		client.PairingRequest{}, client.Phone{}, client.PhoneList{}, client.PhoneReceipt{}, client.Pairing{},
 		client.Video{}, client.VideoList{}, client.VideoGap{}, client.Track{},
 	}
 	isConsoleSchema := func(name string) bool { return strings.HasPrefix(name, "Console") } // package console tests them

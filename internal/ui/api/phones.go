@@ -10,10 +10,12 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 
 	qr "github.com/piglig/go-qr"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/mission/roster"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/ui/httpserver"
 )
@@ -30,7 +32,7 @@ func (s *Server) pairPhone(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	phone, token, err := e.user.Phones.PairPhone(e.request.Context(), request.Callsign)
+	phone, token, err := e.user.Phones.PairPhone(e.request.Context(), request.Callsign, request.IsSamePerson)
 	if err != nil {
 		return err
 	}
@@ -81,11 +83,19 @@ func encodeQRCode(text string) (string, error) {
 }
 
 func listPhones(e *exchange) error {
-	return e.writeJSON(http.StatusOK, client.PhoneList{Phones: convertAll(e.user.Phones.ListPhones(), e.convertPhone)})
+	return e.writeJSON(http.StatusOK, client.PhoneList{
+		Phones: convertAll(e.user.Phones.ListPhones(), e.convertPhone), Revoked: convertAll(e.user.Phones.ListRevokedPhones(), e.convertPhone),
+	})
+}
+
+// getPhoneCallsign returns the callsign in the path, which may be followed by "@" or by "@" and the handheld's ID.
+func (e *exchange) getPhoneCallsign() string {
+	address := strings.TrimSuffix(e.request.PathValue("callsign"), roster.PhoneSeparator+e.user.GetContact().ID.String())
+	return strings.TrimSuffix(address, roster.PhoneSeparator)
 }
 
 func revokePhone(e *exchange) error {
-	if err := e.user.Phones.RevokePhone(e.request.Context(), e.request.PathValue("callsign")); err != nil {
+	if err := e.user.Phones.RevokePhone(e.request.Context(), e.getPhoneCallsign()); err != nil {
 		return err
 	}
 	e.writer.WriteHeader(http.StatusNoContent)

@@ -30,6 +30,11 @@ func (f *fixture) pairPhone(handheldID, callsign string) client.Pairing {
 	return decodeResponse[client.Pairing](f.t, f.sendRequest("POST", "/v1/handhelds/"+handheldID+"/phones", `{"callsign": "`+callsign+`"}`), http.StatusCreated)
 }
 
+func (f *fixture) replacePhone(handheldID, callsign string) client.Pairing {
+	body := `{"callsign": "` + callsign + `", "same_person": true}`
+	return decodeResponse[client.Pairing](f.t, f.sendRequest("POST", "/v1/handhelds/"+handheldID+"/phones", body), http.StatusCreated)
+}
+
 func (f *fixture) connectPhone(pairing client.Pairing) *client.Handheld {
 	return client.New(client.Endpoint{URL: f.Endpoint.URL, Token: pairing.Token}).GetHandheld("")
 }
@@ -98,7 +103,7 @@ func TestPhonesPositionReachesTheCommandPostAndItsReports(t *testing.T) {
 
 func TestPhoneTokenIsLimitedAndRevocable(t *testing.T) {
 	f := newFixture(t, inprocess.Options{})
-	replaced, pairing := f.pairPhone("h1", "Maria"), f.pairPhone("h1", "maria")
+	replaced, pairing := f.pairPhone("h1", "Maria"), f.replacePhone("h1", "maria")
 	picture, err := png.Decode(base64.NewDecoder(base64.StdEncoding, strings.NewReader(strings.TrimPrefix(pairing.QRCode, "data:image/png;base64,"))))
 	require.NoError(t, err)
 	scanned, err := qr.Decode(picture)
@@ -150,7 +155,7 @@ func TestRevocationKeepsThePhonesMessagesPrivate(t *testing.T) {
 	f.Restart()
 	require.Empty(t, listInbox(t, f.connectPhone(other)))
 	require.Empty(t, listInbox(t, f.Connect(inprocess.Alpha1)))
-	require.Equal(t, []string{"h3: private"}, listInbox(t, f.connectPhone(f.pairPhone("h0", "maria"))), "her new phone")
+	require.Equal(t, []string{"h3: private"}, listInbox(t, f.connectPhone(f.replacePhone("h0", "maria"))), "her new phone")
 }
 
 func TestPhotoIsScaledToFit(t *testing.T) {

@@ -29,9 +29,9 @@ func TestRepeatedPhotoMatchesARecordWithoutAttachment(t *testing.T) {
 		sendPhoto := func(contentType string, file []byte) (client.Message, error) {
 			return sender.SendMessage(t.Context(), client.MessageRequest{To: []string{to}, IdempotencyKey: to, Content: client.Content{ContentType: contentType, Bytes: file}})
 		}
-		body, _, err := photo.Shrink(t.Context(), encodeNoise(1), limitBytes, limitBytes)
+		shrunk, err := photo.Shrink(t.Context(), encodeNoise(1), limitBytes, limitBytes)
 		require.NoError(t, err)
-		first, err := sendPhoto("image/jpeg", body)
+		first, err := sendPhoto("image/jpeg", shrunk.Picture)
 		require.NoError(t, err)
 		repeated, err := sendPhoto("image/png", encodeNoise(1))
 		require.NoError(t, err)

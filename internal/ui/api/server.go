@@ -147,6 +147,7 @@ func (s *Server) getRoutes() []route {
 		{pattern: "POST " + handheld + "/inbox/acknowledge", handler: s.newHandler(rejectParameters(acknowledgeInbox))},
 		{pattern: "GET " + handheld + "/inbox/history", handler: s.newHandler(listDeliveries)},
 		{pattern: "GET " + handheld + "/inbox/senders", handler: s.newHandler(listChannelSenders)},
+		{pattern: "GET " + handheld + "/guests", handler: s.newHandler(listGuests)},
 		{pattern: "GET " + handheld + "/inbox/events", handler: s.newHandler(streamInbox)},
 	}
 }

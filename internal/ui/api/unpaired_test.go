@@ -29,7 +29,7 @@ func TestFullInboxKeepsTheMessagesOfAnUnpairedPhone(t *testing.T) {
 		require.NoError(t, owner.AcknowledgeInbox(ctx, page.NextCursor))
 		isDeleted = page.Deliveries[0].ID != later.ID
 	}
-	require.Equal(t, []string{"h2: before the revocation", "h2: after the revocation"}, listInbox(t, f.connectPhone(f.pairPhone("h0", "Maria"))))
+	require.Equal(t, []string{"h2: before the revocation", "h2: after the revocation"}, listInbox(t, f.connectPhone(f.replacePhone("h0", "Maria"))))
 }
 
 func TestPostIsToldOnceOfAnAssigneeThatIsNotPaired(t *testing.T) {
@@ -105,7 +105,7 @@ func TestPostIsToldWhenAnAssignedPhoneIsUnpaired(t *testing.T) {
 	require.NoError(t, owner.RevokePhone(t.Context(), "Maria"))
 	require.Regexp(t, `^Maria is not paired with Alpha-1 .*\(gas leak\)`, awaitText(t, post, "Maria"))
 
-	f.pairPhone("h0", "Maria")
+	f.replacePhone("h0", "Maria")
 	require.NoError(t, owner.RevokePhone(t.Context(), "Maria"))
 	noticeCount := 0
 	for delivery, err := range post.FollowInbox(inprocess.NewContext(t), 0) {

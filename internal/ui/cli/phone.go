@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/identity"
 )
 
 func newPhoneCommand() *cobra.Command {
@@ -17,16 +18,22 @@ func newPhoneCommand() *cobra.Command {
 		Example: `  swarmnet phone pair Maria
   swarmnet phone revoke Maria`,
 	}
-	var host string
+	var request client.PairingRequest
 	pair := newPhoneSubcommand("pair CALLSIGN", "Print the QR code with which a phone joins under CALLSIGN", 1,
 		func(command *cobra.Command, options *commonOptions, handheld *client.Handheld, arguments []string) error {
-			pairing, err := handheld.PairPhone(command.Context(), client.PairingRequest{Callsign: arguments[0], Host: host})
+			request.Callsign = arguments[0]
+			pairing, err := handheld.PairPhone(command.Context(), request)
 			if err != nil {
 				return err
 			}
+			if identity.FoldCallsign(pairing.Callsign) != identity.FoldCallsign(request.Callsign) {
+				command.PrintErrf("warning: %s was used on this handheld, so the new person is %s. For the same person's new phone, use --same-person.\n",
+					escapeText(request.Callsign), escapeText(pairing.Callsign))
+			}
 			return printResult(options, command.OutOrStdout(), pairing, formatPairing)
 		})
-	pair.Flags().StringVar(&host, "host", "", "`ADDRESS` at which the phone reaches the handheld, if the API listens on several")
+	pair.Flags().StringVar(&request.Host, "host", "", "`ADDRESS` at which the phone reaches the handheld, if the API listens on several")
+	pair.Flags().BoolVar(&request.IsSamePerson, "same-person", false, "replace the earlier phone of CALLSIGN, and let the new one read that person's messages")
 	list := newPhoneSubcommand("list", "List the paired phones", 0,
 		func(command *cobra.Command, options *commonOptions, handheld *client.Handheld, _ []string) error {
 			phones, err := handheld.ListPhones(command.Context())

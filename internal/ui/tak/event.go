@@ -1,12 +1,9 @@
 package tak
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -200,52 +197,5 @@ func encodeEvent(outgoing event) ([]byte, error) {
 		}
 		text = strings.ToValidUTF8(text[:len(text)*3/4], "")
 		outgoing.Detail.Remarks.value.Text = text + " [truncated; the rescuer page has the whole text]"
-	}
-}
-
-// eventReader splits a TCP stream into events, each with an optional XML declaration.
-type eventReader struct {
-	limited *io.LimitedReader
-	decoder *xml.Decoder
-}
-
-func newEventReader(stream io.Reader) *eventReader {
-	limited := &io.LimitedReader{R: stream}
-	return &eventReader{limited, xml.NewDecoder(&surrogateJoiner{Reader: bufio.NewReader(limited)})}
-}
-
-// readEvent returns io.EOF at the end of the stream. Any other error leaves the stream unusable.
-func (r *eventReader) readEvent() (*event, error) {
-	r.limited.N = MaxEventBytes
-	parsed, err := r.decodeEvent()
-	if err != nil && r.limited.N == 0 {
-		return nil, errEventTooLarge
-	}
-	return parsed, err
-}
-
-func (r *eventReader) decodeEvent() (*event, error) {
-	for {
-		token, err := r.decoder.Token()
-		if err != nil {
-			return nil, err
-		}
-		switch token := token.(type) {
-		case xml.StartElement:
-			if token.Name.Local == "event" {
-				parsed := &event{}
-				return parsed, r.decoder.DecodeElement(parsed, &token)
-			}
-			if err := r.decoder.Skip(); err != nil { // such as <auth>
-				return nil, err
-			}
-		case xml.CharData:
-			// This also ends an HTTP request, by which a web page could otherwise inject events.
-			if len(bytes.Trim(token, " \t\r\n\ufeff")) > 0 {
-				return nil, errors.New("stream has text outside an event; expected Cursor-on-Target XML")
-			}
-		case xml.Directive:
-			return nil, errors.New("stream has a document type declaration, which is not accepted")
-		}
 	}
 }
