@@ -38,6 +38,7 @@ const (
 	ProtocolBulletin
 	ProtocolAttachment
 	ProtocolDuplicate
+	ProtocolMissionLog
 	ProtocolCount
 )
 

@@ -44,6 +44,11 @@ func (r *Roster) AddressMessage(sender Contact, addresses []string) (message.Req
 			teams = append(teams, team)
 		}
 		isGroup := team != "" || identity.FoldCallsign(address) == client.AddressCommandPost
+		if team != "" {
+			request.Groups = append(request.Groups, client.AddressTeamPrefix+team)
+		} else if isGroup {
+			request.Groups = append(request.Groups, client.AddressCommandPost)
+		}
 		for _, contact := range contacts {
 			if isGroup {
 				request.Recipients = append(request.Recipients, contact.ID)

@@ -40,3 +40,8 @@ func (r *Roster) CountTeamChanges() (count int) {
 	}
 	return count
 }
+
+// ListTeams returns the teams that id is or was in. The present one is last, and may be empty.
+func (r *Roster) ListTeams(id mesh.NodeID) []string {
+	return append(slices.Clip(r.teamHistory[id]), r.GetContact(id).Team)
+}

@@ -134,18 +134,22 @@ const (
 	contentHasPhones
 	contentIsRepeat
 	contentHasNamedPhones
+	contentHasEvent
 )
 
 // appendContent appends the plaintext of a message, which is also its form on a handheld's disk.
 func appendContent(buffer wire.Buffer, content Content, sentAt time.Time) wire.Buffer {
 	flags := encodeFlag(content.Urgent, contentIsUrgent) | encodeFlag(content.SenderPhone != "" || len(content.RecipientPhones) > 0, contentHasPhones) |
-		encodeFlag(content.IsRepeat, contentIsRepeat) | encodeFlag(len(content.NamedPhones) > 0, contentHasNamedPhones)
+		encodeFlag(content.IsRepeat, contentIsRepeat) | encodeFlag(len(content.NamedPhones) > 0, contentHasNamedPhones) | encodeFlag(len(content.Event) > 0, contentHasEvent)
 	buffer = buffer.Int(sentAt.UnixMilli()).Byte(flags).Text(content.Channel).Text(content.ContentType).Bytes(content.Body)
 	if flags&contentHasPhones != 0 {
 		buffer = appendPhones(buffer.Text(content.SenderPhone), content.RecipientPhones)
 	}
 	if flags&contentHasNamedPhones != 0 {
 		buffer = appendPhones(buffer, content.NamedPhones)
+	}
+	if flags&contentHasEvent != 0 {
+		buffer = buffer.Bytes(content.Event)
 	}
 	return buffer
 }
@@ -174,6 +178,9 @@ func readContent(reader *wire.Reader) (content Content, sentAt time.Time) {
 	}
 	if flags&contentHasNamedPhones != 0 {
 		content.NamedPhones = readPhones(reader)
+	}
+	if flags&contentHasEvent != 0 {
+		content.Event = reader.Bytes()
 	}
 	return content, sentAt
 }

@@ -153,7 +153,12 @@ func (b *outbox) createMessage(m *outgoing, recipients, deferred []mesh.NodeID) 
 	m.id, m.state = ID{b.getLaneSender(m.lane), b.lastSequence}, Queued
 	m.setRecipients(recipients, deferred)
 	b.updateStoredPredecessors(m)
-	operations := slices.Concat(m.encodeCreation(), b.extendBacklogs(m), m.encodeOwnerLanePhone())
+	var eventOperations []store.Operation
+	if m.BuildEvent != nil {
+		m.Event, eventOperations = m.BuildEvent(m.id, m.sentAt)
+		m.BuildEvent = nil
+	}
+	operations := slices.Concat(m.encodeCreation(), b.extendBacklogs(m), m.encodeOwnerLanePhone(), eventOperations)
 	m.state = Pending
 	b.registerMessage(m)
 	return operations

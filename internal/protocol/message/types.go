@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
 // Limits of a Request.
@@ -76,6 +77,8 @@ type Content struct {
 	NamedPhones []Phone
 	// IsRepeat marks the repeat of a message that its recipient also gets; see Request.BuildRepeatBody. Send ignores it.
 	IsRepeat bool
+	// Event holds the signed records of the mission log that the message carries, or is empty. It must not be modified.
+	Event []byte
 }
 
 // Phone is a phone that is paired with a handheld or, with an empty Callsign, its owner.
@@ -99,6 +102,10 @@ type Request struct {
 	// BuildRepeatBody, if set, returns the body of a repeat: a second message, to the recipients that are far behind
 	// in the sender's stream. Repeats have a stream of their own, so they wait for no backlog.
 	BuildRepeatBody func(original ID) []byte
+	// Groups lists the addressed groups: "command-post", or "team:" and a team's name. It is not stored.
+	Groups []string
+	// BuildEvent, if set, returns Content.Event once the message has its ID, and further operations for the write of the message.
+	BuildEvent func(id ID, sentAt time.Time) ([]byte, []store.Operation)
 
 	isNotice bool // of a revocation or a loss, which no quota may refuse
 }
