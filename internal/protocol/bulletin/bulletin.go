@@ -2,10 +2,9 @@
 // every node, and stores them. A handheld holds the key bulletins of the others too: it may bring a new group key into a
 // part of the swarm that is cut off, where nobody could otherwise open its messages.
 //
-// A node that holds bulletins offers their digest to each neighbor that has not confirmed it. A
-// neighbor with another digest answers with its inventory and receives what it lacks. This is
-// anti-entropy and not a flood, so it also reaches a node that was away. Bulletins are signed, so no
-// node needs to be trusted. A mission without bulletins has no traffic.
+// A node that holds bulletins compares them, by setsync, with each neighbor that is not known to have them all, and sends
+// what that lacks. This is anti-entropy and not a flood, so it also reaches a node that was away. Bulletins are signed,
+// so no node needs to be trusted. A mission without bulletins has no traffic.
 package bulletin
 
 import (
@@ -21,23 +20,20 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/wire"
 	"github.com/vuhara/swarmnet/internal/identity"
 	"github.com/vuhara/swarmnet/internal/net/link"
+	"github.com/vuhara/swarmnet/internal/protocol/setsync"
 	"github.com/vuhara/swarmnet/internal/store"
 )
 
 const (
-	kindOffer         byte = iota + 1 // digest
-	kindMatch                         // the offered digest
-	kindInventory                     // the offered digest, then the ID of each bulletin held
-	kindBulletins                     // signed bulletins
-	kindInventoryPart                 // the offered digest, a modulus, a remainder, then each held ID that has that remainder
+	kindSync      byte = iota + 1 // a packet of setsync
+	kindBulletins                 // signed bulletins
 
-	keyPrefix     = "bulletin/"
-	offerInterval = 500 * time.Millisecond
+	keyPrefix = "bulletin/"
+	// syncInterval is the time between two comparisons with a neighbor, unless this node gets a new bulletin.
+	syncInterval = 500 * time.Millisecond
 	// maxBatchBytes bounds one datagram of bulletins, whose signatures take about 2 ms to verify.
 	maxBatchBytes = 8 << 10
-	// maxInventoryCount is the number of IDs that fit into one datagram. Key bulletins come on top of identity.MaxBulletinCount.
-	maxInventoryCount = 8000
-	// maxConfirmationCount bounds the table of confirmations. An evicted neighbor gets one more offer.
+	// maxConfirmationCount bounds the table of confirmations. An evicted neighbor gets one more comparison.
 	maxConfirmationCount = 4096
 	// groupKeyTimeout is how long a handheld's own key bulletin may lag behind those of others before that is a fault.
 	groupKeyTimeout = 10 * time.Second
@@ -62,11 +58,15 @@ type Replicator struct {
 	// entries parallels the keyring's GetBulletins, and keyEntries its key bulletins.
 	entries, keyEntries []entry
 	keyEpoch            int
-	digest              uint64 // XOR of the IDs of entries
+	items               *setsync.MemorySet
+	byItem              map[setsync.Item]entry
+	version             uint64 // counts the changes of items
+	syncer              *setsync.Syncer
+	transfers           ordered.Map[mesh.NodeID, *transfer]
 	stored              map[uint64]bool
 	isStoreDue          bool
-	confirmed           ordered.Map[mesh.Peer, uint64] // the latest digest whose bulletins the peer holds
-	nextOfferTime       time.Duration
+	confirmed           ordered.Map[mesh.Peer, uint64] // the latest version whose bulletins the peer holds
+	nextSyncTime        time.Duration
 	groupKeyTime        time.Duration // when the group key was last up to date
 }
 
@@ -81,17 +81,19 @@ func (e *entry) isUrgentFor(node mesh.NodeID) bool {
 	return node.IsDrone() || e.First == 0 || e.First <= node && node <= e.Last
 }
 
-// getPriority returns 1 for a revocation and for a key table of several handhelds, and otherwise 0.
-func (e *entry) getPriority() int {
+// getItem ranks revocations and key tables of several handhelds first, so that no backlog delays them.
+func (e *entry) getItem() setsync.Item {
+	item := setsync.Item{Time: 1, ID: string(wire.Buffer(nil).Fixed64(e.id))}
 	if e.First != e.Last || identity.IsRevocation(e.Signed) {
-		return 1
+		item.Time = 0
 	}
-	return 0
+	return item
 }
 
 // NewReplicator applies the stored bulletins to the keyring.
 func NewReplicator(config Config) *Replicator {
-	r := &Replicator{config: config, stored: map[uint64]bool{}, groupKeyTime: config.Environment.Clock.Now()}
+	r := &Replicator{config: config, stored: map[uint64]bool{}, groupKeyTime: config.Environment.Clock.Now(), items: setsync.NewMemorySet(), byItem: map[setsync.Item]entry{}}
+	r.syncer = r.newSyncer()
 	for record, err := range config.Store.Read(store.KeyRange{Prefix: keyPrefix, IsResidentOnly: true}) {
 		// The store reports a lost bulletin as a fault, and any neighbor supplies it again.
 		if err == nil && r.applyBulletin(record.Value) {
@@ -107,23 +109,24 @@ func computeID(signed []byte) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// Tick stores new bulletins and sends the offers that are due.
+// Tick stores new bulletins and compares them with those of the neighbors.
 func (r *Replicator) Tick() {
 	now := r.config.Environment.Clock.Now()
 	r.checkGroupKey(now)
-	if !r.addNewEntries() && (now < r.nextOfferTime || len(r.entries)+len(r.keyEntries) == 0) {
+	if r.addNewEntries(); len(r.byItem) == 0 {
 		return
 	}
-	r.nextOfferTime = now + offerInterval
-	if r.isStoreDue {
-		r.storeBulletins()
-	}
-	digest := r.getDigest()
-	for _, neighbor := range r.config.Links.GetNeighbors() {
-		if r.confirmed.Get(neighbor.Peer) != digest {
-			r.sendPayload(neighbor.Peer.ID, wire.Buffer{kindOffer}.Fixed64(digest))
+	if now >= r.nextSyncTime {
+		r.nextSyncTime = now + syncInterval
+		if r.isStoreDue {
+			r.storeBulletins()
+		}
+		for _, neighbor := range r.config.Links.GetNeighbors() {
+			r.startSync(neighbor.Peer)
 		}
 	}
+	r.sendTransfers(now)
+	r.syncer.Tick()
 }
 
 // checkGroupKey sets the fault group_key while this handheld cannot open the messages that others send to all hands.
@@ -137,34 +140,34 @@ func (r *Replicator) checkGroupKey(now time.Duration) {
 	r.config.Environment.SetFault("group_key", detail)
 }
 
-// addNewEntries catches up with the keyring, and reports whether that has changed.
-func (r *Replicator) addNewEntries() bool {
+// addNewEntries catches up with the keyring.
+func (r *Replicator) addNewEntries() {
 	bulletins := r.config.Keyring.GetBulletins()
 	epoch, keyBulletins := r.config.Keyring.GetKeyBulletins()
 	if len(bulletins) == len(r.entries) && epoch == r.keyEpoch && len(keyBulletins) == len(r.keyEntries) {
-		return false
+		return
 	}
 	for _, signed := range bulletins[len(r.entries):] {
-		id := computeID(signed)
-		r.entries, r.digest = append(r.entries, entry{identity.KeyBulletin{Signed: signed}, id}), r.digest^id
+		r.entries = append(r.entries, r.addEntry(identity.KeyBulletin{Signed: signed}))
 	}
 	if epoch != r.keyEpoch {
+		for _, superseded := range r.keyEntries {
+			r.items.Remove(superseded.getItem())
+			delete(r.byItem, superseded.getItem())
+		}
 		r.keyEpoch, r.keyEntries = epoch, nil
 	}
 	for _, keys := range keyBulletins[len(r.keyEntries):] {
-		r.keyEntries = append(r.keyEntries, entry{keys, computeID(keys.Signed)})
+		r.keyEntries = append(r.keyEntries, r.addEntry(keys))
 	}
-	r.isStoreDue = true
-	return true
+	r.isStoreDue, r.version, r.nextSyncTime = true, r.version+1, r.config.Environment.Clock.Now()
 }
 
-// getDigest covers all bulletins of this node.
-func (r *Replicator) getDigest() uint64 {
-	digest := r.digest
-	for index := range r.keyEntries {
-		digest ^= r.keyEntries[index].id
-	}
-	return digest
+func (r *Replicator) addEntry(bulletin identity.KeyBulletin) entry {
+	added := entry{bulletin, computeID(bulletin.Signed)}
+	r.items.Add(added.getItem())
+	r.byItem[added.getItem()] = added
+	return added
 }
 
 func formatKey(id uint64) string { return fmt.Sprintf("%s%016x", keyPrefix, id) }
@@ -187,7 +190,7 @@ func (r *Replicator) storeBulletins() {
 		r.config.Store.Write(func(err error) {
 			if err != nil {
 				delete(r.stored, current.id)
-				r.isStoreDue = true // written again with the next offers
+				r.isStoreDue = true // written again with the next comparisons
 			}
 		}, NewStoreOperation(current.Signed))
 	}
@@ -195,10 +198,6 @@ func (r *Replicator) storeBulletins() {
 		delete(r.stored, id)
 		r.config.Store.Write(nil, store.Operation{Key: formatKey(id), Delete: true})
 	}
-}
-
-func (r *Replicator) sendPayload(destination mesh.NodeID, payload wire.Buffer) {
-	r.config.Network.Send(destination, mesh.ProtocolBulletin, mesh.ClassUrgent, payload)
 }
 
 func (r *Replicator) applyBulletin(signed []byte) (isValid bool) {
@@ -211,82 +210,15 @@ func (r *Replicator) applyBulletin(signed []byte) (isValid bool) {
 
 func (r *Replicator) handleDatagram(origin mesh.Peer, payload []byte) {
 	reader := wire.NewReader(payload)
-	kind := reader.Byte()
-	if kind == kindBulletins {
+	switch reader.Byte() {
+	case kindSync:
+		r.addNewEntries()
+		r.syncer.Handle(origin.ID, reader.Rest())
+	case kindBulletins:
 		for isValid := len(payload) <= maxBatchBytes; isValid && reader.More(); {
 			isValid = r.applyBulletin(reader.Bytes())
 		}
-		return
-	}
-	digest := reader.Fixed64()
-	switch {
-	case reader.Err() != nil:
+	default:
 		r.config.Environment.Counters["bulletin_invalid"]++
-	case kind == kindOffer && digest == r.getDigest():
-		r.confirmPeer(origin)
-		r.sendPayload(origin.ID, wire.Buffer{kindMatch}.Fixed64(digest))
-	case kind == kindOffer:
-		r.sendInventory(origin.ID, digest)
-	case kind == kindMatch && digest == r.getDigest():
-		r.confirmPeer(origin)
-	case kind == kindInventory:
-		r.sendMissingBulletins(origin, reader, 1, 0)
-	case kind == kindInventoryPart:
-		if modulus, remainder := reader.Uint(), reader.Uint(); remainder < modulus {
-			r.sendMissingBulletins(origin, reader, modulus, remainder)
-		}
 	}
-}
-
-// sendInventory lists all held IDs, in several parts if they exceed one datagram. IDs are hashes, so the parts
-// are nearly equal, and each has about half of maxInventoryCount at most.
-func (r *Replicator) sendInventory(destination mesh.NodeID, offeredDigest uint64) {
-	held := slices.Concat(r.keyEntries, r.entries)
-	parts := []wire.Buffer{wire.Buffer{kindInventory}.Fixed64(offeredDigest)}
-	if len(held) > maxInventoryCount {
-		parts = make([]wire.Buffer, 2*len(held)/maxInventoryCount+1)
-		for index := range parts {
-			parts[index] = wire.Buffer{kindInventoryPart}.Fixed64(offeredDigest).Size(len(parts)).Size(index)
-		}
-	}
-	for _, current := range held {
-		index := current.id % uint64(len(parts))
-		parts[index] = parts[index].Fixed64(current.id)
-	}
-	for _, part := range parts {
-		r.sendPayload(destination, part)
-	}
-}
-
-func (r *Replicator) confirmPeer(peer mesh.Peer) {
-	r.confirmed.Set(peer, r.getDigest())
-	r.confirmed.Trim(maxConfirmationCount, nil)
-}
-
-// sendMissingBulletins sends one batch: first the revocations and their key tables, which a backlog must not delay, and then
-// the newest. Key bulletins that a handheld only carries for others follow in a lower class, where they delay no mayday.
-func (r *Replicator) sendMissingBulletins(peer mesh.Peer, inventory *wire.Reader, modulus, remainder uint64) {
-	isHeld := map[uint64]bool{}
-	for inventory.More() {
-		isHeld[inventory.Fixed64()] = true
-	}
-	missing := slices.DeleteFunc(slices.Concat(r.keyEntries, r.entries), func(current entry) bool { return isHeld[current.id] || current.id%modulus != remainder })
-	if len(missing) == 0 {
-		if modulus == 1 { // a part confirms nothing; the digests will match
-			r.confirmPeer(peer)
-		}
-		return
-	}
-	class := mesh.ClassBulk
-	if urgent := slices.DeleteFunc(slices.Clone(missing), func(current entry) bool { return !current.isUrgentFor(peer.ID) }); len(urgent) > 0 {
-		missing, class = urgent, mesh.ClassUrgent
-	}
-	slices.SortStableFunc(missing, func(a, b entry) int { return a.getPriority() - b.getPriority() })
-	batch := wire.Buffer{kindBulletins}
-	for _, current := range slices.Backward(missing) {
-		if len(batch)+binary.MaxVarintLen16+len(current.Signed) <= maxBatchBytes {
-			batch = batch.Bytes(current.Signed)
-		}
-	}
-	r.config.Network.Send(peer.ID, mesh.ProtocolBulletin, class, batch)
 }

@@ -162,7 +162,7 @@ func TestMemberCannotPublishWithoutTheAuthority(t *testing.T) {
 	f := newFixture(t)
 	other, err := identity.GenerateMission(99, nil)
 	require.NoError(t, err)
-	const kindBulletins = 4
+	const kindBulletins = 2
 	for _, payload := range [][]byte{nil, {1, 2}, {3, 0, 0, 0, 0, 0, 0, 0, 0, 7}, wire.Buffer{kindBulletins}.Bytes(other.Authority.Revoke(d(1)))} {
 		require.True(t, f.getStack(d(2)).Router.Send(d(0), mesh.ProtocolBulletin, mesh.ClassUrgent, payload))
 	}

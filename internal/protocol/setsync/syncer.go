@@ -31,6 +31,8 @@ type Config struct {
 	IsBusy func(peer mesh.NodeID) bool
 	// OnDone is optional. If err is nil, every difference that existed throughout the session has been reported.
 	OnDone func(peer mesh.NodeID, scope string, err error)
+	// OnEqual is optional. It is called on the responder when a request shows that the two sets are equal.
+	OnEqual func(peer mesh.NodeID, scope string)
 	// Timeout is the wait for the answer to a request. It doubles with each retransmission.
 	Timeout time.Duration
 }
@@ -153,6 +155,7 @@ func (s *Syncer) handleRequest(peer mesh.NodeID, request *packet) {
 		response, err := set.respond(request)
 		if err == nil {
 			s.send(peer, response)
+			s.reportIfEqual(peer, request, set)
 		}
 		if !errors.Is(err, errLoading) {
 			return // After a read error, the initiator's retransmission tries again.
@@ -161,6 +164,15 @@ func (s *Syncer) handleRequest(peer mesh.NodeID, request *packet) {
 		s.loading.Set(set, struct{}{})
 	}
 	s.send(peer, answer.encode(nil))
+}
+
+func (s *Syncer) reportIfEqual(peer mesh.NodeID, request *packet, set *Set) {
+	if s.config.OnEqual == nil || len(request.segments) != 1 || request.segments[0].interval != (interval{Item{Time: set.horizon}, infinity}) {
+		return
+	}
+	if own, isReady := set.ComputeFingerprint(); isReady && own == request.segments[0].fingerprint {
+		s.config.OnEqual(peer, request.scope)
+	}
 }
 
 func (s *Syncer) handleAnswer(key sessionKey, answer *packet) {
