@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -123,9 +124,15 @@ func (s *Socket) Flush() error {
 	s.queue = s.queue[:0]
 	for len(pending) > 0 {
 		sentCount, err := s.sendMessages(pending)
-		if err == unix.EBADF {
+		switch {
+		case err == unix.EBADF:
 			return fmt.Errorf("send on UDP %s: %w", s.address, err)
-		} else if err != nil {
+		case err != nil && len(pending[0].data) > s.getSegmentLimit()*pending[0].segmentBytes: // segmentation was refused
+			for _, message := range slices.Clone(pending) {
+				s.Queue(message.destination, message.data, message.segmentBytes)
+			}
+			return s.Flush()
+		case err != nil:
 			s.sendStatistics.FailureCount++
 			s.sendStatistics.LastError = err
 			sentCount = 1
