@@ -135,7 +135,7 @@ func (p *process) openFrameRadio() (*frameRadio, error) {
 	return r, nil
 }
 
-func (r *frameRadio) Send(destination radio.Address, data []byte, _ int) {
+func (r *frameRadio) Send(destination radio.Address, data []byte, _ radio.Marking) {
 	self, band := r.nodes[0], accessBand
 	frame := tunnel.AppendHardwareAddress(nil, mesh.NodeID(destination))
 	if destination == radio.BroadcastMesh || destination == radio.BroadcastAccess {

@@ -53,14 +53,14 @@ func (n *udpNode) runTick(loadTime time.Duration) {
 	n.radio.Poll(func(received radio.Packet) {
 		switch source := mesh.NodeID(received.Source); {
 		case source.IsHandheld() && n.UDPCopy == CopyMesh:
-			n.radio.Send(nextHop, received.Data, 0)
+			n.radio.Send(nextHop, received.Data, radio.Marking{})
 		case loadTime < duration && (source.IsDrone() || n.findNextHop(source, step) == n.id):
 			n.recorder.updateRecord(func(record *processRecord) { record.Counters["udp_bytes"] += len(received.Data) - udpHeaderBytes })
 		}
 	})
 	dueBytes := jobs.Phases[0].PerS * jobs.SizeKB[0].Value * 1000 / float64(n.trace.HandheldCount) * min(loadTime, duration).Seconds()
 	for ; n.id.IsHandheld() && n.sentBytes < dueBytes; n.sentBytes += radio.MTU - udpHeaderBytes {
-		n.radio.Send(nextHop, make([]byte, radio.MTU), 0)
+		n.radio.Send(nextHop, make([]byte, radio.MTU), radio.Marking{})
 	}
 }
 

@@ -80,21 +80,21 @@ func (d *Drone) Tick() {
 	d.meshDevice.readPackets(func(frame []byte) {
 		destination := radio.Address(binary.BigEndian.Uint32(frame[2:]))
 		if isMulticast := frame[0]&1 != 0; isMulticast {
-			d.radio.Send(radio.BroadcastMesh, frame[EthernetHeaderBytes:], len(frame)-EthernetHeaderBytes)
+			d.radio.Send(radio.BroadcastMesh, frame[EthernetHeaderBytes:], radio.Marking{ControlBytes: len(frame)-EthernetHeaderBytes})
 		} else {
-			d.radio.Send(destination, frame[EthernetHeaderBytes:], 0)
+			d.radio.Send(destination, frame[EthernetHeaderBytes:], radio.Marking{})
 		}
 	})
 	d.accessDevice.readPackets(func(packet []byte) {
 		if _, destination := getEndpoints(packet); destination.IsHandheld() {
-			d.radio.Send(radio.Address(destination), packet, 0)
+			d.radio.Send(radio.Address(destination), packet, radio.Marking{})
 		}
 	})
 	if now >= d.nextBeacon {
 		d.nextBeacon = now + beaconInterval
 		var beacon [beaconBytes]byte
-		d.radio.Send(radio.BroadcastAccess, beacon[:], len(beacon))
-		d.radio.Send(radio.BroadcastMesh, beacon[:], len(beacon))
+		d.radio.Send(radio.BroadcastAccess, beacon[:], radio.Marking{ControlBytes: len(beacon)})
+		d.radio.Send(radio.BroadcastMesh, beacon[:], radio.Marking{ControlBytes: len(beacon)})
 	}
 }
 

@@ -74,7 +74,7 @@ func (h *Handhelds) Tick() {
 	h.device.readPackets(func(packet []byte) {
 		source, destination := getEndpoints(packet)
 		if s := h.stations[source]; s != nil {
-			s.radio.Send(radio.Address(destination), packet, 0)
+			s.radio.Send(radio.Address(destination), packet, radio.Marking{})
 		}
 	})
 }

@@ -57,7 +57,7 @@ func TestAbsentPeersLeaveTheSendBufferToPresentOnes(t *testing.T) {
 	r := udp.NewRadio(socket)
 	r.SetPeers(peers, nil)
 	for range 40 {
-		r.Send(radio.BroadcastMesh, make([]byte, 1000), 0)
+		r.Send(radio.BroadcastMesh, make([]byte, 1000), radio.Marking{})
 		require.NoError(t, r.Flush())
 		require.Eventually(t, func() (isHeard bool) {
 			r.Poll(func(radio.Packet) { isHeard = true })

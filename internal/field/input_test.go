@@ -110,7 +110,7 @@ func TestSignalFileGivesOneSamplePerMeasurement(t *testing.T) {
 	defer func() { require.NoError(t, socket.Close()) }()
 	r := &signalRadio{Radio: udp.NewRadio(socket), levels: levels}
 	r.MeshBroadcast = []netip.AddrPort{socket.GetAddress(), socket.GetAddress()}
-	r.Send(radio.BroadcastMesh, []byte("beacon"), 0)
+	r.Send(radio.BroadcastMesh, []byte("beacon"), radio.Marking{})
 	require.NoError(t, r.Flush())
 	var packets []radio.Packet
 	require.Eventually(t, func() bool {

@@ -23,7 +23,7 @@ type multibandPort struct {
 	isDropped func(source mesh.NodeID, band int, isBroadcast bool) bool
 }
 
-func (p multibandPort) Send(destination radio.Address, data []byte, _ int) {
+func (p multibandPort) Send(destination radio.Address, data []byte, _ radio.Marking) {
 	isBroadcast := destination >= radio.BroadcastAccess
 	for band := range p.bandCount {
 		prefix := radio.Address(band) << bandShift

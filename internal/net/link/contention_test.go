@@ -47,7 +47,7 @@ func (c *sharedChannel) attach(id mesh.NodeID) *station {
 	return c.stations[len(c.stations)-1]
 }
 
-func (s *station) Send(destination radio.Address, data []byte, _ int) {
+func (s *station) Send(destination radio.Address, data []byte, _ radio.Marking) {
 	s.queue = append(s.queue, airFrame{destination, bytes.Clone(data), s.channel.now})
 }
 

@@ -175,11 +175,11 @@ func (f *fixture) dropAllPackets() { f.filter = func(mesh.NodeID, radio.Packet) 
 
 type testRadio struct{ node *testNode }
 
-func (r testRadio) Send(destination radio.Address, data []byte, controlBytes int) {
+func (r testRadio) Send(destination radio.Address, data []byte, marking radio.Marking) {
 	if len(data) > radio.MTU {
 		r.node.fixture.Fatalf("packet of %d bytes exceeds the MTU", len(data))
 	}
-	r.node.port.Send(destination, data, controlBytes)
+	r.node.port.Send(destination, data, marking)
 }
 
 func (r testRadio) SurveyChannel(radio.Address) mesh.Channel {

@@ -243,7 +243,7 @@ func (h *handshaker) sendInitiation(n *Neighbor) time.Duration {
 func (h *handshaker) sendHandshakePacket(n *Neighbor, address radio.Address, packet []byte) {
 	if n.control.getDelay(h.now) < controlRetransmitDelay {
 		n.chargeControl(getAirBytes(packet))
-		h.radio.Send(address, packet, len(packet))
+		h.radio.Send(address, packet, radio.Marking{Kind: radio.KindHandshake, ControlBytes: len(packet)})
 	}
 }
 
@@ -317,7 +317,7 @@ func (h *handshaker) receiveResponse(packet *radio.Packet) bool {
 func (h *handshaker) sendSolicitation(address radio.Address) {
 	if h.solicitationLimit.tryCharge(h.now, limiterBurst, solicitationsPerSecond) {
 		packet := appendSenderHeader(h.packet[:0], packetSolicitation, h.self)
-		h.radio.Send(address, packet, len(packet))
+		h.radio.Send(address, packet, radio.Marking{Kind: radio.KindHandshake, ControlBytes: len(packet)})
 	}
 }
 
@@ -333,7 +333,7 @@ func (h *handshaker) receiveSolicitation(packet *radio.Packet) bool {
 func (h *handshaker) sendBulletin(address radio.Address, bulletin []byte) {
 	if bulletin != nil {
 		packet := append(append(h.packet[:0], packetBulletin), bulletin...)
-		h.radio.Send(address, packet, len(packet))
+		h.radio.Send(address, packet, radio.Marking{Kind: radio.KindHandshake, ControlBytes: len(packet)})
 	}
 }
 

@@ -94,8 +94,19 @@ func (n *Neighbor) sendPacket(flags byte, content *segment, isControl bool) {
 	if isControl {
 		controlBytes = len(packet)
 	}
-	l.radio.Send(n.address, packet, controlBytes)
+	l.radio.Send(n.address, packet, radio.Marking{Kind: getPacketKind(content, isControl), ControlBytes: controlBytes})
 	n.chargePacket(getAirBytes(packet), controlBytes, content)
+}
+
+// getPacketKind names a packet by the most urgent class in content, which may be nil.
+func getPacketKind(content *segment, isControl bool) radio.Kind {
+	switch {
+	case content != nil:
+		return radio.GetKind(content.class)
+	case isControl:
+		return radio.KindControl
+	}
+	return radio.KindAcknowledgement
 }
 
 func (n *Neighbor) chargePacket(airBytes, controlBytes int, content *segment) {

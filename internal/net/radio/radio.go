@@ -19,11 +19,18 @@ const (
 	BroadcastMesh Address = 1<<64 - 1 - iota
 	// BroadcastAccess reaches the handhelds in range of a drone, or the drones in range of a handheld.
 	BroadcastAccess
+	// BroadcastThird reaches the drones in range of a drone's third Device.
+	BroadcastThird
 )
 
 // Packet is a received packet.
 type Packet struct {
-	Source    Address
+	// Source names one radio of the sender. A packet to it leaves by the radio that received this one.
+	Source Address
+	// Overheard is the destination of a packet for another node, which only a monitoring Device delivers. It is 0 otherwise.
+	Overheard Address
+	// Role is that of the Device that received the packet. Radios without Devices leave it 0.
+	Role      Role
 	HasSignal bool
 	SignalDBm float64 // noisy; the level at which a link fails is not known to the node
 	// Data is valid only during the receive callback, which may modify it in place.
@@ -32,9 +39,8 @@ type Packet struct {
 
 // Radio sends and receives unreliable packets. It reports no link state.
 type Radio interface {
-	// Send copies data and queues it for transmission, or drops it. controlBytes is the part of data
-	// that is beacon, routing, directory, load or lease traffic; it is used only for accounting.
-	Send(destination Address, data []byte, controlBytes int)
+	// Send copies data and queues it for transmission, or drops it.
+	Send(destination Address, data []byte, marking Marking)
 	// Poll calls receive for each packet that has arrived since the previous call. It does not block.
 	Poll(receive func(Packet))
 }

@@ -42,7 +42,7 @@ type pairedRadio struct {
 	packets []radio.Packet
 }
 
-func (r *pairedRadio) Send(_ radio.Address, data []byte, _ int) {
+func (r *pairedRadio) Send(_ radio.Address, data []byte, _ radio.Marking) {
 	r.peer.packets = append(r.peer.packets, radio.Packet{Source: r.address, Data: slices.Clone(data)})
 }
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	// cameraAddress is that of either end of the link between a drone and its camera.
-	cameraAddress = radio.BroadcastAccess - 1
+	cameraAddress = radio.BroadcastThird - 1
 	// maxCameraPackets bounds each direction of that link. A further packet is dropped.
 	maxCameraPackets = 1024
 	cameraSignalDBm  = -20
@@ -22,7 +22,7 @@ type cameraRadio struct {
 	packets     [][]byte
 }
 
-func (r *cameraRadio) Send(_ radio.Address, data []byte, _ int) {
+func (r *cameraRadio) Send(_ radio.Address, data []byte, _ radio.Marking) {
 	if len(r.peer.packets) < maxCameraPackets {
 		r.peer.packets = append(r.peer.packets, bytes.Clone(data))
 		r.peer.environment.WakeBy(0)
@@ -43,12 +43,12 @@ type droneRadio struct {
 	camera *cameraRadio
 }
 
-func (r droneRadio) Send(destination radio.Address, data []byte, controlBytes int) {
+func (r droneRadio) Send(destination radio.Address, data []byte, marking radio.Marking) {
 	if destination == cameraAddress || destination == radio.BroadcastAccess {
-		r.camera.Send(destination, data, controlBytes)
+		r.camera.Send(destination, data, marking)
 	}
 	if destination != cameraAddress {
-		r.Radio.Send(destination, data, controlBytes)
+		r.Radio.Send(destination, data, marking)
 	}
 }
 

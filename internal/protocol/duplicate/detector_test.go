@@ -42,7 +42,7 @@ func (*testDevice) GetFix() geo.Fix { return geo.Fix{} }
 
 func (*testDevice) AppendPlan(plan []geo.Waypoint, _ time.Duration) []geo.Waypoint { return plan }
 
-func (d *testDevice) Send(destination radio.Address, data []byte, _ int) {
+func (d *testDevice) Send(destination radio.Address, data []byte, _ radio.Marking) {
 	for index, receiver := range d.swarm.devices {
 		maxDistance, broadcast := 0, radio.BroadcastAccess
 		if d.Environment.Self.ID.IsDrone() && receiver.Environment.Self.ID.IsDrone() {

@@ -37,7 +37,7 @@ func DecodeRadioAddress(address radio.Address) netip.AddrPort {
 }
 
 // Send implements radio.Radio.
-func (r *Radio) Send(destination radio.Address, data []byte, _ int) {
+func (r *Radio) Send(destination radio.Address, data []byte, _ radio.Marking) {
 	if len(data) > radio.MTU || len(data) == 0 {
 		return
 	}

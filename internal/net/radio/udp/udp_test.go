@@ -46,11 +46,11 @@ func TestListenNamesAnAddressInUse(t *testing.T) {
 func TestRadioRepliesToTheSourceOfABroadcast(t *testing.T) {
 	first, second := NewRadio(listenOnLoopback(t)), NewRadio(listenOnLoopback(t))
 	first.SetPeers([]netip.AddrPort{second.socket.GetAddress()}, nil)
-	first.Send(radio.BroadcastMesh, []byte("request"), 0)
+	first.Send(radio.BroadcastMesh, []byte("request"), radio.Marking{})
 	reply := ""
 	for deadline := time.Now().Add(10 * time.Second); reply == "" && time.Now().Before(deadline); {
 		require.NoError(t, first.Flush())
-		second.Poll(func(packet radio.Packet) { second.Send(packet.Source, append([]byte("reply to "), packet.Data...), 0) })
+		second.Poll(func(packet radio.Packet) { second.Send(packet.Source, append([]byte("reply to "), packet.Data...), radio.Marking{}) })
 		require.NoError(t, second.Flush())
 		first.Poll(func(packet radio.Packet) { reply = string(packet.Data) })
 	}
@@ -66,7 +66,7 @@ func TestBatchedPacketsKeepTheirBoundariesAndOrder(t *testing.T) {
 	var expected, actual [][]byte
 	for index, length := range []int{1400, 1400, 1400, 300, 300, 1400, 1, 700, 700, 1400, 1399, 1399} {
 		expected = append(expected, bytes.Repeat([]byte{byte(index)}, length))
-		sender.Send(encodeRadioAddress(receiver.socket.GetAddress()), expected[index], 0)
+		sender.Send(encodeRadioAddress(receiver.socket.GetAddress()), expected[index], radio.Marking{})
 	}
 	require.NoError(t, sender.Flush())
 	for deadline := time.Now().Add(10 * time.Second); len(actual) < len(expected) && time.Now().Before(deadline); {
@@ -80,7 +80,7 @@ func BenchmarkRadioTick(b *testing.B) {
 	sender, receiver, data := NewRadio(listenOnLoopback(b)), NewRadio(listenOnLoopback(b)), make([]byte, radio.MTU)
 	for b.Loop() {
 		for range 4 {
-			sender.Send(encodeRadioAddress(receiver.socket.GetAddress()), data, 0)
+			sender.Send(encodeRadioAddress(receiver.socket.GetAddress()), data, radio.Marking{})
 		}
 		if err := sender.Flush(); err != nil {
 			b.Fatal(err)

@@ -87,7 +87,7 @@ func TestRateLossAndDelayOverSockets(t *testing.T) {
 	var delays []time.Duration
 	w.runTicks(5*time.Second, func(id mesh.NodeID, r radio.Radio) {
 		for i := 0; i < 5 && id == mesh.DroneID(1); i++ {
-			r.Send(radio.Address(mesh.DroneID(0)), binary.LittleEndian.AppendUint64(make([]byte, radio.MTU-8), uint64(w.now)), 0)
+			r.Send(radio.Address(mesh.DroneID(0)), binary.LittleEndian.AppendUint64(make([]byte, radio.MTU-8), uint64(w.now)), radio.Marking{})
 		}
 		r.Poll(func(packet radio.Packet) {
 			delays = append(delays, w.now-time.Duration(binary.LittleEndian.Uint64(packet.Data[radio.MTU-8:])))
@@ -103,7 +103,7 @@ func TestRateLossAndDelayOverSockets(t *testing.T) {
 
 func TestBroadcastReachesEachHandheldWithItsOwnCopy(t *testing.T) {
 	w, count := newSwarm(t, clusterScenario), 0
-	w.emulators[0].GetRadio(mesh.DroneID(0)).Send(radio.BroadcastAccess, []byte("beacon"), 6)
+	w.emulators[0].GetRadio(mesh.DroneID(0)).Send(radio.BroadcastAccess, []byte("beacon"), radio.Marking{ControlBytes: 6})
 	w.runTicks(20*time.Millisecond, func(_ mesh.NodeID, r radio.Radio) {
 		r.Poll(func(packet radio.Packet) {
 			require.Equal(t, "beacon", string(packet.Data))
@@ -122,7 +122,7 @@ radio: {drone: {correlation_time_s: 1}}`)
 	var upCount, downCount uint64
 	w.runTicks(30*time.Second, func(id mesh.NodeID, r radio.Radio) {
 		if peer := mesh.DroneID(1 - id.Index()); w.now%trace.StepDuration == 100*time.Millisecond {
-			r.Send(radio.Address(peer), []byte{1}, 0)
+			r.Send(radio.Address(peer), []byte{1}, radio.Marking{})
 			if w.trace.IsLinkUp(id, peer, w.now) {
 				upCount++
 			} else {

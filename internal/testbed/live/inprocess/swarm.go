@@ -91,9 +91,9 @@ type switchedRadio struct {
 	isOff bool
 }
 
-func (r *switchedRadio) Send(destination radio.Address, data []byte, controlBytes int) {
+func (r *switchedRadio) Send(destination radio.Address, data []byte, marking radio.Marking) {
 	if !r.isOff {
-		r.Radio.Send(destination, data, controlBytes)
+		r.Radio.Send(destination, data, marking)
 	}
 }
 

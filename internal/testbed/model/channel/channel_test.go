@@ -61,7 +61,7 @@ func (f *fixture) runTicks(duration, interval time.Duration, send func(), receiv
 func (f *fixture) sendTimestamp(source mesh.NodeID, destination radio.Address, length int) {
 	data := make([]byte, length)
 	binary.LittleEndian.PutUint64(data, uint64(f.now))
-	f.radios[source].Send(destination, data, 0)
+	f.radios[source].Send(destination, data, radio.Marking{})
 }
 
 func (f *fixture) getDelay(packet radio.Packet) time.Duration {
@@ -170,7 +170,7 @@ func TestLostPacketsAreChargedAtTheReceiver(t *testing.T) {
 func TestBroadcastIsChargedOnceToTheTotalAndToEachLink(t *testing.T) {
 	f := newFixture(t, clusterScenario)
 	counts := map[mesh.NodeID]int{}
-	f.runTicks(2*time.Second, 500*time.Microsecond, func() { f.radios[d(0)].Send(radio.BroadcastMesh, make([]byte, 1190), 119) },
+	f.runTicks(2*time.Second, 500*time.Microsecond, func() { f.radios[d(0)].Send(radio.BroadcastMesh, make([]byte, 1190), radio.Marking{ControlBytes: 119}) },
 		func(id mesh.NodeID, _ radio.Packet) { counts[id]++ })
 	require.Len(t, counts, 5)
 	for id, count := range counts {
@@ -182,8 +182,8 @@ func TestBroadcastIsChargedOnceToTheTotalAndToEachLink(t *testing.T) {
 
 	clear(counts)
 	f.runTicks(time.Second, 500*time.Microsecond, func() {
-		f.radios[d(0)].Send(radio.BroadcastAccess, make([]byte, 1190), 0)
-		f.radios[d(0)].Send(radio.Address(h(0)), make([]byte, 1190), 0)
+		f.radios[d(0)].Send(radio.BroadcastAccess, make([]byte, 1190), radio.Marking{})
+		f.radios[d(0)].Send(radio.Address(h(0)), make([]byte, 1190), radio.Marking{})
 	}, func(id mesh.NodeID, _ radio.Packet) { counts[id]++ })
 	require.InDelta(t, 2000, counts[h(0)], 10)
 	require.InDelta(t, 2000, counts[h(1)], 10)
@@ -192,8 +192,8 @@ func TestBroadcastIsChargedOnceToTheTotalAndToEachLink(t *testing.T) {
 func TestControlFractionSumsBothDirections(t *testing.T) {
 	f := newFixture(t, clusterScenario)
 	f.runTicks(3*time.Second, 10*time.Millisecond, func() {
-		f.radios[d(0)].Send(radio.Address(d(1)), make([]byte, 190), 190)
-		f.radios[d(1)].Send(radio.Address(d(0)), make([]byte, 190), 190)
+		f.radios[d(0)].Send(radio.Address(d(1)), make([]byte, 190), radio.Marking{ControlBytes: 190})
+		f.radios[d(1)].Send(radio.Address(d(0)), make([]byte, 190), radio.Marking{ControlBytes: 190})
 	}, func(mesh.NodeID, radio.Packet) {})
 	require.InDelta(t, 0.02, f.GetStatistics().MaxControlFraction, 1e-9)
 }
@@ -201,7 +201,7 @@ func TestControlFractionSumsBothDirections(t *testing.T) {
 func TestControlFractionFindsABurstAcrossASecondBoundary(t *testing.T) {
 	f := newFixture(t, clusterScenario)
 	f.now = 1500 * time.Millisecond
-	f.runTicks(time.Second, 10*time.Millisecond, func() { f.radios[d(0)].Send(radio.Address(d(1)), make([]byte, 190), 190) }, func(mesh.NodeID, radio.Packet) {})
+	f.runTicks(time.Second, 10*time.Millisecond, func() { f.radios[d(0)].Send(radio.Address(d(1)), make([]byte, 190), radio.Marking{ControlBytes: 190}) }, func(mesh.NodeID, radio.Packet) {})
 	require.InDelta(t, 0.01, f.GetStatistics().MaxControlFraction, 1e-9)
 }
 
@@ -276,7 +276,7 @@ func BenchmarkUnicast(b *testing.B) {
 	sender, receiver := f.radios[d(0)], f.radios[d(1)]
 	for b.Loop() {
 		f.now += time.Millisecond
-		sender.Send(radio.Address(d(1)), data, 0)
+		sender.Send(radio.Address(d(1)), data, radio.Marking{})
 		receiver.Poll(func(radio.Packet) {})
 	}
 }

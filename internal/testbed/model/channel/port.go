@@ -148,7 +148,7 @@ func (p *Port) findLink(peer mesh.NodeID, at time.Duration, step trace.Step) (*p
 }
 
 // Send implements radio.Radio. A packet to a node without a link still costs the sender airtime.
-func (p *Port) Send(destination radio.Address, data []byte, controlBytes int) {
+func (p *Port) Send(destination radio.Address, data []byte, marking radio.Marking) {
 	if len(data) > radio.MTU {
 		p.statistics.OversizeDrops++
 		return
@@ -175,7 +175,7 @@ func (p *Port) Send(destination radio.Address, data []byte, controlBytes int) {
 	for _, link := range links {
 		slowdown = max(slowdown, link.slowdown)
 	}
-	departure, controlCost := band.total.chargeFrom(now, len(data), slowdown), getControlCost(controlBytes, len(data))
+	departure, controlCost := band.total.chargeFrom(now, len(data), slowdown), getControlCost(marking.ControlBytes, len(data))
 	p.statistics.SentPackets++
 	p.statistics.SentBytes += uint64(len(data) + radio.PacketOverheadBytes)
 	p.statistics.ControlBytes += uint64(controlCost)
@@ -192,7 +192,7 @@ func (p *Port) Send(destination radio.Address, data []byte, controlBytes int) {
 		p.meterControl(link, linkDeparture, controlCost)
 		// The receivers of a broadcast share one transmission, except behind a backlog on their link.
 		if queued == nil || (linkDeparture-queued.Departure).Abs() > broadcastTolerance {
-			queued = p.shaper.enqueuePacket(p, linkDeparture, data, controlBytes)
+			queued = p.shaper.enqueuePacket(p, linkDeparture, data, marking.ControlBytes)
 		}
 		queued.Receivers, queued.isBroadcast = append(queued.Receivers, link.history.Peer), isBroadcast
 		queued.Airtime = max(queued.Airtime, link.budget.getAirtime(len(data), link.slowdown))
