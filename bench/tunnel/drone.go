@@ -80,7 +80,7 @@ func (d *Drone) Tick() {
 	d.meshDevice.readPackets(func(frame []byte) {
 		destination := radio.Address(binary.BigEndian.Uint32(frame[2:]))
 		if isMulticast := frame[0]&1 != 0; isMulticast {
-			d.radio.Send(radio.BroadcastMesh, frame[EthernetHeaderBytes:], radio.Marking{ControlBytes: len(frame)-EthernetHeaderBytes})
+			d.radio.Send(radio.BroadcastMesh, frame[EthernetHeaderBytes:], radio.Marking{ControlBytes: len(frame) - EthernetHeaderBytes})
 		} else {
 			d.radio.Send(destination, frame[EthernetHeaderBytes:], radio.Marking{})
 		}

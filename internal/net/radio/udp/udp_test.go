@@ -50,7 +50,9 @@ func TestRadioRepliesToTheSourceOfABroadcast(t *testing.T) {
 	reply := ""
 	for deadline := time.Now().Add(10 * time.Second); reply == "" && time.Now().Before(deadline); {
 		require.NoError(t, first.Flush())
-		second.Poll(func(packet radio.Packet) { second.Send(packet.Source, append([]byte("reply to "), packet.Data...), radio.Marking{}) })
+		second.Poll(func(packet radio.Packet) {
+			second.Send(packet.Source, append([]byte("reply to "), packet.Data...), radio.Marking{})
+		})
 		require.NoError(t, second.Flush())
 		first.Poll(func(packet radio.Packet) { reply = string(packet.Data) })
 	}
