@@ -118,15 +118,18 @@ type Scan struct {
 	Position   *Position   `json:"position,omitempty"` // the camera's
 	Warnings   []string    `json:"warnings,omitempty"` // must be shown to the user
 	// CapturedAt is set if the file names its time zone, and otherwise CameraTime, such as "2022-02-24T17:13:30".
-	CapturedAt time.Time   `json:"captured_at,omitzero"`
-	CameraTime string      `json:"camera_time,omitempty"`
-	Footprints []Footprint `json:"footprints,omitempty"`
+	CapturedAt time.Time `json:"captured_at,omitzero"`
+	CameraTime string    `json:"camera_time,omitempty"`
+	// ResolutionM is the meters per pixel at the farthest ground in view, or 0 if that is unknown or the horizon is in view.
+	ResolutionM float64     `json:"resolution_m,omitempty"`
+	Footprints  []Footprint `json:"footprints,omitempty"`
 }
 
-// Footprint is the ground that one frame shows.
+// Footprint is ground that one frame shows with at least Quality. The first one of a frame is its whole view.
 type Footprint struct {
-	Frame   int        `json:"frame,omitempty"`
-	Outline []Position `json:"outline"`
+	Frame   int           `json:"frame,omitempty"`
+	Quality GroundQuality `json:"quality,omitempty"`
+	Outline []Position    `json:"outline"`
 }
 
 // Detection is a box in pixels from the image's top left corner.
@@ -143,7 +146,7 @@ type Detection struct {
 }
 
 // GetScan returns the job's scan. It returns false for a job that has not succeeded, whose result is no
-// scan, or whose image the detector cannot clear (FindingNotScanned; the scan then holds the verdict and
+// scan, or whose image the detector cannot search (FindingNotScanned; the scan then holds the verdict and
 // the warnings). None of these must be confused with a scan that has no detections.
 func (j Job) GetScan() (Scan, bool) {
 	var scan Scan

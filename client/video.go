@@ -32,6 +32,8 @@ type Video struct {
 	SubmittedBy string     `json:"submitted_by,omitempty"` // the callsign of the phone that uploaded it
 	SubmittedAt time.Time  `json:"submitted_at"`
 	Urgent      bool       `json:"urgent"`
+	// IsWithdrawn is set once the reports of its batch are withdrawn.
+	IsWithdrawn bool `json:"withdrawn,omitempty"`
 
 	DurationS float64 `json:"duration_s"` // 0 while it is unknown
 	ProgressS float64 `json:"progress_s"` // the offset of the latest frame that has an outcome

@@ -30,14 +30,14 @@ type coverageSender struct {
 // observeCoverage must precede the observer that clears a job's flag in dueKeys.
 func (h *Handheld) observeCoverage() { h.member.Jobs.Observe((&coverageSender{handheld: h}).addJob) }
 
-// addJob takes only a conclusive search for people whose findings are reported.
+// addJob takes only a scan whose findings are reported.
 func (s *coverageSender) addJob(status job.Status) {
 	h := s.handheld
 	if status.State != job.Succeeded || !h.Jobs.dueKeys[status.IdempotencyKey] || !bytes.Contains(status.Output, []byte(`"footprints"`)) {
 		return
 	}
 	result, err := h.service.config.Imaging.ParseResult(status.Kind, status.Output)
-	if err != nil || result.Verdict != executor.VerdictPeopleFound && result.Verdict != executor.VerdictNobodyFound {
+	if err != nil {
 		return
 	}
 	var final Job
@@ -50,6 +50,7 @@ func (s *coverageSender) addJob(status job.Status) {
 
 // convertFootprint completes scan, with corners that are rounded to 0.1 m.
 func convertFootprint(scan client.CoveredScan, result executor.Result, footprint executor.Footprint) client.CoveredScan {
+	scan.Quality = client.GroundQuality(footprint.Quality)
 	for _, corner := range footprint.Outline {
 		scan.Footprint = append(scan.Footprint, client.Position{Latitude: math.Round(corner.Latitude*1e6) / 1e6, Longitude: math.Round(corner.Longitude*1e6) / 1e6})
 	}

@@ -126,21 +126,31 @@ test("shows the crops of real scans, and withdraws their batch as one", async ()
   await expectNoText(sender, "Batch of");
 });
 
+/** Returns a file that shows a person straight below the camera. */
+function createAerialImage(name, latitude, heightM) {
+  const image = readFileSync(getImagePath("person-24px.jpg"));
+  const segment = Buffer.from(`http://ns.adobe.com/xap/1.0/\0<rdf:RDF xmlns:rdf="rdf"><rdf:Description GpsLatitude="${latitude}" GpsLongitude="20" RelativeAltitude="${heightM}"
+    FocalLengthIn35mmFormat="40" GimbalYawDegree="0" GimbalPitchDegree="-90" GimbalRollDegree="0"/></rdf:RDF>`);
+  const header = Buffer.from([0xff, 0xd8, 0xff, 0xe1, (segment.length + 2) >> 8, (segment.length + 2) & 0xff]);
+  return { name, mimeType: "image/jpeg", buffer: Buffer.concat([header, segment, image.subarray(2)]) };
+}
+
 test("maps the ground of a scan, and exports its footprint and its person so that GDAL reads them", async () => {
   const [post, sender] = [await openConsole(swarm), await openRescuerPage(swarm, "h17")];
-  await sender.setInputFiles("#scan-files", join(import.meta.dirname, "../../internal/compute/executor/testdata/autel-gimbal-xmp.jpg"));
-  await expectScanned(sender, "possible survivor");
-  await expectText(post.locator("#searched-summary"), /^[\d.]+ ha, gaps 0 ha$/);
-  await pressButton(post.locator("#incidents .entry", { hasText: "autel" }), "possible survivor");
+  await sender.setInputFiles("#scan-files", [createAerialImage("too-high.jpg", 10.1, 800), createAerialImage("aerial.jpg", 10, 85)]);
+  await expectScanned(sender, "too far to search");
+  await expectText(post.locator("#searched-summary"), /^0\.[45]\d* ha, gaps 0 ha$/);
+  await pressButton(post.locator("#incidents .entry", { hasText: "aerial.jpg" }), "possible survivor");
   for (let step = 0; step < 6; step++) await pressButton(post, "Zoom in");
   await waitUntil("the ground beside the person is green", () => post.locator("#map").evaluate((canvas) => {
     const [, green, blue] = canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2 + 20, 1, 1).data;
     return green > blue;
   }));
   await checkLayout(post, "searched-ground");
-  const collection = await waitUntil("the footprint is on disk", () => swarm.request("/v1/console/search.geojson?q=autel").then((body) => body.features.length > 1 && body));
+  const collection = await waitUntil("the footprint is on disk", () => swarm.request("/v1/console/search.geojson?q=aerial.jpg").then((body) => body.features.length > 2 && body));
+  assert.deepEqual(collection.features.flatMap(({ properties }) => properties.quality ?? []).sort(), ["good", "inconclusive"]);
   const path = join(swarm.directory, "search.geojson");
   writeFileSync(path, JSON.stringify(collection));
-  const query = "SELECT ST_Contains(a.geometry, b.geometry) AS is_inside FROM search a, search b WHERE a.kind = 'footprint' AND b.kind = 'person'";
+  const query = "SELECT ST_Contains(a.geometry, b.geometry) AS is_inside FROM search a, search b WHERE a.quality = 'good' AND b.kind = 'person'";
   assert.match(execFileSync("ogrinfo", ["-q", "-dialect", "sqlite", "-sql", query, path], { encoding: "utf8" }), /is_inside \(Integer\) = 1/);
 });

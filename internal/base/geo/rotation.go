@@ -22,6 +22,11 @@ func (r Rotation) Compose(next Rotation) Rotation {
 	}
 }
 
+// MeasureAngle returns the angle of the rotation from r to other, in radians.
+func (r Rotation) MeasureAngle(other Rotation) float64 {
+	return 2 * math.Acos(min(math.Abs(r.W*other.W+r.X*other.X+r.Y*other.Y+r.Z*other.Z), 1))
+}
+
 // GetAngles is the inverse of NewRotation. It works from the sum and the difference of yaw and roll, which
 // stays exact for a camera that looks straight down, where only their sum is defined.
 func (r Rotation) GetAngles() (yaw, pitch, roll float64) {

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 var wallsByShape = map[string][]image.Rectangle{
@@ -78,13 +76,5 @@ func TestPersonOnAHotWallOrOverTexturedGroundIsNotCleared(t *testing.T) {
 		for _, scene := range []struct{ wallK, textureK float64 }{{15, 0}, {15, 1.5}, {-15, 2}} {
 			assert.Contains(t, unclearedVerdicts, scanTexturedWallScene(t, walls, scene.wallK, 3, scene.textureK), "%s in %+v", shape, scene)
 		}
-	}
-}
-
-func TestKnownIssuePersonOnAWallOfLowContrastIsCleared(t *testing.T) {
-	knownissue.Expect(t, "a wall that differs little from textured ground gets no warning, because empty ground has many such surfaces")
-	for shape, walls := range wallsByShape {
-		assert.Contains(t, unclearedVerdicts, scanTexturedWallScene(t, walls, -6, 2, 2), "cold %s", shape)
-		assert.Contains(t, unclearedVerdicts, scanTexturedWallScene(t, walls, 15, 3, 2), "hot %s", shape)
 	}
 }

@@ -6,19 +6,7 @@ import (
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 )
 
-const (
-	// maxFootprintCount keeps the footprints below half of job.MaxOutputBytes. A file with more frames lists evenly spaced ones.
-	maxFootprintCount = 64
-
-	unlocatedWarningPrefix = "no ground position: "
-)
-
-// Footprint is the ground that one scanned frame shows.
-type Footprint struct {
-	Frame int `json:"frame,omitempty"`
-	// Outline is a counterclockwise polygon whose first vertex is not repeated.
-	Outline []thermal.Position `json:"outline"`
-}
+const unlocatedWarningPrefix, unverifiedWarningPrefix = "no ground position: ", "unverified position: "
 
 // locateDetections gives each detection a ground position, or the result a warning with the reason. A file
 // without any position gets no warning.
@@ -30,12 +18,19 @@ func (r *Result) locateDetections(getFrame func(index int) frameInfo) {
 		}
 		right, down := (detection.XMin+detection.XMax)/2/float64(r.Width)-0.5, (detection.YMin+detection.YMax)/2/float64(r.Height)-0.5
 		r.Detections[index].Position = frame.Camera.Locate(right, down*frame.getAspectRatio())
-		if r.Detections[index].Position != nil {
-			continue
+		if r.Detections[index].Position == nil {
+			r.AddWarning(unlocatedWarningPrefix + frame.Camera.ExplainMissingPosition())
 		}
-		if warning := unlocatedWarningPrefix + frame.Camera.ExplainMissingPosition(); !slices.Contains(r.Warnings, warning) {
-			r.Warnings = append(r.Warnings, warning)
+		for _, reason := range frame.Camera.Unverified {
+			r.AddWarning(unverifiedWarningPrefix + reason)
 		}
+	}
+}
+
+// AddWarning appends warning unless r has it.
+func (r *Result) AddWarning(warning string) {
+	if !slices.Contains(r.Warnings, warning) {
+		r.Warnings = append(r.Warnings, warning)
 	}
 }
 
@@ -47,25 +42,12 @@ func (f *frameInfo) applyCapture(options PrepareOptions, unlocated *thermal.Came
 	if supplied := options.Camera; unlocated != nil && supplied != nil && supplied.HeightM != 0 { // one without a height is approximate
 		f.Camera = new(*unlocated)
 		f.Camera.Position, f.Camera.PositionErrorM = supplied.Position, supplied.PositionErrorM
+		f.Camera.Unverified = slices.Concat(unlocated.Unverified, supplied.Unverified)
 	}
 	f.Camera = f.Camera.FillFrom(options.Camera)
 	if f.CapturedAt.IsZero() && !options.CapturedAt.IsZero() {
 		f.CaptureTime = thermal.NewCaptureTime(options.CapturedAt)
 	}
-}
-
-func listFootprints(frames []frameInfo) (footprints []Footprint) {
-	for index, frame := range frames {
-		outline := frame.Camera.GetFootprint(frame.getAspectRatio())
-		if frame.Skipped == "" && outline != nil {
-			footprints = append(footprints, Footprint{index, outline})
-		}
-	}
-	keptCount := min(len(footprints), maxFootprintCount)
-	for index := range keptCount {
-		footprints[index] = footprints[index*len(footprints)/keptCount]
-	}
-	return footprints[:keptCount]
 }
 
 func (f frameInfo) getAspectRatio() float64 { return float64(f.Height) / float64(f.Width) }

@@ -1,10 +1,8 @@
 package executor
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
-	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
 
@@ -28,7 +25,7 @@ func TestCameraFilesGiveAPositionOrTheReason(t *testing.T) {
 
 	autel := scanLocalAndPrepared(t, readTestFile(t, "autel-gimbal-xmp.jpg"))
 	require.Less(t, measureErrorM(autel.Detections[0].Position), 1.0)
-	require.Len(t, autel.Footprints, 1)
+	require.NotEmpty(t, autel.Footprints)
 	require.NotContains(t, fmt.Sprint(autel.Warnings), unlocatedWarningPrefix)
 
 	obstructed := scanLocalAndPrepared(t, readTestFile(t, "laser-on-obstacle.jpg"))
@@ -47,7 +44,7 @@ func TestSuppliedCameraLocatesDetections(t *testing.T) {
 		result := scanPrepared(t, file, PrepareOptions{Camera: camera, CapturedAt: capturedAt})
 		require.Less(t, measureErrorM(result.Detections[0].Position), 1.0)
 		require.Equal(t, capturedAt.UTC(), result.CapturedAt)
-		require.Len(t, result.Footprints, 1)
+		require.NotEmpty(t, result.Footprints)
 		require.NotContains(t, fmt.Sprint(result.Warnings), unlocatedWarningPrefix)
 	}
 	camera.HeightM = math.NaN()
@@ -55,15 +52,4 @@ func TestSuppliedCameraLocatesDetections(t *testing.T) {
 	require.NoError(t, err)
 	_, err = Execute(t.Context(), KindPerson, prepared.Input)
 	require.ErrorContains(t, err, "camera height is NaN")
-}
-
-func TestFootprintsOmitSkippedFramesAndFitTheOutput(t *testing.T) {
-	camera := &thermal.Camera{Position: thermal.Position{Latitude: -33, Longitude: -170}, Pose: &thermal.Pose{Pitch: -30, Roll: 20}, HeightM: 100, FocalLength: 1}
-	frames := slices.Repeat([]frameInfo{{Width: 640, Height: 512, Camera: camera}}, thermal.MaxFrameCount)
-	frames[0].Skipped = VerdictBlank
-	footprints := listFootprints(frames)
-	require.Equal(t, []int{1, 252}, []int{footprints[0].Frame, footprints[maxFootprintCount-1].Frame})
-	encoded, err := json.Marshal(footprints)
-	require.NoError(t, err)
-	require.Less(t, len(encoded), job.MaxOutputBytes/2)
 }

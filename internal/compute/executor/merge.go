@@ -87,10 +87,11 @@ func (d Detector) buildResult(parts []findings) (Result, error) {
 		}
 	}
 	thermal.SortByConfidence(result.Detections)
+	result.Footprints, result.ResolutionM = listFootprints(image.Frames), getCoarsestResolution(image.Frames)
+	image.Frames = addResolutionWarnings(image.Frames)
 	result.Warnings = image.listWarnings()
 	result.Verdict = image.decideVerdict(d.kind, len(result.Detections))
 	result.locateDetections(func(index int) frameInfo { return image.Frames[index] })
-	result.Footprints = listFootprints(image.Frames)
 	shownFrame := image.Frames[0]
 	if len(result.Detections) > 0 {
 		shownFrame = image.Frames[result.Detections[0].Frame]

@@ -18,7 +18,7 @@ const AlarmProbability = 0.8
 // Verdict is the conclusion of a scan.
 type Verdict string
 
-// The verdicts. Only VerdictPeopleFound warrants a survivor report, and only VerdictNobodyFound clears an image.
+// The verdicts. Only VerdictPeopleFound warrants a survivor report. None says that nobody is there.
 const (
 	VerdictPeopleFound Verdict = "people_found"
 	VerdictNobodyFound Verdict = "nobody_found"
@@ -47,6 +47,8 @@ type Result struct {
 	Position *thermal.Position `json:"position,omitempty"`
 	// CaptureTime and Position are those of the frame with the most confident detection, or else of the first.
 	thermal.CaptureTime
+	// ResolutionM is the meters per pixel at the farthest ground in view. It is zero if that is unknown, or the horizon is in view.
+	ResolutionM float64 `json:"resolution_m,omitempty"`
 	// Footprints has the scanned frames whose camera has a known pose, height and focal length.
 	Footprints []Footprint `json:"footprints,omitempty"`
 	// Warnings names reasons why people may have been missed or misplaced. Clients must display them.
@@ -106,7 +108,7 @@ func (r Result) GetSummary() string {
 		}
 		return countNoun("possible survivor")
 	case VerdictNobodyFound:
-		return "nobody found"
+		return "no person detected"
 	case VerdictHotSpotsFound:
 		return countNoun("hot spot") + ", not checked for people"
 	case VerdictNoHotSpots:

@@ -22,12 +22,18 @@ type Camera struct {
 	PositionErrorM float64 `json:"position_error_m,omitempty"`
 	// Pose is nil if the file has no gimbal angles.
 	Pose *Pose `json:"pose,omitempty"`
+	// OtherPoses holds the directions that the inputs allow besides Pose. A position's uncertainty covers each.
+	OtherPoses []Pose `json:"other_poses,omitempty"`
+	// Unverified names the inputs that are unchecked or contradict each other, and that PositionErrorM or OtherPoses therefore cover.
+	Unverified []string `json:"unverified,omitempty"`
 	// HeightM is above the takeoff point, negative below it, or zero if unknown.
 	HeightM float64 `json:"height_m,omitempty"`
 	// FocalLength is in widths of the frame, or zero if unknown.
 	FocalLength float64 `json:"focal_length,omitempty"`
 	// IsZoomed reports a digital zoom, which cameras do not reflect in the focal length consistently.
 	IsZoomed bool `json:"zoomed,omitempty"`
+	// PictureZoom is the factor of that zoom, if it has enlarged the frame's pixels. Sensor counts are never zoomed.
+	PictureZoom float64 `json:"picture_zoom,omitempty"`
 	// Target is the laser-ranged point at the frame's center, or nil.
 	Target *Target `json:"target,omitempty"`
 }
@@ -101,8 +107,9 @@ func (c *Camera) FillFrom(fallback *Camera) *Camera {
 		return cmp.Or(c, fallback)
 	}
 	filled := *c
-	if c.Pose == nil {
-		filled.PositionErrorM = max(c.PositionErrorM, fallback.PositionErrorM)
+	if c.Pose == nil && fallback.Pose != nil {
+		filled.OtherPoses = fallback.OtherPoses
+		filled.adoptErrors(fallback)
 	}
 	filled.Pose, filled.Target = cmp.Or(c.Pose, fallback.Pose), cmp.Or(c.Target, fallback.Target)
 	filled.HeightM, filled.FocalLength = cmp.Or(max(c.HeightM, 0), fallback.HeightM, c.HeightM), cmp.Or(c.FocalLength, fallback.FocalLength)
@@ -123,13 +130,14 @@ func (m *metadata) isPictureCropped() bool {
 // getCamera leaves the Position zero.
 func (m *metadata) getCamera(frame *Frame) *Camera {
 	camera := &Camera{IsZoomed: m.getNumber("DigitalZoomRatio") > 1}
+	if camera.IsZoomed && !frame.IsRaw && m.values["Model"] != modelH20N {
+		camera.PictureZoom = m.getNumber("DigitalZoomRatio")
+	}
 	for _, pattern := range poseProperties {
 		getAngle := func(name string) float64 { return m.getNumber(fmt.Sprintf(pattern, name)) }
-		if pose := (Pose{getAngle("Yaw"), getAngle("Pitch"), getAngle("Roll")}); !math.IsNaN(pose.Yaw + pose.Pitch + pose.Roll) {
-			camera.Pose = &pose
-			break
-		}
+		camera.Pose = cmp.Or(camera.Pose, NewPose(getAngle("Yaw"), getAngle("Pitch"), getAngle("Roll")))
 	}
+	camera.CheckHeading(m.getNumber("FlightYawDegree", "VehicleOrientationNED/Yaw"))
 	if height := m.getNumber("RelativeAltitude", "AboveGroundAltitude", "CameraPositionFLU/Z"); !math.IsNaN(height) {
 		camera.HeightM = height
 	}

@@ -131,11 +131,11 @@ func TestFootprintFollowsTheCornersAndEndsBeforeTheHorizon(t *testing.T) {
 		{Pitch: 30}:           nil,
 	} {
 		camera.Pose = &pose
-		outline := camera.GetFootprint(0.8)
+		outline := camera.GetFootprint(0.8, Visibility{})
 		require.Len(t, outline, len(expected), "%+v", pose)
 		for index, vertex := range outline {
 			requireOffset(t, camera, &GroundPosition{Latitude: vertex.Latitude, Longitude: vertex.Longitude}, expected[index][0], expected[index][1])
 		}
 	}
-	require.Nil(t, (&Camera{Pose: &Pose{Pitch: -90}, HeightM: 100}).GetFootprint(0.8), "an assumed lens does not show what was searched")
+	require.Nil(t, (&Camera{Pose: &Pose{Pitch: -90}, HeightM: 100}).GetFootprint(0.8, Visibility{}), "an assumed lens does not show what was searched")
 }

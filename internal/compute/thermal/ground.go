@@ -27,11 +27,28 @@ const (
 
 // Locate returns the ground position of the point that is right and down of the frame's center, both
 // in widths of the frame. It takes the ground as level, at the laser target or else at the takeoff
-// point's height. It returns nil if c, which may be nil, does not suffice.
+// point's height. It returns nil if c, which may be nil, does not suffice, or if one of c.OtherPoses misses the ground.
 func (c *Camera) Locate(right, down float64) *GroundPosition {
 	if c == nil {
 		return nil
 	}
+	position := c.locateByPose(right, down)
+	if position == nil || c.Pose == nil {
+		return position
+	}
+	for _, view := range c.listViews()[1:] {
+		other := view.locateByPose(right, down)
+		if other == nil {
+			return nil
+		}
+		distanceM := geo.Origin{Latitude: position.Latitude, Longitude: position.Longitude}.Project(other.Latitude, other.Longitude).Length()
+		position.UncertaintyM = max(position.UncertaintyM, math.Ceil(distanceM+other.UncertaintyM))
+	}
+	return position
+}
+
+// locateByPose is Locate without c.OtherPoses.
+func (c *Camera) locateByPose(right, down float64) *GroundPosition {
 	if c.Pose == nil || c.castRay(right, down).getDepression() < minDepression {
 		return c.locateNearTarget(right, down)
 	}
@@ -59,13 +76,13 @@ func (c *Camera) Locate(right, down float64) *GroundPosition {
 	stretchM := plane.heightM / (math.Sin(depression) * math.Sin(depression))
 	sumOfSquares := 0.0
 	for _, errorM := range []float64{
-		gpsErrorM, c.PositionErrorM, yawError * offset.Length(), pitchError * stretchM,
+		gpsErrorM, yawError * offset.Length(), pitchError * stretchM,
 		lensErrorM, obstacleErrorM,
 		math.Hypot(plane.heightErrorM, slopeError*offset.Distance(plane.anchorOffset)) / math.Tan(depression),
 	} {
 		sumOfSquares += errorM * errorM
 	}
-	return newGroundPosition(plane.anchor, offset.Sub(plane.anchorOffset), math.Sqrt(sumOfSquares))
+	return newGroundPosition(plane.anchor, offset.Sub(plane.anchorOffset), c.PositionErrorM+math.Sqrt(sumOfSquares))
 }
 
 // ExplainMissingPosition returns why Locate returned nil.
@@ -110,7 +127,7 @@ func (c *Camera) locateNearTarget(right, down float64) *GroundPosition {
 	angle := math.Hypot(right, down) / max(c.FocalLength, wideFocalLength)
 	distanceM := max(c.Target.DistanceM, c.HeightM)
 	obstacleErrorM := obliqueFactor * (distanceM - c.Target.DistanceM)
-	return newGroundPosition(c.Target.Position, geo.Point{}, gpsErrorM+obstacleErrorM+distanceM*(yawError+obliqueFactor*angle))
+	return newGroundPosition(c.Target.Position, geo.Point{}, gpsErrorM+c.PositionErrorM+obstacleErrorM+distanceM*(yawError+obliqueFactor*angle))
 }
 
 func newGroundPosition(anchor Position, offset geo.Point, uncertaintyM float64) *GroundPosition {

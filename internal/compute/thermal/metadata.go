@@ -27,6 +27,7 @@ const (
 	// A camera whose clock was never set counts from 1970 or 2000.
 	minCaptureYear, maxCaptureYear = 2001, 2200
 	cameraTimeLayout               = "2006-01-02T15:04:05"
+	exifTimeLayout                 = "2006:01:02 15:04:05"
 )
 
 var exifTagNames = map[uint16]string{
@@ -166,7 +167,7 @@ func (m *metadata) getCaptureTime() CaptureTime {
 	instants := []time.Time{}
 	for _, source := range [][2]string{{"UTCAtExposure", "Z"}, {"DateTimeOriginal", m.values["OffsetTimeOriginal"]}, {"CreateDate", ""}} {
 		text, zone := m.values[source[0]], source[1]
-		for _, layout := range []string{cameraTimeLayout, time.DateTime, "2006:01:02 15:04:05"} {
+		for _, layout := range []string{cameraTimeLayout, time.DateTime, exifTimeLayout} {
 			// Parse returns the zero time on an error, which is implausible.
 			withOwnZone, _ := time.Parse(layout+"Z07:00", text)
 			withSeparateZone, _ := time.Parse(layout+"Z07:00", text+zone)
@@ -191,6 +192,9 @@ func (m *metadata) describeFrame(frame *Frame) {
 	switch camera := m.getCamera(frame); {
 	case m.position != nil:
 		camera.Position, frame.Camera = *m.position, camera
+		exposureTime, _ := time.Parse(exifTimeLayout, m.values["DateTimeOriginal"]) // an error gives the zero time
+		camera.checkFixTime(m.gpsTime, exposureTime)
+		camera.checkTarget()
 	case camera.Pose != nil:
 		frame.UnlocatedCamera = camera
 	}

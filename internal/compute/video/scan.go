@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -88,12 +87,13 @@ func ScanSightings(ctx context.Context, source string, parallelCount int, scanFr
 
 // merger builds a report from the results of the frames, in their order.
 type merger struct {
-	report         Report
-	tracker        tracker
-	hasVerdict     map[executor.Verdict]bool
-	unlocatedCount int
-	bestConfidence float64
-	firstErr       error
+	report          Report
+	tracker         tracker
+	hasVerdict      map[executor.Verdict]bool
+	unlocatedCount  int
+	lacksResolution bool
+	bestConfidence  float64
+	firstErr        error
 	// gapReason is empty unless the latest frame, at gapStart, was not scanned.
 	gapReason string
 	gapStart  time.Duration
@@ -127,14 +127,14 @@ func (m *merger) addFrame(frame scannedFrame) {
 	if len(result.Detections) > 0 && result.Detections[0].Confidence > m.bestConfidence {
 		m.bestConfidence, report.Position, report.CaptureTime = result.Detections[0].Confidence, result.Position, result.CaptureTime
 	}
+	report.ResolutionM, m.lacksResolution = max(report.ResolutionM, result.ResolutionM), m.lacksResolution || result.ResolutionM == 0
 	m.tracker.addDetections(result, index, ConvertToSeconds(frame.Offset))
 	for _, footprint := range result.Footprints {
-		report.Footprints = append(report.Footprints, executor.Footprint{Frame: index, Outline: footprint.Outline})
+		footprint.Frame = index
+		report.Footprints = append(report.Footprints, footprint)
 	}
 	for _, warning := range result.Warnings {
-		if !slices.Contains(report.Warnings, warning) {
-			report.Warnings = append(report.Warnings, warning)
-		}
+		report.AddWarning(warning)
 	}
 }
 
@@ -148,6 +148,9 @@ func (m *merger) finishReport(duration time.Duration, readGaps []Gap) *Report {
 	}
 	if m.unlocatedCount > 0 {
 		report.Warnings = append(report.Warnings, fmt.Sprintf("no ground position: %d of %d frames have no position from a subtitle track or an .SRT file", m.unlocatedCount, report.FrameCount))
+	}
+	if m.lacksResolution {
+		report.ResolutionM = 0
 	}
 	report.Verdict = m.getVerdict(m.firstErr != nil || len(readGaps) > 0)
 	return report

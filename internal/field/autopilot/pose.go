@@ -98,7 +98,7 @@ func (v *Vehicle) isRelayMatch(isSourceNew bool) bool {
 			own = rotation
 		}
 	}
-	return own != nil && relayed != nil && measureAngle(*own, *relayed) <= maxGimbalDifference
+	return own != nil && relayed != nil && own.MeasureAngle(*relayed) <= maxGimbalDifference
 }
 
 // isRedundant reports whether the other entry of s.gimbals described the same gimbal until this one's latest messages.
@@ -151,7 +151,7 @@ func (v *Vehicle) GetPose() Pose {
 			continue
 		}
 		rotation := state.getGimbalRotation(gimbal.status, pose.Attitude != nil)
-		if rotation == nil || isStale || pose.Gimbal != nil && measureAngle(*pose.Gimbal, *rotation) > maxGimbalDifference {
+		if rotation == nil || isStale || pose.Gimbal != nil && pose.Gimbal.MeasureAngle(*rotation) > maxGimbalDifference {
 			pose.Gimbal = nil
 			break
 		}
@@ -183,11 +183,6 @@ func (s *poseState) getGimbalRotation(status *common.MessageGimbalDeviceAttitude
 		return validateRotation(geo.NewRotation(float64(s.attitude.Yaw), 0, 0).Compose(rotation))
 	}
 	return nil
-}
-
-// measureAngle returns the angle of the rotation from a to b.
-func measureAngle(a, b geo.Rotation) float64 {
-	return 2 * math.Acos(min(math.Abs(a.W*b.W+a.X*b.X+a.Y*b.Y+a.Z*b.Z), 1))
 }
 
 // isInEarthFrame reports whether a gimbal's yaw counts from north, and not from the vehicle's heading.

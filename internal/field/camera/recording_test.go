@@ -350,7 +350,7 @@ func TestFileAndAutopilotEachSupplyAPartOfThePose(t *testing.T) {
 	require.NoError(t, c.submitter.SubmitImage(t.Context(), image))
 	requireCovered(t, c.scanRequest(0), 30+60)
 
-	located := &thermal.Camera{Position: thermal.Position(testOrigin)}
+	located := &thermal.Camera{Position: c.submitter.Poses.FindCamera(image.WrittenAt, 0, 0).Position}
 	require.InDelta(t, 7.5, located.FillFrom(c.submitter.Poses.FindCamera(image.WrittenAt, 0, 0)).PositionErrorM, 0.5)
 }
 

@@ -123,7 +123,7 @@ func New(handheld Handheld, logger *slog.Logger) *Log {
 		handheld: handheld, logger: logger, wakeups: make(chan struct{}, 1), refreshRequests: make(chan chan error), catchUpWakeups: make(chan struct{}, 1),
 		loaded: make(chan struct{}), changed: make(chan struct{}), answeredCatchUps: make(chan string), unreadableIDs: make(chan string, 1),
 		index:     index{slots: map[string]int{}, byKey: map[string]*entry{}, groups: map[string][]*entry{}, cells: map[gridCell][]*entry{}},
-		coverage:  coverageMap{tiles: map[gridCell]*tile{}, lastSequences: map[mesh.Peer]uint64{}},
+		coverage:  coverageMap{lastSequences: map[mesh.Peer]uint64{}},
 		unwritten: map[string]*Incident{}, trackedIDs: map[string]bool{}, dueBriefingIDs: map[string]bool{}, isCameraAsked: map[mesh.NodeID]bool{},
 		forcedBriefingIDs: map[string]bool{}, repeats: map[string]*repeatState{}, isPhoneReported: map[string]bool{}, relayedPositions: map[string]relayedPosition{},
 		unwrittenRepeats: map[string]*repeatState{},

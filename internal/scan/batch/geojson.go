@@ -88,7 +88,7 @@ func (r Row) listFeatures() []feature {
 	}
 	for _, footprint := range r.getFootprints() {
 		outline := &geometry{"Polygon", [][][2]float64{listVertices(footprint)}}
-		features = append(features, feature{"Feature", outline, map[string]any{"feature": "footprint", "frame": footprint.Frame}})
+		features = append(features, feature{"Feature", outline, map[string]any{"feature": "footprint", "frame": footprint.Frame, "quality": footprint.Quality}})
 	}
 	for _, part := range features[1:] {
 		for _, name := range []string{"file", "verdict", "job_id", "captured_at", "camera_time"} {

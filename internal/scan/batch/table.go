@@ -136,11 +136,11 @@ func listVertices(footprint executor.Footprint) (ring [][2]float64) {
 	return append(ring, ring[0])
 }
 
-// formatFootprints returns the well-known text of as many footprints as fit into a cell.
+// formatFootprints returns the well-known text of the whole views of as many frames as fit into a cell.
 func formatFootprints(footprints []executor.Footprint) string {
 	var polygons []string
 	totalBytes := 0
-	for _, footprint := range footprints {
+	for _, footprint := range slices.CompactFunc(footprints, func(a, b executor.Footprint) bool { return a.Frame == b.Frame }) {
 		var vertices []string
 		for _, vertex := range listVertices(footprint) {
 			vertices = append(vertices, fmt.Sprintf("%.6f %.6f", vertex[0], vertex[1]))

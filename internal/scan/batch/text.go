@@ -3,6 +3,7 @@ package batch
 import (
 	"fmt"
 
+	"github.com/vuhara/swarmnet/internal/compute/executor"
 	"github.com/vuhara/swarmnet/internal/compute/thermal"
 	"github.com/vuhara/swarmnet/internal/compute/video"
 )
@@ -23,6 +24,11 @@ func (r Row) FormatLines() []string {
 	lines := []string{fmt.Sprintf("%s: %s (%s)", r.File, result.GetSummary(), size)}
 	for _, warning := range result.Warnings {
 		lines = append(lines, "warning: "+warning)
+	}
+	if result.ResolutionM > 0 {
+		lines = append(lines, fmt.Sprintf("ground resolution: %.2f m per pixel or finer", result.ResolutionM))
+	} else if result.Verdict == executor.VerdictNobodyFound {
+		lines = append(lines, executor.UnknownResolutionText)
 	}
 	if result.Position != nil {
 		lines = append(lines, fmt.Sprintf("camera position: %.6f, %.6f", result.Position.Latitude, result.Position.Longitude))

@@ -40,7 +40,6 @@ type record struct {
 	// RequestDigest identifies the files and the options, for a request that repeats an idempotency key.
 	RequestDigest string `json:"request_digest"`
 	ShouldReport  bool   `json:"report"`
-	IsWithdrawn   bool   `json:"withdrawn,omitempty"`
 	// FinishSequence exceeds that of each video that finished earlier. It is zero in the records of earlier releases.
 	FinishSequence uint64 `json:"finish_sequence,omitempty"`
 }
@@ -230,18 +229,19 @@ func (l *Library) DeleteVideo(user service.User, id string) error {
 	return nil
 }
 
-// SuppressReports keeps the remaining frames of the user's own videos with the label batch from sending reports.
+// SuppressReports marks the user's own videos with the label batch as withdrawn, so that their remaining frames send no reports.
 // It returns the number of those videos.
 func (l *Library) SuppressReports(user service.User, batch string) (videoCount int, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, scanning := range l.entries {
-		if !scanning.isOutcomeSaved && scanning.Batch == batch && scanning.SubmittedBy == user.Phone {
+		if scanning.Batch == batch && scanning.SubmittedBy == user.Phone {
 			videoCount++
 			scanning.ShouldReport, scanning.IsWithdrawn = false, true
 			stored := scanning.record
-			if stored.State == client.VideoFinished {
+			if stored.State == client.VideoFinished && !scanning.isOutcomeSaved {
 				stored.Video = scanning.submitted
+				stored.IsWithdrawn = true
 			}
 			err = errors.Join(err, l.saveRecord(stored))
 		}

@@ -131,10 +131,22 @@ func TestWaitingFramesOfAWithdrawnVideoSendNoReport(t *testing.T) {
 	finished, err := handheld.AwaitVideo(t.Context(), submitted.ID)
 	require.NoError(t, err)
 	require.Equal(t, client.FindingPeople, finished.Finding)
+	require.True(t, finished.IsWithdrawn)
 	require.NoError(t, f.user.VisitJobs(t.Context(), client.JobQuery{}, func(current service.Job) bool {
 		require.True(t, !current.ShouldReport || current.IsReportWithdrawn, current.Name)
 		return true
 	}))
+
+	submitted, err = handheld.SubmitVideo(t.Context(), client.VideoRequest{Path: path, Batch: "next flight"})
+	require.NoError(t, err)
+	finished, err = handheld.AwaitVideo(t.Context(), submitted.ID)
+	require.NoError(t, err)
+	require.False(t, finished.IsWithdrawn)
+	_, err = handheld.WithdrawBatch(t.Context(), "next flight")
+	require.NoError(t, err)
+	finished, err = handheld.GetVideo(t.Context(), submitted.ID)
+	require.NoError(t, err)
+	require.True(t, finished.IsWithdrawn, "after the scan")
 }
 
 func TestUploadOpensNoOtherFileOfTheDataDirectory(t *testing.T) {

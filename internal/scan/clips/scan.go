@@ -148,7 +148,7 @@ func (l *Library) finishVideo(scanning *entry, finished client.Video, isFinal bo
 	if len(earlier) >= maxFinishedCount {
 		l.removeEntryLocked(slices.MinFunc(earlier, func(a, b *entry) int { return cmp.Compare(a.FinishSequence, b.FinishSequence) }))
 	}
-	finished.ProgressS, finished.Batch = scanning.ProgressS, scanning.Batch
+	finished.ProgressS, finished.Batch, finished.IsWithdrawn = scanning.ProgressS, scanning.Batch, scanning.IsWithdrawn
 	scanning.Video = finished
 	if !isFinal {
 		return false

@@ -22,11 +22,11 @@ func TestVideoInADirectoryIsScannedOrAnError(t *testing.T) {
 	var output bytes.Buffer
 	options := Options{Detector: detector, Format: FormatText, Annotate: true, OutputDirectory: t.TempDir()}
 	require.NoError(t, ScanFiles(t.Context(), []string{"."}, options, &output))
-	require.Regexp(t, `(?s)^a.MP4: 1 possible survivor .*\(in \d+ frames from 0:0.*on the ground.*a\.0000\d\.\ds\.annotated\.png\nb.jpg: nobody found`, output.String())
+	require.Regexp(t, `(?s)^a.MP4: 1 possible survivor .*\(in \d+ frames from 0:0.*on the ground.*a\.0000\d\.\ds\.annotated\.png\nb.jpg: no person detected`, output.String())
 	require.NotContains(t, output.String(), "skipped")
 
 	t.Setenv("PATH", t.TempDir())
 	output.Reset()
 	require.ErrorContains(t, ScanFiles(t.Context(), []string{"."}, options, &output), "a.MP4: video needs ffmpeg")
-	require.Contains(t, output.String(), "a.MP4: not scanned\nb.jpg: nobody found")
+	require.Contains(t, output.String(), "a.MP4: not scanned\nb.jpg: no person detected")
 }

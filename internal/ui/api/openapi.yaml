@@ -888,10 +888,17 @@ components:
         warnings: {type: array, items: {type: string}, description: Show these to the user.}
         captured_at: {type: string, format: date-time}
         camera_time: {type: string, description: The capture time of a file that names no time zone.}
+        resolution_m: {type: number, description: The metres per pixel at the farthest ground in view. Absent if that is unknown or the horizon is in view.}
         footprints:
           type: array
-          description: The ground that each frame shows.
-          items: {type: object, required: [outline], properties: {frame: {type: integer}, outline: {type: array, items: {$ref: "#/components/schemas/Position"}}}}
+          description: The whole view of each frame on the ground, followed by the parts of it that have a better quality.
+          items:
+            type: object
+            required: [outline]
+            properties:
+              frame: {type: integer}
+              quality: {type: string, enum: [good, weak, inconclusive], description: How well the scan could see a person there. Inconclusive ground is not searched.}
+              outline: {type: array, items: {$ref: "#/components/schemas/Position"}}
     Detection:
       type: object
       required: [x_min, y_min, x_max, y_max, confidence]
@@ -928,6 +935,7 @@ components:
         submitted_by: {type: string, description: The callsign of the phone that uploaded it.}
         submitted_at: {type: string, format: date-time}
         urgent: {type: boolean}
+        withdrawn: {type: boolean, description: The reports of its batch are withdrawn.}
         duration_s: {type: number, description: 0 while it is unknown.}
         progress_s: {type: number, description: The offset of the latest frame that has an outcome.}
         finding: {type: string, enum: [people, nobody, hot_spots, no_hot_spots, not_scanned], description: Set once it is finished. A video with a gap is never nobody.}

@@ -65,7 +65,7 @@ func (s *batchSummary) String() string {
 	text := fmt.Sprintf("%s: %d succeeded (%d with detections), %d refused, %d failed",
 		incident.FormatCount(s.fileCount, "file"), s.succeededCount, s.positiveCount, s.refusedCount, s.failedCount)
 	if s.unscannedCount > 0 {
-		text += fmt.Sprintf(", %d NOT CLEARED because the detector cannot work on them", s.unscannedCount)
+		text += fmt.Sprintf(", %d NOT SEARCHED because the detector cannot work on all or a part of them", s.unscannedCount)
 	}
 	if s.openCount > 0 {
 		text += fmt.Sprintf(", %d in progress", s.openCount)

@@ -44,7 +44,7 @@ func summarizeJob(job client.Job) string {
 	case err == nil && len(result.Detections) > 0:
 		return fmt.Sprintf("%s, best confidence %.0f%%", result.GetSummary(), 100*result.Detections[0].Confidence)
 	case err == nil && job.Finding == client.FindingNotScanned:
-		return "NOT CLEARED, " + result.GetSummary()
+		return "NOT SEARCHED, " + result.GetSummary()
 	case err == nil:
 		return "scanned, " + result.GetSummary()
 	case job.IsRecovering:
@@ -73,6 +73,9 @@ func formatJob(job client.Job) string {
 	}
 	for _, warning := range scan.Warnings {
 		lines = append(lines, "Warning: "+warning)
+	}
+	if job.Finding == client.FindingNobody && scan.ResolutionM == 0 {
+		lines = append(lines, "Note: "+executor.UnknownResolutionText)
 	}
 	if scan.Position != nil {
 		lines = append(lines, "Camera position: "+scan.Position.String())

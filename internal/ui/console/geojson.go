@@ -95,7 +95,7 @@ func (c *Console) writeSearchFeatures(ctx context.Context, writer io.Writer, que
 		footprintCount++
 		features.writeFeature(fmt.Sprint("footprint/", footprintCount), newPolygonGeometry(scan.Footprint), map[string]any{
 			"kind": "footprint", "callsign": sender.Callsign, "job_id": scan.JobID, "image_name": scan.ImageName,
-			"captured_at": formatTime(scan.CapturedAt), "detection_count": scan.DetectionCount,
+			"captured_at": formatTime(scan.CapturedAt), "detection_count": scan.DetectionCount, "quality": scan.Quality,
 		})
 	})
 	return errors.Join(peopleErr, footprintErr, features.close())

@@ -135,7 +135,7 @@ func (c *Console) getCoverage(request *http.Request) (map[string]any, error) {
 	var encoded bytes.Buffer
 	err = (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(&encoded, view.Image)
 	return map[string]any{
-		"image": encoded.Bytes(), "searched_m2": view.SearchedM2, "gap_m2": view.GapM2,
+		"image": encoded.Bytes(), "searched_m2": view.SearchedM2, "weak_m2": view.WeakM2, "inconclusive_m2": view.InconclusiveM2, "gap_m2": view.GapM2,
 		"bounds": map[string]float64{"left": view.Bounds.Left, "bottom": view.Bounds.Bottom, "right": view.Bounds.Right, "top": view.Bounds.Top},
 	}, err
 }

@@ -112,7 +112,7 @@ func TestFootprintsShowTheSearchedGroundAndItsGap(t *testing.T) {
 	p := newCommandPost(t, false)
 	var coverage client.Coverage
 	for _, westM := range []float64{-100, 20, 1000} { // the first two leave a gap of 20 m
-		scan := client.CoveredScan{JobID: fmt.Sprint(westM), CapturedAt: testTime}
+		scan := client.CoveredScan{JobID: fmt.Sprint(westM), CapturedAt: testTime, Quality: client.GroundGood}
 		for _, corner := range []geo.Point{{Y: -200}, {Y: 400}, {X: 100, Y: 400}, {X: 100, Y: -200}} {
 			scan.Footprint = append(scan.Footprint, *incident.UnprojectPoint(testOrigin, corner.Add(geo.Point{X: westM})))
 		}
@@ -143,7 +143,7 @@ func TestFootprintsShowTheSearchedGroundAndItsGap(t *testing.T) {
 
 	view := p.log.DrawCoverage(incident.Bounds{Left: -400, Bottom: -400, Right: 400, Top: 400}, 100)
 	require.Equal(t, []float64{3 * 100 * 600, 20 * 600}, []float64{view.SearchedM2, view.GapM2})
-	for at, expected := range map[point]uint8{{X: -50, Y: 300}: 1, {X: 10, Y: 300}: 2, {X: 200, Y: 300}: 0, {X: -50, Y: -300}: 0} {
+	for at, expected := range map[point]uint8{{X: -50, Y: 300}: 1, {X: 10, Y: 300}: 4, {X: 200, Y: 300}: 0, {X: -50, Y: -300}: 0} {
 		require.Equal(t, expected, view.Image.ColorIndexAt(int(at.X-view.Bounds.Left)/8, int(view.Bounds.Top-at.Y)/8), at)
 	}
 	for bounds, expected := range map[string]int{"0,0,9,9": http.StatusOK, "-1e30,-1e30,1e30,1e30": http.StatusOK, "9,0,0,9": http.StatusBadRequest, "0,0,Inf,9": http.StatusBadRequest, "": http.StatusBadRequest} {

@@ -39,4 +39,9 @@ export const INCIDENT_KINDS = {
 export const FINDING_COLORS = { partition: "#b48cff", gap: "#ff5c66", overload: "#ff8a2b", silent: "#ff5c66", fault: "#ffb547", unheard: "#93a4b8" };
 export const ADVICE_COLOR = "#5ee7ff";
 export const MUTED_COLOR = "#93a4b8";
-export const SEARCH_CLASSES = [{ color: "#2f7a4d", label: "searched" }, { color: "#ff8a2b", label: "gap between scans" }];
+export const SEARCH_CLASSES = [
+  { color: "#2f7a4d", label: "seen well" },
+  { color: "#8f8430", label: "seen poorly" },
+  { color: "#584c85", label: "in view, not searched" },
+  { color: "#ff8a2b", label: "gap between scans" },
+];

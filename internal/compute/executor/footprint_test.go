@@ -1,0 +1,145 @@
+package executor
+
+import (
+	"encoding/json"
+	"image"
+	"image/draw"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/compute/person"
+	"github.com/vuhara/swarmnet/internal/compute/thermal"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
+)
+
+func listQualities(footprints []Footprint) (qualities []Quality) {
+	for _, footprint := range footprints {
+		qualities = append(qualities, footprint.Quality)
+	}
+	return qualities
+}
+
+func newPersonFrameInfo(camera *thermal.Camera) frameInfo {
+	return frameInfo{Width: 640, Height: 512, Camera: camera, Normalization: new(person.GetDefaultNormalization(640, 512))}
+}
+
+func TestVerdictAndQualityFollowTheGroundResolution(t *testing.T) {
+	down, oblique := &thermal.Pose{Pitch: -90}, &thermal.Pose{Pitch: -35}
+	const good, weak, inconclusive = QualityGood, QualityWeak, QualityInconclusive
+	for name, test := range map[string]struct {
+		camera    thermal.Camera
+		verdict   Verdict
+		qualities []Quality
+	}{
+		"low":               {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1}, VerdictNobodyFound, []Quality{good}},
+		"near the limit":    {thermal.Camera{Pose: down, HeightM: 95, FocalLength: 1}, VerdictNobodyFound, []Quality{weak}},
+		"high":              {thermal.Camera{Pose: down, HeightM: 110, FocalLength: 1}, VerdictInconclusive, []Quality{inconclusive}},
+		"high, long lens":   {thermal.Camera{Pose: down, HeightM: 800, FocalLength: 12}, VerdictNobodyFound, []Quality{good}},
+		"high, zoomed":      {thermal.Camera{Pose: down, HeightM: 800, FocalLength: 12, PictureZoom: 8}, VerdictInconclusive, []Quality{inconclusive}},
+		"oblique":           {thermal.Camera{Pose: oblique, HeightM: 40, FocalLength: 1}, VerdictInconclusive, []Quality{inconclusive, weak, good}},
+		"horizon":           {thermal.Camera{Pose: &thermal.Pose{Pitch: -10}, HeightM: 5, FocalLength: 1}, VerdictInconclusive, []Quality{good}},
+		"high, no pose":     {thermal.Camera{HeightM: 800, FocalLength: 1}, VerdictInconclusive, nil},
+		"high, no lens":     {thermal.Camera{Pose: down, HeightM: 800}, VerdictInconclusive, nil},
+		"high by the laser": {thermal.Camera{FocalLength: 1, Target: &thermal.Target{DistanceM: 800}}, VerdictInconclusive, nil},
+		"no height":         {thermal.Camera{Pose: down, FocalLength: 1}, VerdictNobodyFound, nil},
+		"small error":       {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1, PositionErrorM: 10}, VerdictNobodyFound, []Quality{weak, good}},
+		"large error":       {thermal.Camera{Pose: down, HeightM: 60, FocalLength: 1, PositionErrorM: 500}, VerdictNobodyFound, []Quality{inconclusive}},
+		"opposite pose": {
+			thermal.Camera{Pose: &thermal.Pose{Pitch: -55}, OtherPoses: []thermal.Pose{{Yaw: 180, Pitch: -55}}, HeightM: 30, FocalLength: 1}, VerdictNobodyFound, []Quality{inconclusive},
+		},
+	} {
+		test.camera.Position = cameraPosition
+		result := scanPrepared(t, sampledata.EmptyImage, PrepareOptions{Camera: &test.camera})
+		require.Equal(t, test.verdict, result.Verdict, name)
+		require.Equal(t, test.qualities, listQualities(result.Footprints), name)
+		require.Equal(t, test.verdict == VerdictInconclusive || name == "near the limit", len(result.Warnings) > 0, name)
+	}
+}
+
+func TestFrameWithAMissWarningOrOfAnotherKindSearchesNoGround(t *testing.T) {
+	doubtful := newPersonFrameInfo(&thermal.Camera{Position: cameraPosition, Pose: &thermal.Pose{Pitch: -90}, HeightM: 60, FocalLength: 1})
+	hotspot := doubtful
+	doubtful.MissWarnings, hotspot.Normalization = []string{thermal.StripWarning}, nil
+	require.Equal(t, []Quality{QualityInconclusive, QualityInconclusive}, listQualities(listFootprints([]frameInfo{doubtful, hotspot})))
+}
+
+// The expected resolution is measured between the ground positions of two pixels, independently of the polygons.
+func TestSearchedGroundIsWhereTheResolutionSuffices(t *testing.T) {
+	random, counts := rand.New(rand.NewPCG(43, 1)), map[Quality]int{}
+	for range 2000 {
+		pose := &thermal.Pose{Yaw: 360 * random.Float64(), Pitch: -25 - 65*random.Float64()}
+		camera := &thermal.Camera{Position: cameraPosition, Pose: pose, HeightM: 20 + 130*random.Float64(), FocalLength: 1 + 2*random.Float64()}
+		right, down := 0.96*(random.Float64()-0.5), 0.76*(random.Float64()-0.5)
+		project := func(right float64) geo.Point {
+			position := camera.Locate(right, down)
+			return geo.Origin(cameraPosition).Project(position.Latitude, position.Longitude)
+		}
+		point, resolutionM := project(right), project(-0.5).Distance(project(0.5))/640
+		if point.Length() > 4.9*camera.HeightM || min(math.Abs(resolutionM-person.MaxResolutionM), math.Abs(resolutionM-person.MaxGoodResolutionM)) < 0.001 {
+			continue
+		}
+		var actual Quality
+		for _, footprint := range newPersonFrameInfo(camera).listFootprints(0) {
+			if isInside(footprint.Outline, point) {
+				actual = footprint.Quality
+			}
+		}
+		expected := QualityInconclusive
+		if resolutionM <= person.MaxGoodResolutionM {
+			expected = QualityGood
+		} else if resolutionM <= person.MaxResolutionM {
+			expected = QualityWeak
+		}
+		require.Equal(t, expected, actual, "%+v %+v at %v, %v", camera, pose, right, down)
+		counts[expected]++
+	}
+	require.Greater(t, min(counts[QualityGood], counts[QualityWeak], counts[QualityInconclusive]), 100)
+}
+
+// isInside requires a convex, counterclockwise outline.
+func isInside(outline []thermal.Position, point geo.Point) bool {
+	for index, vertex := range outline {
+		next := outline[(index+1)%len(outline)]
+		start, end := geo.Origin(cameraPosition).Project(vertex.Latitude, vertex.Longitude).Sub(point), geo.Origin(cameraPosition).Project(next.Latitude, next.Longitude).Sub(point)
+		if start.X*end.Y < start.Y*end.X {
+			return false
+		}
+	}
+	return true
+}
+
+func TestFootprintsOmitSkippedFramesAndFitTheOutput(t *testing.T) {
+	camera := &thermal.Camera{Position: thermal.Position{Latitude: -33, Longitude: -170}, Pose: &thermal.Pose{Pitch: -30, Roll: 20}, HeightM: 40, FocalLength: 1}
+	frames := slices.Repeat([]frameInfo{newPersonFrameInfo(camera)}, thermal.MaxFrameCount)
+	frames[0].Skipped = VerdictBlank
+	footprints := listFootprints(frames)
+	require.Positive(t, footprints[0].Frame)
+	require.Greater(t, footprints[len(footprints)-1].Frame, 240)
+	encoded, err := json.Marshal(footprints)
+	require.NoError(t, err)
+	require.Less(t, len(encoded), job.MaxOutputBytes/2)
+}
+
+// The detector misses some people who are half covered, or who fill a wall of low contrast, and nothing in the image shows that.
+func TestSummaryOfAMissedPersonClaimsNoClearGround(t *testing.T) {
+	var verdicts []Verdict
+	for _, covered := range []image.Rectangle{image.Rect(0, 0, 640, 256), image.Rect(0, 256, 640, 512), image.Rect(0, 0, 320, 512), image.Rect(320, 0, 640, 512)} {
+		picture := loadPersonPicture(t)
+		draw.Draw(picture, covered, image.NewUniform(picture.At(280, 256)), covered.Min, draw.Src)
+		verdicts = append(verdicts, getVerdictOrError(t, encodePicture(t, "png", picture)))
+	}
+	for _, walls := range wallsByShape {
+		verdicts = append(verdicts, scanTexturedWallScene(t, walls, -6, 2, 2), scanTexturedWallScene(t, walls, 15, 3, 2))
+	}
+	require.Contains(t, verdicts, VerdictNobodyFound, "no scene is missed any more")
+	require.Equal(t, "no person detected", Result{Verdict: VerdictNobodyFound}.GetSummary())
+	for _, verdict := range verdicts {
+		require.NotRegexp(t, `(?i)clear|nobody|empty|no (people|survivor)`, Result{Verdict: verdict}.GetSummary())
+	}
+}
