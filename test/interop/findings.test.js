@@ -137,8 +137,10 @@ function createAerialImage(name, latitude, heightM) {
 
 test("maps the ground of a scan, and exports its footprint and its person so that GDAL reads them", async () => {
   const [post, sender] = [await openConsole(swarm), await openRescuerPage(swarm, "h17")];
-  await sender.setInputFiles("#scan-files", [createAerialImage("too-high.jpg", 10.1, 800), createAerialImage("aerial.jpg", 10, 85)]);
+  await sender.setInputFiles("#scan-files", createAerialImage("too-high.jpg", 10.1, 800));
   await expectScanned(sender, "too far to search");
+  await sender.setInputFiles("#scan-files", createAerialImage("aerial.jpg", 10, 85));
+  await expectScanned(sender, "aerial.jpg");
   await expectText(post.locator("#searched-summary"), /^0\.[45]\d* ha, gaps 0 ha$/);
   await pressButton(post.locator("#incidents .entry", { hasText: "aerial.jpg" }), "possible survivor");
   for (let step = 0; step < 6; step++) await pressButton(post, "Zoom in");
