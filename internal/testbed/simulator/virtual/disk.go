@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/vuhara/swarmnet/internal/store/files"
@@ -36,14 +37,18 @@ type Disk struct {
 type file struct {
 	disk *Disk
 	// data is the written prefix. The rest, up to sizeBytes, is zero.
-	data                  []byte
+	data                  content
 	sizeBytes, syncedSize int64
 	unsynced              []extent
-	unsyncedZeroBytes     int64  // of preallocation, which has no extent
-	overwritten           []byte // previous contents of the unsynced extents, concatenated
+	unsyncedZeroBytes     int64 // of preallocation, which has no extent
+	// overwritten holds the previous contents of the unsynced extents, concatenated. It is nil without one.
+	overwritten *[]byte
 }
 
 type extent struct{ offset, length int }
+
+// overwrittenPool keeps a synced file from holding a buffer of the size of its largest commit.
+var overwrittenPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewDisk returns an empty disk.
 func NewDisk() *Disk {
@@ -54,7 +59,7 @@ func NewDisk() *Disk {
 func (d *Disk) Clone() *Disk {
 	clone := NewDisk()
 	for name, original := range d.files {
-		clone.files[name] = &file{disk: clone, data: slices.Clone(original.data), sizeBytes: original.sizeBytes, syncedSize: original.sizeBytes}
+		clone.files[name] = &file{disk: clone, data: original.data.clone(), sizeBytes: original.sizeBytes, syncedSize: original.sizeBytes}
 	}
 	clone.syncedFiles = maps.Clone(clone.files)
 	return clone
@@ -71,8 +76,9 @@ func (d *Disk) GetSizeBytes() (sizeBytes int64) {
 // DamageBytes inverts the first byte of each occurrence of pattern, and returns their count.
 func (d *Disk) DamageBytes(pattern []byte) (count int) {
 	for _, current := range d.files {
-		count += bytes.Count(current.data, pattern)
-		current.data = bytes.ReplaceAll(current.data, pattern, append([]byte{^pattern[0]}, pattern[1:]...))
+		data := current.data.readAll()
+		count += bytes.Count(data, pattern)
+		current.data.writeAt(bytes.ReplaceAll(data, pattern, append([]byte{^pattern[0]}, pattern[1:]...)), 0)
 	}
 	return count
 }
@@ -81,7 +87,10 @@ func (d *Disk) DamageBytes(pattern []byte) (count int) {
 func (d *Disk) FlipBit(random *rand.Rand) {
 	target := d.drawWrittenFile(random)
 	if target != nil {
-		target.data[random.IntN(len(target.data))] ^= 1 << random.IntN(8)
+		offset, value := random.IntN(target.data.length), make([]byte, 1)
+		target.data.readAt(value, offset)
+		value[0] ^= 1 << random.IntN(8)
+		target.data.writeAt(value, offset)
 	}
 }
 
@@ -89,14 +98,14 @@ func (d *Disk) FlipBit(random *rand.Rand) {
 func (d *Disk) TruncateFile(random *rand.Rand) {
 	target := d.drawWrittenFile(random)
 	if target != nil {
-		target.data = target.data[:random.IntN(len(target.data))]
-		target.sizeBytes = int64(len(target.data))
+		target.data.truncate(random.IntN(target.data.length))
+		target.sizeBytes = int64(target.data.length)
 		target.markSynced()
 	}
 }
 
 func (d *Disk) drawWrittenFile(random *rand.Rand) *file {
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.files)), func(name string) bool { return len(d.files[name].data) == 0 })
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.files)), func(name string) bool { return d.files[name].data.length == 0 })
 	if len(names) == 0 {
 		return nil
 	}
@@ -124,13 +133,14 @@ func (d *Disk) LoseUnsynced(random *rand.Rand) {
 
 func (f *file) loseUnsynced(random *rand.Rand, lossProbability float64) {
 	for _, write := range slices.Backward(f.unsynced) {
-		previous := f.overwritten[len(f.overwritten)-write.length:]
-		f.overwritten = f.overwritten[:len(f.overwritten)-write.length]
+		previous, written := (*f.overwritten)[len(*f.overwritten)-write.length:], make([]byte, write.length)
+		*f.overwritten = (*f.overwritten)[:len(*f.overwritten)-write.length]
+		f.data.readAt(written, write.offset)
 		for start := 0; start < write.length; start += sectorBytes {
 			if random.Float64() >= lossProbability {
 				continue
 			}
-			sector := f.data[write.offset+start : write.offset+min(start+sectorBytes, write.length)]
+			sector := written[start:min(start+sectorBytes, write.length)]
 			copy(sector, previous[start:])
 			if random.IntN(8) == 0 {
 				for index := range sector {
@@ -138,10 +148,11 @@ func (f *file) loseUnsynced(random *rand.Rand, lossProbability float64) {
 				}
 			}
 		}
+		f.data.writeAt(written, write.offset)
 	}
 	if random.Float64() < lossProbability {
 		f.sizeBytes = f.syncedSize
-		f.data = f.data[:min(int64(len(f.data)), f.sizeBytes)]
+		f.data.truncate(int(f.sizeBytes))
 	}
 	f.markSynced()
 }
@@ -237,8 +248,7 @@ func (d *Disk) Close() error { return nil }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	count := int(max(0, min(int64(len(buffer)), f.sizeBytes-offset)))
-	copied := copy(buffer[:count], f.data[min(offset, int64(len(f.data))):])
-	clear(buffer[copied:count])
+	f.data.readAt(buffer[:count], int(offset))
 	if count < len(buffer) {
 		return count, io.EOF
 	}
@@ -256,20 +266,27 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, syscall.ENOSPC
 	}
 	f.sizeBytes = max(f.sizeBytes, end)
-	if offset >= int64(len(f.data)) && len(data) <= len(zeroPage) && string(data) == string(zeroPage[:len(data)]) {
+	if offset >= int64(f.data.length) && len(data) <= len(zeroPage) && string(data) == string(zeroPage[:len(data)]) {
 		f.unsyncedZeroBytes += int64(len(data))
 		return len(data), nil // Preallocation takes no memory.
 	}
-	if missing := int(end) - len(f.data); missing > 0 {
-		f.data = append(slices.Grow(f.data, int(f.sizeBytes)-len(f.data)), make([]byte, missing)...)
+	if f.overwritten == nil {
+		f.overwritten = overwrittenPool.Get().(*[]byte)
 	}
+	start := len(*f.overwritten)
+	*f.overwritten = slices.Grow(*f.overwritten, len(data))[:start+len(data)]
+	f.data.readAt((*f.overwritten)[start:], int(offset))
 	f.unsynced = append(f.unsynced, extent{int(offset), len(data)})
-	f.overwritten = append(f.overwritten, f.data[offset:end]...)
-	return copy(f.data[offset:], data), nil
+	f.data.writeAt(data, int(offset))
+	return len(data), nil
 }
 
 func (f *file) Sync() error {
-	err := f.disk.beginSync(int64(len(f.overwritten)) + f.unsyncedZeroBytes)
+	sizeBytes := f.unsyncedZeroBytes
+	if f.overwritten != nil {
+		sizeBytes += int64(len(*f.overwritten))
+	}
+	err := f.disk.beginSync(sizeBytes)
 	if err == nil {
 		f.markSynced()
 	}
@@ -277,8 +294,11 @@ func (f *file) Sync() error {
 }
 
 func (f *file) markSynced() {
-	f.unsyncedZeroBytes = 0
-	f.unsynced, f.overwritten, f.syncedSize = f.unsynced[:0], f.overwritten[:0], f.sizeBytes
+	if f.overwritten != nil {
+		*f.overwritten = (*f.overwritten)[:0]
+		overwrittenPool.Put(f.overwritten)
+	}
+	f.unsynced, f.unsyncedZeroBytes, f.overwritten, f.syncedSize = f.unsynced[:0], 0, nil, f.sizeBytes
 }
 
 func (f *file) GetSize() (int64, error) { return f.sizeBytes, nil }
