@@ -161,9 +161,11 @@ type inputs struct {
 func (inputs) GetKind() string { return JobKind }
 
 func (i inputs) Generate(seed uint64, sizeBytes int) []byte {
+	// Each chunk has words of its own, so a misplaced or missing one changes the digest. The zeros between them
+	// take no memory on a virtual disk.
+	const wordDistance = 512
 	input := make([]byte, max(sizeBytes, 1)+7)
-	// Every 8 bytes differ, so a misplaced or missing chunk changes the digest.
-	for offset, word := 0, seed; offset+8 <= len(input); offset, word = offset+8, word+0x9e3779b97f4a7c15 {
+	for offset, word := 0, seed; offset+8 <= len(input); offset, word = offset+wordDistance, word+0x9e3779b97f4a7c15 {
 		binary.LittleEndian.PutUint64(input[offset:], word)
 	}
 	input = input[:len(input)-7]

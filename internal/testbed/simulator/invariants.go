@@ -181,7 +181,8 @@ func (n *node) checkRecoveredLedger() {
 
 func (n *node) addError(format string, arguments ...any) {
 	owner := n.machine.shard
-	owner.errors = append(owner.errors, formatError(owner.getLoadTime(), format, arguments...))
+	batch := owner.getEvidence()
+	batch.errors = append(batch.errors, formatError(owner.getLoadTime(), format, arguments...))
 }
 
 func (s *Swarm) addError(format string, arguments ...any) {

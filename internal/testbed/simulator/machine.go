@@ -176,7 +176,8 @@ func (n *node) startStack() error {
 	}
 	if n.id.IsDrone() {
 		config.Environment.Audit = func(event audit.Event) {
-			owner.records = append(owner.records, history.AuditRecord{Event: event, Drone: n.id, Time: history.ToMicros(owner.getLoadTime())})
+			batch := owner.getEvidence()
+			batch.records = append(batch.records, history.AuditRecord{Event: event, Drone: n.id, Time: history.ToMicros(owner.getLoadTime())})
 		}
 		config.Merge = MergeOutputs
 		n.drone, err = assembly.NewDrone(config, newRunner(n.machine, swarm.Scenario.GetPace(n.id)))
@@ -235,9 +236,9 @@ func (n *node) rewindInboxCursor() {
 }
 
 func (n *node) recordEvent(event history.Event) {
-	owner := n.machine.shard
+	batch := n.machine.shard.getEvidence()
 	if event.Kind == history.MessageDelivered {
 		n.recordedEntries[inboxEntry{event.Cursor, event.Message}] = true
 	}
-	owner.events = append(owner.events, event)
+	batch.events = append(batch.events, event)
 }

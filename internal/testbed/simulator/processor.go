@@ -59,11 +59,19 @@ func (n *node) chargeTick() {
 	n.chargedPackets, n.chargedBytes = packetCount, byteCount
 }
 
-// serveProcessors gives each host's cores, for one tick interval, to its machines in equal shares. A machine
-// has one event loop, and so uses one core at most.
-func (s *Swarm) serveProcessors() {
-	host, now := s.Scenario.Host, s.getTraceTime()
-	for hostIndex := range host.Machines {
+// serveOwnProcessors runs the shard's machines for one tick interval, if each has a core of its own.
+func (s *shard) serveOwnProcessors() {
+	for _, current := range s.machines {
+		if s.swarm.Scenario.Host.Cores == 0 && current.processor.isBusy() {
+			current.serveProcessor(mesh.TickInterval)
+		}
+	}
+}
+
+// serveSharedProcessors gives each host's cores, for one tick interval, to its machines in equal shares.
+func (s *Swarm) serveSharedProcessors() {
+	host := s.Scenario.Host
+	for hostIndex := 0; host.Cores > 0 && hostIndex < host.Machines; hostIndex++ {
 		busy := s.busyMachines[:0]
 		for index := hostIndex; index < len(s.machines); index += host.Machines {
 			if s.machines[index].processor.isBusy() {
@@ -72,19 +80,25 @@ func (s *Swarm) serveProcessors() {
 		}
 		s.busyMachines = busy
 		capacity := time.Duration(len(busy)) * mesh.TickInterval
-		if host.Cores > 0 && host.Cores < float64(len(busy)) {
+		if host.Cores < float64(len(busy)) {
 			capacity = time.Duration(host.Cores * float64(mesh.TickInterval))
 			slices.SortStableFunc(busy, func(a, b *machine) int { return cmp.Compare(a.processor.debt, b.processor.debt) })
 		}
 		for index, current := range busy {
-			p := &current.processor
-			served := min(p.debt, mesh.TickInterval, capacity/time.Duration(len(busy)-index))
-			p.debt, capacity = p.debt-served, capacity-served
-			if !p.isBusy() {
-				p.load.RecordTick(now+served-p.dueTime, now+served-p.endTime)
-				p.endTime = now + served
-			}
-			current.process.IsBusy = p.isBusy()
+			capacity -= current.serveProcessor(capacity / time.Duration(len(busy)-index))
 		}
 	}
+}
+
+// serveProcessor pays up to share of the machine's debt. A machine has one event loop, and so uses one core at most.
+func (m *machine) serveProcessor(share time.Duration) (served time.Duration) {
+	p, now := &m.processor, m.shard.Now()
+	served = min(p.debt, mesh.TickInterval, share)
+	p.debt -= served
+	if !p.isBusy() {
+		p.load.RecordTick(now+served-p.dueTime, now+served-p.endTime)
+		p.endTime = now + served
+	}
+	m.process.IsBusy = p.isBusy()
+	return served
 }

@@ -28,7 +28,10 @@ import (
 const (
 	// handheldsPerMachine handhelds of one group share a store, as in the benchmark.
 	handheldsPerMachine = 50
-	dronesPerShard      = 10
+	// A swarm with fewer than minShardedDroneCount drones has one shard. In a larger one, each machine of handhelds
+	// has a shard of its own, which is about as much work as one of drones.
+	minShardedDroneCount = 20
+	dronesPerShard       = 3
 	// machineSeedStream separates the simulator's randomness from the other uses of the scenario's seed.
 	machineSeedStream = 0x51d
 )
@@ -65,9 +68,11 @@ type Swarm struct {
 	tuning            assembly.Tuning
 	mission           *identity.Mission
 	air               *channel.Air // nil if links do not interfere
+	workers           *parallel.Pool
 	shards            []*shard
+	shardIndexes      shardIndexes
 	machines          []*machine
-	busyMachines      []*machine // scratch space of serveProcessors
+	busyMachines      []*machine // scratch space of serveSharedProcessors
 	drones, handhelds []*node
 	tickCount         int
 	loadStart         time.Duration
@@ -96,38 +101,58 @@ func NewSwarm(config Config) (*Swarm, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.createShards(max(1, flights.DroneCount/dronesPerShard))
-	for index := range flights.DroneCount {
-		s.drones = append(s.drones, s.addMachine([]mesh.NodeID{mesh.DroneID(index)})...)
-	}
-	for _, group := range s.Scenario.Handhelds {
-		for members := range slices.Chunk(s.Scenario.GetHandheldMembers(group.Name), handheldsPerMachine) {
-			s.handhelds = append(s.handhelds, s.addMachine(members)...)
+	s.createMachines()
+	s.workers = parallel.NewPool(min(s.WorkerCount, len(s.shards)))
+	runtime.AddCleanup(s, (*parallel.Pool).Close, s.workers)
+	startErrors := make([]error, len(s.shards))
+	s.workers.Run(len(s.shards), func(index int) {
+		for _, current := range s.shards[index].machines {
+			startErrors[index] = cmp.Or(startErrors[index], current.startProcess())
 		}
-	}
-	for _, current := range s.machines {
-		if err := current.startProcess(); err != nil {
-			return nil, err
-		}
+	})
+	if err := cmp.Or(startErrors...); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
 
-func (s *Swarm) createShards(count int) {
-	for index := range count {
-		added := &shard{swarm: s, index: index, model: channel.NewModel(s.Scenario, s.Model.Trace), inputs: inputs{&s.Scenario.Jobs, map[uint64][]byte{}}, counters: mesh.Counters{}}
-		added.shaper = channel.NewShaper(added.model, added.Now)
-		added.shaper.Air = s.air
-		added.plan = workload.NewPlan(s.Scenario, func(id mesh.NodeID, at time.Duration) geo.Point {
-			return s.Model.Trace.GetPosition(id, s.loadStart+at)
-		})
-		added.outboxes = [2][]mailbox{make([]mailbox, count), make([]mailbox, count)}
-		s.shards = append(s.shards, added)
+// createMachines divides the nodes among machines and those among shards, whatever the number of workers.
+func (s *Swarm) createMachines() {
+	isSharded := s.Scenario.GetDroneCount() >= minShardedDroneCount
+	plan := workload.NewPlan(s.Scenario, func(id mesh.NodeID, at time.Duration) geo.Point {
+		return s.Model.Trace.GetPosition(id, s.loadStart+at)
+	})
+	for index := range s.Scenario.GetDroneCount() {
+		if index == 0 || isSharded && index%dronesPerShard == 0 {
+			s.addShard(plan)
+		}
+		s.drones = append(s.drones, s.addMachine([]mesh.NodeID{mesh.DroneID(index)})...)
+	}
+	for _, group := range s.Scenario.Handhelds {
+		for members := range slices.Chunk(s.Scenario.GetHandheldMembers(group.Name), handheldsPerMachine) {
+			if isSharded {
+				s.addShard(plan)
+			}
+			s.handhelds = append(s.handhelds, s.addMachine(members)...)
+		}
+	}
+	for _, current := range s.shards {
+		current.createMailboxes(len(s.shards))
 	}
 }
 
+func (s *Swarm) addShard(plan *workload.Plan) {
+	added := &shard{
+		swarm: s, index: len(s.shards), model: channel.NewModel(s.Scenario, s.Model.Trace), plan: plan.Fork(),
+		inputs: inputs{&s.Scenario.Jobs, map[uint64][]byte{}}, counters: mesh.Counters{},
+	}
+	added.shaper = channel.NewShaper(added.model, added.Now)
+	added.shaper.Air = s.air
+	s.shards = append(s.shards, added)
+}
+
 func (s *Swarm) addMachine(ids []mesh.NodeID) []*node {
-	owner := s.shards[len(s.machines)%len(s.shards)]
+	owner := s.shards[len(s.shards)-1]
 	added := &machine{shard: owner, processor: processor{slowdown: 1}, disk: virtual.NewDisk(), random: rand.New(rand.NewPCG(s.Scenario.Seed, machineSeedStream<<32|uint64(ids[0])))}
 	if ids[0].IsDrone() {
 		added.grayFaults = gray.NewDrone(s.Scenario.Seed, ids[0], owner.Now)
@@ -135,6 +160,7 @@ func (s *Swarm) addMachine(ids []mesh.NodeID) []*node {
 	for _, id := range ids {
 		added.nodes = append(added.nodes, &node{id: id, machine: added})
 	}
+	s.shardIndexes.appendNodes(ids, owner.index)
 	s.machines, owner.machines = append(s.machines, added), append(owner.machines, added)
 	return added.nodes
 }
@@ -181,51 +207,79 @@ func (s *Swarm) getTraceTime() time.Duration { return s.shards[0].Now() }
 func (s *Swarm) After(delay time.Duration, callback func()) { s.scheduler.After(delay, callback) }
 
 // Run advances time by duration.
-func (s *Swarm) Run(duration time.Duration) { s.RunUntil(duration, func() bool { return false }) }
+func (s *Swarm) Run(duration time.Duration) { s.runAndPoll(duration, 1, nil) }
 
 // RunUntil advances time until condition holds after a tick, and reports whether it did within timeout.
 func (s *Swarm) RunUntil(timeout time.Duration, condition func() bool) bool {
-	for end := s.Now() + timeout; !condition(); s.runTick() {
-		if s.Now() >= end {
-			return false
-		}
-	}
-	return true
+	return s.runAndPoll(timeout, 1, condition)
 }
 
 // pollUntil is RunUntil for a costly condition, which it evaluates ten times a second.
 func (s *Swarm) pollUntil(timeout time.Duration, condition func() bool) bool {
-	return s.RunUntil(timeout, func() bool { return s.tickCount%50 == 0 && condition() })
+	return s.runAndPoll(timeout, 50, condition)
 }
 
+// runAndPoll evaluates condition, unless it is nil, after each tick whose number is a multiple of tickPeriod.
+func (s *Swarm) runAndPoll(timeout time.Duration, tickPeriod int, condition func() bool) bool {
+	defer s.collectEvidence()
+	for end := s.Now() + timeout; ; s.runTick() {
+		if condition != nil && s.tickCount%tickPeriod == 0 {
+			if s.collectEvidence(); condition() {
+				return true
+			}
+		}
+		if s.Now() >= end {
+			return false
+		}
+	}
+}
+
+// runTick leaves the tick's evidence in the shards. The next tick indexes it beside its own work, unless
+// collectEvidence does so first.
 func (s *Swarm) runTick() {
 	s.tickCount++
 	if len(s.shards) == 1 {
 		s.shards[0].runTick()
+		s.collectEvidence()
 	} else {
-		parallel.Run(len(s.shards), s.WorkerCount, func(index int) { s.shards[index].runTick() })
+		s.workers.Run(1+len(s.shards), func(index int) {
+			if index == 0 {
+				s.indexEvidence(s.tickCount - 1)
+			} else {
+				s.shards[len(s.shards)-index].runTick() // handhelds first, whose longest ticks are longer
+			}
+		})
 	}
 	if s.air != nil {
 		s.shareAir()
 	}
-	s.serveProcessors()
-	s.collectEvidence()
+	s.serveSharedProcessors()
+	if s.scheduler.IsDue(s.getTraceTime()) {
+		s.collectEvidence()
+	}
 	s.scheduler.Advance(s.getTraceTime() - s.scheduler.Now())
 }
 
-func (s *Swarm) collectEvidence() {
+// collectEvidence brings Index up to date.
+func (s *Swarm) collectEvidence() { s.indexEvidence(s.tickCount) }
+
+func (s *Swarm) indexEvidence(tick int) {
 	for _, current := range s.shards {
-		for _, event := range current.events {
+		batch := &current.evidence[tick%2]
+		if len(batch.events)+len(batch.records)+len(batch.errors) == 0 {
+			continue
+		}
+		for _, event := range batch.events {
 			s.recordEvent(event)
 		}
-		for _, record := range current.records {
+		for _, record := range batch.records {
 			s.Index.AddAudit(record)
 			if s.ObserveAudit != nil {
 				s.ObserveAudit(record)
 			}
 		}
-		s.errors = append(s.errors, current.errors...)
-		current.events, current.records, current.errors = current.events[:0], current.records[:0], nil
+		s.errors = append(s.errors, batch.errors...)
+		*batch = evidenceBatch{events: batch.events[:0], records: batch.records[:0]}
 	}
 }
 
@@ -241,11 +295,13 @@ func (s *Swarm) recordEvent(event history.Event) {
 func (s *Swarm) StartLoad() {
 	s.pollUntil(scenario.WarmUpLimit, s.IsReady)
 	s.loadStart, s.isLoadStarted = s.getTraceTime(), true
-	for _, current := range s.machines {
-		if current.nodes[0].handheld != nil {
-			current.startService()
+	s.workers.Run(len(s.shards), func(index int) {
+		for _, current := range s.shards[index].machines {
+			if current.nodes[0].handheld != nil {
+				current.startService()
+			}
 		}
-	}
+	})
 }
 
 // countOpenWork returns the unfinished jobs and undelivered messages of the live handhelds, and the

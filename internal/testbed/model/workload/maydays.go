@@ -3,7 +3,6 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/vuhara/swarmnet/client"
 	"github.com/vuhara/swarmnet/internal/base/mesh"
@@ -25,8 +24,8 @@ type maydayPlan struct {
 	drawn []Operation
 }
 
-func newMaydayPlan(s *scenario.Scenario) *maydayPlan {
-	plan := &maydayPlan{turns: rand.New(rand.NewPCG(s.Seed, maydayStream)).Perm(s.GetHandheldCount()), remaining: newEmptySchedule(s.Seed, 0)}
+func newMaydayPlan(s *scenario.Scenario, turns []int) *maydayPlan {
+	plan := &maydayPlan{turns: turns, remaining: newEmptySchedule(s.Seed, 0)}
 	for _, phase := range s.Messages.Maydays {
 		plan.remaining.addArrivals(maydayArrival, phase.PerS, phase.FromS.Duration(), phase.ToS.Duration())
 	}

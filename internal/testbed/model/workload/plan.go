@@ -47,7 +47,8 @@ type Plan struct {
 
 // NewPlan returns the load of the scenario.
 func NewPlan(s *scenario.Scenario, getPosition PositionFunc) *Plan {
-	plan := &Plan{End: s.DurationS.Duration(), scenario: s, getPosition: getPosition, maydays: newMaydayPlan(s)}
+	plan := &Plan{End: s.DurationS.Duration(), scenario: s, getPosition: getPosition}
+	plan.maydays = newMaydayPlan(s, rand.New(rand.NewPCG(s.Seed, maydayStream)).Perm(s.GetHandheldCount()))
 	for _, group := range s.Handhelds {
 		plan.jobWeightSum += group.JobWeight * float64(group.Count)
 		plan.messageWeightSum += group.MessageWeight * float64(group.Count)
@@ -59,6 +60,13 @@ func NewPlan(s *scenario.Scenario, getPosition PositionFunc) *Plan {
 		plan.cumulativeZipf = append(plan.cumulativeZipf, weightSum)
 	}
 	return plan
+}
+
+// Fork returns a copy of p for another goroutine. Nothing may have used p yet.
+func (p *Plan) Fork() *Plan {
+	forked := *p
+	forked.maydays = newMaydayPlan(p.scenario, p.maydays.turns)
+	return &forked
 }
 
 // chooseRecipient draws a class and then a member of it. A class with no member other than the

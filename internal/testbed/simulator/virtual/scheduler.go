@@ -22,6 +22,9 @@ func (s *Scheduler) After(delay time.Duration, callback func()) {
 	s.timers.Add(s.now+max(delay, 0), callback)
 }
 
+// IsDue reports whether a callback falls due by the given time.
+func (s *Scheduler) IsDue(at time.Duration) bool { return s.timers.GetNextDueTime() <= at }
+
 // Advance moves time forward by duration and runs the callbacks that fall due, each at its own time.
 func (s *Scheduler) Advance(duration time.Duration) {
 	end := s.now + duration
