@@ -99,6 +99,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A refusal within 2 s, at the HTTP client](refusal-at-the-client.md)
 - [Previews, job records and reports](previews.md)
 - [One handheld for a team's phones](phones.md)
+- [A status describes the person, not the handheld](persons-not-handhelds.md)
 - [The pages: one keyed renderer, and state with one owner](page-rendering.md)
 - [The incident log: a cursor over the inbox, and responses as messages](incident-log.md)
 - [Open state: one incident log on every handheld](open-state.md)

@@ -93,20 +93,17 @@ test("answers a team's guest whose message is behind 1,000 others", async () => 
 
   // The history of a new browser does not load until it has answered twice and reloaded.
   const newPage = await openRescuerPage(swarm, member.id);
-  await newPage.context().route(/\/inbox\/(history|senders)/, (route) => route.abort());
+  await newPage.context().route(/\/(inbox\/history|guests)\?/, (route) => route.abort());
   await pressButton(newPage, /^Chat/);
   await pressButton(newPage.locator("#conversation-list"), /^team/i);
   await sendChat(newPage, "Searched", true);
   await newPage.setInputFiles("#composer-photo", getImagePath("person-24px.jpg"));
   const listAnswers = async (path, field) => (await swarm.request(`/v1/handhelds/${path}`))[field].filter(({ from }) => from.id === member.id);
   await waitUntil("the team's messages do not wait for the history", async () => (await listAnswers(`${member.id}/messages`, "messages")).length === 2);
-  await waitUntil("both copies are saved", () => newPage.evaluate(() => Object.keys(localStorage).filter((key) => key.includes("guest-copies")).length === 2));
-  await expectText(newPage, "Further outsiders");
   await newPage.reload();
   await openTab(newPage, `${swarm.url}/?as=${member.id}`);
-  await newPage.context().unroute(/\/inbox\/(history|senders)/);
+  await newPage.context().unroute(/\/(inbox\/history|guests)\?/);
   await expectText(newPage, `Also goes to ${guest.callsign}`);
-  await expectNoText(newPage, "Further outsiders");
   await sendChat(newPage, "Last answer");
   const answers = await waitUntil("the guest has the last answer", async () => {
     const deliveries = await listAnswers(`${guest.id}/inbox?tail=10`, "deliveries");
@@ -197,7 +194,7 @@ async function answerUnloadedGuest(memberID, handlePost = (route) => route.conti
   const askTeam = (text) => swarm.deliverMessage(guest.id, { to: [`team:${member.team}`], text });
   await askTeam("May we go in?");
   const page = await createPage(swarm.url, PHONE);
-  await page.route(/\/inbox\/(history|senders)/, (route) => route.abort());
+  await page.route(/\/(inbox\/history|guests)\?/, (route) => route.abort());
   await page.route(/\/messages$/, handlePost);
   await page.goto(`${swarm.url}/?as=${member.id}#token=${swarm.token}`);
   await expectCoverage(page);
@@ -208,12 +205,12 @@ async function answerUnloadedGuest(memberID, handlePost = (route) => route.conti
   return { page, guest, askTeam, listAnswers };
 }
 
-test("sends a guest no answer ahead of the copy of an earlier one", async () => {
-  const { page, guest, askTeam, listAnswers } = await answerUnloadedGuest("h12");
+test("sends a guest no answer ahead of an earlier one", async () => {
+  const { page, askTeam, listAnswers } = await answerUnloadedGuest("h12");
   await askTeam("Are you sure?");
-  await expectText(page, `Also goes to ${guest.callsign}`);
+  await expectText(page, "Are you sure?");
   await sendChat(page, "No, stay out");
-  await page.unroute(/\/inbox\/(history|senders)/);
+  await page.unroute(/\/(inbox\/history|guests)\?/);
   const texts = await waitUntil("the guest has both answers", async () => {
     const answers = await listAnswers();
     return answers.length >= 2 && answers;
@@ -321,30 +318,24 @@ test("neither delays nor ends a mayday with the retry of an earlier cancellation
   await expectText(page.locator("#own-mayday"), "Your MAYDAY");
 });
 
-test("sends a guest the copy of a team's answer after a page is opened again", async (context) => {
+test("sends a guest a team's answer although the page is closed before it knows that guest", async () => {
   const { page, guest, listAnswers } = await answerUnloadedGuest("h13");
   await expectText(page.locator("#message-list"), "Delivered");
-  const url = page.url();
   await page.goto("about:blank");
   await swarm.deliverMessage("h13", { to: [guest.id], text: "Later text" });
-  const texts = await listAnswers();
-  await page.unroute(/\/inbox\/(history|senders)/);
-  await page.goto(url);
-  await waitUntil("the guest has the copy", async () => (await listAnswers()).includes("Yes, go in"));
-  await context.test("sends it while no page is open", { todo: true }, () => assert.ok(texts.includes("Yes, go in"), `the guest has only ${texts}`));
+  assert.deepEqual(await listAnswers(), ["Yes, go in", "Later text"]);
 });
 
-test("sends a guest a direct message beside the pending copy of a team's answer", async (context) => {
+test("sends a guest a direct message after an earlier answer to its team", async () => {
   const { page, guest, listAnswers } = await answerUnloadedGuest("h14");
   await swarm.deliverMessage(guest.id, { to: ["h14"], text: "Are you sure?" });
   await pressButton(page, /Back to all/);
   await pressButton(page.locator("#conversation-list"), /Are you sure/);
   await sendChat(page, "No, stay out");
   await waitUntil("the direct message does not wait for the history", async () => (await listAnswers()).includes("No, stay out"));
-  await page.unroute(/\/inbox\/(history|senders)/);
+  await page.unroute(/\/(inbox\/history|guests)\?/);
   await waitUntil("the guest has both", async () => (await listAnswers()).length === 2);
-  const texts = await listAnswers();
-  await context.test("keeps their order", { todo: true }, () => assert.deepEqual(texts, ["Yes, go in", "No, stay out"]));
+  assert.deepEqual(await listAnswers(), ["Yes, go in", "No, stay out"]);
 });
 
 test("cancels a mayday that another tab has sent while the confirmation was open", async () => {
@@ -359,7 +350,7 @@ test("cancels a mayday that another tab has sent while the confirmation was open
   assert.equal(cancellation.data.except, undefined);
 });
 
-test("sends a guest the copy of a refused answer only after its retry", async () => {
+test("sends a guest a refused answer only after its retry", async () => {
   const refusedTexts = new Set(["Yes, go in", "Bring a rope"]);
   const json = { status: 429, code: "outbox_full", detail: "a team mate's queue is full" };
   const { page, listAnswers } = await answerUnloadedGuest("h16", (route) => {
@@ -370,7 +361,7 @@ test("sends a guest the copy of a refused answer only after its retry", async ()
   await sendChat(page, "Bring a rope");
   await expectText(page, json.detail);
   await sendChat(page, "No, stay out");
-  await page.unroute(/\/inbox\/(history|senders)/);
+  await page.unroute(/\/(inbox\/history|guests)\?/);
   await waitUntil("the guest has the accepted answer", async () => (await listAnswers()).includes("No, stay out"));
   refusedTexts.clear();
   await pressButton(page, "Retry");

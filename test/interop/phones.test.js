@@ -34,7 +34,7 @@ test("shows a private message only to its author and its recipient", async () =>
     await pressButton(page, /^Chat/);
     await pressButton(page, `h7: for ${address}`);
     await sendChat(page, `from ${address}`);
-    await expectText(page, /^Delivered$/);
+    await expectText(page, /^Delivered to the handheld$/);
   }
   for (const [address, page] of Object.entries(people)) {
     await page.reload();
@@ -61,7 +61,8 @@ test("distinguishes two phones with one callsign, and lets the owner end the may
   await pressButton(owner, /^Alerts/);
   await checkLayout(owner, "revoked-mayday");
   await pressAndConfirm(owner, "Anna is safe");
-  await expectNoText(post.locator("#pinned"), "Anna (h4,");
+  await expectNoText(post.locator("#pinned"), "Mayday from Anna (h4,");
+  await expectText(post.locator("#pinned"), "Cancelled: Anna (h4,");
   await cancelMayday(second);
 });
 

@@ -62,15 +62,15 @@ test("reports a person to the team with the image's name, and withdraws the repo
   await expectText(card, /^Withdrawn/);
 });
 
-test("says nobody found only for a thermal image that was scanned", async () => {
+test("says no person detected only for a thermal image that was scanned", async () => {
   const page = await openRescuerPage(swarm, "h4");
   await page.setInputFiles("#scan-files", [{ name: `${MARKUP}.pdf`, mimeType: "application/pdf", buffer: Buffer.from("%PDF-1.7\n") }, await createBlankImage(page, "blank.png")]);
   await expectScanned(page, "Not scanned: failed");
   await expectScanned(page, "Not scanned: the image is blank");
   await expectText(page, MARKUP);
-  assert.doesNotMatch(await page.locator("#scan-list").innerText(), /nobody found|survivor|standby|predicted/i);
+  assert.doesNotMatch(await page.locator("#scan-list").innerText(), /no person detected|survivor|standby|predicted/i);
   await page.setInputFiles("#scan-files", [readImage("nobody.jpg"), readImage("person-in-second-frame.seq")]);
-  await expectScanned(page, "Scanned: nobody found");
+  await expectScanned(page, "Scanned: no person detected");
   await expectScanned(page, /Frame 2 of/);
   await checkLayout(page, "outcomes");
 });
@@ -79,7 +79,7 @@ test("counts the files that never become jobs", async () => {
   const page = await openRescuerPage(swarm, "h10");
   const createFile = (name, byteCount) => ({ name, mimeType: "image/jpeg", buffer: Buffer.alloc(byteCount) });
   await page.setInputFiles("#scan-files", [readImage("nobody.jpg"), createFile("empty.jpg", 0), createFile("large.jpg", 17 << 20)]);
-  await expectScanned(page, /^1 nobody$/);
+  await expectScanned(page, /^1 nobody detected$/);
   for (const text of ["All 3", "2 no result", "The file is empty.", "the limit is 16 MiB"]) await expectText(page, text);
 });
 
@@ -87,7 +87,7 @@ test("says that a document is not a thermal image", async () => {
   const page = await openRescuerPage(swarm, "h7");
   await page.setInputFiles("#scan-files", getImagePath("text-page.png"));
   await expectScanned(page, "Not scanned: not a thermal image");
-  assert.doesNotMatch(await page.locator("#scan-list").innerText(), /nobody found|survivor/i);
+  assert.doesNotMatch(await page.locator("#scan-list").innerText(), /no person detected|survivor/i);
 });
 
 test("names unknown and inconclusive outcomes, a recovering handheld and a revoked one", async () => {
@@ -115,7 +115,7 @@ test("gives every image of a batch of 60 one outcome across a reload, with a sum
   await waitUntil("the browser has saved the files", () => page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true }))));
   await page.reload();
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await expectScanned(page, /^59 nobody$/);
+  await expectScanned(page, /^59 nobody detected$/);
   await expectScanned(page, /^1 unsuitable$/);
   await checkLayout(page, "batch");
   assert.deepEqual((await listJobs("h5")).filter((job) => job.state === "succeeded").map(({ name }) => name).sort(), [...names].sort());
@@ -126,7 +126,7 @@ test("gives every image of a batch of 60 one outcome across a reload, with a sum
   await expectNoText(page, firstNames[0]);
   assert.deepEqual([...firstNames, ...(await readNames())].sort(), [...names].sort());
   await pressButton(page, "1 unsuitable");
-  await expectNoText(page, "Scanned: nobody found");
+  await expectNoText(page, "Scanned: no person detected");
   assert.deepEqual(await readNames(), ["image-30.jpg"]);
 });
 

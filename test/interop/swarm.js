@@ -52,8 +52,13 @@ export async function startSwarm() {
     if (!response.ok) throw new Error(`${path}: ${await response.text()}`);
     return response.status === 204 ? null : response.json();
   };
+  const listOpenIncidents = async (query = "") => (await request(`/v1/console/incidents?status=open&${query}`)).incidents;
   return {
     url, token, request, directory,
+    awaitIncident: (query) => waitUntil(`the command post has ${query}`, async () => (await listOpenIncidents(query))[0]),
+    async closeIncidents() {
+      for (const { id } of await listOpenIncidents()) await request("/v1/console/responses", { incident: id, status: "closed" });
+    },
     samplePath: output.match(/\S+sample\.tif/)[0],
     takPackagePaths: [...output.matchAll(/(\S+)\{atak,\S+/g)].map((match) => `${match[1]}atak.zip`),
     // deliverMessage returns once every recipient has message. The API also answers 202 when its wait expires.

@@ -99,7 +99,7 @@ test("says at once that the browser could not save a message, and still sends it
   await sendChat(page, "without storage");
   await expectText(page, "keep this page open");
   unblock();
-  await expectText(page, /^Delivered$/);
+  await expectText(page, /^Delivered to the handheld$/);
 });
 
 test("sends the messages that an earlier version has queued", async () => {
@@ -158,7 +158,7 @@ test("shows a message once while its response is missing", async () => {
   await page.evaluate(() => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))));
   assert.equal(await page.locator(".own").count(), 1);
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await expectText(page, /^Delivered$/);
+  await expectText(page, /^Delivered to the handheld$/);
   assert.equal(await page.locator(".own").count(), 1);
 });
 
@@ -183,13 +183,13 @@ test("submits a phone's waiting images and messages after it is paired again", a
   await page.setInputFiles("#scan-files", createImages("nobody.jpg", 2));
   await sendMayday(page, "Paired twice");
   await waitUntilSaved(page);
-  const { url } = await swarm.request("/v1/handhelds/h10/phones", { callsign: "Kim" });
+  const { url } = await swarm.request("/v1/handhelds/h10/phones", { callsign: "Kim", same_person: true });
   const refusals = [/name=0/, /name=1/, /messages$/].map((pattern) => page.waitForResponse((response) => pattern.test(response.url()) && response.status() === 401));
   isOffline = false;
   await Promise.all(refusals);
   await page.goto(url);
   await expectText(page.locator("#own-mayday"), "Delivered to all");
-  await expectScanned(page, /^2 nobody$/);
+  await expectScanned(page, /^2 nobody detected$/);
 });
 
 test("retries an image that the handheld has refused to store", async () => {
@@ -198,7 +198,7 @@ test("retries an image that the handheld has refused to store", async () => {
   await page.setInputFiles("#scan-files", createImages("nobody.jpg", 1));
   await expectText(page, "the disk is full");
   await pressButton(page, /^Retry$/);
-  await expectScanned(page, "Scanned: nobody found");
+  await expectScanned(page, "Scanned: no person detected");
 });
 
 test("counts each image once after a reload that interrupts their saving", async () => {

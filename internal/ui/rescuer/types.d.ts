@@ -14,6 +14,7 @@ interface Contact {
 
 interface Status extends Contact {
   position?: Position;
+  handheld_position?: Position;
   drones: string[];
   inbox_cursor: number;
   inbox_read_cursor: number;
@@ -22,9 +23,10 @@ interface Status extends Contact {
   faults?: Record<string, string>;
 }
 
-interface PositionReport extends Contact { position?: Position; age_ms: number }
+interface PositionReport extends Contact { position?: Position; age_ms: number; contact_age_ms?: number }
+interface Phone { callsign: string; address: string; paired_at: string }
 
-interface Content<Data = any> { content_type?: string; text?: string; data?: Data; bytes?: string; attachment?: string; urgent?: boolean }
+interface Content<Data = any> { content_type?: string; text?: string; data?: Data; bytes?: string; attachment?: string; original_size?: string; urgent?: boolean }
 
 interface Delivery<Data = any> extends Content<Data> {
   data: Data;
@@ -33,6 +35,8 @@ interface Delivery<Data = any> extends Content<Data> {
   cursor: number;
   from: Contact;
   to?: Contact[];
+  flag?: "late" | "early" | "maybe_repeat";
+  was_early?: boolean;
   channel?: string;
   sent_at: string;
   received_at: string;
@@ -57,6 +61,7 @@ interface Message<Data = any> extends Content<Data> {
   undelivered?: Contact[];
   undelivered_count?: number;
   revoked?: Contact[];
+  phones?: (Contact & { state: "unconfirmed" | "not_paired" | "received" })[];
 }
 
 interface Mayday { cancel?: boolean; except?: string[]; text?: string; position?: Position; position_source?: string }
@@ -99,6 +104,8 @@ interface Incident extends Sender, Handling {
   name?: string;
   text?: string;
   latest_text?: string;
+  fields?: Record<string, string>;
+  patients?: Record<string, string>[];
   detection_count?: number;
   probability?: number;
   warnings?: string[];
@@ -130,6 +137,7 @@ interface Video {
   progress_s: number;
   finding?: string;
   summary?: string;
+  withdrawn?: boolean;
   result?: Scan;
   gaps?: { start_s: number; end_s: number; reason: string }[];
   error?: string;
@@ -141,6 +149,7 @@ interface Scan {
   detections: Detection[];
   verdict?: string;
   frame_count?: number;
+  resolution_m?: number;
   position?: Position;
   warnings?: string[];
 }

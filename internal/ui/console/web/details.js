@@ -1,13 +1,13 @@
 // One incident in full, and the commander's actions on it.
 
 import { openConversation } from "/assets/chat.js";
-import { foldText, getTitle, searchAddresses } from "/assets/contacts.js";
+import { TEAM_PREFIX, foldText, getTitle, searchAddresses } from "/assets/contacts.js";
 import { askConfirmation } from "/assets/dialog.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { describeProgress, formatCount, formatMissing, formatName, formatProbability, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
+import { describePhones, describeProgress, formatCount, formatMissing, formatName, formatProbability, formatStatus, formatTime, isPosition, joinParts } from "/assets/format.js";
 import { createLocation, createSenderLocation, createSightingPeople } from "/assets/people.js";
 import { onChange, scheduleRender, state } from "/assets/state.js";
-import { createActionButton, createLabel, createWarnings, runAction } from "/assets/widgets.js";
+import { createActionButton, createLabel, createMarkerFields, createWarnings, runAction } from "/assets/widgets.js";
 import { countUnseenCrops } from "./crops.js";
 import { formatHandling, formatPositionAge, formatTitle } from "./format.js";
 import { selectIncident, selection } from "./listing.js";
@@ -16,6 +16,8 @@ import { sendResponse } from "./responses.js";
 import { loadSessionValue, saveSessionValue } from "./session.js";
 
 const MAX_ASSIGNEE_CHOICES = 6;
+// A longer answer is repeated below its field, so that the operator sees all that is sent.
+const VISIBLE_ANSWER_LENGTH = 45;
 
 /** @typedef {{answer: string, assignee: string}} Draft */
 /** @typedef {import("./responses.js").Response} Response */
@@ -56,13 +58,15 @@ function createSighting(sighting) {
     createWarnings(sighting.warnings));
 }
 
-/** @param {IncidentAction} action */
-function createAction(action) {
+/** @param {Incident} incident @param {IncidentAction} action */
+function createAction(incident, action) {
   const sent = state.outbox.find(({ id }) => id === action.message_id);
+  const addresses = [...new Set([incident.address, action.assignee_address ?? ""])].filter((address) => address.includes("@") && !address.startsWith(TEAM_PREFIX));
+  const phones = addresses.map((address) => ({ address, callsign: address.split("@")[0] }));
   return createNode("div.response", { key: action.message_id },
     createNode("p", {}, joinParts(formatStatus(action), action.callsign, formatTime(action.sent_at))),
     action.text && createNode("p.text", {}, `“${action.text}”`),
-    sent && [createLabel(describeProgress(sent)), createNode("p.muted", {}, formatMissing(sent))]);
+    sent && [[describeProgress(sent), ...describePhones(sent, phones)].map((label) => createLabel(label)), createNode("p.muted", {}, formatMissing(sent))]);
 }
 
 /** A crop may never arrive, so the operator can close a finding without it. @param {Incident} incident */
@@ -99,7 +103,7 @@ function createField(incident, name, label, submitField) {
     saveDraft(incident, { ...getDraft(incident), [name]: target.value });
   };
   return createNode("form", { submit }, createNode("input", {
-    value: getDraft(incident)[name], placeholder: label, "aria-label": label, maxlength: 300, autocomplete: "off", dir: "auto", enterkeyhint: "send",
+    value: getDraft(incident)[name], placeholder: label, "aria-label": label, autocomplete: "off", dir: "auto", enterkeyhint: "send",
     input,
   }));
 }
@@ -121,8 +125,10 @@ function createActions(incident) {
       (incident.verdict !== "person" || isClosed) && createButton("Person", { status: "acknowledged", verdict: "person" }),
       incident.verdict !== "not_person" && createButton("Not a person", { status: "closed", verdict: "not_person" })),
     createField(incident, "answer", "Answer to the sender", () => runResponse(answer)),
+    getDraft(incident).answer.length > VISIBLE_ANSWER_LENGTH && createNode("p.muted.text", {}, getDraft(incident).answer),
     createNode("div.row.wrap", {},
-      createButton(incident.status === "new" ? "Acknowledge" : "Send answer", answer),
+      incident.status === "new" || getDraft(incident).answer.trim()
+        ? createButton(incident.status === "new" ? "Acknowledge" : "Send answer", answer) : createNode("button", { disabled: true }, "Send answer"),
       isClosed ? createButton("Reopen", { status: "acknowledged" }) : createButton("Close incident", { status: "closed" }),
       createNode("button", { click: () => openConversation(incident.address) }, "Message")),
     createField(incident, "assignee", "Assign to a rescuer or team", assignUnambiguous),
@@ -141,11 +147,12 @@ function renderDetails() {
       createNode("h3.grow", {}, formatTitle(incident)),
       createNode("button.small", { "aria-label": "Hide the details", click: () => selectIncident("") }, "✕")),
     incident.text && createNode("p.text", {}, incident.text),
+    createMarkerFields(incident),
     incident.kind === "survivor" && createNode("p", {}, formatProbability(incident)),
     createIncidentLocation(incident),
     createNode("p.muted", {}, formatHandling(incident)),
     incident.kind !== "marker" && createActions(incident),
-    incident.actions?.map(createAction),
+    incident.actions?.map((action) => createAction(incident, action)),
     incident.sightings?.map(createSighting)));
 }
 

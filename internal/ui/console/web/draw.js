@@ -3,7 +3,7 @@
 import { formatName } from "/assets/format.js";
 import { getRoundStep } from "./canvas.js";
 import { isLikely } from "./format.js";
-import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, INCIDENT_KINDS, LINK_CLASSES, MUTED_COLOR } from "./style.js";
+import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, INCIDENT_KINDS, LINK_CLASSES, MUTED_COLOR, PHONE_STATES } from "./style.js";
 
 /** @typedef {CanvasRenderingContext2D} Context */
 /** @typedef {import("./viewport.js").Viewport} Viewport */
@@ -11,8 +11,8 @@ import { ADVICE_COLOR, COVERAGE_CLASSES, DRONE_STATES, FINDING_COLORS, INCIDENT_
 const GAP_COLOR = "#06090d";
 const COVERAGE_COLOR = "#111c28";
 const GRID_COLOR = "#ffffff0d";
-// Drones are labelled when at most this many are visible.
-const MAX_LABELLED_DRONES = 40;
+// Drones and maydays are labelled when at most this many are visible.
+const MAX_LABELLED_COUNT = 40;
 
 /** @param {Context} context @param {Pixel} center @param {number} radius */
 function traceCircle(context, [x, y], radius) {
@@ -101,6 +101,15 @@ export function drawHandhelds(context, viewport, view) {
   });
 }
 
+/** @param {Context} context @param {Viewport} viewport @param {{at: Point, isConnected: boolean}[]} phones */
+export function drawPhones(context, viewport, phones) {
+  for (const { at, isConnected } of phones.filter((phone) => isVisible(viewport, viewport.toScreen(phone.at)))) {
+    Object.assign(context, { strokeStyle: PHONE_STATES[isConnected ? "connected" : "silent"].color, lineWidth: 1.5 });
+    traceCircle(context, viewport.toScreen(at), 3.5);
+    context.stroke();
+  }
+}
+
 /**
  * Draws an arrow along each drone's course. A drone that no longer reports is hollow.
  * @param {Context} context @param {Viewport} viewport @param {MapView} view
@@ -121,7 +130,7 @@ export function drawDrones(context, viewport, view) {
     Object.assign(context, { fillStyle: color, strokeStyle: color, lineWidth: 1.25 });
     if (isFresh) context.fill();
     else context.stroke();
-    if (visible.length <= MAX_LABELLED_DRONES) drawLabel(context, id, x, y + size + 9, color);
+    if (visible.length <= MAX_LABELLED_COUNT) drawLabel(context, id, x, y + size + 9, color);
   }
 }
 
@@ -190,6 +199,7 @@ export function drawIncidents(context, viewport, incidents) {
   for (const selected of ["message", "mayday"]) {
     const { color, symbol } = INCIDENT_KINDS[selected];
     const isMayday = selected === "mayday";
+    const isLabelled = isMayday && incidents.filter(({ at }) => at && isVisible(viewport, viewport.toScreen(at))).length <= MAX_LABELLED_COUNT;
     for (const { kind, at, callsign, handheld } of incidents) {
       if (kind !== selected || !at || !isVisible(viewport, viewport.toScreen(at))) continue;
       const [x, y] = viewport.toScreen(at);
@@ -199,7 +209,7 @@ export function drawIncidents(context, viewport, incidents) {
       context.fillStyle = isMayday ? "#ffffff" : GAP_COLOR;
       context.fillText(symbol, x, y + 1);
       const [offset, align] = x < viewport.width / 2 ? [14, "left"] : [-14, "right"];
-      if (isMayday) drawLabel(context, `MAYDAY ${formatName({ callsign, handheld })}`, x + offset, y, "#ffd7d9", align);
+      if (isLabelled) drawLabel(context, `MAYDAY ${formatName({ callsign, handheld })}`, x + offset, y, "#ffd7d9", align);
     }
   }
 }

@@ -1,6 +1,7 @@
 // Wording that the map and the lists share.
 
 import { formatAge, formatCount, formatFinding, formatName, formatPercent, formatProbability, formatStatus, formatTime, joinParts } from "/assets/format.js";
+import { getContactAgeSeconds, isPhoneConnected } from "/assets/handheld.js";
 import { DRONE_STATES } from "./style.js";
 import { getAgeSeconds, getViewAgeSeconds, swarm } from "./swarm.js";
 
@@ -19,6 +20,12 @@ export const formatReportAge = (seconds) => `reported ${formatAge(seconds + getV
 export const isLikely = ({ probability = 0, verdict }) => verdict === "person" || probability >= (swarm.view?.alarm_probability ?? 0);
 /** @param {number} squareMetres */
 export const formatArea = (squareMetres) => (squareMetres < 1e6 ? `${formatNumber(squareMetres / 1e4)} ha` : `${formatNumber(squareMetres / 1e6)} km²`);
+
+/** @param {PositionReport | undefined} report that of a phone */
+export function formatPhoneContact(report) {
+  if (report && isPhoneConnected(report)) return "phone connected";
+  return `phone NOT connected${report?.contact_age_ms === undefined ? "" : `, last heard ${formatAge(getContactAgeSeconds(report))}`}`;
+}
 
 /** @param {Incident} incident */
 export function formatTitle(incident) {

@@ -3,6 +3,7 @@
 import { formatQuery, requestBlob, requestJSON } from "/assets/api.js";
 import { askConfirmation } from "/assets/dialog.js";
 import { createNode, getElement, getInput, render } from "/assets/dom.js";
+import { saveBlob } from "/assets/file-card.js";
 import { formatBatch, formatProbability } from "/assets/format.js";
 import { isOpen } from "/assets/incidents.js";
 import { createSightingPeople, listSightings } from "/assets/people.js";
@@ -16,7 +17,6 @@ import { openReview } from "./review.js";
 import { INCIDENT_KINDS, MUTED_COLOR } from "./style.js";
 import { swarm } from "./swarm.js";
 
-const DOWNLOAD_LIFETIME_MS = 60_000;
 const EXPORT_FILES = { GeoJSON: "incidents.geojson", CSV: "incidents.csv", "People and footprints": "search.geojson" };
 
 /** @param {Incident} incident */
@@ -63,9 +63,7 @@ function createBatchCard(incident, batch) {
 
 /** @param {string} fileName */
 async function downloadExport(fileName) {
-  const href = URL.createObjectURL(await requestBlob(`/v1/console/${fileName}?${formatQuery(listing.filter)}`));
-  Object.assign(document.createElement("a"), { href, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_LIFETIME_MS);
+  saveBlob(await requestBlob(`/v1/console/${fileName}?${formatQuery(listing.filter)}`), fileName);
 }
 
 async function requestCatchUp() {

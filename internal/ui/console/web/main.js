@@ -11,14 +11,15 @@ import { isTokenRefused, startSession } from "/assets/api.js";
 import { saveUnread } from "/assets/conversations.js";
 import { rewindSavedCursors } from "/assets/cursors.js";
 import { createNode, getElement, render } from "/assets/dom.js";
+import { createEndingPoller, saveFirstCursor } from "/assets/endings.js";
 import { MAYDAY, formatAge } from "/assets/format.js";
-import { connectHandheld } from "/assets/handheld.js";
+import { connectHandheld, isPhoneConnected } from "/assets/handheld.js";
 import { followInbox } from "/assets/inbox.js";
 import { lookupPoller } from "/assets/incidents.js";
 import { onChange, state } from "/assets/state.js";
 import { formatArea, formatNumber } from "./format.js";
 import { listingPoller, selectionPoller } from "./listing.js";
-import { clusterPoller, getSearchedGround, searchedGroundPoller } from "./map.js";
+import { clusterPoller, extentPoller, getSearchedGround, searchedGroundPoller } from "./map.js";
 import { reviewPoller, tilePoller } from "./review.js";
 import { DRONE_STATES } from "./style.js";
 import { countUrgentMessages, getViewAgeSeconds, swarm, viewPoller } from "./swarm.js";
@@ -38,13 +39,15 @@ function listFigures(view) {
   const onTime = view?.recent_job_count ? `${onTimePercent}% of ${formatNumber(view.recent_job_count)}` : !view?.is_collecting && "no scans";
   const onTimePeriod = view?.recent_duration_s && view.recent_duration_s < ON_TIME_WINDOW_SECONDS ? `${Math.ceil(view.recent_duration_s)} s` : "minute";
   const searched = getSearchedGround();
+  const phones = state.positions.filter(({ phone }) => phone);
   return [
     ["drone", "Drones reporting", view && `${formatNumber(reportingCount)} of ${formatNumber(view.drone_count)}`],
-    ["handheld", "Rescuers in contact", heard && `${formatNumber(heard.contact_count)} of ${formatNumber(heard.handheld_count)}`],
+    ["handheld", "Handhelds in contact", heard && `${formatNumber(heard.contact_count)} of ${formatNumber(heard.handheld_count)}`],
+    ...(phones.length ? [/** @type {[string, string, unknown]} */ (["phone", "Phones connected", heard && `${formatNumber(phones.filter(isPhoneConnected).length)} of ${formatNumber(phones.length)}`])] : []),
     ["mayday", "Open maydays", (heard || maydayCount) && String(maydayCount), maydayCount],
     ["urgent", "Urgent messages", view && (heard || countUrgentMessages()) && String(countUrgentMessages()), view && countUrgentMessages()],
     ["survivor", "Open findings", view && formatNumber(view.open_survivor_count)],
-    ["searched", "Ground searched", view && (searched ? `${formatArea(searched.searched_m2)}, gaps ${formatArea(searched.gap_m2)}` : "none reported")],
+    ["searched", "Ground searched", view && (searched ? `${formatArea(searched.searched_m2)}${searched.weak_m2 ? ` (${formatArea(searched.weak_m2)} seen poorly)` : ""}, gaps ${formatArea(searched.gap_m2)}` : "none reported")],
     ["on-time", `Scans on time, last ${onTimePeriod}`, heard && onTime, heard && onTimePercent < ON_TIME_TARGET_PERCENT],
     ["message", "Messages stored", heard && messageRate != null && `${formatNumber(messageRate)}/s`],
   ];
@@ -72,7 +75,7 @@ function renderHeader() {
 
 onChange(renderHeader);
 await startSession();
-[viewPoller, listingPoller, selectionPoller, reviewPoller, tilePoller, clusterPoller, searchedGroundPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
+[viewPoller, listingPoller, selectionPoller, reviewPoller, tilePoller, clusterPoller, extentPoller, searchedGroundPoller].forEach((poller) => poller.start(POLL_INTERVAL_MS));
 await connectHandheld(await new Promise((resolve) => onChange(() => swarm.view && resolve(swarm.view.handheld_id))));
 followInbox((deliveries) => {
   saveUnread();
@@ -81,4 +84,5 @@ followInbox((deliveries) => {
   rewindSavedCursors(cursor);
   rewindFindingAlarm(cursor);
 });
-lookupPoller.start();
+saveFirstCursor();
+[lookupPoller, createEndingPoller("mayday"), createEndingPoller("survivor")].forEach((poller) => poller.start());

@@ -3,28 +3,35 @@
 import { formatQuery } from "/assets/api.js";
 import { getTitle } from "/assets/contacts.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { formatCount, formatProbabilityPercent, formatPosition } from "/assets/format.js";
+import { formatAge, formatCount, formatName, formatProbabilityPercent, formatPosition } from "/assets/format.js";
+import { getPositionAgeSeconds, isPhoneConnected } from "/assets/handheld.js";
 import { createIncidentPoller } from "/assets/incidents.js";
 import { leaveRoute } from "/assets/navigation.js";
-import { memoize, onChange, scheduleRender } from "/assets/state.js";
+import { memoize, onChange, scheduleRender, state } from "/assets/state.js";
 import { getDataURL } from "/assets/viewer.js";
 import { beginDrawing } from "./canvas.js";
 import * as draw from "./draw.js";
-import { describeDrone, formatHandling, formatReportAge, formatText, formatTitle } from "./format.js";
+import { describeDrone, formatHandling, formatPhoneContact, formatReportAge, formatText, formatTitle } from "./format.js";
 import { listing, selectIncident, selectIncidents } from "./listing.js";
-import { COVERAGE_CLASSES, DRONE_STATES, INCIDENT_KINDS, LINK_CLASSES, SEARCH_CLASSES } from "./style.js";
-import { swarm, unprojectPoint } from "./swarm.js";
+import { COVERAGE_CLASSES, DRONE_STATES, INCIDENT_KINDS, LINK_CLASSES, PHONE_STATES, SEARCH_CLASSES } from "./style.js";
+import { projectPosition, swarm, unprojectPoint } from "./swarm.js";
 import { Viewport } from "./viewport.js";
 
 const HIT_RADIUS_PIXELS = 12;
 const FOCUS_SCALE = 0.2;
 // Findings and markers within about this distance on the screen form one cluster.
 const CLUSTER_PIXELS = 56;
+// A fit leaves a margin, so clusters of this size place every finding on the screen.
+const EXTENT_CELL_METRES = 256;
+// On a narrower screen, the open legend would hide much of the map.
+const MIN_LEGEND_WIDTH_PIXELS = 1600;
 
 const loaded = {
   /** @type {Cluster[]} */
   clusters: [],
   cell_m: 1,
+  /** @type {Cluster[]} the open incidents of the whole mission, which a fit includes */
+  extent: [],
   /** @type {SearchedGround | null} */
   searched: null,
 };
@@ -34,6 +41,11 @@ function openCluster({ id, at, count }) {
   const [left, bottom] = [at.x, at.y].map((metres) => Math.floor(metres / loaded.cell_m) * loaded.cell_m);
   if (count > 1) selectIncidents({ bounds: [left, bottom, left + loaded.cell_m, bottom + loaded.cell_m].join() });
   selectIncident(id);
+}
+
+/** Returns the phones that have reported a position. @param {MapView} view */
+function listPhones(view) {
+  return state.positions.flatMap((report) => (report.phone && report.position ? [{ report, at: projectPosition(view.origin, report.position), isConnected: isPhoneConnected(report) }] : []));
 }
 
 class SwarmMap {
@@ -83,18 +95,18 @@ class SwarmMap {
       updateLayer();
     }
     fillLegend("link-legend", LINK_CLASSES, "━");
-    fillLegend("handheld-legend", COVERAGE_CLASSES, "▪");
+    fillLegend("handheld-legend", [...COVERAGE_CLASSES, ...Object.values(PHONE_STATES)], "▪");
     fillLegend("drone-legend", Object.values(DRONE_STATES).map((state) => ({ ...state, symbol: state.isFresh ? "▲" : "△" })));
     fillLegend("incident-legend", Object.values(INCIDENT_KINDS));
     fillLegend("search-legend", SEARCH_CLASSES, "■");
-    this.#legend.open = innerWidth > 1200;
+    this.#legend.open = innerWidth >= MIN_LEGEND_WIDTH_PIXELS;
     this.#legend.ontoggle = () => this.requestDraw();
   }
 
   /** @param {Point} at */
   focus(at) {
     this.#focus = at;
-    this.#legend.open &&= innerWidth > 1400; // beside the details, it would reach the center
+    this.#legend.open &&= innerWidth >= MIN_LEGEND_WIDTH_PIXELS; // beside the details, it would reach the center
     this.viewport.moveTo(at, Math.max(this.viewport.scale, FOCUS_SCALE));
     this.reveal();
   }
@@ -125,6 +137,7 @@ class SwarmMap {
     draw.drawGrid(context, viewport);
     if (layers.links) draw.drawLinks(context, viewport, view);
     if (layers.handhelds) draw.drawHandhelds(context, viewport, view);
+    if (layers.handhelds) draw.drawPhones(context, viewport, listPhones(view));
     if (layers.drones) draw.drawDrones(context, viewport, view);
     if (layers.incidents) draw.drawClusters(context, viewport, loaded.clusters);
     draw.drawFindings(context, viewport, view);
@@ -144,7 +157,7 @@ class SwarmMap {
       const { left, right, bottom, top } = this.#bounds ?? { left: x, right: x, bottom: y, top: y };
       this.#bounds = { left: Math.min(left, x), right: Math.max(right, x), bottom: Math.min(bottom, y), top: Math.max(top, y) };
     };
-    for (const at of [view.command_post, ...view.drones.map((drone) => drone.at)]) if (at) include(at.x, at.y);
+    for (const at of [view.command_post, ...[...view.drones, ...view.pinned, ...loaded.extent].map((item) => item.at)]) if (at) include(at.x, at.y);
     for (const [, x, y] of view.handhelds) include(x, y);
     const isLegendBeside = this.#legend.open && this.viewport.width > 3 * this.#legend.offsetWidth;
     if (this.#bounds) this.viewport.fit(this.#bounds, isLegendBeside ? this.#legend.offsetWidth : 0);
@@ -178,10 +191,12 @@ class SwarmMap {
     if (cluster) return cluster.kind === "marker" ? [formatCount(cluster.count, "marker")] : [formatCount(cluster.count, "finding"), `Highest probability ${formatProbabilityPercent(cluster.probability)}`];
     const drone = this.#layers.drones && this.#findNearest(view.drones, pointer);
     if (drone) return [`Drone ${drone.id}`, ...describeDrone(drone)];
+    const phone = this.#layers.handhelds && this.#findNearest(listPhones(view), pointer)?.report;
+    if (phone) return [formatName(phone), formatPhoneContact(phone), formatPosition(phone.position), `position from ${formatAge(getPositionAgeSeconds(phone))}`];
     const handheld = this.#layers.handhelds && this.#findNearest(view.handhelds.map((entry) => ({ entry, at: { x: entry[1], y: entry[2] } })), pointer);
     if (!handheld) return [];
     const [index, , , age, coverage] = handheld.entry;
-    return [getTitle(`h${index}`), COVERAGE_CLASSES[coverage].label, formatPosition(unprojectPoint(view.origin, handheld.at)), formatReportAge(age)];
+    return [getTitle(`h${index}`), `handheld ${COVERAGE_CLASSES[coverage].label}`, formatPosition(unprojectPoint(view.origin, handheld.at)), formatReportAge(age)];
   }
 
   /** @param {Pixel | null} pointer */
@@ -214,6 +229,9 @@ export const clusterPoller = createIncidentPoller(() => {
   return map.viewport.width && `/v1/console/clusters?${formatQuery({ status: "open", q, batch, min_probability, bounds: formatVisibleBounds(), cell_m: getClusterMetres() })}`;
 }, (result) => Object.assign(loaded, result));
 
+export const extentPoller = createIncidentPoller(
+  () => map.viewport.isFollowing && `/v1/console/clusters?status=open&cell_m=${EXTENT_CELL_METRES}`, ({ clusters }) => (loaded.extent = clusters));
+
 export const searchedGroundPoller = createIncidentPoller(
   () => map.viewport.width && (swarm.view?.footprint_count ?? 0) && `/v1/console/coverage?bounds=${formatVisibleBounds()}`,
   (searched) => {
@@ -226,4 +244,4 @@ export const searchedGroundPoller = createIncidentPoller(
 
 export const getSearchedGround = () => loaded.searched;
 
-onChange(memoize(() => [swarm.view, loaded.clusters, loaded.searched], () => map.requestDraw()));
+onChange(memoize(() => [swarm.view, loaded.clusters, loaded.extent, loaded.searched], () => map.requestDraw()));

@@ -2,10 +2,11 @@
 
 import { setAlarms } from "/assets/alarm.js";
 import { createNode, getElement, render } from "/assets/dom.js";
-import { formatCount, joinParts } from "/assets/format.js";
-import { onChange } from "/assets/state.js";
+import { dismissEndings, listEndings } from "/assets/endings.js";
+import { formatCount, formatStatus, joinParts } from "/assets/format.js";
+import { onChange, scheduleRender } from "/assets/state.js";
 import { openIncident } from "./details.js";
-import { formatHandling, formatTitle } from "./format.js";
+import { formatHandling, formatSender, formatTitle } from "./format.js";
 import { createIncidentCard } from "./incidents.js";
 import { selectIncident } from "./listing.js";
 import { dismissFailure, listFailures } from "./responses.js";
@@ -14,9 +15,16 @@ import { countUrgentMessages, swarm } from "./swarm.js";
 
 // Likely findings sound at most this often.
 const FINDING_ALARM_INTERVAL_MS = 30_000;
+// One failed poll is no lost command post.
+const LOSS_ALARM_DELAY_MS = 5000;
+// From this many new maydays on, one button silences them all, and the area leaves more height to the list.
+const BURST_COUNT = 5;
 
 /** @type {Record<string, string>} the alarm ID of each group's first incident */
 const firstAlarmIDs = {};
+/** @type {Set<string>} the alarm IDs of the maydays that the operator has silenced */
+let silencedIDs = new Set();
+let hasSilencedLoss = false;
 let findingAlarm = { cursor: 0, raisedAt: -Infinity };
 
 /** Lets every finding after cursor sound, also if a lost disk had higher cursors. @param {number} cursor */
@@ -44,21 +52,53 @@ function createFailureCard(failure) {
     createNode("p.state.problem", {}, failure.error));
 }
 
-/** Each group scrolls by itself, so that none can push another out of sight. @param {string} id @param {string} title @param {Children[]} cards */
-function createGroup(id, title, cards) {
-  return cards.length && createNode("div.group", { key: id }, createNode("h2", {}, title), createNode("div.entries", { id }, cards));
+/** @param {Incident} incident */
+function createEndingCard(incident) {
+  return createNode("article.entry", { key: incident.id, style: { "--entry-color": "var(--warning)" } },
+    createNode("button.link", { click: () => openIncident(incident) }, `${incident.state === "cancelled" ? "Cancelled" : "Withdrawn"}: ${incident.kind === "mayday" ? formatSender(incident) : formatTitle(incident)}`),
+    incident.assignee && createNode("p", {}, `It was ${formatStatus({ ...incident, status: "assigned" }).replace("A", "a")}.`));
+}
+
+/** Each group scrolls by itself, so that none can push another out of sight. @param {string} id @param {string} title @param {Children[]} cards @param {Children} button */
+function createGroup(id, title, cards, button = null) {
+  return cards.length && createNode("div.group", { key: id }, createNode("div.row", {}, createNode("h2.grow", {}, title), button), createNode("div.entries", { id }, cards));
+}
+
+/** The maydays stay unacknowledged, and the next one sounds again. @param {Incident[]} maydays */
+function createSilenceButton(maydays) {
+  const silence = () => {
+    silencedIDs = new Set(maydays.map(getAlarmID));
+    scheduleRender();
+  };
+  return maydays.length >= BURST_COUNT && maydays.some((incident) => !silencedIDs.has(getAlarmID(incident))) && createNode("button.small", { click: silence }, "Silence the siren");
+}
+
+/** Returns the alarm of a console that gets no more maydays. It repeats until a click or a key press. @returns {import("/assets/alarm.js").Alarm[]} */
+function listLossAlarms() {
+  const isLost = Boolean(swarm.view && swarm.error) && Date.now() - swarm.receivedAt > LOSS_ALARM_DELAY_MS;
+  if (isLost && !hasSilencedLoss) return [{ id: `loss ${swarm.receivedAt}`, title: "No update from the command post", isEmergency: true }];
+  hasSilencedLoss &&= isLost;
+  return swarm.heardAt && swarm.receivedAt - swarm.heardAt > LOSS_ALARM_DELAY_MS ? [{ id: `no drone ${swarm.heardAt}`, title: "The command post hears no drone" }] : [];
+}
+
+function silenceLoss() {
+  hasSilencedLoss = Date.now() - swarm.receivedAt > LOSS_ALARM_DELAY_MS;
+  scheduleRender();
 }
 
 function renderPinned() {
   const { pinned = [], omitted_message_count: omittedCount = 0, likely_cursor: likelyCursor = 0, likely_count: likelyCount = 0 } = swarm.view ?? {};
   const [unacknowledged, handled] = [pinned.filter(({ status }) => status === "new"), pinned.filter(({ status }) => status !== "new")];
   const [maydays, messages] = ["mayday", "message"].map((selected) => unacknowledged.filter(({ kind }) => kind === selected));
+  const endings = [...listEndings("mayday"), ...listEndings("survivor").filter(({ assignee, verdict }) => assignee || verdict === "person")];
+  getElement("pinned").classList.toggle("burst", pinned.length >= BURST_COUNT);
   render(getElement("pinned"),
-    createGroup("new-maydays", formatCount(maydays.length, "new mayday"), maydays.map(createIncidentCard)),
+    createGroup("new-maydays", formatCount(maydays.length, "new mayday"), maydays.map(createIncidentCard), createSilenceButton(maydays)),
     createGroup("new-messages", formatCount(countUrgentMessages(), "urgent message"), [
       ...messages.map(createIncidentCard), ...(omittedCount ? [createNode("p.muted", {}, `${omittedCount} earlier ones follow as you acknowledge these.`)] : []),
     ]),
     createGroup("failed-actions", formatCount(listFailures().length, "failed action"), listFailures().map(createFailureCard)),
+    createGroup("endings", `${endings.length} ended by the sender`, endings.map(createEndingCard), createNode("button.small.guarded", { click: () => dismissEndings(endings) }, "OK")),
     createGroup("handled-maydays", `${formatCount(handled.length, "mayday")} in progress`, handled.map(createHandledCard)));
   for (const [id, [first]] of Object.entries({ "new-maydays": maydays, "new-messages": messages })) {
     if (first && getAlarmID(first) !== firstAlarmIDs[id]) getElement(id).scrollTop = 0;
@@ -66,9 +106,13 @@ function renderPinned() {
   }
   if (likelyCursor > findingAlarm.cursor && performance.now() - findingAlarm.raisedAt > FINDING_ALARM_INTERVAL_MS) findingAlarm = { cursor: likelyCursor, raisedAt: performance.now() };
   setAlarms([
-    ...unacknowledged.map((incident) => ({ id: getAlarmID(incident), title: formatTitle(incident), text: incident.text, isEmergency: incident.kind === "mayday" })),
+    ...unacknowledged.filter((incident) => !silencedIDs.has(getAlarmID(incident)))
+      .map((incident) => ({ id: getAlarmID(incident), title: formatTitle(incident), text: incident.text, isEmergency: incident.kind === "mayday" })),
+    ...listLossAlarms(),
+    ...endings.filter(({ assignee }) => assignee).map((incident) => ({ id: `${incident.id} end`, title: `Ended by its sender: ${formatTitle(incident)}` })),
     ...(likelyCursor ? [{ id: `findings ${findingAlarm.cursor}`, title: formatCount(likelyCount, "likely survivor finding") }] : []),
   ]);
 }
 
+for (const type of ["click", "keydown"]) addEventListener(type, silenceLoss);
 onChange(renderPinned);

@@ -7,10 +7,10 @@ import { formatAge, formatCount, joinParts } from "/assets/format.js";
 import { getPositionAgeSeconds } from "/assets/handheld.js";
 import { onChange, scheduleRender, state } from "/assets/state.js";
 import { createCoordinates } from "/assets/widgets.js";
-import { describeDrone, formatSender } from "./format.js";
+import { describeDrone, formatPhoneContact, formatSender } from "./format.js";
 import { map } from "./map.js";
 import { COVERAGE_CLASSES } from "./style.js";
-import { getViewAgeSeconds, isCurrent, projectPosition, swarm, unprojectPoint } from "./swarm.js";
+import { getAgeSeconds, getViewAgeSeconds, isCurrent, projectPosition, swarm, unprojectPoint } from "./swarm.js";
 
 const RESULT_LIMIT = 8;
 const input = getInput("search");
@@ -33,18 +33,27 @@ function createResult(view, title, position, lines, address = "") {
     lines.map((line) => createNode("p.muted", {}, line)));
 }
 
-/** Returns the newer of the drones' report and the rescuer's own. A phone's own comes first. @param {MapView} view @param {Contact} contact */
+/** @typedef {{position: Position, ageSeconds: number, source: string}} Fix */
+
+/** Returns the position that a person's open mayday states. @param {MapView} view @param {Contact} contact @returns {Fix[]} */
+function listMaydayFixes(view, { address }) {
+  return view.pinned.flatMap((incident) => (incident.kind === "mayday" && incident.address === address && incident.position && !incident.position_source && !incident.sender_position
+    ? [{ position: incident.position, ageSeconds: getAgeSeconds((incident.maydays?.at(-1) ?? incident).sent_at), source: "position in the mayday" }] : []));
+}
+
+/** Returns a person's newest position. That of a phone's handheld counts only if there is no other. @param {MapView} view @param {Contact} contact */
 function locateRescuer(view, contact) {
   const heard = view.handhelds.find(([index]) => `h${index}` === contact.id);
-  const shared = state.positions.find(({ address, position }) => address === contact.address && position);
-  const coverage = heard && isCurrent() && COVERAGE_CLASSES[heard[4]].label;
-  const heardAge = heard ? heard[3] + getViewAgeSeconds() : Infinity;
-  if (shared && (contact.phone || getPositionAgeSeconds(shared) < heardAge)) {
-    return { position: shared.position, text: joinParts(coverage, `position from ${formatAge(getPositionAgeSeconds(shared))}`) };
+  const report = state.positions.find(({ address }) => address === contact.address);
+  const fixes = listMaydayFixes(view, contact);
+  if (report?.position) fixes.push({ position: report.position, ageSeconds: getPositionAgeSeconds(report), source: "position" });
+  if (heard && !(contact.phone && fixes.length)) {
+    const source = contact.phone ? `position of handheld ${contact.handheld}` : "position";
+    fixes.push({ position: unprojectPoint(view.origin, { x: heard[1], y: heard[2] }), ageSeconds: heard[3] + getViewAgeSeconds(), source });
   }
-  if (!heard) return { position: undefined, text: "No position has been reported" };
-  const source = contact.phone ? `position of handheld ${contact.handheld}` : "position";
-  return { position: unprojectPoint(view.origin, { x: heard[1], y: heard[2] }), text: joinParts(coverage, `${source} from ${formatAge(heardAge)}`) };
+  const [newest] = fixes.sort((a, b) => a.ageSeconds - b.ageSeconds);
+  const contactText = joinParts(contact.phone && formatPhoneContact(report), heard && isCurrent() && `handheld ${COVERAGE_CLASSES[heard[4]].label}`);
+  return { position: newest?.position, text: joinParts(contactText, newest ? `${newest.source} from ${formatAge(newest.ageSeconds)}` : "No position has been reported") };
 }
 
 /** A team's result is followed by its members. @param {MapView} view @param {string} query */

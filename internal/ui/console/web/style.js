@@ -16,6 +16,11 @@ export const COVERAGE_CLASSES = [
   { color: "#b48cff", label: "behind a partition" },
 ];
 
+export const PHONE_STATES = {
+  connected: { color: "#a9bccf", label: "phone, connected", symbol: "○" },
+  silent: { color: "#ff5c66", label: "phone, not connected", symbol: "○" },
+};
+
 /** @type {Record<string, {color: string, label: string, isFresh?: boolean}>} */
 export const DRONE_STATES = {
   reporting: { color: "#ffffff", label: "reporting", isFresh: true },

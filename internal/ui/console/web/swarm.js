@@ -11,6 +11,8 @@ export const swarm = {
   /** @type {MapView | null} */
   view: null,
   receivedAt: 0,
+  /** When the command post last heard a drone, or 0. */
+  heardAt: 0,
   /** @type {Error | null} why the latest request for the view failed */
   error: null,
 };
@@ -40,4 +42,5 @@ export const viewPoller = new Poller(() => requestJSON("/v1/console/map", { time
   if (!state.basePath) state.error = swarm.error; // until the handheld's own poller runs
   setChangeCount(swarm.error ? -1 : result.incident_revision); // a restart resets the count
   if (!swarm.error) Object.assign(swarm, { view: result, receivedAt: Date.now() });
+  if (!swarm.error && result.heard_drone_count) swarm.heardAt = swarm.receivedAt;
 });

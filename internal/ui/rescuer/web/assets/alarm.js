@@ -83,5 +83,6 @@ export function setAlarms(alarms) {
   if (added.length === 0) return;
   playSound(hasEmergency ? "siren" : "chime");
   const [{ id, title, text = "", isEmergency }] = added;
-  if (document.hidden && notifier?.active) notifier.showNotification(title, { body: text, tag: id, requireInteraction: isEmergency }).catch(console.warn);
+  const heading = added.length > 1 ? `${title} (+${added.length - 1} more)` : title;
+  if (document.hidden && notifier?.active) notifier.showNotification(heading, { body: text, tag: id, requireInteraction: isEmergency }).catch(console.warn);
 }

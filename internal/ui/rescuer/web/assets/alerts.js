@@ -4,18 +4,19 @@ import { requestJSON } from "./api.js";
 import { askConfirmation } from "./dialog.js";
 import { createNode, getElement, render } from "./dom.js";
 import { formatAge, formatFinding, formatName, formatPosition, formatTime, joinParts } from "./format.js";
-import { getPositionAgeSeconds } from "./handheld.js";
+import { getPositionAgeSeconds, isPhoneConnected } from "./handheld.js";
 import { createIncidentPoller, getEndState, isOpen, isOwnAssignee, isOwnAssignment, log, reloadAlerts } from "./incidents.js";
-import { getDirection } from "./location.js";
+import { getDirection, getDistance } from "./location.js";
 import { navigate } from "./navigation.js";
 import { createLocation, createSenderLocation } from "./people.js";
 import { createOrigin, createReports } from "./reports.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
-import { createActionButton, createCount, createOffsetPager } from "./widgets.js";
+import { createActionButton, createCount, createMarkerFields, createOffsetPager } from "./widgets.js";
 
 const SHOWN_POSITION_LIMIT = 100;
+const DISTANCE_STEP_METRES = 100;
 const MARKER_PAGE_LENGTH = 50;
 // This many ended maydays and as many answers stay above the findings.
 const PROMINENT_COUNT = 3;
@@ -32,10 +33,13 @@ export function revealAlert(elementID) {
   navigate({ tab: "alerts" });
 }
 
-/** Returns the open maydays of all other people, and the latest ended one of each who has no open one. */
+/** Returns the open maydays of all other people, and the latest ended one of each who has no open one. The nearest come first. */
 export function listEmergencies() {
   const others = (log.alerts?.maydays ?? []).filter(({ address }) => address !== state.status.address);
-  return others.filter((incident, index) => isOpen(incident) || others.findIndex(({ address }) => address === incident.address) === index);
+  const latest = new Map([...others].reverse().map((incident) => [incident.address, incident]));
+  // The steps keep the noise of a GPS fix from reordering the cards.
+  const getRank = (/** @type {Incident} */ { position, sender_position: senderPosition }) => Math.floor(getDistance(senderPosition ?? position) / DISTANCE_STEP_METRES);
+  return [...others.filter(isOpen).sort((a, b) => getRank(a) - getRank(b) || 0), ...others.filter((incident) => !isOpen(incident) && latest.get(incident.address) === incident)];
 }
 
 /** @param {Incident} incident */
@@ -63,9 +67,9 @@ function createDestination({ position, position_source: source, sender_position:
 }
 
 /** The owner can end the mayday of a phone that is lost, empty or revoked. @param {Incident} incident */
-async function cancelPhoneMayday({ callsign }) {
+async function cancelPhoneMayday({ callsign, address }) {
   if (!await askConfirmation(`Cancel the mayday of ${callsign}? Do this only if you know that ${callsign} is safe.`)) return;
-  await requestJSON(`${state.basePath}/phones/${encodeURIComponent(callsign)}/mayday`, { method: "DELETE" });
+  await requestJSON(`${state.basePath}/phones/${encodeURIComponent(address)}/mayday`, { method: "DELETE" });
   await reloadAlerts();
 }
 
@@ -106,17 +110,19 @@ function createMarkerCard(incident) {
   return createNode("article.card", { key: incident.id },
     createNode("h3", {}, `Marker ${incident.name ?? ""}`),
     incident.text && createNode("p.text", {}, incident.text),
+    createMarkerFields(incident),
     createDestination(incident),
     createOrigin(incident));
 }
 
 function createPositionsCard() {
-  const reports = state.positions.filter(({ address }) => address !== state.status.address).slice(0, SHOWN_POSITION_LIMIT);
-  return reports.length && createNode("article.card", { key: "positions" }, createNode("h3", {}, "Positions"), reports.map((report) => (
+  const reports = state.positions.filter(({ address }) => address !== state.status.address);
+  return reports.length && createNode("article.card", { key: "positions" }, createNode("h3", {}, "Positions"), reports.slice(0, SHOWN_POSITION_LIMIT).map((report) => (
     createNode("p.row", { key: report.address },
       createNode("bdi.grow", {}, formatName(report)),
       createNode("strong", {}, getDirection(report.position) || formatPosition(report.position)),
-      createNode("span.muted", {}, formatAge(getPositionAgeSeconds(report)))))));
+      createNode("span.muted", {}, joinParts(report.position && formatAge(getPositionAgeSeconds(report)), report.phone && !isPhoneConnected(report) && "phone not connected"))))),
+  reports.length > SHOWN_POSITION_LIMIT && createNode("p.muted", {}, `${reports.length - SHOWN_POSITION_LIMIT} more are not shown.`));
 }
 
 /** @param {number} offset */

@@ -3,25 +3,31 @@
 import { setAlarms } from "./alarm.js";
 import { formatEndTitle, formatRelease, formatSubject, hasUnseenFindings, listEmergencies, markFindingsSeen, revealAlert } from "./alerts.js";
 import { openConversation } from "./chat.js";
-import { getDeliveryAddress, listUnread } from "./conversations.js";
+import { formatContent, getDeliveryAddress, listUnread } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
-import { formatCount, formatName, formatStatus, formatTime, joinParts } from "./format.js";
+import { dismissEndings, listEndings } from "./endings.js";
+import { formatCaution, formatCount, formatName, formatStatus, formatTime, joinParts } from "./format.js";
 import { getEndState, isOpen, isOwnAssignee, isOwnAssignment, log } from "./incidents.js";
 import { getDirection } from "./location.js";
 import { createOwnMaydayBanner, isMaydayUnanswered, listCancellationNotices } from "./mayday.js";
 import { selectReports } from "./reports.js";
-import { onChange, state } from "./state.js";
+import { memoize, onChange, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 
-/** @typedef {import("./alarm.js").Alarm & {style?: string, isMinor?: boolean, open?: () => void}} Notice */
+/** @typedef {import("./alarm.js").Alarm & {style?: string, isMinor?: boolean, open?: () => void, dismiss?: () => void, coveredIDs?: string[]}} Notice */
 
-const MAX_SEEN_IDS = 1000;
+// It exceeds a mayday and its end for each of 2,500 rescuers.
+const MAX_SEEN_IDS = 6000;
+// This many unseen maydays, or ends of maydays, share one banner and one tap.
+const BURST_COUNT = 3;
+const NO_IDS = /** @type {string[]} */ ([]);
 // The alerts view keeps this many answers after they were seen.
 const KEPT_ANSWER_COUNT = 20;
 
-const loadSeenIDs = () => loadValue("seen", /** @type {string[]} */ ([]));
+const loadSeenIDs = () => loadValue("seen", NO_IDS);
+const getSeenIDs = memoize(() => [loadSeenIDs()], () => new Set(loadSeenIDs()));
 /** @param {{id: string}} notice */
-const isUnseen = ({ id }) => !loadSeenIDs().includes(id);
+const isUnseen = ({ id }) => !getSeenIDs().has(id);
 let firstNoticeID = "";
 // The likely_cursor at which the present banner of findings appeared, or 0 without one.
 let findingBannerCursor = 0;
@@ -101,6 +107,21 @@ function describeMayday(incident) {
   };
 }
 
+/** Replaces a burst of unseen notices with one that counts them. @param {Notice[]} notices @param {(count: number) => Partial<Notice>} describeBurst @returns {Notice[]} */
+function mergeBurst(notices, describeBurst) {
+  return notices.length < BURST_COUNT ? notices : [{ ...notices[0], coveredIDs: notices.map(({ id }) => id), ...describeBurst(notices.length) }];
+}
+
+/** A team mate may be on the way to a finding. Its assignee gets a notice of its own. @returns {Notice[]} */
+function listWithdrawalNotices() {
+  const endings = listEndings("survivor");
+  const [first, ...others] = endings.filter((incident) => !incident.actions?.some(isOwnAssignee));
+  return first ? [{
+    id: `withdrawals ${loadValue("ended-cursor.survivor", 0)}`, title: `${others.length ? `${others.length + 1} findings` : "Finding"} withdrawn as a false alarm`, style: "neutral",
+    text: joinParts(formatName(first), first.name, getDirection(first.position), others.length && "the others are under Alerts, Latest"), dismiss: () => dismissEndings(endings),
+  }] : [];
+}
+
 /** Returns the notices of each kind. */
 function listNotices() {
   const emergencies = listEmergencies();
@@ -108,21 +129,27 @@ function listNotices() {
   const ends = emergencies.filter((incident) => !isOpen(incident) && (incident.cursor > loadValue("first-cursor", 0) || incident.sender === state.status.id))
     .map((incident) => ({ id: `${incident.id} end${describeReopening(incident).idSuffix}`, title: formatEndTitle(incident), style: "good" }));
   const urgent = listUnread().filter((delivery) => delivery.urgent).reverse().map((delivery) => ({
-    id: delivery.id, title: `Urgent from ${formatName(delivery.from)}`, text: delivery.text ?? "Photo", open: () => openConversation(getDeliveryAddress(delivery)),
+    id: delivery.id, title: `Urgent from ${formatName(delivery.from)}`, text: joinParts(formatCaution(delivery), formatContent(delivery)), open: () => openConversation(getDeliveryAddress(delivery)),
   }));
   const answers = (log.alerts?.answered ?? []).filter((incident) => !isOutdatedAnswer(incident)).map(describeAnswer).filter(isUnseen)
     .sort((a, b) => Number(a.isMinor ?? false) - Number(b.isMinor ?? false));
-  return { maydays: [...maydays.filter(isUnseen), ...maydays.filter((notice) => !isUnseen(notice))], others: [listCancellationNotices().filter(isUnseen), urgent, answers], minor: [listFindingNotices(), ends.filter(isUnseen)] };
+  const unseenMaydays = maydays.filter(isUnseen);
+  return {
+    maydays: [...mergeBurst(unseenMaydays, (count) => ({ title: `${count} new MAYDAYS`, text: `Nearest: ${unseenMaydays[0].title}` })), ...maydays.filter((notice) => !isUnseen(notice))],
+    others: [listCancellationNotices().filter(isUnseen), urgent, answers],
+    minor: [listFindingNotices(), listWithdrawalNotices(), mergeBurst(ends.filter(isUnseen), (count) => ({ title: `${count} maydays have ended` }))],
+  };
 }
 
 /** Returns one banner for the first of notices. @param {Notice[]} notices */
 function createBanner([notice, ...others]) {
   if (!notice) return null;
   const acknowledge = () => {
-    saveValue("seen", [...loadSeenIDs(), notice.id].slice(-MAX_SEEN_IDS));
+    if (notice.dismiss) notice.dismiss();
+    else saveValue("seen", [...loadSeenIDs(), ...notice.coveredIDs ?? [notice.id]].slice(-MAX_SEEN_IDS));
     notice.open?.();
   };
-  return createNode(`div.banner.row.${notice.style ?? ""}.${notice.isEmergency && isUnseen(notice) ? "unseen" : ""}`, { key: notice.id },
+  return createNode(`div.banner.row.${notice.style ?? ""}.${notice.isEmergency && isUnseen(notice) ? "unseen" : ""}`, { key: notice.coveredIDs ? `burst ${notice.style}` : notice.id },
     createNode("div.grow", {},
       createNode("h3", {}, notice.title, others.length && ` (+${others.length} more)`),
       notice.text && createNode(notice.open ? "p.single-line" : "p.text", {}, notice.text)),
@@ -145,15 +172,15 @@ function listWarnings() {
 function renderBanners() {
   const { maydays = [], others = [], minor = [] } = state.status.address ? listNotices() : {};
   const hasUnseenMayday = maydays.some(isUnseen);
-  render(getElement("banners"),
+  render(getElement("own-banner"), createOwnMaydayBanner());
+  render(getElement("other-banners"),
     hasUnseenMayday && createBanner(maydays),
     others.map(createBanner),
-    createOwnMaydayBanner(),
     !hasUnseenMayday && createBanner(maydays),
     listWarnings().map((warning) => warning && createNode("p.banner.warning", {}, warning)),
     minor.map(createBanner));
   const unseen = [maydays, ...others, ...minor].flat().filter(isUnseen);
-  if (hasUnseenMayday || unseen.length && unseen[0].id !== firstNoticeID) getElement("banners").scrollTop = 0;
+  if (hasUnseenMayday || unseen.length && unseen[0].id !== firstNoticeID) getElement("other-banners").scrollTop = 0;
   firstNoticeID = unseen[0]?.id;
   setAlarms(unseen);
   advanceAnswerCursor();

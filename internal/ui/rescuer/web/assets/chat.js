@@ -3,15 +3,15 @@
 import { requestJSON, sleep } from "./api.js";
 import { appendToDraft, createComposer } from "./composer.js";
 import { TEAM_PREFIX, getTitle, listContacts, searchAddresses } from "./contacts.js";
-import { EXCERPT_LENGTH, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead, markUrgentRead } from "./conversations.js";
+import { EXCERPT_LENGTH, formatContent, getDeliveryAddress, groupMessages, isPhoto, listUnloaded, listUnread, markRead, markUrgentRead } from "./conversations.js";
 import { createNode, getElement, render } from "./dom.js";
-import { describeProgress, formatMissing, formatName, formatTime } from "./format.js";
-import { discardWithCopies, loadGuests } from "./guest-copies.js";
+import { createFile } from "./file-card.js";
+import { describePhones, describeProgress, formatCaution, formatMissing, formatName, formatTime } from "./format.js";
 import { addToOutbox, hasEarlierOutbox, loadEarlierOutbox, rosterPoller } from "./handheld.js";
-import { inbox } from "./inbox.js";
+import { findList, inbox, inboxLists } from "./inbox.js";
 import { findIncident } from "./incidents.js";
 import { getRoute, leaveRoute, navigate } from "./navigation.js";
-import { retryUnsent } from "./outgoing.js";
+import { discardUnsent, retryUnsent } from "./outgoing.js";
 import { createResponses } from "./responses.js";
 import { onChange, scheduleRender, state } from "./state.js";
 import { createLazyImage, createPictureButton, getAttachmentPath, getDataURL } from "./viewer.js";
@@ -65,7 +65,7 @@ function createIndex(conversations, unread) {
     return createNode("button.conversation.row", { key: address, click: () => openConversation(address) },
       createNode("span.grow", {},
         createNode("h3.single-line", {}, getTitle(address)),
-        latest && createNode("p.muted.single-line", {}, `${latest.received ? formatName(latest.received.from) : "You"}: ${latest.message.text?.slice(0, EXCERPT_LENGTH) ?? "Photo"}`)),
+        latest && createNode("p.muted.single-line", {}, `${latest.received ? formatName(latest.received.from) : "You"}: ${formatContent(latest.message).slice(0, EXCERPT_LENGTH)}`)),
       createCount(unreadByAddress.get(address)?.length ?? 0));
   };
   /** @param {{target: HTMLInputElement}} event */
@@ -85,10 +85,10 @@ function createIndex(conversations, unread) {
 function createProgress(sent) {
   const editText = () => {
     appendToDraft(view.address, sent);
-    discardWithCopies(sent.id);
+    discardUnsent(sent.id);
   };
   return [
-    createLabel(describeProgress(sent)),
+    [describeProgress(sent), ...describePhones(sent)].map((label) => createLabel(label)),
     (sent.urgent || (sent.recipient_count ?? 0) > 1 && sent.channel !== "all") && formatMissing(sent) && createNode("p.muted", {}, formatMissing(sent)),
     sent.revoked && sent.channel !== "all" && [
       createLabel({ style: "problem", text: `Revoked before receiving it: ${sent.revoked.map(formatName).join(", ")}` }),
@@ -97,7 +97,7 @@ function createProgress(sent) {
     sent.to && sent.state === "rejected" && createNode("div.row", {},
       createNode("button", { click: () => retryUnsent(sent.id) }, "Retry"),
       sent.text && createNode("button", { click: editText }, "Edit"),
-      createNode("button", { click: () => discardWithCopies(sent.id) }, "Discard")),
+      createNode("button", { click: () => discardUnsent(sent.id) }, "Discard")),
   ];
 }
 
@@ -105,6 +105,15 @@ function createProgress(sent) {
 function createPhoto({ bytes = "", content_type, attachment }) {
   const src = getDataURL(bytes, content_type);
   return attachment ? createLazyImage(getAttachmentPath(attachment), "Photo", src) : createNode("img", { src, alt: "Photo" });
+}
+
+/** @param {Delivery | Message} message @param {string} author */
+function createContent(message, author) {
+  if (!isPhoto(message)) return message.text === undefined ? createFile(message) : createNode("p.text", {}, message.text);
+  return [
+    createPictureButton("photo", createPhoto(message), `Photo from ${author}`),
+    message.original_size && createNode("p.muted", {}, `Reduced from ${message.original_size.replace("x", "×")} pixels. Small details may be lost.`),
+  ];
 }
 
 /** @param {Entry} entry */
@@ -118,14 +127,17 @@ function createMessageCard({ message, received, sent }) {
       author && createNode("strong", {}, createNode("bdi", {}, author), " "),
       addressees.length && createNode("strong", {}, `to ${addressees.map(formatName).join(", ")} `),
       formatTime(message.sent_at)),
-    isPhoto(message) ? createPictureButton("photo", createPhoto(message), `Photo from ${author ?? "you"}`) : createNode("p.text", {}, message.text),
+    received && formatCaution(received) && createLabel({ style: "waiting", text: formatCaution(received) }),
+    createContent(message, author ?? "you"),
     sent && createProgress(sent),
     message.urgent && createResponses(findIncident(message.id)));
 }
 
+const hasEarlierInbox = () => inboxLists.some(({ hasEarlier }) => hasEarlier);
+
 /** Whether the handheld may have unread messages of address that the lists do not hold. @param {string} address */
 function hasUnloaded(address) {
-  return listUnloaded().some((delivery) => getDeliveryAddress(delivery) === address && inbox[delivery.text ? "chat" : "photos"].hasEarlier);
+  return listUnloaded().some((delivery) => getDeliveryAddress(delivery) === address && findList(delivery)?.hasEarlier);
 }
 
 /** Loads history until the open conversation has its unread messages and more than it shows, or none is left. */
@@ -134,8 +146,8 @@ async function showEarlier() {
   const countMessages = () => groupMessages().get(opened.address)?.length ?? 0;
   const shownCount = Math.min(opened.shownLimit, countMessages());
   await loadEarlierOutbox();
-  while (opened === view && (inbox.chat.hasEarlier || inbox.photos.hasEarlier) && (countMessages() <= shownCount || hasUnloaded(opened.address))) {
-    await Promise.all([inbox.chat, inbox.photos].map((list) => list.hasEarlier && list.loadEarlier()));
+  while (opened === view && hasEarlierInbox() && (countMessages() <= shownCount || hasUnloaded(opened.address))) {
+    await Promise.all(inboxLists.map((list) => list.hasEarlier && list.loadEarlier()));
   }
   if (opened !== view) return;
   const list = getElement("message-list");
@@ -148,7 +160,7 @@ async function showEarlier() {
 /** Returns the loaders of the lists that may lack messages between the shown ones, because each list reaches back to another time. @param {Entry[]} shown */
 function listGapLoaders(shown) {
   const [firstTime, firstCursor] = [shown[0]?.time ?? Infinity, shown.find(({ received }) => received)?.received?.cursor ?? Infinity];
-  const lists = [inbox.chat, inbox.photos].filter(({ hasEarlier, deliveries: [oldest] }) => (
+  const lists = inboxLists.filter(({ hasEarlier, deliveries: [oldest] }) => (
     hasEarlier && shown.length && (!oldest || oldest.cursor > firstCursor || Date.parse(oldest.received_at) > firstTime)));
   const hasOutboxGap = hasEarlierOutbox() && Date.parse(state.outbox.at(-1)?.sent_at ?? "") > firstTime;
   return [...lists.map((list) => () => list.loadEarlier()), ...(hasOutboxGap ? [loadEarlierOutbox] : [])];
@@ -181,7 +193,7 @@ function trackScroll(list) {
 function createConversation(entries) {
   const opened = view;
   const followLatest = () => Object.assign(opened, { isFollowing: true, scrollTop: 0 });
-  const hasEarlier = entries.length > view.shownLimit || inbox.chat.hasEarlier || inbox.photos.hasEarlier || hasEarlierOutbox();
+  const hasEarlier = entries.length > view.shownLimit || hasEarlierInbox() || hasEarlierOutbox();
   return createNode("div.pane", { key: view.address, id: "conversation" },
     createNode("div.controls.row", {},
       createNode("button", { "aria-label": "Back to all conversations", click: () => leaveRoute("conversation") }, "‹ Back"),
@@ -217,12 +229,11 @@ function renderChat() {
   if (!list?.offsetParent) return;
   const entries = conversations.get(address) ?? [];
   fillGaps(entries);
-  loadGuests(address);
   if (view.isFollowing) {
     list.scrollTop = list.scrollHeight;
     view.scrollTop = list.scrollTop;
   }
-  if (overlay || document.hidden || !inbox.chat.isLoaded || !inbox.photos.isLoaded) return;
+  if (overlay || document.hidden || !inboxLists.every(({ isLoaded }) => isLoaded)) return;
   updateReadState(list, entries, unread.filter((delivery) => getDeliveryAddress(delivery) === address));
 }
 

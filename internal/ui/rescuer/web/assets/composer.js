@@ -1,9 +1,9 @@
 // The form that writes to a conversation. Its text is the saved draft, and has no other copy.
 
-import { listGuests } from "./conversations.js";
 import { createNode, getElement, getInput } from "./dom.js";
 import { formatName } from "./format.js";
-import { hasPendingCopies, sendToConversation } from "./guest-copies.js";
+import { listGuests } from "./guests.js";
+import { sendMessage } from "./outgoing.js";
 import { loadValue, saveValue } from "./storage.js";
 import { createActionButton, runAction } from "./widgets.js";
 
@@ -33,7 +33,7 @@ function countExcessBytes(address) {
   return new TextEncoder().encode(loadDraft(address).trim()).length - (address === "all" ? MAX_ALL_HANDS_BYTES : MAX_TEXT_BYTES);
 }
 
-/** Returns a JPEG in base64. The browser applies the orientation, and decodes an iPhone's HEIC. @param {File} file */
+/** Returns a JPEG. The browser applies the orientation, and decodes an iPhone's HEIC. @param {File} file @returns {Promise<Content>} */
 async function encodePhoto(file) {
   const image = Object.assign(new Image(), { src: URL.createObjectURL(file) });
   try {
@@ -49,7 +49,8 @@ async function encodePhoto(file) {
   context.fillStyle = "#fff"; // JPEG has no transparency
   context.fillRect(0, 0, canvas.width, canvas.height);
   context.drawImage(image, 0, 0, canvas.width, canvas.height);
-  return canvas.toDataURL("image/jpeg", 0.8).split(",")[1];
+  const originalSize = scale < 1 ? `${image.naturalWidth}x${image.naturalHeight}` : undefined;
+  return { content_type: "image/jpeg", bytes: canvas.toDataURL("image/jpeg", 0.8).split(",")[1], original_size: originalSize };
 }
 
 /** @param {string} address @param {() => void} onSent */
@@ -64,7 +65,7 @@ export function createComposer(address, onSent) {
   };
   /** @param {Content} content */
   const sendContent = (content) => {
-    sendToConversation(address, content);
+    sendMessage([address], content);
     onSent();
   };
   /** @param {Event} event */
@@ -82,7 +83,7 @@ export function createComposer(address, onSent) {
     const urgent = takeUrgency();
     isEncodingPhoto = true;
     try {
-      sendContent({ content_type: "image/jpeg", bytes: await encodePhoto(file), urgent });
+      sendContent({ ...await encodePhoto(file), urgent });
     } catch (error) {
       if (urgent) setDraftUrgent(address, true);
       throw error;
@@ -95,7 +96,6 @@ export function createComposer(address, onSent) {
   const handleKey = (event) => event.key === "Enter" && !event.shiftKey && !event.isComposing && matchMedia("(pointer: fine)").matches ? sendDraft(event) : undefined;
   return createNode("form.controls", { id: "composer", key: address, submit: sendDraft },
     guests.length && createNode("p.muted", {}, `Also goes to ${guests.map(formatName).join(", ")}`),
-    hasPendingCopies(address) && createNode("p.state.waiting", {}, "Loading the history. Further outsiders who wrote to this team get your message afterwards."),
     excessBytes > 0 && createNode("p.state.problem", { role: "alert" }, `Too long by ${excessBytes} bytes. Shorten it, or send it in parts.`),
     createNode("div.row", {},
       createNode("textarea", {

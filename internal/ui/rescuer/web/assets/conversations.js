@@ -1,30 +1,28 @@
-// Groups chat and photos by conversation. A conversation is identified by its address.
+// Groups texts, photos and files by conversation. A conversation is identified by its address.
 
 import { TEAM_PREFIX } from "./contacts.js";
-import { IMAGE_PREFIX, TEXT_PREFIX } from "./format.js";
-import { inbox } from "./inbox.js";
+import { BUILT_IN_PREFIX, IMAGE_PREFIX, formatFile } from "./format.js";
+import { inboxLists } from "./inbox.js";
 import { listSent, listUnsent } from "./outgoing.js";
 import { state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 
-// A team's conversation also goes to the latest MAX_GUESTS outsiders who wrote to it within GUEST_LIFETIME_MS.
-const MAX_GUESTS = 10;
-const GUEST_LIFETIME_MS = 12 * 3600_000;
 const MAX_SAVED_UNREAD = 500;
-const MAX_SAVED_TEAM_SENDERS = 500;
 export const EXCERPT_LENGTH = 200;
 
 /** @param {Content & {has_file?: boolean}} content */
-export const isPhoto = ({ content_type = "", bytes, has_file: hasFile }) => content_type.startsWith(IMAGE_PREFIX) && Boolean(bytes || hasFile);
+export const isPhoto = ({ content_type = "", bytes, has_file: hasFile }) => content_type.toLowerCase().startsWith(IMAGE_PREFIX) && Boolean(bytes || hasFile);
 /** @param {Content} content */
-const isChat = (content) => isPhoto(content) || (content.content_type ?? TEXT_PREFIX).startsWith(TEXT_PREFIX) && Boolean(content.text);
+const isChat = ({ content_type = "" }) => !content_type.toLowerCase().startsWith(BUILT_IN_PREFIX);
+/** It also serves the excerpt of an unread message, which has no bytes. @param {Content} content */
+export const formatContent = (content) => content.text ?? (content.content_type?.toLowerCase().startsWith(IMAGE_PREFIX) ? "Photo" : formatFile(content));
 /** @param {string} channel */
 const getChannelAddress = (channel) => (channel === "all" ? channel : TEAM_PREFIX + channel);
 /** @param {Delivery} delivery */
 export const getDeliveryAddress = (delivery) => (delivery.channel ? getChannelAddress(delivery.channel) : delivery.from.address);
 
 function listReceived() {
-  const deliveries = [...inbox.chat.deliveries, ...inbox.photos.deliveries];
+  const deliveries = inboxLists.flatMap((list) => list.deliveries);
   return deliveries.filter((delivery) => isChat(delivery) && !(delivery.channel && delivery.from.address === state.status.address)).sort((a, b) => a.cursor - b.cursor);
 }
 
@@ -51,41 +49,6 @@ export function groupMessages() {
   listUnsent().filter(isChat).forEach((sent) => addEntry(sent.to?.[0] ?? "", { time: Number.MAX_SAFE_INTEGER, sent, message: sent }));
   conversations.forEach((entries) => entries.sort((a, b) => a.time - b.time));
   return conversations;
-}
-
-/** @typedef {Pick<Delivery, "from" | "received_at"> & {address: string}} TeamSender the latest message of one sender to the team with address */
-
-const loadTeamSenders = () => loadValue("team-senders", /** @type {TeamSender[]} */ ([]));
-
-/** Returns the senders of the loaded team messages, of added and the saved ones, oldest first. @param {Delivery[]} added @returns {TeamSender[]} */
-function listTeamSenders(added = []) {
-  const loaded = [...added, ...listReceived()].map((delivery) => ({ address: getDeliveryAddress(delivery), from: delivery.from, received_at: delivery.received_at }));
-  const senders = new Map();
-  for (const sender of [...loadTeamSenders(), ...loaded.filter(({ address }) => address.startsWith(TEAM_PREFIX))]) {
-    const key = `${sender.address} ${sender.from.address}`;
-    if (!(Date.parse(senders.get(key)?.received_at) > Date.parse(sender.received_at))) senders.set(key, sender);
-  }
-  return [...senders.values()].sort((a, b) => Date.parse(a.received_at) - Date.parse(b.received_at));
-}
-
-/** Saves who wrote to each team, so that its guests are known however many other messages follow. @param {Delivery[]} added those outside the lists */
-export function saveTeamSenders(added = []) {
-  const senders = listTeamSenders(added).slice(-MAX_SAVED_TEAM_SENDERS);
-  if (JSON.stringify(senders) !== JSON.stringify(loadTeamSenders())) saveValue("team-senders", senders);
-}
-
-/** Whether address is a team's, and the handheld may have messages that the lists do not hold. @param {string} address */
-export const mayLackGuests = (address) => address.startsWith(TEAM_PREFIX) && Object.values(inbox).some(({ isLoaded, hasEarlier }) => !isLoaded || hasEarlier);
-
-/** Returns the outsiders who wrote to a team, and so must get its answers. @param {string} address */
-export const listGuests = (address) => selectGuests(address, listTeamSenders().filter((sender) => sender.address === address));
-
-/** @param {string} address @param {Pick<Delivery, "from" | "received_at">[]} deliveries each sender's latest one to that team, oldest first */
-export function selectGuests(address, deliveries) {
-  const newestTime = Date.parse(deliveries.at(-1)?.received_at ?? "");
-  const guests = deliveries.filter(({ from, received_at }) => TEAM_PREFIX + from.team !== address && newestTime - Date.parse(received_at) < GUEST_LIFETIME_MS);
-  const latest = [...new Map(guests.reverse().map(({ from }) => [from.address, from])).values()].slice(0, MAX_GUESTS);
-  return latest.filter((guest) => state.contacts.length === 0 || state.contacts.some(({ id }) => id === guest.id)); // not revoked
 }
 
 const loadReadCursors = () => loadValue("read", /** @type {Record<string, number>} */ ({}));
@@ -119,10 +82,8 @@ function listAfterReadCursors() {
 /**
  * Saves excerpts of the unread messages, so that they stay unread and listed however many others follow. Beyond
  * MAX_SAVED_UNREAD, the busiest conversations lose theirs first, and urgent messages count apart from others.
- * It also saves the teams' senders, which must outlast the lists too.
  */
 export function saveUnread() {
-  saveTeamSenders();
   /** @type {Map<string, number>} */
   const counts = new Map();
   const ranked = listUnread().reverse().map((delivery) => {
@@ -131,7 +92,7 @@ export function saveUnread() {
     counts.set(key, rank + 1);
     return { delivery, rank };
   });
-  const excerpts = ranked.sort((a, b) => a.rank - b.rank).slice(0, MAX_SAVED_UNREAD).map(({ delivery }) => ({ ...delivery, text: delivery.text?.slice(0, EXCERPT_LENGTH), bytes: undefined }));
+  const excerpts = ranked.sort((a, b) => a.rank - b.rank).slice(0, MAX_SAVED_UNREAD).map(({ delivery }) => ({ ...delivery, text: delivery.text?.slice(0, EXCERPT_LENGTH), bytes: undefined, data: undefined }));
   const joinIDs = (/** @type {Delivery[]} */ deliveries) => deliveries.map(({ id }) => id).join();
   if (joinIDs(excerpts) !== joinIDs(loadValue("unread", []))) saveValue("unread", excerpts);
 }

@@ -2,9 +2,12 @@
 
 export const TEXT_PREFIX = "text/";
 export const IMAGE_PREFIX = "image/";
-export const MAYDAY = "application/vnd.swarmnet.mayday+json";
+export const BUILT_IN_PREFIX = "application/vnd.swarmnet.";
+export const MAYDAY = `${BUILT_IN_PREFIX}mayday+json`;
 
 export const METRES_PER_DEGREE = 111_195;
+// A message that took longer than this to arrive says so.
+const DELAY_THRESHOLD_MS = 60_000;
 const COMPASS_POINTS = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"];
 const timeFormat = new Intl.DateTimeFormat([], { hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
 const dateFormat = new Intl.DateTimeFormat([], { month: "short", day: "numeric" });
@@ -59,26 +62,57 @@ export function formatPosition(position) {
   return (formatCoordinates(position) + (position.uncertainty_m ? ` ±${Math.ceil(position.uncertainty_m)} m` : "")).replaceAll(" ", "\u00a0");
 }
 
+/** Returns undefined if either position is unknown. @param {Position | undefined} origin @param {Position | undefined} target */
+export function getOffset(origin, target) {
+  if (!isPosition(origin) || !isPosition(target)) return undefined;
+  const north = (target.latitude - origin.latitude) * METRES_PER_DEGREE;
+  const east = (((target.longitude - origin.longitude + 540) % 360) - 180) * METRES_PER_DEGREE * Math.cos((origin.latitude * Math.PI) / 180);
+  return { north, east, metres: Math.hypot(east, north) };
+}
+
 /**
  * Returns the distance and compass direction from origin, such as "350 m NE".
  * @param {Position | undefined} origin
  * @param {Position | undefined} target
  */
 export function formatDirection(origin, target) {
-  if (!isPosition(origin) || !isPosition(target)) return "";
-  const north = (target.latitude - origin.latitude) * METRES_PER_DEGREE;
-  const east = (((target.longitude - origin.longitude + 540) % 360) - 180) * METRES_PER_DEGREE * Math.cos((origin.latitude * Math.PI) / 180);
-  const metres = Math.hypot(east, north);
+  const offset = getOffset(origin, target);
+  if (!offset) return "";
+  const { north, east, metres } = offset;
   if (metres < 15) return "here";
   const distance = metres < 995 ? `${Math.round(metres / 10) * 10} m` : `${(metres / 1000).toFixed(1)} km`;
   return `${distance} ${COMPASS_POINTS.at(Math.round(Math.atan2(east, north) / (Math.PI / 4)))}`;
 }
 
-/** Describes the state of an outgoing message. @param {Message} message @returns {Label} */
-export function describeProgress({ state, is_unsaved: isUnsaved, explanation = "", recipient_count: total = 0, undelivered_count: missingCount = 0 }) {
+/** Says what is unusual about the order or the age of a received message, or returns "". @param {Delivery} delivery */
+export function formatCaution({ flag, sent_at: sentAt, received_at: receivedAt }) {
+  const order = flag && { late: "Arrived after later messages", early: "Earlier messages are missing", maybe_repeat: "May have been shown before" }[flag];
+  return joinParts(order, Date.parse(receivedAt) - Date.parse(sentAt) > DELAY_THRESHOLD_MS && `Sent at ${formatTime(sentAt)}, arrived at ${formatTime(receivedAt)}`);
+}
+
+/** @param {Content} content */
+export const formatFile = ({ content_type: contentType = "", bytes }) => `File (${contentType.split(";")[0]}${bytes ? `, ${Math.ceil((bytes.length * 0.75) / 1000)} kB` : ""})`;
+
+/**
+ * Describes the state of a message at each phone that it names, once that phone's handheld may have it.
+ * @param {Message} message
+ * @param {{address: string, callsign: string}[]} expected further phones, which count as unconfirmed without a receipt
+ * @returns {Label[]}
+ */
+export function describePhones({ state, phones = [] }, expected = []) {
+  const unconfirmed = expected.filter(({ address }) => !phones.some((phone) => phone.address.toLowerCase() === address.toLowerCase()));
+  return state === "rejected" ? [] : [...phones, ...unconfirmed.map((phone) => ({ ...phone, state: /** @type {const} */ ("unconfirmed") }))].map(({ callsign, state: phoneState }) => ({
+    received: { style: "done", text: `On the phone of ${callsign}` },
+    unconfirmed: { style: "waiting", text: `Not yet confirmed by the phone of ${callsign}` },
+    not_paired: { style: "problem", text: `NOT received by ${callsign}: the phone is not paired` },
+  })[phoneState]);
+}
+
+/** Describes how far an outgoing message has come toward its handhelds. @param {Message} message @returns {Label} */
+export function describeProgress({ state, is_unsaved: isUnsaved, explanation = "", recipient_count: total = 0, undelivered_count: missingCount = 0, phones = [] }) {
   const receipts = total > 1 ? ` · received by ${total - missingCount} of ${total}` : "";
   return {
-    delivered: { style: "done", text: total > 1 ? `Delivered to all ${total}` : "Delivered" },
+    delivered: { style: phones.every((phone) => phone.state === "received") ? "done" : "stored", text: total > 1 ? `Delivered to all ${total} handhelds` : "Delivered to the handheld" },
     stored: { style: "stored", text: `Stored on two drones${receipts}` },
     queued: { style: "waiting", text: `Queued on this handheld${receipts}` },
     rejected: { style: "problem", text: explanation },

@@ -8,6 +8,8 @@ const [INITIAL_OUTBOX_LIMIT, MAX_OUTBOX_LIMIT] = [200, 1000];
 const STATUS_TIMEOUT_MS = 6000;
 const POSITION_POLL_MS = 5000;
 const ROSTER_POLL_MS = 30_000;
+// A handheld reports its phones every 15 s, so a connected phone outlasts two lost reports.
+const PHONE_SILENCE_SECONDS = 60;
 // Receipts are polled quickly for this long after a message was sent.
 const RECEIPT_WINDOW_MS = 10_000;
 
@@ -53,6 +55,11 @@ export async function loadEarlierOutbox() {
 
 /** Returns an age that keeps growing while the handheld does not answer. @param {PositionReport} report */
 export const getPositionAgeSeconds = (report) => (report.age_ms + Date.now() - state.positionsReceivedAt) / 1000;
+
+/** Returns the time since a phone's last known request to its handheld, or Infinity. @param {PositionReport} report */
+export const getContactAgeSeconds = (report) => ((report.contact_age_ms ?? Infinity) + Date.now() - state.positionsReceivedAt) / 1000;
+/** @param {PositionReport} report */
+export const isPhoneConnected = (report) => getContactAgeSeconds(report) < PHONE_SILENCE_SECONDS;
 
 /** @param {SubmitEvent} event */
 function submitToken(event) {

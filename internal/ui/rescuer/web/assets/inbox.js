@@ -1,7 +1,7 @@
-// The received chat and photos. Maydays, findings and markers come from the incident log instead.
+// The received texts, photos and files. Maydays, findings and markers come from the incident log instead.
 
 import { formatQuery, isRefusal, requestJSON, sleep } from "./api.js";
-import { IMAGE_PREFIX, TEXT_PREFIX } from "./format.js";
+import { BUILT_IN_PREFIX, IMAGE_PREFIX, TEXT_PREFIX } from "./format.js";
 import { scheduleRender, state } from "./state.js";
 import { loadValue, saveValue } from "./storage.js";
 
@@ -12,6 +12,15 @@ const RETRY_DELAY_MS = 1000;
 const POLL_PAUSE_MS = 200;
 const LONG_POLL_SECONDS = 15;
 const LONG_POLL_TIMEOUT_MS = 25_000;
+
+/** Returns the ordered and the flagged deliveries of a page, oldest first. @param {{deliveries: Delivery[], repeats?: Delivery[]}} page */
+const listEntries = ({ deliveries, repeats = [] }) => deliveries.concat(repeats.filter(({ flag }) => flag)).sort((a, b) => a.cursor - b.cursor);
+
+/** Keeps the last entry of each message. One that came early gets a second entry behind its predecessors. @param {Delivery[]} entries */
+function removeReplaced(entries) {
+  const latest = new Map(entries.map((entry) => [entry.id, entry]));
+  return entries.filter((entry) => latest.get(entry.id) === entry);
+}
 
 /** A DeliveryList holds a consecutive range of the deliveries of one type, up to the newest. */
 class DeliveryList {
@@ -26,7 +35,7 @@ class DeliveryList {
   /** @type {Promise<void> | null} */
   #loading = null;
 
-  /** @param {string} typePrefix @param {number} pageLength */
+  /** @param {string} typePrefix empty for the files, which are all other types that swarmnet does not define @param {number} pageLength */
   constructor(typePrefix, pageLength) {
     this.#typePrefix = typePrefix;
     this.#pageLength = pageLength;
@@ -44,22 +53,22 @@ class DeliveryList {
   }
 
   async #requestEarlier() {
-    const query = formatQuery({ before: this.#before, content_type: this.#typePrefix, limit: this.#pageLength });
-    /** @type {{deliveries: Delivery[], more: boolean}} */
-    const { deliveries, more } = await requestJSON(`${state.basePath}/inbox/history?${query}`);
-    this.hasEarlier = more;
-    this.#before = deliveries.at(-1)?.cursor ?? this.#before;
+    const query = formatQuery({ before: this.#before, content_type: this.#typePrefix, files: !this.#typePrefix || undefined, limit: this.#pageLength });
+    const page = await requestJSON(`${state.basePath}/inbox/history?${query}`);
+    const [entries, knownIDs] = [listEntries(page), new Set(this.deliveries.map(({ id }) => id))];
+    this.hasEarlier = page.more;
+    this.#before = entries[0]?.cursor ?? this.#before;
     this.#capacity += this.#pageLength;
-    this.deliveries = deliveries.filter(hasPayload).reverse().concat(this.deliveries);
+    this.deliveries = removeReplaced(entries.filter(({ id }) => !knownIDs.has(id))).concat(this.deliveries);
     this.isLoaded = true;
     scheduleRender();
   }
 
   /** Adds the new deliveries of this type. @param {Delivery[]} deliveries */
   append(deliveries) {
-    const matching = deliveries.filter((delivery) => delivery.content_type.startsWith(this.#typePrefix) && hasPayload(delivery));
+    const matching = deliveries.filter((delivery) => findList(delivery) === this);
     const knownIDs = new Set(matching.length ? this.deliveries.map(({ id }) => id) : []);
-    this.deliveries.push(...matching.filter(({ id }) => !knownIDs.has(id)));
+    if (matching.length) this.deliveries = removeReplaced(this.deliveries.concat(matching.filter(({ id, was_early: wasEarly }) => wasEarly || !knownIDs.has(id))));
   }
 
   /** Lowers the cursors above cursor, so that the deliveries of a lost disk precede all later ones. @param {number} cursor */
@@ -77,13 +86,17 @@ class DeliveryList {
   }
 }
 
-/** @param {Delivery} delivery */
-const hasPayload = ({ text, bytes }) => Boolean(text ?? bytes);
-
 /** @param {Delivery[]} deliveries @param {number} maxCursor */
 export const limitCursors = (deliveries, maxCursor) => deliveries.map((delivery) => ({ ...delivery, cursor: Math.min(delivery.cursor, maxCursor) }));
 
-export const inbox = { chat: new DeliveryList(TEXT_PREFIX, MAX_PAGE_LENGTH), photos: new DeliveryList(IMAGE_PREFIX, PHOTO_PAGE_LENGTH) };
+export const inbox = { chat: new DeliveryList(TEXT_PREFIX, MAX_PAGE_LENGTH), photos: new DeliveryList(IMAGE_PREFIX, PHOTO_PAGE_LENGTH), files: new DeliveryList("", PHOTO_PAGE_LENGTH) };
+export const inboxLists = Object.values(inbox);
+
+/** Returns undefined for a type that swarmnet defines. @param {Delivery} delivery @returns {DeliveryList | undefined} */
+export function findList({ content_type: contentType }) {
+  const hasPrefix = (/** @type {string} */ prefix) => contentType.toLowerCase().startsWith(prefix);
+  return hasPrefix(TEXT_PREFIX) ? inbox.chat : hasPrefix(IMAGE_PREFIX) ? inbox.photos : hasPrefix(BUILT_IN_PREFIX) ? undefined : inbox.files;
+}
 
 /**
  * Requests the page after cursor. A hidden page holds no request open, because a browser opens at most
@@ -120,11 +133,10 @@ async function findGap(savedCursor) {
  * @param {(cursor: number) => void} onGap gets the cursor at which the inbox resumes; a higher one may be of a lost disk
  */
 export async function followInbox(onReceived, onGap) {
-  const lists = Object.values(inbox);
   const handleGap = (/** @type {number} */ startCursor) => {
     state.hasInboxGap = true;
     onGap(startCursor);
-    lists.forEach((list) => list.rewind(startCursor));
+    inboxLists.forEach((list) => list.rewind(startCursor));
   };
   const gapCursor = await findGap(loadValue("received-cursor", state.status.inbox_cursor));
   if (gapCursor !== null) handleGap(gapCursor);
@@ -136,15 +148,15 @@ export async function followInbox(onReceived, onGap) {
     saveValue("received-cursor", cursor);
     isLoaded = true;
   };
-  Promise.all(lists.map((list) => list.start(cursor, firstCursor))).then(() => consumeLists([]));
+  Promise.all(inboxLists.map((list) => list.start(cursor, firstCursor))).then(() => consumeLists([]));
   for (;;) {
     const page = await pollInbox(cursor, isLoaded).catch(() => sleep(RETRY_DELAY_MS)); // the status poller reports a lost connection
     if (!page) continue;
     cursor = page.next_cursor;
     if (page.gap) handleGap(getStartCursor(page));
-    lists.forEach((list) => list.append(page.deliveries));
+    inboxLists.forEach((list) => list.append(listEntries(page)));
     if (isLoaded) consumeLists(page.deliveries.concat(page.repeats ?? []));
-    if (isLoaded) lists.forEach((list) => list.trim());
+    if (isLoaded) inboxLists.forEach((list) => list.trim());
     scheduleRender();
     if (!page.more) await sleep(POLL_PAUSE_MS);
   }

@@ -14,7 +14,7 @@ const MAX_WITHDRAWN_BATCHES = 100;
  */
 export const OUTCOME_GROUPS = [
   { style: "found", text: "with people", findings: ["people"] },
-  { style: "done", text: "nobody", findings: ["nobody"] },
+  { style: "stored", text: "nobody detected", findings: ["nobody"] },
   { style: "stored", text: "hot spot scans", findings: ["hot_spots", "no_hot_spots"] },
   { style: "waiting", text: "unsuitable", findings: ["not_scanned"] },
   { style: "problem", text: "no result", states: ["refused", "failed", "unknown"], isUpload: ({ error }) => Boolean(error) },

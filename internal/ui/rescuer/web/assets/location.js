@@ -1,12 +1,14 @@
 // The phone's own GPS. Browsers allow it only over HTTPS or on loopback.
 
 import { requestJSON } from "./api.js";
-import { formatDirection } from "./format.js";
+import { formatDirection, getOffset } from "./format.js";
 import { scheduleRender, state } from "./state.js";
 import { loadValue } from "./storage.js";
 
 const REPORT_INTERVAL_MS = 10_000;
 const FIX_LIFETIME_MS = 60_000;
+// The uncertainty of a fix grows at a walking pace once its renewal is overdue.
+const WALKING_METRES_PER_MS = 0.0015;
 
 /** @type {{position: Position, measuredAt: number} | null} */
 let fix = null;
@@ -16,8 +18,14 @@ let failure = "";
 
 /** The default is on for a paired phone, which may be far from its handheld, and where the handheld has no fix. */
 export const isLocationEnabled = () => loadValue("location", Boolean(state.status.phone || watchID || !state.status.position));
-const getPhonePosition = () => (fix && Date.now() - fix.measuredAt < FIX_LIFETIME_MS ? fix.position : undefined);
-const getOwnPosition = () => getPhonePosition() ?? state.status.position;
+
+function getPhonePosition() {
+  const ageMS = Date.now() - (fix?.measuredAt ?? -Infinity);
+  if (!fix || ageMS >= FIX_LIFETIME_MS) return undefined;
+  return { ...fix.position, uncertainty_m: (fix.position.uncertainty_m ?? 0) + Math.ceil(Math.max(0, ageMS - 2 * REPORT_INTERVAL_MS) * WALKING_METRES_PER_MS) };
+}
+
+const getOwnPosition = () => getPhonePosition() ?? state.status.handheld_position;
 /** Returns the position for a mayday. A paired phone without a fix may be far from its handheld, and says so. */
 export function getMaydayLocation() {
   const position = getOwnPosition();
@@ -27,11 +35,14 @@ export function getMaydayLocation() {
 /** @param {Position | undefined} position */
 export const getDirection = (position) => formatDirection(getOwnPosition(), position);
 
+/** Returns metres, or Infinity if either position is unknown. @param {Position | undefined} position */
+export const getDistance = (position) => getOffset(getOwnPosition(), position)?.metres ?? Infinity;
+
 /** @returns {Label} */
 export function describeLocation() {
   const position = getPhonePosition();
   if (position) return { style: "done", text: `This phone's GPS is accurate to ${position.uncertainty_m} m` };
-  const fallback = state.status.position ? `The position of the handheld${state.status.phone ? "" : " or its TAK device"} is used.` : "A mayday has no position.";
+  const fallback = state.status.handheld_position ? `The position of the handheld${state.status.phone ? "" : " or its TAK device"} is used.` : "A mayday has at most your last known position.";
   return { style: "waiting", text: `${isLocationEnabled() ? failure || "Waiting for a GPS fix." : "Off."} ${fallback}` };
 }
 

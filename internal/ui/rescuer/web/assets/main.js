@@ -9,6 +9,7 @@ import { isTokenRefused, requestJSON, startSession } from "./api.js";
 import { saveUnread } from "./conversations.js";
 import { rewindSavedCursors } from "./cursors.js";
 import { createNode, getElement, getInput, render } from "./dom.js";
+import { createEndingPoller, saveFirstCursor } from "./endings.js";
 import { formatCount } from "./format.js";
 import { connectHandheld } from "./handheld.js";
 import { followInbox } from "./inbox.js";
@@ -55,13 +56,13 @@ async function loadHandheldSelector() {
 onChange(renderHeader);
 await startSession();
 await connectHandheld(new URLSearchParams(location.search).get("as") || "default");
-saveValue("first-cursor", Math.min(loadValue("first-cursor", Infinity), state.status.inbox_cursor));
+saveFirstCursor();
 saveValue("answer-cursor", Math.min(loadValue("answer-cursor", state.status.inbox_read_cursor), state.status.inbox_cursor));
 followInbox(() => {
   saveUnread();
   alertPoller.wake();
 }, rewindSavedCursors);
-[alertPoller, maydayPoller, jobPoller, videoPoller, reportPoller, markerPoller, lookupPoller].forEach((poller) => poller.start());
+[alertPoller, maydayPoller, jobPoller, videoPoller, reportPoller, markerPoller, lookupPoller, createEndingPoller("survivor")].forEach((poller) => poller.start());
 startLocation();
 startSetup();
 if (!state.status.phone) loadHandheldSelector().catch(() => {}); // the page works without it

@@ -12,6 +12,9 @@ import { Poller, state } from "./state.js";
 import { loadValue } from "./storage.js";
 import { createLabel } from "./widgets.js";
 
+// Leaves space for the position and the order fields in the 4 KiB of a message to all hands.
+const MAX_TEXT_BYTES = 3000;
+
 /** @param {Message} message */
 const isMayday = (message) => message.content_type === MAYDAY;
 
@@ -89,6 +92,11 @@ getElement("mayday-open").addEventListener("click", () => {
   getInput("mayday-text").value ||= findShownMayday()?.data?.text ?? findOwnIncident()?.latest_text ?? "";
   dialog.returnValue = "";
   dialog.showModal();
+});
+// The field refuses a text that is too long with a message. A maxlength would cut a pasted one silently.
+getElement("mayday-text").addEventListener("input", () => {
+  const excessBytes = new TextEncoder().encode(JSON.stringify(getInput("mayday-text").value)).length - MAX_TEXT_BYTES;
+  getInput("mayday-text").setCustomValidity(excessBytes > 0 ? `Too long by ${excessBytes} bytes. Shorten it, and send the rest in the chat.` : "");
 });
 dialog.addEventListener("close", () => {
   if (dialog.returnValue !== "send") return;

@@ -18,7 +18,6 @@ const MAX_PHOTO_UNAVAILABLE_COUNT = 5;
 const MAX_SAVED_MAYDAY_COUNT = 100;
 const MAX_CANCELLATION_RETRY_COUNT = 60;
 const CANCELLATION_RETRY_DELAY_MS = 1000;
-const RECIPIENT_CODES = ["unknown_recipient", "recipient_revoked"];
 
 /** @type {SavedQueue<Message & {request?: {to: string[]}}>} */
 const queue = new SavedQueue("unsent", ({ id }) => id);
@@ -46,9 +45,6 @@ export const listUnsent = () => queue.listValues().map((message) => ({
   to: message.request?.to, bytes: photos.get(message.id), ...message, is_unsaved: !queue.isSaved(message.id), // the first format kept the recipients in request
 }));
 
-/** Returns undefined once the message is accepted or discarded. @param {string} id */
-export const getUnsentState = (id) => queue.findValue(id)?.state;
-
 /** Returns the outbox without the message whose request has no response yet, because listUnsent still has it. */
 export function listSent() {
   const { message, knownIDs } = activePost ?? {};
@@ -58,7 +54,8 @@ export function listSent() {
 }
 
 /** A photo waits in IndexedDB, because a few would fill localStorage and leave no space for a mayday. @param {string[]} to @param {Content & Pick<Message, "known_mayday_ids">} content */
-export async function sendMessage(to, { bytes, ...content }, id = createKey()) {
+export async function sendMessage(to, { bytes, ...content }) {
+  const id = createKey();
   /** @type {Message} */
   const message = { ...content, id, state: "pending", sent_at: new Date().toISOString(), to, has_file: Boolean(bytes) };
   const file = bytes ? new Blob([bytes]) : undefined;
@@ -113,10 +110,10 @@ async function retryCancellation(id, body) {
 
 /** @param {Message} message */
 async function postMessage(message) {
-  const { id, to = [], content_type, text, data, urgent } = message;
+  const { id, to = [], content_type, text, data, urgent, original_size } = message;
   const known_mayday_ids = message.known_mayday_ids?.map((knownID) => loadAcceptedMaydayIDs()[knownID] ?? knownID);
   const bytes = message.has_file ? await loadPhoto(id) : message.bytes;
-  const body = JSON.stringify({ to, content_type, text, data, bytes, urgent, known_mayday_ids });
+  const body = JSON.stringify({ to, content_type, text, data, bytes, urgent, original_size, known_mayday_ids, include_guests: content_type !== MAYDAY });
   try {
     if (message.has_file && !bytes) throw new Error("the browser no longer has the photo");
     if (content_type !== MAYDAY) activePost = { message, knownIDs: new Set(state.outbox.map((sent) => sent.id)) };
@@ -131,14 +128,8 @@ async function postMessage(message) {
     if (content_type === MAYDAY) await reloadAlerts();
     discardUnsent(id);
   } catch (error) {
-    if (!(to.length > 1 && error instanceof Problem && RECIPIENT_CODES.includes(error.code))) {
-      queue.updateValue(id, { state: "rejected", explanation: `Not sent: ${getErrorText(error)}` });
-      if (error instanceof Problem && error.code === "maydays_unknown") retryCancellation(id, body);
-      return;
-    }
-    // One guest who is gone must not keep a team's message from the others, so each address gets its own.
-    to.slice(1).forEach((address, index) => sendMessage([address], { content_type, text, data, bytes, urgent }, `${id}-${index}`));
-    queue.updateValue(id, { to: to.slice(0, 1) });
+    queue.updateValue(id, { state: "rejected", explanation: `Not sent: ${getErrorText(error)}` });
+    if (error instanceof Problem && error.code === "maydays_unknown") retryCancellation(id, body);
   } finally {
     if (activePost?.message === message) activePost = null;
   }

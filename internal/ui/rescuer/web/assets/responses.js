@@ -1,12 +1,13 @@
 // What the command post did about a mayday, a survivor report or an urgent message.
 
 import { createNode } from "./dom.js";
-import { formatStatus, formatTime } from "./format.js";
+import { formatStatus, formatTime, joinParts } from "./format.js";
 
-/** Returns the latest status and every answer. @param {Incident | undefined} incident */
+/** Returns the latest status and every answer. An incident that is new again shows its answers as earlier ones. @param {Incident | undefined} incident */
 export function createResponses(incident) {
-  const latest = incident?.actions?.at(-1);
+  const [latest, isNew] = [incident?.actions?.at(-1), incident?.status === "new"];
   return incident && latest && createNode("div.response", {},
-    createNode(`p.state.${incident.status === "new" ? "waiting" : "done"}`, {}, `Command post: ${formatStatus(incident)} · ${formatTime(latest.sent_at)}`),
-    incident.actions?.map(({ message_id: key, text }) => text && createNode("p.text", { key }, `“${text}”`)));
+    createNode(`p.state.${isNew ? "waiting" : "done"}`, {},
+      joinParts(`Command post: ${formatStatus(incident)}`, isNew ? incident.kind === "mayday" && "latest mayday" : formatTime(latest.sent_at))),
+    incident.actions?.map(({ message_id: key, text, sent_at: sentAt }) => text && createNode("p.text", { key }, `${isNew ? `Earlier answer, ${formatTime(sentAt)}: ` : ""}“${text}”`)));
 }

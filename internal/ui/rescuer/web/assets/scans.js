@@ -9,7 +9,7 @@ import { OUTCOME_GROUPS, getBatch, isJobOpen, listing, selectJobs, showJob, with
 import { createScanPictures, createUnscannedPicture } from "./picture.js";
 import { createResponses } from "./responses.js";
 import { onChange, state } from "./state.js";
-import { canRetry, canRetryUpload, discardUpload, enqueueFiles, listUploads, retryAllJobs, retryJobs, retryUpload, supplyFile } from "./uploads.js";
+import { awaitsCoverage, canRetry, canRetryUpload, discardUpload, enqueueFiles, listUploads, retryAllJobs, retryJobs, retryUpload, supplyFile } from "./uploads.js";
 import { createVideoUploadCards, insertVideoCards } from "./videos.js";
 import { createActionButton, createLabel, createPager, createWarnings } from "./widgets.js";
 
@@ -23,12 +23,12 @@ const REPORT_STYLES = { blocked: "problem", stored: "stored", delivered: "done" 
 /** @type {Upload | null} */
 let uploadAwaitingFile = null;
 
-/** Only the finding "nobody" may read as an all-clear. @param {Job} job @returns {Label} */
+/** No result reads as an all-clear, because the detector can miss a person. @param {Job} job @returns {Label} */
 function describeJob({ state: jobState, finding, result }) {
   const count = result?.detections?.length ?? 0;
   return {
     people: { style: "found", text: formatCount(count, "possible survivor") },
-    nobody: { style: "done", text: "Scanned: nobody found" },
+    nobody: { style: "stored", text: "Scanned: no person detected" },
     hot_spots: { style: "stored", text: `${formatCount(count, "hot spot")}; not searched for people` },
     no_hot_spots: { style: "stored", text: "No hot spots; not searched for people" },
     not_scanned: { style: "waiting", text: UNSUITABLE_TITLES[result?.verdict ?? ""] ?? "Inconclusive: the scan may have missed people" },
@@ -70,10 +70,12 @@ function createJobCard(job) {
   return createNode(`article.card.${label.style}`, { key: job.id, "data-state": job.state },
     createLabel(label, "h3"),
     createNode("p.muted", {}, joinParts(job.name, formatTime(job.submitted_at), job.urgent && "urgent", job.late && "late")),
+    job.finding === "nobody" && !job.result?.resolution_m && createNode("p.muted", {}, "The ground resolution is unknown, so a person may have been too small to detect."),
     job.finding && createWarnings(job.result?.warnings),
     isScanned && job.result ? createScanPictures(job, job.result) : createUnscannedPicture(job, isJobOpen(job) || job.state === "unknown" ? "NO RESULT" : "NOT SCANNED"),
     createReportStatus(job),
     createExplanation(job, hasNoResult || isJobOpen(job) && Boolean(job.late || job.reason)),
+    awaitsCoverage(job) && createNode("p", {}, "This page submits it again as soon as a drone is in range."),
     canRetry(job) && createNode("button.primary", { click: () => retryJobs([job]) }, "Run it late"));
 }
 

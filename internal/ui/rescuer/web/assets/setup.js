@@ -15,8 +15,8 @@ import { createActionButton, createLabel, runAction } from "./widgets.js";
 
 /** @type {WakeLockSentinel | null} */
 let wakeLock = null;
-/** @type {{callsign: string, paired_at: string}[]} */
-let phones = [];
+/** @type {{phones: Phone[], revoked?: Phone[]}} */
+let phoneList = { phones: [] };
 /** @type {Pairing | null} */
 let pairing = null;
 let notifierFailure = "";
@@ -83,24 +83,37 @@ function createPhoneCards() {
 }
 
 async function loadPhones() {
-  ({ phones } = await requestJSON(`${state.basePath}/phones`));
+  phoneList = await requestJSON(`${state.basePath}/phones`);
   rosterPoller.refresh();
+}
+
+/** @param {string} callsign @param {boolean} isSamePerson */
+async function requestPairing(callsign, isSamePerson) {
+  pairing = await requestJSON(`${state.basePath}/phones`, { method: "POST", body: JSON.stringify({ callsign, same_person: isSamePerson }) });
+  await loadPhones();
 }
 
 async function pairPhone() {
   const callsign = getInput("pairing-callsign").value.trim();
-  if (phones.some((phone) => phone.callsign.toLowerCase() === callsign.toLowerCase()) && !await askConfirmation(`Disconnect the present phone of ${callsign}?`)) return;
-  pairing = await requestJSON(`${state.basePath}/phones`, { method: "POST", body: JSON.stringify({ callsign }) });
+  const isUsed = (/** @type {Phone[]} */ phones = []) => phones.some((phone) => phone.callsign.toLowerCase() === callsign.toLowerCase());
+  const question = `${callsign} was used on this handheld. Pair another person, under a numbered callsign and without the messages of ${callsign}?`
+    + `${isUsed(phoneList.phones) ? ` This disconnects the present phone of ${callsign}.` : ""} For the same person, use “New phone” instead.`;
+  if ((isUsed(phoneList.phones) || isUsed(phoneList.revoked)) && !await askConfirmation(question)) return;
+  await requestPairing(callsign, false);
   getInput("pairing-callsign").value = "";
-  await loadPhones();
 }
 
 /** @param {string} callsign */
-async function revokePhone(callsign) {
-  const hasMayday = log.alerts?.maydays.some((incident) => incident.address === `${callsign}@${state.status.id}` && isOpen(incident));
+async function replacePhone(callsign) {
+  if (await askConfirmation(`Is the new phone for the same ${callsign}? It reads all private messages of ${callsign}, and the earlier phone is disconnected.`)) await requestPairing(callsign, true);
+}
+
+/** @param {Phone} phone */
+async function revokePhone({ callsign, address }) {
+  const hasMayday = log.alerts?.maydays.some((incident) => incident.address === address && isOpen(incident));
   const warning = `${callsign} has an active MAYDAY, and will get no answer to it. It stays active until you cancel it under Alerts. `;
   if (!await askConfirmation(`${hasMayday ? warning : ""}Revoke the phone of ${callsign}?`)) return;
-  await requestJSON(`${state.basePath}/phones/${encodeURIComponent(callsign)}`, { method: "DELETE" });
+  await requestJSON(`${state.basePath}/phones/${encodeURIComponent(address)}`, { method: "DELETE" });
   pairing = null;
   await loadPhones();
 }
@@ -119,6 +132,15 @@ function createPairingCodes({ callsign, url, qr_code, certificate_qr_code, certi
   ];
 }
 
+/** @param {Phone} phone @param {boolean} isRevoked */
+function createPhoneRow(phone, isRevoked) {
+  const { callsign } = phone;
+  return createNode("div.row.wrap", { key: callsign },
+    createNode("p.grow", {}, createNode("bdi", {}, callsign), createNode("span.muted", {}, ` · ${isRevoked ? "not paired" : formatTime(phone.paired_at)}`)),
+    createActionButton("New phone", () => replacePhone(callsign), { key: `replace ${callsign}`, style: "small" }),
+    !isRevoked && createActionButton("Revoke", () => revokePhone(phone), { key: `revoke ${callsign}`, style: "small" }));
+}
+
 function createPairingCard() {
   const submit = (/** @type {Event} */ event) => {
     event.preventDefault();
@@ -126,9 +148,8 @@ function createPairingCard() {
   };
   return createNode("article.card", { id: "pairing" },
     createNode("h3", {}, "Phones of this handheld"),
-    phones.map(({ callsign, paired_at }) => createNode("div.row.wrap", { key: callsign },
-      createNode("p.grow", {}, createNode("bdi", {}, callsign), createNode("span.muted", {}, ` · ${formatTime(paired_at)}`)),
-      createActionButton("Revoke", () => revokePhone(callsign), { key: `revoke ${callsign}`, style: "small" }))),
+    phoneList.phones.map((phone) => createPhoneRow(phone, false)),
+    phoneList.revoked?.map((phone) => createPhoneRow(phone, true)),
     createNode("form.row.wrap", { submit },
       createNode("input.grow", { id: "pairing-callsign", placeholder: "Callsign", "aria-label": "Callsign of the new phone", autocomplete: "off" }),
       createActionButton("Pair", pairPhone, { style: "primary" })),

@@ -16,6 +16,7 @@ const PARALLEL_JOB_COUNT = 3;
 const INPUT_LIFETIME_MS = 24 * 3600_000;
 const FILE_SAVE_TIMEOUT_MS = 5000;
 const PERMANENT_REASONS = ["execution_failed", "unknown_kind"];
+const OUTAGE_REASONS = ["no_coverage", "no_standby"];
 
 /**
  * @typedef {object} Upload
@@ -49,7 +50,7 @@ function getParallelJobCount() {
 
 /** @returns {Upload[]} oldest first */
 export const listUploads = () => queue.listValues();
-/** @returns {Record<string, {fileKey: string, savedAt: number}>} the saved file of each job that may need a retry */
+/** @returns {Record<string, {fileKey: string, savedAt: number, refused?: Job, isRetried?: boolean}>} the saved file of each job that may need a retry */
 const loadInputs = () => loadValue("inputs", {});
 /** @param {Job} job */
 export const canRetry = (job) => !isJobOpen(job) && job.state !== "succeeded" && !PERMANENT_REASONS.includes(job.reason ?? "");
@@ -136,6 +137,7 @@ async function submitUpload(upload, signal) {
     // The wait paces the queue. If it fails, the poller shows the outcome.
     if (isJobOpen(job) && !job.allow_late) showJob((job = await requestJSON(`${state.basePath}/jobs/${job.id}?wait=30s`).catch(() => job)));
     releaseInputs([job]);
+    retryAfterOutage([job]);
   } catch (error) {
     if (signal.aborted) return; // the tab that holds the lease repeats the upload with the same key
     fileSaves.delete(upload.key);
@@ -171,10 +173,28 @@ function releaseInputs(jobs) {
   }
 }
 
+/** Whether this browser submits the image of job again once a drone is in range. @param {Job} job */
+export const awaitsCoverage = ({ id }) => Boolean(loadInputs()[id]?.refused);
+
+/** Records those of jobs that an outage has refused, and retries each recorded one once, as soon as a drone is in range. @param {Job[]} jobs */
+function retryAfterOutage(jobs) {
+  for (const job of jobs.filter(({ state: jobState, reason = "" }) => jobState === "refused" && OUTAGE_REASONS.includes(reason))) {
+    const input = loadInputs()[job.id];
+    if (input && !input.refused && !input.isRetried) saveValue("inputs", { ...loadInputs(), [job.id]: { ...input, refused: job } });
+  }
+  if (state.error || state.status.drones.length === 0) return;
+  for (const [id, { refused, ...input }] of Object.entries(loadInputs())) {
+    if (!refused) continue;
+    retryJobs([refused]);
+    saveValue("inputs", { ...loadInputs(), [id]: { ...input, isRetried: true } });
+  }
+}
+
 addEventListener("beforeunload", (event) => {
   if (listUploads().some(({ key, error }) => !error && (hasUnsavedFiles() || !queue.isSaved(key)))) event.preventDefault();
 });
 onChange(() => {
   startUploads();
   releaseInputs(listing.jobs);
+  retryAfterOutage(listing.jobs);
 });

@@ -15,8 +15,8 @@ const VIDEO_NAME = /\.(mp4|mov|m4v|mkv|webm|avi|ts|mts|m2ts|mpe?g|wmv|flv|3gp)$/
 const TELEMETRY_NAME = /\.srt$/i;
 const MAX_SHOWN_GAPS = 5;
 const MAX_LISTED_DETECTIONS = 12; // the API's limit
-/** @type {Record<string, string>} only the finding "nobody" may look like an all-clear */
-const FINDING_STYLES = { people: "found", nobody: "done", hot_spots: "stored", no_hot_spots: "stored", not_scanned: "problem" };
+/** @type {Record<string, string>} no finding looks like an all-clear */
+const FINDING_STYLES = { people: "found", nobody: "stored", hot_spots: "stored", no_hot_spots: "stored", not_scanned: "problem" };
 
 /** @typedef {{key: string, name: string, parameters: Record<string, string | boolean>, error?: string}} VideoUpload */
 
@@ -73,12 +73,12 @@ async function sendNextUpload() {
   const { key, parameters } = upload;
   const progress = (activeUpload = { key, sentShare: 0, controller: new AbortController() });
   try {
-    const isWithdrawn = isBatchWithdrawn(parameters.batch);
-    const video = await uploadForm(`${state.basePath}/videos?${formatQuery({ ...parameters, report: !isWithdrawn })}`, key, forms.get(key), progress.controller.signal, (sentShare) => {
+    const wasWithdrawn = isBatchWithdrawn(parameters.batch);
+    const video = await uploadForm(`${state.basePath}/videos?${formatQuery({ ...parameters, report: !wasWithdrawn })}`, key, forms.get(key), progress.controller.signal, (sentShare) => {
       progress.sentShare = sentShare;
       scheduleRender();
     });
-    if (!isWithdrawn && isBatchWithdrawn(parameters.batch)) await repeatWithdrawal(String(parameters.batch));
+    if (!wasWithdrawn && isBatchWithdrawn(parameters.batch)) await repeatWithdrawal(String(parameters.batch));
     videos = [video, ...videos.filter(({ id }) => id !== video.id)];
     endUpload(key);
   } catch (error) {
@@ -117,6 +117,9 @@ function createProgress(video) {
 }
 
 /** @param {Video} video */
+const isWithdrawn = (video) => video.finding === "people" && (video.withdrawn || isBatchWithdrawn(video.batch));
+
+/** @param {Video} video */
 function createOutcome(video) {
   const { result, gaps = [], error } = video;
   const gapTexts = gaps.slice(0, MAX_SHOWN_GAPS).map((gap) => `Not scanned from ${formatOffset(gap.start_s)} to ${formatOffset(Math.ceil(gap.end_s))}: ${gap.reason}`);
@@ -124,15 +127,16 @@ function createOutcome(video) {
   return [
     error && gaps.length === 0 && createNode("p", {}, error),
     createWarnings([...gapTexts, ...(result?.warnings ?? []).filter((warning) => !warning.startsWith("not scanned from "))]),
-    result && createVideoPeople(result, video.finding === "hot_spots" ? "Hot spot" : undefined),
-    result?.detections.length === MAX_LISTED_DETECTIONS && createNode("p.muted", {}, `Only the ${MAX_LISTED_DETECTIONS} most probable are shown here.`),
+    result && !isWithdrawn(video) && createVideoPeople(result, video.finding === "hot_spots" ? "Hot spot" : undefined),
+    !isWithdrawn(video) && result?.detections.length === MAX_LISTED_DETECTIONS && createNode("p.muted", {}, `Only the ${MAX_LISTED_DETECTIONS} most probable are shown here.`),
     createActionButton("Dismiss", () => changeVideo(video, "DELETE"), { key: `dismiss ${video.id}` }),
   ];
 }
 
 /** @param {Video} video */
 function createVideoCard(video) {
-  const label = { style: FINDING_STYLES[video.finding ?? ""] ?? "waiting", text: `Video: ${video.summary ?? "scanning"}` };
+  const label = isWithdrawn(video)
+    ? { style: "waiting", text: "Video: its reports are withdrawn" } : { style: FINDING_STYLES[video.finding ?? ""] ?? "waiting", text: `Video: ${video.summary ?? "scanning"}` };
   return createNode(`article.card.video.${label.style}`, { key: video.id, "data-state": video.state },
     createLabel(label, "h3"),
     createNode("p.muted", {}, joinParts(video.name, video.duration_s > 0 && `${formatOffset(video.duration_s)} long`, formatTime(video.submitted_at), video.submitted_by)),
