@@ -32,7 +32,7 @@ type occupancy struct {
 }
 
 // checkWork requires that paced compute is honest: every result was paid for in full, no row was
-// worked on before it arrived, and no drone did two pieces at once.
+// worked on before it arrived, and no drone did more pieces at once than it has cores.
 func (c *checker) checkWork() {
 	occupancies := map[processor][]occupancy{}
 	var processors []processor // in a repeatable order
@@ -64,10 +64,13 @@ func (c *checker) checkWork() {
 	for _, key := range processors {
 		pieces := occupancies[key]
 		slices.SortFunc(pieces, func(a, b occupancy) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
-		for index := 1; index < len(pieces); index++ {
-			if previous, next := pieces[index-1], pieces[index]; next.start < previous.end-roundingTolerance {
-				c.addViolation(Evidence, "%s worked on %s and %s at once, for %v", key.drone, previous.jobID, next.jobID, previous.end-next.start)
+		var running []occupancy
+		for _, next := range pieces {
+			running = slices.DeleteFunc(running, func(previous occupancy) bool { return next.start >= previous.end-roundingTolerance })
+			if coreCount := c.Paced.GetPace(key.drone).CoreCount; len(running) >= coreCount {
+				c.addViolation(Evidence, "%s worked on %s and %s at once, and so on %d pieces with %d cores", key.drone, running[0].jobID, next.jobID, len(running)+1, coreCount)
 			}
+			running = append(running, next)
 		}
 	}
 }
@@ -109,12 +112,14 @@ func (c *checker) checkPieces(record *history.Job, entry history.AuditRecord) (i
 	// The handheld's history, not the drone, bounds when a row can have arrived.
 	submittedAt, uploadTime := (record.Submitted.Time - entry.Time - c.ClockTolerance).Duration(), c.getMinUploadTime(work.Bytes)
 	consumedRows, rowCount := 0, workmodel.GetRowCount(work)
-	for _, piece := range recorded.Pieces {
+	for index, piece := range recorded.Pieces {
 		required := time.Duration(float64(duration) * (workmodel.GetDoneShare(work, piece.EndRow) - workmodel.GetDoneShare(work, consumedRows)))
 		earliest := submittedAt + uploadTime*time.Duration(piece.EndRow)/time.Duration(rowCount) - uploadBurst
 		switch {
 		case piece.EndRow <= consumedRows || piece.EndRow > rowCount || piece.EndedAt > 0:
 			c.addViolation(Evidence, "%s recorded a piece of %s out of order: %+v", entry.Drone, record.ID, piece)
+		case index > 0 && piece.StartedAt < recorded.Pieces[index-1].EndedAt-roundingTolerance: // only a split, with its halo, uses two cores
+			c.addViolation(Evidence, "%s worked on two pieces of one part of %s at once", entry.Drone, record.ID)
 		case piece.StartedAt < max(piece.ArrivedAt, earliest):
 			c.addViolation(Evidence, "%s worked on %d rows of %s %v before they had arrived", entry.Drone, piece.EndRow, record.ID, max(piece.ArrivedAt, earliest)-piece.StartedAt)
 		case piece.EndedAt-piece.StartedAt < required-roundingTolerance:

@@ -48,7 +48,7 @@ func (r *run) addPacedExecution(t *testing.T, drone mesh.NodeID, submitted histo
 // newPacedRun returns a correct run in which j0 is split and uploaded within firstUploadTime.
 func newPacedRun(t *testing.T, firstUploadTime time.Duration) *run {
 	r := newCorrectRun()
-	r.config.Paced = &scenario.Scenario{Drones: []scenario.DroneGroup{{Count: 3, ComputeFactor: 1}}, Jobs: scenario.Jobs{ComputeSpread: 0.2}}
+	r.config.Paced = &scenario.Scenario{Drones: []scenario.DroneGroup{{Count: 3, ComputeFactor: 1, Cores: 1}}, Jobs: scenario.Jobs{ComputeSpread: 0.2}}
 	r.config.Paced.Radio.Handheld.DeviceMbit = 20
 	for _, event := range r.events {
 		if event.Kind == history.JobSubmitted && event.Job == "j0" {
@@ -91,4 +91,18 @@ func TestDishonestPacingIsFound(t *testing.T) {
 		require.NotEmpty(t, violations, name)
 		require.Contains(t, violations[0].Detail, variant.expected, name)
 	}
+}
+
+func TestDroneMayDoOnePieceOnEachCore(t *testing.T) {
+	r := newPacedRun(t, 170*time.Millisecond)
+	r.config.Paced.Drones[0].Cores = 2
+	work := r.getRecord(audit.Stopped, "j1").Work
+	r.getRecord(audit.Stopped, "j2").Work.ClockUS = work.ClockUS
+	require.Empty(t, r.checkHistory())
+	r.getRecord(audit.Stopped, "j3").Work.ClockUS = work.ClockUS
+	require.Contains(t, r.checkHistory()[0].Detail, "3 pieces with 2 cores")
+
+	r.config.Paced.Drones[0].Cores = 8
+	work.Pieces[1].EndedAt = work.Pieces[2].EndedAt
+	require.Contains(t, r.checkHistory()[0].Detail, "two pieces of one part")
 }

@@ -146,7 +146,7 @@ func (m *Model) getCondition(id mesh.NodeID, link *trace.Link, at time.Duration,
 	}
 	// The ends are ordered, so that both compute the same rounding errors.
 	a, b := min(id, link.Peer), max(id, link.Peer)
-	if m.isBlocked(a, b, isMesh, at) {
+	if m.isBlocked(a, b, at) {
 		return linkCondition{}
 	}
 	for _, fault := range m.getActiveFaults(at) {
@@ -161,7 +161,7 @@ func (m *Model) getCondition(id mesh.NodeID, link *trace.Link, at time.Duration,
 				condition.jamLoss = max(condition.jamLoss, event.Loss)
 			}
 		case scenario.EventLinkChange:
-			if isMesh == (event.Links == scenario.LinksMesh) && (len(fault.Nodes) == 0 || fault.hasNode(a) || fault.hasNode(b)) {
+			if a.IsDrone() && isMesh == (event.Links == scenario.LinksMesh) && (len(fault.Nodes) == 0 || fault.hasNode(a) || fault.hasNode(b)) {
 				condition.delayMS, condition.rateMbit = cmp.Or(event.DelayMS, condition.delayMS), cmp.Or(event.RateMbit, condition.rateMbit)
 			}
 		case scenario.EventLinkStorm:
@@ -180,11 +180,8 @@ func (m *Model) getCondition(id mesh.NodeID, link *trace.Link, at time.Duration,
 
 // isBlocked reports whether a blockage covers time at. Each interval of maxBlockage draws its own Poisson
 // arrivals, so only two intervals can reach a given time.
-func (m *Model) isBlocked(a, b mesh.NodeID, isMesh bool, at time.Duration) bool {
-	perMinute := m.Trace.Access.BlockagesPerMinute
-	if isMesh {
-		perMinute = m.Trace.Mesh.BlockagesPerMinute
-	}
+func (m *Model) isBlocked(a, b mesh.NodeID, at time.Duration) bool {
+	perMinute := m.Trace.GetChannel(a, b).BlockagesPerMinute
 	if perMinute == 0 {
 		return false
 	}

@@ -23,9 +23,8 @@ const (
 	broadcastTolerance = time.Millisecond
 )
 
-// band is a node's radio for one kind of link.
+// band is one radio of a node. A handheld's direct links share the radio of its access links.
 type band struct {
-	channel  *scenario.Channel
 	total    budget
 	linkMbit float64
 }
@@ -34,6 +33,8 @@ type band struct {
 type portLink struct {
 	history *trace.Link
 	band    *band
+	channel *scenario.Channel
+	mbit    float64 // without a link_change
 	budget  budget
 	control controlMeter
 	// slowdown is the factor by which the margin lengthens the airtime, as of the latest updateLink.
@@ -74,8 +75,8 @@ func (s *Shaper) NewPort(id mesh.NodeID) *Port {
 	t, limits := s.model.Trace, s.model.Scenario.GetRadioRates()
 	p := &Port{
 		shaper: s, id: id, histories: t.GetLinks(id),
-		meshBand:   band{&t.Mesh, newBudget(limits.MeshTotalMbit), limits.MeshLinkMbit},
-		accessBand: band{&t.Access, newBudget(limits.AccessTotalMbit), min(limits.DeviceMbit, limits.AccessTotalMbit)},
+		meshBand:   band{newBudget(limits.MeshTotalMbit), limits.MeshLinkMbit},
+		accessBand: band{newBudget(limits.AccessTotalMbit), min(limits.DeviceMbit, limits.AccessTotalMbit)},
 		randomKey:  noise.Hash(noise.DeriveKey(t.Seed, noise.StreamReception, uint64(id)), uint64(s.now())),
 	}
 	if id.IsHandheld() {
@@ -111,8 +112,14 @@ func (p *Port) getBand(isMesh bool) *band {
 
 func (p *Port) getLink(index int) *portLink {
 	if p.links[index] == nil {
-		band := p.getBand(index < p.meshLinkCount)
-		p.links[index] = &portLink{history: &p.histories[index], band: band, budget: newBudget(band.linkMbit), marginStep: -1}
+		band, model := p.getBand(index < p.meshLinkCount), p.shaper.model
+		mbit := band.linkMbit
+		if direct := model.Scenario.Radio.Direct; p.id.IsHandheld() && p.peers[index].IsHandheld() {
+			mbit = min(direct.RateMbit, direct.DeviceMbit)
+		}
+		p.links[index] = &portLink{
+			history: &p.histories[index], band: band, channel: model.Trace.GetChannel(p.id, p.peers[index]), mbit: mbit, budget: newBudget(mbit), marginStep: -1,
+		}
 	}
 	return p.links[index]
 }
@@ -120,8 +127,8 @@ func (p *Port) getLink(index int) *portLink {
 // updateLink returns a link that is up, with the rate that it has under condition.
 func (p *Port) updateLink(index int, condition linkCondition, step trace.Step) *portLink {
 	link := p.getLink(index)
-	link.budget.nanosecondsPerByte, link.slowdown = getNanosecondsPerByte(*cmp.Or(condition.rateMbit, &link.band.linkMbit)), 1
-	if edgeRate := link.band.channel.EdgeRateFraction; edgeRate < 1 {
+	link.budget.nanosecondsPerByte, link.slowdown = getNanosecondsPerByte(*cmp.Or(condition.rateMbit, &link.mbit)), 1
+	if edgeRate := link.channel.EdgeRateFraction; edgeRate < 1 {
 		link.slowdown = 1 / (1 - (1-edgeRate)*getEdgeFraction(p.getMargin(link, condition, step)))
 	}
 	return link
@@ -199,7 +206,7 @@ func (p *Port) Send(destination radio.Address, data []byte, marking radio.Markin
 	}
 }
 
-// appendUpLinks appends the mesh or the access links that are up.
+// appendUpLinks appends the mesh links that are up, or the access links and direct links.
 func (p *Port) appendUpLinks(links []*portLink, isMesh bool, at time.Duration, step trace.Step) []*portLink {
 	first, end := p.meshLinkCount, len(p.links)
 	if isMesh {
@@ -243,18 +250,18 @@ func (p *Port) Accept(transmission *Transmission) {
 
 	marginDB := p.getMargin(link, condition, step)
 	p.randomKey = noise.Hash(p.randomKey, 0)
-	if noise.GetUniform(p.randomKey) < max(getLoss(band.channel.Loss, marginDB), condition.jamLoss) {
+	if noise.GetUniform(p.randomKey) < max(getLoss(link.channel.Loss, marginDB), condition.jamLoss) {
 		p.statistics.LostPackets++
 		return
 	}
-	delayMS := *cmp.Or(condition.delayMS, &band.channel.DelayMS) * (1 + maxJitterFraction*noise.GetUniform(noise.Hash(p.randomKey, 1)))
+	delayMS := *cmp.Or(condition.delayMS, &link.channel.DelayMS) * (1 + maxJitterFraction*noise.GetUniform(noise.Hash(p.randomKey, 1)))
 	due := arrival + time.Duration(delayMS*float64(time.Millisecond))
 	if arrival >= link.lastArrival {
 		due = max(due, link.lastDue)
 		link.lastArrival, link.lastDue = arrival, due
 	}
 	packet := p.shaper.receptionPool.get()
-	signalDBm := sensitivityDBm + marginDB + band.channel.SignalNoiseDB*noise.GetNormal(noise.Hash(p.randomKey, 2))
+	signalDBm := sensitivityDBm + marginDB + link.channel.SignalNoiseDB*noise.GetNormal(noise.Hash(p.randomKey, 2))
 	*packet = reception{transmission.Source, signalDBm, append(packet.data[:0], transmission.Data...)}
 	p.inbound.push(due, packet)
 }

@@ -46,7 +46,7 @@ func TestBlockagesHaveTheirRateAndDuration(t *testing.T) {
 	for index := range 6 {
 		wasUp := true
 		for at := time.Duration(0); at < duration; at += step {
-			isUp := !model.isBlocked(d(index), h(index), false, at)
+			isUp := !model.isBlocked(d(index), h(index), at)
 			sampleCount++
 			if !isUp {
 				downCount++
@@ -55,7 +55,7 @@ func TestBlockagesHaveTheirRateAndDuration(t *testing.T) {
 				blockageCount++
 			}
 			wasUp = isUp
-			require.False(t, model.isBlocked(d(0), d(1), true, at))
+			require.False(t, model.isBlocked(d(0), d(1), at))
 		}
 	}
 	require.InEpsilon(t, 6*duration.Minutes(), blockageCount, 0.1)

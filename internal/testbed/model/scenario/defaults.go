@@ -44,7 +44,7 @@ func decodeElement[Fields any](decode func(any) error, element *Fields, defaults
 // UnmarshalYAML supplies the omitted keys.
 func (g *DroneGroup) UnmarshalYAML(decode func(any) error) error {
 	type fields DroneGroup
-	return decodeElement(decode, (*fields)(g), fields{Pattern: PatternPatrol, SpeedMPS: [2]float64{12, 22}, ComputeFactor: 1})
+	return decodeElement(decode, (*fields)(g), fields{Pattern: PatternPatrol, SpeedMPS: [2]float64{12, 22}, ComputeFactor: 1, Cores: 1})
 }
 
 // UnmarshalYAML supplies the omitted keys.
@@ -63,6 +63,13 @@ func (p *Phase) UnmarshalYAML(decode func(any) error) error {
 func (s *Share) UnmarshalYAML(decode func(any) error) error {
 	type fields Share
 	return decodeElement(decode, (*fields)(s), fields{Share: 1})
+}
+
+// UnmarshalYAML supplies the omitted keys.
+func (r *DirectRadio) UnmarshalYAML(decode func(any) error) error {
+	defaults := newDefaultScenario().Radio.Handheld
+	defaults.RangeM = 200
+	return decodeElement(decode, (*HandheldRadio)(r), defaults)
 }
 
 // applyDependentDefaults sets the omitted keys whose defaults depend on other keys.

@@ -7,5 +7,8 @@ import (
 
 // GetPace returns the emulated speed of drone.
 func (s *Scenario) GetPace(drone mesh.NodeID) workmodel.Pace {
-	return workmodel.Pace{ComputeFactor: s.GetDroneGroup(drone).ComputeFactor, Spread: s.Jobs.ComputeSpread, Seed: s.Seed, FixedWork: Seconds(s.Jobs.WorkMS / 1000).Duration()}
+	group := s.GetDroneGroup(drone)
+	return workmodel.Pace{
+		ComputeFactor: group.ComputeFactor, CoreCount: group.Cores, Spread: s.Jobs.ComputeSpread, Seed: s.Seed, FixedWork: Seconds(s.Jobs.WorkMS / 1000).Duration(),
+	}
 }

@@ -116,6 +116,7 @@ type DroneGroup struct {
 	SpeedMPS        [2]float64 `yaml:"speed_mps"`
 	Region          Region     `yaml:"region"`
 	ComputeFactor   float64    `yaml:"compute_factor"`
+	Cores           int        `yaml:"cores"` // how many pieces of scan work a drone may do at once
 	DeviateFraction float64    `yaml:"deviate_fraction"`
 }
 
@@ -127,6 +128,7 @@ type HandheldGroup struct {
 	JobWeight     float64   `yaml:"job_weight"`
 	MessageWeight float64   `yaml:"message_weight"`
 	Placement     Placement `yaml:"placement"`
+	DroneLossDB   float64   `yaml:"drone_loss_db,omitempty"` // further loss on the group's links to drones
 }
 
 // PlacementKind is a spatial distribution of handhelds.
@@ -214,6 +216,7 @@ type Recipients struct {
 type Radio struct {
 	Drone    DroneRadio    `yaml:"drone"`
 	Handheld HandheldRadio `yaml:"handheld"`
+	Direct   *DirectRadio  `yaml:"direct,omitempty"` // nil if handhelds do not hear each other
 	Air      Air           `yaml:"air"`
 	// DiscloseLimits configures the nodes with the rates of Drone and Handheld.
 	DiscloseLimits bool `yaml:"disclose_limits"`
@@ -269,6 +272,9 @@ type HandheldRadio struct {
 	Channel    `yaml:",inline"`
 	DeviceMbit float64 `yaml:"device_mbit"`
 }
+
+// DirectRadio describes direct links, between two handhelds.
+type DirectRadio HandheldRadio
 
 // GetLimits returns the rates that nodes are configured with: the true ones, or field mode's default.
 func (s *Scenario) GetLimits() radio.Limits {

@@ -117,6 +117,10 @@ func (s *Scenario) validateValues() error {
 	v.validateLoad()
 	v.validateChannel("radio.drone", s.Radio.Drone.Channel)
 	v.validateChannel("radio.handheld", s.Radio.Handheld.Channel)
+	if direct := s.Radio.Direct; direct != nil {
+		v.validateChannel("radio.direct", direct.Channel)
+		requireRange(v, "radio.direct.device_mbit", direct.DeviceMbit, 0.001, 100_000)
+	}
 	requireRange(v, "radio.drone.total_mbit", s.Radio.Drone.TotalMbit, 0.001, 100_000)
 	requireRange(v, "radio.drone.mean_link_lifetime_s", s.Radio.Drone.MeanLinkLifetimeS, 0.25, 1e9)
 	requireRange(v, "radio.handheld.device_mbit", s.Radio.Handheld.DeviceMbit, 0.001, 100_000)
@@ -150,6 +154,7 @@ func (v *validator) validateGroups() {
 		requireRange(v, path+".region[2]", group.Region[2], group.Region[0], v.Area.WidthM)
 		requireRange(v, path+".region[3]", group.Region[3], group.Region[1], v.Area.HeightM)
 		requireRange(v, path+".compute_factor", group.ComputeFactor, 0.001, 1000)
+		requireRange(v, path+".cores", group.Cores, 1, 1024)
 		requireRange(v, path+".deviate_fraction", group.DeviateFraction, 0, 1)
 	}
 	v.requireCondition(v.GetDroneCount() >= 1 && v.GetDroneCount() <= int(mesh.MaxDroneID), "drones", "expected 1 to %d drones, found %d", mesh.MaxDroneID, v.GetDroneCount())
@@ -159,6 +164,7 @@ func (v *validator) validateGroups() {
 		requireUniqueName(path, group.Name)
 		requireRange(v, path+".count", group.Count, 1, maxHandheldCount)
 		requireRange(v, path+".walk_mps", group.WalkMPS, 0, 100)
+		requireRange(v, path+".drone_loss_db", group.DroneLossDB, 0, 200)
 		requireRange(v, path+".job_weight", group.JobWeight, 0, 1e9)
 		requireRange(v, path+".message_weight", group.MessageWeight, 0, 1e9)
 		requireOneOf(v, path+".placement.kind", group.Placement.Kind, PlacementUniform, PlacementClustered, PlacementPoint)

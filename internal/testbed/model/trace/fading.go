@@ -25,7 +25,9 @@ const (
 // the pair and the step. Any step therefore costs levelCount hashes and needs no history.
 type fading struct {
 	scenario.Channel
-	endCorrelation float64
+	// lossDB lowers every margin, and a distance below minDistanceM counts as that.
+	lossDB, minDistanceM float64
+	endCorrelation       float64
 	// The midpoint of an interval of 2<<level steps is weights[level] times the sum of the ends, plus
 	// Gaussian noise with the standard deviation sigmas[level].
 	weights, sigmas [levelCount]float64
@@ -35,12 +37,20 @@ func newFading(channel scenario.Channel) fading {
 	getCorrelation := func(steps int) float64 {
 		return math.Exp(-float64(steps) * StepDuration.Seconds() / float64(channel.CorrelationTimeS))
 	}
-	f := fading{Channel: channel, endCorrelation: getCorrelation(maxStepCount)}
+	f := fading{Channel: channel, minDistanceM: 1, endCorrelation: getCorrelation(maxStepCount)}
 	for level := range levelCount {
 		r := getCorrelation(1 << level)
 		f.weights[level] = r / (1 + r*r)
 		f.sigmas[level] = channel.ShadowingSigmaDB * math.Sqrt((1-r*r)/(1+r*r))
 	}
+	return f
+}
+
+// withLoss returns f for access links with a further loss. Traces have no height, so a drone directly overhead would
+// overcome any loss unless the distance were at least its altitude.
+func (f fading) withLoss(lossDB float64) fading {
+	const altitudeM = 120
+	f.lossDB, f.minDistanceM = lossDB, altitudeM
 	return f
 }
 
@@ -51,14 +61,14 @@ func getShadowingKey(seed uint64, a, b mesh.NodeID) uint64 {
 	return noise.DeriveKey(seed, noise.StreamShadowing, GetPairKey(a, b))
 }
 
-// getPathMargin returns the margin without shadowing. Distances below 1 m count as 1 m.
+// getPathMargin returns the margin without shadowing.
 func (f *fading) getPathMargin(distanceM float64) float64 {
-	return 10 * f.PathLossExponent * math.Log10(f.RangeM/max(distanceM, 1))
+	return 10*f.PathLossExponent*math.Log10(f.RangeM/max(distanceM, f.minDistanceM)) - f.lossDB
 }
 
 // getDistance is the inverse of getPathMargin.
 func (f *fading) getDistance(pathMarginDB float64) float64 {
-	return f.RangeM * math.Pow(10, -pathMarginDB/(10*f.PathLossExponent))
+	return f.RangeM * math.Pow(10, -(pathMarginDB+f.lossDB)/(10*f.PathLossExponent))
 }
 
 func getInnovation(key uint64, step int) float64 {

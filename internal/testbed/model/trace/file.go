@@ -110,7 +110,7 @@ func openDirectory(directory string, load func(*loader)) (*Trace, error) {
 		return nil, fmt.Errorf("trace %s: expected a valid header of version %d, found version %d", directory, formatVersion, t.Version)
 	}
 	t.nodes = make([]*node, t.DroneCount+t.HandheldCount)
-	t.meshFading, t.accessFading = newFading(t.Mesh), newFading(t.Access)
+	t.createFadings()
 	l := &loader{trace: t, file: file, fileSize: info.Size()}
 	load(l)
 	if l.err != nil {

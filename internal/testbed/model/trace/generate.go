@@ -1,10 +1,12 @@
 package trace
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
 
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
 )
 
@@ -37,7 +39,11 @@ func Generate(s *scenario.Scenario) (*Trace, error) {
 		}
 	}
 	for i := range s.Handhelds {
-		t.generateWalks(&s.Handhelds[i], s.Area.GetRegion())
+		group := &s.Handhelds[i]
+		t.generateWalks(group, s.Area.GetRegion())
+		if members := s.GetHandheldMembers(group.Name); group.DroneLossDB > 0 {
+			t.DroneLosses = append(t.DroneLosses, DroneLoss{members[0], members[len(members)-1], group.DroneLossDB})
+		}
 	}
 	builder := newLinkBuilder(t)
 	if t.Mesh.CorrelationTimeS == 0 {
@@ -46,9 +52,17 @@ func Generate(s *scenario.Scenario) (*Trace, error) {
 	if t.Access.CorrelationTimeS == 0 {
 		t.Access.CorrelationTimeS = t.Mesh.CorrelationTimeS
 	}
-	t.meshFading, t.accessFading = newFading(t.Mesh), newFading(t.Access)
-	builder.storeLinks(0, builder.buildLinks(0, t.DroneCount, &t.meshFading))
-	builder.storeLinks(t.DroneCount, builder.buildLinks(t.DroneCount, len(t.nodes), &t.accessFading))
+	if s.Radio.Direct != nil {
+		t.Direct = new(s.Radio.Direct.Channel)
+		t.Direct.CorrelationTimeS = cmp.Or(t.Direct.CorrelationTimeS, t.Mesh.CorrelationTimeS)
+	}
+	t.createFadings()
+	drones, handhelds := nodeRange{0, t.DroneCount}, nodeRange{t.DroneCount, len(t.nodes)}
+	builder.storeLinks(drones, builder.buildLinks(drones, drones, t.getFading))
+	builder.storeLinks(handhelds, builder.buildLinks(handhelds, drones, t.getFading))
+	if t.Direct != nil {
+		builder.storeLinks(handhelds, builder.buildLinks(handhelds, handhelds, t.getFading))
+	}
 	t.Statistics = t.computeStatistics()
 	return t, nil
 }
@@ -62,7 +76,8 @@ func (t *Trace) solveCorrelationTime(builder *linkBuilder, expectedS float64) {
 		channel.CorrelationTimeS = scenario.Seconds(correlationTimeS)
 		candidate := newFading(channel)
 		var totals lifetimeTotals
-		for _, links := range builder.buildLinks(0, t.DroneCount, &candidate) {
+		drones := nodeRange{0, t.DroneCount}
+		for _, links := range builder.buildLinks(drones, drones, func(_, _ mesh.NodeID) *fading { return &candidate }) {
 			for _, link := range links {
 				totals.addLink(link, t.StepCount)
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vuhara/swarmnet/internal/base/geo"
+	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/parallel"
 )
 
@@ -59,26 +60,38 @@ func (b *linkBuilder) visitCells(index int, cellSizeM, marginM float64, visit fu
 	}
 }
 
-// buildLinks returns, for each node index in [first, end), its links to drones of a lower index.
-func (b *linkBuilder) buildLinks(first, end int, f *fading) [][]Link {
-	cutoffM := max(f.getDistance(HysteresisDB-maxShadowingSigmas*f.ShadowingSigmaDB), NearbyRangeFactor*f.RangeM)
+// nodeRange holds the node indexes from first to before end.
+type nodeRange struct{ first, end int }
+
+// getCutoff returns the distance beyond which a link neither comes up nor can be raised by a storm.
+func (f *fading) getCutoff() float64 {
+	return max(f.getDistance(HysteresisDB-maxShadowingSigmas*f.ShadowingSigmaDB), NearbyRangeFactor*f.RangeM)
+}
+
+// buildLinks returns, for each of nodes, its links to those of peers that have a lower index.
+func (b *linkBuilder) buildLinks(nodes, peers nodeRange, getFading func(a, b mesh.NodeID) *fading) [][]Link {
+	fadings, cutoffM := make([]*fading, nodes.end-nodes.first), 0.0
+	for offset := range fadings {
+		fadings[offset] = getFading(b.trace.getNodeID(nodes.first+offset), b.trace.getNodeID(peers.first))
+		cutoffM = max(cutoffM, fadings[offset].getCutoff())
+	}
 	cellSizeM := max(cutoffM/2, 1000)
 	grid := map[[2]int][]int{}
-	for drone := range b.trace.DroneCount {
-		b.visitCells(drone, cellSizeM, cutoffM, func(cell [2]int) { grid[cell] = append(grid[cell], drone) })
+	for peer := peers.first; peer < peers.end; peer++ {
+		b.visitCells(peer, cellSizeM, cutoffM, func(cell [2]int) { grid[cell] = append(grid[cell], peer) })
 	}
-	links := make([][]Link, end-first)
-	parallel.Run(end-first, runtime.GOMAXPROCS(0), func(offset int) {
-		index := first + offset
+	links := make([][]Link, len(fadings))
+	parallel.Run(len(fadings), runtime.GOMAXPROCS(0), func(offset int) {
+		index := nodes.first + offset
 		var candidates []int
 		b.visitCells(index, cellSizeM, 0, func(cell [2]int) { candidates = append(candidates, grid[cell]...) })
 		slices.Sort(candidates)
-		for _, drone := range slices.Compact(candidates) {
-			if drone >= index {
+		for _, peer := range slices.Compact(candidates) {
+			if peer >= index {
 				break
 			}
-			if transitions, isNearby := b.computeTransitions(index, drone, f, cutoffM); len(transitions) > 0 || isNearby && index < b.trace.DroneCount {
-				links[offset] = append(links[offset], Link{b.trace.getNodeID(drone), transitions})
+			if transitions, isNearby := b.computeTransitions(index, peer, fadings[offset], cutoffM); len(transitions) > 0 || isNearby && index < b.trace.DroneCount {
+				links[offset] = append(links[offset], Link{b.trace.getNodeID(peer), transitions})
 			}
 		}
 	})
@@ -120,12 +133,13 @@ func (b *linkBuilder) computeTransitions(first, second int, f *fading, cutoffM f
 }
 
 // storeLinks adds the result of buildLinks to both ends. Calls in ascending order keep the lists sorted.
-func (b *linkBuilder) storeLinks(first int, links [][]Link) {
+func (b *linkBuilder) storeLinks(nodes nodeRange, links [][]Link) {
 	for offset, nodeLinks := range links {
-		b.trace.nodes[first+offset].links = nodeLinks
+		own := b.trace.nodes[nodes.first+offset]
+		own.links = append(own.links, nodeLinks...)
 		for _, link := range nodeLinks {
 			peer := b.trace.getNode(link.Peer)
-			peer.links = append(peer.links, Link{b.trace.getNodeID(first + offset), link.transitions})
+			peer.links = append(peer.links, Link{b.trace.getNodeID(nodes.first + offset), link.transitions})
 		}
 	}
 }

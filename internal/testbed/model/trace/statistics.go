@@ -15,9 +15,9 @@ type Statistics struct {
 	MedianLifetimeS float64 `json:"median_lifetime_s"`
 	// MeanDegree is the mean number of mesh links of a drone.
 	MeanDegree float64 `json:"mean_degree"`
-	// UncoveredFraction is the share of handheld time without a link.
+	// UncoveredFraction is the share of handheld time without an access link.
 	UncoveredFraction float64 `json:"uncovered_fraction"`
-	// MeanDronesHeard is the mean number of links of a handheld.
+	// MeanDronesHeard is the mean number of access links of a handheld.
 	MeanDronesHeard float64 `json:"mean_drones_heard"`
 }
 
@@ -81,6 +81,9 @@ func (t *Trace) computeStatistics() (statistics Statistics) {
 	for _, handheld := range t.nodes[t.DroneCount:] {
 		clear(changes)
 		for _, link := range handheld.links {
+			if !link.Peer.IsDrone() {
+				break
+			}
 			for start, end := range link.getUpIntervals(t.StepCount) {
 				changes[start]++
 				changes[end]--

@@ -32,19 +32,41 @@ type Header struct {
 	DroneCount    int    `json:"drone_count"`
 	HandheldCount int    `json:"handheld_count"`
 	StepCount     int    `json:"step_count"`
-	// Mesh and Access have their correlation time resolved.
-	Mesh       scenario.Channel `json:"mesh"`
-	Access     scenario.Channel `json:"access"`
-	Statistics Statistics       `json:"statistics"`
+	// Mesh, Access and Direct have their correlation time resolved.
+	Mesh        scenario.Channel  `json:"mesh"`
+	Access      scenario.Channel  `json:"access"`
+	Direct      *scenario.Channel `json:"direct,omitempty"` // nil if handhelds do not hear each other
+	DroneLosses []DroneLoss       `json:"drone_losses,omitempty"`
+	Statistics  Statistics        `json:"statistics"`
 	// Warning is set if no correlation time gives the scenario's mean link lifetime.
 	Warning string `json:"warning,omitempty"`
+}
+
+// DroneLoss is a further loss on the links between drones and the handhelds from First to Last.
+type DroneLoss struct {
+	First mesh.NodeID `json:"first"`
+	Last  mesh.NodeID `json:"last"`
+	DB    float64     `json:"db"`
 }
 
 // Trace is immutable and safe for concurrent use. Its methods panic for a node that was not loaded.
 type Trace struct {
 	Header
-	nodes                    []*node // drones, then handhelds; nil if not loaded
-	meshFading, accessFading fading
+	nodes                                  []*node // drones, then handhelds; nil if not loaded
+	meshFading, accessFading, directFading fading
+	// lossyFadings is parallel to DroneLosses.
+	lossyFadings []fading
+}
+
+// createFadings derives the laws of the links from the Header.
+func (t *Trace) createFadings() {
+	t.meshFading, t.accessFading = newFading(t.Mesh), newFading(t.Access)
+	if t.Direct != nil {
+		t.directFading = newFading(*t.Direct)
+	}
+	for _, loss := range t.DroneLosses {
+		t.lossyFadings = append(t.lossyFadings, t.accessFading.withLoss(loss.DB))
+	}
 }
 
 type node struct {
@@ -140,9 +162,20 @@ func (t *Trace) GetMargin(a, b mesh.NodeID, step Step) float64 {
 	return f.getPathMargin(getStepDistance(&t.getNode(a).track, &t.getNode(b).track, int(step))) + shadowing
 }
 
+// GetChannel returns the parameters of the link between a and b. The caller must not modify them.
+func (t *Trace) GetChannel(a, b mesh.NodeID) *scenario.Channel { return &t.getFading(a, b).Channel }
+
 func (t *Trace) getFading(a, b mesh.NodeID) *fading {
-	if a.IsDrone() && b.IsDrone() {
+	switch {
+	case a.IsDrone() && b.IsDrone():
 		return &t.meshFading
+	case !a.IsDrone() && !b.IsDrone():
+		return &t.directFading
+	}
+	for index, loss := range t.DroneLosses {
+		if handheld := max(a, b); handheld >= loss.First && handheld <= loss.Last {
+			return &t.lossyFadings[index]
+		}
 	}
 	return &t.accessFading
 }
@@ -166,11 +199,11 @@ func (t *Trace) IsLinkUpThroughout(a, b mesh.NodeID, from, to time.Duration) boo
 	return link.IsUp(t.GetStep(to))
 }
 
-// AppendNeighbors appends the nodes that have a link to id, in ascending order.
+// AppendNeighbors appends the nodes that have a mesh link or an access link to id, in ascending order.
 func (t *Trace) AppendNeighbors(ids []mesh.NodeID, id mesh.NodeID, at time.Duration) []mesh.NodeID {
 	step := t.GetStep(at)
 	for _, link := range t.GetLinks(id) {
-		if link.IsUp(step) {
+		if (id.IsDrone() || link.Peer.IsDrone()) && link.IsUp(step) {
 			ids = append(ids, link.Peer)
 		}
 	}
