@@ -69,7 +69,7 @@ func Launch(ctx context.Context, s *scenario.Scenario, settings Settings, natsSe
 		return nil, fmt.Errorf("--jobs: expected %s, %s or %s, or with --air %s, found %q", JobsTCP, JobsJetStream, JobsUDP, JobsSwarmnet, settings.Jobs)
 	case settings.Delivery != DeliveryConsumer && settings.Delivery != DeliveryRepublish:
 		return nil, fmt.Errorf("--delivery: expected %s or %s, found %q", DeliveryConsumer, DeliveryRepublish, settings.Delivery)
-	case len(s.Events) > 0 || s.Jobs.Images != "" || s.Jobs.AllowLate || s.Messages.AllHandsPerS > 0 || s.GetDroneCount() < replicaCount:
+	case len(s.Events) > 0 || len(s.Jobs.Images) > 0 || s.Jobs.AllowLate || s.Messages.AllHandsPerS > 0 || s.GetDroneCount() < replicaCount:
 		return nil, fmt.Errorf("the peers need a scenario with at least %d drones and without events, jobs.images, jobs.allow_late or messages.all_hands_per_s", replicaCount)
 	}
 	t, err := trace.Generate(s)

@@ -27,9 +27,8 @@ type execution struct {
 	cancel context.CancelFunc
 	done   func(output []byte, err error)
 	defect workmodel.Defect
-	// header is that of a streamed input, once it has arrived. It belongs to the event loop, as does isHeaderRead.
-	header       *rowstream.Header
-	isHeaderRead bool
+	// rowCounter belongs to the event loop.
+	rowCounter RowCounter
 
 	progress         workmodel.Progress
 	availableBytes   int
@@ -73,32 +72,13 @@ func (r *Runner) Start(task job.Task, done func(output []byte, err error)) job.E
 func (e *execution) GetProgress() *workmodel.Progress { return &e.progress }
 
 func (e *execution) Advance(availableBytes int) {
-	r, rowCount := e.runner, e.getArrivedRows(availableBytes)
+	r, rowCount := e.runner, e.rowCounter.CountArrivedRows(&e.progress.Task, availableBytes)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	e.availableBytes = max(e.availableBytes, availableBytes)
 	if e.progress.SetArrivedRows(rowCount, r.getNow()) {
 		r.startIfIdle()
 	}
-}
-
-// getArrivedRows returns the rows of the task's work that availableBytes hold. The last one needs the whole input.
-func (e *execution) getArrivedRows(availableBytes int) int {
-	task := &e.progress.Task
-	rowCount := workmodel.GetRowCount(task.Work)
-	if availableBytes == len(task.Input) {
-		return rowCount
-	}
-	if !e.isHeaderRead {
-		if headerEnd, isStream := rowstream.GetHeaderEnd(task.Input[:availableBytes]); isStream && headerEnd <= availableBytes {
-			e.header, _ = rowstream.ParseHeader(task.Input) // the scan reports the error
-			e.isHeaderRead = true
-		}
-	}
-	if e.header == nil || e.header.RowCount == 0 {
-		return 0
-	}
-	return min(e.header.GetArrivedRows(availableBytes)*rowCount/e.header.RowCount, rowCount-1)
 }
 
 func (e *execution) GetRemaining() time.Duration {

@@ -179,7 +179,7 @@ func (n *node) startStack() error {
 			batch := owner.getEvidence()
 			batch.records = append(batch.records, history.AuditRecord{Event: event, Drone: n.id, Time: history.ToMicros(owner.getLoadTime())})
 		}
-		config.Merge = MergeOutputs
+		config.Merge = swarm.scans.merge
 		n.drone, err = assembly.NewDrone(config, newRunner(n.machine, swarm.Scenario.GetPace(n.id)))
 		if err == nil {
 			n.interceptDatagrams(n.drone.Router)
@@ -205,7 +205,7 @@ func (n *node) startDriver(handheld *service.Handheld) {
 	if n.driver == nil {
 		n.recordedEntries = map[inboxEntry]bool{}
 		n.driver = workload.NewDriver(workload.DriverConfig{
-			Handheld: n.id, Plan: owner.plan, Inputs: owner.inputs, Imaging: imaging, Now: owner.getLoadTime,
+			Handheld: n.id, Plan: owner.plan, Inputs: owner.inputs, Imaging: owner.swarm.scans.imaging, Now: owner.getLoadTime,
 			Record: n.recordEvent,
 		})
 	}

@@ -19,7 +19,7 @@ func (s *Swarm) SubmitJob(requester mesh.NodeID, sizeBytes int, deadline time.Du
 func (s *Swarm) SubmitRequest(requester mesh.NodeID, sizeBytes int, request job.Request) *history.Job {
 	target := s.getNode(requester)
 	seed := target.machine.random.Uint64()
-	request.Kind, request.Input = JobKind, target.machine.shard.inputs.Generate(seed, sizeBytes)
+	request.Kind, request.Input = s.scans.kind, target.machine.shard.inputs.Generate(seed, sizeBytes)
 	target.driver.SubmitJob(request, seed, s.Now())
 	s.collectEvidence()
 	return s.Index.Jobs[len(s.Index.Jobs)-1]

@@ -106,7 +106,7 @@ func (s scenarioRun) runScenario(ctx context.Context, reportProgress func()) (*r
 	}
 	return report.Build(report.Input{
 		Index: s.Index, Model: s.Model, LoadStart: s.loadStart, Samples: s.appendFinalSamples(samples),
-		Hosts: []report.HostRecord{host}, Checker: checker.Config{LeasesDisabled: s.tuning.Job.DisableLeases, Paced: s.Scenario, HasRandomOutputs: true},
+		Hosts: []report.HostRecord{host}, Checker: checker.Config{LeasesDisabled: s.tuning.Job.DisableLeases, Paced: s.Scenario, HasRandomOutputs: s.scans.hasRandomOutputs},
 	}), nil
 }
 

@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// offloadDelay is the time of a task outside the event loop, such as the digest and coding of an image.
+	// offloadDelay is the least time of a task outside the event loop, such as the digest and coding of a generated image.
 	offloadDelay = time.Millisecond
 	// inputCacheBytes is small because nobody views or retries a simulated job.
 	inputCacheBytes = 1 << 20
 )
 
-// imaging stands in for the images that the simulator does not have. Every right result has people,
+// checksumImaging stands in for the images that JobKind does not have. Every right result has people,
 // and its report has the size of a real one.
-var imaging = &service.Imaging{
+var checksumImaging = &service.Imaging{
 	ParseResult: func(_ string, output []byte) (executor.Result, error) {
 		if len(output) == 0 {
 			return executor.Result{}, nil
@@ -53,8 +53,10 @@ func (serviceLoop) Call(_ context.Context, function func()) error {
 	return nil
 }
 
-func (l serviceLoop) Offload(work, done func()) {
-	l.After(offloadDelay, func() {
+func (l serviceLoop) Offload(work, done func()) { l.offloadFor(0, work, done) }
+
+func (l serviceLoop) offloadFor(duration time.Duration, work, done func()) {
+	l.After(max(duration, offloadDelay), func() {
 		work()
 		done()
 	})
@@ -63,7 +65,7 @@ func (l serviceLoop) Offload(work, done func()) {
 // newRuntime returns the runtime of the machine's present process. Its timers fire while the loop is busy.
 func (m *machine) newRuntime() workload.Runtime {
 	process := m.process
-	return workload.Runtime{Offload: serviceLoop{process}.Offload, StartTimer: func(delay time.Duration, callback func()) {
+	return workload.Runtime{Offload: serviceLoop{process}.offloadFor, StartTimer: func(delay time.Duration, callback func()) {
 		m.shard.After(delay, func() {
 			if process.IsRunning() {
 				callback()
@@ -77,7 +79,7 @@ func (m *machine) startService() {
 	first := m.nodes[0]
 	config := service.Config{
 		Loop: serviceLoop{m.process}, Keyring: first.handheld.Keyring, Origin: m.shard.swarm.Scenario.Origin, Logger: first.environment.Logger,
-		Imaging: imaging, InputCacheBytes: inputCacheBytes,
+		Imaging: m.shard.swarm.scans.imaging, InputCacheBytes: inputCacheBytes,
 		Observer: workload.NewObserver(func(id mesh.NodeID) *workload.Driver { return m.shard.swarm.getNode(id).driver }),
 	}
 	for _, current := range m.nodes {

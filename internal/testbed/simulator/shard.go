@@ -21,7 +21,7 @@ type shard struct {
 	model    *channel.Model
 	shaper   *channel.Shaper
 	plan     *workload.Plan
-	inputs   inputs
+	inputs   workload.Inputs
 	counters mesh.Counters
 	machines []*machine
 	// Ticks alternate between the two elements of these arrays, so that one is filled while the other is read.

@@ -68,6 +68,7 @@ type Swarm struct {
 	tuning            assembly.Tuning
 	mission           *identity.Mission
 	air               *channel.Air // nil if links do not interfere
+	scans             *scans
 	workers           *parallel.Pool
 	shards            []*shard
 	shardIndexes      shardIndexes
@@ -100,6 +101,13 @@ func NewSwarm(config Config) (*Swarm, error) {
 	s.mission, err = identity.GenerateMission(s.Scenario.Seed, workload.ListDevices(s.Scenario, flights.GetPosition))
 	if err != nil {
 		return nil, err
+	}
+	s.scans = newChecksumScans(&s.Scenario.Jobs)
+	if len(s.Scenario.Jobs.Images) > 0 {
+		s.scans, err = newImageScans(s.Scenario.Jobs)
+		if err != nil {
+			return nil, err
+		}
 	}
 	s.createMachines()
 	s.workers = parallel.NewPool(min(s.WorkerCount, len(s.shards)))
@@ -144,7 +152,7 @@ func (s *Swarm) createMachines() {
 func (s *Swarm) addShard(plan *workload.Plan) {
 	added := &shard{
 		swarm: s, index: len(s.shards), model: channel.NewModel(s.Scenario, s.Model.Trace), plan: plan.Fork(),
-		inputs: inputs{&s.Scenario.Jobs, map[uint64][]byte{}}, counters: mesh.Counters{},
+		inputs: s.scans.newInputs(), counters: mesh.Counters{},
 	}
 	added.shaper = channel.NewShaper(added.model, added.Now)
 	added.shaper.Air = s.air

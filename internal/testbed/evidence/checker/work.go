@@ -133,7 +133,7 @@ func (c *checker) checkPieces(record *history.Job, entry history.AuditRecord) (i
 // getMinUploadTime returns zero for real images, whose rows are not spread evenly over their bytes.
 func (c *checker) getMinUploadTime(sizeBytes int) time.Duration {
 	jobs, mbit := &c.Paced.Jobs, c.Paced.Radio.Handheld.DeviceMbit
-	if jobs.Images != "" {
+	if len(jobs.Images) > 0 {
 		return 0
 	}
 	if jobs.Compress {

@@ -80,10 +80,10 @@ func (l *launcher) writeInputs(ctx context.Context) (err error) {
 	if err := errors.Join(l.Scenario.Save(l.spec.ScenarioFile), l.trace.Save(l.spec.TraceDirectory), mission.Save(l.spec.MissionDirectory)); err != nil {
 		return err
 	}
-	if l.Scenario.Jobs.Images == "" || !slices.ContainsFunc(l.children, func(c *child) bool { return c.First.IsHandheld() }) {
+	if len(l.Scenario.Jobs.Images) == 0 || !slices.ContainsFunc(l.children, func(c *child) bool { return c.First.IsHandheld() }) {
 		return nil
 	}
-	l.printf("scanning %s for the reference results", l.Scenario.Jobs.Images)
+	l.printf("scanning jobs.images for the reference results")
 	images, err := workload.ScanImages(ctx, l.Scenario.Jobs)
 	if err != nil {
 		return err

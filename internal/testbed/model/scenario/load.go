@@ -147,6 +147,6 @@ func (s *Scenario) mergeDocument(open openFunc, path string, content []byte, cha
 
 func (s *Scenario) newDecoder(file string) *yamlfile.Decoder {
 	return &yamlfile.Decoder{Locations: s.locations, File: file, IsFilePath: func(path string) bool {
-		return path == "jobs.images" || strings.HasPrefix(path, "drones[") && strings.HasSuffix(path, "].file")
+		return path == "jobs.images" || strings.HasPrefix(path, "jobs.images[") || strings.HasPrefix(path, "drones[") && strings.HasSuffix(path, "].file")
 	}}
 }

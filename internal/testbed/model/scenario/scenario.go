@@ -173,7 +173,7 @@ type Jobs struct {
 	Phases         Phases  `yaml:"phases,omitempty"`
 	Kind           string  `yaml:"kind,omitempty"` // empty selects the default job kind
 	UrgentFraction float64 `yaml:"urgent_fraction"`
-	Images         string  `yaml:"images,omitempty"` // absolute path of a directory; empty selects generated images
+	Images         Paths   `yaml:"images,omitempty"` // none selects generated images
 	// Compress lets the handheld code an image without loss, on the job's clock.
 	Compress bool `yaml:"compress"`
 	// NoiseCounts is the sigma of the Gaussian noise on each pixel of a generated image. Zero selects the generator's default.
@@ -187,6 +187,22 @@ type Jobs struct {
 	WorkMS float64 `yaml:"work_ms,omitempty"`
 	// NameFraction is the share of jobs that have a name, for which the handheld makes a preview at once.
 	NameFraction float64 `yaml:"name_fraction,omitempty"`
+}
+
+// Paths holds the absolute paths of files and directories.
+type Paths []string
+
+// UnmarshalYAML reads a single path as a list of one, and an empty one as none.
+func (p *Paths) UnmarshalYAML(decode func(any) error) error {
+	var path string
+	if decode(&path) != nil {
+		return decode((*[]string)(p))
+	}
+	*p = nil
+	if path != "" {
+		*p = Paths{path}
+	}
+	return nil
 }
 
 // Messages describes the message load.

@@ -67,7 +67,11 @@ func TestExtendsMergesMapsAndReplacesLists(t *testing.T) {
 	require.Equal(t, 20.0, s.Radio.Drone.TotalMbit)
 	require.Equal(t, 20, s.GetDroneCount())
 	require.Equal(t, DroneGroup{Name: "b", Count: 10, Pattern: PatternPatrol, SpeedMPS: [2]float64{12, 22}, Region: Region{0, 0, 9000, 12000}, ComputeFactor: 1, Cores: 1}, *s.GetDroneGroup(mesh.DroneID(10)))
-	require.Equal(t, filepath.Join(directory, "base", "pictures"), s.Jobs.Images)
+	require.Equal(t, Paths{filepath.Join(directory, "base", "pictures")}, s.Jobs.Images)
+	writeFile("list.yaml", "extends: top.yaml\njobs: {images: [a.jpg, base/b]}")
+	listed, err := Load(filepath.Join(directory, "list.yaml"))
+	require.NoError(t, err)
+	require.Equal(t, Paths{filepath.Join(directory, "a.jpg"), filepath.Join(directory, "base", "b")}, listed.Jobs.Images)
 
 	require.NoError(t, s.Save(filepath.Join(directory, "saved.yaml")))
 	saved, err := Load(filepath.Join(directory, "saved.yaml"))
@@ -90,39 +94,41 @@ func TestExtendsMergesMapsAndReplacesLists(t *testing.T) {
 
 func TestErrorsNameKeyAndLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"events:\n- {at_s: 1, kind: kill, drone: {randon: 1}}":                         "line 3: events[0].drone.randon: unknown key; expected one of count, fraction",
-		"area:\n  width_m:\n    a: 1":                                                  "line 3: area.width_m: expected a number, found a map",
-		"command_post: {at: [1]}":                                                      "line 2: command_post.at: expected a list of 2 values",
-		"sede: 3":                                                                      "line 2: sede: unknown key",
-		"seed: -1":                                                                     "line 2: seed: expected a non-negative integer",
-		"seed: 1\nseed: 2":                                                             "line 3: seed: duplicate key",
-		"duration_s:":                                                                  "line 2: duration_s: expected a number, found no value",
-		"duration_s: .nan":                                                             "line 2: duration_s: expected a value from",
-		"radio:\n  drone:\n    loss: 1.5":                                              "line 4: radio.drone.loss: expected a value from 0 to 1, found 1.5",
-		"drones:\n- {name: a, count: 1.5}":                                             "line 3: drones[0].count: expected an integer",
-		"drones:\n- {name: a}":                                                         "line 3: drones[0].count: required key is missing",
-		"drones:\n- {name: a, count: 1, speed_mps: [9, 3]}":                            "line 3: drones[0].speed_mps[1]",
-		"drones:\n- {name: a, count: 1, pattern: trace}":                               "line 3: drones[0].file",
-		"drones: []":                                                                   "line 2: drones: expected 1 to",
-		"jobs: {size_kb: [{value: 4, share: 0.5}]}":                                    "line 2: jobs.size_kb: expected shares that sum to 1",
-		"jobs: {phases: [{from_s: 9, to_s: 3, per_s: 1}]}":                             "line 2: jobs.phases[0].to_s",
-		"events:\n- {at_s: 1, kind: explode}":                                          "line 3: events[0].kind: expected one of",
-		"events:\n- {at_s: 1, kind: kill}":                                             "line 3: events[0].drone: required key is missing",
-		"events:\n- {at_s: 1, kind: kill, drone: x}":                                   `line 3: events[0].drone: no earlier event has the label "x"`,
-		"events:\n- {at_s: 1, kind: kill, drone: {group: fleet}}":                      "line 3: events[0].drone: expected a label",
-		"events:\n- {at_s: 1, kind: heal, loss: 1}":                                    "line 3: events[0].loss: unknown key for kind heal",
-		"events:\n- {at_s: 1, kind: heal, every_s: 0}":                                 "line 3: events[0].every_s",
-		"events:\n- {at_s: 1, kind: kill_handhelds, group: visitors}":                  "line 3: events[0].group: no handheld group",
-		"radio:\n  direct:\n    loss: 2":                                               "line 4: radio.direct.loss: expected a value from 0 to 1",
-		"radio: {direct: {total_mbit: 2}}":                                             "line 2: radio.direct.total_mbit: unknown key",
-		"drones:\n- {name: a, count: 1, cores: 0}":                                     "line 3: drones[0].cores: expected a value from 1",
-		"handhelds:\n- {name: a, count: 2, drone_loss_db: -1}":                         "line 3: handhelds[0].drone_loss_db: expected a value from 0",
-		"drain_s: -1":                                                                  "line 2: drain_s: expected a value from 0",
-		"jobs: {work_ms: 0}":                                                           "line 2: jobs.work_ms: expected a value from",
-		"messages: {maydays: [{from_s: 1}]}":                                           "line 2: messages.maydays[0].per_s: required key",
-		"events:\n- {at_s: 1, kind: kill, drone: {random: 1, count: 2}}":               "line 3: events[0].drone.count: requires nearest_to",
-		"events:\n- {at_s: 1, kind: kill, drone: {nearest_to: [0, 0], count: 0}}":      "line 3: events[0].drone.count: expected a value from 1",
-		"events:\n- {at_s: 1, kind: gray, drone: {random: 1}, for_s: 1, fault: smoke}": "line 3: events[0].fault: expected one of",
+		"events:\n- {at_s: 1, kind: kill, drone: {randon: 1}}":                    "line 3: events[0].drone.randon: unknown key; expected one of count, fraction",
+		"area:\n  width_m:\n    a: 1":                                             "line 3: area.width_m: expected a number, found a map",
+		"command_post: {at: [1]}":                                                 "line 2: command_post.at: expected a list of 2 values",
+		"sede: 3":                                                                 "line 2: sede: unknown key",
+		"seed: -1":                                                                "line 2: seed: expected a non-negative integer",
+		"seed: 1\nseed: 2":                                                        "line 3: seed: duplicate key",
+		"duration_s:":                                                             "line 2: duration_s: expected a number, found no value",
+		"duration_s: .nan":                                                        "line 2: duration_s: expected a value from",
+		"radio:\n  drone:\n    loss: 1.5":                                         "line 4: radio.drone.loss: expected a value from 0 to 1, found 1.5",
+		"drones:\n- {name: a, count: 1.5}":                                        "line 3: drones[0].count: expected an integer",
+		"drones:\n- {name: a}":                                                    "line 3: drones[0].count: required key is missing",
+		"drones:\n- {name: a, count: 1, speed_mps: [9, 3]}":                       "line 3: drones[0].speed_mps[1]",
+		"drones:\n- {name: a, count: 1, pattern: trace}":                          "line 3: drones[0].file",
+		"drones: []":                                                              "line 2: drones: expected 1 to",
+		"jobs: {size_kb: [{value: 4, share: 0.5}]}":                               "line 2: jobs.size_kb: expected shares that sum to 1",
+		"jobs: {phases: [{from_s: 9, to_s: 3, per_s: 1}]}":                        "line 2: jobs.phases[0].to_s",
+		"events:\n- {at_s: 1, kind: explode}":                                     "line 3: events[0].kind: expected one of",
+		"events:\n- {at_s: 1, kind: kill}":                                        "line 3: events[0].drone: required key is missing",
+		"events:\n- {at_s: 1, kind: kill, drone: x}":                              `line 3: events[0].drone: no earlier event has the label "x"`,
+		"events:\n- {at_s: 1, kind: kill, drone: {group: fleet}}":                 "line 3: events[0].drone: expected a label",
+		"events:\n- {at_s: 1, kind: heal, loss: 1}":                               "line 3: events[0].loss: unknown key for kind heal",
+		"events:\n- {at_s: 1, kind: heal, every_s: 0}":                            "line 3: events[0].every_s",
+		"events:\n- {at_s: 1, kind: kill_handhelds, group: visitors}":             "line 3: events[0].group: no handheld group",
+		"radio:\n  direct:\n    loss: 2":                                          "line 4: radio.direct.loss: expected a value from 0 to 1",
+		"radio: {direct: {total_mbit: 2}}":                                        "line 2: radio.direct.total_mbit: unknown key",
+		"drones:\n- {name: a, count: 1, cores: 0}":                                "line 3: drones[0].cores: expected a value from 1",
+		"handhelds:\n- {name: a, count: 2, drone_loss_db: -1}":                    "line 3: handhelds[0].drone_loss_db: expected a value from 0",
+		"jobs: {images: {a: 1}}":                                                  "line 2: jobs.images: expected a list",
+		"jobs: {images: [a, '']}":                                                 "line 2: jobs.images[1]: expected the path",
+		"drain_s: -1":                                                             "line 2: drain_s: expected a value from 0",
+		"jobs: {work_ms: 0}":                                                      "line 2: jobs.work_ms: expected a value from",
+		"messages: {maydays: [{from_s: 1}]}":                                      "line 2: messages.maydays[0].per_s: required key",
+		"events:\n- {at_s: 1, kind: kill, drone: {random: 1, count: 2}}":          "line 3: events[0].drone.count: requires nearest_to",
+		"events:\n- {at_s: 1, kind: kill, drone: {nearest_to: [0, 0], count: 0}}": "line 3: events[0].drone.count: expected a value from 1",
+		"events:\n- {at_s: 1, kind: gray, drone: {random: 1}, for_s: 1, fault: smoke}":               "line 3: events[0].fault: expected one of",
 		"events:\n- {at_s: 1, kind: gray, drone: {random: 1}, for_s: 1, fault: slow_disk, share: 1}": "line 3: events[0].share: requires fault: wrong_results",
 		"tuning: &loop {a: *loop}": "levels of nesting",
 		"---\nseed: 2":             "expected one YAML document",

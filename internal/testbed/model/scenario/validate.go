@@ -188,6 +188,9 @@ func (v *validator) validateLoad() {
 	requireRange(v, "messages.team_fraction", v.Messages.TeamFraction, 0, 1)
 	requireRange(v, "messages.urgent_fraction", v.Messages.UrgentFraction, 0, 1)
 	requireRange(v, "messages.zipf_exponent", v.Messages.ZipfExponent, 0, 100)
+	for i, path := range v.Jobs.Images {
+		v.requireCondition(path != "", fmt.Sprintf("jobs.images[%d]", i), "expected the path of a file or a directory")
+	}
 	v.validateSizes("jobs.size_kb", v.Jobs.SizeKB, 0.001)
 	v.validateSizes("messages.size_bytes", v.Messages.SizeBytes, 1)
 	requireRange(v, "messages.recipients.team", v.Messages.Recipients.Team, 0, 1)

@@ -59,7 +59,7 @@ func (h *fakeHandheld) startDriver(t *testing.T) *workload.Driver {
 	}
 	driver.Start(h, workload.Runtime{
 		API: h.api, Post: func(callback func()) { h.posted <- callback },
-		Offload:    func(work, done func()) { work(); done() },
+		Offload:    func(_ time.Duration, work, done func()) { work(); done() },
 		StartTimer: func(_ time.Duration, callback func()) { h.timers = append(h.timers, callback) },
 	}, workload.Ledger{
 		GetJob:     func(string) (job.Status, error) { return h.status, nil },

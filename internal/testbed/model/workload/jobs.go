@@ -18,9 +18,9 @@ type Runtime struct {
 	API  JobAPI
 	Post func(callback func())
 
-	// Virtual time has no goroutines, so the simulator models that handler. Offload runs work outside the loop and
-	// then done on it. StartTimer runs callback after delay, without waiting for the disk.
-	Offload    func(work, done func())
+	// Virtual time has no goroutines, so the simulator models that handler. Offload runs work, which takes duration,
+	// outside the loop and then done on it. StartTimer runs callback after delay, without waiting for the disk.
+	Offload    func(duration time.Duration, work, done func())
 	StartTimer func(delay time.Duration, callback func())
 }
 
@@ -65,7 +65,7 @@ func (d *Driver) submitScheduledJob(operation Operation) {
 		d.startRefusalTimer(&offered)
 	}
 	var err error
-	d.runtime.Offload(func() {
+	d.runtime.Offload(d.Inputs.GetPreparationTime(operation.Seed), func() {
 		if now := d.Now(); !request.AllowLate && now-operation.At > job.RefusalTimeout {
 			err = service.ErrOverloaded
 			offered.refusedAt.CompareAndSwap(nil, &now)
@@ -92,7 +92,7 @@ func (d *Driver) startRefusalTimer(offered *offeredJob) {
 }
 
 func (d *Driver) prepareFile(ctx context.Context, _ string, file []byte) (executor.Prepared, error) {
-	return d.Inputs.Prepare(ctx, file, executor.PrepareOptions{IsSentWhole: !d.Plan.scenario.Jobs.Compress})
+	return d.Inputs.Prepare(ctx, file, getPrepareOptions(d.Plan.scenario.Jobs))
 }
 
 func (d *Driver) prepareJob(request service.JobRequest) service.JobRequest {

@@ -1,0 +1,120 @@
+package simulator
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vuhara/swarmnet/internal/compute/executor"
+	"github.com/vuhara/swarmnet/internal/compute/workmodel"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
+	"github.com/vuhara/swarmnet/internal/testbed/model/scenario"
+	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
+	"github.com/vuhara/swarmnet/internal/testbed/model/workload"
+)
+
+// JobKind is the job kind of a scenario without jobs.images. Its result is a checksum of the input followed
+// by a random number, so it costs almost no real time, and no two executions agree.
+const JobKind = "checksum"
+
+// outputBytes is the typical size of a detector's result.
+const outputBytes = 400
+
+// blankOffset is that of the byte of a result that is 1 if the drone saw a blank image in any part. Such a result has no people.
+const blankOffset = outputBytes - 1
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// newChecksumScans returns the scans of JobKind. Rows arrive in proportion to bytes.
+func newChecksumScans(jobs *scenario.Jobs) *scans {
+	return &scans{
+		kind: JobKind, hasRandomOutputs: true, execute: executeChecksum, merge: MergeOutputs, imaging: checksumImaging,
+		newInputs: func() workload.Inputs { return inputs{jobs, map[uint64][]byte{}} },
+		countRows: func(_ *executor.RowCounter, task *job.Task, availableBytes int) int {
+			return workmodel.GetRowCount(task.Work) * availableBytes / len(task.Input)
+		},
+	}
+}
+
+func executeChecksum(task job.Task, isBlank bool, random *rand.Rand) ([]byte, error) {
+	output := binary.LittleEndian.AppendUint64(computeDigest(task.Input), random.Uint64())
+	if !task.Part.IsWhole() {
+		output = append(output, byte(task.Part.Index), byte(task.Part.Count), byte(task.Part.Shift))
+	}
+	output = append(output, make([]byte, outputBytes-len(output))...)
+	if isBlank {
+		output[blankOffset] = 1
+	}
+	return output, nil
+}
+
+// MergeOutputs is the job.MergeFunc of JobKind. It fails unless it gets each part of one input once.
+func MergeOutputs(_ string, partialOutputs [][]byte) ([]byte, error) {
+	const partOffset = crc32.Size + 8
+	merged := make([]byte, outputBytes)
+	for index, partial := range partialOutputs {
+		if len(partial) != outputBytes || !bytes.HasPrefix(partial, partialOutputs[0][:crc32.Size]) ||
+			int(partial[partOffset]) != index || int(partial[partOffset+1]) != len(partialOutputs) || partial[partOffset+2] != partialOutputs[0][partOffset+2] {
+			return nil, fmt.Errorf("partial output %d of %d belongs to another input or part", index, len(partialOutputs))
+		}
+		copy(merged, partial[:crc32.Size])
+		merged[blankOffset] |= partial[blankOffset]
+		subtle.XORBytes(merged[crc32.Size:], merged[crc32.Size:partOffset], partial[crc32.Size:partOffset])
+	}
+	return merged, nil
+}
+
+func computeDigest(input []byte) []byte {
+	return binary.LittleEndian.AppendUint32(nil, crc32.Checksum(input, castagnoli))
+}
+
+// inputs implements workload.Inputs for JobKind. It remembers the digest of each input by seed.
+type inputs struct {
+	jobs    *scenario.Jobs
+	digests map[uint64][]byte
+}
+
+func (inputs) GetKind() string { return JobKind }
+
+func (i inputs) Generate(seed uint64, sizeBytes int) []byte {
+	// Each chunk has words of its own, so a misplaced or missing one changes the digest. The zeros between them
+	// take no memory on a virtual disk.
+	const wordDistance = 512
+	input := make([]byte, max(sizeBytes, 1)+7)
+	for offset, word := 0, seed; offset+8 <= len(input); offset, word = offset+wordDistance, word+0x9e3779b97f4a7c15 {
+		binary.LittleEndian.PutUint64(input[offset:], word)
+	}
+	input = input[:len(input)-7]
+	i.digests[seed] = computeDigest(i.getUploadedPrefix(input))
+	return input
+}
+
+// getUploadedPrefix stands for the coded image, and has its size.
+func (i inputs) getUploadedPrefix(input []byte) []byte {
+	if !i.jobs.Compress {
+		return input
+	}
+	return input[:min(synthetic.EstimateCodedBytes(len(input), i.jobs.NoiseCounts), len(input))]
+}
+
+func (i inputs) Prepare(_ context.Context, input []byte, _ executor.PrepareOptions) (executor.Prepared, error) {
+	return executor.Prepared{Input: i.getUploadedPrefix(input), Work: workmodel.DescribeRawFrame(len(input))}, nil
+}
+
+func (inputs) GetPreparationTime(uint64) time.Duration { return 0 }
+
+func (i inputs) Check(seed uint64, _ int, output []byte) error {
+	if len(output) != outputBytes || i.digests[seed] == nil || !bytes.HasPrefix(output, i.digests[seed]) {
+		return errors.New("result does not start with the checksum of the input")
+	}
+	if output[blankOffset] != 0 {
+		return errors.New("result is that of a blank image")
+	}
+	return nil
+}

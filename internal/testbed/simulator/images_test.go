@@ -1,0 +1,57 @@
+package simulator
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vuhara/swarmnet/internal/testbed/evidence/report"
+	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
+)
+
+// writeImages returns the paths of two different files of sizeBytes, as a YAML list.
+func writeImages(t *testing.T, sizeBytes int) string {
+	var paths []any
+	for seed := range uint64(2) {
+		path := filepath.Join(t.TempDir(), "image.tiff")
+		require.NoError(t, os.WriteFile(path, synthetic.Generate(seed, sizeBytes), 0o600))
+		paths = append(paths, path)
+	}
+	return fmt.Sprintf("[%q, %q]", paths...)
+}
+
+func getStageMS(result *report.Report, name string) float64 {
+	for _, stage := range result.Jobs.LatencyBreakdown {
+		if stage.Name == name {
+			return float64(stage.MedianMS)
+		}
+	}
+	return 0
+}
+
+func TestRealFilesCostTheirUploadAndPreparationEveryTime(t *testing.T) {
+	t.Parallel()
+	run := func(sizeBytes int, isCompressed bool) *report.Report {
+		result := runSmallScenario(t, fmt.Sprintf("jobs: {kind: hotspot, images: %s, compress: %v, work_ms: 20, report_fraction: 1, phases: [{per_s: 2}]}",
+			writeImages(t, sizeBytes), isCompressed))
+		require.Empty(t, result.Violations)
+		require.Greater(t, result.Jobs.Succeeded, 4)
+		require.Equal(t, result.Jobs.Offered, result.Findings.Delivered)
+		return result
+	}
+	small, large, compressed := run(40_000, false), run(800_000, false), run(800_000, true)
+	assert.Less(t, getStageMS(small, "upload"), 50.0)
+	assert.Greater(t, getStageMS(large, "upload"), 320.0, "800 KB at 20 Mbit/s")
+	assert.InDelta(t, 0.35, getStageMS(compressed, "upload")/getStageMS(large, "upload"), 0.15)
+	assert.Greater(t, getStageMS(compressed, "place")-getStageMS(small, "place"), 12.0, "the preparation of 400,000 pixels precedes the placement")
+}
+
+func TestBlankScanOfARealFileIsWrong(t *testing.T) {
+	result := runSmallScenario(t, "jobs: {kind: hotspot, images: "+writeImages(t, 40_000)+`, phases: [{per_s: 4}]}
+events: [{at_s: 2.5, kind: gray, drone: {group: fleet, fraction: 1}, for_s: 20, fault: wrong_results}]`)
+	assert.InDelta(t, 0.5, float64(result.Jobs.WrongResults)/float64(result.Jobs.Succeeded), 0.3, "the scans of the second half")
+}
