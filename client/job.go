@@ -64,6 +64,8 @@ type Job struct {
 	Late        bool      `json:"late"` // the deadline passed before the outcome
 	// IsRecovering is set after a restart while the handheld asks the drones whether the job has an outcome already.
 	IsRecovering bool `json:"recovering,omitempty"`
+	// IsOverdue is set if the deadline has passed, and the outcome waits for the drones or for the disk of the handheld.
+	IsOverdue bool `json:"overdue,omitempty"`
 
 	Drones        []string   `json:"drones,omitempty"` // the two drones that stored the input
 	Placement     *Placement `json:"placement,omitempty"`

@@ -30,7 +30,8 @@ func (p *process) startAutopilot(config AutopilotConfig, missionDirectory string
 			return nil, fmt.Errorf("autopilot.signing_key_file: %w", err)
 		}
 		if err := hideKeys(missionDirectory, config.SigningKeyFile); err != nil {
-			p.logger.Warn("job commands and ffmpeg can read autopilot.signing_key_file", "error", err.Error())
+			p.isolationErr = err
+			p.logger.Warn("ffmpeg can read autopilot.signing_key_file, and so could job commands", "error", err.Error())
 		}
 	}
 	p.startTask(connection.Run)

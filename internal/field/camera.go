@@ -57,11 +57,10 @@ func assembleCamera(p *process, config DroneConfig, droneConfig *assembly.Config
 	if err != nil {
 		return err
 	}
-	disk, err := p.loop.OpenStore(filepath.Join(config.DataDirectory, devices.GetFingerprint()+"-"+id.String()), config.StoreMB<<20, p.logger)
+	stackConfig.Store, err = p.openStore(config.Config, id)
 	if err != nil {
 		return fmt.Errorf("open the camera's store: %w", err)
 	}
-	stackConfig.Store, p.closers = disk, append(p.closers, disk.Close)
 	node, handhelds, err := p.startService(stackConfig)
 	if err != nil {
 		return err

@@ -70,7 +70,10 @@ type DroneConfig struct {
 	Config    `yaml:",inline"`
 	Autopilot AutopilotConfig   `yaml:"autopilot"`
 	JobKinds  []external.Config `yaml:"job_kinds"`
-	Monitor   string            `yaml:"monitor"` // HOST:PORT of /metrics and /healthz; off by default
+	// AllowUnisolatedCommands offers JobKinds on a system without mount namespaces, where their commands can read the
+	// device's key. It is off for that reason; turn it on only for trusted commands (journal/restore-operation.md).
+	AllowUnisolatedCommands bool   `yaml:"allow_unisolated_commands"`
+	Monitor                 string `yaml:"monitor"` // HOST:PORT of /metrics and /healthz; off by default
 	// Camera names the directory into which the drone's camera writes its images, or the URL of its stream.
 	Camera      string       `yaml:"camera"`
 	CameraMount camera.Mount `yaml:"camera_mount"`

@@ -65,7 +65,7 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig, pos
 		}
 		navigator = s.vehicle
 	}
-	runner, err := executor.NewRunner(executor.RunnerConfig{Post: p.loop.Post, Commands: config.JobKinds})
+	runner, err := executor.NewRunner(executor.RunnerConfig{Post: p.loop.Post, Commands: p.selectJobKinds(config)})
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,8 @@ func assembleDrone(shutdown context.Context, p *process, config DroneConfig, pos
 		if err != nil {
 			return err
 		}
-		p.startTask(func(ctx context.Context) error { return monitor.Serve(ctx, listener, s.getSample, p.logger) })
+		routes := p.getDroneRoutes(config.API.TokenFile)
+		p.startTask(func(ctx context.Context) error { return monitor.Serve(ctx, listener, s.getSample, routes, p.logger) })
 	}
 	return nil
 }

@@ -26,9 +26,7 @@ func assembleHandheld(p *process, config HandheldConfig) error {
 	if config.GPSD != "" {
 		p.followGPSD(config.GPSD, navigator)
 	}
-	stackConfig := p.newStackConfig(config.Config, navigator)
-	stackConfig.DirectoryID = p.trackDirectory(config.DataDirectory)
-	node, handhelds, err := p.startService(stackConfig)
+	node, handhelds, err := p.startService(p.newStackConfig(config.Config, navigator))
 	if err != nil {
 		return err
 	}
@@ -60,6 +58,7 @@ func serveAPI(p *process, config APIConfig, dataDirectory string, node *assembly
 	if err != nil {
 		return nil, err
 	}
+	server.HandleAPI(backupPattern, &p.backups)
 	if node.Telemetry != nil {
 		handheld := handhelds.GetHandhelds()[0]
 		console.Register(server, console.Config{Loop: p.loop, Telemetry: node.Telemetry, Handheld: handheld, Attachments: handheld.Attachments, Incidents: server.GetIncidentLog(handheld)})

@@ -36,7 +36,7 @@ func TestInvalidConfigurationNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                "file is empty",
 		"id: d0":                          "radio.mesh_interfaces",
-		valid + "autopilto: {}":           "line 2: autopilto: unknown key; expected one of api, autopilot, ",
+		valid + "autopilto: {}":           "line 2: autopilto: unknown key; expected one of allow_unisolated_commands, api, autopilot, ",
 		"radio: {mesh_peers: [10.0.0.2]}": "line 1: radio.mesh_peers[0]: not an ip:port",
 		"radio: {mesh_interfaces: wlan0}": `line 1: radio.mesh_interfaces: expected a list, found "wlan0"`,
 		valid + "id: x7":                  `invalid node ID "x7"`,

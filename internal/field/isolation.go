@@ -1,8 +1,10 @@
 package field
 
 import (
+	"fmt"
 	"path/filepath"
 
+	"github.com/vuhara/swarmnet/internal/compute/external"
 	"github.com/vuhara/swarmnet/internal/compute/sandbox"
 	"github.com/vuhara/swarmnet/internal/identity"
 )
@@ -30,4 +32,14 @@ func hideKeys(missionDirectory string, keyPaths ...string) error {
 func listBackups(path string) []string {
 	backups, _ := filepath.Glob(path + ".~*~") // an installed path is a valid pattern
 	return backups
+}
+
+// selectJobKinds returns the external kinds that the drone may run. It relays and scans without the others.
+func (p *process) selectJobKinds(config DroneConfig) []external.Config {
+	if p.isolationErr == nil || config.AllowUnisolatedCommands || len(config.JobKinds) == 0 {
+		return config.JobKinds
+	}
+	p.setFault("job_kinds", fmt.Errorf("no external job kind is offered, because its command could read this device's key (%w); "+
+		"allow user namespaces, or set allow_unisolated_commands", p.isolationErr))
+	return nil
 }

@@ -2,13 +2,16 @@ package field
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
@@ -86,4 +89,31 @@ func TestJobCommandCannotReadTheDeviceKey(t *testing.T) {
 	final, err := s.startCommandPost().RunJob(ctx, client.JobRequest{Kind: "probe", Input: []byte("input"), AllowLate: true})
 	require.NoError(t, err)
 	require.Equal(t, "denied\n", string(final.Output))
+}
+
+func TestDroneThatCannotHideItsKeyRunsNoJobCommandUnlessAllowed(t *testing.T) {
+	for setting, expectedState := range map[string]client.JobState{"": client.JobRefused, "allow_unisolated_commands: true": client.JobSucceeded} {
+		t.Run(string(expectedState), func(t *testing.T) {
+			s := newCameraSwarm(t)
+			for index := 1; index <= 2; index++ {
+				text := fmt.Sprintf("id: d%d\nradio: {listen: %s, mesh_peers: [%s], access_peers: [%s]}\njob_kinds: [{kind: probe, command: [cat]}]\n%s",
+					index, s.addresses[index], s.addresses[3-index], s.addresses[3], setting)
+				config, err := LoadDroneConfig(writeFile(t, filepath.Join(s.directory, "drone.yaml"), text))
+				require.NoError(t, err)
+				s.startProcess(config.Config, true, func(p *process) error {
+					p.isolationErr = errors.ErrUnsupported
+					err := assembleDrone(context.Background(), p, config, nil)
+					assert.Equal(t, setting == "", strings.Contains(p.environment.Faults["job_kinds"], "allow_unisolated_commands"))
+					return err
+				})
+			}
+			post := s.startCommandPost()
+			require.EventuallyWithT(t, func(c *assert.CollectT) {
+				final, err := post.RunJob(t.Context(), client.JobRequest{Kind: "probe", Input: []byte("input")})
+				require.NoError(c, err)
+				require.Equal(c, expectedState, final.State)
+				require.Contains(c, []string{"", "unknown_kind"}, final.Reason)
+			}, testTimeout, 100*time.Millisecond)
+		})
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -30,8 +29,10 @@ type process struct {
 	keyring     *identity.Keyring
 	environment *mesh.Environment
 	store       *store.Engine
+	backups     backupSource
 	radio       radio.Radio
 
+	isolationErr        error // why other programs cannot be kept from the keys
 	loggedBulletinCount int
 	tasks               sync.WaitGroup
 	closers             []func() error
@@ -70,10 +71,13 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 	}
 	id := p.keyring.GetSelf().ID
 	p.logger = logger.With("node", id)
-	if err := hideKeys(config.MissionDirectory); err != nil {
-		p.logger.Warn("job commands and ffmpeg can read this device's key", "error", err.Error())
+	if p.isolationErr = hideKeys(config.MissionDirectory); p.isolationErr != nil {
+		p.logger.Warn("ffmpeg can read this device's key, and so could job commands", "error", p.isolationErr.Error())
 	}
 	p.environment = p.loop.NewEnvironment(id, p.logger)
+	if err := rejectPartialRestore(config.DataDirectory); err != nil {
+		return err
+	}
 	if err := resetForeignCredentials(config.DataDirectory, p.keyring.GetRoster().GetFingerprint(), p.logger); err != nil {
 		return err
 	}
@@ -82,13 +86,10 @@ func (p *process) openResources(config Config, isDrone bool, logger *slog.Logger
 		return err
 	}
 	p.environment.SetFault("credentials", credentialFault)
-	// The stores of other missions and identities are left untouched.
-	storeDirectory := filepath.Join(config.DataDirectory, p.keyring.GetRoster().GetFingerprint()+"-"+id.String())
-	p.store, err = p.loop.OpenStore(storeDirectory, config.StoreMB<<20, p.logger)
+	p.store, err = p.openStore(config, id)
 	if err != nil {
 		return err
 	}
-	p.closers = append(p.closers, p.store.Close)
 	p.startPolling("bulletins", bulletinPollInterval, func() error { return p.applyBulletinFiles(config.MissionDirectory) })
 	return p.openRadio(config.Radio)
 }

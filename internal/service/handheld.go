@@ -69,6 +69,7 @@ func newHandheld(service *Service, member Member) *Handheld {
 	member.Messages.SetRepeatBuilder(buildRepeatBody)
 	observer := service.config.Observer
 	h.observeCoverage()
+	member.Jobs.ObserveDelays(func(id job.ID) { h.Jobs.waiters.notifyWaiters(id.String()) })
 	member.Jobs.Observe(func(status job.Status) {
 		if observer.OnJob != nil {
 			observer.OnJob(member.ID, status)

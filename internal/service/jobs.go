@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vuhara/swarmnet/client"
@@ -22,6 +23,15 @@ const listingChunkLength = 256
 type undecidedJob struct {
 	Job
 	refuseAt time.Time
+}
+
+// getRefusalTime returns when a client gets the refusal although the ledger has not synced it. A crash can change the
+// reason of such a refusal, so a job that is on disk first waits for that sync.
+func (j undecidedJob) getRefusalTime() time.Time {
+	if j.Ticket.IsDurable() {
+		return j.refuseAt.Add(job.SyncAllowance)
+	}
+	return j.refuseAt
 }
 
 // JobTable holds what the service adds to the ledger of a handheld: notes, previews and pending refusals.
@@ -87,16 +97,20 @@ func (t *JobTable) handleJob(status job.Status) {
 	}
 }
 
-// AwaitJob returns a job once it is final, or after timeout. A refusal waits for neither the event
-// loop nor the disk.
+// AwaitJob returns a job once it is final or becomes overdue, or after timeout. A refusal waits at most job.SyncAllowance
+// for the event loop and the disk.
 func (u User) AwaitJob(ctx context.Context, id string, timeout time.Duration) (Job, error) {
 	deadline := time.Now().Add(timeout)
+	var wasInTime atomic.Bool // a job that was overdue from the start must not end every wait at once
 	poll := func() (Job, bool, error) {
 		current, err := u.getJob(id)
-		return current, current.State.IsFinal(), err
+		if err == nil && !current.IsOverdue {
+			wasInTime.Store(true)
+		}
+		return current, current.State.IsFinal() || current.IsOverdue && wasInTime.Load(), err
 	}
 	if undecided, isFound := u.Jobs.findUndecided(id); isFound && u.CanSee(undecided.Phone) {
-		limited, cancel := context.WithDeadline(ctx, undecided.refuseAt)
+		limited, cancel := context.WithDeadline(ctx, undecided.getRefusalTime())
 		defer cancel()
 		current, err := awaitCondition(limited, u.Handheld, u.Jobs.waiters, id, timeout, poll)
 		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
@@ -137,7 +151,7 @@ func (u User) getJob(id string) (Job, error) {
 // applyRefusal shows a refusal that a client may have had before the ledger has synced it. A withdrawn job
 // does not exist.
 func (t *JobTable) applyRefusal(status job.Status) (current job.Status, exists bool) {
-	if undecided, isFound := t.findUndecided(status.ID.String()); isFound && !status.State.IsFinal() && time.Now().After(undecided.refuseAt) {
+	if undecided, isFound := t.findUndecided(status.ID.String()); isFound && !status.State.IsFinal() && time.Now().After(undecided.getRefusalTime()) {
 		if undecided.Ticket.Withdraw() {
 			return status, false
 		}

@@ -167,14 +167,18 @@ func (r *PhoneRegistry) RevokePhone(ctx context.Context, callsign string) error 
 		if paired == nil {
 			return nil, fmt.Errorf("phone %q %w on %s", callsign, ErrNotFound, r.member.ID)
 		}
-		_, lastCursor := r.member.Messages.GetInboxRange()
-		revoked = &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt, LastCursor: lastCursor}
+		revoked = r.newRevokedPhone(paired)
 		return revoked, nil
 	})
 	if err != nil {
 		return err
 	}
 	return User{r.handheld, revoked.Callsign}.sendPhoneReceipts(ctx, revoked.LastCursor, client.PhoneNotPaired)
+}
+
+func (r *PhoneRegistry) newRevokedPhone(paired *Phone) *Phone {
+	_, lastCursor := r.member.Messages.GetInboxRange()
+	return &Phone{Callsign: paired.Callsign, PairedAt: paired.PairedAt, LastCursor: lastCursor}
 }
 
 func (r *PhoneRegistry) isPaired(callsign string) bool {
@@ -257,6 +261,7 @@ func (r *PhoneRegistry) recoverPhones() {
 		}
 		r.setPhone(name, phone)
 	}
+	r.unpairRestoredPhones()
 	r.member.Messages.SetReaders(r.handheld.Inbox.listReaders)
 	r.member.Messages.ObserveInbox(r.handheld.Inbox.notifyUnpaired)
 }

@@ -57,6 +57,7 @@ type Jobs interface {
 	GetOpenJobs() iter.Seq2[job.Status, []byte]
 	GetOpenCount() int
 	Observe(func(job.Status))
+	ObserveDelays(func(job.ID))
 }
 
 // Messages is the part of message.Endpoint that the service uses.

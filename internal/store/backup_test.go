@@ -12,13 +12,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/store/backup"
 	"github.com/vuhara/swarmnet/internal/store/files"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
-// restoreSlowCopy copies the files of the running store one at a time, calls pause after each, and opens the copy.
+// restoreSlowCopy opens the result of replaceWithSlowCopy.
 func (f *fixture) restoreSlowCopy(names []string, pause func()) {
+	f.replaceWithSlowCopy(names, pause)
+	require.NoError(f.t, f.open())
+}
+
+// replaceWithSlowCopy copies the files of the running store one at a time, calls pause after each, and ends the process.
+func (f *fixture) replaceWithSlowCopy(names []string, pause func()) {
 	backup := virtual.NewDisk()
 	for _, name := range names {
 		if slices.Contains(listNames(f.disk), name) {
@@ -29,7 +36,6 @@ func (f *fixture) restoreSlowCopy(names []string, pause func()) {
 	}
 	f.process.Kill()
 	f.disk = backup.Clone()
-	require.NoError(f.t, f.open())
 }
 
 func (f *fixture) addEntries(count int) {
@@ -73,8 +79,8 @@ func TestCopyWhoseManifestsAreOlderThanItsLogHasEveryRecord(t *testing.T) {
 	require.Empty(t, f.GetFault())
 }
 
-// countIncompleteCopies returns how many slow copies of a busy store lack an earlier record. Each must raise a fault.
-func countIncompleteCopies(t *testing.T) (incompleteCount int) {
+func TestSlowCopyThatLacksAnEarlierRecordIsRefusedByRestoreAndRaisesAFault(t *testing.T) {
+	incompleteCount := 0
 	for seed := range uint64(500) {
 		f, random := newFixture(t, seed, 0), rand.New(rand.NewPCG(seed, 1))
 		require.NoError(t, f.commit(newPut("resident", "value")))
@@ -83,27 +89,21 @@ func countIncompleteCopies(t *testing.T) (incompleteCount int) {
 		if seed%2 == 0 {
 			random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 		}
-		f.restoreSlowCopy(names, func() { f.addEntries(random.IntN(2 + int(seed%30))) })
+		f.replaceWithSlowCopy(names, func() { f.addEntries(random.IntN(2 + int(seed%30))) })
+		_, restoreErr := f.adoptCopy(false)
+		require.NoError(t, f.open())
 		fault, actual := f.GetFault(), f.readRecords()
 		for key, value := range expected {
 			if actual[key] != value && key != "cursor" {
 				require.Contains(t, fault, "were lost", "seed %d, key %s", seed, key)
+				require.ErrorIs(t, restoreErr, backup.ErrIncompleteCopy)
 				incompleteCount++
 				break
 			}
 		}
 		f.addEntries(20)
 	}
-	return incompleteCount
-}
-
-func TestSlowCopyOfABusyStoreLacksNoEarlierRecordWithoutAFault(t *testing.T) {
-	t.Logf("%d copies were incomplete", countIncompleteCopies(t))
-}
-
-func TestKnownIssueSlowCopyOfABusyStoreLacksEarlierRecords(t *testing.T) {
-	knownissue.Expect(t, "a file-by-file copy of a node that recycles log files meanwhile lacks records from before the copy")
-	require.Zero(t, countIncompleteCopies(t))
+	require.NotZero(t, incompleteCount)
 }
 
 // copyBackupOverNewerStore stops the store for a backup, adds entryCount archived records and a backlog, and copies the backup over its files.
@@ -129,12 +129,12 @@ func (f *fixture) copySnapshotOverNewerStore(entryCount int) (backup *virtual.Di
 	return backup
 }
 
-func TestKnownIssueSnapshotOverAStoreIsAccepted(t *testing.T) {
-	knownissue.Expect(t, "a backup of a running node over newer log files looks like damage after a power cut")
+func TestRestoreRefusesASnapshotThatWasCopiedOverAStore(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	require.NoError(t, f.commit(newPut("copy", "value")))
 	f.copySnapshotOverNewerStore(0)
-	require.Error(t, f.open())
+	_, err := f.adoptCopy(false)
+	require.ErrorIs(t, err, backup.ErrIncompleteCopy)
 }
 
 func TestBackupOverAStoreWithoutNewArchivedRecordsIsRefused(t *testing.T) {
@@ -142,7 +142,7 @@ func TestBackupOverAStoreWithoutNewArchivedRecordsIsRefused(t *testing.T) {
 	require.NoError(t, f.commit(newPut("copy", "value")))
 	f.copyBackupOverNewerStore(0)
 	for range 2 {
-		require.ErrorContains(t, f.open(), "restore the backup into an empty directory")
+		require.ErrorIs(t, f.open(), store.ErrMixedBackup)
 	}
 	require.NoError(t, f.disk.Remove("0.watermark"))
 	require.NoError(t, f.open())
@@ -184,7 +184,7 @@ func TestBackupThatIsCopiedOverANewerStoreIsRefused(t *testing.T) {
 	expected := f.readRecords()
 	backup := f.copyBackupOverNewerStore(100)
 	for range 2 {
-		require.ErrorContains(t, f.open(), "restore the backup into an empty directory")
+		require.ErrorIs(t, f.open(), store.ErrMixedBackup)
 	}
 	require.NoError(t, f.disk.Remove("0.watermark"))
 	require.NoError(t, f.open())
@@ -255,15 +255,14 @@ func TestDamageAfterAnUnsyncedStartIsNotRefusedAsABackup(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCopyDuringWhichTheStoreStartsIsRefused(t *testing.T) {
-	knownissue.Expect(t, "a copy with the clean-stop mark and later commits looks like a backup over newer log files")
+func TestRestoreTakesACopyDuringWhichTheStoreStartedOrNamesItsLoss(t *testing.T) {
 	lossCount := 0
 	for commitCount := range 30 {
 		f := newFixture(t, 1, 0)
 		require.NoError(t, f.commit(newPut("copy", "value")))
 		require.NoError(t, f.Close())
 		pauseCount := 0
-		f.restoreSlowCopy(listNames(f.disk), func() {
+		f.replaceWithSlowCopy(listNames(f.disk), func() {
 			if pauseCount++; pauseCount != 2 { // the watermark file and the first log file are copied
 				return
 			}
@@ -272,7 +271,13 @@ func TestKnownIssueCopyDuringWhichTheStoreStartsIsRefused(t *testing.T) {
 				require.NoError(t, f.commit(newPut(fmt.Sprint("backlog/", index), strings.Repeat("v", segmentBytes/4))))
 			}
 		})
-		if f.HasLostWrites() {
+		_, refusal := f.adoptCopy(false)
+		loss, err := backup.AdoptCopy(f.getImportConfig(f.disk), true, &backup.Summary{})
+		require.NoError(t, err)
+		require.NoError(t, f.open())
+		require.Equal(t, loss != "", f.HasLostWrites())
+		require.Equal(t, loss != "", errors.Is(refusal, backup.ErrIncompleteCopy))
+		if loss != "" {
 			lossCount++
 		} else {
 			require.Equal(t, "value", f.readRecords()["copy"], "%d commits", commitCount)
@@ -298,5 +303,5 @@ func TestBackupOverAStoreThatReusedAFileNumberIsRefused(t *testing.T) {
 		_ = f.disk.Remove(name) // spareName is missing
 		f.writeFile(name, readFile(backup, name))
 	}
-	require.ErrorContains(t, f.open(), "restore the backup into an empty directory")
+	require.ErrorIs(t, f.open(), store.ErrMixedBackup)
 }

@@ -78,7 +78,7 @@ func (e *Engine) recoverFiles() error {
 	logLoss, err := recovery.Replay(wal.ArchiveState{Checkpoint: e.archive.GetCheckpoint(), Generation: generation, IsTruncated: e.archive.IsTruncated()})
 	if err == nil {
 		// Each step erases evidence that the steps before it need, and a start can end between any two.
-		e.monitor.recordLoss(cmp.Or(logLoss, e.archive.GetLoss()))
+		e.monitor.recordLoss(cmp.Or(e.archive.GetLoss(), logLoss))
 		e.archiver.restoreReleased(recovery.ListReleased())
 		e.archive.RepairManifest()
 		e.log, err = recovery.OpenLog()

@@ -16,7 +16,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/store"
 	"github.com/vuhara/swarmnet/internal/store/files"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
 
@@ -150,8 +149,7 @@ func TestDataFileThatIsRemovedFromAFullDiskIsWrittenAgain(t *testing.T) {
 	}
 }
 
-func TestKnownIssueKillLosesAFileThatWasRemovedFromAFullDisk(t *testing.T) {
-	knownissue.Expect(t, "the records of a removed file are only in memory while another program takes all free space")
+func TestFileThatWasRemovedFromAFullDiskRaisesAFaultAndIsInABackup(t *testing.T) {
 	f, _ := newPagedFixture(t)
 	disk := &contendedDisk{Disk: f.disk, takesFreedSpace: true}
 	require.NoError(t, f.reopenOn(disk))
@@ -159,8 +157,16 @@ func TestKnownIssueKillLosesAFileThatWasRemovedFromAFullDisk(t *testing.T) {
 	name, _ := findText(t, f.disk, ".data", "<0>")
 	require.NoError(t, disk.Remove(name))
 	f.Advance(time.Minute)
+	require.Contains(t, f.GetFault(), "only in memory")
+	archive := f.saveBackup(func() {})
 	f.cutPowerAndReopen()
-	require.True(t, maps.Equal(expected, f.readRecords()), f.GetFault())
+	for key, value := range f.readRecords() {
+		require.Contains(t, []string{expected[key], lostValue}, value)
+	}
+	require.Contains(t, f.GetFault(), "records were lost")
+	_, err := f.restoreBackup(archive)
+	require.NoError(t, err)
+	require.True(t, maps.Equal(expected, omitRestoreID(f.readRecords())))
 }
 
 func TestCloseRewritesARemovedPinnedSegmentOrFails(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Every checkInterval the store samples the disk's free space, and verifies the names of its files and one segment
+	// Every checkInterval the store syncs the watermark, samples the disk's free space, and verifies the names of its files and one segment
 	// of the log. Every checksPerArchiveFile checks it verifies one file of the archive.
 	checkInterval        = time.Second
 	checksPerArchiveFile = 10
@@ -41,9 +41,11 @@ func (m *monitor) runCheck() {
 	m.checkCount++
 	scrub, isArchiveIdle := e.log.PlanScrub(true, m.recordIncident), !e.archiver.isRunning
 	verifiesArchive := isArchiveIdle && m.checkCount%checksPerArchiveFile == 0
+	syncWatermark := e.log.PlanWatermarkSync()
 	var scrubErr error
 	var freeBytes int64
 	e.offloadWork(func() {
+		syncWatermark()
 		scrubErr = scrub.Run()
 		if isArchiveIdle {
 			e.archive.VerifyNames()

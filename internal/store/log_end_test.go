@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 )
 
 // commitAfterIdleTime leaves a seal at the end of one segment, and writes "revoked" as the first commit of the next.
@@ -126,21 +125,22 @@ func TestNoDamageToOneFileChangesARecordWithoutAFault(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDamageToTheLastCommitAfterAPowerCutRaisesNoFault(t *testing.T) {
-	knownissue.Expect(t, "damage to the last commit looks like a torn write if a power cut has also lost the watermark")
-	f := newFixture(t, 1, 0)
-	require.NoError(t, f.commit(newPut("token", "valid")))
-	watermark := readFile(f.disk, "0.watermark")
-	require.NoError(t, f.commit(newPut("token", "revoked")))
-	f.process.Kill()
-	f.writeFile("0.watermark", watermark)
-	f.corruptText("revoked")
-	require.NoError(t, f.open())
-	require.True(t, f.HasLostWrites())
+func TestDamageToTheLastCommitRaisesAFaultIfThePowerLastedASecond(t *testing.T) {
+	for seed := range uint64(50) {
+		f := newFixture(t, seed, 0)
+		require.NoError(t, f.commit(newPut("token", "valid")))
+		f.Advance(time.Duration(seed) * 70 * time.Millisecond)
+		require.NoError(t, f.commit(newPut("token", "revoked")))
+		f.Advance(1050 * time.Millisecond)
+		f.process.CutPower()
+		f.corruptText("revoked")
+		require.NoError(t, f.open())
+		require.True(t, f.HasLostWrites(), "seed %d", seed)
+		require.Equal(t, lostValue, scanAll(f)["token"])
+	}
 }
 
-func TestKnownIssueDeletedRecordReturnsAfterDamageToBothManifests(t *testing.T) {
-	knownissue.Expect(t, "only the two manifests record the deletion of an archived record")
+func TestDamageToBothManifestsKeepsTheRecordsAndWarnsOfDeletedOnes(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	require.NoError(t, f.commit(newArchivePut("deleted", "value"), newArchivePut("kept", "value")))
 	f.Advance(time.Minute)
@@ -153,5 +153,7 @@ func TestKnownIssueDeletedRecordReturnsAfterDamageToBothManifests(t *testing.T) 
 	clearBytes(f.disk, "archive-a.manifest", 0, 64)
 	clearBytes(f.disk, "archive-b.manifest", 0, 64)
 	require.NoError(t, f.open())
-	require.NotEqual(t, "value", f.readRecords()["deleted"])
+	require.Equal(t, "value", f.readRecords()["kept"])
+	require.Contains(t, f.GetFault(), "deleted records may have returned")
+	require.True(t, f.HasLostWrites())
 }

@@ -56,6 +56,8 @@ func (s *prefixStore) GetFault() string { return s.base.GetFault() }
 
 func (s *prefixStore) HasLostWrites() bool { return s.base.HasLostWrites() }
 
+func (s *prefixStore) GetRestoreID() []byte { return s.base.GetRestoreID() }
+
 func (s *prefixStore) GetFreeBytes() int64 { return s.base.GetFreeBytes() }
 
 func (s *prefixStore) GetUnusedBytes() int64 { return s.base.GetUnusedBytes() }

@@ -3,6 +3,7 @@ package store
 import (
 	"iter"
 
+	"github.com/vuhara/swarmnet/internal/store/archive"
 	"github.com/vuhara/swarmnet/internal/store/entry"
 	"github.com/vuhara/swarmnet/internal/store/wal"
 )
@@ -63,7 +64,7 @@ func (e *Engine) Read(keys KeyRange) iter.Seq2[Record, error] {
 		}
 	}
 	return func(yield func(Record, error) bool) {
-		reader := rangeReader{engine: e, keys: keys, yield: yield, isOpen: true, nextKey: keys.getFirstKey(), hasMore: !keys.IsResidentOnly}
+		reader := rangeReader{archive: e.archive, keys: keys, yield: yield, isOpen: true, nextKey: keys.getFirstKey(), hasMore: !keys.IsResidentOnly}
 		scan := snapshot.Ascend
 		if keys.IsDescending {
 			scan = snapshot.Descend
@@ -84,7 +85,7 @@ func (e *Engine) Read(keys KeyRange) iter.Seq2[Record, error] {
 
 // rangeReader merges the archive's records of a range with those in memory.
 type rangeReader struct {
-	engine     *Engine
+	archive    *archive.Archive
 	keys       KeyRange
 	yield      func(Record, error) bool
 	isOpen     bool // yield may be called
@@ -130,7 +131,7 @@ func (r *rangeReader) yieldArchived(limit *wal.Item) {
 func (r *rangeReader) readBatch() {
 	r.batchLimit, r.hasMore = min(max(2, 4*r.batchLimit), maxReadBatchCount), false
 	count, totalBytes := 0, int64(0)
-	r.batch, r.err = r.engine.archive.ReadBatch(r.nextKey, r.keys.IsDescending, func(key string, sizeBytes int64) bool {
+	r.batch, r.err = r.archive.ReadBatch(r.nextKey, r.keys.IsDescending, func(key string, sizeBytes int64) bool {
 		if !r.keys.contains(key) {
 			return false
 		}

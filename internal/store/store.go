@@ -26,7 +26,12 @@ var (
 	ErrUnreadable = files.ErrUnreadable
 	// ErrUnknownVersion reports a store that was written in a later format. Open leaves it untouched.
 	ErrUnknownVersion = wal.ErrUnknownVersion
+	// ErrMixedBackup reports a directory with the files of a stopped store and newer ones. Open leaves it untouched.
+	ErrMixedBackup = wal.ErrMixedBackup
 )
+
+// FormatVersion is the version of the files and of the records in them.
+const FormatVersion = wal.FormatVersion
 
 // MaxUrgentBytes is the payload that each operation with IsUrgent lets its write take from the urgent reserve: 4 KiB
 // of text and its headers. The write may take urgentOverheadBytes more for keys and the records that accompany it.
@@ -68,6 +73,7 @@ type Operation struct {
 	SyncNow bool
 	// IsLazy makes the whole write start no sync of its own, although it has a callback.
 	IsLazy bool
+	isLost bool // see SnapshotRecord
 }
 
 // KeyRange selects the keys with Prefix, in key order.
@@ -144,6 +150,8 @@ type Store interface {
 	// HasLostWrites reports whether the start of this run, or a failed start before it, found a loss in the log or the archive.
 	// Synced writes may then be missing together with their keys, so that no read yields ErrCorrupt for them.
 	HasLostWrites() bool
+	// GetRestoreID identifies the latest restore of this store from a backup, or is nil. See FindPendingRestore.
+	GetRestoreID() []byte
 	// GetFreeBytes returns how many more bytes of values the store would accept. It is 0 while the disk is
 	// failing or stalled, so it must not decide what is deleted.
 	GetFreeBytes() int64

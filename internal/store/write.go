@@ -91,6 +91,9 @@ func (e *Engine) newWrite(done func(error), operations []Operation) (next write,
 		if operation.Delete {
 			item.Kind, item.Value = entry.Deletion, nil
 		}
+		if operation.isLost {
+			item.Kind, item.Value = entry.Lost, nil
+		}
 		if operation.IsUrgent {
 			next.urgentCount, next.isIncoming = next.urgentCount+1, next.isIncoming || operation.IsIncoming
 			next.leavesMaydayReserve = next.leavesMaydayReserve || operation.LeavesMaydayReserve

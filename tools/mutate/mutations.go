@@ -54,7 +54,9 @@ var mutations = []mutation{
 	{"unreadable-ledger-is-empty", jobTests, []edit{{"protocol/job/archive.go", "return 0, err", "return 0, nil"}}},
 	{"refusal-before-first-record", apiTests, []edit{{"protocol/job/ticket.go", "!t.isDurable && t.state != ticketAdmitted", "false"}}},
 	{"no-tombstone-flood", jobTests, []edit{{"protocol/job/recovery.go", "if rounds.isFloodDue() {", "if false {"}}},
-	{"no-tombstone-wait", jobTests, []edit{{"protocol/job/recovery.go", "requiredCount = maxRecoveryRounds", ""}}},
+	{"no-tombstone-wait", jobTests, []edit{{"protocol/job/recovery.go", " && rounds.coveredCount-job.announcedRound >= maxSilentRounds", ""}}},
+	{"silence-refuses", jobTests, []edit{{"protocol/job/recovery.go", "(isHeld || isOnNoDrone)", "(isHeld || isOnNoDrone || true)"}}},
+	{"restore-ignored", jobTests, []edit{{"protocol/job/requester.go", "r.applyRestore()", ""}}},
 	{"tombstone-announcement-unstored", jobTests, []edit{{"protocol/job/recovery.go", "r.writeRecord(job, nil) // another restart", "// another restart"}}},
 
 	{"no-duplicate-cursor", messageTests, []edit{
@@ -92,6 +94,8 @@ var mutations = []mutation{
 	{"no-log-checksum", storeTests, []edit{{"store/wal/format.go", "computeChecksum(segment[start:f.end]) == checksum", "checksum == checksum"}}},
 	{"no-archive-checksum", storeTests, []edit{{"store/archive/data.go", " || binary.LittleEndian.Uint32(data[4:]) != files.UpdateChecksum(0, data[recordHeaderBytes:end])", ""}}},
 	{"no-log-repair", storeTests, []edit{{"store/wal/scrub.go", "target.isDamaged = true", ""}}},
+	{"no-watermark-sync", storeTests, []edit{{"store/wal/watermark.go", "isDue && file != nil", "isDue && false"}}},
+	{"snapshot-loses-files", storeTests, []edit{{"store/archive/manifest.go", "a.viewCount.Load() > 0", "false"}}},
 	{"no-watermark", storeTests, []edit{{"store/wal/watermark.go", "w.writeRecord(number, 0)", ""}}},
 	{"no-loss-file", storeTests, []edit{{"store/loss_file.go", "if slices.Contains(names, lossFileName) {", "if false && slices.Contains(names, lossFileName) {"}}},
 	{"release-after-failed-move", storeTests, []edit{{"store/archiver.go", "if err == nil {\n\t\treturn items, nil", "if true {\nreturn items, err"}}},

@@ -31,8 +31,6 @@ type Config struct {
 	Tuning      Tuning
 	// Merge combines the parts of a split job on a drone. Nil selects that of the built-in kinds.
 	Merge job.MergeFunc
-	// DirectoryID is job.RequesterConfig.DirectoryID.
-	DirectoryID string
 }
 
 // Stack is a node's link, routing and transfer layers.

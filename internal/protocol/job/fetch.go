@@ -16,6 +16,8 @@ const (
 	// fetchWindowBytes bounds the results that are on their way at one time.
 	fetchWindowBytes = 2 * MaxOutputBytes
 	minFetchTimeout  = time.Second
+	// maxFetchDelay is how long an announced result postpones the failure of an overdue job.
+	maxFetchDelay = 10 * time.Second
 )
 
 // fetch is the state of a job whose result or tombstone a drone has announced.
@@ -48,7 +50,7 @@ func (job *openJob) removeSource(drone mesh.NodeID, now time.Duration) {
 	if index == 0 {
 		job.fetchDueAt = 0
 	}
-	job.sources, job.resultDueAt = slices.Delete(job.sources, index, index+1), now+maxRecoveryTime
+	job.sources, job.resultDueAt = slices.Delete(job.sources, index, index+1), now+maxFetchDelay
 }
 
 // fetchResults requests the announced results that fit into the window, the oldest job's first. A drone that
@@ -90,5 +92,5 @@ func (r *Requester) getFetchTimeout(drone mesh.NodeID) time.Duration {
 	for _, link := range r.network.GetDroneLinks() {
 		airtime = max(airtime, link.GetAirtime(3*fetchWindowBytes))
 	}
-	return max(minFetchTimeout, r.getTimeout(drone)+min(airtime, maxRecoveryTime))
+	return max(minFetchTimeout, r.getTimeout(drone)+min(airtime, maxFetchDelay))
 }

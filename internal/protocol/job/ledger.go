@@ -18,11 +18,12 @@ const rewriteDelay = 100 * time.Millisecond
 // (promise P2).
 type ledger struct {
 	port
-	store        store.Store
-	open         ordered.Map[ID, *openJob] // the jobs whose outcome is not yet durable
-	openByKey    map[string]*openJob
-	observers    []func(Status)
-	lastPosition uint64
+	store          store.Store
+	open           ordered.Map[ID, *openJob] // the jobs whose outcome is not yet durable
+	openByKey      map[string]*openJob
+	observers      []func(Status)
+	delayObservers []func(ID)
+	lastPosition   uint64
 	// isPositionLoaded reports that lastPosition covers the finished jobs too.
 	isPositionLoaded bool
 }
@@ -48,6 +49,25 @@ type openJob struct {
 
 // Observe adds a function that is called when a job's Pending, Accepted or final state is durable.
 func (l *ledger) Observe(observer func(Status)) { l.observers = append(l.observers, observer) }
+
+// ObserveDelays adds a function that is called when an open job becomes overdue, or its refusal is postponed.
+func (l *ledger) ObserveDelays(observer func(ID)) {
+	l.delayObservers = append(l.delayObservers, observer)
+}
+
+func (l *ledger) notifyDelay(id ID) {
+	for _, observer := range l.delayObservers {
+		observer(id)
+	}
+}
+
+// publishOverdue shows that job has no durable outcome at its deadline. That decides nothing, so it needs no sync.
+func (l *ledger) publishOverdue(job *openJob, now time.Duration) {
+	if !job.AllowLate && !job.published.IsOverdue && l.isDue(job.submittedAt+job.Deadline+SyncAllowance, now) {
+		job.published.IsOverdue = true
+		l.notifyDelay(job.ID)
+	}
+}
 
 // IsDurable reports whether the job is synced to the handheld's disk, with its input if it allows a late result.
 func (l *ledger) IsDurable(id ID) bool {
@@ -83,7 +103,7 @@ func (l *ledger) addJob(job *openJob) {
 
 // writeRecord syncs the record, then publishes the state that it had at this call and runs then.
 func (l *ledger) writeRecord(job *openJob, then func()) {
-	if job.Ticket != nil {
+	if job.Ticket != nil && job.isDurable { // the first record precedes any cause of a refusal
 		job.Reason = job.Ticket.getReason()
 	} else if !job.State.IsFinal() {
 		job.Reason = ""
@@ -172,7 +192,7 @@ func (l *ledger) publishStatus(job *openJob, written Status) {
 			l.sendMessage(drone, l.encodeReceipt(&job.record))
 		}
 	} else {
-		job.published.IsRecovering = job.IsRecovering
+		job.published.IsRecovering, job.published.IsOverdue = job.IsRecovering, previous.IsOverdue
 	}
 	if written.State != previous.State {
 		l.notifyObservers(job.published)

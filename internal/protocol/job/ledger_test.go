@@ -105,6 +105,7 @@ func TestLateJobIsDurableOnlyWithItsInput(t *testing.T) {
 	s.Isolate(mesh.DroneID(1))
 	s.Connect(mesh.DroneID(2), mesh.DroneID(3))
 	s.Connect(mesh.DroneID(2), mesh.HandheldID(0))
+	s.Run(maxSilentRounds * recoveryInterval)
 	s.requireSuccess(id)
 }
 

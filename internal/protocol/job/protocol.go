@@ -26,6 +26,9 @@ const (
 	typeFetch                      // requester: the accepted pair; asks for the result or tombstone that a drone has announced
 	typeKindsQuery                 // drone to neighbor: asks for its kind list
 	typeKinds                      // drone to neighbor: its kind list
+	// A silent drone may have a job's tombstone, so a restarted requester needs a denial before it refuses the job.
+	typeRecoveryQuery // requester: typeQuery, which also asks for a typeDenial
+	typeDenial        // drone: the incarnation that asked, and further job IDs; it has neither these jobs nor their tombstones
 )
 
 func (id ID) appendTo(buffer wire.Buffer) wire.Buffer {

@@ -18,8 +18,11 @@ type record struct {
 	work           Work
 	token          token         // the highest recorded
 	involvedDrones []mesh.NodeID // those that may have a copy
-	// hasTombstone reports that a drone has announced the outcome of this open job. It is stored as ReasonOutcomeUnknown.
-	hasTombstone bool
+	// offeredDrones got the first offer. A pending job stores them as involvedDrones, because no sync precedes the upload.
+	offeredDrones []mesh.NodeID
+	// needsTombstone reports that this open job may have had an outcome: it is from a backup, or a drone has announced
+	// one. It is stored as ReasonOutcomeUnknown.
+	needsTombstone bool
 }
 
 func (t *Timing) getFields() []*time.Duration {
@@ -35,7 +38,7 @@ const (
 
 func (job *record) encode() []byte {
 	reason := job.Reason
-	if job.hasTombstone && !job.State.IsFinal() {
+	if job.needsTombstone && !job.State.IsFinal() {
 		reason = ReasonOutcomeUnknown
 	}
 	buffer := make(wire.Buffer, 0, 192+len(job.Annotation)+len(job.Output)).Byte(recordVersion2)
@@ -51,6 +54,11 @@ func (job *record) encode() []byte {
 	}
 	for _, drone := range job.involvedDrones {
 		buffer = buffer.Node(drone)
+	}
+	if job.State == Pending && len(job.involvedDrones) == 0 {
+		for _, drone := range job.offeredDrones {
+			buffer = buffer.Node(drone)
+		}
 	}
 	return buffer
 }
@@ -78,7 +86,7 @@ func readRecord(reader *wire.Reader, version int) (*record, error) {
 	job.Attempts, job.FencedResults, job.Late = reader.Size(), reader.Size(), reader.Bool()
 	job.Output, job.Reason, job.Detail, job.RetryAfter = readOptionalBytes(reader), Reason(reader.Text()), reader.Text(), reader.Duration()
 	if job.Reason == ReasonOutcomeUnknown && !job.State.IsFinal() {
-		job.Reason, job.hasTombstone = "", true
+		job.Reason, job.needsTombstone = "", true
 	}
 	job.Drones = readPair(reader)
 	job.Placement = Placement{reader.Node(), reader.Node(), reader.Node(), reader.Duration(), readProbability(reader)}

@@ -8,23 +8,28 @@ import (
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/base/ordered"
 	"github.com/vuhara/swarmnet/internal/base/wire"
+	"github.com/vuhara/swarmnet/internal/store"
 )
 
-// A restarted handheld asks about its open jobs in rounds, recoveryInterval apart. A pause does not advance
-// a count, unlike a timer.
+// A handheld cannot tell its own disk from an older image of it, on which a job that has an outcome is open again.
+// So after every start it asks the drones, and silence never gives a job that a drone may have any outcome but Unknown.
+// It asks in rounds, recoveryInterval apart. A pause does not advance a count, unlike a timer.
 const (
 	recoveryInterval = 100 * time.Millisecond
-	// recoveryRounds leaves 0.8 s of the 2 s of promise P4 to the start of the process and the outcome's sync.
-	recoveryRounds = 12
-	// maxRecoveryRounds applies to an accepted job for which no drone answers although the handheld has coverage.
-	// Some drone has its input, its result or its tombstone, and one outcome (P2) outranks the time limit.
-	maxRecoveryRounds = 100
-	maxRecoveryTime   = maxRecoveryRounds * recoveryInterval
-	// pendingRecoveryRounds applies to a pending allow_late job instead. No drone need know it, so every such job waits this long.
-	pendingRecoveryRounds = 50
-	// maxTombstoneRounds with coverage may pass without an announcement before a tombstone counts as lost.
-	maxTombstoneRounds = 6 * maxRecoveryRounds
+	// minRecoveryRounds let a tombstone overtake the answer of a drone that has missed its receipt. They leave
+	// 1.2 s of the 2 s of promise P4 to the start of the process and the outcome's sync.
+	minRecoveryRounds = 8
+	// requeueRounds with coverage precede the next placement of a pending allow_late job. No drone need know it,
+	// so every such job waits this long.
+	requeueRounds = 50
+	// maxSilentRounds with coverage end a job for which no drone answers.
+	maxSilentRounds = 600
+	// slowFloodRounds is the period of the floods once that many rounds have passed.
+	slowFloodRounds = 100
 )
+
+// restoreKey holds the store's restore ID once the jobs that were open at that restore need their tombstones.
+const restoreKey = "job-restore"
 
 // recoveryProgress counts the rounds, which all recovering jobs share.
 type recoveryProgress struct {
@@ -37,23 +42,22 @@ type recoveryProgress struct {
 
 // isFloodDue selects the rounds that ask every drone. A node may start five floods at once, and then one a second.
 func (p *recoveryProgress) isFloodDue() bool {
-	if p.uninterruptedCount > maxRecoveryRounds {
-		return p.uninterruptedCount%maxRecoveryRounds == 1
+	if p.uninterruptedCount > slowFloodRounds {
+		return p.uninterruptedCount%slowFloodRounds == 1
 	}
 	return p.uninterruptedCount%10 == 1 || p.uninterruptedCount == 3 || p.uninterruptedCount == 6
 }
 
-// recovery is the state of a job in phaseRecovering. A tombstone shows that the disk was rolled back, and
-// decides the job. Without one, the restart counts as a crash, and the disk as current.
+// recovery is the state of a job in phaseRecovering.
 type recovery struct {
 	answeredDrones []mesh.NodeID // those that still have the job, and so have no tombstone
-	answeredAt     time.Duration // of the first of them
+	denyingDrones  []mesh.NodeID // those that have neither the job nor its tombstone
+	answeredRound  int           // recoveryProgress.count at the first report of answeredDrones
 	announcedRound int           // recoveryProgress.coveredCount at the latest announcement of a tombstone
 }
 
 // MayHaveBeenRefused reports whether a client may have seen a refusal that a crash kept from the disk; see
-// Ticket. Such a job is never accepted, and is final within 2 s of the restart. After a
-// restore that may take longer, and the published status then no longer says so.
+// Ticket. Such a job is never accepted. If the first rounds do not end it, the published status no longer says so.
 func (s *Status) MayHaveBeenRefused() bool {
 	return s.IsRecovering && s.State == Pending && !s.AllowLate && !s.isRefusalPostponed
 }
@@ -68,9 +72,23 @@ func (t *Ticket) getReason() Reason {
 // storeRefusalReason syncs the reason of a refusal that is becoming likely, so that a restart repeats it.
 // Most jobs are accepted sooner, and need no such write.
 func (r *Requester) storeRefusalReason(job *openJob, now time.Duration) {
-	if job.Ticket != nil && r.isDue(job.submittedAt+RefusalTimeout/3, now) && job.Reason != job.Ticket.getReason() {
+	if job.Ticket != nil && job.isDurable && r.isDue(job.submittedAt+RefusalTimeout/3, now) && job.Reason != job.Ticket.getReason() {
 		r.writeRecord(job, nil)
 	}
+}
+
+// applyRestore follows recoverLedger. A backup may lack the outcome of any job that is open in it.
+func (l *ledger) applyRestore() {
+	acknowledgement, isPending := store.FindPendingRestore(l.store, restoreKey)
+	if !isPending {
+		return
+	}
+	operations := []store.Operation{acknowledgement}
+	for _, job := range l.open.All() {
+		job.needsTombstone = true
+		operations = append(operations, job.getOperations(true)...)
+	}
+	l.store.Write(nil, operations...) // until this is synced, each start repeats it
 }
 
 // advanceRecovery runs the round that is due.
@@ -81,17 +99,11 @@ func (r *Requester) advanceRecovery(now time.Duration) {
 	}
 	var jobs []*openJob
 	for _, job := range r.open.All() {
-		switch {
-		case job.phase != phaseRecovering || job.State.IsFinal():
-		case r.isRecoveryOver(job, now):
-			r.endRecovery(job, now)
-		default:
+		if job.phase == phaseRecovering && !job.State.IsFinal() && !r.tryEndRecovery(job, now) {
 			jobs = append(jobs, job)
-			r.publishPostponedRefusal(job)
 		}
 	}
 	if len(jobs) == 0 {
-		r.saveDirectoryID()
 		rounds.dueAt = mesh.Never
 		return
 	}
@@ -106,36 +118,58 @@ func (r *Requester) advanceRecovery(now time.Duration) {
 	rounds.coveredCount++
 	rounds.uninterruptedCount++
 	if rounds.isFloodDue() {
-		r.flooder.FloodDrones(mesh.ProtocolJob, mesh.ClassUrgent, encodeQuery(jobs))
+		r.flooder.FloodDrones(mesh.ProtocolJob, mesh.ClassUrgent, encodeQuery(typeQuery, jobs))
 	}
 	if rounds.isFloodDue() || slices.ContainsFunc(links, func(link mesh.Link) bool { return !slices.Contains(rounds.queriedPeers, link.Peer) }) {
 		r.sendRecoveryQueries(jobs, links)
 	}
 }
 
-// isRecoveryOver reports whether job has waited long enough for a tombstone. A job that can still succeed waits
-// for rounds with coverage.
-func (r *Requester) isRecoveryOver(job *openJob, now time.Duration) bool {
-	rounds, requiredCount := &r.rounds, recoveryRounds
+// tryEndRecovery applies the answers that job has had, none of which was its tombstone, and reports whether they suffice.
+func (r *Requester) tryEndRecovery(job *openJob, now time.Duration) bool {
+	rounds := &r.rounds
+	isOnNoDrone := job.State == Pending && !slices.ContainsFunc(job.involvedDrones, func(drone mesh.NodeID) bool { return !slices.Contains(job.denyingDrones, drone) })
+	isHeld := len(job.answeredDrones) > 0 && rounds.count > job.answeredRound+1 // the answers of other drones may follow
+	hasAskedAll := rounds.uninterruptedCount >= minRecoveryRounds
+	isSilent := hasAskedAll && len(job.sources) == 0 && rounds.coveredCount-job.announcedRound >= maxSilentRounds
 	switch {
-	case job.hasTombstone: // only that outcome is right
-		return len(job.sources) == 0 && rounds.coveredCount-job.announcedRound >= maxTombstoneRounds
-	case r.isRestored: // a drone that still has the job may have missed its receipt
-		return rounds.uninterruptedCount >= recoveryRounds && rounds.coveredCount >= maxRecoveryRounds
-	case job.State == Pending && job.AllowLate && len(job.answeredDrones) == 0:
-		requiredCount = pendingRecoveryRounds
-	case job.State != Accepted:
-	case len(job.answeredDrones) == 0 && rounds.coveredCount > 0:
-		requiredCount = maxRecoveryRounds
-	case len(job.answeredDrones) > 0 && now-job.answeredAt < recoveryInterval: // the answers of other drones may follow
+	case rounds.count < minRecoveryRounds:
+		return false
+	case job.needsTombstone:
+		if !isSilent {
+			r.postponeRefusal(job)
+			return false
+		}
+		r.endAsUnknown(job, "the handheld's disk is from a backup, and no drone in reach has sent the job's outcome")
+	case job.MayHaveBeenRefused() && (isHeld || isOnNoDrone):
+		r.writeOutcome(job, newOutcome(Refused, cmp.Or(job.Reason, ReasonRestarted)), false)
+	case isHeld && hasAskedAll:
+		r.resumeJob(job, now)
+	case job.input != nil && (isSilent || job.State == Pending && hasAskedAll && rounds.coveredCount >= requeueRounds):
+		r.resumeJob(job, now) // the drones decide it, and one with its tombstone refuses the start
+	case isSilent && (job.State == Pending || job.AllowLate || job.published.IsOverdue): // any other job may still get its result in time
+		r.endAsUnknown(job, "the handheld has restarted without the job's input, and no drone in reach answers for the job")
+	default:
+		r.postponeRefusal(job)
 		return false
 	}
-	isDecisionDue := job.MayHaveBeenRefused() || !job.AllowLate && now-job.submittedAt >= job.Deadline
-	return isDecisionDue && rounds.count >= requiredCount || rounds.uninterruptedCount >= recoveryRounds && rounds.coveredCount >= requiredCount
+	return true
 }
 
-func encodeQuery(jobs []*openJob) wire.Buffer {
-	message := wire.Buffer{typeQuery}
+func (r *Requester) endAsUnknown(job *openJob, detail string) {
+	r.writeOutcome(job, outcome{state: Unknown, reason: ReasonOutcomeUnknown, detail: detail}, false)
+}
+
+// postponeRefusal releases the clients that wait for the refusal of job.
+func (r *Requester) postponeRefusal(job *openJob) {
+	if job.published.MayHaveBeenRefused() {
+		job.published.isRefusalPostponed = true
+		r.notifyDelay(job.ID)
+	}
+}
+
+func encodeQuery(messageType byte, jobs []*openJob) wire.Buffer {
+	message := wire.Buffer{messageType}
 	for _, job := range jobs {
 		message = job.ID.appendTo(message)
 	}
@@ -157,7 +191,22 @@ func (r *Requester) sendRecoveryQueries(jobs []*openJob, links []mesh.Link) {
 		jobsByDrone.Set(link.Peer.ID, jobs)
 	}
 	for drone, queried := range jobsByDrone.All() {
-		r.sendMessage(drone, encodeQuery(queried))
+		r.sendMessage(drone, encodeQuery(typeRecoveryQuery, queried))
+	}
+}
+
+// handleDenial takes a drone's list of the jobs that it does not know, which begins with id.
+func (r *Requester) handleDenial(drone mesh.NodeID, id ID, reader *wire.Reader) {
+	if mesh.Incarnation(reader.Fixed64()) != r.environment.Self.Incarnation { // an answer to an earlier start may be older than a tombstone
+		return
+	}
+	for ; reader.Err() == nil; id = readID(reader) {
+		if job := r.open.Get(id); job != nil && !slices.Contains(job.denyingDrones, drone) {
+			job.denyingDrones = append(job.denyingDrones, drone)
+		}
+		if !reader.More() {
+			return
+		}
 	}
 }
 
@@ -172,8 +221,8 @@ func (r *Requester) handleTombstone(job *openJob, drone mesh.NodeID, reader *wir
 	case reader.Err() == nil:
 		job.closeUploads()
 		job.phase, job.announcedRound = phaseRecovering, r.rounds.coveredCount
-		if !job.hasTombstone {
-			job.hasTombstone = true
+		if !job.needsTombstone {
+			job.needsTombstone = true
 			r.writeRecord(job, nil) // another restart must not decide the job again
 		}
 		job.addSource(drone, sizeBytes)
@@ -183,42 +232,30 @@ func (r *Requester) handleTombstone(job *openJob, drone mesh.NodeID, reader *wir
 
 // holdReport notes that a drone still has the job. The recovery ends at once if both of an accepted job's
 // drones do, because a committed outcome would have released them. Only an answer to this incarnation
-// shows that: any other report may be older than the drone's tombstone. After a restore, the job may have
-// finished on other drones while both were out of reach.
+// shows that: any other report may be older than the drone's tombstone.
 func (r *Requester) holdReport(job *openJob, drone mesh.NodeID, received *report, now time.Duration) {
 	job.recordToken(received.token, now)
 	if received.queriedBy == r.environment.Self.Incarnation && !slices.Contains(job.answeredDrones, drone) {
-		job.answeredDrones, job.answeredAt = append(job.answeredDrones, drone), cmp.Or(job.answeredAt, now)
+		if len(job.answeredDrones) == 0 {
+			job.answeredRound = r.rounds.count
+		}
+		job.answeredDrones = append(job.answeredDrones, drone)
 	}
-	if !job.hasTombstone && !r.isRestored && slices.Contains(job.answeredDrones, job.Drones[0]) && slices.Contains(job.answeredDrones, job.Drones[1]) {
-		r.endRecovery(job, now)
+	if !job.needsTombstone && slices.Contains(job.answeredDrones, job.Drones[0]) && slices.Contains(job.answeredDrones, job.Drones[1]) {
+		r.resumeJob(job, now)
 	}
 }
 
-// endRecovery continues a job for which no drone has sent a tombstone.
-func (r *Requester) endRecovery(job *openJob, now time.Duration) {
-	if job.hasTombstone {
-		lost := newOutcome(Unknown, ReasonOutcomeUnknown)
-		lost.detail = "the handheld's restored disk lacks the job's outcome, and the drones that have it no longer answer"
-		r.writeOutcome(job, lost, false)
-		return
-	}
-	if job.MayHaveBeenRefused() {
-		r.writeOutcome(job, newOutcome(Refused, cmp.Or(job.Reason, ReasonUploadTimeout)), false)
-		return
-	}
-	if job.State == Pending && job.input == nil && len(job.answeredDrones) == 0 {
-		r.commitOutcome(job, newOutcome(Unknown, ReasonOutcomeUnknown))
-		return
-	}
+// resumeJob ends the recovery of a job that a drone still has, or that can be placed again.
+func (r *Requester) resumeJob(job *openJob, now time.Duration) {
 	job.IsRecovering, job.published.IsRecovering = false, false
 	job.mayKindExist, job.kindDoubtedAt = true, now
 	job.phase, job.timerAt = phaseWaiting, now+r.getQueryTimeout(job)
-	if len(job.answeredDrones) == 0 && job.input != nil {
+	if len(job.answeredDrones) == 0 {
 		job.phase, job.timerAt, job.roundCount = phaseBackoff, now, 1 // a placement then returns its retry token
 	}
 	// An early end leaves the rest of the rounds to the drones, which may have a result on its way.
-	job.resultDueAt = max(job.resultDueAt, now+time.Duration(recoveryRounds-r.rounds.count)*recoveryInterval)
+	job.resultDueAt = max(job.resultDueAt, now+time.Duration(minRecoveryRounds-r.rounds.count)*recoveryInterval)
 	if r.sendQueries(job, job.answeredDrones) { // a fenced result needs further round trips
 		job.resultDueAt = max(job.resultDueAt, now+regrantQueryCount*r.getQueryTimeout(job))
 	}

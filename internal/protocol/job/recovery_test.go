@@ -10,7 +10,6 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/harness"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/virtual"
 )
@@ -205,7 +204,7 @@ func TestOverdueJobTakesTheResultOfItsOnlyRemainingDrone(t *testing.T) {
 	}
 }
 
-func TestOverdueJobFailsWithinTwoSecondsOfARestartWithoutCoverage(t *testing.T) {
+func TestJobIsOverdueWithinTwoSecondsOfARestartWithoutCoverage(t *testing.T) {
 	s := newTestSwarm(t, 2)
 	id := s.submitJob(newRequest())
 	s.waitUntilAccepted(id)
@@ -213,24 +212,26 @@ func TestOverdueJobFailsWithinTwoSecondsOfARestartWithoutCoverage(t *testing.T) 
 	s.Run(4 * time.Second)
 	s.startHandheld(s.handheld.Restart())
 	s.Isolate(mesh.HandheldID(0))
-	require.Equal(t, ReasonDeadline, s.waitForState(id, 2*time.Second, State.IsFinal).Reason)
+	require.True(t, s.RunUntil(2*time.Second, func() bool { return s.getStatus(id).IsOverdue }))
+	s.Run(5 * time.Minute)
 	s.ConnectAll()
+	require.True(t, s.requireSuccess(id).Late)
 	s.requireEmptyStores()
-	require.Equal(t, Failed, s.getStatus(id).State)
 }
 
 func TestEventLoopLagDoesNotLengthenTheRecovery(t *testing.T) {
 	s := newTestSwarm(t, 2)
-	first, staleDisk := s.finishJobAfterSnapshot()
 	s.Isolate(mesh.HandheldID(0))
-	s.rollBack(staleDisk)
-	for range 21 { // 1.47 s in which the event loop runs every 70 ms
+	id := s.submitJob(newRequest())
+	s.Run(200 * time.Millisecond)
+	s.restartInIsolation()
+	for range 15 { // 1.05 s in which the event loop runs every 70 ms
 		s.handheld.Paused = true
 		s.Run(66 * time.Millisecond)
 		s.handheld.Paused = false
 		s.Run(4 * time.Millisecond)
 	}
-	require.Equal(t, Refused, s.getStatus(first.ID).State)
+	require.Equal(t, Refused, s.getStatus(id).State)
 }
 
 // The drones have a result when they learn of the failure.
@@ -402,16 +403,15 @@ func TestDroneThatCannotReadItsTombstoneStoresNoCopyOfTheJob(t *testing.T) {
 }
 
 func TestRollbackOfAPendingLateJobWaitsForPausedDrones(t *testing.T) {
-	requireRecoveryOutlastsPause(t, 4*time.Second)
+	requireRecoveryOutlastsPause(t, 4*time.Second, (*testSwarm).rollBack)
 }
 
-func TestKnownIssueRestoredJobIsDecidedAgainDuringALongPause(t *testing.T) {
-	knownissue.Expect(t, "a handheld cannot tell a restore from a restart while no drone with a tombstone answers")
-	requireRecoveryOutlastsPause(t, 6*time.Second)
+func TestRestoredJobIsNotDecidedAgainDuringALongPause(t *testing.T) {
+	requireRecoveryOutlastsPause(t, 45*time.Second, (*testSwarm).restoreBackup)
 }
 
-// requireRecoveryOutlastsPause restores a disk on which a finished allow_late job is pending, and pauses its drones for duration.
-func requireRecoveryOutlastsPause(t *testing.T, duration time.Duration) {
+// requireRecoveryOutlastsPause puts back a disk on which a finished allow_late job is pending, and pauses its drones for duration.
+func requireRecoveryOutlastsPause(t *testing.T, duration time.Duration, putBack func(*testSwarm, *virtual.Disk)) {
 	s, request := newTestSwarm(t, 4), newRequest()
 	request.AllowLate = true
 	s.Isolate(mesh.HandheldID(0))
@@ -421,7 +421,7 @@ func requireRecoveryOutlastsPause(t *testing.T, duration time.Duration) {
 	s.ConnectAll()
 	first := s.requireSuccess(id)
 	s.requireEmptyStores()
-	s.rollBack(staleDisk)
+	putBack(s, staleDisk)
 	for _, isPaused := range []bool{true, false} {
 		for _, drone := range first.Drones {
 			s.drones[drone].Paused = isPaused

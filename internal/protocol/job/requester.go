@@ -36,14 +36,11 @@ type RequesterConfig struct {
 	Transfers   *transfer.Manager
 	Store       store.Store
 	Tuning      Tuning
-	// DirectoryID differs between a data directory and any file-by-file copy of it. If it is empty, no restore is detected.
-	DirectoryID string
 }
 
 // Requester submits a handheld's jobs, places them and keeps their outcomes in its ledger.
 type Requester struct {
 	ledger
-	restoreState
 	flooder     RequesterNetwork
 	rounds      recoveryProgress
 	transfers   *transfer.Manager
@@ -79,7 +76,7 @@ func NewRequester(config RequesterConfig) *Requester {
 	r.ledger = ledger{port: port{environment: config.Environment, network: config.Network}, store: config.Store, openByKey: map[string]*openJob{}}
 	config.Network.Handle(mesh.ProtocolJob, r.handleDatagram)
 	r.recoverLedger()
-	r.detectRestore(config.DirectoryID)
+	r.applyRestore()
 	return r
 }
 
@@ -124,6 +121,7 @@ func (r *Requester) Submit(request Request) (Status, error) {
 		r.beginRound(job, now)
 	}
 	if !job.State.IsFinal() {
+		job.offeredDrones = slices.Clone(job.awaitedBidders)
 		r.writeRecord(job, nil)
 	}
 	return job.published, nil
@@ -158,6 +156,7 @@ func (r *Requester) Tick() {
 			if !job.State.IsFinal() {
 				r.advanceJob(job, now)
 			}
+			r.publishOverdue(job, now)
 		}
 		r.fetchResults(now)
 	}
@@ -226,6 +225,8 @@ func (r *Requester) handleDatagram(origin mesh.Peer, payload []byte) {
 	}
 	r.requestUpdate()
 	switch job := r.open.Get(id); {
+	case messageType == typeDenial:
+		r.handleDenial(origin.ID, id, reader)
 	case job == nil:
 		if messageType == typeReport || messageType == typePlacement {
 			r.releaseCopy(id, origin.ID)

@@ -194,14 +194,36 @@ func TestRollbackWaitsForTombstonesBehindAnOutage(t *testing.T) {
 	}
 }
 
-func TestOverdueJobFailsIfNoDroneEverAnswers(t *testing.T) {
+func TestOverdueJobIsUnknownIfNoDroneEverAnswers(t *testing.T) {
 	s := newTestSwarm(t, 3)
 	id := s.submitJob(newRequest())
 	for _, drone := range s.waitUntilAccepted(id).Drones {
 		s.drones[drone].Crash()
 	}
 	s.restartHandheldLater()
-	require.Equal(t, ReasonDeadline, s.waitForState(id, 11*time.Second, State.IsFinal).Reason)
+	require.True(t, s.RunUntil(2*time.Second, func() bool { return s.getStatus(id).IsOverdue }))
+	s.Run(59 * time.Second)
+	require.Equal(t, Accepted, s.getStatus(id).State)
+	require.Equal(t, Unknown, s.waitForState(id, 2*time.Second, State.IsFinal).State)
+}
+
+func TestJobThatCanStillSucceedOutlastsSilentDronesAfterARestart(t *testing.T) {
+	for _, allowsLate := range []bool{false, true} {
+		s, request := newTestSwarm(t, 4), newRequest()
+		request.AllowLate, request.Deadline = allowsLate, 10*time.Minute
+		id := s.submitJob(request)
+		for _, drone := range s.waitUntilAccepted(id).Drones {
+			s.Isolate(drone)
+		}
+		s.startHandheld(s.handheld.Restart())
+		s.Run(59 * time.Second)
+		require.True(t, s.getStatus(id).IsRecovering)
+		s.Run(10 * time.Second)
+		if !allowsLate { // only the first drones have the input
+			s.ConnectAll()
+		}
+		s.requireSuccess(id)
+	}
 }
 
 // loseDronesAfterAnnouncement rolls the handheld back to before a large result. Drones 0 and 1 announce their
@@ -217,7 +239,7 @@ func loseDronesAfterAnnouncement(t *testing.T) (*testSwarm, ID) {
 	s.Filter = func(d harness.Datagram) bool { return !isJobMessage(d, typeFetch) }
 	s.restartHandheldLater()
 	s.Run(500 * time.Millisecond)
-	require.True(t, s.requester.open.Get(id).hasTombstone)
+	require.True(t, s.requester.open.Get(id).needsTombstone)
 	s.Disconnect(mesh.DroneID(2), mesh.DroneID(1))
 	s.Filter = nil
 	return s, id

@@ -16,8 +16,7 @@ const (
 	Succeeded State = "succeeded"
 	Failed    State = "failed"
 	Refused   State = "refused"
-	// Unknown ends a job whose input a damaged disk has lost, and that no drone has, or one whose outcome a
-	// rolled-back disk lacks and could not fetch. An intact disk never gives it.
+	// Unknown ends a job that was open at a start, if the drones neither send its tombstone nor answer for it.
 	Unknown State = "unknown"
 )
 
@@ -39,7 +38,8 @@ const (
 	ReasonDeadline        Reason = "deadline_exceeded" // no result arrived before the deadline
 	ReasonExecutionFailed Reason = "execution_failed"  // the job kind reported an error
 	ReasonExecutorCrashed Reason = "executor_crashed"  // its executions crashed repeatedly
-	ReasonOutcomeUnknown  Reason = "outcome_unknown"   // the handheld's disk has lost the input and no drone has the job
+	ReasonOutcomeUnknown  Reason = "outcome_unknown"   // see Unknown
+	ReasonRestarted       Reason = "restarted"         // the handheld restarted before the job was accepted or refused
 )
 
 var reasonDetails = map[Reason]string{
@@ -52,7 +52,7 @@ var reasonDetails = map[Reason]string{
 	ReasonUploadTimeout:   "the input did not reach two drones in time",
 	ReasonDeadline:        "no result arrived before the deadline",
 	ReasonExecutorCrashed: "the job repeatedly crashed its executor or its drone",
-	ReasonOutcomeUnknown:  "the handheld's disk has lost the input, and no drone in reach has the job",
+	ReasonRestarted:       "the handheld restarted before the job was accepted",
 }
 
 // Placement explains where a job was sent.
@@ -95,8 +95,10 @@ type Status struct {
 	// IsRecovering reports that the job was open at a restart, and that the handheld is asking the drones
 	// whether it has an outcome already. State may be out of date.
 	IsRecovering bool
+	// IsOverdue reports that the deadline has passed, and that the outcome waits for the drones or for the disk.
+	IsOverdue bool
 	// Ticket is set while the job may still be refused for lack of time.
 	Ticket *Ticket
-	// isRefusalPostponed reports that a restored handheld is still asking for the outcome of a job that it would refuse.
+	// isRefusalPostponed reports that a restarted handheld is still asking for the outcome of a job that it would refuse.
 	isRefusalPostponed bool
 }

@@ -72,7 +72,7 @@ func (r *Requester) handleReport(job *openJob, drone mesh.NodeID, received *repo
 	now := r.getNow()
 	job.addDrone(drone)
 	if job.isRecovered && received.resultBytes > 0 {
-		job.resultDueAt = now + maxRecoveryTime
+		job.resultDueAt = now + maxFetchDelay
 	}
 	if job.phase == phaseRecovering {
 		r.holdReport(job, drone, received, now)

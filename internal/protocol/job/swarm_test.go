@@ -24,7 +24,6 @@ type testDrone struct {
 
 // testSwarm is one handheld and some drones, all linked to each other.
 type testSwarm struct {
-	directoryID string // of the handheld's next start
 	*harness.World
 	t         testing.TB
 	drones    map[mesh.NodeID]*testDrone
@@ -75,7 +74,7 @@ func (n floodingNetwork) FloodDrones(protocol mesh.Protocol, class mesh.Class, p
 
 func (s *testSwarm) startHandheld(node *harness.Node) {
 	transfers := transfer.NewManager(node.Environment, node.Network)
-	requester := NewRequester(RequesterConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, s}, Transfers: transfers, Store: node.Store, DirectoryID: s.directoryID})
+	requester := NewRequester(RequesterConfig{Environment: node.Environment, Network: floodingNetwork{node.Network, s}, Transfers: transfers, Store: node.Store})
 	requester.Observe(func(status Status) { s.observed = append(s.observed, status) })
 	node.OnTick = func() { requester.Tick(); transfers.Tick() }
 	s.handheld, s.requester = node, requester

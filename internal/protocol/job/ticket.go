@@ -10,6 +10,9 @@ const (
 	// RefusalTimeout is the age at which a job that is not admitted is refused, by the event loop or by any
 	// caller of Ticket.Refuse. The rest of the 2 s of promise P4 is left for the response.
 	RefusalTimeout = 1600 * time.Millisecond
+	// SyncAllowance is how long clients wait for the sync of a refusal or a failure that is due. After that they get
+	// the refusal without its sync, and Status.IsOverdue in place of the failure.
+	SyncAllowance = 200 * time.Millisecond
 	// minRetryAfter is the shortest retry hint of a refusal.
 	minRetryAfter = time.Second
 )
@@ -66,6 +69,13 @@ func (t *Ticket) Withdraw() bool {
 		t.state, t.isWithdrawn = ticketRefused, true
 	}
 	return t.isWithdrawn
+}
+
+// IsDurable reports whether the job's first record is synced.
+func (t *Ticket) IsDurable() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isDurable
 }
 
 // markDurable excludes a withdrawal, and reports whether it came first.

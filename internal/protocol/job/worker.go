@@ -302,13 +302,8 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 		if reader.Err() == nil {
 			w.admitJob(id, &started, stream, links)
 		}
-	case messageType == typeQuery:
-		w.answerQuery(incarnation, id)
-		for count := 1; reader.More() && count < MaxOpenJobs; count++ {
-			if other := readID(reader); reader.Err() == nil && other.Requester.ID == id.Requester.ID {
-				w.answerQuery(incarnation, other)
-			}
-		}
+	case messageType == typeQuery, messageType == typeRecoveryQuery:
+		w.answerQueries(incarnation, id, reader, messageType == typeRecoveryQuery)
 	case messageType == typeFetch && t == nil:
 		w.sendTombstone(id, mesh.MaxPayloadBytes)
 	case t == nil:
@@ -331,17 +326,38 @@ func (w *Worker) handleRequesterMessage(incarnation mesh.Incarnation, messageTyp
 	}
 }
 
-// answerQuery answers the incarnation of the requester of the job id, if this drone has the job or its tombstone.
-func (w *Worker) answerQuery(incarnation mesh.Incarnation, id ID) {
+// answerQueries answers for the job first and for those in reader. With shouldDeny, one message lists the unknown ones.
+func (w *Worker) answerQueries(incarnation mesh.Incarnation, first ID, reader *wire.Reader, shouldDeny bool) {
+	var denial wire.Buffer
+	for id, count := first, 1; reader.Err() == nil; id, count = readID(reader), count+1 {
+		switch {
+		case id.Requester.ID != first.Requester.ID, w.answerQuery(incarnation, id), !shouldDeny:
+		case denial == nil:
+			denial = id.appendTo(wire.Buffer{typeDenial}).Fixed64(uint64(incarnation))
+		default:
+			denial = id.appendTo(denial)
+		}
+		if !reader.More() || count == MaxOpenJobs {
+			break
+		}
+	}
+	if denial != nil {
+		w.sendMessage(first.Requester.ID, denial)
+	}
+}
+
+// answerQuery answers the incarnation of the requester of the job id, and reports whether this drone may have the job or its tombstone.
+func (w *Worker) answerQuery(incarnation mesh.Incarnation, id ID) (isKnown bool) {
 	t, hasRestarted := w.tasks.Get(id), incarnation != id.Requester.Incarnation
 	if t == nil {
-		w.sendTombstone(id, getUnrequestedBytes(hasRestarted))
-		return
+		_, isKnown = w.sendTombstone(id, getUnrequestedBytes(hasRestarted))
+		return isKnown
 	}
 	if hasRestarted {
 		t.queriedBy = incarnation
 	}
 	w.reporter.sendReport(t)
+	return true
 }
 
 // sendTombstone tells the requester the outcome that it once committed, or only its size if that exceeds maxBytes. It

@@ -49,6 +49,7 @@ type Archive struct {
 	unwritableFile uint64
 	isTruncated    bool
 
+	viewCount      atomic.Int64 // see OpenView
 	hasRecords     atomic.Bool
 	hasUnsavedFile atomic.Bool
 	loss           atomic.Pointer[string]

@@ -208,6 +208,9 @@ func (a *Archive) saveManifest() error {
 }
 
 func (a *Archive) removeUnlisted() (err error) {
+	if a.viewCount.Load() > 0 {
+		return nil
+	}
 	unlisted := maps.Clone(a.openFiles)
 	for _, file := range a.current.dataFiles {
 		delete(unlisted, files.FormatName(file.number, dataExtension))

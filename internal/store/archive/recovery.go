@@ -25,7 +25,7 @@ func (a *Archive) recoverVersion(mustExist bool) error {
 	case a.current == nil:
 		// The second copy is created after the first is synced.
 		if mustExist || len(existing) > 0 || slices.Contains(names, manifestNames[0]) && slices.Contains(names, manifestNames[1]) {
-			a.reportLoss("both copies of the archive's manifest are damaged or missing")
+			a.reportLoss("both copies of the archive's manifest are damaged or missing, so deleted records may have returned")
 		}
 		return a.adoptDataFiles(existing)
 	}

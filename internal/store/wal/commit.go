@@ -120,6 +120,7 @@ func (l *Log) planFrame(target *segment, items []*Item, relocationCount int, don
 	}
 	return &Job{Run: run, IsCommit: true, Abandon: abandon, Complete: func(error) {
 		l.config.Counters["store_commits"]++
+		l.isWatermarkUnsynced = l.isWatermarkUnsynced || len(items) > 0
 		l.config.Counters["store_relocated_records"] += uint64(relocationCount)
 		target.tail, target.checksum, target.frameCount = next.end, checksum, next.index+1
 		l.lastFrameNumber, l.lastInventory, l.isSealed = next.number, next.inventory, len(items) == 0 && target == previousHead

@@ -31,7 +31,6 @@ import (
 // damaged directory costs nothing. The salt is drawn anew whenever a file is recycled, so neither the file's
 // previous contents nor the bytes of a value can pass for a frame.
 const (
-	formatVersion      = 5
 	segmentMagic       = "SWARMLOG"
 	segmentHeaderBytes = 32
 	secondHeaderOffset = 512
@@ -45,6 +44,9 @@ const (
 	// boundary. The first backup of a frame has it, and the backups follow all other records.
 	archivedFlag, newPageFlag = 0x80, 0x40
 )
+
+// FormatVersion is the version that this package writes.
+const FormatVersion = 5
 
 // ErrUnknownVersion reports a store that was written in a later format.
 var ErrUnknownVersion = errors.New("unknown store format version")
@@ -87,8 +89,8 @@ func decodeSegmentHeader(segment []byte) (segmentHeader, error) {
 		version, sequence := binary.LittleEndian.Uint32(data[8:]), binary.LittleEndian.Uint64(data[12:])
 		isIntact := computeChecksum(data[:28]) == binary.LittleEndian.Uint32(data[28:])
 		// A version that fails its checksum is damage, unless both copies agree on more than a flipped bit.
-		if version > formatVersion && (isIntact || version == previousVersion && !isOneBitFromKnownVersion(version)) {
-			return header, fmt.Errorf("%w %d (this build reads versions up to %d)", ErrUnknownVersion, version, formatVersion)
+		if version > FormatVersion && (isIntact || version == previousVersion && !isOneBitFromKnownVersion(version)) {
+			return header, fmt.Errorf("%w %d (this build reads versions up to %d)", ErrUnknownVersion, version, FormatVersion)
 		}
 		previousVersion = version
 		if isIntact && sequence >= header.sequence {
@@ -99,7 +101,7 @@ func decodeSegmentHeader(segment []byte) (segmentHeader, error) {
 }
 
 func isOneBitFromKnownVersion(version uint32) bool {
-	for known := uint32(1); known <= formatVersion; known++ {
+	for known := uint32(1); known <= FormatVersion; known++ {
 		if bits.OnesCount32(version^known) <= 1 {
 			return true
 		}
@@ -154,7 +156,7 @@ func (f *frame) appendTo(data []byte, salt [8]byte) []byte {
 	f.inventory = encodeInventory(f.offset+int64(len(buffer)-start+len(f.previousInventory)), buffer[listStart:])
 	buffer = append(buffer, f.previousInventory...)
 	directory := buffer[start+framePrefixBytes:]
-	binary.LittleEndian.PutUint32(buffer[start+8:], computeDirectoryChecksum(directory, formatVersion))
+	binary.LittleEndian.PutUint32(buffer[start+8:], computeDirectoryChecksum(directory, FormatVersion))
 	binary.LittleEndian.PutUint32(buffer[start+12:], uint32(len(directory)))
 	for _, item := range items {
 		if item == firstBackup {

@@ -62,9 +62,10 @@ type Log struct {
 	table                    Table
 	liveBytes, archivedBytes int64 // of table, and of its archived items
 
-	watermark         watermark
-	archiveGeneration uint64
-	pins              []pin
+	watermark           watermark
+	isWatermarkUnsynced bool
+	archiveGeneration   uint64
+	pins                []pin
 
 	lastFrameNumber uint64
 	lastInventory   []byte // of the latest frame

@@ -52,7 +52,7 @@ func (r *Recovery) GetUnconvertedBytes() (sizeBytes int64) {
 
 // RecordFormatVersion adds a spare segment unless one has the present format, which earlier releases refuse. It blocks.
 func (l *Log) RecordFormatVersion() error {
-	if slices.ContainsFunc(l.spares, func(spare *segment) bool { return spare.version == formatVersion }) {
+	if slices.ContainsFunc(l.spares, func(spare *segment) bool { return spare.version == FormatVersion }) {
 		return nil
 	}
 	job := l.planGrowth(0)

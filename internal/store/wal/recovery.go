@@ -86,7 +86,7 @@ func (s *segment) readHeader(file files.File, offset int64) (err error) {
 	// No value can lie at the offset of the first frame, so that frame is a third copy of the header. Until
 	// the next write it is the only one with the new salt.
 	data, _, err = files.ReadPrefix(file, min(s.sizeBytes, offset+getDirectoryEnd(data[offset:])))
-	for version := uint32(numberedVersion); version <= formatVersion; version++ {
+	for version := uint32(numberedVersion); version <= FormatVersion; version++ {
 		first, isIntact := decodeFrame(data, offset, version)
 		if isIntact && first.index == 0 && first.sequence > s.sequence {
 			s.segmentHeader = segmentHeader{version, first.sequence, salt}
@@ -193,7 +193,7 @@ func (r *Recovery) Replay(archive ArchiveState) (loss string, err error) {
 	}
 	r.checkCompleteness(checkpoint)
 	if r.loss != "" && r.wasClosed() && l.lastFrameNumber > r.closedNumber+1 { // Close may leave a seal or a failed commit after closedNumber
-		return "", errMixedBackup
+		return "", ErrMixedBackup
 	}
 	r.checkpoint = checkpoint
 	return r.loss, nil
@@ -222,6 +222,7 @@ func (r *Recovery) OpenLog() (l *Log, err error) {
 	err = errors.Join(err, r.repairFiles())
 	if err == nil && r.watermarkNumber < r.lastCommitNumber {
 		l.watermark.raiseTo(r.lastCommitNumber)
+		l.isWatermarkUnsynced = true
 	}
 	// A missing reserve shows that the disk was full. Only a new file shows whether it still is, since the free space ignores inodes and quotas.
 	for err == nil && (len(l.active)+len(l.spares) < initialSegmentCount || len(l.spares) < ReserveSegmentCount) && !l.isDiskFull {
@@ -361,7 +362,7 @@ func (r *Recovery) repairFiles() (err error) {
 	_ = l.config.FileSystem.Remove(newSegmentName) // It exists only after a crash.
 	for _, spare := range r.headerless {
 		if !spare.isDamaged {
-			spare.version = formatVersion
+			spare.version = FormatVersion
 			err = errors.Join(err, l.writeHeaders(spare))
 		}
 	}

@@ -59,7 +59,7 @@ func (r *Recovery) compareArchive(archive ArchiveState) error {
 	r.log.archiveGeneration = min(requiredGeneration, archive.Generation)
 	isOutdated := archive.Generation < requiredGeneration
 	if isOutdated && archive.Generation > 0 && r.wasClosed() && needed[len(needed)-1].number > r.closedNumber {
-		return errMixedBackup
+		return ErrMixedBackup
 	}
 	if !isOutdated && !archive.IsTruncated {
 		return nil

@@ -173,7 +173,7 @@ func (s *segmentSet) getHead() *segment {
 
 // findSegment returns the head if it has space for requiredBytes, or else the smallest suitable spare, or nil.
 func (s *segmentSet) findSegment(requiredBytes int64) *segment {
-	if head := s.getHead(); head != nil && head.version == formatVersion && !head.isDamaged && head.tail+requiredBytes <= head.sizeBytes {
+	if head := s.getHead(); head != nil && head.version == FormatVersion && !head.isDamaged && head.tail+requiredBytes <= head.sizeBytes {
 		return head
 	}
 	if len(s.spares) > ReserveSegmentCount || s.isDiskFull {
@@ -189,7 +189,7 @@ func (s *segmentSet) findSegment(requiredBytes int64) *segment {
 func (s *segmentSet) activateSegment(spare *segment) {
 	s.spares = slices.DeleteFunc(s.spares, func(candidate *segment) bool { return candidate == spare })
 	s.active = append(s.active, spare)
-	spare.version, spare.sequence = formatVersion, s.nextSequence
+	spare.version, spare.sequence = FormatVersion, s.nextSequence
 	s.nextSequence++
 	_, err := io.ReadFull(s.config.Entropy, spare.salt[:])
 	if err != nil {
@@ -240,7 +240,7 @@ func (s *segmentSet) addSpare(spare *segment) {
 // holds, or at first only LacksLargeSegment.
 func (s *segmentSet) planGrowth(requiredBytes int64) *Job {
 	added := &segment{
-		segmentHeader: segmentHeader{version: formatVersion}, name: files.FormatName(s.nextFileNumber, segmentExtension),
+		segmentHeader: segmentHeader{version: FormatVersion}, name: files.FormatName(s.nextFileNumber, segmentExtension),
 		sizeBytes: max(s.config.SegmentBytes, s.getFirstFrameOffset()+requiredBytes),
 	}
 	s.nextFileNumber++
@@ -305,7 +305,7 @@ func (s *segmentSet) planRemoval() *Job {
 	// return without removed, which may hold the deletions of its values.
 	older := slices.DeleteFunc(slices.Clone(s.spares), func(spare *segment) bool { return spare.sequence == 0 || spare.sequence > removed.sequence })
 	for _, spare := range older {
-		spare.version, spare.sequence, spare.tail, spare.checksum = formatVersion, 0, 0, 0
+		spare.version, spare.sequence, spare.tail, spare.checksum = FormatVersion, 0, 0, 0
 	}
 	run := func() (err error) {
 		for _, spare := range older {

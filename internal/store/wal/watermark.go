@@ -9,7 +9,7 @@ import (
 )
 
 // The watermark file holds the number (8) of the latest synced frame with items, and its checksum (4). It is written
-// after that sync and has none of its own, so it may lag, but is never ahead of an intact log. Without it, a log that
+// after that sync, and synced by the next PlanWatermarkSync, so it may lag, but is never ahead of an intact log. Without it, a log that
 // has lost its end would look like one that a crash has interrupted. Its name sorts first, so that a copy of a running
 // store in name order does not have it ahead either. A second such record holds the number of the last frame at the latest Close.
 // The next start clears that record with a sync before its first frame, so it cannot precede later commits in one history.
@@ -19,8 +19,18 @@ const (
 	watermarkBytes = 12
 )
 
-var errMixedBackup = errors.New("the directory has a backup of a stopped node and newer log files: restore the backup into an empty directory, or, " +
-	"if it is refused there too, delete " + watermarkName + " to start with the loss")
+// ErrMixedBackup reports a log whose watermark is that of a closed log, and whose later frames would cause a loss.
+var ErrMixedBackup = errors.New("the directory has a copy of a stopped node and newer log files: give an unmixed copy to swarmnet restore, or " +
+	"this directory to swarmnet restore --accept-loss")
+
+// ForgetClose makes Replay take a directory with ErrMixedBackup. The watermark stays, so the loss is still reported.
+func ForgetClose(fileSystem files.System) error {
+	file, err := fileSystem.Open(watermarkName)
+	if err != nil {
+		return err
+	}
+	return errors.Join(files.WriteAndSync(file, encodeWatermark(0), watermarkBytes), file.Close())
+}
 
 // watermark is that file. The log works without it, so only lowerTo returns an error.
 type watermark struct {
@@ -84,6 +94,17 @@ func (w *watermark) clearClosedNumber() {
 	invalidRecord := make([]byte, watermarkBytes) // its checksum is wrong
 	if w.isClearPending = files.WriteAndSync(w.file, invalidRecord, watermarkBytes) != nil; !w.isClearPending {
 		w.writeRecord(0, watermarkBytes)
+	}
+}
+
+// PlanWatermarkSync returns a function that syncs the watermark on any goroutine, if a commit has raised it since the previous call.
+func (l *Log) PlanWatermarkSync() func() {
+	file, isDue := l.watermark.file, l.isWatermarkUnsynced
+	l.isWatermarkUnsynced = false
+	return func() {
+		if isDue && file != nil {
+			_ = file.Sync() // After an error, it lags.
+		}
 	}
 }
 

@@ -84,7 +84,7 @@ func (s *Swarm) CheckSafety() []string {
 // promises P1 to P3 it requires that the stores empty, and that no accepted allow_late job fails unless
 // four of its executions ended with their drones.
 func (s *Swarm) CheckCompletion() []string {
-	if s.Settle(scenario.DrainLimit) {
+	if s.Settle(scenario.DrainLimit) || s.hasRecoveringJob() && s.Settle(scenario.DrainLimit) {
 		s.checkStoresAreEmpty()
 	} else {
 		s.reportOpenWork()
@@ -101,6 +101,18 @@ func (s *Swarm) CheckCompletion() []string {
 		}
 	}
 	return s.listViolations(checker.Config{})
+}
+
+// hasRecoveringJob reports whether a job waits for an answer of the drones, which may take 60 s of coverage after a start.
+func (s *Swarm) hasRecoveringJob() bool {
+	for _, current := range s.handhelds {
+		for status := range current.handheld.Jobs.GetOpenJobs() {
+			if status.IsRecovering {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkInboxesAreDistinct finds the repeat of a message that a stale disk still had, which the history

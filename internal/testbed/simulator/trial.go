@@ -48,9 +48,10 @@ type trial struct {
 	faultsEndAt         time.Duration
 	isDataLossDroneDown bool // dataLossDrone stays down until the episode ends
 
-	unreadUntil map[mesh.NodeID]time.Duration // of stalled readers
-	readCursors map[mesh.NodeID]uint64
-	ferry       mesh.NodeID // during a permanent partition
+	restorations []restoration
+	unreadUntil  map[mesh.NodeID]time.Duration // of stalled readers
+	readCursors  map[mesh.NodeID]uint64
+	ferry        mesh.NodeID // during a permanent partition
 }
 
 // RunTrial runs the random fault trial of seed. If log is not nil, it receives the scenario, every
@@ -66,6 +67,10 @@ func RunTrial(seed uint64, log io.Writer) (result TrialResult) {
 		return TrialResult{Seed: seed, Violations: []string{err.Error()}}
 	}
 	violations := t.runEpisodes()
+	if len(violations) == 0 {
+		t.checkRestorations()
+		violations = t.errors
+	}
 	t.countOutcomes()
 	for name, count := range t.GetCounters() {
 		t.counters[name] = count

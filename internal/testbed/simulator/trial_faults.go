@@ -51,6 +51,7 @@ var faultKinds = []faultKind{
 	{"handheld_absent", (*trial).switchHandheldOff},
 	{"unread_inbox", (*trial).stallReader},
 	{"message_backlog", (*trial).offerBacklog},
+	{"backup_and_restore", (*trial).restoreBackup},
 	{"handheld_restart", func(t *trial) { t.crashNode(t.drawHandheld(), scenario.DiskSame) }},
 	{"handheld_disk_loss", func(t *trial) {
 		t.crashNode(t.drawHandheld(), drawChoice(t.random, scenario.DiskEmpty, scenario.DiskStale))

@@ -41,12 +41,8 @@ func (s *Server) requireAccess(required access, handler http.Handler) http.Handl
 		return handler
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		token = strings.TrimSpace(token)
-		if !strings.EqualFold(scheme, "Bearer") {
-			token = ""
-		}
-		if subtle.ConstantTimeCompare([]byte(token), []byte(s.config.Token)) == 1 {
+		token := getBearerToken(request)
+		if isSameToken(token, s.config.Token) {
 			defer httpserver.ReserveConnection(request)()
 			handler.ServeHTTP(writer, request)
 			return
@@ -60,6 +56,18 @@ func (s *Server) requireAccess(required access, handler http.Handler) http.Handl
 			s.servePhone(phoneSession{user, session}, handler, writer, request)
 		}
 	})
+}
+
+// getBearerToken returns "" if request has none.
+func getBearerToken(request *http.Request) string {
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}
+
+func isSameToken(actual, expected string) bool {
+	return subtle.ConstantTimeCompare([]byte(actual), []byte(expected)) == 1
 }
 
 // servePhone ends the request when the phone's token is revoked or replaced.

@@ -45,7 +45,13 @@ func explainJob(current client.Job) string {
 		}
 	}
 	if current.IsRecovering {
-		return "The handheld has restarted, and is asking the drones whether the job has an outcome already."
+		text = "The handheld has restarted, and is asking the drones whether the job has an outcome already."
+	}
+	if current.IsOverdue {
+		return text + " It has no result at its deadline of " + formatSeconds(current.DeadlineMS) + "; submit the image again if you cannot wait."
+	}
+	if current.IsRecovering {
+		return text
 	}
 	if current.Late {
 		text += " It is past its deadline of " + formatSeconds(current.DeadlineMS) + "."

@@ -43,6 +43,15 @@ paths:
       responses:
         "200": {description: The Prometheus text format., content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backup:
+    get:
+      operationId: getBackup
+      tags: [field]
+      summary: Stream a consistent backup of the node, for swarmnet restore
+      description: It needs the owner's token. Only the stream's own checksums show whether it is complete. A demo swarm does not serve it.
+      responses:
+        "200": {description: The backup., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/roster:
     get:
       operationId: getRoster
@@ -818,6 +827,7 @@ components:
         submitted_at: {type: string, format: date-time}
         late: {type: boolean}
         recovering: {type: boolean, description: "After a restart, the handheld is asking the drones whether the job has an outcome already."}
+        overdue: {type: boolean, description: "The deadline has passed, and the outcome waits for the drones or for the handheld's disk. A wait ends when this becomes true."}
         drones: {type: array, items: {type: string}, description: The two drones that stored the input.}
         placement: {$ref: "#/components/schemas/Placement"}
         attempts: {type: integer}

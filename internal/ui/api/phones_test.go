@@ -3,13 +3,11 @@ package api_test
 import (
 	"bytes"
 	"encoding/base64"
-	"errors"
 	"image"
 	"image/jpeg"
 	"image/png"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -19,9 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/node/host"
 	"github.com/vuhara/swarmnet/internal/protocol/attachment"
 	"github.com/vuhara/swarmnet/internal/protocol/message"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
+	"github.com/vuhara/swarmnet/internal/store"
+	"github.com/vuhara/swarmnet/internal/store/backup"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
 )
@@ -133,16 +133,23 @@ func TestPhoneTokenIsLimitedAndRevocable(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, sendAsPhone("GET", own).status)
 }
 
-func TestKnownIssueRestoreRevivesARevokedPhone(t *testing.T) {
-	knownissue.Expect(t, "only its handheld's store records the revocation of a phone")
-	f, backupDirectory := newFixture(t, inprocess.Options{}), t.TempDir()
-	phone := f.pairPhone("h1", "Maria")
-	f.RestartAfter(func(directory string) error { return os.CopyFS(backupDirectory, os.DirFS(directory)) })
-	require.NoError(t, f.Connect(inprocess.Alpha2).RevokePhone(t.Context(), "Maria"))
+func TestRestoreUnpairsThePhonesOfItsBackupOnly(t *testing.T) {
+	f := newFixture(t, inprocess.Options{})
+	phone := f.pairPhone("h0", "Maria")
+	deliverContent(t, f.Connect(inprocess.CommandPost), "Maria@h0", client.Content{Text: "private"})
 	f.RestartAfter(func(directory string) error {
-		return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backupDirectory)))
+		fileSystem, err := host.OpenDirectory(directory)
+		require.NoError(t, err)
+		_, err = backup.AdoptCopy(store.Config{FileSystem: fileSystem, Entropy: rand.NewChaCha8([32]byte{})}, false, &backup.Summary{})
+		return err
 	})
 	require.Equal(t, http.StatusUnauthorized, f.sendRequest("GET", own, "", "Authorization", "Bearer "+phone.Token).status)
+	require.Empty(t, listInbox(t, f.Connect(inprocess.Alpha1)))
+	other := f.pairPhone("h0", "José")
+	f.Restart()
+	require.Equal(t, http.StatusUnauthorized, f.sendRequest("GET", own, "", "Authorization", "Bearer "+phone.Token).status)
+	require.Empty(t, listInbox(t, f.connectPhone(other)))
+	require.Equal(t, []string{"h3: private"}, listInbox(t, f.connectPhone(f.replacePhone("h0", "Maria"))))
 }
 
 func TestRevocationKeepsThePhonesMessagesPrivate(t *testing.T) {

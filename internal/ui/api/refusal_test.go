@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vuhara/swarmnet/client"
+	"github.com/vuhara/swarmnet/internal/protocol/job"
 	"github.com/vuhara/swarmnet/internal/service"
 	"github.com/vuhara/swarmnet/internal/store"
-	"github.com/vuhara/swarmnet/internal/testbed/knownissue"
 	"github.com/vuhara/swarmnet/internal/testbed/live/inprocess"
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 	"github.com/vuhara/swarmnet/internal/testbed/sampledata"
@@ -110,8 +110,7 @@ func TestRefusalOnAStalledDiskCreatesNoJob(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCrashDuringADiskStallLeavesARefusedJob(t *testing.T) {
-	knownissue.Expect(t, "after the status 429 and a crash, the request's key may belong to a refused job")
+func TestJobThatGot429BeforeACrashDuringADiskStallNeverRuns(t *testing.T) {
 	stall := &diskStall{}
 	f := newFixture(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return stallingDisk{disk, stall} }})
 	f.CallOnLoop(func() { stall.isActive = true })
@@ -119,7 +118,11 @@ func TestKnownIssueCrashDuringADiskStallLeavesARefusedJob(t *testing.T) {
 	require.Equal(t, http.StatusTooManyRequests, answer.status)
 	f.Restart()
 	f.CallOnLoop(func() { *stall = diskStall{} })
-	require.Empty(t, decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs)
+	jobs := decodeResponse[client.JobList](t, f.sendRequest("GET", own+"/jobs", ""), http.StatusOK).Jobs
+	require.Len(t, jobs, 1, "its first record reached the disk after the answer")
+	require.Equal(t, client.JobRefused, decodeResponse[client.Job](t, f.sendRequest("GET", own+"/jobs/"+jobs[0].ID+"?wait=25s", ""), http.StatusOK).State)
+	retried := f.sendRequest("POST", own+"/jobs?wait=25s&allow_late=true&retry_of="+jobs[0].ID, string(synthetic.Generate(1, imageBytes)))
+	require.Equal(t, client.JobSucceeded, decodeResponse[client.Job](t, retried, http.StatusOK).State)
 }
 
 func TestListShowsNoJobAsPendingThatMayHaveBeenRefused(t *testing.T) {
@@ -229,4 +232,33 @@ func BenchmarkRefusalInABurst(b *testing.B) {
 			b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
 		})
 	}
+}
+
+func TestRefusalIsOnAWorkingDiskBeforeAClientSeesIt(t *testing.T) {
+	stall := &diskStall{}
+	f := newFixture(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return stallingDisk{disk, stall} }})
+	f.SetCoverage(inprocess.Alpha1, false)
+	submitted := decodeResponse[client.Job](t, f.sendRequest("POST", own+"/jobs?kind=hotspot", string(synthetic.Generate(1, imageBytes))), http.StatusAccepted)
+	f.CallOnLoop(func() { stall.isActive = true })
+	refused := decodeResponse[client.Job](t, f.sendRequest("GET", own+"/jobs/"+submitted.ID+"?wait=25s", ""), http.StatusOK)
+	require.Equal(t, client.JobRefused, refused.State)
+	require.GreaterOrEqual(t, time.Since(submitted.SubmittedAt), job.RefusalTimeout+job.SyncAllowance-10*time.Millisecond, "the refusal first waits for its sync")
+}
+
+func TestWaitEndsOnceWhenAFailureWaitsForTheDisk(t *testing.T) {
+	stall := &diskStall{}
+	f := newFixture(t, inprocess.Options{WrapStore: func(disk store.Store) store.Store { return stallingDisk{disk, stall} }})
+	location := f.sendRequest("POST", own+"/jobs?kind=hotspot&deadline=3s", string(synthetic.Generate(1, imageBytes))).header.Get("Location")
+	f.CallOnLoop(func() { stall.isActive = true })
+	current := decodeResponse[client.Job](t, f.sendRequest("GET", location+"?wait=5m", ""), http.StatusOK)
+	if current.State.IsFinal() {
+		t.Skipf("the job was %s before the stall, or refused by a busy host", current.State)
+	}
+	require.True(t, current.IsOverdue)
+	startedAt := time.Now()
+	require.True(t, decodeResponse[client.Job](t, f.sendRequest("GET", location+"?wait=300ms", ""), http.StatusOK).IsOverdue)
+	require.GreaterOrEqual(t, time.Since(startedAt), 300*time.Millisecond)
+	f.CallOnLoop(stall.resumeWrites)
+	current = decodeResponse[client.Job](t, f.sendRequest("GET", location+"?wait=25s", ""), http.StatusOK)
+	require.True(t, current.State.IsFinal() && !current.IsOverdue)
 }

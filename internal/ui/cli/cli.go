@@ -16,7 +16,7 @@ import (
 
 // NewCommands returns the client commands.
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newSubmitCommand(), newWithdrawCommand(), newSendCommand(), newResendCommand(), newInboxCommand(), newStatusCommand(), newPhoneCommand(), newPublishCommand()}
+	return []*cobra.Command{newSubmitCommand(), newWithdrawCommand(), newSendCommand(), newResendCommand(), newInboxCommand(), newStatusCommand(), newPhoneCommand(), newPublishCommand(), newBackupCommand()}
 }
 
 // commonOptions holds the flags of every client command.

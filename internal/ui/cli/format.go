@@ -47,6 +47,8 @@ func summarizeJob(job client.Job) string {
 		return "NOT SEARCHED, " + result.GetSummary()
 	case err == nil:
 		return "scanned, " + result.GetSummary()
+	case job.IsOverdue:
+		return "no result yet, OVERDUE"
 	case job.IsRecovering:
 		return "no result yet, recovering"
 	case job.State == client.JobSucceeded:

@@ -69,10 +69,15 @@ func (s Source) serveHealth(writer http.ResponseWriter, request *http.Request) {
 	_ = json.NewEncoder(writer).Encode(health) // fails only if the client has disconnected
 }
 
-// Serve serves NewHandler(source) on address until ctx ends. An empty host means loopback.
-func Serve(ctx context.Context, listener *httpserver.Listener, source Source, logger *slog.Logger) error {
+// Serve serves NewHandler(source), and routes by their http.ServeMux patterns, until ctx ends.
+func Serve(ctx context.Context, listener *httpserver.Listener, source Source, routes map[string]http.Handler, logger *slog.Logger) error {
 	logger.Info("serving metrics and health", "address", listener.Addr().String())
-	return httpserver.Serve(ctx, listener, nil, httpserver.GuardOrigin(NewHandler(source), nil), logger)
+	mux := http.NewServeMux()
+	mux.Handle("/", NewHandler(source))
+	for pattern, handler := range routes {
+		mux.Handle(pattern, handler)
+	}
+	return httpserver.Serve(ctx, listener, nil, httpserver.GuardOrigin(mux, nil), logger)
 }
 
 // collector is an unchecked Prometheus collector, because counters appear on first use.

@@ -72,8 +72,8 @@ func (c *checker) checkOutcome(record *history.Job) {
 		c.addViolation(P2, "%s committed %d outcomes: %s at %v, then %s at %v", record.ID, len(record.Outcomes),
 			outcome.Status, outcome.Time.Duration(), second.Status, second.Time.Duration())
 	}
-	if outcome.Status == job.Unknown {
-		c.addViolation(P1, "%s ended as unknown, although its requester's disk was not damaged", record.ID)
+	if outcome.Status == job.Unknown && !c.mayBeUnknown(record, outcome) {
+		c.addViolation(P1, "%s ended as unknown, although its requester's disk was not damaged and the drones could answer", record.ID)
 	}
 	if outcome.Status == job.Refused && record.Accepted != nil && !c.isRollbackTakenForCrash(record, record.Accepted, outcome) {
 		c.addViolation(P2, "%s was both accepted and refused", record.ID)
@@ -99,18 +99,20 @@ func (c *checker) isConsistentAfterRollback(record *history.Job, index int) bool
 		return earlier.Status == later.Status && earlier.Digest == later.Digest
 	}
 	isContradicted := func(earlier history.Event) bool {
-		return !isSame(earlier) && !c.isRollbackTakenForCrash(record, &earlier, later)
+		return !isSame(earlier) && earlier.Status != job.Unknown && !c.isRollbackTakenForCrash(record, &earlier, later)
 	}
 	return c.timeline.WasRolledBack(record.Submitted.Handheld, record.Outcomes[index-1].Time, later.Time) &&
 		(isSame(record.Outcomes[0]) && canAdoptFirstOutcome(record) || !slices.ContainsFunc(record.Outcomes[:index], isContradicted))
 }
 
-// checkOutcomeTime gives a handheld that was down when a limit passed refusalLimit from its restart.
+// checkOutcomeTime gives a handheld that was down when a limit passed refusalLimit from its restart. A job that a
+// drone may have then waits for its answer, so the limit holds only for one that reached no drone.
 func (c *checker) checkOutcomeTime(record *history.Job) {
 	submitted, outcome := record.Submitted, record.GetOutcome()
 	elapsed := outcome.Time - submitted.Time
 	switch {
 	case c.timeline.GetRestartTime(submitted.Handheld, submitted.Time, outcome.Time) >= outcome.Time-refusalLimit:
+	case c.mayHaveAwaitedDrones(record):
 	case outcome.Status == job.Refused && elapsed > refusalLimit:
 		c.addViolation(P4, "%s was refused after %v; the limit is %v", record.ID, elapsed.Duration(), refusalLimit.Duration())
 	case record.Accepted == nil && hasFailed(outcome, job.ReasonDeadline) && !c.isLongUploadInFaultRun(record):

@@ -11,7 +11,9 @@ import (
 
 const (
 	// minRecoveryTime is how long a restarted handheld must ask for a tombstone before it ends a job without a result.
-	minRecoveryTime = history.Second
+	minRecoveryTime = 750 * history.Second / 1000
+	// minSilenceTime is how long it must ask before a job ends as unknown: 60 s on a clock that may be 3% fast.
+	minSilenceTime = 58 * history.Second
 	// minCrashedExecutions is how many executions must end with their drones before a job may fail for that.
 	minCrashedExecutions = 4
 )
@@ -31,7 +33,9 @@ func isTimeout(outcome *history.Event) bool {
 func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *history.Event) bool {
 	requester := record.Submitted.Handheld
 	switch {
-	case later.Status == job.Unknown, !c.timeline.WasRolledBack(requester, earlier.Time, later.Time), c.wasTombstoneInReach(record, later.Time):
+	case later.Status == job.Unknown:
+		return c.mayBeUnknown(record, later)
+	case !c.timeline.WasRolledBack(requester, earlier.Time, later.Time), c.wasTombstoneInReach(record, later.Time):
 		return false
 	case isTimeout(later):
 		return !record.Submitted.AllowLate && c.timeline.WasRolledBack(requester, earlier.Time, later.Time-minRecoveryTime)
@@ -43,6 +47,21 @@ func (c *checker) isRollbackTakenForCrash(record *history.Job, earlier, later *h
 		return hasFailed(later, job.ReasonExecutorCrashed) && c.timeline.CountCrashedExecutions(record, later.Time) >= minCrashedExecutions
 	}
 	return !record.Submitted.AllowLate && isTimeout(earlier) && record.Accepted != nil && record.Accepted.Time <= earlier.Time
+}
+
+// mayBeUnknown reports whether the requester had asked for minSilenceTime since a restart, with no tombstone in reach.
+// With its own disk it must still get the outcome of an accepted job, which two drones have.
+func (c *checker) mayBeUnknown(record *history.Job, outcome *history.Event) bool {
+	requester, submittedAt := record.Submitted.Handheld, record.Submitted.Time
+	restartedAt := c.timeline.GetRestartTime(requester, submittedAt, outcome.Time)
+	return restartedAt >= submittedAt && outcome.Time-restartedAt >= minSilenceTime && !c.wasTombstoneInReach(record, outcome.Time) &&
+		(record.Accepted == nil || c.timeline.WasRolledBack(requester, submittedAt, outcome.Time))
+}
+
+// mayHaveAwaitedDrones reports whether the job had reached a drone and was open at a restart of its requester, or ended for lack of an answer.
+func (c *checker) mayHaveAwaitedDrones(record *history.Job) bool {
+	outcome := record.GetOutcome()
+	return c.timeline.WasDown(record.Submitted.Handheld, record.Submitted.Time, outcome.Time) && (len(record.Audit) > 0 || outcome.Status == job.Unknown)
 }
 
 // wasTombstoneInReach reports whether the requester, at its last restart before end, could have asked a drone with a tombstone.
