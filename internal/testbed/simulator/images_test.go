@@ -13,12 +13,12 @@ import (
 	"github.com/vuhara/swarmnet/internal/testbed/model/synthetic"
 )
 
-// writeImages returns the paths of two different files of sizeBytes, as a YAML list.
-func writeImages(t *testing.T, sizeBytes int) string {
+// writeImages returns the paths of two different images of sizeBytes, each followed by paddingBytes, as a YAML list.
+func writeImages(t *testing.T, sizeBytes, paddingBytes int) string {
 	var paths []any
 	for seed := range uint64(2) {
 		path := filepath.Join(t.TempDir(), "image.tiff")
-		require.NoError(t, os.WriteFile(path, synthetic.Generate(seed, sizeBytes), 0o600))
+		require.NoError(t, os.WriteFile(path, append(synthetic.Generate(seed, sizeBytes), make([]byte, paddingBytes)...), 0o600))
 		paths = append(paths, path)
 	}
 	return fmt.Sprintf("[%q, %q]", paths...)
@@ -35,23 +35,24 @@ func getStageMS(result *report.Report, name string) float64 {
 
 func TestRealFilesCostTheirUploadAndPreparationEveryTime(t *testing.T) {
 	t.Parallel()
-	run := func(sizeBytes int, isCompressed bool) *report.Report {
+	run := func(sizeBytes, paddingBytes int, isCompressed bool) *report.Report {
 		result := runSmallScenario(t, fmt.Sprintf("jobs: {kind: hotspot, images: %s, compress: %v, work_ms: 20, report_fraction: 1, phases: [{per_s: 2}]}",
-			writeImages(t, sizeBytes), isCompressed))
+			writeImages(t, sizeBytes, paddingBytes), isCompressed))
 		require.Empty(t, result.Violations)
 		require.Greater(t, result.Jobs.Succeeded, 4)
 		require.Equal(t, result.Jobs.Offered, result.Findings.Delivered)
 		return result
 	}
-	small, large, compressed := run(40_000, false), run(800_000, false), run(800_000, true)
+	small, large, compressed := run(40_000, 0, false), run(800_000, 0, false), run(800_000, 0, true)
 	assert.Less(t, getStageMS(small, "upload"), 50.0)
 	assert.Greater(t, getStageMS(large, "upload"), 320.0, "800 KB at 20 Mbit/s")
 	assert.InDelta(t, 0.35, getStageMS(compressed, "upload")/getStageMS(large, "upload"), 0.15)
-	assert.Greater(t, getStageMS(compressed, "place")-getStageMS(small, "place"), 12.0, "the preparation of 400,000 pixels precedes the placement")
+	padded := run(800_000, 6_000_000, true)
+	assert.InDelta(t, 42, getStageMS(padded, "place")-getStageMS(compressed, "place"), 12, "the time to read 6 MB more")
 }
 
 func TestBlankScanOfARealFileIsWrong(t *testing.T) {
-	result := runSmallScenario(t, "jobs: {kind: hotspot, images: "+writeImages(t, 40_000)+`, phases: [{per_s: 4}]}
+	result := runSmallScenario(t, "jobs: {kind: hotspot, images: "+writeImages(t, 40_000, 0)+`, phases: [{per_s: 4}]}
 events: [{at_s: 2.5, kind: gray, drone: {group: fleet, fraction: 1}, for_s: 20, fault: wrong_results}]`)
 	assert.InDelta(t, 0.5, float64(result.Jobs.WrongResults)/float64(result.Jobs.Succeeded), 0.3, "the scans of the second half")
 }
