@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/vuhara/swarmnet/internal/base/mesh"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator"
+	"github.com/vuhara/swarmnet/internal/testbed/simulator/heap"
 	"github.com/vuhara/swarmnet/internal/testbed/simulator/overload"
 )
 
@@ -121,8 +123,11 @@ func (o *simulateOptions) runScenario(path string) error {
 	if err != nil {
 		return err
 	}
+	const heapBytesPerDrone, maxHugePageBytes = 16 << 20, min(16<<30, math.MaxInt/4)
+	heap.UseHugePages(min(loaded.GetDroneCount(), maxHugePageBytes/heapBytesPerDrone) * heapBytesPerDrone)
 	start, reportedAt := time.Now(), time.Now()
 	result, err := simulator.RunScenario(o.command.Context(), simulator.Config{Scenario: loaded, WorkerCount: o.workerCount}, o.outputDirectory, func(now time.Duration) {
+		heap.LimitGarbage()
 		if time.Since(reportedAt) > 10*time.Second {
 			reportedAt = time.Now()
 			o.command.PrintErrf("simulated %v in %v\n", now.Round(time.Second), time.Since(start).Round(time.Second))
