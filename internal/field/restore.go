@@ -2,6 +2,7 @@ package field
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -49,7 +50,7 @@ func (r Restoration) RestoreArchive(ctx context.Context, archive io.Reader) (res
 		return result, err
 	}
 	counter.TotalBytes, result.StoreNames = reader.Header.EstimatedBytes, reader.Header.StoreNames
-	err = r.buildDirectory(func(staging string) (err error) {
+	err = r.buildDirectory(ctx, func(staging string) (err error) {
 		result.Summary, err = reader.RestoreStores(
 			func(name string) (store.Config, error) { return openStoreConfig(filepath.Join(staging, name)) },
 			func(path string, data []byte) error {
@@ -88,7 +89,7 @@ func (r Restoration) RestoreCopy(ctx context.Context, source string) (result Res
 		return result, err
 	}
 	counter := &input.ProgressReader{Context: ctx, OnProgress: r.OnProgress, TotalBytes: sumFileBytes(listed)}
-	err = r.buildDirectory(func(staging string) error {
+	err = r.buildDirectory(ctx, func(staging string) error {
 		for _, file := range listed {
 			err := file.readContent(source, func(path string, content io.Reader) error {
 				return appendToFile(filepath.Join(staging, path), counter.Wrap(content))
@@ -144,7 +145,7 @@ func appendToFile(path string, content io.Reader) error {
 }
 
 // buildDirectory calls fill with an empty directory, and then moves its contents to the data directory.
-func (r Restoration) buildDirectory(fill func(staging string) error) (err error) {
+func (r Restoration) buildDirectory(ctx context.Context, fill func(staging string) error) (err error) {
 	_, statErr := os.Stat(r.DataDirectory)
 	directory, err := host.OpenDirectory(r.DataDirectory) // the lock excludes a second restore
 	if err != nil {
@@ -164,7 +165,12 @@ func (r Restoration) buildDirectory(fill func(staging string) error) (err error)
 		err = fill(staging)
 	}
 	if err == nil {
-		err = publishStaging(staging)
+		err = cmp.Or(syncStaging(staging), ctx.Err())
+	}
+	if err == nil {
+		if err := moveToParent(staging); err != nil {
+			return err // staging remains, so no node starts with a part of the files
+		}
 	}
 	err = errors.Join(err, os.RemoveAll(staging), directory.Sync())
 	if err != nil && errors.Is(statErr, fs.ErrNotExist) {
@@ -173,22 +179,22 @@ func (r Restoration) buildDirectory(fill func(staging string) error) (err error)
 	return err
 }
 
-// publishStaging syncs the files, and moves them to the parent directory. If root restores, they get the owner of that directory.
-func publishStaging(staging string) error {
+// syncStaging syncs the files. If root restores, they get the owner of the data directory.
+func syncStaging(staging string) error {
 	parent, err := os.Stat(filepath.Dir(staging))
 	if err != nil {
 		return err
 	}
 	owner := parent.Sys().(*syscall.Stat_t)
-	err = filepath.WalkDir(staging, func(path string, _ fs.DirEntry, err error) error {
+	return filepath.WalkDir(staging, func(path string, _ fs.DirEntry, err error) error {
 		if err == nil && os.Geteuid() == 0 && owner.Uid != 0 {
 			err = os.Chown(path, int(owner.Uid), int(owner.Gid))
 		}
 		return errors.Join(err, identity.SyncPath(path))
 	})
-	if err != nil {
-		return err
-	}
+}
+
+func moveToParent(staging string) error {
 	entries, err := os.ReadDir(staging)
 	for index := 0; index < len(entries) && err == nil; index++ {
 		name := entries[index].Name()
