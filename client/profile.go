@@ -10,8 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2/maybe"
 )
 
 // ProfileVariable names the environment variable that overrides the path of the profile file.
@@ -54,7 +52,7 @@ func SaveProfile(profile Profile) (remove func(), err error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	if err := maybe.WriteFile(path, data, 0o600); err != nil {
+	if err := replaceFile(path, data); err != nil {
 		return nil, err
 	}
 	return func() {
@@ -62,6 +60,22 @@ func SaveProfile(profile Profile) (remove func(), err error) {
 			_ = os.Remove(path) // a leftover profile only names closed ports
 		}
 	}, nil
+}
+
+// replaceFile replaces path atomically with a file of mode 0600. It does not sync, because a profile is useless after a power loss.
+func replaceFile(path string, data []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".profile-")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return nil
 }
 
 // LoadProfile reads the profile file.

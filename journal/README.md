@@ -19,6 +19,7 @@ the commit at which each was written; [performance.md](../docs/performance.md) h
 - [A drone that hears the handheld but no other drone](isolated-custodian.md)
 - [Restarts: incarnations, tombstones and the recovery of a handheld](restarts.md)
 - [A restart is a crash unless a tombstone says otherwise](crash-or-rollback.md)
+- [Restore is an operation](restore-operation.md)
 - [Leases that need progress, and cost little in a long queue](progress-and-backlog.md)
 - [The second copy: over the mesh or from the handheld](second-copy.md)
 - [Lossless compression of raw thermal files](raw-compression.md)

@@ -141,7 +141,7 @@ func (c *checker) checkLeases(record *history.Job) {
 			c.addViolation(Lease, "%s started %s at %v with %v of lease remaining", entry.Drone, record.ID, entry.Time.Duration(), entry.LeaseRemaining)
 		}
 		if slices.ContainsFunc(record.Audit[:index], func(earlier history.AuditRecord) bool {
-			return earlier.Kind == audit.Fenced && earlier.Drone == entry.Drone && earlier.Token == entry.Token &&
+			return earlier.Kind == audit.Fenced && earlier.Drone == entry.Drone && earlier.Token == entry.Token && earlier.Time <= entry.Time &&
 				!c.timeline.WasDroneRestarted(entry.Drone, earlier.Time, entry.Time)
 		}) {
 			c.addViolation(Lease, "%s started %s at %v under the fenced token %q", entry.Drone, record.ID, entry.Time.Duration(), entry.Token)
